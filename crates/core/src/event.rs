@@ -1,0 +1,64 @@
+//! What the core tells its host has happened.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{LinkId, NodeId};
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Event {
+    LinkUp {
+        link: LinkId,
+        neighbour: NodeId,
+    },
+    LinkDown {
+        link: LinkId,
+        neighbour: NodeId,
+        reason: DownReason,
+    },
+    /// The destination's next hops changed. `traffic` is false if the buckets that moved are known to be idle.
+    Route {
+        dest: NodeId,
+        cause: Cause,
+        traffic: bool,
+    },
+    /// A node's record arrived, changed or was forgotten.
+    Record(NodeId),
+    /// The restart gate opened or closed.
+    Transit(bool),
+    /// Another node uses this node's id. Raised at most once a minute.
+    DuplicateId,
+}
+
+/// Why a link's epoch ended.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum DownReason {
+    /// Nothing was heard from the neighbour.
+    Silent,
+    /// The neighbour left our announcements unacknowledged.
+    Unacknowledged,
+    /// The neighbour restarted, said goodbye or ended the epoch itself.
+    Ended,
+    /// This node was itself stopped for too long to trust what it knew.
+    Paused,
+    /// The interface went down, the link was removed or this node is leaving.
+    Closed,
+}
+
+/// Why a destination's next hops changed.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Cause {
+    /// There was no route before.
+    Found,
+    /// There is no route now.
+    Lost,
+    /// A next hop was lost and another took over.
+    Repair,
+    /// A better path was taken in the settling window after a change of topology.
+    Settle,
+    /// A better path was taken, which starts the hold.
+    Better,
+    /// Traffic left an overloaded path.
+    Spill,
+}

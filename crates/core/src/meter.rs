@@ -1,0 +1,47 @@
+//! What the forwarding plane counts for the core. All counts only grow, wrap freely and leave out control packets.
+
+use crate::{BUCKETS, LinkId, NodeId, Time};
+
+/// Data packets, and their size on the tunnel with the outer IP and UDP headers.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Count {
+    pub packets: u64,
+    pub bytes: u64,
+}
+
+/// Read access to the forwarding plane's counters.
+pub trait Meter {
+    /// Data routed into the link, including any that the socket or a queue then dropped.
+    fn sent(&self, link: LinkId) -> Count;
+
+    /// Data received from the link that [`Table::admits`](crate::Table::admits) let in.
+    fn received(&self, link: LinkId) -> Count;
+
+    /// Bytes routed towards `dest` in each bucket, both our own and relayed, sized as in [`Count`].
+    fn buckets(&self, dest: NodeId) -> [u32; BUCKETS];
+}
+
+/// The meter of a node that carries no traffic.
+pub struct NoTraffic;
+
+impl Meter for NoTraffic {
+    fn sent(&self, _: LinkId) -> Count {
+        Count::default()
+    }
+
+    fn received(&self, _: LinkId) -> Count {
+        Count::default()
+    }
+
+    fn buckets(&self, _: NodeId) -> [u32; BUCKETS] {
+        [0; BUCKETS]
+    }
+}
+
+/// What was true when a control packet reached the socket, however much later the core is given it.
+#[derive(Clone, Copy, Debug)]
+pub struct Arrival {
+    pub at: Time,
+    /// [`Meter::received`] for the link, counting exactly the data that came in ahead of this packet.
+    pub data: Count,
+}

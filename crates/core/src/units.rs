@@ -1,0 +1,160 @@
+//! Identifiers and quantities, each with a type of its own.
+
+use std::fmt;
+use std::ops::{Add, AddAssign, Div, Mul, Sub};
+
+use serde::{Deserialize, Serialize};
+
+/// A node's number, unique in the network. Zero is never a node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct NodeId(pub u16);
+
+impl fmt::Display for NodeId {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        self.0.fmt(f)
+    }
+}
+
+/// One of this node's tunnels. Links are numbered from zero, and a removed link's number is used again.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct LinkId(pub u16);
+
+impl LinkId {
+    pub const fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+/// How many buckets a destination's flows are hashed into.
+pub const BUCKETS: usize = 64;
+
+/// A share of a destination's flows. The ingress chooses it, so it is the same at every node.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Bucket(u8);
+
+impl Bucket {
+    pub const fn from_hash(hash: u64) -> Self {
+        Self((hash % BUCKETS as u64) as u8)
+    }
+
+    pub const fn index(self) -> usize {
+        self.0 as usize
+    }
+}
+
+/// Names a link epoch in the packets that travel inside it. The receiver chooses it, and it is never zero.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct EpochTag(pub u32);
+
+/// A reading of this node's monotonic clock, in microseconds from any origin.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Time(pub u64);
+
+impl Time {
+    pub const NEVER: Self = Self(u64::MAX);
+}
+
+/// A length of time in microseconds. Arithmetic saturates.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Span(pub u64);
+
+impl Span {
+    pub const ZERO: Self = Self(0);
+
+    pub const fn millis(ms: u64) -> Self {
+        Self(ms * 1_000)
+    }
+
+    pub const fn secs(s: u64) -> Self {
+        Self(s * 1_000_000)
+    }
+
+    pub fn as_secs(self) -> f64 {
+        self.0 as f64 / 1e6
+    }
+}
+
+impl Add<Span> for Time {
+    type Output = Time;
+    fn add(self, span: Span) -> Time {
+        Time(self.0.saturating_add(span.0))
+    }
+}
+
+impl AddAssign<Span> for Time {
+    fn add_assign(&mut self, span: Span) {
+        *self = *self + span;
+    }
+}
+
+impl Sub for Time {
+    type Output = Span;
+    fn sub(self, earlier: Time) -> Span {
+        Span(self.0.saturating_sub(earlier.0))
+    }
+}
+
+impl Add for Span {
+    type Output = Span;
+    fn add(self, other: Span) -> Span {
+        Span(self.0.saturating_add(other.0))
+    }
+}
+
+impl Sub for Span {
+    type Output = Span;
+    fn sub(self, other: Span) -> Span {
+        Span(self.0.saturating_sub(other.0))
+    }
+}
+
+impl Mul<u64> for Span {
+    type Output = Span;
+    fn mul(self, factor: u64) -> Span {
+        Span(self.0.saturating_mul(factor))
+    }
+}
+
+impl Div<u64> for Span {
+    type Output = Span;
+    fn div(self, divisor: u64) -> Span {
+        Span(self.0 / divisor)
+    }
+}
+
+/// The cost of a link or the sum of costs along a path, in microseconds. Addition saturates at infinity.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct Metric(pub u32);
+
+impl Metric {
+    pub const ZERO: Self = Self(0);
+    /// No route. Announcing it is a retraction.
+    pub const INFINITE: Self = Self(u32::MAX);
+
+    pub fn is_finite(self) -> bool {
+        self != Self::INFINITE
+    }
+}
+
+impl From<Span> for Metric {
+    fn from(span: Span) -> Self {
+        Self(u32::try_from(span.0).unwrap_or(u32::MAX))
+    }
+}
+
+impl Add for Metric {
+    type Output = Metric;
+    fn add(self, other: Metric) -> Metric {
+        Metric(self.0.saturating_add(other.0))
+    }
+}
+
+impl Sub for Metric {
+    type Output = Metric;
+    fn sub(self, other: Metric) -> Metric {
+        Metric(self.0.saturating_sub(other.0))
+    }
+}
+
+/// Bytes per second.
+pub type Rate = f64;

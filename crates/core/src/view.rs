@@ -1,0 +1,81 @@
+//! Read-only descriptions of the core's state, for operators' tools.
+
+use serde::{Deserialize, Serialize};
+
+use crate::{LinkId, Metric, NodeId, Rate, Span};
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct LinkView {
+    /// The node at the far end, while the link is inside an epoch.
+    pub neighbour: Option<NodeId>,
+    /// The age of the epoch.
+    pub up_for: Option<Span>,
+    /// Half the smallest recent round trip, plus the constant for a hop.
+    pub distance: Metric,
+    /// Everything that the cost has beyond the distance: congestion, loss, shunning and draining.
+    pub price: Metric,
+    /// The smoothed queueing delay towards the neighbour.
+    pub queue: Span,
+    /// The share of our packets that do not arrive, 0 to 1.
+    pub loss: f64,
+    pub load: Rate,
+    /// Known only once the link has been full, or from a hint.
+    pub capacity: Option<Rate>,
+    /// How much longer the link is a last resort because it kept failing.
+    pub shunned_for: Span,
+    pub drained: bool,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct RouteView {
+    /// How much longer the hold forbids an optional change.
+    pub held_for: Span,
+    /// Every neighbour that announces the destination, best first.
+    pub candidates: Vec<CandidateView>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct CandidateView {
+    pub link: LinkId,
+    /// The neighbour's metric plus the link's cost.
+    pub metric: Metric,
+    /// A bit for each bucket that goes this way.
+    pub buckets: u64,
+    pub standing: Standing,
+}
+
+/// Why a candidate is or is not in use.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Standing {
+    InUse,
+    /// Not better by the hysteresis margin.
+    Slower,
+    /// Better, but not yet known to be free of loops.
+    Unfeasible,
+    /// Better, but the hold forbids a change.
+    OnHold,
+    /// Better, but no claim for it has been granted.
+    NoRoom,
+}
+
+/// Totals since the start.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Counters {
+    pub control_packets_sent: u64,
+    pub control_bytes_sent: u64,
+    pub control_packets_received: u64,
+    /// Control packets that could not be decoded, or had an unknown version.
+    pub malformed: u64,
+    /// Control packets from outside the link's present epoch.
+    pub stale: u64,
+    /// Well-formed messages that were ignored because they made no sense or passed a limit.
+    pub nonsense: u64,
+    pub retransmissions: u64,
+    pub link_downs: u64,
+    pub route_changes: u64,
+    pub requests_sent: u64,
+    pub seqno_rises: u64,
+    pub claims_sent: u64,
+    pub duplicate_id_alarms: u64,
+}

@@ -1,0 +1,1 @@
+//! Checks a run against Neap's promises and writes the report.

@@ -1,0 +1,1 @@
+//! Scenario files, their generators and the model of a tunnel.

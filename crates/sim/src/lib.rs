@@ -1,0 +1,1 @@
+//! Neap's protocol core in virtual time.
