@@ -1,1 +1,15 @@
 //! Checks a run against Neap's promises and writes the report.
+//!
+//! The simulator and the lab feed one [`Judge`] with raw observations and call [`Judge::finish`]. It knows the
+//! scenario, and so what happened to the network and when, but nothing of the routing protocol.
+//!
+//! Times count from the scenario's time 0; what lies past its end is left out of rates and delays. Unless a
+//! method says otherwise, observations may come in any order, though roughly by time is fastest.
+
+mod judge;
+mod observation;
+pub mod report;
+
+pub use judge::Judge;
+pub use observation::*;
+pub use report::{Report, Verdict};

@@ -1,1 +1,16 @@
 //! Scenario files, their generators and the model of a tunnel.
+//!
+//! [`file`] is the JSON as written. [`Scenario`] is the same after validation, with names resolved to
+//! indices. [`Network`] is the state of its nodes and tunnels at one moment, and [`Pipe`] carries traffic
+//! over one direction of a tunnel.
+
+pub mod file;
+mod model;
+mod network;
+mod pipe;
+mod resolve;
+
+pub use file::Error;
+pub use model::*;
+pub use network::{Network, NodeState};
+pub use pipe::{Dropped, Pipe};

@@ -1,0 +1,80 @@
+//! What the simulator and the lab tell the judge.
+
+use neap_scenario::{DirIx, FlowIx, Nanos, NodeIx};
+use serde::{Deserialize, Serialize};
+use smallvec::SmallVec;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Mode {
+    /// Outages come from [`Judge::flow_path`](crate::Judge::flow_path).
+    #[default]
+    Sim,
+    /// Outages come from [`Judge::packet`](crate::Judge::packet).
+    Run,
+}
+
+#[derive(Clone, Debug)]
+pub struct Setup {
+    pub mode: Mode,
+    /// What is being judged: the daemon, or the simulated law.
+    pub subject: String,
+    pub seed: u64,
+    /// The size on a tunnel of the packets whose delay is reported. The best path's delay includes the time
+    /// that it takes to send one on each hop.
+    pub packet_bytes: usize,
+    /// Whether tables and change logs can be seen. If not, the fields that need them are null.
+    pub sees_tables: bool,
+}
+
+/// The whole journey of one data packet, probe or tracer.
+#[derive(Clone, Copy, Debug)]
+pub struct Packet<'a> {
+    pub flow: FlowIx,
+    pub sent: Nanos,
+    /// When it reached the last of `nodes`.
+    pub last_seen: Nanos,
+    /// Every node that it reached, in order, the source first.
+    pub nodes: &'a [NodeIx],
+    pub fate: Fate,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Fate {
+    Delivered,
+    /// Dropped by a working tunnel's full queue or random loss. It says nothing of whether the flow is dark.
+    Congested,
+    /// Lost in any other way: in a cut, in a dead node, or dropped by a daemon.
+    Lost,
+}
+
+/// What became of a steady flow's traffic for a short while: one packet, or a tick of fluid.
+#[derive(Clone, Copy, Debug)]
+pub struct Sample {
+    pub flow: FlowIx,
+    /// When it was sent. The sample is judged against the network as it was then.
+    pub at: Nanos,
+    /// How much of the flow's time it stands for, best under a second: the tick, or the gap between the
+    /// flow's packets. Delays are weighted by it, so that every flow counts alike.
+    pub span: Nanos,
+    pub sent_bits: f64,
+    pub delivered_bits: f64,
+    /// The mean one-way delay of what was delivered, if known.
+    pub delay: Option<Nanos>,
+}
+
+/// What one direction of a tunnel was offered from `at` for `span`, which is at most a second.
+/// Time that no sample covers counts as idle.
+#[derive(Clone, Copy, Debug)]
+pub struct TunnelSample {
+    pub dir: DirIx,
+    pub at: Nanos,
+    pub span: Nanos,
+    /// Data and control, dropped or not.
+    pub offered_bits: f64,
+    pub queue_delay: Nanos,
+}
+
+/// A node's route to one destination: each next hop, with a bit for each of the 64 buckets that use it.
+/// Empty if there is no route. The usual route is `smallvec![(next, u64::MAX)]`.
+pub type NextHops = SmallVec<[(NodeIx, u64); 2]>;

@@ -1,0 +1,217 @@
+//! A scenario file as it is written: names, milliseconds and megabits. See `docs/scenarios.md`.
+
+use std::fs::File;
+use std::io::{self, BufRead, BufReader, Read};
+use std::path::Path;
+
+use flate2::bufread::MultiGzDecoder;
+use serde::{Deserialize, Serialize};
+
+/// The most JSON that is read, after decompression.
+pub const MAX_BYTES: u64 = 128 << 20;
+pub const MAX_NODES: usize = 10_000;
+pub const MAX_TUNNELS: usize = 100_000;
+pub const MAX_FLOWS: usize = 500_000;
+pub const MAX_EVENTS: usize = 20_000;
+pub const MAX_DURATION_S: f64 = 86_400.0;
+/// The version of the format. A file that states none is of version 1.
+pub const FORMAT: u32 = 1;
+
+/// What is wrong with a scenario: the file, the field and the remedy.
+#[derive(Debug, thiserror::Error)]
+#[error("{}{}{problem}", labelled(file), labelled(field))]
+pub struct Error {
+    pub file: String,
+    /// A path such as `tunnels[3].delay_ms`; empty if the whole file is at fault.
+    pub field: String,
+    pub problem: String,
+}
+
+fn labelled(label: &str) -> String {
+    if label.is_empty() { String::new() } else { format!("{label}: ") }
+}
+
+impl Error {
+    pub(crate) fn new(field: impl Into<String>, problem: impl Into<String>) -> Self {
+        Self { file: String::new(), field: field.into(), problem: problem.into() }
+    }
+
+    pub(crate) fn in_file(self, path: &Path) -> Self {
+        Self { file: path.display().to_string(), ..self }
+    }
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a scenario object")]
+pub struct ScenarioFile {
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub format: Option<u32>,
+    pub name: String,
+    /// What the scenario shows, for its readers.
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub about: String,
+    #[serde(default)]
+    pub seed: u64,
+    pub duration_s: f64,
+    pub nodes: Vec<NodeEntry>,
+    pub tunnels: Vec<TunnelEntry>,
+    #[serde(default)]
+    pub flows: Vec<FlowEntry>,
+    #[serde(default)]
+    pub events: Vec<EventEntry>,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a node object")]
+pub struct NodeEntry {
+    pub name: String,
+    #[serde(default, skip_serializing_if = "String::is_empty")]
+    pub site: String,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub clock_drift_ppm: Option<f64>,
+}
+
+#[serde_with::skip_serializing_none]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a tunnel object")]
+pub struct TunnelEntry {
+    pub a: String,
+    pub b: String,
+    pub delay_ms: f64,
+    pub delay_back_ms: Option<f64>,
+    pub rate_mbit: f64,
+    pub buffer_ms: Option<f64>,
+    pub jitter_ms: Option<f64>,
+    pub loss: Option<f64>,
+}
+
+#[serde_with::skip_serializing_none]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a flow object")]
+pub struct FlowEntry {
+    pub from: String,
+    pub to: String,
+    pub rate_mbit: f64,
+    pub kind: Option<FlowKind>,
+    pub start_s: Option<f64>,
+    pub stop_s: Option<f64>,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum FlowKind {
+    /// UDP that ignores loss.
+    #[default]
+    Steady,
+    /// TCP that takes what it can get, up to the flow's rate.
+    Bulk,
+}
+
+/// What a node finds on its disk when it starts again.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Disk {
+    #[default]
+    Kept,
+    Empty,
+    /// As it was at time 0.
+    Old,
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Verb {
+    #[default]
+    Cut,
+    Mend,
+    Set,
+    Kill,
+    Stop,
+    Start,
+    Pause,
+    Resume,
+}
+
+/// One flat record for every verb, rather than a tagged enum, so that an error can name its field.
+#[serde_with::skip_serializing_none]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, expecting = "an event object")]
+pub struct EventEntry {
+    pub at_s: f64,
+    #[serde(rename = "do")]
+    pub verb: Verb,
+    pub a: Option<String>,
+    pub b: Option<String>,
+    pub one_way: Option<bool>,
+    pub delay_ms: Option<f64>,
+    pub delay_back_ms: Option<f64>,
+    pub rate_mbit: Option<f64>,
+    pub buffer_ms: Option<f64>,
+    pub jitter_ms: Option<f64>,
+    pub loss: Option<f64>,
+    pub node: Option<String>,
+    pub disk: Option<Disk>,
+    pub clock_offset_s: Option<f64>,
+}
+
+impl ScenarioFile {
+    /// Reads a plain or gzipped file, whatever its name, without validating the values.
+    pub fn read(path: &Path) -> Result<Self, Error> {
+        let bytes = read_bytes(path).map_err(|error| Error::new("", format!("cannot be read: {error}")))?;
+        if bytes.len() as u64 > MAX_BYTES {
+            return Err(Error::new("", format!("is over {} MiB; use a smaller scenario", MAX_BYTES >> 20)));
+        }
+        let text = str::from_utf8(&bytes)
+            .map_err(|error| Error::new("", format!("is not UTF-8 ({error}); save it as UTF-8")))?;
+        Self::parse(text)
+    }
+
+    pub fn parse(text: &str) -> Result<Self, Error> {
+        let mut json = serde_json::Deserializer::from_str(text.trim_start_matches('\u{feff}'));
+        let explain = |field: String, error: serde_json::Error| {
+            let remedy = if error.is_data() {
+                "docs/scenarios.md lists the fields"
+            } else {
+                "a scenario is one strict JSON object, without comments or trailing commas"
+            };
+            Error::new(field.trim_matches(['.', '?']), format!("{error}; {remedy}"))
+        };
+        let file = serde_path_to_error::deserialize(&mut json)
+            .map_err(|error| explain(error.path().to_string(), error.into_inner()))?;
+        json.end().map_err(|error| explain(String::new(), error))?;
+        Ok(file)
+    }
+
+    /// JSON with one node, tunnel, flow or event on each line.
+    pub fn to_json(&self) -> String {
+        fn json(value: &impl Serialize) -> String {
+            serde_json::to_string(value).expect("plain data serialises")
+        }
+        fn list(entries: &[impl Serialize]) -> String {
+            let lines: Vec<_> = entries.iter().map(|entry| format!("\n    {}", json(entry))).collect();
+            format!("[{}\n  ]", lines.join(","))
+        }
+        let fields = [
+            ("format", json(&self.format.unwrap_or(FORMAT))),
+            ("name", json(&self.name)),
+            ("about", json(&self.about)),
+            ("seed", json(&self.seed)),
+            ("duration_s", json(&self.duration_s)),
+            ("nodes", list(&self.nodes)),
+            ("tunnels", list(&self.tunnels)),
+            ("flows", list(&self.flows)),
+            ("events", list(&self.events)),
+        ];
+        format!("{{\n{}\n}}\n", fields.map(|(key, value)| format!("  \"{key}\": {value}")).join(",\n"))
+    }
+}
+
+/// Stops one byte past the limit, so that a huge or endless input is refused quickly.
+fn read_bytes(path: &Path) -> io::Result<Vec<u8>> {
+    let mut file = BufReader::new(File::open(path)?);
+    let gzipped = file.fill_buf()?.starts_with(&[0x1f, 0x8b]);
+    let source: Box<dyn Read> = if gzipped { Box::new(MultiGzDecoder::new(file)) } else { Box::new(file) };
+    let mut bytes = Vec::new();
+    source.take(MAX_BYTES + 1).read_to_end(&mut bytes)?;
+    Ok(bytes)
+}
