@@ -1,68 +1,209 @@
-//! The judge's front: takes each observation to the checks that need it.
-#![allow(unused_variables, dead_code)]
+//! The judge's front: takes each observation to the checks that need it, and assembles the report.
 
-use neap_scenario::{DirIx, FlowIx, Nanos, NodeIx, Scenario};
+use neap_scenario::{DirIx, FlowIx, FlowKind, Nanos, Network, NodeIx, SECOND, Scenario, to_seconds};
 
+use crate::delivery::Delivery;
+use crate::flaps::{TableChanges, WireChanges};
+use crate::ideal::Ideal;
+use crate::load::Loads;
+use crate::locality::Locality;
+use crate::report::{self, LastMinute, Series};
+use crate::restart::RoundTrips;
+use crate::tables::{LoopSearch, count_unrouted};
+use crate::tally::{Tally, flow_name, path_name};
+use crate::timeline::Timeline;
+use crate::track::{REORDERING, Track};
+use crate::verdict::{self, Findings};
 use crate::*;
+
+/// A tunnel may rightly be declared dead this long after it worked again, plus a round trip: the news of a
+/// short cut or of a restart takes time to arrive.
+const NOTICING: Nanos = 3 * SECOND;
 
 pub struct Judge<'a> {
     scenario: &'a Scenario,
+    setup: Setup,
+    timeline: Timeline<'a>,
+    ideal: Ideal<'a>,
+    delivery: Delivery,
+    loads: Loads,
+    locality: Locality<'a>,
+    tracks: Vec<Track>,
+    table_changes: TableChanges,
+    wire_changes: WireChanges,
+    round_trips: RoundTrips,
+    loop_search: LoopSearch,
+
+    converged: Option<Nanos>,
+    packets: u64,
+    losses_reported_late: u64,
+    guard_drops: u64,
+    revisits: Tally,
+    table_loops: Tally,
+    unrouted: Tally,
+    early_transit: Tally,
+    false_downs: Tally,
+    control_by_second: Vec<u64>,
+    changes_by_second: Vec<u64>,
+    /// The last minute's totals.
+    moves: u64,
+    control_bytes: u64,
+    bulk_bits: f64,
 }
 
 impl<'a> Judge<'a> {
     /// `scenario` must already have the run's scale and duration.
     pub fn new(scenario: &'a Scenario, setup: Setup) -> Self {
-        Self { scenario }
+        let timeline = Timeline::new(scenario);
+        let seconds = scenario.duration.div_ceil(SECOND) as usize;
+        Self {
+            scenario,
+            ideal: Ideal::new(&timeline, setup.packet_bytes),
+            delivery: Delivery::new(&timeline, setup.mode),
+            loads: Loads::new(&timeline),
+            locality: Locality::new(&timeline, &setup),
+            tracks: vec![Track::default(); scenario.flows.len()],
+            table_changes: TableChanges::default(),
+            wire_changes: WireChanges::new(scenario),
+            round_trips: RoundTrips::new(scenario),
+            loop_search: LoopSearch::new(scenario.nodes.len()),
+            setup,
+            timeline,
+            converged: None,
+            packets: 0,
+            losses_reported_late: 0,
+            guard_drops: 0,
+            revisits: Tally::default(),
+            table_loops: Tally::default(),
+            unrouted: Tally::default(),
+            early_transit: Tally::default(),
+            false_downs: Tally::default(),
+            control_by_second: vec![0; seconds],
+            changes_by_second: vec![0; seconds],
+            moves: 0,
+            control_bytes: 0,
+            bulk_bits: 0.0,
+        }
     }
 
     /// How long it took from starting the daemons to time 0. A run that never says so has broken Repair.
-    pub fn converged(&mut self, after: Nanos) {}
+    pub fn converged(&mut self, after: Nanos) {
+        self.converged = Some(after);
+    }
 
     /// A packet's journey, once it is over. It feeds `revisits` and `wire_flaps`, and in [`Mode::Run`] the
     /// flows' paths and outages. Loss and delay come from [`Self::sample`], so an extra probe needs only this.
-    pub fn packet(&mut self, packet: Packet) {}
+    /// A lost packet must be reported before any of its flow that was sent 30 s later.
+    pub fn packet(&mut self, packet: Packet) {
+        self.packets += 1;
+        let nodes = packet.nodes;
+        if let Some(again) = (1..nodes.len()).find(|&hop| nodes[..hop].contains(&nodes[hop])) {
+            self.revisits.add(packet.sent, || {
+                let path = path_name(self.scenario, &nodes[..=again]);
+                format!("a packet of {} went {path}", flow_name(self.scenario, packet.flow))
+            });
+        }
+        self.wire_changes.add(&self.timeline, &packet);
+        if self.setup.mode == Mode::Run && !self.tracks[packet.flow].add_packet(&self.timeline, &packet) {
+            self.losses_reported_late += 1;
+        }
+    }
 
     /// In [`Mode::Sim`]: from `at` on, the flow takes this path, the source first, or is dark (`None`).
     /// Call it when the flow starts and whenever that changes, in order of time for each flow.
-    pub fn flow_path(&mut self, flow: FlowIx, at: Nanos, path: Option<&[NodeIx]>) {}
+    pub fn flow_path(&mut self, flow: FlowIx, at: Nanos, path: Option<&[NodeIx]>) {
+        self.tracks[flow].set_path(&self.timeline, at, path);
+    }
 
     /// A steady flow's loss and delay. Flows whose ends are dead or cut off are left out here.
-    pub fn sample(&mut self, sample: Sample) {}
+    pub fn sample(&mut self, sample: Sample) {
+        if self.scenario.flows[sample.flow].kind == FlowKind::Bulk {
+            self.bulk_delivered(sample.at, sample.delivered_bits);
+        } else if sample.at < self.scenario.duration
+            && let Some(best) = self.ideal.best(&self.timeline, sample.flow, sample.at)
+        {
+            self.delivery.add(&sample, best);
+            self.locality.add_sample(&sample, best, &self.tracks[sample.flow].path);
+        }
+    }
 
     /// What a bulk flow delivered in the second or less from `at`.
-    pub fn bulk_delivered(&mut self, at: Nanos, bits: f64) {}
+    pub fn bulk_delivered(&mut self, at: Nanos, bits: f64) {
+        if self.timeline.last_minute().contains(&at) {
+            self.bulk_bits += bits;
+        }
+    }
 
-    pub fn tunnel_sample(&mut self, sample: TunnelSample) {}
+    pub fn tunnel_sample(&mut self, sample: TunnelSample) {
+        if sample.at < self.scenario.duration {
+            self.loads.add(&self.timeline, &sample);
+            self.locality.add_tunnel(&sample);
+        }
+    }
 
     /// Control bytes that any nodes sent at about `at`, IP and UDP headers included.
-    pub fn control_bytes(&mut self, at: Nanos, bytes: u64) {}
+    pub fn control_bytes(&mut self, at: Nanos, bytes: u64) {
+        if at < self.scenario.duration {
+            self.control_by_second[(at / SECOND) as usize] += bytes;
+            self.control_bytes += if self.timeline.last_minute().contains(&at) { bytes } else { 0 };
+        }
+    }
 
     /// A daemon was started again. This, [`Self::control_packet`] and [`Self::relayed`] must come in order of
     /// time for each tunnel. The other two matter only on tunnels of a node that was restarted.
-    pub fn node_started(&mut self, node: NodeIx, at: Nanos) {}
+    pub fn node_started(&mut self, node: NodeIx, at: Nanos) {
+        self.round_trips.node_started(self.scenario, node, at);
+    }
 
     /// A control packet that entered `dir` at `sent` and comes out at `arrives`. Call it at either time.
-    pub fn control_packet(&mut self, dir: DirIx, sent: Nanos, arrives: Nanos) {}
+    pub fn control_packet(&mut self, dir: DirIx, sent: Nanos, arrives: Nanos) {
+        self.round_trips.control_packet(dir, sent, arrives);
+    }
 
     /// The sender of `dir` put another node's data packet on it.
-    pub fn relayed(&mut self, dir: DirIx, at: Nanos) {}
+    pub fn relayed(&mut self, dir: DirIx, at: Nanos) {
+        if self.awaits_round_trip(dir, at) {
+            let (node, next) = self.scenario.ends(dir);
+            let [node, next] = [node, next].map(|node| &self.scenario.nodes[node].name);
+            self.early_transit.add(at, || format!("{node} relayed to {next} before a round trip with it"));
+        }
+    }
 
     /// Whether the sender of `dir` was restarted and has had no control round trip over it by `at`. Anything
     /// that it relays there is early, so callers may skip [`Self::relayed`] while this is false.
     pub fn awaits_round_trip(&self, dir: DirIx, at: Nanos) -> bool {
-        false
+        self.round_trips.awaited(dir, at)
     }
 
     /// A restarted node announced a route to another node before it had heard fresh announcements.
-    pub fn announced_early(&mut self, node: NodeIx, at: Nanos) {}
+    pub fn announced_early(&mut self, node: NodeIx, at: Nanos) {
+        let node = &self.scenario.nodes[node].name;
+        self.early_transit.add(at, || format!("{node} offered transit before it heard fresh announcements"));
+    }
 
     /// `node` changed its next hops for `dest`, which includes gaining and losing the route.
-    pub fn route_change(&mut self, at: Nanos, node: NodeIx, dest: NodeIx, moved_traffic: bool) {}
+    pub fn route_change(&mut self, at: Nanos, node: NodeIx, dest: NodeIx, moved_traffic: bool) {
+        if at < self.scenario.duration {
+            self.table_changes.add(&self.timeline, at, node, dest);
+            self.changes_by_second[(at / SECOND) as usize] += 1;
+            self.moves += u64::from(moved_traffic && self.timeline.last_minute().contains(&at));
+        }
+    }
 
     /// The sender of `dir` declared the tunnel dead.
-    pub fn link_down(&mut self, dir: DirIx, at: Nanos) {}
+    pub fn link_down(&mut self, dir: DirIx, at: Nanos) {
+        let round_trip = self.timeline.params(dir, at).delay + self.timeline.params(dir ^ 1, at).delay;
+        let since = at.saturating_sub(NOTICING + round_trip);
+        if at < self.scenario.duration && self.timeline.worked_throughout(dir / 2, since, at) {
+            let (node, far) = self.scenario.ends(dir);
+            let [node, far] = [node, far].map(|node| &self.scenario.nodes[node].name);
+            self.false_downs.add(at, || format!("{node} gave up on its working tunnel to {far}"));
+        }
+    }
 
-    pub fn guard_drops(&mut self, packets: u64) {}
+    pub fn guard_drops(&mut self, packets: u64) {
+        self.guard_drops += packets;
+    }
 
     /// Looks for a cycle through `node` in the tables for `dest`, where `route` gives any node's next hops for
     /// it. Call it after each change of that node's route.
@@ -73,18 +214,124 @@ impl<'a> Judge<'a> {
         dest: NodeIx,
         route: impl FnMut(NodeIx) -> NextHops,
     ) {
+        if let Some(cycle) = self.loop_search.cycle(node, route) {
+            let dest = &self.scenario.nodes[dest].name;
+            self.table_loops
+                .add(at, || format!("the routes to {dest} led {}", path_name(self.scenario, &cycle)));
+        }
     }
 
     /// When each steady period starts: the times at which to call [`Self::check_tables`].
     pub fn steady_starts(&self) -> Vec<Nanos> {
-        Vec::new()
+        self.timeline.steady_starts()
     }
 
     /// Counts the live, connected pairs that have no working path. `route(node, dest)` reads the tables.
-    pub fn check_tables(&mut self, at: Nanos, route: impl FnMut(NodeIx, NodeIx) -> NextHops) {}
-
-    /// The caller may then fill in the report's `invalid`, and its `sim` or `run` section.
-    pub fn finish(self) -> Report {
-        Report { invalid: vec!["the judge's checks are not implemented".into()], ..Report::default() }
+    pub fn check_tables(&mut self, at: Nanos, route: impl FnMut(NodeIx, NodeIx) -> NextHops) {
+        count_unrouted(&Network::at(self.scenario, at), at, route, &mut self.unrouted);
     }
+
+    /// The caller may then add to the report's `invalid`, and fill in its `sim` or `run` section.
+    pub fn finish(mut self) -> Report {
+        let (scenario, timeline) = (self.scenario, &self.timeline);
+        let (nodes, last_minute) = (scenario.nodes.len() as f64, timeline.last_minute());
+        let minute_s = to_seconds(last_minute.end - last_minute.start);
+        let sees_tables = self.setup.sees_tables;
+        let seen = |count: u64| sees_tables.then_some(count);
+
+        self.tracks.iter_mut().for_each(|track| track.finish(timeline));
+        let losses = self.delivery.losses();
+        let repairs = outage::assess(timeline, &self.tracks, &losses);
+        let slow_flows = self.locality.finish(|flow| &self.tracks[flow].path);
+        let flaps = self.table_changes.flaps(timeline);
+        let (wire_moves, wire_flaps) = self.wire_changes.moves_and_flaps(timeline, last_minute.start);
+        let mut never_converged = Tally::default();
+        if self.converged.is_none() {
+            never_converged.add(0, || "the network had not converged".into());
+        }
+        let late = (self.losses_reported_late > 0).then(|| {
+            format!("{} losses were reported over {} s late", self.losses_reported_late, REORDERING / SECOND)
+        });
+
+        let step = timeline.step();
+        let steps = (0..timeline.steps() as u64).map(|index| index * step..(index + 1) * step);
+        let series = Series {
+            step_s: step / SECOND,
+            loss: steps.map(|step| losses.share(step).map(|share| share as f32)).collect(),
+            excess_p99_ms: self.delivery.p99_series(),
+            route_changes: if sees_tables { rates(timeline, &self.changes_by_second, 1.0) } else { vec![] },
+            control_bytes: rates(timeline, &self.control_by_second, nodes),
+            tunnels: self.loads.busiest(timeline),
+            events_s: timeline.instants.iter().copied().map(to_seconds).collect(),
+        };
+        let mut report = Report {
+            format: report::FORMAT,
+            scenario: scenario.name.clone(),
+            mode: self.setup.mode,
+            subject: self.setup.subject,
+            seed: self.setup.seed,
+            scale: scenario.scale,
+            duration_s: to_seconds(scenario.duration),
+            nodes: scenario.nodes.len(),
+            tunnels: scenario.tunnels.len(),
+            flows: scenario.flows.len(),
+            invalid: late.into_iter().collect(),
+            promises: Vec::new(),
+            packets: self.packets,
+            revisits: self.revisits.count,
+            table_loops: seen(self.table_loops.count).filter(|_| self.setup.mode == Mode::Sim),
+            guard_drops: seen(self.guard_drops),
+            flaps: seen(flaps.count),
+            wire_flaps: wire_flaps.count,
+            outage_s: repairs.outages,
+            rejoin_s: repairs.rejoins,
+            stray_dark_s: repairs.strays,
+            unrouted_pairs: seen(self.unrouted.count),
+            early_transit: self.early_transit.count,
+            false_downs: seen(self.false_downs.count),
+            converged_s: self.converged.map(to_seconds),
+            calm_after_s: losses.calm_after_s(timeline.last_change()..scenario.duration),
+            lost_gbit: self.delivery.lost_bits.max(0.0) / 1e9,
+            peak_control_bytes: self
+                .control_by_second
+                .iter()
+                .max()
+                .map_or(0.0, |&bytes| bytes as f64 / nodes),
+            last_minute: LastMinute {
+                loss: losses.share(last_minute).unwrap_or(0.0),
+                excess_ms: self.delivery.last_minute_excess(),
+                over_2x: slow_flows.beside_room.count,
+                over_2x_any: slow_flows.beside_any,
+                moves: self.moves.max(wire_moves),
+                control_bytes: self.control_bytes as f64 / nodes / minute_s,
+                bulk_mbit: self.bulk_bits / 1e6 / minute_s,
+            },
+            false_down_examples: self.false_downs.examples,
+            sim: None,
+            run: None,
+            series,
+        };
+        let findings = Findings {
+            loops: [self.revisits, self.table_loops],
+            flaps: [flaps, wire_flaps],
+            slow_repairs: [never_converged, repairs.too_slow, self.unrouted],
+            early_transit: self.early_transit,
+            slow_flows: slow_flows.beside_room,
+            steady_periods: timeline.steady_starts().len(),
+            restarts: self.round_trips.restarts,
+            flows_judged: slow_flows.judged,
+            unchanged_for: scenario.duration - timeline.last_change(),
+        };
+        report.promises = verdict::promises(&report, findings);
+        report
+    }
+}
+
+/// Counts by second as a series of rates, each divided by `shared_by`.
+fn rates(timeline: &Timeline, by_second: &[u64], shared_by: f64) -> Vec<f32> {
+    let rate = |(index, step): (usize, &[u64])| {
+        let rate = step.iter().sum::<u64>() as f64 / shared_by / to_seconds(timeline.step_len(index));
+        (rate * 10.0).round() as f32 / 10.0
+    };
+    by_second.chunks((timeline.step() / SECOND) as usize).enumerate().map(rate).collect()
 }

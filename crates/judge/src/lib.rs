@@ -6,9 +6,23 @@
 //! Times count from the scenario's time 0; what lies past its end is left out of rates and delays. Unless a
 //! method says otherwise, observations may come in any order, though roughly by time is fastest.
 
+mod delivery;
+mod distances;
+mod flaps;
+mod ideal;
 mod judge;
+mod load;
+mod locality;
 mod observation;
+mod outage;
 pub mod report;
+mod restart;
+mod summary;
+mod tables;
+mod tally;
+mod timeline;
+mod track;
+mod verdict;
 
 pub use judge::Judge;
 pub use observation::*;

@@ -1,0 +1,134 @@
+//! Repair: blames each dark spell on an event, and measures how long each flow waited.
+
+use std::collections::BTreeMap;
+
+use neap_scenario::{Action, Flow, FlowIx, Nanos, to_seconds};
+
+use crate::delivery::Losses;
+use crate::report::{Fault, Outages, Waits};
+use crate::tally::{Tally, flow_name};
+use crate::timeline::{SETTLING, Timeline};
+use crate::track::{AFTERMATH, Spell, Track};
+
+/// Why a flow had to wait.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Cause {
+    /// An event hit it, and left its ends connected.
+    Fault,
+    /// An event connected its ends again.
+    Rejoin,
+    Unexplained,
+}
+
+/// One flow's waits: for each cause and its time, when the flow had a working path for good.
+type FlowWaits = BTreeMap<(Cause, Nanos), Nanos>;
+
+pub struct Repairs {
+    pub outages: Outages,
+    pub rejoins: Waits,
+    pub strays: Waits,
+    pub too_slow: Tally,
+}
+
+/// The time of the event that a spell follows.
+fn trigger(timeline: &Timeline, track: &Track, spell: &Spell) -> Option<Nanos> {
+    let (before, after) = timeline.instants.split_at(timeline.phase(spell.from));
+    let last = before.last().copied();
+    // A packet can also be lost to an event that comes after it was sent.
+    let mut in_flight = after.iter().copied().take_while(|&at| at <= spell.struck_by);
+    let on_path = |at: &Nanos| track.crossed.contains(at);
+    match last.filter(|at| spell.from - at <= AFTERMATH) {
+        Some(recent) if on_path(&recent) => last,
+        Some(_) => in_flight.find(on_path).or(last),
+        None => in_flight.clone().find(on_path).or(in_flight.next()).or(last),
+    }
+}
+
+fn waits_of(timeline: &Timeline, flow: &Flow, track: &Track) -> FlowWaits {
+    let connected = |at| timeline.connected(flow.from, flow.to, at);
+    let hits = track.crossed.iter().filter(|&&at| flow.runs_at(at) && connected(at));
+    let mut waits: FlowWaits = hits.map(|&at| ((Cause::Fault, at), at)).collect();
+    for spell in &track.spells {
+        let trigger = trigger(timeline, track, spell).filter(|&at| at >= flow.start);
+        let from = spell.from.max(trigger.unwrap_or(flow.start));
+        let until = spell.until.min(flow.stop).min(timeline.scenario.duration);
+        for part in timeline.connected_parts(flow.from, flow.to, from..until) {
+            let blamed = trigger
+                .map(|at| (if connected(at.saturating_sub(1)) { Cause::Fault } else { Cause::Rejoin }, at));
+            let key = match blamed {
+                _ if part.start > from => (Cause::Rejoin, part.start),
+                Some(key) if from - key.1 <= SETTLING || waits.contains_key(&(Cause::Fault, key.1)) => key,
+                _ => (Cause::Unexplained, from),
+            };
+            let lit = waits.entry(key).or_default();
+            *lit = part.end.max(*lit);
+        }
+    }
+    waits
+}
+
+fn summarise(mut waits: Vec<Nanos>) -> Waits {
+    waits.sort_unstable();
+    let rank = |percent: usize| (waits.len() * percent).div_ceil(100).checked_sub(1);
+    let [p50, p99, max] = [50, 99, 100].map(|percent| rank(percent).map_or(0.0, |at| to_seconds(waits[at])));
+    Waits { count: waits.len(), p50, p99, max }
+}
+
+fn too_slow_example(timeline: &Timeline, flow: FlowIx, cause: Cause, wait: Nanos) -> String {
+    let why = match cause {
+        Cause::Fault => "was hit",
+        Cause::Rejoin => "had its ends connected again",
+        Cause::Unexplained => "went dark with no event to blame",
+    };
+    format!(
+        "{} {why}, and waited {:.3} s for a lasting path",
+        flow_name(timeline.scenario, flow),
+        to_seconds(wait)
+    )
+}
+
+/// `None` for an instant at which nothing failed and no flow went dark.
+fn fault(timeline: &Timeline, losses: &Losses, at: Nanos, waits: Vec<Nanos>) -> Option<Fault> {
+    let actions: Vec<_> = timeline.actions(at, at).collect();
+    let fails = |action: &&Action| {
+        matches!(
+            action,
+            Action::Cut { .. } | Action::Kill { .. } | Action::Stop { .. } | Action::Pause { .. }
+        )
+    };
+    if waits.is_empty() && !actions.iter().any(fails) {
+        return None;
+    }
+    let mut what = timeline.scenario.describe(actions[0]);
+    if actions.len() > 1 {
+        what += &format!(" and {} more", actions.len() - 1);
+    }
+    let calm_after_s = losses.calm_after_s(at..timeline.next_change(at));
+    Some(Fault { at_s: to_seconds(at), what, outage: summarise(waits), calm_after_s })
+}
+
+pub fn assess(timeline: &Timeline, tracks: &[Track], losses: &Losses) -> Repairs {
+    let mut by_instant = vec![Vec::new(); timeline.instants.len()];
+    let (mut rejoins, mut strays) = (Vec::new(), Vec::new());
+    let (mut dark_at_end, mut too_slow) = (0, Tally::default());
+    for (index, (flow, track)) in timeline.scenario.flows.iter().zip(tracks).enumerate() {
+        let waits = waits_of(timeline, flow, track);
+        dark_at_end += usize::from(waits.values().any(|&lit| lit == timeline.scenario.duration));
+        for ((cause, at), lit) in waits {
+            let wait = lit - at;
+            match cause {
+                Cause::Fault => by_instant[timeline.phase(at) - 1].push(wait),
+                Cause::Rejoin => rejoins.push(wait),
+                Cause::Unexplained => strays.push(wait),
+            }
+            if wait > SETTLING {
+                too_slow.add(at, || too_slow_example(timeline, index, cause, wait));
+            }
+        }
+    }
+    let all = summarise(by_instant.concat());
+    let instants = timeline.instants.iter().zip(by_instant);
+    let faults = instants.filter_map(|(&at, waits)| fault(timeline, losses, at, waits)).collect();
+    let outages = Outages { all, dark_at_end, faults };
+    Repairs { outages, rejoins: summarise(rejoins), strays: summarise(strays), too_slow }
+}

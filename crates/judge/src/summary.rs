@@ -1,0 +1,113 @@
+//! A report in a few lines, for a person.
+
+use std::fmt;
+
+use crate::report::{Promise, Report, Waits};
+use crate::{Mode, Verdict};
+
+/// With more faults than this, only the worst are listed.
+const FAULTS_SHOWN: usize = 8;
+
+impl Promise {
+    /// The name as it stands in a sentence.
+    pub fn title(&self) -> String {
+        self.name.replace('_', " ")
+    }
+}
+
+impl fmt::Display for Verdict {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        f.pad(match self {
+            Verdict::Kept => "kept",
+            Verdict::Broken => "BROKEN",
+            Verdict::Untested => "untested",
+        })
+    }
+}
+
+impl fmt::Display for Waits {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        match self {
+            Waits { count: 0, .. } => write!(f, "no flows"),
+            Waits { count, p50, p99, max } => {
+                write!(f, "p50 {p50:.3} s, p99 {p99:.3} s, max {max:.3} s over {count} flows")
+            }
+        }
+    }
+}
+
+impl Report {
+    /// What was run, in one line.
+    pub fn title(&self) -> String {
+        let mode = if self.mode == Mode::Sim { "simulated" } else { "real daemons" };
+        let scale = if self.scale == 1.0 { String::new() } else { format!(", scale {}", self.scale) };
+        format!("{} under {} ({mode}{scale})", self.scenario, self.subject)
+    }
+
+    /// The main figures, each with a label. Every report has the same labels.
+    pub fn figures(&self) -> Vec<(&'static str, String)> {
+        let after = |seconds: Option<f64>| seconds.map_or("never".into(), |s| format!("after {s:.1} s"));
+        let seen = |count: Option<u64>| count.map_or("not visible".into(), |count| count.to_string());
+        let (last, excess) = (&self.last_minute, &self.last_minute.excess_ms);
+        let size = format!("{} nodes, {} tunnels, {} flows", self.nodes, self.tunnels, self.flows);
+        let control = [last.control_bytes, self.peak_control_bytes].map(|bytes| bytes / 1e3);
+        vec![
+            ("network", format!("{size}, {} s, seed {}", self.duration_s, self.seed)),
+            ("converged", after(self.converged_s)),
+            ("calm", after(self.calm_after_s)),
+            ("outage", self.outage_s.all.to_string()),
+            ("rejoin", self.rejoin_s.to_string()),
+            ("lost in all", format!("{:.4} Gbit", self.lost_gbit)),
+            ("guard drops", seen(self.guard_drops)),
+            ("false downs", seen(self.false_downs)),
+            (
+                "control per node",
+                format!("{:.2} kB/s in the last minute, at most {:.1} kB/s", control[0], control[1]),
+            ),
+            ("last minute: loss", format!("{:.4}%", last.loss * 100.0)),
+            (
+                "last minute: excess",
+                format!("p50 {:.2} ms, p99 {:.2} ms, max {:.2} ms", excess.p50, excess.p99, excess.max),
+            ),
+            ("last minute: moves", last.moves.to_string()),
+            ("last minute: bulk", format!("{:.1} Mbit/s", last.bulk_mbit)),
+        ]
+    }
+
+    pub fn conclusion(&self) -> String {
+        match self.exit_code() {
+            0 => "No promise was broken.".into(),
+            1 => format!("Broken: {}.", self.broken().join(", ").replace('_', " ")),
+            _ => format!("The run is invalid: {}.", self.invalid.join("; ")),
+        }
+    }
+}
+
+impl fmt::Display for Report {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        writeln!(f, "{}\n", self.title().replace(char::is_control, " "))?;
+        for (label, value) in self.figures() {
+            writeln!(f, "  {label:<21}{value}")?;
+        }
+        let mut faults: Vec<_> = self.outage_s.faults.iter().collect();
+        faults.sort_by(|x, y| y.outage.max.total_cmp(&x.outage.max));
+        if faults.len() > FAULTS_SHOWN {
+            writeln!(f, "\n  The worst of {} faults:", faults.len())?;
+        } else if !faults.is_empty() {
+            writeln!(f)?;
+        }
+        faults.truncate(FAULTS_SHOWN);
+        faults.sort_by(|x, y| x.at_s.total_cmp(&y.at_s));
+        for fault in faults {
+            writeln!(f, "  at {:.1} s {}: outage of {}", fault.at_s, fault.what, fault.outage)?;
+        }
+        writeln!(f)?;
+        for promise in &self.promises {
+            writeln!(f, "  {:<18}{:<10}{}", promise.title(), promise.verdict, promise.evidence)?;
+            for example in &promise.examples {
+                writeln!(f, "      {example}")?;
+            }
+        }
+        write!(f, "\n{}", self.conclusion())
+    }
+}
