@@ -1,0 +1,313 @@
+//! Flows as fluid rates along the paths that the forwarding tables give them.
+//!
+//! A flow's path is found again only when something on it changes, and its rates only when a tunnel on it
+//! passes a different share. A change takes effect along the whole path at once.
+
+use neap_core::{Bucket, Verdict};
+use neap_scenario::{DirIx, FlowIx, Nanos, NodeIx, Scenario};
+use rand::{Rng, RngExt};
+use rustc_hash::FxHashMap;
+use smallvec::SmallVec;
+
+use crate::counts::Ramp;
+use crate::node::Node;
+use crate::wire::{Shares, Wire};
+use crate::{MAX_HOPS, node_id};
+
+/// A tunnel's flows follow its shares when the part that it loses has moved by this much of itself.
+const SHARE_TOLERANCE: f64 = 0.002;
+
+pub struct Fluid {
+    pub flows: Vec<Flow>,
+    loads: Vec<Load>,
+    crossings: Vec<Crossing>,
+    /// For a node and a destination, every flow that has come that way.
+    crossings_at: FxHashMap<(u32, u32), SmallVec<[u32; 4]>>,
+    /// For each node, the flows that start there.
+    sourced: Vec<Vec<u32>>,
+    /// Flows whose path may have changed.
+    pub to_route: WorkList,
+    to_rate: WorkList,
+    /// Directions whose load or state has changed.
+    pub changed_dirs: WorkList,
+}
+
+pub struct Flow {
+    pub bucket: Bucket,
+    dest: u32,
+    pub running: bool,
+    /// Whether the path reaches the destination.
+    pub lit: bool,
+    pub hops: Vec<Hop>,
+    pub sent: Ramp,
+    pub delivered: Ramp,
+}
+
+/// A node that holds the flow's packets and is not their destination.
+#[derive(Clone, Copy)]
+pub struct Hop {
+    pub node: u32,
+    /// Where the node sends them, unless it drops them.
+    pub dir: Option<u32>,
+    crossing: u32,
+    pub bps: u64,
+}
+
+/// What one node has seen of one flow. It outlives the flow's passage, as a counter does.
+struct Crossing {
+    flow: u32,
+    routed: Ramp,
+}
+
+/// The flows on one direction. Rates are whole numbers, so that adding and removing them leaves no residue.
+struct Load {
+    bps: u64,
+    shares: Shares,
+    flows: Vec<u32>,
+}
+
+/// A set of small numbers that remembers the order in which they came.
+pub struct WorkList {
+    listed: Vec<bool>,
+    items: Vec<u32>,
+}
+
+impl WorkList {
+    pub fn new(size: usize) -> Self {
+        Self { listed: vec![false; size], items: Vec::new() }
+    }
+
+    pub fn add(&mut self, item: u32) {
+        if !std::mem::replace(&mut self.listed[item as usize], true) {
+            self.items.push(item);
+        }
+    }
+
+    pub fn pop(&mut self) -> Option<usize> {
+        let item = self.items.pop()? as usize;
+        self.listed[item] = false;
+        Some(item)
+    }
+
+    fn add_all(&mut self, items: &[u32]) {
+        items.iter().for_each(|&item| self.add(item));
+    }
+}
+
+impl Fluid {
+    pub fn new(scenario: &Scenario, rng: &mut impl Rng) -> Self {
+        let mut sourced = vec![Vec::new(); scenario.nodes.len()];
+        let mut flows = Vec::new();
+        for (index, flow) in scenario.flows.iter().enumerate() {
+            sourced[flow.from].push(index as u32);
+            flows.push(Flow {
+                bucket: Bucket::from_hash(rng.random()),
+                dest: flow.to as u32,
+                running: false,
+                lit: false,
+                hops: Vec::new(),
+                sent: Ramp::default(),
+                delivered: Ramp::default(),
+            });
+        }
+        let idle = || Load { bps: 0, shares: Shares { kept: 0.0, onward: 0.0 }, flows: Vec::new() };
+        Self {
+            to_route: WorkList::new(flows.len()),
+            to_rate: WorkList::new(flows.len()),
+            changed_dirs: WorkList::new(scenario.dirs()),
+            flows,
+            loads: (0..scenario.dirs()).map(|_| idle()).collect(),
+            crossings: Vec::new(),
+            crossings_at: FxHashMap::default(),
+            sourced,
+        }
+    }
+
+    pub fn load_bps(&self, dir: DirIx) -> f64 {
+        self.loads[dir].bps as f64
+    }
+
+    pub fn flows_on(&self, dir: DirIx) -> &[u32] {
+        &self.loads[dir].flows
+    }
+
+    /// What the node has routed towards `dest`, flow by flow.
+    pub fn routed(&self, node: NodeIx, dest: NodeIx) -> impl Iterator<Item = (Bucket, Ramp)> {
+        self.crossings_at.get(&(node as u32, dest as u32)).into_iter().flatten().map(|&crossing| {
+            let Crossing { flow, routed } = self.crossings[crossing as usize];
+            (self.flows[flow as usize].bucket, routed)
+        })
+    }
+
+    pub fn set_running(&mut self, flow: FlowIx, running: bool) {
+        self.flows[flow].running = running;
+        self.to_route.add(flow as u32);
+    }
+
+    pub fn set_rate(&mut self, now: Nanos, flow: FlowIx, bps: f64) {
+        self.flows[flow].sent.set_rate(now, bps);
+        self.to_rate.add(flow as u32);
+    }
+
+    /// The node now sends each bucket for `dest` over `dir_of(bucket)`. Returns whether any traffic moves.
+    pub fn route_changed(
+        &mut self,
+        node: NodeIx,
+        dest: NodeIx,
+        dir_of: impl Fn(Bucket) -> Option<u32>,
+    ) -> bool {
+        let mut moved = false;
+        for &crossing in self.crossings_at.get(&(node as u32, dest as u32)).into_iter().flatten() {
+            let index = self.crossings[crossing as usize].flow;
+            let flow = &self.flows[index as usize];
+            let Some(hop) = flow.hops.iter().find(|hop| hop.crossing == crossing) else { continue };
+            if hop.dir != dir_of(flow.bucket) {
+                moved |= hop.bps > 0;
+                self.to_route.add(index);
+            }
+        }
+        moved
+    }
+
+    /// The node has started or stopped forwarding, or its ports have changed.
+    pub fn node_changed(&mut self, scenario: &Scenario, node: NodeIx) {
+        self.to_route.add_all(&self.sourced[node]);
+        for &(_, dir) in &scenario.nodes[node].links {
+            self.to_route.add_all(&self.loads[dir ^ 1].flows);
+        }
+    }
+
+    /// The direction has begun or ceased to carry data, or its underlay has changed.
+    pub fn wire_changed(&mut self, now: Nanos, dir: DirIx, wire: &Wire) {
+        self.to_route.add_all(&self.loads[dir].flows);
+        self.loads[dir].shares = wire.shares(now);
+        self.changed_dirs.add(dir as u32);
+    }
+
+    /// Thins the direction's flows anew if its queue now treats them differently.
+    pub fn follow_shares(&mut self, dir: DirIx, new: Shares) {
+        let load = &mut self.loads[dir];
+        let differs = |old: f64, new: f64| (old - new).abs() > SHARE_TOLERANCE * (1.0 - old.max(new));
+        if differs(load.shares.kept, new.kept) || differs(load.shares.onward, new.onward) {
+            load.shares = new;
+            self.to_rate.add_all(&load.flows);
+        }
+    }
+
+    /// Follows the tables from the flow's source. Returns whether its path changed.
+    pub fn route(
+        &mut self,
+        now: Nanos,
+        index: FlowIx,
+        source: NodeIx,
+        nodes: &[Node],
+        wires: &[Wire],
+    ) -> bool {
+        let Flow { bucket, dest, running, .. } = self.flows[index];
+        let (mut at, mut length, mut changed, mut lit) = (source as u32, 0, false, false);
+        while running && nodes[at as usize].is_running() {
+            let node = &nodes[at as usize];
+            let trail = self.flows[index].hops[..length].iter().map(|hop| node_id(hop.node as NodeIx));
+            let link = match node.table().map(|table| table.forward(node_id(dest as NodeIx), bucket, trail)) {
+                Some(Verdict::Deliver) => {
+                    lit = true;
+                    break;
+                }
+                Some(Verdict::Send { link, .. }) if length < MAX_HOPS => Some(node.links[link.index()]),
+                _ => None,
+            };
+            let dir = link.map(|link| link.dir);
+            if self.flows[index].hops.get(length).is_none_or(|hop| hop.dir != dir) {
+                self.truncate(now, index, length);
+                self.extend(index, at, dir);
+                changed = true;
+            }
+            length += 1;
+            match link {
+                Some(link) if wires[link.dir as usize].carries_data() => at = link.far_node,
+                _ => break,
+            }
+        }
+        changed |= self.flows[index].hops.len() != length || self.flows[index].lit != lit;
+        self.truncate(now, index, length);
+        self.flows[index].lit = lit;
+        self.to_rate.add(index as u32);
+        changed
+    }
+
+    /// Brings the rate on every hop up to date.
+    pub fn rate_flows(&mut self, now: Nanos) {
+        while let Some(index) = self.to_rate.pop() {
+            let sent_bps = self.flows[index].sent.bps;
+            let (mut onward_bps, mut kept) = (sent_bps, f64::from(self.flows[index].lit));
+            for hop in 0..self.flows[index].hops.len() {
+                let Some(dir) = self.flows[index].hops[hop].dir else { break };
+                self.set_hop_rate(now, index, hop, onward_bps.round() as u64);
+                let shares = self.loads[dir as usize].shares;
+                onward_bps *= shares.onward;
+                kept *= shares.kept;
+            }
+            self.flows[index].delivered.set_rate(now, sent_bps * kept);
+        }
+    }
+
+    /// A new process counts from zero.
+    pub fn forget_counts(&mut self, node: NodeIx) {
+        for dest in 0..self.sourced.len() as u32 {
+            for &crossing in self.crossings_at.get(&(node as u32, dest)).into_iter().flatten() {
+                self.crossings[crossing as usize].routed = Ramp::default();
+            }
+        }
+    }
+
+    fn set_hop_rate(&mut self, now: Nanos, flow: FlowIx, hop: usize, bps: u64) {
+        let hop = &mut self.flows[flow].hops[hop];
+        if let Some(dir) = hop.dir.filter(|_| hop.bps != bps) {
+            let load = &mut self.loads[dir as usize];
+            load.bps = load.bps - hop.bps + bps;
+            hop.bps = bps;
+            self.crossings[hop.crossing as usize].routed.set_rate(now, bps as f64);
+            self.changed_dirs.add(dir);
+        }
+    }
+
+    fn truncate(&mut self, now: Nanos, flow: FlowIx, length: usize) {
+        for hop in length..self.flows[flow].hops.len() {
+            self.set_hop_rate(now, flow, hop, 0);
+            if let Some(dir) = self.flows[flow].hops[hop].dir {
+                let flows = &mut self.loads[dir as usize].flows;
+                let place = flows.iter().position(|&other| other as FlowIx == flow);
+                flows.swap_remove(place.expect("a hop is listed on its direction"));
+            }
+        }
+        self.flows[flow].hops.truncate(length);
+    }
+
+    fn extend(&mut self, index: FlowIx, node: u32, dir: Option<u32>) {
+        let flow = index as u32;
+        let known = self.crossings_at.entry((node, self.flows[index].dest)).or_default();
+        let found = known.iter().copied().find(|&crossing| self.crossings[crossing as usize].flow == flow);
+        let crossing = found.unwrap_or_else(|| {
+            known.push(self.crossings.len() as u32);
+            self.crossings.push(Crossing { flow, routed: Ramp::default() });
+            self.crossings.len() as u32 - 1
+        });
+        if let Some(dir) = dir {
+            self.loads[dir as usize].flows.push(flow);
+        }
+        self.flows[index].hops.push(Hop { node, dir, crossing, bps: 0 });
+    }
+}
+
+impl Flow {
+    /// The directions that the flow enters.
+    pub fn dirs(&self) -> impl Iterator<Item = DirIx> {
+        self.hops.iter().filter_map(|hop| Some(hop.dir? as DirIx))
+    }
+
+    /// Its nodes from source to destination, unless it is dark.
+    pub fn path(&self) -> Option<SmallVec<[NodeIx; 16]>> {
+        let nodes = self.hops.iter().map(|hop| hop.node).chain([self.dest]);
+        self.lit.then(|| nodes.map(|node| node as NodeIx).collect())
+    }
+}

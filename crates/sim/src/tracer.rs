@@ -1,0 +1,161 @@
+//! Single packets that really travel, hop by hop, through tables that change under them.
+//!
+//! A fluid cannot revisit a node; only a packet in flight can. Tracers take each tunnel's present delay, but add
+//! no load and are spared random loss, so that as many as possible finish their journey. Every flow sends a few,
+//! and a flow that is about to be hit by an event, or has just changed its path, sends many.
+
+use std::collections::VecDeque;
+
+use neap_core::{EpochTag, LinkId, Verdict};
+use neap_judge::{Fate, Packet};
+use neap_scenario::{FlowIx, MILLISECOND, Nanos, NodeIx, SECOND};
+use rand::RngExt;
+
+use crate::agenda::Task;
+use crate::world::{TICK, World};
+use crate::{MAX_HOPS, PACKET_BYTES, node_id};
+
+/// Every flow sends one tracer in this time, unless there are more flows than the budget allows.
+const ROUTINE_GAP: Nanos = SECOND / 2;
+const ROUTINE_PER_TICK: usize = 20;
+/// A flow of interest sends one in every tick for this long, within a budget of its own.
+const INTEREST_LASTS: Nanos = 1_500 * MILLISECOND;
+const INTERESTING_PER_TICK: usize = 60;
+/// How long before an event its flows become of interest, so that tracers are in flight when it comes.
+pub const LEAD: Nanos = 500 * MILLISECOND;
+/// How many tracers a paused node's sockets hold.
+const HELD_IN_PAUSE: usize = 256;
+
+#[derive(Default)]
+struct Tracer {
+    flow: FlowIx,
+    sent: Nanos,
+    last_seen: Nanos,
+    /// The nodes that it has reached, and the one that it is bound for.
+    nodes: Vec<NodeIx>,
+    /// The link on which it reaches the last node, and the tag that it bears.
+    entry: Option<(LinkId, EpochTag)>,
+}
+
+pub struct Tracers {
+    slots: Vec<Tracer>,
+    free: Vec<u32>,
+    next_routine: usize,
+    routine_credit: f64,
+    interesting: VecDeque<u32>,
+    /// Zero for a flow that is not in `interesting`.
+    interest_ends: Vec<Nanos>,
+}
+
+impl Tracers {
+    pub fn new(flows: usize) -> Self {
+        Self {
+            slots: Vec::new(),
+            free: Vec::new(),
+            next_routine: 0,
+            routine_credit: 0.0,
+            interesting: VecDeque::new(),
+            interest_ends: vec![0; flows],
+        }
+    }
+
+    pub fn take_interest(&mut self, now: Nanos, flow: u32) {
+        if std::mem::replace(&mut self.interest_ends[flow as usize], now + INTEREST_LASTS) == 0 {
+            self.interesting.push_front(flow);
+        }
+    }
+}
+
+impl World<'_, '_> {
+    /// Sends the coming tick's tracers.
+    pub fn launch_tracers(&mut self) {
+        let flows = self.scenario.flows.len();
+        let tracers = &mut self.tracers;
+        tracers.routine_credit +=
+            (flows as f64 * TICK as f64 / ROUTINE_GAP as f64).min(ROUTINE_PER_TICK as f64);
+        while self.tracers.routine_credit >= 1.0 {
+            self.tracers.routine_credit -= 1.0;
+            self.tracers.next_routine = (self.tracers.next_routine + 1) % flows;
+            self.launch(self.tracers.next_routine);
+        }
+        for _ in 0..self.tracers.interesting.len().min(INTERESTING_PER_TICK) {
+            let Some(flow) = self.tracers.interesting.pop_front() else { break };
+            self.launch(flow as FlowIx);
+            let ends = &mut self.tracers.interest_ends[flow as usize];
+            if *ends > self.now {
+                self.tracers.interesting.push_back(flow);
+            } else {
+                *ends = 0;
+            }
+        }
+    }
+
+    fn launch(&mut self, flow: FlowIx) {
+        let (source, sent) =
+            (self.scenario.flows[flow].from, self.now + self.tracer_rng.random_range(0..TICK));
+        if !self.scenario.flows[flow].runs_at(sent - self.zero) || !self.nodes[source].is_running() {
+            return;
+        }
+        let slot = self.tracers.free.pop().unwrap_or_else(|| {
+            self.tracers.slots.push(Tracer::default());
+            self.tracers.slots.len() as u32 - 1
+        });
+        let tracer = &mut self.tracers.slots[slot as usize];
+        (tracer.flow, tracer.sent, tracer.entry) = (flow, sent, None);
+        tracer.nodes.clear();
+        tracer.nodes.push(source);
+        self.agenda.add(sent, Task::Tracer(slot));
+    }
+
+    /// The tracer is at its next node, or that node has woken from a pause with the tracer in its socket.
+    pub fn move_tracer(&mut self, slot: u32) {
+        let (now, time) = (self.now, self.time());
+        let tracer = &mut self.tracers.slots[slot as usize];
+        tracer.last_seen = now;
+        let (&at, trail) = tracer.nodes.split_last().expect("a tracer starts at its source");
+        let node = &mut self.nodes[at];
+        if node.paused && node.held_tracers.len() < HELD_IN_PAUSE {
+            return node.held_tracers.push(slot);
+        }
+        let admitted =
+            |table: &&neap_core::Table| tracer.entry.is_none_or(|(link, tag)| table.admits(link, tag));
+        let Some(table) = node.table().filter(|_| !node.paused).filter(admitted) else {
+            return self.end_tracer(slot, Fate::Lost);
+        };
+        let (dest, bucket) = (self.scenario.flows[tracer.flow].to, self.fluid.flows[tracer.flow].bucket);
+        let (link, tag) = match table.forward(node_id(dest), bucket, trail.iter().map(|&node| node_id(node)))
+        {
+            Verdict::Deliver => return self.end_tracer(slot, Fate::Delivered),
+            Verdict::Send { link, tag } if trail.len() < MAX_HOPS => (node.links[link.index()], tag),
+            verdict => {
+                self.judge.guard_drops(u64::from(verdict == Verdict::Revisit));
+                return self.end_tracer(slot, Fate::Lost);
+            }
+        };
+        if !trail.is_empty() && node.life > 1 {
+            self.judge.relayed(link.dir as usize, time);
+        }
+        if !trail.is_empty() && node.gate.is_some() {
+            self.judge.announced_early(at, time);
+        }
+        let wire = &self.wires[link.dir as usize];
+        if !wire.is_whole() {
+            return self.end_tracer(slot, Fate::Lost);
+        }
+        tracer.nodes.push(link.far_node as NodeIx);
+        tracer.entry = Some((LinkId(link.far_link), tag));
+        self.agenda.add(now + wire.pipe().mean_delay(now, PACKET_BYTES), Task::Tracer(slot));
+    }
+
+    pub fn end_tracer(&mut self, slot: u32, fate: Fate) {
+        let Tracer { flow, sent, last_seen, ref nodes, .. } = self.tracers.slots[slot as usize];
+        self.judge.packet(Packet {
+            flow,
+            sent: sent - self.zero,
+            last_seen: last_seen - self.zero,
+            nodes,
+            fate,
+        });
+        self.tracers.free.push(slot);
+    }
+}
