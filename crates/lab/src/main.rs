@@ -1,1 +1,34 @@
-fn main() {}
+//! `neap-lab`: runs scenarios in the simulator or on real daemons, makes scenarios, and draws reports.
+
+mod generate;
+mod page;
+#[allow(dead_code)]
+mod trial;
+
+use std::process::ExitCode;
+
+use clap::Parser;
+
+/// Tests routing on a scenario: a network, its traffic and its faults.
+///
+/// Exits with 0 if every promise held, 1 if one broke, and 2 if the input is bad or the run is invalid.
+#[derive(Parser)]
+#[command(name = "neap-lab", version)]
+enum Command {
+    /// Write a new scenario
+    #[command(subcommand)]
+    Generate(generate::Args),
+    /// Draw one report, or several side by side, as an HTML page or an SVG picture
+    Page(page::Args),
+}
+
+fn main() -> ExitCode {
+    let outcome = match Command::parse() {
+        Command::Generate(args) => generate::generate(args).map(|()| ExitCode::SUCCESS),
+        Command::Page(args) => page::write(&args).map(|()| ExitCode::SUCCESS),
+    };
+    outcome.unwrap_or_else(|error| {
+        eprintln!("neap-lab: {error:#}");
+        ExitCode::from(2)
+    })
+}

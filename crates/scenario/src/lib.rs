@@ -5,6 +5,7 @@
 //! over one direction of a tunnel.
 
 pub mod file;
+pub mod generate;
 mod model;
 mod network;
 mod pipe;

@@ -1,0 +1,84 @@
+//! `neap-lab generate`: the command line of the scenario generators.
+
+use std::io::{self, Write};
+use std::path::PathBuf;
+
+use anyhow::Result;
+use neap_scenario::generate::{Herd, Provider};
+
+use crate::trial::write_file;
+
+#[derive(clap::Subcommand)]
+pub enum Args {
+    /// Sites around the world, with mostly regional traffic and optional faults
+    Provider {
+        #[arg(long, default_value_t = 30)]
+        nodes: usize,
+        /// [default: one for 15 nodes, or more in a small network]
+        #[arg(long)]
+        sites: Option<usize>,
+        /// [default: up to 8 for each node]
+        #[arg(long)]
+        tunnels: Option<usize>,
+        /// [default: 40 for each node]
+        #[arg(long)]
+        flows: Option<usize>,
+        /// How full the busiest tunnel would be with every flow on its fastest path; over 1, some must spill
+        #[arg(long, default_value_t = 0.3)]
+        load: f64,
+        /// Faults of each kind in turn, one every 40 s, each undone after 20 s
+        #[arg(long, default_value_t = 0)]
+        faults: usize,
+        /// Short, overlapping faults: about this many a second
+        #[arg(long, default_value_t = 0.0, value_name = "PER_S")]
+        churn: f64,
+        #[command(flatten)]
+        output: Output,
+    },
+    /// Many senders that lose one wide tunnel at 30 s, and must spread over narrow ones
+    Herd {
+        #[arg(long, default_value_t = 100)]
+        senders: usize,
+        /// The narrow tunnels, of 1 Gbit/s each
+        #[arg(long, default_value_t = 5)]
+        roads: usize,
+        #[arg(long, default_value_t = 1000)]
+        flows: usize,
+        /// All the traffic, as a share of what the narrow tunnels can carry together
+        #[arg(long, default_value_t = 0.6)]
+        load: f64,
+        #[command(flatten)]
+        output: Output,
+    },
+}
+
+#[derive(clap::Args)]
+pub struct Output {
+    /// The scenario's length in seconds
+    #[arg(long, default_value_t = 300.0, value_name = "S")]
+    duration: f64,
+    #[arg(long, default_value_t = 1)]
+    seed: u64,
+    /// Write the scenario here instead of to standard output
+    #[arg(long, value_name = "FILE")]
+    out: Option<PathBuf>,
+}
+
+pub fn generate(args: Args) -> Result<()> {
+    let (Args::Provider { output, .. } | Args::Herd { output, .. }) = &args;
+    let (seed, duration_s) = (output.seed, output.duration);
+    let file = match args {
+        Args::Provider { nodes, sites, tunnels, flows, load, faults, churn, .. } => {
+            Provider { seed, duration_s, nodes, sites, tunnels, flows, load, faults, churn }.generate()?
+        }
+        Args::Herd { senders, roads, flows, load, .. } => {
+            Herd { seed, duration_s, senders, roads, flows, load }.generate()?
+        }
+    };
+    // Options that are each in range can still add up to a scenario that is past a limit.
+    file.resolve()?;
+    match &output.out {
+        Some(path) => write_file(path, &file.to_json()),
+        None => Ok(io::stdout().write_all(file.to_json().as_bytes())?),
+    }
+}

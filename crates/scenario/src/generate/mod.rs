@@ -1,0 +1,49 @@
+//! Makes scenarios from a few numbers and a seed. The same numbers always give the same file.
+
+mod faults;
+mod herd;
+mod provider;
+
+pub use herd::Herd;
+pub use provider::Provider;
+
+use crate::Error;
+use crate::file::{EventEntry, FlowEntry, NodeEntry, TunnelEntry, Verb};
+
+/// Rounds to four significant digits, which keeps files short.
+fn tidy(value: f64) -> f64 {
+    format!("{value:.3e}").parse().expect("a formatted number parses")
+}
+
+fn option_within<T>(option: &str, value: T, least: T, most: T) -> Result<T, Error>
+where
+    T: PartialOrd + std::fmt::Display,
+{
+    if value >= least && value <= most {
+        return Ok(value);
+    }
+    Err(Error::new(format!("--{option}"), format!("{value} is out of range; use {least} to {most}")))
+}
+
+fn node(site: &str, name: &str) -> NodeEntry {
+    NodeEntry { name: format!("{site}-{name}"), site: site.into(), clock_drift_ppm: None }
+}
+
+/// Jitter grows with distance, as it does with the number of routers crossed.
+fn tunnel(a: &NodeEntry, b: &NodeEntry, delay_ms: f64, rate_mbit: f64) -> TunnelEntry {
+    let (a, b, jitter_ms) = (a.name.clone(), b.name.clone(), Some(tidy(0.02 + delay_ms / 200.0)));
+    TunnelEntry { a, b, delay_ms: tidy(delay_ms), rate_mbit, jitter_ms, ..TunnelEntry::default() }
+}
+
+fn flow(from: &NodeEntry, to: &NodeEntry, rate_mbit: f64) -> FlowEntry {
+    FlowEntry {
+        from: from.name.clone(),
+        to: to.name.clone(),
+        rate_mbit: tidy(rate_mbit),
+        ..FlowEntry::default()
+    }
+}
+
+fn on_tunnel(at_s: f64, verb: Verb, tunnel: &TunnelEntry) -> EventEntry {
+    EventEntry { at_s, verb, a: Some(tunnel.a.clone()), b: Some(tunnel.b.clone()), ..EventEntry::default() }
+}
