@@ -1,0 +1,80 @@
+//! A seeded search for broken promises.
+//!
+//! Each seed stands for one scenario: a small random network, its traffic, a spell of overlapping faults, and
+//! then enough quiet time for every promise to be judged.
+
+mod network;
+mod schedule;
+
+use std::ops::Range;
+use std::panic::catch_unwind;
+
+use neap_judge::{Report, Verdict};
+use neap_scenario::file::ScenarioFile;
+use rand::seq::IndexedRandom;
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+use rayon::prelude::*;
+
+use crate::{Options, simulate};
+
+/// The quiet time after the last fault. Locality is a promise only after 120 s of it.
+const QUIET_S: f64 = 125.0;
+
+/// The scenario that a seed stands for.
+pub fn scenario(seed: u64) -> ScenarioFile {
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let mut file = ScenarioFile { name: format!("search-{seed}"), seed, ..network::draw(&mut rng) };
+    file.events = schedule::draw(&file, &mut rng);
+    file.duration_s = file.events.last().map_or(0.0, |event| event.at_s.ceil()) + QUIET_S;
+    file
+}
+
+/// What came of one seed.
+pub struct Trial {
+    pub seed: u64,
+    /// The network and the faults, in a few words.
+    pub about: String,
+    /// `None` if the run panicked.
+    pub report: Option<Report>,
+}
+
+impl Trial {
+    pub fn run(seed: u64) -> Self {
+        let file = scenario(seed);
+        let scenario = file.resolve().expect("a drawn scenario is valid");
+        let report = catch_unwind(|| simulate(&scenario, Options::default(), |_| {})).ok();
+        Self { seed, about: format!("{}, {} events", file.about, file.events.len()), report }
+    }
+
+    /// What went wrong: for each thing, a short name and the evidence. Empty if the seed passed.
+    pub fn failures(&self) -> Vec<(&str, &str)> {
+        let Some(report) = &self.report else { return vec![("panic", "the run panicked")] };
+        let broken = report.promises.iter().filter(|promise| promise.verdict == Verdict::Broken);
+        let broken =
+            broken.map(|promise| (&*promise.name, &**promise.examples.first().unwrap_or(&promise.evidence)));
+        broken.chain(report.invalid.iter().map(|reason| ("invalid", &**reason))).collect()
+    }
+
+    pub fn replay_command(&self) -> String {
+        format!("neap-lab search --replay {}", self.seed)
+    }
+}
+
+/// Tries the seeds on every core, and hands over each trial as it ends.
+pub fn search(seeds: Range<u64>, each: impl Fn(Trial) + Sync) {
+    seeds.par_bridge().for_each(|seed| each(Trial::run(seed)));
+}
+
+/// A number between two others, each order of magnitude being as likely as the next, to three decimals.
+fn spread(rng: &mut ChaCha8Rng, least: f64, most: f64) -> f64 {
+    round(least * (most / least).powf(rng.random()))
+}
+
+fn round(value: f64) -> f64 {
+    (value * 1e3).round() / 1e3
+}
+
+fn pick<T: Copy>(rng: &mut ChaCha8Rng, choices: &[T]) -> T {
+    *choices.choose(rng).expect("there is a choice")
+}

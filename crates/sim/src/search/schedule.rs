@@ -1,0 +1,205 @@
+//! Draws a spell of overlapping faults for a network.
+
+use neap_scenario::file::{Disk, EventEntry, ScenarioFile, TunnelEntry, Verb};
+use rand::RngExt;
+use rand::seq::IndexedRandom;
+use rand_chacha::ChaCha8Rng;
+
+use super::{pick, round, spread};
+
+const YEAR_S: f64 = 365.0 * 86_400.0;
+/// The chance that a single fault is never undone.
+const LASTING: f64 = 0.1;
+
+struct Schedule<'a> {
+    file: &'a ScenarioFile,
+    rng: &'a mut ChaCha8Rng,
+    /// The longest that a fault lasts.
+    longest_s: f64,
+    /// When each node is running again after its last fault.
+    free_at: Vec<f64>,
+    events: Vec<EventEntry>,
+}
+
+pub fn draw(file: &ScenarioFile, rng: &mut ChaCha8Rng) -> Vec<EventEntry> {
+    // Each schedule has only some kinds of fault, which finds more than every schedule having all of them.
+    let all: [fn(&mut Schedule, f64); 9] = [
+        |schedule, at| schedule.crash(at),
+        |schedule, at| schedule.crash_loop(at),
+        |schedule, at| schedule.stop(at),
+        |schedule, at| schedule.pause(at),
+        |schedule, at| schedule.neighbours_fail(at),
+        |schedule, at| schedule.cut(at),
+        |schedule, at| schedule.flapping_tunnel(at),
+        |schedule, at| schedule.partition(at),
+        |schedule, at| schedule.underlay(at),
+    ];
+    let count = rng.random_range(1..=all.len());
+    let kinds: Vec<_> = all.sample(rng, count).copied().collect();
+    let (first, spell) = (rng.random_range(0.0..15.0), spread(rng, 0.5, 40.0));
+    let mut times: Vec<_> =
+        (0..spread(rng, 1.0, 30.0) as usize).map(|_| rng.random_range(0.0..spell)).collect();
+    times.sort_by(f64::total_cmp);
+
+    let longest_s = pick(rng, &[1.0, 5.0, 5.0, 20.0, 20.0, 20.0, 20.0, 300.0]);
+    let mut schedule =
+        Schedule { file, rng, longest_s, free_at: vec![-1.0; file.nodes.len()], events: Vec::new() };
+    for time in times {
+        pick(schedule.rng, &kinds)(&mut schedule, first + time);
+    }
+    schedule.events.sort_by(|a, b| a.at_s.total_cmp(&b.at_s));
+    schedule.events
+}
+
+impl<'a> Schedule<'a> {
+    fn crash(&mut self, at: f64) {
+        let (node, until) = (self.any_node(), self.perhaps_until(at));
+        self.fail_node(node, Verb::Kill, at, until);
+    }
+
+    fn crash_loop(&mut self, mut at: f64) {
+        let (node, lives_s) = (self.any_node(), spread(self.rng, 0.02, 4.0));
+        for _ in 0..self.rng.random_range(2..10) {
+            let until = at + spread(self.rng, 0.005, 1.0);
+            self.fail_node(node, Verb::Kill, at, Some(until));
+            at = until + lives_s * self.rng.random_range(0.5..1.5);
+        }
+    }
+
+    fn stop(&mut self, at: f64) {
+        let (node, until) = (self.any_node(), self.perhaps_until(at));
+        self.fail_node(node, Verb::Stop, at, until);
+    }
+
+    fn pause(&mut self, at: f64) {
+        let (node, until) = (self.any_node(), self.perhaps_until(at));
+        self.fail_node(node, Verb::Pause, at, until);
+    }
+
+    /// Neighbours pause or crash at once, and come back together or each in its own time.
+    fn neighbours_fail(&mut self, at: f64) {
+        let (verb, together) = (pick(self.rng, &[Verb::Pause, Verb::Pause, Verb::Kill]), self.rng.random());
+        let (size, common) = (self.rng.random_range(2..=5), self.until(at));
+        for node in self.cluster(size) {
+            let until = if together { common } else { self.until(at) };
+            self.fail_node(node, verb, at, Some(until));
+        }
+    }
+
+    fn cut(&mut self, at: f64) {
+        let (tunnel, until) = (self.any_tunnel(), self.perhaps_until(at));
+        self.fail_tunnel(tunnel, at, until, 0.3);
+    }
+
+    fn flapping_tunnel(&mut self, mut at: f64) {
+        let (tunnel, period_s) = (self.any_tunnel(), spread(self.rng, 0.1, 4.0));
+        for _ in 0..self.rng.random_range(3..12) {
+            let until = at + period_s * self.rng.random_range(0.1..0.9);
+            self.fail_tunnel(tunnel, at, Some(until), 0.2);
+            at += period_s;
+        }
+    }
+
+    fn partition(&mut self, at: f64) {
+        let (file, until) = (self.file, self.until(at));
+        let size = self.rng.random_range(1..file.nodes.len());
+        let side = self.cluster(size);
+        let inside = |name: &String| side.iter().any(|&node| file.nodes[node].name == *name);
+        for tunnel in file.tunnels.iter().filter(|tunnel| inside(&tunnel.a) != inside(&tunnel.b)) {
+            self.fail_tunnel(tunnel, at, Some(until), 0.1);
+        }
+    }
+
+    /// One property of a tunnel changes, and perhaps changes back.
+    fn underlay(&mut self, at: f64) {
+        let (tunnel, until) = (self.any_tunnel(), self.perhaps_until(at));
+        let [mut set, mut back] =
+            [at, until.unwrap_or(at)].map(|at| on_tunnel(at, Verb::Set, &tunnel.a, &tunnel.b));
+        let rng = &mut *self.rng;
+        match rng.random_range(0..5) {
+            0 | 1 => {
+                let delay_ms = round((tunnel.delay_ms * spread(rng, 0.1, 20.0)).clamp(0.1, 330.0));
+                (set.delay_ms, back.delay_ms) = (Some(delay_ms), Some(tunnel.delay_ms));
+            }
+            2 => (set.loss, back.loss) = (Some(spread(rng, 0.001, 0.1)), tunnel.loss.or(Some(0.0))),
+            3 => {
+                (set.jitter_ms, back.jitter_ms) =
+                    (Some(spread(rng, 0.1, 20.0)), tunnel.jitter_ms.or(Some(0.0)))
+            }
+            _ => (set.rate_mbit, back.rate_mbit) = (Some(spread(rng, 5.0, 1_000.0)), Some(tunnel.rate_mbit)),
+        }
+        self.events.push(set);
+        self.events.extend(until.map(|_| back));
+    }
+
+    fn fail_node(&mut self, node: usize, verb: Verb, at: f64, until: Option<f64>) {
+        let (at, until) = (round(at), until.map(round));
+        if self.free_at[node] >= at {
+            return;
+        }
+        self.free_at[node] = until.unwrap_or(f64::INFINITY);
+        let event = |at_s, verb| EventEntry {
+            at_s,
+            verb,
+            node: Some(self.file.nodes[node].name.clone()),
+            ..<_>::default()
+        };
+        self.events.push(event(at, verb));
+        self.events.extend(until.map(|until| match verb {
+            Verb::Pause => event(until, Verb::Resume),
+            _ => EventEntry {
+                disk: Some(pick(self.rng, &[Disk::Kept, Disk::Empty, Disk::Old])),
+                clock_offset_s: Some(pick(
+                    self.rng,
+                    &[0.0, 0.0, -3_600.0, 61.0, -10.0 * YEAR_S, 10.0 * YEAR_S],
+                )),
+                ..event(until, Verb::Start)
+            },
+        }));
+    }
+
+    fn fail_tunnel(&mut self, tunnel: &TunnelEntry, at: f64, until: Option<f64>, one_way: f64) {
+        let (a, b) = pick(self.rng, &[(&tunnel.a, &tunnel.b), (&tunnel.b, &tunnel.a)]);
+        let one_way = self.rng.random_bool(one_way).then_some(true);
+        self.events.push(EventEntry { one_way, ..on_tunnel(at, Verb::Cut, a, b) });
+        self.events.extend(until.map(|until| on_tunnel(until, Verb::Mend, a, b)));
+    }
+
+    /// A random node and those nearest to it.
+    fn cluster(&mut self, size: usize) -> Vec<usize> {
+        let (nodes, mut cluster) = (&self.file.nodes, vec![self.any_node()]);
+        let index = |name: &String| nodes.iter().position(|node| node.name == *name);
+        let edges: Vec<_> =
+            self.file.tunnels.iter().filter_map(|tunnel| index(&tunnel.a).zip(index(&tunnel.b))).collect();
+        let mut next = 0;
+        while let Some(&node) = cluster.get(next) {
+            for (from, to) in edges.iter().flat_map(|&(a, b)| [(a, b), (b, a)]) {
+                if from == node && cluster.len() < size && !cluster.contains(&to) {
+                    cluster.push(to);
+                }
+            }
+            next += 1;
+        }
+        cluster
+    }
+
+    fn any_node(&mut self) -> usize {
+        self.rng.random_range(0..self.file.nodes.len())
+    }
+
+    fn any_tunnel(&mut self) -> &'a TunnelEntry {
+        &self.file.tunnels[self.rng.random_range(0..self.file.tunnels.len())]
+    }
+
+    fn until(&mut self, at: f64) -> f64 {
+        at + spread(self.rng, 0.05, self.longest_s)
+    }
+
+    fn perhaps_until(&mut self, at: f64) -> Option<f64> {
+        (!self.rng.random_bool(LASTING)).then(|| self.until(at))
+    }
+}
+
+fn on_tunnel(at: f64, verb: Verb, a: &str, b: &str) -> EventEntry {
+    EventEntry { at_s: round(at), verb, a: Some(a.into()), b: Some(b.into()), ..EventEntry::default() }
+}
