@@ -2,7 +2,8 @@
 
 mod generate;
 mod page;
-#[allow(dead_code)]
+mod search;
+mod sim;
 mod trial;
 
 use std::process::ExitCode;
@@ -15,6 +16,10 @@ use clap::Parser;
 #[derive(Parser)]
 #[command(name = "neap-lab", version)]
 enum Command {
+    /// Run a scenario in virtual time, with the daemon's own protocol core
+    Sim(sim::Args),
+    /// Simulate random networks and fault schedules, looking for a broken promise
+    Search(search::Args),
     /// Write a new scenario
     #[command(subcommand)]
     Generate(generate::Args),
@@ -24,6 +29,8 @@ enum Command {
 
 fn main() -> ExitCode {
     let outcome = match Command::parse() {
+        Command::Sim(args) => sim::sim(&args),
+        Command::Search(args) => search::search(args),
         Command::Generate(args) => generate::generate(args).map(|()| ExitCode::SUCCESS),
         Command::Page(args) => page::write(&args).map(|()| ExitCode::SUCCESS),
     };
