@@ -9,6 +9,8 @@ use neap_scenario::{Nanos, NodeIx};
 use crate::fluid::Fluid;
 use crate::{PACKET_BYTES, node_ix};
 
+pub const PACKET_BITS: f64 = (8 * PACKET_BYTES) as f64;
+
 /// A number of bits that grows steadily from `since`.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Ramp {
@@ -38,7 +40,7 @@ impl Ramp {
 }
 
 pub fn packets(bits: f64) -> u64 {
-    (bits * (1.0 / (8 * PACKET_BYTES) as f64)) as i64 as u64
+    (bits * (1.0 / PACKET_BITS)) as i64 as u64
 }
 
 fn count(packets: u64) -> Count {

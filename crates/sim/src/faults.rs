@@ -137,7 +137,7 @@ impl World<'_, '_> {
 
     fn edit_wire(&mut self, dir: DirIx, edit: impl FnOnce(&mut Pipe)) {
         let last = self.wires[dir].break_ramp(self.now);
-        self.post_ramp(dir, last);
+        self.post_data(dir, last);
         self.wires[dir].edit(self.now, edit);
         self.fluid.wire_changed(self.now, dir, &self.wires[dir]);
     }

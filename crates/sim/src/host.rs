@@ -91,6 +91,10 @@ impl World<'_, '_> {
             if !can_wait(&self.datagram) {
                 self.agenda.add(arrives + WAKE_LATENCY, Task::Packet(link.far_node));
             }
+            if self.wires[dir].pipe().params().loss > 0.0 {
+                // The packet has settled how much data was lost ahead of it.
+                self.post_ramp(dir);
+            }
         }
     }
 

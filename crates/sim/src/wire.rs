@@ -6,9 +6,10 @@
 
 use neap_scenario::{Nanos, Params, Pipe};
 use rand::Rng;
+use rand_distr::{Binomial, Distribution};
 
 use crate::PACKET_BYTES;
-use crate::counts::{Ramp, packets};
+use crate::counts::{PACKET_BITS, Ramp, packets};
 
 /// The IPv6 and UDP headers around a control packet.
 pub const HEADER_BYTES: usize = 48;
@@ -19,6 +20,10 @@ pub struct Wire {
     taken: bool,
     /// Of the fluid offered up to `booked`, the bits that the far end will take in.
     through_bits: f64,
+    /// Packets whose random loss `through_bits` so far holds only at its mean.
+    undrawn_packets: f64,
+    /// The data packets ahead of the latest control packet.
+    ahead: u64,
     booked: Nanos,
     queue_when_booked: Nanos,
     /// Data and control since [`Self::take_offered`].
@@ -41,6 +46,8 @@ impl Wire {
             pipe: Pipe::new(params),
             taken: false,
             through_bits: 0.0,
+            undrawn_packets: 0.0,
+            ahead: 0,
             booked: 0,
             queue_when_booked: 0,
             offered_bits: 0.0,
@@ -97,7 +104,19 @@ impl Wire {
     pub fn send(&mut self, now: Nanos, bytes: usize, rng: &mut impl Rng) -> Option<(Nanos, u64)> {
         self.offered_bits += (8 * bytes) as f64;
         let arrives = self.edit(now, |pipe| pipe.offer(now, bytes, rng))?;
-        Some((arrives.max(now + 1), packets(self.through_bits)))
+        self.draw_losses(rng);
+        self.ahead = self.ahead.max(packets(self.through_bits));
+        Some((arrives.max(now + 1), self.ahead))
+    }
+
+    /// Replaces the mean random loss with a real draw, so that the core's estimates are as noisy as in life.
+    fn draw_losses(&mut self, rng: &mut impl Rng) {
+        let (count, loss) = (self.undrawn_packets as u64, self.pipe.params().loss);
+        if count > 0 {
+            let lost = Binomial::new(count, loss).expect("loss is a share").sample(rng);
+            self.through_bits += (count as f64 * loss - lost as f64) * PACKET_BITS;
+            self.undrawn_packets -= count as f64;
+        }
     }
 
     /// How the fluid offered from `now` on will come out, unless the far end already expects just that.
@@ -139,6 +158,7 @@ impl Wire {
                 queued = (rate_bps * 1e-9 * sending_ns).clamp(0.0, offered);
             }
             self.through_bits += queued * (1.0 - loss);
+            self.undrawn_packets = if loss > 0.0 { self.undrawn_packets + queued / PACKET_BITS } else { 0.0 };
         }
         (self.booked, self.queue_when_booked) = (now, queue);
     }
@@ -170,6 +190,18 @@ mod tests {
         wire.edit(2 * SECOND, |pipe| pipe.set_fluid(2 * SECOND, 0.0));
         let (arrives, ahead) = wire.send(2 * SECOND, 0, &mut rng).unwrap();
         assert_eq!((arrives / MILLISECOND, ahead), (2150, 2100), "400 of 2,500 overflowed");
+    }
+
+    #[test]
+    fn random_loss_has_the_right_mean_and_spread() {
+        let (mut wire, mut rng) = (wire(2e6), ChaCha8Rng::seed_from_u64(1));
+        wire.edit(0, |pipe| pipe.set_params(0, Params { loss: 0.1, ..*pipe.params() }));
+        let seen: Vec<_> =
+            (1..2_000).filter_map(|s| Some((s, wire.send(s * SECOND, 0, &mut rng)?.1))).collect();
+        let in_a_second = seen.windows(2).filter(|pair| pair[1].0 - pair[0].0 == 1);
+        let errors: Vec<_> = in_a_second.map(|pair| (pair[1].1 - pair[0].1) as f64 - 450.0).collect();
+        let moment = |power| errors.iter().map(|error| error.powi(power)).sum::<f64>() / errors.len() as f64;
+        assert!(moment(1).abs() < 1.0 && (moment(2) - 45.0).abs() < 7.0, "{} {}", moment(1), moment(2));
     }
 
     #[test]

@@ -342,8 +342,7 @@ impl<'a, 'o> World<'a, 'o> {
             let (bps, (sender, link)) = (self.fluid.load_bps(dir), self.senders[dir]);
             self.nodes[sender].counts[link].sent.set_rate(now, bps);
             self.wires[dir].edit(now, |pipe| pipe.set_fluid(now, bps));
-            let ramp = self.wires[dir].next_ramp(now);
-            self.post_ramp(dir, ramp);
+            self.post_ramp(dir);
             self.busy.add(dir as u32);
         }
     }
@@ -356,7 +355,13 @@ impl<'a, 'o> World<'a, 'o> {
         }
     }
 
-    pub fn post_ramp(&mut self, dir: DirIx, ramp: Option<Ramp>) {
+    /// Tells the far end of a direction how its data will arrive from now on.
+    pub fn post_ramp(&mut self, dir: DirIx) {
+        let ramp = self.wires[dir].next_ramp(self.now);
+        self.post_data(dir, ramp);
+    }
+
+    pub fn post_data(&mut self, dir: DirIx, ramp: Option<Ramp>) {
         if let Some(ramp) = ramp {
             let (receiver, link) = self.senders[dir ^ 1];
             let inbound = Inbound { at: ramp.since, link: LinkId(link as u16), what: Arriving::Data(ramp) };
@@ -369,8 +374,7 @@ impl<'a, 'o> World<'a, 'o> {
         let dirs: Vec<_> = std::iter::from_fn(|| self.busy.pop()).collect();
         for dir in dirs {
             self.fluid.follow_shares(dir, self.wires[dir].shares(self.now));
-            let ramp = self.wires[dir].next_ramp(self.now);
-            self.post_ramp(dir, ramp);
+            self.post_ramp(dir);
             if self.wires[dir].is_busy(self.now) {
                 self.busy.add(dir as u32);
             }
