@@ -1,0 +1,300 @@
+//! The configuration file: read, and checked so that every error names the place, the field and the remedy.
+
+use std::collections::BTreeSet;
+use std::fmt::Display;
+use std::fs::File;
+use std::io::Read;
+use std::net::IpAddr;
+use std::ops::RangeInclusive;
+use std::path::{Path, PathBuf};
+
+use ipnet::IpNet;
+use neap_core::{MAX_NAME, MAX_PREFIXES, NodeId, Rate, Record};
+use neap_packet::{Filter, is_routable};
+use serde::Deserialize;
+use toml::Spanned;
+
+use crate::text::Plain;
+
+/// Over a tunnel of 1,420 bytes this leaves room for a trail of 21 nodes. Longer paths fragment.
+pub const DEFAULT_MTU: u16 = 1320;
+pub const MAX_PEERS: usize = 4096;
+const MAX_FILE_MIB: u64 = 4;
+/// Bytes per second in one Mbit/s.
+pub(crate) const MBIT: Rate = 125_000.0;
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Config {
+    pub name: String,
+    pub id: NodeId,
+    /// For the TUN device. Each is announced as one host, whatever its length.
+    pub addresses: Vec<IpNet>,
+    /// Networks behind this node.
+    pub announce: Vec<IpNet>,
+    pub filter: Filter,
+    pub device: String,
+    pub mtu: u16,
+    pub state_dir: Option<PathBuf>,
+    pub control_socket: Option<PathBuf>,
+    pub change_log: Option<PathBuf>,
+    pub peers: Vec<PeerConfig>,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct PeerConfig {
+    pub interface: String,
+    pub bandwidth: Option<Rate>,
+}
+
+#[derive(Debug, thiserror::Error)]
+#[error("{}{}: {message}", file.display(), line.map(|line| format!(":{line}")).unwrap_or_default())]
+pub struct Error {
+    file: PathBuf,
+    line: Option<usize>,
+    message: String,
+}
+
+type Text = Spanned<String>;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct RawConfig {
+    name: Option<Text>,
+    id: Option<Spanned<i64>>,
+    #[serde(default)]
+    addresses: Vec<Text>,
+    #[serde(default)]
+    announce: Vec<Text>,
+    accept: Option<Vec<Text>>,
+    #[serde(default)]
+    protect: Vec<Text>,
+    device: Option<Text>,
+    mtu: Option<Spanned<i64>>,
+    state_dir: Option<PathBuf>,
+    control_socket: Option<PathBuf>,
+    change_log: Option<PathBuf>,
+    #[serde(default)]
+    peer: Vec<RawPeer>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a [[peer]] table")]
+struct RawPeer {
+    interface: Text,
+    bandwidth: Option<Spanned<toml::Value>>,
+}
+
+impl Config {
+    pub fn load(file: &Path) -> Result<Self, Error> {
+        let refuse = |message| Error { file: file.to_owned(), line: None, message };
+        let mut bytes = Vec::new();
+        let size = File::open(file)
+            .and_then(|file| file.take((MAX_FILE_MIB << 20) + 1).read_to_end(&mut bytes))
+            .map_err(|error| {
+                refuse(format!("cannot read it: {error}; name the configuration with --config"))
+            })?;
+        if size as u64 > MAX_FILE_MIB << 20 {
+            return Err(refuse(format!("it is over {MAX_FILE_MIB} MiB; is it the right file?")));
+        }
+        let text =
+            String::from_utf8(bytes).map_err(|_| refuse("it is not UTF-8; save it as UTF-8".into()))?;
+        Self::parse(file, &text)
+    }
+
+    /// `file` only names the text in errors.
+    pub fn parse(file: &Path, text: &str) -> Result<Self, Error> {
+        let source = Source { file, text };
+        source.config(toml::from_str(text).map_err(|error| source.syntax(&error))?)
+    }
+
+    /// What this node says about itself.
+    pub fn record(&self) -> Record {
+        let hosts = self.addresses.iter().map(|address| IpNet::from(address.addr()));
+        let prefixes: BTreeSet<_> = hosts.chain(self.announce.iter().copied()).collect();
+        Record { name: self.name.clone(), prefixes: prefixes.into_iter().collect() }
+    }
+}
+
+struct Source<'a> {
+    file: &'a Path,
+    text: &'a str,
+}
+
+impl Source<'_> {
+    fn error(&self, offset: Option<usize>, message: String) -> Error {
+        let line =
+            offset.map(|offset| 1 + self.text.bytes().take(offset).filter(|&byte| byte == b'\n').count());
+        Error { file: self.file.to_owned(), line, message }
+    }
+
+    /// Quotes the line, which shows the field that the parser's message leaves out.
+    fn syntax(&self, error: &toml::de::Error) -> Error {
+        let mut error = self.error(error.span().map(|span| span.start), Plain(error.message()).to_string());
+        if let Some(line) = error.line.and_then(|line| self.text.lines().nth(line - 1)) {
+            let line: String = line.trim().chars().take(100).collect();
+            error.message = format!("`{}`: {}", Plain(&line), error.message);
+        }
+        error
+    }
+
+    fn check<T: Display, U>(
+        &self,
+        field: &str,
+        value: &Spanned<T>,
+        check: impl FnOnce(&T) -> Result<U, String>,
+    ) -> Result<U, Error> {
+        check(value.get_ref()).map_err(|problem| {
+            let shown: String = value.get_ref().to_string().chars().take(100).collect();
+            self.error(Some(value.span().start), format!("{field}: `{}` {problem}", Plain(&shown)))
+        })
+    }
+
+    fn list(
+        &self,
+        field: &str,
+        values: &[Text],
+        mut check: impl FnMut(&str) -> Result<IpNet, String>,
+    ) -> Result<Vec<IpNet>, Error> {
+        if values.len() > MAX_PREFIXES {
+            return Err(
+                self.error(None, format!("{field}: over {MAX_PREFIXES} entries; use shorter prefixes"))
+            );
+        }
+        values.iter().map(|value| self.check(field, value, |text| check(text))).collect()
+    }
+
+    fn config(&self, raw: RawConfig) -> Result<Config, Error> {
+        let missing = |field, example| {
+            self.error(
+                None,
+                format!("{field} is missing; add a line such as {field} = {example} above any [[peer]]"),
+            )
+        };
+        let device = match &raw.device {
+            Some(device) => self.check("device", device, |name| interface_name(name))?,
+            None => "neap0".into(),
+        };
+        let mut seen = BTreeSet::new();
+        let path = |path: Option<PathBuf>| path.filter(|path| !path.as_os_str().is_empty());
+        let config = Config {
+            name: self
+                .check("name", &raw.name.ok_or_else(|| missing("name", "\"fra-01\""))?, |n| node_name(n))?,
+            id: NodeId(self.check("id", &raw.id.ok_or_else(|| missing("id", "1"))?, within(1..=u16::MAX))?),
+            addresses: self.list("addresses", &raw.addresses, |text| {
+                let address = prefix(text)?;
+                routable(address.addr().into())?;
+                if seen.insert(address.addr()) {
+                    Ok(address)
+                } else {
+                    Err("is there twice; remove one".into())
+                }
+            })?,
+            announce: self.list("announce", &raw.announce, |text| routable(network(text)?))?,
+            filter: Filter {
+                accept: raw.accept.map(|accept| self.list("accept", &accept, network)).transpose()?,
+                protect: self.list("protect", &raw.protect, network)?,
+                attached: Vec::new(),
+            },
+            mtu: raw.mtu.map_or(Ok(DEFAULT_MTU), |mtu| self.check("mtu", &mtu, within(1280..=9000)))?,
+            state_dir: path(raw.state_dir),
+            control_socket: path(raw.control_socket),
+            change_log: path(raw.change_log),
+            peers: self.peers(&raw.peer, &device)?,
+            device,
+        };
+        if config.record().prefixes.len() > MAX_PREFIXES {
+            let message =
+                format!("addresses and announce: over {MAX_PREFIXES} together; use shorter prefixes");
+            return Err(self.error(None, message));
+        }
+        Ok(config)
+    }
+
+    fn peers(&self, raw: &[RawPeer], device: &str) -> Result<Vec<PeerConfig>, Error> {
+        if raw.len() > MAX_PEERS {
+            return Err(self.error(None, format!("peer: there are {}; keep at most {MAX_PEERS}", raw.len())));
+        }
+        let mut seen = BTreeSet::new();
+        let peer = |peer: &RawPeer| {
+            let interface =
+                self.check("peer.interface", &peer.interface, |name| match interface_name(name)? {
+                    name if name == device => {
+                        Err("is the daemon's own device; name a tunnel to a neighbour".into())
+                    }
+                    name if name == "lo" => Err("is the loopback; name a tunnel to a neighbour".into()),
+                    name if !seen.insert(name.clone()) => {
+                        Err("is already a peer; remove one of the two".into())
+                    }
+                    name => Ok(name),
+                })?;
+            let bandwidth =
+                peer.bandwidth.as_ref().map(|value| self.check("peer.bandwidth", value, bandwidth));
+            Ok(PeerConfig { interface, bandwidth: bandwidth.transpose()? })
+        };
+        raw.iter().map(peer).collect()
+    }
+}
+
+fn within(range: RangeInclusive<u16>) -> impl Fn(&i64) -> Result<u16, String> {
+    move |&number| {
+        let number = u16::try_from(number).ok().filter(|number| range.contains(number));
+        number.ok_or_else(|| format!("is out of range; use {} to {}", range.start(), range.end()))
+    }
+}
+
+fn node_name(name: &str) -> Result<String, String> {
+    let name = name.trim();
+    if name.is_empty() || name.len() > MAX_NAME || name.contains(char::is_control) {
+        return Err(format!("is no node name; use 1 to {MAX_NAME} bytes of printable text"));
+    }
+    Ok(name.into())
+}
+
+fn interface_name(name: &str) -> Result<String, String> {
+    let name = name.trim();
+    let forbidden = |c: char| c.is_whitespace() || c.is_control() || "/:%".contains(c);
+    if matches!(name, "" | "." | "..") || name.len() >= libc::IFNAMSIZ || name.contains(forbidden) {
+        return Err("is no interface name; use up to 15 bytes without spaces, `/`, `:` or `%`".into());
+    }
+    Ok(name.into())
+}
+
+/// An address with a length, or a host's without one.
+fn prefix(text: &str) -> Result<IpNet, String> {
+    let (address, length) = text.split_once('/').map_or((text, None), |(a, length)| (a, Some(length)));
+    let address: IpAddr = address
+        .trim()
+        .parse()
+        .map_err(|_| "is not an IP address; write one like 10.0.0.1/32 or fd00::1/128")?;
+    let host = IpNet::from(address);
+    let Some(length) = length else { return Ok(host) };
+    let prefix = length.trim().parse().ok().and_then(|length| IpNet::new(address, length).ok());
+    prefix.ok_or_else(|| format!("has a bad length; use 0 to {}", host.prefix_len()))
+}
+
+fn network(text: &str) -> Result<IpNet, String> {
+    match prefix(text)? {
+        network if network == network.trunc() => Ok(network),
+        other => Err(format!("has bits set past its length; write {} or {}", other.trunc(), other.addr())),
+    }
+}
+
+fn routable(prefix: IpNet) -> Result<IpNet, String> {
+    let problem = "cannot be routed; use unicast addresses that are neither loopback nor link-local";
+    if is_routable(prefix) { Ok(prefix) } else { Err(problem.into()) }
+}
+
+fn bandwidth(value: &toml::Value) -> Result<Rate, String> {
+    let parse = |text: &str| {
+        let (number, unit) = text.split_at(text.find(char::is_alphabetic)?);
+        // "MBps" means bytes to some people and bits to others.
+        let unit = Some(unit.trim()).filter(|unit| !unit.ends_with("Bps"))?.to_lowercase();
+        let scale = ["bit/s", "bit", "bps"].iter().find_map(|suffix| unit.strip_suffix(suffix))?;
+        let power = ["", "k", "m", "g", "t"].iter().position(|known| *known == scale)?;
+        Some(number.trim().parse::<f64>().ok()? * 1000_f64.powi(power as i32) / 8.0)
+    };
+    let rate = value.as_str().and_then(parse).filter(|rate| rate.is_finite() && *rate >= 1.0);
+    rate.ok_or_else(|| {
+        "is no bit rate; write one like \"500 Mbit/s\" or \"1 Gbit/s\", or leave it out".into()
+    })
+}

@@ -1,0 +1,198 @@
+//! The control socket's protocol, and its client.
+//!
+//! A client connects, writes one [`Request`] as a line of JSON and reads one line of JSON back: the answer, or
+//! `{"error": "..."}`. The answers are what `--json` prints. Later versions add fields and never rename any.
+
+pub(crate) mod server;
+
+use std::io::{self, BufRead, BufReader, Write};
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use ipnet::IpNet;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+/// Where the socket is unless the configuration says otherwise.
+pub const DEFAULT_SOCKET: &str = "/run/neap/control.sock";
+/// How long the commands wait for a daemon.
+pub const DEFAULT_TIMEOUT: Duration = Duration::from_secs(5);
+
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(tag = "command", rename_all = "snake_case")]
+pub enum Request {
+    /// Answered with a [`Status`].
+    Status,
+    /// Answered with an array of [`Peer`].
+    Peers,
+    /// Answered with an array of [`Route`].
+    Routes,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Status {
+    pub name: String,
+    pub id: u16,
+    pub version: String,
+    pub uptime_s: f64,
+    pub device: String,
+    /// What this node announces.
+    pub prefixes: Vec<IpNet>,
+    /// Whether this node relays other nodes' packets.
+    pub transit: bool,
+    pub peers: usize,
+    pub peers_up: usize,
+    /// Other nodes that have a route, and whose accepted prefixes are all in the kernel.
+    pub reachable: usize,
+    /// Other nodes whose record is known, reachable or not.
+    pub known: usize,
+    pub counters: Counters,
+}
+
+/// Totals since the start, as one flat JSON object.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Counters {
+    #[serde(flatten)]
+    pub data: DataCounters,
+    #[serde(flatten)]
+    pub protocol: neap_core::Counters,
+}
+
+/// What became of packets in the forwarding plane.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct DataCounters<T = u64> {
+    /// Packets that entered the overlay here.
+    pub originated: T,
+    pub relayed: T,
+    /// Packets that left the overlay here.
+    pub delivered: T,
+    /// Dropped because the next hop was on the packet's trail.
+    pub guard_drops: T,
+    pub no_route_drops: T,
+    /// Dropped because this node did not relay yet.
+    pub no_transit_drops: T,
+    pub ttl_drops: T,
+    /// Sent to this node, for an address that is not its own.
+    pub not_ours_drops: T,
+    /// From outside the tunnel's present epoch.
+    pub stale_drops: T,
+    pub malformed_drops: T,
+    /// Datagrams that did not come from a peer's daemon over its tunnel.
+    pub stranger_drops: T,
+    /// Dropped because this node could not keep up with what arrived.
+    pub overload_drops: T,
+    /// Datagrams that the kernel would not take for a tunnel.
+    pub send_drops: T,
+    /// Reads from and writes to the TUN device that failed.
+    pub device_errors: T,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Peer {
+    pub interface: String,
+    pub state: PeerState,
+    pub neighbour_id: Option<u16>,
+    pub neighbour_name: Option<String>,
+    pub up_for_s: Option<f64>,
+    pub distance_ms: Option<f64>,
+    pub price_ms: Option<f64>,
+    pub queue_ms: f64,
+    /// 0 to 1.
+    pub loss: f64,
+    pub load_mbit: f64,
+    pub capacity_mbit: Option<f64>,
+    pub shunned_for_s: f64,
+    pub sent_packets: u64,
+    pub sent_bytes: u64,
+    pub received_packets: u64,
+    pub received_bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum PeerState {
+    /// There is no interface of that name.
+    Missing,
+    /// The interface is down, or has no carrier.
+    Down,
+    /// The interface has no IPv6 link-local address, and took none.
+    NoAddress,
+    /// The interface works, and no neighbour answers.
+    Searching,
+    Up,
+}
+
+/// Another node, and how it is reached.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Route {
+    pub id: u16,
+    /// Empty until the node's record arrives.
+    pub name: String,
+    /// The node's prefixes that this node accepts.
+    pub prefixes: Vec<IpNet>,
+    /// The node's prefixes that this node refuses.
+    pub refused: Vec<IpNet>,
+    pub metric_ms: Option<f64>,
+    /// Empty if the node is unreachable.
+    pub next_hops: Vec<NextHop>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct NextHop {
+    pub interface: String,
+    pub neighbour_id: u16,
+    /// Which of the 64 buckets go this way.
+    pub buckets: Vec<u8>,
+}
+
+/// The answer to a request that the daemon will not serve.
+#[derive(Debug, Serialize, Deserialize)]
+pub(crate) struct Refusal {
+    pub error: String,
+}
+
+#[derive(Debug, thiserror::Error)]
+pub enum Error {
+    #[error("cannot reach a daemon at {}: {cause}; {}", socket.display(), remedy(cause))]
+    Unreachable { socket: PathBuf, cause: io::Error },
+    #[error("the daemon refused: {0}")]
+    Refused(String),
+    #[error("cannot read the daemon's answer: {0}")]
+    Garbled(serde_json::Error),
+}
+
+fn remedy(cause: &io::Error) -> &'static str {
+    match cause.kind() {
+        io::ErrorKind::PermissionDenied => "run this as the user that runs the daemon",
+        io::ErrorKind::WouldBlock | io::ErrorKind::TimedOut => "it is stopped or starved of CPU",
+        _ => "start it, or name its control_socket with --socket",
+    }
+}
+
+/// Asks the daemon at `socket`. `T` is the answer that the [`Request`] names.
+pub fn ask<T: DeserializeOwned>(socket: &Path, request: &Request, timeout: Duration) -> Result<T, Error> {
+    serde_json::from_str(&ask_json(socket, request, timeout)?).map_err(Error::Garbled)
+}
+
+/// Like [`ask`], but gives the answer as the daemon wrote it.
+pub fn ask_json(socket: &Path, request: &Request, timeout: Duration) -> Result<String, Error> {
+    let line = exchange(socket, request, timeout)
+        .map_err(|cause| Error::Unreachable { socket: socket.to_owned(), cause })?;
+    match serde_json::from_str(&line) {
+        Ok(Refusal { error }) => Err(Error::Refused(error)),
+        Err(_) => Ok(line),
+    }
+}
+
+fn exchange(socket: &Path, request: &Request, timeout: Duration) -> io::Result<String> {
+    let mut stream = UnixStream::connect(socket)?;
+    stream.set_read_timeout(Some(timeout))?;
+    stream.write_all((serde_json::to_string(request)? + "\n").as_bytes())?;
+    let mut line = String::new();
+    match BufReader::new(stream).read_line(&mut line)? {
+        0 => Err(io::ErrorKind::UnexpectedEof.into()),
+        _ => Ok(line),
+    }
+}

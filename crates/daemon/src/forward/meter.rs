@@ -1,0 +1,124 @@
+//! The counters that forwarding writes and the control thread reads.
+
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicU64};
+use std::sync::{Arc, OnceLock};
+
+use neap_core::{BUCKETS, Bucket, Count, LinkId, Meter, NodeId};
+use neap_packet::Fate;
+
+use crate::control::DataCounters;
+
+pub fn bump(counter: &AtomicU64, by: usize) {
+    counter.fetch_add(by as u64, Relaxed);
+}
+
+#[derive(Default)]
+pub struct Tally {
+    packets: AtomicU64,
+    bytes: AtomicU64,
+}
+
+impl Tally {
+    pub fn add(&self, packets: usize, bytes: usize) {
+        bump(&self.packets, packets);
+        bump(&self.bytes, bytes);
+    }
+
+    pub fn get(&self) -> Count {
+        Count { packets: self.packets.load(Relaxed), bytes: self.bytes.load(Relaxed) }
+    }
+}
+
+#[derive(Default)]
+pub struct LinkMeter {
+    pub sent: Tally,
+    pub received: Tally,
+}
+
+const PAGE: usize = 256;
+type Lazy<T, const N: usize> = OnceLock<Box<[T; N]>>;
+
+fn get_or_allocate<T: Default, const N: usize>(lazy: &Lazy<T, N>) -> &[T; N] {
+    lazy.get_or_init(|| Box::new(std::array::from_fn(|_| T::default())))
+}
+
+/// Bytes by destination and bucket. A destination takes memory only once traffic has been routed to it.
+pub struct BucketMeters([Lazy<Lazy<AtomicU32, BUCKETS>, PAGE>; PAGE]);
+
+impl BucketMeters {
+    pub fn new() -> Self {
+        Self([const { OnceLock::new() }; PAGE])
+    }
+
+    pub fn add(&self, dest: NodeId, bucket: Bucket, bytes: usize) {
+        let [page, entry] = dest.0.to_be_bytes().map(usize::from);
+        get_or_allocate(&get_or_allocate(&self.0[page])[entry])[bucket.index()]
+            .fetch_add(bytes as u32, Relaxed);
+    }
+
+    fn get(&self, dest: NodeId) -> Option<[u32; BUCKETS]> {
+        let [page, entry] = dest.0.to_be_bytes().map(usize::from);
+        Some(self.0[page].get()?[entry].get()?.each_ref().map(|bytes| bytes.load(Relaxed)))
+    }
+}
+
+/// The counters as the core reads them.
+pub struct Meters<'a> {
+    pub links: &'a [Arc<LinkMeter>],
+    pub buckets: &'a BucketMeters,
+}
+
+impl Meter for Meters<'_> {
+    fn sent(&self, link: LinkId) -> Count {
+        self.links[link.index()].sent.get()
+    }
+
+    fn received(&self, link: LinkId) -> Count {
+        self.links[link.index()].received.get()
+    }
+
+    fn buckets(&self, dest: NodeId) -> [u32; BUCKETS] {
+        self.buckets.get(dest).unwrap_or([0; BUCKETS])
+    }
+}
+
+pub type Totals = DataCounters<AtomicU64>;
+
+impl Totals {
+    pub(crate) fn count(&self, fate: Fate) {
+        let counter = match fate {
+            Fate::Originated => &self.originated,
+            Fate::Relayed => &self.relayed,
+            Fate::Delivered => &self.delivered,
+            Fate::Ignored => return,
+            Fate::Malformed => &self.malformed_drops,
+            Fate::Stale => &self.stale_drops,
+            Fate::NoRoute => &self.no_route_drops,
+            Fate::NoTransit => &self.no_transit_drops,
+            Fate::Revisit => &self.guard_drops,
+            Fate::Expired => &self.ttl_drops,
+            Fate::NotOurs => &self.not_ours_drops,
+        };
+        bump(counter, 1);
+    }
+
+    pub(crate) fn read(&self) -> DataCounters {
+        DataCounters {
+            originated: self.originated.load(Relaxed),
+            relayed: self.relayed.load(Relaxed),
+            delivered: self.delivered.load(Relaxed),
+            guard_drops: self.guard_drops.load(Relaxed),
+            no_route_drops: self.no_route_drops.load(Relaxed),
+            no_transit_drops: self.no_transit_drops.load(Relaxed),
+            ttl_drops: self.ttl_drops.load(Relaxed),
+            not_ours_drops: self.not_ours_drops.load(Relaxed),
+            stale_drops: self.stale_drops.load(Relaxed),
+            malformed_drops: self.malformed_drops.load(Relaxed),
+            stranger_drops: self.stranger_drops.load(Relaxed),
+            overload_drops: self.overload_drops.load(Relaxed),
+            send_drops: self.send_drops.load(Relaxed),
+            device_errors: self.device_errors.load(Relaxed),
+        }
+    }
+}

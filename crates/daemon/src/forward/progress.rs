@@ -1,0 +1,54 @@
+//! How far the forwarding thread has read, so that its delay is never taken for a neighbour's silence.
+//!
+//! The core judges silence by the clock, but hears of packets only when the forwarding thread has read them.
+//! So the control thread lets a deadline pass only once all that arrived before it has been read. The core then
+//! sees `advance` called as late as forwarding is behind, and forgives that as it does any stall of its own.
+
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+
+use neap_core::Time;
+
+#[derive(Default)]
+pub struct Progress {
+    /// Datagrams may be out of the socket, and not yet counted or queued.
+    reading: AtomicBool,
+    read_until: AtomicU64,
+}
+
+impl Progress {
+    pub(super) fn begin(&self) {
+        self.reading.store(true, SeqCst);
+    }
+
+    /// Everything that arrived before `until` is counted or queued.
+    pub(super) fn end(&self, until: Time) {
+        self.read_until.fetch_max(until.0, SeqCst);
+        self.reading.store(false, SeqCst);
+    }
+
+    /// Whether everything that arrived before `time`, which is past, is counted or queued.
+    pub fn has_reached(&self, time: Time, socket_is_empty: impl FnOnce() -> bool) -> bool {
+        // The socket comes first: what leaves it after that look was preceded by `begin`.
+        self.read_until.load(SeqCst) >= time.0 || socket_is_empty() && !self.reading.load(SeqCst)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_deadline_waits_for_what_arrived_before_it() {
+        let progress = Progress::default();
+        assert!(progress.has_reached(Time(100), || true), "asleep, with nothing to read");
+        assert!(!progress.has_reached(Time(100), || false), "woken, but not yet running");
+        progress.begin();
+        assert!(!progress.has_reached(Time(100), || true), "stalled with a batch in hand");
+        progress.end(Time(99));
+        assert!(!progress.has_reached(Time(100), || false), "behind");
+        progress.end(Time(100));
+        progress.begin();
+        assert!(progress.has_reached(Time(100), || false), "a socket that never empties holds nothing up");
+    }
+}

@@ -1,0 +1,130 @@
+//! The one queue into the control thread: control packets from the tunnels, and commands from other threads.
+
+use std::net::Ipv6Addr;
+use std::ops::Range;
+use std::sync::mpsc::SyncSender;
+use std::time::Duration;
+
+use neap_core::{Arrival, LinkId, Span};
+use parking_lot::{Condvar, Mutex};
+
+use crate::control::Request;
+use crate::control::server::Answer;
+
+/// Past this many packets the control thread is woken even for hellos that could wait.
+const WAKE_AT: usize = 256;
+/// Past this many, a link may only have its reserve, so one neighbour's flood cannot crowd out the rest.
+const SHARED: usize = 1024;
+const RESERVE: u32 = 16;
+
+/// Each sender has a bounded number of these outstanding.
+pub enum Command {
+    Ask(Request, SyncSender<Answer>),
+    /// The kernel thread has published a new view of the host.
+    HostChanged,
+    Leave,
+    /// Another thread cannot go on.
+    Fail(anyhow::Error),
+}
+
+/// Where and when a control packet arrived.
+#[derive(Clone, Copy)]
+pub struct Envelope {
+    pub link: LinkId,
+    pub from: Ipv6Addr,
+    pub arrival: Arrival,
+}
+
+#[derive(Default)]
+pub struct Mail {
+    bytes: Vec<u8>,
+    packets: Vec<(Envelope, Range<usize>)>,
+    per_link: Vec<u32>,
+    pub commands: Vec<Command>,
+    urgent: bool,
+}
+
+impl Mail {
+    pub fn packets(&self) -> impl Iterator<Item = (Envelope, &[u8])> {
+        self.packets.iter().map(|(envelope, range)| (*envelope, &self.bytes[range.clone()]))
+    }
+}
+
+#[derive(Default)]
+pub struct Inbox {
+    mail: Mutex<Mail>,
+    wake: Condvar,
+}
+
+impl Inbox {
+    /// Queues a control packet. Returns false if there is no room for it.
+    pub fn packet(&self, envelope: Envelope, datagram: &[u8], can_wait: bool) -> bool {
+        let mut mail = self.mail.lock();
+        let link = envelope.link.index();
+        if mail.per_link.len() <= link {
+            mail.per_link.resize(link + 1, 0);
+        }
+        if mail.packets.len() >= SHARED && mail.per_link[link] >= RESERVE {
+            return false;
+        }
+        mail.per_link[link] += 1;
+        let start = mail.bytes.len();
+        mail.bytes.extend_from_slice(datagram);
+        mail.packets.push((envelope, start..start + datagram.len()));
+        if !can_wait || mail.packets.len() >= WAKE_AT {
+            mail.urgent = true;
+            drop(mail);
+            self.wake.notify_one();
+        }
+        true
+    }
+
+    pub fn command(&self, command: Command) {
+        let mut mail = self.mail.lock();
+        mail.commands.push(command);
+        mail.urgent = true;
+        drop(mail);
+        self.wake.notify_one();
+    }
+
+    /// Sleeps until something urgent is queued, or for `limit`.
+    pub fn wait(&self, limit: Span) {
+        self.wake.wait_while_for(&mut self.mail.lock(), |mail| !mail.urgent, Duration::from_micros(limit.0));
+    }
+
+    /// Replaces `mail` with all that is queued. The buffers go back and forth, so nothing is allocated.
+    pub fn take(&self, mail: &mut Mail) {
+        mail.bytes.clear();
+        mail.packets.clear();
+        mail.per_link.clear();
+        mail.commands.clear();
+        mail.urgent = false;
+        std::mem::swap(&mut *self.mail.lock(), mail);
+    }
+
+    /// Takes only the commands that `wanted` picks.
+    pub fn take_commands(&self, wanted: impl Fn(&Command) -> bool) -> Vec<Command> {
+        self.mail.lock().commands.extract_if(.., |command| wanted(command)).collect()
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use neap_core::{Count, Time};
+
+    use super::*;
+
+    #[test]
+    fn a_flood_on_one_link_leaves_room_for_the_others() {
+        let inbox = Inbox::default();
+        let arrival = Arrival { at: Time(0), data: Count::default() };
+        let on = |link| Envelope { link: LinkId(link), from: Ipv6Addr::LOCALHOST, arrival };
+        assert_eq!((0..5000).filter(|_| inbox.packet(on(0), b"flood", false)).count(), SHARED);
+        assert!(inbox.packet(on(1), b"hello", true));
+
+        let mut mail = Mail::default();
+        inbox.take(&mut mail);
+        assert_eq!(mail.packets().last().unwrap().1, b"hello");
+        assert!(inbox.packet(on(0), b"again", false));
+    }
+}

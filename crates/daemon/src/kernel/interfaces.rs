@@ -1,0 +1,157 @@
+//! A mirror of the host's interfaces and their addresses, and the requests that set them up.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::net::{IpAddr, Ipv6Addr};
+
+use anyhow::Context;
+use ipnet::IpNet;
+use neap_core::NodeId;
+use netlink_packet_route::address::{AddressAttribute, AddressHeaderFlags, AddressMessage};
+use netlink_packet_route::link::{LinkAttribute, LinkFlags, LinkMessage};
+use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
+
+use super::netlink::Netlink;
+use crate::config::Config;
+use crate::forward::Device;
+
+/// Packets that the host may queue for the forwarding thread.
+const DEVICE_QUEUE: u32 = 2048;
+
+/// What the daemon needs to know of an interface.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Interface {
+    pub index: u32,
+    pub mtu: u32,
+    /// Up, and with a carrier.
+    pub running: bool,
+    /// It has a link-local address to send from.
+    pub addressed: bool,
+}
+
+#[derive(Default)]
+struct Entry {
+    name: String,
+    mtu: u32,
+    running: bool,
+    /// Each address with its network, and whether it has passed duplicate detection.
+    addresses: BTreeMap<(IpAddr, IpNet), bool>,
+}
+
+#[derive(Default)]
+pub struct Interfaces(BTreeMap<u32, Entry>);
+
+impl Interfaces {
+    pub fn load(netlink: &mut Netlink) -> io::Result<Self> {
+        let mut all = Self::default();
+        netlink.dump(Message::GetLink(LinkMessage::default()), |message| all.apply(message))?;
+        netlink.dump(Message::GetAddress(AddressMessage::default()), |message| all.apply(message))?;
+        Ok(all)
+    }
+
+    pub fn apply(&mut self, message: Message) {
+        // Bridges report on their ports with the same messages, in a family of their own.
+        let is_link = |link: &LinkMessage| link.header.interface_family == AddressFamily::Unspec;
+        match message {
+            Message::NewLink(link) if is_link(&link) => {
+                let entry = self.0.entry(link.header.index).or_default();
+                entry.running = link.header.flags.contains(LinkFlags::Up | LinkFlags::LowerUp);
+                for attribute in link.attributes {
+                    match attribute {
+                        LinkAttribute::IfName(name) => entry.name = name,
+                        LinkAttribute::Mtu(mtu) => entry.mtu = mtu,
+                        _ => {}
+                    }
+                }
+            }
+            Message::DelLink(link) if is_link(&link) => drop(self.0.remove(&link.header.index)),
+            Message::NewAddress(address) => self.set_address(&address, true),
+            Message::DelAddress(address) => self.set_address(&address, false),
+            _ => {}
+        }
+    }
+
+    fn set_address(&mut self, message: &AddressMessage, present: bool) {
+        let (mut local, mut network) = (None, None);
+        for attribute in &message.attributes {
+            match *attribute {
+                AddressAttribute::Local(address) => local = Some(address),
+                AddressAttribute::Address(address) => {
+                    network = IpNet::new(address, message.header.prefix_len).ok()
+                }
+                _ => {}
+            }
+        }
+        let (Some(entry), Some(network)) = (self.0.get_mut(&message.header.index), network) else { return };
+        let key = (local.unwrap_or(network.addr()), network.trunc());
+        match present {
+            true => {
+                entry.addresses.insert(key, !message.header.flags.contains(AddressHeaderFlags::Tentative))
+            }
+            false => entry.addresses.remove(&key),
+        };
+    }
+
+    pub fn by_name(&self) -> BTreeMap<String, Interface> {
+        let link_local = |address| matches!(address, IpAddr::V6(address) if address.is_unicast_link_local());
+        let describe = |(&index, entry): (&u32, &Entry)| {
+            let addressed =
+                entry.addresses.iter().any(|(&(address, _), &usable)| usable && link_local(address));
+            (entry.name.clone(), Interface { index, mtu: entry.mtu, running: entry.running, addressed })
+        };
+        self.0.iter().map(describe).collect()
+    }
+
+    /// The routable addresses and networks on every interface but one.
+    pub fn networks(&self, except: u32) -> Vec<IpNet> {
+        let others = self.0.iter().filter(|(index, _)| **index != except);
+        let networks =
+            others.flat_map(|(_, entry)| entry.addresses.keys()).flat_map(|&(own, net)| [own.into(), net]);
+        networks
+            .filter(|&network| neap_packet::is_routable(network))
+            .collect::<BTreeSet<_>>()
+            .into_iter()
+            .collect()
+    }
+}
+
+pub fn family(prefix: IpNet) -> AddressFamily {
+    if prefix.addr().is_ipv4() { AddressFamily::Inet } else { AddressFamily::Inet6 }
+}
+
+fn add_address(netlink: &mut Netlink, index: u32, address: IpNet) -> io::Result<()> {
+    let mut message = AddressMessage::default();
+    message.header.family = family(address);
+    message.header.prefix_len = address.prefix_len();
+    message.header.index = index;
+    message.header.flags = AddressHeaderFlags::NoDad;
+    message.attributes.push(AddressAttribute::Local(address.addr()));
+    netlink.change_one(Message::NewAddress(message))
+}
+
+/// WireGuard interfaces have no link-local address, and others wait a second or two for theirs.
+pub fn add_link_local(netlink: &mut Netlink, index: u32, id: NodeId) -> io::Result<()> {
+    let address = Ipv6Addr::new(0xfe80, 0, 0, 0, 0x6e65, 0x6170, 0, id.0);
+    add_address(netlink, index, IpNet::new_assert(address.into(), 64))
+}
+
+/// Brings the TUN device up, with its addresses.
+pub fn set_up_device(netlink: &mut Netlink, index: u32, config: &Config) -> anyhow::Result<()> {
+    let mut link = LinkMessage::default();
+    link.header.index = index;
+    link.header.flags = LinkFlags::Up;
+    link.header.change_mask = LinkFlags::Up;
+    link.attributes = vec![
+        LinkAttribute::Mtu(config.mtu.into()),
+        LinkAttribute::TxQueueLen(DEVICE_QUEUE),
+        LinkAttribute::GsoMaxSegs(Device::MAX_SEGMENTS as u32),
+    ];
+    netlink
+        .change_one(Message::SetLink(link))
+        .with_context(|| format!("cannot bring {} up", config.device))?;
+    config.addresses.iter().try_for_each(|&address| {
+        add_address(netlink, index, address).with_context(|| {
+            format!("addresses: cannot put {address} on {}; is that IP version disabled?", config.device)
+        })
+    })
+}

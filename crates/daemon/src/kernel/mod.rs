@@ -1,0 +1,238 @@
+//! The kernel thread: everything that may wait for the kernel's routing lock or for the disk.
+//!
+//! It and the control thread leave each other the latest state, never a history, so nothing piles up between them.
+
+mod interfaces;
+mod netlink;
+mod routes;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::os::fd::AsFd;
+use std::sync::Arc;
+
+use ipnet::IpNet;
+use neap_core::{Span, Time};
+use neap_packet::{Change, Filter};
+use nix::errno::Errno;
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
+use nix::sys::eventfd::{EfdFlags, EventFd};
+use nix::sys::signal::{SigSet, Signal};
+use nix::sys::signalfd::{SfdFlags, SignalFd};
+use parking_lot::Mutex;
+
+pub use self::interfaces::Interface;
+use self::interfaces::Interfaces;
+use self::netlink::Netlink;
+use self::routes::Routes;
+use crate::config::Config;
+use crate::inbox::{Command, Inbox};
+use crate::state::{self, Capacities};
+use crate::sys;
+
+const SWEEP_EVERY: Span = Span::secs(5);
+const AUDIT_EVERY: Span = Span::secs(60);
+
+/// The host as the kernel last described it.
+#[derive(Clone, Default, PartialEq)]
+pub struct Host {
+    pub interfaces: BTreeMap<String, Interface>,
+    /// The configured filter, with the host's own networks added.
+    pub filter: Filter,
+}
+
+/// Where the two threads meet. No lock here is held across a system call.
+pub struct Kernel {
+    wake: EventFd,
+    routes: Mutex<BTreeMap<IpNet, Change>>,
+    capacities: Mutex<Option<Capacities>>,
+    host: Mutex<Option<Host>>,
+    /// The prefixes that lead into the TUN device.
+    pub installed: Mutex<BTreeSet<IpNet>>,
+}
+
+impl Kernel {
+    pub fn change_routes(&self, changes: Vec<(IpNet, Change)>) {
+        self.routes.lock().extend(changes);
+        let _ = self.wake.write(1);
+    }
+
+    pub fn save(&self, capacities: Capacities) {
+        *self.capacities.lock() = Some(capacities);
+        let _ = self.wake.write(1);
+    }
+
+    /// The host's state, if it changed since the last call.
+    pub fn take_host(&self) -> Option<Host> {
+        self.host.lock().take()
+    }
+}
+
+/// The signals that the daemon handles. Block them before starting any thread.
+pub fn signals() -> SigSet {
+    [Signal::SIGTERM, Signal::SIGINT, Signal::SIGHUP].into_iter().collect()
+}
+
+pub struct Keeper {
+    pub shared: Arc<Kernel>,
+    config: Arc<Config>,
+    inbox: Arc<Inbox>,
+    device: u32,
+    signals: SignalFd,
+    requests: Netlink,
+    notices: Netlink,
+    interfaces: Interfaces,
+    host: Host,
+    routes: Routes,
+    /// Peers' interfaces that refused an address, and have been complained of.
+    unaddressable: BTreeSet<u32>,
+    next_audit: Time,
+    told_to_leave: bool,
+    save_failed: bool,
+}
+
+impl Keeper {
+    /// Sets the TUN device up, and takes a first look at the host.
+    pub fn new(config: Arc<Config>, device: u32, inbox: Arc<Inbox>) -> anyhow::Result<Self> {
+        let mut requests = Netlink::open(0)?;
+        interfaces::set_up_device(&mut requests, device, &config)?;
+        let notices = Netlink::open(libc::RTMGRP_LINK | libc::RTMGRP_IPV4_IFADDR | libc::RTMGRP_IPV6_IFADDR)?;
+        let now = sys::now();
+        let mut routes = Routes::new(device);
+        routes.audit(now, &mut requests, true)?;
+        let shared = Kernel {
+            wake: EventFd::from_flags(EfdFlags::EFD_NONBLOCK | EfdFlags::EFD_CLOEXEC)?,
+            routes: Mutex::default(),
+            capacities: Mutex::default(),
+            host: Mutex::default(),
+            installed: Mutex::default(),
+        };
+        let mut keeper = Self {
+            shared: Arc::new(shared),
+            signals: SignalFd::with_flags(&signals(), SfdFlags::SFD_NONBLOCK | SfdFlags::SFD_CLOEXEC)?,
+            interfaces: Interfaces::load(&mut requests)?,
+            host: Host::default(),
+            unaddressable: BTreeSet::new(),
+            next_audit: now + AUDIT_EVERY,
+            told_to_leave: false,
+            save_failed: false,
+            config,
+            inbox,
+            device,
+            requests,
+            notices,
+            routes,
+        };
+        keeper.review_host();
+        Ok(keeper)
+    }
+
+    /// Returns only if the kernel cannot be reached.
+    pub fn run(mut self) -> anyhow::Result<()> {
+        let mut next_sweep = Time(0);
+        loop {
+            let sleep = if self.routes.is_dirty() { Span::ZERO } else { next_sweep - sys::now() };
+            let mut fds = [self.signals.as_fd(), self.notices.as_fd(), self.shared.wake.as_fd()]
+                .map(|fd| PollFd::new(fd, PollFlags::POLLIN));
+            match poll(&mut fds, PollTimeout::try_from(sleep.0.div_ceil(1000))?) {
+                Err(Errno::EINTR) => continue,
+                result => result?,
+            };
+            let [signalled, noticed, woken] = fds.map(|fd| fd.any().unwrap_or(true));
+            let now = sys::now();
+            if signalled {
+                self.take_signals()?;
+            }
+            if noticed {
+                if !self.notices.notices(|notice| self.interfaces.apply(notice))? {
+                    self.interfaces = Interfaces::load(&mut self.requests)?;
+                }
+                self.review_host();
+            }
+            if woken {
+                self.shared.wake.read()?;
+                let changes = std::mem::take(&mut *self.shared.routes.lock());
+                changes.into_iter().for_each(|(prefix, change)| self.routes.set(now, prefix, change));
+                self.save_state();
+            }
+            if now >= next_sweep {
+                next_sweep = now + SWEEP_EVERY;
+                self.routes.sweep(now, &self.host.filter);
+            }
+            if now >= self.next_audit {
+                self.next_audit = now + AUDIT_EVERY;
+                self.routes.audit(now, &mut self.requests, false)?;
+            }
+            for (prefix, routed) in self.routes.install(now, &mut self.requests)? {
+                let mut installed = self.shared.installed.lock();
+                if routed {
+                    installed.insert(prefix)
+                } else {
+                    installed.remove(&prefix)
+                };
+            }
+        }
+    }
+
+    fn take_signals(&mut self) -> nix::Result<()> {
+        while let Some(signal) = self.signals.read_signal()? {
+            if signal.ssi_signo == Signal::SIGHUP as u32 {
+                tracing::info!("ignoring SIGHUP: restart the daemon to change its configuration");
+            } else if !std::mem::replace(&mut self.told_to_leave, true) {
+                self.inbox.command(Command::Leave);
+            }
+        }
+        Ok(())
+    }
+
+    /// Gives interfaces what they lack, and tells the control thread what changed.
+    fn review_host(&mut self) {
+        let interfaces = self.interfaces.by_name();
+        let mut unaddressable = BTreeSet::new();
+        for name in self.config.peers.iter().map(|peer| &peer.interface) {
+            if let Some(found) = interfaces.get(name).filter(|found| found.running && !found.addressed)
+                && let Err(error) =
+                    interfaces::add_link_local(&mut self.requests, found.index, self.config.id)
+                && unaddressable.insert(found.index)
+                && !self.unaddressable.contains(&found.index)
+            {
+                tracing::warn!(
+                    "{name}: cannot add a link-local address: {error}; enable IPv6 on the interface"
+                );
+            }
+        }
+        self.unaddressable = unaddressable;
+
+        // Taking the device down costs it its routes and IPv6 addresses, and its MTU sizes our buffers.
+        let device = interfaces.values().find(|found| found.index == self.device);
+        if device.is_some_and(|device| !device.running || device.mtu != u32::from(self.config.mtu)) {
+            tracing::warn!("{} was taken down or changed: setting it up again", self.config.device);
+        }
+        let before = self.host.interfaces.values().find(|found| found.index == self.device);
+        if before.is_some() && device.is_some() && before != device {
+            if let Err(error) = interfaces::set_up_device(&mut self.requests, self.device, &self.config) {
+                tracing::warn!("{error:#}");
+            }
+            self.next_audit = Time(0);
+        }
+
+        let filter = Filter { attached: self.interfaces.networks(self.device), ..self.config.filter.clone() };
+        let host = Host { interfaces, filter };
+        if host != self.host {
+            self.host = host.clone();
+            let unread = self.shared.host.lock().replace(host);
+            if unread.is_none() {
+                self.inbox.command(Command::HostChanged);
+            }
+        }
+    }
+
+    fn save_state(&mut self) {
+        let capacities = self.shared.capacities.lock().take();
+        if let (Some(dir), Some(capacities)) = (&self.config.state_dir, capacities)
+            && let Err(error) = state::save(dir, capacities)
+            && !std::mem::replace(&mut self.save_failed, true)
+        {
+            tracing::warn!("state_dir {}: cannot save learned capacities: {error}", dir.display());
+        }
+    }
+}

@@ -1,0 +1,26 @@
+//! The Neap daemon: the protocol core, put to work on a Linux host.
+//!
+//! | thread | module | job |
+//! |---|---|---|
+//! | control | `node` | runs the core, sends control packets and publishes snapshots to forward by |
+//! | forward | `forward` | reads the tunnels and the TUN device, and moves data |
+//! | kernel | `kernel` | follows interfaces and signals, installs routes and saves the state file |
+//! | socket | [`control`] | serves the control socket |
+//! | log | | writes to standard error |
+//!
+//! The first two never wait for the others, for the disk or for the kernel's routing lock.
+
+pub mod config;
+pub mod control;
+mod forward;
+mod inbox;
+mod kernel;
+mod node;
+mod run;
+mod state;
+mod sys;
+pub mod tables;
+mod text;
+
+pub use forward::PORT;
+pub use run::run;

@@ -1,0 +1,269 @@
+//! The control thread: the host's side of the contract in [`Router`].
+
+mod answers;
+mod diary;
+mod peers;
+
+use std::collections::BTreeSet;
+use std::fs::File;
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
+
+use neap_core::{Event, NodeId, Router, Span, Time};
+use neap_packet::{Directory, Filter};
+
+use self::diary::{Diary, node_name};
+use self::peers::Peers;
+use crate::config::{Config, MBIT};
+use crate::control::PeerState;
+use crate::forward::{Meters, Plane, Snapshot, bump};
+use crate::inbox::{Command, Inbox, Mail};
+use crate::kernel::{Host, Kernel};
+use crate::state::{self, Capacities};
+use crate::sys::{self, udp::Socket};
+
+/// Forwarding may be this far behind without holding the core up: little beside the 200 ms that mean death.
+const TOLERATED_LAG: Span = Span::millis(10);
+/// Publishing the prefixes copies them all, so a stream of changes is gathered for this long.
+const PREFIXES_EVERY: Span = Span::millis(20);
+/// How often the nearest of a prefix's announcers is looked for.
+const NEAREST_EVERY: Span = Span::secs(1);
+const SAVE_EVERY: Span = Span::secs(60);
+
+pub struct Node {
+    config: Arc<Config>,
+    router: Router,
+    peers: Peers,
+    directory: Directory,
+    filter: Filter,
+    /// The nodes that have a route.
+    routed: BTreeSet<NodeId>,
+    pub plane: Arc<Plane>,
+    kernel: Arc<Kernel>,
+    diary: Diary,
+    published_version: u64,
+    /// What the state file holds.
+    saved: Capacities,
+    started: Time,
+    leaving: bool,
+    next_prefixes: Time,
+    next_nearest: Time,
+    next_save: Time,
+    datagram: Vec<u8>,
+}
+
+impl Node {
+    pub fn new(
+        config: Arc<Config>,
+        socket: Socket,
+        inbox: Arc<Inbox>,
+        kernel: Arc<Kernel>,
+        change_log: Option<File>,
+    ) -> anyhow::Result<Self> {
+        let saved = config.state_dir.as_deref().map(state::load).unwrap_or_default();
+        let now = sys::now();
+        let mut router = Router::new(config.id, config.record(), getrandom::u64()?, now);
+        let mut peers = Peers::default();
+        config.peers.iter().for_each(|peer| peers.add(now, &mut router, peer, &saved));
+        let mut directory = Directory::new(config.id);
+        directory.set_prefixes(config.id, Some(config.record().prefixes));
+        let snapshot = Snapshot {
+            table: router.table().clone(),
+            prefixes: Arc::default(),
+            tunnels: Arc::default(),
+            addresses: config.addresses.iter().map(|address| address.addr()).collect(),
+        };
+        let mut node = Self {
+            plane: Arc::new(Plane::new(socket, snapshot, inbox)),
+            filter: config.filter.clone(),
+            routed: BTreeSet::new(),
+            diary: Diary::new(change_log),
+            published_version: router.table_version(),
+            started: now,
+            leaving: false,
+            next_prefixes: now,
+            next_nearest: now,
+            next_save: now + SAVE_EVERY,
+            datagram: Vec::new(),
+            config,
+            router,
+            peers,
+            directory,
+            kernel,
+            saved,
+        };
+        if let Some(host) = node.kernel.take_host() {
+            node.set_host(now, host);
+        }
+        for (_, peer) in node.peers.iter().filter(|(_, peer)| peer.state(false) == PeerState::Missing) {
+            node.diary.link(now, format_args!("{}: no such interface yet; waiting for it", peer.name));
+        }
+        node.publish(now);
+        Ok(node)
+    }
+
+    /// Runs until the node has left the network, or another thread fails.
+    pub fn run(mut self) -> anyhow::Result<()> {
+        let mut mail = Mail::default();
+        while !(self.leaving && self.router.has_left()) {
+            let prefixes = if self.directory.is_dirty() { self.next_prefixes } else { self.next_nearest };
+            self.plane.inbox.wait(self.router.deadline().min(prefixes) - sys::now());
+            self.wait_for_forwarding()?;
+            self.plane.inbox.take(&mut mail);
+            self.turn(sys::now(), &mut mail)?;
+        }
+        if let (Some(capacities), Some(dir)) = (self.unsaved(sys::now()), &self.config.state_dir) {
+            let _ = state::save(dir, capacities);
+        }
+        Ok(())
+    }
+
+    /// Holds a due deadline back until all that arrived before it has been read.
+    /// No hellos go out meanwhile, which is right: a node that does not forward should not be routed through.
+    fn wait_for_forwarding(&self) -> anyhow::Result<()> {
+        let deadline = self.router.deadline();
+        if sys::now() < deadline {
+            return Ok(());
+        }
+        let needed = Time(deadline.0.saturating_sub(TOLERATED_LAG.0));
+        while !self.plane.progress.has_reached(needed, || self.plane.socket.backlog().bytes == 0) {
+            if let Some(Command::Fail(error)) =
+                self.plane.inbox.take_commands(|c| matches!(c, Command::Fail(_))).pop()
+            {
+                return Err(error);
+            }
+            std::thread::sleep(Duration::from_millis(1));
+        }
+        Ok(())
+    }
+
+    fn turn(&mut self, now: Time, mail: &mut Mail) -> anyhow::Result<()> {
+        for (envelope, datagram) in mail.packets() {
+            self.peers.heard(envelope.link, envelope.from);
+            self.router.receive(now, envelope.link, envelope.arrival, datagram);
+        }
+        let mut questions = Vec::new();
+        for command in mail.commands.drain(..) {
+            match command {
+                Command::Ask(request, reply) => questions.push((request, reply)),
+                Command::HostChanged => {
+                    self.kernel.take_host().into_iter().for_each(|host| self.set_host(now, host))
+                }
+                Command::Leave => {
+                    tracing::info!("stopping: moving transit traffic away first");
+                    self.leaving = true;
+                    self.router.leave(now);
+                }
+                Command::Fail(error) => return Err(error),
+            }
+        }
+        self.router.advance(now, &Meters { links: &self.peers.meters, buckets: &self.plane.buckets });
+        self.take_events(now);
+        self.publish(now);
+        self.transmit();
+        self.take_events(now);
+        self.diary.flush(now, self.plane.totals.guard_drops.load(Relaxed));
+        for (request, reply) in questions {
+            let _ = reply.send(self.answer(now, &request));
+        }
+        if now >= self.next_save {
+            self.next_save = now + SAVE_EVERY;
+            self.unsaved(now).into_iter().for_each(|capacities| self.kernel.save(capacities));
+        }
+        Ok(())
+    }
+
+    fn set_host(&mut self, now: Time, host: Host) {
+        self.peers.set_interfaces(now, &mut self.router, &host.interfaces);
+        if host.filter != self.filter {
+            self.filter = host.filter;
+            let nodes: Vec<_> = self.router.records().map(|(node, _)| node).collect();
+            nodes.into_iter().for_each(|node| self.read_record(now, node));
+        }
+    }
+
+    fn take_events(&mut self, now: Time) {
+        while let Some(event) = self.router.poll_event() {
+            self.diary.event(now, event, &self.router, &self.peers);
+            match event {
+                Event::Record(node) => self.read_record(now, node),
+                Event::Route { dest, .. } => {
+                    let routed = self.router.table().next_hops(dest).is_some();
+                    if if routed { self.routed.insert(dest) } else { self.routed.remove(&dest) } {
+                        self.directory.touch(dest);
+                    }
+                }
+                _ => {}
+            }
+        }
+    }
+
+    fn read_record(&mut self, now: Time, node: NodeId) {
+        let mut accept = |prefix: &_| {
+            let refusal = self.filter.check(*prefix).err();
+            if let Some(why) = refusal {
+                let name = node_name(&self.router, node);
+                self.diary.refusal(now, format_args!("refusing {prefix} from {name}: {why}"));
+            }
+            refusal.is_none()
+        };
+        let record = self.router.record(node);
+        let accepted = record.map(|record| record.prefixes.iter().copied().filter(&mut accept).collect());
+        self.directory.set_prefixes(node, accepted);
+    }
+
+    /// Gives the forwarding plane and the kernel whatever changed.
+    fn publish(&mut self, now: Time) {
+        if now >= self.next_nearest {
+            self.next_nearest = now + NEAREST_EVERY;
+            self.directory.touch_shared();
+        }
+        let mut changes = Vec::new();
+        let mut prefixes = None;
+        if self.directory.is_dirty() && now >= self.next_prefixes {
+            self.next_prefixes = now + PREFIXES_EVERY;
+            let report = |prefix, change| changes.push((prefix, change));
+            if self.directory.refresh(now, |node| self.router.metric(node), report) {
+                prefixes = Some(Arc::new(self.directory.table().clone()));
+            }
+        }
+        let tunnels = self.peers.take_tunnels().map(Arc::new);
+        let version = self.router.table_version();
+        if version != self.published_version || prefixes.is_some() || tunnels.is_some() {
+            self.published_version = version;
+            let old = self.plane.snapshot.load_full();
+            self.plane.snapshot.store(Arc::new(Snapshot {
+                table: self.router.table().clone(),
+                prefixes: prefixes.unwrap_or_else(|| old.prefixes.clone()),
+                tunnels: tunnels.unwrap_or_else(|| old.tunnels.clone()),
+                addresses: old.addresses.clone(),
+            }));
+        }
+        if !changes.is_empty() {
+            self.kernel.change_routes(changes);
+        }
+    }
+
+    fn transmit(&mut self) {
+        let meters = Meters { links: &self.peers.meters, buckets: &self.plane.buckets };
+        while let Some(link) = self.router.poll_transmit(sys::now(), &meters, &mut self.datagram) {
+            let to = self.peers.get(link).address(self.router.table().port(link).is_some());
+            if to.is_some_and(|to| self.plane.socket.send_to(&self.datagram, to).is_err()) {
+                bump(&self.plane.totals.send_drops, 1);
+            }
+        }
+    }
+
+    /// The learned capacities, if they differ from the state file's.
+    fn unsaved(&mut self, now: Time) -> Option<Capacities> {
+        let capacity = |(link, peer): (_, &peers::Peer)| {
+            Some((peer.name.clone(), self.router.link_view(now, link).capacity? / MBIT))
+        };
+        let capacities: Capacities = self.peers.iter().filter_map(capacity).collect();
+        (capacities != self.saved).then(|| {
+            self.saved.clone_from(&capacities);
+            capacities
+        })
+    }
+}

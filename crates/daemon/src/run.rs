@@ -1,0 +1,96 @@
+//! Start-up: takes what the daemon needs from the host, in an order that harms no running daemon, then starts
+//! the threads.
+
+use std::fs::File;
+use std::os::unix::net::UnixListener;
+use std::path::Path;
+use std::sync::Arc;
+use std::{io, panic, process, thread};
+
+use anyhow::Context;
+use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
+
+use crate::config::Config;
+use crate::control::DEFAULT_SOCKET;
+use crate::control::server::{self, Claim};
+use crate::forward::{Device, PORT, Worker};
+use crate::inbox::{Command, Inbox};
+use crate::kernel::{self, Keeper};
+use crate::node::Node;
+use crate::sys::udp::Socket;
+use crate::text::Plain;
+
+/// Runs the daemon until SIGTERM or SIGINT. It takes over the process: its signals, its log and its panics.
+pub fn run(config: Config) -> anyhow::Result<()> {
+    let config = Arc::new(config);
+    kernel::signals().thread_block()?;
+    // A daemon that has lost a thread must not go on looking alive to its neighbours.
+    let report = panic::take_hook();
+    panic::set_hook(Box::new(move |panic| {
+        report(panic);
+        process::abort();
+    }));
+
+    let _log = start_log();
+    let (_claim, listener) = control_socket(&config)?.unzip();
+    let socket = Socket::bind(PORT).with_context(|| {
+        format!("cannot listen on UDP port {PORT}; is another daemon running on this host, or IPv6 disabled?")
+    })?;
+    let change_log = config.change_log.as_ref().map(|path| {
+        let file = File::options().create(true).append(true).open(path);
+        file.with_context(|| format!("change_log {}: cannot open it", path.display()))
+    });
+    let change_log = change_log.transpose()?;
+    let device = Device::create(&config.device, config.mtu).with_context(|| {
+        format!(
+            "cannot make the TUN device {}; that needs CAP_NET_ADMIN, /dev/net/tun and a free name",
+            config.device
+        )
+    })?;
+    tracing::info!("{} (id {}) is starting on {}", Plain(&config.name), config.id, config.device);
+
+    let inbox = Arc::new(Inbox::default());
+    let keeper = Keeper::new(config.clone(), device.index()?, inbox.clone())?;
+    let node = Node::new(config, socket, inbox.clone(), keeper.shared.clone(), change_log)?;
+    let plane = node.plane.clone();
+    spawn("forward", &inbox, move |_| Worker::new(&plane, &device).run())?;
+    spawn("kernel", &inbox, move |_| keeper.run())?;
+    if let Some(listener) = listener {
+        spawn("socket", &inbox, move |inbox| {
+            server::serve(&listener, inbox);
+            Ok(())
+        })?;
+    }
+    node.run()
+}
+
+/// Lines are dropped rather than waited for, so a stuck reader of the log cannot stop the hellos.
+fn start_log() -> WorkerGuard {
+    let (writer, guard) =
+        NonBlockingBuilder::default().buffered_lines_limit(256).thread_name("log").finish(io::stderr());
+    tracing_subscriber::fmt().with_writer(writer).with_target(false).init();
+    guard
+}
+
+/// Daemons in several network namespaces share the default path, so only a configured one is a must.
+fn control_socket(config: &Config) -> anyhow::Result<Option<(Claim, UnixListener)>> {
+    let path = config.control_socket.as_deref().unwrap_or(Path::new(DEFAULT_SOCKET));
+    match server::bind(path).with_context(|| format!("control_socket {}", path.display())) {
+        Err(error) if config.control_socket.is_none() => {
+            tracing::warn!("running without a control socket: {error:#}");
+            Ok(None)
+        }
+        result => result.map(Some),
+    }
+}
+
+/// Starts a thread whose failure ends the daemon.
+fn spawn(
+    name: &str,
+    inbox: &Arc<Inbox>,
+    work: impl FnOnce(&Arc<Inbox>) -> anyhow::Result<()> + Send + 'static,
+) -> io::Result<()> {
+    let inbox = inbox.clone();
+    let thread = thread::Builder::new().name(name.into());
+    thread.spawn(move || work(&inbox).unwrap_or_else(|error| inbox.command(Command::Fail(error)))).map(drop)
+}

@@ -1,0 +1,20 @@
+//! The system layer: the clock, and the only `unsafe` in the daemon.
+
+#[allow(unsafe_code)]
+pub mod udp;
+
+use std::time::{Duration, SystemTime};
+
+use neap_core::Time;
+use nix::time::ClockId;
+
+/// The monotonic clock. This one runs on through a suspend, which the core must see as a pause.
+pub fn now() -> Time {
+    let since_boot = ClockId::CLOCK_BOOTTIME.now().expect("Linux has this clock");
+    Time(Duration::from(since_boot).as_micros() as u64)
+}
+
+/// The wall clock. Routing never depends on it.
+pub fn unix_time() -> Duration {
+    SystemTime::UNIX_EPOCH.elapsed().unwrap_or_default()
+}

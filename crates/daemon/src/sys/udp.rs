@@ -1,0 +1,223 @@
+//! A UDP socket that moves many datagrams per system call: `recvmmsg` with GRO and the kernel's timestamps,
+//! and `sendmmsg` with GSO. No call blocks or allocates.
+
+use std::io;
+use std::mem::zeroed;
+use std::net::{Ipv6Addr, SocketAddrV6, UdpSocket};
+use std::ops::Range;
+use std::os::fd::{AsFd, AsRawFd, BorrowedFd};
+use std::ptr;
+use std::time::Duration;
+
+use nix::sys::socket::{SockaddrIn6, setsockopt, sockopt};
+
+/// Messages per system call.
+pub const BATCH: usize = 32;
+/// The most datagrams and bytes in one GSO message that every kernel takes.
+pub const MAX_SEGMENTS: usize = 64;
+pub const MAX_MESSAGE: usize = 65_000;
+const SLOT: usize = 1 << 16;
+/// The kernel doubles these, and uses the memory only while packets wait. All tunnels share the send buffer,
+/// so it is larger than what a few backed-up interfaces can hold of it.
+const RECEIVE_BUFFER: usize = 4 << 20;
+const SEND_BUFFER: usize = 32 << 20;
+
+pub struct Socket(UdpSocket);
+
+/// The state of the receive queue.
+#[derive(Clone, Copy, Default)]
+pub struct Backlog {
+    pub bytes: u32,
+    pub limit: u32,
+    /// Datagrams ever dropped for lack of room.
+    pub drops: u32,
+}
+
+impl Socket {
+    pub fn bind(port: u16) -> io::Result<Self> {
+        let socket = UdpSocket::bind((Ipv6Addr::UNSPECIFIED, port))?;
+        socket.set_nonblocking(true)?;
+        socket.set_multicast_loop_v6(false)?;
+        setsockopt(&socket, sockopt::ReceiveTimestampns, &true)?;
+        setsockopt(&socket, sockopt::UdpGroSegment, &true)?;
+        // In a user namespace the host's limit cannot be overridden.
+        setsockopt(&socket, sockopt::RcvBufForce, &RECEIVE_BUFFER)
+            .or_else(|_| setsockopt(&socket, sockopt::RcvBuf, &RECEIVE_BUFFER))?;
+        setsockopt(&socket, sockopt::SndBufForce, &SEND_BUFFER)
+            .or_else(|_| setsockopt(&socket, sockopt::SndBuf, &SEND_BUFFER))?;
+        Ok(Self(socket))
+    }
+
+    /// Sends one datagram, in fragments if it is too large for the interface.
+    pub fn send_to(&self, datagram: &[u8], to: SocketAddrV6) -> io::Result<()> {
+        self.0.send_to(datagram, to).map(drop)
+    }
+
+    /// Reads `SO_MEMINFO`, which every kernel with UDP GRO has.
+    pub fn backlog(&self) -> Backlog {
+        let mut info = [0_u32; 9];
+        let mut size = size_of_val(&info) as libc::socklen_t;
+        let fd = self.0.as_raw_fd();
+        // SAFETY: the kernel writes at most `size` bytes, which is the size of `info`.
+        unsafe {
+            libc::getsockopt(fd, libc::SOL_SOCKET, libc::SO_MEMINFO, info.as_mut_ptr().cast(), &mut size)
+        };
+        Backlog {
+            bytes: info[libc::SK_MEMINFO_RMEM_ALLOC as usize],
+            limit: info[libc::SK_MEMINFO_RCVBUF as usize],
+            drops: info[libc::SK_MEMINFO_DROPS as usize],
+        }
+    }
+}
+
+impl AsFd for Socket {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.0.as_fd()
+    }
+}
+
+/// Room for a timestamp and a segment size, aligned as control messages must be.
+type Control = [u64; 8];
+
+/// What one message's header points to.
+#[derive(Clone, Copy)]
+struct Parts {
+    address: libc::sockaddr_in6,
+    data: libc::iovec,
+    control: Control,
+}
+
+/// The C structures of one batch. They point into each other, so they are filled in just before each call.
+struct Headers {
+    headers: [libc::mmsghdr; BATCH],
+    parts: [Parts; BATCH],
+}
+
+impl Headers {
+    fn new() -> Box<Self> {
+        // SAFETY: these C structures hold only integers and raw pointers, for which zero is valid.
+        Box::new(unsafe { zeroed() })
+    }
+
+    fn link(&mut self, index: usize, data: *mut u8, length: usize, control: usize) -> &mut libc::msghdr {
+        let (header, parts) = (&mut self.headers[index].msg_hdr, &mut self.parts[index]);
+        parts.data = libc::iovec { iov_base: data.cast(), iov_len: length };
+        header.msg_name = (&raw mut parts.address).cast();
+        header.msg_namelen = size_of::<libc::sockaddr_in6>() as _;
+        header.msg_iov = &raw mut parts.data;
+        header.msg_iovlen = 1;
+        header.msg_control = (&raw mut parts.control).cast();
+        header.msg_controllen = control as _;
+        header
+    }
+}
+
+/// Datagrams from one sender, back to back. All but the last are `stride` bytes long.
+pub struct Received<'a> {
+    pub from: SocketAddrV6,
+    /// When the kernel got them, by the wall clock.
+    pub stamp: Option<Duration>,
+    pub stride: usize,
+    pub bytes: &'a mut [u8],
+}
+
+pub struct Receiver {
+    /// Zeroed pages cost no memory until the kernel writes to them.
+    slots: Vec<u8>,
+    batch: Box<Headers>,
+    count: usize,
+}
+
+impl Receiver {
+    pub fn new() -> Self {
+        Self { slots: vec![0; BATCH * SLOT], batch: Headers::new(), count: 0 }
+    }
+
+    /// Reads up to [`BATCH`] messages. Fewer mean that the socket is empty.
+    pub fn receive(&mut self, socket: &Socket) -> usize {
+        for (index, slot) in self.slots.chunks_exact_mut(SLOT).enumerate() {
+            self.batch.link(index, slot.as_mut_ptr(), SLOT, size_of::<Control>());
+        }
+        let (fd, headers) = (socket.0.as_raw_fd(), self.batch.headers.as_mut_ptr());
+        // SAFETY: every header was just pointed at buffers in `self`, with their true sizes.
+        let count = unsafe { libc::recvmmsg(fd, headers, BATCH as _, 0, ptr::null_mut()) };
+        self.count = count.try_into().unwrap_or(0);
+        self.count
+    }
+
+    /// The messages of the last read.
+    pub fn messages(&mut self) -> impl Iterator<Item = Received<'_>> {
+        let headers = self.batch.headers.iter().zip(&self.batch.parts).take(self.count);
+        headers.zip(self.slots.chunks_exact_mut(SLOT)).map(|((header, parts), slot)| {
+            let bytes = &mut slot[..header.msg_len as usize];
+            let from = SockaddrIn6::from(parts.address).into();
+            let mut message = Received { from, stamp: None, stride: bytes.len(), bytes };
+            // SAFETY: the header points at a control buffer in the same box, which the kernel filled. The macros
+            // stay inside it, and each kind of message is read as the type that the kernel wrote.
+            unsafe {
+                let mut next = libc::CMSG_FIRSTHDR(&header.msg_hdr);
+                while let Some(control) = next.as_ref() {
+                    let data = libc::CMSG_DATA(next);
+                    match (control.cmsg_level, control.cmsg_type) {
+                        (libc::SOL_SOCKET, libc::SCM_TIMESTAMPNS) => {
+                            let stamp = data.cast::<libc::timespec>().read_unaligned();
+                            message.stamp = Some(Duration::new(stamp.tv_sec as u64, stamp.tv_nsec as u32));
+                        }
+                        (libc::SOL_UDP, libc::UDP_GRO) => {
+                            message.stride = data.cast::<libc::c_int>().read_unaligned() as usize;
+                        }
+                        _ => {}
+                    }
+                    next = libc::CMSG_NXTHDR(&header.msg_hdr, next);
+                }
+            }
+            message
+        })
+    }
+}
+
+/// Datagrams for one address, back to back in a buffer. All but the last are `stride` bytes long.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct Run {
+    pub to: SocketAddrV6,
+    pub stride: usize,
+    pub bytes: Range<usize>,
+}
+
+pub struct Sender(Box<Headers>);
+
+impl Sender {
+    pub fn new() -> Self {
+        Self(Headers::new())
+    }
+
+    /// Sends up to [`BATCH`] runs, and says how many. An error is the first run's.
+    pub fn send<'a>(
+        &mut self,
+        socket: &Socket,
+        runs: impl Iterator<Item = (&'a Run, &'a [u8])>,
+    ) -> io::Result<usize> {
+        let mut count = 0;
+        for (run, buffer) in runs.take(BATCH) {
+            let bytes = &buffer[run.bytes.clone()];
+            self.0.parts[count].address = *SockaddrIn6::from(run.to).as_ref();
+            let header = self.0.link(count, bytes.as_ptr().cast_mut(), bytes.len(), 0);
+            if bytes.len() > run.stride {
+                // SAFETY: the control buffer is aligned, and larger than one message with a `u16` in it.
+                unsafe {
+                    header.msg_controllen = libc::CMSG_SPACE(size_of::<u16>() as _) as _;
+                    let control = libc::CMSG_FIRSTHDR(header);
+                    (*control).cmsg_level = libc::SOL_UDP;
+                    (*control).cmsg_type = libc::UDP_SEGMENT;
+                    (*control).cmsg_len = libc::CMSG_LEN(size_of::<u16>() as _) as _;
+                    libc::CMSG_DATA(control).cast::<u16>().write_unaligned(run.stride as u16);
+                }
+            }
+            count += 1;
+        }
+        // SAFETY: the first `count` headers point into `self` and at borrowed bytes, which the kernel only reads.
+        let sent =
+            unsafe { libc::sendmmsg(socket.0.as_raw_fd(), self.0.headers.as_mut_ptr(), count as _, 0) };
+        sent.try_into().map_err(|_| io::Error::last_os_error())
+    }
+}

@@ -1,0 +1,90 @@
+//! Which of the prefixes that other nodes announce this host lets into the overlay.
+//!
+//! The far ends of the tunnels under us are usually reached by the default route, and we are not told their
+//! addresses. So without a list from the operator only private space is accepted: no announcement can then
+//! draw the Internet, or a tunnel across it, into the overlay.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+
+use ipnet::IpNet;
+
+const fn v4(a: u8, b: u8, c: u8, length: u8) -> IpNet {
+    IpNet::new_assert(IpAddr::V4(Ipv4Addr::new(a, b, c, 0)), length)
+}
+
+const fn v6(a: u16, b: u16, length: u8) -> IpNet {
+    IpNet::new_assert(IpAddr::V6(Ipv6Addr::new(a, b, 0, 0, 0, 0, 0, 0)), length)
+}
+
+/// Unspecified, loopback, mapped, link-local and multicast addresses, and the broadcast address.
+const UNROUTABLE: [IpNet; 8] = [
+    v4(0, 0, 0, 8),
+    v4(127, 0, 0, 8),
+    v4(169, 254, 0, 16),
+    v4(224, 0, 0, 4),
+    v4(255, 255, 255, 24),
+    v6(0, 0, 64),
+    v6(0xfe80, 0, 10),
+    v6(0xff00, 0, 8),
+];
+
+/// Private, shared, benchmarking and documentation space: none of it is on the Internet.
+const PRIVATE: [IpNet; 10] = [
+    v4(10, 0, 0, 8),
+    v4(100, 64, 0, 10),
+    v4(172, 16, 0, 12),
+    v4(192, 168, 0, 16),
+    v4(198, 18, 0, 15),
+    v4(192, 0, 2, 24),
+    v4(198, 51, 100, 24),
+    v4(203, 0, 113, 24),
+    v6(0xfc00, 0, 7),
+    v6(0x2001, 0xdb8, 32),
+];
+
+/// Whether a router may forward packets to the prefix.
+pub fn is_routable(prefix: IpNet) -> bool {
+    !inside(prefix, &UNROUTABLE)
+}
+
+fn inside(prefix: IpNet, networks: &[IpNet]) -> bool {
+    networks.iter().any(|network| network.contains(&prefix))
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Filter {
+    /// A prefix must lie inside one of these. `None` stands for private space.
+    pub accept: Option<Vec<IpNet>>,
+    /// A prefix may not overlap any of these.
+    pub protect: Vec<IpNet>,
+    /// The networks on the host's other interfaces. A prefix around one is harmless, as the longer match wins.
+    pub attached: Vec<IpNet>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Refusal {
+    #[error("it is not a routable unicast prefix")]
+    Unroutable,
+    #[error("it is outside `accept`, which is private address space unless configured")]
+    NotAccepted,
+    #[error("it overlaps `protect`")]
+    Protected,
+    #[error("it is inside one of this host's own networks")]
+    Attached,
+}
+
+impl Filter {
+    pub fn check(&self, prefix: IpNet) -> Result<(), Refusal> {
+        if !is_routable(prefix) {
+            Err(Refusal::Unroutable)
+        } else if !inside(prefix, self.accept.as_deref().unwrap_or(&PRIVATE)) {
+            Err(Refusal::NotAccepted)
+        } else if inside(prefix, &self.protect) || self.protect.iter().any(|kept| prefix.contains(kept)) {
+            Err(Refusal::Protected)
+        } else if inside(prefix, &self.attached) {
+            Err(Refusal::Attached)
+        } else {
+            Ok(())
+        }
+    }
+}

@@ -1,0 +1,72 @@
+//! ICMP and ICMPv6 "time exceeded" (RFC 792, RFC 4443), with which `traceroute` lists the overlay's nodes.
+
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+
+use internet_checksum::{Checksum, checksum};
+
+use crate::ip::{IpPacket, V4_HEADER, V6_HEADER};
+use crate::is_routable;
+
+const ICMP: u8 = 1;
+const ICMP_V6: u8 = 58;
+const ICMP_HEADER: usize = 8;
+const TTL: u8 = 64;
+/// The source of errors from a node that has no IPv4 address (RFC 7600, section 4.8).
+const V4_DUMMY: Ipv4Addr = Ipv4Addr::new(192, 0, 0, 8);
+
+/// Writes the answer to `expired` over `out`, from one of `own`. Returns false if none may be sent.
+pub(crate) fn time_exceeded(expired: &IpPacket<'_>, own: &[IpAddr], out: &mut Vec<u8>) -> bool {
+    if !may_answer(expired) {
+        return false;
+    }
+    out.clear();
+    let to = expired.source();
+    match (own.iter().find(|from| from.is_ipv4() == to.is_ipv4()), to) {
+        (Some(&IpAddr::V4(from)), IpAddr::V4(to)) => write_v4(from, to, expired.bytes(), out),
+        (Some(&IpAddr::V6(from)), IpAddr::V6(to)) => write_v6(from, to, expired.bytes(), out),
+        (_, IpAddr::V4(to)) => write_v4(V4_DUMMY, to, expired.bytes(), out),
+        (_, IpAddr::V6(_)) => return false,
+    }
+    true
+}
+
+/// No error answers another error, a later fragment or a source that is not one host (RFC 1812, 4.3.2.7).
+fn may_answer(packet: &IpPacket<'_>) -> bool {
+    let transport = packet.transport();
+    let answerable = match (transport.protocol, transport.bytes.first()) {
+        (_, None) => !transport.fragment,
+        (ICMP, Some(kind)) => !matches!(kind, 3 | 4 | 5 | 11 | 12),
+        (ICMP_V6, Some(&kind)) => kind >= 128,
+        _ => true,
+    };
+    answerable && is_routable(packet.source().into())
+}
+
+fn write_v4(from: Ipv4Addr, to: Ipv4Addr, expired: &[u8], out: &mut Vec<u8>) {
+    let quote = &expired[..expired.len().min(576 - V4_HEADER - ICMP_HEADER)];
+    let [high, low] = ((V4_HEADER + ICMP_HEADER + quote.len()) as u16).to_be_bytes();
+    out.extend([0x45, 0xc0, high, low, 0, 0, 0x40, 0, TTL, ICMP, 0, 0]);
+    out.extend(from.octets().into_iter().chain(to.octets()));
+    let sum = checksum(out);
+    out[10..12].copy_from_slice(&sum);
+    append_message(11, quote, Checksum::new(), out);
+}
+
+fn write_v6(from: Ipv6Addr, to: Ipv6Addr, expired: &[u8], out: &mut Vec<u8>) {
+    let quote = &expired[..expired.len().min(1280 - V6_HEADER - ICMP_HEADER)];
+    let [high, low] = ((ICMP_HEADER + quote.len()) as u16).to_be_bytes();
+    out.extend([0x60, 0, 0, 0, high, low, ICMP_V6, TTL]);
+    out.extend(from.octets().into_iter().chain(to.octets()));
+    let mut pseudo_header = Checksum::new();
+    pseudo_header.add_bytes(&out[8..]);
+    pseudo_header.add_bytes(&[high, low, 0, ICMP_V6]);
+    append_message(3, quote, pseudo_header, out);
+}
+
+fn append_message(kind: u8, quote: &[u8], mut sum: Checksum, out: &mut Vec<u8>) {
+    let start = out.len();
+    out.extend([kind, 0, 0, 0, 0, 0, 0, 0]);
+    out.extend_from_slice(quote);
+    sum.add_bytes(&out[start..]);
+    out[start + 2..start + 4].copy_from_slice(&sum.checksum());
+}

@@ -1,0 +1,137 @@
+//! The little that forwarding needs to know about the IPv4 or IPv6 packet inside.
+
+use std::net::IpAddr;
+
+use neap_core::Bucket;
+
+use crate::Malformed;
+
+pub(crate) const V4_HEADER: usize = 20;
+pub(crate) const V6_HEADER: usize = 40;
+
+const HOP_BY_HOP: u8 = 0;
+const TCP: u8 = 6;
+const UDP: u8 = 17;
+const DCCP: u8 = 33;
+const ROUTING: u8 = 43;
+const FRAGMENT: u8 = 44;
+const DESTINATION_OPTIONS: u8 = 60;
+const SCTP: u8 = 132;
+const UDP_LITE: u8 = 136;
+
+/// An IP packet whose header is whole, and whose length is what the header says.
+#[derive(Debug)]
+pub struct IpPacket<'a>(&'a mut [u8]);
+
+/// What follows the IP headers.
+pub(crate) struct Transport<'a> {
+    pub protocol: u8,
+    pub fragment: bool,
+    /// From the transport header on. Empty in any fragment but the first.
+    pub bytes: &'a [u8],
+}
+
+impl<'a> IpPacket<'a> {
+    pub fn parse(bytes: &'a mut [u8]) -> Result<Self, Malformed> {
+        let &[first, _, a, b, c, d] = bytes.first_chunk().ok_or(Malformed::Truncated)?;
+        let fits = match first >> 4 {
+            4 => {
+                let header = usize::from(first & 0xf) * 4;
+                (V4_HEADER..=bytes.len()).contains(&header)
+                    && usize::from(u16::from_be_bytes([a, b])) == bytes.len()
+            }
+            6 => V6_HEADER + usize::from(u16::from_be_bytes([c, d])) == bytes.len(),
+            _ => return Err(Malformed::Version),
+        };
+        if fits { Ok(Self(bytes)) } else { Err(Malformed::Length) }
+    }
+
+    pub fn bytes(&self) -> &[u8] {
+        self.0
+    }
+
+    fn is_v4(&self) -> bool {
+        self.0[0] >> 4 == 4
+    }
+
+    fn field<const N: usize>(&self, at: usize) -> [u8; N] {
+        *self.0[at..].first_chunk().expect("the header is whole")
+    }
+
+    pub fn source(&self) -> IpAddr {
+        if self.is_v4() { self.field::<4>(12).into() } else { self.field::<16>(8).into() }
+    }
+
+    pub fn destination(&self) -> IpAddr {
+        if self.is_v4() { self.field::<4>(16).into() } else { self.field::<16>(24).into() }
+    }
+
+    /// The TTL or hop limit.
+    pub fn ttl(&self) -> u8 {
+        self.0[if self.is_v4() { 8 } else { 7 }]
+    }
+
+    pub fn lower_ttl(&mut self) {
+        let ttl = self.ttl().saturating_sub(1);
+        if self.is_v4() {
+            let checksum = internet_checksum::update(self.field(10), &self.0[8..10], &[ttl, self.0[9]]);
+            self.0[8] = ttl;
+            self.0[10..12].copy_from_slice(&checksum);
+        } else {
+            self.0[7] = ttl;
+        }
+    }
+
+    pub(crate) fn transport(&self) -> Transport<'_> {
+        if self.is_v4() {
+            let fragment = u16::from_be_bytes(self.field(6));
+            let start = if fragment & 0x1fff == 0 { usize::from(self.0[0] & 0xf) * 4 } else { self.0.len() };
+            return Transport {
+                protocol: self.0[9],
+                fragment: fragment & 0x3fff != 0,
+                bytes: &self.0[start..],
+            };
+        }
+        let mut found = Transport { protocol: self.0[6], fragment: false, bytes: &self.0[V6_HEADER..] };
+        while let Some(&[next, length, a, b]) = found.bytes.first_chunk() {
+            let skip = match found.protocol {
+                HOP_BY_HOP | ROUTING | DESTINATION_OPTIONS => (usize::from(length) + 1) * 8,
+                FRAGMENT if u16::from_be_bytes([a, b]) >> 3 == 0 => 8,
+                FRAGMENT => found.bytes.len(),
+                _ => break,
+            };
+            found = Transport {
+                protocol: next,
+                fragment: found.fragment || found.protocol == FRAGMENT,
+                bytes: found.bytes.get(skip..).unwrap_or_default(),
+            };
+        }
+        found
+    }
+
+    /// A hash of the addresses, the protocol and the ports. Only the first fragment of a datagram shows the
+    /// last two, so every fragment is hashed by its addresses alone.
+    pub fn flow_hash(&self) -> u64 {
+        let transport = self.transport();
+        let flow = match (transport.protocol, transport.bytes.first_chunk()) {
+            _ if transport.fragment => 0,
+            (protocol @ (TCP | UDP | DCCP | SCTP | UDP_LITE), Some(&ports)) => {
+                u64::from(protocol) << 32 | u64::from(u32::from_be_bytes(ports))
+            }
+            (protocol, _) => u64::from(protocol) << 32,
+        };
+        let addresses = if self.is_v4() { &self.0[12..V4_HEADER] } else { &self.0[8..V6_HEADER] };
+        let words = addresses.as_chunks().0.iter().map(|&word| u64::from_be_bytes(word));
+        words.chain([flow, 0]).fold(0, mix)
+    }
+
+    pub fn bucket(&self) -> Bucket {
+        Bucket::from_hash(self.flow_hash())
+    }
+}
+
+/// Multiplies by the golden ratio and folds the product, so that every input bit reaches the low bits.
+fn mix(hash: u64, word: u64) -> u64 {
+    let product = u128::from(hash ^ word) * 0x9e37_79b9_7f4a_7c15;
+    product as u64 ^ (product >> 64) as u64
+}

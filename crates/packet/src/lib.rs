@@ -1,0 +1,32 @@
+//! Neap's data packets and the IP inside them, free of I/O.
+//!
+//! [`Switch`] takes each packet from the host or a tunnel to its fate. It knows nothing of sockets or threads,
+//! so any kind of tunnel, and any number of forwarding threads, can share it.
+
+mod directory;
+mod filter;
+mod header;
+mod icmp;
+mod ip;
+mod limit;
+mod switch;
+
+pub use directory::{Change, Directory, PrefixTable};
+pub use filter::{Filter, Refusal, is_routable};
+pub use header::{DataPacket, Header, Trail};
+pub use ip::IpPacket;
+pub use limit::RateLimit;
+pub use switch::{Fate, Outgoing, Output, Switch, View};
+
+/// Why a packet could not be read.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
+pub enum Malformed {
+    #[error("the packet is cut short")]
+    Truncated,
+    #[error("the version is unknown")]
+    Version,
+    #[error("a length field disagrees with the packet")]
+    Length,
+    #[error("the trail is empty")]
+    NoTrail,
+}
