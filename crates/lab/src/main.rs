@@ -2,6 +2,7 @@
 
 mod generate;
 mod page;
+mod run;
 mod search;
 mod sim;
 mod trial;
@@ -20,6 +21,10 @@ enum Command {
     Sim(sim::Args),
     /// Simulate random networks and fault schedules, looking for a broken promise
     Search(search::Args),
+    /// Run a scenario on real daemons, each in a network namespace
+    Run(run::Args),
+    #[command(hide = true)]
+    RunShifted(run::Shifted),
     /// Write a new scenario
     #[command(subcommand)]
     Generate(generate::Args),
@@ -31,6 +36,8 @@ fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Sim(args) => sim::sim(&args),
         Command::Search(args) => search::search(args),
+        Command::Run(args) => run::run(&args),
+        Command::RunShifted(args) => args.exec(),
         Command::Generate(args) => generate::generate(args).map(|()| ExitCode::SUCCESS),
         Command::Page(args) => page::write(&args).map(|()| ExitCode::SUCCESS),
     };

@@ -1,0 +1,64 @@
+//! What the lab needs to know about a kind of routing daemon.
+
+use std::path::Path;
+
+use anyhow::Result;
+use neap_judge::{Judge, NextHops};
+use neap_scenario::NodeIx;
+
+use super::Lab;
+use super::sys::sandbox::SCRATCH;
+
+pub trait Daemon: Sync {
+    fn program(&self) -> &Path;
+
+    /// Readies a node for a start, and returns the program's arguments.
+    fn prepare(&self, lab: &Lab, node: NodeIx, files: &NodeFiles) -> Result<Vec<String>>;
+
+    /// Sees to it that a node whose daemon was killed forwards nothing.
+    fn killed(&self, _lab: &Lab, _node: NodeIx) -> Result<()> {
+        Ok(())
+    }
+
+    /// The number of other nodes to which a node can now forward, for itself and for others.
+    fn reachable(&self, lab: &Lab, node: NodeIx) -> Result<usize>;
+
+    /// The view inside the daemon, if it offers one.
+    fn insight(&self) -> Option<&dyn Insight> {
+        None
+    }
+}
+
+/// A daemon's own account of its tables and their changes.
+pub trait Insight: Sync {
+    /// A node's next hops, by destination.
+    fn table(&self, lab: &Lab, node: NodeIx) -> Result<Vec<NextHops>>;
+
+    /// Tells the judge what one run of a node's daemon has logged.
+    fn replay(&self, lab: &Lab, node: NodeIx, files: &NodeFiles, judge: &mut Judge) -> Result<()>;
+}
+
+/// Where one run of a node's daemon keeps things. The paths are plain ASCII.
+pub struct NodeFiles {
+    pub config: String,
+    pub state: String,
+    pub state_at_zero: String,
+    pub socket: String,
+    pub output: String,
+    pub changes: String,
+}
+
+impl NodeFiles {
+    /// `life` counts the node's earlier starts.
+    pub fn new(node: NodeIx, life: usize) -> Self {
+        let stem = format!("{SCRATCH}/{}", super::hosts::id(node));
+        Self {
+            config: format!("{stem}.conf"),
+            state: format!("{stem}.state"),
+            state_at_zero: format!("{stem}.state-at-zero"),
+            socket: format!("{stem}.sock"),
+            output: format!("{stem}.{life}.log"),
+            changes: format!("{stem}.{life}.changes"),
+        }
+    }
+}

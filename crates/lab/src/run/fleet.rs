@@ -1,0 +1,231 @@
+//! The daemons' processes: starts them, applies the scenario's events to them, and measures what they use.
+
+use std::fs::{self, File};
+use std::path::Path;
+use std::process::{Child, Command, Stdio};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use neap_judge::Judge;
+use neap_scenario::{Action, Disk, Nanos, NodeIx};
+use nix::sys::signal::{Signal, kill};
+use nix::time::clock_getcpuclockid;
+use nix::unistd::Pid;
+use rayon::prelude::*;
+
+use super::Lab;
+use super::daemon::{Daemon, NodeFiles};
+use super::figures::{DaemonFigures, Spread};
+use super::records::Seen;
+
+pub struct Fleet<'a> {
+    lab: &'a Lab,
+    daemon: &'a dyn Daemon,
+    /// A monotonic clock cannot be negative. So all clocks are this far ahead, and a slow one less so.
+    clock_lead_s: f64,
+    members: Vec<Member>,
+}
+
+#[derive(Default)]
+struct Member {
+    process: Option<Child>,
+    starts: usize,
+    /// While the daemon is meant to live: the time and its CPU time when they were last noted.
+    noted: Option<(Nanos, Nanos)>,
+    lived: Nanos,
+    cpu: Nanos,
+    peak_kib: u64,
+}
+
+impl<'a> Fleet<'a> {
+    /// Starts every daemon, as nearly at once as the machine can.
+    pub fn start(lab: &'a Lab, daemon: &'a dyn Daemon) -> Result<Self> {
+        let offsets = lab.scenario.events.iter().map(|event| match event.action {
+            Action::Start { clock_offset_s, .. } => -clock_offset_s,
+            _ => 0.0,
+        });
+        let mut fleet = Self { lab, daemon, clock_lead_s: offsets.fold(0.0, f64::max), members: Vec::new() };
+        let members = (0..lab.scenario.nodes.len()).into_par_iter().map(|node| {
+            let mut member = Member::default();
+            member.adopt(fleet.launch(node, 0, 0.0)?, lab.clock.now());
+            Ok(member)
+        });
+        fleet.members = members.collect::<Result<_>>()?;
+        Ok(fleet)
+    }
+
+    fn launch(&self, node: NodeIx, life: usize, clock_offset_s: f64) -> Result<Child> {
+        let files = NodeFiles::new(node, life);
+        fs::create_dir_all(&files.state)?;
+        let program = self.daemon.program();
+        let shift_s = self.clock_lead_s + clock_offset_s;
+        let mut command = Command::new(if shift_s > 0.0 { Path::new("/proc/self/exe") } else { program });
+        if shift_s > 0.0 {
+            command.args(["run-shifted", &shift_s.to_string()]).arg(program);
+        }
+        let output = File::create(&files.output)?;
+        command.args(self.daemon.prepare(self.lab, node, &files)?);
+        command.stdin(Stdio::null()).stdout(output.try_clone()?).stderr(output);
+        self.lab.hosts[node].namespace.within(|| {
+            command
+                .spawn()
+                .with_context(|| format!("cannot start {}: build or install it", program.display()))
+        })
+    }
+
+    /// Keeps a copy of the disks that will be brought back as `old`, and starts counting CPU time.
+    pub fn mark_time_zero(&mut self) -> Result<()> {
+        for event in &self.lab.scenario.events {
+            if let Action::Start { node, disk: Disk::Old, .. } = event.action {
+                let files = NodeFiles::new(node, 0);
+                copy_disk(&files.state, &files.state_at_zero)?;
+            }
+        }
+        for member in &mut self.members {
+            member.note_usage(self.lab.clock.now());
+            (member.lived, member.cpu) = (0, 0);
+        }
+        Ok(())
+    }
+
+    /// Applies an event to a daemon. The shaper applies those that concern tunnels.
+    pub fn apply(&mut self, action: Action) -> Result<()> {
+        let now = self.lab.clock.now();
+        match action {
+            Action::Kill { node } => {
+                self.daemon.killed(self.lab, node)?;
+                self.members[node].end(Signal::SIGKILL, now)
+            }
+            Action::Stop { node } => {
+                self.members[node].end(Signal::SIGTERM, now)?;
+                // A paused daemon acts on that only once it runs.
+                self.members[node].signal(Signal::SIGCONT)
+            }
+            Action::Pause { node } => self.members[node].signal(Signal::SIGSTOP),
+            Action::Resume { node } => self.members[node].signal(Signal::SIGCONT),
+            Action::Start { node, disk, clock_offset_s } => self.restart(node, disk, clock_offset_s),
+            Action::Cut { .. } | Action::Mend { .. } | Action::Set { .. } => Ok(()),
+        }
+    }
+
+    fn restart(&mut self, node: NodeIx, disk: Disk, clock_offset_s: f64) -> Result<()> {
+        if let Some(mut old) = self.members[node].process.take() {
+            old.kill()?;
+            old.wait()?;
+        }
+        let life = self.members[node].starts;
+        let files = NodeFiles::new(node, life);
+        if disk != Disk::Kept {
+            fs::remove_dir_all(&files.state)?;
+        }
+        if disk == Disk::Old {
+            copy_disk(&files.state_at_zero, &files.state)?;
+        }
+        let now = self.lab.clock.now();
+        self.lab.inbox.post(now, Seen::Started { node: node as u32 });
+        let process = self.launch(node, life, clock_offset_s)?;
+        self.members[node].adopt(process, now);
+        Ok(())
+    }
+
+    /// Describes each daemon that has ended, since the last call, without being told to.
+    pub fn crashes(&mut self) -> Vec<String> {
+        let mut crashes = Vec::new();
+        for (node, member) in self.members.iter_mut().enumerate().filter(|(_, member)| member.noted.is_some())
+        {
+            if let Some(Ok(Some(status))) = member.process.as_mut().map(Child::try_wait) {
+                (member.process, member.noted) = (None, None);
+                let output =
+                    fs::read_to_string(NodeFiles::new(node, member.starts - 1).output).unwrap_or_default();
+                let lines: Vec<&str> = output.lines().collect();
+                let last_words = lines[lines.len().saturating_sub(4)..].join(" | ");
+                let name = &self.lab.scenario.nodes[node].name;
+                crashes.push(format!("the daemon on {name} ended by itself ({status}): {last_words}"));
+            }
+        }
+        crashes
+    }
+
+    pub fn usage(&mut self) -> DaemonFigures {
+        for member in &mut self.members {
+            member.note_usage(self.lab.clock.now());
+        }
+        let spread = |figure: fn(&Member) -> f64| Spread::of(self.members.iter().map(figure).collect());
+        DaemonFigures {
+            cpu_percent: spread(|member| 100.0 * member.cpu as f64 / member.lived.max(1) as f64),
+            peak_memory_mib: spread(|member| member.peak_kib as f64 / 1024.0),
+        }
+    }
+
+    /// Tells the judge what the daemons have logged, if they keep such logs.
+    pub fn replay_changes(&self, judge: &mut Judge) -> Result<()> {
+        let Some(insight) = self.daemon.insight() else { return Ok(()) };
+        self.lives().try_for_each(|(node, files)| insight.replay(self.lab, node, &files, judge))
+    }
+
+    /// Copies each daemon's configuration, output and log of changes.
+    pub fn save_logs(&self, directory: &Path) -> Result<()> {
+        for (_, files) in self.lives() {
+            for file in [&files.config, &files.output, &files.changes].map(Path::new) {
+                if let (true, Some(name)) = (file.exists(), file.file_name()) {
+                    fs::copy(file, directory.join(name))?;
+                }
+            }
+        }
+        Ok(())
+    }
+
+    fn lives(&self) -> impl Iterator<Item = (NodeIx, NodeFiles)> {
+        let members = self.members.iter().enumerate();
+        members
+            .flat_map(|(node, member)| (0..member.starts).map(move |life| (node, NodeFiles::new(node, life))))
+    }
+}
+
+impl Member {
+    fn adopt(&mut self, process: Child, now: Nanos) {
+        self.process = Some(process);
+        self.starts += 1;
+        self.noted = Some((now, 0));
+    }
+
+    fn pid(&self) -> Option<Pid> {
+        self.process.as_ref().map(|process| Pid::from_raw(process.id() as i32))
+    }
+
+    fn signal(&self, signal: Signal) -> Result<()> {
+        Ok(self.pid().map_or(Ok(()), |pid| kill(pid, signal))?)
+    }
+
+    fn end(&mut self, signal: Signal, now: Nanos) -> Result<()> {
+        self.note_usage(now);
+        self.noted = None;
+        self.signal(signal)
+    }
+
+    fn note_usage(&mut self, now: Nanos) {
+        let (Some(pid), Some((then, cpu_then))) = (self.pid(), self.noted) else { return };
+        let Ok(cpu) = clock_getcpuclockid(pid).and_then(|clock| clock.now()) else { return };
+        let cpu = Duration::from(cpu).as_nanos() as Nanos;
+        self.lived += now - then;
+        self.cpu += cpu - cpu_then;
+        self.noted = Some((now, cpu));
+        let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
+        let peak = status.split_whitespace().skip_while(|&word| word != "VmHWM:").nth(1);
+        self.peak_kib = self.peak_kib.max(peak.and_then(|kib| kib.parse().ok()).unwrap_or(0));
+    }
+}
+
+/// Copies a daemon's state, which is a directory of plain files.
+fn copy_disk(from: &str, to: &str) -> Result<()> {
+    fs::create_dir_all(to)?;
+    for entry in fs::read_dir(from)? {
+        let entry = entry?;
+        match fs::copy(entry.path(), Path::new(to).join(entry.file_name())) {
+            // A running daemon has just renamed its temporary file.
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
+            copied => drop(copied?),
+        }
+    }
+    Ok(())
+}

@@ -1,0 +1,131 @@
+//! The nodes' namespaces, with their addresses, their ends of the tunnels and their sockets for probes.
+
+use std::fmt::Write;
+use std::fs::File;
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddrV6};
+
+use anyhow::{Context, Result, ensure};
+use neap_scenario::{NodeIx, Scenario};
+use nix::net::if_::if_nametoindex;
+use nix::sys::socket::{setsockopt, sockopt};
+use rayon::prelude::*;
+use socket2::{Domain, Protocol, Socket, Type};
+
+use super::packet::PROBE_PORT;
+use super::sys::netlink::Netlink;
+use super::sys::netns::{Namespace, sysctl};
+use super::sys::{sandbox, tun};
+
+const TUNNEL_MTU: u32 = 1420;
+pub const LOOPBACK: u32 = 1;
+
+/// Interfaces are usable at once and silent, and a namespace inherits nothing that matters from the host.
+const SYSCTLS: [(&str, u32); 6] = [
+    ("ipv6/conf/default/addr_gen_mode", 1),
+    ("ipv6/conf/default/accept_dad", 0),
+    ("ipv6/conf/default/accept_ra", 0),
+    ("ipv4/conf/all/rp_filter", 0),
+    ("ipv4/conf/default/rp_filter", 0),
+    ("ipv4/ip_forward", 0),
+];
+
+/// A node's id in the overlay, from which its addresses follow.
+pub fn id(node: NodeIx) -> u16 {
+    node as u16 + 1
+}
+
+pub fn ipv6(node: NodeIx) -> Ipv6Addr {
+    Ipv6Addr::new(0xfd00, 0x7e, 0, 0, 0, 0, 0, id(node))
+}
+
+pub fn ipv4(node: NodeIx) -> Ipv4Addr {
+    let [high, low] = id(node).to_be_bytes();
+    Ipv4Addr::new(10, 126, high, low)
+}
+
+/// The name of any node's interface to `neighbour`.
+pub fn interface(neighbour: NodeIx) -> String {
+    format!("to{}", id(neighbour))
+}
+
+pub struct Host {
+    pub namespace: Namespace,
+    /// Sends whole IPv6 packets, so that each flow has its own port and no socket of its own.
+    pub sender: Socket,
+    /// Receives every flow's probes, with the kernel's time of arrival.
+    pub receiver: Socket,
+    /// The node's ends of its tunnels, in the order of its `links`.
+    tunnels: Vec<File>,
+}
+
+pub struct Hosts(Vec<Host>);
+
+impl Hosts {
+    pub fn build(scenario: &Scenario) -> Result<Self> {
+        let nodes = scenario.nodes.len();
+        ensure!(nodes <= usize::from(u16::MAX), "the lab has addresses for at most 65,535 nodes");
+        let hosts = (0..nodes).into_par_iter().map(|node| {
+            Host::build(scenario, node).with_context(|| format!("setting up {}", scenario.nodes[node].name))
+        });
+        Ok(Self(hosts.collect::<Result<_>>()?))
+    }
+
+    pub fn open_files(scenario: &Scenario) -> usize {
+        scenario.dirs() + 3 * scenario.nodes.len()
+    }
+
+    /// `node`'s end of its tunnel to `neighbour`.
+    pub fn tunnel_end(&self, scenario: &Scenario, node: NodeIx, neighbour: NodeIx) -> &File {
+        &self[node].tunnels[scenario.nodes[node].links.partition_point(|link| link.0 < neighbour)]
+    }
+}
+
+impl std::ops::Index<NodeIx> for Hosts {
+    type Output = Host;
+
+    fn index(&self, node: NodeIx) -> &Host {
+        &self.0[node]
+    }
+}
+
+impl Host {
+    fn build(scenario: &Scenario, node: NodeIx) -> Result<Self> {
+        let namespace = Namespace::new()?;
+        let (tunnels, sender, receiver) = namespace.within(|| {
+            SYSCTLS.iter().try_for_each(|&(key, value)| sysctl(key, value))?;
+            let netlink = Netlink::open()?;
+            netlink.bring_up(LOOPBACK, 65_536)?;
+            let tunnels = scenario.nodes[node].links.iter().map(|&(neighbour, _)| {
+                let name = interface(neighbour);
+                let device = tun::create(&name)?;
+                let index = if_nametoindex(name.as_str())?;
+                netlink.bring_up(index, TUNNEL_MTU)?;
+                let link_local = Ipv6Addr::new(0xfe80, 0, 0, 0, 0, 0, id(node), id(neighbour));
+                netlink.set_address(index, link_local.into(), 64)?;
+                Ok(device)
+            });
+            let tunnels = tunnels.collect::<Result<_>>()?;
+
+            let raw = Type::from(libc::SOCK_RAW).nonblocking();
+            let sender = Socket::new(Domain::IPV6, raw, Some(Protocol::from(libc::IPPROTO_RAW)))?;
+            let receiver = Socket::new(Domain::IPV6, Type::DGRAM.nonblocking(), None)?;
+            receiver.set_only_v6(true)?;
+            receiver.set_recv_buffer_size(4 << 20)?;
+            setsockopt(&receiver, sockopt::ReceiveTimestampns, &true)?;
+            receiver.bind(&SocketAddrV6::new(Ipv6Addr::UNSPECIFIED, PROBE_PORT, 0, 0).into())?;
+            Ok((tunnels, sender, receiver))
+        })?;
+        Ok(Self { namespace, sender, receiver, tunnels })
+    }
+}
+
+/// Lets commands in the sandbox use the nodes' names, where those are valid host names.
+pub fn publish_names(scenario: &Scenario) -> Result<()> {
+    let mut text = String::from("127.0.0.1 localhost\n::1 localhost\n");
+    for (node, name) in scenario.nodes.iter().map(|node| &node.name).enumerate() {
+        if name.bytes().all(|byte| byte.is_ascii_alphanumeric() || b"-_.".contains(&byte)) {
+            writeln!(text, "{} {name}\n{} {name}", ipv4(node), ipv6(node))?;
+        }
+    }
+    sandbox::set_hosts(&text)
+}

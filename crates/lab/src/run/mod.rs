@@ -1,0 +1,177 @@
+//! `neap-lab run`: plays a scenario on real daemons, each in a network namespace of its own.
+//!
+//! [`hosts`] makes the namespaces and [`fleet`] runs a [`daemon`] in each. The [`shaper`] carries packets
+//! between them, while [`traffic`] and [`bulk`] play the flows. These threads only write [`records`]; the
+//! [`recorder`] turns those into observations for the judge. [`play`] gives the order of it all.
+
+mod babeld;
+mod bulk;
+mod clock;
+mod commands;
+mod converge;
+mod daemon;
+mod figures;
+mod fleet;
+mod hosts;
+mod neapd;
+mod packet;
+mod paths;
+mod play;
+mod recorder;
+mod records;
+mod shaper;
+mod sys;
+mod tables;
+mod traffic;
+mod watch;
+
+use std::ffi::OsString;
+use std::io::Write;
+use std::os::unix::process::CommandExt;
+use std::path::PathBuf;
+use std::process::ExitCode;
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use clap::ValueEnum;
+use neap_scenario::{FlowKind, Scenario};
+
+use crate::trial::{Common, number_within};
+use sys::sandbox::{self, Side};
+
+#[derive(clap::Args)]
+pub struct Args {
+    #[command(flatten)]
+    common: Common,
+    /// Multiply every tunnel's and flow's rate by this, so that the network fits the CPUs
+    #[arg(long, value_name = "F", default_value_t = 1.0, value_parser = |text: &str| number_within(text, 1e-6, 1e3))]
+    scale: f64,
+    /// The routing daemon to run on every node
+    #[arg(long, value_enum, default_value_t = DaemonName::Neap)]
+    daemon: DaemonName,
+    /// The size of the steady flows' IP packets [default: 200 to 1000, by the slowest tunnel]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(packet::SMALLEST_PROBE as i64..=1280))]
+    packet_bytes: Option<u16>,
+    /// Run a shell command inside a node from time 0; may be repeated
+    #[arg(long, num_args = 2, value_names = ["NODE", "COMMAND"])]
+    exec: Vec<String>,
+    /// Keep the daemons' configurations and logs in this directory
+    #[arg(long, value_name = "DIR")]
+    logs: Option<PathBuf>,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
+enum DaemonName {
+    Neap,
+    Babeld,
+    BabeldFast,
+}
+
+impl std::fmt::Display for DaemonName {
+    fn fmt(&self, f: &mut std::fmt::Formatter<'_>) -> std::fmt::Result {
+        f.write_str(self.to_possible_value().expect("no name is hidden").get_name())
+    }
+}
+
+/// What all the threads of a run share. It lasts until the process ends.
+struct Lab {
+    scenario: Scenario,
+    packet_bytes: u16,
+    cores: usize,
+    clock: clock::Clock,
+    hosts: hosts::Hosts,
+    paths: paths::Paths,
+    inbox: records::Inbox,
+    watch: watch::Watch,
+    progress: Mutex<figures::Carried>,
+    trials_lost_by_chance: AtomicUsize,
+    /// The scenario is over, and only probes still under way remain to be recorded.
+    observed: AtomicBool,
+    /// The shapers and clients may stop.
+    finished: AtomicBool,
+}
+
+/// Forks, so no thread may have been started before. It returns in both processes, with the same exit code.
+pub fn run(args: &Args) -> Result<ExitCode> {
+    let scenario = args.common.load()?.scaled(args.scale);
+    let commands = commands::Commands::parse(&scenario, &args.exec)?;
+    let daemon: Box<dyn daemon::Daemon> = match args.daemon {
+        DaemonName::Neap => Box::new(neapd::Neap::beside_the_lab()?),
+        name => Box::new(babeld::Babeld {
+            tuned: name == DaemonName::BabeldFast,
+            with_ipv4: !commands.is_empty(),
+        }),
+    };
+    if let Some(directory) = &args.logs {
+        std::fs::create_dir_all(directory)
+            .with_context(|| format!("--logs: cannot make {}", directory.display()))?;
+    }
+    if scenario.nodes.iter().any(|node| node.clock_drift_ppm != 0.0) {
+        tell("clock_drift_ppm has no effect: real daemons on one machine share the rate of its clock");
+    }
+    let cores = thread::available_parallelism()?.get();
+    let bulk_flows = scenario.flows.iter().filter(|flow| flow.kind == FlowKind::Bulk).count();
+    // Each thread holds a few files for a moment.
+    sandbox::allow_open_files(
+        hosts::Hosts::open_files(&scenario) + bulk::OPEN_FILES * bulk_flows + 8 * cores + 32,
+    )?;
+
+    if let Side::Outside(code) = sandbox::enter()? {
+        return Ok(code.into());
+    }
+    if !commands.is_empty() {
+        hosts::publish_names(&scenario)?;
+    }
+    let lab = Lab {
+        packet_bytes: args.packet_bytes.unwrap_or_else(|| traffic::default_packet_bytes(&scenario)) & !1,
+        cores,
+        clock: clock::Clock::new(),
+        hosts: hosts::Hosts::build(&scenario)?,
+        paths: paths::Paths::new(scenario.nodes.len()),
+        inbox: records::Inbox::default(),
+        watch: watch::Watch::new(&scenario),
+        progress: Mutex::default(),
+        trials_lost_by_chance: AtomicUsize::new(0),
+        observed: AtomicBool::new(false),
+        finished: AtomicBool::new(false),
+        scenario,
+    };
+    args.common.conclude(&play::play(Box::leak(Box::new(lab)), Box::leak(daemon), commands, args)?)
+}
+
+/// A program to run with its monotonic clocks ahead. Only a process of one thread can arrange that, so the
+/// lab starts such a daemon through a second copy of itself.
+#[derive(clap::Args)]
+pub struct Shifted {
+    seconds: f64,
+    program: OsString,
+    #[arg(trailing_var_arg = true, allow_hyphen_values = true)]
+    arguments: Vec<OsString>,
+}
+
+impl Shifted {
+    /// Returns only if it fails.
+    pub fn exec(self) -> Result<ExitCode> {
+        sandbox::shift_clocks(Duration::try_from_secs_f64(self.seconds)?).context(
+            "cannot apply clock_offset_s, which needs time namespaces and an offset under 100 years",
+        )?;
+        let error = std::process::Command::new(&self.program).args(self.arguments).exec();
+        Err(error).with_context(|| format!("cannot start {}: build or install it", self.program.display()))
+    }
+}
+
+/// Shows a line on standard error. A closed pipe must not end a long run.
+fn tell(line: impl std::fmt::Display) {
+    _ = writeln!(std::io::stderr(), "{line}");
+}
+
+fn spawn<T: Send + 'static>(name: &str, work: impl FnOnce() -> T + Send + 'static) -> JoinHandle<T> {
+    thread::Builder::new().name(name.into()).spawn(work).expect("the system allows another thread")
+}
+
+fn join<T>(thread: JoinHandle<T>) -> T {
+    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+}

@@ -1,0 +1,138 @@
+//! Runs `neap` on a node, and reads its tables and its log of changes.
+
+use std::fs;
+use std::io::{BufRead, BufReader, Write};
+use std::os::unix::net::UnixStream;
+use std::path::{Path, PathBuf};
+use std::time::Duration;
+
+use anyhow::{Context, Result, bail};
+use neap_judge::{Judge, NextHops};
+use neap_scenario::NodeIx;
+use serde::Deserialize;
+
+use super::daemon::{Daemon, Insight, NodeFiles};
+use super::{Lab, hosts};
+
+pub struct Neap {
+    program: PathBuf,
+}
+
+impl Neap {
+    pub fn beside_the_lab() -> Result<Self> {
+        Ok(Self { program: std::env::current_exe()?.with_file_name("neap") })
+    }
+}
+
+fn ask<T: serde::de::DeserializeOwned>(node: NodeIx, command: &str) -> Result<T> {
+    let mut socket = UnixStream::connect(NodeFiles::new(node, 0).socket)?;
+    socket.set_read_timeout(Some(Duration::from_secs(5)))?;
+    socket.write_all(format!("{{\"command\":\"{command}\"}}\n").as_bytes())?;
+    let mut line = String::new();
+    BufReader::new(socket).read_line(&mut line)?;
+    Ok(serde_json::from_str(&line)?)
+}
+
+#[derive(Deserialize)]
+struct Status {
+    reachable: usize,
+    transit: bool,
+}
+
+#[derive(Deserialize)]
+struct Route {
+    id: u16,
+    next_hops: Vec<Hop>,
+}
+
+#[derive(Deserialize)]
+struct Hop {
+    neighbour_id: u16,
+    buckets: Vec<u8>,
+}
+
+impl Daemon for Neap {
+    fn program(&self) -> &Path {
+        &self.program
+    }
+
+    fn prepare(&self, lab: &Lab, node: NodeIx, files: &NodeFiles) -> Result<Vec<String>> {
+        let about = &lab.scenario.nodes[node];
+        let peer = |&(neighbour, _): &(NodeIx, _)| {
+            toml::Table::from_iter([("interface".into(), hosts::interface(neighbour).into())])
+        };
+        let addresses = vec![format!("{}/128", hosts::ipv6(node)), format!("{}/32", hosts::ipv4(node))];
+        let config = toml::Table::from_iter([
+            ("name".into(), about.name.as_str().into()),
+            ("id".into(), u32::from(hosts::id(node)).into()),
+            ("addresses".into(), addresses.into()),
+            ("state_dir".into(), files.state.as_str().into()),
+            ("control_socket".into(), files.socket.as_str().into()),
+            ("change_log".into(), files.changes.as_str().into()),
+            ("peer".into(), about.links.iter().map(peer).collect::<Vec<_>>().into()),
+        ]);
+        fs::write(&files.config, config.to_string())?;
+        Ok(vec!["run".into(), "--config".into(), files.config.clone()])
+    }
+
+    fn reachable(&self, _: &Lab, node: NodeIx) -> Result<usize> {
+        let status: Status = ask(node, "status")?;
+        Ok(if status.transit { status.reachable } else { 0 })
+    }
+
+    fn insight(&self) -> Option<&dyn Insight> {
+        Some(self)
+    }
+}
+
+impl Insight for Neap {
+    fn table(&self, lab: &Lab, node: NodeIx) -> Result<Vec<NextHops>> {
+        let mut table = vec![NextHops::new(); lab.scenario.nodes.len()];
+        for route in ask::<Vec<Route>>(node, "routes")? {
+            for hop in route.next_hops {
+                let buckets = hop.buckets.iter().fold(0, |mask, &bucket| mask | 1 << bucket);
+                table[node_with_id(lab, route.id)?].push((node_with_id(lab, hop.neighbour_id)?, buckets));
+            }
+        }
+        Ok(table)
+    }
+
+    fn replay(&self, lab: &Lab, node: NodeIx, files: &NodeFiles, judge: &mut Judge) -> Result<()> {
+        let log = match fs::read_to_string(&files.changes) {
+            // The daemon was killed before it had opened its log.
+            Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(()),
+            log => log?,
+        };
+        let unix_zero = lab.clock.unix_origin() + lab.clock.zero().unwrap_or_default();
+        let mut guard_drops = 0;
+        let mut replay = |line: &str| -> Result<()> {
+            let words: Vec<&str> = line.split_whitespace().collect();
+            let unix_us: u64 = words.first().context("it is empty")?.parse()?;
+            let at = (unix_us * 1000).checked_sub(unix_zero).filter(|&at| at < lab.scenario.duration);
+            match (&words[1..], at) {
+                (["guard", total], _) => guard_drops = total.parse()?,
+                (["route", dest, _, moved], Some(at)) => {
+                    judge.route_change(at, node, node_with_id(lab, dest.parse()?)?, *moved == "1");
+                }
+                (["down", neighbour, _], Some(at)) => {
+                    let dir = lab.scenario.dir(node, node_with_id(lab, neighbour.parse()?)?);
+                    judge.link_down(dir.context("that node is no neighbour")?, at);
+                }
+                (["up", _], _) | (_, None) => {}
+                _ => bail!("its form is unknown"),
+            }
+            Ok(())
+        };
+        // A daemon that was killed, or is still writing, may have left half a line.
+        for line in log.split_inclusive('\n').filter(|line| line.ends_with('\n')) {
+            replay(line).with_context(|| format!("cannot understand the logged change {line:?}"))?;
+        }
+        judge.guard_drops(guard_drops);
+        Ok(())
+    }
+}
+
+fn node_with_id(lab: &Lab, id: u16) -> Result<NodeIx> {
+    let node = usize::from(id).checked_sub(1).filter(|&node| node < lab.scenario.nodes.len());
+    node.with_context(|| format!("no node has the id {id}"))
+}

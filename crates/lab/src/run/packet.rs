@@ -1,0 +1,183 @@
+//! Probes, and how the shaper tells them from other packets without knowing any daemon's wire format.
+//!
+//! A probe is an IPv6 UDP packet that ends in a [`Marker`]. A daemon that encapsulates it leaves it at the
+//! end of its own datagram, so the marker is always the last bytes on the tunnel.
+
+use std::net::Ipv6Addr;
+
+use neap_scenario::Nanos;
+
+const IPV6_HEADER: usize = 40;
+const UDP_HEADER: usize = 8;
+const ICMP_HEADER: usize = 8;
+const UDP: u8 = 17;
+const ICMPV6: u8 = 58;
+const MAGIC: [u8; 2] = *b"NL";
+
+pub const MARKER_BYTES: usize = 24;
+pub const SMALLEST_PROBE: usize = IPV6_HEADER + UDP_HEADER + MARKER_BYTES;
+/// Every probe is sent to this port. Flows differ in their source ports.
+pub const PROBE_PORT: u16 = 9000;
+/// The `flow` of the probes that test for convergence.
+pub const TRIAL_FLOW: u32 = u32::MAX;
+
+/// The layout is `flow`, `sent`, `path`, the complement of `path`, `bytes`, and a magic number.
+///
+/// The shaper rewrites `path` at each hop. A value and its complement always add up to the same, so that
+/// leaves the checksums of the probe, and of any datagram around it, correct.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Marker {
+    pub flow: u32,
+    /// On the lab's clock. With `flow`, it identifies the probe.
+    pub sent: Nanos,
+    /// The nodes visited so far: see [`super::paths`].
+    pub path: u32,
+    /// The size of the whole probe.
+    pub bytes: u16,
+}
+
+impl Marker {
+    /// Reads the marker that `bytes` ends in, if any.
+    pub fn read(bytes: &[u8]) -> Option<Self> {
+        let tail: &[u8; MARKER_BYTES] = bytes.last_chunk()?;
+        let word = |at: usize| u32::from_be_bytes([tail[at], tail[at + 1], tail[at + 2], tail[at + 3]]);
+        (tail[22..] == MAGIC && word(12) == !word(16)).then(|| Self {
+            flow: word(0),
+            sent: u64::from(word(4)) << 32 | u64::from(word(8)),
+            path: word(12),
+            bytes: u16::from_be_bytes([tail[20], tail[21]]),
+        })
+    }
+
+    /// Writes the marker over the end of `bytes`.
+    pub fn write(&self, bytes: &mut [u8]) {
+        let tail: &mut [u8; MARKER_BYTES] = bytes.last_chunk_mut().expect("a probe has room for its marker");
+        tail[..4].copy_from_slice(&self.flow.to_be_bytes());
+        tail[4..12].copy_from_slice(&self.sent.to_be_bytes());
+        tail[12..16].copy_from_slice(&self.path.to_be_bytes());
+        tail[16..20].copy_from_slice(&(!self.path).to_be_bytes());
+        tail[20..22].copy_from_slice(&self.bytes.to_be_bytes());
+        tail[22..].copy_from_slice(&MAGIC);
+    }
+}
+
+/// Fills `packet` with a whole probe. `marker.bytes` must be even and at least [`SMALLEST_PROBE`].
+pub fn build_probe(packet: &mut Vec<u8>, from: Ipv6Addr, to: Ipv6Addr, source_port: u16, marker: Marker) {
+    let udp_length = marker.bytes - IPV6_HEADER as u16;
+    packet.clear();
+    packet.extend([0x60, 0, 0, 0]);
+    packet.extend(udp_length.to_be_bytes());
+    packet.extend([UDP, 64]);
+    packet.extend(from.octets());
+    packet.extend(to.octets());
+    packet.extend([source_port, PROBE_PORT, udp_length].into_iter().flat_map(u16::to_be_bytes));
+    packet.resize(marker.bytes.into(), 0);
+    marker.write(packet);
+
+    // The padding is zeros, and adds nothing to the sum.
+    let summed = [&packet[8..IPV6_HEADER + UDP_HEADER], &packet[packet.len() - MARKER_BYTES..]];
+    let sum = fold(u32::from(udp_length) + u32::from(UDP) + summed.into_iter().map(sum_words).sum::<u32>());
+    let checksum = if sum == 0xffff { sum } else { !sum };
+    packet[IPV6_HEADER + 6..][..2].copy_from_slice(&checksum.to_be_bytes());
+}
+
+fn sum_words(bytes: &[u8]) -> u32 {
+    bytes.chunks(2).map(|pair| u32::from(pair[0]) << 8 | u32::from(*pair.get(1).unwrap_or(&0))).sum()
+}
+
+fn fold(sum: u32) -> u16 {
+    let once = (sum >> 16) + (sum & 0xffff);
+    ((once >> 16) + (once & 0xffff)) as u16
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Kind {
+    /// A routing daemon's own message.
+    Control,
+    Probe(Marker),
+    /// TCP, ICMP, the user's own traffic and the kernel's chatter.
+    Other,
+}
+
+/// Says what a packet on a tunnel is.
+pub fn classify(packet: &[u8]) -> Kind {
+    if packet.len() <= IPV6_HEADER + UDP_HEADER || !starts_ipv6(packet, UDP) {
+        return Kind::Other;
+    }
+    // Both Neap's and Babel's messages are link-local and start with a byte under 0x80.
+    if packet[8..10] == [0xfe, 0x80] && packet[IPV6_HEADER + UDP_HEADER] < 0x80 {
+        return Kind::Control;
+    }
+    let Some(marker) = Marker::read(packet) else { return Kind::Other };
+    let Some(start) = packet.len().checked_sub(marker.bytes.into()) else { return Kind::Other };
+    // An ICMP error quotes the whole probe, marker and all, and travels the other way.
+    let quoted =
+        start.checked_sub(IPV6_HEADER + ICMP_HEADER).is_some_and(|at| starts_ipv6(&packet[at..], ICMPV6));
+    if quoted || !starts_ipv6(&packet[start..], UDP) { Kind::Other } else { Kind::Probe(marker) }
+}
+
+/// Whether `bytes` is exactly one IPv6 packet that carries `protocol`.
+fn starts_ipv6(bytes: &[u8], protocol: u8) -> bool {
+    bytes.len() >= IPV6_HEADER
+        && bytes[0] >> 4 == 6
+        && bytes[6] == protocol
+        && usize::from(u16::from_be_bytes([bytes[4], bytes[5]])) == bytes.len() - IPV6_HEADER
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    const MARKER: Marker = Marker { flow: 7, sent: 5_000_000_000, path: 3, bytes: 100 };
+
+    fn probe() -> Vec<u8> {
+        let mut packet = Vec::new();
+        build_probe(&mut packet, "fd00::1".parse().unwrap(), "fd00::2".parse().unwrap(), 1234, MARKER);
+        packet
+    }
+
+    /// A link-local IPv6 packet with an eight-byte transport header.
+    fn wrap(protocol: u8, parts: &[&[u8]]) -> Vec<u8> {
+        let payload = parts.concat();
+        let mut packet = vec![0; 48];
+        packet[0] = 0x60;
+        packet[4..6].copy_from_slice(&(payload.len() as u16 + 8).to_be_bytes());
+        packet[6] = protocol;
+        packet[8..10].copy_from_slice(&[0xfe, 0x80]);
+        [packet, payload].concat()
+    }
+
+    #[test]
+    fn probes_are_found_bare_and_encapsulated() {
+        assert_eq!(classify(&probe()), Kind::Probe(MARKER));
+        assert_eq!(classify(&wrap(UDP, &[&[0x80, 1, 2], &probe()])), Kind::Probe(MARKER));
+        assert_eq!(classify(&wrap(UDP, &[&[42, 2, 0, 0]])), Kind::Control);
+    }
+
+    #[test]
+    fn an_icmp_error_that_quotes_a_probe_is_not_one() {
+        let error = wrap(ICMPV6, &[&probe()]);
+        assert_eq!(classify(&error), Kind::Other);
+        assert_eq!(classify(&wrap(UDP, &[&[0x80, 1, 2], &error])), Kind::Other);
+        assert_eq!(classify(&wrap(ICMPV6, &[&wrap(UDP, &[&[0x80], &probe()])])), Kind::Other);
+    }
+
+    #[test]
+    fn rewriting_the_path_keeps_checksums_at_any_alignment() {
+        for header in [&[0x80][..], &[0x80, 0]] {
+            let mut packet = wrap(UDP, &[header, &probe()]);
+            let before = fold(sum_words(&packet));
+            Marker { path: 0x1234_abcd, ..MARKER }.write(&mut packet);
+            assert_eq!(fold(sum_words(&packet)), before);
+        }
+    }
+
+    #[test]
+    fn truncated_packets_are_not_probes() {
+        let packet = probe();
+        for cut in 1..=packet.len() {
+            assert_eq!(classify(&packet[cut..]), Kind::Other);
+            assert_eq!(classify(&packet[..packet.len() - cut]), Kind::Other);
+        }
+    }
+}

@@ -1,0 +1,34 @@
+//! Reads every daemon's table as each steady period starts, for the judge's count of unrouted pairs.
+
+use anyhow::{Context, Result};
+use neap_scenario::{Nanos, Network, NodeIx, SECOND};
+use rayon::prelude::*;
+
+use super::Lab;
+use super::daemon::Insight;
+use super::records::Seen;
+
+/// Reading a thousand tables takes time. With an event this near, it starts early, which is only stricter.
+const READING: Nanos = 2 * SECOND;
+
+/// Returns when it has read the tables for the last of `starts`. A daemon that does not answer has no routes.
+pub fn read_at(lab: &Lab, insight: &dyn Insight, starts: Vec<Nanos>, zero: Nanos) -> Result<()> {
+    let scenario = &lab.scenario;
+    // A few threads only, so that the daemons' answers are no burst of load.
+    let threads = rayon::ThreadPoolBuilder::new().num_threads(lab.cores.div_ceil(8)).build()?;
+    for start in starts {
+        let next_event = scenario.events.iter().map(|event| event.at).find(|&at| at >= start);
+        let time = next_event.map_or(start, |at| start.min(at.saturating_sub(READING)));
+        lab.clock.sleep_until(zero + time);
+        let network = Network::at(scenario, time);
+        let read = |node: NodeIx| {
+            let name = &scenario.nodes[node].name;
+            let table = insight.table(lab, node).with_context(|| format!("cannot read the routes of {name}"));
+            table.inspect_err(|error| super::tell(format!("{error:#}"))).unwrap_or_default()
+        };
+        let nodes = (0..scenario.nodes.len()).into_par_iter();
+        let tables = nodes.map(|node| if network.is_running(node) { read(node) } else { Vec::new() });
+        lab.inbox.post(zero + time, Seen::Tables(threads.install(|| tables.collect())));
+    }
+    Ok(())
+}

@@ -1,0 +1,214 @@
+//! Sends and receives the flows' UDP probes.
+//!
+//! A steady flow is a train of evenly spaced probes of one size. Extra probes, as small as possible, fill
+//! the gaps while [`super::watch`] asks for them. They show paths and outages, and count for no loss or delay.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+use std::io::IoSliceMut;
+use std::net::SocketAddrV6;
+use std::os::fd::AsRawFd;
+use std::sync::atomic::Ordering::Relaxed;
+
+use anyhow::Result;
+use neap_scenario::{Flow, FlowIx, FlowKind, MILLISECOND, Nanos, NodeIx, SECOND, Scenario};
+use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
+use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::figures::Lateness;
+use super::packet::{Marker, SMALLEST_PROBE, TRIAL_FLOW, build_probe};
+use super::records::{Outbox, Seen};
+use super::sys::priority;
+use super::{Lab, hosts};
+
+const TICK: Nanos = 250_000;
+/// Each flow is asked this often whether it needs an extra probe.
+const VISIT: Nanos = 10 * MILLISECOND;
+/// However far a flow is scaled down, it sends often enough to be judged.
+const LONGEST_GAP: Nanos = 2 * SECOND;
+/// The gap between the probes that accompany a TCP flow, whose own packets carry no marker.
+const BULK_GAP: Nanos = 100 * MILLISECOND;
+
+/// The rate of the slowest tunnel at time 0.
+pub fn slowest_bps(scenario: &Scenario) -> f64 {
+    let rates = scenario.tunnels.iter().flat_map(|tunnel| tunnel.params).map(|params| params.rate_bps);
+    rates.reduce(f64::min).unwrap_or(1e9)
+}
+
+/// The size at which the slowest tunnel carries 5,000 packets a second, within limits. Larger packets would
+/// make its queue coarse; smaller ones cost CPU, and make a daemon's own header a large part of the load.
+pub fn default_packet_bytes(scenario: &Scenario) -> u16 {
+    (slowest_bps(scenario) / 8.0 / 5000.0).clamp(200.0, 1000.0) as u16
+}
+
+/// The time between a flow's regular probes.
+pub fn gap(flow: &Flow, packet_bytes: u16) -> Nanos {
+    match flow.kind {
+        FlowKind::Steady => ((f64::from(packet_bytes) * 8e9 / flow.rate_bps) as Nanos).clamp(1, LONGEST_GAP),
+        FlowKind::Bulk => BULK_GAP,
+    }
+}
+
+/// Sends a probe with the ports of `flow`.
+pub fn send(lab: &Lab, flow: FlowIx, marker: Marker, scratch: &mut Vec<u8>) {
+    let Flow { from, to, .. } = lab.scenario.flows[flow];
+    let port = 10_000 + (flow % 55_000) as u16;
+    build_probe(scratch, hosts::ipv6(from), hosts::ipv6(to), port, marker);
+    // Without a route this fails, and the probe is lost like any other that never arrives.
+    let _ = lab.hosts[from].sender.send_to(scratch, &SocketAddrV6::new(hosts::ipv6(to), 0, 0, 0).into());
+}
+
+/// Reads the probes that have reached a set of nodes.
+pub struct Receivers<'a> {
+    lab: &'a Lab,
+    readable: Epoll,
+    ready: Vec<EpollEvent>,
+    payload: Vec<u8>,
+    control: Vec<u8>,
+}
+
+impl<'a> Receivers<'a> {
+    pub fn new(lab: &'a Lab, nodes: impl Iterator<Item = NodeIx>) -> Result<Self> {
+        let readable = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
+        let mut ready = vec![EpollEvent::empty()];
+        for node in nodes {
+            let interest = EpollEvent::new(EpollFlags::EPOLLIN | EpollFlags::EPOLLET, node as u64);
+            readable.add(&lab.hosts[node].receiver, interest)?;
+            ready.push(EpollEvent::empty());
+        }
+        Ok(Self { lab, readable, ready, payload: vec![0; 2048], control: nix::cmsg_space!(libc::timespec) })
+    }
+
+    /// Gives `each` the marker of every waiting probe, and the time at which the kernel received it.
+    pub fn drain(&mut self, mut each: impl FnMut(Marker, Nanos)) {
+        let count = self.readable.wait(&mut self.ready, EpollTimeout::ZERO).unwrap_or(0);
+        let unix_origin = self.lab.clock.unix_origin();
+        for event in &self.ready[..count] {
+            let socket = self.lab.hosts[event.data() as NodeIx].receiver.as_raw_fd();
+            loop {
+                let mut parts = [IoSliceMut::new(&mut self.payload)];
+                let flags = MsgFlags::empty();
+                let Ok(message) = recvmsg::<()>(socket, &mut parts, Some(&mut self.control), flags) else {
+                    break;
+                };
+                let length = message.bytes;
+                if let Ok(Some(ControlMessageOwned::ScmTimestampns(stamp))) =
+                    message.cmsgs().map(|mut c| c.next())
+                    && let Some(marker) = Marker::read(&self.payload[..length])
+                {
+                    let unix = stamp.tv_sec() as Nanos * SECOND + stamp.tv_nsec() as Nanos;
+                    each(marker, unix.saturating_sub(unix_origin).max(marker.sent));
+                }
+            }
+        }
+    }
+}
+
+struct Train {
+    flow: FlowIx,
+    gap: Nanos,
+    last_sent: Nanos,
+}
+
+/// The senders and receivers on a share of the nodes.
+pub struct Clients<'a> {
+    lab: &'a Lab,
+    receivers: Receivers<'a>,
+    trains: Vec<Train>,
+    /// When each train's next regular probe is due, from time 0.
+    due: BinaryHeap<Reverse<(Nanos, usize)>>,
+    visits: u64,
+    scratch: Vec<u8>,
+    outbox: Outbox,
+    lateness: Lateness,
+}
+
+impl<'a> Clients<'a> {
+    pub fn new(lab: &'a Lab, share: usize, shares: usize) -> Result<Self> {
+        let scenario = &lab.scenario;
+        let mut rng = ChaCha8Rng::seed_from_u64(!scenario.seed ^ share as u64);
+        let (mut trains, mut due) = (Vec::new(), BinaryHeap::new());
+        for (index, flow) in scenario.flows.iter().enumerate().skip(share).step_by(shares) {
+            let gap = gap(flow, lab.packet_bytes);
+            due.push(Reverse((flow.start + rng.random_range(0..gap), trains.len())));
+            trains.push(Train { flow: index, gap, last_sent: 0 });
+        }
+        Ok(Self {
+            lab,
+            receivers: Receivers::new(lab, (share..scenario.nodes.len()).step_by(shares))?,
+            trains,
+            due,
+            visits: 0,
+            scratch: Vec::new(),
+            outbox: Outbox::default(),
+            lateness: Lateness::new(),
+        })
+    }
+
+    /// Runs from time 0 to the end, and returns how late the regular probes left.
+    pub fn run(mut self, zero: Nanos) -> Lateness {
+        priority::favoured();
+        let clock = &self.lab.clock;
+        while !self.lab.finished.load(Relaxed) {
+            let tick = clock.now();
+            if tick - zero < self.lab.scenario.duration {
+                self.send_regular(tick - zero, zero);
+                self.send_extra(tick - zero, zero);
+            }
+            self.receivers.drain(|marker, arrived| {
+                if marker.flow != TRIAL_FLOW {
+                    self.outbox.push(clock.now(), Seen::Delivered { marker, arrived });
+                }
+            });
+            self.outbox.flush(tick, &self.lab.inbox);
+            clock.sleep_until(tick + TICK);
+        }
+        self.lateness
+    }
+
+    fn send_regular(&mut self, time: Nanos, zero: Nanos) {
+        // A sender that cannot keep up still returns, to receive and to report.
+        for _ in 0..1000 {
+            let Some(&Reverse((due, index))) = self.due.peek().filter(|next| next.0.0 <= time) else { break };
+            self.due.pop();
+            let Train { flow, gap, .. } = self.trains[index];
+            let flow = &self.lab.scenario.flows[flow];
+            if flow.runs_at(due) {
+                self.due.push(Reverse((due + gap, index)));
+                match flow.kind {
+                    FlowKind::Steady => self.send(index, self.lab.packet_bytes, gap),
+                    FlowKind::Bulk => self.send(index, SMALLEST_PROBE as u16, 0),
+                }
+                self.lateness.record(self.trains[index].last_sent - zero - due);
+            }
+        }
+    }
+
+    /// Visits the trains in turn, so that extra probes are spread evenly in time.
+    fn send_extra(&mut self, time: Nanos, zero: Nanos) {
+        let count = self.trains.len() as u64;
+        let goal = (u128::from(time) * u128::from(count) / u128::from(VISIT)) as u64;
+        for visit in self.visits.max(goal.saturating_sub(count))..goal {
+            let index = (visit % count) as usize;
+            let Train { flow, last_sent, .. } = self.trains[index];
+            if let Some(gap) = self.lab.watch.wanted_gap(flow, time)
+                && last_sent + gap <= zero + time
+                && self.lab.scenario.flows[flow].runs_at(time)
+            {
+                self.send(index, SMALLEST_PROBE as u16, 0);
+            }
+        }
+        self.visits = goal;
+    }
+
+    fn send(&mut self, index: usize, bytes: u16, span: Nanos) {
+        let train = &mut self.trains[index];
+        train.last_sent = self.lab.clock.now().max(train.last_sent + 1);
+        let path = self.lab.scenario.flows[train.flow].from as u32;
+        let marker = Marker { flow: train.flow as u32, sent: train.last_sent, path, bytes };
+        send(self.lab, train.flow, marker, &mut self.scratch);
+        self.outbox.push(marker.sent, Seen::Sent { marker, span });
+    }
+}
