@@ -83,3 +83,71 @@ impl<'a> Ideal<'a> {
         scenario.flows.iter().map(best).collect()
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use neap_scenario::file::{EventEntry, Verb};
+    use neap_scenario::generate::Provider;
+    use neap_scenario::{SECOND, Scenario};
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    /// Sparse, so that churn partitions it, with many equal delays, and with loss that comes and goes.
+    fn stormy(seed: u64, rng: &mut ChaCha8Rng) -> Scenario {
+        let (sites, tunnels, flows) = (Some(6), Some(40), Some(60));
+        let provider = Provider {
+            seed,
+            duration_s: 70.0,
+            nodes: 24,
+            sites,
+            tunnels,
+            flows,
+            load: 0.5,
+            faults: 0,
+            churn: 6.0,
+        };
+        let mut file = provider.generate().unwrap();
+        for tunnel in &mut file.tunnels {
+            (tunnel.delay_ms, tunnel.jitter_ms) = (f64::from(rng.random_range(0..3)), None);
+            let (a, b) = (Some(tunnel.a.clone()), Some(tunnel.b.clone()));
+            let (at_s, loss) =
+                (rng.random_range(0.0..60.0), Some([0.0, 0.05, 0.3, 1.0][rng.random_range(0..4)]));
+            file.events.push(EventEntry { at_s, verb: Verb::Set, a, b, loss, ..EventEntry::default() });
+        }
+        file.resolve().unwrap()
+    }
+
+    #[test]
+    fn repaired_trees_and_histories_agree_with_a_fresh_search() {
+        let (mut cut_off, mut lossy) = (0, 0);
+        for seed in 0..5 {
+            let mut rng = ChaCha8Rng::seed_from_u64(seed);
+            let scenario = stormy(seed, &mut rng);
+            let timeline = Timeline::new(&scenario);
+            let mut ideal = Ideal::new(&timeline, 0);
+            let jumps: Vec<_> = (0..100).map(|_| rng.random_range(0..70 * SECOND)).collect();
+            for &at in timeline.instants.iter().chain(&jumps) {
+                let network = Network::at(&scenario, at);
+                for (index, flow) in scenario.flows.iter().enumerate() {
+                    let (found, fresh) =
+                        (ideal.best(&timeline, index, at), network.fastest_to(flow.to, 0)[flow.from]);
+                    assert_eq!(found.is_some(), fresh.is_some(), "seed {seed} at {at}");
+                    assert_eq!(timeline.connected(flow.from, flow.to, at), fresh.is_some());
+                    let (Some(found), Some((delay, _))) = (found, fresh) else {
+                        cut_off += 1;
+                        continue;
+                    };
+                    assert!(found.delay().abs_diff(delay) <= 24 * DELAY_UNIT, "seed {seed} at {at}");
+                    let nats = |dir| Some((-(1.0 - network.params(dir).loss).ln() * 1e12) as u64);
+                    let least =
+                        1.0 - (network.paths_to(flow.to, nats)[flow.from].unwrap().0 as f64 / -1e12).exp();
+                    assert!((f64::from(found.loss) - least).abs() < 1e-6, "seed {seed} at {at}");
+                    lossy += u32::from(least > 0.0);
+                }
+            }
+        }
+        assert!(cut_off > 1000 && lossy > 1000);
+    }
+}

@@ -1,0 +1,91 @@
+use super::*;
+
+#[test]
+fn excess_is_measured_against_the_best_path_at_the_time() {
+    let report = judged(Mode::Sim, json!([{"at_s": 170, "do": "kill", "node": "B"}]), |judge| {
+        (0..200).for_each(|at| judge.sample(second(at * S, if at < 140 { 99 * MS } else { 16 * MS }, 0.0)));
+    });
+    let excess = report.last_minute.excess_ms;
+    assert_eq!((excess.mean, excess.p50, excess.p99, excess.max), (3.5, 1.0, 6.0, 6.0));
+}
+
+#[test]
+fn the_best_path_includes_mean_jitter_and_the_time_to_send() {
+    let scenario = diamond(json!([{"at_s": 1, "do": "set", "a": "A", "b": "B", "jitter_ms": 2}])).scaled(0.1);
+    let mut judge = Judge::new(&scenario, Setup { packet_bytes: 1250, ..setup(Mode::Run) });
+    judge.sample(second(150 * S, 14 * MS, 0.0));
+    assert_eq!(judge.finish().last_minute.excess_ms.max, 1.0);
+}
+
+#[test]
+fn calm_comes_when_loss_ends_for_good() {
+    let lossy_in = |seconds: &[Nanos]| {
+        judged(Mode::Sim, json!([{"at_s": 30, "do": "cut", "a": "A", "b": "D"}]), |judge| {
+            (0..200).for_each(|at| {
+                judge.sample(second(at * S, 10 * MS, if seconds.contains(&at) { 0.6 } else { 0.0 }))
+            });
+        })
+    };
+    assert_eq!(lossy_in(&[5]).calm_after_s, Some(0.0));
+    assert_eq!(lossy_in(&[30, 41]).calm_after_s, Some(12.0));
+    let late = lossy_in(&[30, 198]);
+    assert_eq!((late.calm_after_s, late.last_minute.loss, late.lost_gbit), (None, 0.01, 0.012));
+    assert_eq!(late.series.loss[29..32], [Some(0.0), Some(0.6), Some(0.0)]);
+}
+
+#[test]
+fn loss_that_no_path_avoids_or_between_dead_ends_is_not_counted() {
+    let lossy = |b, loss| json!({"at_s": 0, "do": "set", "a": "A", "b": b, "loss": loss});
+    let events =
+        json!([lossy("B", 0.5), lossy("C", 0.1), lossy("D", 0.2), {"at_s": 180, "do": "pause", "node": "D"}]);
+    let report = judged(Mode::Sim, events, |judge| {
+        (0..200).for_each(|at| judge.sample(second(at * S, 10 * MS, if at < 180 { 0.25 } else { 1.0 })));
+    });
+    assert!((report.last_minute.loss - 0.15).abs() < 1e-6, "{report}");
+}
+
+#[test]
+fn a_down_is_false_only_if_the_tunnel_has_been_working() {
+    let events = json!([{"at_s": 20, "do": "cut", "a": "A", "b": "B", "one_way": true}, {"at_s": 30, "do": "mend", "a": "A", "b": "B"}]);
+    let down_at =
+        |at| judged(Mode::Sim, events.clone(), |judge| judge.link_down(A_TO_B ^ 1, at * S)).false_downs;
+    assert_eq!([19, 25, 31, 34].map(down_at), [1, 0, 0, 1].map(Some));
+}
+
+#[test]
+fn totals_are_per_node_and_second() {
+    let report = judged(Mode::Sim, json!([]), |judge| {
+        for at in (0..200).map(|second| second * S) {
+            judge.control_bytes(at, if at == 7 * S { 8000 } else { 400 });
+            judge.bulk_delivered(at, 5e6);
+            judge.tunnel_sample(TunnelSample {
+                dir: B_TO_D,
+                at,
+                span: S,
+                offered_bits: 5e7,
+                queue_delay: MS,
+            });
+        }
+        for (at, node, moved) in [(10, A, true), (150, B, true), (160, C, false)] {
+            judge.route_change(at * S, node, D, moved);
+        }
+    });
+    let last = &report.last_minute;
+    assert_eq!(
+        (report.peak_control_bytes, last.control_bytes, last.bulk_mbit, last.moves),
+        (2000.0, 100.0, 5.0, 1)
+    );
+    let busiest = &report.series.tunnels[0];
+    assert_eq!((busiest.from.as_str(), busiest.load[3], busiest.queue_ms[3]), ("B", Some(0.5), Some(1.0)));
+    assert_eq!(serde_json::from_value::<Report>(json!(report)).unwrap(), report);
+}
+
+#[test]
+fn what_needs_tables_is_null_for_a_daemon_that_shows_none() {
+    let report =
+        json!(Judge::new(&diamond(json!([])), Setup { sees_tables: false, ..setup(Mode::Run) }).finish());
+    for field in ["table_loops", "guard_drops", "flaps", "unrouted_pairs", "false_downs"] {
+        assert_eq!(report.get(field), Some(&Value::Null), "{field}");
+    }
+    assert_eq!(report["outage_s"]["p99"], 0.0);
+}

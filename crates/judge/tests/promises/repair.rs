@@ -1,0 +1,138 @@
+use super::*;
+
+fn cut() -> Value {
+    json!([{"at_s": 20, "do": "cut", "a": "B", "b": "D"}])
+}
+
+/// The first flow takes each path from its time in ms. The second stays on the slower one.
+fn simulated(events: Value, paths: &[(Nanos, Option<&[NodeIx]>)]) -> Report {
+    judged(Mode::Sim, events, |judge| {
+        judge.flow_path(0, 0, Some(FAST));
+        judge.flow_path(1, 0, Some(SLOWER));
+        paths.iter().for_each(|&(at, path)| judge.flow_path(0, at * MS, path));
+    })
+}
+
+#[test]
+fn an_outage_of_over_ten_seconds_is_caught() {
+    let report = simulated(cut(), &[(20_000, None), (20_300, Some(SLOWER))]);
+    assert_keeps(&report, "repair");
+    assert_eq!((report.outage_s.faults[0].outage.count, report.outage_s.all.max), (1, 0.3));
+    assert_breaks_only(&simulated(cut(), &[(20_000, None), (30_001, Some(SLOWER))]), "repair");
+    let never = simulated(cut(), &[(20_000, None)]);
+    assert_eq!((never.outage_s.all.max, never.outage_s.dark_at_end), (180.0, 1));
+}
+
+#[test]
+fn an_outage_lasts_until_the_path_works_for_good() {
+    let relapse = [(20_000, None), (20_300, Some(SLOWER)), (32_000, None), (32_100, Some(SLOWER))];
+    assert_eq!(simulated(cut(), &relapse).outage_s.all.max, 12.1);
+}
+
+#[test]
+fn a_flow_that_goes_dark_beside_a_fault_or_without_one_counts_too() {
+    let beside = simulated(cut(), &[(1000, Some(SLOWER)), (20_200, None), (20_500, Some(SLOWER))]);
+    assert_eq!((beside.outage_s.all.count, beside.outage_s.all.max), (1, 0.5));
+    assert_breaks_only(&simulated(json!([]), &[(50_000, None), (61_000, Some(FAST))]), "repair");
+}
+
+#[test]
+fn events_at_one_instant_are_one_fault_and_an_orderly_stop_costs_nothing() {
+    let events =
+        json!([{"at_s": 20, "do": "stop", "node": "B"}, {"at_s": 20, "do": "cut", "a": "A", "b": "D"}]);
+    let faults = simulated(events, &[(20_050, Some(SLOWER))]).outage_s.faults;
+    assert_eq!((faults.len(), faults[0].outage.count, faults[0].outage.max), (1, 1, 0.0));
+}
+
+#[test]
+fn a_flow_whose_end_died_is_not_hit_but_must_return_after_it() {
+    let events = json!([{"at_s": 20, "do": "kill", "node": "D"}, {"at_s": 50, "do": "start", "node": "D"}]);
+    let back_at = |ms| simulated(events.clone(), &[(20_000, None), (ms, Some(FAST))]);
+    let report = back_at(52_000);
+    assert_keeps(&report, "repair");
+    assert_eq!((report.outage_s.all.count, report.rejoin_s.max), (0, 2.0));
+    assert_breaks_only(&back_at(61_000), "repair");
+}
+
+/// A probe every 20 ms, on the slower path after 20 s. `fate` is asked with the time in ms. Losses are reported
+/// after the packets that follow them, as in the lab.
+fn probed(events: Value, fate: impl Fn(Nanos) -> Fate) -> Report {
+    let probe =
+        |ms| Packet { fate: fate(ms), ..delivered(0, ms * MS, if ms < 20_000 { FAST } else { SLOWER }) };
+    let mut probes: Vec<_> = (15..200_000).step_by(20).map(probe).collect();
+    probes.sort_by_key(|probe| probe.sent + if probe.fate == Fate::Lost { 5 * S } else { 0 });
+    judged(Mode::Run, events, |judge| probes.into_iter().for_each(|probe| judge.packet(probe)))
+}
+
+fn lost_in(spans: &[(Nanos, Nanos)]) -> impl Fn(Nanos) -> Fate {
+    |ms| if spans.iter().any(|span| (span.0..span.1).contains(&ms)) { Fate::Lost } else { Fate::Delivered }
+}
+
+#[test]
+fn probes_show_the_outage_from_the_fault_on() {
+    let report = probed(cut(), lost_in(&[(19_990, 20_400)]));
+    assert_keeps(&report, "repair");
+    assert_eq!(
+        (report.outage_s.all.count, report.outage_s.all.max, report.stray_dark_s.count),
+        (1, 0.415, 0)
+    );
+    assert_breaks_only(&probed(cut(), lost_in(&[(19_990, 31_000)])), "repair");
+    assert_breaks_only(&probed(cut(), lost_in(&[(19_990, 20_400), (35_000, 35_200)])), "repair");
+}
+
+#[test]
+fn a_stray_drop_or_a_full_queue_is_not_darkness() {
+    assert_eq!(probed(cut(), lost_in(&[(19_990, 20_400), (35_000, 35_030)])).outage_s.all.max, 0.415);
+    let congested = |ms| if (30_000..50_000).contains(&ms) { Fate::Congested } else { Fate::Delivered };
+    assert_keeps(&probed(cut(), congested), "repair");
+}
+
+#[test]
+fn packets_in_flight_to_a_dying_end_are_not_blamed_on_an_earlier_fault() {
+    let events = json!([cut()[0], {"at_s": 50, "do": "kill", "node": "D"}]);
+    assert_eq!(probed(events, lost_in(&[(19_990, 20_400), (49_990, 200_000)])).outage_s.all.max, 0.415);
+}
+
+#[test]
+fn packets_that_sit_out_a_pause_do_not_hide_it() {
+    let events = json!([{"at_s": 20, "do": "pause", "node": "B"}, {"at_s": 35, "do": "resume", "node": "B"}]);
+    let report = judged(Mode::Run, events, |judge| {
+        for sent in (0..400).map(|tenth| tenth * 100 * MS) {
+            let leaves = if sent < 20 * S { sent } else { sent.max(35 * S) };
+            judge.packet(Packet { last_seen: leaves + 10 * MS, ..delivered(0, sent, FAST) });
+        }
+    });
+    assert_breaks_only(&report, "repair");
+}
+
+#[test]
+fn a_loss_reported_too_late_makes_the_run_invalid() {
+    let report = judged(Mode::Run, cut(), |judge| {
+        (0..100).for_each(|second| judge.packet(delivered(0, second * S, SLOWER)));
+        judge.packet(Packet { fate: Fate::Lost, ..delivered(0, 20 * S + 1, &[A]) });
+    });
+    assert_eq!(report.exit_code(), 2);
+}
+
+#[test]
+fn tables_that_send_even_one_bucket_into_a_cut_leave_a_pair_unrouted() {
+    let checked = |into_the_cut: u64| {
+        let route = |node, dest| match (node, dest) {
+            (B, D) => [(D, into_the_cut), (A, !into_the_cut)].into_iter().collect(),
+            (A, _) => hop(dest),
+            _ => hop(A),
+        };
+        judged(Mode::Sim, cut(), |judge| {
+            assert_eq!(judge.steady_starts(), [10 * S, 30 * S]);
+            judge.check_tables(30 * S, route);
+        })
+    };
+    assert_keeps(&checked(0), "repair");
+    assert_breaks_only(&checked(1 << 63), "repair");
+    assert_eq!(checked(1).unrouted_pairs, Some(1));
+}
+
+#[test]
+fn a_network_that_never_converged_fails() {
+    assert_breaks_only(&Judge::new(&diamond(json!([])), setup(Mode::Run)).finish(), "repair");
+}

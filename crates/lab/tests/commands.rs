@@ -1,0 +1,47 @@
+//! `generate` and `page`, as a user runs them.
+
+use std::fs;
+use std::path::Path;
+use std::process::{Command, Output};
+
+use neap_judge::{Judge, Mode, Setup, TunnelSample};
+use neap_scenario::{SECOND, Scenario};
+
+fn lab(folder: &Path, arguments: &str) -> Output {
+    Command::new(env!("CARGO_BIN_EXE_neap-lab"))
+        .current_dir(folder)
+        .args(arguments.split(' '))
+        .output()
+        .unwrap()
+}
+
+#[test]
+fn generate_writes_a_scenario_or_names_the_bad_option() {
+    let folder = tempfile::tempdir().unwrap();
+    assert!(lab(folder.path(), "generate provider --nodes 12 --faults 2 --out s.json").status.success());
+    assert_eq!(Scenario::load(folder.path().join("s.json")).unwrap().nodes.len(), 12);
+    let refused = lab(folder.path(), "generate herd --roads 0");
+    assert_eq!(refused.status.code(), Some(2));
+    assert!(String::from_utf8_lossy(&refused.stderr).contains("--roads: 0 is out of range"));
+}
+
+#[test]
+fn hostile_names_stay_text_in_pages_and_pictures() {
+    let text = r#"{"name": "</title><img src=x>", "duration_s": 5, "nodes": [{"name": "<img src=y>"}, {"name": "b"}],
+        "tunnels": [{"a": "<img src=y>", "b": "b", "delay_ms": 1, "rate_mbit": 1}],
+        "events": [{"at_s": 2, "do": "kill", "node": "<img src=y>"}]}"#;
+    let scenario = Scenario::from_json(text).unwrap();
+    let setup =
+        Setup { mode: Mode::Sim, subject: "<img>".into(), seed: 0, packet_bytes: 0, sees_tables: true };
+    let mut judge = Judge::new(&scenario, setup);
+    judge.tunnel_sample(TunnelSample { dir: 0, at: 0, span: SECOND, offered_bits: 1e5, queue_delay: 0 });
+    judge.announced_early(0, 0);
+    let folder = tempfile::tempdir().unwrap();
+    fs::write(folder.path().join("r.json"), serde_json::to_string(&judge.finish()).unwrap()).unwrap();
+    for out in ["page.html", "plots.svg"] {
+        assert!(lab(folder.path(), &format!("page r.json r.json --out {out}")).status.success());
+        let written = fs::read_to_string(folder.path().join(out)).unwrap();
+        assert!(written.contains("&lt;img src=y&gt;") && !written.contains("<img"), "{out}");
+    }
+    assert_eq!(lab(folder.path(), "page r.json --out ./r.json").status.code(), Some(2));
+}

@@ -1,0 +1,151 @@
+//! Reading, validating and generating scenario files.
+
+use std::io::Write;
+
+use flate2::{Compression, write::GzEncoder};
+use neap_scenario::file::ScenarioFile;
+use neap_scenario::generate::{Herd, Provider};
+use neap_scenario::*;
+use serde_json::{Value, json};
+
+fn triangle() -> Value {
+    json!({
+        "name": "triangle", "duration_s": 100,
+        "nodes": [{"name": "a"}, {"name": "b"}, {"name": "c"}],
+        "tunnels": [
+            {"a": "a", "b": "b", "delay_ms": 5, "rate_mbit": 100},
+            {"a": "b", "b": "c", "delay_ms": 2, "delay_back_ms": 3, "rate_mbit": 100},
+            {"a": "a", "b": "c", "delay_ms": 20, "rate_mbit": 100}
+        ],
+        "flows": [{"from": "a", "to": "c", "rate_mbit": 1}],
+        "events": []
+    })
+}
+
+fn with(pointer: &str, value: Value) -> Result<Scenario, Error> {
+    let mut file = triangle();
+    let (parent, key) = pointer.rsplit_once('/').unwrap();
+    file.pointer_mut(parent).unwrap()[key] = value;
+    Scenario::from_json(&file.to_string())
+}
+
+#[test]
+fn gzip_a_byte_order_mark_and_crlf_read_like_a_plain_file() {
+    let text = format!("\u{feff}{:#}", triangle()).replace('\n', "\r\n");
+    let file = tempfile::NamedTempFile::new().unwrap();
+    GzEncoder::new(&file, Compression::fast()).write_all(text.as_bytes()).unwrap();
+    assert_eq!(Scenario::load(file.path()).unwrap(), Scenario::from_json(&triangle().to_string()).unwrap());
+}
+
+#[test]
+fn endless_input_is_refused_by_name() {
+    let error = Scenario::load("/dev/zero").unwrap_err().to_string();
+    assert!(error.starts_with("/dev/zero: is over 128 MiB"), "{error}");
+}
+
+#[test]
+fn errors_name_the_field_and_the_remedy() {
+    let event = |fields: Value| json!([{"at_s": 9, "do": "mend", "a": "a", "b": "b"}, fields]);
+    for (pointer, value, field, words) in [
+        ("/format", json!(2), "format", "later neap-lab"),
+        ("/nodes", json!(vec![json!({"name": "n"}); 10_001]), "nodes", "at most 10000"),
+        ("/nodes/1/name", json!("a"), "nodes[1].name", "rename"),
+        ("/tunnels/1/delay", json!(1), "tunnels[1].delay", "`delay_ms`"),
+        ("/tunnels/1/delay_ms", json!("7"), "tunnels[1].delay_ms", "invalid type"),
+        ("/tunnels/1/loss", json!(5), "tunnels[1].loss", "use 0 to 1"),
+        ("/tunnels/1/b", json!("a"), "tunnels[1].b", "tunnels[0] already joins"),
+        ("/flows/0/to", json!("z"), "flows[0].to", "no node is named \"z\""),
+        ("/flows/0/stop_s", json!(0), "flows[0].stop_s", "later"),
+        ("/events", event(json!({"at_s": 1, "do": "kill"})), "events[1].node", "missing"),
+        ("/events", event(json!({"at_s": 1, "do": "boom"})), "events[1].do", "`kill`"),
+        ("/events", event(json!({"at_s": 1, "do": "start", "node": "a"})), "events[1].do", "first"),
+        (
+            "/events",
+            event(json!({"at_s": 1, "do": "kill", "node": "a", "loss": 1})),
+            "events[1].loss",
+            "remove",
+        ),
+    ] {
+        let error = with(pointer, value).unwrap_err();
+        assert!(error.field == field && error.problem.contains(words), "{pointer}: {error}");
+    }
+}
+
+#[test]
+fn set_moves_the_way_back_only_if_it_was_never_given() {
+    let events = json!([
+        {"at_s": 1, "do": "set", "a": "a", "b": "b", "delay_ms": 50},
+        {"at_s": 1, "do": "set", "a": "c", "b": "b", "delay_ms": 30, "rate_mbit": 10}
+    ]);
+    let scenario = with("/events", events).unwrap().scaled(0.5);
+    let network = Network::at(&scenario, SECOND);
+    assert_eq!([0, 1, 2, 3].map(|dir| network.params(dir).delay / MILLISECOND), [50, 50, 2, 30]);
+    assert_eq!([0, 2].map(|dir| network.params(dir).rate_bps), [50e6, 5e6]);
+    assert_eq!(scenario.flows[0].rate_bps, 0.5e6);
+}
+
+#[test]
+fn paths_avoid_one_way_cuts_and_paused_nodes() {
+    let events = json!([
+        {"at_s": 2, "do": "pause", "node": "c"},
+        {"at_s": 1, "do": "cut", "a": "b", "b": "a", "one_way": true}
+    ]);
+    let scenario = with("/events", events).unwrap();
+    let a_to_c = |s| Network::at(&scenario, s * SECOND).fastest_to(2, 0)[0].map(|path| path.0 / MILLISECOND);
+    assert_eq!([0, 1, 2].map(a_to_c), [Some(7), Some(20), None]);
+    assert_eq!(Network::at(&scenario, 2 * SECOND).components(), [0, 1, 2]);
+}
+
+#[test]
+fn the_shipped_scenarios_are_valid() {
+    let files = std::fs::read_dir(concat!(env!("CARGO_MANIFEST_DIR"), "/../../scenarios")).unwrap();
+    let paths =
+        files.map(|file| file.unwrap().path()).filter(|path| path.extension().is_some_and(|e| e == "json"));
+    let scenarios: Vec<_> = paths.map(|path| Scenario::load(path).unwrap()).collect();
+    assert!(scenarios.iter().any(|scenario| scenario.name == "demo"));
+}
+
+fn provider(nodes: usize) -> Provider {
+    let (sites, tunnels, flows) = (None, None, None);
+    Provider { seed: 7, duration_s: 300.0, nodes, sites, tunnels, flows, load: 1.5, faults: 0, churn: 0.0 }
+}
+
+#[test]
+fn providers_of_any_size_are_connected_and_repeatable() {
+    for nodes in (2..12).chain([30, 200]) {
+        for options in [Provider { faults: 7, ..provider(nodes) }, Provider { churn: 3.0, ..provider(nodes) }]
+        {
+            let file = options.generate().unwrap();
+            assert_eq!(file, options.generate().unwrap());
+            let scenario = ScenarioFile::parse(&file.to_json()).unwrap().resolve().unwrap();
+            assert_eq!((scenario.nodes.len(), scenario.events.len()), (nodes, file.events.len()));
+            assert_eq!(Network::at(&scenario, scenario.duration).components(), vec![0; nodes]);
+        }
+    }
+}
+
+#[test]
+fn a_provider_has_the_size_and_load_asked_for() {
+    let file = Provider { tunnels: Some(150), flows: Some(500), ..provider(40) }.generate().unwrap();
+    let scenario = file.resolve().unwrap();
+    assert_eq!((scenario.tunnels.len(), scenario.flows.len()), (150, 500));
+    let (network, mut loads) = (Network::new(&scenario), vec![0.0; scenario.dirs()]);
+    for flow in &scenario.flows {
+        let (paths, mut node) = (network.fastest_to(flow.to, 0), flow.from);
+        while let Some((_, dir)) = paths[node] {
+            loads[dir] += flow.rate_bps / network.params(dir).rate_bps;
+            node = scenario.ends(dir).1;
+        }
+    }
+    assert!((loads.into_iter().fold(0.0, f64::max) - 1.5).abs() < 0.01);
+    assert_eq!(Provider { tunnels: Some(3), ..provider(40) }.generate().unwrap_err().field, "--tunnels");
+}
+
+#[test]
+fn a_herd_starts_on_the_tunnel_that_is_cut() {
+    let herd = Herd { seed: 1, duration_s: 100.0, senders: 20, roads: 4, flows: 100, load: 0.6 };
+    let scenario = herd.generate().unwrap().resolve().unwrap();
+    let delay = |at, flow: &Flow| Network::at(&scenario, at).fastest_to(flow.to, 0)[flow.from].unwrap().0;
+    assert!(scenario.flows.iter().all(|flow| delay(0, flow) < delay(scenario.duration, flow)));
+    assert_eq!(scenario.flows.iter().map(|flow| flow.rate_bps).sum::<f64>(), 2.4e9);
+}
