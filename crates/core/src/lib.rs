@@ -1,15 +1,32 @@
-//! Neap's routing protocol, free of I/O. Start at [`Router`].
+//! Neap's routing protocol, free of I/O: time, randomness and packets go in, and actions come out.
+//!
+//! Start at [`Router`]. Beneath it, `link` measures each tunnel and carries messages over it reliably, `routes`
+//! is the distance vector, `moves` decides when traffic takes a better route, and [`Table`] forwards packets.
 
 mod event;
+mod gate;
+mod label;
+mod law;
+mod link;
 mod meter;
+mod moves;
+mod record;
 mod router;
+mod routes;
 mod table;
 mod units;
 mod view;
+pub mod wire;
 
 pub use event::{Cause, DownReason, Event};
+pub use label::Label;
+#[cfg(feature = "sabotage")]
+pub use law::Sabotage;
+pub use law::{CostRule, Law, Reading, Repair};
 pub use meter::{Arrival, Count, Meter, NoTraffic};
-pub use router::*;
+pub use record::{Edition, MAX_NAME, MAX_PREFIXES, Record};
+pub use router::Router;
 pub use table::{NextHops, Port, Table, Verdict};
 pub use units::{BUCKETS, Bucket, EpochTag, LinkId, Metric, NodeId, Rate, Span, Time};
 pub use view::{CandidateView, Counters, LinkView, RouteView, Standing};
+pub use wire::{Announced, MAX_CONTROL_PACKET, announced, can_wait, is_control};

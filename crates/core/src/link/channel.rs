@@ -1,0 +1,159 @@
+//! A reliable, ordered stream of segments inside one epoch.
+//!
+//! Both directions hold at most [`WINDOW`] segments, so a slow or paused neighbour costs bounded memory. What
+//! does not fit waits in the outbox, where a newer state of a destination replaces the older.
+
+use std::collections::VecDeque;
+
+use crate::wire::{Ack, MAX_SEGMENT, OUTER_HEADERS, Segment};
+use crate::{Span, Time};
+
+const WINDOW: usize = 32;
+/// An acknowledgement waits this long for a packet that is going anyway.
+const ACK_DELAY: Span = Span::millis(40);
+/// Covers the acknowledgement's delay and the tick for which it may wait at either end.
+const RETRY_SLACK: Span = Span::millis(120);
+/// After a first retry has failed the link is lossy or overloaded, and waiting a round trip each time is too slow.
+const REPEAT: Span = Span::millis(100);
+/// A segment that is unacknowledged for this long, beyond two round trips, ends the epoch.
+const GIVE_UP: Span = Span::secs(5);
+/// The byte budget: 1.6 Mbit/s, after a burst of one window.
+const BUDGET_PER_SECOND: u64 = 200_000;
+const BUDGET_BURST: Span = Span::millis(180);
+
+#[derive(Clone, Debug, Hash)]
+struct Unacked {
+    /// Emptied once the segment has arrived out of order.
+    messages: Vec<u8>,
+    written: Time,
+    retry: Time,
+    retried: bool,
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(crate) struct Sender {
+    first: u64,
+    unacked: VecDeque<Unacked>,
+    /// When everything sent so far will have been paid for.
+    paid: Time,
+}
+
+impl Sender {
+    /// When a new segment may be sent.
+    pub fn opens(&self) -> Time {
+        if self.unacked.len() < WINDOW { self.affordable() } else { Time::NEVER }
+    }
+
+    fn affordable(&self) -> Time {
+        Time(self.paid.0.saturating_sub(BUDGET_BURST.0))
+    }
+
+    fn spend(&mut self, now: Time, len: usize) {
+        self.paid = self.paid.max(now) + Span::secs((len + OUTER_HEADERS) as u64) / BUDGET_PER_SECOND;
+    }
+
+    pub fn retry_due(&self) -> Time {
+        self.unacked
+            .iter()
+            .map(|segment| segment.retry)
+            .min()
+            .map_or(Time::NEVER, |at| at.max(self.affordable()))
+    }
+
+    pub fn send(&mut self, now: Time, rtt: Span, messages: Vec<u8>) -> Segment<'_> {
+        debug_assert!(!messages.is_empty() && messages.len() <= MAX_SEGMENT);
+        self.spend(now, messages.len());
+        self.unacked.push_back(Unacked {
+            messages,
+            written: now,
+            retry: now + rtt + RETRY_SLACK,
+            retried: false,
+        });
+        self.segment(now, self.unacked.len() - 1)
+    }
+
+    /// The oldest segment whose acknowledgement is overdue.
+    pub fn retry(&mut self, now: Time, rtt: Span) -> Option<Segment<'_>> {
+        let index = self.unacked.iter().position(|segment| segment.retry <= now)?;
+        let segment = &mut self.unacked[index];
+        segment.retry = now + if segment.retried && index < 4 { REPEAT } else { rtt + RETRY_SLACK };
+        segment.retried = true;
+        self.spend(now, self.unacked[index].messages.len());
+        Some(self.segment(now, index))
+    }
+
+    fn segment(&self, now: Time, index: usize) -> Segment<'_> {
+        let Unacked { messages, written, .. } = &self.unacked[index];
+        Segment { number: self.first + index as u64, age: now - *written, messages }
+    }
+
+    /// False if it acknowledges what was never sent.
+    pub fn acknowledge(&mut self, ack: Ack) -> bool {
+        let Some(done) = ack.next.checked_sub(self.first) else { return true };
+        if done > self.unacked.len() as u64 {
+            return false;
+        }
+        self.unacked.drain(..done as usize);
+        self.first = ack.next;
+        for (_, segment) in
+            self.unacked.iter_mut().enumerate().skip(1).filter(|(i, _)| ack.later >> i & 1 == 1)
+        {
+            segment.messages = Vec::new();
+            segment.retry = Time::NEVER;
+        }
+        true
+    }
+
+    /// When the oldest segment that may not have arrived was written.
+    pub fn oldest(&self) -> Time {
+        self.unacked.front().map_or(Time::NEVER, |segment| segment.written)
+    }
+
+    pub fn is_stuck(&self, now: Time, rtt: Span) -> bool {
+        now - self.oldest() > GIVE_UP + rtt * 2
+    }
+}
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(crate) struct Receiver {
+    next: u64,
+    /// Segments from `next` on, each with the time at which it was written.
+    waiting: VecDeque<Option<(Time, Vec<u8>)>>,
+    ack_due: Option<Time>,
+}
+
+impl Receiver {
+    /// False if the segment lies beyond the window.
+    pub fn accept(&mut self, now: Time, written: Time, segment: Segment<'_>) -> bool {
+        self.ack_due.get_or_insert(now + ACK_DELAY);
+        let Some(index) = segment.number.checked_sub(self.next) else { return true };
+        if index >= WINDOW as u64 {
+            return false;
+        }
+        let index = index as usize;
+        if self.waiting.len() <= index {
+            self.waiting.resize(index + 1, None);
+        }
+        self.waiting[index].get_or_insert_with(|| (written, segment.messages.to_vec()));
+        true
+    }
+
+    /// The next segment in order, if it has arrived.
+    pub fn pop(&mut self) -> Option<(Time, Vec<u8>)> {
+        let segment = self.waiting.front_mut()?.take()?;
+        self.waiting.pop_front();
+        self.next += 1;
+        Some(segment)
+    }
+
+    pub fn ack_due(&self) -> Time {
+        self.ack_due.unwrap_or(Time::NEVER)
+    }
+
+    pub fn take_ack(&mut self) -> Option<Ack> {
+        self.ack_due.take()?;
+        let later =
+            self.waiting.iter().enumerate().fold(0, |bits, (i, slot)| bits | u32::from(slot.is_some()) << i);
+        Some(Ack { next: self.next, later })
+    }
+}

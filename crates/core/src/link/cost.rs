@@ -1,0 +1,94 @@
+//! The parts of a link's cost that our own traffic does not move: distance, other people's queues and jitter,
+//! lasting loss, and the penalty on a link that keeps failing. Each has a dead band, so that noise is not news.
+
+use crate::{Metric, Span, Time};
+
+/// Forwarding takes time too, and of two equal paths the one with fewer hops is the safer.
+const PER_HOP: Span = Span(20);
+/// Longer than any real path, so a link that carries it is used only if there is no other way.
+pub(crate) const LAST_RESORT: Metric = Metric(30_000_000);
+/// Above any sane buffer, so that a slow link cannot hide under the ceiling from a long detour.
+const MOST_QUEUE: Span = Span::secs(4);
+/// Under 1% a path still has room, and Locality applies.
+const LOSS_BEGINS: f64 = 0.012;
+const LOSS_ENDS: f64 = 0.008;
+/// The penalty for total loss; 8% costs 80 ms.
+const LOSS_PENALTY: f64 = 1e6;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Cost {
+    distance: Metric,
+    queue: Metric,
+    loss: Metric,
+}
+
+impl Cost {
+    pub fn set_base_rtt(&mut self, rtt: Span) {
+        let distance = Metric::from(rtt.min(MOST_QUEUE * 2) / 2 + PER_HOP);
+        if distance.0.abs_diff(self.distance.0) > 10 + self.distance.0 / 256 {
+            self.distance = distance;
+        }
+    }
+
+    pub fn set_queue(&mut self, queue: Span) {
+        let queue = Metric::from(queue.min(MOST_QUEUE));
+        let band = 200 + self.distance.0 / 32;
+        if queue.0 < band / 2 {
+            self.queue = Metric::ZERO;
+        } else if queue.0.abs_diff(self.queue.0) > band + self.queue.0 / 2 {
+            self.queue = queue;
+        }
+    }
+
+    /// `sure` is a lower bound on `loss`, which starts a penalty only once it cannot be chance.
+    pub fn set_loss(&mut self, loss: f64, sure: f64) {
+        let penalty = Metric((loss * LOSS_PENALTY) as u32);
+        if loss < LOSS_ENDS {
+            self.loss = Metric::ZERO;
+        } else if (self.is_lossy() || sure > LOSS_BEGINS)
+            && !(self.loss.0 / 2..self.loss.0 * 2).contains(&penalty.0)
+        {
+            self.loss = penalty;
+        }
+    }
+
+    pub fn is_lossy(&self) -> bool {
+        self.loss != Metric::ZERO
+    }
+
+    pub fn distance(&self) -> Metric {
+        self.distance
+    }
+
+    pub fn total(&self) -> Metric {
+        self.distance + self.queue + self.loss
+    }
+}
+
+/// Failures further apart than this are unrelated.
+const FORGIVE_AFTER: Span = Span::secs(30);
+const FIRST_SHUN: Span = Span::secs(5);
+/// With the hold that follows, traffic is back on a mended link within two minutes.
+const LONGEST_SHUN: Span = Span::secs(40);
+
+/// Keeps traffic off a link that fails again soon after it returns.
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Shun {
+    strikes: u32,
+    until: Time,
+}
+
+impl Shun {
+    pub fn failed(&mut self, now: Time) {
+        self.strikes = if now - self.until > FORGIVE_AFTER { 1 } else { self.strikes.saturating_add(1) };
+    }
+
+    pub fn returned(&mut self, now: Time) {
+        let term = self.strikes.checked_sub(2).map(|doublings| FIRST_SHUN * (1 << doublings.min(8)));
+        self.until = now + term.unwrap_or_default().min(LONGEST_SHUN);
+    }
+
+    pub fn remaining(&self, now: Time) -> Span {
+        self.until - now
+    }
+}

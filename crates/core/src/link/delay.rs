@@ -1,0 +1,145 @@
+//! Splits a link's round trips into distance and queueing, and the queueing into its two directions.
+//!
+//! The base round trip is a minimum, so load cannot raise it. It follows a longer underlay path once every
+//! sample for some seconds has been clearly above it, unless our own traffic explains that.
+//!
+//! The outbound delay is known only up to the clocks' offset. Its queueing part, though, must lie between zero
+//! and the whole round trip's excess. Keeping it there pins the offset whenever the link is calm, and between
+//! calm moments the offset moves at the drift measured so far.
+
+use crate::{Span, Time};
+
+/// How long a longer round trip must last to count as distance.
+const RISE_AFTER: Span = Span::secs(3);
+/// Samples in the running median: about two seconds of hellos.
+const RECENT: usize = 9;
+/// Two cheap oscillators at opposite ends of their range.
+const MOST_DRIFT: f64 = 500e-6;
+const DRIFT_BASELINE: Span = Span::secs(5);
+
+#[derive(Clone, Debug)]
+pub(crate) struct Delay {
+    base: Span,
+    latest: Span,
+    window: Window,
+    /// The outbound difference of stamps that an empty queue would give, as of `offset_at`.
+    offset: u32,
+    offset_at: Time,
+    drift: f64,
+    /// An earlier calm moment's offset, to measure drift from.
+    anchor: (Time, u32),
+    queues: [u32; RECENT],
+    foreign: [u32; RECENT],
+    samples: usize,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Window {
+    since: Time,
+    least: Span,
+    sum: Span,
+    count: u64,
+}
+
+impl Window {
+    fn new(since: Time) -> Self {
+        Self { since, least: Span(u64::MAX), sum: Span::ZERO, count: 0 }
+    }
+}
+
+impl Delay {
+    /// `outbound` is the neighbour's clock at a hello's arrival less ours at its departure.
+    pub fn new(now: Time, rtt: Span, outbound: u32) -> Self {
+        Self {
+            base: rtt,
+            latest: rtt,
+            window: Window::new(now),
+            offset: outbound,
+            offset_at: now,
+            drift: 0.0,
+            anchor: (now, outbound),
+            queues: [0; RECENT],
+            foreign: [0; RECENT],
+            samples: 0,
+        }
+    }
+
+    /// Takes a sample and gives its outbound queueing delay. `loaded` says that either end fills the link.
+    pub fn sample(&mut self, now: Time, rtt: Span, outbound: u32, loaded: bool) -> Span {
+        self.latest = rtt;
+        self.base = self.base.min(rtt);
+        self.follow_rise(now, rtt, loaded);
+
+        let excess = rtt - self.base;
+        let drifted =
+            self.offset.wrapping_add_signed((self.drift * (now - self.offset_at).0 as f64).round() as i32);
+        let queue = i64::from(outbound.wrapping_sub(drifted) as i32).clamp(0, excess.0 as i64) as u32;
+        (self.offset, self.offset_at) = (outbound.wrapping_sub(queue), now);
+        if excess <= self.base / 64 + Span(200) {
+            self.learn_drift(now);
+        }
+        self.queues[self.samples % RECENT] = queue;
+        self.foreign[self.samples % RECENT] = queue;
+        self.samples += 1;
+        Span(queue.into())
+    }
+
+    fn follow_rise(&mut self, now: Time, rtt: Span, loaded: bool) {
+        if loaded || rtt <= self.base + self.base / 64 + Span(40) {
+            self.window = Window::new(now);
+            return;
+        }
+        let window = &mut self.window;
+        (window.least, window.sum, window.count) =
+            (window.least.min(rtt), window.sum + rtt, window.count + 1);
+        if now - window.since >= RISE_AFTER && window.count >= 5 {
+            // Jitter also lifts a short window's minimum, but by less than it spreads the samples.
+            let spread = window.sum / window.count - window.least;
+            if window.least - self.base > spread * 2 {
+                self.base = window.least;
+                (self.queues, self.foreign) = ([0; RECENT], [0; RECENT]);
+            }
+            self.window = Window::new(now);
+        }
+    }
+
+    fn learn_drift(&mut self, now: Time) {
+        let (then, offset) = self.anchor;
+        if now - then >= DRIFT_BASELINE {
+            let drift = f64::from(self.offset.wrapping_sub(offset) as i32) / (now - then).0 as f64;
+            // Anything faster is a change of path.
+            if drift.abs() <= MOST_DRIFT {
+                self.drift += (drift - self.drift) / 3.0;
+            }
+            self.anchor = (now, self.offset);
+        }
+    }
+
+    pub fn base(&self) -> Span {
+        self.base
+    }
+
+    /// The latest round trip, queues included.
+    pub fn rtt(&self) -> Span {
+        self.latest
+    }
+
+    /// The median of recent outbound queueing delays, which one late packet does not move.
+    pub fn queue(&self) -> Span {
+        median(self.queues)
+    }
+
+    /// The same, without the queueing that our own traffic caused.
+    pub fn foreign_queue(&self) -> Span {
+        median(self.foreign)
+    }
+
+    /// Notes that the recent queueing was our own traffic's.
+    pub fn own_queue(&mut self) {
+        self.foreign = [0; RECENT];
+    }
+}
+
+fn median(mut samples: [u32; RECENT]) -> Span {
+    Span((*samples.select_nth_unstable(RECENT / 2).1).into())
+}

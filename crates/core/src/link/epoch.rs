@@ -1,0 +1,153 @@
+//! One epoch of a link: everything measured and exchanged since the two ends last agreed on fresh nonces.
+
+use std::collections::VecDeque;
+
+use super::channel::{Receiver, Sender};
+use super::cost::Cost;
+use super::delay::Delay;
+use super::gauge::{Departure, Gauge, Size};
+use super::liveness::{HELLO_INTERVAL, Liveness};
+use super::market::Market;
+use super::train::Trains;
+use crate::wire::{Echo, Hello};
+use crate::{Arrival, Count, Port, Span, Time};
+
+/// Hellos remembered until their echo: enough for a round trip of twelve seconds.
+const DEPARTURES: usize = 64;
+/// RFC 9616, 3.3, with a bound that suits hellos five times a second.
+const LONGEST_RTT: Span = Span::secs(20);
+
+#[derive(Clone)]
+pub(crate) struct Epoch {
+    pub port: Port,
+    pub began: Time,
+    /// The neighbour has shown that it is inside this epoch too, so greetings can stop.
+    pub confirmed: bool,
+    /// The neighbour's first full table has arrived.
+    pub synced: bool,
+    pub liveness: Liveness,
+    pub delay: Delay,
+    pub gauge: Gauge,
+    pub cost: Cost,
+    pub market: Market,
+    pub trains: Trains,
+    pub sender: Sender,
+    pub receiver: Receiver,
+    pub control_sent: u64,
+    pub control_received: u64,
+    pub neighbour_drained: bool,
+    neighbour_saturated: bool,
+    departures: VecDeque<Departure>,
+    /// The meter at the last tick.
+    counted: Option<(Count, Count)>,
+    /// The meter at the start of the present load interval and of the one before.
+    load_marks: [(Time, Count, Count); 2],
+}
+
+/// The round trip and the outbound difference of stamps that a hello's echo gives.
+pub(super) fn round_trip(hello: &Hello, arrived: Time) -> Option<(Span, u32)> {
+    let echo = hello.echo?;
+    let whole = Span((arrived.0 as u32).wrapping_sub(echo.stamp).into());
+    let held = Span(hello.stamp.wrapping_sub(echo.arrived).into());
+    // A long hold lets the clocks' drift into the sample.
+    (whole < LONGEST_RTT && held <= HELLO_INTERVAL * 2)
+        .then(|| (whole - held, echo.arrived.wrapping_sub(echo.stamp)))
+}
+
+impl Epoch {
+    pub fn new(now: Time, port: Port, rtt: Span, outbound: u32) -> Self {
+        let mut cost = Cost::default();
+        cost.set_base_rtt(rtt);
+        Self {
+            port,
+            began: now,
+            confirmed: false,
+            synced: false,
+            liveness: Liveness::new(now),
+            delay: Delay::new(now, rtt, outbound),
+            gauge: Gauge::default(),
+            cost,
+            market: Market::default(),
+            trains: Trains::default(),
+            sender: Sender::default(),
+            receiver: Receiver::default(),
+            control_sent: 0,
+            control_received: 0,
+            neighbour_drained: false,
+            neighbour_saturated: false,
+            departures: VecDeque::new(),
+            counted: None,
+            load_marks: Default::default(),
+        }
+    }
+
+    pub fn is_saturated(&self, now: Time, size: &Size) -> bool {
+        self.gauge.is_backed_up(now) || self.market.is_overloaded(size)
+    }
+
+    /// What to tell the neighbour about a hello of its own.
+    pub fn echo(&self, hello: &Hello, arrival: Arrival) -> Echo {
+        Echo {
+            stamp: hello.stamp,
+            arrived: arrival.at.0 as u32,
+            packets: arrival.data.packets.wrapping_add(self.control_received) as u32,
+            volume: (arrival.data.bytes / Echo::UNIT) as u32,
+        }
+    }
+
+    pub fn hello_leaves(&mut self, now: Time, data: Count) {
+        if self.departures.len() == DEPARTURES {
+            self.departures.pop_front();
+        }
+        let packets = data.packets.wrapping_add(self.control_sent);
+        self.departures.push_back(Departure { at: now, packets, bytes: data.bytes });
+    }
+
+    pub fn hear_hello(&mut self, hello: &Hello, arrived: Time, size: &mut Size) {
+        self.liveness.hear_promise(hello.patience);
+        (self.neighbour_saturated, self.neighbour_drained) = (hello.saturated, hello.drained);
+        let Some((echo, (rtt, outbound))) = hello.echo.zip(round_trip(hello, arrived)) else { return };
+        // Only the first echo of a hello that we really sent in this epoch is a sample.
+        let Some(index) = self.departures.iter().position(|sent| sent.at.0 as u32 == echo.stamp) else {
+            return;
+        };
+        let departure = self.departures[index];
+        self.departures.drain(..=index);
+
+        let was_saturated = self.is_saturated(arrived, size);
+        let queue = self.delay.sample(arrived, rtt, outbound, was_saturated || self.neighbour_saturated);
+        self.gauge.echoed(arrived, departure, echo, queue, size);
+        self.cost.set_base_rtt(self.delay.base());
+        self.cost.set_loss(self.gauge.loss(), self.gauge.sure_loss());
+        if self.is_saturated(arrived, size) {
+            // Our own queue is the price's business.
+            self.delay.own_queue();
+        }
+        self.cost.set_queue(self.delay.foreign_queue());
+    }
+
+    /// Reads the forwarding plane's counts.
+    pub fn count(&mut self, now: Time, sent: Count, received: Count) {
+        let Some((sent_before, received_before)) = self.counted.replace((sent, received)) else {
+            self.load_marks = [(now, sent, received); 2];
+            return;
+        };
+        if received.packets != received_before.packets {
+            self.liveness.hear(now);
+        }
+        if sent.packets != sent_before.packets {
+            self.liveness.sent_data();
+        }
+        let [older, newer] = self.load_marks;
+        if now - newer.0 >= HELLO_INTERVAL {
+            let seconds = (now - older.0).as_secs();
+            self.market.load = sent.bytes.wrapping_sub(older.1.bytes) as f64 / seconds;
+            let packets = sent
+                .packets
+                .wrapping_sub(older.1.packets)
+                .max(received.packets.wrapping_sub(older.2.packets));
+            self.liveness.weigh(now, packets as f64 / seconds, self.cost.is_lossy());
+            self.load_marks = [newer, (now, sent, received)];
+        }
+    }
+}

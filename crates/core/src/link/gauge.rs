@@ -1,0 +1,185 @@
+//! Learns a link's loss and capacity from what the far end received between two of our hellos.
+//!
+//! Loss and delay are either our own doing, and then the rate that got through is the capacity, or they would
+//! be there whatever we sent. They count as ours when a queue keeps growing, when packets are lost behind a
+//! standing queue, or when loss begins just as the load passes everything carried so far, which is all that a
+//! shallow buffer shows. Loss that stays the same after the load has fallen was not ours after all.
+
+use crate::wire::Echo;
+use crate::{Rate, Span, Time};
+
+/// The shortest interval to judge. Hellos are a little further apart.
+const INTERVAL: Span = Span::millis(150);
+/// Fewer packets in an interval cannot be what fills a link.
+const ENOUGH_PACKETS: f64 = 16.0;
+/// How long after its last sign a backlog is still taken to be there.
+const BACKLOG_LINGER: Span = Span::millis(700);
+/// How long loss that turned out not to be ours is kept from teaching a capacity.
+const FOREIGN_FOR: Span = Span::secs(30);
+
+/// One of our hellos, and how things stood when it left.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Departure {
+    pub at: Time,
+    pub packets: u64,
+    pub bytes: u64,
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Mark {
+    departure: Departure,
+    echo: Echo,
+    queue: Span,
+}
+
+struct Interval {
+    length: Span,
+    packets: f64,
+    lost: f64,
+    offered: Rate,
+    delivered: Rate,
+    queue_before: Span,
+    queue: Span,
+}
+
+/// What is known of a link's size. It outlives epochs.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Size {
+    pub capacity: Option<Rate>,
+    /// For a link that never filled, the capacity of others that did.
+    pub assumed: Option<Rate>,
+    /// The most that the link has carried without distress.
+    pub proven: Rate,
+}
+
+impl Size {
+    /// What grants are measured against.
+    pub fn limit(&self) -> Option<Rate> {
+        self.capacity.or(self.assumed)
+    }
+}
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Gauge {
+    mark: Option<Mark>,
+    /// Decaying sums, over intervals in which we did not fill the link.
+    packets: f64,
+    lost: f64,
+    /// The usual change of queueing delay between two hellos, in microseconds.
+    jitter: f64,
+    rising: u8,
+    losing: u8,
+    previous_delivered: Rate,
+    backlog_until: Time,
+    /// The load and the share lost when this backlog first lost packets.
+    onset: Option<(Rate, f64)>,
+    foreign_until: Time,
+}
+
+impl Gauge {
+    pub fn echoed(&mut self, now: Time, departure: Departure, echo: Echo, queue: Span, size: &mut Size) {
+        let mark = Mark { departure, echo, queue };
+        let earlier = *self.mark.get_or_insert(mark);
+        let length = departure.at - earlier.departure.at;
+        if length < INTERVAL {
+            return;
+        }
+        self.mark = Some(mark);
+        let packets = departure.packets.wrapping_sub(earlier.departure.packets) as f64;
+        let arrived = f64::from(echo.packets.wrapping_sub(earlier.echo.packets));
+        let volume = u64::from(echo.volume.wrapping_sub(earlier.echo.volume)) * Echo::UNIT;
+        let far_length = Span(echo.arrived.wrapping_sub(earlier.echo.arrived).into()).max(length / 2);
+        let interval = Interval {
+            length,
+            packets,
+            // Threads race a little in counting, so a packet may be counted in the next interval instead.
+            lost: (packets - arrived).max(-packets),
+            offered: departure.bytes.wrapping_sub(earlier.departure.bytes) as f64 / length.as_secs(),
+            delivered: volume as f64 / far_length.as_secs(),
+            queue_before: earlier.queue,
+            queue,
+        };
+        self.judge(now, &interval, size);
+        self.previous_delivered = interval.delivered;
+    }
+
+    fn judge(&mut self, now: Time, it: &Interval, size: &mut Size) {
+        let expected = self.loss() * it.packets;
+        let losing = it.lost > expected + 3.0 * expected.sqrt() + (0.002 * it.packets).max(2.0);
+        let noise = Span(300 + (3.0 * self.jitter) as u64);
+        let rising = it.queue > it.queue_before + noise.max(it.length / 200);
+        let standing = it.queue.min(it.queue_before) > noise;
+        self.rising = if rising { self.rising.saturating_add(1) } else { 0 };
+        self.losing = if losing { self.losing.saturating_add(1) } else { 0 };
+
+        let beyond = it.offered > size.capacity.map_or(size.proven * 1.01, |capacity| capacity * 0.97);
+        let ours = self.rising >= 3 || (losing && standing) || (self.losing >= 2 && beyond);
+        if ours && it.packets >= ENOUGH_PACKETS && now >= self.foreign_until {
+            self.backed_up(now, it, losing, size);
+        } else if self.is_backed_up(now) {
+            if standing && it.queue + noise < it.queue_before {
+                // The queue is draining, and is still ours.
+                self.backlog_until = now + BACKLOG_LINGER;
+            }
+        } else if self.losing != 1 && !(rising && self.rising < 3 && it.queue > noise * 4) {
+            // The first sign of trouble is left out, as it cannot yet be told whose it is.
+            self.calm(it, size);
+        }
+    }
+
+    fn backed_up(&mut self, now: Time, it: &Interval, losing: bool, size: &mut Size) {
+        let share = it.lost / it.packets;
+        if losing {
+            let (load, lost) = *self.onset.get_or_insert((it.offered, share));
+            if it.offered < 0.85 * load && it.delivered < 0.85 * load * (1.0 - lost) && share > 0.7 * lost {
+                (self.foreign_until, self.backlog_until, size.capacity) = (now + FOREIGN_FOR, now, None);
+                return;
+            }
+        }
+        let passed = it.delivered / (1.0 - self.loss().min(0.5));
+        size.capacity = Some(match size.capacity {
+            Some(known) if (passed / known - 1.0).abs() < 0.1 => known + (passed - known) / 3.0,
+            _ => passed.max(1.0),
+        });
+        size.proven = size.proven.min(passed);
+        self.backlog_until = now + BACKLOG_LINGER;
+    }
+
+    fn calm(&mut self, it: &Interval, size: &mut Size) {
+        self.onset = None;
+        // Remember a few seconds of a busy link, and longer of one that gives few samples.
+        let memory = if self.packets > 1000.0 { 1.5 } else { 15.0 };
+        let kept = memory / (memory + it.length.as_secs());
+        self.packets = self.packets * kept + it.packets;
+        self.lost = self.lost * kept + it.lost;
+        let step = it.queue.0.abs_diff(it.queue_before.0) as f64;
+        self.jitter += (step.min(4.0 * self.jitter + 200.0) - self.jitter) / 8.0;
+
+        let carried = it.delivered.min(self.previous_delivered).min(it.offered);
+        if self.losing == 0 {
+            size.proven = size.proven.max(carried);
+        }
+        size.assumed = size.assumed.filter(|&assumed| carried < 1.02 * assumed);
+        size.capacity =
+            size.capacity.filter(|&capacity| carried < 1.1 * capacity).map(|known| known.max(carried));
+    }
+
+    /// Whether our own traffic is queueing or being dropped.
+    pub fn is_backed_up(&self, now: Time) -> bool {
+        now < self.backlog_until
+    }
+
+    /// The share of packets lost for reasons other than our load.
+    pub fn loss(&self) -> f64 {
+        (self.lost / self.packets.max(20.0)).clamp(0.0, 1.0)
+    }
+
+    /// The least that [`Self::loss`] can plausibly be, given how few packets it rests on.
+    pub fn sure_loss(&self) -> f64 {
+        ((self.lost - 2.0 * self.lost.max(0.0).sqrt() - 1.0) / self.packets.max(20.0)).max(0.0)
+    }
+
+    pub fn jitter(&self) -> Span {
+        Span(self.jitter as u64)
+    }
+}

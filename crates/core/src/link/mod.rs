@@ -1,0 +1,238 @@
+//! One tunnel and the neighbour at its far end.
+//!
+//! Two neighbours start an epoch by each seeing its own fresh nonce echoed. The epoch's tags come from both
+//! nonces, so nothing sent in an earlier epoch, or by an earlier run of either node, counts in this one. An end
+//! that leaves an epoch draws a new nonce, and the other end leaves as soon as it hears that.
+
+mod channel;
+mod cost;
+mod delay;
+mod epoch;
+mod gauge;
+mod liveness;
+mod market;
+mod train;
+
+pub(crate) use cost::LAST_RESORT;
+pub(crate) use epoch::Epoch;
+pub(crate) use liveness::{HELLO_INTERVAL, MOST_PATIENCE, TICK};
+pub(crate) use market::{AUCTION, HOLD_FOR, TARGET};
+
+use self::cost::Shun;
+use self::gauge::Size;
+use crate::wire::{Echo, Greeting, Hello, Hop, Packet};
+use crate::{
+    Arrival, CostRule, Count, DownReason, EpochTag, LinkId, LinkView, Metric, NodeId, Port, Rate, Reading,
+    Span, Time,
+};
+
+/// Greetings are answered at once, but no more often than this.
+const GREETING_GAP: Span = Span::millis(10);
+
+#[derive(Clone)]
+pub(crate) struct Link {
+    pub epoch: Option<Epoch>,
+    pub carrier: bool,
+    pub drained: bool,
+    pub size: Size,
+    nonce: u64,
+    neighbour_nonce: u64,
+    echo: Option<Echo>,
+    hello_due: Time,
+    hello_sent: Time,
+    shun: Shun,
+    rival: Option<Box<dyn CostRule>>,
+}
+
+/// What a greeting means for the link.
+pub(crate) enum Greeted {
+    Nothing,
+    EpochBegan,
+}
+
+fn tag(receiver: u64, sender: u64) -> EpochTag {
+    EpochTag(((receiver ^ sender >> 32) as u32).max(1))
+}
+
+impl Link {
+    pub fn new(now: Time, nonce: u64, capacity: Option<Rate>, rival: Option<Box<dyn CostRule>>) -> Self {
+        Self {
+            epoch: None,
+            carrier: true,
+            drained: false,
+            size: Size {
+                capacity: capacity.filter(|rate| rate.is_normal() && *rate > 0.0),
+                ..Size::default()
+            },
+            nonce,
+            neighbour_nonce: 0,
+            echo: None,
+            hello_due: now,
+            hello_sent: Time(0),
+            shun: Shun::default(),
+            rival,
+        }
+    }
+
+    /// Whether the greeting shows that the neighbour has left the present epoch.
+    pub fn is_ended_by(&self, greeting: &Greeting) -> bool {
+        self.epoch.is_some() && greeting.nonce != self.neighbour_nonce
+    }
+
+    /// Takes a greeting that does not end the present epoch.
+    pub fn greeted(&mut self, now: Time, greeting: &Greeting, hello: &Hello, arrived: Time) -> Greeted {
+        if self.epoch.is_some() {
+            return Greeted::Nothing;
+        }
+        let news = std::mem::replace(&mut self.neighbour_nonce, greeting.nonce) != greeting.nonce;
+        self.echo = Some(Echo { stamp: hello.stamp, arrived: arrived.0 as u32, packets: 0, volume: 0 });
+        let sample = epoch::round_trip(hello, arrived).filter(|_| greeting.echo == self.nonce);
+        if news || sample.is_some() {
+            self.hello_due = self.hello_due.min(now.max(self.hello_sent + GREETING_GAP));
+        }
+        let Some((rtt, outbound)) = sample else { return Greeted::Nothing };
+        let (ours, theirs) = (self.nonce, greeting.nonce);
+        let port = Port { neighbour: greeting.node, inbound: tag(ours, theirs), outbound: tag(theirs, ours) };
+        self.epoch = Some(Epoch::new(now, port, rtt, outbound));
+        self.shun.returned(now);
+        Greeted::EpochBegan
+    }
+
+    pub fn hear_hello(&mut self, hello: &Hello, arrival: Arrival) {
+        if let Some(epoch) = &mut self.epoch {
+            self.echo = Some(epoch.echo(hello, arrival));
+            epoch.hear_hello(hello, arrival.at, &mut self.size);
+        }
+    }
+
+    /// Ends the epoch, and makes a greeting due that tells the neighbour so.
+    pub fn end_epoch(&mut self, now: Time, nonce: u64, reason: DownReason) -> Option<Epoch> {
+        let epoch = self.epoch.take()?;
+        (self.nonce, self.neighbour_nonce, self.echo, self.hello_due) = (nonce, 0, None, now);
+        if epoch.confirmed && reason != DownReason::Paused {
+            self.shun.failed(now);
+        }
+        Some(epoch)
+    }
+
+    pub fn want_hello(&mut self, now: Time) {
+        if self.carrier {
+            self.hello_due = self.hello_due.min(now);
+        }
+    }
+
+    /// When the link next has something to send, given that messages wait from `mail_due` on.
+    pub fn due(&self, mail_due: Time) -> Time {
+        let Some(epoch) = &self.epoch else { return self.hello_due };
+        if epoch.liveness.beats_owed > 0 || epoch.liveness.probes_owed > 0 || epoch.trains.is_leaving() {
+            return Time(0);
+        }
+        let stream = mail_due.max(epoch.sender.opens()).min(epoch.sender.retry_due());
+        self.hello_due.min(epoch.receiver.ack_due()).min(stream)
+    }
+
+    /// Writes the next packet. Call it only when one is due. `mail` gives the messages that are waiting.
+    /// Says whether the packet is a retransmission.
+    pub fn transmit(
+        &mut self,
+        now: Time,
+        me: NodeId,
+        sent: impl FnOnce() -> Count,
+        mail: impl FnOnce() -> Vec<u8>,
+        out: &mut Vec<u8>,
+    ) -> bool {
+        let greeting = Some(Greeting { node: me, nonce: self.nonce, echo: self.neighbour_nonce });
+        let mut hello = (now >= self.hello_due).then(|| {
+            (self.hello_due, self.hello_sent) = (Time::NEVER, now);
+            Hello {
+                stamp: now.0 as u32,
+                patience: MOST_PATIENCE,
+                saturated: false,
+                drained: self.drained,
+                echo: self.echo,
+            }
+        });
+        let Some(epoch) = &mut self.epoch else {
+            Packet { greeting, hello, ..Packet::default() }.encode(out);
+            return false;
+        };
+        let mut packet = Packet { tag: Some(epoch.port.outbound), ..Packet::default() };
+        if let Some(hello) = &mut hello {
+            hello.patience = epoch.liveness.promise(now, epoch.gauge.loss());
+            hello.saturated = epoch.is_saturated(now, &self.size);
+            epoch.hello_leaves(now, sent());
+            packet.greeting = greeting.filter(|_| !epoch.confirmed);
+        } else {
+            packet.train = epoch.trains.next_car();
+        }
+        packet.hello = hello;
+        epoch.control_sent += 1;
+        let mut retransmission = false;
+        if packet.train.is_none() {
+            let liveness = &mut epoch.liveness;
+            packet.probe = liveness.probes_owed > 0;
+            liveness.probes_owed = liveness.probes_owed.saturating_sub(1);
+            liveness.beats_owed = liveness.beats_owed.saturating_sub(1);
+            packet.ack = epoch.receiver.take_ack();
+            let rtt = epoch.delay.rtt();
+            if epoch.sender.retry_due() <= now {
+                packet.segment = epoch.sender.retry(now, rtt);
+                retransmission = true;
+            } else if epoch.sender.opens() <= now {
+                packet.segment = Some(mail())
+                    .filter(|mail| !mail.is_empty())
+                    .map(|mail| epoch.sender.send(now, rtt, mail));
+            }
+        }
+        packet.encode(out);
+        retransmission
+    }
+
+    /// The cost without the price: what the link would cost whatever we sent.
+    fn steady_cost(&self, epoch: &Epoch, now: Time) -> Metric {
+        let avoided = self.drained || epoch.neighbour_drained || self.shun.remaining(now) > Span::ZERO;
+        epoch.cost.total() + if avoided { LAST_RESORT } else { Metric::ZERO }
+    }
+
+    pub fn cost(&mut self, now: Time) -> Metric {
+        let Some(epoch) = &self.epoch else { return Metric::INFINITE };
+        let (base_rtt, rtt) = (epoch.delay.base(), epoch.delay.rtt());
+        match &mut self.rival {
+            Some(rule) => rule
+                .cost(now, Reading { base_rtt, rtt, load: epoch.market.load, capacity: self.size.capacity }),
+            None => self.steady_cost(epoch, now) + epoch.market.price(),
+        }
+    }
+
+    /// This link's entry in a survey.
+    pub fn hop(&self, now: Time, link: LinkId) -> Option<Hop> {
+        let epoch = self.epoch.as_ref()?;
+        Some(Hop {
+            link,
+            to: epoch.port.neighbour,
+            delay: self.steady_cost(epoch, now),
+            known: self.size.limit().is_some(),
+            size: self.size.limit().unwrap_or(self.size.proven.max(epoch.market.load)),
+            load: epoch.market.promised(),
+            excess: epoch.market.excess(now, &self.size),
+        })
+    }
+
+    pub fn view(&self, now: Time) -> LinkView {
+        let epoch = self.epoch.as_ref();
+        let distance = epoch.map_or(Metric::INFINITE, |epoch| epoch.cost.distance());
+        LinkView {
+            neighbour: epoch.map(|epoch| epoch.port.neighbour),
+            up_for: epoch.map(|epoch| now - epoch.began),
+            distance,
+            price: epoch
+                .map_or(Metric::ZERO, |epoch| self.steady_cost(epoch, now) + epoch.market.price() - distance),
+            queue: epoch.map_or(Span::ZERO, |epoch| epoch.delay.queue()),
+            loss: epoch.map_or(0.0, |epoch| epoch.gauge.loss()),
+            load: epoch.map_or(0.0, |epoch| epoch.market.load),
+            capacity: self.size.capacity,
+            shunned_for: self.shun.remaining(now),
+            drained: self.drained || epoch.is_some_and(|epoch| epoch.neighbour_drained),
+        }
+    }
+}

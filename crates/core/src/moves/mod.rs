@@ -1,0 +1,265 @@
+//! Optional moves: taking a better route when the one in use still works.
+//!
+//! Prices say where to go, and claims say how much may go. A route without traffic follows the metric after a
+//! short dwell. A route with traffic moves only the buckets for which a [`round::Round`] has found room.
+
+mod plan;
+mod relay;
+mod round;
+
+use std::collections::{BTreeMap, BTreeSet};
+
+pub(crate) use relay::Node;
+
+use self::plan::Traffic;
+use self::round::{Dispatch, Outcome, Round, TICKETS};
+use crate::link::{HOLD_FOR, LAST_RESORT};
+use crate::routes::Haste;
+use crate::wire::Claim;
+use crate::{BUCKETS, Cause, Meter, Metric, NextHops, NodeId, Rate, Span, Time};
+
+/// Long enough to see a game's packets, and to gauge a flow of any size that matters.
+const MEASURE: Span = Span::millis(250);
+/// Rounds at once. The rest wait, largest traffic first, which bounds the control traffic that claims cause.
+const MOST_ROUNDS: usize = 24;
+const FIRST_RETRY: Span = Span::millis(250);
+/// The longest waits between tries: when traffic is suffering, and when it could only be faster.
+const STUCK_RETRY: Span = Span::secs(2);
+const STAYED_RETRY: Span = Span::secs(16);
+/// How soon a route that waits to become feasible is looked at again, should no answer come.
+const ASK_AGAIN: Span = Span::millis(500);
+
+#[derive(Clone)]
+enum Stage {
+    Waiting,
+    Measuring(Time, Box<[u32; BUCKETS]>),
+    /// Found to be idle, and waiting to become feasible.
+    Idle(Time),
+    Queued(Box<Traffic>),
+    Claiming(Box<Round>),
+}
+
+/// A destination for which a better route is known.
+#[derive(Clone)]
+struct Watch {
+    stage: Stage,
+    since: Time,
+    due: Time,
+    /// When a round may next start, and the gain at which the last one failed.
+    retry: Time,
+    tried_gain: Metric,
+    failures: u8,
+    wide: bool,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Mover {
+    watches: BTreeMap<NodeId, Watch>,
+    timers: BTreeSet<(Time, NodeId)>,
+    /// Destinations with measured traffic, by its rate.
+    queue: BTreeSet<(u64, NodeId)>,
+    rounds: usize,
+    next_ticket: u32,
+    /// Idle routes that another node has been granted a way along, and until when.
+    pins: BTreeMap<NodeId, Time>,
+    /// Our own claims, back home.
+    answers: Vec<Claim>,
+    /// The capacity last seen on any tunnel: the best guess at one that never filled.
+    typical_capacity: Rate,
+}
+
+impl Mover {
+    pub fn deadline(&self) -> Time {
+        if self.answers.is_empty() {
+            self.timers.first().map_or(Time::NEVER, |timer| timer.0)
+        } else {
+            Time(0)
+        }
+    }
+
+    fn pin(&mut self, now: Time, dest: NodeId) {
+        self.pins.insert(dest, now + HOLD_FOR);
+    }
+
+    pub fn drop_old_pins(&mut self, now: Time) {
+        self.pins.retain(|_, until| now < *until);
+    }
+
+    pub fn advance(&mut self, node: &mut Node<'_>, meter: &impl Meter) {
+        loop {
+            if let Some(dest) = node.routes.restless.pop() {
+                self.visit(node, dest, meter);
+            } else if let Some(claim) = self.answers.pop() {
+                let dest = claim.dest;
+                if let Some(Watch { stage: Stage::Claiming(round), .. }) = self.watches.get_mut(&dest) {
+                    round.answered(claim);
+                    self.visit(node, dest, meter);
+                }
+            } else if let Some(&(_, dest)) = self.timers.first().filter(|timer| timer.0 <= node.now) {
+                self.visit(node, dest, meter);
+            } else if self.rounds < MOST_ROUNDS
+                && let Some((_, dest)) = self.queue.pop_last()
+            {
+                self.start_round(node, dest);
+            } else {
+                return;
+            }
+        }
+    }
+
+    fn take_watch(&mut self, dest: NodeId) -> Option<Watch> {
+        self.watches.remove(&dest).inspect(|watch| {
+            self.timers.remove(&(watch.due, dest));
+        })
+    }
+
+    fn keep_watch(&mut self, dest: NodeId, watch: Watch, due: Time) {
+        self.timers.insert((due, dest));
+        self.watches.insert(dest, Watch { due, ..watch });
+    }
+
+    fn visit(&mut self, node: &mut Node<'_>, dest: NodeId, meter: &impl Meter) {
+        let now = node.now;
+        let mut watch = self.take_watch(dest).unwrap_or(Watch {
+            stage: Stage::Waiting,
+            since: now,
+            due: now,
+            retry: now,
+            tried_gain: Metric::ZERO,
+            failures: 0,
+            wide: false,
+        });
+        let due = match watch.stage {
+            Stage::Queued(_) => Some(Time::NEVER),
+            Stage::Claiming(_) => self.step_round(node, &mut watch),
+            _ => self.consider(node, dest, &mut watch, meter),
+        };
+        if let Some(due) = due {
+            self.keep_watch(dest, watch, due);
+        }
+    }
+
+    /// Gives the time at which to look again, unless there is nothing more to do.
+    fn consider(
+        &mut self,
+        node: &mut Node<'_>,
+        dest: NodeId,
+        watch: &mut Watch,
+        meter: &impl Meter,
+    ) -> Option<Time> {
+        let (now, routes) = (node.now, &mut *node.routes);
+        let (best, gain) = routes.better(dest)?;
+        let held = routes.held_for(now, dest);
+        if held > Span::ZERO {
+            watch.stage = Stage::Waiting;
+            return Some(now + held);
+        }
+        let settling = routes.is_settling(now, dest);
+        let escaping = gain.0 > LAST_RESORT.0 / 2;
+        let unclaimed = escaping || !routes.law.claims;
+        if gain.0 / 3 > watch.tried_gain.0 / 2 {
+            (watch.retry, watch.tried_gain) = (now, gain);
+        }
+        let (idle, counts) = match &watch.stage {
+            Stage::Waiting if now < watch.retry => return Some(watch.retry),
+            Stage::Measuring(since, _) if now < *since + MEASURE && !unclaimed => {
+                return Some(*since + MEASURE);
+            }
+            Stage::Idle(seen) if now - *seen < MEASURE => (true, None),
+            stage => {
+                let counts = meter.buckets(dest);
+                let unchanged = matches!(stage, Stage::Measuring(since, before) if **before == counts && now - *since >= MEASURE);
+                let idle = unchanged || counts == [0; BUCKETS];
+                if idle {
+                    watch.stage = Stage::Idle(now);
+                }
+                (idle, Some(counts))
+            }
+        };
+        if let Some(counts) = counts.filter(|_| !idle && !unclaimed) {
+            let Stage::Measuring(since, before) = &watch.stage else {
+                watch.stage = Stage::Measuring(now, counts.into());
+                return Some(now + MEASURE);
+            };
+            let rate = |bucket: usize| {
+                f64::from(counts[bucket].wrapping_sub(before[bucket])) / (now - *since).as_secs()
+            };
+            let traffic = Traffic(std::array::from_fn(rate));
+            self.queue.insert((traffic.sum(u64::MAX) as u64, dest));
+            watch.stage = Stage::Queued(traffic.into());
+            return Some(Time::NEVER);
+        }
+
+        let pinned = self.pins.get(&dest).copied().filter(|_| !escaping).unwrap_or_default();
+        let ready = pinned.max(if settling { now } else { watch.since + routes.law.dwell });
+        routes.ask_to_use(now, dest, best.link, if escaping { Haste::Repair } else { Haste::Answer });
+        if now < ready {
+            Some(ready)
+        } else if routes.switch(now, dest, NextHops::One(best.link), Cause::Better, !idle) {
+            None
+        } else {
+            Some(now + ASK_AGAIN)
+        }
+    }
+
+    fn start_round(&mut self, node: &mut Node<'_>, dest: NodeId) {
+        let Some(mut watch) = self.take_watch(dest) else { return };
+        let Stage::Queued(traffic) = std::mem::replace(&mut watch.stage, Stage::Waiting) else { return };
+        self.next_ticket = (self.next_ticket + TICKETS) % (1 << 14);
+        let mut out = Vec::new();
+        let due = match Round::start(
+            node.now,
+            node.routes,
+            (dest, *traffic),
+            self.next_ticket,
+            watch.wide,
+            &mut out,
+        ) {
+            Some(round) => {
+                let deadline = round.deadline;
+                self.rounds += 1;
+                watch.stage = Stage::Claiming(round.into());
+                deadline
+            }
+            None => watch.back_off(node.now, STAYED_RETRY),
+        };
+        self.keep_watch(dest, watch, due);
+        self.dispatch(node, out);
+    }
+
+    fn step_round(&mut self, node: &mut Node<'_>, watch: &mut Watch) -> Option<Time> {
+        let Stage::Claiming(round) = &mut watch.stage else { return None };
+        let mut out = Vec::new();
+        let outcome = round.step(node.now, node.routes, self.typical_capacity, &mut out);
+        let deadline = round.deadline;
+        self.dispatch(node, out);
+        let Some(outcome) = outcome else { return Some(deadline) };
+        self.rounds -= 1;
+        watch.stage = Stage::Waiting;
+        watch.wide = matches!(outcome, Outcome::Widen | Outcome::Stuck);
+        match outcome {
+            Outcome::Moved => None,
+            Outcome::Widen => Some(node.now),
+            Outcome::Stuck => Some(watch.back_off(node.now, STUCK_RETRY)),
+            Outcome::Stayed => Some(watch.back_off(node.now, STAYED_RETRY)),
+        }
+    }
+
+    fn dispatch(&mut self, node: &mut Node<'_>, claims: Vec<Dispatch>) {
+        for (link, claim) in claims {
+            node.routes.counters.claims_sent += 1;
+            match link {
+                Some(link) => self.survey(node, link, claim),
+                None => self.carry(node, claim),
+            }
+        }
+    }
+}
+
+impl Watch {
+    fn back_off(&mut self, now: Time, most: Span) -> Time {
+        self.retry = now + (FIRST_RETRY * (1 << self.failures.min(10))).min(most);
+        self.failures = self.failures.saturating_add(1);
+        self.retry
+    }
+}

@@ -1,0 +1,216 @@
+//! Works out, from surveyed paths, which buckets to move where.
+
+use crate::link::TARGET;
+use crate::routes::margin;
+use crate::wire::Hop;
+use crate::{BUCKETS, LinkId, Metric, NodeId, Rate};
+
+/// A route that is this much of a tunnel's load cannot leave the relief to others.
+const DOMINANT: f64 = 0.25;
+/// A bucket this much smaller than the route's largest brings little relief, and may hold as many flows.
+const MOUSE: f64 = 6.0;
+
+/// Where some buckets go if this node sends them on `hops[0]`.
+#[derive(Clone, Debug)]
+pub(super) struct Path {
+    pub buckets: u64,
+    pub hops: Vec<Hop>,
+    /// Whether the buckets go this way now.
+    pub current: bool,
+    /// Whether the announced metric makes it worth a move.
+    pub better: bool,
+    /// A grant on it came up short.
+    pub exhausted: bool,
+}
+
+impl Path {
+    pub fn link(&self) -> LinkId {
+        self.hops[0].link
+    }
+
+    fn delay(&self) -> Metric {
+        self.hops.iter().fold(Metric::ZERO, |sum, hop| sum + hop.delay)
+    }
+
+    fn last(&self) -> &Hop {
+        &self.hops[self.hops.len() - 1]
+    }
+}
+
+/// Some buckets' move from one path to another.
+#[derive(Clone, Debug)]
+pub(super) struct Trade {
+    pub from: usize,
+    pub to: usize,
+    /// How many hops of the new path come before it joins the old one.
+    pub fresh_hops: usize,
+    pub buckets: u64,
+    /// The old path's last tunnel must release the traffic, as the new path is no shorter.
+    pub spill: bool,
+    pub desperate: bool,
+}
+
+#[derive(Clone)]
+pub(super) struct Traffic(pub [Rate; BUCKETS]);
+
+impl Traffic {
+    fn of(&self, buckets: u64) -> impl Iterator<Item = (u64, Rate)> {
+        self.0
+            .iter()
+            .enumerate()
+            .map(|(index, &rate)| (1 << index, rate))
+            .filter(move |(bit, _)| buckets & bit != 0)
+    }
+
+    pub fn active(&self) -> u64 {
+        self.of(u64::MAX).filter(|&(_, rate)| rate > 0.0).fold(0, |mask, (bit, _)| mask | bit)
+    }
+
+    pub fn sum(&self, buckets: u64) -> Rate {
+        self.of(buckets).map(|(_, rate)| rate).sum()
+    }
+
+    pub fn least(&self, buckets: u64) -> Rate {
+        self.of(buckets).map(|(_, rate)| rate).fold(f64::INFINITY, f64::min)
+    }
+
+    /// Picks buckets, largest first, that fit `room`, until they reach `enough`.
+    pub fn pick(&self, buckets: u64, room: Rate, enough: Rate) -> u64 {
+        let mut by_size: Vec<_> = self.of(buckets).collect();
+        by_size.sort_by(|a, b| b.1.total_cmp(&a.1));
+        let (mut picked, mut sum) = (0, 0.0);
+        for (bit, rate) in by_size {
+            if sum < enough && sum + rate <= room {
+                (picked, sum) = (picked | bit, sum + rate);
+            }
+        }
+        picked
+    }
+
+    fn without_mice(&self, buckets: u64) -> u64 {
+        let largest = self.of(buckets).map(|(_, rate)| rate).fold(0.0, f64::max);
+        self.of(buckets).filter(|&(_, rate)| rate * MOUSE >= largest).fold(0, |mask, (bit, _)| mask | bit)
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct Plan {
+    pub me: NodeId,
+    pub dest: NodeId,
+    pub traffic: Traffic,
+    pub paths: Vec<Path>,
+    /// The capacity to assume for tunnels that never filled, or zero.
+    pub assumed: Rate,
+}
+
+impl Plan {
+    /// How many hops of each path come before they meet.
+    fn fork(&self, old: &Path, new: &Path) -> (usize, usize) {
+        let meets = |(index, hop): (usize, &Hop)| {
+            Some((old.hops.iter().position(|o| o.to == hop.to)? + 1, index + 1))
+        };
+        new.hops.iter().enumerate().find_map(meets).unwrap_or((old.hops.len(), new.hops.len()))
+    }
+
+    fn room(&self, hops: &[Hop]) -> Rate {
+        let room = |hop: &Hop| match hop.known {
+            true => TARGET * hop.size - hop.load,
+            false if self.assumed > hop.size / TARGET => TARGET * self.assumed - hop.load,
+            false => f64::INFINITY,
+        };
+        hops.iter().map(room).fold(f64::INFINITY, f64::min)
+    }
+
+    fn dominates(&self, old: &Path) -> bool {
+        self.traffic.sum(old.buckets) > DOMINANT * old.last().load
+    }
+
+    /// What is left of the excess on a current path after `agreed`.
+    fn unrelieved(&self, from: usize, agreed: &[Trade]) -> Rate {
+        let same = |trade: &&Trade| self.paths[trade.from].last() == self.paths[from].last();
+        let leaving: Rate = agreed.iter().filter(same).map(|trade| self.traffic.sum(trade.buckets)).sum();
+        self.paths[from].last().excess - leaving
+    }
+
+    /// Whether some overloaded tunnel depends on this route for relief that `agreed` does not bring.
+    pub fn falls_short(&self, agreed: &[Trade]) -> bool {
+        let short = |(from, old): (usize, &Path)| {
+            old.current && self.dominates(old) && self.unrelieved(from, agreed) > 0.05 * old.last().size
+        };
+        self.paths.iter().enumerate().any(short)
+    }
+
+    pub fn is_overloaded(&self) -> bool {
+        self.paths.iter().any(|path| path.current && path.last().excess > 0.0)
+    }
+
+    /// Further trades, given those `agreed`. With `insist`, the best one even where no room was seen: its
+    /// refusal tells the full tunnel that it is wanted.
+    pub fn trades(&self, agreed: &[Trade], insist: bool) -> Vec<Trade> {
+        let mut all = agreed.to_vec();
+        let mut order: Vec<_> = (0..self.paths.len()).collect();
+        order.sort_by_key(|&index| self.paths[index].delay());
+        for &to in &order {
+            for from in order.iter().copied().rev() {
+                all.extend(self.trade(from, to, &all, insist));
+                if insist && all.len() > agreed.len() {
+                    return all.split_off(agreed.len());
+                }
+            }
+        }
+        all.split_off(agreed.len())
+    }
+
+    fn trade(&self, from: usize, to: usize, earlier: &[Trade], insist: bool) -> Option<Trade> {
+        let (old, new) = (&self.paths[from], &self.paths[to]);
+        let taken = earlier.iter().fold(0, |mask, trade| mask | trade.buckets);
+        let mut buckets = old.buckets & new.buckets & !taken;
+        if !old.current || new.current || buckets == 0 || new.hops.iter().any(|hop| hop.to == self.me) {
+            return None;
+        }
+        let (old_hops, fresh_hops) = self.fork(old, new);
+        let fresh = &new.hops[..fresh_hops];
+        let joins = fresh[fresh_hops - 1].to;
+        if (new.exhausted && !insist) || (joins != self.dest && joins != old.hops[old_hops - 1].to) {
+            return None;
+        }
+        let spill = new.delay() + Metric(margin(new.delay()).0 / 2) >= old.delay();
+        let relieves = old_hops == old.hops.len() && old.last().excess > 0.0;
+        let mut enough = f64::INFINITY;
+        if spill {
+            enough = self.unrelieved(from, earlier);
+            if !relieves || enough <= 0.0 {
+                return None;
+            } else if !self.dominates(old) {
+                buckets &= if new.better { self.traffic.without_mice(old.buckets) } else { 0 };
+            }
+        }
+        // Paths of ours that share a tunnel also share its room, which the grants sort out.
+        let spent: Rate = earlier.iter().filter(|t| t.to == to).map(|t| self.traffic.sum(t.buckets)).sum();
+        let room = if insist { f64::INFINITY } else { self.room(fresh) - spent };
+        let buckets = self.traffic.pick(buckets, room, enough);
+        (buckets != 0).then_some(Trade {
+            from,
+            to,
+            fresh_hops,
+            buckets,
+            spill,
+            desperate: insist && relieves,
+        })
+    }
+
+    /// The load that the old path has shown it can carry, which makes a fair step for a tunnel of unknown size.
+    pub fn step(&self, trade: &Trade) -> Rate {
+        let least = self.paths[trade.from].hops.iter().map(|hop| hop.size).fold(f64::INFINITY, f64::min);
+        least.max(1.02 * self.traffic.sum(trade.buckets))
+    }
+
+    /// Delay added, summed over buckets, for each unit of relief. A detour over twice as slow goes last.
+    pub fn harm(&self, trade: &Trade) -> u64 {
+        let (old, new) = (&self.paths[trade.from], &self.paths[trade.to]);
+        let detour = f64::from((new.delay() - old.delay()).0) + 100.0;
+        let relief = self.traffic.sum(trade.buckets).min(old.last().excess) / old.last().size;
+        let harm = (detour * f64::from(trade.buckets.count_ones()) / relief).min(1e12) as u64;
+        if new.delay() - old.delay() > old.delay() { harm + (1 << 40) } else { harm }
+    }
+}

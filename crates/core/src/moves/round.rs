@@ -1,0 +1,320 @@
+//! One attempt to move a destination's traffic: survey the paths, get room on the new ones, be released from the
+//! old ones, and then make one change.
+
+use super::plan::{Path, Plan, Trade, Traffic};
+use crate::link::{AUCTION, HOLD_FOR};
+use crate::routes::{Haste, Routes, margin};
+use crate::wire::{Claim, Deal, Errand, Reserve};
+use crate::{Cause, LinkId, NextHops, NodeId, Rate, Span, Time};
+
+/// Neighbours tried at first, and when those are not enough.
+const NARROW: usize = 3;
+const WIDE: usize = 6;
+/// A claim that takes longer is given up. It allows for a retransmission on the way round the world.
+const ANSWER_WITHIN: Span = Span::millis(1200);
+const MOST_PASSES: u8 = 5;
+const MOST_PATHS: usize = 128;
+/// Rates are rounded on the wire.
+const ROUNDING: f64 = 1.01;
+
+/// A claim for the mover to start on its way. A survey says which link to try.
+pub(super) type Dispatch = (Option<LinkId>, Claim);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
+    Surveying,
+    Granting,
+    Releasing,
+    /// Waiting for the new next hops to become feasible.
+    Committing,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(super) enum Outcome {
+    Moved,
+    /// The path in use is overloaded, and the traffic could not leave it.
+    Stuck,
+    /// There was no reason to move, or no room.
+    Stayed,
+    /// More neighbours should be tried before the one change is spent.
+    Widen,
+}
+
+#[derive(Clone, Debug)]
+struct Agreement {
+    trade: Trade,
+    ticket: u32,
+    /// What the new path's tunnels hold for it.
+    held: Rate,
+    awaited: bool,
+}
+
+#[derive(Clone)]
+pub(super) struct Round {
+    plan: Plan,
+    before: NextHops,
+    stage: Stage,
+    wide: bool,
+    ticket: u32,
+    /// For each link surveyed, the buckets not yet heard of, and whether its metric is better.
+    unsurveyed: Vec<(LinkId, u64, bool)>,
+    agreements: Vec<Agreement>,
+    passes: u8,
+    insisted: bool,
+    pub deadline: Time,
+    /// When the first grant lapses.
+    lapses: Time,
+}
+
+/// Tickets set aside for each round: one for its surveys, and the rest for its trades.
+pub(super) const TICKETS: u32 = 32;
+
+impl Round {
+    pub fn start(
+        now: Time,
+        routes: &Routes,
+        (dest, traffic): (NodeId, Traffic),
+        ticket: u32,
+        wide: bool,
+        out: &mut Vec<Dispatch>,
+    ) -> Option<Self> {
+        let (before, active) = (routes.table.next_hops(dest)?.clone(), traffic.active());
+        let in_use =
+            || before.shares().map(|(link, buckets)| (link, buckets & active)).filter(|share| share.1 != 0);
+        let worst = in_use().filter_map(|(link, _)| routes.candidate(dest, link)).max()?.metric;
+        let mut candidates: Vec<_> = routes.candidates(dest).collect();
+        candidates.sort_unstable();
+        let mut unsurveyed = Vec::new();
+        for candidate in candidates.into_iter().take(if wide { WIDE } else { NARROW }) {
+            let better = candidate.metric + margin(candidate.metric) < worst;
+            if better || wide {
+                unsurveyed.push((candidate.link, active, better));
+            }
+        }
+        if unsurveyed.is_empty() {
+            return None;
+        }
+        for (link, buckets) in in_use() {
+            if unsurveyed.iter().all(|entry| entry.0 != link) {
+                unsurveyed.push((link, buckets, false));
+            }
+        }
+        for &(link, buckets, _) in &unsurveyed {
+            let errand = Errand::Survey(Vec::new());
+            out.push((
+                Some(link),
+                Claim { ticket, dest, buckets, back: Vec::new(), homeward: false, errand },
+            ));
+        }
+        Some(Self {
+            plan: Plan { me: routes.me(), dest, traffic, paths: Vec::new(), assumed: 0.0 },
+            before,
+            stage: Stage::Surveying,
+            wide,
+            ticket,
+            unsurveyed,
+            agreements: Vec::new(),
+            passes: 0,
+            insisted: false,
+            deadline: now + ANSWER_WITHIN,
+            lapses: Time::NEVER,
+        })
+    }
+
+    pub fn answered(&mut self, claim: Claim) {
+        match claim.errand {
+            Errand::Survey(hops) if claim.ticket == self.ticket && self.stage == Stage::Surveying => {
+                let link = hops.first().map(|hop| hop.link);
+                let Some(entry) = self.unsurveyed.iter_mut().find(|entry| Some(entry.0) == link) else {
+                    return;
+                };
+                let buckets = entry.1 & claim.buckets;
+                entry.1 &= !buckets;
+                let here = self.before.shares().find(|share| share.0 == entry.0).map_or(0, |share| share.1);
+                for (buckets, current) in [(buckets & here, true), (buckets & !here, false)] {
+                    if buckets != 0 && self.plan.paths.len() < MOST_PATHS {
+                        self.plan.paths.push(Path {
+                            buckets,
+                            hops: hops.clone(),
+                            current,
+                            better: entry.2,
+                            exhausted: false,
+                        });
+                    }
+                }
+            }
+            Errand::Reserve(reserve) => {
+                let expected = matches!(
+                    (self.stage, reserve.deal),
+                    (Stage::Granting, Deal::Grant { .. }) | (Stage::Releasing, Deal::Release { .. })
+                );
+                let found = self.agreements.iter_mut().find(|it| it.awaited && it.ticket == claim.ticket);
+                let Some(agreement) = found.filter(|_| expected) else { return };
+                let trade = &mut agreement.trade;
+                let kept = self.plan.traffic.pick(trade.buckets, reserve.rate * ROUNDING, f64::INFINITY);
+                self.plan.paths[trade.to].exhausted |= kept != trade.buckets;
+                (trade.buckets, agreement.awaited) = (kept, false);
+            }
+            Errand::Survey(_) => {}
+        }
+    }
+
+    /// Goes on as far as the answers so far allow.
+    pub fn step(
+        &mut self,
+        now: Time,
+        routes: &mut Routes,
+        assumed: Rate,
+        out: &mut Vec<Dispatch>,
+    ) -> Option<Outcome> {
+        let waiting = match self.stage {
+            Stage::Surveying => self.unsurveyed.iter().any(|entry| entry.1 != 0),
+            Stage::Granting | Stage::Releasing => self.agreements.iter().any(|agreement| agreement.awaited),
+            Stage::Committing => !self.is_feasible(routes),
+        };
+        let overtaken = routes.table.next_hops(self.plan.dest) != Some(&self.before);
+        if waiting && now < self.deadline && !overtaken {
+            return None;
+        }
+        for agreement in self.agreements.iter_mut().filter(|agreement| agreement.awaited || overtaken) {
+            self.plan.paths[agreement.trade.to].exhausted = true;
+            (agreement.trade.buckets, agreement.awaited) = (0, false);
+        }
+        self.give_back(out);
+        match self.stage {
+            _ if overtaken => return Some(Outcome::Stuck),
+            Stage::Surveying => {
+                let own =
+                    self.plan.paths.iter().filter_map(|path| path.hops.last().filter(|hop| hop.excess > 0.0));
+                self.plan.assumed = own.map(|hop| hop.size).next().unwrap_or(assumed);
+                if !self.wide && self.plan.falls_short(&self.plan.trades(&[], false)) {
+                    return Some(Outcome::Widen);
+                }
+                self.ask_for_room(now, routes, out);
+            }
+            Stage::Granting => self.ask_for_room(now, routes, out),
+            Stage::Releasing => {
+                (self.stage, self.deadline) = (Stage::Committing, self.lapses.min(now + ANSWER_WITHIN))
+            }
+            Stage::Committing => return Some(self.commit(now, routes, out)),
+        }
+        self.step(now, routes, assumed, out)
+    }
+
+    fn trades(&self) -> Vec<Trade> {
+        self.agreements
+            .iter()
+            .map(|agreement| agreement.trade.clone())
+            .filter(|trade| trade.buckets != 0)
+            .collect()
+    }
+
+    fn is_feasible(&self, routes: &Routes) -> bool {
+        self.trades().iter().all(|trade| self.can_use(routes, trade))
+    }
+
+    fn can_use(&self, routes: &Routes, trade: &Trade) -> bool {
+        routes
+            .candidate(self.plan.dest, self.plan.paths[trade.to].link())
+            .is_some_and(|candidate| candidate.feasible)
+    }
+
+    fn reserve(&self, agreement: &Agreement, deal: Deal) -> Dispatch {
+        let Agreement { trade, ticket, .. } = agreement;
+        let hops = match deal {
+            Deal::Release { .. } => &self.plan.paths[trade.from].hops[..],
+            _ => &self.plan.paths[trade.to].hops[..trade.fresh_hops],
+        };
+        let (rate, least) = (self.plan.traffic.sum(trade.buckets), self.plan.traffic.least(trade.buckets));
+        let ahead = hops.iter().rev().map(|hop| hop.link).collect();
+        let errand =
+            Errand::Reserve(Reserve { claimant: self.plan.me, ahead, deal, rate, least: least.min(rate) });
+        (
+            None,
+            Claim {
+                ticket: *ticket,
+                dest: self.plan.dest,
+                buckets: trade.buckets,
+                back: Vec::new(),
+                homeward: false,
+                errand,
+            },
+        )
+    }
+
+    /// Frees the room that is held beyond what will be used.
+    fn give_back(&mut self, out: &mut Vec<Dispatch>) {
+        for index in 0..self.agreements.len() {
+            let needed = self.plan.traffic.sum(self.agreements[index].trade.buckets);
+            if std::mem::replace(&mut self.agreements[index].held, needed) > needed {
+                out.push(self.reserve(&self.agreements[index], Deal::Amend));
+            }
+        }
+    }
+
+    fn ask_for_room(&mut self, now: Time, routes: &mut Routes, out: &mut Vec<Dispatch>) {
+        let agreed = self.trades();
+        self.passes += 1;
+        let in_time = self.passes <= MOST_PASSES && now + AUCTION * 3 < self.lapses;
+        let mut trades = if in_time { self.plan.trades(&agreed, false) } else { Vec::new() };
+        if trades.is_empty() && agreed.is_empty() && !std::mem::replace(&mut self.insisted, true) {
+            trades = self.plan.trades(&[], true);
+            trades.iter_mut().for_each(|trade| trade.desperate &= self.wide);
+        }
+        trades.truncate(TICKETS as usize - 1 - self.agreements.len());
+        if trades.is_empty() {
+            return self.ask_for_release(now, out);
+        }
+        if agreed.is_empty() {
+            self.lapses = now + HOLD_FOR;
+        }
+        (self.stage, self.deadline) = (Stage::Granting, now + ANSWER_WITHIN);
+        for trade in trades {
+            routes.ask_to_use(now, self.plan.dest, self.plan.paths[trade.to].link(), Haste::Answer);
+            let deal = Deal::Grant {
+                assumed: self.plan.assumed,
+                step: self.plan.step(&trade),
+                desperate: trade.desperate,
+            };
+            let (ticket, held) =
+                (self.ticket + 1 + self.agreements.len() as u32, self.plan.traffic.sum(trade.buckets));
+            let agreement = Agreement { trade, ticket, held, awaited: true };
+            out.push(self.reserve(&agreement, deal));
+            self.agreements.push(agreement);
+            self.plan.paths[self.agreements[self.agreements.len() - 1].trade.to].exhausted |= self.insisted;
+        }
+    }
+
+    fn ask_for_release(&mut self, now: Time, out: &mut Vec<Dispatch>) {
+        (self.stage, self.deadline) = (Stage::Releasing, now + AUCTION + ANSWER_WITHIN);
+        for index in 0..self.agreements.len() {
+            let agreement = &self.agreements[index];
+            if agreement.trade.spill && agreement.trade.buckets != 0 {
+                out.push(self.reserve(agreement, Deal::Release { harm: self.plan.harm(&agreement.trade) }));
+                self.agreements[index].awaited = true;
+            }
+        }
+    }
+
+    fn commit(&mut self, now: Time, routes: &mut Routes, out: &mut Vec<Dispatch>) -> Outcome {
+        let mut trades = self.trades();
+        trades.retain(|trade| self.can_use(routes, trade));
+        let mut links = self.before.to_buckets();
+        let mut assign = |buckets: u64, link| {
+            (0..links.len()).filter(|b| buckets >> b & 1 == 1).for_each(|b| links[b] = link)
+        };
+        let spilled = trades.iter().any(|trade| trade.spill);
+        // Idle buckets come along to a shorter path, so that new flows start on it.
+        if let Some(shortest) = trades.first().filter(|_| !spilled) {
+            assign(!self.plan.traffic.active(), self.plan.paths[shortest.to].link());
+        }
+        trades.iter().for_each(|trade| assign(trade.buckets, self.plan.paths[trade.to].link()));
+        let cause = if spilled { Cause::Spill } else { Cause::Better };
+        if routes.switch(now, self.plan.dest, NextHops::from_buckets(links), cause, true) {
+            return Outcome::Moved;
+        }
+        self.agreements.iter_mut().for_each(|agreement| agreement.trade.buckets = 0);
+        self.give_back(out);
+        if self.plan.is_overloaded() { Outcome::Stuck } else { Outcome::Stayed }
+    }
+}

@@ -1,0 +1,66 @@
+//! Reads the router's state without changing it.
+
+use super::Router;
+use crate::routes::margin;
+use crate::{
+    CandidateView, Counters, LinkId, LinkView, Metric, NodeId, Record, RouteView, Span, Standing, Table, Time,
+};
+
+impl Router {
+    pub fn table(&self) -> &Table {
+        &self.routes.table
+    }
+
+    /// Changes whenever `table` does.
+    pub fn table_version(&self) -> u64 {
+        self.routes.table_version
+    }
+
+    /// The records of other nodes, reachable or not.
+    pub fn records(&self) -> impl Iterator<Item = (NodeId, &Record)> {
+        self.routes.records()
+    }
+
+    pub fn record(&self, node: NodeId) -> Option<&Record> {
+        self.routes.record(node)
+    }
+
+    /// The metric of the route in use, or infinity.
+    pub fn metric(&self, dest: NodeId) -> Metric {
+        self.routes.metric(dest)
+    }
+
+    /// # Panics
+    /// If there is no such link.
+    pub fn link_view(&self, now: Time, link: LinkId) -> LinkView {
+        self.links[link.index()].as_ref().expect("the link exists").view(now)
+    }
+
+    /// Nothing if no neighbour announces the destination.
+    pub fn route_view(&self, now: Time, dest: NodeId) -> Option<RouteView> {
+        let mut candidates: Vec<_> = self.routes.candidates(dest).collect();
+        candidates.sort_unstable();
+        let shares: Vec<_> =
+            self.table().next_hops(dest).into_iter().flat_map(|hops| hops.shares()).collect();
+        let buckets_on = |link| shares.iter().find(|share| share.0 == link).map_or(0, |share| share.1);
+        let worst =
+            candidates.iter().rfind(|it| buckets_on(it.link) != 0).map_or(Metric::INFINITE, |it| it.metric);
+        let held_for = self.routes.held_for(now, dest);
+        let views = candidates.iter().map(|candidate| {
+            let buckets = buckets_on(candidate.link);
+            let standing = match () {
+                () if buckets != 0 => Standing::InUse,
+                () if candidate.metric + margin(candidate.metric) >= worst => Standing::Slower,
+                () if held_for > Span::ZERO && worst.is_finite() => Standing::OnHold,
+                () if !candidate.feasible => Standing::Unfeasible,
+                () => Standing::NoRoom,
+            };
+            CandidateView { link: candidate.link, metric: candidate.metric, buckets, standing }
+        });
+        (!candidates.is_empty()).then(|| RouteView { held_for, candidates: views.collect() })
+    }
+
+    pub fn counters(&self) -> &Counters {
+        &self.routes.counters
+    }
+}

@@ -1,0 +1,247 @@
+//! One node's protocol state, and the contract with the host that runs it.
+
+mod inspect;
+mod receive;
+mod timers;
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use crate::link::{Link, TICK};
+use crate::moves::Mover;
+use crate::routes::Routes;
+use crate::{
+    DownReason, Edition, Event, Law, LinkId, MAX_NAME, MAX_PREFIXES, Meter, NodeId, Rate, Record, Span, Time,
+};
+
+/// One node's protocol state.
+///
+/// The host's loop: hand over every control packet with `receive`; call `advance`; if `table_version` moved,
+/// publish `table` to the forwarding plane; only then send what `poll_transmit` gives, until it gives nothing;
+/// drain `poll_event`; sleep until `deadline` or the next packet.
+#[derive(Clone)]
+pub struct Router {
+    links: Vec<Option<Link>>,
+    routes: Routes,
+    mover: Mover,
+    rng: ChaCha8Rng,
+    next_tick: Time,
+    next_hello: Time,
+    gate_closed_at: Time,
+    drained: bool,
+    leaving: Option<Leaving>,
+    /// The next link to ask for a packet, and the earliest time due among those before it.
+    cursor: (usize, Time),
+    /// When a link next has something to send, as of the last full look.
+    send_due: Time,
+    #[cfg(feature = "sabotage")]
+    ignore_gate: bool,
+}
+
+#[derive(Clone, Copy)]
+struct Leaving {
+    since: Time,
+    /// When data was last sent, and the count of packets then.
+    last_data: (Time, u64),
+    closed: bool,
+}
+
+impl Router {
+    /// `seed` must be fresh randomness at every start.
+    ///
+    /// # Panics
+    /// If the id is zero, or the record passes [`MAX_NAME`] or [`MAX_PREFIXES`].
+    pub fn new(id: NodeId, record: Record, seed: u64, now: Time) -> Self {
+        Self::with_law(id, record, seed, now, Law::NEAP)
+    }
+
+    pub fn with_law(id: NodeId, record: Record, seed: u64, now: Time, law: Law) -> Self {
+        assert_ne!(id.0, 0, "zero is never a node");
+        let mut rng = ChaCha8Rng::seed_from_u64(seed);
+        // Nodes that start together should not tick together.
+        let first_hello = now + TICK + Span(rng.random_range(0..TICK.0 * 7));
+        let mut router = Self {
+            links: Vec::new(),
+            routes: Routes::new(id, law),
+            mover: Mover::default(),
+            rng,
+            next_tick: first_hello,
+            next_hello: first_hello,
+            gate_closed_at: now,
+            drained: false,
+            leaving: None,
+            cursor: (0, Time::NEVER),
+            send_due: now,
+            #[cfg(feature = "sabotage")]
+            ignore_gate: false,
+        };
+        router.set_record(now, record);
+        router
+    }
+
+    fn nonce(&mut self) -> u64 {
+        self.rng.random_range(1..=u64::MAX)
+    }
+
+    fn link_ids(&self) -> impl Iterator<Item = LinkId> + use<> {
+        (0..self.links.len()).map(|index| LinkId(index as u16))
+    }
+
+    fn link_mut(&mut self, link: LinkId) -> Option<&mut Link> {
+        self.links.get_mut(link.index())?.as_mut()
+    }
+
+    /// Something may have become due on some link.
+    fn stir(&mut self) {
+        (self.cursor, self.send_due) = ((0, Time::NEVER), Time(0));
+    }
+
+    /// `capacity` is a head start from the configuration or the state file.
+    pub fn add_link(&mut self, now: Time, capacity: Option<Rate>) -> LinkId {
+        let index = self.links.iter().position(Option::is_none).unwrap_or_else(|| {
+            self.links.push(None);
+            self.routes.widen();
+            self.links.len() - 1
+        });
+        self.links[index] =
+            Some(Link::new(now, self.nonce(), capacity, self.routes.law.cost.map(|make| make())));
+        self.stir();
+        LinkId(u16::try_from(index).expect("a node has fewer than 65,536 links"))
+    }
+
+    /// To tell the neighbour at once, take the carrier away and poll the goodbye first.
+    pub fn remove_link(&mut self, now: Time, link: LinkId) {
+        self.end_epoch(now, link, DownReason::Closed);
+        if let Some(slot) = self.links.get_mut(link.index()) {
+            *slot = None;
+        }
+        // No route may name the link by the time that its number is used again.
+        self.routes.choose(now);
+    }
+
+    /// Says whether the link's interface can carry packets. A new link can.
+    pub fn set_carrier(&mut self, now: Time, id: LinkId, up: bool) {
+        let up = up && self.leaving.is_none_or(|leaving| !leaving.closed);
+        if !up {
+            self.end_epoch(now, id, DownReason::Closed);
+        }
+        if let Some(link) = self.link_mut(id) {
+            link.carrier = up;
+            link.want_hello(now);
+        }
+        self.stir();
+    }
+
+    /// # Panics
+    /// If the record passes [`MAX_NAME`] or [`MAX_PREFIXES`].
+    pub fn set_record(&mut self, now: Time, record: Record) {
+        assert!(
+            record.name.len() <= MAX_NAME && record.prefixes.len() <= MAX_PREFIXES,
+            "the record is too large"
+        );
+        if self.routes.record(self.routes.me()) != Some(&record) {
+            self.routes.set_own_record(now, record, Edition(self.rng.random_range(1..=u32::MAX)));
+            self.stir();
+        }
+    }
+
+    /// Makes this node a last resort for transit, or ends that.
+    pub fn set_drained(&mut self, now: Time, drained: bool) {
+        let drained = drained || self.leaving.is_some();
+        if std::mem::replace(&mut self.drained, drained) != drained {
+            for link in self.link_ids() {
+                self.routes.open_window(now, link);
+                self.refresh_cost(now, link);
+            }
+            self.stir();
+        }
+    }
+
+    /// Makes a link a last resort in both directions, or ends that.
+    pub fn set_link_drained(&mut self, now: Time, id: LinkId, drained: bool) {
+        if let Some(link) = self.link_mut(id).filter(|link| link.drained != drained) {
+            link.drained = drained;
+            link.want_hello(now);
+            self.routes.open_window(now, id);
+            self.refresh_cost(now, id);
+            self.stir();
+        }
+    }
+
+    /// Starts an orderly exit: transit moves away, then the neighbours are told. Keep going until `has_left`.
+    pub fn leave(&mut self, now: Time) {
+        self.leaving.get_or_insert(Leaving { since: now, last_data: (now, 0), closed: false });
+        self.set_drained(now, true);
+    }
+
+    /// True at most three seconds after `leave`, once the goodbyes have been polled.
+    pub fn has_left(&self) -> bool {
+        self.leaving.is_some_and(|leaving| leaving.closed) && self.send_due == Time::NEVER
+    }
+
+    fn end_epoch(&mut self, now: Time, id: LinkId, reason: DownReason) {
+        let nonce = self.nonce();
+        let Some(epoch) = self.link_mut(id).and_then(|link| link.end_epoch(now, nonce, reason)) else {
+            return;
+        };
+        // Only a silence can be dated. Anything else is noticed within two seconds, which the window allows for.
+        let since = if reason == DownReason::Silent { epoch.liveness.last_heard() } else { now };
+        self.routes.link_down(id, if reason == DownReason::Unacknowledged { Time(0) } else { since });
+        self.routes.counters.link_downs += 1;
+        self.routes.events.push_back(Event::LinkDown { link: id, neighbour: epoch.port.neighbour, reason });
+        if self.routes.table.transit && self.links.iter().flatten().all(|link| link.epoch.is_none()) {
+            self.routes.set_transit(now, false);
+            self.gate_closed_at = now;
+        }
+        self.stir();
+    }
+
+    /// Writes the next control packet over `out`. It is stamped `now`, so read the clock afresh and send it promptly.
+    pub fn poll_transmit(&mut self, now: Time, meter: &impl Meter, out: &mut Vec<u8>) -> Option<LinkId> {
+        if now < self.send_due {
+            return None;
+        }
+        let Self { links, routes, cursor: (index, earliest), .. } = self;
+        while let Some(link) = links.get_mut(*index) {
+            let id = LinkId(*index as u16);
+            if let Some(link) = link {
+                let due = link.due(routes.mail_due(id));
+                if due <= now {
+                    let retry =
+                        link.transmit(now, routes.me(), || meter.sent(id), || routes.take_mail(now, id), out);
+                    routes.counters.retransmissions += u64::from(retry);
+                    routes.counters.control_packets_sent += 1;
+                    routes.counters.control_bytes_sent += out.len() as u64;
+                    return Some(id);
+                }
+                *earliest = due.min(*earliest);
+            }
+            *index += 1;
+        }
+        (self.send_due, self.cursor) = (self.cursor.1, (0, Time::NEVER));
+        None
+    }
+
+    pub fn poll_event(&mut self) -> Option<Event> {
+        self.routes.events.pop_front()
+    }
+
+    /// When `advance` is next needed. It may lie in the past.
+    pub fn deadline(&self) -> Time {
+        if self.routes.is_unsettled() {
+            Time(0)
+        } else {
+            self.next_tick.min(self.send_due).min(self.mover.deadline())
+        }
+    }
+
+    #[cfg(feature = "sabotage")]
+    pub fn sabotage(&mut self, what: crate::Sabotage) {
+        match what {
+            crate::Sabotage::Trail => self.routes.table.ignore_trail = true,
+            crate::Sabotage::Feasibility => self.routes.ignore_feasibility = true,
+            crate::Sabotage::RestartGate => self.ignore_gate = true,
+            crate::Sabotage::Hold => self.routes.law.hold = Span::ZERO,
+        }
+    }
+}

@@ -1,0 +1,122 @@
+//! Acts on a control packet.
+
+use super::Router;
+use crate::link::Greeted;
+use crate::moves::Node;
+use crate::wire::{Greeting, Hello, Message, Packet};
+use crate::{Arrival, DownReason, Event, LinkId, Time};
+
+/// Probes come two to a tick. Answering more would only amplify a flood.
+const MOST_BEATS_OWED: u8 = 2;
+
+impl Router {
+    /// Takes one control packet. A bad one is counted and dropped.
+    pub fn receive(&mut self, now: Time, id: LinkId, arrival: Arrival, datagram: &[u8]) {
+        self.notice_stall(now);
+        self.routes.counters.control_packets_received += 1;
+        let Ok(packet) = Packet::decode(datagram) else {
+            self.routes.counters.malformed += 1;
+            return;
+        };
+        let arrival = Arrival { at: arrival.at.min(now), ..arrival };
+        if let Some((greeting, hello)) = packet.greeting.zip(packet.hello) {
+            self.greeted(now, id, &greeting, &hello, arrival.at);
+        }
+        let Some(link) = self.links.get_mut(id.index()).and_then(Option::as_mut) else { return };
+        let Some(epoch) = link.epoch.as_mut().filter(|epoch| packet.tag == Some(epoch.port.inbound)) else {
+            self.routes.counters.stale += u64::from(packet.greeting.is_none());
+            return;
+        };
+        epoch.confirmed = true;
+        epoch.liveness.hear(arrival.at);
+        let was_drained = epoch.neighbour_drained;
+        if let Some(hello) = &packet.hello {
+            link.hear_hello(hello, arrival);
+        }
+        let Some(epoch) = &mut link.epoch else { return };
+        epoch.control_received += 1;
+        if epoch.neighbour_drained != was_drained {
+            self.routes.open_window(now, id);
+        }
+        if packet.probe {
+            epoch.liveness.beats_owed = (epoch.liveness.beats_owed + 1).min(MOST_BEATS_OWED);
+        }
+        if let Some(car) = packet.train {
+            epoch.trains.arrived(car, arrival.at, arrival.data.bytes);
+        }
+        let mut sane = packet.ack.is_none_or(|ack| epoch.sender.acknowledge(ack));
+        if let Some(segment) = packet.segment {
+            // The way here took no longer than the whole round trip, less the way back at its fastest.
+            let travelled = segment.age + (epoch.delay.rtt() - epoch.delay.base() / 2);
+            sane &= epoch.receiver.accept(now, Time(arrival.at.0.saturating_sub(travelled.0)), segment);
+            self.read_stream(now, id);
+        }
+        self.routes.counters.nonsense += u64::from(!sane);
+        if packet.probe || packet.ack.is_some() || packet.segment.is_some() {
+            self.stir();
+        }
+    }
+
+    fn greeted(&mut self, now: Time, id: LinkId, greeting: &Greeting, hello: &Hello, arrived: Time) {
+        if greeting.node == self.routes.me() {
+            return self.routes.raise_duplicate_alarm(now);
+        }
+        if self.link_mut(id).is_some_and(|link| link.is_ended_by(greeting)) {
+            self.end_epoch(now, id, DownReason::Ended);
+            // Routes through the old epoch must be gone before a new one can begin.
+            self.routes.choose(now);
+        }
+        let Some(link) = self.link_mut(id).filter(|link| link.carrier) else { return };
+        if let (Greeted::EpochBegan, Some(epoch)) = (link.greeted(now, greeting, hello, arrived), &link.epoch)
+        {
+            let (port, distance) = (epoch.port, epoch.cost.distance());
+            self.routes.choose(now);
+            let cost = self.cost(now, id);
+            self.routes.link_up(now, id, port, distance, cost);
+            self.routes.events.push_back(Event::LinkUp { link: id, neighbour: port.neighbour });
+        }
+        self.stir();
+    }
+
+    fn read_stream(&mut self, now: Time, id: LinkId) {
+        let mut messages = Vec::new();
+        while let Some((written, bytes)) =
+            self.link_mut(id).and_then(|link| link.epoch.as_mut()?.receiver.pop())
+        {
+            if Message::decode_all(&bytes, &mut messages).is_err() {
+                // What was skipped may have been a retraction, so nothing learned in this epoch can be trusted.
+                self.routes.counters.malformed += 1;
+                return self.end_epoch(now, id, DownReason::Closed);
+            }
+            for message in messages.drain(..) {
+                self.act(now, id, written, message);
+            }
+        }
+    }
+
+    fn act(&mut self, now: Time, id: LinkId, written: Time, message: Message) {
+        let Self { routes, links, mover, .. } = self;
+        match message {
+            Message::Update(update) => routes.hear(id, written, update),
+            Message::Request { dest, bound, repair } => routes.hear_request(now, id, dest, bound, repair),
+            Message::WantRecord(node) => routes.hear_want(now, id, node),
+            Message::Record(part) => routes.hear_record(now, id, part),
+            Message::Clash { dest, hops } => routes.hear_clash(now, dest, hops),
+            Message::Claim(claim) => {
+                // A claim follows the table, so the table must be up to date.
+                routes.choose(now);
+                mover.hear_claim(&mut Node { now, routes, links }, id, *claim);
+            }
+            Message::EndOfTable | Message::TrainReport(_) => {
+                let Some(link) = &mut links[id.index()] else { return };
+                let Some(epoch) = &mut link.epoch else { return };
+                match message {
+                    Message::TrainReport(rate) => {
+                        epoch.market.wanted |= epoch.trains.reported(now, rate, &mut link.size)
+                    }
+                    _ => epoch.synced = true,
+                }
+            }
+        }
+    }
+}

@@ -1,0 +1,151 @@
+//! What happens as time passes.
+
+use rand::RngExt;
+
+use super::Router;
+use crate::gate::{self, Progress};
+use crate::link::{HELLO_INTERVAL, LAST_RESORT, MOST_PATIENCE, TICK};
+use crate::moves::Node;
+use crate::wire::Message;
+use crate::{DownReason, LinkId, Meter, Metric, Span, Time};
+
+/// A tick this late means that this node was not running, so its neighbours' silence proves nothing.
+const STALL: Span = Span::millis(60);
+/// A leaving node goes once no data has passed for this long, or at the latest after the second span.
+const LEAVE_WHEN_QUIET: Span = Span::millis(600);
+const LEAVE_BY: Span = Span::millis(2500);
+
+impl Router {
+    /// Runs timers and chooses routes. Cheap when nothing is due.
+    pub fn advance(&mut self, now: Time, meter: &impl Meter) {
+        self.notice_stall(now);
+        if now >= self.next_tick {
+            self.tick(now, meter);
+        }
+        if self.routes.is_unsettled() || !self.routes.restless.is_empty() || now >= self.mover.deadline() {
+            self.routes.choose(now);
+            self.mover.advance(&mut Node { now, routes: &mut self.routes, links: &mut self.links }, meter);
+            self.stir();
+        }
+        if !self.routes.table.transit && self.gate_may_open(now) {
+            self.routes.set_transit(now, true);
+            self.stir();
+        }
+    }
+
+    fn gate_may_open(&self, now: Time) -> bool {
+        #[cfg(feature = "sabotage")]
+        if self.ignore_gate {
+            return true;
+        }
+        let progress =
+            self.links.iter().flatten().filter(|link| link.carrier).map(|link| match &link.epoch {
+                None => Progress::Unanswered,
+                Some(epoch) if epoch.synced => Progress::Synced,
+                Some(_) => Progress::Answered,
+            });
+        gate::may_open(now, self.gate_closed_at, progress)
+    }
+
+    pub(super) fn notice_stall(&mut self, now: Time) {
+        let late = now - self.next_tick;
+        if late <= STALL {
+            return;
+        }
+        self.next_tick = now;
+        for id in self.link_ids() {
+            if late > MOST_PATIENCE {
+                // Every neighbour has given up on us by now.
+                self.end_epoch(now, id, DownReason::Paused);
+            } else if let Some(epoch) = self.link_mut(id).and_then(|link| link.epoch.as_mut()) {
+                epoch.liveness.hear(now);
+            }
+        }
+        if late > MOST_PATIENCE {
+            self.gate_closed_at = now;
+        }
+    }
+
+    fn tick(&mut self, now: Time, meter: &impl Meter) {
+        let hello = now >= self.next_hello;
+        if hello {
+            self.next_hello = now + HELLO_INTERVAL;
+        }
+        let mut watchful = !self.routes.table.transit || self.leaving.is_some();
+        for id in self.link_ids() {
+            watchful |= self.tick_link(now, id, hello, meter);
+        }
+        if hello {
+            let oldest = self
+                .links
+                .iter()
+                .flatten()
+                .filter_map(|link| Some(link.epoch.as_ref()?.sender.oldest()))
+                .min();
+            self.routes.sweep(now, oldest.unwrap_or(now).min(now));
+            self.mover.drop_old_pins(now);
+        }
+        self.tick_leaving(now, meter);
+        self.next_tick = self.next_hello.min(now + if watchful { TICK } else { HELLO_INTERVAL / 2 });
+        self.stir();
+    }
+
+    /// Says whether the link needs the next tick too.
+    fn tick_link(&mut self, now: Time, id: LinkId, hello: bool, meter: &impl Meter) -> bool {
+        let Some(link) = &mut self.links[id.index()] else { return false };
+        if hello {
+            link.want_hello(now);
+        }
+        let Some(epoch) = &mut link.epoch else { return false };
+        epoch.count(now, meter.sent(id), meter.received(id));
+        let rtt = epoch.delay.rtt();
+        let alive = epoch.liveness.tick(now, rtt, epoch.gauge.loss());
+        if !alive || epoch.sender.is_stuck(now, rtt) {
+            self.end_epoch(now, id, if alive { DownReason::Unacknowledged } else { DownReason::Silent });
+            return true;
+        }
+        let watchful = epoch.liveness.is_watchful(now) || epoch.market.is_active();
+        let mut answers = Vec::new();
+        epoch.market.tick(now, &link.size, rtt, &mut answers);
+        if let Some(rate) = epoch.trains.passed(now, epoch.gauge.jitter()) {
+            self.routes.post(now, id, Message::TrainReport(rate));
+        }
+        if let Some(limit) =
+            link.size.limit().filter(|_| hello && epoch.market.wanted && !epoch.is_saturated(now, &link.size))
+        {
+            epoch.market.wanted = !epoch.trains.start(now, limit, self.rng.random());
+        }
+        for claim in answers {
+            self.mover.send_home(&mut Node { now, routes: &mut self.routes, links: &mut self.links }, claim);
+        }
+        self.refresh_cost(now, id);
+        watchful
+    }
+
+    pub(super) fn cost(&mut self, now: Time, id: LinkId) -> Metric {
+        let penalty = if self.drained { LAST_RESORT } else { Metric::ZERO };
+        self.link_mut(id).map_or(Metric::INFINITE, |link| link.cost(now) + penalty)
+    }
+
+    pub(super) fn refresh_cost(&mut self, now: Time, id: LinkId) {
+        if let Some(distance) = self.link_mut(id).and_then(|link| Some(link.epoch.as_ref()?.cost.distance()))
+        {
+            let cost = self.cost(now, id);
+            self.routes.set_cost(id, distance, cost);
+        }
+    }
+
+    fn tick_leaving(&mut self, now: Time, meter: &impl Meter) {
+        let Some(mut leaving) = self.leaving.filter(|leaving| !leaving.closed) else { return };
+        let present = self.link_ids().filter(|id| self.links[id.index()].is_some());
+        let packets = present.fold(0u64, |sum, id| sum.wrapping_add(meter.sent(id).packets));
+        if packets != leaving.last_data.1 {
+            leaving.last_data = (now, packets);
+        }
+        leaving.closed = now - leaving.last_data.0 >= LEAVE_WHEN_QUIET || now - leaving.since >= LEAVE_BY;
+        self.leaving = Some(leaving);
+        if leaving.closed {
+            self.link_ids().for_each(|id| self.set_carrier(now, id, false));
+        }
+    }
+}

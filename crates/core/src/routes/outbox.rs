@@ -1,0 +1,218 @@
+//! What is waiting to be told to one neighbour.
+//!
+//! The outbox holds which destinations changed, never what they changed to. However fast routes change and
+//! however slow the neighbour is, it gets each destination's latest state once, and memory stays bounded.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use super::{Routes, Slot};
+use crate::wire::{MAX_SEGMENT, Message, Update};
+use crate::{Label, LinkId, Metric, NodeId, Span, Time};
+
+/// The most claims and notices that may wait. Whoever sent one that does not fit tries again.
+const MOST_LOOSE: usize = 4096;
+/// The longest encoding of a request, which is longer than that of a wish for a record.
+const REQUEST_LEN: usize = 15;
+
+/// How soon something must be sent.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub(crate) enum Haste {
+    /// Traffic is being lost until it arrives.
+    Repair,
+    /// Someone is waiting for it.
+    Answer,
+    News,
+}
+
+/// A set of slots that yields them in rotation, so that none starves.
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct SlotSet {
+    words: Vec<u64>,
+    len: usize,
+    cursor: usize,
+}
+
+impl SlotSet {
+    pub fn insert(&mut self, slot: Slot) {
+        if self.words.len() <= slot / 64 {
+            self.words.resize(slot / 64 + 1, 0);
+        }
+        self.len += usize::from(!self.contains(slot));
+        self.words[slot / 64] |= 1 << (slot % 64);
+    }
+
+    pub fn contains(&self, slot: Slot) -> bool {
+        self.words.get(slot / 64).is_some_and(|word| word >> (slot % 64) & 1 == 1)
+    }
+
+    pub fn remove(&mut self, slot: Slot) -> bool {
+        let present = self.contains(slot);
+        if present {
+            self.words[slot / 64] &= !(1 << (slot % 64));
+            self.len -= 1;
+        }
+        present
+    }
+
+    pub fn pop(&mut self) -> Option<Slot> {
+        if self.len == 0 {
+            return None;
+        }
+        loop {
+            let ahead = self.words.get(self.cursor / 64).map(|word| word >> (self.cursor % 64));
+            match ahead {
+                None => self.cursor = 0,
+                Some(0) => self.cursor = (self.cursor / 64 + 1) * 64,
+                Some(bits) => {
+                    let slot = self.cursor + bits.trailing_zeros() as usize;
+                    self.cursor = slot + 1;
+                    self.remove(slot);
+                    return Some(slot);
+                }
+            }
+        }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.len == 0
+    }
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Outbox {
+    pub due: Time,
+    /// The link's distance, which sets how long things wait.
+    pub distance: Span,
+    repairs: SlotSet,
+    news: SlotSet,
+    /// Destinations whose next update must name the edition of their record.
+    pub editions: SlotSet,
+    pub requests: BTreeMap<NodeId, (Label, bool)>,
+    pub wanted_records: SlotSet,
+    pub owed_records: SlotSet,
+    /// The rest of a record that did not fit one segment.
+    record_parts: VecDeque<Message>,
+    loose: VecDeque<Message>,
+    pub owes_end_of_table: bool,
+}
+
+impl Outbox {
+    pub fn new() -> Self {
+        Self {
+            due: Time::NEVER,
+            distance: Span::ZERO,
+            repairs: SlotSet::default(),
+            news: SlotSet::default(),
+            editions: SlotSet::default(),
+            requests: BTreeMap::new(),
+            wanted_records: SlotSet::default(),
+            owed_records: SlotSet::default(),
+            record_parts: VecDeque::new(),
+            loose: VecDeque::new(),
+            owes_end_of_table: false,
+        }
+    }
+
+    /// Even a repair waits a fraction of the link's own delay. In that time the near neighbours often find
+    /// another way, and the far ones never hear of the trouble.
+    pub fn hasten(&mut self, now: Time, haste: Haste) {
+        let wait = match haste {
+            Haste::Repair => (self.distance / 8).min(Span::millis(15)) + Span::millis(1),
+            Haste::Answer => (self.distance / 8).min(Span::millis(15)) + Span::millis(5),
+            Haste::News => Span::millis(80),
+        };
+        self.due = self.due.min(now + wait);
+    }
+
+    pub fn mark(&mut self, now: Time, slot: Slot, haste: Haste) {
+        if haste != Haste::News {
+            self.news.remove(slot);
+            self.repairs.insert(slot);
+        } else if !self.repairs.contains(slot) {
+            self.news.insert(slot);
+        }
+        self.hasten(now, haste);
+    }
+
+    pub fn is_marked(&self, slot: Slot) -> bool {
+        self.repairs.contains(slot) || self.news.contains(slot)
+    }
+}
+
+/// Moves messages from the front of `queue` for as long as they fit under `limit`.
+fn take_fitting(queue: &mut VecDeque<Message>, out: &mut Vec<u8>, limit: usize) {
+    while let Some(message) = queue.front() {
+        let before = out.len();
+        message.encode(out);
+        if out.len() > limit {
+            return out.truncate(before);
+        }
+        queue.pop_front();
+    }
+}
+
+impl Routes {
+    /// When the link's outbox should next be emptied.
+    pub fn mail_due(&self, link: LinkId) -> Time {
+        self.peers[link.index()].outbox.due
+    }
+
+    /// Queues a claim or a notice, if the link is up and its queue has room.
+    pub fn post(&mut self, now: Time, link: LinkId, message: Message) {
+        let Some(peer) = self.peers.get_mut(link.index()).filter(|peer| peer.is_up()) else { return };
+        if peer.outbox.loose.len() < MOST_LOOSE {
+            peer.outbox.loose.push_back(message);
+            peer.outbox.hasten(now, Haste::Answer);
+        }
+    }
+
+    /// One segment's worth of what is waiting, repairs first.
+    pub fn take_mail(&mut self, now: Time, link: LinkId) -> Vec<u8> {
+        let mut out = Vec::new();
+        let Self { peers, dests, .. } = self;
+        let outbox = &mut peers[link.index()].outbox;
+        if outbox.due == Time::NEVER {
+            return out;
+        }
+        let updates = |out: &mut Vec<u8>, limit, slots: &mut SlotSet, editions: &mut SlotSet| {
+            Update::encode_run(out, limit, || {
+                let slot = slots.pop()?;
+                let dest = &dests[slot];
+                let edition =
+                    (dest.announced != Metric::INFINITE && editions.remove(slot)).then_some(dest.edition);
+                let (metric, label, settle) = (dest.announced, dest.label, dest.settle_until - now);
+                Some(Update { dest: dest.id, metric, label, settle, edition })
+            });
+        };
+        let limit = if outbox.requests.is_empty() { MAX_SEGMENT } else { MAX_SEGMENT / 2 };
+        updates(&mut out, limit, &mut outbox.repairs, &mut outbox.editions);
+        while out.len() + REQUEST_LEN <= MAX_SEGMENT {
+            let Some((dest, (bound, repair))) = outbox.requests.pop_first() else { break };
+            Message::Request { dest, bound, repair }.encode(&mut out);
+        }
+        take_fitting(&mut outbox.loose, &mut out, MAX_SEGMENT);
+        updates(&mut out, MAX_SEGMENT, &mut outbox.news, &mut outbox.editions);
+        let table_sent = outbox.repairs.is_empty() && outbox.news.is_empty();
+        if table_sent && out.len() + 2 <= MAX_SEGMENT && std::mem::take(&mut outbox.owes_end_of_table) {
+            Message::EndOfTable.encode(&mut out);
+        }
+        while out.len() + REQUEST_LEN <= MAX_SEGMENT {
+            let Some(slot) = outbox.wanted_records.pop() else { break };
+            Message::WantRecord(dests[slot].id).encode(&mut out);
+        }
+        loop {
+            take_fitting(&mut outbox.record_parts, &mut out, MAX_SEGMENT);
+            if !outbox.record_parts.is_empty() {
+                break;
+            }
+            let Some(slot) = outbox.owed_records.pop() else { break };
+            outbox.record_parts.extend(dests[slot].record_parts());
+        }
+        let queues_empty =
+            outbox.requests.is_empty() && outbox.loose.is_empty() && outbox.record_parts.is_empty();
+        if table_sent && queues_empty && outbox.wanted_records.is_empty() && !outbox.owes_end_of_table {
+            outbox.due = Time::NEVER;
+        }
+        out
+    }
+}

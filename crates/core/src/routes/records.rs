@@ -1,0 +1,126 @@
+//! Records spread along the routes: a node fetches a record from its next hop when that holds another edition.
+//!
+//! Each record so crosses one link per node, and what the origin says always wins in the end, whatever a
+//! restart forgot or a faulty neighbour made up.
+
+use std::sync::Arc;
+
+use super::{Dest, Haste, Routes, Slot};
+use crate::wire::{Message, RecordPart};
+use crate::{Bucket, Edition, Event, LinkId, MAX_PREFIXES, NodeId, Record, Time};
+
+/// The most prefixes kept for all other nodes together.
+const MOST_FOREIGN_PREFIXES: usize = 1 << 20;
+
+impl Dest {
+    pub(super) fn record_parts(&self) -> impl Iterator<Item = Message> {
+        self.record.iter().flat_map(move |record| {
+            let total = record.prefixes.len();
+            (0..total.max(1)).step_by(RecordPart::PREFIXES).map(move |offset| {
+                Message::Record(RecordPart {
+                    node: self.id,
+                    edition: self.edition,
+                    name: record.name.clone(),
+                    offset: offset as u16,
+                    total: total as u16,
+                    prefixes: record.prefixes[offset..total.min(offset + RecordPart::PREFIXES)].to_vec(),
+                })
+            })
+        })
+    }
+}
+
+impl Routes {
+    pub fn record(&self, node: NodeId) -> Option<&Record> {
+        self.dests[self.slot(node)?].record.as_deref()
+    }
+
+    pub fn records(&self) -> impl Iterator<Item = (NodeId, &Record)> {
+        self.dests[1..].iter().filter_map(|dest| Some((dest.id, dest.record.as_deref()?)))
+    }
+
+    pub fn set_own_record(&mut self, now: Time, record: Record, edition: Edition) {
+        self.dests[0].record = Some(Arc::new(record));
+        self.adopt_edition(now, 0, edition);
+    }
+
+    fn adopt_edition(&mut self, now: Time, slot: Slot, edition: Edition) {
+        self.dests[slot].edition = edition;
+        for peer in self.peers.iter_mut().filter(|peer| peer.is_up()) {
+            peer.outbox.editions.insert(slot);
+        }
+        if self.dests[slot].announced.is_finite() {
+            self.tell_all(now, slot, Haste::Answer);
+        }
+    }
+
+    pub(super) fn fetch_record(&mut self, now: Time, slot: Slot) {
+        let Some(hops) = self.table.next_hops(self.dests[slot].id) else { return };
+        let link = hops.link(Bucket::from_hash(0));
+        let edition = self.row(slot)[link.index()].edition;
+        let dest = &mut self.dests[slot];
+        if edition != Edition::UNKNOWN
+            && edition != dest.edition
+            && dest.fetching.replace((link, edition)) != Some((link, edition))
+        {
+            let outbox = &mut self.peers[link.index()].outbox;
+            outbox.wanted_records.insert(slot);
+            outbox.hasten(now, Haste::Answer);
+        }
+    }
+
+    pub fn hear_want(&mut self, now: Time, link: LinkId, node: NodeId) {
+        if let Some(slot) = self.slot(node) {
+            let outbox = &mut self.peers[link.index()].outbox;
+            outbox.owed_records.insert(slot);
+            outbox.hasten(now, Haste::Answer);
+        }
+    }
+
+    pub fn hear_record(&mut self, now: Time, link: LinkId, part: RecordPart) {
+        let partial = &mut self.peers[link.index()].partial;
+        let whole = match partial.take() {
+            _ if part.offset == 0 => Some(part),
+            Some(mut start)
+                if (start.node, start.edition, start.prefixes.len())
+                    == (part.node, part.edition, part.offset.into()) =>
+            {
+                start.prefixes.extend(part.prefixes);
+                Some(start)
+            }
+            _ => None,
+        };
+        let fits = |whole: &RecordPart| (whole.prefixes.len()..=MAX_PREFIXES).contains(&whole.total.into());
+        let Some(whole) = whole.filter(fits) else {
+            self.counters.nonsense += 1;
+            return;
+        };
+        if whole.prefixes.len() < whole.total.into() {
+            *partial = Some(whole);
+            return;
+        }
+        let asked = |&slot: &Slot| self.dests[slot].fetching.is_some_and(|(from, _)| from == link);
+        let Some(slot) = self.slot(whole.node).filter(asked) else { return };
+        if self.foreign_prefixes + whole.prefixes.len() > MOST_FOREIGN_PREFIXES {
+            self.counters.nonsense += 1;
+            return;
+        }
+        self.dests[slot].fetching = None;
+        self.replace_record(slot, Some(Record { name: whole.name, prefixes: whole.prefixes }));
+        self.adopt_edition(now, slot, whole.edition);
+        // The next hop or its edition may have changed while we waited.
+        if self.row(slot)[link.index()].edition == whole.edition {
+            self.touch(slot);
+        }
+    }
+
+    pub(super) fn replace_record(&mut self, slot: Slot, record: Option<Record>) {
+        let dest = &mut self.dests[slot];
+        if dest.record.as_deref() != record.as_ref() {
+            self.foreign_prefixes -= dest.record.as_ref().map_or(0, |old| old.prefixes.len());
+            self.foreign_prefixes += record.as_ref().map_or(0, |new| new.prefixes.len());
+            dest.record = record.map(Arc::new);
+            self.events.push_back(Event::Record(dest.id));
+        }
+    }
+}

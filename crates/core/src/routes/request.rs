@@ -1,0 +1,116 @@
+//! Requests, which make an unfeasible route feasible.
+//!
+//! A node that wants to use a neighbour asks it for a label under its own. The neighbour can comply at once if
+//! its next hops' labels leave room. If not, it asks them in turn, for one step less. The request stops at the
+//! first long link, since ranks start out as distances. Only if ranks have run out does it reach the origin,
+//! which then raises its seqno as in RFC 8966, 3.8.1.2. Answers go only to those who asked.
+
+use smallvec::SmallVec;
+
+use super::{Haste, Routes, Slot};
+use crate::{Label, LinkId, NextHops, NodeId, Repair, Span, Time};
+
+/// Requests are reliable, so a repeat is needed only when one has expired on the way.
+const ASK_AGAIN: Span = Span::secs(1);
+const PENDING_FOR: Span = Span::secs(3);
+
+/// Requests for one destination that cannot be answered yet.
+#[derive(Clone, Debug)]
+pub(super) struct Pending {
+    bound: Label,
+    links: SmallVec<[LinkId; 4]>,
+    haste: Haste,
+    until: Time,
+}
+
+impl Routes {
+    /// Asks the neighbour to make its route feasible for us.
+    pub fn ask_to_use(&mut self, now: Time, dest: NodeId, link: LinkId, haste: Haste) {
+        let Some(slot) = self.slot(dest) else { return };
+        let own = self.dests[slot].label;
+        if self.row(slot)[link.index()].label < own {
+            return;
+        }
+        // The neighbour may route through us, and then each answer would only prompt a stricter request.
+        let recent = self.asked.get(&(slot, link)).is_some_and(|&(_, at)| now - at < ASK_AGAIN / 4);
+        if haste == Haste::Repair || !recent {
+            let bound = if self.law.repair == Repair::Ranks { own } else { Label::new(own.seqno(), 0) };
+            self.ask(now, slot, link, bound, haste);
+        }
+    }
+
+    fn ask(&mut self, now: Time, slot: Slot, link: LinkId, bound: Label, haste: Haste) {
+        if self
+            .asked
+            .get(&(slot, link))
+            .is_some_and(|&(earlier, at)| earlier <= bound && now - at < ASK_AGAIN)
+        {
+            return;
+        }
+        self.asked.insert((slot, link), (bound, now));
+        self.counters.requests_sent += 1;
+        let outbox = &mut self.peers[link.index()].outbox;
+        outbox.requests.insert(self.dests[slot].id, (bound, haste == Haste::Repair));
+        outbox.hasten(now, haste);
+    }
+
+    pub fn hear_request(&mut self, now: Time, link: LinkId, dest: NodeId, bound: Label, repair: bool) {
+        let haste = if repair { Haste::Repair } else { Haste::Answer };
+        // No route of ours can be under a seqno's rank 0 and also the last seqno.
+        let Some((slot, origin_label)) = self.slot(dest).zip(bound.origin_under()) else {
+            self.counters.nonsense += 1;
+            return;
+        };
+        if slot == 0 && origin_label < self.dests[0].label {
+            self.dests[0].label = origin_label;
+            self.counters.seqno_rises += 1;
+            if self.law.repair == Repair::EagerSeqno {
+                self.tell_all(now, 0, haste);
+            }
+        }
+        if slot != 0 && !self.table.transit {
+            return;
+        }
+        let dest = &self.dests[slot];
+        if dest.label < bound && dest.announced.is_finite() {
+            return self.peers[link.index()].outbox.mark(now, slot, haste);
+        }
+        let pending =
+            self.pending.entry(slot).or_insert(Pending { bound, links: SmallVec::new(), haste, until: now });
+        (pending.bound, pending.haste) = (pending.bound.min(bound), pending.haste.min(haste));
+        pending.until = now + PENDING_FOR;
+        if !pending.links.contains(&link) {
+            pending.links.push(link);
+        }
+        self.touch(slot);
+    }
+
+    /// Answers the requests for a routed destination, or passes them on. `natural` is its distance as a label.
+    pub(super) fn serve(&mut self, now: Time, slot: Slot, natural: Label) {
+        let Some(&Pending { bound, haste, .. }) = self.pending.get(&slot) else { return };
+        let needed = bound.just_under();
+        let links = self.table.next_hops(self.dests[slot].id).into_iter().flat_map(NextHops::shares);
+        let in_the_way: SmallVec<[LinkId; 4]> =
+            links.map(|(link, _)| link).filter(|link| self.row(slot)[link.index()].label >= needed).collect();
+        if !in_the_way.is_empty() {
+            return in_the_way.into_iter().for_each(|link| self.ask(now, slot, link, needed, haste));
+        }
+        let dest = &mut self.dests[slot];
+        dest.label = dest.label.min(natural).min(needed);
+        for link in self.pending.remove(&slot).into_iter().flat_map(|pending| pending.links) {
+            let peer = &mut self.peers[link.index()];
+            if peer.is_up() && self.table.transit {
+                peer.outbox.mark(now, slot, haste);
+            }
+        }
+    }
+
+    /// Forgets old requests, and has starved destinations ask again.
+    pub(super) fn age_requests(&mut self, now: Time) {
+        self.pending.retain(|_, pending| now < pending.until);
+        self.asked.retain(|_, &mut (_, at)| now - at < ASK_AGAIN);
+        for slot in std::mem::take(&mut self.starved) {
+            self.touch(slot);
+        }
+    }
+}

@@ -1,0 +1,89 @@
+//! The slow round over all destinations, which forgets those that are gone and finds ids that are used twice.
+
+use std::collections::BTreeMap;
+
+use super::{Routes, Slot};
+use crate::wire::{MAX_HOPS, Message};
+use crate::{Bucket, Edition, Event, Label, LinkId, NodeId, Span, Time};
+
+/// The round takes this many steps, one with every hello: ten seconds.
+const STEPS: usize = 50;
+/// A label may be forgotten once no neighbour can be relying on it. Waiting half a minute more lets every stale
+/// route die out first, so none can come back and count to infinity.
+const FORGET_LABEL: u8 = 3;
+const FORGET_RECORD: u8 = 60;
+const ALARM_EVERY: Span = Span::secs(60);
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Sweep {
+    step: usize,
+    /// Our edition and a neighbour's, where they differed in the last round.
+    disputes: BTreeMap<Slot, (Edition, Edition)>,
+    next_alarm: Time,
+}
+
+impl Routes {
+    /// Does one step. Everything written to a neighbour before `acknowledged` has been acknowledged.
+    pub fn sweep(&mut self, now: Time, acknowledged: Time) {
+        self.age_requests(now);
+        self.sweep.step = (self.sweep.step + 1) % STEPS;
+        for slot in (1 + self.sweep.step..self.dests.len()).step_by(STEPS) {
+            if self.dests[slot].announced.is_finite() {
+                self.look_for_twin(now, slot);
+            } else {
+                self.forget(now, slot, acknowledged);
+            }
+        }
+    }
+
+    fn forget(&mut self, now: Time, slot: Slot, acknowledged: Time) {
+        let dest = &mut self.dests[slot];
+        dest.sweeps_lost = dest.sweeps_lost.saturating_add(1);
+        if !self.peers.iter().any(|peer| peer.outbox.is_marked(slot)) {
+            dest.retracted_by = dest.retracted_by.min(now);
+        }
+        if dest.sweeps_lost == FORGET_RECORD {
+            (dest.edition, dest.fetching) = (Edition::UNKNOWN, None);
+            self.replace_record(slot, None);
+        } else if dest.sweeps_lost > FORGET_LABEL
+            && dest.retracted_by < acknowledged
+            && dest.label != Label::UNSET
+        {
+            dest.label = Label::UNSET;
+            self.touch(slot);
+        }
+    }
+
+    /// Two nodes with one id split the network between their editions, and the nodes on the border see both.
+    fn look_for_twin(&mut self, now: Time, slot: Slot) {
+        let (id, ours) = (self.dests[slot].id, self.dests[slot].edition);
+        let differs = |heard: &super::Heard| {
+            heard.metric.is_finite() && ![ours, Edition::UNKNOWN].contains(&heard.edition)
+        };
+        let Some(index) = self.row(slot).iter().position(differs).filter(|_| ours != Edition::UNKNOWN) else {
+            self.sweep.disputes.remove(&slot);
+            return;
+        };
+        let dispute = (ours, self.row(slot)[index].edition);
+        if self.sweep.disputes.insert(slot, dispute) == Some(dispute) {
+            self.post(now, LinkId(index as u16), Message::Clash { dest: id, hops: MAX_HOPS as u8 });
+            self.hear_clash(now, id, MAX_HOPS as u8);
+        }
+    }
+
+    pub fn hear_clash(&mut self, now: Time, dest: NodeId, hops: u8) {
+        if dest == self.me() {
+            self.raise_duplicate_alarm(now);
+        } else if let Some((next, hops)) = self.table.next_hops(dest).zip(hops.checked_sub(1)) {
+            self.post(now, next.link(Bucket::from_hash(0)), Message::Clash { dest, hops });
+        }
+    }
+
+    pub fn raise_duplicate_alarm(&mut self, now: Time) {
+        if now >= self.sweep.next_alarm {
+            self.sweep.next_alarm = now + ALARM_EVERY;
+            self.counters.duplicate_id_alarms += 1;
+            self.events.push_back(Event::DuplicateId);
+        }
+    }
+}

@@ -1,0 +1,205 @@
+//! The messages of the reliable stream.
+
+use std::net::IpAddr;
+
+use ipnet::IpNet;
+
+use super::claim::Claim;
+use super::codec::{Decoded, Malformed, Reader, Writer};
+use crate::{Edition, Label, MAX_NAME, Metric, NodeId, Rate, Span};
+
+const UPDATES: u8 = 1;
+const END_OF_TABLE: u8 = 2;
+const REQUEST: u8 = 3;
+const WANT_RECORD: u8 = 4;
+const RECORD: u8 = 5;
+const CLASH: u8 = 6;
+const CLAIM: u8 = 7;
+const TRAIN_REPORT: u8 = 8;
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum Message {
+    Update(Update),
+    /// Everything that the sender knew when the epoch began has been sent.
+    EndOfTable,
+    /// Asks for an update whose label is under `bound`. With rank 0 in the bound, it is Babel's seqno request.
+    Request {
+        dest: NodeId,
+        bound: Label,
+        repair: bool,
+    },
+    WantRecord(NodeId),
+    Record(RecordPart),
+    /// Tells the node `dest`, at most `hops` away, that another node has its id.
+    Clash {
+        dest: NodeId,
+        hops: u8,
+    },
+    Claim(Box<Claim>),
+    /// How fast a train, and the data among it, arrived.
+    TrainReport(Rate),
+}
+
+/// The sender's latest word on one destination. An infinite metric is a retraction.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Update {
+    pub dest: NodeId,
+    pub metric: Metric,
+    pub label: Label,
+    /// What is left of the settling window, in steps of 32 ms.
+    pub settle: Span,
+    /// Given when it may differ from the last one sent.
+    pub edition: Option<Edition>,
+}
+
+/// A run of a record's prefixes. A record's parts are sent in order.
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub struct RecordPart {
+    pub node: NodeId,
+    pub edition: Edition,
+    pub name: String,
+    /// How many prefixes come before these, and how many there are in all.
+    pub offset: u16,
+    pub total: u16,
+    pub prefixes: Vec<IpNet>,
+}
+
+const SETTLE_STEP: Span = Span::millis(32);
+
+impl Update {
+    /// The longest encoding of an update.
+    pub const MAX_LEN: usize = 23;
+
+    fn encode(&self, out: &mut Vec<u8>) {
+        let settle = (self.settle.0 / SETTLE_STEP.0).min(255) as u8;
+        // Infinity wraps to zero, so a retraction is short.
+        let metric = u64::from(self.metric.0.wrapping_add(1));
+        out.node(self.dest);
+        out.varint(metric << 2 | u64::from(self.edition.is_some()) << 1 | u64::from(settle != 0));
+        if self.metric.is_finite() {
+            out.label(self.label);
+        }
+        if settle != 0 {
+            out.push(settle);
+        }
+        if let Some(edition) = self.edition {
+            out.u32(edition.0);
+        }
+    }
+
+    fn decode(body: &mut Reader<'_>) -> Decoded<Self> {
+        let (dest, word) = (body.node()?, body.varint::<u64>()?);
+        let metric = Metric(u32::try_from(word >> 2).map_err(|_| Malformed::Range)?.wrapping_sub(1));
+        Ok(Self {
+            dest,
+            metric,
+            label: if metric.is_finite() { body.label()? } else { Label::UNSET },
+            settle: if word & 1 != 0 { SETTLE_STEP * body.u8()?.into() } else { Span::ZERO },
+            edition: if word & 2 != 0 { Some(Edition(body.u32()?)) } else { None },
+        })
+    }
+
+    /// Writes updates from `next` as one item, until it has no more or `out` could pass `limit` bytes.
+    pub fn encode_run(out: &mut Vec<u8>, limit: usize, mut next: impl FnMut() -> Option<Update>) {
+        let start = out.len();
+        out.item(UPDATES, |out| {
+            while out.len() + Self::MAX_LEN < limit {
+                let Some(update) = next() else { break };
+                update.encode(out);
+            }
+        });
+        if out.len() == start + 2 {
+            out.truncate(start);
+        }
+    }
+}
+
+impl RecordPart {
+    /// The most prefixes that fit one segment beside the longest name.
+    pub const PREFIXES: usize = 48;
+
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.node(self.node);
+        out.u32(self.edition.0);
+        out.varint(self.name.len() as u64);
+        out.extend_from_slice(self.name.as_bytes());
+        out.varint(self.offset);
+        out.varint(self.total);
+        out.varint(self.prefixes.len() as u64);
+        for prefix in &self.prefixes {
+            // Lengths above 128 stand for IPv4.
+            match prefix {
+                IpNet::V4(net) => out.extend([129 + net.prefix_len()].into_iter().chain(net.addr().octets())),
+                IpNet::V6(net) => out.extend([net.prefix_len()].into_iter().chain(net.addr().octets())),
+            }
+        }
+    }
+
+    fn decode(body: &mut Reader<'_>) -> Decoded<Self> {
+        let (node, edition, name_len) = (body.node()?, Edition(body.u32()?), body.varint()?);
+        let name = str::from_utf8(body.bytes(name_len)?).ok().filter(|name| name.len() <= MAX_NAME);
+        let name = name.ok_or(Malformed::Range)?.to_owned();
+        let (offset, total, count) = (body.varint()?, body.varint()?, body.varint::<u8>()?);
+        let mut prefix = || {
+            let (address, len) = match body.u8()? {
+                len @ ..=128 => (IpAddr::from(body.array::<16>()?), len),
+                len => (IpAddr::from(body.array::<4>()?), len - 129),
+            };
+            IpNet::new(address, len).map_err(|_| Malformed::Range)
+        };
+        let prefixes = (0..count).map(|_| prefix()).collect::<Decoded<_>>()?;
+        Ok(Self { node, edition, name, offset, total, prefixes })
+    }
+}
+
+impl Message {
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        match self {
+            Self::Update(update) => out.item(UPDATES, |out| update.encode(out)),
+            Self::EndOfTable => out.item(END_OF_TABLE, |_| {}),
+            Self::Request { dest, bound, repair } => out.item(REQUEST, |out| {
+                out.node(*dest);
+                out.label(*bound);
+                out.push(u8::from(*repair));
+            }),
+            Self::WantRecord(node) => out.item(WANT_RECORD, |out| out.node(*node)),
+            Self::Record(part) => out.item(RECORD, |out| part.encode(out)),
+            Self::Clash { dest, hops } => out.item(CLASH, |out| {
+                out.node(*dest);
+                out.push(*hops);
+            }),
+            Self::Claim(claim) => out.item(CLAIM, |out| claim.encode(out)),
+            Self::TrainReport(rate) => out.item(TRAIN_REPORT, |out| out.varint(*rate as u64)),
+        }
+    }
+
+    /// Appends a segment's messages to `into`. Unknown messages are skipped.
+    pub fn decode_all(segment: &[u8], into: &mut Vec<Message>) -> Decoded<()> {
+        let mut reader = Reader(segment);
+        while !reader.is_empty() {
+            let (kind, mut body) = reader.item()?;
+            match kind {
+                UPDATES => {
+                    while !body.is_empty() {
+                        into.push(Self::Update(Update::decode(&mut body)?));
+                    }
+                }
+                END_OF_TABLE => into.push(Self::EndOfTable),
+                REQUEST => {
+                    into.push(Self::Request {
+                        dest: body.node()?,
+                        bound: body.label()?,
+                        repair: body.u8()? & 1 != 0,
+                    });
+                }
+                WANT_RECORD => into.push(Self::WantRecord(body.node()?)),
+                RECORD => into.push(Self::Record(RecordPart::decode(&mut body)?)),
+                CLASH => into.push(Self::Clash { dest: body.node()?, hops: body.u8()? }),
+                CLAIM => into.extend(Claim::decode(&mut body)?.map(|claim| Self::Claim(claim.into()))),
+                TRAIN_REPORT => into.push(Self::TrainReport(body.varint::<u64>()? as Rate)),
+                _ => {}
+            }
+        }
+        Ok(())
+    }
+}

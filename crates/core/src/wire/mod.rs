@@ -1,0 +1,43 @@
+//! The format of control packets. Decoding only validates: nothing here changes protocol state.
+
+mod claim;
+mod codec;
+mod message;
+mod packet;
+
+pub use claim::{Claim, Deal, Errand, Hop, MAX_HOPS, Reserve};
+pub use codec::Malformed;
+pub use message::{Message, RecordPart, Update};
+pub use packet::{Ack, Car, Echo, Greeting, Hello, Packet, Segment, can_wait, is_control};
+
+use crate::NodeId;
+
+/// The largest control packet, without IP and UDP headers.
+pub const MAX_CONTROL_PACKET: usize = 1200;
+/// The most message bytes in a segment, which leaves room for every other frame.
+pub const MAX_SEGMENT: usize = 1100;
+/// The IPv6 and UDP headers in front of a control packet.
+pub const OUTER_HEADERS: usize = 48;
+
+/// What a control packet announces, for observers outside the core.
+#[derive(Clone, Debug, Default)]
+pub struct Announced {
+    /// Destinations offered with a finite metric.
+    pub routes: Vec<NodeId>,
+    /// The packet completes the sender's first full table of the epoch.
+    pub end_of_table: bool,
+}
+
+/// Decodes a control packet without acting on it. A malformed one announces nothing.
+pub fn announced(datagram: &[u8]) -> Announced {
+    let mut messages = Vec::new();
+    let segment = Packet::decode(datagram).ok().and_then(|packet| packet.segment);
+    if segment.is_none_or(|segment| Message::decode_all(segment.messages, &mut messages).is_err()) {
+        return Announced::default();
+    }
+    let routes = messages.iter().filter_map(|message| match message {
+        Message::Update(update) if update.metric.is_finite() => Some(update.dest),
+        _ => None,
+    });
+    Announced { routes: routes.collect(), end_of_table: messages.contains(&Message::EndOfTable) }
+}

@@ -1,0 +1,204 @@
+//! A control packet: a version, an epoch tag and any of a few frames.
+
+use super::codec::{Decoded, Malformed, Reader, Writer};
+use crate::{EpochTag, NodeId, Span};
+
+const VERSION: u8 = 0x10;
+const VERSION_MASK: u8 = 0xf0;
+/// The packet needs an answer or changes routes, so it should not wait for the next tick.
+const PROMPT: u8 = 0x01;
+/// The sender has missed us, and wants an answer now.
+const PROBE: u8 = 0x02;
+
+const GREETING: u8 = 1;
+const HELLO: u8 = 2;
+const ACK: u8 = 3;
+const SEGMENT: u8 = 4;
+const TRAIN: u8 = 5;
+
+/// Whether a datagram is a control packet. Those start with a byte under 0x80; the rest are data.
+pub fn is_control(datagram: &[u8]) -> bool {
+    datagram.first().is_none_or(|&first| first < 0x80)
+}
+
+/// Whether a control packet can wait, in order, until the router's next deadline. Most hellos can.
+pub fn can_wait(datagram: &[u8]) -> bool {
+    datagram.first().is_none_or(|&first| first & (VERSION_MASK | PROMPT) != VERSION | PROMPT)
+}
+
+/// With no frames at all, a packet is a beat: it only proves life.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Packet<'a> {
+    /// Absent until the sender is inside an epoch.
+    pub tag: Option<EpochTag>,
+    pub probe: bool,
+    pub greeting: Option<Greeting>,
+    pub hello: Option<Hello>,
+    pub ack: Option<Ack>,
+    pub segment: Option<Segment<'a>>,
+    pub train: Option<Car>,
+}
+
+/// Half of the exchange that starts an epoch.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Greeting {
+    pub node: NodeId,
+    pub nonce: u64,
+    /// The nonce last heard from the other end, or zero.
+    pub echo: u64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Hello {
+    /// The sender's clock, in wrapping microseconds.
+    pub stamp: u32,
+    /// How long a silence proves the sender gone, in steps of 25 ms.
+    pub patience: Span,
+    /// The sender's own traffic is queueing on the link.
+    pub saturated: bool,
+    pub drained: bool,
+    pub echo: Option<Echo>,
+}
+
+/// What was true when the other end's latest hello arrived (RFC 9616, 3.1, with counts added).
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Echo {
+    pub stamp: u32,
+    pub arrived: u32,
+    /// Data and control packets received before it, wrapping.
+    pub packets: u32,
+    /// Data received before it, in wrapping units of [`Echo::UNIT`] bytes.
+    pub volume: u32,
+}
+
+impl Echo {
+    pub const UNIT: u64 = 16;
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Ack {
+    /// Every segment before this one has arrived.
+    pub next: u64,
+    /// Bit `i` is set if segment `next + i` has arrived too.
+    pub later: u32,
+}
+
+/// A numbered piece of the reliable stream of messages.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Segment<'a> {
+    pub number: u64,
+    /// Time since the messages were written, in whole milliseconds. Not zero in a retransmission.
+    pub age: Span,
+    pub messages: &'a [u8],
+}
+
+/// One packet of a back-to-back train that tests the link's capacity.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Car {
+    pub train: u8,
+    pub padding: usize,
+}
+
+const PATIENCE_STEP: Span = Span::millis(25);
+
+impl<'a> Packet<'a> {
+    pub fn encode(&self, out: &mut Vec<u8>) {
+        let prompt = self.probe || self.greeting.is_some() || self.segment.is_some();
+        out.clear();
+        out.push(VERSION | if prompt { PROMPT } else { 0 } | if self.probe { PROBE } else { 0 });
+        out.u32(self.tag.map_or(0, |tag| tag.0));
+        if let Some(greeting) = self.greeting {
+            out.item(GREETING, |out| {
+                out.node(greeting.node);
+                out.u64(greeting.nonce);
+                out.u64(greeting.echo);
+            });
+        }
+        if let Some(hello) = self.hello {
+            out.item(HELLO, |out| hello.encode(out));
+        }
+        if let Some(ack) = self.ack {
+            out.item(ACK, |out| {
+                out.varint(ack.next);
+                out.varint(ack.later);
+            });
+        }
+        if let Some(segment) = self.segment {
+            out.item(SEGMENT, |out| {
+                out.varint(segment.number);
+                out.varint(segment.age.0 / 1000);
+                out.extend_from_slice(segment.messages);
+            });
+        }
+        if let Some(car) = self.train {
+            out.item(TRAIN, |out| {
+                out.push(car.train);
+                out.resize(out.len() + car.padding, 0);
+            });
+        }
+    }
+
+    /// Unknown frames, and bytes after the known fields of a frame, are skipped: later versions may add both.
+    pub fn decode(datagram: &'a [u8]) -> Decoded<Self> {
+        let mut reader = Reader(datagram);
+        let first = reader.u8()?;
+        if first & VERSION_MASK != VERSION {
+            return Err(Malformed::Version);
+        }
+        if datagram.len() > super::MAX_CONTROL_PACKET {
+            return Err(Malformed::Range);
+        }
+        let tag = Some(EpochTag(reader.u32()?)).filter(|tag| tag.0 != 0);
+        let mut packet = Packet { tag, probe: first & PROBE != 0, ..Packet::default() };
+        while !reader.is_empty() {
+            let (kind, mut body) = reader.item()?;
+            match kind {
+                GREETING => {
+                    packet.greeting =
+                        Some(Greeting { node: body.node()?, nonce: body.u64()?, echo: body.u64()? });
+                }
+                HELLO => packet.hello = Some(Hello::decode(body)?),
+                ACK => packet.ack = Some(Ack { next: body.varint()?, later: body.varint()? }),
+                SEGMENT => {
+                    let (number, age) = (body.varint()?, Span::millis(1) * body.varint()?);
+                    packet.segment = Some(Segment { number, age, messages: body.0 });
+                }
+                TRAIN => packet.train = Some(Car { train: body.u8()?, padding: body.0.len() }),
+                _ => {}
+            }
+        }
+        Ok(packet)
+    }
+}
+
+impl Hello {
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.push(u8::from(self.echo.is_some()) | u8::from(self.saturated) << 1 | u8::from(self.drained) << 2);
+        out.push(self.patience.0.div_ceil(PATIENCE_STEP.0).min(255) as u8);
+        out.u32(self.stamp);
+        if let Some(echo) = self.echo {
+            [echo.stamp, echo.arrived, echo.packets, echo.volume]
+                .into_iter()
+                .for_each(|field| out.u32(field));
+        }
+    }
+
+    fn decode(mut body: Reader<'_>) -> Decoded<Self> {
+        let flags = body.u8()?;
+        Ok(Self {
+            patience: PATIENCE_STEP * body.u8()?.into(),
+            stamp: body.u32()?,
+            saturated: flags & 2 != 0,
+            drained: flags & 4 != 0,
+            echo: match flags & 1 {
+                0 => None,
+                _ => Some(Echo {
+                    stamp: body.u32()?,
+                    arrived: body.u32()?,
+                    packets: body.u32()?,
+                    volume: body.u32()?,
+                }),
+            },
+        })
+    }
+}
