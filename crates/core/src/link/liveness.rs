@@ -96,11 +96,6 @@ impl Liveness {
         self.beating(now) || self.patience < MOST_PATIENCE || self.probing_since.is_some()
     }
 
-    /// Whether the neighbour has been quiet for longer than it should.
-    pub fn is_suspect(&self) -> bool {
-        self.probing_since.is_some()
-    }
-
     /// Queues beats and probes. False if the neighbour is gone.
     pub fn tick(&mut self, now: Time, rtt: Span, loss: f64) -> bool {
         if !std::mem::take(&mut self.sent_since_tick) && self.beating(now) {
