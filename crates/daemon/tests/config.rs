@@ -1,0 +1,86 @@
+//! Configurations as people write them, right and wrong.
+
+use std::path::Path;
+
+use neap::config::Config;
+use proptest::prelude::*;
+
+const CLEAN: &str = r#"name = "fra-01"
+id = 1
+addresses = ["fd00:7e::a/128", "10.0.0.1/32"]
+
+[[peer]]
+interface = "wg-lon03"
+bandwidth = "1 Gbit/s"
+"#;
+
+fn parse(text: &str) -> Result<Config, String> {
+    Config::parse(Path::new("neap.toml"), text).map_err(|error| error.to_string())
+}
+
+#[test]
+fn everyday_spellings_read_like_the_clean_file() {
+    let clean = parse(CLEAN).unwrap();
+    assert_eq!(clean.peers[0].bandwidth, Some(125e6));
+    let variants = [
+        CLEAN.replace('\n', "\r\n"),
+        format!("\u{feff}{CLEAN}"),
+        CLEAN.replace("fd00:7e::a/128", "FD00:7E::A"),
+        CLEAN.replace("10.0.0.1/32", " 10.0.0.1 "),
+        CLEAN.replace("1 Gbit/s", "1000mbit"),
+        CLEAN.replace("1 Gbit/s", "1Gbps"),
+        format!("state_dir = \"\"\n{CLEAN}"),
+    ];
+    for text in variants {
+        assert_eq!(parse(&text).as_ref(), Ok(&clean), "{text}");
+    }
+}
+
+#[test]
+fn an_address_is_announced_as_one_host() {
+    let config = parse(&format!("announce = [\"10.9.0.0/16\"]\n{}", CLEAN.replace("/32", "/24"))).unwrap();
+    let announced: Vec<_> = config.record().prefixes.iter().map(ToString::to_string).collect();
+    assert_eq!(announced, ["10.0.0.1/32", "10.9.0.0/16", "fd00:7e::a/128"]);
+}
+
+#[test]
+fn errors_name_the_file_the_field_and_the_remedy() {
+    let cases = [
+        (CLEAN.replace("addresses", "adresses"), ["neap.toml:3:", "unknown field `adresses`", "`addresses`"]),
+        (CLEAN.replace("id = 1", "id = 0"), ["neap.toml:2:", "id: `0`", "1 to 65535"]),
+        (CLEAN.replace("id = 1", "id = \"1\""), ["neap.toml:2:", "id = \"1\"", "expected"]),
+        (CLEAN.replace("id = 1", ""), ["neap.toml:", "id is missing", "id = 1"]),
+        (CLEAN.replace("/32", "/33"), ["neap.toml:3:", "addresses: `10.0.0.1/33`", "0 to 32"]),
+        (CLEAN.replace("10.0.0.1/32", "fe80::1"), ["neap.toml:3:", "addresses: `fe80::1`", "link-local"]),
+        (CLEAN.replace("1 Gbit/s", "1000"), ["neap.toml:7:", "peer.bandwidth", "500 Mbit/s"]),
+        (CLEAN.replace("1 Gbit/s", "100 MBps"), ["neap.toml:7:", "peer.bandwidth", "500 Mbit/s"]),
+        (CLEAN.replace("wg-lon03", "neap0"), ["neap.toml:6:", "peer.interface", "own device"]),
+        (CLEAN.replace("wg-lon03", "a\\u001b[2J"), ["neap.toml:6:", "`a\\u{1b}[2J`", "15 bytes"]),
+        (
+            format!("{CLEAN}[[peer]]\ninterface = \"wg-lon03\""),
+            ["neap.toml:9:", "`wg-lon03`", "already a peer"],
+        ),
+        (format!("announce = [\"10.1.2.3/16\"]\n{CLEAN}"), ["neap.toml:1:", "announce", "write 10.1.0.0/16"]),
+    ];
+    for (text, expected) in cases {
+        let error = parse(&text).unwrap_err();
+        assert!(expected.iter().all(|part| error.contains(part)), "{error}");
+    }
+}
+
+#[test]
+fn the_manuals_example_is_valid() {
+    let manual = include_str!("../../../docs/configuration.md");
+    let example = manual.split("```toml").nth(1).and_then(|rest| rest.split("```").next()).unwrap();
+    assert_eq!(parse(example).unwrap().peers.len(), 2);
+}
+
+proptest! {
+    #[test]
+    fn a_damaged_file_is_read_or_refused_in_one_plain_line(at in 0..CLEAN.len(), cut in 0_usize..9, text in "(?s).{0,6}") {
+        let damaged = format!("{}{text}{}", &CLEAN[..at], CLEAN.get(at + cut..).unwrap_or_default());
+        if let Err(error) = parse(&damaged) {
+            prop_assert!(error.starts_with("neap.toml") && !error.contains(char::is_control), "{error}");
+        }
+    }
+}

@@ -1,0 +1,175 @@
+//! The daemon as its users meet it: real processes, interfaces and tools.
+
+mod world;
+
+use std::io::{Read, Write};
+use std::os::unix::fs::PermissionsExt;
+use std::os::unix::net::UnixStream;
+use std::process::Stdio;
+
+use neap::control::PeerState;
+use nix::sys::signal::Signal;
+use world::{NEAP, Process, World};
+
+const SQUARE: [(usize, usize); 4] = [(1, 2), (2, 3), (3, 4), (4, 1)];
+
+#[test]
+fn ping_traceroute_and_tcp_cross_several_hops() {
+    let world = World::chain(4);
+    world.ping(1, 4);
+    for (net, port) in [("10.9.0.", 5201), ("fd00:9::", 5202)] {
+        let trace = world.run(1, &format!("traceroute -n -q1 -N1 {net}4"));
+        let hops: Vec<_> = trace.lines().skip(1).filter_map(|line| line.split_whitespace().nth(1)).collect();
+        assert_eq!(hops, [2, 3, 4].map(|node| format!("{net}{node}")));
+
+        let mut server = world.shell(4, &format!("exec iperf3 -s -1 -p {port}"));
+        let _server = Process(server.stdout(Stdio::null()).spawn().unwrap());
+        world.until("iperf3 listens", || world.run(4, "ss -ltn").contains(&format!(":{port}")));
+        world.run(1, &format!("timeout 60 iperf3 -c {net}4 -p {port} -n 20M"));
+    }
+    let [first, middle] = [1, 2].map(|node| world.status(node).unwrap().counters.data);
+    assert!(middle.relayed > 20_000, "{middle:?}");
+    assert_eq!(first.device_errors + middle.malformed_drops + middle.send_drops + middle.guard_drops, 0);
+}
+
+#[test]
+fn the_longest_path_that_a_ttl_of_64_allows_carries_full_packets() {
+    let world = World::chain(65);
+    let mtu = neap::config::DEFAULT_MTU;
+    world.run(1, &format!("ping -c1 -W10 -t64 -Mdo -s{} 10.9.0.65", mtu - 28));
+    world.run(1, &format!("ping -c1 -W10 -t64 -Mdo -s{} fd00:9::65", mtu - 48));
+    world.run(1, "ping -c1 -W10 -s9000 fd00:9::65");
+    assert!(world.attempt(1, "ping -n -c1 -W10 -t63 10.9.0.65").unwrap_err().contains("From 10.9.0.64"));
+}
+
+#[test]
+fn an_interface_may_be_missing_go_down_and_be_made_again() {
+    let mut world = World::new(2, &[(1, 2)]);
+    (1..=2).for_each(|node| world.start(node));
+    let becomes = |state| {
+        world.until(&format!("the peer is {state:?}"), || {
+            world.peers(1).first().is_some_and(|p| p.state == state)
+        });
+    };
+    let works = || {
+        world.until("a ping is answered", || world.attempt(1, "ping -c1 -W1 fd00:9::2").is_ok());
+        becomes(PeerState::Up);
+        world.ping(1, 2);
+    };
+    for _ in 0..2 {
+        becomes(PeerState::Missing);
+        world.plug(1, 2);
+        works();
+        world.run(1, "ip link set to2 down");
+        becomes(PeerState::Down);
+        world.run(1, "ip link set to2 up");
+        works();
+        world.run(1, "ip link set neap0 down");
+        works();
+        world.run(1, "ip link delete to2");
+    }
+    let changes = world.read(1, "changes");
+    for line in [" up 2\n", " route 2 found 0\n", " down 2 closed\n"] {
+        assert!(changes.contains(line), "{changes}");
+    }
+}
+
+#[test]
+fn a_killed_daemon_leaks_nothing_to_the_default_route_and_starts_again() {
+    let mut world = World::chain(2);
+    world.run(
+        1,
+        "ip link add uplink type veth peer name world && ip link set uplink up && ip link set world up",
+    );
+    world.run(1, "ip route add default dev uplink && ip -6 route add default dev uplink");
+    world.signal(1, Signal::SIGKILL);
+    world.reap(1);
+    for (overlay, elsewhere) in [("10.9.0.2", "10.9.0.3"), ("fd00:9::2", "fd00:9::3")] {
+        assert!(world.run(1, &format!("ip route get {elsewhere}")).contains("uplink"));
+        assert!(
+            world.attempt(1, &format!("ip route get {overlay}")).unwrap_err().contains("No route to host")
+        );
+    }
+    world.start(1);
+    world.converge();
+    world.ping(1, 2);
+}
+
+#[test]
+fn a_neighbour_cannot_take_the_default_route_or_the_hosts_networks() {
+    let mut world = World::new(2, &[(1, 2)]);
+    world.configure(2, "announce = ['0.0.0.0/0', '::/0', '9.9.9.9', '192.168.1.1', '192.168.2.0/24']");
+    world.run(1, "ip link add lan type veth peer name other && ip address add 192.168.1.2/24 dev lan");
+    world.plug(1, 2);
+    (1..=2).for_each(|node| world.start(node));
+    world.converge();
+    let routed = || {
+        let routes =
+            world.run(1, "ip route show proto 78 type unicast; ip -6 route show proto 78 type unicast");
+        routes.lines().filter_map(|line| line.split(' ').next()).collect::<Vec<_>>().join(" ")
+    };
+    assert_eq!(routed(), "10.9.0.2 192.168.2.0/24 fd00:9::2");
+    world.run(1, "ip address add 192.168.2.7/24 dev lan");
+    world.until("the host's new network is left alone", || routed() == "10.9.0.2 fd00:9::2");
+}
+
+#[test]
+fn only_a_neighbours_daemon_is_heard() {
+    let world = World::chain(2);
+    // Through the overlay, and over the tunnel from an ordinary user's port.
+    world.run(
+        2,
+        &format!("bash -c 'echo >/dev/udp/fd00:9::1/{0}; echo >/dev/udp/ff02::1%to1/{0}'", neap::PORT),
+    );
+    world.until("both are counted", || world.status(1).unwrap().counters.data.stranger_drops == 2);
+    assert_eq!(world.status(1).unwrap().counters.protocol.malformed, 0);
+}
+
+#[test]
+fn traffic_goes_round_a_node_that_stops_pauses_or_crashes() {
+    let mut world = World::running(4, &SQUARE);
+    for signal in [Signal::SIGTERM, Signal::SIGSTOP, Signal::SIGKILL] {
+        let relay = if world.run(1, "traceroute -n -q1 -m1 10.9.0.3").contains("10.9.0.2") { 2 } else { 4 };
+        world.signal(relay, signal);
+        world.until("traffic goes round", || {
+            let other = format!("10.9.0.{}", 6 - relay);
+            world.run(1, "traceroute -n -q1 -m1 -w1 10.9.0.3").contains(&other)
+                && world.attempt(1, "ping -c1 -W1 10.9.0.3").is_ok()
+        });
+        if signal == Signal::SIGSTOP {
+            world.signal(relay, Signal::SIGCONT);
+        } else {
+            assert_eq!(world.reap(relay), signal == Signal::SIGTERM);
+            assert_eq!(world.path(relay, "sock").exists(), signal == Signal::SIGKILL);
+            world.start(relay);
+        }
+        world.until("the node is back", || {
+            world.peers(relay).iter().filter(|p| p.state == PeerState::Up).count() == 2
+        });
+        world.converge();
+    }
+}
+
+#[test]
+fn the_control_socket_is_the_owners_alone_and_answers_in_tables_and_json() {
+    let world = World::chain(2);
+    let socket = world.path(1, "sock");
+    assert_eq!(socket.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+    let second = world.attempt(2, &format!("{NEAP} run --config {:?}", world.path(1, "toml"))).unwrap_err();
+    assert!(second.contains("another daemon is using it"), "{second}");
+
+    let _silent = UnixStream::connect(&socket).unwrap();
+    let mut confused = UnixStream::connect(&socket).unwrap();
+    confused.write_all(b"{\"command\":\"dance\"}\n").unwrap();
+    let mut answer = String::new();
+    confused.read_to_string(&mut answer).unwrap();
+    assert!(answer.starts_with("{\"error\":\"bad request"), "{answer}");
+
+    let neap = |command| world.run(1, &format!("{NEAP} {command} --socket {socket:?}"));
+    assert!(neap("status").contains("node1 (id 1)"));
+    assert!(neap("peers").lines().nth(1).unwrap().starts_with("to2        node2"));
+    assert!(neap("routes").contains("to2  10.9.0.2/32, fd00:9::2/128"));
+    let routes: serde_json::Value = serde_json::from_str(&neap("routes --json")).unwrap();
+    assert_eq!(routes[0]["next_hops"][0]["neighbour_id"], 2);
+    assert_eq!(routes[0]["next_hops"][0]["buckets"].as_array().unwrap().len(), 64);
+}

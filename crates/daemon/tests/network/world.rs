@@ -1,0 +1,181 @@
+//! Real daemons in anonymous namespaces, joined by veth pairs. Node `n` has 10.9.0.n and fd00:9::n, and its
+//! tunnel to node `m` is called `to<m>`.
+//!
+//! It needs user namespaces, a usable /dev/net/tun, and util-linux, iproute2, ping, traceroute and iperf3.
+//! Every process dies with the test, and the namespaces with them.
+
+use std::fs;
+use std::io::{BufRead, BufReader};
+use std::path::PathBuf;
+use std::process::{Child, Command, Stdio};
+use std::time::{Duration, Instant};
+
+use neap::control::{self, Peer, Request, Status};
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
+
+pub const NEAP: &str = env!("CARGO_BIN_EXE_neap");
+
+pub struct Process(pub Child);
+
+impl Drop for Process {
+    fn drop(&mut self) {
+        let _ = self.0.kill();
+        let _ = self.0.wait();
+    }
+}
+
+/// A command in `holder`'s namespaces.
+fn inside(holder: &Process) -> Command {
+    let mut command = Command::new("nsenter");
+    command.args(["--preserve-credentials", "--user", "--net", "--target", &holder.0.id().to_string()]);
+    command.args(["setpriv", "--pdeathsig", "KILL"]);
+    command
+}
+
+/// Starts a process that holds its namespaces open until its input closes.
+fn hold(command: &mut Command) -> Process {
+    let command =
+        command.args(["--net", "sh", "-c", "echo; exec cat"]).stdin(Stdio::piped()).stdout(Stdio::piped());
+    let mut holder = Process(command.spawn().expect("util-linux is installed"));
+    let ready = BufReader::new(holder.0.stdout.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
+    assert!(ready > 0, "these tests need user and network namespaces");
+    holder
+}
+
+pub struct World {
+    daemons: Vec<Option<Process>>,
+    holders: Vec<Process>,
+    dir: tempfile::TempDir,
+}
+
+impl World {
+    /// Nodes `1..=nodes`, configured for `tunnels`. Nothing is plugged in or started yet.
+    pub fn new(nodes: usize, tunnels: &[(usize, usize)]) -> Self {
+        let mut holders = vec![hold(Command::new("unshare").arg("--map-root-user"))];
+        for _ in 0..nodes {
+            holders.push(hold(inside(&holders[0]).arg("unshare")));
+        }
+        let daemons = holders.iter().map(|_| None).collect();
+        let world = Self { daemons, holders, dir: tempfile::tempdir().unwrap() };
+        for node in 1..=nodes {
+            let [socket, log] = ["sock", "changes"].map(|kind| world.path(node, kind));
+            let mut config = format!(
+                "name = 'node{node}'\nid = {node}\naddresses = ['10.9.0.{node}', 'fd00:9::{node}']\n\
+                 control_socket = {socket:?}\nchange_log = {log:?}\nstate_dir = '/dev/null/unwritable'\n"
+            );
+            for (_, far) in
+                tunnels.iter().flat_map(|&(a, b)| [(a, b), (b, a)]).filter(|&(near, _)| near == node)
+            {
+                config += &format!("[[peer]]\ninterface = 'to{far}'\n");
+            }
+            fs::write(world.path(node, "toml"), config).unwrap();
+            world.run(node, "ip link set lo up");
+        }
+        world
+    }
+
+    /// A network in which every node already reaches every other.
+    pub fn running(nodes: usize, tunnels: &[(usize, usize)]) -> Self {
+        let mut world = Self::new(nodes, tunnels);
+        tunnels.iter().for_each(|&(a, b)| world.plug(a, b));
+        (1..=nodes).for_each(|node| world.start(node));
+        world.converge();
+        world
+    }
+
+    pub fn chain(nodes: usize) -> Self {
+        Self::running(nodes, &(1..nodes).map(|node| (node, node + 1)).collect::<Vec<_>>())
+    }
+
+    pub fn path(&self, node: usize, kind: &str) -> PathBuf {
+        self.dir.path().join(format!("{node}.{kind}"))
+    }
+
+    pub fn read(&self, node: usize, kind: &str) -> String {
+        fs::read_to_string(self.path(node, kind)).unwrap_or_default()
+    }
+
+    /// Puts lines at the top of a node's configuration.
+    pub fn configure(&self, node: usize, lines: &str) {
+        fs::write(self.path(node, "toml"), format!("{lines}\n{}", self.read(node, "toml"))).unwrap();
+    }
+
+    /// Makes a tunnel. Like a WireGuard interface, its end at `a` has no link-local address.
+    pub fn plug(&self, a: usize, b: usize) {
+        let far = self.holders[b].0.id();
+        self.run(a, &format!("ip link add to{b} mtu 1420 type veth peer name to{a} mtu 1420 netns {far}"));
+        self.run(a, &format!("ip link set to{b} addrgenmode none && ip link set to{b} up"));
+        self.run(b, &format!("ip link set to{a} up"));
+    }
+
+    pub fn start(&mut self, node: usize) {
+        let log = fs::File::options().create(true).append(true).open(self.path(node, "log")).unwrap();
+        let mut command = inside(&self.holders[node]);
+        command.args([NEAP, "run", "--config"]).arg(self.path(node, "toml")).stderr(log);
+        self.daemons[node] = Some(Process(command.spawn().unwrap()));
+    }
+
+    pub fn signal(&self, node: usize, signal: Signal) {
+        kill(Pid::from_raw(self.daemons[node].as_ref().unwrap().0.id() as i32), signal).unwrap();
+    }
+
+    /// Waits for the daemon to exit, and says whether it did so cleanly.
+    pub fn reap(&mut self, node: usize) -> bool {
+        let mut daemon = self.daemons[node].take().unwrap();
+        self.until("the daemon exits", || daemon.0.try_wait().unwrap().is_some());
+        daemon.0.wait().unwrap().success()
+    }
+
+    pub fn shell(&self, node: usize, script: &str) -> Command {
+        let mut command = inside(&self.holders[node]);
+        command.args(["sh", "-c", &format!("PATH=$PATH:/usr/sbin:/sbin; exec 2>&1; {script}")]);
+        command
+    }
+
+    pub fn attempt(&self, node: usize, script: &str) -> Result<String, String> {
+        let output = self.shell(node, script).output().unwrap();
+        let text = String::from_utf8_lossy(&output.stdout).into_owned();
+        if output.status.success() { Ok(text) } else { Err(text) }
+    }
+
+    pub fn run(&self, node: usize, script: &str) -> String {
+        self.attempt(node, script).unwrap_or_else(|output| panic!("node {node}: {script}\n{output}"))
+    }
+
+    /// One ping over each IP version must be answered.
+    pub fn ping(&self, from: usize, to: usize) {
+        self.run(from, &format!("ping -c1 -W10 10.9.0.{to} && ping -c1 -W10 fd00:9::{to}"));
+    }
+
+    pub fn status(&self, node: usize) -> Option<Status> {
+        control::ask(&self.path(node, "sock"), &Request::Status, control::DEFAULT_TIMEOUT).ok()
+    }
+
+    pub fn peers(&self, node: usize) -> Vec<Peer> {
+        control::ask(&self.path(node, "sock"), &Request::Peers, control::DEFAULT_TIMEOUT).unwrap_or_default()
+    }
+
+    /// Waits until every running node reaches every other.
+    pub fn converge(&self) {
+        let running: Vec<_> = (0..self.daemons.len()).filter(|&node| self.daemons[node].is_some()).collect();
+        let settled = |node| self.status(node).is_some_and(|s| s.transit && s.reachable == running.len() - 1);
+        self.until("all nodes are routed", || running.iter().copied().all(settled));
+    }
+
+    pub fn until(&self, what: &str, mut condition: impl FnMut() -> bool) {
+        let start = Instant::now();
+        while !condition() {
+            assert!(start.elapsed() < Duration::from_secs(30), "gave up waiting until {what}");
+            std::thread::sleep(Duration::from_millis(20));
+        }
+    }
+}
+
+impl Drop for World {
+    fn drop(&mut self) {
+        for node in (1..self.holders.len()).filter(|_| std::thread::panicking()).take(5) {
+            eprintln!("--- node {node}: {:?}\n{}", self.status(node), self.read(node, "log"));
+        }
+    }
+}

@@ -1,0 +1,124 @@
+//! The data header and the IP inside it, pinned by literal bytes and fuzzed.
+
+mod common;
+
+use std::collections::BTreeSet;
+
+use common::{udp4, udp6};
+use neap_core::{BUCKETS, Bucket, EpochTag, NodeId, Span, Time};
+use neap_packet::{DataPacket, Header, IpPacket, Malformed, RateLimit, Trail};
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+fn hash(mut packet: Vec<u8>) -> u64 {
+    IpPacket::parse(&mut packet).unwrap().flow_hash()
+}
+
+#[test]
+fn header_has_these_bytes() {
+    let mut datagram = [0x80, 5, 0xde, 0xad, 0xbe, 0xef, 0x01, 0x02, 2, 0, 7, 0x03, 0x84, 0x45, 0x99];
+    let packet = DataPacket::parse(&mut datagram).unwrap();
+    let header = Header { tag: EpochTag(0xdead_beef), dest: NodeId(258), bucket: Bucket::from_hash(5) };
+    assert_eq!(packet.header, header);
+    assert_eq!(packet.trail.nodes().collect::<Vec<_>>(), [NodeId(7), NodeId(900)]);
+    assert_eq!(packet.inner, [0x45, 0x99]);
+
+    let mut out = Vec::new();
+    header.encode(packet.trail, NodeId(65535), &mut out);
+    assert_eq!(out, [0x80, 5, 0xde, 0xad, 0xbe, 0xef, 0x01, 0x02, 3, 0, 7, 0x03, 0x84, 0xff, 0xff]);
+    assert_eq!(out.len(), Header::size(3));
+    assert!(!neap_core::is_control(&out));
+}
+
+#[test]
+fn bad_headers_are_refused_by_reason() {
+    let refusal = |bytes: &[u8]| DataPacket::parse(&mut bytes.to_vec()).unwrap_err();
+    assert_eq!(refusal(&[0x80, 0, 0, 0, 0, 1, 0, 1]), Malformed::Truncated);
+    assert_eq!(refusal(&[0x80, 0, 0, 0, 0, 1, 0, 1, 2, 0, 1, 0]), Malformed::Truncated);
+    assert_eq!(refusal(&[0x81, 0, 0, 0, 0, 1, 0, 1, 1, 0, 1]), Malformed::Version);
+    assert_eq!(refusal(&[0x80, 0, 0, 0, 0, 1, 0, 1, 0, 0x45]), Malformed::NoTrail);
+}
+
+#[test]
+fn an_ip_packet_must_be_as_long_as_it_says() {
+    for whole in [udp4(1, 2, 64, 9), udp6(1, 2, 64, 9)] {
+        assert!(IpPacket::parse(&mut whole.clone()).is_ok());
+        assert!(IpPacket::parse(&mut [&whole[..], &[0]].concat()).is_err());
+        assert!((0..whole.len()).all(|cut| IpPacket::parse(&mut whole[..cut].to_vec()).is_err()));
+    }
+}
+
+#[test]
+fn fragments_of_one_datagram_share_a_hash() {
+    let v4 = |flags_and_offset: u16, port| {
+        let mut packet = udp4(1, 2, 64, port);
+        packet[6..8].copy_from_slice(&flags_and_offset.to_be_bytes());
+        hash(packet)
+    };
+    assert_eq!(v4(0x2000, 1), v4(0x2000 | 160, 2));
+    assert_eq!(v4(0x2000, 1), v4(320, 3));
+    assert_ne!(v4(0x4000, 1), v4(0x4000, 2));
+
+    let v6 = |kind, extension: [u8; 8], port| {
+        let mut packet = udp6(1, 2, 64, port);
+        (packet[5], packet[6]) = (packet[5] + 8, kind);
+        packet.splice(40..40, extension);
+        hash(packet)
+    };
+    assert_eq!(v6(44, [17, 0, 0, 1, 0, 0, 0, 9], 1), v6(44, [17, 0, 5, 0, 0, 0, 0, 9], 2));
+    assert_eq!(v6(60, [17, 0, 1, 4, 0, 0, 0, 0], 1), hash(udp6(1, 2, 64, 1)), "options do not move a flow");
+}
+
+#[test]
+fn consecutive_ports_and_hosts_spread_over_the_buckets() {
+    let bucket = |mut packet: Vec<u8>| IpPacket::parse(&mut packet).unwrap().bucket().index();
+    for make in [udp4, udp6] {
+        let mut flows = [0; BUCKETS];
+        (0..6400).for_each(|port| flows[bucket(make(1, 2, 64, port))] += 1);
+        assert!(flows.iter().all(|count| (60..140).contains(count)), "{flows:?}");
+        assert!((0..=255).map(|host| bucket(make(host, 2, 64, 9))).collect::<BTreeSet<_>>().len() > 55);
+    }
+}
+
+#[test]
+fn rate_limit_allows_a_burst_and_then_a_trickle() {
+    let mut limit = RateLimit::new(3, Span::millis(10));
+    let mut allowed = |ms: u64| (0..9).filter(|_| limit.allow(Time(ms * 1000))).count();
+    assert_eq!([allowed(0), allowed(5), allowed(20), allowed(9000)], [3, 0, 2, 3]);
+}
+
+proptest! {
+    #[test]
+    fn headers_round_trip(tag: u32, dest: u16, bucket: u64, path in vec(any::<u16>(), 1..=255)) {
+        let header = Header { tag: EpochTag(tag), dest: NodeId(dest), bucket: Bucket::from_hash(bucket) };
+        let mut datagram = Vec::new();
+        for &node in &path {
+            let mut before = std::mem::take(&mut datagram);
+            let trail = DataPacket::parse(&mut before).map_or(Trail::default(), |packet| packet.trail);
+            header.encode(trail, NodeId(node), &mut datagram);
+        }
+        let packet = DataPacket::parse(&mut datagram).unwrap();
+        prop_assert_eq!(packet.header, header);
+        prop_assert!(packet.trail.nodes().map(|node| node.0).eq(path));
+    }
+
+    #[test]
+    fn any_datagram_is_refused_or_accounted_for(first in 0x7f_u8..0x82, mut bytes in vec(0_u8..20, 0..60)) {
+        bytes.insert(0, first);
+        let size = bytes.len();
+        if let Ok(packet) = DataPacket::parse(&mut bytes) {
+            prop_assert_eq!(Header::size(packet.trail.len()) + packet.inner.len(), size);
+        }
+    }
+
+    #[test]
+    fn lowering_the_ttl_keeps_the_flow_and_the_checksum(mut bytes in common::wild_ip()) {
+        let header = usize::from(bytes[0] & 0xf) * 4;
+        let sum = |bytes: &[u8]| (bytes[0] >> 4 == 4).then(|| internet_checksum::checksum(&bytes[..header]));
+        if let Ok(mut packet) = IpPacket::parse(&mut bytes) {
+            let before = (packet.ttl().saturating_sub(1), packet.flow_hash(), sum(packet.bytes()));
+            packet.lower_ttl();
+            prop_assert_eq!((packet.ttl(), packet.flow_hash(), sum(packet.bytes())), before);
+        }
+    }
+}

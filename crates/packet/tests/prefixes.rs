@@ -1,0 +1,96 @@
+//! Which prefixes are accepted, and which node serves each.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+
+use ipnet::IpNet;
+use neap_core::{Metric, NodeId, Span, Time};
+use neap_packet::{Change, Directory, Filter, Refusal};
+use proptest::collection::vec;
+use proptest::prelude::*;
+
+fn net(text: &str) -> IpNet {
+    text.parse().unwrap()
+}
+
+#[test]
+fn by_default_no_neighbour_takes_the_internet_or_the_hosts_networks() {
+    let filter = Filter { attached: vec![net("10.1.0.0/16")], ..Filter::default() };
+    for public in ["0.0.0.0/0", "128.0.0.0/1", "8.8.8.8/32", "::/0", "2000::/3", "2a00::1/128"] {
+        assert_eq!(filter.check(net(public)), Err(Refusal::NotAccepted), "{public}");
+    }
+    assert_eq!(filter.check(net("10.1.0.1/32")), Err(Refusal::Attached));
+    assert_eq!(filter.check(net("10.1.0.0/16")), Err(Refusal::Attached));
+    for private in ["10.0.0.0/8", "10.2.0.1/32", "fd00:7e::1/128"] {
+        assert_eq!(filter.check(net(private)), Ok(()), "{private}");
+    }
+}
+
+#[test]
+fn protected_and_unroutable_prefixes_are_refused_whatever_is_accepted() {
+    let accept = Some(vec![net("0.0.0.0/0"), net("::/0")]);
+    let filter = Filter { accept, protect: vec![net("9.9.9.0/24")], attached: Vec::new() };
+    assert_eq!(filter.check(net("8.8.8.8/32")), Ok(()));
+    assert_eq!(filter.check(net("9.9.9.9/32")), Err(Refusal::Protected));
+    assert_eq!(filter.check(net("9.0.0.0/8")), Err(Refusal::Protected));
+    assert_eq!(filter.check(net("fe80::1/128")), Err(Refusal::Unroutable));
+}
+
+#[test]
+fn the_nearest_announcer_serves_without_flapping() {
+    const LOST: u32 = u32::MAX;
+    let mut directory = Directory::new(NodeId(9));
+    (0..2).for_each(|node| directory.set_prefixes(NodeId(node), Some(vec![net("10.0.0.0/8")])));
+    let mut serves = |seconds, metrics: [u32; 2]| {
+        directory.touch_shared();
+        let metric = |node: NodeId| Metric(metrics[usize::from(node.0)]);
+        directory.refresh(Time(0) + Span::secs(seconds), metric, |_, _| {});
+        directory.table().lookup([10, 0, 0, 1].into()).map(|node| node.0)
+    };
+    assert_eq!(serves(0, [50_000, LOST]), Some(0));
+    assert_eq!(serves(1, [50_000, 10_000]), Some(1), "a nearer node appears");
+    assert_eq!(serves(20, [9_000, 10_000]), Some(1), "a small gain moves nothing");
+    assert_eq!(serves(21, [5_000, 10_000]), Some(0), "a clear one does, and starts the hold");
+    assert_eq!(serves(80, [50_000, 10_000]), Some(0));
+    assert_eq!(serves(81, [50_000, 10_000]), Some(1));
+    assert_eq!(serves(82, [50_000, LOST]), Some(0), "a loss never waits");
+    assert_eq!(serves(83, [LOST, LOST]), None);
+}
+
+#[test]
+fn a_withdrawn_prefix_is_gone_but_a_forgotten_nodes_is_only_unreachable() {
+    for (after, expected) in [(Some(Vec::new()), Change::Gone), (None, Change::Unreachable)] {
+        let (mut directory, mut changes) = (Directory::new(NodeId(1)), Vec::new());
+        for prefixes in [Some(vec![net("10.0.0.0/8")]), after] {
+            directory.set_prefixes(NodeId(2), prefixes);
+            directory.refresh(Time(0), |_| Metric(1), |_, change| changes.push(change));
+        }
+        assert_eq!(changes, [Change::Remote, expected]);
+    }
+}
+
+proptest! {
+    #[test]
+    fn lookups_agree_with_a_search_of_every_record(
+        steps in vec((1_u16..6, any::<bool>(), prop::option::of(vec((0_u8..16, 28_u8..=32), 0..4))), 1..30),
+    ) {
+        let address = |host| IpAddr::from([10, 0, 0, host]);
+        let mut directory = Directory::new(NodeId(1));
+        let mut model = BTreeMap::<NodeId, (bool, Vec<IpNet>)>::new();
+        for (node, reachable, prefixes) in steps {
+            let prefixes: Option<Vec<_>> =
+                prefixes.map(|all| all.iter().map(|&(host, length)| IpNet::new_assert(address(host), length)).collect());
+            model.insert(NodeId(node), (reachable || node == 1, prefixes.clone().unwrap_or_default()));
+            directory.set_prefixes(NodeId(node), prefixes);
+            directory.refresh(Time(0), |node| if model[&node].0 { Metric(1) } else { Metric::INFINITE }, |_, _| {});
+            for address in (0..16).map(address) {
+                let longest = |node: &NodeId| {
+                    let (reachable, prefixes) = &model[node];
+                    prefixes.iter().filter(|prefix| *reachable && prefix.contains(&address)).map(IpNet::prefix_len).max()
+                };
+                let found = directory.table().lookup(address);
+                prop_assert_eq!(found.map(|node| longest(&node)), model.keys().filter_map(longest).max().map(Some));
+            }
+        }
+    }
+}

@@ -1,0 +1,171 @@
+//! Packets through the middle node of a chain 1 - 2 - 3, with tables that real routers made.
+
+mod common;
+
+use std::net::IpAddr;
+use std::sync::LazyLock;
+
+use common::{udp4, udp6};
+use neap_core::{Arrival, Count, LinkId, Metric, NoTraffic, NodeId, Record, Router, Table, Time};
+use neap_packet::{DataPacket, Directory, Fate, IpPacket, Outgoing, Output, PrefixTable, Switch, View};
+use proptest::prelude::*;
+
+const TO_1: LinkId = LinkId(0);
+const TO_3: LinkId = LinkId(1);
+
+fn addresses(node: u16) -> [IpAddr; 2] {
+    [format!("10.0.0.{node}"), format!("fd00::{node}")].map(|address| address.parse().unwrap())
+}
+
+static MIDDLE: LazyLock<(Table, PrefixTable, [IpAddr; 2])> = LazyLock::new(|| {
+    let record = Record { name: "n".into(), prefixes: Vec::new() };
+    let mut routers = [1, 2, 3].map(|id| Router::new(NodeId(id), record.clone(), id.into(), Time(0)));
+    for node in [0, 1, 1, 2] {
+        routers[node].add_link(Time(0), None);
+    }
+    let mut datagram = Vec::new();
+    for now in (1..10_000).map(|ms| Time(ms * 1000)) {
+        for node in 0..3 {
+            routers[node].advance(now, &NoTraffic);
+            while let Some(link) = routers[node].poll_transmit(now, &NoTraffic, &mut datagram) {
+                let (far, link) = if node == 1 { (link.index() * 2, 0) } else { (1, node as u16 / 2) };
+                routers[far].receive(
+                    now,
+                    LinkId(link),
+                    Arrival { at: now, data: Count::default() },
+                    &datagram,
+                );
+            }
+        }
+    }
+    let mut directory = Directory::new(NodeId(2));
+    (1..=3).for_each(|id| directory.set_prefixes(NodeId(id), Some(addresses(id).map(Into::into).into())));
+    directory.refresh(Time(0), |_| Metric(1), |_, _| {});
+    (routers[1].table().clone(), directory.table().clone(), addresses(2))
+});
+
+fn view() -> View<'static> {
+    View { table: &MIDDLE.0, prefixes: &MIDDLE.1, addresses: &MIDDLE.2 }
+}
+
+/// What went out: on a link, or to the host.
+type Sent = (Option<LinkId>, Vec<u8>);
+
+#[derive(Default)]
+struct Seen(Vec<Sent>);
+
+impl Output for Seen {
+    fn send(&mut self, link: LinkId, packet: &Outgoing<'_>) {
+        let mut datagram = Vec::new();
+        packet.encode(&mut datagram);
+        assert_eq!(datagram.len(), packet.size());
+        self.0.push((Some(link), datagram));
+    }
+
+    fn deliver(&mut self, packet: &IpPacket<'_>) {
+        self.0.push((None, packet.bytes().to_vec()));
+    }
+}
+
+fn datagram(tag: u32, dest: u8, trail: &[u8], inner: &[u8]) -> Vec<u8> {
+    let trail: Vec<_> = trail.iter().flat_map(|&node| [0, node]).collect();
+    [&[0x80, 7][..], &tag.to_be_bytes(), &[0, dest, (trail.len() / 2) as u8], &trail, inner].concat()
+}
+
+fn arrive_at(switch: &mut Switch, dest: u8, trail: &[u8], inner: &[u8]) -> (Fate, Vec<Sent>) {
+    let mut datagram = datagram(view().table.port(TO_1).unwrap().inbound.0, dest, trail, inner);
+    let mut seen = Seen::default();
+    let packet = Switch::admit(view(), TO_1, &mut datagram).unwrap();
+    (switch.transit(Time(0), view(), packet, &mut seen), seen.0)
+}
+
+fn arrive(dest: u8, trail: &[u8], inner: &[u8]) -> (Fate, Vec<Sent>) {
+    arrive_at(&mut Switch::default(), dest, trail, inner)
+}
+
+/// The IP packet with which the node answers one whose TTL runs out.
+fn answer_to(inner: &[u8]) -> Option<Vec<u8>> {
+    let (fate, mut seen) = arrive(3, &[1], inner);
+    assert_eq!(fate, Fate::Expired);
+    let (link, mut datagram) = seen.pop()?;
+    assert_eq!(link, Some(TO_1));
+    Some(DataPacket::parse(&mut datagram).unwrap().inner.to_vec())
+}
+
+#[test]
+fn a_relay_lowers_the_ttl_joins_the_trail_and_keeps_the_bucket() {
+    let tag = view().table.port(TO_3).unwrap().outbound.0;
+    for make in [udp4, udp6] {
+        let expected = datagram(tag, 3, &[1, 2], &make(1, 3, 63, 9));
+        assert_eq!(arrive(3, &[1], &make(1, 3, 64, 9)), (Fate::Relayed, vec![(Some(TO_3), expected)]));
+    }
+}
+
+#[test]
+fn the_ingress_starts_the_trail_and_leaves_the_ttl() {
+    let mut seen = Seen::default();
+    assert_eq!(Switch::ingress(view(), &mut udp6(2, 3, 1, 9), &mut seen), Fate::Originated);
+    assert_eq!(Switch::ingress(view(), &mut udp6(2, 4, 1, 9), &mut seen), Fate::NoRoute);
+    assert_eq!(Switch::ingress(view(), &mut udp6(2, 2, 1, 9), &mut seen), Fate::NoRoute);
+    assert_eq!(seen.0.len(), 1);
+    assert_eq!(seen.0[0].1[6..], [&[0, 3, 1, 0, 2][..], &udp6(2, 3, 1, 9)].concat());
+}
+
+#[test]
+fn the_egress_delivers_only_its_own() {
+    assert_eq!(arrive(2, &[1], &udp4(1, 2, 1, 9)), (Fate::Delivered, vec![(None, udp4(1, 2, 1, 9))]));
+    assert_eq!(arrive(2, &[1], &udp4(1, 3, 64, 9)), (Fate::NotOurs, vec![]));
+}
+
+#[test]
+fn a_packet_is_never_sent_to_a_node_on_its_trail() {
+    assert_eq!(arrive(3, &[3, 1], &udp4(1, 3, 64, 9)), (Fate::Revisit, vec![]));
+}
+
+#[test]
+fn another_epochs_packet_is_not_let_in() {
+    let tag = view().table.port(TO_1).unwrap().inbound.0;
+    assert_eq!(Switch::admit(view(), TO_1, &mut datagram(!tag, 3, &[1], &[])), Err(Fate::Stale));
+}
+
+#[test]
+fn time_exceeded_has_these_bytes() {
+    let expired = udp4(1, 3, 1, 9);
+    let ip = [0x45, 0xc0, 0, 56, 0, 0, 0x40, 0, 64, 1, 0x26, 0x03, 10, 0, 0, 2, 10, 0, 0, 1];
+    assert_eq!(answer_to(&expired).unwrap(), [&ip[..], &[11, 0, 0xf4, 0xb9, 0, 0, 0, 0], &expired].concat());
+
+    let expired = udp6(1, 3, 1, 9);
+    let answer = answer_to(&expired).unwrap();
+    assert_eq!(answer[..40], [&[0x60, 0, 0, 0, 0, 56, 58, 64], &udp6(2, 1, 0, 0)[8..40]].concat());
+    assert_eq!((&answer[40..42], &answer[48..]), (&[3, 0][..], &expired[..]));
+    assert_eq!(internet_checksum::checksum(&[&answer[8..], &[0, 56, 0, 58]].concat()), [0, 0]);
+}
+
+#[test]
+fn errors_are_rate_limited_and_never_answer_errors() {
+    let mut switch = Switch::default();
+    let answers = (0..500).map(|_| arrive_at(&mut switch, 3, &[1], &udp4(1, 3, 1, 9)).1.len());
+    assert_eq!(answers.sum::<usize>(), 100);
+
+    let (mut v4, mut v6) = (udp4(1, 3, 1, 11 << 8), udp6(1, 3, 1, 3 << 8));
+    (v4[9], v6[6]) = (1, 58);
+    assert_eq!((answer_to(&v4), answer_to(&v6)), (None, None));
+}
+
+#[test]
+fn a_full_trail_ends_the_packet() {
+    assert_eq!(arrive(3, &[1; 254], &udp4(1, 3, 64, 9)).0, Fate::Relayed);
+    assert_eq!(arrive(3, &[1; 255], &udp4(1, 3, 64, 9)).0, Fate::Expired);
+}
+
+proptest! {
+    #[test]
+    fn whatever_arrives_only_well_formed_packets_leave(dest in 0_u8..5, inner in common::wild_ip()) {
+        let (_, seen) = arrive(dest, &[1], &inner);
+        prop_assert!(seen.len() <= 1);
+        for (link, mut bytes) in seen {
+            let inner = if link.is_some() { DataPacket::parse(&mut bytes).unwrap().inner } else { &mut bytes[..] };
+            prop_assert!(IpPacket::parse(inner).is_ok());
+        }
+    }
+}
