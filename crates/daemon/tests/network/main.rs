@@ -69,7 +69,7 @@ fn an_interface_may_be_missing_go_down_and_be_made_again() {
         world.run(1, "ip link delete to2");
     }
     let changes = world.read(1, "changes");
-    for line in [" up 2\n", " route 2 found 0\n", " down 2 closed\n"] {
+    for line in [" up 2\n", " route 2 found ", " route 2 lost 1\n", " down 2 closed\n"] {
         assert!(changes.contains(line), "{changes}");
     }
 }
