@@ -72,7 +72,7 @@ impl WireChange {
     }
 }
 
-/// The changes that packets reveal during steady periods.
+/// The changes that packets reveal.
 pub struct WireChanges {
     sightings: Vec<Vec<Sighting>>,
     changes: Vec<WireChange>,
@@ -83,7 +83,7 @@ impl WireChanges {
         Self { sightings: vec![Vec::new(); scenario.flows.len()], changes: Vec::new() }
     }
 
-    pub fn add(&mut self, timeline: &Timeline, packet: &Packet) {
+    pub fn add(&mut self, scenario: &Scenario, packet: &Packet) {
         let &Packet { flow, sent, last_seen, .. } = packet;
         let sightings = &mut self.sightings[flow];
         for &[node, next] in packet.nodes.array_windows() {
@@ -99,36 +99,38 @@ impl WireChanges {
             if before.next == now.next {
                 continue;
             }
-            let (earliest, latest) = (before.sent, last_seen.max(before.last_seen));
-            let period = timeline.steady_period(earliest);
-            if period.is_some() && period == timeline.steady_period(latest) {
-                let route = (now.node, timeline.scenario.flows[flow].to as u32);
-                let second_sent = (before.last_seen <= sent).then_some(sent);
-                self.changes.push(WireChange { route, latest, earliest, flow, second_sent });
-            }
+            self.changes.push(WireChange {
+                route: (now.node, scenario.flows[flow].to as u32),
+                latest: last_seen.max(before.last_seen),
+                earliest: before.sent,
+                flow,
+                second_sent: (before.last_seen <= sent).then_some(sent),
+            });
         }
     }
 
-    /// How many of the changes from `since` on are certainly distinct, and the certain flaps.
-    pub fn moves_and_flaps(mut self, timeline: &Timeline, since: Nanos) -> (u64, Tally) {
+    /// When each of the certainly distinct changes was first seen, and the certain flaps.
+    pub fn finish(mut self, timeline: &Timeline) -> (Vec<Nanos>, Tally) {
         self.changes.sort_unstable();
-        let (mut moves, mut flaps) = (0, Tally::default());
-        let mut last: Option<WireChange> = None;
-        for change in self.changes {
-            if let Some(last) = last.filter(|last| last.route == change.route) {
-                if !change.is_certainly_after(&last) {
-                    continue;
-                }
-                let gap = change.latest - last.earliest;
-                if gap < HOLD
-                    && timeline.steady_period(last.earliest) == timeline.steady_period(change.latest)
-                {
-                    count(&mut flaps, timeline.scenario, change.route, change.latest, gap);
-                }
+        let seen = distinct(self.changes.iter().copied()).iter().map(|change| change.latest).collect();
+        let steady = |from, until| {
+            timeline.steady_period(from).is_some_and(|period| timeline.steady_period(until) == Some(period))
+        };
+        let in_steady = self.changes.into_iter().filter(|change| steady(change.earliest, change.latest));
+        let mut flaps = Tally::default();
+        for [first, second] in distinct(in_steady).array_windows() {
+            let gap = second.latest.saturating_sub(first.earliest);
+            if first.route == second.route && gap < HOLD && steady(first.earliest, second.latest) {
+                count(&mut flaps, timeline.scenario, second.route, second.latest, gap);
             }
-            moves += u64::from(change.earliest >= since);
-            last = Some(change);
         }
-        (moves, flaps)
+        (seen, flaps)
     }
+}
+
+/// Keeps, of each route's changes in order of `latest`, those that are certainly not the last one again.
+fn distinct(changes: impl Iterator<Item = WireChange>) -> Vec<WireChange> {
+    let mut changes: Vec<_> = changes.collect();
+    changes.dedup_by(|change, last| change.route == last.route && !change.is_certainly_after(last));
+    changes
 }

@@ -103,7 +103,7 @@ impl<'a> Judge<'a> {
                 format!("a packet of {} went {path}", flow_name(self.scenario, packet.flow))
             });
         }
-        self.wire_changes.add(&self.timeline, &packet);
+        self.wire_changes.add(self.scenario, &packet);
         if self.setup.mode == Mode::Run && !self.tracks[packet.flow].add_packet(&self.timeline, &packet) {
             self.losses_reported_late += 1;
         }
@@ -244,7 +244,13 @@ impl<'a> Judge<'a> {
         let repairs = outage::assess(timeline, &self.tracks, &losses);
         let slow_flows = self.locality.finish(|flow| &self.tracks[flow].path);
         let flaps = self.table_changes.flaps(timeline);
-        let (wire_moves, wire_flaps) = self.wire_changes.moves_and_flaps(timeline, last_minute.start);
+        let (wire_changes, wire_flaps) = self.wire_changes.finish(timeline);
+        let wire_moves = wire_changes.iter().filter(|at| last_minute.contains(at)).count() as u64;
+        if !sees_tables {
+            for at in wire_changes.into_iter().filter(|&at| at < scenario.duration) {
+                self.changes_by_second[(at / SECOND) as usize] += 1;
+            }
+        }
         let mut never_converged = Tally::default();
         if self.converged.is_none() {
             never_converged.add(0, || "the network had not converged".into());
@@ -259,7 +265,7 @@ impl<'a> Judge<'a> {
             step_s: step / SECOND,
             loss: steps.map(|step| losses.share(step).map(|share| share as f32)).collect(),
             excess_p99_ms: self.delivery.p99_series(),
-            route_changes: if sees_tables { rates(timeline, &self.changes_by_second, 1.0) } else { vec![] },
+            route_changes: rates(timeline, &self.changes_by_second, 1.0),
             control_bytes: rates(timeline, &self.control_by_second, nodes),
             tunnels: self.loads.busiest(timeline),
             events_s: timeline.instants.iter().copied().map(to_seconds).collect(),

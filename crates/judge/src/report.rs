@@ -128,7 +128,7 @@ pub struct Series {
     pub step_s: u64,
     pub loss: Vec<Option<f32>>,
     pub excess_p99_ms: Vec<Option<f32>>,
-    /// Per second.
+    /// Per second: in the tables, or where those cannot be seen, on the wire.
     pub route_changes: Vec<f32>,
     /// Per node and second.
     pub control_bytes: Vec<f32>,

@@ -28,7 +28,7 @@ impl fmt::Display for Verdict {
 impl fmt::Display for Waits {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         match self {
-            Waits { count: 0, .. } => write!(f, "no flows"),
+            Waits { count: 0, .. } => write!(f, "no flow waited"),
             Waits { count, p50, p99, max } => {
                 write!(f, "p50 {p50:.3} s, p99 {p99:.3} s, max {max:.3} s over {count} flows")
             }
@@ -99,7 +99,7 @@ impl fmt::Display for Report {
         faults.truncate(FAULTS_SHOWN);
         faults.sort_by(|x, y| x.at_s.total_cmp(&y.at_s));
         for fault in faults {
-            writeln!(f, "  at {:.1} s {}: outage of {}", fault.at_s, fault.what, fault.outage)?;
+            writeln!(f, "  at {:.1} s {}: {}", fault.at_s, fault.what, fault.outage)?;
         }
         writeln!(f)?;
         for promise in &self.promises {

@@ -57,7 +57,7 @@ pub fn promises(report: &Report, findings: Findings) -> Vec<Promise> {
     if !at_rest {
         locality += "; promised only after 120 s without a change";
     }
-    let repair_tested = !outage.faults.is_empty() || report.unrouted_pairs.is_some();
+    let repair_tested = outage.all.count + report.rejoin_s.count > 0 || report.unrouted_pairs.is_some();
     vec![
         promise("loop_freedom", findings.loops, packets > 0 || report.table_loops.is_some(), loops),
         promise("bounded_flapping", findings.flaps, findings.steady_periods > 0, flaps),

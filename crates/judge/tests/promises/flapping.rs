@@ -26,6 +26,7 @@ fn a_flap_is_seen_on_the_wire_and_counted_once_for_all_flows() {
     let report = on_the_wire(100 * MS, |_, at| (20 * S..50 * S).contains(&at));
     assert_breaks_only(&report, "bounded_flapping");
     assert_eq!((report.wire_flaps, report.flaps), (1, Some(0)));
+    assert_eq!(on_the_wire(100 * MS, |_, at| at > 150 * S).last_minute.moves, 1);
     assert_keeps(&on_the_wire(100 * MS, |_, at| (20 * S..80 * S).contains(&at)), "bounded_flapping");
 }
 

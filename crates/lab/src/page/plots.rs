@@ -64,7 +64,7 @@ const ROWS: [Row; 6] = [
         lines: |series| vec![line(&series.loss, 100.0)],
     },
     Row {
-        title: "Route changes a second",
+        title: "Route changes a second (Neap: all; others: as packets show)",
         least_top: 5.0,
         per_tunnel: false,
         lines: |series| vec![line(&series.route_changes, 1.0)],
