@@ -8,6 +8,7 @@ use std::process::ExitCode;
 use std::sync::Mutex;
 
 use anyhow::Result;
+use neap_sim::Options;
 use neap_sim::search::{self, Trial};
 
 use crate::sim::{Tracing, simulate};
@@ -91,7 +92,7 @@ pub fn search(args: Args) -> Result<ExitCode> {
         if let Some(path) = &args.save {
             write_file(path, &file.to_json())?;
         }
-        let report = simulate(&file.resolve()?, None, &args.tracing)?;
+        let report = simulate(&file.resolve()?, Options::default(), &args.tracing)?;
         _ = writeln!(io::stdout(), "{}\n{report}", file.about);
         return Ok(ExitCode::from(report.exit_code()));
     }

@@ -9,7 +9,7 @@ use std::time::Instant;
 use anyhow::{Context, Result};
 use neap_judge::Report;
 use neap_scenario::{Scenario, to_seconds};
-use neap_sim::{Options, Trace};
+use neap_sim::{LAWS, Options, Trace};
 
 use crate::trial::{Common, Progress, refuse_to_overwrite};
 
@@ -21,7 +21,7 @@ pub struct Args {
     #[arg(long, value_name = "N")]
     seed: Option<u64>,
     /// The rule by which routes react to congestion
-    #[arg(long, value_name = "NAME", default_value = "neap", value_parser = ["neap"])]
+    #[arg(long, value_name = "NAME", default_value = LAWS[0].0, value_parser = LAWS.map(|law| law.0))]
     law: String,
     #[command(flatten)]
     tracing: Tracing,
@@ -42,12 +42,14 @@ pub fn sim(args: &Args) -> Result<ExitCode> {
     if let Some(trace) = &args.tracing.trace {
         refuse_to_overwrite(&args.common.scenario, trace)?;
     }
-    args.common.conclude(&simulate(&scenario, args.seed, &args.tracing)?)
+    let law = LAWS.iter().position(|law| law.0 == args.law).expect("the parser takes only these");
+    let options = Options { seed: args.seed, law, ..Options::default() };
+    args.common.conclude(&simulate(&scenario, options, &args.tracing)?)
 }
 
 /// Runs the simulator with progress and its speed on standard error. The report holds no wall-clock time, so
 /// that it is the same in every run.
-pub fn simulate(scenario: &Scenario, seed: Option<u64>, tracing: &Tracing) -> Result<Report> {
+pub fn simulate(scenario: &Scenario, options: Options, tracing: &Tracing) -> Result<Report> {
     let find = |name: &String| {
         let found = scenario.nodes.iter().position(|node| node.name == *name);
         found.with_context(|| {
@@ -59,8 +61,7 @@ pub fn simulate(scenario: &Scenario, seed: Option<u64>, tracing: &Tracing) -> Re
         File::create(path).with_context(|| format!("--trace {}: cannot be written", path.display()))
     };
     let mut log = tracing.trace.as_ref().map(create).transpose()?.map(BufWriter::new);
-    let options =
-        Options { seed, trace: log.as_mut().map(|log| Trace::new(log, watched)), ..Options::default() };
+    let options = Options { trace: log.as_mut().map(|log| Trace::new(log, watched)), ..options };
 
     let (mut progress, began, mut to_time_zero) = (Progress::start(), Instant::now(), None);
     let duration_s = to_seconds(scenario.duration);

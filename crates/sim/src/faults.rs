@@ -89,7 +89,8 @@ impl World<'_, '_> {
             name: name[..name.floor_char_boundary(neap_core::MAX_NAME)].to_owned(),
             prefixes: vec![std::net::IpAddr::from(address).into()],
         };
-        let mut router = Box::new(Router::new(node_id(at), record, self.start_rng.random(), local));
+        let mut router =
+            Box::new(Router::with_law(node_id(at), record, self.start_rng.random(), local, self.law));
         if let Some(prepare) = self.prepare {
             prepare(&mut router);
         }

@@ -12,6 +12,7 @@ mod faults;
 mod fluid;
 mod gate;
 mod host;
+mod laws;
 mod node;
 pub mod search;
 mod tables;
@@ -24,6 +25,7 @@ use neap_core::{NodeId, Router};
 use neap_judge::Report;
 use neap_scenario::{Nanos, NodeIx, Scenario};
 
+pub use laws::LAWS;
 pub use trace::Trace;
 
 /// The size of every data packet on a tunnel, all headers included.
@@ -36,6 +38,8 @@ const MAX_HOPS: usize = 64;
 pub struct Options<'a> {
     /// Replaces the scenario's seed.
     pub seed: Option<u64>,
+    /// An index into [`LAWS`].
+    pub law: usize,
     pub trace: Option<Trace<'a>>,
     /// Called on every router before it runs.
     pub prepare: Option<&'a dyn Fn(&mut Router)>,

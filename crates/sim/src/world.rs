@@ -1,6 +1,6 @@
 //! The whole simulated network, and the loop that drives it from the first start to the report.
 
-use neap_core::{Counters, LinkId, Router};
+use neap_core::{Counters, Law, LinkId, Router};
 use neap_judge::{Judge, Mode, Report, Sample, Setup, TunnelSample};
 use neap_scenario::{DirIx, FlowIx, FlowKind, MILLISECOND, Nanos, Network, NodeIx, SECOND, Scenario};
 use rand::{RngExt, SeedableRng};
@@ -17,7 +17,7 @@ use crate::node::{Arriving, Inbound, Link, Node};
 use crate::tables::Tables;
 use crate::tracer::{self, Tracers};
 use crate::wire::Wire;
-use crate::{Options, PACKET_BYTES, Progress, Trace, node_id};
+use crate::{LAWS, Options, PACKET_BYTES, Progress, Trace, node_id};
 
 /// How often flows follow the queues, and tracers are sent.
 pub const TICK: Nanos = 10 * MILLISECOND;
@@ -51,6 +51,7 @@ pub struct World<'a, 'o> {
     pub start_rng: ChaCha8Rng,
     pub wire_rng: ChaCha8Rng,
     pub tracer_rng: ChaCha8Rng,
+    pub law: Law,
     pub prepare: Option<&'o dyn Fn(&mut Router)>,
     pub trace: Option<Trace<'o>>,
     pub totals: Totals,
@@ -124,7 +125,7 @@ impl<'a, 'o> World<'a, 'o> {
             nodes.push(Node::new(spec.links.iter().map(link).collect(), clock));
             agenda.add(rng.random_range(0..BOOT_SPREAD), Task::Boot(at as u32));
         }
-        let subject = "neap".into();
+        let (subject, law) = (LAWS[options.law].0.into(), LAWS[options.law].1);
         let setup = Setup { mode: Mode::Sim, subject, seed, packet_bytes: PACKET_BYTES, sees_tables: true };
         Self {
             scenario,
@@ -143,6 +144,7 @@ impl<'a, 'o> World<'a, 'o> {
             start_rng: ChaCha8Rng::from_rng(&mut rng),
             wire_rng: ChaCha8Rng::from_rng(&mut rng),
             tracer_rng: ChaCha8Rng::from_rng(&mut rng),
+            law,
             prepare: options.prepare,
             trace: options.trace,
             totals: Totals::default(),
