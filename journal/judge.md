@@ -1,0 +1,43 @@
+# One judge, and what it takes on trust
+
+## The best path, at every moment
+
+Excess delay needs each flow's best path in the empty network at the time of each sample. Under churn that network
+changes several times a second.
+
+| Way | 900 nodes, 7,000 tunnels, 40,000 flows, 586 events, 24 million samples |
+|---|---|
+| A fresh Dijkstra per destination after each event | 58 s of CPU (one run, 9.6 s on 8 threads) |
+| Repairing each destination's distances (chosen) | 1.8, 2.2 and 2.3 s on one thread, all other judging included |
+
+Both were measured with `cargo run --release --example throughput` on a busy 32-core machine. That run lasts 150 s, so the
+first alone would keep one core from simulating it at four times real time. With 5,000 nodes, 40,000 tunnels and 48 million
+samples the judge takes 15 s of CPU, or 3.2 s on that machine's cores. Distances are 32 bits of 100 ns, so 5,000 trees
+fill 100 MB. A test compares the repaired distances with a fresh search, at each event and at random jumps in time.
+
+## Darkness from real packets
+
+"Until the flow has a working path for good" is exact in the simulator. With real packets it has traps. These were
+reasoned out, and each has a test; the thresholds were not tuned on measurements.
+
+- Taking any lost packet as darkness would turn a full queue into a broken Repair. The shaper knows why it dropped a
+  packet, so its own queue and random drops are left out. A daemon's own drops cannot be told apart from a missing
+  route, so far from an event it takes three in a row, over 100 ms. A daemon that paces and drops heavily could still pass for dark.
+- A packet sent just before a fault is lost to it. By sending time alone it would be blamed on the previous fault, and
+  make that outage 20 s long. So blame reaches to the end of the packet's flight.
+- A paused node delivers what it holds when it resumes, which by sending time would hide the pause. Such packets count as dark.
+- Flows whose own end restarted are not hit, and would distort the outage percentiles. They have a figure of their own,
+  `rejoin_s`, under the same 10 s limit.
+
+"For good" is strict. In one 70 s herd under tuned babeld, packets were still being lost outside the queues long after
+the cut, and the outage came to 37.8 s, although most packets were arriving again within 2 s.
+
+## Flaps on the wire
+
+One change moves many flows, and each shows it at another time. Counting per flow would make one change a flap.
+Each sighting is therefore an interval, and only changes that cannot be the same one are counted. Disjoint intervals
+alone would miss a single packet on another path, since its two intervals share that packet. So successive changes
+of one flow also count, when none of its packets could have overtaken another.
+
+At first only changes in steady periods were kept. A real run then showed no moves for babeld across a cut, and an
+empty plot. All are kept now, and only flaps look at steadiness.
