@@ -182,6 +182,15 @@ impl<'a> Fleet<'a> {
     }
 }
 
+/// The sandbox would kill the daemons too, but only after they had reacted to each tunnel being closed.
+impl Drop for Fleet<'_> {
+    fn drop(&mut self) {
+        for member in &self.members {
+            _ = member.signal(Signal::SIGKILL);
+        }
+    }
+}
+
 impl Member {
     fn adopt(&mut self, process: Child, now: Nanos) {
         self.process = Some(process);

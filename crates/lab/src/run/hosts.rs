@@ -108,6 +108,9 @@ impl Host {
 
             let raw = Type::from(libc::SOCK_RAW).nonblocking();
             let sender = Socket::new(Domain::IPV6, raw, Some(Protocol::from(libc::IPPROTO_RAW)))?;
+            // With a source, the kernel need not search the interfaces for one on every send.
+            sender.set_freebind_v6(true)?;
+            sender.bind(&SocketAddrV6::new(ipv6(node), 0, 0, 0).into())?;
             let receiver = Socket::new(Domain::IPV6, Type::DGRAM.nonblocking(), None)?;
             receiver.set_only_v6(true)?;
             receiver.set_recv_buffer_size(4 << 20)?;

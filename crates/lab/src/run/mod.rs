@@ -35,12 +35,15 @@ use std::sync::atomic::{AtomicBool, AtomicUsize};
 use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
-use anyhow::{Context, Result};
+use anyhow::{Context, Result, ensure};
 use clap::ValueEnum;
 use neap_scenario::{FlowKind, Scenario};
 
 use crate::trial::{Common, number_within};
 use sys::sandbox::{self, Side};
+
+/// More probes than this have no chance of being carried, even over one hop, and are refused at once.
+const MOST_PPS_PER_CORE: f64 = 100_000.0;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -113,6 +116,15 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         tell("clock_drift_ppm has no effect: real daemons on one machine share the rate of its clock");
     }
     let cores = thread::available_parallelism()?.get();
+    let packet_bytes = args.packet_bytes.unwrap_or_else(|| traffic::default_packet_bytes(&scenario)) & !1;
+    let (pps, most_pps) = (traffic::peak_pps(&scenario, packet_bytes), MOST_PPS_PER_CORE * cores as f64);
+    ensure!(
+        pps <= most_pps,
+        "{}: the flows send {pps:.0} packets/s, and {cores} cores cannot carry over {most_pps:.0}; \
+         use a --scale well under {:.2e}",
+        args.common.scenario.display(),
+        args.scale * most_pps / pps
+    );
     let bulk_flows = scenario.flows.iter().filter(|flow| flow.kind == FlowKind::Bulk).count();
     // Each thread holds a few files for a moment.
     sandbox::allow_open_files(
@@ -126,7 +138,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         hosts::publish_names(&scenario)?;
     }
     let lab = Lab {
-        packet_bytes: args.packet_bytes.unwrap_or_else(|| traffic::default_packet_bytes(&scenario)) & !1,
+        packet_bytes,
         cores,
         clock: clock::Clock::new(),
         hosts: hosts::Hosts::build(&scenario)?,

@@ -1,15 +1,12 @@
 //! Runs `neap` on a node, and reads its tables and its log of changes.
 
 use std::fs;
-use std::io::{BufRead, BufReader, Write};
-use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
-use anyhow::{Context, Result, bail};
+use anyhow::{Context, Result, bail, ensure};
+use neap::control::{self, Request, Route, Status};
 use neap_judge::{Judge, NextHops};
 use neap_scenario::NodeIx;
-use serde::Deserialize;
 
 use super::daemon::{Daemon, Insight, NodeFiles};
 use super::{Lab, hosts};
@@ -20,35 +17,14 @@ pub struct Neap {
 
 impl Neap {
     pub fn beside_the_lab() -> Result<Self> {
-        Ok(Self { program: std::env::current_exe()?.with_file_name("neap") })
+        let program = std::env::current_exe()?.with_file_name("neap");
+        ensure!(program.exists(), "{} is missing: build or install neap beside neap-lab", program.display());
+        Ok(Self { program })
     }
 }
 
-fn ask<T: serde::de::DeserializeOwned>(node: NodeIx, command: &str) -> Result<T> {
-    let mut socket = UnixStream::connect(NodeFiles::new(node, 0).socket)?;
-    socket.set_read_timeout(Some(Duration::from_secs(5)))?;
-    socket.write_all(format!("{{\"command\":\"{command}\"}}\n").as_bytes())?;
-    let mut line = String::new();
-    BufReader::new(socket).read_line(&mut line)?;
-    Ok(serde_json::from_str(&line)?)
-}
-
-#[derive(Deserialize)]
-struct Status {
-    reachable: usize,
-    transit: bool,
-}
-
-#[derive(Deserialize)]
-struct Route {
-    id: u16,
-    next_hops: Vec<Hop>,
-}
-
-#[derive(Deserialize)]
-struct Hop {
-    neighbour_id: u16,
-    buckets: Vec<u8>,
+fn ask<T: serde::de::DeserializeOwned>(node: NodeIx, request: Request) -> Result<T> {
+    Ok(control::ask(NodeFiles::new(node, 0).socket.as_ref(), &request, control::DEFAULT_TIMEOUT)?)
 }
 
 impl Daemon for Neap {
@@ -76,7 +52,7 @@ impl Daemon for Neap {
     }
 
     fn reachable(&self, _: &Lab, node: NodeIx) -> Result<usize> {
-        let status: Status = ask(node, "status")?;
+        let status: Status = ask(node, Request::Status)?;
         Ok(if status.transit { status.reachable } else { 0 })
     }
 
@@ -88,7 +64,7 @@ impl Daemon for Neap {
 impl Insight for Neap {
     fn table(&self, lab: &Lab, node: NodeIx) -> Result<Vec<NextHops>> {
         let mut table = vec![NextHops::new(); lab.scenario.nodes.len()];
-        for route in ask::<Vec<Route>>(node, "routes")? {
+        for route in ask::<Vec<Route>>(node, Request::Routes)? {
             for hop in route.next_hops {
                 let buckets = hop.buckets.iter().fold(0, |mask, &bucket| mask | 1 << bucket);
                 table[node_with_id(lab, route.id)?].push((node_with_id(lab, hop.neighbour_id)?, buckets));

@@ -113,8 +113,7 @@ pub fn play(
 /// cores at most.
 fn thread_counts(lab: &Lab) -> (usize, usize) {
     let scenario = &lab.scenario;
-    let probes: f64 =
-        scenario.flows.iter().map(|flow| 1e9 / traffic::gap(flow, lab.packet_bytes) as f64).sum();
+    let probes = traffic::peak_pps(scenario, lab.packet_bytes);
     let probes = probes + if scenario.events.is_empty() { 0.0 } else { lab.watch.alert_pps() };
     let bulk = scenario.flows.iter().filter(|flow| flow.kind == FlowKind::Bulk);
     let segments: f64 = bulk.map(|flow| flow.rate_bps / 8.0 / 1000.0).sum();

@@ -51,6 +51,17 @@ pub fn gap(flow: &Flow, packet_bytes: u16) -> Nanos {
     }
 }
 
+/// The regular probes that the flows send in a second, at the busiest time.
+pub fn peak_pps(scenario: &Scenario, packet_bytes: u16) -> f64 {
+    let mut steps = Vec::new();
+    for flow in scenario.flows.iter().filter(|flow| flow.start < scenario.duration) {
+        let pps = 1e9 / gap(flow, packet_bytes) as f64;
+        steps.extend([(flow.start, pps), (flow.stop, -pps)]);
+    }
+    steps.sort_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
+    steps.iter().fold((0.0, 0.0), |(now, peak), step| (now + step.1, f64::max(peak, now + step.1))).1
+}
+
 /// Sends a probe with the ports of `flow`.
 pub fn send(lab: &Lab, flow: FlowIx, marker: Marker, scratch: &mut Vec<u8>) {
     let Flow { from, to, .. } = lab.scenario.flows[flow];
