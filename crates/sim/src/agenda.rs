@@ -5,27 +5,22 @@ use std::collections::BinaryHeap;
 
 use neap_scenario::Nanos;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub enum Task {
-    /// A node's first start.
-    Boot(u32),
-    /// A node's deadline, unless that has moved since.
-    Timer(u32),
-    /// A control packet that cannot wait has reached a node.
-    Packet(u32),
-    /// A tracer reaches its next node.
-    Tracer(u32),
-}
+pub struct Agenda<Task>(BinaryHeap<Reverse<(Nanos, Task)>>);
 
-#[derive(Default)]
-pub struct Agenda(BinaryHeap<Reverse<(Nanos, Task)>>);
+impl<Task: Ord> Agenda<Task> {
+    pub fn new() -> Self {
+        Self(BinaryHeap::new())
+    }
 
-impl Agenda {
     pub fn add(&mut self, at: Nanos, task: Task) {
         self.0.push(Reverse((at, task)));
     }
 
+    pub fn first_due(&self) -> Nanos {
+        self.0.peek().map_or(Nanos::MAX, |first| first.0.0)
+    }
+
     pub fn next_before(&mut self, limit: Nanos) -> Option<(Nanos, Task)> {
-        if self.0.peek()?.0.0 < limit { self.0.pop().map(|due| due.0) } else { None }
+        if self.first_due() < limit { self.0.pop().map(|due| due.0) } else { None }
     }
 }

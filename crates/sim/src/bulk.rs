@@ -7,8 +7,8 @@
 use neap_scenario::{DirIx, FlowIx, FlowKind, MILLISECOND, Nanos, Scenario};
 use rustc_hash::FxHashMap;
 
+use crate::fleet::Fleet;
 use crate::fluid::Fluid;
-use crate::wire::Wire;
 
 pub const STEP: Nanos = 100 * MILLISECOND;
 /// The rate of a flow that has just started, or is dark: ten segments in a step.
@@ -32,7 +32,7 @@ impl Bulk {
         Self((0..scenario.flows.len()).filter(|&flow| scenario.flows[flow].kind == FlowKind::Bulk).collect())
     }
 
-    pub fn step(&self, now: Nanos, scenario: &Scenario, fluid: &mut Fluid, wires: &[Wire]) {
+    pub fn step(&self, now: Nanos, scenario: &Scenario, fluid: &mut Fluid, fleet: &Fleet) {
         let mut loads = FxHashMap::<DirIx, BulkLoad>::default();
         for flow in self.0.iter().map(|&flow| &fluid.flows[flow]) {
             for (dir, hop) in flow.dirs().zip(&flow.hops) {
@@ -42,7 +42,7 @@ impl Bulk {
             }
         }
         let fair_bps = |dir: DirIx| {
-            let (pipe, load) = (wires[dir].pipe(), &loads[&dir]);
+            let (pipe, load) = (fleet.wire(dir).pipe(), &loads[&dir]);
             let aim = if pipe.queue_delay(now) < pipe.params().buffer { FILLING } else { FULL };
             let others_bps = pipe.fluid_bps() - load.total_bps;
             let room_bps =

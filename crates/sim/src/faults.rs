@@ -1,12 +1,8 @@
 //! The scenario's events: what happens to tunnels and to processes.
 
-use neap_core::{Rate, Record, Router};
-use neap_judge::Fate;
+use neap_core::LinkId;
 use neap_scenario::{Action, DirIx, Disk, NodeIx, Pipe};
-use rand::RngExt;
 
-use crate::gate::Gate;
-use crate::node_id;
 use crate::world::World;
 
 impl World<'_, '_> {
@@ -29,32 +25,17 @@ impl World<'_, '_> {
                     self.edit_wire(dir, |pipe| pipe.set_params(now, params));
                 }
             }
-            Action::Kill { node } => self.end_process(node),
+            Action::Kill { node } => self.kill(node),
             Action::Stop { node: at } => {
-                let node = &mut self.nodes[at];
+                let node = &mut self.fleet[at];
                 if let Some(router) = &mut node.router {
                     router.leave(node.clock.read(now));
                     node.leaving = true;
-                    self.run_node(at);
                 }
+                self.with_node(at, |group, index, around| group.run_node(now, index, around));
             }
-            Action::Start { node: at, disk, clock_offset_s } => {
-                // A process that is still leaving makes way for the new one.
-                self.end_process(at);
-                self.settle_flows();
-                self.judge.node_started(at, self.time());
-                let node = &self.nodes[at];
-                let capacities = match disk {
-                    Disk::Kept => node.disk.clone(),
-                    Disk::Old => node.disk_at_zero.clone(),
-                    Disk::Empty => Vec::new(),
-                };
-                self.start_process(at, &capacities, clock_offset_s);
-            }
-            Action::Pause { node } => {
-                self.nodes[node].paused = true;
-                self.links_changed(node);
-            }
+            Action::Start { node, disk, clock_offset_s } => self.restart(node, disk, clock_offset_s),
+            Action::Pause { node } => self.pause(node),
             Action::Resume { node } => self.resume(node),
         }
     }
@@ -77,69 +58,57 @@ impl World<'_, '_> {
         }
     }
 
-    pub fn start_process(&mut self, at: NodeIx, capacities: &[Option<Rate>], clock_offset_s: f64) {
-        let node = &mut self.nodes[at];
-        node.discard_until(self.now);
-        node.clock = node.true_clock.offset(clock_offset_s);
-        let local = node.clock.read(self.now);
-
-        let name = &self.scenario.nodes[at].name;
-        let address = std::net::Ipv6Addr::new(0xfd00, 0x7e, 0, 0, 0, 0, 0, node_id(at).0);
-        let record = Record {
-            name: name[..name.floor_char_boundary(neap_core::MAX_NAME)].to_owned(),
-            prefixes: vec![std::net::IpAddr::from(address).into()],
-        };
-        let mut router =
-            Box::new(Router::with_law(node_id(at), record, self.start_rng.random(), local, self.law));
-        if let Some(prepare) = self.prepare {
-            prepare(&mut router);
-        }
-        for (index, (link, counts)) in node.links.iter_mut().zip(&mut node.counts).enumerate() {
-            let id = router.add_link(local, capacities.get(index).copied().flatten());
-            assert_eq!(id.index(), index, "links are numbered from zero");
-            link.heard_life = 0;
-            counts.sent = Default::default();
-            counts.received.reset();
-        }
-        node.router = Some(router);
-        node.life += 1;
-        node.gate = Some(Gate::new(local, node.links.len()));
-        self.fluid.forget_counts(at);
-        self.fluid.node_changed(self.scenario, at);
-        self.run_node(at);
+    fn kill(&mut self, at: NodeIx) {
+        let now = self.now;
+        self.with_node(at, |group, index, _| group.end_process(now, index));
     }
 
-    pub fn end_process(&mut self, at: NodeIx) {
-        let node = &mut self.nodes[at];
-        let capacities = node.learned_capacities(self.now);
-        let Some(router) = node.router.take() else { return };
-        self.totals.add(router.counters());
-        (node.disk, node.table_version, node.paused, node.leaving) = (capacities, None, false, false);
-        for slot in std::mem::take(&mut node.held_tracers) {
-            self.end_tracer(slot, Fate::Lost);
+    fn restart(&mut self, at: NodeIx, disk: Disk, clock_offset_s: f64) {
+        // A process that is still leaving makes way for the new one.
+        self.kill(at);
+        self.judge.node_started(at, self.time());
+        self.fluid.forget_counts(at);
+        for dir in self.scenario.nodes[at].links.iter().flat_map(|&(_, dir)| [dir, dir ^ 1]) {
+            let (sender, link) = self.fleet.sender(dir);
+            sender.links[link].restarted = true;
         }
-        for dest in 0..self.nodes.len() {
-            self.tables.set_route(at, dest, None);
-        }
+        let capacities = match disk {
+            Disk::Kept => self.fleet[at].disk.clone(),
+            Disk::Old => self.fleet[at].disk_at_zero.clone(),
+            Disk::Empty => Vec::new(),
+        };
+        let now = self.now;
+        self.with_node(at, |group, index, around| {
+            group.start_process(now, index, &capacities, clock_offset_s, around);
+        });
+    }
+
+    fn pause(&mut self, at: NodeIx) {
+        let node = &mut self.fleet[at];
+        let links = (0..node.links.len() as u16).map(LinkId);
+        node.ports_before_pause =
+            self.tables.table(at).map(|table| links.map(|link| table.port(link)).collect());
+        node.paused = true;
+        self.tables.set_paused(at, true);
         self.links_changed(at);
     }
 
     fn resume(&mut self, at: NodeIx) {
-        let node = &mut self.nodes[at];
-        node.paused = false;
-        node.links.iter_mut().for_each(|link| link.waiting = 0);
+        self.fleet[at].paused = false;
+        self.fleet[at].empty_sockets();
+        self.tables.set_paused(at, false);
         // The worst order: the forwarding threads empty their sockets before the router notices the pause.
-        for slot in std::mem::take(&mut node.held_tracers) {
-            self.move_tracer(slot);
-        }
+        self.release_tracers(at, Self::move_tracer);
         self.links_changed(at);
-        self.run_node(at);
+        let now = self.now;
+        self.with_node(at, |group, index, around| group.run_node(now, index, around));
     }
 
     fn edit_wire(&mut self, dir: DirIx, edit: impl FnOnce(&mut Pipe)) {
-        let last = self.wires[dir].break_ramp(self.now);
-        self.post_data(dir, last);
-        self.wires[dir].edit(self.now, edit);
-        self.fluid.wire_changed(self.now, dir, &self.wires[dir]);
+        let wire = self.fleet.wire_mut(dir);
+        let last = wire.break_ramp(self.now);
+        wire.edit(self.now, edit);
+        self.fluid.wire_changed(self.now, dir, wire);
+        self.post_ramp(dir, last);
     }
 }

@@ -10,7 +10,7 @@ use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use crate::counts::Ramp;
-use crate::node::Node;
+use crate::tables::Tables;
 use crate::wire::{Shares, Wire};
 use crate::{MAX_HOPS, node_id};
 
@@ -195,36 +195,30 @@ impl Fluid {
     }
 
     /// Follows the tables from the flow's source. Returns whether its path changed.
-    pub fn route(
-        &mut self,
-        now: Nanos,
-        index: FlowIx,
-        source: NodeIx,
-        nodes: &[Node],
-        wires: &[Wire],
-    ) -> bool {
+    pub fn route(&mut self, now: Nanos, index: FlowIx, scenario: &Scenario, tables: &Tables) -> bool {
         let Flow { bucket, dest, running, .. } = self.flows[index];
-        let (mut at, mut length, mut changed, mut lit) = (source as u32, 0, false, false);
-        while running && nodes[at as usize].is_running() {
-            let node = &nodes[at as usize];
+        let (mut at, mut length, mut changed, mut lit) = (scenario.flows[index].from, 0, false, false);
+        while let Some(table) = tables.forwarding(at).filter(|_| running) {
             let trail = self.flows[index].hops[..length].iter().map(|hop| node_id(hop.node as NodeIx));
-            let link = match node.table().map(|table| table.forward(node_id(dest as NodeIx), bucket, trail)) {
-                Some(Verdict::Deliver) => {
+            let next = match table.forward(node_id(dest as NodeIx), bucket, trail) {
+                Verdict::Deliver => {
                     lit = true;
                     break;
                 }
-                Some(Verdict::Send { link, .. }) if length < MAX_HOPS => Some(node.links[link.index()]),
+                Verdict::Send { link, .. } if length < MAX_HOPS => {
+                    Some(scenario.nodes[at].links[link.index()])
+                }
                 _ => None,
             };
-            let dir = link.map(|link| link.dir);
+            let dir = next.map(|(_, dir)| dir as u32);
             if self.flows[index].hops.get(length).is_none_or(|hop| hop.dir != dir) {
                 self.truncate(now, index, length);
-                self.extend(index, at, dir);
+                self.extend(index, at as u32, dir);
                 changed = true;
             }
             length += 1;
-            match link {
-                Some(link) if wires[link.dir as usize].carries_data() => at = link.far_node,
+            match next {
+                Some((far, dir)) if self.loads[dir].shares.kept > 0.0 => at = far,
                 _ => break,
             }
         }

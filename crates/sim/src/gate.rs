@@ -2,7 +2,7 @@
 //!
 //! It may once every neighbour with which it has an epoch has delivered a whole table, made after hearing from
 //! this life of the node. It must wait a second for neighbours that have not answered, and need not wait more
-//! than three in all.
+//! than three in all. The same holds for a node that has lost all its epochs in a pause.
 
 use neap_core::{Span, Time};
 

@@ -1,208 +1,308 @@
 //! What the daemon does around its router: hand over packets, run it, publish its table, send what it says.
+//!
+//! A [`Group`] does this for some nodes, and touches nothing else. What the rest of the simulator must know, it
+//! leaves in [`Note`]s.
 
-use neap_core::{Arrival, DownReason, Event, LinkId, announced, can_wait};
-use neap_scenario::{DirIx, Nanos, NodeIx};
+use std::net::{IpAddr, Ipv6Addr};
 
-use crate::agenda::Task;
+use neap_core::{
+    Arrival, DownReason, Event, Law, LinkId, MAX_NAME, Rate, Record, Router, Table, announced, can_wait,
+};
+use neap_scenario::{DirIx, Nanos, NodeIx, Scenario};
+use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
+
+use crate::agenda::Agenda;
 use crate::counts::Readings;
-use crate::node::{Arriving, Control, Inbound};
+use crate::fluid::Fluid;
+use crate::gate::Gate;
+use crate::node::{Arriving, Control, Inbound, Node};
+use crate::totals::Totals;
+use crate::trace::Interests;
 use crate::wire::HEADER_BYTES;
-use crate::world::World;
-use crate::{node_id, node_ix};
+use crate::{Prepare, node_id, node_ix};
 
 /// How long a sleeping process takes to wake. Packets that arrive meanwhile are handled in one batch.
-pub const WAKE_LATENCY: Nanos = 50_000;
+const WAKE_LATENCY: Nanos = 50_000;
 
-impl World<'_, '_> {
-    /// One turn of a running node's loop.
-    pub fn run_node(&mut self, at: NodeIx) {
-        self.receive_and_advance(at);
-        self.publish(at);
-        self.transmit(at);
-        // Sending may end an epoch, as a goodbye does.
-        self.publish(at);
+/// What holds still while groups run.
+pub struct Surroundings<'a> {
+    pub scenario: &'a Scenario,
+    pub law: Law,
+    pub prepare: Option<Prepare<'a>>,
+    pub fluid: &'a Fluid,
+    pub tracing: Option<Interests<'a>>,
+}
 
-        let node = &mut self.nodes[at];
-        let Some(router) = &node.router else { return };
-        if node.leaving && router.has_left() {
-            self.end_process(at);
-        } else {
-            let due = node.clock.when(router.deadline()).max(self.now + WAKE_LATENCY);
-            if std::mem::replace(&mut node.timer, due) != due {
-                self.agenda.add(due, Task::Timer(at as u32));
-            }
+/// Something that a node did.
+pub enum Note {
+    /// A new table, or none for a process that has ended, with the destinations whose routes it says changed.
+    Published {
+        node: NodeIx,
+        table: Option<Table>,
+        dests: Vec<NodeIx>,
+    },
+    DeclaredDead(DirIx),
+    AnnouncedEarly(NodeIx),
+    /// A control packet from or to a restarted node was sent, and will arrive.
+    Control {
+        dir: DirIx,
+        arrives: Nanos,
+    },
+    Trace(String),
+}
+
+#[derive(Clone, Copy, Default)]
+pub struct Place {
+    pub group: u16,
+    pub index: u16,
+}
+
+/// A control packet on its way to a node.
+pub struct Letter {
+    pub to: Place,
+    can_wait: bool,
+    inbound: Inbound,
+}
+
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
+enum Wake {
+    FirstStart,
+    /// The router's deadline, unless that has moved since.
+    Timer,
+    /// A control packet that cannot wait has arrived.
+    Packet,
+}
+
+/// Aligned so that two threads never write to one cache line.
+#[repr(align(128))]
+pub struct Group {
+    number: u16,
+    pub nodes: Vec<Node>,
+    agenda: Agenda<(u16, Wake)>,
+    rng: ChaCha8Rng,
+    datagram: Vec<u8>,
+    incoming: Vec<Letter>,
+    pub outgoing: Vec<Letter>,
+    pub notes: Vec<(Nanos, Note)>,
+    pub totals: Totals,
+    /// Sent since someone last took the number.
+    pub control_bytes: u64,
+}
+
+impl Group {
+    pub fn new(number: u16, rng: ChaCha8Rng) -> Self {
+        Self {
+            number,
+            nodes: Vec::new(),
+            agenda: Agenda::new(),
+            rng,
+            datagram: Vec::new(),
+            incoming: Vec::new(),
+            outgoing: Vec::new(),
+            notes: Vec::new(),
+            totals: Totals::default(),
+            control_bytes: 0,
         }
-        self.settle_flows();
     }
 
-    fn receive_and_advance(&mut self, at: NodeIx) {
-        let node = &mut self.nodes[at];
-        let local = node.clock.read(self.now);
-        node.last_run = self.now;
-        self.totals.wakes += 1;
-        while let Some((arrived, link, control)) = node.next_control(self.now) {
-            node.links[link.index()].heard_life = control.sender_life;
-            if let Some(gate) = &mut node.gate
-                && control.receiver_life == node.life
-                && announced(&control.bytes).end_of_table
-            {
-                gate.table_arrived(link.index());
-            }
-            let data = node.counts[link.index()].received.behind(control.data_ahead);
-            if let Some(router) = &mut node.router {
-                router.receive(local, link, Arrival { at: node.clock.read(arrived), data }, &control.bytes);
+    pub fn add_node(&mut self, node: Node, starts: Nanos) {
+        self.agenda.add(starts, (self.nodes.len() as u16, Wake::FirstStart));
+        self.nodes.push(node);
+    }
+
+    /// Takes a packet from another group. Filing it is left to this group's own thread.
+    pub fn accept(&mut self, letter: Letter) {
+        self.incoming.push(letter);
+    }
+
+    pub fn first_due(&self) -> Nanos {
+        self.incoming.iter().map(|letter| letter.inbound.at).fold(self.agenda.first_due(), Nanos::min)
+    }
+
+    pub fn run_until(&mut self, limit: Nanos, around: &Surroundings) {
+        self.file_incoming();
+        while let Some((now, (index, wake))) = self.agenda.next_before(limit) {
+            let node = &self.nodes[usize::from(index)];
+            match wake {
+                Wake::FirstStart => self.start_process(now, index, &[], 0.0, around),
+                Wake::Timer if node.timer != now => {}
+                Wake::Packet if node.last_run >= now - WAKE_LATENCY => {}
+                _ => self.run_node(now, index, around),
             }
         }
+    }
+
+    pub fn file_incoming(&mut self) {
+        let mut letters = std::mem::take(&mut self.incoming);
+        letters.drain(..).for_each(|letter| self.file(letter));
+        self.incoming = letters;
+    }
+
+    fn file(&mut self, Letter { to, can_wait, inbound }: Letter) {
+        if !can_wait {
+            self.agenda.add(inbound.at + WAKE_LATENCY, (to.index, Wake::Packet));
+        }
+        self.nodes[usize::from(to.index)].post(inbound);
+    }
+
+    pub fn start_process(
+        &mut self,
+        now: Nanos,
+        index: u16,
+        capacities: &[Option<Rate>],
+        clock_offset_s: f64,
+        around: &Surroundings,
+    ) {
+        let node = &mut self.nodes[usize::from(index)];
+        node.discard_until(now);
+        node.clock = node.true_clock.offset(clock_offset_s);
+        let (id, name, local) =
+            (node_id(node.at), &around.scenario.nodes[node.at].name, node.clock.read(now));
+        let record = Record {
+            name: name[..name.floor_char_boundary(MAX_NAME)].to_owned(),
+            prefixes: vec![IpAddr::from(Ipv6Addr::new(0xfd00, 0x7e, 0, 0, 0, 0, 0, id.0)).into()],
+        };
+        let mut router = Box::new(Router::with_law(id, record, self.rng.random(), local, around.law));
+        if let Some(prepare) = around.prepare {
+            prepare(&mut router);
+        }
+        for (number, (link, counts)) in node.links.iter_mut().zip(&mut node.counts).enumerate() {
+            let id = router.add_link(local, capacities.get(number).copied().flatten());
+            assert_eq!(id.index(), number, "links are numbered from zero");
+            link.heard_life = 0;
+            counts.sent = Default::default();
+            counts.received.reset();
+        }
+        node.router = Some(router);
+        node.life += 1;
+        node.ports_before_pause = None;
+        node.gate = Some(Gate::new(local, node.links.len()));
+        self.run_node(now, index, around);
+    }
+
+    pub fn end_process(&mut self, now: Nanos, index: u16) {
+        let node = &mut self.nodes[usize::from(index)];
+        let capacities = node.learned_capacities(now);
+        let Some(router) = node.router.take() else { return };
+        self.totals.add_counters(router.counters());
+        (node.disk, node.table_version, node.paused, node.leaving) = (capacities, None, false, false);
+        self.notes.push((now, Note::Published { node: node.at, table: None, dests: Vec::new() }));
+    }
+
+    /// One turn of a node's loop, if it is running.
+    pub fn run_node(&mut self, now: Nanos, index: u16, around: &Surroundings) {
+        let node = &mut self.nodes[usize::from(index)];
+        if node.router.is_some() && !node.paused {
+            self.totals.wakes += 1;
+            receive_and_advance(now, node, around.fluid);
+            self.publish(now, index, around);
+            self.transmit(now, index, around);
+            self.sleep(now, index);
+        }
+    }
+
+    /// Takes the router's events, and a snapshot of its table if that has changed.
+    fn publish(&mut self, now: Nanos, index: u16, around: &Surroundings) {
+        let node = &mut self.nodes[usize::from(index)];
         let Some(router) = &mut node.router else { return };
-        router.advance(local, &Readings { now: self.now, node: at, links: &node.counts, fluid: &self.fluid });
-        node.gate
-            .take_if(|gate| gate.may_open(local, |link| router.table().port(LinkId(link as u16)).is_some()));
-    }
-
-    fn transmit(&mut self, at: NodeIx) {
-        let (now, time, local) = (self.now, self.time(), self.nodes[at].clock.read(self.now));
-        loop {
-            let node = &mut self.nodes[at];
-            let Some(router) = &mut node.router else { return };
-            let readings = Readings { now, node: at, links: &node.counts, fluid: &self.fluid };
-            let Some(link) = router.poll_transmit(local, &readings, &mut self.datagram) else { return };
-            if node.gate.is_some() && announced(&self.datagram).routes.iter().any(|&dest| dest != node_id(at))
-            {
-                self.judge.announced_early(at, time);
-            }
-            let (link, life) = (node.links[link.index()], node.life);
-            let (dir, size) = (link.dir as DirIx, self.datagram.len() + HEADER_BYTES);
-            self.totals.control_packets += 1;
-            self.control_bytes += size as u64;
-            let Some((arrives, data_ahead)) = self.wires[dir].send(now, size, &mut self.wire_rng) else {
-                continue;
-            };
-
-            let far = &mut self.nodes[link.far_node as usize];
-            if life > 1 || far.life > 1 {
-                self.judge.control_packet(dir, time, arrives - self.zero);
-            }
-            let bytes = self.datagram[..].into();
-            let control = Control { bytes, data_ahead, sender_life: life, receiver_life: link.heard_life };
-            far.post(
-                now,
-                Inbound { at: arrives, link: LinkId(link.far_link), what: Arriving::Control(control) },
-            );
-            if !can_wait(&self.datagram) {
-                self.agenda.add(arrives + WAKE_LATENCY, Task::Packet(link.far_node));
-            }
-            if self.wires[dir].pipe().params().loss > 0.0 {
-                // The packet has settled how much data was lost ahead of it.
-                self.post_ramp(dir);
-            }
-        }
-    }
-
-    /// Takes the router's events, and shows its table to the flows and the judge.
-    fn publish(&mut self, at: NodeIx) {
-        let time = self.time();
-        let node = &mut self.nodes[at];
-        let Some(router) = &mut node.router else { return };
-        let mut dests = std::mem::take(&mut self.changed_dests);
-        let mut links_changed = false;
+        let mut dests = Vec::new();
         while let Some(event) = router.poll_event() {
             match event {
                 Event::Route { dest, .. } => dests.push(node_ix(dest)),
                 Event::LinkDown { link, reason: DownReason::Silent | DownReason::Unacknowledged, .. } => {
-                    self.judge.link_down(node.links[link.index()].dir as DirIx, time);
+                    self.notes.push((now, Note::DeclaredDead(node.links[link.index()].dir as DirIx)));
                 }
-                Event::DuplicateId => self.totals.duplicate_id_alarms += 1,
                 _ => {}
             }
-            if let Some(trace) = &mut self.trace {
-                trace.event(
-                    self.scenario,
-                    self.started.then_some(time),
-                    at,
-                    router,
-                    node.clock.read(self.now),
-                    event,
-                );
-            }
+            let describe =
+                |trace: &Interests| trace.describe(around.scenario, router, node.clock.read(now), event);
+            self.notes
+                .extend(around.tracing.as_ref().and_then(describe).map(|line| (now, Note::Trace(line))));
         }
         if node.table_version.replace(router.table_version()) != Some(router.table_version()) {
-            let table = router.table();
-            links_changed = table.transit() != self.tables.transit(at)
-                || node.links.iter().zip(0..).any(|(link, id)| link.port != table.port(LinkId(id)));
-        }
-        dests.retain(|&dest| self.copy_route(at, dest));
-        if links_changed {
-            self.links_changed(at);
-        }
-        for dest in dests.drain(..) {
-            self.look_for_loop(at, dest);
-        }
-        self.changed_dests = dests;
-    }
-
-    /// Returns whether the node's route differs from the one last seen.
-    fn copy_route(&mut self, at: NodeIx, dest: NodeIx) -> bool {
-        let node = &self.nodes[at];
-        let hops = node.table().and_then(|table| table.next_hops(node_id(dest)));
-        let changed = self.tables.set_route(at, dest, hops);
-        if changed && self.started {
-            let moved =
-                self.fluid.route_changed(at, dest, |bucket| Some(node.links[hops?.link(bucket).index()].dir));
-            self.judge.route_change(self.time(), at, dest, moved);
-        }
-        changed
-    }
-
-    /// The node's ports or transit have changed, or it has died, paused or resumed.
-    pub fn links_changed(&mut self, at: NodeIx) {
-        let transit = self.nodes[at].table().is_some_and(|table| table.transit());
-        let opened = self.tables.set_transit(at, transit) && transit;
-        let mut admitted = Vec::new();
-        for index in 0..self.nodes[at].links.len() {
-            let node = &mut self.nodes[at];
-            let id = LinkId(index as u16);
-            let port = node.table().and_then(|table| table.port(id));
-            node.links[index].port = port;
-            node.counts[index].received.set_counting(self.now, port.is_some());
-            let link = node.links[index];
-            for (sender, id) in [(at, id), (link.far_node as NodeIx, LinkId(link.far_link))] {
-                if self.check_admission(sender, id) {
-                    admitted.push((sender, id));
-                }
+            let table = router.table().clone();
+            for (counts, link) in node.counts.iter_mut().zip(0..) {
+                counts.received.set_counting(now, table.port(LinkId(link)).is_some());
             }
+            self.notes.push((now, Note::Published { node: node.at, table: Some(table), dests }));
         }
-        self.fluid.node_changed(self.scenario, at);
+    }
 
-        // A hop that has just begun to count may close a loop for any destination. Every node on a loop relays.
-        let dests = 0..self.nodes.len();
-        if opened {
-            return dests.for_each(|dest| self.look_for_loop(at, dest));
-        }
-        for (sender, link) in admitted {
-            if transit && self.tables.transit(sender) {
-                for dest in dests.clone() {
-                    let hops = self.nodes[sender].table().and_then(|table| table.next_hops(node_id(dest)));
-                    if hops.is_some_and(|hops| hops.uses(link)) {
-                        self.look_for_loop(sender, dest);
-                    }
-                }
+    fn transmit(&mut self, now: Nanos, index: u16, around: &Surroundings) {
+        let local = self.nodes[usize::from(index)].clock.read(now);
+        loop {
+            let node = &mut self.nodes[usize::from(index)];
+            let Some(router) = &mut node.router else { return };
+            let readings = Readings { now, node: node.at, links: &node.counts, fluid: around.fluid };
+            let Some(id) = router.poll_transmit(local, &readings, &mut self.datagram) else { return };
+            let me = node_id(node.at);
+            if node.gate.is_some() && announced(&self.datagram).routes.iter().any(|&dest| dest != me) {
+                self.notes.push((now, Note::AnnouncedEarly(node.at)));
+            }
+            let (link, size) = (&mut node.links[id.index()], self.datagram.len() + HEADER_BYTES);
+            self.control_bytes += size as u64;
+            let Some((arrives, data_ahead)) = link.wire.send(now, size, &mut self.rng) else { continue };
+            if link.restarted {
+                self.notes.push((now, Note::Control { dir: link.dir as DirIx, arrives }));
+            }
+
+            let bytes = self.datagram[..].into();
+            let control =
+                Control { bytes, data_ahead, sender_life: node.life, receiver_life: link.heard_life };
+            // On a lossy wire the packet has settled how much data was lost ahead of it.
+            let ramp = if link.wire.pipe().params().loss > 0.0 { link.wire.next_ramp(now) } else { None };
+            let (to, link) = (link.far, LinkId(link.far_link));
+            let inbound = Inbound { at: arrives, link, what: Arriving::Control(control) };
+            self.send(Letter { to, can_wait: can_wait(&self.datagram), inbound });
+            if let Some(ramp) = ramp {
+                self.send(Letter { to, can_wait: true, inbound: Inbound::data(link, ramp) });
             }
         }
     }
 
-    /// Works out whether the far end of a link takes the sender's data. Returns whether it has begun to admit it.
-    fn check_admission(&mut self, sender: NodeIx, id: LinkId) -> bool {
-        let link = self.nodes[sender].links[id.index()];
-        let (dir, far) = (link.dir as DirIx, &self.nodes[link.far_node as usize]);
-        let ends = link.port.zip(far.table());
-        let admitted = ends.is_some_and(|(port, table)| table.admits(LinkId(link.far_link), port.outbound));
-        if self.wires[dir].set_taken(self.now, admitted && !far.paused) {
-            self.fluid.wire_changed(self.now, dir, &self.wires[dir]);
-        }
-        self.tables.set_admitted(dir, admitted) && admitted
+    fn send(&mut self, letter: Letter) {
+        if letter.to.group == self.number { self.file(letter) } else { self.outgoing.push(letter) }
     }
 
-    fn look_for_loop(&mut self, at: NodeIx, dest: NodeIx) {
-        self.judge.look_for_loop(self.time(), at, dest, |node| self.tables.next_hops(node, dest, |_| true));
+    fn sleep(&mut self, now: Nanos, index: u16) {
+        let node = &mut self.nodes[usize::from(index)];
+        let Some(router) = &node.router else { return };
+        if node.leaving && router.has_left() {
+            return self.end_process(now, index);
+        }
+        let due = node.clock.when(router.deadline()).max(now + WAKE_LATENCY);
+        if std::mem::replace(&mut node.timer, due) != due {
+            self.agenda.add(due, (index, Wake::Timer));
+        }
     }
+}
+
+fn receive_and_advance(now: Nanos, node: &mut Node, fluid: &Fluid) {
+    let local = node.clock.read(now);
+    node.last_run = now;
+    while let Some((arrived, link, control)) = node.next_control(now) {
+        node.links[link.index()].heard_life = control.sender_life;
+        if let Some(gate) = &mut node.gate
+            && control.receiver_life == node.life
+            && announced(&control.bytes).end_of_table
+        {
+            gate.table_arrived(link.index());
+        }
+        let data = node.counts[link.index()].received.behind(control.data_ahead);
+        if let Some(router) = &mut node.router {
+            router.receive(local, link, Arrival { at: node.clock.read(arrived), data }, &control.bytes);
+        }
+    }
+    let Some(router) = &mut node.router else { return };
+    router.advance(local, &Readings { now, node: node.at, links: &node.counts, fluid });
+
+    let port = |link: usize| router.table().port(LinkId(link as u16));
+    if let Some(before) = node.ports_before_pause.take()
+        && before.iter().enumerate().all(|(link, &old)| old.is_none() || old != port(link))
+        && before.iter().any(Option::is_some)
+    {
+        node.gate = Some(Gate::new(local, before.len()));
+    }
+    node.gate.take_if(|gate| gate.may_open(local, |link| port(link).is_some()));
 }

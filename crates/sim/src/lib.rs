@@ -9,13 +9,16 @@ mod bulk;
 mod clock;
 mod counts;
 mod faults;
+mod fleet;
 mod fluid;
+mod follow;
 mod gate;
 mod host;
 mod laws;
 mod node;
 pub mod search;
 mod tables;
+mod totals;
 mod trace;
 mod tracer;
 mod wire;
@@ -34,6 +37,8 @@ pub const PACKET_BYTES: usize = 500;
 /// The most tunnels that a packet may cross, as with a TTL of 64.
 const MAX_HOPS: usize = 64;
 
+pub type Prepare<'a> = &'a (dyn Fn(&mut Router) + Sync);
+
 #[derive(Default)]
 pub struct Options<'a> {
     /// Replaces the scenario's seed.
@@ -42,7 +47,7 @@ pub struct Options<'a> {
     pub law: usize,
     pub trace: Option<Trace<'a>>,
     /// Called on every router before it runs.
-    pub prepare: Option<&'a dyn Fn(&mut Router)>,
+    pub prepare: Option<Prepare<'a>>,
 }
 
 /// How far a run has come. It is told about ten times in a virtual second.
@@ -55,8 +60,9 @@ pub enum Progress {
 }
 
 /// Runs a scenario to its end and returns the judge's report.
-pub fn simulate(scenario: &Scenario, options: Options, mut progress: impl FnMut(Progress)) -> Report {
-    world::World::new(scenario, options).run(&mut progress)
+pub fn simulate(scenario: &Scenario, options: Options, mut progress: impl FnMut(Progress) + Send) -> Report {
+    // On a thread of the pool, so that each window's work starts without a hand-over.
+    rayon::scope(|_| world::World::new(scenario, options).run(&mut progress))
 }
 
 fn node_id(node: NodeIx) -> NodeId {

@@ -2,18 +2,21 @@
 
 use std::collections::VecDeque;
 
-use neap_core::{LinkId, Port, Rate, Router, Table};
-use neap_scenario::Nanos;
+use neap_core::{LinkId, Port, Rate, Router};
+use neap_scenario::{DirIx, Nanos, NodeIx};
 
 use crate::clock::Clock;
 use crate::counts::{LinkCounts, Ramp};
 use crate::gate::Gate;
+use crate::host::Place;
+use crate::wire::Wire;
 
 /// How many control packets one link's socket holds for a paused process.
 const SOCKET_PACKETS: u16 = 256;
 
 #[derive(Default)]
 pub struct Node {
+    pub at: NodeIx,
     pub router: Option<Box<Router>>,
     pub paused: bool,
     pub leaving: bool,
@@ -30,30 +33,43 @@ pub struct Node {
     pub counts: Vec<LinkCounts>,
     /// By time of arrival.
     inbox: VecDeque<Inbound>,
-    /// Tracers that arrived during a pause.
-    pub held_tracers: Vec<u32>,
+    /// From a pause until the first turn after it.
+    pub ports_before_pause: Option<Vec<Option<Port>>>,
     pub true_clock: Clock,
     pub disk: Vec<Option<Rate>>,
     pub disk_at_zero: Vec<Option<Rate>>,
 }
 
-#[derive(Clone, Copy, Default)]
 pub struct Link {
     /// The direction that leaves this node.
     pub dir: u32,
-    pub far_node: u32,
+    pub wire: Wire,
+    pub far: Place,
     pub far_link: u16,
-    /// Control packets that arrived during the present pause.
+    /// Control packets that arrived while nothing read them.
     pub waiting: u16,
     /// The far node's life, as of its last packet that this life of the node took in.
     pub heard_life: u32,
-    pub port: Option<Port>,
+    /// Whether either end has been restarted.
+    pub restarted: bool,
+}
+
+impl Link {
+    pub fn new(dir: DirIx, (far, far_link): (Place, u16), wire: Wire) -> Self {
+        Self { dir: dir as u32, wire, far, far_link, waiting: 0, heard_life: 0, restarted: false }
+    }
 }
 
 pub struct Inbound {
     pub at: Nanos,
     pub link: LinkId,
     pub what: Arriving,
+}
+
+impl Inbound {
+    pub fn data(link: LinkId, ramp: Ramp) -> Self {
+        Self { at: ramp.since, link, what: Arriving::Data(ramp) }
+    }
 }
 
 pub enum Arriving {
@@ -71,23 +87,13 @@ pub struct Control {
 }
 
 impl Node {
-    pub fn new(links: Vec<Link>, true_clock: Clock) -> Self {
-        Self { counts: vec![LinkCounts::default(); links.len()], links, true_clock, ..Self::default() }
+    pub fn new(at: NodeIx, links: Vec<Link>, true_clock: Clock) -> Self {
+        Self { at, counts: vec![LinkCounts::default(); links.len()], links, true_clock, ..Self::default() }
     }
 
-    pub fn is_running(&self) -> bool {
-        self.router.is_some() && !self.paused
-    }
-
-    /// The table of a process that is running or paused.
-    pub fn table(&self) -> Option<&Table> {
-        self.router.as_deref().map(Router::table)
-    }
-
-    pub fn post(&mut self, now: Nanos, inbound: Inbound) {
-        if self.router.is_none() {
-            self.discard_until(now);
-        } else if self.paused && matches!(inbound.what, Arriving::Control(_)) {
+    pub fn post(&mut self, inbound: Inbound) {
+        // Nothing reads the sockets of a dead process either, and a start discards what they hold.
+        if (self.paused || self.router.is_none()) && matches!(inbound.what, Arriving::Control(_)) {
             let waiting = &mut self.links[inbound.link.index()].waiting;
             if *waiting == SOCKET_PACKETS {
                 return;
@@ -111,6 +117,11 @@ impl Node {
 
     pub fn discard_until(&mut self, now: Nanos) {
         while self.next_control(now).is_some() {}
+        self.empty_sockets();
+    }
+
+    pub fn empty_sockets(&mut self) {
+        self.links.iter_mut().for_each(|link| link.waiting = 0);
     }
 
     /// What the daemon would write to its state file.

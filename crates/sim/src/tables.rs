@@ -1,9 +1,9 @@
-//! A copy of every node's routes, laid out by destination.
+//! The table that each node has published, and a copy of all their routes laid out by destination.
 //!
 //! The loop check walks one destination's routes after every change. In the routers' own tables each step of
 //! that walk would miss the cache; here a destination's routes lie side by side.
 
-use neap_core::{LinkId, NextHops};
+use neap_core::{LinkId, NextHops, Table};
 use neap_scenario::{DirIx, NodeIx, Scenario};
 use rustc_hash::FxHashMap;
 use smallvec::smallvec;
@@ -13,6 +13,8 @@ const SPLIT: u32 = u32::MAX - 1;
 
 pub struct Tables<'a> {
     scenario: &'a Scenario,
+    published: Vec<Option<Table>>,
+    paused: Vec<bool>,
     /// For each destination and node, the direction of its one next hop.
     dirs: Vec<u32>,
     splits: FxHashMap<(NodeIx, NodeIx), NextHops>,
@@ -26,11 +28,40 @@ impl<'a> Tables<'a> {
         let nodes = scenario.nodes.len();
         Self {
             scenario,
+            published: vec![None; nodes],
+            paused: vec![false; nodes],
             dirs: vec![NO_ROUTE; nodes * nodes],
             splits: FxHashMap::default(),
             far_ends: (0..scenario.dirs()).map(|dir| (scenario.ends(dir).1 as u32, false)).collect(),
             transit: vec![false; nodes],
         }
+    }
+
+    /// The table of a process that is running or paused.
+    pub fn table(&self, node: NodeIx) -> Option<&Table> {
+        self.published[node].as_ref()
+    }
+
+    /// The table of a process that is running.
+    pub fn forwarding(&self, node: NodeIx) -> Option<&Table> {
+        self.table(node).filter(|_| !self.paused[node])
+    }
+
+    pub fn is_paused(&self, node: NodeIx) -> bool {
+        self.paused[node]
+    }
+
+    pub fn set_paused(&mut self, node: NodeIx, paused: bool) {
+        self.paused[node] = paused;
+    }
+
+    /// Returns whether anything but routes has changed.
+    pub fn publish(&mut self, node: NodeIx, table: Option<Table>) -> bool {
+        let old = std::mem::replace(&mut self.published[node], table);
+        let mut links = (0..self.scenario.nodes[node].links.len() as u16).map(LinkId);
+        old.as_ref().zip(self.table(node)).is_none_or(|(old, new)| {
+            old.transit() != new.transit() || links.any(|link| old.port(link) != new.port(link))
+        })
     }
 
     /// Returns whether that is a change, as do the other setters.
@@ -56,10 +87,6 @@ impl<'a> Tables<'a> {
 
     pub fn set_transit(&mut self, node: NodeIx, transit: bool) -> bool {
         std::mem::replace(&mut self.transit[node], transit) != transit
-    }
-
-    pub fn transit(&self, node: NodeIx) -> bool {
-        self.transit[node]
     }
 
     /// The node's next hops over directions that are `usable`, and whose far end would take the packet further.

@@ -3,12 +3,11 @@
 use std::fmt::{Arguments, Write as _};
 use std::io::{self, Write};
 
-use neap_core::{Event, LinkId, Metric, Router, Time};
+use neap_core::{Event, LinkId, Metric, NodeId, Router, Time};
 use neap_scenario::{FlowIx, MILLISECOND, Nanos, Network, NodeIx, Scenario, to_seconds};
 
+use crate::fleet::Fleet;
 use crate::fluid::{Flow, Fluid};
-use crate::node::Node;
-use crate::wire::Wire;
 use crate::{PACKET_BYTES, node_id, node_ix};
 
 /// A tunnel is shown each second while it is this full, queues this long, or has this price.
@@ -21,14 +20,51 @@ const SLOWEST_FLOWS: usize = 20;
 const SHOWN_CANDIDATES: usize = 5;
 
 pub struct Trace<'a> {
-    out: &'a mut dyn Write,
+    out: &'a mut (dyn Write + Send),
     watched: Vec<NodeIx>,
     result: io::Result<()>,
 }
 
+/// Which of a router's events go in the trace.
+pub(crate) struct Interests<'a> {
+    watched: &'a [NodeIx],
+    /// Before time 0, only routes to watched nodes are shown.
+    started: bool,
+}
+
+impl Interests<'_> {
+    pub fn describe(
+        &self,
+        scenario: &Scenario,
+        router: &Router,
+        local: Time,
+        event: Event,
+    ) -> Option<String> {
+        let name = |node: NodeId| &scenario.nodes[node_ix(node)].name;
+        let (at, me) = (node_ix(router.table().me()), name(router.table().me()));
+        match event {
+            Event::LinkUp { neighbour, .. } => Some(format!("up {me} > {}", name(neighbour))),
+            Event::LinkDown { neighbour, reason, .. } => {
+                Some(format!("down {me} > {} {reason:?}", name(neighbour)))
+            }
+            Event::Route { dest, cause, traffic } => {
+                let watched = self.watched.contains(&node_ix(dest));
+                (watched || self.started).then(|| {
+                    let route = describe_route(scenario, at, router, node_ix(dest), watched.then_some(local));
+                    let traffic = if traffic { "traffic" } else { "idle" };
+                    format!("route {me} to {} {cause:?} {traffic} {route}", name(dest))
+                })
+            }
+            Event::Transit(open) => Some(format!("transit {me} {open}")),
+            Event::DuplicateId => Some(format!("duplicate-id {me}")),
+            Event::Record(_) => None,
+        }
+    }
+}
+
 impl<'a> Trace<'a> {
     /// The tunnels of `watched` nodes are always shown, and routes to them are shown with their candidates.
-    pub fn new(out: &'a mut dyn Write, watched: Vec<NodeIx>) -> Self {
+    pub fn new(out: &'a mut (dyn Write + Send), watched: Vec<NodeIx>) -> Self {
         Self { out, watched, result: Ok(()) }
     }
 
@@ -46,37 +82,8 @@ impl<'a> Trace<'a> {
         std::mem::replace(&mut self.result, Ok(())).and(self.out.flush())
     }
 
-    pub(crate) fn event(
-        &mut self,
-        scenario: &Scenario,
-        time: Option<Nanos>,
-        at: NodeIx,
-        router: &Router,
-        local: Time,
-        event: Event,
-    ) {
-        let name = |node: NodeIx| &scenario.nodes[node].name;
-        let me = name(at);
-        match event {
-            Event::LinkUp { neighbour, .. } => {
-                self.line(time, format_args!("up {me} > {}", name(node_ix(neighbour))))
-            }
-            Event::LinkDown { neighbour, reason, .. } => {
-                self.line(time, format_args!("down {me} > {} {reason:?}", name(node_ix(neighbour))));
-            }
-            Event::Route { dest, cause, traffic } => {
-                let dest = node_ix(dest);
-                let watched = self.watched.contains(&dest);
-                if watched || time.is_some() {
-                    let route = describe_route(scenario, at, router, dest, watched.then_some(local));
-                    let traffic = if traffic { "traffic" } else { "idle" };
-                    self.line(time, format_args!("route {me} to {} {cause:?} {traffic} {route}", name(dest)));
-                }
-            }
-            Event::Transit(open) => self.line(time, format_args!("transit {me} {open}")),
-            Event::DuplicateId => self.line(time, format_args!("duplicate-id {me}")),
-            Event::Record(_) => {}
-        }
+    pub(crate) fn interests(&self, started: bool) -> Interests<'_> {
+        Interests { watched: &self.watched, started }
     }
 
     pub(crate) fn flow(
@@ -102,24 +109,17 @@ impl<'a> Trace<'a> {
     }
 
     /// Sets what each notable tunnel really does beside what its sender believes.
-    pub(crate) fn links(
-        &mut self,
-        scenario: &Scenario,
-        time: Nanos,
-        now: Nanos,
-        nodes: &[Node],
-        wires: &[Wire],
-    ) {
-        for (at, node) in nodes.iter().enumerate() {
+    pub(crate) fn links(&mut self, scenario: &Scenario, time: Nanos, now: Nanos, fleet: &Fleet) {
+        for (at, node) in fleet.nodes().enumerate() {
             let Some(router) = &node.router else { continue };
             for (link, id) in node.links.iter().zip(0..) {
-                let (pipe, view) =
-                    (wires[link.dir as usize].pipe(), router.link_view(node.clock.read(now), LinkId(id)));
+                let (pipe, view) = (link.wire.pipe(), router.link_view(node.clock.read(now), LinkId(id)));
                 let (rate, queue) = (pipe.params().rate_bps, pipe.queue_delay(now));
                 let notable =
                     pipe.fluid_bps() > SHOWN_LOAD * rate || queue > SHOWN_QUEUE || view.price > SHOWN_PRICE;
                 if notable || self.watched.contains(&at) {
-                    let [from, to] = [at, link.far_node as NodeIx].map(|node| &scenario.nodes[node].name);
+                    let [from, to] =
+                        [at, scenario.ends(link.dir as usize).1].map(|node| &scenario.nodes[node].name);
                     let capacity = view.capacity.map_or("?".into(), |bytes| format!("{:.1}M", bytes * 8e-6));
                     let text = format_args!(
                         "link {from} > {to} true {:.1}/{:.1}M queue {:.2} sees {:.1}M/{capacity} queue {:.2} \
@@ -142,14 +142,7 @@ impl<'a> Trace<'a> {
     }
 
     /// Explains, hop by hop, the flows that end the run dark or with the most excess delay.
-    pub(crate) fn slowest_flows(
-        &mut self,
-        scenario: &Scenario,
-        now: Nanos,
-        nodes: &[Node],
-        wires: &[Wire],
-        fluid: &Fluid,
-    ) {
+    pub(crate) fn slowest_flows(&mut self, scenario: &Scenario, now: Nanos, fleet: &Fleet, fluid: &Fluid) {
         let (network, time) = (Network::at(scenario, scenario.duration), Some(scenario.duration));
         let mut flows: Vec<_> = (0..fluid.flows.len()).filter(|&flow| fluid.flows[flow].running).collect();
         flows.sort_by_key(|&flow| scenario.flows[flow].to);
@@ -160,7 +153,7 @@ impl<'a> Trace<'a> {
                 let Some((best, _)) = fastest[scenario.flows[index].from] else { continue };
                 let flow = &fluid.flows[index];
                 let delay: Nanos =
-                    flow.dirs().map(|dir| wires[dir].pipe().mean_delay(now, PACKET_BYTES)).sum();
+                    flow.dirs().map(|dir| fleet.wire(dir).pipe().mean_delay(now, PACKET_BYTES)).sum();
                 let excess_ms =
                     if flow.lit { delay.saturating_sub(best) as f64 / 1e6 } else { f64::INFINITY };
                 excesses.push((excess_ms, best, index));
@@ -176,8 +169,8 @@ impl<'a> Trace<'a> {
             );
             self.line(time, text);
             for at in flow.hops.iter().map(|hop| hop.node as NodeIx) {
-                let Some(router) = &nodes[at].router else { continue };
-                let route = describe_route(scenario, at, router, dest, Some(nodes[at].clock.read(now)));
+                let Some(router) = &fleet[at].router else { continue };
+                let route = describe_route(scenario, at, router, dest, Some(fleet[at].clock.read(now)));
                 self.line(time, format_args!("slow   {} {route}", scenario.nodes[at].name));
             }
         }

@@ -8,10 +8,11 @@ use std::collections::VecDeque;
 
 use neap_core::{EpochTag, LinkId, Verdict};
 use neap_judge::{Fate, Packet};
-use neap_scenario::{FlowIx, MILLISECOND, Nanos, NodeIx, SECOND};
+use neap_scenario::{FlowIx, MILLISECOND, Nanos, NodeIx, SECOND, Scenario};
 use rand::RngExt;
+use rand_chacha::ChaCha8Rng;
 
-use crate::agenda::Task;
+use crate::agenda::Agenda;
 use crate::world::{TICK, World};
 use crate::{MAX_HOPS, PACKET_BYTES, node_id};
 
@@ -40,6 +41,12 @@ struct Tracer {
 pub struct Tracers {
     slots: Vec<Tracer>,
     free: Vec<u32>,
+    /// When each tracer in flight reaches its next node.
+    agenda: Agenda<u32>,
+    /// For each node, the tracers that arrived during its pause.
+    held: Vec<Vec<u32>>,
+    /// Apart from the nodes' own, so that tracers never change what a router sees.
+    rng: ChaCha8Rng,
     next_routine: usize,
     routine_credit: f64,
     interesting: VecDeque<u32>,
@@ -48,14 +55,17 @@ pub struct Tracers {
 }
 
 impl Tracers {
-    pub fn new(flows: usize) -> Self {
+    pub fn new(scenario: &Scenario, rng: ChaCha8Rng) -> Self {
         Self {
             slots: Vec::new(),
             free: Vec::new(),
+            agenda: Agenda::new(),
+            held: vec![Vec::new(); scenario.nodes.len()],
+            rng,
             next_routine: 0,
             routine_credit: 0.0,
             interesting: VecDeque::new(),
-            interest_ends: vec![0; flows],
+            interest_ends: vec![0; scenario.flows.len()],
         }
     }
 
@@ -92,8 +102,8 @@ impl World<'_, '_> {
 
     fn launch(&mut self, flow: FlowIx) {
         let (source, sent) =
-            (self.scenario.flows[flow].from, self.now + self.tracer_rng.random_range(0..TICK));
-        if !self.scenario.flows[flow].runs_at(sent - self.zero) || !self.nodes[source].is_running() {
+            (self.scenario.flows[flow].from, self.now + self.tracers.rng.random_range(0..TICK));
+        if !self.scenario.flows[flow].runs_at(sent - self.zero) || self.tables.forwarding(source).is_none() {
             return;
         }
         let slot = self.tracers.free.pop().unwrap_or_else(|| {
@@ -104,7 +114,21 @@ impl World<'_, '_> {
         (tracer.flow, tracer.sent, tracer.entry) = (flow, sent, None);
         tracer.nodes.clear();
         tracer.nodes.push(source);
-        self.agenda.add(sent, Task::Tracer(slot));
+        self.tracers.agenda.add(sent, slot);
+    }
+
+    /// Moves the present to `limit`, and the tracers with it.
+    pub fn fly_tracers(&mut self, limit: Nanos) {
+        while let Some((at, slot)) = self.tracers.agenda.next_before(limit) {
+            self.now = at;
+            self.move_tracer(slot);
+        }
+        self.now = limit;
+    }
+
+    /// Empties the sockets of a node that was paused.
+    pub fn release_tracers(&mut self, node: NodeIx, each: impl Fn(&mut Self, u32)) {
+        std::mem::take(&mut self.tracers.held[node]).into_iter().for_each(|slot| each(self, slot));
     }
 
     /// The tracer is at its next node, or that node has woken from a pause with the tracer in its socket.
@@ -113,38 +137,39 @@ impl World<'_, '_> {
         let tracer = &mut self.tracers.slots[slot as usize];
         tracer.last_seen = now;
         let (&at, trail) = tracer.nodes.split_last().expect("a tracer starts at its source");
-        let node = &mut self.nodes[at];
-        if node.paused && node.held_tracers.len() < HELD_IN_PAUSE {
-            return node.held_tracers.push(slot);
+        if self.tables.is_paused(at) && self.tracers.held[at].len() < HELD_IN_PAUSE {
+            return self.tracers.held[at].push(slot);
         }
         let admitted =
             |table: &&neap_core::Table| tracer.entry.is_none_or(|(link, tag)| table.admits(link, tag));
-        let Some(table) = node.table().filter(|_| !node.paused).filter(admitted) else {
+        let Some(table) = self.tables.forwarding(at).filter(admitted) else {
             return self.end_tracer(slot, Fate::Lost);
         };
         let (dest, bucket) = (self.scenario.flows[tracer.flow].to, self.fluid.flows[tracer.flow].bucket);
-        let (link, tag) = match table.forward(node_id(dest), bucket, trail.iter().map(|&node| node_id(node)))
-        {
-            Verdict::Deliver => return self.end_tracer(slot, Fate::Delivered),
-            Verdict::Send { link, tag } if trail.len() < MAX_HOPS => (node.links[link.index()], tag),
-            verdict => {
-                self.judge.guard_drops(u64::from(verdict == Verdict::Revisit));
-                return self.end_tracer(slot, Fate::Lost);
+        let ((far, dir), tag) =
+            match table.forward(node_id(dest), bucket, trail.iter().map(|&node| node_id(node))) {
+                Verdict::Deliver => return self.end_tracer(slot, Fate::Delivered),
+                Verdict::Send { link, tag } if trail.len() < MAX_HOPS => {
+                    (self.scenario.nodes[at].links[link.index()], tag)
+                }
+                verdict => {
+                    self.judge.guard_drops(u64::from(verdict == Verdict::Revisit));
+                    return self.end_tracer(slot, Fate::Lost);
+                }
+            };
+        if !trail.is_empty() {
+            self.judge.relayed(dir, time);
+            if self.fleet[at].gate.is_some() {
+                self.judge.announced_early(at, time);
             }
-        };
-        if !trail.is_empty() && node.life > 1 {
-            self.judge.relayed(link.dir as usize, time);
         }
-        if !trail.is_empty() && node.gate.is_some() {
-            self.judge.announced_early(at, time);
-        }
-        let wire = &self.wires[link.dir as usize];
+        let wire = self.fleet.wire(dir);
         if !wire.is_whole() {
             return self.end_tracer(slot, Fate::Lost);
         }
-        tracer.nodes.push(link.far_node as NodeIx);
-        tracer.entry = Some((LinkId(link.far_link), tag));
-        self.agenda.add(now + wire.pipe().mean_delay(now, PACKET_BYTES), Task::Tracer(slot));
+        tracer.nodes.push(far);
+        tracer.entry = Some((self.fleet.far_link(dir), tag));
+        self.tracers.agenda.add(now + wire.pipe().mean_delay(now, PACKET_BYTES), slot);
     }
 
     pub fn end_tracer(&mut self, slot: u32, fate: Fate) {

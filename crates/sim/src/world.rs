@@ -1,95 +1,54 @@
 //! The whole simulated network, and the loop that drives it from the first start to the report.
+//!
+//! Time passes in windows. First the nodes run to the window's end, in parallel, with the flows held still. Then
+//! one thread follows what they did in order of time, so tables, paths and tracers are exact. Only the loads
+//! that queues and counters see wait for the window's end.
 
-use neap_core::{Counters, Law, LinkId, Router};
+use neap_core::Law;
 use neap_judge::{Judge, Mode, Report, Sample, Setup, TunnelSample};
 use neap_scenario::{DirIx, FlowIx, FlowKind, MILLISECOND, Nanos, Network, NodeIx, SECOND, Scenario};
-use rand::{RngExt, SeedableRng};
+use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use serde::Serialize;
+use rayon::prelude::*;
 
-use crate::agenda::{Agenda, Task};
 use crate::bulk::{self, Bulk};
-use crate::clock::Clock;
-use crate::counts::Ramp;
+use crate::fleet::{Fleet, WINDOW};
 use crate::fluid::{Fluid, WorkList};
-use crate::host::WAKE_LATENCY;
-use crate::node::{Arriving, Inbound, Link, Node};
+use crate::host::{Group, Note, Surroundings};
 use crate::tables::Tables;
+use crate::totals::Totals;
 use crate::tracer::{self, Tracers};
-use crate::wire::Wire;
-use crate::{LAWS, Options, PACKET_BYTES, Progress, Trace, node_id};
+use crate::{LAWS, Options, PACKET_BYTES, Prepare, Progress, Trace, node_id};
 
 /// How often flows follow the queues, and tracers are sent.
 pub const TICK: Nanos = 10 * MILLISECOND;
 /// How often the judge is given every flow's delay and loss. It is also given them just before each event.
 const SAMPLE_GAP: Nanos = SECOND / 2;
 const PROGRESS_GAP: Nanos = SECOND / 10;
-/// The nodes' first starts are spread over this time, so that their timers are not in step.
-const BOOT_SPREAD: Nanos = 50 * MILLISECOND;
 /// A network that has not converged by then never will.
 const CONVERGENCE_LIMIT: Nanos = 60 * SECOND;
 
 pub struct World<'a, 'o> {
     pub scenario: &'a Scenario,
-    /// Since the nodes were first started.
+    /// Since the nodes were first started: how far they have run, and how far they have been followed.
+    pub front: Nanos,
     pub now: Nanos,
     /// Whether the scenario's time 0 has come, and if so when it was.
     pub started: bool,
     pub zero: Nanos,
-    pub agenda: Agenda,
-    pub nodes: Vec<Node>,
-    pub wires: Vec<Wire>,
-    /// For each direction, the sender and its number for the link.
-    senders: Vec<(NodeIx, usize)>,
+    pub fleet: Fleet,
+    pub notes: Vec<(Nanos, Note)>,
     /// Directions whose queue is in use.
-    busy: WorkList,
+    pub busy: WorkList,
     pub tables: Tables<'a>,
     pub fluid: Fluid,
     pub tracers: Tracers,
     pub judge: Judge<'a>,
-    /// Separate streams, so that more tracers, say, do not change what the routers see.
-    pub start_rng: ChaCha8Rng,
-    pub wire_rng: ChaCha8Rng,
-    pub tracer_rng: ChaCha8Rng,
-    pub law: Law,
-    pub prepare: Option<&'o dyn Fn(&mut Router)>,
     pub trace: Option<Trace<'o>>,
-    pub totals: Totals,
-    /// Sent since `sampled`.
-    pub control_bytes: u64,
+    law: Law,
+    prepare: Option<Prepare<'o>>,
     sampled: Nanos,
     invalid: Vec<String>,
-    pub datagram: Vec<u8>,
-    pub changed_dests: Vec<NodeIx>,
-}
-
-/// The report's `sim` section. It covers all nodes, from their first start.
-#[derive(Default, Serialize)]
-pub struct Totals {
-    pub wakes: u64,
-    pub control_packets: u64,
-    pub duplicate_id_alarms: u64,
-    malformed: u64,
-    nonsense: u64,
-    retransmissions: u64,
-    link_downs: u64,
-    route_changes: u64,
-    requests_sent: u64,
-    seqno_rises: u64,
-    claims_sent: u64,
-}
-
-impl Totals {
-    pub fn add(&mut self, counters: &Counters) {
-        self.malformed += counters.malformed;
-        self.nonsense += counters.nonsense;
-        self.retransmissions += counters.retransmissions;
-        self.link_downs += counters.link_downs;
-        self.route_changes += counters.route_changes;
-        self.requests_sent += counters.requests_sent;
-        self.seqno_rises += counters.seqno_rises;
-        self.claims_sent += counters.claims_sent;
-    }
 }
 
 /// Something that happens at a known time of the scenario. At one instant, they happen in this order.
@@ -107,52 +66,26 @@ impl<'a, 'o> World<'a, 'o> {
     pub fn new(scenario: &'a Scenario, options: Options<'o>) -> Self {
         let seed = options.seed.unwrap_or(scenario.seed);
         let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let mut senders = vec![(0, 0); scenario.dirs()];
-        for (at, node) in scenario.nodes.iter().enumerate() {
-            for (link, &(_, dir)) in node.links.iter().enumerate() {
-                senders[dir] = (at, link);
-            }
-        }
-        let (mut agenda, mut nodes) = (Agenda::default(), Vec::new());
-        for (at, spec) in scenario.nodes.iter().enumerate() {
-            let link = |&(far, dir): &(NodeIx, DirIx)| Link {
-                dir: dir as u32,
-                far_node: far as u32,
-                far_link: senders[dir ^ 1].1 as u16,
-                ..Link::default()
-            };
-            let clock = Clock::new(rng.random_range(0..1 << 42), spec.clock_drift_ppm);
-            nodes.push(Node::new(spec.links.iter().map(link).collect(), clock));
-            agenda.add(rng.random_range(0..BOOT_SPREAD), Task::Boot(at as u32));
-        }
         let (subject, law) = (LAWS[options.law].0.into(), LAWS[options.law].1);
         let setup = Setup { mode: Mode::Sim, subject, seed, packet_bytes: PACKET_BYTES, sees_tables: true };
         Self {
             scenario,
+            front: 0,
             now: 0,
             started: false,
             zero: 0,
-            agenda,
-            nodes,
-            wires: scenario.tunnels.iter().flat_map(|tunnel| tunnel.params).map(Wire::new).collect(),
-            senders,
+            fleet: Fleet::new(scenario, &mut rng),
+            notes: Vec::new(),
             busy: WorkList::new(scenario.dirs()),
             tables: Tables::new(scenario),
             fluid: Fluid::new(scenario, &mut rng),
-            tracers: Tracers::new(scenario.flows.len()),
+            tracers: Tracers::new(scenario, ChaCha8Rng::from_rng(&mut rng)),
             judge: Judge::new(scenario, setup),
-            start_rng: ChaCha8Rng::from_rng(&mut rng),
-            wire_rng: ChaCha8Rng::from_rng(&mut rng),
-            tracer_rng: ChaCha8Rng::from_rng(&mut rng),
+            trace: options.trace,
             law,
             prepare: options.prepare,
-            trace: options.trace,
-            totals: Totals::default(),
-            control_bytes: 0,
             sampled: 0,
             invalid: Vec::new(),
-            datagram: Vec::new(),
-            changed_dests: Vec::new(),
         }
     }
 
@@ -167,43 +100,57 @@ impl<'a, 'o> World<'a, 'o> {
         }
         self.play(progress);
         self.compare_tables();
-        for router in self.nodes.iter().filter_map(|node| node.router.as_ref()) {
-            self.totals.add(router.counters());
-        }
         if let Some(trace) = &mut self.trace {
-            trace.slowest_flows(self.scenario, self.now, &self.nodes, &self.wires, &self.fluid);
+            trace.slowest_flows(self.scenario, self.now, &self.fleet, &self.fluid);
             self.invalid
                 .extend(trace.finish().err().map(|error| format!("the trace is incomplete: {error}")));
         }
+        let now = self.now;
+        self.fleet.groups.par_iter_mut().for_each(|group| {
+            (0..group.nodes.len() as u16).for_each(|index| group.end_process(now, index));
+        });
         let mut report = self.judge.finish();
         report.invalid.append(&mut self.invalid);
-        report.sim = serde_json::to_value(self.totals).ok();
+        report.sim = Some(Totals::sum(self.fleet.groups.iter().map(|group| &group.totals)));
         report
     }
 
+    fn split(&mut self) -> (&mut Fleet, Surroundings<'_>) {
+        let tracing = self.trace.as_ref().map(|trace| trace.interests(self.started));
+        let Self { scenario, law, prepare, .. } = *self;
+        (&mut self.fleet, Surroundings { scenario, law, prepare, fluid: &self.fluid, tracing })
+    }
+
     fn run_until(&mut self, limit: Nanos) {
-        while let Some((at, task)) = self.agenda.next_before(limit) {
-            self.now = at;
-            match task {
-                Task::Boot(node) => self.start_process(node as NodeIx, &[], 0.0),
-                Task::Tracer(slot) => self.move_tracer(slot),
-                Task::Timer(index) | Task::Packet(index) => {
-                    let node = &self.nodes[index as NodeIx];
-                    let timer = task == Task::Timer(index);
-                    let due = if timer { node.timer == at } else { node.last_run < at - WAKE_LATENCY };
-                    if due && node.is_running() {
-                        self.run_node(index as NodeIx);
-                    }
-                }
-            }
+        while self.front < limit {
+            let front = self.fleet.first_due().saturating_add(WINDOW).min(limit);
+            let (fleet, around) = self.split();
+            fleet.run_until(front, &around);
+            self.front = front;
+            self.follow_nodes();
         }
-        self.now = limit;
+    }
+
+    /// Does something to one node between windows.
+    pub fn with_node(&mut self, at: NodeIx, act: impl FnOnce(&mut Group, u16, &Surroundings)) {
+        let (fleet, around) = self.split();
+        let (group, index) = fleet.group_of(at);
+        group.file_incoming();
+        act(group, index, &around);
+        self.follow_nodes();
+    }
+
+    pub fn trace_line(&mut self, line: &str) {
+        let time = self.started.then(|| self.time());
+        if let Some(trace) = &mut self.trace {
+            trace.line(time, format_args!("{line}"));
+        }
     }
 
     /// Runs until every node has a working route to, and the record of, every node that it can reach.
     fn converge(&mut self, progress: &mut dyn FnMut(Progress)) -> bool {
         let components = Network::new(self.scenario).components();
-        let count = self.nodes.len();
+        let count = self.scenario.nodes.len();
         let mut laggard = 0;
         while self.now < CONVERGENCE_LIMIT {
             self.run_until(self.now + TICK);
@@ -212,15 +159,15 @@ impl<'a, 'o> World<'a, 'o> {
             }
             // Loops are looked for elsewhere. Without them, a working hop at every node makes a working path.
             let knows = |at: NodeIx, dest: NodeIx| {
-                let hops = self.tables.next_hops(at, dest, |dir| self.wires[dir].is_whole());
+                let hops = self.tables.next_hops(at, dest, |dir| self.fleet.wire(dir).is_whole());
                 hops.iter().fold(0, |buckets, hop| buckets | hop.1) == u64::MAX
-                    && self.nodes[at]
+                    && self.fleet[at]
                         .router
                         .as_ref()
                         .is_some_and(|router| router.record(node_id(dest)).is_some())
             };
             let ready = |at: NodeIx| {
-                self.nodes[at].is_running()
+                self.fleet[at].router.is_some()
                     && (0..count)
                         .all(|dest| dest == at || components[dest] != components[at] || knows(at, dest))
             };
@@ -249,12 +196,13 @@ impl<'a, 'o> World<'a, 'o> {
 
     /// Runs the scenario from its time 0 to its end.
     fn play(&mut self, progress: &mut dyn FnMut(Progress)) {
-        (self.started, self.zero, self.sampled, self.control_bytes) = (true, self.now, self.now, 0);
-        for node in &mut self.nodes {
-            node.disk_at_zero = node.learned_capacities(self.now);
-        }
-        for wire in &mut self.wires {
-            wire.take_offered(self.now);
+        (self.started, self.zero, self.sampled) = (true, self.now, self.now);
+        for group in &mut self.fleet.groups {
+            group.control_bytes = 0;
+            for node in &mut group.nodes {
+                node.disk_at_zero = node.learned_capacities(self.now);
+                node.links.iter_mut().for_each(|link| _ = link.wire.take_offered(self.now));
+            }
         }
         let (scenario, bulk) = (self.scenario, Bulk::new(self.scenario));
         let mut cues = self.cues().into_iter().peekable();
@@ -271,12 +219,12 @@ impl<'a, 'o> World<'a, 'o> {
                 self.sample();
             }
             if tick.is_multiple_of(bulk::STEP) {
-                bulk.step(self.now, scenario, &mut self.fluid, &self.wires);
+                bulk.step(self.now, scenario, &mut self.fluid, &self.fleet);
             }
             self.follow_queues();
             self.launch_tracers();
             if let Some(trace) = self.trace.as_mut().filter(|_| tick.is_multiple_of(SECOND)) {
-                trace.links(scenario, tick, self.now, &self.nodes, &self.wires);
+                trace.links(scenario, tick, self.now, &self.fleet);
             }
             if tick.is_multiple_of(PROGRESS_GAP) {
                 progress(Progress::Running(tick));
@@ -298,14 +246,12 @@ impl<'a, 'o> World<'a, 'o> {
             Cue::Sample => self.sample(),
             Cue::CheckTables => {
                 self.compare_tables();
-                let works = |dir: DirIx| self.wires[dir].carries_data();
+                let works = |dir: DirIx| self.fleet.wire(dir).carries_data();
                 self.judge.check_tables(time, |node, dest| self.tables.next_hops(node, dest, works));
             }
             Cue::Event(event) => {
                 let action = self.scenario.events[event].action;
-                if let Some(trace) = &mut self.trace {
-                    trace.line(Some(time), format_args!("event {}", self.scenario.describe(&action)));
-                }
+                self.trace_line(&format!("event {}", self.scenario.describe(&action)));
                 self.apply(action);
             }
             Cue::FlowStarts(index) => {
@@ -313,7 +259,7 @@ impl<'a, 'o> World<'a, 'o> {
                 let limit = if flow.kind == FlowKind::Bulk { bulk::FIRST_BPS } else { f64::INFINITY };
                 self.fluid.set_rate(self.now, index, flow.rate_bps.min(limit));
                 self.fluid.set_running(index, true);
-                self.fluid.route(self.now, index, flow.from, &self.nodes, &self.wires);
+                self.fluid.route(self.now, index, self.scenario, &self.tables);
                 self.report_path(index);
             }
             Cue::FlowStops(index) => {
@@ -323,67 +269,6 @@ impl<'a, 'o> World<'a, 'o> {
         }
     }
 
-    /// Moves the flows that something has touched, and tells the tunnels and the counters of their new loads.
-    pub fn settle_flows(&mut self) {
-        let now = self.now;
-        while let Some(index) = self.fluid.to_route.pop() {
-            let was_lit = self.fluid.flows[index].lit;
-            let changed =
-                self.fluid.route(now, index, self.scenario.flows[index].from, &self.nodes, &self.wires);
-            let flow = &self.fluid.flows[index];
-            if changed && flow.running {
-                if let Some(trace) = &mut self.trace {
-                    trace.flow(self.scenario, now - self.zero, index, flow, was_lit);
-                }
-                self.tracers.take_interest(now, index as u32);
-                self.report_path(index);
-            }
-        }
-        self.fluid.rate_flows(now);
-        while let Some(dir) = self.fluid.changed_dirs.pop() {
-            let (bps, (sender, link)) = (self.fluid.load_bps(dir), self.senders[dir]);
-            self.nodes[sender].counts[link].sent.set_rate(now, bps);
-            self.wires[dir].edit(now, |pipe| pipe.set_fluid(now, bps));
-            self.post_ramp(dir);
-            self.busy.add(dir as u32);
-        }
-    }
-
-    fn report_path(&mut self, index: FlowIx) {
-        let (time, flow) = (self.time(), &self.fluid.flows[index]);
-        self.judge.flow_path(index, time, flow.path().as_deref());
-        for dir in flow.dirs().skip(1) {
-            self.judge.relayed(dir, time);
-        }
-    }
-
-    /// Tells the far end of a direction how its data will arrive from now on.
-    pub fn post_ramp(&mut self, dir: DirIx) {
-        let ramp = self.wires[dir].next_ramp(self.now);
-        self.post_data(dir, ramp);
-    }
-
-    pub fn post_data(&mut self, dir: DirIx, ramp: Option<Ramp>) {
-        if let Some(ramp) = ramp {
-            let (receiver, link) = self.senders[dir ^ 1];
-            let inbound = Inbound { at: ramp.since, link: LinkId(link as u16), what: Arriving::Data(ramp) };
-            self.nodes[receiver].post(self.now, inbound);
-        }
-    }
-
-    /// Lets flows and counters follow the queues that are filling, overflowing or draining.
-    fn follow_queues(&mut self) {
-        let dirs: Vec<_> = std::iter::from_fn(|| self.busy.pop()).collect();
-        for dir in dirs {
-            self.fluid.follow_shares(dir, self.wires[dir].shares(self.now));
-            self.post_ramp(dir);
-            if self.wires[dir].is_busy(self.now) {
-                self.busy.add(dir as u32);
-            }
-        }
-        self.settle_flows();
-    }
-
     /// Tells the judge what every tunnel and flow has carried since the last time.
     fn sample(&mut self) {
         let (now, at, span) = (self.now, self.sampled - self.zero, self.now - self.sampled);
@@ -391,9 +276,13 @@ impl<'a, 'o> World<'a, 'o> {
             return;
         }
         self.sampled = now;
-        self.judge.control_bytes(at, std::mem::take(&mut self.control_bytes));
-        let mut delays = Vec::with_capacity(self.wires.len());
-        for (dir, wire) in self.wires.iter_mut().enumerate() {
+        self.judge.control_bytes(
+            at,
+            self.fleet.groups.iter_mut().map(|group| std::mem::take(&mut group.control_bytes)).sum(),
+        );
+        let mut delays = Vec::with_capacity(self.scenario.dirs());
+        for dir in 0..self.scenario.dirs() {
+            let wire = self.fleet.wire_mut(dir);
             let (offered_bits, queue_delay) = (wire.take_offered(now), wire.pipe().queue_delay(now));
             self.judge.tunnel_sample(TunnelSample { dir, at, span, offered_bits, queue_delay });
             delays.push(wire.pipe().mean_delay(now, PACKET_BYTES));
@@ -419,9 +308,9 @@ impl<'a, 'o> World<'a, 'o> {
 
     /// Every check of the tables relies on the routers telling of each change. This makes sure that they did.
     fn compare_tables(&mut self) {
-        for (at, node) in self.nodes.iter().enumerate() {
-            let Some(table) = node.table() else { continue };
-            for dest in 0..self.nodes.len() {
+        for (at, node) in self.fleet.nodes().enumerate() {
+            let Some(table) = node.router.as_ref().map(|router| router.table()) else { continue };
+            for dest in 0..self.scenario.nodes.len() {
                 if self.tables.set_route(at, dest, table.next_hops(node_id(dest))) && self.invalid.is_empty()
                 {
                     let [at, dest] = [at, dest].map(|node| &self.scenario.nodes[node].name);

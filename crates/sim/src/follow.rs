@@ -1,0 +1,168 @@
+//! Follows what the nodes did, in order of time: shows each new table to the flows, the tracers and the judge.
+
+use neap_core::{LinkId, Table};
+use neap_judge::Fate;
+use neap_scenario::{DirIx, FlowIx, NodeIx};
+
+use crate::counts::Ramp;
+use crate::host::Note;
+use crate::node::Inbound;
+use crate::node_id;
+use crate::world::World;
+
+impl World<'_, '_> {
+    /// Catches up with the nodes, which have run as far as `front`.
+    pub fn follow_nodes(&mut self) {
+        let mut notes = std::mem::take(&mut self.notes);
+        self.fleet.collect(&mut notes);
+        for (at, note) in notes.drain(..) {
+            self.fly_tracers(at);
+            let time = self.time();
+            match note {
+                Note::Published { node, table, dests } => self.publish(node, table, dests),
+                Note::DeclaredDead(dir) => self.judge.link_down(dir, time),
+                Note::AnnouncedEarly(node) => self.judge.announced_early(node, time),
+                Note::Control { dir, arrives } => self.judge.control_packet(dir, time, arrives - self.zero),
+                Note::Trace(line) => self.trace_line(&line),
+            }
+        }
+        self.notes = notes;
+        self.fly_tracers(self.front);
+        self.settle_flows();
+    }
+
+    fn publish(&mut self, at: NodeIx, table: Option<Table>, mut dests: Vec<NodeIx>) {
+        if table.is_none() {
+            self.tables.set_paused(at, false);
+            self.release_tracers(at, |world, tracer| world.end_tracer(tracer, Fate::Lost));
+            (0..self.scenario.nodes.len()).for_each(|dest| _ = self.tables.set_route(at, dest, None));
+        }
+        let links_changed = self.tables.publish(at, table);
+        dests.retain(|&dest| self.copy_route(at, dest));
+        if links_changed {
+            self.links_changed(at);
+        }
+        dests.into_iter().for_each(|dest| self.look_for_loop(at, dest));
+        self.route_flows();
+    }
+
+    /// Returns whether the node's route differs from the one last seen.
+    fn copy_route(&mut self, at: NodeIx, dest: NodeIx) -> bool {
+        let hops = self.tables.table(at).and_then(|table| table.next_hops(node_id(dest))).cloned();
+        let changed = self.tables.set_route(at, dest, hops.as_ref());
+        if changed && self.started {
+            let links = &self.scenario.nodes[at].links;
+            let dir_of = |bucket| Some(links[hops.as_ref()?.link(bucket).index()].1 as u32);
+            let moved = self.fluid.route_changed(at, dest, dir_of);
+            self.judge.route_change(self.time(), at, dest, moved);
+        }
+        changed
+    }
+
+    /// The node's ports or transit have changed, or it has started, died, paused or resumed.
+    pub fn links_changed(&mut self, at: NodeIx) {
+        let transit = self.tables.table(at).is_some_and(Table::transit);
+        let opened = self.tables.set_transit(at, transit) && transit;
+        let dirs = self.scenario.nodes[at].links.iter().flat_map(|&(_, dir)| [dir, dir ^ 1]);
+        let admitted: Vec<_> = dirs.filter(|&dir| self.check_admission(dir)).collect();
+        self.fluid.node_changed(self.scenario, at);
+
+        // A hop that has just begun to count may close a loop for any destination. Every node on a loop relays.
+        let dests = 0..self.scenario.nodes.len();
+        if opened {
+            return dests.for_each(|dest| self.look_for_loop(at, dest));
+        }
+        for dir in admitted.into_iter().filter(|_| transit) {
+            let (sender, link) = (self.scenario.ends(dir).0, self.fleet.far_link(dir ^ 1));
+            for dest in dests.clone() {
+                let hops = self.tables.table(sender).and_then(|table| table.next_hops(node_id(dest)));
+                if hops.is_some_and(|hops| hops.uses(link)) {
+                    self.look_for_loop(sender, dest);
+                }
+            }
+        }
+    }
+
+    /// Works out whether the far end takes the sender's data. Returns whether it has just begun to admit it.
+    fn check_admission(&mut self, dir: DirIx) -> bool {
+        let (sender, far) = self.scenario.ends(dir);
+        let port = self.tables.table(sender).and_then(|table| table.port(self.fleet.far_link(dir ^ 1)));
+        let ends = port.zip(self.tables.table(far));
+        let admitted =
+            ends.is_some_and(|(port, table)| table.admits(self.fleet.far_link(dir), port.outbound));
+        let wire = self.fleet.wire_mut(dir);
+        if wire.set_taken(self.front, admitted && self.tables.forwarding(far).is_some()) {
+            self.fluid.wire_changed(self.front, dir, wire);
+        }
+        self.tables.set_admitted(dir, admitted) && admitted
+    }
+
+    fn look_for_loop(&mut self, at: NodeIx, dest: NodeIx) {
+        self.judge.look_for_loop(self.time(), at, dest, |node| self.tables.next_hops(node, dest, |_| true));
+    }
+
+    /// Finds the path of each flow that something has touched.
+    fn route_flows(&mut self) {
+        while let Some(index) = self.fluid.to_route.pop() {
+            let was_lit = self.fluid.flows[index].lit;
+            if self.fluid.route(self.front, index, self.scenario, &self.tables)
+                && self.fluid.flows[index].running
+            {
+                if let Some(trace) = &mut self.trace {
+                    trace.flow(self.scenario, self.now - self.zero, index, &self.fluid.flows[index], was_lit);
+                }
+                self.tracers.take_interest(self.now, index as u32);
+                self.report_path(index);
+            }
+        }
+    }
+
+    pub fn report_path(&mut self, index: FlowIx) {
+        let (time, flow) = (self.time(), &self.fluid.flows[index]);
+        self.judge.flow_path(index, time, flow.path().as_deref());
+        flow.dirs().skip(1).for_each(|dir| self.judge.relayed(dir, time));
+    }
+
+    /// Tells the tunnels and the counters of their new loads.
+    pub fn settle_flows(&mut self) {
+        let now = self.front;
+        self.route_flows();
+        self.fluid.rate_flows(now);
+        while let Some(dir) = self.fluid.changed_dirs.pop() {
+            let (bps, (sender, link)) = (self.fluid.load_bps(dir), self.fleet.sender(dir));
+            sender.counts[link].sent.set_rate(now, bps);
+            let wire = &mut sender.links[link].wire;
+            wire.edit(now, |pipe| pipe.set_fluid(now, bps));
+            let ramp = wire.next_ramp(now);
+            self.post_ramp(dir, ramp);
+            self.busy.add(dir as u32);
+        }
+    }
+
+    /// Lets flows and counters follow the queues that are filling, overflowing or draining.
+    pub fn follow_queues(&mut self) {
+        let now = self.front;
+        let dirs: Vec<_> = std::iter::from_fn(|| self.busy.pop()).collect();
+        for dir in dirs {
+            let wire = self.fleet.wire_mut(dir);
+            self.fluid.follow_shares(dir, wire.shares(now));
+            if wire.is_busy(now) {
+                self.busy.add(dir as u32);
+            }
+            let ramp = wire.next_ramp(now);
+            self.post_ramp(dir, ramp);
+        }
+        self.settle_flows();
+    }
+
+    /// Tells the far end of a direction how its data will arrive.
+    pub fn post_ramp(&mut self, dir: DirIx, ramp: Option<Ramp>) {
+        if let Some(ramp) = ramp {
+            let (group, _) = self.fleet.group_of(self.scenario.ends(dir).1);
+            // Earlier ramps may still be among the group's letters.
+            group.file_incoming();
+            let (receiver, link) = self.fleet.sender(dir ^ 1);
+            receiver.post(Inbound::data(LinkId(link as u16), ramp));
+        }
+    }
+}

@@ -1,0 +1,34 @@
+//! The report's `sim` section: sums over all nodes, from their first start.
+
+use std::collections::BTreeMap;
+
+use neap_core::Counters;
+use serde_json::Value;
+
+#[derive(Default)]
+pub struct Totals {
+    pub wakes: u64,
+    /// The final counters of each process.
+    processes: Vec<Counters>,
+}
+
+impl Totals {
+    pub fn add_counters(&mut self, counters: &Counters) {
+        self.processes.push(counters.clone());
+    }
+
+    /// Every counter that the core has, by its own name.
+    pub fn sum<'a>(all: impl Iterator<Item = &'a Self>) -> Value {
+        let mut sums = BTreeMap::<String, u64>::new();
+        for totals in all {
+            *sums.entry("wakes".into()).or_default() += totals.wakes;
+            for counters in &totals.processes {
+                let Ok(Value::Object(fields)) = serde_json::to_value(counters) else { continue };
+                for (name, count) in fields {
+                    *sums.entry(name).or_default() += count.as_u64().unwrap_or(0);
+                }
+            }
+        }
+        Value::from_iter(sums)
+    }
+}
