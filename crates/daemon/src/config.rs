@@ -129,7 +129,8 @@ impl Source<'_> {
 
     /// Quotes the line, which shows the field that the parser's message leaves out.
     fn syntax(&self, error: &toml::de::Error) -> Error {
-        let mut error = self.error(error.span().map(|span| span.start), Plain(error.message()).to_string());
+        let message = error.message().replace("expected i64", "expected a whole number without quotes");
+        let mut error = self.error(error.span().map(|span| span.start), Plain(&message).to_string());
         if let Some(line) = error.line.and_then(|line| self.text.lines().nth(line - 1)) {
             let line: String = line.trim().chars().take(100).collect();
             error.message = format!("`{}`: {}", Plain(&line), error.message);

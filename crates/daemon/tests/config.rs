@@ -48,7 +48,7 @@ fn errors_name_the_file_the_field_and_the_remedy() {
     let cases = [
         (CLEAN.replace("addresses", "adresses"), ["neap.toml:3:", "unknown field `adresses`", "`addresses`"]),
         (CLEAN.replace("id = 1", "id = 0"), ["neap.toml:2:", "id: `0`", "1 to 65535"]),
-        (CLEAN.replace("id = 1", "id = \"1\""), ["neap.toml:2:", "id = \"1\"", "expected"]),
+        (CLEAN.replace("id = 1", "id = \"1\""), ["neap.toml:2:", "id = \"1\"", "without quotes"]),
         (CLEAN.replace("id = 1", ""), ["neap.toml:", "id is missing", "id = 1"]),
         (CLEAN.replace("/32", "/33"), ["neap.toml:3:", "addresses: `10.0.0.1/33`", "0 to 32"]),
         (CLEAN.replace("10.0.0.1/32", "fe80::1"), ["neap.toml:3:", "addresses: `fe80::1`", "link-local"]),

@@ -29,6 +29,8 @@ pub struct Worker<'a> {
     exits: Exits<'a>,
     /// When the socket was last seen empty. Nothing in it is older.
     empty_at: Time,
+    /// The socket is letting in only control packets.
+    shedding: bool,
 }
 
 /// The ways out, each with the packets that wait for the end of the batch.
@@ -47,6 +49,7 @@ impl<'a> Worker<'a> {
             switch: Switch::default(),
             exits: Exits { plane, device, outbox: Outbox::new(), writer: Writer::default() },
             empty_at: Time(0),
+            shedding: false,
         }
     }
 
@@ -77,24 +80,32 @@ impl<'a> Worker<'a> {
         let before = sys::now();
         let emptied = self.receiver.receive(&plane.socket) < BATCH;
         let clocks = Clocks { now: sys::now(), wall: sys::unix_time(), earliest: self.empty_at };
-        // A full socket drops hellos with the rest. Dropping data here is far cheaper than forwarding it, so
-        // doing that in time keeps room for them.
-        let shed = !emptied && {
-            let backlog = plane.socket.backlog();
-            backlog.bytes > backlog.limit / 4 * 3
-        };
+        if !emptied || self.shedding {
+            self.shed_if_behind();
+        }
         let snapshot = plane.snapshot.load();
         let mut batch = Batch { exits: &mut self.exits, snapshot: &snapshot };
         let mut latest = Time(0);
         for message in self.receiver.messages() {
             latest = clocks.arrival(message.stamp);
-            batch.take(message, latest, shed, &mut self.switch);
+            batch.take(message, latest, &mut self.switch);
         }
         if emptied {
             self.empty_at = before;
         }
         plane.progress.end(if emptied { before } else { latest });
         batch.flush();
+    }
+
+    /// A full socket drops hellos with the rest, and a quiet neighbour would then seem dead. So well before
+    /// that the kernel is told to drop data, which costs this thread nothing, until most of the backlog is gone.
+    fn shed_if_behind(&mut self) {
+        let socket = &self.exits.plane.socket;
+        let backlog = socket.backlog();
+        let shed = backlog.bytes > backlog.limit / if self.shedding { 8 } else { 2 };
+        if shed != self.shedding && socket.refuse_data(shed).is_ok() {
+            self.shedding = shed;
+        }
     }
 
     fn read_host(&mut self) -> io::Result<()> {
@@ -128,7 +139,7 @@ struct Batch<'a, 'b> {
 }
 
 impl Batch<'_, '_> {
-    fn take(&mut self, message: Received<'_>, at: Time, shed: bool, switch: &mut Switch) {
+    fn take(&mut self, message: Received<'_>, at: Time, switch: &mut Switch) {
         let (plane, view) = (self.exits.plane, self.snapshot.view());
         let Some((link, tunnel)) = self.snapshot.tunnels.source(message.from) else {
             return bump(&plane.totals.stranger_drops, 1);
@@ -142,11 +153,7 @@ impl Batch<'_, '_> {
                 match Switch::admit(view, link, datagram) {
                     Ok(packet) => {
                         tunnel.meter.received.add(1, size + OUTER_HEADERS);
-                        if shed {
-                            bump(&plane.totals.overload_drops, 1);
-                        } else {
-                            plane.totals.count(switch.transit(at, view, packet, self));
-                        }
+                        plane.totals.count(switch.transit(at, view, packet, self));
                     }
                     Err(fate) => plane.totals.count(fate),
                 }

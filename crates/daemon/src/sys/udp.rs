@@ -10,6 +10,7 @@ use std::ptr;
 use std::time::Duration;
 
 use nix::sys::socket::{SockaddrIn6, setsockopt, sockopt};
+use socket2::{SockFilter, SockRef};
 
 /// Messages per system call.
 pub const BATCH: usize = 32;
@@ -29,7 +30,7 @@ pub struct Socket(UdpSocket);
 pub struct Backlog {
     pub bytes: u32,
     pub limit: u32,
-    /// Datagrams ever dropped for lack of room.
+    /// Datagrams ever dropped, for lack of room or by [`Socket::refuse_data`].
     pub drops: u32,
 }
 
@@ -51,6 +52,21 @@ impl Socket {
     /// Sends one datagram, in fragments if it is too large for the interface.
     pub fn send_to(&self, datagram: &[u8], to: SocketAddrV6) -> io::Result<()> {
         self.0.send_to(datagram, to).map(drop)
+    }
+
+    /// Has the kernel drop every datagram whose first byte has its top bit set, or ends that.
+    pub fn refuse_data(&self, refuse: bool) -> io::Result<()> {
+        const UDP_HEADER: u32 = 8;
+        let step =
+            |code: u32, skip_if_false, operand| SockFilter::new(code as u16, 0, skip_if_false, operand);
+        let program = [
+            step(libc::BPF_LD | libc::BPF_B | libc::BPF_ABS, 0, UDP_HEADER),
+            step(libc::BPF_JMP | libc::BPF_JSET | libc::BPF_K, 1, 0x80),
+            step(libc::BPF_RET | libc::BPF_K, 0, 0),
+            step(libc::BPF_RET | libc::BPF_K, 0, u32::MAX),
+        ];
+        let socket = SockRef::from(&self.0);
+        if refuse { socket.attach_filter(&program) } else { socket.detach_filter() }
     }
 
     /// Reads `SO_MEMINFO`, which every kernel with UDP GRO has.
@@ -219,5 +235,42 @@ impl Sender {
         let sent =
             unsafe { libc::sendmmsg(socket.0.as_raw_fd(), self.0.headers.as_mut_ptr(), count as _, 0) };
         sent.try_into().map_err(|_| io::Error::last_os_error())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use nix::poll::{PollFd, PollFlags, poll};
+
+    use super::*;
+
+    /// Sends runs to the socket itself, and gives the datagrams that arrive up to one that starts with zero.
+    fn echo(socket: &Socket, runs: &[(&[u8], usize)]) -> Vec<Vec<u8>> {
+        let to = SocketAddrV6::new(Ipv6Addr::LOCALHOST, socket.0.local_addr().unwrap().port(), 0, 0);
+        for &(bytes, stride) in runs {
+            let run = Run { to, stride, bytes: 0..bytes.len() };
+            assert_eq!(Sender::new().send(socket, [(&run, bytes)].into_iter()).unwrap(), 1);
+        }
+        let (mut receiver, mut datagrams) = (Receiver::new(), Vec::<Vec<u8>>::new());
+        while datagrams.last().is_none_or(|last| last[0] != 0) {
+            assert_eq!(poll(&mut [PollFd::new(socket.as_fd(), PollFlags::POLLIN)], 10_000_u16), Ok(1));
+            receiver.receive(socket);
+            for message in receiver.messages() {
+                assert_eq!((message.from, message.stamp.is_some()), (to, true));
+                datagrams.extend(message.bytes.chunks(message.stride).map(<[u8]>::to_vec));
+            }
+        }
+        datagrams
+    }
+
+    #[test]
+    fn runs_arrive_as_their_datagrams_and_data_can_be_refused() {
+        let socket = Socket::bind(0).unwrap();
+        let runs: [(&[u8], _); 2] = [(&[0x80, 1, 0x80, 2, 0x80], 2), (&[0, 3], 2)];
+        socket.refuse_data(true).unwrap();
+        assert_eq!(echo(&socket, &runs), [[0, 3]]);
+        assert!(socket.backlog().drops > 0);
+        socket.refuse_data(false).unwrap();
+        assert_eq!(echo(&socket, &runs), [&[0x80, 1][..], &[0x80, 2], &[0x80], &[0, 3]]);
     }
 }

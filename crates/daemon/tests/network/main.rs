@@ -8,7 +8,9 @@ use std::os::unix::net::UnixStream;
 use std::process::Stdio;
 
 use neap::control::PeerState;
+use nix::sys::ptrace;
 use nix::sys::signal::Signal;
+use nix::sys::wait::{WaitPidFlag, waitpid};
 use world::{NEAP, Process, World};
 
 const SQUARE: [(usize, usize); 4] = [(1, 2), (2, 3), (3, 4), (4, 1)];
@@ -172,4 +174,23 @@ fn the_control_socket_is_the_owners_alone_and_answers_in_tables_and_json() {
     let routes: serde_json::Value = serde_json::from_str(&neap("routes --json")).unwrap();
     assert_eq!(routes[0]["next_hops"][0]["neighbour_id"], 2);
     assert_eq!(routes[0]["next_hops"][0]["buckets"].as_array().unwrap().len(), 64);
+}
+
+#[test]
+fn a_node_whose_forwarding_stalls_is_given_up_on_and_blames_nobody() {
+    let world = World::chain(2);
+    let blames = |node| world.read(node, "changes").matches("silent").count();
+    let before = [blames(1), blames(2)];
+    let forward = world.thread(2, "forward");
+    ptrace::seize(forward, ptrace::Options::empty()).unwrap();
+    ptrace::interrupt(forward).unwrap();
+    waitpid(forward, Some(WaitPidFlag::__WALL)).unwrap();
+    let frozen = std::panic::catch_unwind(|| {
+        world.until("the neighbour gives up", || blames(1) > before[0]);
+        blames(2)
+    });
+    // A thread that is still traced could never be reaped.
+    ptrace::detach(forward, None).unwrap();
+    assert_eq!(frozen.unwrap(), before[1]);
+    world.until("traffic flows again", || world.attempt(1, "ping -c1 -W1 10.9.0.2").is_ok());
 }

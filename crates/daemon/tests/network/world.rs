@@ -120,6 +120,15 @@ impl World {
         kill(Pid::from_raw(self.daemons[node].as_ref().unwrap().0.id() as i32), signal).unwrap();
     }
 
+    pub fn thread(&self, node: usize, name: &str) -> Pid {
+        let tasks =
+            fs::read_dir(format!("/proc/{}/task", self.daemons[node].as_ref().unwrap().0.id())).unwrap();
+        let named = |task: &fs::DirEntry| {
+            fs::read_to_string(task.path().join("comm")).is_ok_and(|comm| comm.trim() == name)
+        };
+        Pid::from_raw(tasks.flatten().find(named).unwrap().file_name().to_str().unwrap().parse().unwrap())
+    }
+
     /// Waits for the daemon to exit, and says whether it did so cleanly.
     pub fn reap(&mut self, node: usize) -> bool {
         let mut daemon = self.daemons[node].take().unwrap();

@@ -1,0 +1,34 @@
+# Keeping the host's own traffic and the overlay's apart
+
+## No leak while the daemon is dead
+
+Routes into a TUN device vanish with it, and the default route then takes the overlay's traffic, in the clear.
+
+- A persistent device would keep its routes, and halve their number. But a host with `ignore_routes_with_linkdown`
+  skips them, and otherwise senders get silence instead of an error. Not built.
+- One `unreachable` route for the whole overlay needs a range from the operator, and the smallest configuration has none.
+- An `unreachable` route behind each prefix needs neither. Chosen.
+
+The worry was the price of doubling the routes when 900 daemons start at once. In batches of 128 requests with one
+acknowledgement, 1,000 prefixes (2,000 routes) cost the kernel thread 14 ms of CPU for IPv6 and 13 ms for IPv4; one run,
+one daemon, so without contention for the routing lock. It is a thread of its own because that lock can be held by anyone, for any time.
+
+An unreachable prefix keeps its route into the device for 10 s. Removing it at once would turn a repair of 300 ms
+into errors from `sendto` in every application.
+
+## No neighbour takes the default route or a tunnel's endpoint
+
+Refusing `/0` is not enough: two `/1` do the same, and one `/32` captures a tunnel's endpoint, which the daemon cannot see on
+a tunnel that others set up. Refusing all that the host already reaches through a gateway fails the other way, as cloud hosts
+route all of 10.0.0.0/8 like that. So the default accepts private space only, less the networks on the host's interfaces.
+
+What remains: an endpoint in private space behind a gateway needs `protect`, and an overlay with public addresses needs `accept`.
+
+## Who is a neighbour
+
+One socket serves all tunnels, since the kernel gives each link-local source the scope of the interface that it came
+in by. Packets out of the overlay have the TUN device's scope, or none. Demanding the daemon's own port as the source
+also shuts out ordinary users of both hosts. Discovery uses `ff02::1`, so 500 tunnels need no group memberships.
+
+Two idle daemons joined by parallel veth pairs, one run of 5 s each: 0.26% of a core and 6.5 MiB with 15 tunnels, and 12% and 8.3 MiB with 500.
+That is 47 times the CPU for 33 times the tunnels; the excess has not been profiled.
