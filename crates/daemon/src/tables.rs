@@ -72,7 +72,7 @@ pub fn peers(peers: &[Peer]) -> String {
         let state = match peer.state {
             PeerState::Missing => "no such interface".into(),
             PeerState::Down => "interface down".into(),
-            PeerState::NoAddress => "no IPv6".into(),
+            PeerState::NoAddress => "no link-local address".into(),
             PeerState::Searching => "no answer".into(),
             PeerState::Up if peer.shunned_for_s > 0.0 => {
                 format!("up, shunned for {}", age(peer.shunned_for_s))

@@ -77,7 +77,7 @@ pub struct Tunnel {
     pub no_gso: AtomicBool,
 }
 
-/// The links whose interfaces work.
+/// The links whose interfaces exist.
 #[derive(Default)]
 pub struct Tunnels {
     by_link: Vec<Option<Tunnel>>,

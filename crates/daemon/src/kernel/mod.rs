@@ -157,6 +157,10 @@ impl Keeper {
             if now >= next_sweep {
                 next_sweep = now + SWEEP_EVERY;
                 self.routes.sweep(now, &self.host.filter);
+                // Enabling IPv6 on an interface may bring no notice.
+                if !self.unaddressable.is_empty() {
+                    self.review_host();
+                }
             }
             if now >= self.next_audit {
                 self.next_audit = now + AUDIT_EVERY;

@@ -79,8 +79,8 @@ impl Peers {
     ) {
         for (peer, link) in self.peers.iter_mut().zip((0..).map(LinkId)) {
             let before = peer.working();
-            peer.interface = interfaces.get(&peer.name).copied();
-            self.changed |= before != peer.working();
+            let found = interfaces.get(&peer.name).copied();
+            self.changed |= std::mem::replace(&mut peer.interface, found) != found;
             // An interface that was deleted and made again is another tunnel, however quickly that went.
             let [before, after] = [before, peer.working()].map(|found| found.map(|found| found.index));
             if before != after {
@@ -102,8 +102,10 @@ impl Peers {
     /// The forwarding plane's view, if it changed since the last call.
     pub fn take_tunnels(&mut self) -> Option<Tunnels> {
         let tunnel = |(peer, meter): (&Peer, &Arc<LinkMeter>)| {
-            let mtu = peer.working()?.mtu as usize;
-            Some(Tunnel { far_end: peer.address(true)?, mtu, meter: meter.clone(), no_gso: false.into() })
+            // Also an interface that does not work yet: what arrives on it is early, but from no stranger.
+            let Interface { index, mtu, .. } = peer.interface?;
+            let far_end = SocketAddrV6::new(peer.far_end.unwrap_or(ALL_NODES), PORT, 0, index);
+            Some(Tunnel { far_end, mtu: mtu as usize, meter: meter.clone(), no_gso: false.into() })
         };
         std::mem::take(&mut self.changed)
             .then(|| Tunnels::new(self.peers.iter().zip(&self.meters).map(tunnel).collect()))
