@@ -79,6 +79,8 @@ pub struct RunFigures {
 #[derive(Serialize)]
 pub struct DaemonFigures {
     pub cpu_percent: Spread,
+    /// Time that its threads spent waiting for a core. Much of it means that the machine is too small or busy.
+    pub starved_percent: Spread,
     pub peak_memory_mib: Spread,
 }
 
@@ -178,8 +180,13 @@ impl std::fmt::Display for RunFigures {
         )?;
         write!(
             f,
-            "the mean daemon took {:.2}% of a core and {:.1} MiB; the lab took {:.1} of {} cores",
-            daemon.cpu_percent.mean, daemon.peak_memory_mib.mean, self.lab_cores, self.cores
+            "the mean daemon took {:.2}% of a core and {:.1} MiB, and waited for a core {:.2}% of the time\n\
+             the lab took {:.1} of {} cores",
+            daemon.cpu_percent.mean,
+            daemon.peak_memory_mib.mean,
+            daemon.starved_percent.mean,
+            self.lab_cores,
+            self.cores
         )
     }
 }

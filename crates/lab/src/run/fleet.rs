@@ -30,27 +30,39 @@ pub struct Fleet<'a> {
 struct Member {
     process: Option<Child>,
     starts: usize,
-    /// While the daemon is meant to live: the time and its CPU time when they were last noted.
-    noted: Option<(Nanos, Nanos)>,
-    lived: Nanos,
-    cpu: Nanos,
+    /// The last reading, while the daemon is meant to live.
+    noted: Option<Times>,
+    used: Times,
     peak_kib: u64,
 }
 
+#[derive(Clone, Copy, Default)]
+struct Times {
+    wall: Nanos,
+    cpu: Nanos,
+    /// Ready to run, and waiting for a core.
+    starved: Nanos,
+}
+
 impl<'a> Fleet<'a> {
-    /// Starts every daemon, as nearly at once as the machine can.
-    pub fn start(lab: &'a Lab, daemon: &'a dyn Daemon) -> Result<Self> {
+    /// Starts every daemon: evenly over `stagger`, or as nearly at once as the machine can.
+    pub fn start(lab: &'a Lab, daemon: &'a dyn Daemon, stagger: Nanos) -> Result<Self> {
         let offsets = lab.scenario.events.iter().map(|event| match event.action {
             Action::Start { clock_offset_s, .. } => -clock_offset_s,
             _ => 0.0,
         });
         let mut fleet = Self { lab, daemon, clock_lead_s: offsets.fold(0.0, f64::max), members: Vec::new() };
-        let members = (0..lab.scenario.nodes.len()).into_par_iter().map(|node| {
+        let (nodes, began) = (lab.scenario.nodes.len(), lab.clock.now());
+        let start = |node: NodeIx| {
+            lab.clock.sleep_until(began + stagger / nodes as Nanos * node as Nanos);
             let mut member = Member::default();
             member.adopt(fleet.launch(node, 0, 0.0)?, lab.clock.now());
             Ok(member)
-        });
-        fleet.members = members.collect::<Result<_>>()?;
+        };
+        fleet.members = match stagger {
+            0 => (0..nodes).into_par_iter().map(start).collect::<Result<_>>()?,
+            _ => (0..nodes).map(start).collect::<Result<_>>()?,
+        };
         Ok(fleet)
     }
 
@@ -83,7 +95,7 @@ impl<'a> Fleet<'a> {
         }
         for member in &mut self.members {
             member.note_usage(self.lab.clock.now());
-            (member.lived, member.cpu) = (0, 0);
+            member.used = Times::default();
         }
         Ok(())
     }
@@ -152,7 +164,10 @@ impl<'a> Fleet<'a> {
         }
         let spread = |figure: fn(&Member) -> f64| Spread::of(self.members.iter().map(figure).collect());
         DaemonFigures {
-            cpu_percent: spread(|member| 100.0 * member.cpu as f64 / member.lived.max(1) as f64),
+            cpu_percent: spread(|member| 100.0 * member.used.cpu as f64 / member.used.wall.max(1) as f64),
+            starved_percent: spread(|member| {
+                100.0 * member.used.starved as f64 / member.used.wall.max(1) as f64
+            }),
             peak_memory_mib: spread(|member| member.peak_kib as f64 / 1024.0),
         }
     }
@@ -195,7 +210,7 @@ impl Member {
     fn adopt(&mut self, process: Child, now: Nanos) {
         self.process = Some(process);
         self.starts += 1;
-        self.noted = Some((now, 0));
+        self.noted = Some(Times { wall: now, ..Times::default() });
     }
 
     fn pid(&self) -> Option<Pid> {
@@ -213,12 +228,17 @@ impl Member {
     }
 
     fn note_usage(&mut self, now: Nanos) {
-        let (Some(pid), Some((then, cpu_then))) = (self.pid(), self.noted) else { return };
+        let (Some(pid), Some(then)) = (self.pid(), self.noted) else { return };
         let Ok(cpu) = clock_getcpuclockid(pid).and_then(|clock| clock.now()) else { return };
-        let cpu = Duration::from(cpu).as_nanos() as Nanos;
-        self.lived += now - then;
-        self.cpu += cpu - cpu_then;
-        self.noted = Some((now, cpu));
+        let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
+        let waits = threads.filter_map(|thread| {
+            fs::read_to_string(thread.path().join("schedstat")).ok()?.split(' ').nth(1)?.parse::<Nanos>().ok()
+        });
+        let reading = Times { wall: now, cpu: Duration::from(cpu).as_nanos() as Nanos, starved: waits.sum() };
+        self.used.wall += reading.wall - then.wall;
+        self.used.cpu += reading.cpu - then.cpu;
+        self.used.starved += reading.starved.saturating_sub(then.starved);
+        self.noted = Some(reading);
         let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
         let peak = status.split_whitespace().skip_while(|&word| word != "VmHWM:").nth(1);
         self.peak_kib = self.peak_kib.max(peak.and_then(|kib| kib.parse().ok()).unwrap_or(0));

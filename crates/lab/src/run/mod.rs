@@ -58,6 +58,9 @@ pub struct Args {
     /// The size of the steady flows' IP packets [default: 200 to 1000, by the slowest tunnel]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(packet::SMALLEST_PROBE as i64..=1280))]
     packet_bytes: Option<u16>,
+    /// Spread the daemons' first starts over this many seconds
+    #[arg(long, value_name = "S", default_value_t = 0.0, value_parser = |text: &str| number_within(text, 0.0, 3600.0))]
+    stagger: f64,
     /// Run a shell command inside a node from time 0; may be repeated
     #[arg(long, num_args = 2, value_names = ["NODE", "COMMAND"])]
     exec: Vec<String>,

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use neap_judge::{Judge, Mode, Report, Setup};
-use neap_scenario::{FlowKind, Nanos, SECOND, to_seconds};
+use neap_scenario::{FlowKind, Nanos, SECOND, from_seconds, to_seconds};
 use nix::time::ClockId;
 
 use super::commands::Commands;
@@ -14,6 +14,7 @@ use super::figures::{Carried, Lateness, RunFigures, ShaperSummary, TrafficFigure
 use super::fleet::Fleet;
 use super::recorder::Recorder;
 use super::shaper::Shaper;
+use super::sys::priority;
 use super::traffic::Clients;
 use super::{Args, Lab, bulk, converge, join, spawn, tables, tell, traffic};
 use crate::trial::Progress;
@@ -55,7 +56,9 @@ pub fn play(
         to_seconds(set_up),
         args.daemon
     ));
-    let mut fleet = Fleet::start(lab, daemon)?;
+    let mut fleet = Fleet::start(lab, daemon, from_seconds(args.stagger))?;
+    // This thread applies the events, and must do so on time however busy the daemons are.
+    priority::favoured();
     let converged = converge::wait(lab, daemon, &mut fleet);
     if !matches!(converged, Ok(true)) {
         save_logs(&fleet, args)?;

@@ -10,6 +10,7 @@ use super::Lab;
 use super::figures::Carried;
 use super::packet::Marker;
 use super::records::{Record, Seen};
+use super::sys::priority;
 use super::watch::Watcher;
 
 const PERIOD: Nanos = 50 * MILLISECOND;
@@ -54,6 +55,7 @@ impl<'a> Recorder<'a> {
 
     /// Returns when the scenario is over and the fate of every probe is known.
     pub fn run(mut self) -> (Judge<'a>, Carried) {
+        priority::favoured();
         let clock = &self.lab.clock;
         let mut waiting: Vec<Record> = Vec::new();
         let mut over_at = None;
