@@ -19,8 +19,6 @@ const TUNED: &str = "hello-interval 0.5 update-interval 10 split-horizon true rx
 
 pub struct Babeld {
     pub tuned: bool,
-    /// A second address doubles babeld's announcements, which would be unfair when nothing uses it.
-    pub with_ipv4: bool,
 }
 
 impl Daemon for Babeld {
@@ -37,7 +35,7 @@ impl Daemon for Babeld {
                 .into_iter()
                 .try_for_each(|route| netlink.delete_route(route))?;
             netlink.set_address(hosts::LOOPBACK, hosts::ipv6(node).into(), 128)?;
-            if self.with_ipv4 {
+            if lab.with_ipv4 {
                 netlink.set_address(hosts::LOOPBACK, hosts::ipv4(node).into(), 32)?;
             }
             Ok(())

@@ -87,6 +87,8 @@ struct Lab {
     scenario: Scenario,
     packet_bytes: u16,
     cores: usize,
+    /// Only the user's commands need IPv4. It doubles the routes, which all nodes install under one kernel lock.
+    with_ipv4: bool,
     clock: clock::Clock,
     hosts: hosts::Hosts,
     paths: paths::Paths,
@@ -106,10 +108,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     let commands = commands::Commands::parse(&scenario, &args.exec)?;
     let daemon: Box<dyn daemon::Daemon> = match args.daemon {
         DaemonName::Neap => Box::new(neapd::Neap::beside_the_lab()?),
-        name => Box::new(babeld::Babeld {
-            tuned: name == DaemonName::BabeldFast,
-            with_ipv4: !commands.is_empty(),
-        }),
+        name => Box::new(babeld::Babeld { tuned: name == DaemonName::BabeldFast }),
     };
     if let Some(directory) = &args.logs {
         std::fs::create_dir_all(directory)
@@ -143,6 +142,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     let lab = Lab {
         packet_bytes,
         cores,
+        with_ipv4: !commands.is_empty(),
         clock: clock::Clock::new(),
         hosts: hosts::Hosts::build(&scenario)?,
         paths: paths::Paths::new(scenario.nodes.len()),

@@ -37,7 +37,8 @@ impl Daemon for Neap {
         let peer = |&(neighbour, _): &(NodeIx, _)| {
             toml::Table::from_iter([("interface".into(), hosts::interface(neighbour).into())])
         };
-        let addresses = vec![format!("{}/128", hosts::ipv6(node)), format!("{}/32", hosts::ipv4(node))];
+        let mut addresses = vec![format!("{}/128", hosts::ipv6(node))];
+        addresses.extend(lab.with_ipv4.then(|| format!("{}/32", hosts::ipv4(node))));
         let config = toml::Table::from_iter([
             ("name".into(), about.name.as_str().into()),
             ("id".into(), u32::from(hosts::id(node)).into()),

@@ -19,9 +19,9 @@ use super::traffic::Clients;
 use super::{Args, Lab, bulk, converge, join, spawn, tables, tell, traffic};
 use crate::trial::Progress;
 
-/// What one thread is given to do, which is well under what it can.
-const SHAPER_PPS: f64 = 40_000.0;
-const CLIENT_PPS: f64 = 40_000.0;
+/// What one thread is given to do. A packet that wakes a daemon on an idle virtual core takes about 25 µs.
+const SHAPER_PPS: f64 = 25_000.0;
+const CLIENT_PPS: f64 = 12_000.0;
 /// Rough figures, used only to choose the number of threads.
 const HOPS: f64 = 4.0;
 const CONTROL_PPS: f64 = 15.0;
@@ -123,7 +123,7 @@ fn thread_counts(lab: &Lab) -> (usize, usize) {
     let shaped = (probes + segments) * HOPS + scenario.dirs() as f64 * CONTROL_PPS;
     let threads =
         |wanted: f64, most: usize| (wanted.ceil() as usize).min(most).min(scenario.nodes.len()).max(1);
-    (threads(shaped / SHAPER_PPS, lab.cores / 3), threads(probes / CLIENT_PPS, lab.cores / 6))
+    (threads(shaped / SHAPER_PPS, lab.cores / 3), threads(probes / CLIENT_PPS, lab.cores / 4))
 }
 
 /// Applies each event at its time and shows progress, until the end. Returns what makes the run invalid.
