@@ -11,6 +11,10 @@ use std::process::ExitCode;
 
 use clap::Parser;
 
+/// The simulator allocates on one thread and frees on another, and gains from huge pages.
+#[global_allocator]
+static ALLOCATOR: mimalloc::MiMalloc = mimalloc::MiMalloc;
+
 /// Tests routing on a scenario: a network, its traffic and its faults.
 ///
 /// Exits with 0 if every promise held, 1 if one broke, and 2 if the input is bad or the run is invalid.

@@ -6,7 +6,7 @@
 use neap_core::{BUCKETS, Count, LinkId, Meter, NodeId};
 use neap_scenario::{Nanos, NodeIx};
 
-use crate::fluid::Fluid;
+use crate::routed::Routed;
 use crate::{PACKET_BYTES, node_ix};
 
 pub const PACKET_BITS: f64 = (8 * PACKET_BYTES) as f64;
@@ -110,7 +110,7 @@ pub struct Readings<'a> {
     pub now: Nanos,
     pub node: NodeIx,
     pub links: &'a [LinkCounts],
-    pub fluid: &'a Fluid,
+    pub routed: &'a Routed,
 }
 
 impl Meter for Readings<'_> {
@@ -124,9 +124,9 @@ impl Meter for Readings<'_> {
 
     fn buckets(&self, dest: NodeId) -> [u32; BUCKETS] {
         let mut bytes = [0_u32; BUCKETS];
-        for (bucket, routed) in self.fluid.routed(self.node, node_ix(dest)) {
-            let total = &mut bytes[bucket.index()];
-            *total = total.wrapping_add(count(routed.packets_at(self.now)).bytes as u32);
+        for crossing in self.routed.read().at(self.node, node_ix(dest)) {
+            let total = &mut bytes[crossing.bucket.index()];
+            *total = total.wrapping_add(count(crossing.bits.packets_at(self.now)).bytes as u32);
         }
         bytes
     }

@@ -9,10 +9,9 @@ use std::ops::{Index, IndexMut};
 use neap_scenario::{Action, DirIx, MILLISECOND, Nanos, Network, NodeIx, Scenario};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
-use rayon::prelude::*;
 
 use crate::clock::Clock;
-use crate::host::{Group, Note, Place, Surroundings};
+use crate::host::{Group, Note, Place};
 use crate::node::{Link, Node};
 use crate::wire::Wire;
 
@@ -20,12 +19,13 @@ use crate::wire::Wire;
 pub const WINDOW: Nanos = 2 * MILLISECOND;
 /// A smaller network has too little work in a window to share out.
 const LEAST_TO_SPLIT: usize = 100;
-const MOST_GROUPS: usize = 128;
+const MOST_GROUPS: usize = 64;
 /// The nodes' first starts are spread over this time, so that their timers are not in step.
 const BOOT_SPREAD: Nanos = 50 * MILLISECOND;
 
 pub struct Fleet {
-    pub groups: Vec<Group>,
+    #[expect(clippy::vec_box, reason = "a group changes hands without being copied")]
+    pub groups: Vec<Box<Group>>,
     places: Vec<Place>,
     /// For each direction, the sender and its number for the link.
     senders: Vec<(Place, u16)>,
@@ -42,7 +42,7 @@ impl Fleet {
         }
         let count = places.iter().map(|place| place.group + 1).max().unwrap_or(0);
         let mut groups: Vec<_> =
-            (0..count).map(|group| Group::new(group, ChaCha8Rng::from_rng(rng))).collect();
+            (0..count).map(|group| Box::new(Group::new(group, ChaCha8Rng::from_rng(rng)))).collect();
         for (at, (spec, place)) in scenario.nodes.iter().zip(&places).enumerate() {
             let link = |&(_, dir): &(NodeIx, DirIx)| {
                 Link::new(dir, senders[dir ^ 1], Wire::new(scenario.tunnels[dir / 2].params[dir % 2]))
@@ -86,15 +86,7 @@ impl Fleet {
     }
 
     pub fn first_due(&self) -> Nanos {
-        self.groups.iter().map(Group::first_due).min().unwrap_or(Nanos::MAX)
-    }
-
-    /// `limit` must be at most a window after [`Self::first_due`].
-    pub fn run_until(&mut self, limit: Nanos, around: &Surroundings) {
-        match &mut self.groups[..] {
-            [only] => only.run_until(limit, around),
-            groups => groups.par_iter_mut().for_each(|group| group.run_until(limit, around)),
-        }
+        self.groups.iter().map(|group| group.first_due()).min().unwrap_or(Nanos::MAX)
     }
 
     /// Passes on the packets between groups, and adds what the nodes have done to `notes`, in order of time.

@@ -6,10 +6,10 @@
 use neap_core::{Bucket, Verdict};
 use neap_scenario::{DirIx, FlowIx, Nanos, NodeIx, Scenario};
 use rand::{Rng, RngExt};
-use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use crate::counts::Ramp;
+use crate::routed::Routed;
 use crate::tables::Tables;
 use crate::wire::{Shares, Wire};
 use crate::{MAX_HOPS, node_id};
@@ -17,12 +17,10 @@ use crate::{MAX_HOPS, node_id};
 /// A tunnel's flows follow its shares when the part that it loses has moved by this much of itself.
 const SHARE_TOLERANCE: f64 = 0.002;
 
-pub struct Fluid {
+pub struct Fluid<'a> {
     pub flows: Vec<Flow>,
     loads: Vec<Load>,
-    crossings: Vec<Crossing>,
-    /// For a node and a destination, every flow that has come that way.
-    crossings_at: FxHashMap<(u32, u32), SmallVec<[u32; 4]>>,
+    routed: &'a Routed,
     /// For each node, the flows that start there.
     sourced: Vec<Vec<u32>>,
     /// Flows whose path may have changed.
@@ -51,12 +49,6 @@ pub struct Hop {
     pub dir: Option<u32>,
     crossing: u32,
     pub bps: u64,
-}
-
-/// What one node has seen of one flow. It outlives the flow's passage, as a counter does.
-struct Crossing {
-    flow: u32,
-    routed: Ramp,
 }
 
 /// The flows on one direction. Rates are whole numbers, so that adding and removing them leaves no residue.
@@ -94,8 +86,8 @@ impl WorkList {
     }
 }
 
-impl Fluid {
-    pub fn new(scenario: &Scenario, rng: &mut impl Rng) -> Self {
+impl<'a> Fluid<'a> {
+    pub fn new(scenario: &Scenario, routed: &'a Routed, rng: &mut impl Rng) -> Self {
         let mut sourced = vec![Vec::new(); scenario.nodes.len()];
         let mut flows = Vec::new();
         for (index, flow) in scenario.flows.iter().enumerate() {
@@ -117,8 +109,7 @@ impl Fluid {
             changed_dirs: WorkList::new(scenario.dirs()),
             flows,
             loads: (0..scenario.dirs()).map(|_| idle()).collect(),
-            crossings: Vec::new(),
-            crossings_at: FxHashMap::default(),
+            routed,
             sourced,
         }
     }
@@ -129,14 +120,6 @@ impl Fluid {
 
     pub fn flows_on(&self, dir: DirIx) -> &[u32] {
         &self.loads[dir].flows
-    }
-
-    /// What the node has routed towards `dest`, flow by flow.
-    pub fn routed(&self, node: NodeIx, dest: NodeIx) -> impl Iterator<Item = (Bucket, Ramp)> {
-        self.crossings_at.get(&(node as u32, dest as u32)).into_iter().flatten().map(|&crossing| {
-            let Crossing { flow, routed } = self.crossings[crossing as usize];
-            (self.flows[flow as usize].bucket, routed)
-        })
     }
 
     pub fn set_running(&mut self, flow: FlowIx, running: bool) {
@@ -157,10 +140,9 @@ impl Fluid {
         dir_of: impl Fn(Bucket) -> Option<u32>,
     ) -> bool {
         let mut moved = false;
-        for &crossing in self.crossings_at.get(&(node as u32, dest as u32)).into_iter().flatten() {
-            let index = self.crossings[crossing as usize].flow;
+        for index in self.routed.read().at(node, dest).map(|crossing| crossing.flow) {
             let flow = &self.flows[index as usize];
-            let Some(hop) = flow.hops.iter().find(|hop| hop.crossing == crossing) else { continue };
+            let Some(hop) = flow.hops.iter().find(|hop| hop.node as NodeIx == node) else { continue };
             if hop.dir != dir_of(flow.bucket) {
                 moved |= hop.bps > 0;
                 self.to_route.add(index);
@@ -245,22 +227,13 @@ impl Fluid {
         }
     }
 
-    /// A new process counts from zero.
-    pub fn forget_counts(&mut self, node: NodeIx) {
-        for dest in 0..self.sourced.len() as u32 {
-            for &crossing in self.crossings_at.get(&(node as u32, dest)).into_iter().flatten() {
-                self.crossings[crossing as usize].routed = Ramp::default();
-            }
-        }
-    }
-
     fn set_hop_rate(&mut self, now: Nanos, flow: FlowIx, hop: usize, bps: u64) {
         let hop = &mut self.flows[flow].hops[hop];
         if let Some(dir) = hop.dir.filter(|_| hop.bps != bps) {
             let load = &mut self.loads[dir as usize];
             load.bps = load.bps - hop.bps + bps;
             hop.bps = bps;
-            self.crossings[hop.crossing as usize].routed.set_rate(now, bps as f64);
+            self.routed.write().bits(hop.crossing).set_rate(now, bps as f64);
             self.changed_dirs.add(dir);
         }
     }
@@ -279,13 +252,8 @@ impl Fluid {
 
     fn extend(&mut self, index: FlowIx, node: u32, dir: Option<u32>) {
         let flow = index as u32;
-        let known = self.crossings_at.entry((node, self.flows[index].dest)).or_default();
-        let found = known.iter().copied().find(|&crossing| self.crossings[crossing as usize].flow == flow);
-        let crossing = found.unwrap_or_else(|| {
-            known.push(self.crossings.len() as u32);
-            self.crossings.push(Crossing { flow, routed: Ramp::default() });
-            self.crossings.len() as u32 - 1
-        });
+        let crossing =
+            self.routed.write().number(node, self.flows[index].dest, flow, self.flows[index].bucket);
         if let Some(dir) = dir {
             self.loads[dir as usize].flows.push(flow);
         }

@@ -14,9 +14,9 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::agenda::Agenda;
 use crate::counts::Readings;
-use crate::fluid::Fluid;
 use crate::gate::Gate;
 use crate::node::{Arriving, Control, Inbound, Node};
+use crate::routed::Routed;
 use crate::totals::Totals;
 use crate::trace::Interests;
 use crate::wire::HEADER_BYTES;
@@ -25,13 +25,14 @@ use crate::{Prepare, node_id, node_ix};
 /// How long a sleeping process takes to wake. Packets that arrive meanwhile are handled in one batch.
 const WAKE_LATENCY: Nanos = 50_000;
 
-/// What holds still while groups run.
+/// What all groups share.
 pub struct Surroundings<'a> {
     pub scenario: &'a Scenario,
     pub law: Law,
     pub prepare: Option<Prepare<'a>>,
-    pub fluid: &'a Fluid,
-    pub tracing: Option<Interests<'a>>,
+    pub routed: &'a Routed,
+    /// The watched nodes, if there is a trace.
+    pub watched: Option<Vec<NodeIx>>,
 }
 
 /// Something that a node did.
@@ -86,6 +87,8 @@ pub struct Group {
     pub outgoing: Vec<Letter>,
     pub notes: Vec<(Nanos, Note)>,
     pub totals: Totals,
+    /// Whether the scenario's time 0 has come.
+    pub started: bool,
     /// Sent since someone last took the number.
     pub control_bytes: u64,
 }
@@ -102,6 +105,7 @@ impl Group {
             outgoing: Vec::new(),
             notes: Vec::new(),
             totals: Totals::default(),
+            started: false,
             control_bytes: 0,
         }
     }
@@ -195,7 +199,7 @@ impl Group {
         let node = &mut self.nodes[usize::from(index)];
         if node.router.is_some() && !node.paused {
             self.totals.wakes += 1;
-            receive_and_advance(now, node, around.fluid);
+            receive_and_advance(now, node, around.routed);
             self.publish(now, index, around);
             self.transmit(now, index, around);
             self.sleep(now, index);
@@ -215,10 +219,11 @@ impl Group {
                 }
                 _ => {}
             }
-            let describe =
-                |trace: &Interests| trace.describe(around.scenario, router, node.clock.read(now), event);
-            self.notes
-                .extend(around.tracing.as_ref().and_then(describe).map(|line| (now, Note::Trace(line))));
+            if let Some(watched) = &around.watched {
+                let interests = Interests { watched, started: self.started };
+                let line = interests.describe(around.scenario, router, node.clock.read(now), event);
+                self.notes.extend(line.map(|line| (now, Note::Trace(line))));
+            }
         }
         if node.table_version.replace(router.table_version()) != Some(router.table_version()) {
             let table = router.table().clone();
@@ -234,7 +239,7 @@ impl Group {
         loop {
             let node = &mut self.nodes[usize::from(index)];
             let Some(router) = &mut node.router else { return };
-            let readings = Readings { now, node: node.at, links: &node.counts, fluid: around.fluid };
+            let readings = Readings { now, node: node.at, links: &node.counts, routed: around.routed };
             let Some(id) = router.poll_transmit(local, &readings, &mut self.datagram) else { return };
             let me = node_id(node.at);
             if node.gate.is_some() && announced(&self.datagram).routes.iter().any(|&dest| dest != me) {
@@ -278,7 +283,7 @@ impl Group {
     }
 }
 
-fn receive_and_advance(now: Nanos, node: &mut Node, fluid: &Fluid) {
+fn receive_and_advance(now: Nanos, node: &mut Node, routed: &Routed) {
     let local = node.clock.read(now);
     node.last_run = now;
     while let Some((arrived, link, control)) = node.next_control(now) {
@@ -295,7 +300,7 @@ fn receive_and_advance(now: Nanos, node: &mut Node, fluid: &Fluid) {
         }
     }
     let Some(router) = &mut node.router else { return };
-    router.advance(local, &Readings { now, node: node.at, links: &node.counts, fluid });
+    router.advance(local, &Readings { now, node: node.at, links: &node.counts, routed });
 
     let port = |link: usize| router.table().port(LinkId(link as u16));
     if let Some(before) = node.ports_before_pause.take()

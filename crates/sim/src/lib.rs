@@ -8,6 +8,7 @@ mod agenda;
 mod bulk;
 mod clock;
 mod counts;
+mod crew;
 mod faults;
 mod fleet;
 mod fluid;
@@ -16,6 +17,7 @@ mod gate;
 mod host;
 mod laws;
 mod node;
+mod routed;
 pub mod search;
 mod tables;
 mod totals;
@@ -25,8 +27,16 @@ mod wire;
 mod world;
 
 use neap_core::{NodeId, Router};
-use neap_judge::Report;
+use neap_judge::{Judge, Mode, Report, Setup};
 use neap_scenario::{Nanos, NodeIx, Scenario};
+use rand::SeedableRng;
+use rand_chacha::ChaCha8Rng;
+
+use crate::crew::Crew;
+use crate::fleet::Fleet;
+use crate::host::Surroundings;
+use crate::routed::Routed;
+use crate::world::World;
 
 pub use laws::LAWS;
 pub use trace::Trace;
@@ -45,6 +55,8 @@ pub struct Options<'a> {
     pub seed: Option<u64>,
     /// An index into [`LAWS`].
     pub law: usize,
+    /// The most threads to use, which changes nothing but the speed. By default, one for each core.
+    pub threads: Option<usize>,
     pub trace: Option<Trace<'a>>,
     /// Called on every router before it runs.
     pub prepare: Option<Prepare<'a>>,
@@ -60,9 +72,19 @@ pub enum Progress {
 }
 
 /// Runs a scenario to its end and returns the judge's report.
-pub fn simulate(scenario: &Scenario, options: Options, mut progress: impl FnMut(Progress) + Send) -> Report {
-    // On a thread of the pool, so that each window's work starts without a hand-over.
-    rayon::scope(|_| world::World::new(scenario, options).run(&mut progress))
+pub fn simulate(scenario: &Scenario, options: Options, mut progress: impl FnMut(Progress)) -> Report {
+    let seed = options.seed.unwrap_or(scenario.seed);
+    let (name, law) = LAWS[options.law];
+    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    let (fleet, routed) = (Fleet::new(scenario, &mut rng), Routed::default());
+    let watched = options.trace.as_ref().map(|trace| trace.watched().to_vec());
+    let around = Surroundings { scenario, law, prepare: options.prepare, routed: &routed, watched };
+    let threads = options.threads.unwrap_or_else(rayon::current_num_threads);
+    let setup =
+        Setup { mode: Mode::Sim, subject: name.into(), seed, packet_bytes: PACKET_BYTES, sees_tables: true };
+    Crew::hire(around, fleet.groups.len(), threads, |crew| {
+        World::new(crew, fleet, Judge::new(scenario, setup), options.trace, &mut rng).run(&mut progress)
+    })
 }
 
 fn node_id(node: NodeIx) -> NodeId {

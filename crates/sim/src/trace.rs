@@ -20,16 +20,16 @@ const SLOWEST_FLOWS: usize = 20;
 const SHOWN_CANDIDATES: usize = 5;
 
 pub struct Trace<'a> {
-    out: &'a mut (dyn Write + Send),
+    out: &'a mut dyn Write,
     watched: Vec<NodeIx>,
     result: io::Result<()>,
 }
 
 /// Which of a router's events go in the trace.
 pub(crate) struct Interests<'a> {
-    watched: &'a [NodeIx],
+    pub watched: &'a [NodeIx],
     /// Before time 0, only routes to watched nodes are shown.
-    started: bool,
+    pub started: bool,
 }
 
 impl Interests<'_> {
@@ -64,7 +64,7 @@ impl Interests<'_> {
 
 impl<'a> Trace<'a> {
     /// The tunnels of `watched` nodes are always shown, and routes to them are shown with their candidates.
-    pub fn new(out: &'a mut (dyn Write + Send), watched: Vec<NodeIx>) -> Self {
+    pub fn new(out: &'a mut dyn Write, watched: Vec<NodeIx>) -> Self {
         Self { out, watched, result: Ok(()) }
     }
 
@@ -82,8 +82,8 @@ impl<'a> Trace<'a> {
         std::mem::replace(&mut self.result, Ok(())).and(self.out.flush())
     }
 
-    pub(crate) fn interests(&self, started: bool) -> Interests<'_> {
-        Interests { watched: &self.watched, started }
+    pub(crate) fn watched(&self) -> &[NodeIx] {
+        &self.watched
     }
 
     pub(crate) fn flow(

@@ -4,21 +4,20 @@
 //! one thread follows what they did in order of time, so tables, paths and tracers are exact. Only the loads
 //! that queues and counters see wait for the window's end.
 
-use neap_core::Law;
-use neap_judge::{Judge, Mode, Report, Sample, Setup, TunnelSample};
+use neap_judge::{Judge, Report, Sample, TunnelSample};
 use neap_scenario::{DirIx, FlowIx, FlowKind, MILLISECOND, Nanos, Network, NodeIx, SECOND, Scenario};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
-use rayon::prelude::*;
 
 use crate::bulk::{self, Bulk};
+use crate::crew::Crew;
 use crate::fleet::{Fleet, WINDOW};
 use crate::fluid::{Fluid, WorkList};
 use crate::host::{Group, Note, Surroundings};
 use crate::tables::Tables;
 use crate::totals::Totals;
 use crate::tracer::{self, Tracers};
-use crate::{LAWS, Options, PACKET_BYTES, Prepare, Progress, Trace, node_id};
+use crate::{PACKET_BYTES, Progress, Trace, node_id};
 
 /// How often flows follow the queues, and tracers are sent.
 pub const TICK: Nanos = 10 * MILLISECOND;
@@ -41,12 +40,11 @@ pub struct World<'a, 'o> {
     /// Directions whose queue is in use.
     pub busy: WorkList,
     pub tables: Tables<'a>,
-    pub fluid: Fluid,
+    pub fluid: Fluid<'a>,
     pub tracers: Tracers,
     pub judge: Judge<'a>,
     pub trace: Option<Trace<'o>>,
-    law: Law,
-    prepare: Option<Prepare<'o>>,
+    pub crew: &'a Crew<'a>,
     sampled: Nanos,
     invalid: Vec<String>,
 }
@@ -63,27 +61,29 @@ enum Cue {
 }
 
 impl<'a, 'o> World<'a, 'o> {
-    pub fn new(scenario: &'a Scenario, options: Options<'o>) -> Self {
-        let seed = options.seed.unwrap_or(scenario.seed);
-        let mut rng = ChaCha8Rng::seed_from_u64(seed);
-        let (subject, law) = (LAWS[options.law].0.into(), LAWS[options.law].1);
-        let setup = Setup { mode: Mode::Sim, subject, seed, packet_bytes: PACKET_BYTES, sees_tables: true };
+    pub fn new(
+        crew: &'a Crew<'a>,
+        fleet: Fleet,
+        judge: Judge<'a>,
+        trace: Option<Trace<'o>>,
+        rng: &mut ChaCha8Rng,
+    ) -> Self {
+        let scenario = crew.around.scenario;
         Self {
             scenario,
             front: 0,
             now: 0,
             started: false,
             zero: 0,
-            fleet: Fleet::new(scenario, &mut rng),
+            fleet,
             notes: Vec::new(),
             busy: WorkList::new(scenario.dirs()),
             tables: Tables::new(scenario),
-            fluid: Fluid::new(scenario, &mut rng),
-            tracers: Tracers::new(scenario, ChaCha8Rng::from_rng(&mut rng)),
-            judge: Judge::new(scenario, setup),
-            trace: options.trace,
-            law,
-            prepare: options.prepare,
+            fluid: Fluid::new(scenario, crew.around.routed, rng),
+            tracers: Tracers::new(scenario, ChaCha8Rng::from_rng(rng)),
+            judge,
+            trace,
+            crew,
             sampled: 0,
             invalid: Vec::new(),
         }
@@ -105,27 +105,19 @@ impl<'a, 'o> World<'a, 'o> {
             self.invalid
                 .extend(trace.finish().err().map(|error| format!("the trace is incomplete: {error}")));
         }
-        let now = self.now;
-        self.fleet.groups.par_iter_mut().for_each(|group| {
-            (0..group.nodes.len() as u16).for_each(|index| group.end_process(now, index));
-        });
+        for group in &mut self.fleet.groups {
+            (0..group.nodes.len() as u16).for_each(|index| group.end_process(self.now, index));
+        }
         let mut report = self.judge.finish();
         report.invalid.append(&mut self.invalid);
         report.sim = Some(Totals::sum(self.fleet.groups.iter().map(|group| &group.totals)));
         report
     }
 
-    fn split(&mut self) -> (&mut Fleet, Surroundings<'_>) {
-        let tracing = self.trace.as_ref().map(|trace| trace.interests(self.started));
-        let Self { scenario, law, prepare, .. } = *self;
-        (&mut self.fleet, Surroundings { scenario, law, prepare, fluid: &self.fluid, tracing })
-    }
-
     fn run_until(&mut self, limit: Nanos) {
         while self.front < limit {
             let front = self.fleet.first_due().saturating_add(WINDOW).min(limit);
-            let (fleet, around) = self.split();
-            fleet.run_until(front, &around);
+            self.crew.run_until(&mut self.fleet.groups, front);
             self.front = front;
             self.follow_nodes();
         }
@@ -133,10 +125,9 @@ impl<'a, 'o> World<'a, 'o> {
 
     /// Does something to one node between windows.
     pub fn with_node(&mut self, at: NodeIx, act: impl FnOnce(&mut Group, u16, &Surroundings)) {
-        let (fleet, around) = self.split();
-        let (group, index) = fleet.group_of(at);
+        let (group, index) = self.fleet.group_of(at);
         group.file_incoming();
-        act(group, index, &around);
+        act(group, index, &self.crew.around);
         self.follow_nodes();
     }
 
@@ -198,7 +189,7 @@ impl<'a, 'o> World<'a, 'o> {
     fn play(&mut self, progress: &mut dyn FnMut(Progress)) {
         (self.started, self.zero, self.sampled) = (true, self.now, self.now);
         for group in &mut self.fleet.groups {
-            group.control_bytes = 0;
+            (group.started, group.control_bytes) = (true, 0);
             for node in &mut group.nodes {
                 node.disk_at_zero = node.learned_capacities(self.now);
                 node.links.iter_mut().for_each(|link| _ = link.wire.take_offered(self.now));

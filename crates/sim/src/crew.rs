@@ -1,0 +1,112 @@
+//! Threads that run the groups of nodes through one window after another.
+//!
+//! A window is a few hundred microseconds of work, which is about what it costs to wake a pool of sleeping
+//! threads. So these threads poll instead. Each starts with the same groups every time, whose memory is still in
+//! its cache, and then takes any that are left, so a thread that has no core holds nobody up.
+
+use std::sync::Mutex;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize, Ordering};
+use std::thread;
+use std::time::Duration;
+
+use neap_scenario::Nanos;
+
+use crate::host::{Group, Surroundings};
+
+/// Fewer groups than this for each thread would leave most threads waiting for the slowest group.
+const GROUPS_PER_THREAD: usize = 4;
+const DISMISSED: Nanos = Nanos::MAX;
+
+pub struct Crew<'a> {
+    pub around: Surroundings<'a>,
+    /// Where the present window ends.
+    limit: AtomicU64,
+    unfinished: AtomicUsize,
+    desks: Vec<Desk>,
+}
+
+#[derive(Default)]
+#[repr(align(128))]
+struct Desk {
+    waiting: AtomicBool,
+    job: Mutex<Option<(Box<Group>, Nanos)>>,
+}
+
+/// Runs its closure when dropped, so that a panic on one thread does not leave the others waiting.
+struct Finally<F: Fn()>(F);
+
+impl<F: Fn()> Drop for Finally<F> {
+    fn drop(&mut self) {
+        self.0();
+    }
+}
+
+impl<'a> Crew<'a> {
+    /// Keeps a crew for as long as `work` runs.
+    pub fn hire<T>(
+        around: Surroundings<'a>,
+        groups: usize,
+        threads: usize,
+        work: impl FnOnce(&Self) -> T,
+    ) -> T {
+        let desks = (0..groups).map(|_| Desk::default()).collect();
+        let crew = &Self { around, limit: AtomicU64::new(0), unfinished: AtomicUsize::new(0), desks };
+        let threads = threads.min(groups.div_ceil(GROUPS_PER_THREAD));
+        thread::scope(|scope| {
+            let _dismiss = Finally(|| crew.limit.store(DISMISSED, Ordering::Release));
+            for helper in 1..threads {
+                scope.spawn(move || crew.help(helper * groups / threads));
+            }
+            work(crew)
+        })
+    }
+
+    /// `limit` must be later than the last.
+    #[expect(clippy::vec_box, reason = "a group changes hands without being copied")]
+    pub fn run_until(&self, groups: &mut Vec<Box<Group>>, limit: Nanos) {
+        if let [only] = &mut groups[..] {
+            return only.run_until(limit, &self.around);
+        }
+        self.unfinished.store(groups.len(), Ordering::Relaxed);
+        for (desk, group) in self.desks.iter().zip(groups.drain(..)) {
+            *desk.job.lock().expect("no group has panicked") = Some((group, limit));
+            desk.waiting.store(true, Ordering::Release);
+        }
+        self.limit.store(limit, Ordering::Release);
+        self.take_jobs(0);
+        wait_until(|| self.unfinished.load(Ordering::Acquire) == 0);
+        let done = |desk: &Desk| Some(desk.job.lock().expect("no group has panicked").take()?.0);
+        groups.extend(self.desks.iter().filter_map(done));
+    }
+
+    fn help(&self, first: usize) {
+        let mut limit = 0;
+        while limit != DISMISSED {
+            self.take_jobs(first);
+            wait_until(|| {
+                let latest = self.limit.load(Ordering::Acquire);
+                std::mem::replace(&mut limit, latest) != latest
+            });
+        }
+    }
+
+    fn take_jobs(&self, first: usize) {
+        for desk in self.desks[first..].iter().chain(&self.desks[..first]) {
+            if desk.waiting.load(Ordering::Relaxed) && desk.waiting.swap(false, Ordering::Acquire) {
+                let _count = Finally(|| _ = self.unfinished.fetch_sub(1, Ordering::Release));
+                if let Some((group, limit)) = &mut *desk.job.lock().expect("no group has panicked") {
+                    group.run_until(*limit, &self.around);
+                }
+            }
+        }
+    }
+}
+
+/// Polls, giving way to any other thread that wants the core, and naps once the wait has become long.
+fn wait_until(mut ready: impl FnMut() -> bool) {
+    let mut polls = 0_u64;
+    while !ready() {
+        polls += 1;
+        if polls < 5_000 { thread::yield_now() } else { thread::sleep(Duration::from_micros(100)) }
+    }
+}
