@@ -104,7 +104,7 @@ impl Epoch {
     }
 
     pub fn hear_hello(&mut self, hello: &Hello, arrived: Time, size: &mut Size) {
-        self.liveness.hear_promise(hello.patience);
+        self.liveness.hear_promise(hello.patience, hello.grace);
         (self.neighbour_saturated, self.neighbour_drained) = (hello.saturated, hello.drained);
         let Some((echo, (rtt, outbound))) = hello.echo.zip(round_trip(hello, arrived)) else { return };
         // Only the first echo of a hello that we really sent in this epoch is a sample.

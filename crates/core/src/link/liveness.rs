@@ -5,6 +5,7 @@
 //! has only hellos, so a missed one is followed by a burst of probes. Either way a neighbour is given up only
 //! after so many packets have gone missing that chance cannot explain it.
 
+use super::grace::MOST_GRACE;
 use crate::{Span, Time};
 
 /// How often links are looked at while any of them needs it.
@@ -27,6 +28,7 @@ pub(crate) struct Liveness {
     heard: Time,
     /// What the neighbour promised.
     patience: Span,
+    pub grace: Span,
     probing_since: Option<Time>,
     promising_until: Time,
     sent_since_tick: bool,
@@ -44,6 +46,7 @@ impl Liveness {
         Self {
             heard: now,
             patience: MOST_PATIENCE,
+            grace: MOST_GRACE,
             probing_since: None,
             promising_until: Time(0),
             sent_since_tick: false,
@@ -62,7 +65,8 @@ impl Liveness {
         self.probes_owed = 0;
     }
 
-    pub fn hear_promise(&mut self, patience: Span) {
+    pub fn hear_promise(&mut self, patience: Span, grace: Span) {
+        self.grace = grace.min(MOST_GRACE);
         self.patience = patience.clamp(LEAST_PATIENCE, MOST_PATIENCE);
     }
 
@@ -97,11 +101,11 @@ impl Liveness {
     }
 
     /// Queues beats and probes. False if the neighbour is gone.
-    pub fn tick(&mut self, now: Time, rtt: Span, loss: f64) -> bool {
+    pub fn tick(&mut self, now: Time, rtt: Span, loss: f64, own_grace: Span) -> bool {
         if !std::mem::take(&mut self.sent_since_tick) && self.beating(now) {
             self.beats_owed = self.beats_owed.max(1);
         }
-        let silence = now - self.heard;
+        let silence = now - self.heard - self.grace.max(own_grace);
         if silence < if self.patience < MOST_PATIENCE { TICK * 3 } else { HELLO_INTERVAL + TICK * 2 } {
             return true;
         }

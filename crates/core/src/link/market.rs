@@ -7,7 +7,7 @@
 use std::collections::VecDeque;
 
 use super::gauge::Size;
-use crate::wire::{Claim, Deal, Errand, Reserve};
+use crate::wire::{Claim, Deal, Need};
 use crate::{Metric, NodeId, Rate, Span, Time};
 
 /// Grants fill a link to this share of its capacity, and releases empty it to the same.
@@ -22,10 +22,11 @@ pub(crate) const AUCTION: Span = Span::millis(400);
 const MOST_HELD: usize = 4096;
 
 const FIRST_PRICE: Metric = Metric(2_000);
-const RISE_EVERY: Span = Span::millis(800);
+const RISE_EVERY: Span = Span::millis(600);
 const MOST_PRICE: Metric = Metric(512_000);
-/// Desperate claims must keep coming for this long before a link that is merely full makes room for them.
-const PRESSURE_AFTER: Span = Span::secs(2);
+/// Refused spills raise a full link's price, so that room behind it comes into view. Only if they still come
+/// at this price is there no such room, and then the link makes some.
+const PRESSED_PRICE: Metric = Metric(256_000);
 const PRESSURE_LINGER: Span = Span::secs(3);
 
 #[derive(Clone, Copy, Debug)]
@@ -38,6 +39,15 @@ struct Held {
     /// The load when this was agreed.
     load: Rate,
     until: Time,
+    /// How many hops away the claimant is.
+    away: usize,
+}
+
+impl Held {
+    /// Whether the claim is likely to be for the same traffic, from another node along its path.
+    fn covers(&self, claim: &Claim) -> bool {
+        self.dest == claim.dest && self.buckets & claim.buckets != 0 && self.away != claim.back.len()
+    }
 }
 
 /// Changes of load that have been agreed, and may or may not have happened yet.
@@ -53,10 +63,18 @@ impl Ledger {
         })
     }
 
-    fn enter(&mut self, now: Time, claim: &Claim, reserve: &Reserve, load: Rate) {
-        let Claim { ticket, dest, buckets, .. } = *claim;
-        let (claimant, rate) = (reserve.claimant, reserve.rate);
-        self.0.push_back(Held { claimant, ticket, dest, buckets, rate, load, until: now + HOLD_FOR });
+    fn enter(&mut self, now: Time, claim: &Claim, load: Rate) {
+        let Claim { claimant, ticket, dest, buckets, rate, .. } = *claim;
+        self.0.push_back(Held {
+            claimant,
+            ticket,
+            dest,
+            buckets,
+            rate,
+            load,
+            until: now + HOLD_FOR,
+            away: claim.back.len(),
+        });
     }
 
     fn expire(&mut self, now: Time) {
@@ -82,8 +100,8 @@ pub(crate) struct Market {
     releases: Ledger,
     offers: Vec<Claim>,
     auction_ends: Time,
-    /// From when to when desperate claims have been refused.
-    pressure: Option<(Time, Time)>,
+    /// When a spill was last refused.
+    refused_spill: Option<Time>,
     /// A claim was refused, so it would help to know if the link has grown.
     pub wanted: bool,
 }
@@ -107,8 +125,7 @@ impl Market {
     }
 
     fn is_pressed(&self, now: Time) -> bool {
-        self.pressure
-            .is_some_and(|(since, last)| last - since >= PRESSURE_AFTER && now - last < PRESSURE_LINGER)
+        self.price >= PRESSED_PRICE && self.refused_spill.is_some_and(|at| now - at < PRESSURE_LINGER)
     }
 
     /// The traffic that should still leave.
@@ -133,11 +150,12 @@ impl Market {
         }
         let capacity = size.capacity.unwrap_or(f64::INFINITY);
         let since = now - self.priced_at;
-        let price = if self.excess(now, size) > 0.0 {
+        let crowded = self.refused_spill.is_some_and(|at| at >= self.priced_at && now - at < RISE_EVERY);
+        let price = if crowded || self.excess(now, size) > 0.0 {
             if self.price != Metric::ZERO && (since < RISE_EVERY || self.is_active()) {
                 return;
             }
-            let factor = if self.load > 1.2 * capacity { 4 } else { 2 };
+            let factor = if crowded || self.load > 1.2 * capacity { 4 } else { 2 };
             // A detour of any length that beats the queue must come into view.
             let ceiling = MOST_PRICE.max(Metric::from(queue * 2)).max(self.price);
             Metric(self.price.0.max(FIRST_PRICE.0 / 2).saturating_mul(factor)).min(ceiling)
@@ -152,38 +170,37 @@ impl Market {
     }
 
     /// Lowers the claim's rate to the room that there is, and holds that much.
-    pub fn grant(&mut self, now: Time, size: &mut Size, claim: &Claim, reserve: &mut Reserve) {
-        let Deal::Grant { assumed, step, desperate } = reserve.deal else { return };
+    pub fn grant(&mut self, now: Time, size: &mut Size, claim: &mut Claim) {
+        let Deal::Grant { need, assumed, step } = claim.deal else { return };
         if size.assumed.is_none() && assumed * OVERLOADED > size.proven.max(self.load) {
             size.assumed = Some(assumed);
         }
-        let promised = self.promised();
-        let room = match size.limit() {
-            // An assumption is no reason to go on losing traffic elsewhere.
-            Some(_) if size.capacity.is_none() && desperate && self.is_pressed(now) => {
-                self.load + size.proven / 4.0 - promised
+        let most = match (size.capacity, size.assumed) {
+            (Some(capacity), _) => TARGET * capacity,
+            // A guess is no reason to go on losing traffic elsewhere.
+            _ if need == Need::LastChance => f64::INFINITY,
+            (_, Some(assumed)) if need == Need::Spill && self.is_pressed(now) => {
+                TARGET * assumed.max(self.load * 1.5)
             }
-            Some(limit) => TARGET * limit - promised,
-            None => self.load + step.max(size.proven / 2.0) - promised,
+            (_, Some(assumed)) => TARGET * assumed,
+            (None, None) => self.load + step.max(size.proven / 2.0),
         };
-        if room < reserve.rate {
-            self.wanted = true;
-            reserve.rate = room;
-            if desperate {
-                let since =
-                    self.pressure.filter(|&(_, last)| now - last < PRESSURE_LINGER).map_or(now, |p| p.0);
-                self.pressure = Some((since, now));
+        let room = most - self.promised();
+        if room < claim.rate {
+            (self.wanted, claim.rate) = (true, room);
+            if need != Need::Wish {
+                self.refused_spill = Some(now);
             }
         }
-        if reserve.rate < reserve.least || self.grants.0.len() >= MOST_HELD {
-            reserve.rate = 0.0;
+        if claim.rate < claim.least || claim.rate <= 0.0 || self.grants.0.len() >= MOST_HELD {
+            claim.rate = 0.0;
         } else {
-            self.grants.enter(now, claim, reserve, self.load);
+            self.grants.enter(now, claim, self.load);
         }
     }
 
-    pub fn amend(&mut self, claim: &Claim, reserve: &Reserve) {
-        self.grants.amend(reserve.claimant, claim.ticket, reserve.rate);
+    pub fn amend(&mut self, claim: &Claim) {
+        self.grants.amend(claim.claimant, claim.ticket, claim.rate);
     }
 
     /// Keeps an offer to leave until the auction ends. The claimant gives up on one that does not fit.
@@ -198,26 +215,20 @@ impl Market {
 
     fn close_auction(&mut self, now: Time, size: &Size, answer: &mut Vec<Claim>) {
         let mut offers = std::mem::take(&mut self.offers);
-        offers.sort_by_key(|claim| match claim.errand {
-            Errand::Reserve(Reserve { deal: Deal::Release { harm }, .. }) => harm,
-            _ => u64::MAX,
-        });
+        offers.sort_by_key(|claim| if let Deal::Release { harm } = claim.deal { harm } else { u64::MAX });
         let mut excess = self.excess(now, size);
-        for mut claim in offers {
-            let Errand::Reserve(mut reserve) = claim.errand.clone() else { continue };
-            // Several nodes along one path may offer the same traffic.
-            let same = |held: &Held| held.dest == claim.dest && held.buckets & claim.buckets != 0;
-            let gone = self.releases.0.iter().filter(|held| same(held)).map(|held| held.rate).sum::<Rate>();
-            let refused = excess <= 0.0 || self.releases.0.len() >= MOST_HELD;
-            if refused || (gone > 0.0 && (gone / reserve.rate - 1.0).abs() < 0.05 && claim.back.len() != 1) {
-                reserve.rate = 0.0;
+        for claim in &mut offers {
+            if excess <= 0.0
+                || self.releases.0.len() >= MOST_HELD
+                || self.releases.0.iter().any(|held| held.covers(claim))
+            {
+                claim.rate = 0.0;
             } else {
-                reserve.rate = reserve.rate.min(excess.max(reserve.least));
-                excess -= reserve.rate;
-                self.releases.enter(now, &claim, &reserve, self.load);
+                claim.rate = claim.rate.min(excess.max(claim.least));
+                excess -= claim.rate;
+                self.releases.enter(now, claim, self.load);
             }
-            claim.errand = Errand::Reserve(reserve);
-            answer.push(claim);
         }
+        answer.append(&mut offers);
     }
 }

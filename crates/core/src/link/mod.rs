@@ -9,18 +9,20 @@ mod cost;
 mod delay;
 mod epoch;
 mod gauge;
+mod grace;
 mod liveness;
 mod market;
 mod train;
 
 pub(crate) use cost::LAST_RESORT;
 pub(crate) use epoch::Epoch;
+pub(crate) use grace::Grace;
 pub(crate) use liveness::{HELLO_INTERVAL, MOST_PATIENCE, TICK};
 pub(crate) use market::{AUCTION, HOLD_FOR, TARGET};
 
 use self::cost::Shun;
 use self::gauge::Size;
-use crate::wire::{Echo, Greeting, Hello, Hop, Packet};
+use crate::wire::{Basis, Echo, Greeting, Hello, Hop, Packet};
 use crate::{
     Arrival, CostRule, Count, DownReason, EpochTag, LinkId, LinkView, Metric, NodeId, Port, Rate, Reading,
     Span, Time,
@@ -136,7 +138,7 @@ impl Link {
     pub fn transmit(
         &mut self,
         now: Time,
-        me: NodeId,
+        (me, grace): (NodeId, Span),
         sent: impl FnOnce() -> Count,
         mail: impl FnOnce() -> Vec<u8>,
         out: &mut Vec<u8>,
@@ -147,6 +149,7 @@ impl Link {
             Hello {
                 stamp: now.0 as u32,
                 patience: MOST_PATIENCE,
+                grace,
                 saturated: false,
                 drained: self.drained,
                 echo: self.echo,
@@ -204,6 +207,10 @@ impl Link {
         }
     }
 
+    pub fn is_overloaded(&self) -> bool {
+        self.epoch.as_ref().is_some_and(|epoch| epoch.market.is_overloaded(&self.size))
+    }
+
     /// This link's entry in a survey.
     pub fn hop(&self, now: Time, link: LinkId) -> Option<Hop> {
         let epoch = self.epoch.as_ref()?;
@@ -211,7 +218,11 @@ impl Link {
             link,
             to: epoch.port.neighbour,
             delay: self.steady_cost(epoch, now),
-            known: self.size.limit().is_some(),
+            basis: match self.size {
+                Size { capacity: Some(_), .. } => Basis::Learned,
+                Size { assumed: Some(_), .. } => Basis::Assumed,
+                _ => Basis::Proven,
+            },
             size: self.size.limit().unwrap_or(self.size.proven.max(epoch.market.load)),
             load: epoch.market.promised(),
             excess: epoch.market.excess(now, &self.size),

@@ -10,10 +10,10 @@ use crate::{Rate, Span, Time};
 
 const PADDING: usize = 1150;
 const CAR_BYTES: usize = PADDING + OUTER_HEADERS + 9;
-const CARS: std::ops::RangeInclusive<usize> = 8..=400;
+const CARS: std::ops::RangeInclusive<usize> = 8..=200;
 /// Short enough for nearly any buffer.
 const LENGTH: Span = Span::millis(4);
-const EVERY: Span = Span::secs(20);
+const EVERY: Span = Span::secs(28);
 /// A policer lets a burst through at line rate. A link whose trains mislead is asked less and less often.
 const MOST_DOUBLINGS: u32 = 6;
 /// A train is a rough measure, so only a clear gain counts.
@@ -51,7 +51,7 @@ impl Trains {
         }
         let pause = Span((EVERY.0 as f64 * (0.5 + scatter)) as u64) * (1 << self.doublings);
         if self.next == Time(0) {
-            self.next = now + pause / 2;
+            self.next = now + pause / 8;
         }
         if now < self.next {
             return false;

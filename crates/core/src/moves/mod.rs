@@ -6,17 +6,17 @@
 mod plan;
 mod relay;
 mod round;
+mod survey;
 
 use std::collections::{BTreeMap, BTreeSet};
 
-pub(crate) use relay::Node;
-
 use self::plan::Traffic;
-use self::round::{Dispatch, Outcome, Round, TICKETS};
-use crate::link::{HOLD_FOR, LAST_RESORT};
-use crate::routes::Haste;
-use crate::wire::Claim;
-use crate::{BUCKETS, Cause, Meter, Metric, NextHops, NodeId, Rate, Span, Time};
+use self::round::{Outcome, Round, TICKETS};
+use self::survey::Surveyor;
+use crate::link::{HOLD_FOR, LAST_RESORT, Link};
+use crate::routes::{Haste, Routes};
+use crate::wire::{Claim, Sight};
+use crate::{BUCKETS, Cause, LinkId, Meter, Metric, NextHops, NodeId, Span, Time};
 
 /// Long enough to see a game's packets, and to gauge a flow of any size that matters.
 const MEASURE: Span = Span::millis(250);
@@ -28,6 +28,13 @@ const STUCK_RETRY: Span = Span::secs(2);
 const STAYED_RETRY: Span = Span::secs(16);
 /// How soon a route that waits to become feasible is looked at again, should no answer come.
 const ASK_AGAIN: Span = Span::millis(500);
+
+/// The rest of the node, as the mover needs it.
+pub(crate) struct Node<'a> {
+    pub now: Time,
+    pub routes: &'a mut Routes,
+    pub links: &'a mut [Option<Link>],
+}
 
 #[derive(Clone)]
 enum Stage {
@@ -64,8 +71,7 @@ pub(crate) struct Mover {
     pins: BTreeMap<NodeId, Time>,
     /// Our own claims, back home.
     answers: Vec<Claim>,
-    /// The capacity last seen on any tunnel: the best guess at one that never filled.
-    typical_capacity: Rate,
+    surveyor: Surveyor,
 }
 
 impl Mover {
@@ -81,8 +87,20 @@ impl Mover {
         self.pins.insert(dest, now + HOLD_FOR);
     }
 
-    pub fn drop_old_pins(&mut self, now: Time) {
+    pub fn expire(&mut self, now: Time) {
         self.pins.retain(|_, until| now < *until);
+        self.surveyor.expire(now);
+    }
+
+    pub fn hear_look(&mut self, node: &mut Node<'_>, from: LinkId, dest: NodeId) {
+        self.surveyor.hear_look(node, from, dest);
+    }
+
+    pub fn hear_sight(&mut self, node: &mut Node<'_>, from: LinkId, sight: Sight) {
+        let dest = sight.dest;
+        if self.surveyor.hear_sight(node, from, sight) && self.watches.contains_key(&dest) {
+            node.routes.restless.push(dest);
+        }
     }
 
     pub fn advance(&mut self, node: &mut Node<'_>, meter: &impl Meter) {
@@ -92,7 +110,7 @@ impl Mover {
             } else if let Some(claim) = self.answers.pop() {
                 let dest = claim.dest;
                 if let Some(Watch { stage: Stage::Claiming(round), .. }) = self.watches.get_mut(&dest) {
-                    round.answered(claim);
+                    round.answered(&claim);
                     self.visit(node, dest, meter);
                 }
             } else if let Some(&(_, dest)) = self.timers.first().filter(|timer| timer.0 <= node.now) {
@@ -206,33 +224,24 @@ impl Mover {
         let Some(mut watch) = self.take_watch(dest) else { return };
         let Stage::Queued(traffic) = std::mem::replace(&mut watch.stage, Stage::Waiting) else { return };
         self.next_ticket = (self.next_ticket + TICKETS) % (1 << 14);
-        let mut out = Vec::new();
-        let due = match Round::start(
-            node.now,
-            node.routes,
-            (dest, *traffic),
-            self.next_ticket,
-            watch.wide,
-            &mut out,
-        ) {
+        let due = match Round::start(node.now, node.routes, (dest, *traffic), self.next_ticket, watch.wide) {
             Some(round) => {
-                let deadline = round.deadline;
                 self.rounds += 1;
                 watch.stage = Stage::Claiming(round.into());
-                deadline
+                node.now
             }
             None => watch.back_off(node.now, STAYED_RETRY),
         };
         self.keep_watch(dest, watch, due);
-        self.dispatch(node, out);
     }
 
     fn step_round(&mut self, node: &mut Node<'_>, watch: &mut Watch) -> Option<Time> {
         let Stage::Claiming(round) = &mut watch.stage else { return None };
         let mut out = Vec::new();
-        let outcome = round.step(node.now, node.routes, self.typical_capacity, &mut out);
+        let outcome = round.step(node, &mut self.surveyor, &mut out);
         let deadline = round.deadline;
-        self.dispatch(node, out);
+        node.routes.counters.claims_sent += out.len() as u64;
+        out.into_iter().for_each(|claim| self.carry(node, claim));
         let Some(outcome) = outcome else { return Some(deadline) };
         self.rounds -= 1;
         watch.stage = Stage::Waiting;
@@ -242,16 +251,6 @@ impl Mover {
             Outcome::Widen => Some(node.now),
             Outcome::Stuck => Some(watch.back_off(node.now, STUCK_RETRY)),
             Outcome::Stayed => Some(watch.back_off(node.now, STAYED_RETRY)),
-        }
-    }
-
-    fn dispatch(&mut self, node: &mut Node<'_>, claims: Vec<Dispatch>) {
-        for (link, claim) in claims {
-            node.routes.counters.claims_sent += 1;
-            match link {
-                Some(link) => self.survey(node, link, claim),
-                None => self.carry(node, claim),
-            }
         }
     }
 }

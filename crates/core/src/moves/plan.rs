@@ -2,7 +2,7 @@
 
 use crate::link::TARGET;
 use crate::routes::margin;
-use crate::wire::Hop;
+use crate::wire::{Basis, Hop, Need};
 use crate::{BUCKETS, LinkId, Metric, NodeId, Rate};
 
 /// A route that is this much of a tunnel's load cannot leave the relief to others.
@@ -47,7 +47,7 @@ pub(super) struct Trade {
     pub buckets: u64,
     /// The old path's last tunnel must release the traffic, as the new path is no shorter.
     pub spill: bool,
-    pub desperate: bool,
+    pub need: Need,
 }
 
 #[derive(Clone)]
@@ -93,6 +93,16 @@ impl Traffic {
     }
 }
 
+/// How to treat the room that the survey saw.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) enum Manner {
+    Careful,
+    /// Only learned capacities count. For an overload that would otherwise last until the hold ends.
+    Bold,
+    /// Make the best trade even where there is no room: its refusal tells the full tunnel that it is wanted.
+    Insistent,
+}
+
 #[derive(Clone)]
 pub(super) struct Plan {
     pub me: NodeId,
@@ -112,11 +122,14 @@ impl Plan {
         new.hops.iter().enumerate().find_map(meets).unwrap_or((old.hops.len(), new.hops.len()))
     }
 
-    fn room(&self, hops: &[Hop]) -> Rate {
-        let room = |hop: &Hop| match hop.known {
-            true => TARGET * hop.size - hop.load,
-            false if self.assumed > hop.size / TARGET => TARGET * self.assumed - hop.load,
-            false => f64::INFINITY,
+    fn room(&self, hops: &[Hop], manner: Manner) -> Rate {
+        let room = |hop: &Hop| match hop.basis {
+            _ if manner == Manner::Insistent => f64::INFINITY,
+            Basis::Learned => TARGET * hop.size - hop.load,
+            _ if manner == Manner::Bold => f64::INFINITY,
+            Basis::Assumed => TARGET * hop.size - hop.load,
+            Basis::Proven if self.assumed > hop.size / TARGET => TARGET * self.assumed - hop.load,
+            Basis::Proven => f64::INFINITY,
         };
         hops.iter().map(room).fold(f64::INFINITY, f64::min)
     }
@@ -135,7 +148,7 @@ impl Plan {
     /// Whether some overloaded tunnel depends on this route for relief that `agreed` does not bring.
     pub fn falls_short(&self, agreed: &[Trade]) -> bool {
         let short = |(from, old): (usize, &Path)| {
-            old.current && self.dominates(old) && self.unrelieved(from, agreed) > 0.05 * old.last().size
+            old.current && self.dominates(old) && self.unrelieved(from, agreed) > 0.08 * old.last().size
         };
         self.paths.iter().enumerate().any(short)
     }
@@ -144,16 +157,15 @@ impl Plan {
         self.paths.iter().any(|path| path.current && path.last().excess > 0.0)
     }
 
-    /// Further trades, given those `agreed`. With `insist`, the best one even where no room was seen: its
-    /// refusal tells the full tunnel that it is wanted.
-    pub fn trades(&self, agreed: &[Trade], insist: bool) -> Vec<Trade> {
+    /// Further trades, given those `agreed`.
+    pub fn trades(&self, agreed: &[Trade], manner: Manner) -> Vec<Trade> {
         let mut all = agreed.to_vec();
         let mut order: Vec<_> = (0..self.paths.len()).collect();
         order.sort_by_key(|&index| self.paths[index].delay());
         for &to in &order {
             for from in order.iter().copied().rev() {
-                all.extend(self.trade(from, to, &all, insist));
-                if insist && all.len() > agreed.len() {
+                all.extend(self.trade(from, to, &all, manner));
+                if manner == Manner::Insistent && all.len() > agreed.len() {
                     return all.split_off(agreed.len());
                 }
             }
@@ -161,7 +173,7 @@ impl Plan {
         all.split_off(agreed.len())
     }
 
-    fn trade(&self, from: usize, to: usize, earlier: &[Trade], insist: bool) -> Option<Trade> {
+    fn trade(&self, from: usize, to: usize, earlier: &[Trade], manner: Manner) -> Option<Trade> {
         let (old, new) = (&self.paths[from], &self.paths[to]);
         let taken = earlier.iter().fold(0, |mask, trade| mask | trade.buckets);
         let mut buckets = old.buckets & new.buckets & !taken;
@@ -171,7 +183,10 @@ impl Plan {
         let (old_hops, fresh_hops) = self.fork(old, new);
         let fresh = &new.hops[..fresh_hops];
         let joins = fresh[fresh_hops - 1].to;
-        if (new.exhausted && !insist) || (joins != self.dest && joins != old.hops[old_hops - 1].to) {
+        if (new.exhausted && manner == Manner::Careful)
+            || !new.delay().is_finite()
+            || (joins != self.dest && joins != old.hops[old_hops - 1].to)
+        {
             return None;
         }
         let spill = new.delay() + Metric(margin(new.delay()).0 / 2) >= old.delay();
@@ -187,16 +202,14 @@ impl Plan {
         }
         // Paths of ours that share a tunnel also share its room, which the grants sort out.
         let spent: Rate = earlier.iter().filter(|t| t.to == to).map(|t| self.traffic.sum(t.buckets)).sum();
-        let room = if insist { f64::INFINITY } else { self.room(fresh) - spent };
+        let room = self.room(fresh, manner) - spent;
         let buckets = self.traffic.pick(buckets, room, enough);
-        (buckets != 0).then_some(Trade {
-            from,
-            to,
-            fresh_hops,
-            buckets,
-            spill,
-            desperate: insist && relieves,
-        })
+        let need = match manner {
+            _ if !relieves => Need::Wish,
+            Manner::Bold => Need::LastChance,
+            _ => Need::Spill,
+        };
+        (buckets != 0).then_some(Trade { from, to, fresh_hops, buckets, spill, need })
     }
 
     /// The load that the old path has shown it can carry, which makes a fair step for a tunnel of unknown size.

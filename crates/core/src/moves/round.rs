@@ -1,24 +1,23 @@
 //! One attempt to move a destination's traffic: survey the paths, get room on the new ones, be released from the
 //! old ones, and then make one change.
 
-use super::plan::{Path, Plan, Trade, Traffic};
+use super::Node;
+use super::plan::{Manner, Path, Plan, Trade, Traffic};
+use super::survey::{SURVEY_WITHIN, Surveyor};
 use crate::link::{AUCTION, HOLD_FOR};
 use crate::routes::{Haste, Routes, margin};
-use crate::wire::{Claim, Deal, Errand, Reserve};
+use crate::wire::{Claim, Deal, Sight};
 use crate::{Cause, LinkId, NextHops, NodeId, Rate, Span, Time};
 
 /// Neighbours tried at first, and when those are not enough.
 const NARROW: usize = 3;
 const WIDE: usize = 6;
-/// A claim that takes longer is given up. It allows for a retransmission on the way round the world.
-const ANSWER_WITHIN: Span = Span::millis(1200);
+/// A claim that takes this much longer than the survey is given up. It allows for a retransmission.
+const ANSWER_WITHIN: Span = Span::millis(800);
 const MOST_PASSES: u8 = 5;
-const MOST_PATHS: usize = 128;
+
 /// Rates are rounded on the wire.
 const ROUNDING: f64 = 1.01;
-
-/// A claim for the mover to start on its way. A survey says which link to try.
-pub(super) type Dispatch = (Option<LinkId>, Claim);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Stage {
@@ -56,17 +55,20 @@ pub(super) struct Round {
     stage: Stage,
     wide: bool,
     ticket: u32,
-    /// For each link surveyed, the buckets not yet heard of, and whether its metric is better.
-    unsurveyed: Vec<(LinkId, u64, bool)>,
+    /// The links still to be surveyed, and whether each one's metric is better.
+    unsurveyed: Vec<(LinkId, bool)>,
     agreements: Vec<Agreement>,
     passes: u8,
-    insisted: bool,
+    manner: Manner,
+    /// How long the survey took, which says how long other answers will.
+    started: Time,
+    answer_within: Span,
     pub deadline: Time,
     /// When the first grant lapses.
     lapses: Time,
 }
 
-/// Tickets set aside for each round: one for its surveys, and the rest for its trades.
+/// Tickets set aside for each round, one for each trade.
 pub(super) const TICKETS: u32 = 32;
 
 impl Round {
@@ -76,7 +78,6 @@ impl Round {
         (dest, traffic): (NodeId, Traffic),
         ticket: u32,
         wide: bool,
-        out: &mut Vec<Dispatch>,
     ) -> Option<Self> {
         let (before, active) = (routes.table.next_hops(dest)?.clone(), traffic.active());
         let in_use =
@@ -88,23 +89,16 @@ impl Round {
         for candidate in candidates.into_iter().take(if wide { WIDE } else { NARROW }) {
             let better = candidate.metric + margin(candidate.metric) < worst;
             if better || wide {
-                unsurveyed.push((candidate.link, active, better));
+                unsurveyed.push((candidate.link, better));
             }
         }
         if unsurveyed.is_empty() {
             return None;
         }
-        for (link, buckets) in in_use() {
+        for (link, _) in in_use() {
             if unsurveyed.iter().all(|entry| entry.0 != link) {
-                unsurveyed.push((link, buckets, false));
+                unsurveyed.push((link, false));
             }
-        }
-        for &(link, buckets, _) in &unsurveyed {
-            let errand = Errand::Survey(Vec::new());
-            out.push((
-                Some(link),
-                Claim { ticket, dest, buckets, back: Vec::new(), homeward: false, errand },
-            ));
         }
         Some(Self {
             plan: Plan { me: routes.me(), dest, traffic, paths: Vec::new(), assumed: 0.0 },
@@ -115,60 +109,63 @@ impl Round {
             unsurveyed,
             agreements: Vec::new(),
             passes: 0,
-            insisted: false,
-            deadline: now + ANSWER_WITHIN,
+            manner: Manner::Careful,
+            started: now,
+            answer_within: ANSWER_WITHIN,
+            deadline: now + SURVEY_WITHIN,
             lapses: Time::NEVER,
         })
     }
 
-    pub fn answered(&mut self, claim: Claim) {
-        match claim.errand {
-            Errand::Survey(hops) if claim.ticket == self.ticket && self.stage == Stage::Surveying => {
-                let link = hops.first().map(|hop| hop.link);
-                let Some(entry) = self.unsurveyed.iter_mut().find(|entry| Some(entry.0) == link) else {
-                    return;
-                };
-                let buckets = entry.1 & claim.buckets;
-                entry.1 &= !buckets;
-                let here = self.before.shares().find(|share| share.0 == entry.0).map_or(0, |share| share.1);
-                for (buckets, current) in [(buckets & here, true), (buckets & !here, false)] {
-                    if buckets != 0 && self.plan.paths.len() < MOST_PATHS {
+    fn survey(&mut self, node: &mut Node<'_>, surveyor: &mut Surveyor) {
+        let active = self.plan.traffic.active();
+        self.unsurveyed.retain(|&(link, better)| {
+            let Some(sights) = surveyor.look(node, self.plan.dest, link) else { return true };
+            let here = self.before.shares().find(|share| share.0 == link).map_or(0, |share| share.1);
+            for Sight { buckets, hops, .. } in sights {
+                for (buckets, current) in [(buckets & active & here, true), (buckets & active & !here, false)]
+                {
+                    if buckets != 0 {
                         self.plan.paths.push(Path {
                             buckets,
                             hops: hops.clone(),
                             current,
-                            better: entry.2,
+                            better,
                             exhausted: false,
                         });
                     }
                 }
             }
-            Errand::Reserve(reserve) => {
-                let expected = matches!(
-                    (self.stage, reserve.deal),
-                    (Stage::Granting, Deal::Grant { .. }) | (Stage::Releasing, Deal::Release { .. })
-                );
-                let found = self.agreements.iter_mut().find(|it| it.awaited && it.ticket == claim.ticket);
-                let Some(agreement) = found.filter(|_| expected) else { return };
-                let trade = &mut agreement.trade;
-                let kept = self.plan.traffic.pick(trade.buckets, reserve.rate * ROUNDING, f64::INFINITY);
-                self.plan.paths[trade.to].exhausted |= kept != trade.buckets;
-                (trade.buckets, agreement.awaited) = (kept, false);
-            }
-            Errand::Survey(_) => {}
-        }
+            false
+        });
+    }
+
+    pub fn answered(&mut self, claim: &Claim) {
+        let expected = matches!(
+            (self.stage, claim.deal),
+            (Stage::Granting, Deal::Grant { .. }) | (Stage::Releasing, Deal::Release { .. })
+        );
+        let found = self.agreements.iter_mut().find(|it| it.awaited && it.ticket == claim.ticket);
+        let Some(agreement) = found.filter(|_| expected) else { return };
+        let trade = &mut agreement.trade;
+        let kept = self.plan.traffic.pick(trade.buckets, claim.rate * ROUNDING, f64::INFINITY);
+        self.plan.paths[trade.to].exhausted |= kept != trade.buckets;
+        (trade.buckets, agreement.awaited) = (kept, false);
     }
 
     /// Goes on as far as the answers so far allow.
     pub fn step(
         &mut self,
-        now: Time,
-        routes: &mut Routes,
-        assumed: Rate,
-        out: &mut Vec<Dispatch>,
+        node: &mut Node<'_>,
+        surveyor: &mut Surveyor,
+        out: &mut Vec<Claim>,
     ) -> Option<Outcome> {
+        if self.stage == Stage::Surveying {
+            self.survey(node, surveyor);
+        }
+        let (now, routes) = (node.now, &mut *node.routes);
         let waiting = match self.stage {
-            Stage::Surveying => self.unsurveyed.iter().any(|entry| entry.1 != 0),
+            Stage::Surveying => !self.unsurveyed.is_empty(),
             Stage::Granting | Stage::Releasing => self.agreements.iter().any(|agreement| agreement.awaited),
             Stage::Committing => !self.is_feasible(routes),
         };
@@ -186,19 +183,18 @@ impl Round {
             Stage::Surveying => {
                 let own =
                     self.plan.paths.iter().filter_map(|path| path.hops.last().filter(|hop| hop.excess > 0.0));
-                self.plan.assumed = own.map(|hop| hop.size).next().unwrap_or(assumed);
-                if !self.wide && self.plan.falls_short(&self.plan.trades(&[], false)) {
+                self.plan.assumed = own.map(|hop| hop.size).next().unwrap_or(surveyor.typical_capacity);
+                self.answer_within = ANSWER_WITHIN + (now - self.started);
+                if !self.wide && self.plan.falls_short(&self.plan.trades(&[], Manner::Careful)) {
                     return Some(Outcome::Widen);
                 }
                 self.ask_for_room(now, routes, out);
             }
             Stage::Granting => self.ask_for_room(now, routes, out),
-            Stage::Releasing => {
-                (self.stage, self.deadline) = (Stage::Committing, self.lapses.min(now + ANSWER_WITHIN))
-            }
+            Stage::Releasing => (self.stage, self.deadline) = (Stage::Committing, now + self.answer_within),
             Stage::Committing => return Some(self.commit(now, routes, out)),
         }
-        self.step(now, routes, assumed, out)
+        self.step(node, surveyor, out)
     }
 
     fn trades(&self) -> Vec<Trade> {
@@ -219,7 +215,7 @@ impl Round {
             .is_some_and(|candidate| candidate.feasible)
     }
 
-    fn reserve(&self, agreement: &Agreement, deal: Deal) -> Dispatch {
+    fn reserve(&self, agreement: &Agreement, deal: Deal) -> Claim {
         let Agreement { trade, ticket, .. } = agreement;
         let hops = match deal {
             Deal::Release { .. } => &self.plan.paths[trade.from].hops[..],
@@ -227,23 +223,23 @@ impl Round {
         };
         let (rate, least) = (self.plan.traffic.sum(trade.buckets), self.plan.traffic.least(trade.buckets));
         let ahead = hops.iter().rev().map(|hop| hop.link).collect();
-        let errand =
-            Errand::Reserve(Reserve { claimant: self.plan.me, ahead, deal, rate, least: least.min(rate) });
-        (
-            None,
-            Claim {
-                ticket: *ticket,
-                dest: self.plan.dest,
-                buckets: trade.buckets,
-                back: Vec::new(),
-                homeward: false,
-                errand,
-            },
-        )
+        let (claimant, dest, buckets) = (self.plan.me, self.plan.dest, trade.buckets);
+        Claim {
+            claimant,
+            ticket: *ticket,
+            dest,
+            buckets,
+            homeward: false,
+            back: Vec::new(),
+            ahead,
+            rate,
+            least: least.min(rate),
+            deal,
+        }
     }
 
     /// Frees the room that is held beyond what will be used.
-    fn give_back(&mut self, out: &mut Vec<Dispatch>) {
+    fn give_back(&mut self, out: &mut Vec<Claim>) {
         for index in 0..self.agreements.len() {
             let needed = self.plan.traffic.sum(self.agreements[index].trade.buckets);
             if std::mem::replace(&mut self.agreements[index].held, needed) > needed {
@@ -252,41 +248,45 @@ impl Round {
         }
     }
 
-    fn ask_for_room(&mut self, now: Time, routes: &mut Routes, out: &mut Vec<Dispatch>) {
+    fn ask_for_room(&mut self, now: Time, routes: &mut Routes, out: &mut Vec<Claim>) {
         let agreed = self.trades();
         self.passes += 1;
         let in_time = self.passes <= MOST_PASSES && now + AUCTION * 3 < self.lapses;
-        let mut trades = if in_time { self.plan.trades(&agreed, false) } else { Vec::new() };
-        if trades.is_empty() && agreed.is_empty() && !std::mem::replace(&mut self.insisted, true) {
-            trades = self.plan.trades(&[], true);
-            trades.iter_mut().for_each(|trade| trade.desperate &= self.wide);
+        let mut trades = Vec::new();
+        if in_time && self.manner == Manner::Careful {
+            trades = self.plan.trades(&agreed, Manner::Careful);
         }
-        trades.truncate(TICKETS as usize - 1 - self.agreements.len());
+        if trades.is_empty() && self.manner == Manner::Careful && self.plan.falls_short(&agreed) {
+            self.manner = Manner::Bold;
+            trades = self.plan.trades(&agreed, Manner::Bold);
+        }
+        // A refusal in this round has made the point already.
+        if trades.is_empty() && self.agreements.is_empty() {
+            self.manner = Manner::Insistent;
+            trades = self.plan.trades(&[], Manner::Insistent);
+        }
+        trades.truncate(TICKETS as usize - self.agreements.len());
         if trades.is_empty() {
             return self.ask_for_release(now, out);
         }
         if agreed.is_empty() {
             self.lapses = now + HOLD_FOR;
         }
-        (self.stage, self.deadline) = (Stage::Granting, now + ANSWER_WITHIN);
+        (self.stage, self.deadline) = (Stage::Granting, now + self.answer_within);
         for trade in trades {
             routes.ask_to_use(now, self.plan.dest, self.plan.paths[trade.to].link(), Haste::Answer);
-            let deal = Deal::Grant {
-                assumed: self.plan.assumed,
-                step: self.plan.step(&trade),
-                desperate: trade.desperate,
-            };
+            let deal =
+                Deal::Grant { assumed: self.plan.assumed, step: self.plan.step(&trade), need: trade.need };
             let (ticket, held) =
-                (self.ticket + 1 + self.agreements.len() as u32, self.plan.traffic.sum(trade.buckets));
+                (self.ticket + self.agreements.len() as u32, self.plan.traffic.sum(trade.buckets));
             let agreement = Agreement { trade, ticket, held, awaited: true };
             out.push(self.reserve(&agreement, deal));
             self.agreements.push(agreement);
-            self.plan.paths[self.agreements[self.agreements.len() - 1].trade.to].exhausted |= self.insisted;
         }
     }
 
-    fn ask_for_release(&mut self, now: Time, out: &mut Vec<Dispatch>) {
-        (self.stage, self.deadline) = (Stage::Releasing, now + AUCTION + ANSWER_WITHIN);
+    fn ask_for_release(&mut self, now: Time, out: &mut Vec<Claim>) {
+        (self.stage, self.deadline) = (Stage::Releasing, now + AUCTION + self.answer_within);
         for index in 0..self.agreements.len() {
             let agreement = &self.agreements[index];
             if agreement.trade.spill && agreement.trade.buckets != 0 {
@@ -296,7 +296,7 @@ impl Round {
         }
     }
 
-    fn commit(&mut self, now: Time, routes: &mut Routes, out: &mut Vec<Dispatch>) -> Outcome {
+    fn commit(&mut self, now: Time, routes: &mut Routes, out: &mut Vec<Claim>) -> Outcome {
         let mut trades = self.trades();
         trades.retain(|trade| self.can_use(routes, trade));
         let mut links = self.before.to_buckets();

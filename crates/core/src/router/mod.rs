@@ -7,7 +7,7 @@ mod timers;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::link::{Link, TICK};
+use crate::link::{Grace, Link, TICK};
 use crate::moves::Mover;
 use crate::routes::Routes;
 use crate::{
@@ -27,6 +27,7 @@ pub struct Router {
     rng: ChaCha8Rng,
     next_tick: Time,
     next_hello: Time,
+    grace: Grace,
     gate_closed_at: Time,
     drained: bool,
     leaving: Option<Leaving>,
@@ -67,6 +68,7 @@ impl Router {
             rng,
             next_tick: first_hello,
             next_hello: first_hello,
+            grace: Grace::new(now),
             gate_closed_at: now,
             drained: false,
             leaving: None,
@@ -184,9 +186,14 @@ impl Router {
         let Some(epoch) = self.link_mut(id).and_then(|link| link.end_epoch(now, nonce, reason)) else {
             return;
         };
-        // Only a silence can be dated. Anything else is noticed within two seconds, which the window allows for.
-        let since = if reason == DownReason::Silent { epoch.liveness.last_heard() } else { now };
-        self.routes.link_down(id, if reason == DownReason::Unacknowledged { Time(0) } else { since });
+        let since = match reason {
+            DownReason::Silent => epoch.liveness.last_heard(),
+            // The neighbour may have waited this long, beyond the two seconds that the window allows for.
+            DownReason::Ended => Time(now.0.saturating_sub(epoch.liveness.grace.max(self.grace.at(now)).0)),
+            DownReason::Unacknowledged => Time(0),
+            DownReason::Paused | DownReason::Closed => now,
+        };
+        self.routes.link_down(id, since);
         self.routes.counters.link_downs += 1;
         self.routes.events.push_back(Event::LinkDown { link: id, neighbour: epoch.port.neighbour, reason });
         if self.routes.table.transit && self.links.iter().flatten().all(|link| link.epoch.is_none()) {
@@ -201,14 +208,14 @@ impl Router {
         if now < self.send_due {
             return None;
         }
+        let me = (self.routes.me(), self.grace.at(now));
         let Self { links, routes, cursor: (index, earliest), .. } = self;
         while let Some(link) = links.get_mut(*index) {
             let id = LinkId(*index as u16);
             if let Some(link) = link {
                 let due = link.due(routes.mail_due(id));
                 if due <= now {
-                    let retry =
-                        link.transmit(now, routes.me(), || meter.sent(id), || routes.take_mail(now, id), out);
+                    let retry = link.transmit(now, me, || meter.sent(id), || routes.take_mail(now, id), out);
                     routes.counters.retransmissions += u64::from(retry);
                     routes.counters.control_packets_sent += 1;
                     routes.counters.control_bytes_sent += out.len() as u64;

@@ -102,11 +102,9 @@ impl Router {
             Message::WantRecord(node) => routes.hear_want(now, id, node),
             Message::Record(part) => routes.hear_record(now, id, part),
             Message::Clash { dest, hops } => routes.hear_clash(now, dest, hops),
-            Message::Claim(claim) => {
-                // A claim follows the table, so the table must be up to date.
-                routes.choose(now);
-                mover.hear_claim(&mut Node { now, routes, links }, id, *claim);
-            }
+            Message::Look(dest) => mover.hear_look(&mut Node { now, routes, links }, id, dest),
+            Message::Sight(sight) => mover.hear_sight(&mut Node { now, routes, links }, id, sight),
+            Message::Claim(claim) => mover.hear_claim(&mut Node { now, routes, links }, id, *claim),
             Message::EndOfTable | Message::TrainReport(_) => {
                 let Some(link) = &mut links[id.index()] else { return };
                 let Some(epoch) = &mut link.epoch else { return };

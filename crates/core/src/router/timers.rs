@@ -4,7 +4,7 @@ use rand::RngExt;
 
 use super::Router;
 use crate::gate::{self, Progress};
-use crate::link::{HELLO_INTERVAL, LAST_RESORT, MOST_PATIENCE, TICK};
+use crate::link::{Grace, HELLO_INTERVAL, LAST_RESORT, MOST_PATIENCE, TICK};
 use crate::moves::Node;
 use crate::wire::Message;
 use crate::{DownReason, LinkId, Meter, Metric, Span, Time};
@@ -49,19 +49,22 @@ impl Router {
 
     pub(super) fn notice_stall(&mut self, now: Time) {
         let late = now - self.next_tick;
+        let paused = late > MOST_PATIENCE + self.grace.at(now);
+        self.grace.ran_late(now, late);
         if late <= STALL {
             return;
         }
         self.next_tick = now;
         for id in self.link_ids() {
-            if late > MOST_PATIENCE {
+            if paused {
                 // Every neighbour has given up on us by now.
                 self.end_epoch(now, id, DownReason::Paused);
             } else if let Some(epoch) = self.link_mut(id).and_then(|link| link.epoch.as_mut()) {
                 epoch.liveness.hear(now);
             }
         }
-        if late > MOST_PATIENCE {
+        if paused {
+            self.grace = Grace::new(now);
             self.gate_closed_at = now;
         }
     }
@@ -83,7 +86,7 @@ impl Router {
                 .filter_map(|link| Some(link.epoch.as_ref()?.sender.oldest()))
                 .min();
             self.routes.sweep(now, oldest.unwrap_or(now).min(now));
-            self.mover.drop_old_pins(now);
+            self.mover.expire(now);
         }
         self.tick_leaving(now, meter);
         self.next_tick = self.next_hello.min(now + if watchful { TICK } else { HELLO_INTERVAL / 2 });
@@ -99,8 +102,9 @@ impl Router {
         let Some(epoch) = &mut link.epoch else { return false };
         epoch.count(now, meter.sent(id), meter.received(id));
         let rtt = epoch.delay.rtt();
-        let alive = epoch.liveness.tick(now, rtt, epoch.gauge.loss());
-        if !alive || epoch.sender.is_stuck(now, rtt) {
+        let grace = self.grace.at(now);
+        let alive = epoch.liveness.tick(now, rtt, epoch.gauge.loss(), grace);
+        if !alive || epoch.sender.is_stuck(now, rtt + grace.max(epoch.liveness.grace)) {
             self.end_epoch(now, id, if alive { DownReason::Unacknowledged } else { DownReason::Silent });
             return true;
         }

@@ -55,9 +55,12 @@ struct Dest {
     /// Sweeps since the route was lost, and when the first of them found the retraction sent everywhere.
     sweeps_lost: u8,
     retracted_by: Time,
+    /// The edition that is announced, which is the next hop's. The record may still be on its way.
     edition: Edition,
-    record: Option<Arc<Record>>,
+    record: Option<(Edition, Arc<Record>)>,
     fetching: Option<(LinkId, Edition)>,
+    /// Some neighbour waits for the record.
+    record_wanted: bool,
 }
 
 impl Dest {
@@ -76,6 +79,7 @@ impl Dest {
             edition: Edition::UNKNOWN,
             record: None,
             fetching: None,
+            record_wanted: false,
         }
     }
 }

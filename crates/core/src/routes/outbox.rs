@@ -89,6 +89,8 @@ pub(super) struct Outbox {
     pub editions: SlotSet,
     pub requests: BTreeMap<NodeId, (Label, bool)>,
     pub wanted_records: SlotSet,
+    /// Records that the neighbour wants: those that we do not have yet, and those that we do.
+    pub promised_records: SlotSet,
     pub owed_records: SlotSet,
     /// The rest of a record that did not fit one segment.
     record_parts: VecDeque<Message>,
@@ -106,6 +108,7 @@ impl Outbox {
             editions: SlotSet::default(),
             requests: BTreeMap::new(),
             wanted_records: SlotSet::default(),
+            promised_records: SlotSet::default(),
             owed_records: SlotSet::default(),
             record_parts: VecDeque::new(),
             loose: VecDeque::new(),

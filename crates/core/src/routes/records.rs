@@ -13,13 +13,21 @@ use crate::{Bucket, Edition, Event, LinkId, MAX_PREFIXES, NodeId, Record, Time};
 const MOST_FOREIGN_PREFIXES: usize = 1 << 20;
 
 impl Dest {
+    fn record(&self) -> Option<&Record> {
+        self.record.as_ref().map(|(_, record)| &**record)
+    }
+
+    fn has_current_record(&self) -> bool {
+        self.record.as_ref().is_some_and(|(edition, _)| *edition == self.edition)
+    }
+
     pub(super) fn record_parts(&self) -> impl Iterator<Item = Message> {
-        self.record.iter().flat_map(move |record| {
+        self.record.iter().flat_map(move |(edition, record)| {
             let total = record.prefixes.len();
             (0..total.max(1)).step_by(RecordPart::PREFIXES).map(move |offset| {
                 Message::Record(RecordPart {
                     node: self.id,
-                    edition: self.edition,
+                    edition: *edition,
                     name: record.name.clone(),
                     offset: offset as u16,
                     total: total as u16,
@@ -32,15 +40,15 @@ impl Dest {
 
 impl Routes {
     pub fn record(&self, node: NodeId) -> Option<&Record> {
-        self.dests[self.slot(node)?].record.as_deref()
+        self.dests[self.slot(node)?].record()
     }
 
     pub fn records(&self) -> impl Iterator<Item = (NodeId, &Record)> {
-        self.dests[1..].iter().filter_map(|dest| Some((dest.id, dest.record.as_deref()?)))
+        self.dests[1..].iter().filter_map(|dest| Some((dest.id, dest.record()?)))
     }
 
     pub fn set_own_record(&mut self, now: Time, record: Record, edition: Edition) {
-        self.dests[0].record = Some(Arc::new(record));
+        self.dests[0].record = Some((edition, Arc::new(record)));
         self.adopt_edition(now, 0, edition);
     }
 
@@ -58,11 +66,17 @@ impl Routes {
         let Some(hops) = self.table.next_hops(self.dests[slot].id) else { return };
         let link = hops.link(Bucket::from_hash(0));
         let edition = self.row(slot)[link.index()].edition;
+        if edition == Edition::UNKNOWN {
+            return;
+        }
+        if edition != self.dests[slot].edition {
+            self.adopt_edition(now, slot, edition);
+        }
         let dest = &mut self.dests[slot];
-        if edition != Edition::UNKNOWN
-            && edition != dest.edition
-            && dest.fetching.replace((link, edition)) != Some((link, edition))
-        {
+        if dest.has_current_record() {
+            dest.fetching = None;
+            self.pass_record_on(now, slot);
+        } else if dest.fetching.replace((link, edition)) != Some((link, edition)) {
             let outbox = &mut self.peers[link.index()].outbox;
             outbox.wanted_records.insert(slot);
             outbox.hasten(now, Haste::Answer);
@@ -71,9 +85,22 @@ impl Routes {
 
     pub fn hear_want(&mut self, now: Time, link: LinkId, node: NodeId) {
         if let Some(slot) = self.slot(node) {
-            let outbox = &mut self.peers[link.index()].outbox;
-            outbox.owed_records.insert(slot);
-            outbox.hasten(now, Haste::Answer);
+            self.peers[link.index()].outbox.promised_records.insert(slot);
+            self.dests[slot].record_wanted = true;
+            if self.dests[slot].has_current_record() {
+                self.pass_record_on(now, slot);
+            }
+        }
+    }
+
+    fn pass_record_on(&mut self, now: Time, slot: Slot) {
+        if std::mem::take(&mut self.dests[slot].record_wanted) {
+            for outbox in self.peers.iter_mut().map(|peer| &mut peer.outbox) {
+                if outbox.promised_records.remove(slot) {
+                    outbox.owed_records.insert(slot);
+                    outbox.hasten(now, Haste::Answer);
+                }
+            }
         }
     }
 
@@ -99,28 +126,30 @@ impl Routes {
             *partial = Some(whole);
             return;
         }
-        let asked = |&slot: &Slot| self.dests[slot].fetching.is_some_and(|(from, _)| from == link);
+        let asked = |&slot: &Slot| {
+            !self.dests[slot].has_current_record() && self.dests[slot].edition == whole.edition
+        };
         let Some(slot) = self.slot(whole.node).filter(asked) else { return };
         if self.foreign_prefixes + whole.prefixes.len() > MOST_FOREIGN_PREFIXES {
             self.counters.nonsense += 1;
             return;
         }
         self.dests[slot].fetching = None;
-        self.replace_record(slot, Some(Record { name: whole.name, prefixes: whole.prefixes }));
-        self.adopt_edition(now, slot, whole.edition);
-        // The next hop or its edition may have changed while we waited.
-        if self.row(slot)[link.index()].edition == whole.edition {
-            self.touch(slot);
-        }
+        self.replace_record(
+            slot,
+            Some((whole.edition, Record { name: whole.name, prefixes: whole.prefixes })),
+        );
+        self.pass_record_on(now, slot);
     }
 
-    pub(super) fn replace_record(&mut self, slot: Slot, record: Option<Record>) {
+    pub(super) fn replace_record(&mut self, slot: Slot, new: Option<(Edition, Record)>) {
         let dest = &mut self.dests[slot];
-        if dest.record.as_deref() != record.as_ref() {
-            self.foreign_prefixes -= dest.record.as_ref().map_or(0, |old| old.prefixes.len());
-            self.foreign_prefixes += record.as_ref().map_or(0, |new| new.prefixes.len());
-            dest.record = record.map(Arc::new);
+        let record = new.as_ref().map(|(_, record)| record);
+        if dest.record() != record {
+            self.foreign_prefixes -= dest.record().map_or(0, |old| old.prefixes.len());
+            self.foreign_prefixes += record.map_or(0, |new| new.prefixes.len());
             self.events.push_back(Event::Record(dest.id));
         }
+        dest.record = new.map(|(edition, record)| (edition, Arc::new(record)));
     }
 }

@@ -3,28 +3,16 @@
 use super::codec::{Decoded, Malformed, Reader, Writer};
 use crate::{LinkId, Metric, NodeId, Rate};
 
-/// The longest path that a claim walks, which is the longest that a TTL of 64 allows.
+/// The longest path that can be surveyed or claimed, which is the longest that a TTL of 64 allows.
 pub const MAX_HOPS: usize = 64;
 
-/// A claim goes out along next hops or a list of links, and comes home along `back`.
+/// The tunnels that some buckets would cross from the sender on, as far as the first that is overloaded.
 #[derive(Clone, Debug, PartialEq)]
-pub struct Claim {
-    /// Chosen by the claimant, to match answers to questions.
-    pub ticket: u32,
-    /// The traffic in question.
+pub struct Sight {
     pub dest: NodeId,
     pub buckets: u64,
-    /// For each node passed after the claimant, the link on which the claim reached it.
-    pub back: Vec<LinkId>,
-    pub homeward: bool,
-    pub errand: Errand,
-}
-
-#[derive(Clone, Debug, PartialEq)]
-pub enum Errand {
-    /// Follows the buckets and notes each tunnel on the way, as far as the first that is overloaded.
-    Survey(Vec<Hop>),
-    Reserve(Reserve),
+    /// Empty if the sender has no route.
+    pub hops: Vec<Hop>,
 }
 
 /// One direction of a tunnel, as its owner sees it.
@@ -35,8 +23,7 @@ pub struct Hop {
     pub to: NodeId,
     /// The part of the cost that does not depend on our traffic. An overloaded tunnel adds the metric beyond it.
     pub delay: Metric,
-    /// Whether `size` is a capacity, learned or assumed. If not, it is the most that the tunnel has carried.
-    pub known: bool,
+    pub basis: Basis,
     pub size: Rate,
     /// The load, with what has been granted.
     pub load: Rate,
@@ -44,34 +31,63 @@ pub struct Hop {
     pub excess: Rate,
 }
 
-/// Asks tunnels to take or to let go of some traffic. Each may lower `rate`.
+/// What a hop's size is.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Basis {
+    /// Only the most that the tunnel has carried.
+    Proven,
+    /// A guess at its capacity.
+    Assumed,
+    /// Its capacity.
+    Learned,
+}
+
+/// Asks tunnels to take or to let go of some traffic. It goes out along `ahead`, and comes home along `back`.
 #[derive(Clone, Debug, PartialEq)]
-pub struct Reserve {
+pub struct Claim {
     pub claimant: NodeId,
+    /// Chosen by the claimant, to match answers to questions.
+    pub ticket: u32,
+    pub dest: NodeId,
+    pub buckets: u64,
+    pub homeward: bool,
+    /// For each node passed after the claimant, the link on which the claim reached it.
+    pub back: Vec<LinkId>,
     /// The links still to be taken, the next one last.
     pub ahead: Vec<LinkId>,
-    pub deal: Deal,
+    /// Each tunnel may lower it.
     pub rate: Rate,
     /// Less than this is of no use, as buckets cannot be divided.
     pub least: Rate,
+    pub deal: Deal,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Deal {
     /// Every tunnel on the way grants room. One that never filled may take `assumed` for its capacity, or else
-    /// take a step of `step`. `desperate` says that the traffic is on an overloaded path and has nowhere else to go.
-    Grant { assumed: Rate, step: Rate, desperate: bool },
-    /// The last tunnel releases the traffic, if no offer with less `harm` covers its excess.
+    /// take a step of `step`.
+    Grant { need: Need, assumed: Rate, step: Rate },
+    /// The last tunnel releases the traffic, if no offers with less `harm` cover its excess.
     Release { harm: u64 },
     /// Every tunnel on the way shrinks what it holds for this ticket to `rate`.
     Amend,
 }
 
-/// Rates travel as the upper 16 bits of an `f32` less its sign, which keeps them to 0.4%.
+/// How badly a claimant needs room.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Need {
+    /// The traffic could only be faster.
+    Wish,
+    /// The traffic is on an overloaded path.
+    Spill,
+    /// The overload is mostly this route's, and what does not move now must stay for the whole hold.
+    LastChance,
+}
+
+/// Rates travel as the upper 16 bits of an `f32` less its sign, rounded up, which keeps them to 0.4%.
 fn put_rate(out: &mut Vec<u8>, rate: Rate) {
-    out.extend_from_slice(
-        &(((rate.clamp(0.0, 1e15) as f32).to_bits().div_ceil(1 << 15)) as u16).to_be_bytes(),
-    );
+    let bits = (rate.clamp(0.0, 1e15).abs() as f32).to_bits().div_ceil(1 << 15);
+    out.extend_from_slice(&(bits as u16).to_be_bytes());
 }
 
 fn rate(body: &mut Reader<'_>) -> Decoded<Rate> {
@@ -79,19 +95,22 @@ fn rate(body: &mut Reader<'_>) -> Decoded<Rate> {
     if rate.is_finite() { Ok(rate.into()) } else { Err(Malformed::Range) }
 }
 
-/// One bucket travels as its number, and any other set as 64 and a bit for each.
+/// One bucket travels as its number, all of them as 64, and any other set as 65 and a bit for each.
 fn put_buckets(out: &mut Vec<u8>, buckets: u64) {
-    if buckets.is_power_of_two() {
-        out.push(buckets.trailing_zeros() as u8);
-    } else {
-        out.push(64);
-        out.u64(buckets);
+    match buckets.count_ones() {
+        1 => out.push(buckets.trailing_zeros() as u8),
+        64 => out.push(64),
+        _ => {
+            out.push(65);
+            out.u64(buckets);
+        }
     }
 }
 
 fn buckets(body: &mut Reader<'_>) -> Decoded<u64> {
     match body.u8()? {
         only @ ..64 => Ok(1 << only),
+        64 => Ok(u64::MAX),
         _ => body.u64(),
     }
 }
@@ -114,7 +133,7 @@ fn link(body: &mut Reader<'_>) -> Decoded<LinkId> {
 
 impl Hop {
     fn encode(&self, out: &mut Vec<u8>) {
-        out.varint(u64::from(self.link.0) << 2 | u64::from(self.excess > 0.0) << 1 | u64::from(self.known));
+        out.varint(u64::from(self.link.0) << 3 | u64::from(self.excess > 0.0) << 2 | self.basis as u64);
         out.node(self.to);
         out.varint(self.delay.0);
         put_rate(out, self.size);
@@ -127,72 +146,74 @@ impl Hop {
     fn decode(body: &mut Reader<'_>) -> Decoded<Self> {
         let word: u32 = body.varint()?;
         Ok(Self {
-            link: LinkId(u16::try_from(word >> 2).map_err(|_| Malformed::Range)?),
-            known: word & 1 != 0,
+            link: LinkId(u16::try_from(word >> 3).map_err(|_| Malformed::Range)?),
+            basis: [Basis::Proven, Basis::Assumed, Basis::Learned, Basis::Learned][word as usize & 3],
             to: body.node()?,
             delay: Metric(body.varint()?),
             size: rate(body)?,
             load: rate(body)?,
-            excess: if word & 2 != 0 { rate(body)? } else { 0.0 },
+            excess: if word & 4 != 0 { rate(body)? } else { 0.0 },
         })
+    }
+}
+
+impl Sight {
+    pub(super) fn encode(&self, out: &mut Vec<u8>) {
+        out.node(self.dest);
+        put_buckets(out, self.buckets);
+        out.push(self.hops.len() as u8);
+        self.hops.iter().for_each(|hop| hop.encode(out));
+    }
+
+    pub(super) fn decode(body: &mut Reader<'_>) -> Decoded<Self> {
+        Ok(Self { dest: body.node()?, buckets: buckets(body)?, hops: list(body, Hop::decode)? })
     }
 }
 
 impl Claim {
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
-        let kind = match &self.errand {
-            Errand::Survey(_) => 0,
-            Errand::Reserve(reserve) => match reserve.deal {
-                Deal::Grant { desperate, .. } => 1 + u8::from(desperate),
-                Deal::Release { .. } => 3,
-                Deal::Amend => 4,
-            },
+        let kind = match self.deal {
+            Deal::Grant { need, .. } => need as u8,
+            Deal::Release { .. } => 3,
+            Deal::Amend => 4,
         };
         out.push(kind << 1 | u8::from(self.homeward));
+        out.node(self.claimant);
         out.varint(self.ticket);
         out.node(self.dest);
         put_buckets(out, self.buckets);
         put_links(out, &self.back);
-        match &self.errand {
-            Errand::Survey(hops) => {
-                out.push(hops.len() as u8);
-                hops.iter().for_each(|hop| hop.encode(out));
+        put_links(out, &self.ahead);
+        put_rate(out, self.rate);
+        put_rate(out, self.least);
+        match self.deal {
+            Deal::Grant { assumed, step, .. } => {
+                [assumed, step].into_iter().for_each(|rate| put_rate(out, rate))
             }
-            Errand::Reserve(reserve) => {
-                out.node(reserve.claimant);
-                put_links(out, &reserve.ahead);
-                put_rate(out, reserve.rate);
-                put_rate(out, reserve.least);
-                match reserve.deal {
-                    Deal::Grant { assumed, step, .. } => {
-                        [assumed, step].into_iter().for_each(|rate| put_rate(out, rate))
-                    }
-                    Deal::Release { harm } => out.varint(harm),
-                    Deal::Amend => {}
-                }
-            }
+            Deal::Release { harm } => out.varint(harm),
+            Deal::Amend => {}
         }
     }
 
     /// Gives nothing for a kind of claim that this version does not know.
     pub(super) fn decode(body: &mut Reader<'_>) -> Decoded<Option<Self>> {
-        let (first, ticket, dest) = (body.u8()?, body.varint()?, body.node()?);
-        let (buckets, back) = (buckets(body)?, list(body, link)?);
-        let errand = match first >> 1 {
-            0 => Errand::Survey(list(body, Hop::decode)?),
-            kind @ 1..=4 => Errand::Reserve(Reserve {
-                claimant: body.node()?,
-                ahead: list(body, link)?,
-                rate: rate(body)?,
-                least: rate(body)?,
-                deal: match kind {
-                    1 | 2 => Deal::Grant { assumed: rate(body)?, step: rate(body)?, desperate: kind == 2 },
-                    3 => Deal::Release { harm: body.varint()? },
-                    _ => Deal::Amend,
-                },
-            }),
-            _ => return Ok(None),
-        };
-        Ok(Some(Self { ticket, dest, buckets, back, homeward: first & 1 != 0, errand }))
+        let first = body.u8()?;
+        let kind @ ..=4 = usize::from(first >> 1) else { return Ok(None) };
+        Ok(Some(Self {
+            homeward: first & 1 != 0,
+            claimant: body.node()?,
+            ticket: body.varint()?,
+            dest: body.node()?,
+            buckets: buckets(body)?,
+            back: list(body, link)?,
+            ahead: list(body, link)?,
+            rate: rate(body)?,
+            least: rate(body)?,
+            deal: match [Need::Wish, Need::Spill, Need::LastChance].get(kind) {
+                Some(&need) => Deal::Grant { need, assumed: rate(body)?, step: rate(body)? },
+                None if kind == 3 => Deal::Release { harm: body.varint()? },
+                None => Deal::Amend,
+            },
+        }))
     }
 }

@@ -4,7 +4,7 @@ use std::net::IpAddr;
 
 use ipnet::IpNet;
 
-use super::claim::Claim;
+use super::claim::{Claim, Sight};
 use super::codec::{Decoded, Malformed, Reader, Writer};
 use crate::{Edition, Label, MAX_NAME, Metric, NodeId, Rate, Span};
 
@@ -16,6 +16,8 @@ const RECORD: u8 = 5;
 const CLASH: u8 = 6;
 const CLAIM: u8 = 7;
 const TRAIN_REPORT: u8 = 8;
+const LOOK: u8 = 9;
+const SIGHT: u8 = 10;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Message {
@@ -35,6 +37,9 @@ pub enum Message {
         dest: NodeId,
         hops: u8,
     },
+    /// Asks for sights of the way to a destination.
+    Look(NodeId),
+    Sight(Sight),
     Claim(Box<Claim>),
     /// How fast a train, and the data among it, arrived.
     TrainReport(Rate),
@@ -168,6 +173,8 @@ impl Message {
                 out.node(*dest);
                 out.push(*hops);
             }),
+            Self::Look(dest) => out.item(LOOK, |out| out.node(*dest)),
+            Self::Sight(sight) => out.item(SIGHT, |out| sight.encode(out)),
             Self::Claim(claim) => out.item(CLAIM, |out| claim.encode(out)),
             Self::TrainReport(rate) => out.item(TRAIN_REPORT, |out| out.varint(*rate as u64)),
         }
@@ -195,6 +202,8 @@ impl Message {
                 WANT_RECORD => into.push(Self::WantRecord(body.node()?)),
                 RECORD => into.push(Self::Record(RecordPart::decode(&mut body)?)),
                 CLASH => into.push(Self::Clash { dest: body.node()?, hops: body.u8()? }),
+                LOOK => into.push(Self::Look(body.node()?)),
+                SIGHT => into.push(Self::Sight(Sight::decode(&mut body)?)),
                 CLAIM => into.extend(Claim::decode(&mut body)?.map(|claim| Self::Claim(claim.into()))),
                 TRAIN_REPORT => into.push(Self::TrainReport(body.varint::<u64>()? as Rate)),
                 _ => {}

@@ -54,6 +54,8 @@ pub struct Hello {
     pub stamp: u32,
     /// How long a silence proves the sender gone, in steps of 25 ms.
     pub patience: Span,
+    /// How much later than promised the sender may be, in the same steps.
+    pub grace: Span,
     /// The sender's own traffic is queueing on the link.
     pub saturated: bool,
     pub drained: bool,
@@ -175,6 +177,7 @@ impl Hello {
     fn encode(&self, out: &mut Vec<u8>) {
         out.push(u8::from(self.echo.is_some()) | u8::from(self.saturated) << 1 | u8::from(self.drained) << 2);
         out.push(self.patience.0.div_ceil(PATIENCE_STEP.0).min(255) as u8);
+        out.push((self.grace.0 / PATIENCE_STEP.0).min(255) as u8);
         out.u32(self.stamp);
         if let Some(echo) = self.echo {
             [echo.stamp, echo.arrived, echo.packets, echo.volume]
@@ -187,6 +190,7 @@ impl Hello {
         let flags = body.u8()?;
         Ok(Self {
             patience: PATIENCE_STEP * body.u8()?.into(),
+            grace: PATIENCE_STEP * body.u8()?.into(),
             stamp: body.u32()?,
             saturated: flags & 2 != 0,
             drained: flags & 4 != 0,
