@@ -1,0 +1,41 @@
+//! Whole networks of real routers in virtual time.
+
+mod model;
+mod sabotage;
+mod search;
+
+use neap_judge::Report;
+use neap_scenario::Scenario;
+use neap_sim::{Options, simulate};
+use serde_json::{Value, json};
+
+/// A scenario whose nodes are those that its tunnels name.
+fn scenario(duration_s: u32, tunnels: Value, flows: Value, events: Value) -> Scenario {
+    let ends = tunnels.as_array().unwrap().iter().flat_map(|tunnel| [&tunnel["a"], &tunnel["b"]]);
+    let names: std::collections::BTreeSet<_> = ends.map(|name| name.as_str().unwrap()).collect();
+    let nodes: Vec<_> = names.into_iter().map(|name| json!({"name": name})).collect();
+    let file = json!({
+        "name": "test", "seed": 1, "duration_s": duration_s,
+        "nodes": nodes, "tunnels": tunnels, "flows": flows, "events": events,
+    });
+    Scenario::from_json(&file.to_string()).unwrap()
+}
+
+fn tunnel(a: &str, b: &str, delay_ms: u32) -> Value {
+    lopsided(a, b, delay_ms, delay_ms)
+}
+
+fn lopsided(a: &str, b: &str, delay_ms: u32, delay_back_ms: u32) -> Value {
+    json!({"a": a, "b": b, "delay_ms": delay_ms, "delay_back_ms": delay_back_ms, "rate_mbit": 100})
+}
+
+fn flow(from: &str, to: &str, rate_mbit: f64) -> Value {
+    json!({"from": from, "to": to, "rate_mbit": rate_mbit})
+}
+
+/// Runs a scenario in which every promise must hold.
+fn run(scenario: &Scenario) -> Report {
+    let report = simulate(scenario, Options::default(), |_| {});
+    assert_eq!(report.exit_code(), 0, "{report}");
+    report
+}

@@ -1,0 +1,74 @@
+//! Each check is shown failing when the protection behind it is taken out, and passing when it is not.
+
+use neap_core::{Router, Sabotage};
+use neap_judge::Report;
+use neap_scenario::Scenario;
+use neap_sim::{Options, simulate};
+use serde_json::json;
+
+use crate::{flow, lopsided, run, scenario, tunnel};
+
+fn run_without(protection: Sabotage, scenario: &Scenario) -> Report {
+    let prepare = |router: &mut Router| router.sabotage(protection);
+    simulate(scenario, Options { prepare: Some(&prepare), ..Options::default() }, |_| {})
+}
+
+/// `a` finds a short cut. The news overtakes its packets on their way to `b`, which then sends them back.
+#[test]
+fn without_the_trail_a_packet_revisits_a_node_though_no_table_loops() {
+    let mut short_cut = tunnel("a", "d", 2);
+    short_cut["loss"] = json!(1);
+    let tunnels = json!([
+        lopsided("a", "b", 700, 2),
+        lopsided("a", "x", 2, 400),
+        lopsided("x", "b", 2, 400),
+        tunnel("b", "d", 500),
+        short_cut,
+    ]);
+    let opens = json!([{"at_s": 12, "do": "set", "a": "a", "b": "d", "loss": 0}]);
+    let scenario = scenario(30, tunnels, json!([flow("a", "d", 1.0)]), opens);
+
+    assert!(run(&scenario).guard_drops > Some(0));
+    let broken = run_without(Sabotage::Trail, &scenario);
+    assert!(broken.revisits > 0 && broken.table_loops == Some(0), "{broken}");
+    assert_eq!(broken.broken(), ["loop_freedom"]);
+}
+
+#[test]
+fn without_feasibility_the_tables_loop_round_a_lost_destination() {
+    let tunnels = json!([tunnel("d", "a", 5), tunnel("a", "b", 5), tunnel("b", "c", 5), tunnel("c", "a", 5)]);
+    let cut = json!([{"at_s": 12, "do": "cut", "a": "a", "b": "d"}]);
+    let scenario = scenario(30, tunnels, json!([flow("b", "d", 1.0)]), cut);
+
+    assert_eq!(run(&scenario).table_loops, Some(0));
+    let broken = run_without(Sabotage::Feasibility, &scenario);
+    assert!(broken.table_loops > Some(0), "{broken}");
+    assert_eq!(broken.revisits, 0, "the trail still guards each packet");
+}
+
+/// The restarted relay hears its two near neighbours long before the far one.
+#[test]
+fn without_the_restart_gate_a_node_offers_transit_early() {
+    let tunnels = json!([tunnel("a", "relay", 1), tunnel("relay", "b", 1), tunnel("relay", "far", 150)]);
+    let restart =
+        json!([{"at_s": 12, "do": "kill", "node": "relay"}, {"at_s": 14, "do": "start", "node": "relay"}]);
+    let scenario = scenario(30, tunnels, json!([flow("a", "b", 1.0)]), restart);
+
+    assert_eq!(run(&scenario).early_transit, 0);
+    let broken = run_without(Sabotage::RestartGate, &scenario);
+    assert_eq!(broken.broken(), ["safe_restart"], "{broken}");
+}
+
+/// Jitter far wider than the gaps between the roads keeps changing which one looks best.
+#[test]
+fn without_the_hold_routes_flap() {
+    let roads = [("x", 4), ("y", 5), ("z", 7)];
+    let mut tunnels: Vec<_> =
+        roads.iter().flat_map(|&(via, ms)| [tunnel("a", via, ms), tunnel(via, "b", ms)]).collect();
+    tunnels.iter_mut().for_each(|tunnel| tunnel["jitter_ms"] = json!(20));
+    let scenario = scenario(100, json!(tunnels), json!(vec![flow("a", "b", 0.1); 5]), json!([]));
+
+    assert_eq!(run(&scenario).flaps, Some(0));
+    let broken = run_without(Sabotage::Hold, &scenario);
+    assert!(broken.flaps > Some(0) && broken.wire_flaps > 0, "{broken}");
+}

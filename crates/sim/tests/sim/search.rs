@@ -1,0 +1,30 @@
+//! The quick, fixed part of the seeded search.
+
+use std::collections::BTreeSet;
+use std::sync::Mutex;
+
+use neap_sim::search::{scenario, search};
+
+#[test]
+fn the_first_seeds_break_no_promise() {
+    let failures = Mutex::new(Vec::new());
+    search(0..100, |trial| {
+        for (what, evidence) in trial.failures() {
+            failures.lock().unwrap().push(format!("{what}: {evidence}\n    {}", trial.replay_command()));
+        }
+    });
+    let failures = failures.into_inner().unwrap();
+    assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn drawn_scenarios_are_valid_survive_a_file_and_use_every_verb() {
+    let mut verbs = BTreeSet::new();
+    for seed in 0..1_000 {
+        let file = scenario(seed);
+        let reread = neap_scenario::Scenario::from_json(&file.to_json()).unwrap();
+        assert_eq!(reread, file.resolve().unwrap(), "seed {seed}");
+        verbs.extend(file.events.iter().map(|event| event.verb as u8));
+    }
+    assert_eq!(verbs.len(), 8);
+}
