@@ -1,4 +1,4 @@
-//! `neap-lab run` on real daemons. These need what the lab needs, and babeld, ping, iperf3 and traceroute.
+//! `neap-lab run` on real daemons. These need what the lab needs, and babeld, ip, ping, iperf3 and traceroute.
 
 use std::fs::{self, File};
 use std::io::{BufRead, BufReader};
@@ -135,6 +135,15 @@ fn a_killed_node_forwards_nothing_and_returns_with_its_clock_set_back() {
     let mut leads: Vec<_> = clocks.lines().filter_map(|line| line.split_whitespace().nth(1)).collect();
     leads.sort_unstable();
     assert_eq!(leads, ["0", "100000000", "100000000"]);
+}
+
+#[test]
+fn a_forwarding_loop_is_caught_on_the_wire() {
+    let world = World::new(3, &CHAIN[..2], json!([{"from": "a", "to": "c", "rate_mbit": 0.1}]), json!([]));
+    let report = world.play("babeld-fast", &[("b", "ip route add fd00:7e::3 dev to1 metric 1")]);
+    assert_within(&report, "/revisits", 10.0, 40.0);
+    assert_eq!(report["promises"][0]["verdict"], "broken");
+    assert!(report["promises"][0]["examples"][0].as_str().unwrap().ends_with("a > b > a"));
 }
 
 #[test]

@@ -9,6 +9,10 @@ const SHAPER_P99_LIMIT_MS: f64 = 2.0;
 const SHAPER_MAX_LIMIT_MS: f64 = 150.0;
 /// Beyond this the flows come in bursts that the scenario does not have.
 const SENDER_P99_LIMIT_MS: f64 = 20.0;
+/// Beyond this a sender's records may miss their place in the recorder's order.
+const SENDER_MAX_LIMIT_MS: f64 = 350.0;
+/// The judge takes each event to happen at its time.
+const EVENT_MAX_LIMIT_MS: f64 = 500.0;
 
 /// How late something happened, in nanoseconds.
 pub struct Lateness(Histogram<u64>);
@@ -72,6 +76,8 @@ pub struct RunFigures {
     pub daemon: DaemonFigures,
     pub traffic: TrafficFigures,
     pub shaper: ShaperSummary,
+    /// When the lab was done with each event, against the scenario's time for it.
+    pub event_lateness_ms: Spread,
     pub commands: Vec<CommandOutcome>,
 }
 
@@ -149,6 +155,8 @@ impl RunFigures {
             ("shaper", "p99", shaper.p99, SHAPER_P99_LIMIT_MS),
             ("shaper", "worst", shaper.max, SHAPER_MAX_LIMIT_MS),
             ("senders", "p99", senders.p99, SENDER_P99_LIMIT_MS),
+            ("senders", "worst", senders.max, SENDER_MAX_LIMIT_MS),
+            ("events", "worst", self.event_lateness_ms.max, EVENT_MAX_LIMIT_MS),
         ];
         let failed = checks.into_iter().filter(|&(_, _, late, limit)| late > limit);
         let reason = |(who, figure, late, limit): (&str, &str, f64, f64)| {

@@ -80,7 +80,8 @@ pub fn play(
     }
     commands.start(lab)?;
 
-    let mut invalid = follow_events(lab, &mut fleet, zero)?;
+    let mut events_late = Lateness::new();
+    let mut invalid = follow_events(lab, &mut fleet, zero, &mut events_late)?;
     let lab_cores = (own_cpu()? - cpu_at_zero).as_secs_f64() / to_seconds(clock.now() - zero);
     let usage = fleet.usage();
     tables.map(join).transpose()?;
@@ -99,6 +100,7 @@ pub fn play(
         daemon: usage,
         traffic: TrafficFigures::new(carried, duration, lab.packet_bytes, slowest_bps, senders),
         shaper: ShaperSummary::new(&shapers, duration),
+        event_lateness_ms: Lateness::merged([&events_late].into_iter()),
         commands: commands.outcomes(scenario),
     };
     tell(&figures);
@@ -127,7 +129,7 @@ fn thread_counts(lab: &Lab) -> (usize, usize) {
 }
 
 /// Applies each event at its time and shows progress, until the end. Returns what makes the run invalid.
-fn follow_events(lab: &Lab, fleet: &mut Fleet, zero: Nanos) -> Result<Vec<String>> {
+fn follow_events(lab: &Lab, fleet: &mut Fleet, zero: Nanos, late: &mut Lateness) -> Result<Vec<String>> {
     let (scenario, clock) = (&lab.scenario, &lab.clock);
     let mut events = scenario.events.iter().peekable();
     let mut crashes = Vec::new();
@@ -137,6 +139,7 @@ fn follow_events(lab: &Lab, fleet: &mut Fleet, zero: Nanos) -> Result<Vec<String
         if let Some(event) = events.next_if(|event| event.at <= time) {
             let what = scenario.describe(&event.action);
             fleet.apply(event.action).with_context(|| format!("cannot {what}"))?;
+            late.record(clock.now() - zero - event.at);
             if scenario.events.len() <= 50 {
                 tell(format!("[{:4} s] {what}", to_seconds(event.at)));
             }
