@@ -141,7 +141,8 @@ fn a_killed_node_forwards_nothing_and_returns_with_its_clock_set_back() {
 fn a_forwarding_loop_is_caught_on_the_wire() {
     let world = World::new(3, &CHAIN[..2], json!([{"from": "a", "to": "c", "rate_mbit": 0.1}]), json!([]));
     let report = world.play("babeld-fast", &[("b", "ip route add fd00:7e::3 dev to1 metric 1")]);
-    assert_within(&report, "/revisits", 10.0, 40.0);
+    // The flow sends 75 probes of 500 bytes, and the first few may pass before the route is there.
+    assert_within(&report, "/revisits", 20.0, 75.0);
     assert_eq!(report["promises"][0]["verdict"], "broken");
     assert!(report["promises"][0]["examples"][0].as_str().unwrap().ends_with("a > b > a"));
 }
