@@ -109,6 +109,7 @@ impl World<'_, '_> {
         let last = wire.break_ramp(self.now);
         wire.edit(self.now, edit);
         self.fluid.wire_changed(self.now, dir, wire);
+        self.tracers.note_delay(self.now, dir, wire);
         self.post_ramp(dir, last);
     }
 }

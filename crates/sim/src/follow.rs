@@ -1,6 +1,6 @@
 //! Follows what the nodes did, in order of time: shows each new table to the flows, the tracers and the judge.
 
-use neap_core::{LinkId, Table};
+use neap_core::{LinkId, NextHops, Table};
 use neap_judge::Fate;
 use neap_scenario::{DirIx, FlowIx, NodeIx};
 
@@ -19,9 +19,10 @@ impl World<'_, '_> {
             self.fly_tracers(at);
             let time = self.time();
             match note {
-                Note::Published { node, table, dests } => self.publish(node, table, dests),
+                Note::Published { node, table, routes } => self.publish(node, table, routes),
                 Note::DeclaredDead(dir) => self.judge.link_down(dir, time),
                 Note::AnnouncedEarly(node) => self.judge.announced_early(node, time),
+                Note::MayRelay(node, may) => self.tracers.may_relay[node] = may,
                 Note::Control { dir, arrives } => self.judge.control_packet(dir, time, arrives - self.zero),
                 Note::Trace(line) => self.trace_line(&line),
             }
@@ -31,28 +32,28 @@ impl World<'_, '_> {
         self.settle_flows();
     }
 
-    fn publish(&mut self, at: NodeIx, table: Option<Table>, mut dests: Vec<NodeIx>) {
+    fn publish(&mut self, at: NodeIx, table: Option<Table>, routes: Vec<(NodeIx, Option<NextHops>)>) {
         if table.is_none() {
             self.tables.set_paused(at, false);
             self.release_tracers(at, |world, tracer| world.end_tracer(tracer, Fate::Lost));
             (0..self.scenario.nodes.len()).for_each(|dest| _ = self.tables.set_route(at, dest, None));
         }
         let links_changed = self.tables.publish(at, table);
-        dests.retain(|&dest| self.copy_route(at, dest));
+        let changed = routes.into_iter().filter(|(dest, hops)| self.copy_route(at, *dest, hops.as_ref()));
+        let dests = changed.map(|route| route.0).collect();
         if links_changed {
             self.links_changed(at);
         }
-        dests.into_iter().for_each(|dest| self.look_for_loop(at, dest));
+        self.look_for_loops(at, dests);
         self.route_flows();
     }
 
     /// Returns whether the node's route differs from the one last seen.
-    fn copy_route(&mut self, at: NodeIx, dest: NodeIx) -> bool {
-        let hops = self.tables.table(at).and_then(|table| table.next_hops(node_id(dest))).cloned();
-        let changed = self.tables.set_route(at, dest, hops.as_ref());
+    fn copy_route(&mut self, at: NodeIx, dest: NodeIx, hops: Option<&NextHops>) -> bool {
+        let changed = self.tables.set_route(at, dest, hops);
         if changed && self.started {
             let links = &self.scenario.nodes[at].links;
-            let dir_of = |bucket| Some(links[hops.as_ref()?.link(bucket).index()].1 as u32);
+            let dir_of = |bucket| Some(links[hops?.link(bucket).index()].1 as u32);
             let moved = self.fluid.route_changed(at, dest, dir_of);
             self.judge.route_change(self.time(), at, dest, moved);
         }
@@ -70,16 +71,13 @@ impl World<'_, '_> {
         // A hop that has just begun to count may close a loop for any destination. Every node on a loop relays.
         let dests = 0..self.scenario.nodes.len();
         if opened {
-            return dests.for_each(|dest| self.look_for_loop(at, dest));
+            return self.look_for_loops(at, dests.collect());
         }
         for dir in admitted.into_iter().filter(|_| transit) {
             let (sender, link) = (self.scenario.ends(dir).0, self.fleet.far_link(dir ^ 1));
-            for dest in dests.clone() {
-                let hops = self.tables.table(sender).and_then(|table| table.next_hops(node_id(dest)));
-                if hops.is_some_and(|hops| hops.uses(link)) {
-                    self.look_for_loop(sender, dest);
-                }
-            }
+            let Some(table) = self.tables.table(sender) else { continue };
+            let uses = |&dest: &NodeIx| table.next_hops(node_id(dest)).is_some_and(|hops| hops.uses(link));
+            self.look_for_loops(sender, dests.clone().filter(uses).collect());
         }
     }
 
@@ -97,8 +95,12 @@ impl World<'_, '_> {
         self.tables.set_admitted(dir, admitted) && admitted
     }
 
-    fn look_for_loop(&mut self, at: NodeIx, dest: NodeIx) {
-        self.judge.look_for_loop(self.time(), at, dest, |node| self.tables.next_hops(node, dest, |_| true));
+    fn look_for_loops(&mut self, at: NodeIx, mut dests: Vec<NodeIx>) {
+        self.tables.keep_suspects(at, &mut dests);
+        for dest in dests {
+            self.judge
+                .look_for_loop(self.time(), at, dest, |node| self.tables.next_hops(node, dest, |_| true));
+        }
     }
 
     /// Finds the path of each flow that something has touched.
@@ -146,6 +148,7 @@ impl World<'_, '_> {
         for dir in dirs {
             let wire = self.fleet.wire_mut(dir);
             self.fluid.follow_shares(dir, wire.shares(now));
+            self.tracers.note_delay(now, dir, wire);
             if wire.is_busy(now) {
                 self.busy.add(dir as u32);
             }

@@ -6,7 +6,8 @@
 use std::net::{IpAddr, Ipv6Addr};
 
 use neap_core::{
-    Arrival, DownReason, Event, Law, LinkId, MAX_NAME, Rate, Record, Router, Table, announced, can_wait,
+    Arrival, DownReason, Event, Law, LinkId, MAX_NAME, NextHops, Rate, Record, Router, Table, announced,
+    can_wait,
 };
 use neap_scenario::{DirIx, Nanos, NodeIx, Scenario};
 use rand::RngExt;
@@ -37,14 +38,16 @@ pub struct Surroundings<'a> {
 
 /// Something that a node did.
 pub enum Note {
-    /// A new table, or none for a process that has ended, with the destinations whose routes it says changed.
+    /// A new table, or none for a process that has ended, with the routes that it says have changed.
     Published {
         node: NodeIx,
         table: Option<Table>,
-        dests: Vec<NodeIx>,
+        routes: Vec<(NodeIx, Option<NextHops>)>,
     },
     DeclaredDead(DirIx),
     AnnouncedEarly(NodeIx),
+    /// By the simulator's own reckoning the node may relay from now on, or may not.
+    MayRelay(NodeIx, bool),
     /// A control packet from or to a restarted node was sent, and will arrive.
     Control {
         dir: DirIx,
@@ -182,6 +185,7 @@ impl Group {
         node.life += 1;
         node.ports_before_pause = None;
         node.gate = Some(Gate::new(local, node.links.len()));
+        self.notes.push((now, Note::MayRelay(node.at, false)));
         self.run_node(now, index, around);
     }
 
@@ -191,7 +195,7 @@ impl Group {
         let Some(router) = node.router.take() else { return };
         self.totals.add_counters(router.counters());
         (node.disk, node.table_version, node.paused, node.leaving) = (capacities, None, false, false);
-        self.notes.push((now, Note::Published { node: node.at, table: None, dests: Vec::new() }));
+        self.notes.push((now, Note::Published { node: node.at, table: None, routes: Vec::new() }));
     }
 
     /// One turn of a node's loop, if it is running.
@@ -199,7 +203,11 @@ impl Group {
         let node = &mut self.nodes[usize::from(index)];
         if node.router.is_some() && !node.paused {
             self.totals.wakes += 1;
+            let could_relay = node.gate.is_none();
             receive_and_advance(now, node, around.routed);
+            if could_relay != node.gate.is_none() {
+                self.notes.push((now, Note::MayRelay(node.at, !could_relay)));
+            }
             self.publish(now, index, around);
             self.transmit(now, index, around);
             self.sleep(now, index);
@@ -210,10 +218,12 @@ impl Group {
     fn publish(&mut self, now: Nanos, index: u16, around: &Surroundings) {
         let node = &mut self.nodes[usize::from(index)];
         let Some(router) = &mut node.router else { return };
-        let mut dests = Vec::new();
+        let mut routes = Vec::new();
         while let Some(event) = router.poll_event() {
             match event {
-                Event::Route { dest, .. } => dests.push(node_ix(dest)),
+                Event::Route { dest, .. } => {
+                    routes.push((node_ix(dest), router.table().next_hops(dest).cloned()))
+                }
                 Event::LinkDown { link, reason: DownReason::Silent | DownReason::Unacknowledged, .. } => {
                     self.notes.push((now, Note::DeclaredDead(node.links[link.index()].dir as DirIx)));
                 }
@@ -230,7 +240,7 @@ impl Group {
             for (counts, link) in node.counts.iter_mut().zip(0..) {
                 counts.received.set_counting(now, table.port(LinkId(link)).is_some());
             }
-            self.notes.push((now, Note::Published { node: node.at, table: Some(table), dests }));
+            self.notes.push((now, Note::Published { node: node.at, table: Some(table), routes }));
         }
     }
 

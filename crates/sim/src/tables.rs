@@ -8,18 +8,18 @@ use neap_scenario::{DirIx, NodeIx, Scenario};
 use rustc_hash::FxHashMap;
 use smallvec::smallvec;
 
-const NO_ROUTE: u32 = u32::MAX;
-const SPLIT: u32 = u32::MAX - 1;
+const NO_ROUTE: u16 = u16::MAX;
+const SPLIT: u16 = u16::MAX - 1;
 
 pub struct Tables<'a> {
     scenario: &'a Scenario,
     published: Vec<Option<Table>>,
     paused: Vec<bool>,
-    /// For each destination and node, the direction of its one next hop.
-    dirs: Vec<u32>,
+    /// For each destination and node, its one next hop.
+    next: Vec<u16>,
     splits: FxHashMap<(NodeIx, NodeIx), NextHops>,
-    /// For each direction, the far node, and whether that is alive and admits the sender's tag.
-    far_ends: Vec<(u32, bool)>,
+    /// For each direction, whether the far node is alive and admits the sender's tag.
+    admitted: Vec<bool>,
     transit: Vec<bool>,
 }
 
@@ -30,9 +30,9 @@ impl<'a> Tables<'a> {
             scenario,
             published: vec![None; nodes],
             paused: vec![false; nodes],
-            dirs: vec![NO_ROUTE; nodes * nodes],
+            next: vec![NO_ROUTE; nodes * nodes],
             splits: FxHashMap::default(),
-            far_ends: (0..scenario.dirs()).map(|dir| (scenario.ends(dir).1 as u32, false)).collect(),
+            admitted: vec![false; scenario.dirs()],
             transit: vec![false; nodes],
         }
     }
@@ -68,10 +68,10 @@ impl<'a> Tables<'a> {
     pub fn set_route(&mut self, node: NodeIx, dest: NodeIx, hops: Option<&NextHops>) -> bool {
         let new = match hops {
             None => NO_ROUTE,
-            Some(NextHops::One(link)) => self.dir(node, *link) as u32,
+            Some(NextHops::One(link)) => self.far(node, *link) as u16,
             Some(NextHops::Split(_)) => SPLIT,
         };
-        let old = std::mem::replace(&mut self.dirs[dest * self.transit.len() + node], new);
+        let old = std::mem::replace(&mut self.next[dest * self.transit.len() + node], new);
         if new == SPLIT {
             return hops.and_then(|hops| self.splits.insert((node, dest), hops.clone())).as_ref() != hops;
         }
@@ -82,7 +82,7 @@ impl<'a> Tables<'a> {
     }
 
     pub fn set_admitted(&mut self, dir: DirIx, admitted: bool) -> bool {
-        std::mem::replace(&mut self.far_ends[dir].1, admitted) != admitted
+        std::mem::replace(&mut self.admitted[dir], admitted) != admitted
     }
 
     pub fn set_transit(&mut self, node: NodeIx, transit: bool) -> bool {
@@ -96,22 +96,80 @@ impl<'a> Tables<'a> {
         dest: NodeIx,
         usable: impl Fn(DirIx) -> bool,
     ) -> neap_judge::NextHops {
-        let far_end = |dir: DirIx| {
-            let (far, admitted) = self.far_ends[dir];
-            let far = far as NodeIx;
-            (admitted && (far == dest || self.transit[far]) && usable(dir)).then_some(far)
+        let far_end = |far: NodeIx| {
+            let dir = self.scenario.dir(node, far)?;
+            (self.admitted[dir] && (far == dest || self.transit[far]) && usable(dir)).then_some(far)
         };
-        match self.dirs[dest * self.transit.len() + node] {
+        match self.next[dest * self.transit.len() + node] {
             NO_ROUTE => smallvec![],
             SPLIT => self.splits[&(node, dest)]
                 .shares()
-                .filter_map(|(link, buckets)| Some((far_end(self.dir(node, link))?, buckets)))
+                .filter_map(|(link, buckets)| Some((far_end(self.far(node, link))?, buckets)))
                 .collect(),
-            dir => far_end(dir as DirIx).map_or(smallvec![], |far| smallvec![(far, u64::MAX)]),
+            far => far_end(far.into()).map_or(smallvec![], |far| smallvec![(far, u64::MAX)]),
         }
     }
 
-    fn dir(&self, node: NodeIx, link: LinkId) -> DirIx {
-        self.scenario.nodes[node].links[link.index()].1
+    /// Leaves out of `dests` those whose route from the node plainly ends without coming back to it.
+    ///
+    /// All the walks take each step together, so that their cache misses overlap.
+    pub fn keep_suspects(&self, node: NodeIx, dests: &mut Vec<NodeIx>) {
+        let count = self.transit.len();
+        let mut walks: Vec<_> = dests.drain(..).map(|dest| (dest, node as u16)).collect();
+        for _ in 0..count {
+            walks.iter_mut().for_each(|(dest, at)| *at = self.next[*dest * count + usize::from(*at)]);
+            walks.retain(|&(dest, at)| {
+                let suspect = at == SPLIT || usize::from(at) == node;
+                dests.extend(suspect.then_some(dest));
+                !suspect && at != NO_ROUTE
+            });
+            if walks.is_empty() {
+                break;
+            }
+        }
+    }
+
+    fn far(&self, node: NodeIx, link: LinkId) -> NodeIx {
+        self.scenario.nodes[node].links[link.index()].0
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    #[test]
+    fn every_destination_with_a_loop_through_the_node_stays_a_suspect() {
+        let (mut rng, mut loops, mut cleared) = (ChaCha8Rng::seed_from_u64(1), 0, 0);
+        for seed in 0..50 {
+            let scenario = crate::search::scenario(seed).resolve().unwrap();
+            let (mut tables, count) = (Tables::new(&scenario), scenario.nodes.len());
+            (0..scenario.dirs()).for_each(|dir| _ = tables.set_admitted(dir, true));
+            for (node, spec) in scenario.nodes.iter().enumerate() {
+                tables.set_transit(node, true);
+                for dest in (0..count).filter(|&dest| dest != node) {
+                    let links = [(); 2].map(|()| LinkId(rng.random_range(0..spec.links.len() as u16)));
+                    let ways = if rng.random_bool(0.1) { 2 } else { 1 };
+                    let hops = NextHops::from_buckets(std::array::from_fn(|bucket| links[bucket % ways]));
+                    tables.set_route(node, dest, Some(&hops));
+                }
+            }
+            let mut suspects = (0..count).collect();
+            tables.keep_suspects(0, &mut suspects);
+            cleared += count - suspects.len();
+            for (dest, bucket) in (0..count).flat_map(|dest| [(dest, 1), (dest, 2)]) {
+                let next = |&at: &NodeIx| {
+                    Some(tables.next_hops(at, dest, |_| true).into_iter().find(|hop| hop.1 & bucket != 0)?.0)
+                };
+                if std::iter::successors(Some(0), next).skip(1).take(count).any(|at| at == 0) {
+                    loops += 1;
+                    assert!(suspects.contains(&dest), "seed {seed}, destination {dest}");
+                }
+            }
+        }
+        assert!(loops > 100 && cleared > 100, "{loops} loops, {cleared} cleared");
     }
 }

@@ -8,11 +8,13 @@ use std::collections::VecDeque;
 
 use neap_core::{EpochTag, LinkId, Verdict};
 use neap_judge::{Fate, Packet};
-use neap_scenario::{FlowIx, MILLISECOND, Nanos, NodeIx, SECOND, Scenario};
+use neap_scenario::{DirIx, FlowIx, MILLISECOND, Nanos, NodeIx, SECOND, Scenario};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
 use crate::agenda::Agenda;
+use crate::fleet::Fleet;
+use crate::wire::Wire;
 use crate::world::{TICK, World};
 use crate::{MAX_HOPS, PACKET_BYTES, node_id};
 
@@ -47,6 +49,11 @@ pub struct Tracers {
     held: Vec<Vec<u32>>,
     /// Apart from the nodes' own, so that tracers never change what a router sees.
     rng: ChaCha8Rng,
+    /// For each direction, its delay as of the last tick, unless it drops everything. The wires themselves are in
+    /// other threads' caches.
+    delays: Vec<Option<Nanos>>,
+    /// For each node, whether the simulator's own restart gate is open.
+    pub may_relay: Vec<bool>,
     next_routine: usize,
     routine_credit: f64,
     interesting: VecDeque<u32>,
@@ -55,13 +62,15 @@ pub struct Tracers {
 }
 
 impl Tracers {
-    pub fn new(scenario: &Scenario, rng: ChaCha8Rng) -> Self {
+    pub fn new(scenario: &Scenario, fleet: &Fleet, rng: ChaCha8Rng) -> Self {
         Self {
             slots: Vec::new(),
             free: Vec::new(),
             agenda: Agenda::new(),
             held: vec![Vec::new(); scenario.nodes.len()],
             rng,
+            delays: (0..scenario.dirs()).map(|dir| delay(0, fleet.wire(dir))).collect(),
+            may_relay: vec![false; scenario.nodes.len()],
             next_routine: 0,
             routine_credit: 0.0,
             interesting: VecDeque::new(),
@@ -69,11 +78,19 @@ impl Tracers {
         }
     }
 
+    pub fn note_delay(&mut self, now: Nanos, dir: DirIx, wire: &Wire) {
+        self.delays[dir] = delay(now, wire);
+    }
+
     pub fn take_interest(&mut self, now: Nanos, flow: u32) {
         if std::mem::replace(&mut self.interest_ends[flow as usize], now + INTEREST_LASTS) == 0 {
             self.interesting.push_front(flow);
         }
     }
+}
+
+fn delay(now: Nanos, wire: &Wire) -> Option<Nanos> {
+    wire.is_whole().then(|| wire.pipe().mean_delay(now, PACKET_BYTES))
 }
 
 impl World<'_, '_> {
@@ -159,17 +176,14 @@ impl World<'_, '_> {
             };
         if !trail.is_empty() {
             self.judge.relayed(dir, time);
-            if self.fleet[at].gate.is_some() {
+            if !self.tracers.may_relay[at] {
                 self.judge.announced_early(at, time);
             }
         }
-        let wire = self.fleet.wire(dir);
-        if !wire.is_whole() {
-            return self.end_tracer(slot, Fate::Lost);
-        }
+        let Some(delay) = self.tracers.delays[dir] else { return self.end_tracer(slot, Fate::Lost) };
         tracer.nodes.push(far);
         tracer.entry = Some((self.fleet.far_link(dir), tag));
-        self.tracers.agenda.add(now + wire.pipe().mean_delay(now, PACKET_BYTES), slot);
+        self.tracers.agenda.add(now + delay, slot);
     }
 
     pub fn end_tracer(&mut self, slot: u32, fate: Fate) {
