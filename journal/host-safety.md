@@ -13,6 +13,13 @@ The worry was the price of doubling the routes when 900 daemons start at once. I
 acknowledgement, 1,000 prefixes (2,000 routes) cost the kernel thread 14 ms of CPU for IPv6 and 13 ms for IPv4; one run,
 one daemon, so without contention for the routing lock. It is a thread of its own because that lock can be held by anyone, for any time.
 
+That guess of a low price was wrong for many daemons on one machine. For each route the kernel walks every netlink listener in every
+namespace, for IPv4 under its one routing lock: with 900 listeners the same 2,000 routes took 40 ms (IPv6) and 52 ms (IPv4). So a daemon with
+a backlog of routes stops listening until it is through. With 900 daemons in pairs, each installing 300 IPv4 prefixes at once, one run each,
+that cut the time until all reported their routes from 14.9 s to 10.8 s, and the kernel threads' CPU from 210 s to 69 s. It is still too slow for 900 IPv4
+prefixes on each of 900. Merging adjacent prefixes would avoid the work, but a host's own route could then beat the shorter prefix, and other
+routing daemons would not see what was announced. Not built.
+
 An unreachable prefix keeps its route into the device for 10 s. Removing it at once would turn a repair of 300 ms
 into errors from `sendto` in every application.
 

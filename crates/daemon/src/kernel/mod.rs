@@ -31,6 +31,10 @@ use crate::sys;
 
 const SWEEP_EVERY: Span = Span::secs(5);
 const AUDIT_EVERY: Span = Span::secs(60);
+const NOTICES: i32 = libc::RTMGRP_LINK | libc::RTMGRP_IPV4_IFADDR | libc::RTMGRP_IPV6_IFADDR;
+/// This many prefixes waiting to be installed are a backlog, during which the host is looked at this often.
+const BACKLOG: usize = 128;
+const LOOK_EVERY: Span = Span::secs(1);
 
 /// The host as the kernel last described it.
 #[derive(Clone, Default, PartialEq)]
@@ -79,7 +83,9 @@ pub struct Keeper {
     device: u32,
     signals: SignalFd,
     requests: Netlink,
-    notices: Netlink,
+    /// `None` during a backlog of routes: see [`Self::follow_host`].
+    notices: Option<Netlink>,
+    next_look: Time,
     interfaces: Interfaces,
     host: Host,
     routes: Routes,
@@ -95,7 +101,7 @@ impl Keeper {
     pub fn new(config: Arc<Config>, device: u32, inbox: Arc<Inbox>) -> anyhow::Result<Self> {
         let mut requests = Netlink::open(0)?;
         interfaces::set_up_device(&mut requests, device, &config)?;
-        let notices = Netlink::open(libc::RTMGRP_LINK | libc::RTMGRP_IPV4_IFADDR | libc::RTMGRP_IPV6_IFADDR)?;
+        let notices = Some(Netlink::open(NOTICES)?);
         let now = sys::now();
         let mut routes = Routes::new(device);
         routes.audit(now, &mut requests, true)?;
@@ -113,6 +119,7 @@ impl Keeper {
             host: Host::default(),
             unaddressable: BTreeSet::new(),
             next_audit: now + AUDIT_EVERY,
+            next_look: now,
             told_to_leave: false,
             save_failed: false,
             config,
@@ -130,8 +137,10 @@ impl Keeper {
     pub fn run(mut self) -> anyhow::Result<()> {
         let mut next_sweep = Time(0);
         loop {
-            let sleep = if self.routes.is_dirty() { Span::ZERO } else { next_sweep - sys::now() };
-            let mut fds = [self.signals.as_fd(), self.notices.as_fd(), self.shared.wake.as_fd()]
+            let busy = self.routes.backlog() > 0 || self.notices.is_none();
+            let sleep = if busy { Span::ZERO } else { next_sweep - sys::now() };
+            let notices = self.notices.as_ref().map_or(self.signals.as_fd(), Netlink::as_fd);
+            let mut fds = [self.signals.as_fd(), notices, self.shared.wake.as_fd()]
                 .map(|fd| PollFd::new(fd, PollFlags::POLLIN));
             match poll(&mut fds, PollTimeout::try_from(sleep.0.div_ceil(1000))?) {
                 Err(Errno::EINTR) => continue,
@@ -142,16 +151,14 @@ impl Keeper {
             if signalled {
                 self.take_signals()?;
             }
-            if noticed {
-                if !self.notices.notices(|notice| self.interfaces.apply(notice))? {
-                    self.interfaces = Interfaces::load(&mut self.requests)?;
-                }
-                self.review_host();
-            }
+            self.follow_host(now, noticed)?;
             if woken {
                 self.shared.wake.read()?;
                 let changes = std::mem::take(&mut *self.shared.routes.lock());
                 changes.into_iter().for_each(|(prefix, change)| self.routes.set(now, prefix, change));
+                if self.routes.backlog() > BACKLOG && self.notices.take().is_some() {
+                    self.next_look = now + LOOK_EVERY;
+                }
                 self.save_state();
             }
             if now >= next_sweep {
@@ -175,6 +182,27 @@ impl Keeper {
                 };
             }
         }
+    }
+
+    /// For every route that is added, the kernel walks the list of all listeners on the machine, in every
+    /// namespace, and for IPv4 holds its one routing lock meanwhile. With hundreds of daemons on a machine that
+    /// is most of a route's cost, so a daemon with a backlog stops listening, and looks now and then instead.
+    fn follow_host(&mut self, now: Time, noticed: bool) -> std::io::Result<()> {
+        let complete = match &mut self.notices {
+            Some(notices) if noticed => notices.notices(|notice| self.interfaces.apply(notice))?,
+            None if self.routes.backlog() == 0 => {
+                self.notices = Some(Netlink::open(NOTICES)?);
+                false
+            }
+            None if now >= self.next_look => false,
+            _ => return Ok(()),
+        };
+        if !complete {
+            self.interfaces = Interfaces::load(&mut self.requests)?;
+            self.next_look = sys::now() + LOOK_EVERY;
+        }
+        self.review_host();
+        Ok(())
     }
 
     fn take_signals(&mut self) -> nix::Result<()> {

@@ -56,8 +56,9 @@ impl Routes {
         Self { device, wanted: BTreeMap::new(), present: BTreeSet::new(), dirty: BTreeSet::new(), complaints }
     }
 
-    pub fn is_dirty(&self) -> bool {
-        !self.dirty.is_empty()
+    /// How many prefixes may need a change.
+    pub fn backlog(&self) -> usize {
+        self.dirty.len()
     }
 
     pub fn set(&mut self, now: Time, prefix: IpNet, change: Change) {

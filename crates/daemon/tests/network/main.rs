@@ -194,3 +194,16 @@ fn a_node_whose_forwarding_stalls_is_given_up_on_and_blames_nobody() {
     assert_eq!(frozen.unwrap(), before[1]);
     world.until("traffic flows again", || world.attempt(1, "ping -c1 -W1 10.9.0.2").is_ok());
 }
+
+#[test]
+fn a_thousand_prefixes_are_installed_and_interfaces_are_still_followed() {
+    let mut world = World::new(2, &[(1, 2)]);
+    let prefixes: Vec<_> = (1..=1000).map(|n| format!("fd01:{n}::/32")).collect();
+    world.configure(2, &format!("announce = {prefixes:?}"));
+    world.plug(1, 2);
+    (1..=2).for_each(|node| world.start(node));
+    world.converge();
+    assert_eq!(world.run(1, "ip -6 route show proto 78 root fd01::/16").lines().count(), 2000);
+    world.run(1, "ip link delete to2");
+    world.until("the interface is missed", || world.peers(1)[0].state == PeerState::Missing);
+}
