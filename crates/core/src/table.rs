@@ -37,6 +37,14 @@ impl NextHops {
         }
     }
 
+    /// These next hops, but with `buckets` sent on `link`.
+    pub(crate) fn with(&self, buckets: u64, link: LinkId) -> Self {
+        let links = self.to_buckets();
+        Self::from_buckets(std::array::from_fn(
+            |bucket| if buckets >> bucket & 1 == 1 { link } else { links[bucket] },
+        ))
+    }
+
     pub fn uses(&self, link: LinkId) -> bool {
         match self {
             Self::One(only) => *only == link,

@@ -15,6 +15,7 @@ const ACK_DELAY: Span = Span::millis(40);
 const RETRY_SLACK: Span = Span::millis(120);
 /// After a first retry has failed the link is lossy or overloaded, and waiting a round trip each time is too slow.
 const REPEAT: Span = Span::millis(100);
+const QUICKEST_REPEAT: Span = Span::millis(10);
 /// A segment that is unacknowledged for this long, beyond two round trips, ends the epoch.
 const GIVE_UP: Span = Span::secs(5);
 /// The byte budget: 1.6 Mbit/s, after a burst of one window.
@@ -27,7 +28,7 @@ struct Unacked {
     messages: Vec<u8>,
     written: Time,
     retry: Time,
-    retried: bool,
+    retries: u8,
 }
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -39,6 +40,11 @@ pub(crate) struct Sender {
 }
 
 impl Sender {
+    /// A sender for the link's next epoch, which inherits what has been spent.
+    pub fn successor(&self) -> Self {
+        Self { paid: self.paid, ..Self::default() }
+    }
+
     /// When a new segment may be sent.
     pub fn opens(&self) -> Time {
         if self.unacked.len() < WINDOW { self.affordable() } else { Time::NEVER }
@@ -67,7 +73,7 @@ impl Sender {
             messages,
             written: now,
             retry: now + rtt + RETRY_SLACK,
-            retried: false,
+            retries: 0,
         });
         self.segment(now, self.unacked.len() - 1)
     }
@@ -76,8 +82,9 @@ impl Sender {
     pub fn retry(&mut self, now: Time, rtt: Span) -> Option<Segment<'_>> {
         let index = self.unacked.iter().position(|segment| segment.retry <= now)?;
         let segment = &mut self.unacked[index];
-        segment.retry = now + if segment.retried && index < 4 { REPEAT } else { rtt + RETRY_SLACK };
-        segment.retried = true;
+        let quick = (REPEAT / segment.retries.max(1).into()).max(QUICKEST_REPEAT);
+        segment.retry = now + if segment.retries > 0 && index < 4 { quick } else { rtt + RETRY_SLACK };
+        segment.retries = segment.retries.saturating_add(1);
         self.spend(now, self.unacked[index].messages.len());
         Some(self.segment(now, index))
     }

@@ -67,9 +67,9 @@ impl Cost {
 
 /// Failures further apart than this are unrelated.
 const FORGIVE_AFTER: Span = Span::secs(30);
-const FIRST_SHUN: Span = Span::secs(5);
-/// With the hold that follows, traffic is back on a mended link within two minutes.
-const LONGEST_SHUN: Span = Span::secs(40);
+const FIRST_SHUN: Span = Span::millis(2500);
+/// A term that outlasts the settling window costs each route that returns its hold, so terms stay short.
+const LONGEST_SHUN: Span = Span::secs(20);
 
 /// Keeps traffic off a link that fails again soon after it returns.
 #[derive(Clone, Debug, Default)]

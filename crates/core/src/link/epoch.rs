@@ -12,8 +12,8 @@ use super::train::Trains;
 use crate::wire::{Echo, Hello};
 use crate::{Arrival, Count, Port, Span, Time};
 
-/// Hellos remembered until their echo: enough for a round trip of twelve seconds.
-const DEPARTURES: usize = 64;
+/// Hellos remembered until their echo: enough for a round trip of six seconds at one a tick.
+const DEPARTURES: usize = 256;
 /// RFC 9616, 3.3, with a bound that suits hellos five times a second.
 const LONGEST_RTT: Span = Span::secs(20);
 
@@ -85,6 +85,11 @@ impl Epoch {
         self.gauge.is_backed_up(now) || self.market.is_overloaded(size)
     }
 
+    /// Whether traffic fills the link in either direction.
+    pub fn is_crowded(&self, now: Time, size: &Size) -> bool {
+        self.is_saturated(now, size) || self.neighbour_saturated || self.hellos_are_lost(now)
+    }
+
     /// What to tell the neighbour about a hello of its own.
     pub fn echo(&self, hello: &Hello, arrival: Arrival) -> Echo {
         Echo {
@@ -93,6 +98,14 @@ impl Epoch {
             packets: arrival.data.packets.wrapping_add(self.control_received) as u32,
             volume: (arrival.data.bytes / Echo::UNIT) as u32,
         }
+    }
+
+    /// Whether the neighbour is alive but has missed several hellos in a row, as it does behind a badly overloaded
+    /// queue. That is just when measurements are needed.
+    pub fn hellos_are_lost(&self, now: Time) -> bool {
+        let patience = self.delay.rtt() + HELLO_INTERVAL * 2 + self.liveness.grace;
+        let overdue = self.departures.front().is_some_and(|oldest| now - oldest.at > patience);
+        overdue && self.market.load > 0.0 && now - self.liveness.last_heard() < HELLO_INTERVAL
     }
 
     pub fn hello_leaves(&mut self, now: Time, data: Count) {

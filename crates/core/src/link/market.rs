@@ -188,7 +188,8 @@ impl Market {
         let room = most - self.promised();
         if room < claim.rate {
             (self.wanted, claim.rate) = (true, room);
-            if need != Need::Wish {
+            // A bucket that would not fit however much left is no reason for anything to leave.
+            if need != Need::Wish && claim.least < most && self.promised() > most / 2.0 {
                 self.refused_spill = Some(now);
             }
         }

@@ -20,6 +20,7 @@ pub(crate) use grace::Grace;
 pub(crate) use liveness::{HELLO_INTERVAL, MOST_PATIENCE, TICK};
 pub(crate) use market::{AUCTION, HOLD_FOR, TARGET};
 
+use self::channel::Sender;
 use self::cost::Shun;
 use self::gauge::Size;
 use crate::wire::{Basis, Echo, Greeting, Hello, Hop, Packet};
@@ -43,6 +44,7 @@ pub(crate) struct Link {
     hello_due: Time,
     hello_sent: Time,
     shun: Shun,
+    next_sender: Sender,
     rival: Option<Box<dyn CostRule>>,
 }
 
@@ -72,6 +74,7 @@ impl Link {
             hello_due: now,
             hello_sent: Time(0),
             shun: Shun::default(),
+            next_sender: Sender::default(),
             rival,
         }
     }
@@ -95,7 +98,8 @@ impl Link {
         let Some((rtt, outbound)) = sample else { return Greeted::Nothing };
         let (ours, theirs) = (self.nonce, greeting.nonce);
         let port = Port { neighbour: greeting.node, inbound: tag(ours, theirs), outbound: tag(theirs, ours) };
-        self.epoch = Some(Epoch::new(now, port, rtt, outbound));
+        self.epoch.insert(Epoch::new(now, port, rtt, outbound)).sender =
+            std::mem::take(&mut self.next_sender);
         self.shun.returned(now);
         Greeted::EpochBegan
     }
@@ -111,6 +115,7 @@ impl Link {
     pub fn end_epoch(&mut self, now: Time, nonce: u64, reason: DownReason) -> Option<Epoch> {
         let epoch = self.epoch.take()?;
         (self.nonce, self.neighbour_nonce, self.echo, self.hello_due) = (nonce, 0, None, now);
+        self.next_sender = epoch.sender.successor();
         if epoch.confirmed && reason != DownReason::Paused {
             self.shun.failed(now);
         }

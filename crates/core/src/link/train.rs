@@ -26,6 +26,7 @@ pub(crate) struct Trains {
     number: u8,
     cars_left: usize,
     next: Time,
+    report_awaited: bool,
     /// The last train showed a clear gain; it takes two in a row.
     promising: Option<Rate>,
     /// The capacity that trains last overruled.
@@ -56,7 +57,7 @@ impl Trains {
         if now < self.next {
             return false;
         }
-        self.next = now + pause;
+        (self.next, self.report_awaited) = (now + pause, true);
         self.number = self.number.wrapping_add(1);
         self.cars_left = ((limit * LENGTH.as_secs()) as usize / CAR_BYTES).clamp(*CARS.start(), *CARS.end());
         true
@@ -98,6 +99,9 @@ impl Trains {
 
     /// Takes the far end's report. Says whether the link is worth testing again at once.
     pub fn reported(&mut self, now: Time, rate: Rate, size: &mut Size) -> bool {
+        if !std::mem::take(&mut self.report_awaited) {
+            return false;
+        }
         let earlier = self.promising.take();
         if size.limit().is_none_or(|limit| rate < CLEAR_GAIN * limit) {
             return false;

@@ -174,6 +174,10 @@ impl Mover {
         }
         let settling = routes.is_settling(now, dest);
         let escaping = gain.0 > LAST_RESORT.0 / 2;
+        // A last resort that has worked for a whole window will do until its term ends, and that may be soon.
+        if escaping && !settling && best.metric.0 % LAST_RESORT.0 >= (best.metric + gain).0 % LAST_RESORT.0 {
+            return None;
+        }
         let unclaimed = escaping || !routes.law.claims;
         if gain.0 / 3 > watch.tried_gain.0 / 2 {
             (watch.retry, watch.tried_gain) = (now, gain);
@@ -224,13 +228,17 @@ impl Mover {
         let Some(mut watch) = self.take_watch(dest) else { return };
         let Stage::Queued(traffic) = std::mem::replace(&mut watch.stage, Stage::Waiting) else { return };
         self.next_ticket = (self.next_ticket + TICKETS) % (1 << 14);
+        let active = traffic.active();
         let due = match Round::start(node.now, node.routes, (dest, *traffic), self.next_ticket, watch.wide) {
             Some(round) => {
                 self.rounds += 1;
                 watch.stage = Stage::Claiming(round.into());
                 node.now
             }
-            None => watch.back_off(node.now, STAYED_RETRY),
+            None => {
+                move_idle_buckets(node, dest, active);
+                watch.back_off(node.now, STAYED_RETRY)
+            }
         };
         self.keep_watch(dest, watch, due);
     }
@@ -253,6 +261,16 @@ impl Mover {
             Outcome::Stayed => Some(watch.back_off(node.now, STAYED_RETRY)),
         }
     }
+}
+
+/// Tidies a split route on which only idle buckets are in the wrong place.
+fn move_idle_buckets(node: &mut Node<'_>, dest: NodeId, active: u64) {
+    let Some(((best, _), hops)) = node.routes.better(dest).zip(node.routes.table.next_hops(dest)) else {
+        return;
+    };
+    let hops = hops.with(!active, best.link);
+    node.routes.ask_to_use(node.now, dest, best.link, Haste::Answer);
+    node.routes.switch(node.now, dest, hops, Cause::Better, false);
 }
 
 impl Watch {

@@ -9,6 +9,8 @@ use crate::{BUCKETS, LinkId, Metric, NodeId, Rate};
 const DOMINANT: f64 = 0.25;
 /// A bucket this much smaller than the route's largest brings little relief, and may hold as many flows.
 const MOUSE: f64 = 6.0;
+/// At this gain the large buckets alone have not brought relief. A node that clears out also opens a detour to others.
+const EVERYONE_LEAVES: Metric = Metric(20_000);
 
 /// Where some buckets go if this node sends them on `hops[0]`.
 #[derive(Clone, Debug)]
@@ -17,8 +19,8 @@ pub(super) struct Path {
     pub hops: Vec<Hop>,
     /// Whether the buckets go this way now.
     pub current: bool,
-    /// Whether the announced metric makes it worth a move.
-    pub better: bool,
+    /// How much better the announced metric makes it, if that is worth a move.
+    pub gain: Option<Metric>,
     /// A grant on it came up short.
     pub exhausted: bool,
 }
@@ -197,7 +199,11 @@ impl Plan {
             if !relieves || enough <= 0.0 {
                 return None;
             } else if !self.dominates(old) {
-                buckets &= if new.better { self.traffic.without_mice(old.buckets) } else { 0 };
+                buckets &= match new.gain {
+                    None => 0,
+                    Some(gain) if gain < EVERYONE_LEAVES => self.traffic.without_mice(old.buckets),
+                    Some(_) => u64::MAX,
+                };
             }
         }
         // Paths of ours that share a tunnel also share its room, which the grants sort out.

@@ -7,7 +7,7 @@ use super::survey::{SURVEY_WITHIN, Surveyor};
 use crate::link::{AUCTION, HOLD_FOR};
 use crate::routes::{Haste, Routes, margin};
 use crate::wire::{Claim, Deal, Sight};
-use crate::{Cause, LinkId, NextHops, NodeId, Rate, Span, Time};
+use crate::{Cause, LinkId, Metric, NextHops, NodeId, Rate, Span, Time};
 
 /// Neighbours tried at first, and when those are not enough.
 const NARROW: usize = 3;
@@ -55,8 +55,8 @@ pub(super) struct Round {
     stage: Stage,
     wide: bool,
     ticket: u32,
-    /// The links still to be surveyed, and whether each one's metric is better.
-    unsurveyed: Vec<(LinkId, bool)>,
+    /// The links still to be surveyed, each with its gain if it has one.
+    unsurveyed: Vec<(LinkId, Option<Metric>)>,
     agreements: Vec<Agreement>,
     passes: u8,
     manner: Manner,
@@ -89,7 +89,7 @@ impl Round {
         for candidate in candidates.into_iter().take(if wide { WIDE } else { NARROW }) {
             let better = candidate.metric + margin(candidate.metric) < worst;
             if better || wide {
-                unsurveyed.push((candidate.link, better));
+                unsurveyed.push((candidate.link, better.then(|| worst - candidate.metric)));
             }
         }
         if unsurveyed.is_empty() {
@@ -97,7 +97,7 @@ impl Round {
         }
         for (link, _) in in_use() {
             if unsurveyed.iter().all(|entry| entry.0 != link) {
-                unsurveyed.push((link, false));
+                unsurveyed.push((link, None));
             }
         }
         Some(Self {
@@ -119,7 +119,7 @@ impl Round {
 
     fn survey(&mut self, node: &mut Node<'_>, surveyor: &mut Surveyor) {
         let active = self.plan.traffic.active();
-        self.unsurveyed.retain(|&(link, better)| {
+        self.unsurveyed.retain(|&(link, gain)| {
             let Some(sights) = surveyor.look(node, self.plan.dest, link) else { return true };
             let here = self.before.shares().find(|share| share.0 == link).map_or(0, |share| share.1);
             for Sight { buckets, hops, .. } in sights {
@@ -130,7 +130,7 @@ impl Round {
                             buckets,
                             hops: hops.clone(),
                             current,
-                            better,
+                            gain,
                             exhausted: false,
                         });
                     }
@@ -299,18 +299,23 @@ impl Round {
     fn commit(&mut self, now: Time, routes: &mut Routes, out: &mut Vec<Claim>) -> Outcome {
         let mut trades = self.trades();
         trades.retain(|trade| self.can_use(routes, trade));
-        let mut links = self.before.to_buckets();
-        let mut assign = |buckets: u64, link| {
-            (0..links.len()).filter(|b| buckets >> b & 1 == 1).for_each(|b| links[b] = link)
-        };
+        let mut hops = self.before.clone();
+        let mut assign = |buckets, link| hops = hops.with(buckets, link);
         let spilled = trades.iter().any(|trade| trade.spill);
-        // Idle buckets come along to a shorter path, so that new flows start on it.
-        if let Some(shortest) = trades.first().filter(|_| !spilled) {
+        // Idle buckets come along to a shorter path, so that new flows start on it. They also leave with the last
+        // of the traffic, which frees the old next hop to use this node as a detour.
+        let moved = trades.iter().fold(0, |moved, trade| moved | trade.buckets);
+        let left_behind = |(link, buckets): (LinkId, u64)| {
+            buckets & self.plan.traffic.active() & !moved != 0
+                && trades.iter().any(|it| self.plan.paths[it.from].link() == link)
+        };
+        if let Some(shortest) = trades.first().filter(|_| !spilled || !self.before.shares().any(left_behind))
+        {
             assign(!self.plan.traffic.active(), self.plan.paths[shortest.to].link());
         }
         trades.iter().for_each(|trade| assign(trade.buckets, self.plan.paths[trade.to].link()));
         let cause = if spilled { Cause::Spill } else { Cause::Better };
-        if routes.switch(now, self.plan.dest, NextHops::from_buckets(links), cause, true) {
+        if routes.switch(now, self.plan.dest, hops, cause, true) {
             return Outcome::Moved;
         }
         self.agreements.iter_mut().for_each(|agreement| agreement.trade.buckets = 0);

@@ -196,9 +196,11 @@ impl Router {
         self.routes.link_down(id, since);
         self.routes.counters.link_downs += 1;
         self.routes.events.push_back(Event::LinkDown { link: id, neighbour: epoch.port.neighbour, reason });
-        if self.routes.table.transit && self.links.iter().flatten().all(|link| link.epoch.is_none()) {
-            self.routes.set_transit(now, false);
+        if self.links.iter().flatten().all(|link| link.epoch.is_none()) {
             self.gate_closed_at = now;
+            if self.routes.table.transit {
+                self.routes.set_transit(now, false);
+            }
         }
         self.stir();
     }

@@ -98,7 +98,7 @@ impl Router {
         let Self { routes, links, mover, .. } = self;
         match message {
             Message::Update(update) => routes.hear(id, written, update),
-            Message::Request { dest, bound, repair } => routes.hear_request(now, id, dest, bound, repair),
+            Message::Request(request) => routes.hear_request(now, id, request),
             Message::WantRecord(node) => routes.hear_want(now, id, node),
             Message::Record(part) => routes.hear_record(now, id, part),
             Message::Clash { dest, hops } => routes.hear_clash(now, dest, hops),

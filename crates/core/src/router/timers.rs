@@ -15,6 +15,9 @@ const STALL: Span = Span::millis(60);
 const LEAVE_WHEN_QUIET: Span = Span::millis(600);
 const LEAVE_BY: Span = Span::millis(2500);
 
+/// On a link that traffic fills, a missing acknowledgement says little about the neighbour.
+const CROWDED_SLACK: Span = Span::secs(10);
+
 impl Router {
     /// Runs timers and chooses routes. Cheap when nothing is due.
     pub fn advance(&mut self, now: Time, meter: &impl Meter) {
@@ -96,7 +99,7 @@ impl Router {
     /// Says whether the link needs the next tick too.
     fn tick_link(&mut self, now: Time, id: LinkId, hello: bool, meter: &impl Meter) -> bool {
         let Some(link) = &mut self.links[id.index()] else { return false };
-        if hello {
+        if hello || link.epoch.as_ref().is_some_and(|epoch| epoch.hellos_are_lost(now)) {
             link.want_hello(now);
         }
         let Some(epoch) = &mut link.epoch else { return false };
@@ -104,7 +107,9 @@ impl Router {
         let rtt = epoch.delay.rtt();
         let grace = self.grace.at(now);
         let alive = epoch.liveness.tick(now, rtt, epoch.gauge.loss(), grace);
-        if !alive || epoch.sender.is_stuck(now, rtt + grace.max(epoch.liveness.grace)) {
+        let slack =
+            if epoch.is_crowded(now, &link.size) { CROWDED_SLACK } else { grace.max(epoch.liveness.grace) };
+        if !alive || epoch.sender.is_stuck(now, rtt + slack) {
             self.end_epoch(now, id, if alive { DownReason::Unacknowledged } else { DownReason::Silent });
             return true;
         }

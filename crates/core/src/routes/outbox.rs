@@ -6,8 +6,8 @@
 use std::collections::{BTreeMap, VecDeque};
 
 use super::{Routes, Slot};
-use crate::wire::{MAX_SEGMENT, Message, Update};
-use crate::{Label, LinkId, Metric, NodeId, Span, Time};
+use crate::wire::{MAX_SEGMENT, Message, Request, Update};
+use crate::{LinkId, Metric, NodeId, Span, Time};
 
 /// The most claims and notices that may wait. Whoever sent one that does not fit tries again.
 const MOST_LOOSE: usize = 4096;
@@ -87,7 +87,7 @@ pub(super) struct Outbox {
     news: SlotSet,
     /// Destinations whose next update must name the edition of their record.
     pub editions: SlotSet,
-    pub requests: BTreeMap<NodeId, (Label, bool)>,
+    pub requests: BTreeMap<NodeId, Request>,
     pub wanted_records: SlotSet,
     /// Records that the neighbour wants: those that we do not have yet, and those that we do.
     pub promised_records: SlotSet,
@@ -190,8 +190,8 @@ impl Routes {
         let limit = if outbox.requests.is_empty() { MAX_SEGMENT } else { MAX_SEGMENT / 2 };
         updates(&mut out, limit, &mut outbox.repairs, &mut outbox.editions);
         while out.len() + REQUEST_LEN <= MAX_SEGMENT {
-            let Some((dest, (bound, repair))) = outbox.requests.pop_first() else { break };
-            Message::Request { dest, bound, repair }.encode(&mut out);
+            let Some((_, request)) = outbox.requests.pop_first() else { break };
+            Message::Request(request).encode(&mut out);
         }
         take_fitting(&mut outbox.loose, &mut out, MAX_SEGMENT);
         updates(&mut out, MAX_SEGMENT, &mut outbox.news, &mut outbox.editions);

@@ -2,17 +2,21 @@
 //!
 //! A node that wants to use a neighbour asks it for a label under its own. The neighbour can comply at once if
 //! its next hops' labels leave room. If not, it asks them in turn, for one step less. The request stops at the
-//! first long link, since ranks start out as distances. Only if ranks have run out does it reach the origin,
+//! first long link, since ranks start out as distances. Only after several hops does it go on to the origin,
 //! which then raises its seqno as in RFC 8966, 3.8.1.2. Answers go only to those who asked.
 
 use smallvec::SmallVec;
 
 use super::{Haste, Routes, Slot};
+use crate::wire::Request;
 use crate::{Label, LinkId, NextHops, NodeId, Repair, Span, Time};
 
 /// Requests are reliable, so a repeat is needed only when one has expired on the way.
 const ASK_AGAIN: Span = Span::secs(1);
 const PENDING_FOR: Span = Span::secs(3);
+/// A request that has come this far goes on to the origin. When a long path turns round, each node along it
+/// needs a lower rank than the one before, and would otherwise wait for a round trip of its own.
+const MOST_RELAYS: u8 = 3;
 
 /// Requests for one destination that cannot be answered yet.
 #[derive(Clone, Debug)]
@@ -20,6 +24,7 @@ pub(super) struct Pending {
     bound: Label,
     links: SmallVec<[LinkId; 4]>,
     haste: Haste,
+    relays: u8,
     until: Time,
 }
 
@@ -35,11 +40,11 @@ impl Routes {
         let recent = self.asked.get(&(slot, link)).is_some_and(|&(_, at)| now - at < ASK_AGAIN / 4);
         if haste == Haste::Repair || !recent {
             let bound = if self.law.repair == Repair::Ranks { own } else { Label::new(own.seqno(), 0) };
-            self.ask(now, slot, link, bound, haste);
+            self.ask(now, slot, link, (bound, 0), haste);
         }
     }
 
-    fn ask(&mut self, now: Time, slot: Slot, link: LinkId, bound: Label, haste: Haste) {
+    fn ask(&mut self, now: Time, slot: Slot, link: LinkId, (bound, relays): (Label, u8), haste: Haste) {
         if self
             .asked
             .get(&(slot, link))
@@ -50,11 +55,13 @@ impl Routes {
         self.asked.insert((slot, link), (bound, now));
         self.counters.requests_sent += 1;
         let outbox = &mut self.peers[link.index()].outbox;
-        outbox.requests.insert(self.dests[slot].id, (bound, haste == Haste::Repair));
+        let dest = self.dests[slot].id;
+        outbox.requests.insert(dest, Request { dest, bound, repair: haste == Haste::Repair, relays });
         outbox.hasten(now, haste);
     }
 
-    pub fn hear_request(&mut self, now: Time, link: LinkId, dest: NodeId, bound: Label, repair: bool) {
+    pub fn hear_request(&mut self, now: Time, link: LinkId, request: Request) {
+        let Request { dest, bound, repair, relays } = request;
         let haste = if repair { Haste::Repair } else { Haste::Answer };
         // No route of ours can be under a seqno's rank 0 and also the last seqno.
         let Some((slot, origin_label)) = self.slot(dest).zip(bound.origin_under()) else {
@@ -75,10 +82,15 @@ impl Routes {
         if dest.label < bound && dest.announced.is_finite() {
             return self.peers[link.index()].outbox.mark(now, slot, haste);
         }
-        let pending =
-            self.pending.entry(slot).or_insert(Pending { bound, links: SmallVec::new(), haste, until: now });
+        let pending = self.pending.entry(slot).or_insert(Pending {
+            bound,
+            links: SmallVec::new(),
+            haste,
+            relays,
+            until: now,
+        });
         (pending.bound, pending.haste) = (pending.bound.min(bound), pending.haste.min(haste));
-        pending.until = now + PENDING_FOR;
+        (pending.relays, pending.until) = (pending.relays.max(relays), now + PENDING_FOR);
         if !pending.links.contains(&link) {
             pending.links.push(link);
         }
@@ -87,13 +99,21 @@ impl Routes {
 
     /// Answers the requests for a routed destination, or passes them on. `natural` is its distance as a label.
     pub(super) fn serve(&mut self, now: Time, slot: Slot, natural: Label) {
-        let Some(&Pending { bound, haste, .. }) = self.pending.get(&slot) else { return };
+        let Some(&Pending { bound, haste, relays, .. }) = self.pending.get(&slot) else { return };
         let needed = bound.just_under();
         let links = self.table.next_hops(self.dests[slot].id).into_iter().flat_map(NextHops::shares);
         let in_the_way: SmallVec<[LinkId; 4]> =
             links.map(|(link, _)| link).filter(|link| self.row(slot)[link.index()].label >= needed).collect();
         if !in_the_way.is_empty() {
-            return in_the_way.into_iter().for_each(|link| self.ask(now, slot, link, needed, haste));
+            let next_seqno =
+                Some(Label::new(bound.seqno(), 0)).filter(|label| label.origin_under().is_some());
+            // Any rank of a seqno newer than ours will do, so such a request needs no help.
+            let far = relays >= MOST_RELAYS && bound.seqno() <= self.dests[slot].label.seqno();
+            let onward = (
+                next_seqno.filter(|_| far).map_or(needed, |label| label.min(needed)),
+                relays.saturating_add(1),
+            );
+            return in_the_way.into_iter().for_each(|link| self.ask(now, slot, link, onward, haste));
         }
         let dest = &mut self.dests[slot];
         dest.label = dest.label.min(natural).min(needed);

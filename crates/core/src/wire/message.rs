@@ -24,12 +24,7 @@ pub enum Message {
     Update(Update),
     /// Everything that the sender knew when the epoch began has been sent.
     EndOfTable,
-    /// Asks for an update whose label is under `bound`. With rank 0 in the bound, it is Babel's seqno request.
-    Request {
-        dest: NodeId,
-        bound: Label,
-        repair: bool,
-    },
+    Request(Request),
     WantRecord(NodeId),
     Record(RecordPart),
     /// Tells the node `dest`, at most `hops` away, that another node has its id.
@@ -55,6 +50,17 @@ pub struct Update {
     pub settle: Span,
     /// Given when it may differ from the last one sent.
     pub edition: Option<Edition>,
+}
+
+/// Asks for an update whose label is under `bound`. With rank 0 in the bound, it is Babel's seqno request.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub struct Request {
+    pub dest: NodeId,
+    pub bound: Label,
+    /// The requester has no route.
+    pub repair: bool,
+    /// How many nodes have passed it on, at most 127.
+    pub relays: u8,
 }
 
 /// A run of a record's prefixes. A record's parts are sent in order.
@@ -162,10 +168,10 @@ impl Message {
         match self {
             Self::Update(update) => out.item(UPDATES, |out| update.encode(out)),
             Self::EndOfTable => out.item(END_OF_TABLE, |_| {}),
-            Self::Request { dest, bound, repair } => out.item(REQUEST, |out| {
-                out.node(*dest);
-                out.label(*bound);
-                out.push(u8::from(*repair));
+            Self::Request(request) => out.item(REQUEST, |out| {
+                out.node(request.dest);
+                out.label(request.bound);
+                out.push(request.relays.min(127) << 1 | u8::from(request.repair));
             }),
             Self::WantRecord(node) => out.item(WANT_RECORD, |out| out.node(*node)),
             Self::Record(part) => out.item(RECORD, |out| part.encode(out)),
@@ -193,11 +199,13 @@ impl Message {
                 }
                 END_OF_TABLE => into.push(Self::EndOfTable),
                 REQUEST => {
-                    into.push(Self::Request {
-                        dest: body.node()?,
-                        bound: body.label()?,
-                        repair: body.u8()? & 1 != 0,
-                    });
+                    let (dest, bound, flags) = (body.node()?, body.label()?, body.u8()?);
+                    into.push(Self::Request(Request {
+                        dest,
+                        bound,
+                        repair: flags & 1 != 0,
+                        relays: flags >> 1,
+                    }));
                 }
                 WANT_RECORD => into.push(Self::WantRecord(body.node()?)),
                 RECORD => into.push(Self::Record(RecordPart::decode(&mut body)?)),
