@@ -296,13 +296,15 @@ impl Group {
 fn receive_and_advance(now: Nanos, node: &mut Node, routed: &Routed) {
     let local = node.clock.read(now);
     node.last_run = now;
+    // The gate that applies if this turn shows that a pause has cost the node all its epochs. A handshake begun
+    // before the pause may be completed, table and all, by the packets that have waited.
+    let mut resumed = node.ports_before_pause.take().map(|ports| (Gate::new(local, ports.len()), ports));
     while let Some((arrived, link, control)) = node.next_control(now) {
         node.links[link.index()].heard_life = control.sender_life;
-        if let Some(gate) = &mut node.gate
-            && control.receiver_life == node.life
-            && announced(&control.bytes).end_of_table
-        {
-            gate.table_arrived(link.index());
+        for gate in node.gate.iter_mut().chain(resumed.as_mut().map(|resumed| &mut resumed.0)) {
+            if control.receiver_life == node.life && announced(&control.bytes).end_of_table {
+                gate.table_arrived(link.index());
+            }
         }
         let data = node.counts[link.index()].received.behind(control.data_ahead);
         if let Some(router) = &mut node.router {
@@ -313,11 +315,11 @@ fn receive_and_advance(now: Nanos, node: &mut Node, routed: &Routed) {
     router.advance(local, &Readings { now, node: node.at, links: &node.counts, routed });
 
     let port = |link: usize| router.table().port(LinkId(link as u16));
-    if let Some(before) = node.ports_before_pause.take()
+    if let Some((gate, before)) = resumed
         && before.iter().enumerate().all(|(link, &old)| old.is_none() || old != port(link))
         && before.iter().any(Option::is_some)
     {
-        node.gate = Some(Gate::new(local, before.len()));
+        node.gate = Some(gate);
     }
     node.gate.take_if(|gate| gate.may_open(local, |link| port(link).is_some()));
 }
