@@ -1,5 +1,7 @@
 //! The configuration file: read, and checked so that every error names the place, the field and the remedy.
 
+mod peer;
+
 use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::fs::File;
@@ -14,6 +16,8 @@ use neap_packet::{Filter, is_routable};
 use serde::Deserialize;
 use toml::Spanned;
 
+pub use self::peer::PeerConfig;
+use self::peer::RawPeer;
 use crate::text::Plain;
 
 /// Over a tunnel of 1,420 bytes this leaves room for a trail of 21 nodes. Longer paths fragment.
@@ -38,12 +42,6 @@ pub struct Config {
     pub control_socket: Option<PathBuf>,
     pub change_log: Option<PathBuf>,
     pub peers: Vec<PeerConfig>,
-}
-
-#[derive(Clone, Debug, PartialEq)]
-pub struct PeerConfig {
-    pub interface: String,
-    pub bandwidth: Option<Rate>,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -75,13 +73,6 @@ struct RawConfig {
     change_log: Option<PathBuf>,
     #[serde(default)]
     peer: Vec<RawPeer>,
-}
-
-#[derive(Deserialize)]
-#[serde(deny_unknown_fields, expecting = "a [[peer]] table")]
-struct RawPeer {
-    interface: Text,
-    bandwidth: Option<Spanned<toml::Value>>,
 }
 
 impl Config {
@@ -210,30 +201,6 @@ impl Source<'_> {
         }
         Ok(config)
     }
-
-    fn peers(&self, raw: &[RawPeer], device: &str) -> Result<Vec<PeerConfig>, Error> {
-        if raw.len() > MAX_PEERS {
-            return Err(self.error(None, format!("peer: there are {}; keep at most {MAX_PEERS}", raw.len())));
-        }
-        let mut seen = BTreeSet::new();
-        let peer = |peer: &RawPeer| {
-            let interface =
-                self.check("peer.interface", &peer.interface, |name| match interface_name(name)? {
-                    name if name == device => {
-                        Err("is the daemon's own device; name a tunnel to a neighbour".into())
-                    }
-                    name if name == "lo" => Err("is the loopback; name a tunnel to a neighbour".into()),
-                    name if !seen.insert(name.clone()) => {
-                        Err("is already a peer; remove one of the two".into())
-                    }
-                    name => Ok(name),
-                })?;
-            let bandwidth =
-                peer.bandwidth.as_ref().map(|value| self.check("peer.bandwidth", value, bandwidth));
-            Ok(PeerConfig { interface, bandwidth: bandwidth.transpose()? })
-        };
-        raw.iter().map(peer).collect()
-    }
 }
 
 fn within(range: RangeInclusive<u16>) -> impl Fn(&i64) -> Result<u16, String> {
@@ -283,19 +250,4 @@ fn network(text: &str) -> Result<IpNet, String> {
 fn routable(prefix: IpNet) -> Result<IpNet, String> {
     let problem = "cannot be routed; use unicast addresses that are neither loopback nor link-local";
     if is_routable(prefix) { Ok(prefix) } else { Err(problem.into()) }
-}
-
-fn bandwidth(value: &toml::Value) -> Result<Rate, String> {
-    let parse = |text: &str| {
-        let (number, unit) = text.split_at(text.find(char::is_alphabetic)?);
-        // "MBps" means bytes to some people and bits to others.
-        let unit = Some(unit.trim()).filter(|unit| !unit.ends_with("Bps"))?.to_lowercase();
-        let scale = ["bit/s", "bit", "bps"].iter().find_map(|suffix| unit.strip_suffix(suffix))?;
-        let power = ["", "k", "m", "g", "t"].iter().position(|known| *known == scale)?;
-        Some(number.trim().parse::<f64>().ok()? * 1000_f64.powi(power as i32) / 8.0)
-    };
-    let rate = value.as_str().and_then(parse).filter(|rate| rate.is_finite() && *rate >= 1.0);
-    rate.ok_or_else(|| {
-        "is no bit rate; write one like \"500 Mbit/s\" or \"1 Gbit/s\", or leave it out".into()
-    })
 }
