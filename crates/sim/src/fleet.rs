@@ -4,9 +4,10 @@
 //! reach another before it ends. The groups depend on the scenario alone, and so the results do not depend on
 //! the number of threads.
 
+use std::cmp::Reverse;
 use std::ops::{Index, IndexMut};
 
-use neap_scenario::{Action, DirIx, MILLISECOND, Nanos, Network, NodeIx, Scenario};
+use neap_scenario::{Action, DirIx, MILLISECOND, Nanos, Network, NodeIx, Params, Scenario};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -15,8 +16,10 @@ use crate::host::{Group, Note, Place};
 use crate::node::{Link, Node};
 use crate::wire::Wire;
 
-/// Longer than the tunnels inside a site, and shorter than nearly all between sites.
-pub const WINDOW: Nanos = 2 * MILLISECOND;
+/// A longer window means fewer hand-overs, but joins neighbouring sites into one group. The first is taken that
+/// leaves no group with more than one part in `LEAST_PARTS` of the nodes.
+const WINDOWS: [Nanos; 3] = [2 * MILLISECOND, MILLISECOND, MILLISECOND / 2];
+const LEAST_PARTS: usize = 16;
 /// A smaller network has too little work in a window to share out.
 const LEAST_TO_SPLIT: usize = 100;
 const MOST_GROUPS: usize = 64;
@@ -24,6 +27,7 @@ const MOST_GROUPS: usize = 64;
 const BOOT_SPREAD: Nanos = 50 * MILLISECOND;
 
 pub struct Fleet {
+    pub window: Nanos,
     #[expect(clippy::vec_box, reason = "a group changes hands without being copied")]
     pub groups: Vec<Box<Group>>,
     places: Vec<Place>,
@@ -33,7 +37,7 @@ pub struct Fleet {
 
 impl Fleet {
     pub fn new(scenario: &Scenario, rng: &mut ChaCha8Rng) -> Self {
-        let places = places(scenario);
+        let (window, places) = partition(scenario);
         let mut senders = vec![(Place::default(), 0); scenario.dirs()];
         for (node, &place) in scenario.nodes.iter().zip(&places) {
             for (&(_, dir), link) in node.links.iter().zip(0..) {
@@ -51,7 +55,7 @@ impl Fleet {
             let node = Node::new(at, spec.links.iter().map(link).collect(), clock);
             groups[usize::from(place.group)].add_node(node, rng.random_range(0..BOOT_SPREAD));
         }
-        Self { groups, places, senders }
+        Self { window, groups, places, senders }
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = &Node> {
@@ -122,35 +126,43 @@ impl IndexMut<NodeIx> for Fleet {
     }
 }
 
-/// Keeps nodes in one group if a tunnel between them is ever shorter than a window.
-fn places(scenario: &Scenario) -> Vec<Place> {
-    let mut short = vec![false; scenario.tunnels.len()];
+fn partition(scenario: &Scenario) -> (Nanos, Vec<Place>) {
+    let count = scenario.nodes.len();
+    if count < LEAST_TO_SPLIT {
+        return (WINDOWS[0], (0..count as u16).map(|index| Place { group: 0, index }).collect());
+    }
+    let choices = WINDOWS.map(|window| (window, clusters(scenario, window)));
+    let even = choices.iter().find(|(_, clusters)| clusters[0].len() * LEAST_PARTS <= count);
+    let (window, clusters) = even.unwrap_or(&choices[0]);
+
+    let (mut places, mut sizes) = (vec![Place::default(); count], [0; MOST_GROUPS]);
+    for cluster in clusters {
+        let (size, group) =
+            sizes.iter_mut().zip(0..).min_by_key(|(size, _)| **size).expect("there are groups");
+        for &node in cluster {
+            places[node] = Place { group, index: *size };
+            *size += 1;
+        }
+    }
+    (*window, places)
+}
+
+/// The sets of nodes joined by tunnels that are ever shorter than `window`, the largest first.
+fn clusters(scenario: &Scenario, window: Nanos) -> Vec<Vec<NodeIx>> {
     let later = scenario.events.iter().filter_map(|event| match event.action {
         Action::Set { tunnel, params } => Some((tunnel, params)),
         _ => None,
     });
+    let (mut network, mut short) = (Network::new(scenario), vec![false; scenario.tunnels.len()]);
     for (tunnel, params) in scenario.tunnels.iter().map(|tunnel| tunnel.params).enumerate().chain(later) {
-        short[tunnel] |= params.iter().any(|params| params.delay < WINDOW);
+        short[tunnel] |= params.iter().any(|params| params.delay < window);
+        // A tunnel that loses everything for a while still joins its ends.
+        network.apply(&Action::Set { tunnel, params: params.map(|params| Params { loss: 0.0, ..params }) });
     }
-    // A tunnel that loses everything at first may work later.
-    let mut whole = Network::new(scenario);
-    for (tunnel, spec) in scenario.tunnels.iter().enumerate() {
-        whole.apply(&Action::Set {
-            tunnel,
-            params: spec.params.map(|params| neap_scenario::Params { loss: 0.0, ..params }),
-        });
+    let mut clusters = vec![Vec::new(); scenario.nodes.len()];
+    for (node, label) in network.components_over(|tunnel| short[tunnel]).into_iter().enumerate() {
+        clusters[label as usize].push(node);
     }
-    let clusters = whole.components_over(|tunnel| short[tunnel]);
-
-    let most = if clusters.len() < LEAST_TO_SPLIT { 1 } else { MOST_GROUPS };
-    let (mut group_of, mut sizes, mut seen) = (vec![None; clusters.len()], vec![0; most], 0);
-    let place = |&cluster: &u32| {
-        let group = *group_of[cluster as usize].get_or_insert_with(|| {
-            seen += 1;
-            (seen - 1) % most
-        });
-        sizes[group] += 1;
-        Place { group: group as u16, index: sizes[group] - 1 }
-    };
-    clusters.iter().map(place).collect()
+    clusters.sort_by_key(|cluster| Reverse(cluster.len()));
+    clusters
 }

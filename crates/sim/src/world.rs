@@ -11,7 +11,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::bulk::{self, Bulk};
 use crate::crew::Crew;
-use crate::fleet::{Fleet, WINDOW};
+use crate::fleet::Fleet;
 use crate::fluid::{Fluid, WorkList};
 use crate::host::{Group, Note, Surroundings};
 use crate::tables::Tables;
@@ -116,7 +116,7 @@ impl<'a, 'o> World<'a, 'o> {
 
     fn run_until(&mut self, limit: Nanos) {
         while self.front < limit {
-            let front = self.fleet.first_due().saturating_add(WINDOW).min(limit);
+            let front = self.fleet.first_due().saturating_add(self.fleet.window).min(limit);
             self.crew.run_until(&mut self.fleet.groups, front);
             self.front = front;
             self.follow_nodes();
