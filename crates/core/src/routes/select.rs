@@ -152,7 +152,8 @@ impl Routes {
         let dest = &mut self.dests[slot];
         let change = dest.metric.0.abs_diff(dest.announced.0);
         let new_seqno = self.law.repair == Repair::EagerSeqno && natural.seqno() > dest.label.seqno();
-        if change <= dead_band(dest.metric.min(dest.announced)) && !new_seqno {
+        let lost_or_found = dest.metric.is_finite() != dest.announced.is_finite();
+        if change <= dead_band(dest.metric.min(dest.announced)) && !new_seqno && !lost_or_found {
             return;
         }
         (dest.announced, dest.label) = (dest.metric, dest.label.min(natural));
