@@ -26,6 +26,8 @@ pub use law::{CostRule, Law, Reading, Repair};
 pub use meter::{Arrival, Count, Meter, NoTraffic};
 pub use record::{Edition, MAX_NAME, MAX_PREFIXES, Record};
 pub use router::Router;
+#[cfg(feature = "sabotage")]
+pub use routes::exposed;
 pub use table::{NextHops, Port, Table, Verdict};
 pub use units::{BUCKETS, Bucket, EpochTag, LinkId, Metric, NodeId, Rate, Span, Time};
 pub use view::{CandidateView, Counters, LinkView, RouteView, Standing};

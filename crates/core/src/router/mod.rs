@@ -1,5 +1,7 @@
 //! One node's protocol state, and the contract with the host that runs it.
 
+#[cfg(feature = "sabotage")]
+mod exposed;
 mod inspect;
 mod receive;
 mod timers;

@@ -5,6 +5,8 @@
 //!
 //! Invariant: for every destination, `label` is greater than the label heard from each next hop in use.
 
+#[cfg(feature = "sabotage")]
+pub mod exposed;
 mod outbox;
 mod records;
 mod request;

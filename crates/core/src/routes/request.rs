@@ -21,10 +21,10 @@ const MOST_RELAYS: u8 = 3;
 /// Requests for one destination that cannot be answered yet.
 #[derive(Clone, Debug)]
 pub(super) struct Pending {
-    bound: Label,
-    links: SmallVec<[LinkId; 4]>,
-    haste: Haste,
-    relays: u8,
+    pub bound: Label,
+    pub links: SmallVec<[LinkId; 4]>,
+    pub haste: Haste,
+    pub relays: u8,
     until: Time,
 }
 

@@ -1,0 +1,140 @@
+//! The routing layer by itself, for the model check. Destinations are independent, so it watches only one.
+
+use std::hash::{Hash, Hasher};
+
+use super::{Haste, Routes};
+use crate::wire::Message;
+use crate::{Cause, EpochTag, Law, LinkId, Metric, NextHops, NodeId, Port, Span, Table, Time};
+
+/// Enough steps of the sweep for a lost route's label to be forgotten.
+const LONG_SWEEP: usize = 200;
+
+/// Something that the rest of a router does to its routing layer.
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+pub enum Input {
+    Up {
+        link: LinkId,
+        neighbour: NodeId,
+        cost: Metric,
+    },
+    Down(LinkId),
+    /// Bytes from the link's stream.
+    Hear(LinkId, Vec<u8>),
+    /// Empties the link's outbox.
+    Send(LinkId),
+    Cost(LinkId, Metric),
+    /// Tries an optional move.
+    Switch(NextHops),
+    /// Asks for the link to be made feasible.
+    Ask(LinkId),
+    /// Requests expire, and a starved node asks again.
+    Expire,
+    /// Time passes until labels may be forgotten. Says whether all updates written so far are acknowledged.
+    Wait {
+        acknowledged: bool,
+    },
+}
+
+/// A node whose gate is open and that has no hold, both of which only allow more behaviours.
+#[derive(Clone)]
+pub struct RoutingLayer {
+    routes: Routes,
+    dest: NodeId,
+    now: Time,
+}
+
+impl RoutingLayer {
+    pub fn new(me: NodeId, dest: NodeId, links: usize, law: Law, ignore_feasibility: bool) -> Self {
+        let (mut routes, now) = (Routes::new(me, Law { hold: Span::ZERO, ..law }), Time(1));
+        (0..links).for_each(|_| routes.widen());
+        routes.set_transit(now, true);
+        routes.ignore_feasibility = ignore_feasibility;
+        if me != dest {
+            routes.add_dest(dest);
+        }
+        Self { routes, dest, now }
+    }
+
+    /// Gives the messages about the destination that the input makes the node send.
+    pub fn apply(&mut self, input: &Input) -> Vec<Message> {
+        let (routes, dest, now) = (&mut self.routes, self.dest, self.now);
+        let mut messages = Vec::new();
+        match *input {
+            Input::Up { link, neighbour, cost } => {
+                let port = Port { neighbour, inbound: EpochTag(1), outbound: EpochTag(1) };
+                routes.link_up(now, link, port, cost, cost);
+            }
+            Input::Down(link) => routes.link_down(link, now),
+            Input::Hear(link, ref bytes) => {
+                Message::decode_all(bytes, &mut messages).expect("a node wrote them");
+                for message in messages.drain(..) {
+                    match message {
+                        Message::Update(update) => routes.hear(link, now, update),
+                        Message::Request(request) => routes.hear_request(now, link, request),
+                        _ => unreachable!("only updates and requests are sent"),
+                    }
+                }
+            }
+            Input::Send(link) => {
+                Message::decode_all(&routes.take_mail(now, link), &mut messages).expect("we wrote them");
+                // The destination ignores updates about itself.
+                let heeded = routes.table.port(link).is_some_and(|port| port.neighbour != dest);
+                messages.retain_mut(|message| match message {
+                    Message::Update(update) => {
+                        update.settle = Span::ZERO;
+                        update.dest == dest && heeded
+                    }
+                    other => matches!(other, Message::Request(_)),
+                });
+            }
+            Input::Cost(link, cost) => routes.set_cost(link, cost, cost),
+            Input::Switch(ref hops) => drop(routes.switch(now, dest, hops.clone(), Cause::Better, true)),
+            Input::Ask(link) => routes.ask_to_use(now, dest, link, Haste::Answer),
+            Input::Expire => {
+                self.now += Span::secs(10);
+                routes.age_requests(self.now);
+            }
+            Input::Wait { acknowledged } => {
+                for _ in 0..LONG_SWEEP {
+                    self.now += Span::millis(200);
+                    routes.sweep(self.now, if acknowledged { self.now } else { Time(0) });
+                }
+            }
+        }
+        routes.choose(self.now);
+        routes.events.clear();
+        routes.restless.clear();
+        messages
+    }
+
+    pub fn table(&self) -> &Table {
+        &self.routes.table
+    }
+
+    pub fn has_mail(&self, link: LinkId) -> bool {
+        let outbox = &self.routes.peers[link.index()].outbox;
+        !outbox.requests.is_empty() || self.routes.slot(self.dest).is_some_and(|slot| outbox.is_marked(slot))
+    }
+
+    /// Whether the neighbour on the link announces the destination.
+    pub fn offers(&self, link: LinkId) -> bool {
+        self.routes.candidate(self.dest, link).is_some()
+    }
+}
+
+/// Covers all that decides next hops and messages. Times are left out: the clock moves only in steps that
+/// outlast every timer, and the order of sending is the checker's choice.
+impl Hash for RoutingLayer {
+    fn hash<H: Hasher>(&self, state: &mut H) {
+        let routes = &self.routes;
+        let slot = routes.slot(self.dest).expect("it was added at the start");
+        let dest = &routes.dests[slot];
+        (routes.me(), routes.table.next_hops(self.dest), routes.row(slot), &routes.starved).hash(state);
+        (dest.metric, dest.worst, dest.announced, dest.label, dest.retracted_by == Time::NEVER).hash(state);
+        for peer in &routes.peers {
+            (peer.cost, peer.outbox.is_marked(slot), &peer.outbox.requests).hash(state);
+        }
+        routes.pending.get(&slot).map(|it| (it.bound, it.haste, it.relays, &it.links)).hash(state);
+        routes.asked.iter().map(|(key, (bound, _))| (key, bound)).collect::<Vec<_>>().hash(state);
+    }
+}

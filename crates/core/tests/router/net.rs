@@ -1,0 +1,287 @@
+//! A network of real routers, stepped a millisecond at a time.
+
+use std::collections::BTreeMap;
+
+use neap_core::wire::{OUTER_HEADERS, Packet};
+use neap_core::{
+    Arrival, BUCKETS, Bucket, Count, Event, LinkId, LinkView, MAX_CONTROL_PACKET, Meter, NodeId, Record,
+    Router, Span, Time, Verdict,
+};
+
+/// No honest burst comes near this, so more packets at one instant mean an endless loop.
+const MOST_PACKETS_AT_ONCE: usize = 50_000;
+/// The byte budget and its burst, with room for hellos and acknowledgements.
+pub const MOST_BYTES_A_SECOND: usize = 260_000;
+/// Trains lie outside the budget, as paying for one would hold repairs up for a second. This is the longest train.
+const MOST_CARS_A_SECOND: usize = 200;
+
+/// A node's index and one of its links.
+pub type End = (usize, LinkId);
+
+#[derive(Default)]
+pub struct Tunnel {
+    /// Without a far end, what is sent goes to `tap`.
+    far: Option<End>,
+    delay: Span,
+    cut: bool,
+    pub tap: Vec<Vec<u8>>,
+    pub data_sent: Count,
+    pub data_received: Count,
+    pub cars: usize,
+    cars_this_second: usize,
+    bytes_this_second: usize,
+    pub most_bytes_a_second: usize,
+}
+
+impl Tunnel {
+    fn count_control(&mut self, datagram: &[u8]) {
+        if Packet::decode(datagram).expect("routers send well-formed packets").train.is_some() {
+            (self.cars, self.cars_this_second) = (self.cars + 1, self.cars_this_second + 1);
+            assert!(self.cars_this_second <= MOST_CARS_A_SECOND, "too many trains");
+        } else {
+            self.bytes_this_second += datagram.len() + OUTER_HEADERS;
+            self.most_bytes_a_second = self.most_bytes_a_second.max(self.bytes_this_second);
+        }
+    }
+}
+
+#[derive(Default)]
+pub struct Plane {
+    pub tunnels: Vec<Tunnel>,
+    pub bucket_bytes: u32,
+}
+
+impl Meter for Plane {
+    fn sent(&self, link: LinkId) -> Count {
+        self.tunnels[link.index()].data_sent
+    }
+
+    fn received(&self, link: LinkId) -> Count {
+        self.tunnels[link.index()].data_received
+    }
+
+    fn buckets(&self, _: NodeId) -> [u32; BUCKETS] {
+        [self.bucket_bytes; BUCKETS]
+    }
+}
+
+pub struct Node {
+    pub router: Router,
+    pub plane: Plane,
+    pub events: Vec<Event>,
+    /// A stopped node does nothing, and loses what is sent to it.
+    pub stopped: bool,
+    stirred: bool,
+}
+
+pub struct Net {
+    pub now: Time,
+    pub nodes: Vec<Node>,
+    /// Whether each tunnel counts a data packet of 1,000 bytes every millisecond, both ways.
+    pub busy: bool,
+    flights: BTreeMap<Time, Vec<(End, Vec<u8>)>>,
+    starts: u64,
+}
+
+pub fn id(node: usize) -> NodeId {
+    NodeId(node as u16 + 1)
+}
+
+/// A record with `count` prefixes that no other `series` has.
+pub fn record(series: u16, count: u16) -> Record {
+    let prefixes = (0..count).map(|index| format!("fd00:{series:x}:{index:x}::/48").parse().unwrap());
+    Record { name: format!("node-{series}"), prefixes: prefixes.collect() }
+}
+
+fn count_packet(count: &mut Count) {
+    *count = Count { packets: count.packets.wrapping_add(1), bytes: count.bytes.wrapping_add(1000) };
+}
+
+impl Net {
+    /// Tunnels are given as two nodes and a delay in milliseconds. A node numbers its links in this order.
+    pub fn new(tunnels: &[(usize, usize, u64)]) -> Self {
+        Self::starting_at(Time(1_000_000), tunnels)
+    }
+
+    pub fn starting_at(now: Time, tunnels: &[(usize, usize, u64)]) -> Self {
+        let mut net = Self { now, nodes: Vec::new(), busy: false, flights: BTreeMap::new(), starts: 0 };
+        for node in 0..=tunnels.iter().map(|&(a, b, _)| a.max(b)).max().unwrap_or(0) {
+            let router = net.start(node, id(node));
+            net.nodes.push(Node {
+                router,
+                plane: Plane::default(),
+                events: Vec::new(),
+                stopped: false,
+                stirred: true,
+            });
+        }
+        for &(a, b, delay_ms) in tunnels {
+            net.join(a, b, delay_ms);
+        }
+        net
+    }
+
+    /// A network that has had time to settle.
+    pub fn settled(tunnels: &[(usize, usize, u64)]) -> Self {
+        let mut net = Self::new(tunnels);
+        net.run(10_000);
+        net.assert_routed();
+        net
+    }
+
+    fn start(&mut self, node: usize, id: NodeId) -> Router {
+        self.starts += 1;
+        Router::new(id, record(node as u16, 1), self.starts, self.now)
+    }
+
+    pub fn restart(&mut self, node: usize, id: NodeId) {
+        let mut router = self.start(node, id);
+        for _ in &self.nodes[node].plane.tunnels {
+            router.add_link(self.now, None);
+        }
+        self.nodes[node].router = router;
+    }
+
+    /// Adds a link that leads only to its tap.
+    pub fn open(&mut self, node: usize) -> End {
+        let Node { router, plane, .. } = &mut self.nodes[node];
+        let link = router.add_link(self.now, None);
+        plane.tunnels.resize_with(plane.tunnels.len().max(link.index() + 1), Tunnel::default);
+        plane.tunnels[link.index()] = Tunnel::default();
+        (node, link)
+    }
+
+    pub fn join(&mut self, a: usize, b: usize, delay_ms: u64) -> End {
+        let (a, b) = (self.open(a), self.open(b));
+        for (near, far) in [(a, b), (b, a)] {
+            *self.tunnel(near) =
+                Tunnel { far: Some(far), delay: Span::millis(delay_ms), ..Tunnel::default() };
+        }
+        a
+    }
+
+    pub fn tunnel(&mut self, (node, link): End) -> &mut Tunnel {
+        &mut self.nodes[node].plane.tunnels[link.index()]
+    }
+
+    /// The end at `a` of the tunnel to `b`.
+    pub fn end(&self, a: usize, b: usize) -> End {
+        let leads = |tunnel: &Tunnel| tunnel.far.is_some_and(|far| far.0 == b);
+        (a, LinkId(self.nodes[a].plane.tunnels.iter().position(leads).expect("they are neighbours") as u16))
+    }
+
+    pub fn view(&self, (node, link): End) -> LinkView {
+        self.nodes[node].router.link_view(self.now, link)
+    }
+
+    /// Silently cuts or mends a tunnel.
+    pub fn set_cut(&mut self, end: End, cut: bool) {
+        for end in [Some(end), self.tunnel(end).far].into_iter().flatten() {
+            self.tunnel(end).cut = cut;
+        }
+    }
+
+    pub fn deliver(&mut self, end: End, datagram: &[u8]) {
+        let (arrival, cut) =
+            (Arrival { at: self.now, data: self.tunnel(end).data_received }, self.tunnel(end).cut);
+        let node = &mut self.nodes[end.0];
+        if !node.stopped && !cut {
+            node.router.receive(self.now, end.1, arrival, datagram);
+            node.stirred = true;
+        }
+    }
+
+    pub fn step(&mut self) {
+        self.now += Span::millis(1);
+        let (now, new_second) = (self.now, self.now.0 % 1_000_000 < 1_000);
+        for Node { plane, .. } in self.nodes.iter_mut().filter(|_| self.busy || new_second) {
+            plane.bucket_bytes = plane.bucket_bytes.wrapping_add(u32::from(self.busy));
+            for tunnel in &mut plane.tunnels {
+                if new_second {
+                    (tunnel.bytes_this_second, tunnel.cars_this_second) = (0, 0);
+                }
+                if self.busy && !tunnel.cut {
+                    count_packet(&mut tunnel.data_sent);
+                    count_packet(&mut tunnel.data_received);
+                }
+            }
+        }
+        for (end, datagram) in self.flights.remove(&now).unwrap_or_default() {
+            self.deliver(end, &datagram);
+        }
+        for node in self.nodes.iter_mut().filter(|node| !node.stopped) {
+            if !std::mem::take(&mut node.stirred) && node.router.deadline() > now {
+                continue;
+            }
+            node.router.advance(now, &node.plane);
+            for sent in 0.. {
+                let mut datagram = Vec::new();
+                let Some(link) = node.router.poll_transmit(now, &node.plane, &mut datagram) else { break };
+                assert!(sent < MOST_PACKETS_AT_ONCE, "poll_transmit does not end");
+                assert!(datagram.len() <= MAX_CONTROL_PACKET);
+                let tunnel = &mut node.plane.tunnels[link.index()];
+                tunnel.count_control(&datagram);
+                match tunnel.far {
+                    _ if tunnel.cut => {}
+                    Some(far) => self.flights.entry(now + tunnel.delay).or_default().push((far, datagram)),
+                    None => tunnel.tap.push(datagram),
+                }
+            }
+            node.events.extend(std::iter::from_fn(|| node.router.poll_event()));
+        }
+    }
+
+    pub fn run(&mut self, ms: u64) {
+        (0..ms).for_each(|_| self.step());
+    }
+
+    /// Runs until the condition holds, which it must within `ms`.
+    #[track_caller]
+    pub fn run_until(&mut self, ms: u64, done: impl Fn(&Self) -> bool) {
+        let limit = self.now + Span::millis(ms);
+        while !done(self) {
+            assert!(self.now < limit, "not within {ms} ms");
+            self.step();
+        }
+    }
+
+    /// The nodes that a packet visits, if it arrives.
+    pub fn path(&self, from: usize, to: usize) -> Option<Vec<usize>> {
+        let (mut trail, mut at) = (Vec::new(), from);
+        loop {
+            let node = &self.nodes[at];
+            let verdict =
+                node.router.table().forward(id(to), Bucket::from_hash(0), trail.iter().copied().map(id));
+            trail.push(at);
+            let Verdict::Send { link, tag } = verdict else {
+                return (verdict == Verdict::Deliver).then_some(trail);
+            };
+            let tunnel = &node.plane.tunnels[link.index()];
+            let admits = |&(far, link): &End| {
+                !tunnel.cut && !self.nodes[far].stopped && self.nodes[far].router.table().admits(link, tag)
+            };
+            at = tunnel.far.filter(admits)?.0;
+        }
+    }
+
+    /// A pair of running nodes with no working path.
+    pub fn unrouted(&self) -> Option<(usize, usize)> {
+        let live = || (0..self.nodes.len()).filter(|&node| !self.nodes[node].stopped);
+        live().flat_map(|a| live().map(move |b| (a, b))).find(|&(a, b)| self.path(a, b).is_none())
+    }
+
+    #[track_caller]
+    pub fn assert_routed(&self) {
+        assert_eq!(self.unrouted(), None);
+    }
+
+    pub fn most_bytes_a_second(&self) -> usize {
+        let tunnels = self.nodes.iter().flat_map(|node| &node.plane.tunnels);
+        tunnels.map(|tunnel| tunnel.most_bytes_a_second).max().unwrap_or(0)
+    }
+
+    /// The heap that a router holds, less its records and table pages, which clones share.
+    pub fn memory(&self, node: usize) -> u64 {
+        allocation_counter::measure(|| drop(self.nodes[node].router.clone())).bytes_max
+    }
+}

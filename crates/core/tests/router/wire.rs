@@ -1,0 +1,283 @@
+//! Pins the wire format with literal bytes, round trips and random input.
+
+use neap_core::wire::{
+    Ack, Basis, Car, Claim, Deal, Echo, Greeting, Hello, Hop, MAX_HOPS, MAX_SEGMENT, Malformed, Message,
+    Need, Packet, RecordPart, Request, Segment, Sight, Update,
+};
+use neap_core::{
+    Edition, EpochTag, Label, LinkId, MAX_CONTROL_PACKET, MAX_NAME, Metric, NodeId, Span, can_wait,
+    is_control,
+};
+use proptest::prelude::*;
+
+use crate::dice::Dice;
+use crate::reparse::{decode, packet_bytes, parse_every_way, segment_bytes};
+
+fn hex(text: &str) -> Vec<u8> {
+    let digits = text.replace(' ', "");
+    (0..digits.len()).step_by(2).map(|at| u8::from_str_radix(&digits[at..at + 2], 16).unwrap()).collect()
+}
+
+const NODE: NodeId = NodeId(0x0102);
+const HELLO: Hello = Hello {
+    stamp: 0x0a0b_0c0d,
+    patience: Span::millis(200),
+    grace: Span::millis(50),
+    saturated: false,
+    drained: false,
+    echo: None,
+};
+const ECHO: Echo = Echo { stamp: 1, arrived: 2, packets: 3, volume: 4 };
+const UPDATE: Update =
+    Update { dest: NODE, metric: Metric(100), label: Label::new(0, 5), settle: Span::ZERO, edition: None };
+const HOP: Hop = Hop {
+    link: LinkId(3),
+    to: NODE,
+    delay: Metric(9),
+    basis: Basis::Learned,
+    size: 2.0,
+    load: 1.0,
+    excess: 0.0,
+};
+
+fn claim(deal: Deal) -> Claim {
+    let (claimant, back, ahead) = (NodeId(9), vec![LinkId(300)], vec![LinkId(1), LinkId(2)]);
+    Claim {
+        claimant,
+        ticket: 7,
+        dest: NODE,
+        buckets: 1 << 5,
+        homeward: false,
+        back,
+        ahead,
+        rate: 2.0,
+        least: 1.0,
+        deal,
+    }
+}
+
+fn sight(buckets: u64, hops: Vec<Hop>) -> Message {
+    Message::Sight(Sight { dest: NODE, buckets, hops })
+}
+
+fn packets() -> Vec<(Packet<'static>, &'static str)> {
+    let beat = || Packet { tag: Some(EpochTag(0xaabb_ccdd)), ..Packet::default() };
+    let greeting = Some(Greeting { node: NODE, nonce: 5, echo: 6 });
+    let full = Hello { saturated: true, drained: true, echo: Some(ECHO), ..HELLO };
+    let segment = Some(Segment { number: 128, age: Span::millis(3), messages: &[2, 0] });
+    vec![
+        (beat(), "10 aabbccdd"),
+        (Packet { probe: true, ..beat() }, "13 aabbccdd"),
+        (
+            Packet { greeting, ..Packet::default() },
+            "11 00000000 01 12 0102 0000000000000005 0000000000000006",
+        ),
+        (Packet { hello: Some(HELLO), ..beat() }, "10 aabbccdd 02 07 00 08 02 0a0b0c0d"),
+        (
+            Packet { hello: Some(full), ..beat() },
+            "10 aabbccdd 02 17 07 08 02 0a0b0c0d 00000001 00000002 00000003 00000004",
+        ),
+        (Packet { ack: Some(Ack { next: 300, later: 6 }), ..beat() }, "10 aabbccdd 03 03 ac02 06"),
+        (Packet { segment, ..beat() }, "11 aabbccdd 04 05 8001 03 0200"),
+        (Packet { train: Some(Car { train: 9, padding: 3 }), ..beat() }, "10 aabbccdd 05 04 09 000000"),
+    ]
+}
+
+fn messages() -> Vec<(Message, &'static str)> {
+    let full =
+        Update { label: Label::new(3, 5), settle: Span::millis(64), edition: Some(Edition(9)), ..UPDATE };
+    let prefixes = vec!["10.0.0.0/8".parse().unwrap(), "fd00::/16".parse().unwrap()];
+    let part =
+        RecordPart { node: NODE, edition: Edition(9), name: "ab".into(), offset: 48, total: 50, prefixes };
+    let hops =
+        vec![HOP, Hop { basis: Basis::Assumed, ..HOP }, Hop { basis: Basis::Proven, excess: 0.5, ..HOP }];
+    let grant = |need| Message::Claim(claim(Deal::Grant { need, assumed: 4.0, step: 0.5 }).into());
+    let release = Message::Claim(Claim { homeward: true, ..claim(Deal::Release { harm: 300 }) }.into());
+    vec![
+        (Message::Update(UPDATE), "01 05 0102 9403 0a"),
+        (Message::Update(full), "01 0b 0102 9703 0b 03 02 00000009"),
+        (
+            Message::Update(Update { metric: Metric::INFINITE, label: Label::UNSET, ..UPDATE }),
+            "01 03 0102 00",
+        ),
+        (Message::EndOfTable, "02 00"),
+        (
+            Message::Request(Request { dest: NODE, bound: Label::new(3, 5), repair: true, relays: 2 }),
+            "03 05 0102 0b 03 05",
+        ),
+        (Message::WantRecord(NODE), "04 02 0102"),
+        (
+            Message::Record(part),
+            "05 22 0102 00000009 02 6162 30 32 02 89 0a000000 10 fd000000000000000000000000000000",
+        ),
+        (Message::Clash { dest: NODE, hops: 64 }, "06 03 0102 40"),
+        (grant(Need::Wish), "07 15 00 0009 07 0102 05 01 ac02 02 01 02 8000 7f00 8100 7e00"),
+        (grant(Need::Spill), "07 15 02 0009 07 0102 05 01 ac02 02 01 02 8000 7f00 8100 7e00"),
+        (grant(Need::LastChance), "07 15 04 0009 07 0102 05 01 ac02 02 01 02 8000 7f00 8100 7e00"),
+        (release, "07 13 07 0009 07 0102 05 01 ac02 02 01 02 8000 7f00 ac02"),
+        (Message::Claim(claim(Deal::Amend).into()), "07 11 08 0009 07 0102 05 01 ac02 02 01 02 8000 7f00"),
+        (Message::Look(NODE), "09 02 0102"),
+        (sight(u64::MAX, Vec::new()), "0a 04 0102 40 00"),
+        (
+            sight(3, hops),
+            "0a 26 0102 41 0000000000000003 03 1a 0102 09 8000 7f00 19 0102 09 8000 7f00 1c 0102 09 8000 7f00 7e00",
+        ),
+        (Message::TrainReport(300.0), "08 02 ac02"),
+    ]
+}
+
+#[test]
+fn frames_have_these_bytes() {
+    for (packet, text) in packets() {
+        assert_eq!(packet_bytes(&packet), hex(text), "{packet:?}");
+        assert_eq!(Packet::decode(&hex(text)).as_ref(), Ok(&packet));
+        assert!(is_control(&hex(text)));
+        assert_eq!(can_wait(&hex(text)), text.starts_with("10"));
+    }
+}
+
+#[test]
+fn messages_have_these_bytes() {
+    for (message, text) in messages() {
+        assert_eq!(segment_bytes(std::slice::from_ref(&message)), hex(text), "{message:?}");
+        assert_eq!(decode(&hex(text)), Ok(vec![message]));
+    }
+}
+
+#[test]
+fn updates_share_one_item() {
+    let (mut out, mut updates) = (Vec::new(), [UPDATE; 2].into_iter());
+    Update::encode_run(&mut out, MAX_SEGMENT, || updates.next());
+    assert_eq!(out, hex("01 0a 0102 9403 0a 0102 9403 0a"));
+    assert_eq!(decode(&out), Ok(vec![Message::Update(UPDATE); 2]));
+}
+
+/// Adds a field to the item at the end of `bytes`, whose length is at `length_at`.
+fn with_new_field(mut bytes: Vec<u8>, length_at: usize) -> Vec<u8> {
+    bytes[length_at] += 2;
+    [bytes, vec![0xff, 0xff]].concat()
+}
+
+#[test]
+fn what_a_later_version_adds_is_skipped() {
+    let unknown = hex("63 03 ffffff");
+    for (packet, text) in packets() {
+        let bytes = hex(text);
+        assert_eq!(Packet::decode(&[&bytes[..5], &unknown, &bytes[5..]].concat()).as_ref(), Ok(&packet));
+        if packet.greeting.is_some() || packet.hello.is_some() || packet.ack.is_some() {
+            assert_eq!(Packet::decode(&with_new_field(bytes, 6)), Ok(packet));
+        }
+    }
+    let unknown_claim = hex("07 02 7e ff");
+    for (message, text) in messages() {
+        assert_eq!(decode(&[&unknown[..], &unknown_claim, &hex(text)].concat()), Ok(vec![message.clone()]));
+        if !matches!(message, Message::Update(_)) {
+            assert_eq!(decode(&with_new_field(hex(text), 1)), Ok(vec![message]));
+        }
+    }
+}
+
+#[test]
+fn bad_input_is_refused_with_its_reason() {
+    assert_eq!(Packet::decode(&[]), Err(Malformed::Truncated));
+    assert_eq!(Packet::decode(&hex("20 aabbccdd")), Err(Malformed::Version));
+    assert_eq!(Packet::decode(&[0x10; MAX_CONTROL_PACKET + 1]), Err(Malformed::Range));
+    for (what, text) in [
+        ("node zero", "04 02 0000"),
+        ("a varint over 64 bits", "08 0a ffffffffffffffffff7f"),
+        ("a rank over 32 bits", "03 08 0102 8080808020 00"),
+        ("a name that is not UTF-8", "05 0b 0102 00000009 01 ff 00 00 00"),
+        ("an IPv4 prefix of 33 bits", "05 0f 0102 00000009 00 00 01 01 a2 0a000000"),
+        ("a path of 65 hops", "0a 04 0102 40 41"),
+        ("an infinite rate", "07 0d 08 0009 07 0102 05 00 00 ff00 0000"),
+    ] {
+        assert_eq!(decode(&hex(text)), Err(Malformed::Range), "{what}");
+    }
+    for (_, text) in messages() {
+        let bytes = hex(text);
+        (1..bytes.len()).for_each(|len| assert_eq!(decode(&bytes[..len]), Err(Malformed::Truncated)));
+    }
+}
+
+#[test]
+fn the_longest_messages_fit_a_segment() {
+    let label = Label::new(u32::MAX, u32::MAX);
+    let update = Update {
+        metric: Metric(u32::MAX - 1),
+        label,
+        settle: Span::secs(60),
+        edition: Some(Edition(1)),
+        ..UPDATE
+    };
+    assert!(segment_bytes(&[Message::Update(update)]).len() - 2 <= Update::MAX_LEN);
+    for limit in MAX_SEGMENT - Update::MAX_LEN..=MAX_SEGMENT {
+        let mut out = Vec::new();
+        Update::encode_run(&mut out, limit, || Some(update));
+        assert!((limit - 2 * Update::MAX_LEN..=limit).contains(&out.len()));
+    }
+
+    let (name, prefixes) = ("n".repeat(MAX_NAME), vec!["fd00::1/128".parse().unwrap(); RecordPart::PREFIXES]);
+    let part =
+        RecordPart { node: NODE, edition: Edition(1), name, offset: u16::MAX, total: u16::MAX, prefixes };
+    // These are relayed, so whatever a neighbour can send must fit, or it would block the outbox for ever.
+    let hops = vec![Hop { link: LinkId(u16::MAX), delay: Metric::INFINITE, excess: 1.0, ..HOP }; MAX_HOPS];
+    let (back, deal) = (vec![LinkId(u16::MAX); MAX_HOPS], Deal::Release { harm: u64::MAX });
+    let claim = Claim { ticket: u32::MAX, buckets: 3, ahead: back.clone(), back, ..claim(deal) };
+    for message in [Message::Record(part), sight(3, hops), Message::Claim(claim.into())] {
+        assert!(segment_bytes(&[message]).len() <= MAX_SEGMENT);
+    }
+}
+
+#[test]
+fn the_longest_segment_fits_a_packet_beside_every_other_frame() {
+    let packet = Packet {
+        greeting: Some(Greeting { node: NODE, nonce: 1, echo: 1 }),
+        hello: Some(Hello { echo: Some(ECHO), ..HELLO }),
+        ack: Some(Ack { next: u64::MAX, later: u32::MAX }),
+        segment: Some(Segment { number: u64::MAX, age: Span::secs(1 << 40), messages: &[0; MAX_SEGMENT] }),
+        ..Packet::default()
+    };
+    assert_eq!(Packet::decode(&packet_bytes(&packet)), Ok(packet));
+}
+
+proptest! {
+    #![proptest_config(ProptestConfig::with_cases(10_000))]
+
+    #[test]
+    fn everything_survives_a_round_trip(seed: u64) {
+        let mut dice = Dice::new(seed);
+        let messages = vec![dice.message(), dice.message()];
+        let bytes = segment_bytes(&messages);
+        prop_assert_eq!(decode(&bytes), Ok(messages));
+
+        let messages = &bytes[..bytes.len().min(MAX_SEGMENT)];
+        let segment = Segment { number: dice.up_to(u64::MAX), age: Span::millis(dice.up_to(1 << 40)), messages };
+        let packet = Packet { segment: Some(segment), ..dice.frames(0) };
+        let bytes = packet_bytes(&packet);
+        prop_assert_eq!(Packet::decode(&bytes), Ok(packet));
+    }
+
+    #[test]
+    fn rates_are_kept_to_four_parts_in_a_thousand(rate in 1.0..1e13) {
+        let received = decode(&segment_bytes(&[sight(1, vec![Hop { size: rate, ..HOP }])])).unwrap();
+        let [Message::Sight(Sight { hops, .. })] = &received[..] else { panic!("{received:?}") };
+        prop_assert!((hops[0].size / rate - 1.0).abs() < 0.004);
+    }
+
+    #[test]
+    fn random_bytes_never_panic_a_parser(kind in 0..10u8, body in prop::collection::vec(any::<u8>(), 0..128)) {
+        let item = [vec![kind, body.len() as u8], body.clone()].concat();
+        for bytes in [[hex("10 aabbccdd"), item.clone()].concat(), item, body] {
+            parse_every_way(&bytes);
+        }
+    }
+
+    #[test]
+    fn damaged_input_never_panics_a_parser(seed: u64, damage in prop::collection::vec(any::<(prop::sample::Index, u8)>(), 1..4)) {
+        let mut dice = Dice::new(seed);
+        for mut bytes in [segment_bytes(&[dice.message()]), packet_bytes(&dice.frames(0))] {
+            damage.iter().for_each(|(at, byte)| *at.get_mut(&mut bytes) = *byte);
+            parse_every_way(&bytes);
+        }
+    }
+}
