@@ -25,30 +25,45 @@ pub(super) struct Sweep {
 impl Routes {
     /// Does one step. Everything written to a neighbour before `acknowledged` has been acknowledged.
     pub fn sweep(&mut self, now: Time, acknowledged: Time) {
+        // With the last seqno used up, by a faulty node, requests can fail and only forgetting brings a route back.
+        let exhausted = |slot: &Slot| self.dests[*slot].label.seqno() == u32::MAX;
+        for slot in self.starved.iter().copied().filter(exhausted).collect::<Vec<_>>() {
+            if self.is_retracted(now, slot, acknowledged) {
+                self.dests[slot].label = Label::UNSET;
+            }
+        }
         self.age_requests(now);
         self.sweep.step = (self.sweep.step + 1) % STEPS;
         for slot in (1 + self.sweep.step..self.dests.len()).step_by(STEPS) {
             if self.dests[slot].announced.is_finite() {
                 self.look_for_twin(now, slot);
+                // The answer may have been another edition, if the neighbour's changed and changed back.
+                if self.dests[slot].fetching.take().is_some() {
+                    self.touch(slot);
+                }
             } else {
                 self.forget(now, slot, acknowledged);
             }
         }
     }
 
-    fn forget(&mut self, now: Time, slot: Slot, acknowledged: Time) {
+    /// Whether every neighbour has acknowledged that the lost route is gone.
+    fn is_retracted(&mut self, now: Time, slot: Slot, acknowledged: Time) -> bool {
         let dest = &mut self.dests[slot];
-        dest.sweeps_lost = dest.sweeps_lost.saturating_add(1);
         if !self.peers.iter().any(|peer| peer.outbox.is_marked(slot)) {
             dest.retracted_by = dest.retracted_by.min(now);
         }
+        dest.retracted_by < acknowledged
+    }
+
+    fn forget(&mut self, now: Time, slot: Slot, acknowledged: Time) {
+        let retracted = self.is_retracted(now, slot, acknowledged);
+        let dest = &mut self.dests[slot];
+        dest.sweeps_lost = dest.sweeps_lost.saturating_add(1);
         if dest.sweeps_lost == FORGET_RECORD {
             (dest.edition, dest.fetching) = (Edition::UNKNOWN, None);
             self.replace_record(slot, None);
-        } else if dest.sweeps_lost > FORGET_LABEL
-            && dest.retracted_by < acknowledged
-            && dest.label != Label::UNSET
-        {
+        } else if dest.sweeps_lost > FORGET_LABEL && retracted && dest.label != Label::UNSET {
             dest.label = Label::UNSET;
             self.touch(slot);
         }

@@ -1,8 +1,10 @@
 //! A neighbour that completes the handshake and then talks nonsense brings a counter, never a crash, a flood or
 //! unbounded memory, and leaves no lasting harm.
 
-use neap_core::wire::{Claim, Deal, Greeting, Hop, Message, Need, Packet, Request, Segment, Sight};
-use neap_core::{Label, LinkId, MAX_PREFIXES, NodeId, Span};
+use neap_core::wire::{
+    Claim, Deal, Greeting, Hop, Message, Need, Packet, RecordPart, Request, Segment, Sight,
+};
+use neap_core::{Edition, Label, LinkId, MAX_PREFIXES, NodeId, Span};
 
 use crate::dice::Dice;
 use crate::net::{MOST_BYTES_A_SECOND, Net, id, record};
@@ -70,8 +72,7 @@ fn talk_nonsense(seed: u64) {
     }
     assert!(net.nodes[0].router.counters().nonsense > 0);
     assert!(net.memory(0) < 4 << 20, "{} bytes", net.memory(0));
-    // With the last seqno used up, a route returns only once its label has been forgotten.
-    assert_recovers(net, &puppet, 60_000);
+    assert_recovers(net, &puppet, 10_000);
 }
 
 #[test]
@@ -234,4 +235,34 @@ fn a_segment_that_cannot_be_read_ends_the_epoch() {
     net.step();
     assert_eq!(net.nodes[0].router.counters().malformed, 1);
     assert!(!net.nodes[0].router.metric(NodeId(99)).is_finite());
+}
+
+#[test]
+fn repair_still_works_after_a_request_for_the_last_seqno() {
+    let mut net = Net::settled(&[(0, 1, 2), (1, 2, 2), (2, 3, 2), (0, 3, 20)]);
+    let mut puppet = Puppet::join(&mut net, 1);
+    let bound = Label::new(u32::MAX, 2);
+    puppet.say(&mut net, [Message::Request(Request { dest: id(0), bound, repair: true, relays: 0 })]);
+    puppet.run(&mut net, 1_000);
+    net.set_cut(puppet.end, true);
+    net.run(120_000);
+    net.set_cut(net.end(0, 1), true);
+    net.run_until(2_000, |net| net.unrouted().is_none());
+    assert!(net.nodes.iter().any(|node| node.router.counters().nonsense > 0));
+}
+
+#[test]
+fn an_edition_that_comes_back_is_fetched_again() {
+    let (mut net, mut puppet) = victim();
+    let Message::Update(mut route) = update(99, 1) else { unreachable!() };
+    route.edition = Some(Edition(1));
+    puppet.say(&mut net, [Message::Update(route)]);
+    puppet.run(&mut net, 100);
+    // The edition went to 2 and back to 1 before an update left, and the answer fell in between.
+    let (node, edition, name) = (route.dest, Edition(2), String::new());
+    let part = RecordPart { node, edition, name, offset: 0, total: 0, prefixes: Vec::new() };
+    puppet.heard.clear();
+    puppet.say(&mut net, [Message::Record(part), Message::Update(route)]);
+    puppet.run(&mut net, 30_000);
+    assert!(puppet.heard.contains(&Message::WantRecord(node)));
 }
