@@ -139,10 +139,14 @@ fn partition(scenario: &Scenario) -> (Nanos, Vec<Place>) {
     for cluster in clusters {
         let (size, group) =
             sizes.iter_mut().zip(0..).min_by_key(|(size, _)| **size).expect("there are groups");
-        for &node in cluster {
-            places[node] = Place { group, index: *size };
-            *size += 1;
-        }
+        *size += cluster.len();
+        cluster.iter().for_each(|&node| places[node].group = group);
+    }
+    // A group holds its nodes in the scenario's order.
+    let mut next = [0; MOST_GROUPS];
+    for place in &mut places {
+        place.index = next[usize::from(place.group)];
+        next[usize::from(place.group)] += 1;
     }
     (*window, places)
 }
@@ -165,4 +169,36 @@ fn clusters(scenario: &Scenario, window: Nanos) -> Vec<Vec<NodeIx>> {
     }
     clusters.sort_by_key(|cluster| Reverse(cluster.len()));
     clusters
+}
+
+#[cfg(test)]
+mod tests {
+    use neap_scenario::generate::Provider;
+
+    use super::*;
+
+    #[test]
+    fn every_node_is_found_again_and_no_short_tunnel_leaves_its_group() {
+        for sites in [1, 20, 200] {
+            let provider = Provider {
+                seed: 1,
+                duration_s: 60.0,
+                nodes: 500,
+                sites: Some(sites),
+                tunnels: None,
+                flows: Some(1),
+                load: 0.3,
+                faults: 0,
+                churn: 1.0,
+            };
+            let scenario = provider.generate().unwrap().resolve().unwrap();
+            let fleet = Fleet::new(&scenario, &mut ChaCha8Rng::seed_from_u64(1));
+            assert!(fleet.nodes().map(|node| node.at).eq(0..500), "{sites} sites");
+            assert_eq!(fleet.groups.len() > 1, sites > 1);
+            for dir in 0..scenario.dirs() {
+                let [from, to] = <[_; 2]>::from(scenario.ends(dir)).map(|node| fleet.places[node].group);
+                assert!(from == to || fleet.wire(dir).pipe().params().delay >= fleet.window);
+            }
+        }
+    }
 }
