@@ -114,8 +114,7 @@ pub fn play(
     Ok(report)
 }
 
-/// How many shapers and how many senders to run. The shapers, which nothing preempts, get a third of the
-/// cores at most.
+/// How many shapers and how many senders to run. Nothing preempts them, so they get only a share of the cores.
 fn thread_counts(lab: &Lab) -> (usize, usize) {
     let scenario = &lab.scenario;
     let probes = traffic::peak_pps(scenario, lab.packet_bytes);

@@ -160,7 +160,10 @@ impl<'a> Clients<'a> {
 
     /// Runs from time 0 to the end, and returns how late the regular probes left.
     pub fn run(mut self, zero: Nanos) -> Lateness {
-        priority::favoured();
+        // On two cores, the shaper and a sender that nothing preempts could leave the daemons none.
+        if self.lab.cores <= 2 || !priority::real_time() {
+            priority::favoured();
+        }
         let clock = &self.lab.clock;
         while !self.lab.finished.load(Relaxed) {
             let tick = clock.now();
