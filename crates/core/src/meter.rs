@@ -9,10 +9,26 @@ pub struct Count {
     pub bytes: u64,
 }
 
+/// What the queue in front of a paced link has seen.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Queued {
+    /// Data that never left, because the link was offered more than its pace.
+    pub dropped: Count,
+    /// Bytes offered by bulk flows: large ones that slow down when they are held back.
+    pub bulk_bytes: u64,
+    /// How many bulk flows there are at present, counted as if all were of one size.
+    pub bulk_flows: f64,
+}
+
 /// Read access to the forwarding plane's counters.
 pub trait Meter {
-    /// Data routed into the link, including any that the socket or a queue then dropped.
+    /// Data that has gone into the link, including any that the socket or the tunnel then dropped.
     fn sent(&self, link: LinkId) -> Count;
+
+    /// Asked only of a link that has a [`Table::pace`](crate::Table::pace).
+    fn queued(&self, _: LinkId) -> Queued {
+        Queued::default()
+    }
 
     /// Data received from the link that [`Table::admits`](crate::Table::admits) let in.
     fn received(&self, link: LinkId) -> Count;

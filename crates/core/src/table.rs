@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use crate::{BUCKETS, Bucket, EpochTag, LinkId, NodeId};
+use crate::{BUCKETS, Bucket, EpochTag, LinkId, NodeId, Rate};
 
 /// Where each bucket of a destination's traffic goes.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -108,6 +108,8 @@ pub struct Table {
     me: NodeId,
     pub(crate) transit: bool,
     pub(crate) ports: Vec<Option<Port>>,
+    /// In bytes a second, for each link up to the last that has been paced. Zero is no limit.
+    paces: Vec<u64>,
     pages: Vec<Option<Arc<Page>>>,
     #[cfg(feature = "sabotage")]
     pub(crate) ignore_trail: bool,
@@ -119,6 +121,7 @@ impl Table {
             me,
             transit: false,
             ports: Vec::new(),
+            paces: Vec::new(),
             pages: Vec::new(),
             #[cfg(feature = "sabotage")]
             ignore_trail: false,
@@ -136,6 +139,20 @@ impl Table {
 
     pub fn port(&self, link: LinkId) -> Option<Port> {
         *self.ports.get(link.index())?
+    }
+
+    /// The most data to let into the link, sized as in [`Count`](crate::Count). The rest waits in the node.
+    pub fn pace(&self, link: LinkId) -> Option<Rate> {
+        self.paces.get(link.index()).filter(|&&pace| pace != 0).map(|&pace| pace as Rate)
+    }
+
+    /// Says whether that is a change.
+    pub(crate) fn set_pace(&mut self, link: LinkId, pace: Option<Rate>) -> bool {
+        let pace = pace.map_or(0, |pace| (pace as u64).max(1));
+        if pace != 0 && self.paces.len() <= link.index() {
+            self.paces.resize(link.index() + 1, 0);
+        }
+        self.paces.get_mut(link.index()).is_some_and(|old| std::mem::replace(old, pace) != pace)
     }
 
     /// Whether a data packet with this tag belongs to the link's present epoch. Drop it if not.

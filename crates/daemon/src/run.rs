@@ -53,7 +53,7 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     let keeper = Keeper::new(config.clone(), device.index()?, inbox.clone())?;
     let node = Node::new(config, socket, inbox.clone(), keeper.shared.clone(), change_log)?;
     let plane = node.plane.clone();
-    spawn("forward", &inbox, move |_| Worker::new(&plane, &device).run())?;
+    spawn("forward", &inbox, move |_| Worker::new(&plane, &device)?.run())?;
     spawn("kernel", &inbox, move |_| keeper.run())?;
     if let Some(listener) = listener {
         spawn("socket", &inbox, move |inbox| {

@@ -74,12 +74,34 @@ impl<'a> IpPacket<'a> {
     pub fn lower_ttl(&mut self) {
         let ttl = self.ttl().saturating_sub(1);
         if self.is_v4() {
-            let checksum = internet_checksum::update(self.field(10), &self.0[8..10], &[ttl, self.0[9]]);
-            self.0[8] = ttl;
-            self.0[10..12].copy_from_slice(&checksum);
+            self.set_v4_word(8, [ttl, self.0[9]]);
         } else {
             self.0[7] = ttl;
         }
+    }
+
+    /// Sets ECN's "congestion experienced" if the sender understands it, and says so.
+    pub fn mark_congested(&mut self) -> bool {
+        let ecn = if self.is_v4() { 0x03 } else { 0x30 };
+        if self.0[1] & ecn == 0 {
+            return false;
+        }
+        if self.is_v4() {
+            self.set_v4_word(0, [self.0[0], self.0[1] | ecn]);
+        } else {
+            self.0[1] |= ecn;
+        }
+        true
+    }
+
+    fn set_v4_word(&mut self, at: usize, word: [u8; 2]) {
+        let checksum = internet_checksum::update(self.field(10), &self.0[at..at + 2], &word);
+        self.0[at..at + 2].copy_from_slice(&word);
+        self.0[10..12].copy_from_slice(&checksum);
+    }
+
+    pub(crate) fn is_tcp(&self) -> bool {
+        self.transport().protocol == TCP
     }
 
     pub(crate) fn transport(&self) -> Transport<'_> {

@@ -9,6 +9,7 @@ mod header;
 mod icmp;
 mod ip;
 mod limit;
+mod queue;
 mod switch;
 
 pub use directory::{Change, Directory, PrefixTable};
@@ -16,6 +17,7 @@ pub use filter::{Filter, Refusal, is_routable};
 pub use header::{DataPacket, Header, Trail};
 pub use ip::IpPacket;
 pub use limit::RateLimit;
+pub use queue::{BULK_SHARE, FlowQueue, LONGEST_WAIT};
 pub use switch::{Fate, Outgoing, Output, Switch, View};
 
 /// Why a packet could not be read.

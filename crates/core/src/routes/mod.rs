@@ -225,6 +225,7 @@ impl Routes {
     /// Forgets all that was learned in the link's epoch. The failure happened no earlier than `since`.
     pub fn link_down(&mut self, link: LinkId, since: Time) {
         self.table.ports[link.index()] = None;
+        self.table.set_pace(link, None);
         self.table_version += 1;
         self.peers[link.index()] = Peer { settle_until: since + SETTLING, ..Peer::down() };
         self.asked.retain(|&(_, asked_of), _| asked_of != link);

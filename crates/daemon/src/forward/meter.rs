@@ -4,9 +4,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::sync::{Arc, OnceLock};
 
-use neap_core::{BUCKETS, Bucket, Count, LinkId, Meter, NodeId};
+use neap_core::{BUCKETS, Bucket, Count, LinkId, Meter, NodeId, Queued};
 use neap_packet::Fate;
 
+use super::pacer::Backlog;
 use crate::control::DataCounters;
 
 pub fn bump(counter: &AtomicU64, by: usize) {
@@ -34,6 +35,7 @@ impl Tally {
 pub struct LinkMeter {
     pub sent: Tally,
     pub received: Tally,
+    pub backlog: Backlog,
 }
 
 const PAGE: usize = 256;
@@ -72,6 +74,10 @@ pub struct Meters<'a> {
 impl Meter for Meters<'_> {
     fn sent(&self, link: LinkId) -> Count {
         self.links[link.index()].sent.get()
+    }
+
+    fn queued(&self, link: LinkId) -> Queued {
+        self.links[link.index()].backlog.totals()
     }
 
     fn received(&self, link: LinkId) -> Count {

@@ -6,6 +6,7 @@
 mod device;
 mod meter;
 mod outbox;
+mod pacer;
 mod progress;
 mod worker;
 

@@ -1,11 +1,10 @@
 //! Collects a batch's datagrams by link, and sends them in as few system calls as keep each link's order.
 //!
-//! This is the last stop before the socket, so it is where a tunnel would be paced or encrypted.
+//! This is the last stop before the socket, so it is where a tunnel would be encrypted.
 
 use std::sync::atomic::Ordering::Relaxed;
 
 use neap_core::LinkId;
-use neap_packet::Outgoing;
 
 use super::{OUTER_HEADERS, Plane, Tunnel, Tunnels, bump};
 use crate::sys::udp::{MAX_MESSAGE, MAX_SEGMENTS, Run, Sender};
@@ -48,7 +47,8 @@ impl Outbox {
         self.bytes >= FLUSH_BYTES || self.packets >= FLUSH_PACKETS
     }
 
-    pub fn push(&mut self, link: LinkId, tunnel: &Tunnel, packet: &Outgoing<'_>) {
+    /// `write` appends one datagram.
+    pub fn push(&mut self, link: LinkId, tunnel: &Tunnel, write: impl FnOnce(&mut Vec<u8>)) {
         if self.lanes.len() <= link.index() {
             self.lanes.resize_with(link.index() + 1, Lane::default);
         }
@@ -57,8 +57,8 @@ impl Outbox {
             lane.bytes = self.spare.pop().unwrap_or_default();
         }
         let start = lane.bytes.len();
-        packet.encode(&mut lane.bytes);
-        let (size, end) = (packet.size(), lane.bytes.len());
+        write(&mut lane.bytes);
+        let (size, end) = (lane.bytes.len() - start, lane.bytes.len());
         self.bytes += size;
         self.packets += 1;
         match lane.open.map(|index| &mut self.runs[index].1) {

@@ -12,6 +12,7 @@ use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTime
 
 use super::device::{Reader, Writer};
 use super::outbox::Outbox;
+use super::pacer::Pacer;
 use super::{Device, OUTER_HEADERS, Plane, Snapshot, bump};
 use crate::inbox::Envelope;
 use crate::sys;
@@ -19,6 +20,7 @@ use crate::sys::udp::{BATCH, Received, Receiver};
 
 const SOCKET: u64 = 0;
 const DEVICE: u64 = 1;
+const PACER: u64 = 2;
 /// Packets from the host before the tunnels have their turn again.
 const HOST_BUDGET: usize = 64;
 
@@ -37,20 +39,22 @@ pub struct Worker<'a> {
 struct Exits<'a> {
     plane: &'a Plane,
     device: &'a Device,
+    pacer: Pacer,
     outbox: Outbox,
     writer: Writer,
 }
 
 impl<'a> Worker<'a> {
-    pub fn new(plane: &'a Plane, device: &'a Device) -> Self {
-        Self {
+    pub fn new(plane: &'a Plane, device: &'a Device) -> io::Result<Self> {
+        let pacer = Pacer::new()?;
+        Ok(Self {
             receiver: Receiver::new(),
             reader: Reader::new(device),
             switch: Switch::default(),
-            exits: Exits { plane, device, outbox: Outbox::new(), writer: Writer::default() },
+            exits: Exits { plane, device, pacer, outbox: Outbox::new(), writer: Writer::default() },
             empty_at: Time(0),
             shedding: false,
-        }
+        })
     }
 
     /// Returns only if forwarding cannot go on.
@@ -59,7 +63,8 @@ impl<'a> Worker<'a> {
         let epoll = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
         epoll.add(plane.socket.as_fd(), EpollEvent::new(EpollFlags::EPOLLIN, SOCKET))?;
         epoll.add(device.as_fd(), EpollEvent::new(EpollFlags::EPOLLIN, DEVICE))?;
-        let mut events = [EpollEvent::empty(); 2];
+        epoll.add(&self.exits.pacer, EpollEvent::new(EpollFlags::EPOLLIN | EpollFlags::EPOLLET, PACER))?;
+        let mut events = [EpollEvent::empty(); 3];
         loop {
             let ready = match epoll.wait(&mut events, EpollTimeout::NONE) {
                 Err(Errno::EINTR) => continue,
@@ -68,6 +73,7 @@ impl<'a> Worker<'a> {
             for event in &events[..ready] {
                 match event.data() {
                     SOCKET => self.read_tunnels(),
+                    PACER => Batch { exits: &mut self.exits, snapshot: &plane.snapshot.load() }.flush(),
                     _ => self.read_host().context("the TUN device was deleted")?,
                 }
             }
@@ -170,8 +176,12 @@ impl Batch<'_, '_> {
     }
 
     fn flush(&mut self) {
-        let Exits { plane, device, outbox, writer } = self.exits;
+        let Exits { plane, device, pacer, outbox, writer } = self.exits;
+        pacer.release(self.snapshot, |link, tunnel, datagram| {
+            outbox.push(link, tunnel, |out| out.extend_from_slice(datagram))
+        });
         outbox.flush(plane, &self.snapshot.tunnels);
+        pacer.sent();
         if writer.flush(device).is_err() {
             bump(&plane.totals.device_errors, 1);
         }
@@ -183,7 +193,9 @@ impl Output for Batch<'_, '_> {
         let plane = self.exits.plane;
         let Some(tunnel) = self.snapshot.tunnels.get(link) else { return bump(&plane.totals.send_drops, 1) };
         plane.buckets.add(packet.header.dest, packet.header.bucket, packet.size() + OUTER_HEADERS);
-        self.exits.outbox.push(link, tunnel, packet);
+        if !self.exits.pacer.hold(self.snapshot, link, tunnel, packet) {
+            self.exits.outbox.push(link, tunnel, |out| packet.encode(out));
+        }
         if self.exits.outbox.is_full() {
             self.flush();
         }
