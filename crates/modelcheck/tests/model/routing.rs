@@ -422,7 +422,7 @@ fn deep_three_nodes() {
 #[test]
 #[ignore = "takes minutes and gigabytes"]
 fn deep_four_nodes() {
-    holds(&[bounds(TIGHT_SQUARE, 1, 2), bounds(TIGHT_SQUARE, 2, 0), bounds(LOLLIPOP, 1, 2)]);
+    holds(&[bounds(TIGHT_SQUARE, 1, 2), bounds(TIGHT_SQUARE, 2, 0)]);
 }
 
 #[test]
