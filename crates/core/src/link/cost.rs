@@ -15,29 +15,69 @@ const LOSS_ENDS: f64 = 0.008;
 /// The penalty for total loss; 8% costs 80 ms.
 const LOSS_PENALTY: f64 = 1e6;
 
-#[derive(Clone, Debug, Default)]
+/// Small corrections of distance are made when the epoch is this old, then at four times each earlier age.
+const FIRST_CORRECTION: Span = Span::millis(700);
+const RAREST_CORRECTION: Span = Span::secs(120);
+/// Samples in the slow mean of the queue: about eight seconds.
+const SLOW: u32 = 40;
+
+#[derive(Clone, Debug)]
 pub(crate) struct Cost {
     distance: Metric,
+    began: Time,
+    next_correction: Time,
     queue: Metric,
+    slow_queue: u32,
     loss: Metric,
 }
 
+fn distance(rtt: Span) -> Metric {
+    Metric::from(rtt.min(MOST_QUEUE * 2) / 2 + PER_HOP)
+}
+
 impl Cost {
-    pub fn set_base_rtt(&mut self, rtt: Span) {
-        let distance = Metric::from(rtt.min(MOST_QUEUE * 2) / 2 + PER_HOP);
-        if distance.0.abs_diff(self.distance.0) > 10 + self.distance.0 / 256 {
-            self.distance = distance;
+    pub fn new(now: Time, rtt: Span) -> Self {
+        let (queue, loss) = (Metric::ZERO, Metric::ZERO);
+        Self {
+            distance: distance(rtt),
+            began: now,
+            next_correction: now + FIRST_CORRECTION,
+            queue,
+            slow_queue: 0,
+            loss,
         }
     }
 
-    pub fn set_queue(&mut self, queue: Span) {
-        let queue = Metric::from(queue.min(MOST_QUEUE));
-        let band = 200 + self.distance.0 / 32;
-        if queue.0 < band / 2 {
-            self.queue = Metric::ZERO;
-        } else if queue.0.abs_diff(self.queue.0) > band + self.queue.0 / 2 {
-            self.queue = queue;
+    /// A minimum creeps down for ever, and every step would be news to the whole network.
+    pub fn set_base_rtt(&mut self, now: Time, rtt: Span) {
+        let change = distance(rtt).0.abs_diff(self.distance.0);
+        let correcting = now >= self.next_correction;
+        if correcting {
+            self.next_correction = now + ((now - self.began) * 3).min(RAREST_CORRECTION);
         }
+        if change > 150 + self.distance.0 / 32 || (correcting && change > 20 + self.distance.0 / 256) {
+            self.distance = distance(rtt);
+        }
+    }
+
+    /// Follows a large change of the queue at once, and a small one only if it lasts.
+    pub fn set_queue(&mut self, queue: Span) {
+        let queue = Metric::from(queue.min(MOST_QUEUE)).0;
+        if queue.abs_diff(self.slow_queue) > 3_000 + self.distance.0 / 8 + queue.min(self.slow_queue) {
+            self.slow_queue = queue;
+        }
+        self.slow_queue = (self.slow_queue * (SLOW - 1) + queue) / SLOW;
+        let band = 300 + self.distance.0 / 32;
+        if self.slow_queue < band / 3 {
+            self.queue = Metric::ZERO;
+        } else if self.slow_queue.abs_diff(self.queue.0) > band + self.queue.0 / 2 {
+            self.queue = Metric(self.slow_queue);
+        }
+    }
+
+    /// The queue has turned out to be distance, or our own traffic.
+    pub fn forget_queue(&mut self) {
+        self.slow_queue = 0;
     }
 
     /// `sure` is a lower bound on `loss`, which starts a penalty only once it cannot be chance.

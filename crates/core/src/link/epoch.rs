@@ -56,8 +56,6 @@ pub(super) fn round_trip(hello: &Hello, arrived: Time) -> Option<(Span, u32)> {
 
 impl Epoch {
     pub fn new(now: Time, port: Port, rtt: Span, outbound: u32) -> Self {
-        let mut cost = Cost::default();
-        cost.set_base_rtt(rtt);
         Self {
             port,
             began: now,
@@ -66,7 +64,7 @@ impl Epoch {
             liveness: Liveness::new(now),
             delay: Delay::new(now, rtt, outbound),
             gauge: Gauge::default(),
-            cost,
+            cost: Cost::new(now, rtt),
             market: Market::default(),
             trains: Trains::default(),
             sender: Sender::default(),
@@ -127,14 +125,15 @@ impl Epoch {
         let departure = self.departures[index];
         self.departures.drain(..=index);
 
-        let was_saturated = self.is_saturated(arrived, size);
+        let (was_saturated, base) = (self.is_saturated(arrived, size), self.delay.base());
         let queue = self.delay.sample(arrived, rtt, outbound, was_saturated || self.neighbour_saturated);
         self.gauge.echoed(arrived, departure, echo, queue, size);
-        self.cost.set_base_rtt(self.delay.base());
+        self.cost.set_base_rtt(arrived, self.delay.base());
         self.cost.set_loss(self.gauge.loss(), self.gauge.sure_loss());
-        if self.is_saturated(arrived, size) {
-            // Our own queue is the price's business.
+        // Our own queue is the price's business.
+        if self.is_saturated(arrived, size) || self.delay.base() > base {
             self.delay.own_queue();
+            self.cost.forget_queue();
         }
         self.cost.set_queue(self.delay.foreign_queue());
     }
