@@ -44,6 +44,8 @@ in each virtual second. The walk mattered more at 5,000 nodes, where it was the 
 ## The window at 5,000 nodes
 With 333 sites, many lie under 2 ms apart, and a fixed window of 2 ms put 976 nodes in one group. Twelve threads
 then used three cores. At 1 ms the largest group has 75 nodes, so the window is now chosen from the scenario.
+With it, 60 s of that network through a site failure took 259 s on 12 threads, 203 s of them before time 0, and
+22 GB.
 
 ## Left
 A network in one site is one group, and runs on one thread. So does most of a herd, whose senders share a site.
