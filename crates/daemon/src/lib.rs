@@ -4,9 +4,10 @@
 //! |---|---|---|
 //! | control | `node` | runs the core, sends control packets and publishes snapshots to forward by |
 //! | forward | `forward` | reads the tunnels and the TUN device, and moves data |
-//! | kernel | `kernel` | follows interfaces and signals, installs routes and saves the state file |
-//! | socket | [`control`] | serves the control socket |
+//! | kernel | `kernel` | follows interfaces and signals, reloads the configuration, installs routes and saves the state file |
+//! | socket | [`control`] | serves the control socket, the metrics and systemd |
 //! | log | | writes to standard error |
+//! | changes | `node` | writes the change log, if there is one |
 //!
 //! The first two never wait for the others, for the disk or for the kernel's routing lock.
 

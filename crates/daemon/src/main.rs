@@ -3,14 +3,20 @@
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
+use std::time::{Duration, Instant};
 
-use clap::{Args, Parser};
+use anyhow::bail;
+use clap::{Args, CommandFactory, Parser};
 use neap::config::Config;
-use neap::control::{self, Request};
+use neap::control::{self, Drained, Reloaded, Request, metrics};
 use neap::tables;
+use serde::de::DeserializeOwned;
+
+/// A drain is complete once nothing has passed for this long.
+const QUIET: Duration = Duration::from_secs(1);
 
 #[derive(Parser)]
-#[command(version, about)]
+#[command(name = "neap", version, about)]
 enum Command {
     /// Run the daemon in the foreground
     Run(File),
@@ -22,6 +28,32 @@ enum Command {
     Peers(Query),
     /// Show every other node and the way to it
     Routes(Query),
+    /// Show the path to a destination, the alternatives and the recent changes
+    Why {
+        /// A node's name or id, or an address
+        destination: String,
+        #[command(flatten)]
+        query: Query,
+    },
+    /// Print the Prometheus metrics
+    Metrics(Socket),
+    /// Read the configuration again; a bad one leaves the running one in force
+    Reload(Query),
+    /// Move transit traffic away from this node, or all traffic off one tunnel
+    Drain {
+        #[command(flatten)]
+        target: Target,
+        /// Fail if traffic has not gone by then; with 0, do not wait
+        #[arg(long, value_name = "SECONDS", default_value_t = 15)]
+        wait: u32,
+    },
+    /// Let traffic back onto this node, or onto one tunnel
+    Undrain(Target),
+    /// Print completions for a shell
+    Completions { shell: clap_complete::Shell },
+    /// Write the commands' man pages
+    #[command(hide = true)]
+    Manual { directory: PathBuf },
 }
 
 #[derive(Args)]
@@ -36,24 +68,64 @@ struct Query {
     /// Print JSON instead of a table
     #[arg(long)]
     json: bool,
+    #[command(flatten)]
+    socket: Socket,
+}
+
+#[derive(Args)]
+struct Socket {
     /// The daemon's control socket
-    #[arg(long, value_name = "PATH", default_value = control::DEFAULT_SOCKET)]
+    #[arg(long, value_name = "PATH", env = "NEAP_SOCKET", default_value = control::DEFAULT_SOCKET)]
     socket: PathBuf,
 }
 
+#[derive(Args)]
+struct Target {
+    /// A peer or its neighbour, as `neap peers` names them; without one, the whole node
+    peer: Option<String>,
+    #[command(flatten)]
+    socket: Socket,
+}
+
+impl Socket {
+    fn ask<T: DeserializeOwned>(&self, request: &Request) -> Result<T, control::Error> {
+        control::ask(&self.socket, request, control::DEFAULT_TIMEOUT)
+    }
+}
+
 impl Query {
-    fn show<T: serde::de::DeserializeOwned>(
+    fn show<T: DeserializeOwned>(
         &self,
         request: &Request,
         table: impl Fn(T) -> String,
     ) -> anyhow::Result<()> {
-        let timeout = control::DEFAULT_TIMEOUT;
         if self.json {
-            print(&control::ask_json(&self.socket, request, timeout)?)
+            print(&control::ask_json(&self.socket.socket, request, control::DEFAULT_TIMEOUT)?)
         } else {
-            print(&table(control::ask(&self.socket, request, timeout)?))
+            print(&table(self.socket.ask(request)?))
         }
     }
+}
+
+fn drain(Target { peer, socket }: Target, wait: Duration) -> anyhow::Result<()> {
+    let request = Request::Drain { peer };
+    let count = || socket.ask(&request).map(|drained: Drained| drained.packets);
+    let (started, mut packets) = (Instant::now(), count()?);
+    if wait.is_zero() {
+        return print("drained; traffic is moving away");
+    }
+    let mut last_packet = started;
+    while last_packet.elapsed() < QUIET {
+        std::thread::sleep(QUIET / 20);
+        let latest = count()?;
+        if std::mem::replace(&mut packets, latest) != latest {
+            last_packet = Instant::now();
+            if last_packet - started > wait {
+                bail!("drained, but traffic still passes after {wait:?}, and may have no other way");
+            }
+        }
+    }
+    print(&format!("drained; the last packet passed after {:.1} s", (last_packet - started).as_secs_f64()))
 }
 
 fn print(text: &str) -> anyhow::Result<()> {
@@ -65,7 +137,7 @@ fn print(text: &str) -> anyhow::Result<()> {
 
 fn execute(command: Command) -> anyhow::Result<()> {
     match command {
-        Command::Run(file) => neap::run(Config::load(&file.config)?),
+        Command::Run(file) => neap::run(&file.config),
         Command::Check(file) => {
             let Config { name, id, peers, .. } = Config::load(&file.config)?;
             print(&format!(
@@ -77,6 +149,26 @@ fn execute(command: Command) -> anyhow::Result<()> {
         Command::Status(query) => query.show(&Request::Status, |status| tables::status(&status)),
         Command::Peers(query) => query.show(&Request::Peers, |peers: Vec<_>| tables::peers(&peers)),
         Command::Routes(query) => query.show(&Request::Routes, |routes: Vec<_>| tables::routes(&routes)),
+        Command::Why { destination, query } => {
+            query.show(&Request::Why { destination }, |why| tables::why(&why))
+        }
+        Command::Metrics(socket) => {
+            print(&metrics::render(&socket.ask(&Request::Status)?, &socket.ask::<Vec<_>>(&Request::Peers)?))
+        }
+        Command::Reload(query) => query.show(&Request::Reload, |Reloaded { changes }| {
+            if changes.is_empty() { "nothing changed".into() } else { changes.join("\n") }
+        }),
+        Command::Drain { target, wait } => drain(target, Duration::from_secs(wait.into())),
+        Command::Undrain(Target { peer, socket }) => {
+            socket.ask::<Drained>(&Request::Undrain { peer })?;
+            print("undrained")
+        }
+        Command::Completions { shell } => {
+            let mut script = Vec::new();
+            clap_complete::generate(shell, &mut Command::command(), "neap", &mut script);
+            print(&String::from_utf8(script)?)
+        }
+        Command::Manual { directory } => Ok(clap_mangen::generate_to(Command::command(), directory)?),
     }
 }
 

@@ -1,7 +1,7 @@
 //! Start-up: takes what the daemon needs from the host, in an order that harms no running daemon, then starts
 //! the threads.
 
-use std::fs::File;
+use std::net::TcpListener;
 use std::os::unix::net::UnixListener;
 use std::path::Path;
 use std::sync::Arc;
@@ -10,20 +10,20 @@ use std::{io, panic, process, thread};
 use anyhow::Context;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
 
-use crate::config::Config;
+use crate::config::{Config, DEFAULT_METRICS, Metrics};
 use crate::control::DEFAULT_SOCKET;
-use crate::control::server::{self, Claim};
+use crate::control::server::{self, Claim, Daemon};
 use crate::forward::{Device, PORT, Worker};
 use crate::inbox::{Command, Inbox};
 use crate::kernel::{self, Keeper};
-use crate::node::Node;
+use crate::node::{ChangeLog, Node};
 use crate::sys::udp::Socket;
 use crate::text::Plain;
 
 /// Runs the daemon until SIGTERM or SIGINT. It takes over the process: its signals, its log and its panics.
-pub fn run(config: Config) -> anyhow::Result<()> {
-    let config = Arc::new(config);
+pub fn run(file: &Path) -> anyhow::Result<()> {
     kernel::signals().thread_block()?;
+    let config = Arc::new(Config::load(file)?);
     // A daemon that has lost a thread must not go on looking alive to its neighbours.
     let report = panic::take_hook();
     panic::set_hook(Box::new(move |panic| {
@@ -36,9 +36,9 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     let socket = Socket::bind(PORT).with_context(|| {
         format!("cannot listen on UDP port {PORT}; is another daemon running on this host, or IPv6 disabled?")
     })?;
+    let metrics = metrics_listener(config.metrics)?;
     let change_log = config.change_log.as_ref().map(|path| {
-        let file = File::options().create(true).append(true).open(path);
-        file.with_context(|| format!("change_log {}: cannot open it", path.display()))
+        ChangeLog::open(path).with_context(|| format!("change_log {}: cannot open it", path.display()))
     });
     let change_log = change_log.transpose()?;
     let device = Device::create(&config.device, config.mtu).with_context(|| {
@@ -50,17 +50,13 @@ pub fn run(config: Config) -> anyhow::Result<()> {
     tracing::info!("{} (id {}) is starting on {}", Plain(&config.name), config.id, config.device);
 
     let inbox = Arc::new(Inbox::default());
-    let keeper = Keeper::new(config.clone(), device.index()?, inbox.clone())?;
+    let keeper = Keeper::new(file, config.clone(), device.index()?, inbox.clone())?;
     let node = Node::new(config, socket, inbox.clone(), keeper.shared.clone(), change_log)?;
+    let daemon = Daemon { inbox: inbox.clone(), kernel: keeper.shared.clone() };
     let plane = node.plane.clone();
     spawn("forward", &inbox, move |_| Worker::new(&plane, &device)?.run())?;
     spawn("kernel", &inbox, move |_| keeper.run())?;
-    if let Some(listener) = listener {
-        spawn("socket", &inbox, move |inbox| {
-            server::serve(&listener, inbox);
-            Ok(())
-        })?;
-    }
+    spawn("socket", &inbox, move |_| Ok(server::serve(listener, metrics, &daemon)?))?;
     node.run()
 }
 
@@ -82,6 +78,18 @@ fn control_socket(config: &Config) -> anyhow::Result<Option<(Claim, UnixListener
         }
         result => result.map(Some),
     }
+}
+
+fn metrics_listener(metrics: Metrics) -> anyhow::Result<Option<TcpListener>> {
+    Ok(match metrics {
+        Metrics::Off => None,
+        Metrics::At(address) => Some(TcpListener::bind(address).with_context(|| {
+            format!("metrics: cannot listen on {address}; choose a free port on one of this host's addresses")
+        })?),
+        Metrics::Default => TcpListener::bind(DEFAULT_METRICS)
+            .inspect_err(|error| tracing::warn!("running without metrics: {DEFAULT_METRICS}: {error}"))
+            .ok(),
+    })
 }
 
 /// Starts a thread whose failure ends the daemon.

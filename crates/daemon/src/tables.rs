@@ -2,10 +2,12 @@
 
 use comfy_table::{CellAlignment, Table, presets};
 use ipnet::IpNet;
-use neap_core::BUCKETS;
+use neap_core::{BUCKETS, Standing};
 
-use crate::control::{NextHop, Peer, PeerState, Route, Status};
-use crate::text::Plain;
+use crate::control::{
+    Alternative, Change, Explanation, Hop, NextHop, Peer, PeerState, Route, Status, TracedPath,
+};
+use crate::text::{self, Plain};
 
 /// A heading that starts with `>` is of a column of numbers, which are aligned to the right.
 fn table<const N: usize>(headings: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
@@ -48,7 +50,11 @@ fn age(seconds: f64) -> String {
 }
 
 pub fn status(status: &Status) -> String {
-    let transit = if status.transit { "yes" } else { "no" };
+    let transit = match (status.transit, status.drained) {
+        (false, false) => "not until a neighbour has sent its table",
+        (_, true) => "only as a last resort: drained",
+        (true, false) => "yes",
+    };
     let facts = [
         ("version", status.version.clone()),
         ("running for", age(status.uptime_s)),
@@ -60,11 +66,11 @@ pub fn status(status: &Status) -> String {
     ];
     let node = format!("{} (id {})", Plain(&status.name), status.id);
     let facts = table(["node", &node], facts.map(|(name, value)| [name.into(), value]));
-    let counters = serde_json::to_value(&status.counters).expect("counters are plain numbers");
-    let counters = counters.as_object().into_iter().flatten().filter(|(_, total)| **total != 0);
-    let counters =
-        table(["COUNTER", ">TOTAL"], counters.map(|(name, total)| [name.clone(), total.to_string()]));
-    format!("{facts}\n\n{counters}")
+    let counters = status.counters.named().into_iter().filter(|&(_, total)| total != 0);
+    let counters = table(["COUNTER", ">TOTAL"], counters.map(|(name, total)| [name, total.to_string()]));
+    let refusal =
+        status.reload_error.as_ref().map(|error| format!("\n\nThe last reload was refused: {error}"));
+    format!("{facts}{}\n\n{counters}", refusal.unwrap_or_default())
 }
 
 pub fn peers(peers: &[Peer]) -> String {
@@ -74,6 +80,7 @@ pub fn peers(peers: &[Peer]) -> String {
             PeerState::Down => "interface down".into(),
             PeerState::NoAddress => "no link-local address".into(),
             PeerState::Searching => "no answer".into(),
+            PeerState::Up if peer.drained => "up, drained".into(),
             PeerState::Up if peer.shunned_for_s > 0.0 => {
                 format!("up, shunned for {}", age(peer.shunned_for_s))
             }
@@ -124,10 +131,97 @@ pub fn routes(routes: &[Route]) -> String {
             if route.next_hops.is_empty() {
                 "unreachable".into()
             } else {
-                joined(route.next_hops.iter().map(hop))
+                joined(
+                    route
+                        .next_hops
+                        .iter()
+                        .map(hop)
+                        .chain(route.last_resort.then(|| "as a last resort".into())),
+                )
             },
             joined(route.prefixes.iter().map(IpNet::to_string).chain(refused)),
         ]
     };
     table(["NODE", ">ID", ">METRIC", "VIA", "PREFIXES"], routes.iter().map(row))
+}
+
+pub fn why(why: &Explanation) -> String {
+    let node = format!("{} (id {})", Plain(&why.name), why.id);
+    let mut opening = match why.metric_ms {
+        _ if why.local => format!("{node} is this node."),
+        None => format!("{node} is unreachable."),
+        metric => format!("{node} is {} away.", millis(metric)),
+    };
+    if let Some(prefix) = why.prefix {
+        opening += &format!(" It announces {prefix}.");
+    }
+    for other in &why.other_announcers {
+        let away = other.metric_ms.map_or("unreachable".into(), |ms| format!("{} away", millis(Some(ms))));
+        opening += &format!("\nSo does {} (id {}), which is {away}.", Plain(&other.name), other.id);
+    }
+    if why.held_for_s > 0.0 {
+        opening +=
+            &format!("\nThe route is on hold: for {} only a failure moves it.", age(why.held_for_s.ceil()));
+    }
+    let mut parts = vec![opening];
+    parts.extend(why.paths.iter().map(|one| path(one, why.id)));
+    if !why.alternatives.is_empty() {
+        let row = |it: &Alternative| {
+            [it.interface.clone(), it.neighbour_name.clone(), millis(it.metric_ms), standing(it, why)]
+        };
+        parts.push(table(["VIA", "NEIGHBOUR", ">METRIC", "STANDING"], why.alternatives.iter().map(row)));
+    }
+    if !why.changes.is_empty() {
+        let row = |it: &Change| {
+            [format!("{} ago", age(it.ago_s)), joined(it.via.iter().cloned()), text::cause(it.cause).into()]
+        };
+        parts.push(table([">CHANGED", "TO", "CAUSE"], why.changes.iter().map(row)));
+    }
+    parts.join("\n\n")
+}
+
+fn path(path: &TracedPath, dest: u16) -> String {
+    let row = |(hop, number): (&Hop, u32)| {
+        let notes = [(hop.overloaded, "overloaded"), (hop.last_resort, "last resort")];
+        let notes: Vec<_> = notes.iter().filter(|note| note.0).map(|note| note.1).collect();
+        [
+            number.to_string(),
+            hop.name.clone(),
+            millis(hop.delay_ms),
+            mbit(Some(hop.load_mbit)),
+            mbit(hop.capacity_mbit),
+            notes.join(", "),
+        ]
+    };
+    let hops = table([">HOP", "TO", ">DELAY", ">LOAD", ">CAPACITY", ""], path.hops.iter().zip(1..).map(row));
+    let rest = match path.hops.last() {
+        None => "The nodes along it did not answer in time.".into(),
+        Some(last) if last.id == dest => hops,
+        Some(last) if last.overloaded => {
+            format!(
+                "{hops}\nNo survey crosses an overloaded tunnel. For the rest, ask on {}.",
+                Plain(&last.name)
+            )
+        }
+        Some(last) => format!("{hops}\n{} knows no way on.", Plain(&last.name)),
+    };
+    let share = match path.buckets.len() {
+        BUCKETS => "All traffic".into(),
+        some => format!("{some} of {BUCKETS} buckets"),
+    };
+    format!("{share}, by {}:\n{rest}", Plain(&path.interface))
+}
+
+fn standing(alternative: &Alternative, why: &Explanation) -> String {
+    let gap = alternative.metric_ms.zip(why.metric_ms).map(|(its, ours)| its - ours);
+    match alternative.standing {
+        Standing::InUse if alternative.last_resort => "in use, as a last resort".into(),
+        Standing::InUse => "in use".into(),
+        Standing::Slower if alternative.last_resort => "a last resort: drained or shunned on the way".into(),
+        Standing::Slower if gap.is_some_and(|gap| gap >= 0.005) => format!("slower by {}", millis(gap)),
+        Standing::Slower => "not faster by enough to move".into(),
+        Standing::Unfeasible => "faster, but unfeasible: not yet known to be free of loops".into(),
+        Standing::OnHold => format!("faster, but on hold for {}", age(why.held_for_s.ceil())),
+        Standing::NoRoom => "faster, but no room has been granted on it".into(),
+    }
 }

@@ -1,6 +1,29 @@
-//! Keeps other people's text from acting on a terminal or forging a line in a log.
+//! Words for people. Other people's text is kept from acting on a terminal or forging a line in a log.
 
 use std::fmt::{self, Write};
+
+use neap_core::{Cause, DownReason};
+
+pub fn cause(cause: Cause) -> &'static str {
+    match cause {
+        Cause::Found => "a route was found",
+        Cause::Lost => "the last route was lost",
+        Cause::Repair => "the next hop was lost",
+        Cause::Settle => "a faster path, just after a change of topology",
+        Cause::Better => "a faster path had room",
+        Cause::Spill => "the path was overloaded",
+    }
+}
+
+pub fn down_reason(reason: DownReason) -> &'static str {
+    match reason {
+        DownReason::Silent => "it went silent",
+        DownReason::Unacknowledged => "it did not acknowledge our announcements",
+        DownReason::Ended => "it stopped, restarted or gave up on us",
+        DownReason::Paused => "this node was paused for too long",
+        DownReason::Closed => "the tunnel was closed at this end",
+    }
+}
 
 /// Shows control and invisible characters as escapes, and everything else as it is.
 pub struct Plain<'a>(pub &'a str);

@@ -92,6 +92,10 @@ impl Mover {
         self.surveyor.expire(now);
     }
 
+    pub fn look(&mut self, node: &mut Node<'_>, dest: NodeId, link: LinkId) -> Option<Vec<Sight>> {
+        self.surveyor.look(node, dest, link)
+    }
+
     pub fn hear_look(&mut self, node: &mut Node<'_>, from: LinkId, dest: NodeId) {
         self.surveyor.hear_look(node, from, dest);
     }

@@ -5,6 +5,7 @@ mod exposed;
 mod inspect;
 mod receive;
 mod timers;
+mod trace;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;

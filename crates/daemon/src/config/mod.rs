@@ -1,12 +1,13 @@
 //! The configuration file: read, and checked so that every error names the place, the field and the remedy.
 
+mod changes;
 mod peer;
 
 use std::collections::BTreeSet;
 use std::fmt::Display;
 use std::fs::File;
 use std::io::Read;
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
 
@@ -22,6 +23,8 @@ use crate::text::Plain;
 
 /// Over a tunnel of 1,420 bytes this leaves room for a trail of 21 nodes. Longer paths fragment.
 pub const DEFAULT_MTU: u16 = 1320;
+pub const DEFAULT_METRICS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 6327);
+pub const MAIN_TABLE: u32 = libc::RT_TABLE_MAIN as u32;
 pub const MAX_PEERS: usize = 4096;
 const MAX_FILE_MIB: u64 = 4;
 /// Bytes per second in one Mbit/s.
@@ -35,13 +38,27 @@ pub struct Config {
     pub addresses: Vec<IpNet>,
     /// Networks behind this node.
     pub announce: Vec<IpNet>,
+    /// A kernel table whose routes are more such networks.
+    pub announce_table: Option<u32>,
     pub filter: Filter,
+    /// The kernel table that takes the routes to other nodes.
+    pub table: u32,
+    pub metrics: Metrics,
     pub device: String,
     pub mtu: u16,
     pub state_dir: Option<PathBuf>,
     pub control_socket: Option<PathBuf>,
     pub change_log: Option<PathBuf>,
     pub peers: Vec<PeerConfig>,
+}
+
+/// Where Prometheus finds the metrics.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Metrics {
+    /// At [`DEFAULT_METRICS`], if that is free.
+    Default,
+    At(SocketAddr),
+    Off,
 }
 
 #[derive(Debug, thiserror::Error)]
@@ -63,6 +80,9 @@ struct RawConfig {
     addresses: Vec<Text>,
     #[serde(default)]
     announce: Vec<Text>,
+    announce_table: Option<Spanned<toml::Value>>,
+    table: Option<Spanned<toml::Value>>,
+    metrics: Option<Text>,
     accept: Option<Vec<Text>>,
     #[serde(default)]
     protect: Vec<Text>,
@@ -77,19 +97,7 @@ struct RawConfig {
 
 impl Config {
     pub fn load(file: &Path) -> Result<Self, Error> {
-        let refuse = |message| Error { file: file.to_owned(), line: None, message };
-        let mut bytes = Vec::new();
-        let size = File::open(file)
-            .and_then(|file| file.take((MAX_FILE_MIB << 20) + 1).read_to_end(&mut bytes))
-            .map_err(|error| {
-                refuse(format!("cannot read it: {error}; name the configuration with --config"))
-            })?;
-        if size as u64 > MAX_FILE_MIB << 20 {
-            return Err(refuse(format!("it is over {MAX_FILE_MIB} MiB; is it the right file?")));
-        }
-        let text =
-            String::from_utf8(bytes).map_err(|_| refuse("it is not UTF-8; save it as UTF-8".into()))?;
-        Self::parse(file, &text)
+        Self::parse(file, &read(file, "name the configuration with --config")?)
     }
 
     /// `file` only names the text in errors.
@@ -104,6 +112,19 @@ impl Config {
         let prefixes: BTreeSet<_> = hosts.chain(self.announce.iter().copied()).collect();
         Record { name: self.name.clone(), prefixes: prefixes.into_iter().collect() }
     }
+}
+
+/// Reads a file that someone wrote. `remedy` is for one that cannot be opened.
+fn read(file: &Path, remedy: &str) -> Result<String, Error> {
+    let refuse = |message| Error { file: file.to_owned(), line: None, message };
+    let mut bytes = Vec::new();
+    let size = File::open(file)
+        .and_then(|file| file.take((MAX_FILE_MIB << 20) + 1).read_to_end(&mut bytes))
+        .map_err(|error| refuse(format!("cannot read it: {error}; {remedy}")))?;
+    if size as u64 > MAX_FILE_MIB << 20 {
+        return Err(refuse(format!("it is over {MAX_FILE_MIB} MiB; is it the right file?")));
+    }
+    String::from_utf8(bytes).map_err(|_| refuse("it is not UTF-8; save it as UTF-8".into()))
 }
 
 struct Source<'a> {
@@ -182,6 +203,14 @@ impl Source<'_> {
                 }
             })?,
             announce: self.list("announce", &raw.announce, |text| routable(network(text)?))?,
+            announce_table: raw
+                .announce_table
+                .map(|it| self.check("announce_table", &it, table))
+                .transpose()?,
+            table: raw.table.map_or(Ok(MAIN_TABLE), |it| self.check("table", &it, table))?,
+            metrics: raw
+                .metrics
+                .map_or(Ok(Metrics::Default), |it| self.check("metrics", &it, |it| metrics(it)))?,
             filter: Filter {
                 accept: raw.accept.map(|accept| self.list("accept", &accept, network)).transpose()?,
                 protect: self.list("protect", &raw.protect, network)?,
@@ -210,6 +239,27 @@ fn within(range: RangeInclusive<u16>) -> impl Fn(&i64) -> Result<u16, String> {
     }
 }
 
+fn table(value: &toml::Value) -> Result<u32, String> {
+    let number = match value {
+        toml::Value::String(name) if name.trim().eq_ignore_ascii_case("main") => Some(MAIN_TABLE),
+        toml::Value::String(number) => number.trim().parse().ok(),
+        other => other.as_integer().and_then(|number| number.try_into().ok()),
+    };
+    let number = number.filter(|&number| number != 0 && number != u32::from(libc::RT_TABLE_LOCAL));
+    number.ok_or_else(|| "is no kernel table; use \"main\", or a table's number other than 0 and 255".into())
+}
+
+fn metrics(text: &str) -> Result<Metrics, String> {
+    match text.trim() {
+        off if off.is_empty() || off.eq_ignore_ascii_case("off") => Ok(Metrics::Off),
+        address => address.parse().map(Metrics::At).map_err(|_| {
+            format!(
+                "is no address and port; write one like \"{DEFAULT_METRICS}\" or \"[::]:6327\", or \"off\""
+            )
+        }),
+    }
+}
+
 fn node_name(name: &str) -> Result<String, String> {
     let name = name.trim();
     if name.is_empty() || name.len() > MAX_NAME || name.contains(char::is_control) {
@@ -228,7 +278,7 @@ fn interface_name(name: &str) -> Result<String, String> {
 }
 
 /// An address with a length, or a host's without one.
-fn prefix(text: &str) -> Result<IpNet, String> {
+pub(crate) fn prefix(text: &str) -> Result<IpNet, String> {
     let (address, length) = text.split_once('/').map_or((text, None), |(a, length)| (a, Some(length)));
     let address: IpAddr = address
         .trim()

@@ -3,8 +3,12 @@
 //! A client connects, writes one [`Request`] as a line of JSON and reads one line of JSON back: the answer, or
 //! `{"error": "..."}`. The answers are what `--json` prints. Later versions add fields and never rename any.
 
+mod explanation;
+pub mod metrics;
 pub(crate) mod server;
+mod supervisor;
 
+use std::collections::BTreeMap;
 use std::io::{self, BufRead, BufReader, Write};
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
@@ -13,6 +17,8 @@ use std::time::Duration;
 use ipnet::IpNet;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
+
+pub use self::explanation::{Alternative, Announcer, Change, Explanation, Hop, Path as TracedPath};
 
 /// Where the socket is unless the configuration says otherwise.
 pub const DEFAULT_SOCKET: &str = "/run/neap/control.sock";
@@ -28,6 +34,26 @@ pub enum Request {
     Peers,
     /// Answered with an array of [`Route`].
     Routes,
+    /// Answered with an [`Explanation`]. The destination is a node's name or id, or an address.
+    Why { destination: String },
+    /// Reads the configuration file again. Answered with a [`Reloaded`], once it is in force.
+    Reload,
+    /// Makes the node, or one peer's tunnel, a last resort. Answered with a [`Drained`].
+    Drain { peer: Option<String> },
+    /// Ends that. Answered with a [`Drained`].
+    Undrain { peer: Option<String> },
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Reloaded {
+    /// What differs from the configuration before, in words.
+    pub changes: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Drained {
+    /// A running count of the packets that the node has relayed, or that the tunnel has carried.
+    pub packets: u64,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -41,6 +67,10 @@ pub struct Status {
     pub prefixes: Vec<IpNet>,
     /// Whether this node relays other nodes' packets.
     pub transit: bool,
+    #[serde(default)]
+    pub drained: bool,
+    /// Why the last reload was refused, if it was.
+    pub reload_error: Option<String>,
     pub peers: usize,
     pub peers_up: usize,
     /// Other nodes that have a route, and whose accepted prefixes are all in the kernel.
@@ -57,6 +87,13 @@ pub struct Counters {
     pub data: DataCounters,
     #[serde(flatten)]
     pub protocol: neap_core::Counters,
+}
+
+impl Counters {
+    /// Every counter, under its name in JSON.
+    pub fn named(&self) -> BTreeMap<String, u64> {
+        serde_json::to_value(self).and_then(serde_json::from_value).expect("counters are plain numbers")
+    }
 }
 
 /// What became of packets in the forwarding plane.
@@ -104,6 +141,9 @@ pub struct Peer {
     pub load_mbit: f64,
     pub capacity_mbit: Option<f64>,
     pub shunned_for_s: f64,
+    /// By either end.
+    #[serde(default)]
+    pub drained: bool,
     pub sent_packets: u64,
     pub sent_bytes: u64,
     pub received_packets: u64,
@@ -135,6 +175,9 @@ pub struct Route {
     /// The node's prefixes that this node refuses.
     pub refused: Vec<IpNet>,
     pub metric_ms: Option<f64>,
+    /// The path crosses something that is drained or shunned.
+    #[serde(default)]
+    pub last_resort: bool,
     /// Empty if the node is unreachable.
     pub next_hops: Vec<NextHop>,
 }
@@ -157,7 +200,7 @@ pub(crate) struct Refusal {
 pub enum Error {
     #[error("cannot reach a daemon at {}: {cause}; {}", socket.display(), remedy(cause))]
     Unreachable { socket: PathBuf, cause: io::Error },
-    #[error("the daemon refused: {0}")]
+    #[error("{0}")]
     Refused(String),
     #[error("cannot read the daemon's answer: {0}")]
     Garbled(serde_json::Error),
@@ -165,7 +208,7 @@ pub enum Error {
 
 fn remedy(cause: &io::Error) -> &'static str {
     match cause.kind() {
-        io::ErrorKind::PermissionDenied => "run this as the user that runs the daemon",
+        io::ErrorKind::PermissionDenied => "run this as root, or as the user that runs the daemon",
         io::ErrorKind::WouldBlock | io::ErrorKind::TimedOut => "it is stopped or starved of CPU",
         _ => "start it, or name its control_socket with --socket",
     }

@@ -1,25 +1,35 @@
-//! The daemon's end of the control socket. Slow clients and JSON cost the control thread nothing.
+//! The daemon's end of the control socket, and the metrics' listener. Slow clients and JSON cost the control thread nothing.
 
+use std::fmt::Display;
 use std::fs::{self, File, TryLockError};
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
+use std::net::{TcpListener, TcpStream};
+use std::os::fd::AsFd;
 use std::os::unix::fs::{FileTypeExt, OpenOptionsExt};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
 use std::thread;
-use std::time::Duration;
+use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
+use nix::errno::Errno;
+use nix::poll::{PollFd, PollFlags, poll};
 use nix::sys::socket::{getsockopt, sockopt};
 use nix::sys::stat::{Mode, umask};
 use nix::unistd::Uid;
 use serde::Serialize;
 
-use super::{DEFAULT_TIMEOUT, Peer, Refusal, Request, Route, Status};
+use super::supervisor::Supervisor;
+use super::{
+    DEFAULT_TIMEOUT, Drained, Explanation, Peer, Refusal, Reloaded, Request, Route, Status, metrics,
+};
 use crate::inbox::{Command, Inbox};
+use crate::kernel::Kernel;
 
 const MAX_CLIENTS: usize = 16;
-const MAX_REQUEST: u64 = 4096;
+const MAX_REQUEST: u64 = 8192;
+const WAIT_FOR_ROOM: Duration = Duration::from_millis(10);
 
 #[derive(Serialize)]
 #[serde(untagged)]
@@ -27,7 +37,16 @@ pub enum Answer {
     Status(Box<Status>),
     Peers(Vec<Peer>),
     Routes(Vec<Route>),
+    Explained(Box<Explanation>),
+    Reloaded(Reloaded),
+    Drained(Drained),
     Refused(Refusal),
+}
+
+impl Answer {
+    pub fn refused(why: impl Display) -> Self {
+        Self::Refused(Refusal { error: why.to_string() })
+    }
 }
 
 /// The sole right to a socket's path. Dropping it removes the socket.
@@ -65,45 +84,131 @@ pub fn bind(path: &Path) -> anyhow::Result<(Claim, UnixListener)> {
     Ok((Claim { path: path.to_owned(), _lock: lock }, listener?))
 }
 
-pub fn serve(listener: &UnixListener, inbox: &Arc<Inbox>) {
-    let clients = Arc::new(());
-    for stream in listener.incoming() {
-        // Accepting fails when file descriptors run out, and would fail again at once.
-        let Ok(stream) = stream else {
-            thread::sleep(Duration::from_millis(100));
-            continue;
-        };
-        while Arc::strong_count(&clients) > MAX_CLIENTS {
-            thread::sleep(Duration::from_millis(1));
+/// What clients' threads need of the daemon.
+#[derive(Clone)]
+pub struct Daemon {
+    pub inbox: Arc<Inbox>,
+    pub kernel: Arc<Kernel>,
+}
+
+impl Daemon {
+    /// Puts a request to the control thread, without waiting for the answer.
+    pub fn post(&self, request: Request) -> mpsc::Receiver<Answer> {
+        let (reply, answer) = mpsc::sync_channel(1);
+        self.inbox.command(Command::Ask(request, reply));
+        answer
+    }
+
+    fn ask(&self, request: Request) -> Answer {
+        self.post(request).recv().unwrap_or_else(|_| Answer::refused("the daemon is exiting"))
+    }
+
+    fn answer(&self, client: Uid, line: &[u8]) -> Answer {
+        if !client.is_root() && client != Uid::effective() {
+            return Answer::refused("only root and the user that runs the daemon may use its socket");
         }
-        let (inbox, client) = (inbox.clone(), clients.clone());
+        match serde_json::from_slice(line) {
+            Err(error) => Answer::refused(format_args!("bad request: {error}")),
+            Ok(Request::Reload) => match self.kernel.reload() {
+                // The control thread takes its mail in order, so once it answers it has the new configuration.
+                Ok(changes) => match self.ask(Request::Status) {
+                    Answer::Status(_) => Answer::Reloaded(Reloaded { changes }),
+                    refusal => refusal,
+                },
+                Err(error) => Answer::refused(format_args!("the running configuration stays: {error}")),
+            },
+            Ok(request) => self.ask(request),
+        }
+    }
+}
+
+/// Each listener has its own limit on clients, so that scrapers cannot shut the operator out.
+#[derive(Default)]
+struct Clients(Arc<()>);
+
+impl Clients {
+    fn has_room(&self) -> bool {
+        Arc::strong_count(&self.0) <= MAX_CLIENTS
+    }
+
+    fn serve<S: Send + 'static, A>(
+        &self,
+        accepted: io::Result<(S, A)>,
+        daemon: &Daemon,
+        talk: fn(&S, &Daemon) -> io::Result<()>,
+    ) {
+        // Accepting fails when file descriptors run out, and would fail again at once.
+        let Ok((stream, _)) = accepted else { return thread::sleep(WAIT_FOR_ROOM) };
+        let (daemon, client) = (daemon.clone(), self.0.clone());
         // A client that goes away, or cannot have a thread, harms only itself.
         let _ = thread::Builder::new().spawn(move || {
-            let _ = converse(&stream, &inbox);
+            let _ = talk(&stream, &daemon);
             drop(client);
         });
     }
 }
 
-fn converse(stream: &UnixStream, inbox: &Inbox) -> io::Result<()> {
+/// Serves the control socket, the metrics and the service manager. Returns only if it cannot wait for them.
+pub fn serve(socket: Option<UnixListener>, metrics: Option<TcpListener>, daemon: &Daemon) -> io::Result<()> {
+    socket.iter().try_for_each(|socket| socket.set_nonblocking(true))?;
+    metrics.iter().try_for_each(|metrics| metrics.set_nonblocking(true))?;
+    let (operators, scrapers) = (Clients::default(), Clients::default());
+    let mut supervisor = Supervisor::greet();
+    loop {
+        let next_report = supervisor.as_mut().map(|supervisor| supervisor.report(daemon));
+        let full = !operators.has_room() || !scrapers.has_room();
+        let sleep = if full { Some(WAIT_FOR_ROOM) } else { next_report };
+        let socket = socket.as_ref().filter(|_| operators.has_room());
+        let metrics = metrics.as_ref().filter(|_| scrapers.has_room());
+        let fds = [socket.map(AsFd::as_fd), metrics.map(AsFd::as_fd)].into_iter().flatten();
+        let mut fds: Vec<_> = fds.map(|fd| PollFd::new(fd, PollFlags::POLLIN)).collect();
+        match poll(&mut fds, sleep.map(|sleep| u16::try_from(sleep.as_millis() + 1).unwrap_or(u16::MAX))) {
+            Err(Errno::EINTR) => continue,
+            result => result?,
+        };
+        let mut ready = fds.iter().map(|fd| fd.any().unwrap_or(true));
+        if let Some(socket) = socket.filter(|_| ready.next() == Some(true)) {
+            operators.serve(socket.accept(), daemon, converse);
+        }
+        if let Some(metrics) = metrics.filter(|_| ready.next() == Some(true)) {
+            scrapers.serve(metrics.accept(), daemon, scrape);
+        }
+    }
+}
+
+fn converse(stream: &UnixStream, daemon: &Daemon) -> io::Result<()> {
     stream.set_read_timeout(Some(DEFAULT_TIMEOUT))?;
     stream.set_write_timeout(Some(DEFAULT_TIMEOUT))?;
     let mut line = Vec::new();
     BufReader::new(stream.take(MAX_REQUEST)).read_until(b'\n', &mut line)?;
     let client = Uid::from_raw(getsockopt(stream, sockopt::PeerCredentials)?.uid());
-    let answer = answer(client, &line, inbox).unwrap_or_else(|error| Answer::Refused(Refusal { error }));
     let mut out = BufWriter::new(stream);
-    serde_json::to_writer(&mut out, &answer)?;
+    serde_json::to_writer(&mut out, &daemon.answer(client, &line))?;
     out.write_all(b"\n")?;
     out.flush()
 }
 
-fn answer(client: Uid, line: &[u8], inbox: &Inbox) -> Result<Answer, String> {
-    if !client.is_root() && client != Uid::effective() {
-        return Err("only the user that runs the daemon may use its socket".into());
+/// Answers one HTTP request.
+fn scrape(mut stream: &TcpStream, daemon: &Daemon) -> io::Result<()> {
+    let (started, mut head) = (Instant::now(), Vec::new());
+    while !head.ends_with(b"\r\n\r\n") && !head.ends_with(b"\n\n") {
+        // A timeout of zero is an error, which ends a client that trickles.
+        stream.set_read_timeout(Some(DEFAULT_TIMEOUT.saturating_sub(started.elapsed())))?;
+        let mut part = [0; 1024];
+        match stream.read(&mut part)? {
+            size if size == 0 || head.len() as u64 > MAX_REQUEST => return Ok(()),
+            size => head.extend_from_slice(&part[..size]),
+        }
     }
-    let request: Request = serde_json::from_slice(line).map_err(|error| format!("bad request: {error}"))?;
-    let (reply, answer) = mpsc::sync_channel(1);
-    inbox.command(Command::Ask(request, reply));
-    answer.recv().map_err(|_| "it is exiting".into())
+    let wanted = head.starts_with(b"GET /metrics ") || head.starts_with(b"GET /metrics?");
+    let (code, body) = match wanted.then(|| (daemon.ask(Request::Status), daemon.ask(Request::Peers))) {
+        Some((Answer::Status(status), Answer::Peers(peers))) => ("200 OK", metrics::render(&status, &peers)),
+        Some(_) => ("503 Service Unavailable", "The daemon is exiting.\n".into()),
+        None => ("404 Not Found", "Try GET /metrics.\n".into()),
+    };
+    let headers = "Content-Type: text/plain; version=0.0.4; charset=utf-8\r\nConnection: close";
+    stream.set_write_timeout(Some(DEFAULT_TIMEOUT))?;
+    stream.write_all(
+        format!("HTTP/1.1 {code}\r\n{headers}\r\nContent-Length: {}\r\n\r\n{body}", body.len()).as_bytes(),
+    )
 }

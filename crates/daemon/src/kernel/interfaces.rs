@@ -119,14 +119,30 @@ pub fn family(prefix: IpNet) -> AddressFamily {
     if prefix.addr().is_ipv4() { AddressFamily::Inet } else { AddressFamily::Inet6 }
 }
 
-fn add_address(netlink: &mut Netlink, index: u32, address: IpNet) -> io::Result<()> {
+fn address_message(index: u32, address: IpNet) -> AddressMessage {
     let mut message = AddressMessage::default();
     message.header.family = family(address);
     message.header.prefix_len = address.prefix_len();
     message.header.index = index;
     message.header.flags = AddressHeaderFlags::NoDad;
     message.attributes.push(AddressAttribute::Local(address.addr()));
-    netlink.change_one(Message::NewAddress(message))
+    message
+}
+
+fn add_address(netlink: &mut Netlink, index: u32, address: IpNet) -> io::Result<()> {
+    netlink.change_one(Message::NewAddress(address_message(index, address)))
+}
+
+/// Takes the TUN device from the addresses of `old` to those of `new`.
+pub fn readdress(netlink: &mut Netlink, index: u32, old: &Config, new: &Config) -> anyhow::Result<()> {
+    // New ones come first, as the device would lose its IPv4 routes with its last IPv4 address.
+    set_up_device(netlink, index, new)?;
+    for &address in old.addresses.iter().filter(|address| !new.addresses.contains(address)) {
+        // One that someone else has removed is as good as gone.
+        let _ = netlink.change_one(Message::DelAddress(address_message(index, address)));
+    }
+    // An address can take others with it: its secondaries, and itself under a new length.
+    set_up_device(netlink, index, new)
 }
 
 /// WireGuard interfaces have no link-local address, and others wait a second or two for theirs.

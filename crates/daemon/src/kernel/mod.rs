@@ -4,14 +4,18 @@
 
 mod interfaces;
 mod netlink;
+mod reload;
 mod routes;
+mod subnets;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::AsFd;
+use std::path::{Path, PathBuf};
 use std::sync::Arc;
+use std::sync::mpsc::SyncSender;
 
 use ipnet::IpNet;
-use neap_core::{Span, Time};
+use neap_core::{Record, Span, Time};
 use neap_packet::{Change, Filter};
 use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
@@ -24,6 +28,7 @@ pub use self::interfaces::Interface;
 use self::interfaces::Interfaces;
 use self::netlink::Netlink;
 use self::routes::Routes;
+use self::subnets::Subnets;
 use crate::config::Config;
 use crate::inbox::{Command, Inbox};
 use crate::state::{self, Capacities};
@@ -31,14 +36,17 @@ use crate::sys;
 
 const SWEEP_EVERY: Span = Span::secs(5);
 const AUDIT_EVERY: Span = Span::secs(60);
-const NOTICES: i32 = libc::RTMGRP_LINK | libc::RTMGRP_IPV4_IFADDR | libc::RTMGRP_IPV6_IFADDR;
 /// This many prefixes waiting to be installed are a backlog, during which the host is looked at this often.
 const BACKLOG: usize = 128;
 const LOOK_EVERY: Span = Span::secs(1);
 
 /// The host as the kernel last described it.
-#[derive(Clone, Default, PartialEq)]
+#[derive(Clone, PartialEq)]
 pub struct Host {
+    /// The configuration in force.
+    pub config: Arc<Config>,
+    /// What to announce: the configured prefixes, and those found in `announce_table`.
+    pub record: Record,
     pub interfaces: BTreeMap<String, Interface>,
     /// The configured filter, with the host's own networks added.
     pub filter: Filter,
@@ -52,6 +60,10 @@ pub struct Kernel {
     host: Mutex<Option<Host>>,
     /// The prefixes that lead into the TUN device.
     pub installed: Mutex<BTreeSet<IpNet>>,
+    /// The clients that wait for a reload.
+    reloads: Mutex<Vec<SyncSender<reload::Outcome>>>,
+    /// Why the last reload was refused, if it was.
+    pub reload_error: Mutex<Option<String>>,
 }
 
 impl Kernel {
@@ -76,8 +88,14 @@ pub fn signals() -> SigSet {
     [Signal::SIGTERM, Signal::SIGINT, Signal::SIGHUP].into_iter().collect()
 }
 
+fn listen(config: &Config) -> std::io::Result<Netlink> {
+    let routes = config.announce_table.map_or(0, |_| libc::RTMGRP_IPV4_ROUTE | libc::RTMGRP_IPV6_ROUTE);
+    Netlink::open(libc::RTMGRP_LINK | libc::RTMGRP_IPV4_IFADDR | libc::RTMGRP_IPV6_IFADDR | routes)
+}
+
 pub struct Keeper {
     pub shared: Arc<Kernel>,
+    file: PathBuf,
     config: Arc<Config>,
     inbox: Arc<Inbox>,
     device: u32,
@@ -89,6 +107,7 @@ pub struct Keeper {
     interfaces: Interfaces,
     host: Host,
     routes: Routes,
+    subnets: Subnets,
     /// Peers' interfaces that refused an address, and have been complained of.
     unaddressable: BTreeSet<u32>,
     next_audit: Time,
@@ -98,12 +117,12 @@ pub struct Keeper {
 
 impl Keeper {
     /// Sets the TUN device up, and takes a first look at the host.
-    pub fn new(config: Arc<Config>, device: u32, inbox: Arc<Inbox>) -> anyhow::Result<Self> {
+    pub fn new(file: &Path, config: Arc<Config>, device: u32, inbox: Arc<Inbox>) -> anyhow::Result<Self> {
         let mut requests = Netlink::open(0)?;
         interfaces::set_up_device(&mut requests, device, &config)?;
-        let notices = Some(Netlink::open(NOTICES)?);
+        let notices = Some(listen(&config)?);
         let now = sys::now();
-        let mut routes = Routes::new(device);
+        let mut routes = Routes::new(device, config.table);
         routes.audit(now, &mut requests, true)?;
         let shared = Kernel {
             wake: EventFd::from_flags(EfdFlags::EFD_NONBLOCK | EfdFlags::EFD_CLOEXEC)?,
@@ -111,12 +130,21 @@ impl Keeper {
             capacities: Mutex::default(),
             host: Mutex::default(),
             installed: Mutex::default(),
+            reloads: Mutex::default(),
+            reload_error: Mutex::default(),
         };
         let mut keeper = Self {
             shared: Arc::new(shared),
             signals: SignalFd::with_flags(&signals(), SfdFlags::SFD_NONBLOCK | SfdFlags::SFD_CLOEXEC)?,
             interfaces: Interfaces::load(&mut requests)?,
-            host: Host::default(),
+            host: Host {
+                config: config.clone(),
+                record: config.record(),
+                interfaces: BTreeMap::new(),
+                filter: Filter::default(),
+            },
+            subnets: Subnets::default(),
+            file: file.to_owned(),
             unaddressable: BTreeSet::new(),
             next_audit: now + AUDIT_EVERY,
             next_look: now,
@@ -129,6 +157,7 @@ impl Keeper {
             notices,
             routes,
         };
+        keeper.subnets.refresh(now, &mut keeper.requests, &keeper.config, device)?;
         keeper.review_host();
         Ok(keeper)
     }
@@ -138,7 +167,7 @@ impl Keeper {
         let mut next_sweep = Time(0);
         loop {
             let busy = self.routes.backlog() > 0 || self.notices.is_none();
-            let sleep = if busy { Span::ZERO } else { next_sweep - sys::now() };
+            let sleep = if busy { Span::ZERO } else { next_sweep.min(self.subnets.due()) - sys::now() };
             let notices = self.notices.as_ref().map_or(self.signals.as_fd(), Netlink::as_fd);
             let mut fds = [self.signals.as_fd(), notices, self.shared.wake.as_fd()]
                 .map(|fd| PollFd::new(fd, PollFlags::POLLIN));
@@ -149,7 +178,7 @@ impl Keeper {
             let [signalled, noticed, woken] = fds.map(|fd| fd.any().unwrap_or(true));
             let now = sys::now();
             if signalled {
-                self.take_signals()?;
+                self.take_signals(now)?;
             }
             self.follow_host(now, noticed)?;
             if woken {
@@ -160,6 +189,15 @@ impl Keeper {
                     self.next_look = now + LOOK_EVERY;
                 }
                 self.save_state();
+                let clients = std::mem::take(&mut *self.shared.reloads.lock());
+                if !clients.is_empty() {
+                    let outcome = self.reload(now)?;
+                    clients.iter().for_each(|client| drop(client.send(outcome.clone())));
+                }
+            }
+            if now >= self.subnets.due() {
+                self.subnets.refresh(now, &mut self.requests, &self.config, self.device)?;
+                self.review_host();
             }
             if now >= next_sweep {
                 next_sweep = now + SWEEP_EVERY;
@@ -189,15 +227,19 @@ impl Keeper {
     /// is most of a route's cost, so a daemon with a backlog stops listening, and looks now and then instead.
     fn follow_host(&mut self, now: Time, noticed: bool) -> std::io::Result<()> {
         let complete = match &mut self.notices {
-            Some(notices) if noticed => notices.notices(|notice| self.interfaces.apply(notice))?,
+            Some(notices) if noticed => notices.notices(|notice| {
+                self.subnets.notice(&notice, &self.config);
+                self.interfaces.apply(notice);
+            })?,
             None if self.routes.backlog() == 0 => {
-                self.notices = Some(Netlink::open(NOTICES)?);
+                self.notices = Some(listen(&self.config)?);
                 false
             }
             None if now >= self.next_look => false,
             _ => return Ok(()),
         };
         if !complete {
+            self.subnets.doubt();
             self.interfaces = Interfaces::load(&mut self.requests)?;
             self.next_look = sys::now() + LOOK_EVERY;
         }
@@ -205,10 +247,11 @@ impl Keeper {
         Ok(())
     }
 
-    fn take_signals(&mut self) -> nix::Result<()> {
+    fn take_signals(&mut self, now: Time) -> std::io::Result<()> {
         while let Some(signal) = self.signals.read_signal()? {
             if signal.ssi_signo == Signal::SIGHUP as u32 {
-                tracing::info!("ignoring SIGHUP: restart the daemon to change its configuration");
+                // A refusal has been logged, and there is nobody else to tell.
+                let _ = self.reload(now)?;
             } else if !std::mem::replace(&mut self.told_to_leave, true) {
                 self.inbox.command(Command::Leave);
             }
@@ -248,7 +291,12 @@ impl Keeper {
         }
 
         let filter = Filter { attached: self.interfaces.networks(self.device), ..self.config.filter.clone() };
-        let host = Host { interfaces, filter };
+        let host = Host {
+            config: self.config.clone(),
+            record: self.subnets.record(&self.config),
+            interfaces,
+            filter,
+        };
         if host != self.host {
             self.host = host.clone();
             let unread = self.shared.host.lock().replace(host);

@@ -16,8 +16,9 @@ use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
 use super::interfaces::family;
 use super::netlink::{MAX_REQUESTS, Netlink};
 
+pub const FAMILIES: [AddressFamily; 2] = [AddressFamily::Inet, AddressFamily::Inet6];
 /// The protocol number on all our routes. It is unassigned, and the letter N.
-const PROTOCOL: u8 = 78;
+pub const PROTOCOL: u8 = 78;
 /// Above what hosts give their own routes, so an equal prefix of theirs wins.
 const DEVICE_METRIC: u32 = 2048;
 const GUARD_METRIC: u32 = 2_000_000_000;
@@ -43,6 +44,7 @@ enum Want {
 
 pub struct Routes {
     device: u32,
+    table: u32,
     wanted: BTreeMap<IpNet, Want>,
     present: BTreeSet<(IpNet, Kind)>,
     /// Where the two may differ.
@@ -51,9 +53,16 @@ pub struct Routes {
 }
 
 impl Routes {
-    pub fn new(device: u32) -> Self {
+    pub fn new(device: u32, table: u32) -> Self {
         let complaints = RateLimit::new(3, Span::secs(60));
-        Self { device, wanted: BTreeMap::new(), present: BTreeSet::new(), dirty: BTreeSet::new(), complaints }
+        Self {
+            device,
+            table,
+            wanted: BTreeMap::new(),
+            present: BTreeSet::new(),
+            dirty: BTreeSet::new(),
+            complaints,
+        }
     }
 
     /// How many prefixes may need a change.
@@ -101,9 +110,16 @@ impl Routes {
     /// With `adopt`, guards from an earlier run are kept until they age.
     pub fn audit(&mut self, now: Time, netlink: &mut Netlink, adopt: bool) -> io::Result<()> {
         self.present.clear();
-        for family in [AddressFamily::Inet, AddressFamily::Inet6] {
-            netlink
-                .dump(Message::GetRoute(ours(family)), |message| self.present.extend(recognise(message)))?;
+        let mut strays = Vec::new();
+        for family in FAMILIES {
+            netlink.dump(Message::GetRoute(ours(family)), |message| match recognise(message) {
+                Some((table, route)) if table == self.table => drop(self.present.insert(route)),
+                other => strays.extend(other),
+            })?;
+        }
+        // Guards in a table that an earlier run used would otherwise refuse their prefixes for ever.
+        for batch in strays.chunks(MAX_REQUESTS).filter(|_| adopt) {
+            netlink.change(batch.iter().map(|&(table, route)| self.request(table, route, false)))?;
         }
         if adopt {
             self.wanted.extend(self.present.iter().map(|&(prefix, _)| (prefix, Want::Guarded(now))));
@@ -124,7 +140,8 @@ impl Routes {
             changes.extend(both.into_iter().filter(|(route, add)| self.present.contains(route) != *add));
             prefixes.push(prefix);
         }
-        let failures = netlink.change(changes.iter().map(|&(route, add)| self.request(route, add)))?;
+        let failures =
+            netlink.change(changes.iter().map(|&(route, add)| self.request(self.table, route, add)))?;
         for &(route, add) in &changes {
             if add {
                 self.present.insert(route)
@@ -145,10 +162,12 @@ impl Routes {
             .collect())
     }
 
-    fn request(&self, (prefix, kind): (IpNet, Kind), add: bool) -> Message {
+    fn request(&self, table: u32, (prefix, kind): (IpNet, Kind), add: bool) -> Message {
         let mut route = ours(family(prefix));
         route.header.destination_prefix_length = prefix.prefix_len();
-        route.attributes.push(RouteAttribute::Destination(prefix.addr().into()));
+        route
+            .attributes
+            .extend([RouteAttribute::Table(table), RouteAttribute::Destination(prefix.addr().into())]);
         if kind == Kind::Guard {
             route.header.kind = RouteType::Unreachable;
             route.attributes.push(RouteAttribute::Priority(GUARD_METRIC));
@@ -166,28 +185,36 @@ impl Routes {
 fn ours(family: AddressFamily) -> RouteMessage {
     let mut route = RouteMessage::default();
     route.header.address_family = family;
-    route.header.table = libc::RT_TABLE_MAIN;
     route.header.protocol = PROTOCOL.into();
     route
 }
 
-fn recognise(message: Message) -> Option<(IpNet, Kind)> {
-    let Message::NewRoute(route) = message else { return None };
+/// The table and the prefix of a route.
+pub fn place(route: &RouteMessage) -> Option<(u32, IpNet)> {
     let mut address: IpAddr = match route.header.address_family {
         AddressFamily::Inet => Ipv4Addr::UNSPECIFIED.into(),
         _ => Ipv6Addr::UNSPECIFIED.into(),
     };
-    let mut kind = None;
-    for attribute in route.attributes {
-        match attribute {
+    let mut table = route.header.table.into();
+    for attribute in &route.attributes {
+        match *attribute {
             RouteAttribute::Destination(RouteAddress::Inet(v4)) => address = v4.into(),
             RouteAttribute::Destination(RouteAddress::Inet6(v6)) => address = v6.into(),
-            RouteAttribute::Priority(GUARD_METRIC) => kind = Some(Kind::Guard),
-            RouteAttribute::Priority(DEVICE_METRIC) => kind = Some(Kind::Device),
+            RouteAttribute::Table(number) => table = number,
             _ => {}
         }
     }
-    Some((IpNet::new(address, route.header.destination_prefix_length).ok()?, kind?))
+    Some((table, IpNet::new(address, route.header.destination_prefix_length).ok()?))
+}
+
+fn recognise(message: Message) -> Option<(u32, (IpNet, Kind))> {
+    let Message::NewRoute(route) = message else { return None };
+    let kind = route.attributes.iter().find_map(|attribute| match attribute {
+        RouteAttribute::Priority(GUARD_METRIC) => Some(Kind::Guard),
+        RouteAttribute::Priority(DEVICE_METRIC) => Some(Kind::Device),
+        _ => None,
+    })?;
+    place(&route).map(|(table, prefix)| (table, (prefix, kind)))
 }
 
 #[cfg(test)]
@@ -205,7 +232,7 @@ mod tests {
 
     #[test]
     fn an_unreachable_prefix_lingers_is_guarded_and_goes_only_if_we_are_connected() {
-        let (mut routes, prefix) = (Routes::new(1), "10.1.0.0/24".parse().unwrap());
+        let (mut routes, prefix) = (Routes::new(1, 254), "10.1.0.0/24".parse().unwrap());
         routes.set(at(0), prefix, Change::Unreachable);
         assert_eq!(after(&mut routes, 9, prefix), Some(Want::Lingering(at(0))));
         assert_eq!(after(&mut routes, 10, prefix), Some(Want::Guarded(at(0))));
@@ -216,7 +243,7 @@ mod tests {
 
     #[test]
     fn a_guard_gives_way_to_a_reachable_shorter_prefix() {
-        let (mut routes, prefix) = (Routes::new(1), "10.1.0.0/24".parse().unwrap());
+        let (mut routes, prefix) = (Routes::new(1, 254), "10.1.0.0/24".parse().unwrap());
         routes.set(at(0), "10.0.0.0/8".parse().unwrap(), Change::Remote);
         routes.set(at(0), prefix, Change::Unreachable);
         after(&mut routes, 10, prefix);

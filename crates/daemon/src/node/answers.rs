@@ -1,21 +1,28 @@
 //! Answers to the control socket's requests. They are only gathered here, and encoded on another thread.
 
 use std::collections::BTreeSet;
+use std::sync::mpsc::SyncSender;
 
 use neap_core::{BUCKETS, LinkId, Metric, NodeId, Time};
 
 use super::Node;
 use crate::config::MBIT;
 use crate::control::server::Answer;
-use crate::control::{Counters, NextHop, Peer, Request, Route, Status};
+use crate::control::{Counters, Drained, NextHop, Peer, Request, Route, Status};
+use crate::text::Plain;
 
-fn millis(metric: Metric) -> Option<f64> {
-    metric.is_finite().then(|| f64::from(metric.0) / 1e3)
+/// A metric as a time, which leaves out the penalty on a last resort.
+pub fn millis(metric: Metric) -> Option<f64> {
+    metric.is_finite().then(|| f64::from(metric.without_last_resorts().0.0) / 1e3)
+}
+
+pub fn bucket_list(mask: u64) -> Vec<u8> {
+    (0..BUCKETS as u8).filter(|bucket| mask >> bucket & 1 == 1).collect()
 }
 
 impl Node {
-    pub(super) fn answer(&self, now: Time, request: &Request) -> Answer {
-        match request {
+    pub(super) fn answer(&mut self, now: Time, request: Request, reply: SyncSender<Answer>) {
+        let answer = match request {
             Request::Status => Answer::Status(Box::new(self.status(now))),
             Request::Peers => {
                 Answer::Peers(self.peers.iter().map(|(link, _)| self.peer(now, link)).collect())
@@ -25,7 +32,46 @@ impl Node {
                 let nodes: BTreeSet<_> = recorded.chain(self.routed.iter().copied()).collect();
                 Answer::Routes(nodes.into_iter().map(|node| self.route(node)).collect())
             }
+            Request::Why { destination } => return self.inquire(now, &destination, reply),
+            Request::Drain { peer } => self.drain(now, peer.as_deref(), true),
+            Request::Undrain { peer } => self.drain(now, peer.as_deref(), false),
+            Request::Reload => unreachable!("reloads go to the kernel thread"),
+        };
+        let _ = reply.send(answer);
+    }
+
+    /// Asking again changes nothing, which lets a client watch the count of packets.
+    fn drain(&mut self, now: Time, peer: Option<&str>, drained: bool) -> Answer {
+        let done = if drained { "drained" } else { "undrained" };
+        let Some(name) = peer else {
+            if std::mem::replace(&mut self.drained, drained) != drained {
+                tracing::info!("this node is {done}, at the operator's request");
+            }
+            self.router.set_drained(now, drained);
+            return Answer::Drained(Drained { packets: self.plane.totals.read().relayed });
+        };
+        let neighbour =
+            |link| self.router.table().port(link).and_then(|port| self.router.record(port.neighbour));
+        let mut links: Vec<_> =
+            self.peers.iter().filter(|(_, peer)| peer.name == name).map(|it| it.0).collect();
+        if links.is_empty() {
+            let all = self.peers.iter().map(|it| it.0);
+            links.extend(all.filter(|&link| neighbour(link).is_some_and(|record| record.name == name)));
         }
+        if links.is_empty() {
+            return Answer::refused(format_args!("there is no peer `{}`; see `neap peers`", Plain(name)));
+        }
+        let mut packets = 0;
+        for link in links {
+            let before = self.router.link_view(now, link).drained;
+            self.router.set_link_drained(now, link, drained);
+            if self.router.link_view(now, link).drained != before {
+                tracing::info!("{}: {done}, at the operator's request", Plain(&self.peers.get(link).name));
+            }
+            let peer = self.peer(now, link);
+            packets += peer.sent_packets + peer.received_packets;
+        }
+        Answer::Drained(Drained { packets })
     }
 
     fn status(&self, now: Time) -> Status {
@@ -47,6 +93,8 @@ impl Node {
             device: self.config.device.clone(),
             prefixes: self.directory.prefixes(table.me()).to_vec(),
             transit: table.transit(),
+            drained: self.drained,
+            reload_error: self.kernel.reload_error.lock().clone(),
             peers: self.peers.iter().len(),
             peers_up: self.peers.iter().filter(|&(link, _)| table.port(link).is_some()).count(),
             reachable,
@@ -72,6 +120,7 @@ impl Node {
             load_mbit: view.load / MBIT,
             capacity_mbit: view.capacity.map(|rate| rate / MBIT),
             shunned_for_s: view.shunned_for.as_secs(),
+            drained: view.drained,
             sent_packets: sent.packets,
             sent_bytes: sent.bytes,
             received_packets: received.packets,
@@ -85,7 +134,7 @@ impl Node {
             Some(NextHop {
                 interface: self.peers.get(link).name.clone(),
                 neighbour_id: table.port(link)?.neighbour.0,
-                buckets: (0..BUCKETS as u8).filter(|bucket| mask >> bucket & 1 == 1).collect(),
+                buckets: bucket_list(mask),
             })
         };
         let accepted = self.directory.prefixes(node);
@@ -96,6 +145,7 @@ impl Node {
             prefixes: accepted.to_vec(),
             refused: announced.filter(|prefix| accepted.binary_search(prefix).is_err()).collect(),
             metric_ms: millis(self.router.metric(node)),
+            last_resort: self.router.metric(node).without_last_resorts().1,
             next_hops: table
                 .next_hops(node)
                 .into_iter()

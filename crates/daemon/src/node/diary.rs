@@ -1,17 +1,15 @@
 //! What the control thread writes down: a log for people, which never floods, and a change log for programs.
 
 use std::collections::BTreeMap;
-use std::fmt::{Arguments, Write as _};
-use std::fs::File;
-use std::io::Write;
+use std::fmt::Arguments;
 
-use neap_core::{Event, NodeId, Router, Span, Time};
+use neap_core::{Cause, Event, NodeId, Router, Span, Time};
 use neap_packet::RateLimit;
 use serde::Serialize;
 
+use super::ChangeLog;
 use super::peers::Peers;
-use crate::sys;
-use crate::text::Plain;
+use crate::text::{self, Plain};
 
 const SUMMARY_EVERY: Span = Span::secs(10);
 
@@ -28,11 +26,11 @@ pub fn node_name(router: &Router, node: NodeId) -> String {
 }
 
 pub struct Diary {
-    change_log: Option<File>,
-    lines: String,
+    change_log: Option<ChangeLog>,
     guard_drops: u64,
-    /// Tunnels and refused prefixes have a limit each, so that neither hides the other.
+    /// Each kind of line has its own limit, so that none hides another.
     link_lines: RateLimit,
+    route_lines: RateLimit,
     refusal_lines: RateLimit,
     left_out: u64,
     /// Route changes since the last summary, by cause.
@@ -41,12 +39,12 @@ pub struct Diary {
 }
 
 impl Diary {
-    pub fn new(change_log: Option<File>) -> Self {
+    pub fn new(change_log: Option<ChangeLog>) -> Self {
         Self {
             change_log,
-            lines: String::new(),
             guard_drops: 0,
             link_lines: RateLimit::new(60, Span::secs(2)),
+            route_lines: RateLimit::new(20, Span::secs(5)),
             refusal_lines: RateLimit::new(10, Span::secs(60)),
             left_out: 0,
             changes: BTreeMap::new(),
@@ -55,8 +53,8 @@ impl Diary {
     }
 
     fn record(&mut self, line: Arguments<'_>) {
-        if self.change_log.is_some() {
-            let _ = writeln!(self.lines, "{} {line}", sys::unix_time().as_micros());
+        if let Some(log) = &mut self.change_log {
+            log.add(line);
         }
     }
 
@@ -69,6 +67,21 @@ impl Diary {
         if self.refusal_lines.allow(now) { tracing::warn!("{line}") } else { self.left_out += 1 }
     }
 
+    fn route(&mut self, now: Time, dest: NodeId, cause: Cause, router: &Router, peers: &Peers) {
+        if !self.route_lines.allow(now) {
+            self.left_out += 1;
+            return;
+        }
+        let (name, why) = (node_name(router, dest), text::cause(cause));
+        let shares = router.table().next_hops(dest).into_iter().flat_map(|hops| hops.shares());
+        let via: Vec<_> = shares.map(|(link, _)| peers.get(link).name.as_str()).collect();
+        if cause == Cause::Lost || via.is_empty() {
+            tracing::info!("{name} is unreachable");
+        } else {
+            tracing::info!("traffic to {name} now goes by {}: {why}", via.join(" and "));
+        }
+    }
+
     pub fn event(&mut self, now: Time, event: Event, router: &Router, peers: &Peers) {
         match event {
             Event::LinkUp { link, neighbour } => {
@@ -79,11 +92,15 @@ impl Diary {
                 );
             }
             Event::LinkDown { link, neighbour, reason } => {
-                let (reason, name) = (word(reason), node_name(router, neighbour));
-                self.record(format_args!("down {neighbour} {reason}"));
-                self.link(now, format_args!("{}: {name} is down: {reason}", peers.get(link).name));
+                self.record(format_args!("down {neighbour} {}", word(reason)));
+                let (name, why) = (node_name(router, neighbour), text::down_reason(reason));
+                self.link(now, format_args!("{}: {name} is down: {why}", peers.get(link).name));
             }
             Event::Route { dest, cause, traffic } => {
+                // Repairs and settling come by the hundred, and follow from a line about a tunnel somewhere.
+                if cause == Cause::Lost || traffic && matches!(cause, Cause::Better | Cause::Spill) {
+                    self.route(now, dest, cause, router, peers);
+                }
                 let cause = word(cause);
                 self.record(format_args!("route {dest} {cause} {}", u8::from(traffic)));
                 *self.changes.entry(cause).or_default() += 1;
@@ -105,11 +122,9 @@ impl Diary {
         if guard_drops > std::mem::replace(&mut self.guard_drops, guard_drops) {
             self.record(format_args!("guard {guard_drops}"));
         }
-        if let Some(Err(error)) = self.change_log.as_mut().map(|file| file.write_all(self.lines.as_bytes())) {
-            tracing::warn!("change_log: no longer written: {error}");
-            self.change_log = None;
+        if let Some(log) = &mut self.change_log {
+            log.flush();
         }
-        self.lines.clear();
         if now < self.next_summary {
             return;
         }
@@ -121,7 +136,7 @@ impl Diary {
             self.changes.clear();
         }
         if self.left_out > 0 {
-            tracing::info!("{} lines were left out; see `neap peers` and `neap routes`", self.left_out);
+            tracing::info!("{} lines were left out; see `neap peers`, `routes` and `why`", self.left_out);
             self.left_out = 0;
         }
     }

@@ -1,11 +1,12 @@
 //! The control thread: the host's side of the contract in [`Router`].
 
 mod answers;
+mod change_log;
 mod diary;
 mod peers;
+mod why;
 
 use std::collections::BTreeSet;
-use std::fs::File;
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
@@ -13,8 +14,10 @@ use std::time::Duration;
 use neap_core::{Event, NodeId, Router, Span, Time};
 use neap_packet::{Directory, Filter};
 
+pub use self::change_log::ChangeLog;
 use self::diary::{Diary, node_name};
 use self::peers::Peers;
+use self::why::{History, Inquiry};
 use crate::config::{Config, MBIT};
 use crate::control::PeerState;
 use crate::forward::{Meters, Plane, Snapshot, bump};
@@ -42,6 +45,10 @@ pub struct Node {
     pub plane: Arc<Plane>,
     kernel: Arc<Kernel>,
     diary: Diary,
+    history: History,
+    /// Each `neap why` that waits for its survey.
+    inquiries: Vec<Inquiry>,
+    drained: bool,
     published_version: u64,
     /// What the state file holds.
     saved: Capacities,
@@ -59,7 +66,7 @@ impl Node {
         socket: Socket,
         inbox: Arc<Inbox>,
         kernel: Arc<Kernel>,
-        change_log: Option<File>,
+        change_log: Option<ChangeLog>,
     ) -> anyhow::Result<Self> {
         let saved = config.state_dir.as_deref().map(state::load).unwrap_or_default();
         let now = sys::now();
@@ -79,6 +86,9 @@ impl Node {
             filter: config.filter.clone(),
             routed: BTreeSet::new(),
             diary: Diary::new(change_log),
+            history: History::default(),
+            inquiries: Vec::new(),
+            drained: false,
             published_version: router.table_version(),
             started: now,
             leaving: false,
@@ -161,11 +171,12 @@ impl Node {
         self.router.advance(now, &Meters { links: &self.peers.meters, buckets: &self.plane.buckets });
         self.take_events(now);
         self.publish(now);
+        self.pursue_inquiries(now);
         self.transmit();
         self.take_events(now);
         self.diary.flush(now, self.plane.totals.guard_drops.load(Relaxed));
         for (request, reply) in questions {
-            let _ = reply.send(self.answer(now, &request));
+            self.answer(now, request, reply);
         }
         if now >= self.next_save {
             self.next_save = now + SAVE_EVERY;
@@ -175,6 +186,13 @@ impl Node {
     }
 
     fn set_host(&mut self, now: Time, host: Host) {
+        if host.config != self.config {
+            self.reconfigure(now, host.config);
+        }
+        if self.router.record(self.config.id) != Some(&host.record) {
+            self.directory.set_prefixes(self.config.id, Some(host.record.prefixes.clone()));
+            self.router.set_record(now, host.record);
+        }
         self.peers.set_interfaces(now, &mut self.router, &host.interfaces);
         if host.filter != self.filter {
             self.filter = host.filter;
@@ -183,12 +201,20 @@ impl Node {
         }
     }
 
+    fn reconfigure(&mut self, _now: Time, config: Arc<Config>) {
+        let addresses = config.addresses.iter().map(|address| address.addr()).collect();
+        let old = self.plane.snapshot.load_full();
+        self.plane.snapshot.store(Arc::new(Snapshot { addresses, ..Snapshot::clone(&old) }));
+        self.config = config;
+    }
+
     fn take_events(&mut self, now: Time) {
         while let Some(event) = self.router.poll_event() {
             self.diary.event(now, event, &self.router, &self.peers);
             match event {
                 Event::Record(node) => self.read_record(now, node),
-                Event::Route { dest, .. } => {
+                Event::Route { dest, cause, traffic } => {
+                    self.history.note(now, dest, cause, traffic, self.router.table());
                     let routed = self.router.table().next_hops(dest).is_some();
                     if if routed { self.routed.insert(dest) } else { self.routed.remove(&dest) } {
                         self.directory.touch(dest);

@@ -1,0 +1,25 @@
+//! Lets an operator look along a route, with the survey that moves of traffic use.
+
+use super::Router;
+use crate::link::LAST_RESORT;
+use crate::moves::Node;
+use crate::wire::Sight;
+use crate::{LinkId, Metric, NodeId, Time};
+
+impl Router {
+    /// The tunnels that each bucket would cross from `link` to `dest`, as far as the first that is overloaded.
+    ///
+    /// Gives nothing while the neighbour is being asked. An answer keeps only briefly, so call this again after
+    /// every `receive`, and before `poll_transmit`.
+    pub fn trace(&mut self, now: Time, dest: NodeId, link: LinkId) -> Option<Vec<Sight>> {
+        self.stir();
+        self.mover.look(&mut Node { now, routes: &mut self.routes, links: &mut self.links }, dest, link)
+    }
+}
+
+impl Metric {
+    /// The metric without its penalties for drained and shunned links, and whether it had any.
+    pub fn without_last_resorts(self) -> (Self, bool) {
+        if self.is_finite() { (Self(self.0 % LAST_RESORT.0), self >= LAST_RESORT) } else { (self, false) }
+    }
+}

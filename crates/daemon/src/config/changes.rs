@@ -1,0 +1,66 @@
+//! What a reload would change, and whether a running daemon can follow it.
+
+use std::collections::BTreeMap;
+
+use super::{Config, PeerConfig};
+use crate::text::Plain;
+
+impl Config {
+    /// The differences from `old` in words, or why they need a restart.
+    pub fn changes_from(&self, old: &Self) -> Result<Vec<String>, String> {
+        // Naming every field makes a new one choose between the two lists.
+        let Self {
+            name,
+            id,
+            addresses,
+            announce,
+            announce_table,
+            filter,
+            table,
+            metrics,
+            device,
+            mtu,
+            state_dir,
+            control_socket,
+            change_log,
+            peers,
+        } = self;
+        let fixed = [
+            ("id", *id != old.id),
+            ("device", *device != old.device),
+            ("peer", *peers != old.peers),
+            ("mtu", *mtu != old.mtu),
+            ("table", *table != old.table),
+            ("metrics", *metrics != old.metrics),
+            ("state_dir", *state_dir != old.state_dir),
+            ("control_socket", *control_socket != old.control_socket),
+            ("change_log", *change_log != old.change_log),
+        ];
+        if let Some((key, _)) = fixed.iter().find(|(_, changed)| *changed) {
+            return Err(format!(
+                "{key} cannot change while the daemon runs; put it back, or restart the daemon"
+            ));
+        }
+        let free = [
+            ("name", *name != old.name),
+            ("addresses", *addresses != old.addresses),
+            ("announce", *announce != old.announce),
+            ("announce_table", *announce_table != old.announce_table),
+            ("accept", filter.accept != old.filter.accept),
+            ("protect", filter.protect != old.filter.protect),
+        ];
+        let mut changes: Vec<_> =
+            free.iter().filter(|it| it.1).map(|(key, _)| format!("changed {key}")).collect();
+        let mut before: BTreeMap<_, &PeerConfig> =
+            old.peers.iter().map(|peer| (&peer.interface, peer)).collect();
+        for peer in peers {
+            match before.remove(&peer.interface) {
+                None => changes.push(format!("added peer {}", Plain(&peer.interface))),
+                Some(old) if old != peer => changes.push(format!("changed peer {}", Plain(&peer.interface))),
+                Some(_) => {}
+            }
+        }
+        changes.extend(before.keys().map(|name| format!("removed peer {}", Plain(name))));
+        Ok(changes)
+    }
+}

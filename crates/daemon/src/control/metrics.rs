@@ -1,0 +1,81 @@
+//! The metrics, in Prometheus's text format. Their number grows with this node's peers, never with the network.
+
+use std::fmt::Write;
+
+use super::{Peer, PeerState, Status};
+use crate::config::MBIT;
+
+type Reading = fn(&Peer) -> Option<f64>;
+
+const PER_PEER: [(&str, &str, Reading); 13] = [
+    ("up", "Whether the neighbour answers.", |peer| Some((peer.state == PeerState::Up).into())),
+    ("drained", "Whether either end has drained the tunnel.", |peer| Some(peer.drained.into())),
+    ("shunned", "Whether the tunnel is a last resort because it kept failing.", |peer| {
+        Some((peer.shunned_for_s > 0.0).into())
+    }),
+    ("distance_seconds", "Half the smallest recent round trip.", |peer| Some(peer.distance_ms? / 1e3)),
+    ("price_seconds", "What congestion and loss add to the cost.", |peer| Some(peer.price_ms? / 1e3)),
+    ("queue_seconds", "The smoothed queueing delay towards the neighbour.", |peer| Some(peer.queue_ms / 1e3)),
+    ("loss_ratio", "The share of our packets that do not arrive.", |peer| Some(peer.loss)),
+    ("load_bytes_per_second", "What this node sends.", |peer| Some(peer.load_mbit * MBIT)),
+    ("capacity_bytes_per_second", "The learned or configured capacity.", |peer| {
+        Some(peer.capacity_mbit? * MBIT)
+    }),
+    ("sent_packets_total", "Data packets sent.", |peer| Some(peer.sent_packets as f64)),
+    ("sent_bytes_total", "Bytes of data sent.", |peer| Some(peer.sent_bytes as f64)),
+    ("received_packets_total", "Data packets received.", |peer| Some(peer.received_packets as f64)),
+    ("received_bytes_total", "Bytes of data received.", |peer| Some(peer.received_bytes as f64)),
+];
+
+fn label(key: &str, value: &str) -> String {
+    format!("{key}=\"{}\"", value.replace('\\', r"\\").replace('"', "\\\"").replace('\n', r"\n"))
+}
+
+#[derive(Default)]
+struct Page(String);
+
+impl Page {
+    /// Writes one metric: a sample for each set of labels.
+    fn family(&mut self, name: &str, help: &str, samples: impl IntoIterator<Item = (String, f64)>) {
+        let kind = if name.ends_with("_total") { "counter" } else { "gauge" };
+        let _ = writeln!(self.0, "# HELP neap_{name} {help}\n# TYPE neap_{name} {kind}");
+        for (labels, value) in samples {
+            let labels = if labels.is_empty() { labels } else { format!("{{{labels}}}") };
+            let _ = writeln!(self.0, "neap_{name}{labels} {value}");
+        }
+    }
+
+    fn single(&mut self, name: &str, help: &str, value: impl Into<f64>) {
+        self.family(name, help, [(String::new(), value.into())]);
+    }
+}
+
+pub fn render(status: &Status, peers: &[Peer]) -> String {
+    let mut page = Page::default();
+    let about = [("name", &status.name), ("id", &status.id.to_string()), ("version", &status.version)];
+    page.family("info", "This node.", [(about.map(|(key, value)| label(key, value)).join(","), 1.0)]);
+    page.single("uptime_seconds", "How long the daemon has run.", status.uptime_s);
+    page.single("transit", "Whether this node relays other nodes' packets.", status.transit);
+    page.single("drained", "Whether this node is drained.", status.drained);
+    page.single("last_reload_successful", "0 if the last reload was refused.", status.reload_error.is_none());
+    page.single("announced_prefixes", "The prefixes that this node announces.", status.prefixes.len() as f64);
+    page.single("known_nodes", "Other nodes that are known, reachable or not.", status.known as f64);
+    page.single("reachable_nodes", "Other nodes that have a route.", status.reachable as f64);
+
+    let mut drops = Vec::new();
+    for (name, total) in status.counters.named() {
+        match name.strip_suffix("_drops") {
+            Some(reason) => drops.push((label("reason", reason), total as f64)),
+            None => {
+                page.single(&format!("{name}_total"), &format!("`{name}` in `neap status`."), total as f64)
+            }
+        }
+    }
+    page.family("dropped_packets_total", "Packets that this node dropped.", drops);
+
+    for (name, help, reading) in PER_PEER {
+        let samples = peers.iter().filter_map(|peer| Some((label("peer", &peer.interface), reading(peer)?)));
+        page.family(&format!("peer_{name}"), help, samples);
+    }
+    page.0
+}

@@ -1,0 +1,60 @@
+//! Reloading the configuration. All that can fail is done here first, so the control thread is handed either a
+//! whole new configuration or nothing.
+
+use std::io;
+use std::sync::{Arc, mpsc};
+
+use anyhow::anyhow;
+use neap_core::Time;
+
+use super::{Keeper, Kernel, interfaces};
+use crate::config::Config;
+
+/// What changed, or why nothing did.
+pub type Outcome = Result<Vec<String>, String>;
+
+impl Kernel {
+    /// Has the kernel thread read the file again, and waits for it.
+    pub fn reload(&self) -> Outcome {
+        let (reply, outcome) = mpsc::sync_channel(1);
+        self.reloads.lock().push(reply);
+        let _ = self.wake.write(1);
+        outcome.recv().unwrap_or_else(|_| Err("the daemon is exiting".into()))
+    }
+}
+
+impl Keeper {
+    /// Fails only if the kernel cannot be reached.
+    pub(super) fn reload(&mut self, now: Time) -> io::Result<Outcome> {
+        let followed = self.config.announce_table;
+        let outcome = self.adopt_file().map_err(|error| format!("{error:#}"));
+        match &outcome {
+            Ok(changes) if changes.is_empty() => tracing::info!("reloaded: nothing changed"),
+            Ok(changes) => tracing::info!("reloaded: {}", changes.join(", ")),
+            Err(error) => tracing::error!("not reloaded, so the running configuration stays: {error}"),
+        }
+        *self.shared.reload_error.lock() = outcome.clone().err();
+        if self.config.announce_table != followed {
+            // What the old socket still holds is lost with it. The loop then opens a new one, and looks afresh.
+            self.notices = None;
+        }
+        self.subnets.refresh(now, &mut self.requests, &self.config, self.device)?;
+        self.review_host();
+        Ok(outcome)
+    }
+
+    fn adopt_file(&mut self) -> anyhow::Result<Vec<String>> {
+        let new = Config::load(&self.file)?;
+        let changes =
+            new.changes_from(&self.config).map_err(|why| anyhow!("{}: {why}", self.file.display()))?;
+        if new.addresses != self.config.addresses {
+            self.next_audit = Time(0);
+            if let Err(error) = interfaces::readdress(&mut self.requests, self.device, &self.config, &new) {
+                let _ = interfaces::readdress(&mut self.requests, self.device, &new, &self.config);
+                return Err(error.context(self.file.display().to_string()));
+            }
+        }
+        self.config = Arc::new(new);
+        Ok(changes)
+    }
+}

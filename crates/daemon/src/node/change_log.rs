@@ -1,0 +1,105 @@
+//! The change log's file. A thread of its own writes it, so that a slow disk never delays a hello.
+
+use std::fmt::{Arguments, Write as _};
+use std::fs::File;
+use std::io::{self, Write};
+use std::path::Path;
+use std::sync::mpsc::{self, SyncSender, TrySendError};
+use std::thread::{self, JoinHandle};
+use std::time::Duration;
+
+use crate::sys;
+
+/// A lone change is written at once. A stream of them wakes the writer no more often than this.
+const REST: Duration = Duration::from_millis(20);
+/// Bounds the memory that waits for a stuck disk: the queue of batches, and the batch being filled.
+const MOST_BATCHES: usize = 8;
+const MOST_BYTES: usize = 1 << 20;
+
+pub struct ChangeLog {
+    lines: String,
+    lost: u64,
+    writer: Option<(SyncSender<String>, JoinHandle<()>)>,
+}
+
+impl ChangeLog {
+    pub fn open(path: &Path) -> io::Result<Self> {
+        Self::to(File::options().create(true).append(true).open(path)?)
+    }
+
+    fn to(mut file: impl Write + Send + 'static) -> io::Result<Self> {
+        let (sender, batches) = mpsc::sync_channel::<String>(MOST_BATCHES);
+        let write = move || {
+            let mut failing = false;
+            while let Ok(mut lines) = batches.recv() {
+                lines.extend(batches.try_iter());
+                let error = file.write_all(lines.as_bytes()).err();
+                if let Some(error) = error.as_ref().filter(|_| !failing) {
+                    tracing::warn!("change_log: lines are being lost: {error}");
+                }
+                failing = error.is_some();
+                thread::sleep(REST);
+            }
+        };
+        let thread = thread::Builder::new().name("changes".into()).spawn(write)?;
+        Ok(Self { lines: String::new(), lost: 0, writer: Some((sender, thread)) })
+    }
+
+    pub fn add(&mut self, line: Arguments<'_>) {
+        if self.lines.len() < MOST_BYTES {
+            let _ = writeln!(self.lines, "{} {line}", sys::unix_time().as_micros());
+        } else {
+            self.lost += 1;
+        }
+    }
+
+    /// Hands over the lines so far, if the writer has room. Otherwise they wait for the next call.
+    pub fn flush(&mut self) {
+        let Some((sender, _)) = self.writer.as_ref().filter(|_| !self.lines.is_empty()) else { return };
+        match sender.try_send(std::mem::take(&mut self.lines)) {
+            Err(TrySendError::Full(lines)) => self.lines = lines,
+            _ if self.lost > 0 => {
+                let lost = std::mem::take(&mut self.lost);
+                self.add(format_args!("lost {lost}"));
+            }
+            _ => {}
+        }
+    }
+}
+
+impl Drop for ChangeLog {
+    fn drop(&mut self) {
+        if let Some((sender, thread)) = self.writer.take() {
+            if self.lost > 0 {
+                let _ = sender.send(std::mem::take(&mut self.lines));
+                let lost = self.lost;
+                self.add(format_args!("lost {lost}"));
+            }
+            let _ = sender.send(std::mem::take(&mut self.lines));
+            drop(sender);
+            let _ = thread.join();
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_stuck_disk_holds_nobody_up_and_every_line_is_written_or_counted() {
+        let (reader, stuck) = io::pipe().unwrap();
+        let mut log = ChangeLog::to(stuck).unwrap();
+        for number in 0..200_000 {
+            log.add(format_args!("up {number}"));
+            log.flush();
+        }
+        let reading = thread::spawn(|| io::read_to_string(reader).unwrap());
+        drop(log);
+        let text = reading.join().unwrap();
+        let lost = text.lines().filter_map(|line| line.split_once(" lost ")?.1.parse::<usize>().ok());
+        let lost: usize = lost.sum();
+        assert!(lost > 0);
+        assert_eq!(text.matches(" up ").count() + lost, 200_000);
+    }
+}

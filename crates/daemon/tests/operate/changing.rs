@@ -1,0 +1,67 @@
+//! Reloading and draining.
+
+use std::fs;
+
+use nix::sys::signal::Signal;
+
+use crate::{Load, SQUARE, World, alone, together};
+
+#[test]
+fn sighup_changes_addresses_and_what_is_accepted() {
+    let _together = together();
+    let world = World::chain(2);
+    let hang_up = |config: String| {
+        fs::write(world.path(1, "toml"), config).unwrap();
+        world.signal(1, Signal::SIGHUP);
+    };
+    let first = world.read(1, "toml");
+    hang_up(first.replace("10.9.0.1", "10.9.0.77").replace("fd00:9::1", "fd00:9::1/64"));
+    world.until("the new address answers", || world.attempt(2, "ping -c1 -W1 10.9.0.77").is_ok());
+    world.until("the old one is withdrawn", || !world.routes_to(2, "10.9.0.1"));
+    let addresses = world.run(1, "ip -brief address show neap0");
+    assert!(addresses.contains("fd00:9::1/64") && !addresses.contains("10.9.0.1/"), "{addresses}");
+    world.ping(1, 2);
+
+    hang_up("name = ".into());
+    world.until("the refusal shows", || world.neap(1, "status").contains("The last reload was refused"));
+    assert!(world.neap(1, "metrics").contains("\nneap_last_reload_successful 0\n"));
+    world.ping(1, 2);
+
+    hang_up(format!("accept = ['fd00::/8']\n{first}"));
+    world.until("the prefix is refused", || !world.routes_to(1, "10.9.0.2"));
+    assert!(world.try_neap(1, "why 10.9.0.2").unwrap_err().contains("outside `accept`"));
+    assert_eq!(world.status(1).unwrap().reload_error, None);
+}
+
+#[test]
+fn a_drain_moves_traffic_and_loses_none() {
+    let _alone = alone();
+    let world = World::running(4, &SQUARE);
+    let load = Load::start(&world, 1, "10.9.0.3");
+    let relayed = |node| world.status(node).unwrap().counters.data.relayed;
+    for (drained, other) in [(2, 4), (4, 2)] {
+        world.neap(drained, "drain");
+        let before = [relayed(drained), relayed(other)];
+        world.until("the other way carries it", || relayed(other) > before[1] + 100);
+        assert_eq!(relayed(drained), before[0]);
+        world.ping(1, drained);
+        world.neap(drained, "undrain");
+    }
+    // By the neighbour's name, and at the far end of the tunnel from the sender.
+    world.neap(2, "drain node1");
+    assert!(world.neap(1, "peers").contains("up, drained"));
+    assert!(world.neap(1, "why node3").contains("a last resort"));
+    let before = relayed(2);
+    load.assert_nothing_lost();
+    assert_eq!(relayed(2), before);
+}
+
+#[test]
+fn a_drain_fails_while_traffic_has_no_other_way() {
+    let _alone = alone();
+    let world = World::chain(3);
+    let load = Load::start(&world, 1, "10.9.0.3");
+    assert!(world.try_neap(2, "drain --wait 1").unwrap_err().contains("still passes"));
+    assert!(world.try_neap(2, "drain to9").unwrap_err().contains("no peer `to9`"));
+    load.assert_nothing_lost();
+}

@@ -1,0 +1,147 @@
+//! Kernel tables, other routing daemons and systemd.
+
+use std::os::unix::net::UnixDatagram;
+use std::time::Duration;
+
+use nix::sys::ptrace;
+use nix::sys::signal::Signal;
+use nix::sys::wait::{WaitPidFlag, waitpid};
+
+use crate::{NEAP, Process, World, together};
+
+const LAN: &str = "ip link add lan type veth peer name far && ip link set lan up && ip link set far up";
+
+fn pair(first: &str, second: &str) -> World {
+    let mut world = World::new(2, &[(1, 2)]);
+    world.configure(1, first);
+    world.configure(2, second);
+    world.plug(1, 2);
+    (1..=2).for_each(|node| world.start(node));
+    world.converge();
+    world
+}
+
+#[test]
+fn subnets_in_a_kernel_table_are_announced_until_they_go() {
+    let _together = together();
+    let world = pair("", "");
+    let announces = |prefixes: &[&str]| {
+        world.until(&format!("node 2 announces {prefixes:?}"), || {
+            let own = world.status(2).unwrap().prefixes;
+            own.iter().map(ToString::to_string).filter(|it| !it.contains("9")).eq(prefixes.iter().copied())
+        });
+    };
+    world.run(2, &format!("{LAN} && ip route add 10.60.0.0/24 dev lan table 1000"));
+    world.reload(2, &format!("announce_table = 1000\n{}", world.read(2, "toml"))).unwrap();
+    announces(&["10.60.0.0/24"]);
+    for route in
+        ["default dev lan", "10.61.0.0/24 dev neap0", "blackhole 10.62.0.0/24", "fd00:60::/64 dev lan"]
+    {
+        world.run(2, &format!("ip route add {route} table 1000"));
+    }
+    world.run(2, "ip route add 10.63.0.0/24 dev lan");
+    announces(&["10.60.0.0/24", "fd00:60::/64"]);
+    world.until("node 1 routes it", || world.routes_to(1, "10.60.0.0/24"));
+
+    world.run(2, "ip link set far down");
+    announces(&[]);
+    world.run(2, "ip link set far up && ip route delete fd00:60::/64 table 1000");
+    announces(&["10.60.0.0/24"]);
+    world.run(2, "ip link delete lan");
+    world.until("node 1 forgets it", || !world.routes_to(1, "10.60.0.0/24"));
+
+    let flood = "seq 2000 | sed 's|.*|route add fd01:&::/32 dev lan table 1000|' | ip -batch -";
+    world.run(2, &format!("{LAN} && {flood}"));
+    world.until("as many as fit are announced", || world.status(2).unwrap().prefixes.len() == 1024);
+    world.until("the rest are complained of", || world.read(2, "log").contains("only the first 1022"));
+}
+
+#[test]
+fn a_prefix_that_two_nodes_announce_passes_to_the_other() {
+    let _together = together();
+    let world = World::chain(3);
+    let plain = [2, 3].map(|node| world.read(node, "toml"));
+    let serve =
+        |node: usize| world.reload(node, &plain[node - 2].replace("['10.", "['10.7.7.7', '10.")).unwrap();
+    let served_by = |node: &str| {
+        world.until(&format!("{node} serves it"), || {
+            world.try_neap(1, "why 10.7.7.7").is_ok_and(|why| why.starts_with(node))
+                && world.attempt(1, "ping -c1 -W1 10.7.7.7").is_ok()
+        });
+    };
+    serve(2);
+    served_by("node2");
+    serve(3);
+    world.until("both are shown", || world.neap(1, "why 10.7.7.7").contains("So does node3"));
+    world.reload(2, &plain[0]).unwrap();
+    served_by("node3");
+}
+
+#[test]
+fn routes_go_to_the_chosen_table_and_leave_the_one_before() {
+    let _together = together();
+    let mut world = pair("", "");
+    world.signal(1, Signal::SIGTERM);
+    world.reap(1);
+    world.configure(1, "table = 1000");
+    world.start(1);
+    world.converge();
+    let routes = world.run(1, "ip route show proto 78 table all");
+    assert_eq!(
+        routes.lines().map(|route| route.contains("table 1000")).collect::<Vec<_>>(),
+        [true; 4],
+        "{routes}"
+    );
+    world.run(1, "ip rule add lookup 1000 && ip -6 rule add lookup 1000");
+    world.ping(1, 2);
+}
+
+#[test]
+#[ignore = "needs BIRD 2"]
+fn bird_learns_routes_as_the_manual_says() {
+    let _together = together();
+    let mut world = pair("table = 78", "announce = ['10.60.0.0/24']");
+    let manual = include_str!("../../../../docs/operating.md");
+    let config = manual.split("```bird").nth(1).and_then(|rest| rest.split("```").next()).unwrap();
+    let [file, socket] = ["bird", "birdc"].map(|kind| world.path(1, kind));
+    std::fs::write(&file, format!("router id 10.9.0.1;\n{config}")).unwrap();
+    let _bird = Process(world.shell(1, &format!("exec bird -f -c {file:?} -s {socket:?}")).spawn().unwrap());
+    let learned = |world: &World| {
+        let routes = world.attempt(1, &format!("birdc -s {socket:?} show route")).unwrap_or_default();
+        ["10.60.0.0/24", "10.9.0.2/32", "fd00:9::2/128"].map(|prefix| routes.contains(prefix))
+    };
+    world.until("BIRD has them all", || learned(&world) == [true; 3]);
+    world.signal(1, Signal::SIGKILL);
+    world.reap(1);
+    world.until("BIRD offers none of them", || learned(&world) == [false; 3]);
+}
+
+#[test]
+fn systemd_hears_of_readiness_and_of_life_only_while_the_control_thread_runs() {
+    let _together = together();
+    let world = World::new(1, &[]);
+    let path = world.path(1, "notify");
+    let systemd = UnixDatagram::bind(&path).unwrap();
+    let hear = |within| {
+        systemd.set_read_timeout(Some(Duration::from_secs(within))).unwrap();
+        let mut message = [0; 256];
+        systemd.recv(&mut message).ok().map(|size| String::from_utf8_lossy(&message[..size]).into_owned())
+    };
+    let config = world.path(1, "toml");
+    let environment = format!("NOTIFY_SOCKET={path:?} WATCHDOG_USEC=400000 WATCHDOG_PID=$$");
+    let daemon =
+        world.shell(1, &format!("{environment} exec {NEAP} run --config {config:?} >/dev/null 2>&1")).spawn();
+    let daemon = Process(daemon.unwrap());
+    assert_eq!(hear(30).unwrap(), "READY=1\n");
+    assert_eq!(hear(30).unwrap(), "WATCHDOG=1\nSTATUS=0 of 0 peers up, 0 nodes reachable\n");
+
+    // The control thread is the process's first.
+    let control = nix::unistd::Pid::from_raw(daemon.0.id() as i32);
+    ptrace::seize(control, ptrace::Options::empty()).unwrap();
+    ptrace::interrupt(control).unwrap();
+    waitpid(control, Some(WaitPidFlag::__WALL)).unwrap();
+    let fell_silent = (0..30).any(|_| hear(1).is_none());
+    ptrace::detach(control, None).unwrap();
+    assert!(fell_silent);
+    assert!(hear(30).unwrap().starts_with("WATCHDOG=1"));
+}

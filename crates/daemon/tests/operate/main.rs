@@ -1,0 +1,80 @@
+//! What an operator does to running daemons: asks, reloads, drains, and fits them in with other programs.
+
+mod changing;
+mod fitting_in;
+mod seeing;
+#[allow(dead_code)]
+#[path = "../network/world.rs"]
+mod world;
+
+use std::collections::BTreeSet;
+use std::fs;
+use std::sync::{RwLock, RwLockReadGuard, RwLockWriteGuard};
+
+use world::{NEAP, Process, World};
+
+const SQUARE: [(usize, usize); 4] = [(1, 2), (2, 3), (3, 4), (4, 1)];
+
+static CORES: RwLock<()> = RwLock::new(());
+
+/// For a test that counts every packet, so that on a small machine no other starves its daemons.
+fn alone() -> RwLockWriteGuard<'static, ()> {
+    CORES.write().unwrap_or_else(|poisoned| poisoned.into_inner())
+}
+
+fn together() -> RwLockReadGuard<'static, ()> {
+    CORES.read().unwrap_or_else(|poisoned| poisoned.into_inner())
+}
+
+impl World {
+    fn try_neap(&self, node: usize, command: &str) -> Result<String, String> {
+        self.attempt(node, &format!("NEAP_SOCKET={:?} {NEAP} {command}", self.path(node, "sock")))
+    }
+
+    fn neap(&self, node: usize, command: &str) -> String {
+        self.try_neap(node, command).unwrap_or_else(|output| panic!("node {node}: neap {command}\n{output}"))
+    }
+
+    fn reload(&self, node: usize, config: &str) -> Result<String, String> {
+        fs::write(self.path(node, "toml"), config).unwrap();
+        self.try_neap(node, "reload")
+    }
+
+    fn routes_to(&self, node: usize, prefix: &str) -> bool {
+        !self.run(node, &format!("ip route show proto 78 type unicast exact {prefix}")).is_empty()
+    }
+}
+
+/// 500 pings a second.
+struct Load<'a> {
+    world: &'a World,
+    from: usize,
+    file: String,
+    _ping: Process,
+}
+
+impl<'a> Load<'a> {
+    fn start(world: &'a World, from: usize, to: &str) -> Self {
+        let file = format!("ping-{to}");
+        let script = format!("exec ping -n -i 0.002 -s 1000 {to} >{:?}", world.path(from, &file));
+        let load = Self { world, from, file, _ping: Process(world.shell(from, &script).spawn().unwrap()) };
+        world.until("pings are answered", || !load.answered().is_empty());
+        load
+    }
+
+    fn answered(&self) -> BTreeSet<u32> {
+        let text = self.world.read(self.from, &self.file);
+        let answers = text.lines().filter(|line| line.contains("time="));
+        answers.filter_map(|line| line.split_once("icmp_seq=")?.1.split(' ').next()?.parse().ok()).collect()
+    }
+
+    #[track_caller]
+    fn assert_nothing_lost(&self) {
+        let latest = || self.answered().last().copied().unwrap();
+        let now = latest();
+        self.world.until("pings are still answered", || latest() > now + 200);
+        let answered = self.answered();
+        let lost: Vec<_> = (1..now + 100).filter(|number| !answered.contains(number)).collect();
+        assert!(lost.is_empty(), "{} lost {lost:?}", self.file);
+    }
+}

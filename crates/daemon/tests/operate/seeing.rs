@@ -1,0 +1,93 @@
+//! `neap why`, the metrics and the log.
+
+use neap::control::Explanation;
+use neap_core::{Cause, Standing};
+
+use crate::{World, together};
+
+fn why(world: &World, node: usize, destination: &str) -> Explanation {
+    serde_json::from_str(&world.neap(node, &format!("why --json {destination}"))).unwrap()
+}
+
+#[test]
+fn why_shows_the_path_the_alternative_and_what_changed() {
+    let _together = together();
+    let world = World::running(5, &[(1, 2), (2, 3), (3, 4), (1, 5), (5, 4)]);
+    let path = |destination| -> Vec<_> {
+        why(&world, 1, destination).paths.iter().flat_map(|path| &path.hops).map(|hop| hop.id).collect()
+    };
+    world.neap(2, "drain --wait 0");
+    world.until("the way is by 5", || path("node4") == [5, 4]);
+    for spelling in ["4", "NODE4", "10.9.0.4", "FD00:9::4/128"] {
+        assert_eq!(why(&world, 1, spelling).name, "node4");
+    }
+    world.until("the drained way shows as the alternative", || {
+        let alternatives = why(&world, 1, "node4").alternatives;
+        let seen = alternatives.iter().map(|it| (it.neighbour_id, it.standing, it.last_resort));
+        seen.eq([(5, Standing::InUse, false), (2, Standing::Slower, true)])
+    });
+
+    world.neap(2, "undrain");
+    world.run(1, "ip link delete to5");
+    world.until("the way is by 2", || path("node4") == [2, 3, 4]);
+    let change = &why(&world, 1, "node4").changes[0];
+    assert!(matches!(change.cause, Cause::Repair | Cause::Found | Cause::Settle), "{change:?}");
+    assert_eq!(change.via, ["node2"]);
+    let text = world.neap(1, "why 10.9.0.4");
+    assert!(
+        ["It announces 10.9.0.4/32", "All traffic, by to2", "3  node4"].iter().all(|it| text.contains(it)),
+        "{text}"
+    );
+    assert!(world.read(1, "log").contains("node5 (id 5) is down: "));
+
+    assert!(world.neap(1, "why node1").contains("is this node"));
+    assert!(world.try_neap(1, "why 8.8.8.8").unwrap_err().contains("no node announces 8.8.8.8"));
+    assert!(world.try_neap(1, "why nowhere").unwrap_err().contains("no known node"));
+    world.run(1, "ip link delete to2");
+    world
+        .until("it is unreachable", || world.neap(1, "why 10.9.0.4").contains("node4 (id 4) is unreachable"));
+}
+
+/// The body of the metrics page of a node whose name needs escaping.
+fn scrape() -> (World, String) {
+    let world = World::chain(2);
+    world.reload(1, &world.read(1, "toml").replace("'node1'", r#"'a"} 1\n'"#)).unwrap();
+    let get = |path: &str| {
+        let request = format!("printf \"GET {path} HTTP/1.1\\r\\nHost: x\\r\\n\\r\\n\" >&3");
+        world.run(1, &format!("bash -c 'exec 3<>/dev/tcp/127.0.0.1/6327; {request}; cat <&3'"))
+    };
+    assert!(get("/").starts_with("HTTP/1.1 404"));
+    let page = get("/metrics");
+    assert!(page.starts_with("HTTP/1.1 200"), "{page}");
+    (world, page.split_once("\r\n\r\n").unwrap().1.into())
+}
+
+#[test]
+fn metrics_are_on_loopback_and_have_all_that_the_alerts_name() {
+    let _together = together();
+    let (world, page) = scrape();
+    assert_eq!(world.run(1, "ss -Hltn").split_whitespace().nth(3), Some("127.0.0.1:6327"));
+    for line in
+        [r#"neap_info{name="a\"} 1\\n",id="1""#, "neap_peer_up{peer=\"to2\"} 1\n", "neap_reachable_nodes 1\n"]
+    {
+        assert!(page.contains(line), "{line} is not in {page}");
+    }
+    let alerts = include_str!("../../../../packaging/alerts.yml");
+    for name in alerts.split(|c: char| c != '_' && !c.is_alphanumeric()).filter(|it| it.starts_with("neap_"))
+    {
+        assert!(page.contains(&format!("# TYPE {name} ")), "{name}");
+    }
+}
+
+#[test]
+#[ignore = "needs promtool"]
+fn promtool_accepts_the_metrics_and_the_alerts() {
+    let _together = together();
+    let (world, page) = scrape();
+    std::fs::write(world.path(1, "metrics"), page).unwrap();
+    world.run(1, &format!("promtool check metrics <{:?}", world.path(1, "metrics")));
+    world.run(
+        1,
+        concat!("promtool check rules '", env!("CARGO_MANIFEST_DIR"), "/../../packaging/alerts.yml'"),
+    );
+}

@@ -1,0 +1,69 @@
+# Example Prometheus alerts for Neap. They assume a scrape job called "neap".
+groups:
+  - name: neap
+    rules:
+      - alert: NeapDown
+        expr: up{job="neap"} == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "Neap on {{ $labels.instance }} does not answer"
+      - alert: NeapIsolated
+        expr: neap_reachable_nodes == 0
+        for: 1m
+        labels: {severity: critical}
+        annotations:
+          summary: "{{ $labels.instance }} reaches no other node"
+      - alert: NeapDuplicateId
+        expr: increase(neap_duplicate_id_alarms_total[5m]) > 0
+        labels: {severity: critical}
+        annotations:
+          summary: "Another node uses the id of {{ $labels.instance }}"
+      - alert: NeapPartitioned
+        expr: neap_reachable_nodes > 0 and neap_reachable_nodes < scalar(max(neap_reachable_nodes))
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} reaches fewer nodes than others do"
+      - alert: NeapPeerDown
+        expr: neap_peer_up == 0 and neap_peer_drained == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.peer }} on {{ $labels.instance }} is down"
+      - alert: NeapPeerFlapping
+        expr: neap_peer_shunned == 1
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.peer }} on {{ $labels.instance }} keeps failing"
+      - alert: NeapTunnelLossy
+        expr: neap_peer_loss_ratio > 0.01
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.peer }} on {{ $labels.instance }} loses {{ $value | humanizePercentage }}"
+      - alert: NeapTunnelFull
+        expr: neap_peer_load_bytes_per_second / neap_peer_capacity_bytes_per_second > 0.95
+        for: 15m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.peer }} on {{ $labels.instance }} is full"
+      - alert: NeapOverloaded
+        expr: rate(neap_dropped_packets_total{reason="overload"}[5m]) > 0
+        for: 10m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} lacks the CPU to forward all that arrives"
+      - alert: NeapReloadRefused
+        expr: neap_last_reload_successful == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refused its configuration file; see neap status"
+      - alert: NeapLeftDrained
+        expr: neap_drained == 1 or neap_peer_drained == 1
+        for: 12h
+        labels: {severity: info}
+        annotations:
+          summary: "Something on {{ $labels.instance }} is still drained"
