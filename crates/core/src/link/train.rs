@@ -106,7 +106,7 @@ impl Trains {
         if size.limit().is_none_or(|limit| rate < CLEAR_GAIN * limit) {
             return false;
         }
-        self.next = now + Span::millis(500);
+        self.next = now + Span::secs(1);
         match earlier {
             None => self.promising = Some(rate),
             Some(earlier) => {
