@@ -13,7 +13,7 @@ const WINDOW: usize = 32;
 const ACK_DELAY: Span = Span::millis(40);
 /// Covers the acknowledgement's delay and the tick for which it may wait at either end.
 const RETRY_SLACK: Span = Span::millis(120);
-/// After a first retry has failed the link is lossy or overloaded, and waiting a round trip each time is too slow.
+/// On a link that is lossy or overloaded, waiting a round trip each time is too slow.
 const REPEAT: Span = Span::millis(100);
 const QUICKEST_REPEAT: Span = Span::millis(10);
 /// A segment that is unacknowledged for this long, beyond two round trips, ends the epoch.
@@ -21,6 +21,27 @@ const GIVE_UP: Span = Span::secs(5);
 /// The byte budget: 1.6 Mbit/s, after a burst of one window.
 const BUDGET_PER_SECOND: u64 = 200_000;
 const BUDGET_BURST: Span = Span::millis(180);
+
+/// Packets cost more processor time than their contents do. After a burst of this many part-filled segments,
+/// messages gather for the span between them.
+const SMALL_BURST: u64 = 6;
+const SMALL_GAP: Span = Span::millis(30);
+
+/// What the link's condition says about timing.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Timing {
+    pub rtt: Span,
+    /// The larger of the two ends' grace. A starved node is sent fewer packets, and given longer to answer.
+    pub grace: Span,
+    /// Packets are known to be getting lost, so silence is not mere lateness.
+    pub lossy: bool,
+}
+
+impl Timing {
+    fn retry_after(self) -> Span {
+        self.rtt + RETRY_SLACK + self.grace / 2
+    }
+}
 
 #[derive(Clone, Debug, Hash)]
 struct Unacked {
@@ -37,6 +58,9 @@ pub(crate) struct Sender {
     unacked: VecDeque<Unacked>,
     /// When everything sent so far will have been paid for.
     paid: Time,
+    /// The same for part-filled segments, and when the next may go.
+    small_paid: Time,
+    small_opens: Time,
 }
 
 impl Sender {
@@ -47,7 +71,7 @@ impl Sender {
 
     /// When a new segment may be sent.
     pub fn opens(&self) -> Time {
-        if self.unacked.len() < WINDOW { self.affordable() } else { Time::NEVER }
+        if self.unacked.len() < WINDOW { self.affordable().max(self.small_opens) } else { Time::NEVER }
     }
 
     fn affordable(&self) -> Time {
@@ -66,24 +90,30 @@ impl Sender {
             .map_or(Time::NEVER, |at| at.max(self.affordable()))
     }
 
-    pub fn send(&mut self, now: Time, rtt: Span, messages: Vec<u8>) -> Segment<'_> {
+    pub fn send(&mut self, now: Time, timing: Timing, messages: Vec<u8>) -> Segment<'_> {
         debug_assert!(!messages.is_empty() && messages.len() <= MAX_SEGMENT);
         self.spend(now, messages.len());
+        if messages.len() < MAX_SEGMENT * 3 / 4 {
+            let gap = SMALL_GAP + timing.grace / 6;
+            self.small_paid = self.small_paid.max(now).min(now + gap * SMALL_BURST) + gap;
+            self.small_opens = Time(self.small_paid.0.saturating_sub((gap * SMALL_BURST).0));
+        }
         self.unacked.push_back(Unacked {
             messages,
             written: now,
-            retry: now + rtt + RETRY_SLACK,
+            retry: now + timing.retry_after(),
             retries: 0,
         });
         self.segment(now, self.unacked.len() - 1)
     }
 
     /// The oldest segment whose acknowledgement is overdue.
-    pub fn retry(&mut self, now: Time, rtt: Span) -> Option<Segment<'_>> {
+    pub fn retry(&mut self, now: Time, timing: Timing) -> Option<Segment<'_>> {
         let index = self.unacked.iter().position(|segment| segment.retry <= now)?;
         let segment = &mut self.unacked[index];
         let quick = (REPEAT / segment.retries.max(1).into()).max(QUICKEST_REPEAT);
-        segment.retry = now + if segment.retries > 0 && index < 4 { quick } else { rtt + RETRY_SLACK };
+        segment.retry =
+            now + if timing.lossy && segment.retries > 0 && index < 4 { quick } else { timing.retry_after() };
         segment.retries = segment.retries.saturating_add(1);
         self.spend(now, self.unacked[index].messages.len());
         Some(self.segment(now, index))
@@ -131,8 +161,8 @@ pub(crate) struct Receiver {
 
 impl Receiver {
     /// False if the segment lies beyond the window.
-    pub fn accept(&mut self, now: Time, written: Time, segment: Segment<'_>) -> bool {
-        self.ack_due.get_or_insert(now + ACK_DELAY);
+    pub fn accept(&mut self, now: Time, grace: Span, written: Time, segment: Segment<'_>) -> bool {
+        self.ack_due.get_or_insert(now + ACK_DELAY + grace / 8);
         let Some(index) = segment.number.checked_sub(self.next) else { return true };
         if index >= WINDOW as u64 {
             return false;

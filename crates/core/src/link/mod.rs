@@ -20,7 +20,7 @@ pub(crate) use grace::Grace;
 pub(crate) use liveness::{HELLO_INTERVAL, MOST_PATIENCE, TICK};
 pub(crate) use market::{AUCTION, HOLD_FOR, TARGET};
 
-use self::channel::Sender;
+use self::channel::{Sender, Timing};
 use self::cost::Shun;
 use self::gauge::Size;
 use crate::wire::{Basis, Echo, Greeting, Hello, Hop, Packet};
@@ -177,19 +177,20 @@ impl Link {
         epoch.control_sent += 1;
         let mut retransmission = false;
         if packet.train.is_none() {
+            let lossy = epoch.cost.is_lossy() || epoch.is_crowded(now, &self.size);
             let liveness = &mut epoch.liveness;
             packet.probe = liveness.probes_owed > 0;
             liveness.probes_owed = liveness.probes_owed.saturating_sub(1);
             liveness.beats_owed = liveness.beats_owed.saturating_sub(1);
             packet.ack = epoch.receiver.take_ack();
-            let rtt = epoch.delay.rtt();
+            let timing = Timing { rtt: epoch.delay.rtt(), grace: grace.max(epoch.liveness.grace), lossy };
             if epoch.sender.retry_due() <= now {
-                packet.segment = epoch.sender.retry(now, rtt);
+                packet.segment = epoch.sender.retry(now, timing);
                 retransmission = true;
             } else if epoch.sender.opens() <= now {
                 packet.segment = Some(mail())
                     .filter(|mail| !mail.is_empty())
-                    .map(|mail| epoch.sender.send(now, rtt, mail));
+                    .map(|mail| epoch.sender.send(now, timing, mail));
             }
         }
         packet.encode(out);

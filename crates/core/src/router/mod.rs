@@ -10,7 +10,7 @@ mod trace;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::link::{Grace, Link, TICK};
+use crate::link::{Epoch, Grace, Link, MOST_PATIENCE, TICK};
 use crate::moves::Mover;
 use crate::routes::Routes;
 use crate::{
@@ -32,6 +32,8 @@ pub struct Router {
     next_hello: Time,
     grace: Grace,
     gate_closed_at: Time,
+    /// When this node last found that it had not been running.
+    stalled_at: Time,
     drained: bool,
     leaving: Option<Leaving>,
     /// The next link to ask for a packet, and the earliest time due among those before it.
@@ -73,6 +75,7 @@ impl Router {
             next_hello: first_hello,
             grace: Grace::new(now),
             gate_closed_at: now,
+            stalled_at: Time(0),
             drained: false,
             leaving: None,
             cursor: (0, Time::NEVER),
@@ -199,7 +202,13 @@ impl Router {
         self.routes.link_down(id, since);
         self.routes.counters.link_downs += 1;
         self.routes.events.push_back(Event::LinkDown { link: id, neighbour: epoch.port.neighbour, reason });
-        if self.links.iter().flatten().all(|link| link.epoch.is_none()) {
+        // After a stall, greetings that waited in the socket may begin an epoch before the old ones are seen to end.
+        let resumed = epoch.began < self.stalled_at && now - self.stalled_at < MOST_PATIENCE;
+        let lasts = |other: &Epoch| !resumed || other.began < self.stalled_at;
+        if !self.links.iter().flatten().any(|link| link.epoch.as_ref().is_some_and(lasts)) {
+            if resumed {
+                self.link_ids().for_each(|other| self.end_epoch(now, other, DownReason::Paused));
+            }
             self.gate_closed_at = now;
             if self.routes.table.transit {
                 self.routes.set_transit(now, false);

@@ -48,7 +48,12 @@ impl Router {
         if let Some(segment) = packet.segment {
             // The way here took no longer than the whole round trip, less the way back at its fastest.
             let travelled = segment.age + (epoch.delay.rtt() - epoch.delay.base() / 2);
-            sane &= epoch.receiver.accept(now, Time(arrival.at.0.saturating_sub(travelled.0)), segment);
+            sane &= epoch.receiver.accept(
+                now,
+                self.grace.at(now),
+                Time(arrival.at.0.saturating_sub(travelled.0)),
+                segment,
+            );
             self.read_stream(now, id);
         }
         self.routes.counters.nonsense += u64::from(!sane);

@@ -57,7 +57,7 @@ impl Router {
         if late <= STALL {
             return;
         }
-        self.next_tick = now;
+        (self.next_tick, self.stalled_at) = (now, now);
         for id in self.link_ids() {
             if paused {
                 // Every neighbour has given up on us by now.
