@@ -55,7 +55,7 @@ impl Cost {
         if correcting {
             self.next_correction = now + ((now - self.began) * 3).min(RAREST_CORRECTION);
         }
-        if change > 150 + self.distance.0 / 32 || (correcting && change > 20 + self.distance.0 / 256) {
+        if change > 150 + self.distance.0 / 32 || (correcting && change > 40 + self.distance.0 / 128) {
             self.distance = distance(rtt);
         }
     }

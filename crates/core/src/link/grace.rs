@@ -9,31 +9,44 @@ use crate::{Span, Time};
 const AT_START: Span = Span::millis(1500);
 /// With this, a dead neighbour is still found in five seconds.
 pub(crate) const MOST_GRACE: Span = Span::secs(3);
-const KEPT_FOR: Span = Span::secs(3);
-const HALF_LIFE: Span = Span::secs(1);
+/// Grace lasts this many half-lives before it begins to fade.
+const KEPT_FOR: u64 = 3;
+const HALF_LIFE_AT_START: Span = Span::secs(1);
+/// Stalls come in spells, and the long ones are rare.
+const HALF_LIFE: Span = Span::secs(4);
 /// Lateness that the ordinary patience absorbs.
 const HARMLESS: Span = Span::millis(20);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Grace {
+    started: Time,
+    stalled: Time,
     level: Span,
-    fades_from: Time,
+}
+
+fn faded(level: Span, age: Span, half_life: Span) -> Span {
+    Span(level.0 >> (age.0 / half_life.0).saturating_sub(KEPT_FOR).min(63))
 }
 
 impl Grace {
     pub fn new(now: Time) -> Self {
-        Self { level: AT_START, fades_from: now + KEPT_FOR }
+        Self { started: now, stalled: now, level: Span::ZERO }
     }
 
     pub fn ran_late(&mut self, now: Time, late: Span) {
         // The next stall may well be longer than this one.
-        let needed = ((late - HARMLESS) * 8).min(MOST_GRACE);
-        if needed > self.at(now) / 2 {
-            *self = Self { level: needed.max(self.at(now)), fades_from: now + KEPT_FOR };
+        let (needed, level) =
+            (((late - HARMLESS) * 8).min(MOST_GRACE), faded(self.level, now - self.stalled, HALF_LIFE));
+        if needed > level / 2 {
+            (self.stalled, self.level) = (now, needed.max(level));
         }
     }
 
     pub fn at(&self, now: Time) -> Span {
-        Span(self.level.0 >> ((now - self.fades_from).0 / HALF_LIFE.0).min(63))
+        faded(AT_START, now - self.started, HALF_LIFE_AT_START).max(faded(
+            self.level,
+            now - self.stalled,
+            HALF_LIFE,
+        ))
     }
 }

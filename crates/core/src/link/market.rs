@@ -22,7 +22,7 @@ pub(crate) const AUCTION: Span = Span::millis(400);
 const MOST_HELD: usize = 4096;
 
 const FIRST_PRICE: Metric = Metric(2_000);
-const RISE_EVERY: Span = Span::millis(600);
+const RISE_EVERY: Span = Span::millis(1000);
 const MOST_PRICE: Metric = Metric(512_000);
 /// Refused spills raise a full link's price, so that room behind it comes into view. Only if they still come
 /// at this price is there no such room, and then the link makes some.

@@ -50,6 +50,8 @@ enum Stage {
 #[derive(Clone)]
 struct Watch {
     stage: Stage,
+    /// The best link, and since when it has been.
+    best: Option<LinkId>,
     since: Time,
     due: Time,
     /// When a round may next start, and the gain at which the last one failed.
@@ -144,6 +146,7 @@ impl Mover {
         let now = node.now;
         let mut watch = self.take_watch(dest).unwrap_or(Watch {
             stage: Stage::Waiting,
+            best: None,
             since: now,
             due: now,
             retry: now,
@@ -171,6 +174,9 @@ impl Mover {
     ) -> Option<Time> {
         let (now, routes) = (node.now, &mut *node.routes);
         let (best, gain) = routes.better(dest)?;
+        if watch.best.replace(best.link) != Some(best.link) {
+            watch.since = now;
+        }
         let held = routes.held_for(now, dest);
         if held > Span::ZERO {
             watch.stage = Stage::Waiting;
@@ -217,8 +223,15 @@ impl Mover {
         }
 
         let pinned = self.pins.get(&dest).copied().filter(|_| !escaping).unwrap_or_default();
-        let ready = pinned.max(if settling { now } else { watch.since + routes.law.dwell });
-        routes.ask_to_use(now, dest, best.link, if escaping { Haste::Repair } else { Haste::Answer });
+        let mut dwell = if settling { Span::ZERO } else { routes.law.dwell };
+        if !best.feasible && !escaping {
+            // The neighbour may route through us, and look better only until it has heard our latest metric.
+            dwell = dwell.max(routes.echo_time(best.link));
+        }
+        let ready = pinned.max(watch.since + dwell);
+        if now >= ready {
+            routes.ask_to_use(now, dest, best.link, if escaping { Haste::Repair } else { Haste::Answer });
+        }
         if now < ready {
             Some(ready)
         } else if routes.switch(now, dest, NextHops::One(best.link), Cause::Better, !idle) {

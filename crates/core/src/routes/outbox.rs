@@ -14,6 +14,9 @@ const MOST_LOOSE: usize = 4096;
 /// The longest encoding of a request, which is longer than that of a wish for a record.
 const REQUEST_LEN: usize = 15;
 
+/// Gathers the changes that one event causes into one packet.
+const NEWS_WAIT: Span = Span::millis(100);
+
 /// How soon something must be sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Haste {
@@ -122,7 +125,7 @@ impl Outbox {
         let wait = match haste {
             Haste::Repair => (self.distance / 8).min(Span::millis(15)) + Span::millis(1),
             Haste::Answer => (self.distance / 8).min(Span::millis(15)) + Span::millis(5),
-            Haste::News => Span::millis(80),
+            Haste::News => NEWS_WAIT,
         };
         self.due = self.due.min(now + wait);
     }
@@ -155,6 +158,11 @@ fn take_fitting(queue: &mut VecDeque<Message>, out: &mut Vec<u8>, limit: usize) 
 }
 
 impl Routes {
+    /// How long news takes to reach the neighbour by way of one other node, and to come back.
+    pub fn echo_time(&self, link: LinkId) -> Span {
+        NEWS_WAIT * 3 + self.peers[link.index()].outbox.distance * 3
+    }
+
     /// When the link's outbox should next be emptied.
     pub fn mail_due(&self, link: LinkId) -> Time {
         self.peers[link.index()].outbox.due

@@ -16,7 +16,7 @@ const ASK_AGAIN: Span = Span::secs(1);
 const PENDING_FOR: Span = Span::secs(3);
 /// A request that has come this far goes on to the origin. When a long path turns round, each node along it
 /// needs a lower rank than the one before, and would otherwise wait for a round trip of its own.
-const MOST_RELAYS: u8 = 3;
+const MOST_RELAYS: u8 = 6;
 
 /// Requests for one destination that cannot be answered yet.
 #[derive(Clone, Debug)]
