@@ -7,7 +7,7 @@ use std::time::{Duration, Instant};
 
 use anyhow::bail;
 use clap::{Args, CommandFactory, Parser};
-use neap::config::Config;
+use neap::config::{Config, fleet};
 use neap::control::{self, Drained, Reloaded, Request, metrics};
 use neap::tables;
 use serde::de::DeserializeOwned;
@@ -49,6 +49,14 @@ enum Command {
     },
     /// Let traffic back onto this node, or onto one tunnel
     Undrain(Target),
+    /// Write every node's configuration from one inventory
+    Fleet {
+        /// The nodes, sites and tunnels; the ids that they get are kept in INVENTORY.ids
+        inventory: PathBuf,
+        /// The directory that gets a NAME.toml for each node
+        #[arg(long, value_name = "DIR")]
+        out: PathBuf,
+    },
     /// Print completions for a shell
     Completions { shell: clap_complete::Shell },
     /// Write the commands' man pages
@@ -162,6 +170,10 @@ fn execute(command: Command) -> anyhow::Result<()> {
         Command::Undrain(Target { peer, socket }) => {
             socket.ask::<Drained>(&Request::Undrain { peer })?;
             print("undrained")
+        }
+        Command::Fleet { inventory, out } => {
+            let fleet::Written { new, changed, unchanged, removed } = fleet::write(&inventory, &out)?;
+            print(&format!("{new} new, {changed} changed, {unchanged} unchanged, {removed} removed"))
         }
         Command::Completions { shell } => {
             let mut script = Vec::new();

@@ -60,6 +60,8 @@ fn errors_name_the_file_the_field_and_the_remedy() {
             format!("{CLEAN}[[peer]]\ninterface = \"wg-lon03\""),
             ["neap.toml:9:", "`wg-lon03`", "already a peer"],
         ),
+        (format!("table = 255\n{CLEAN}"), ["neap.toml:1:", "table: `255`", "\"main\""]),
+        (format!("metrics = \"6327\"\n{CLEAN}"), ["neap.toml:1:", "metrics: `6327`", "127.0.0.1:6327"]),
         (format!("announce = [\"10.1.2.3/16\"]\n{CLEAN}"), ["neap.toml:1:", "announce", "write 10.1.0.0/16"]),
     ];
     for (text, expected) in cases {

@@ -1,6 +1,7 @@
 //! The configuration file: read, and checked so that every error names the place, the field and the remedy.
 
 mod changes;
+pub mod fleet;
 mod peer;
 
 use std::collections::BTreeSet;

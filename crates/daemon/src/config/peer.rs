@@ -47,7 +47,7 @@ impl Source<'_> {
     }
 }
 
-fn bandwidth(value: &toml::Value) -> Result<Rate, String> {
+pub(super) fn bandwidth(value: &toml::Value) -> Result<Rate, String> {
     let parse = |text: &str| {
         let (number, unit) = text.split_at(text.find(char::is_alphabetic)?);
         // "MBps" means bytes to some people and bits to others.

@@ -1,0 +1,64 @@
+//! The ids that a fleet has given out. A node keeps its id wherever it moves in the inventory, and the id of one
+//! that has left goes to no other, since its address may live on in firewalls and in DNS.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU16;
+use std::path::Path;
+
+use serde::{Deserialize, Serialize};
+
+use crate::config::{Error, Source, read};
+
+const FORMAT: u32 = 1;
+
+#[derive(Clone, PartialEq, Serialize, Deserialize)]
+pub struct Ids {
+    format: u32,
+    ids: BTreeMap<String, NonZeroU16>,
+}
+
+impl Default for Ids {
+    fn default() -> Self {
+        Self { format: FORMAT, ids: BTreeMap::new() }
+    }
+}
+
+impl Ids {
+    pub fn load(file: &Path) -> Result<Option<Self>, Error> {
+        if file.try_exists().is_ok_and(|exists| !exists) {
+            return Ok(None);
+        }
+        let source = Source { file, text: &read(file, "it holds the nodes' ids")? };
+        match toml::from_str(source.text).map_err(|error| source.syntax(&error))? {
+            ids @ Self { format: FORMAT, .. } => Ok(Some(ids)),
+            Self { format, .. } => {
+                Err(source.error(None, format!("format {format} needs a later release of neap")))
+            }
+        }
+    }
+
+    pub fn to_text(&self) -> String {
+        let body = toml::to_string(self).expect("names and numbers are valid TOML");
+        format!("# The ids that `neap fleet` has given out. Keep this file with the inventory.\n{body}")
+    }
+
+    /// Gives each node the id that it asks for, or else the one that it had, or else the lowest never used.
+    /// Fails with the node's position and the problem.
+    pub fn assign(&mut self, nodes: &[(&str, Option<u16>)]) -> Result<Vec<u16>, (usize, String)> {
+        let asked = nodes.iter().filter_map(|node| node.1);
+        let used: BTreeSet<_> = self.ids.values().map(|id| id.get()).chain(asked).collect();
+        let mut free = (1..=u16::MAX).filter(|id| !used.contains(id));
+        let mut owners = BTreeMap::new();
+        let mut assign = |&(name, asked): &(&str, Option<u16>)| {
+            let id = asked.or_else(|| Some(self.ids.get(name)?.get())).or_else(|| free.next());
+            let id =
+                id.and_then(NonZeroU16::new).ok_or("gets no id, as all 65535 have been used; give it one")?;
+            if let Some(other) = owners.insert(id, name.to_owned()) {
+                return Err(format!("has the id {id}, and so has {other}; give one of them another"));
+            }
+            self.ids.insert(name.into(), id);
+            Ok(id.get())
+        };
+        nodes.iter().enumerate().map(|(position, node)| assign(node).map_err(|why| (position, why))).collect()
+    }
+}

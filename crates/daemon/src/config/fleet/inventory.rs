@@ -1,0 +1,253 @@
+//! Reads an inventory, and makes the text of each node's configuration.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::fmt::Write;
+use std::net::IpAddr;
+
+use ipnet::{IpAdd, IpNet};
+use serde::Deserialize;
+use toml::{Spanned, Table, Value};
+
+use super::MARK;
+use super::ids::Ids;
+use crate::config::{Config, Error, Source, Text, interface_name, network, node_name, routable, within};
+use crate::text::Plain;
+
+const DEFAULT_INTERFACE: &str = "wg-{name}";
+/// A mesh of this many nodes already has 32,640 tunnels.
+const MAX_MESH: usize = 256;
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields)]
+struct Inventory {
+    #[serde(default)]
+    networks: Vec<Text>,
+    interface: Option<String>,
+    #[serde(default)]
+    config: Table,
+    #[serde(default)]
+    site: Vec<Site>,
+    #[serde(default)]
+    node: Vec<Node>,
+    #[serde(default)]
+    tunnel: Vec<Tunnel>,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a [[site]] table")]
+struct Site {
+    name: Text,
+    #[serde(default)]
+    mesh: bool,
+    #[serde(default)]
+    config: Table,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a [[node]] table")]
+struct Node {
+    name: Text,
+    site: Option<Text>,
+    id: Option<Spanned<i64>>,
+    #[serde(default)]
+    config: Table,
+}
+
+#[derive(Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a [[tunnel]] table")]
+struct Tunnel {
+    a: Text,
+    b: Text,
+    bandwidth: Option<Spanned<Value>>,
+}
+
+/// A node with its name checked, and all that refers to it gathered.
+struct Member<'a> {
+    node: &'a Node,
+    name: &'a str,
+    id: u16,
+    site: Option<usize>,
+    /// The neighbours by position, each with the tunnel's bandwidth.
+    peers: BTreeMap<usize, Option<&'a Value>>,
+}
+
+/// Finds sites or nodes by name.
+struct Index<'a> {
+    kind: &'static str,
+    positions: BTreeMap<&'a str, usize>,
+}
+
+impl Index<'_> {
+    fn find(&self, name: &str) -> Result<usize, String> {
+        let missing = || format!("is no {0}; check its spelling, or add a [[{0}]]", self.kind);
+        self.positions.get(name.trim()).copied().ok_or_else(missing)
+    }
+}
+
+impl Source<'_> {
+    /// Each node's name and configuration.
+    pub(super) fn fleet(&self, ids: &mut Ids) -> Result<Vec<(String, String)>, Error> {
+        let inventory: Inventory = toml::from_str(self.text).map_err(|error| self.syntax(&error))?;
+        if inventory.node.is_empty() {
+            return Err(self.error(None, "there are no nodes; add a [[node]] with a name".into()));
+        }
+        let networks = self.list("networks", &inventory.networks, |text| routable(network(text)?))?;
+        let mut members = self.members(&inventory, ids)?;
+        self.connect(&inventory, &mut members)?;
+        let configure = |member: &Member<'_>| {
+            let text = self.check("node", &member.node.name, |_| {
+                let text = inventory.configuration(member, &members, &networks)?;
+                let checked = Config::parse(self.file, &text);
+                checked
+                    .map(|_| text)
+                    .map_err(|error| format!("would get a bad configuration: {}", error.message))
+            })?;
+            Ok((member.name.to_owned(), text))
+        };
+        members.iter().map(configure).collect()
+    }
+
+    fn index<'a>(
+        &self,
+        kind: &'static str,
+        names: impl Iterator<Item = &'a Text>,
+    ) -> Result<Index<'a>, Error> {
+        let mut positions = BTreeMap::new();
+        // Some file systems would give two names that differ only in case one file.
+        let mut seen = BTreeSet::new();
+        for (position, name) in names.enumerate() {
+            self.check(&format!("{kind}.name"), name, |name| match node_name(name)? {
+                name if name.starts_with('.') || name.contains('/') => {
+                    Err("cannot name a file; use no `/`, and no `.` at the start".into())
+                }
+                name if !seen.insert(name.to_lowercase()) => {
+                    Err("is there twice; rename or remove one".into())
+                }
+                _ => Ok(()),
+            })?;
+            positions.insert(name.get_ref().trim(), position);
+        }
+        Ok(Index { kind, positions })
+    }
+
+    fn members<'a>(&self, inventory: &'a Inventory, ids: &mut Ids) -> Result<Vec<Member<'a>>, Error> {
+        let sites = self.index("site", inventory.site.iter().map(|site| &site.name))?;
+        let nodes = self.index("node", inventory.node.iter().map(|node| &node.name))?;
+        let wish = |node: &'a Node| {
+            let id = node.id.as_ref().map(|id| self.check("node.id", id, within(1..=u16::MAX)));
+            Ok((node.name.get_ref().trim(), id.transpose()?))
+        };
+        let wishes = inventory.node.iter().map(wish).collect::<Result<Vec<_>, _>>()?;
+        let ids = ids
+            .assign(&wishes)
+            .or_else(|(at, why)| self.check("node", &inventory.node[at].name, |_| Err(why)))?;
+        let member = |((node, (name, _)), id): ((&'a Node, _), _)| {
+            let site = node.site.as_ref().map(|site| self.check("node.site", site, |site| sites.find(site)));
+            Ok(Member { node, name, id, site: site.transpose()?, peers: BTreeMap::new() })
+        };
+        let mut members =
+            inventory.node.iter().zip(wishes).zip(ids).map(member).collect::<Result<Vec<_>, _>>()?;
+
+        for tunnel in &inventory.tunnel {
+            let a = self.check("tunnel.a", &tunnel.a, |name| nodes.find(name))?;
+            let b = self.check("tunnel.b", &tunnel.b, |name| match nodes.find(name)? {
+                b if b == a => Err("is at both ends; name another node".into()),
+                b if members[a].peers.contains_key(&b) => {
+                    Err(format!("already has a tunnel to {}; remove one of the two", Plain(members[a].name)))
+                }
+                b => Ok(b),
+            })?;
+            if let Some(bandwidth) = &tunnel.bandwidth {
+                self.check("tunnel.bandwidth", bandwidth, crate::config::peer::bandwidth)?;
+            }
+            for (near, far) in [(a, b), (b, a)] {
+                members[near].peers.insert(far, tunnel.bandwidth.as_ref().map(Spanned::get_ref));
+            }
+        }
+        Ok(members)
+    }
+
+    /// Adds the tunnels inside each site that is a mesh.
+    fn connect(&self, inventory: &Inventory, members: &mut [Member<'_>]) -> Result<(), Error> {
+        let mut by_site = vec![Vec::new(); inventory.site.len()];
+        for (position, member) in members.iter().enumerate() {
+            member.site.into_iter().for_each(|site| by_site[site].push(position));
+        }
+        for (site, mesh) in inventory.site.iter().zip(by_site).filter(|(site, _)| site.mesh) {
+            self.check("site", &site.name, |_| match mesh.len() {
+                ..=MAX_MESH => Ok(()),
+                _ => Err(format!("has over {MAX_MESH} nodes, too many for a mesh; list its tunnels")),
+            })?;
+            for &near in &mesh {
+                for &far in mesh.iter().filter(|&&far| far != near) {
+                    members[near].peers.entry(far).or_default();
+                }
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Inventory {
+    fn configuration(
+        &self,
+        member: &Member<'_>,
+        all: &[Member<'_>],
+        networks: &[IpNet],
+    ) -> Result<String, String> {
+        let mut settings = self.config.clone();
+        settings.extend(member.site.into_iter().flat_map(|site| self.site[site].config.clone()));
+        settings.extend(member.node.config.clone());
+        if let Some(key) = ["name", "id", "peer"].iter().find(|key| settings.contains_key(**key)) {
+            return Err(format!(
+                "has `{key}` in a config table, and the inventory itself sets that; remove it"
+            ));
+        }
+        let mut addresses = Vec::new();
+        for &network in networks {
+            addresses.push(Value::from(nth_host(network, member.id)?.to_string()));
+        }
+        match settings.remove("addresses") {
+            Some(Value::Array(more)) => addresses.extend(more),
+            other => addresses.extend(other),
+        }
+        let (name, addresses) = (Value::from(member.name), Value::from(addresses));
+        let mut text =
+            format!("{MARK}name = {name}\nid = {}\naddresses = {addresses}\n{settings}", member.id);
+
+        // In the order of ids, so that shuffling the inventory changes no file.
+        let mut peers: Vec<_> =
+            member.peers.iter().map(|(&far, &bandwidth)| (&all[far], bandwidth)).collect();
+        peers.sort_unstable_by_key(|(far, _)| far.id);
+        for (far, bandwidth) in peers {
+            let mut peer = self.peer(far)?;
+            peer.extend(bandwidth.map(|bandwidth| ("bandwidth".to_owned(), bandwidth.clone())));
+            let _ = write!(text, "\n[[peer]]\n{peer}");
+        }
+        Ok(text)
+    }
+
+    fn peer(&self, far: &Member<'_>) -> Result<Table, String> {
+        let pattern = self.interface.as_deref().unwrap_or(DEFAULT_INTERFACE);
+        let interface = pattern.replace("{id}", &far.id.to_string()).replace("{name}", far.name);
+        let checked = interface_name(&interface).ok().filter(|name| !name.contains(['{', '}']));
+        let interface = checked.ok_or_else(|| {
+            let remedy = "set interface = \"wg{id}\" at the top of the inventory";
+            format!(
+                "needs a tunnel `{}`, which is too long or no interface name; {remedy}",
+                Plain(&interface)
+            )
+        })?;
+        Ok(Table::from_iter([("interface".into(), interface.into())]))
+    }
+}
+
+fn nth_host(network: IpNet, id: u16) -> Result<IpNet, String> {
+    let address: IpAddr = match network.addr() {
+        IpAddr::V4(first) => first.saturating_add(u32::from(id)).into(),
+        IpAddr::V6(first) => first.saturating_add(u128::from(id)).into(),
+    };
+    let fits = network.contains(&address);
+    fits.then(|| address.into())
+        .ok_or_else(|| format!("has the id {id}, which is past the end of {network}; widen it"))
+}

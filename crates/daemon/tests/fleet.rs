@@ -1,0 +1,119 @@
+//! Inventories, and the configurations that come of them.
+
+use std::fs;
+use std::path::PathBuf;
+
+use neap::config::Config;
+use neap::config::fleet::{self, Written};
+
+fn example() -> &'static str {
+    let manual = include_str!("../../../docs/fleet.md");
+    manual.split("```toml\n").nth(1).and_then(|rest| rest.split("```").next()).unwrap()
+}
+
+struct Desk(tempfile::TempDir);
+
+impl Desk {
+    fn new() -> Self {
+        Self(tempfile::tempdir().unwrap())
+    }
+
+    fn path(&self, name: &str) -> PathBuf {
+        self.0.path().join(name)
+    }
+
+    fn write(&self, inventory: &str) -> Result<Written, String> {
+        fs::write(self.path("fleet.toml"), inventory).unwrap();
+        fleet::write(&self.path("fleet.toml"), &self.path("out")).map_err(|error| format!("{error:#}"))
+    }
+
+    fn config(&self, node: &str) -> Config {
+        let file = self.path(&format!("out/{node}.toml"));
+        Config::parse(&file, &fs::read_to_string(&file).unwrap()).unwrap()
+    }
+}
+
+#[test]
+fn the_manuals_inventory_gives_each_node_its_addresses_settings_and_peers() {
+    let desk = Desk::new();
+    assert_eq!(desk.write(example()), Ok(Written { new: 3, ..Written::default() }));
+    let expected = r#"# Written by `neap fleet`. Edit the inventory, not this file.
+name = "fra-01"
+id = 1
+addresses = ["fd00:7e::1/128", "10.126.0.1/32"]
+announce = ["192.168.7.0/24"]
+state_dir = "/var/lib/neap"
+
+[[peer]]
+interface = "wg-fra-02"
+
+[[peer]]
+bandwidth = "1 Gbit/s"
+interface = "wg-lon-01"
+"#;
+    assert_eq!(fs::read_to_string(desk.path("out/fra-01.toml")).unwrap(), expected);
+    assert_eq!(desk.config("lon-01").filter.protect.len(), 1);
+    assert_eq!(desk.config("fra-02").peers.len(), 1);
+
+    let windows = format!("\u{feff}{}", example().replace("fd00:7e", "FD00:7E").replace('\n', "\r\n"));
+    assert_eq!(desk.write(&windows), Ok(Written { unchanged: 3, ..Written::default() }));
+}
+
+#[test]
+fn ids_outlast_growth_shuffling_and_removal() {
+    let desk = Desk::new();
+    let nodes =
+        |names: &str| names.chars().map(|name| format!("[[node]]\nname = '{name}'\n")).collect::<String>();
+    let ids = |names: &str| names.chars().map(|name| desk.config(&name.to_string()).id.0).collect::<Vec<_>>();
+    desk.write(&nodes("abc")).unwrap();
+    assert_eq!(desk.write(&nodes("dba")), Ok(Written { new: 1, changed: 0, unchanged: 2, removed: 1 }));
+    assert_eq!(ids("abd"), [1, 2, 4]);
+    desk.write(&(nodes("ecdbz") + "id = 1")).unwrap();
+    assert_eq!(ids("bcdez"), [2, 3, 4, 5, 1]);
+    assert!(desk.write(&nodes("za")).unwrap_err().contains("`a` has the id 1, and so has z"));
+
+    fs::remove_file(desk.path("fleet.toml.ids")).unwrap();
+    assert!(desk.write(&nodes("ecdbz")).unwrap_err().contains("fleet.toml.ids is missing"));
+    fs::write(desk.path("fleet.toml.ids"), "format = 1\n\n[ids]\nb = 700\n").unwrap();
+    desk.write(&nodes("b")).unwrap();
+    assert_eq!(ids("b"), [700]);
+}
+
+#[test]
+fn a_file_that_someone_else_wrote_is_left_alone() {
+    let desk = Desk::new();
+    fs::create_dir(desk.path("out")).unwrap();
+    fs::write(desk.path("out/notes.toml"), "mine").unwrap();
+    desk.write(example()).unwrap();
+    assert!(desk.write(&example().replace("fra-02", "notes")).unwrap_err().contains("not written by"));
+    assert_eq!(fs::read_to_string(desk.path("out/notes.toml")).unwrap(), "mine");
+    assert_eq!(desk.config("fra-02").id.0, 2);
+}
+
+#[test]
+fn a_bad_inventory_is_refused_by_name_and_writes_nothing() {
+    let cases = [
+        ("mesh =", "meshed =", "fleet.toml:8: `meshed = true`: unknown field"),
+        ("\"fra-02\"", "\"FRA-01\"", "node.name: `FRA-01` is there twice"),
+        ("\"fra-02\"", "\"../x\"", "`../x` cannot name a file"),
+        ("\"fra-02\"", "\"frankfurt-am-main\"", "set interface = \"wg{id}\""),
+        ("site = \"lon\"", "site = \"ams\"", "node.site: `ams` is no site"),
+        ("b = \"lon-01\"", "b = \"lon-1\"", "fleet.toml:29: tunnel.b: `lon-1` is no node"),
+        ("b = \"lon-01\"", "b = \"fra-01\"", "is at both ends"),
+        (
+            "[[tunnel]]",
+            "[[tunnel]]\nb = 'fra-01'\na = 'lon-01'\n[[tunnel]]",
+            "already has a tunnel to fra-01",
+        ),
+        ("1 Gbit/s", "fast", "tunnel.bandwidth: `\"fast\"` is no bit rate"),
+        ("0.0/16", "0.0/31", "`fra-02` has the id 2, which is past the end of 10.126.0.0/31"),
+        ("7.0/24", "7.1/24", "`fra-01` would get a bad configuration: announce: `192.168.7.1/24`"),
+        ("state_dir", "id", "has `id` in a config table"),
+    ];
+    for (good, bad, expected) in cases {
+        let desk = Desk::new();
+        let error = desk.write(&example().replace(good, bad)).unwrap_err();
+        assert!(error.contains(expected), "{error}");
+        assert_eq!(fs::read_dir(desk.path("")).unwrap().count(), 1);
+    }
+}
