@@ -187,13 +187,17 @@ fn path(path: &TracedPath, dest: u16) -> String {
         [
             number.to_string(),
             hop.name.clone(),
-            millis(hop.delay_ms),
+            millis(hop.distance_ms),
+            millis(hop.queue_ms),
             mbit(Some(hop.load_mbit)),
             mbit(hop.capacity_mbit),
             notes.join(", "),
         ]
     };
-    let hops = table([">HOP", "TO", ">DELAY", ">LOAD", ">CAPACITY", ""], path.hops.iter().zip(1..).map(row));
+    let hops = table(
+        [">HOP", "TO", ">DISTANCE", ">QUEUE", ">LOAD", ">CAPACITY", ""],
+        path.hops.iter().zip(1..).map(row),
+    );
     let rest = match path.hops.last() {
         None => "The nodes along it did not answer in time.".into(),
         Some(last) if last.id == dest => hops,

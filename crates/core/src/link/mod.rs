@@ -23,7 +23,7 @@ pub(crate) use market::{AUCTION, HOLD_FOR, TARGET};
 use self::channel::{Sender, Timing};
 use self::cost::Shun;
 use self::gauge::Size;
-use crate::wire::{Basis, Echo, Greeting, Hello, Hop, Packet};
+use crate::wire::{Basis, Detail, Echo, Greeting, Hello, Hop, Packet};
 use crate::{
     Arrival, CostRule, Count, DownReason, EpochTag, LinkId, LinkView, Metric, NodeId, Port, Rate, Reading,
     Span, Time,
@@ -232,6 +232,7 @@ impl Link {
             size: self.size.limit().unwrap_or(self.size.proven.max(epoch.market.load)),
             load: epoch.market.promised(),
             excess: epoch.market.excess(now, &self.size),
+            detail: Some(Detail { distance: epoch.cost.distance(), queue: epoch.delay.queue() }),
         })
     }
 

@@ -1,10 +1,13 @@
 //! The messages with which a node looks along a path and reserves room on it.
 
 use super::codec::{Decoded, Malformed, Reader, Writer};
-use crate::{LinkId, Metric, NodeId, Rate};
+use crate::{LinkId, Metric, NodeId, Rate, Span};
 
 /// The longest path that can be surveyed or claimed, which is the longest that a TTL of 64 allows.
 pub const MAX_HOPS: usize = 64;
+/// A longer sight goes without details, so that it fits a segment.
+const MAX_DETAILED: usize = 32;
+const QUEUE_STEP: Span = Span(10);
 
 /// The tunnels that some buckets would cross from the sender on, as far as the first that is overloaded.
 #[derive(Clone, Debug, PartialEq)]
@@ -29,6 +32,14 @@ pub struct Hop {
     pub load: Rate,
     /// What the tunnel wants to be rid of.
     pub excess: Rate,
+    pub detail: Option<Detail>,
+}
+
+/// What only an operator wants to know of a hop.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Detail {
+    pub distance: Metric,
+    pub queue: Span,
 }
 
 /// What a hop's size is.
@@ -153,6 +164,7 @@ impl Hop {
             size: rate(body)?,
             load: rate(body)?,
             excess: if word & 4 != 0 { rate(body)? } else { 0.0 },
+            detail: None,
         })
     }
 }
@@ -163,10 +175,22 @@ impl Sight {
         put_buckets(out, self.buckets);
         out.push(self.hops.len() as u8);
         self.hops.iter().for_each(|hop| hop.encode(out));
+        let detailed = self.hops.iter().filter(|_| self.hops.len() <= MAX_DETAILED);
+        let details = detailed.map_while(|hop| Some((hop.delay, hop.detail?)));
+        out.push(details.clone().count() as u8);
+        for (delay, Detail { distance, queue }) in details {
+            out.varint((delay - distance).0);
+            out.varint(Metric::from(queue / QUEUE_STEP.0).0);
+        }
     }
 
     pub(super) fn decode(body: &mut Reader<'_>) -> Decoded<Self> {
-        Ok(Self { dest: body.node()?, buckets: buckets(body)?, hops: list(body, Hop::decode)? })
+        let mut sight = Self { dest: body.node()?, buckets: buckets(body)?, hops: list(body, Hop::decode)? };
+        for hop in sight.hops.get_mut(..usize::from(body.u8()?)).ok_or(Malformed::Range)? {
+            let distance = hop.delay - Metric(body.varint()?);
+            hop.detail = Some(Detail { distance, queue: QUEUE_STEP * body.varint::<u32>()?.into() });
+        }
+        Ok(sight)
     }
 }
 

@@ -75,6 +75,7 @@ impl Dice {
             size: self.rate(),
             load: self.rate(),
             excess: self.rate(),
+            detail: None,
         }
     }
 

@@ -1,8 +1,8 @@
 //! Pins the wire format with literal bytes, round trips and random input.
 
 use neap_core::wire::{
-    Ack, Basis, Car, Claim, Deal, Echo, Greeting, Hello, Hop, MAX_HOPS, MAX_SEGMENT, Malformed, Message,
-    Need, Packet, RecordPart, Request, Segment, Sight, Update,
+    Ack, Basis, Car, Claim, Deal, Detail, Echo, Greeting, Hello, Hop, MAX_HOPS, MAX_SEGMENT, Malformed,
+    Message, Need, Packet, RecordPart, Request, Segment, Sight, Update,
 };
 use neap_core::{
     Edition, EpochTag, Label, LinkId, MAX_CONTROL_PACKET, MAX_NAME, Metric, NodeId, Span, can_wait,
@@ -38,6 +38,7 @@ const HOP: Hop = Hop {
     size: 2.0,
     load: 1.0,
     excess: 0.0,
+    detail: None,
 };
 
 fn claim(deal: Deal) -> Claim {
@@ -117,10 +118,17 @@ fn messages() -> Vec<(Message, &'static str)> {
         (release, "07 13 07 0009 07 0102 05 01 ac02 02 01 02 8000 7f00 ac02"),
         (Message::Claim(claim(Deal::Amend).into()), "07 11 08 0009 07 0102 05 01 ac02 02 01 02 8000 7f00"),
         (Message::Look(NODE), "09 02 0102"),
-        (sight(u64::MAX, Vec::new()), "0a 04 0102 40 00"),
+        (sight(u64::MAX, Vec::new()), "0a 05 0102 40 00 00"),
+        (
+            sight(
+                u64::MAX,
+                vec![Hop { detail: Some(Detail { distance: Metric(7), queue: Span(50) }), ..HOP }],
+            ),
+            "0a 0f 0102 40 01 1a 0102 09 8000 7f00 01 02 05",
+        ),
         (
             sight(3, hops),
-            "0a 26 0102 41 0000000000000003 03 1a 0102 09 8000 7f00 19 0102 09 8000 7f00 1c 0102 09 8000 7f00 7e00",
+            "0a 27 0102 41 0000000000000003 03 1a 0102 09 8000 7f00 19 0102 09 8000 7f00 1c 0102 09 8000 7f00 7e00 00",
         ),
         (Message::TrainReport(300.0), "08 02 ac02"),
     ]
@@ -220,10 +228,12 @@ fn the_longest_messages_fit_a_segment() {
     let part =
         RecordPart { node: NODE, edition: Edition(1), name, offset: u16::MAX, total: u16::MAX, prefixes };
     // These are relayed, so whatever a neighbour can send must fit, or it would block the outbox for ever.
-    let hops = vec![Hop { link: LinkId(u16::MAX), delay: Metric::INFINITE, excess: 1.0, ..HOP }; MAX_HOPS];
+    let detail = Some(Detail { distance: Metric::ZERO, queue: Span(u64::MAX) });
+    let hop = Hop { link: LinkId(u16::MAX), delay: Metric::INFINITE, excess: 1.0, detail, ..HOP };
     let (back, deal) = (vec![LinkId(u16::MAX); MAX_HOPS], Deal::Release { harm: u64::MAX });
     let claim = Claim { ticket: u32::MAX, buckets: 3, ahead: back.clone(), back, ..claim(deal) };
-    for message in [Message::Record(part), sight(3, hops), Message::Claim(claim.into())] {
+    let sights = (0..=MAX_HOPS).map(|hops| sight(3, vec![hop; hops]));
+    for message in [Message::Record(part), Message::Claim(claim.into())].into_iter().chain(sights) {
         assert!(segment_bytes(&[message]).len() <= MAX_SEGMENT);
     }
 }

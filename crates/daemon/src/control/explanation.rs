@@ -48,8 +48,9 @@ pub struct Hop {
     /// The node at the far end.
     pub id: u16,
     pub name: String,
-    /// The distance, with any penalty for loss and for other people's queues.
-    pub delay_ms: Option<f64>,
+    /// Half the smallest recent round trip. Like the queue, it is unknown on paths of over 32 hops.
+    pub distance_ms: Option<f64>,
+    pub queue_ms: Option<f64>,
     pub load_mbit: f64,
     /// Known only once the tunnel has been full, or from `bandwidth`.
     pub capacity_mbit: Option<f64>,

@@ -201,7 +201,8 @@ impl Node {
         Hop {
             id: hop.to.0,
             name: self.name(hop.to),
-            delay_ms: millis(hop.delay).filter(|_| !stops_short),
+            distance_ms: hop.detail.and_then(|detail| millis(detail.distance)),
+            queue_ms: hop.detail.map(|detail| detail.queue.as_secs() * 1e3),
             load_mbit: hop.load / MBIT,
             capacity_mbit: (hop.basis == Basis::Learned).then_some(hop.size / MBIT),
             overloaded: hop.excess > 0.0 || stops_short && hop.delay.is_finite(),

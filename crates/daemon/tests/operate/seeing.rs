@@ -30,6 +30,8 @@ fn why_shows_the_path_the_alternative_and_what_changed() {
     world.neap(2, "undrain");
     world.run(1, "ip link delete to5");
     world.until("the way is by 2", || path("node4") == [2, 3, 4]);
+    let hops = why(&world, 1, "node4").paths.remove(0).hops;
+    assert!(hops.iter().all(|hop| hop.distance_ms > Some(0.0) && hop.queue_ms.is_some()), "{hops:?}");
     let change = &why(&world, 1, "node4").changes[0];
     assert!(matches!(change.cause, Cause::Repair | Cause::Found | Cause::Settle), "{change:?}");
     assert_eq!(change.via, ["node2"]);
