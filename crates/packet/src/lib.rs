@@ -8,8 +8,12 @@ mod filter;
 mod header;
 mod icmp;
 mod ip;
+pub mod kind;
 mod limit;
+pub mod offload;
+pub mod pieces;
 mod queue;
+pub mod sizing;
 mod switch;
 
 pub use directory::{Change, Directory, PrefixTable};

@@ -1,0 +1,103 @@
+//! Finds out whether a tunnel silently drops large datagrams, and what size it does carry.
+//!
+//! Only a tunnel that is sending large datagrams is tested, at the size of its largest. Each try is a probe of
+//! that size with a tiny one behind it. An answer to the tiny one alone is a miss; no answer at all says nothing
+//! about size. So neither a dead tunnel nor a neighbour that knows no probes is taken for a narrow one.
+
+use neap_core::{Span, Time};
+
+use crate::kind::{SIZE_ANSWER, SIZE_PROBE};
+
+/// The kind, the test's number and the probe's size. It is also the whole of a tiny probe, and of an answer.
+pub const HEADER: usize = 4;
+/// Every IP path carries this much.
+const SAFE: usize = 512;
+/// The sizes to fall back to. Few are needed, as a datagram just over the limit is cut in halves anyway.
+const RUNGS: [usize; 3] = [1340, 1200, 900];
+/// Chance explains this many misses in a row once in 4,000 tests even if half of all packets are lost.
+const MISSES: u8 = 12;
+const TRIES_AT_ONCE: u8 = 4;
+const MOST_TRIES: u8 = 48;
+const EVERY: Span = Span::secs(5);
+/// How long the first try, or the last, may stay unanswered.
+const PATIENCE: Span = Span::secs(1);
+
+#[derive(Default)]
+pub struct Sizing {
+    /// What the tunnel carries, and a size that it does not.
+    narrow: Option<(usize, usize)>,
+    /// The largest datagram since the last test began, and the size of that test.
+    largest: usize,
+    tested: usize,
+    next_test: Time,
+    number: u8,
+    test: Option<Test>,
+}
+
+struct Test {
+    tries: u8,
+    last_try: Time,
+    misses: u8,
+    passed: usize,
+}
+
+/// The answer to a probe.
+pub fn answer(probe: &[u8]) -> Option<[u8; HEADER]> {
+    let &[SIZE_PROBE, number, high, low] = probe.first_chunk()? else { return None };
+    Some([SIZE_ANSWER, number, high, low])
+}
+
+impl Sizing {
+    /// Datagrams larger than this must be cut into pieces.
+    pub fn limit(&self) -> Option<usize> {
+        self.narrow.map(|(limit, _)| limit)
+    }
+
+    /// Call this every few hundred milliseconds, with the largest datagram, uncut, since the last call.
+    pub fn poll(&mut self, now: Time, largest: usize, mut send: impl FnMut(&[u8])) {
+        self.largest = self.largest.max(largest);
+        if self.test.is_none() && self.largest > SAFE && (now >= self.next_test || self.largest > self.tested)
+        {
+            self.tested = std::mem::take(&mut self.largest).max(self.narrow.map_or(0, |(_, failed)| failed));
+            (self.number, self.next_test) = (self.number.wrapping_add(1), now + EVERY);
+            self.test = Some(Test { tries: 0, last_try: now, misses: 0, passed: SAFE });
+        }
+        let Some(test) = &mut self.test else { return };
+        let overdue = now - test.last_try >= PATIENCE;
+        let tries = match *test {
+            Test { tries: MOST_TRIES.., .. } => {
+                self.test.take_if(|_| overdue);
+                return;
+            }
+            Test { misses: 1.., .. } => TRIES_AT_ONCE,
+            Test { tries, .. } if tries == 0 || overdue => 1,
+            _ => return,
+        };
+        (test.tries, test.last_try) = (test.tries + tries, now);
+        let rungs =
+            RUNGS.into_iter().filter(|&rung| test.misses > 0 && test.passed < rung && rung < self.tested);
+        let mut probe = Vec::new();
+        for size in (0..tries).flat_map(|_| [self.tested].into_iter().chain(rungs.clone()).chain([HEADER])) {
+            let [high, low] = (size as u16).to_be_bytes();
+            probe.clear();
+            probe.extend([SIZE_PROBE, self.number, high, low]);
+            probe.resize(size, 0);
+            send(&probe);
+        }
+    }
+
+    pub fn answered(&mut self, answer: &[u8]) {
+        let (Some(&[_, number, high, low]), Some(test)) = (answer.first_chunk(), &mut self.test) else {
+            return;
+        };
+        match usize::from(u16::from_be_bytes([high, low])) {
+            _ if number != self.number => {}
+            size if size >= self.tested => (self.narrow, self.test) = (None, None),
+            HEADER if test.misses + 1 >= MISSES => {
+                (self.narrow, self.test) = (Some((test.passed, self.tested)), None)
+            }
+            HEADER => test.misses += 1,
+            size => test.passed = test.passed.max(size),
+        }
+    }
+}

@@ -1,0 +1,103 @@
+//! Tunnels that drop large datagrams: finding their limit, and crossing them in pieces.
+
+use neap_core::{Span, Time};
+use neap_packet::pieces::{Reassembly, cut};
+use neap_packet::sizing::{Sizing, answer};
+use proptest::prelude::*;
+
+/// Polls for that long over a tunnel that carries what `carries` says, and gives the bytes of probes sent.
+fn probe(
+    sizing: &mut Sizing,
+    now: &mut Time,
+    ms: u64,
+    largest: usize,
+    mut carries: impl FnMut(usize) -> bool,
+) -> usize {
+    let mut sent = 0;
+    for _ in 0..ms / 200 {
+        *now = *now + Span::millis(200);
+        let mut answers = Vec::new();
+        sizing.poll(*now, largest, |probe| {
+            sent += probe.len();
+            answers.extend(answer(probe).filter(|_| carries(probe.len())));
+        });
+        answers.iter().for_each(|answer| sizing.answered(answer));
+    }
+    sent
+}
+
+#[test]
+fn a_limit_is_found_followed_and_lifted() {
+    let (sizing, now) = (&mut Sizing::default(), &mut Time(0));
+    assert_eq!(probe(sizing, now, 10_000, 200, |_| true), 0, "small datagrams need no test");
+    probe(sizing, now, 1000, 1331, |size| size <= 1290);
+    assert_eq!(sizing.limit(), Some(1200));
+    probe(sizing, now, 20_000, 1250, |size| size <= 1290);
+    assert_eq!(sizing.limit(), Some(1200), "a smaller datagram that passes lifts nothing");
+    probe(sizing, now, 6000, 1331, |size| size <= 600);
+    assert_eq!(sizing.limit(), Some(512));
+    probe(sizing, now, 6000, 1331, |_| true);
+    assert_eq!(sizing.limit(), None);
+    assert_eq!(probe(sizing, now, 50_000, 1331, |_| true), 10 * 1335);
+}
+
+#[test]
+fn a_dead_or_lossy_tunnel_is_not_narrow() {
+    let (sizing, now) = (&mut Sizing::default(), &mut Time(0));
+    probe(sizing, now, 100_000, 1331, |_| false);
+    let mut large = 0;
+    for _ in 0..500 {
+        probe(sizing, now, 200, 1331, |size| {
+            large += usize::from(size == 1331);
+            size != 1331 || large % 5 == 0
+        });
+        assert_eq!(sizing.limit(), None);
+    }
+}
+
+fn pieces(datagram: &[u8], number: u32, limit: usize) -> Vec<Vec<u8>> {
+    let encode = |piece: neap_packet::pieces::Piece<'_>| {
+        let mut out = Vec::new();
+        piece.encode(&mut out);
+        out
+    };
+    cut(datagram, number, limit).map(encode).collect()
+}
+
+#[test]
+fn pieces_have_this_layout() {
+    let cut = pieces(&[0x80; 601], 7, 512);
+    assert_eq!(cut[1], [&[0xf4, 0, 0, 0, 7, 2, 89, 1, 2][..], &[0x80; 300], &[0]].concat());
+    assert_eq!(pieces(&[0x10; 601], 7, 512)[0][0], 0x74);
+}
+
+proptest! {
+    #[test]
+    fn mixed_and_repeated_pieces_give_each_datagram_once(
+        datagrams in prop::collection::vec(prop::collection::vec(any::<u8>(), 513..9600), 1..4),
+        limit in 512_usize..1400,
+        order in prop::collection::vec(any::<u16>(), 200),
+    ) {
+        let all = datagrams.iter().zip(0..).flat_map(|(datagram, number)| pieces(datagram, number, limit));
+        let mut all: Vec<_> = order.iter().zip(all.clone().chain(all)).collect();
+        all.sort();
+        prop_assert!(all.iter().all(|(_, piece)| piece.len() <= limit));
+        let mut reassembly = Reassembly::default();
+        let mut whole: Vec<_> =
+            all.iter().filter_map(|(_, piece)| reassembly.add(Time(1), piece).unwrap().map(<[u8]>::to_vec)).collect();
+        let mut datagrams = datagrams;
+        whole.sort();
+        datagrams.sort();
+        prop_assert_eq!(whole, datagrams);
+    }
+
+    #[test]
+    fn nonsense_is_survived(pieces in prop::collection::vec(prop::collection::vec(0_u8..4, 0..14), 0..200)) {
+        let (mut reassembly, mut sizing) = (Reassembly::default(), Sizing::default());
+        sizing.poll(Time(1), 1000, |_| {});
+        for piece in &pieces {
+            prop_assert!(reassembly.add(Time(1), piece).ok().flatten().is_none_or(|whole| !whole.is_empty()));
+            sizing.answered(piece);
+        }
+    }
+}
