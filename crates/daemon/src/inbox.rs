@@ -1,6 +1,6 @@
 //! The one queue into the control thread: control packets from the tunnels, and commands from other threads.
 
-use std::net::Ipv6Addr;
+use std::net::SocketAddrV6;
 use std::ops::Range;
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
@@ -10,12 +10,14 @@ use parking_lot::{Condvar, Mutex};
 
 use crate::control::Request;
 use crate::control::server::Answer;
+use crate::secure::Handshake;
 
 /// Past this many packets the control thread is woken even for hellos that could wait.
 const WAKE_AT: usize = 256;
 /// Past this many, a link may only have its reserve, so one neighbour's flood cannot crowd out the rest.
 const SHARED: usize = 1024;
 const RESERVE: u32 = 16;
+const HANDSHAKES: usize = 1024;
 
 /// Each sender has a bounded number of these outstanding.
 pub enum Command {
@@ -31,7 +33,9 @@ pub enum Command {
 #[derive(Clone, Copy)]
 pub struct Envelope {
     pub link: LinkId,
-    pub from: Ipv6Addr,
+    /// Which of the peers that have had this link it was.
+    pub serial: u64,
+    pub from: SocketAddrV6,
     pub arrival: Arrival,
 }
 
@@ -40,6 +44,7 @@ pub struct Mail {
     bytes: Vec<u8>,
     packets: Vec<(Envelope, Range<usize>)>,
     per_link: Vec<u32>,
+    pub handshakes: Vec<Handshake>,
     pub commands: Vec<Command>,
     urgent: bool,
 }
@@ -79,6 +84,17 @@ impl Inbox {
         true
     }
 
+    /// Returns false if there is no room for it.
+    pub fn handshake(&self, handshake: Handshake) -> bool {
+        let mut mail = self.mail.lock();
+        let room = mail.handshakes.len() < HANDSHAKES;
+        mail.handshakes.extend(room.then_some(handshake));
+        mail.urgent = true;
+        drop(mail);
+        self.wake.notify_one();
+        room
+    }
+
     pub fn command(&self, command: Command) {
         let mut mail = self.mail.lock();
         mail.commands.push(command);
@@ -97,6 +113,7 @@ impl Inbox {
         mail.bytes.clear();
         mail.packets.clear();
         mail.per_link.clear();
+        mail.handshakes.clear();
         mail.commands.clear();
         mail.urgent = false;
         std::mem::swap(&mut *self.mail.lock(), mail);
@@ -118,7 +135,7 @@ mod tests {
     fn a_flood_on_one_link_leaves_room_for_the_others() {
         let inbox = Inbox::default();
         let arrival = Arrival { at: Time(0), data: Count::default() };
-        let on = |link| Envelope { link: LinkId(link), from: Ipv6Addr::LOCALHOST, arrival };
+        let on = |link| Envelope { link: LinkId(link), serial: 0, from: "[::1]:1".parse().unwrap(), arrival };
         assert_eq!((0..5000).filter(|_| inbox.packet(on(0), b"flood", false)).count(), SHARED);
         assert!(inbox.packet(on(1), b"hello", true));
 

@@ -3,7 +3,7 @@
 //! | thread | module | job |
 //! |---|---|---|
 //! | control | `node` | runs the core, sends control packets and publishes snapshots to forward by |
-//! | forward | `forward` | reads the tunnels and the TUN device, and moves data |
+//! | forward | `forward` | reads the tunnels and the TUN device, and moves data; under load it has helpers |
 //! | kernel | `kernel` | follows interfaces and signals, reloads the configuration, installs routes and saves the state file |
 //! | socket | [`control`] | serves the control socket, the metrics and systemd |
 //! | log | | writes to standard error |
@@ -18,6 +18,7 @@ mod inbox;
 mod kernel;
 mod node;
 mod run;
+mod secure;
 mod state;
 mod sys;
 pub mod tables;
@@ -25,3 +26,4 @@ mod text;
 
 pub use forward::PORT;
 pub use run::run;
+pub use secure::{PublicKey, keygen};

@@ -22,6 +22,12 @@ enum Command {
     Run(File),
     /// Validate a configuration and exit
     Check(File),
+    /// Make a private key, unless the file exists, and print its public key
+    Keygen {
+        /// The private key's file
+        #[arg(default_value = "/etc/neap/private.key")]
+        file: PathBuf,
+    },
     /// Show this node's state and counters
     Status(Query),
     /// Show each tunnel and the neighbour at its far end
@@ -154,6 +160,7 @@ fn execute(command: Command) -> anyhow::Result<()> {
                 peers.len()
             ))
         }
+        Command::Keygen { file } => print(&neap::keygen(&file)?.to_string()),
         Command::Status(query) => query.show(&Request::Status, |status| tables::status(&status)),
         Command::Peers(query) => query.show(&Request::Peers, |peers: Vec<_>| tables::peers(&peers)),
         Command::Routes(query) => query.show(&Request::Routes, |routes: Vec<_>| tables::routes(&routes)),

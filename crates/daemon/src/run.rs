@@ -9,11 +9,13 @@ use std::{io, panic, process, thread};
 
 use anyhow::Context;
 use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
+use tracing_subscriber::filter::Targets;
+use tracing_subscriber::prelude::*;
 
 use crate::config::{Config, DEFAULT_METRICS, Metrics};
 use crate::control::DEFAULT_SOCKET;
 use crate::control::server::{self, Claim, Daemon};
-use crate::forward::{Device, PORT, Worker};
+use crate::forward::{self, Device, PORT};
 use crate::inbox::{Command, Inbox};
 use crate::kernel::{self, Keeper};
 use crate::node::{ChangeLog, Node};
@@ -41,7 +43,7 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
         ChangeLog::open(path).with_context(|| format!("change_log {}: cannot open it", path.display()))
     });
     let change_log = change_log.transpose()?;
-    let device = Device::create(&config.device, config.mtu).with_context(|| {
+    let device = Device::create(&config.device).with_context(|| {
         format!(
             "cannot make the TUN device {}; that needs CAP_NET_ADMIN, /dev/net/tun and a free name",
             config.device
@@ -54,7 +56,7 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     let node = Node::new(config, socket, inbox.clone(), keeper.shared.clone(), change_log)?;
     let daemon = Daemon { inbox: inbox.clone(), kernel: keeper.shared.clone() };
     let plane = node.plane.clone();
-    spawn("forward", &inbox, move |_| Worker::new(&plane, &device)?.run())?;
+    spawn("forward", &inbox, move |_| forward::run(plane, device))?;
     spawn("kernel", &inbox, move |_| keeper.run())?;
     spawn("socket", &inbox, move |_| Ok(server::serve(listener, metrics, &daemon)?))?;
     node.run()
@@ -64,7 +66,9 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
 fn start_log() -> WorkerGuard {
     let (writer, guard) =
         NonBlockingBuilder::default().buffered_lines_limit(256).thread_name("log").finish(io::stderr());
-    tracing_subscriber::fmt().with_writer(writer).with_target(false).init();
+    // The WireGuard library warns of every timer, without saying for which peer.
+    let ours = Targets::new().with_target("neap", tracing::Level::INFO);
+    tracing_subscriber::fmt().with_writer(writer).with_target(false).finish().with(ours).init();
     guard
 }
 

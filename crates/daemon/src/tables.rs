@@ -59,6 +59,7 @@ pub fn status(status: &Status) -> String {
         ("version", status.version.clone()),
         ("running for", age(status.uptime_s)),
         ("device", status.device.clone()),
+        ("public key", or_dash(status.public_key.clone())),
         ("announces", joined(status.prefixes.iter().map(IpNet::to_string))),
         ("peers up", format!("{} of {}", status.peers_up, status.peers)),
         ("nodes reachable", format!("{} of {}", status.reachable, status.known)),
@@ -79,12 +80,17 @@ pub fn peers(peers: &[Peer]) -> String {
             PeerState::Missing => "no such interface".into(),
             PeerState::Down => "interface down".into(),
             PeerState::NoAddress => "no link-local address".into(),
+            PeerState::Unresolved => "unknown host name".into(),
             PeerState::Searching => "no answer".into(),
             PeerState::Up if peer.drained => "up, drained".into(),
             PeerState::Up if peer.shunned_for_s > 0.0 => {
                 format!("up, shunned for {}", age(peer.shunned_for_s))
             }
             PeerState::Up => "up".into(),
+        };
+        let state = match peer.size_limit {
+            Some(limit) => format!("{state}, drops large packets (cut at {limit} bytes)"),
+            None => state,
         };
         let when_up = |value| Some(value).filter(|_| peer.state == PeerState::Up);
         [

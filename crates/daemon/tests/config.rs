@@ -1,5 +1,7 @@
 //! Configurations as people write them, right and wrong.
 
+use std::fs;
+use std::os::unix::fs::PermissionsExt;
 use std::path::Path;
 
 use neap::config::Config;
@@ -68,6 +70,70 @@ fn errors_name_the_file_the_field_and_the_remedy() {
         let error = parse(&text).unwrap_err();
         assert!(expected.iter().all(|part| error.contains(part)), "{error}");
     }
+}
+
+const KEY: &str = "xTIBA5rboUvnH4htodjb6e697QjLERt1NAB4mZqp8Dg=";
+
+fn encrypted(peer: &str) -> String {
+    format!("private_key_file = 'key'\n{CLEAN}[[peer]]\n{peer}\n")
+}
+
+#[test]
+fn endpoints_are_read_as_people_write_them() {
+    let cases = [
+        (" 192.0.2.1:6328 ", "192.0.2.1"),
+        ("2001:DB8::1", "2001:db8::1"),
+        ("[2001:db8::1]", "2001:db8::1"),
+        ("[2001:db8::1]:7", "[2001:db8::1]:7"),
+        ("Lon-03.Example.net:7", "lon-03.example.net:7"),
+    ];
+    for (written, name) in cases {
+        let config = parse(&encrypted(&format!("public_key = ' {KEY}'\nendpoint = '{written}'"))).unwrap();
+        assert_eq!(config.peers[1].name, name);
+    }
+    for bad in ["", "192.0.2.300", "host:0", "host:65536", "udp://host", "0.0.0.0", "fe80::1", "a b"] {
+        let error = parse(&encrypted(&format!("public_key = '{KEY}'\nendpoint = '{bad}'"))).unwrap_err();
+        assert!(error.contains("peer.endpoint"), "{error}");
+    }
+}
+
+#[test]
+fn nothing_is_sent_in_the_clear_and_no_error_repeats_a_key() {
+    let peer = format!("public_key = '{KEY}'");
+    let cases = [
+        (encrypted("endpoint = '192.0.2.1'"), "add the peer's `public_key`"),
+        (encrypted(&format!("interface = 'wg0'\n{peer}")), "remove one kind"),
+        (encrypted(&format!("{peer}\n[[peer]]\n{peer}")), "already a peer's"),
+        (encrypted(&format!("public_key = '{}='", "A".repeat(43))), "is no public key"),
+        (format!("{CLEAN}[[peer]]\n{peer}"), "private_key_file is missing"),
+        (format!("private_key_file = '{KEY}'\n{CLEAN}"), "a file of its own"),
+        (format!("private_key = '{KEY}'\n{CLEAN}"), "unknown field"),
+        (format!("PrivateKey = {KEY}\n{CLEAN}"), "neap.toml:1:"),
+        (KEY.into(), "neap.toml:1:"),
+    ];
+    for (text, expected) in cases {
+        let error = parse(&text).unwrap_err();
+        assert!(error.contains(expected) && !error.contains(&KEY[..20]), "{error}");
+    }
+}
+
+#[test]
+fn the_private_key_is_made_once_and_must_be_private() {
+    let dir = tempfile::tempdir().unwrap();
+    let [file, key] = ["neap.toml", "key"].map(|name| dir.path().join(name));
+    let load = |peer: &str| {
+        fs::write(&file, encrypted(&format!("public_key = '{peer}'"))).unwrap();
+        Config::load(&file).map_err(|error| error.to_string())
+    };
+    assert!(load(KEY).unwrap_err().contains("make it with `neap keygen`"));
+    let public = neap::keygen(&key).unwrap();
+    assert_eq!(neap::keygen(&key).unwrap(), public);
+    let secret = fs::read_to_string(&key).unwrap();
+    assert!(!format!("{:?}", load(KEY).unwrap()).contains(secret.trim()));
+    assert!(load(&public.to_string()).unwrap_err().contains("this node's own key"));
+    assert!(load(secret.trim()).unwrap_err().contains("this node's own key"));
+    fs::set_permissions(&key, fs::Permissions::from_mode(0o644)).unwrap();
+    assert!(load(KEY).unwrap_err().contains("chmod 600"));
 }
 
 #[test]

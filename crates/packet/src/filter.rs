@@ -4,6 +4,7 @@
 //! addresses. So without a list from the operator only private space is accepted: no announcement can then
 //! draw the Internet, or a tunnel across it, into the overlay.
 
+use std::collections::BTreeSet;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
 use ipnet::IpNet;
@@ -59,6 +60,8 @@ pub struct Filter {
     pub protect: Vec<IpNet>,
     /// The networks on the host's other interfaces. A prefix around one is harmless, as the longer match wins.
     pub attached: Vec<IpNet>,
+    /// The addresses of encrypted peers.
+    pub endpoints: BTreeSet<IpAddr>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]
@@ -71,6 +74,8 @@ pub enum Refusal {
     Protected,
     #[error("it is inside one of this host's own networks")]
     Attached,
+    #[error("it would draw an encrypted peer's endpoint into the overlay")]
+    Endpoint,
 }
 
 impl Filter {
@@ -83,8 +88,16 @@ impl Filter {
             Err(Refusal::Protected)
         } else if inside(prefix, &self.attached) {
             Err(Refusal::Attached)
+        } else if self.endpoints.range(prefix.network()..=prefix.broadcast()).any(|&ip| !self.is_attached(ip))
+        {
+            Err(Refusal::Endpoint)
         } else {
             Ok(())
         }
+    }
+
+    /// Whether the host reaches the address directly, whatever the overlay announces.
+    pub fn is_attached(&self, address: IpAddr) -> bool {
+        inside(address.into(), &self.attached)
     }
 }

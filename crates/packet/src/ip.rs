@@ -104,6 +104,11 @@ impl<'a> IpPacket<'a> {
         self.transport().protocol == TCP
     }
 
+    pub fn udp_source_port(&self) -> Option<u16> {
+        let Transport { protocol: UDP, bytes, .. } = self.transport() else { return None };
+        bytes.first_chunk().copied().map(u16::from_be_bytes)
+    }
+
     pub(crate) fn transport(&self) -> Transport<'_> {
         if self.is_v4() {
             let fragment = u16::from_be_bytes(self.field(6));

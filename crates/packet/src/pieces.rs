@@ -64,7 +64,7 @@ pub struct Reassembly(Vec<Slot>);
 
 impl Reassembly {
     /// Takes a piece, in any order, and gives the datagram that it completes.
-    pub fn add(&mut self, now: Time, piece: &[u8]) -> Result<Option<&[u8]>, Malformed> {
+    pub fn add(&mut self, now: Time, piece: &[u8]) -> Result<Option<&mut [u8]>, Malformed> {
         let (header, bytes) = piece.split_first_chunk::<HEADER>().ok_or(Malformed::Truncated)?;
         let [_, n0, n1, n2, n3, l0, l1, index, count] = *header;
         let (number, length) =
@@ -87,6 +87,6 @@ impl Reassembly {
         slot.missing &= !(1 << index);
         let end = length.min(start + bytes.len());
         slot.bytes[start..end].copy_from_slice(&bytes[..end - start]);
-        Ok((slot.missing == 0).then_some(&slot.bytes))
+        Ok((slot.missing == 0).then_some(&mut slot.bytes))
     }
 }

@@ -28,6 +28,15 @@ pub struct Outgoing<'a> {
 }
 
 impl Outgoing<'_> {
+    /// Gives `take` the packet that [`Self::encode`] made this datagram from.
+    pub fn reread(datagram: &mut [u8], take: impl FnOnce(&Outgoing<'_>)) {
+        if let Ok(DataPacket { header, trail, inner }) = DataPacket::parse(datagram)
+            && let (Some((trail, sender)), Ok(inner)) = (trail.split_last(), IpPacket::parse(inner))
+        {
+            take(&Outgoing { header, inner: &inner, trail, sender });
+        }
+    }
+
     /// The length of the datagram.
     pub fn size(&self) -> usize {
         Header::size(self.trail.len() + 1) + self.inner.bytes().len()

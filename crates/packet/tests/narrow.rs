@@ -15,7 +15,7 @@ fn probe(
 ) -> usize {
     let mut sent = 0;
     for _ in 0..ms / 200 {
-        *now = *now + Span::millis(200);
+        *now += Span::millis(200);
         let mut answers = Vec::new();
         sizing.poll(*now, largest, |probe| {
             sent += probe.len();
@@ -84,7 +84,7 @@ proptest! {
         prop_assert!(all.iter().all(|(_, piece)| piece.len() <= limit));
         let mut reassembly = Reassembly::default();
         let mut whole: Vec<_> =
-            all.iter().filter_map(|(_, piece)| reassembly.add(Time(1), piece).unwrap().map(<[u8]>::to_vec)).collect();
+            all.iter().filter_map(|(_, piece)| reassembly.add(Time(1), piece).unwrap().map(|whole| whole.to_vec())).collect();
         let mut datagrams = datagrams;
         whole.sort();
         datagrams.sort();

@@ -29,7 +29,7 @@ fn by_default_no_neighbour_takes_the_internet_or_the_hosts_networks() {
 #[test]
 fn protected_and_unroutable_prefixes_are_refused_whatever_is_accepted() {
     let accept = Some(vec![net("0.0.0.0/0"), net("::/0")]);
-    let filter = Filter { accept, protect: vec![net("9.9.9.0/24")], attached: Vec::new() };
+    let filter = Filter { accept, protect: vec![net("9.9.9.0/24")], ..Filter::default() };
     assert_eq!(filter.check(net("8.8.8.8/32")), Ok(()));
     assert_eq!(filter.check(net("9.9.9.9/32")), Err(Refusal::Protected));
     assert_eq!(filter.check(net("9.0.0.0/8")), Err(Refusal::Protected));

@@ -23,12 +23,13 @@ impl Config {
             state_dir,
             control_socket,
             change_log,
+            encryption,
             peers,
         } = self;
         let fixed = [
             ("id", *id != old.id),
             ("device", *device != old.device),
-            ("peer", *peers != old.peers),
+            ("listen_port", encryption.port != old.encryption.port),
             ("mtu", *mtu != old.mtu),
             ("table", *table != old.table),
             ("metrics", *metrics != old.metrics),
@@ -46,17 +47,18 @@ impl Config {
             ("addresses", *addresses != old.addresses),
             ("announce", *announce != old.announce),
             ("announce_table", *announce_table != old.announce_table),
+            ("the private key", encryption.key != old.encryption.key),
+            ("rekey_seconds", encryption.rekey != old.encryption.rekey),
             ("accept", filter.accept != old.filter.accept),
             ("protect", filter.protect != old.filter.protect),
         ];
         let mut changes: Vec<_> =
             free.iter().filter(|it| it.1).map(|(key, _)| format!("changed {key}")).collect();
-        let mut before: BTreeMap<_, &PeerConfig> =
-            old.peers.iter().map(|peer| (&peer.interface, peer)).collect();
+        let mut before: BTreeMap<_, &PeerConfig> = old.peers.iter().map(|peer| (&peer.name, peer)).collect();
         for peer in peers {
-            match before.remove(&peer.interface) {
-                None => changes.push(format!("added peer {}", Plain(&peer.interface))),
-                Some(old) if old != peer => changes.push(format!("changed peer {}", Plain(&peer.interface))),
+            match before.remove(&peer.name) {
+                None => changes.push(format!("added peer {}", Plain(&peer.name))),
+                Some(old) if old != peer => changes.push(format!("changed peer {}", Plain(&peer.name))),
                 Some(_) => {}
             }
         }

@@ -18,8 +18,9 @@ use neap_packet::{Filter, is_routable};
 use serde::Deserialize;
 use toml::Spanned;
 
-pub use self::peer::PeerConfig;
 use self::peer::RawPeer;
+pub use self::peer::{Encryption, Endpoint, PeerConfig, PeerKind};
+use crate::secure::hide_keys;
 use crate::text::Plain;
 
 /// Over a tunnel of 1,420 bytes this leaves room for a trail of 21 nodes. Longer paths fragment.
@@ -50,6 +51,7 @@ pub struct Config {
     pub state_dir: Option<PathBuf>,
     pub control_socket: Option<PathBuf>,
     pub change_log: Option<PathBuf>,
+    pub encryption: Encryption,
     pub peers: Vec<PeerConfig>,
 }
 
@@ -92,16 +94,21 @@ struct RawConfig {
     state_dir: Option<PathBuf>,
     control_socket: Option<PathBuf>,
     change_log: Option<PathBuf>,
+    private_key_file: Option<Text>,
+    listen_port: Option<Spanned<i64>>,
+    rekey_seconds: Option<Spanned<i64>>,
     #[serde(default)]
-    peer: Vec<RawPeer>,
+    peer: Vec<Spanned<RawPeer>>,
 }
 
 impl Config {
     pub fn load(file: &Path) -> Result<Self, Error> {
-        Self::parse(file, &read(file, "name the configuration with --config")?)
+        let mut config = Self::parse(file, &read(file, "name the configuration with --config")?)?;
+        config.load_key(file)?;
+        Ok(config)
     }
 
-    /// `file` only names the text in errors.
+    /// `file` only names the text in errors. The private key is not read.
     pub fn parse(file: &Path, text: &str) -> Result<Self, Error> {
         let source = Source { file, text };
         source.config(toml::from_str(text).map_err(|error| source.syntax(&error))?)
@@ -137,7 +144,7 @@ impl Source<'_> {
     fn error(&self, offset: Option<usize>, message: String) -> Error {
         let line =
             offset.map(|offset| 1 + self.text.bytes().take(offset).filter(|&byte| byte == b'\n').count());
-        Error { file: self.file.to_owned(), line, message }
+        Error { file: self.file.to_owned(), line, message: hide_keys(&message) }
     }
 
     /// Quotes the line, which shows the field that the parser's message leaves out.
@@ -145,7 +152,7 @@ impl Source<'_> {
         let message = error.message().replace("expected i64", "expected a whole number without quotes");
         let mut error = self.error(error.span().map(|span| span.start), Plain(&message).to_string());
         if let Some(line) = error.line.and_then(|line| self.text.lines().nth(line - 1)) {
-            let line: String = line.trim().chars().take(100).collect();
+            let line: String = hide_keys(line.trim()).chars().take(100).collect();
             error.message = format!("`{}`: {}", Plain(&line), error.message);
         }
         error
@@ -158,7 +165,7 @@ impl Source<'_> {
         check: impl FnOnce(&T) -> Result<U, String>,
     ) -> Result<U, Error> {
         check(value.get_ref()).map_err(|problem| {
-            let shown: String = value.get_ref().to_string().chars().take(100).collect();
+            let shown: String = hide_keys(&value.get_ref().to_string()).chars().take(100).collect();
             self.error(Some(value.span().start), format!("{field}: `{}` {problem}", Plain(&shown)))
         })
     }
@@ -191,6 +198,7 @@ impl Source<'_> {
         let mut seen = BTreeSet::new();
         let path = |path: Option<PathBuf>| path.filter(|path| !path.as_os_str().is_empty());
         let config = Config {
+            encryption: self.encryption(&raw)?,
             name: self
                 .check("name", &raw.name.ok_or_else(|| missing("name", "\"fra-01\""))?, |n| node_name(n))?,
             id: NodeId(self.check("id", &raw.id.ok_or_else(|| missing("id", "1"))?, within(1..=u16::MAX))?),
@@ -215,7 +223,7 @@ impl Source<'_> {
             filter: Filter {
                 accept: raw.accept.map(|accept| self.list("accept", &accept, network)).transpose()?,
                 protect: self.list("protect", &raw.protect, network)?,
-                attached: Vec::new(),
+                ..Filter::default()
             },
             mtu: raw.mtu.map_or(Ok(DEFAULT_MTU), |mtu| self.check("mtu", &mtu, within(1280..=9000)))?,
             state_dir: path(raw.state_dir),

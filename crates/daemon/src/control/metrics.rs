@@ -7,11 +7,14 @@ use crate::config::MBIT;
 
 type Reading = fn(&Peer) -> Option<f64>;
 
-const PER_PEER: [(&str, &str, Reading); 13] = [
+const PER_PEER: [(&str, &str, Reading); 14] = [
     ("up", "Whether the neighbour answers.", |peer| Some((peer.state == PeerState::Up).into())),
     ("drained", "Whether either end has drained the tunnel.", |peer| Some(peer.drained.into())),
     ("shunned", "Whether the tunnel is a last resort because it kept failing.", |peer| {
         Some((peer.shunned_for_s > 0.0).into())
+    }),
+    ("size_limit_bytes", "The size that datagrams are cut at, if the tunnel drops large ones.", |peer| {
+        Some(peer.size_limit? as f64)
     }),
     ("distance_seconds", "Half the smallest recent round trip.", |peer| Some(peer.distance_ms? / 1e3)),
     ("price_seconds", "What congestion and loss add to the cost.", |peer| Some(peer.price_ms? / 1e3)),

@@ -10,6 +10,7 @@ mod supervisor;
 
 use std::collections::BTreeMap;
 use std::io::{self, BufRead, BufReader, Write};
+use std::net::SocketAddr;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
 use std::time::Duration;
@@ -63,6 +64,7 @@ pub struct Status {
     pub version: String,
     pub uptime_s: f64,
     pub device: String,
+    pub public_key: Option<String>,
     /// What this node announces.
     pub prefixes: Vec<IpNet>,
     /// Whether this node relays other nodes' packets.
@@ -118,6 +120,12 @@ pub struct DataCounters<T = u64> {
     pub malformed_drops: T,
     /// Datagrams that did not come from a peer's daemon over its tunnel.
     pub stranger_drops: T,
+    /// Encrypted messages that were altered, or made with keys that this node does not have.
+    pub unauthentic_drops: T,
+    /// Encrypted messages that had come before.
+    pub replay_drops: T,
+    /// Our own encrypted messages, which the host routed into the overlay.
+    pub nested_drops: T,
     /// Dropped because this node could not keep up with what arrived.
     pub overload_drops: T,
     /// Datagrams that the kernel would not take for a tunnel.
@@ -128,6 +136,7 @@ pub struct DataCounters<T = u64> {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Peer {
+    /// The peer's name, which unless it is encrypted or renamed is its interface.
     pub interface: String,
     pub state: PeerState,
     pub neighbour_id: Option<u16>,
@@ -144,10 +153,24 @@ pub struct Peer {
     /// By either end.
     #[serde(default)]
     pub drained: bool,
+    /// The tunnel drops large datagrams, so those over this many bytes go in pieces.
+    pub size_limit: Option<usize>,
+    pub encryption: Option<Encryption>,
     pub sent_packets: u64,
     pub sent_bytes: u64,
     pub received_packets: u64,
     pub received_bytes: u64,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Encryption {
+    pub public_key: String,
+    /// Where the peer was last heard from, or else where it is configured to be.
+    pub endpoint: Option<SocketAddr>,
+    pub handshakes: u64,
+    pub handshake_age_s: Option<f64>,
+    /// The further WireGuard tunnels that carry this node's heavy traffic to the peer.
+    pub lanes: usize,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
@@ -159,7 +182,9 @@ pub enum PeerState {
     Down,
     /// The interface has no IPv6 link-local address, and took none.
     NoAddress,
-    /// The interface works, and no neighbour answers.
+    /// The endpoint's host name has no address.
+    Unresolved,
+    /// No neighbour answers.
     Searching,
     Up,
 }

@@ -9,6 +9,7 @@ use neap_packet::Fate;
 
 use super::pacer::Backlog;
 use crate::control::DataCounters;
+use crate::secure::Refused;
 
 pub fn bump(counter: &AtomicU64, by: usize) {
     counter.fetch_add(by as u64, Relaxed);
@@ -92,7 +93,11 @@ impl Meter for Meters<'_> {
 pub type Totals = DataCounters<AtomicU64>;
 
 impl Totals {
-    pub(crate) fn count(&self, fate: Fate) {
+    pub(crate) fn refuse(&self, why: Refused) {
+        bump(if why == Refused::Replayed { &self.replay_drops } else { &self.unauthentic_drops }, 1);
+    }
+
+    pub(crate) fn count(&self, fate: Fate, packets: usize) {
         let counter = match fate {
             Fate::Originated => &self.originated,
             Fate::Relayed => &self.relayed,
@@ -106,7 +111,7 @@ impl Totals {
             Fate::Expired => &self.ttl_drops,
             Fate::NotOurs => &self.not_ours_drops,
         };
-        bump(counter, 1);
+        bump(counter, packets);
     }
 
     pub(crate) fn read(&self) -> DataCounters {
@@ -122,6 +127,9 @@ impl Totals {
             stale_drops: self.stale_drops.load(Relaxed),
             malformed_drops: self.malformed_drops.load(Relaxed),
             stranger_drops: self.stranger_drops.load(Relaxed),
+            unauthentic_drops: self.unauthentic_drops.load(Relaxed),
+            replay_drops: self.replay_drops.load(Relaxed),
+            nested_drops: self.nested_drops.load(Relaxed),
             overload_drops: self.overload_drops.load(Relaxed),
             send_drops: self.send_drops.load(Relaxed),
             device_errors: self.device_errors.load(Relaxed),

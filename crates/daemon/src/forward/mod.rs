@@ -1,55 +1,110 @@
-//! The forwarding plane: what its thread shares with the control thread.
+//! The forwarding plane: what its threads share with the control thread.
 //!
-//! The control thread publishes [`Snapshot`]s and reads counters. The forwarding thread loads one snapshot per
-//! batch, and takes no lock and allocates nothing for a data packet. Only control packets cross between them.
+//! The control thread publishes [`Snapshot`]s and reads counters. A forwarding thread loads one snapshot per
+//! batch, and allocates nothing for a data packet. Only control packets and handshakes cross between them.
 
+mod batch;
+mod crew;
 mod device;
+mod line;
 mod meter;
 mod outbox;
 mod pacer;
 mod progress;
+mod tunnel;
 mod worker;
 
-use std::collections::BTreeMap;
-use std::net::{IpAddr, SocketAddrV6};
-use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
+use std::io;
+use std::net::IpAddr;
+use std::sync::{Arc, OnceLock};
 
+use anyhow::Context;
 use arc_swap::ArcSwap;
-use neap_core::{LinkId, Table};
+use neap_core::{Table, Time};
 use neap_packet::{PrefixTable, View};
+use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
 
 pub use self::device::Device;
 pub use self::meter::{LinkMeter, Meters, Totals, bump};
-pub use self::progress::Progress;
-pub use self::worker::Worker;
+use self::progress::Progress;
+pub use self::tunnel::{Cutter, Tunnel, Tunnels};
+pub use self::worker::run;
+use crate::config::Config;
 use crate::inbox::Inbox;
 use crate::sys::udp::Socket;
 
-/// The UDP port at both ends of every tunnel.
+/// The UDP port at both ends of every tunnel that is an interface.
 pub const PORT: u16 = 6327;
 /// The IPv6 and UDP headers around every datagram.
 const OUTER_HEADERS: usize = 48;
 
+/// Where packets come from. Each has its own order, and its number is its token in `epoll`.
+#[derive(Clone, Copy, PartialEq, Eq)]
+enum Source {
+    Plain,
+    Sealed,
+    Host,
+}
+
 pub struct Plane {
+    /// For the peers that are interfaces.
     pub socket: Socket,
+    /// For the encrypted ones, from when there is a private key.
+    sealed: OnceLock<Socket>,
     pub snapshot: ArcSwap<Snapshot>,
     pub inbox: Arc<Inbox>,
     pub totals: Totals,
     pub buckets: meter::BucketMeters,
-    pub progress: Progress,
+    progress: [Progress; 2],
+    epoll: Epoll,
 }
 
 impl Plane {
-    pub fn new(socket: Socket, snapshot: Snapshot, inbox: Arc<Inbox>) -> Self {
-        Self {
+    pub fn new(socket: Socket, snapshot: Snapshot, inbox: Arc<Inbox>) -> io::Result<Self> {
+        let epoll = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
+        epoll.add(&socket, EpollEvent::new(EpollFlags::EPOLLIN, Source::Plain as u64))?;
+        Ok(Self {
             socket,
+            sealed: OnceLock::new(),
             snapshot: ArcSwap::from_pointee(snapshot),
             inbox,
             totals: Totals::default(),
             buckets: meter::BucketMeters::new(),
-            progress: Progress::default(),
+            progress: Default::default(),
+            epoll,
+        })
+    }
+
+    /// Opens the port for encrypted peers, if there is a key and it is not yet open.
+    pub fn listen(&self, config: &Config) -> anyhow::Result<()> {
+        let port = config.encryption.port;
+        if config.encryption.key.is_some() && self.sealed.get().is_none() {
+            let socket = Socket::bind(port).with_context(|| {
+                format!("listen_port: cannot listen on UDP port {port}; choose a free one")
+            })?;
+            let socket = self.sealed.get_or_init(|| socket);
+            self.epoll.add(socket, EpollEvent::new(EpollFlags::EPOLLIN, Source::Sealed as u64))?;
         }
+        Ok(())
+    }
+
+    pub fn sealed(&self) -> Option<&Socket> {
+        self.sealed.get()
+    }
+
+    fn sockets(&self) -> impl Iterator<Item = &Socket> {
+        std::iter::once(&self.socket).chain(self.sealed())
+    }
+
+    /// Datagrams that the kernel dropped before they could be read.
+    pub fn socket_drops(&self) -> u64 {
+        self.sockets().map(|socket| u64::from(socket.backlog().drops)).sum()
+    }
+
+    /// Whether everything that arrived before `time`, which is past, is counted or queued.
+    pub fn has_read(&self, time: Time) -> bool {
+        let mut all = self.sockets().zip(&self.progress);
+        all.all(|(socket, progress)| progress.has_reached(time, || socket.backlog().bytes == 0))
     }
 }
 
@@ -65,47 +120,5 @@ pub struct Snapshot {
 impl Snapshot {
     fn view(&self) -> View<'_> {
         View { table: &self.table, prefixes: &self.prefixes, addresses: &self.addresses }
-    }
-}
-
-/// How a link's datagrams travel.
-pub struct Tunnel {
-    /// The neighbour's address, or all nodes on the link until that is known. Its scope is the interface.
-    pub far_end: SocketAddrV6,
-    pub mtu: usize,
-    pub meter: Arc<LinkMeter>,
-    /// Set once the interface has refused GSO.
-    pub no_gso: AtomicBool,
-}
-
-/// The links whose interfaces exist.
-#[derive(Default)]
-pub struct Tunnels {
-    by_link: Vec<Option<Tunnel>>,
-    by_interface: BTreeMap<u32, LinkId>,
-}
-
-impl Tunnels {
-    pub fn new(by_link: Vec<Option<Tunnel>>) -> Self {
-        let interface =
-            |(tunnel, link): (&Option<Tunnel>, _)| Some((tunnel.as_ref()?.far_end.scope_id(), LinkId(link)));
-        Self { by_interface: by_link.iter().zip(0..).filter_map(interface).collect(), by_link }
-    }
-
-    fn get(&self, link: LinkId) -> Option<&Tunnel> {
-        self.by_link.get(link.index())?.as_ref()
-    }
-
-    /// The link that a datagram came over, if a neighbour's daemon sent it.
-    ///
-    /// No router forwards a link-local source, and the kernel sets its scope to the interface that it came in
-    /// by, so nothing from the overlay or another interface passes. The daemons hold the port, so nothing from
-    /// an ordinary user of either host does.
-    fn source(&self, from: SocketAddrV6) -> Option<(LinkId, &Tunnel)> {
-        if from.port() != PORT || !from.ip().is_unicast_link_local() {
-            return None;
-        }
-        let link = *self.by_interface.get(&from.scope_id())?;
-        Some((link, self.get(link)?))
     }
 }

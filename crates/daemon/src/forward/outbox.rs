@@ -1,122 +1,164 @@
-//! Collects a batch's datagrams by link, and sends them in as few system calls as keep each link's order.
-//!
-//! This is the last stop before the socket, so it is where a tunnel would be encrypted.
+//! Collects a batch's datagrams by link, seals those of encrypted links, and sends them in as few system calls
+//! as keep each link's order.
 
 use std::sync::atomic::Ordering::Relaxed;
 
 use neap_core::LinkId;
 
 use super::{OUTER_HEADERS, Plane, Tunnel, Tunnels, bump};
-use crate::sys::udp::{MAX_MESSAGE, MAX_SEGMENTS, Run, Sender};
-
-/// Bounds how long the first packet of a batch waits for the last.
-const FLUSH_BYTES: usize = 128 << 10;
-const FLUSH_PACKETS: usize = 128;
+use crate::secure::{self, SEAL};
+use crate::sys::udp::{MAX_MESSAGE, MAX_SEGMENTS, Run, Sender, Socket};
 
 /// One link's datagrams, back to back.
 #[derive(Default)]
-struct Lane {
+struct Tray {
     bytes: Vec<u8>,
-    /// Where the run that can still grow is in `Outbox::runs`.
+    /// Where the run that can still grow is in its list.
     open: Option<usize>,
+    /// As the link's meter counts them: whole, with their overhead.
+    packets: usize,
+    volume: usize,
 }
 
+#[derive(Default)]
 pub struct Outbox {
-    /// By link. A lane borrows a buffer for one batch, so memory follows the batch and not the number of links.
-    lanes: Vec<Lane>,
+    /// By link. A tray borrows a buffer for one batch, so memory follows the batch and not the number of links.
+    trays: Vec<Tray>,
     spare: Vec<Vec<u8>>,
-    runs: Vec<(LinkId, Run)>,
-    bytes: usize,
-    packets: usize,
+    /// Runs in the trays: of datagrams for interfaces, and of frames that are yet to be sealed.
+    plain: Vec<(LinkId, Run)>,
+    frames: Vec<(LinkId, Run)>,
+    /// Runs in `messages`, which only grows, so as not to be zeroed each time.
+    sealed: Vec<(LinkId, Run)>,
+    messages: Vec<u8>,
+    /// A datagram that is being cut.
+    whole: Vec<u8>,
     sender: Sender,
 }
 
 impl Outbox {
-    pub fn new() -> Self {
-        Self {
-            lanes: Vec::new(),
-            spare: Vec::new(),
-            runs: Vec::new(),
-            bytes: 0,
-            packets: 0,
-            sender: Sender::new(),
+    /// `write` appends one datagram of `size` bytes.
+    pub fn push(&mut self, link: LinkId, tunnel: &Tunnel, size: usize, write: impl FnOnce(&mut Vec<u8>)) {
+        if tunnel.is_too_large(size) {
+            let mut whole = std::mem::take(&mut self.whole);
+            whole.clear();
+            write(&mut whole);
+            tunnel.cut(&whole).for_each(|piece| self.append(link, tunnel, |out| piece.encode(out)));
+            self.whole = whole;
+        } else {
+            self.append(link, tunnel, write);
+        }
+        if let Some(tray) = self.trays.get_mut(link.index()).filter(|tray| !tray.bytes.is_empty()) {
+            (tray.packets, tray.volume) = (tray.packets + 1, tray.volume + size + tunnel.overhead());
         }
     }
 
-    pub fn is_full(&self) -> bool {
-        self.bytes >= FLUSH_BYTES || self.packets >= FLUSH_PACKETS
-    }
-
-    /// `write` appends one datagram.
-    pub fn push(&mut self, link: LinkId, tunnel: &Tunnel, write: impl FnOnce(&mut Vec<u8>)) {
-        if self.lanes.len() <= link.index() {
-            self.lanes.resize_with(link.index() + 1, Lane::default);
+    fn append(&mut self, link: LinkId, tunnel: &Tunnel, write: impl FnOnce(&mut Vec<u8>)) {
+        let Some(to) = tunnel.far_end else { return };
+        if self.trays.len() <= link.index() {
+            self.trays.resize_with(link.index() + 1, Tray::default);
         }
-        let lane = &mut self.lanes[link.index()];
-        if lane.bytes.is_empty() {
-            lane.bytes = self.spare.pop().unwrap_or_default();
+        let tray = &mut self.trays[link.index()];
+        if tray.bytes.is_empty() {
+            tray.bytes = self.spare.pop().unwrap_or_default();
         }
-        let start = lane.bytes.len();
-        write(&mut lane.bytes);
-        let (size, end) = (lane.bytes.len() - start, lane.bytes.len());
-        self.bytes += size;
-        self.packets += 1;
-        match lane.open.map(|index| &mut self.runs[index].1) {
+        let start = tray.bytes.len();
+        let runs = if tunnel.session.is_some() {
+            secure::frame(&mut tray.bytes, write);
+            &mut self.frames
+        } else {
+            write(&mut tray.bytes);
+            &mut self.plain
+        };
+        let (size, end) = (tray.bytes.len() - start, tray.bytes.len());
+        match tray.open.map(|index| &mut runs[index].1) {
             Some(run) if can_extend(run, size) => run.bytes.end = end,
             _ => {
                 // The kernel fragments a datagram that outgrows the tunnel, but only one sent by itself.
-                let may_grow = size + OUTER_HEADERS <= tunnel.mtu && !tunnel.no_gso.load(Relaxed);
-                lane.open = may_grow.then_some(self.runs.len());
-                self.runs.push((link, Run { to: tunnel.far_end, stride: size, bytes: start..end }));
+                let fits = tunnel.mtu.is_none_or(|mtu| size + OUTER_HEADERS <= mtu);
+                tray.open = (fits && !tunnel.no_gso.load(Relaxed)).then_some(runs.len());
+                runs.push((link, Run { to, stride: size, bytes: start..end }));
             }
         }
     }
 
-    pub fn flush(&mut self, plane: &Plane, tunnels: &Tunnels) {
-        let mut rest = &self.runs[..];
-        while let Some((link, first)) = rest.first() {
-            let runs = rest.iter().map(|(link, run)| (run, &self.lanes[link.index()].bytes[..]));
-            let done = self.sender.send(&plane.socket, runs).unwrap_or_else(|error| {
-                // Older kernels refuse GSO, with this error, on an interface that cannot offload checksums.
-                if let (Some(libc::EIO), Some(tunnel)) = (error.raw_os_error(), tunnels.get(*link)) {
-                    tunnel.no_gso.store(true, Relaxed);
-                }
-                let datagrams = self.lanes[link.index()].bytes[first.bytes.clone()].chunks(first.stride);
-                let dropped = match error.raw_os_error() {
-                    Some(libc::EIO | libc::EINVAL | libc::EMSGSIZE) => {
-                        datagrams.filter(|datagram| plane.socket.send_to(datagram, first.to).is_err()).count()
-                    }
-                    _ => datagrams.len(),
-                };
-                bump(&plane.totals.send_drops, dropped);
-                1
-            });
-            // Counting next to the send keeps the counts that hellos carry close to the order on the wire.
-            for (link, run) in &rest[..done] {
-                let packets = run.bytes.len().div_ceil(run.stride);
-                if let Some(tunnel) = tunnels.get(*link) {
-                    tunnel.meter.sent.add(packets, run.bytes.len() + packets * OUTER_HEADERS);
-                }
+    /// Call this once, after the last push. It is the slow part, and need not wait for the batch's turn.
+    pub fn seal(&mut self, plane: &Plane, tunnels: &Tunnels) {
+        let mut end = 0;
+        for (link, run) in &self.frames {
+            let frames = &self.trays[link.index()].bytes[run.bytes.clone()];
+            let count = frames.len().div_ceil(run.stride);
+            let bytes = end..end + frames.len() + count * SEAL;
+            end = bytes.end;
+            self.messages.resize(self.messages.len().max(end), 0);
+            let session = tunnels.get(*link).and_then(|tunnel| tunnel.session.as_ref());
+            if session
+                .is_some_and(|session| session.seal(frames, run.stride, &mut self.messages[bytes.clone()]))
+            {
+                self.sealed.push((*link, Run { to: run.to, stride: run.stride + SEAL, bytes }));
+            } else {
+                bump(&plane.totals.send_drops, count);
             }
-            rest = &rest[done..];
         }
-        for (link, _) in self.runs.drain(..) {
-            let Lane { mut bytes, .. } = std::mem::take(&mut self.lanes[link.index()]);
-            if !bytes.is_empty() {
+    }
+
+    pub fn send(&mut self, plane: &Plane, tunnels: &Tunnels) {
+        let Self { trays, plain, sealed, messages, sender, .. } = self;
+        let mut dropped = send(sender, &plane.socket, tunnels, plain, |link| &trays[link.index()].bytes);
+        dropped += plane.sealed().map_or(0, |socket| send(sender, socket, tunnels, sealed, |_| messages));
+        if dropped > 0 {
+            bump(&plane.totals.send_drops, dropped);
+        }
+        sealed.clear();
+        for (link, _) in self.plain.drain(..).chain(self.frames.drain(..)) {
+            let Tray { mut bytes, packets, volume, .. } = std::mem::take(&mut self.trays[link.index()]);
+            if let Some(tunnel) = tunnels.get(link).filter(|_| !bytes.is_empty()) {
+                // Counting next to the send keeps the counts that hellos carry close to the order on the wire.
+                tunnel.meter.sent.add(packets, volume);
                 bytes.clear();
                 self.spare.push(bytes);
             }
         }
-        (self.bytes, self.packets) = (0, 0);
     }
 }
 
-/// A run's datagrams are of one size, except that a shorter one may end it.
+/// Says how many datagrams the kernel would not take.
+fn send<'a>(
+    sender: &mut Sender,
+    socket: &Socket,
+    tunnels: &Tunnels,
+    mut runs: &'a [(LinkId, Run)],
+    buffer: impl Fn(LinkId) -> &'a [u8],
+) -> usize {
+    let mut dropped = 0;
+    while let Some((link, first)) = runs.first() {
+        let done = sender.send(socket, runs.iter().map(|(link, run)| (run, buffer(*link)))).unwrap_or_else(
+            |error| {
+                // Older kernels refuse GSO, with this error, on an interface that cannot offload checksums.
+                if let (Some(libc::EIO), Some(tunnel)) = (error.raw_os_error(), tunnels.get(*link)) {
+                    tunnel.no_gso.store(true, Relaxed);
+                }
+                let datagrams = buffer(*link)[first.bytes.clone()].chunks(first.stride);
+                dropped += match error.raw_os_error() {
+                    Some(libc::EIO | libc::EINVAL | libc::EMSGSIZE) => {
+                        datagrams.filter(|datagram| socket.send_to(datagram, first.to).is_err()).count()
+                    }
+                    _ => datagrams.len(),
+                };
+                1
+            },
+        );
+        runs = &runs[done..];
+    }
+    dropped
+}
+
+/// A run's datagrams are of one size, except that a shorter one may end it. It leaves room for sealing.
 fn can_extend(run: &Run, size: usize) -> bool {
     let length = run.bytes.len();
     size <= run.stride
         && length.is_multiple_of(run.stride)
-        && length + size <= MAX_MESSAGE.min(MAX_SEGMENTS * run.stride)
+        && length + size <= (MAX_MESSAGE - MAX_SEGMENTS * SEAL).min(MAX_SEGMENTS * run.stride)
 }
 
 #[cfg(test)]

@@ -1,7 +1,7 @@
 //! Holds back the packets of tunnels that the core wants paced, and lets them go on time.
 //!
-//! A tunnel has one queue, whichever threads send on it. The thread that finds it unattended serves it until it is
-//! empty and all that it took has been sent, so a flow stays in order. Other tunnels never come here.
+//! A tunnel has one queue, whichever threads send on it. It stays in use until it is empty and all that it held
+//! has been sent, so a flow stays in order. Other tunnels never come here.
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
@@ -15,7 +15,8 @@ use neap_packet::{FlowQueue, Outgoing};
 use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags};
 use parking_lot::Mutex;
 
-use super::{LinkMeter, OUTER_HEADERS, Snapshot, Tunnel};
+use super::outbox::Outbox;
+use super::{LinkMeter, Plane, Snapshot};
 use crate::sys;
 
 /// The rate of a queue whose tunnel is no longer paced: faster than any tunnel.
@@ -25,82 +26,86 @@ const UNPACED: Rate = 1e12;
 #[derive(Default)]
 pub struct Backlog {
     queue: Mutex<Option<Box<FlowQueue>>>,
-    /// Some thread serves the queue. It changes only under the lock.
-    attended: AtomicBool,
+    in_use: AtomicBool,
 }
 
 impl Backlog {
+    pub fn is_in_use(&self) -> bool {
+        self.in_use.load(Relaxed)
+    }
+
     pub fn totals(&self) -> Queued {
         self.queue.lock().as_ref().map(|queue| queue.totals()).unwrap_or_default()
     }
 }
 
-/// The queues that one thread serves.
 pub struct Pacer {
-    serving: Vec<(LinkId, Arc<LinkMeter>)>,
+    queues: Mutex<Queues>,
     timer: TimerFd,
-    /// When the timer rings, and when the queues next need it to.
+}
+
+/// The queues that are in use.
+#[derive(Default)]
+pub struct Queues {
+    serving: Vec<(LinkId, Arc<LinkMeter>)>,
+    outbox: Outbox,
+    /// When the timer rings.
     rings: Time,
-    due: Time,
+}
+
+impl Queues {
+    pub fn hold(&mut self, snapshot: &Snapshot, link: LinkId, packet: &Outgoing<'_>) {
+        let Some(tunnel) = snapshot.tunnels.get(link) else { return };
+        let (now, backlog) = (sys::now(), &tunnel.meter.backlog);
+        let mut queue = backlog.queue.lock();
+        let queue = queue.get_or_insert_with(|| FlowQueue::new(now, tunnel.overhead()).into());
+        queue.push(now, snapshot.table.pace(link).unwrap_or(UNPACED), packet);
+        if !backlog.in_use.swap(true, Relaxed) {
+            self.serving.push((link, tunnel.meter.clone()));
+        }
+    }
+
+    /// Sends what may leave now, and says when more may.
+    fn release(&mut self, plane: &Plane) -> Option<Time> {
+        let (snapshot, mut due) = (plane.snapshot.load(), Time::NEVER);
+        for &(link, ref meter) in &self.serving {
+            let tunnel = snapshot.tunnels.get(link).filter(|tunnel| Arc::ptr_eq(&tunnel.meter, meter));
+            let rate = tunnel.and(snapshot.table.pace(link)).unwrap_or(UNPACED);
+            let send = |datagram: &[u8]| {
+                if let Some(tunnel) = tunnel {
+                    self.outbox.push(link, tunnel, datagram.len(), |out| out.extend_from_slice(datagram));
+                }
+            };
+            let next =
+                meter.backlog.queue.lock().as_mut().and_then(|queue| queue.release(sys::now(), rate, send));
+            due = due.min(next.unwrap_or(Time::NEVER));
+        }
+        self.outbox.seal(plane, &snapshot.tunnels);
+        self.outbox.send(plane, &snapshot.tunnels);
+        self.serving.retain(|(_, meter)| {
+            let busy = meter.backlog.queue.lock().as_ref().is_some_and(|queue| !queue.is_empty());
+            meter.backlog.in_use.store(busy, Relaxed);
+            busy
+        });
+        (due != Time::NEVER).then_some(due)
+    }
 }
 
 impl Pacer {
     pub fn new() -> io::Result<Self> {
         let timer =
             TimerFd::new(ClockId::CLOCK_MONOTONIC, TimerFlags::TFD_NONBLOCK | TimerFlags::TFD_CLOEXEC)?;
-        Ok(Self { serving: Vec::new(), timer, rings: Time(0), due: Time::NEVER })
+        Ok(Self { queues: Mutex::default(), timer })
     }
 
-    /// Takes the packet if its tunnel is paced, and says so.
-    pub fn hold(
-        &mut self,
-        snapshot: &Snapshot,
-        link: LinkId,
-        tunnel: &Tunnel,
-        packet: &Outgoing<'_>,
-    ) -> bool {
-        let (pace, backlog) = (snapshot.table.pace(link), &tunnel.meter.backlog);
-        if pace.is_none() && !backlog.attended.load(Relaxed) {
-            return false;
-        }
-        let (now, mut queue) = (sys::now(), backlog.queue.lock());
-        let queue = queue.get_or_insert_with(|| FlowQueue::new(now, OUTER_HEADERS).into());
-        queue.push(now, pace.unwrap_or(UNPACED), packet);
-        if !backlog.attended.swap(true, Relaxed) {
-            self.serving.push((link, tunnel.meter.clone()));
-        }
-        true
-    }
-
-    /// Hands `send` what may leave now. Call [`Self::sent`] once it has.
-    pub fn release(&mut self, snapshot: &Snapshot, mut send: impl FnMut(LinkId, &Tunnel, &[u8])) {
-        for (link, meter) in &self.serving {
-            let tunnel = snapshot.tunnels.get(*link).filter(|tunnel| Arc::ptr_eq(&tunnel.meter, meter));
-            let rate = tunnel.and(snapshot.table.pace(*link)).unwrap_or(UNPACED);
-            let send = |datagram: &[u8]| tunnel.into_iter().for_each(|tunnel| send(*link, tunnel, datagram));
-            let due =
-                meter.backlog.queue.lock().as_mut().and_then(|queue| queue.release(sys::now(), rate, send));
-            self.due = self.due.min(due.unwrap_or(Time::NEVER));
-        }
-    }
-
-    /// Leaves the queues that are empty, and sets the timer for the others.
-    pub fn sent(&mut self) {
-        let due = std::mem::replace(&mut self.due, Time::NEVER);
-        self.serving.retain(|(_, meter)| {
-            let queue = meter.backlog.queue.lock();
-            let busy = queue.as_ref().is_some_and(|queue| !queue.is_empty());
-            meter.backlog.attended.store(busy, Relaxed);
-            busy
-        });
-        if self.serving.is_empty() {
-            return;
-        }
-        // With nothing due, another thread has filled a queue since it was emptied.
+    /// Lets `add` queue packets, sends what may leave now, and sets the timer for the rest.
+    pub fn serve(&self, plane: &Plane, add: impl FnOnce(&mut Queues)) {
+        let mut queues = self.queues.lock();
+        add(&mut queues);
+        let Some(due) = queues.release(plane) else { return };
         let now = sys::now();
-        let due = if due == Time::NEVER { now } else { due };
-        if self.rings <= now || due < self.rings {
-            self.rings = due;
+        if queues.rings <= now || due < queues.rings {
+            queues.rings = due;
             let after = Duration::from_micros((due - now).0.max(1));
             self.timer
                 .set(Expiration::OneShot(after.into()), TimerSetTimeFlags::empty())

@@ -4,33 +4,33 @@
 //! So the control thread lets a deadline pass only once all that arrived before it has been read. The core then
 //! sees `advance` called as late as forwarding is behind, and forgives that as it does any stall of its own.
 
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::SeqCst;
-use std::sync::atomic::{AtomicBool, AtomicU64};
 
 use neap_core::Time;
 
 #[derive(Default)]
 pub struct Progress {
-    /// Datagrams may be out of the socket, and not yet counted or queued.
-    reading: AtomicBool,
+    /// Batches that may be out of the socket, and not yet counted or queued.
+    reading: AtomicU64,
     read_until: AtomicU64,
 }
 
 impl Progress {
     pub(super) fn begin(&self) {
-        self.reading.store(true, SeqCst);
+        self.reading.fetch_add(1, SeqCst);
     }
 
     /// Everything that arrived before `until` is counted or queued.
     pub(super) fn end(&self, until: Time) {
         self.read_until.fetch_max(until.0, SeqCst);
-        self.reading.store(false, SeqCst);
+        self.reading.fetch_sub(1, SeqCst);
     }
 
     /// Whether everything that arrived before `time`, which is past, is counted or queued.
     pub fn has_reached(&self, time: Time, socket_is_empty: impl FnOnce() -> bool) -> bool {
         // The socket comes first: what leaves it after that look was preceded by `begin`.
-        self.read_until.load(SeqCst) >= time.0 || socket_is_empty() && !self.reading.load(SeqCst)
+        self.read_until.load(SeqCst) >= time.0 || socket_is_empty() && self.reading.load(SeqCst) == 0
     }
 }
 
@@ -47,6 +47,7 @@ mod tests {
         assert!(!progress.has_reached(Time(100), || true), "stalled with a batch in hand");
         progress.end(Time(99));
         assert!(!progress.has_reached(Time(100), || false), "behind");
+        progress.begin();
         progress.end(Time(100));
         progress.begin();
         assert!(progress.has_reached(Time(100), || false), "a socket that never empties holds nothing up");

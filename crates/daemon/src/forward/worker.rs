@@ -1,210 +1,216 @@
-//! The forwarding thread: a batch from the tunnels, a batch from the host, and asleep when there is neither.
+//! The forwarding threads. One sleeps on the sockets and the device, and calls helpers when batches come full.
+//!
+//! Each takes a batch from a source under that source's lock, fills it at leisure, and hands it in to the
+//! source's [`Line`]. So even one flow's packets are opened and sealed on several cores, and leave in order.
 
 use std::io;
-use std::os::fd::AsFd;
+use std::sync::Arc;
+use std::thread;
 use std::time::Duration;
 
 use anyhow::Context;
-use neap_core::{Arrival, LinkId, MAX_CONTROL_PACKET, Span, Time, can_wait, is_control};
-use neap_packet::{Fate, IpPacket, Outgoing, Output, Switch};
+use neap_core::{Span, Time};
+use neap_packet::Switch;
 use nix::errno::Errno;
-use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
+use nix::sys::epoll::{EpollEvent, EpollFlags, EpollTimeout};
+use parking_lot::{Mutex, MutexGuard};
 
-use super::device::{Reader, Writer};
-use super::outbox::Outbox;
+use super::batch::Batch;
+use super::crew::Crew;
+use super::device::Reader;
+use super::line::Line;
 use super::pacer::Pacer;
-use super::{Device, OUTER_HEADERS, Plane, Snapshot, bump};
-use crate::inbox::Envelope;
+use super::{Device, Plane, Source, bump};
 use crate::sys;
-use crate::sys::udp::{BATCH, Received, Receiver};
+use crate::sys::udp::{BATCH, Data, Receiver, SLOT, Socket};
 
-const SOCKET: u64 = 0;
-const DEVICE: u64 = 1;
-const PACER: u64 = 2;
-/// Packets from the host before the tunnels have their turn again.
-const HOST_BUDGET: usize = 64;
+const SOURCES: [Source; 3] = [Source::Plain, Source::Sealed, Source::Host];
+const PACER: u64 = SOURCES.len() as u64;
+/// About how many datagrams to take from a socket at once. The kernel may have merged 64 into each message.
+const BATCH_DATAGRAMS: usize = 96;
+/// Helpers are called once full batches have outnumbered the others by this many, and not for one burst.
+const HOT: u8 = 4;
+/// How long a helper looks for more work before it sleeps: about what waking it costs.
+const LINGER: Span = Span(30);
 
-pub struct Worker<'a> {
-    receiver: Receiver,
-    reader: Reader,
-    switch: Switch,
-    exits: Exits<'a>,
+struct Shared {
+    plane: Arc<Plane>,
+    device: Device,
+    pacer: Pacer,
+    intakes: [Mutex<Intake>; 3],
+    lines: [Line<Batch>; 3],
+    crew: Crew,
+}
+
+/// The state of reading one source.
+#[derive(Default)]
+struct Intake {
+    heat: u8,
+    /// Messages to ask the socket for.
+    appetite: usize,
     /// When the socket was last seen empty. Nothing in it is older.
     empty_at: Time,
     /// The socket is letting in only control packets.
     shedding: bool,
 }
 
-/// The ways out, each with the packets that wait for the end of the batch.
-struct Exits<'a> {
-    plane: &'a Plane,
-    device: &'a Device,
-    pacer: Pacer,
-    outbox: Outbox,
-    writer: Writer,
+/// Forwards on this thread, and on others under load. Returns only if forwarding cannot go on.
+pub fn run(plane: Arc<Plane>, device: Device) -> anyhow::Result<()> {
+    let pacer = Pacer::new()?;
+    plane.epoll.add(&device, EpollEvent::new(EpollFlags::EPOLLIN, Source::Host as u64))?;
+    plane.epoll.add(&pacer, EpollEvent::new(EpollFlags::EPOLLIN | EpollFlags::EPOLLET, PACER))?;
+    let lines = SOURCES.map(|_| Line::new());
+    let shared = Shared { plane, device, pacer, intakes: Default::default(), lines, crew: Crew::default() };
+    let shared = Arc::new(shared);
+    let mut worker = Worker::new(&shared);
+    loop {
+        worker.turn(true).context("the TUN device was deleted")?;
+    }
+}
+
+fn help(shared: &Arc<Shared>) {
+    let mut worker = Worker::new(shared);
+    while shared.crew.rest() {
+        let mut worked = sys::now();
+        while sys::now() - worked < LINGER {
+            // The first thread meets any error too, and reports it.
+            if worker.turn(false).unwrap_or(false) {
+                worked = sys::now();
+            }
+        }
+    }
+}
+
+struct Worker<'a> {
+    shared: &'a Arc<Shared>,
+    receiver: Receiver,
+    reader: Reader,
+    opened: Vec<u8>,
+    switch: Switch,
 }
 
 impl<'a> Worker<'a> {
-    pub fn new(plane: &'a Plane, device: &'a Device) -> io::Result<Self> {
-        let pacer = Pacer::new()?;
-        Ok(Self {
-            receiver: Receiver::new(),
-            reader: Reader::new(device),
-            switch: Switch::default(),
-            exits: Exits { plane, device, pacer, outbox: Outbox::new(), writer: Writer::default() },
-            empty_at: Time(0),
-            shedding: false,
-        })
+    fn new(shared: &'a Arc<Shared>) -> Self {
+        let (receiver, reader) = (Receiver::new(), Reader::new());
+        Self { shared, receiver, reader, opened: vec![0; SLOT], switch: Switch::default() }
     }
 
-    /// Returns only if forwarding cannot go on.
-    pub fn run(mut self) -> anyhow::Result<()> {
-        let Exits { plane, device, .. } = self.exits;
-        let epoll = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
-        epoll.add(plane.socket.as_fd(), EpollEvent::new(EpollFlags::EPOLLIN, SOCKET))?;
-        epoll.add(device.as_fd(), EpollEvent::new(EpollFlags::EPOLLIN, DEVICE))?;
-        epoll.add(&self.exits.pacer, EpollEvent::new(EpollFlags::EPOLLIN | EpollFlags::EPOLLET, PACER))?;
-        let mut events = [EpollEvent::empty(); 3];
-        loop {
-            let ready = match epoll.wait(&mut events, EpollTimeout::NONE) {
-                Err(Errno::EINTR) => continue,
-                ready => ready?,
+    /// Takes a batch from each source that is ready, and says whether there was one. Only the first thread waits.
+    fn turn(&mut self, waits: bool) -> io::Result<bool> {
+        let Shared { plane, pacer, intakes, lines, .. } = &**self.shared;
+        let mut events = [EpollEvent::empty(); SOURCES.len() + 1];
+        let ready = match plane
+            .epoll
+            .wait(&mut events, if waits { EpollTimeout::NONE } else { EpollTimeout::ZERO })
+        {
+            Err(Errno::EINTR) => 0,
+            ready => ready?,
+        };
+        let mut worked = false;
+        for event in &events[..ready] {
+            let Some(&source) = SOURCES.get(event.data() as usize) else {
+                pacer.serve(plane, |_| {});
+                continue;
             };
-            for event in &events[..ready] {
-                match event.data() {
-                    SOCKET => self.read_tunnels(),
-                    PACER => Batch { exits: &mut self.exits, snapshot: &plane.snapshot.load() }.flush(),
-                    _ => self.read_host().context("the TUN device was deleted")?,
-                }
+            let (intake, line) = (&intakes[source as usize], &lines[source as usize]);
+            let intake =
+                if waits { Some(intake.lock()) } else { intake.try_lock().filter(|_| line.has_room()) };
+            if let Some(intake) = intake {
+                self.serve(source, intake)?;
+                worked = true;
             }
         }
+        Ok(worked)
     }
 
-    fn read_tunnels(&mut self) {
-        let plane = self.exits.plane;
-        plane.progress.begin();
-        let before = sys::now();
-        let emptied = self.receiver.receive(&plane.socket) < BATCH;
-        let clocks = Clocks { now: sys::now(), wall: sys::unix_time(), earliest: self.empty_at };
-        if !emptied || self.shedding {
-            self.shed_if_behind();
-        }
-        let snapshot = plane.snapshot.load();
-        let mut batch = Batch { exits: &mut self.exits, snapshot: &snapshot };
-        let mut latest = Time(0);
-        for message in self.receiver.messages() {
-            latest = clocks.arrival(message.stamp);
-            batch.take(message, latest, &mut self.switch);
-        }
-        if emptied {
-            self.empty_at = before;
-        }
-        plane.progress.end(if emptied { before } else { latest });
-        batch.flush();
-    }
-
-    /// A full socket drops hellos with the rest, and a quiet neighbour would then seem dead. So well before
-    /// that the kernel is told to drop data, which costs this thread nothing, until most of the backlog is gone.
-    fn shed_if_behind(&mut self) {
-        let socket = &self.exits.plane.socket;
-        let backlog = socket.backlog();
-        let shed = backlog.bytes > backlog.limit / if self.shedding { 8 } else { 2 };
-        if shed != self.shedding && socket.refuse_data(shed).is_ok() {
-            self.shedding = shed;
-        }
-    }
-
-    fn read_host(&mut self) -> io::Result<()> {
-        let Exits { plane, device, .. } = self.exits;
-        let snapshot = plane.snapshot.load();
-        let mut batch = Batch { exits: &mut self.exits, snapshot: &snapshot };
-        let mut taken = 0;
-        while taken < HOST_BUDGET {
-            match self.reader.read(device) {
-                Ok(packets) => packets.for_each(|packet| {
-                    plane.totals.count(Switch::ingress(snapshot.view(), packet, &mut batch));
-                    taken += 1;
-                }),
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
-                Err(error) if error.raw_os_error() == Some(libc::EBADFD) => return Err(error),
-                Err(_) => {
-                    bump(&plane.totals.device_errors, 1);
-                    taken += 1;
-                }
+    fn serve(&mut self, source: Source, intake: MutexGuard<'_, Intake>) -> io::Result<()> {
+        let Shared { plane, device, pacer, lines, .. } = &**self.shared;
+        let (ticket, used) = lines[source as usize].enter();
+        let mut batch = used.unwrap_or_else(|| Batch::new(device).into());
+        let mut result = Ok(());
+        match source {
+            Source::Plain => self.read_socket(source, &plane.socket, intake, &mut batch),
+            Source::Sealed => {
+                self.read_socket(source, plane.sealed().expect("it is ready"), intake, &mut batch)
             }
+            Source::Host => result = self.read_host(intake, &mut batch),
         }
-        batch.flush();
+        let counted = |until| plane.progress.get(source as usize).into_iter().for_each(|it| it.end(until));
+        lines[source as usize].leave(ticket, batch, |batch| batch.finish(plane, device, pacer, counted));
+        result
+    }
+
+    /// Lets others read the source, and calls one if it has more than this thread can do.
+    fn release(&self, source: Source, mut intake: MutexGuard<'_, Intake>, full: bool) {
+        intake.heat = if full { (intake.heat + 1).min(8 * HOT) } else { intake.heat.saturating_sub(1) };
+        let wanted = full && intake.heat >= HOT;
+        drop(intake);
+        if wanted && self.shared.lines[source as usize].has_room() {
+            self.shared.crew.call(|| {
+                let shared = self.shared.clone();
+                thread::Builder::new().name("forward+".into()).spawn(move || help(&shared)).is_ok()
+            });
+        }
+    }
+
+    fn read_host(&mut self, intake: MutexGuard<'_, Intake>, batch: &mut Batch) -> io::Result<()> {
+        let Shared { plane, device, .. } = &**self.shared;
+        let read = self.reader.read(device);
+        self.release(Source::Host, intake, matches!(read, Ok(true)));
+        batch.fill(plane, |filler| self.reader.take_frames(|frame| filler.take_frame(frame)));
+        match read {
+            Err(error) if error.raw_os_error() == Some(libc::EBADFD) => return Err(error),
+            Err(_) => bump(&plane.totals.device_errors, 1),
+            Ok(_) => {}
+        }
         Ok(())
     }
-}
 
-/// Packets that are forwarded by one snapshot.
-struct Batch<'a, 'b> {
-    exits: &'b mut Exits<'a>,
-    snapshot: &'b Snapshot,
-}
-
-impl Batch<'_, '_> {
-    fn take(&mut self, message: Received<'_>, at: Time, switch: &mut Switch) {
-        let (plane, view) = (self.exits.plane, self.snapshot.view());
-        let Some((link, tunnel)) = self.snapshot.tunnels.source(message.from) else {
-            return bump(&plane.totals.stranger_drops, 1);
-        };
-        if message.bytes.is_empty() {
-            return plane.totals.count(Fate::Malformed);
+    fn read_socket(
+        &mut self,
+        source: Source,
+        socket: &Socket,
+        mut intake: MutexGuard<'_, Intake>,
+        batch: &mut Batch,
+    ) {
+        let plane = &self.shared.plane;
+        plane.progress[source as usize].begin();
+        let (before, appetite) = (sys::now(), intake.appetite.max(2));
+        let emptied = self.receiver.receive(socket, appetite) < appetite;
+        let clocks = Clocks { now: sys::now(), wall: sys::unix_time(), earliest: intake.empty_at };
+        let datagrams =
+            self.receiver.messages().map(|message| message.bytes.len().div_ceil(message.stride.max(1)));
+        intake.appetite = (BATCH_DATAGRAMS / datagrams.fold(1, usize::max)).min(2 * appetite).min(BATCH);
+        if emptied {
+            intake.empty_at = before;
         }
-        for datagram in message.bytes.chunks_mut(message.stride) {
-            let size = datagram.len();
-            if !is_control(datagram) {
-                match Switch::admit(view, link, datagram) {
-                    Ok(packet) => {
-                        tunnel.meter.received.add(1, size + OUTER_HEADERS);
-                        plane.totals.count(switch.transit(at, view, packet, self));
-                    }
-                    Err(fate) => plane.totals.count(fate),
-                }
-            } else if size > MAX_CONTROL_PACKET {
-                plane.totals.count(Fate::Malformed);
-            } else {
-                let arrival = Arrival { at, data: tunnel.meter.received.get() };
-                let envelope = Envelope { link, from: *message.from.ip(), arrival };
-                if !plane.inbox.packet(envelope, datagram, can_wait(datagram)) {
-                    bump(&plane.totals.overload_drops, 1);
+        if !emptied || intake.shedding {
+            intake.shed_if_behind(socket, if source == Source::Plain { Data::Plain } else { Data::Sealed });
+        }
+        self.release(source, intake, !emptied);
+
+        let mut latest = Time(0);
+        batch.fill(plane, |filler| {
+            for message in self.receiver.messages() {
+                latest = clocks.arrival(message.stamp);
+                match source {
+                    Source::Plain => filler.take_plain(message, latest, &mut self.switch),
+                    _ => filler.take_sealed(message, latest, &mut self.switch, &mut self.opened),
                 }
             }
-        }
-    }
-
-    fn flush(&mut self) {
-        let Exits { plane, device, pacer, outbox, writer } = self.exits;
-        pacer.release(self.snapshot, |link, tunnel, datagram| {
-            outbox.push(link, tunnel, |out| out.extend_from_slice(datagram))
         });
-        outbox.flush(plane, &self.snapshot.tunnels);
-        pacer.sent();
-        if writer.flush(device).is_err() {
-            bump(&plane.totals.device_errors, 1);
-        }
+        batch.read_until = if emptied { before } else { latest };
     }
 }
 
-impl Output for Batch<'_, '_> {
-    fn send(&mut self, link: LinkId, packet: &Outgoing<'_>) {
-        let plane = self.exits.plane;
-        let Some(tunnel) = self.snapshot.tunnels.get(link) else { return bump(&plane.totals.send_drops, 1) };
-        plane.buckets.add(packet.header.dest, packet.header.bucket, packet.size() + OUTER_HEADERS);
-        if !self.exits.pacer.hold(self.snapshot, link, tunnel, packet) {
-            self.exits.outbox.push(link, tunnel, |out| packet.encode(out));
-        }
-        if self.exits.outbox.is_full() {
-            self.flush();
-        }
-    }
-
-    fn deliver(&mut self, packet: &IpPacket<'_>) {
-        self.exits.writer.push(packet.bytes());
-        if self.exits.writer.is_full() {
-            self.flush();
+impl Intake {
+    /// A full socket drops hellos with the rest, and a quiet neighbour would then seem dead. So well before
+    /// that the kernel is told to drop data, which costs us nothing, until most of the backlog is gone.
+    fn shed_if_behind(&mut self, socket: &Socket, data: Data) {
+        let backlog = socket.backlog();
+        let shed = backlog.bytes > backlog.limit / if self.shedding { 8 } else { 2 };
+        if shed != self.shedding && socket.refuse(shed.then_some(data)).is_ok() {
+            self.shedding = shed;
         }
     }
 }

@@ -11,8 +11,8 @@ mod subnets;
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
-use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
+use std::sync::{Arc, OnceLock};
 
 use ipnet::IpNet;
 use neap_core::{Record, Span, Time};
@@ -30,6 +30,7 @@ use self::netlink::Netlink;
 use self::routes::Routes;
 use self::subnets::Subnets;
 use crate::config::Config;
+use crate::forward::Plane;
 use crate::inbox::{Command, Inbox};
 use crate::state::{self, Capacities};
 use crate::sys;
@@ -55,6 +56,8 @@ pub struct Host {
 /// Where the two threads meet. No lock here is held across a system call.
 pub struct Kernel {
     wake: EventFd,
+    /// Set before the kernel thread starts.
+    pub plane: OnceLock<Arc<Plane>>,
     routes: Mutex<BTreeMap<IpNet, Change>>,
     capacities: Mutex<Option<Capacities>>,
     host: Mutex<Option<Host>>,
@@ -126,6 +129,7 @@ impl Keeper {
         routes.audit(now, &mut requests, true)?;
         let shared = Kernel {
             wake: EventFd::from_flags(EfdFlags::EFD_NONBLOCK | EfdFlags::EFD_CLOEXEC)?,
+            plane: OnceLock::new(),
             routes: Mutex::default(),
             capacities: Mutex::default(),
             host: Mutex::default(),
@@ -201,7 +205,8 @@ impl Keeper {
             }
             if now >= next_sweep {
                 next_sweep = now + SWEEP_EVERY;
-                self.routes.sweep(now, &self.host.filter);
+                let endpoints = self.shared.plane.wait().snapshot.load().tunnels.endpoints.clone();
+                self.routes.sweep(now, &Filter { endpoints, ..self.host.filter.clone() });
                 // Enabling IPv6 on an interface may bring no notice.
                 if !self.unaddressable.is_empty() {
                     self.review_host();
@@ -263,7 +268,7 @@ impl Keeper {
     fn review_host(&mut self) {
         let interfaces = self.interfaces.by_name();
         let mut unaddressable = BTreeSet::new();
-        for name in self.config.peers.iter().map(|peer| &peer.interface) {
+        for name in self.config.peers.iter().filter_map(|peer| peer.interface()) {
             if let Some(found) = interfaces.get(name).filter(|found| found.running && !found.addressed)
                 && let Err(error) =
                     interfaces::add_link_local(&mut self.requests, found.index, self.config.id)

@@ -47,6 +47,7 @@ impl Keeper {
         let new = Config::load(&self.file)?;
         let changes =
             new.changes_from(&self.config).map_err(|why| anyhow!("{}: {why}", self.file.display()))?;
+        self.shared.plane.wait().listen(&new)?;
         if new.addresses != self.config.addresses {
             self.next_audit = Time(0);
             if let Err(error) = interfaces::readdress(&mut self.requests, self.device, &self.config, &new) {

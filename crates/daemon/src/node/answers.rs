@@ -84,18 +84,19 @@ impl Node {
             recorded.filter(|&&node| self.directory.prefixes(node).iter().all(ready)).count()
         };
         let mut data = self.plane.totals.read();
-        data.overload_drops += u64::from(self.plane.socket.backlog().drops);
+        data.overload_drops += self.plane.socket_drops();
         Status {
             name: self.config.name.clone(),
             id: self.config.id.0,
             version: env!("CARGO_PKG_VERSION").into(),
             uptime_s: (now - self.started).as_secs(),
             device: self.config.device.clone(),
+            public_key: self.config.encryption.key.as_ref().map(|key| key.public.to_string()),
             prefixes: self.directory.prefixes(table.me()).to_vec(),
             transit: table.transit(),
             drained: self.drained,
             reload_error: self.kernel.reload_error.lock().clone(),
-            peers: self.peers.iter().len(),
+            peers: self.peers.iter().count(),
             peers_up: self.peers.iter().filter(|&(link, _)| table.port(link).is_some()).count(),
             reachable,
             known: self.router.records().count(),
@@ -121,6 +122,8 @@ impl Node {
             capacity_mbit: view.capacity.map(|rate| rate / MBIT),
             shunned_for_s: view.shunned_for.as_secs(),
             drained: view.drained,
+            size_limit: peer.sizing.limit(),
+            encryption: self.encryption(now, link),
             sent_packets: sent.packets,
             sent_bytes: sent.bytes,
             received_packets: received.packets,

@@ -3,6 +3,7 @@
 mod answers;
 mod change_log;
 mod diary;
+mod links;
 mod peers;
 mod why;
 
@@ -20,9 +21,10 @@ use self::peers::Peers;
 use self::why::{History, Inquiry};
 use crate::config::{Config, MBIT};
 use crate::control::PeerState;
-use crate::forward::{Meters, Plane, Snapshot, bump};
+use crate::forward::{Meters, Plane, Snapshot};
 use crate::inbox::{Command, Inbox, Mail};
 use crate::kernel::{Host, Kernel};
+use crate::secure::Gate;
 use crate::state::{self, Capacities};
 use crate::sys::{self, udp::Socket};
 
@@ -38,6 +40,8 @@ pub struct Node {
     config: Arc<Config>,
     router: Router,
     peers: Peers,
+    /// There is one if there is a private key.
+    gate: Option<Gate>,
     directory: Directory,
     filter: Filter,
     /// The nodes that have a route.
@@ -57,6 +61,7 @@ pub struct Node {
     next_prefixes: Time,
     next_nearest: Time,
     next_save: Time,
+    next_tend: Time,
     datagram: Vec<u8>,
 }
 
@@ -70,9 +75,7 @@ impl Node {
     ) -> anyhow::Result<Self> {
         let saved = config.state_dir.as_deref().map(state::load).unwrap_or_default();
         let now = sys::now();
-        let mut router = Router::new(config.id, config.record(), getrandom::u64()?, now);
-        let mut peers = Peers::default();
-        config.peers.iter().for_each(|peer| peers.add(now, &mut router, peer, &saved));
+        let router = Router::new(config.id, config.record(), getrandom::u64()?, now);
         let mut directory = Directory::new(config.id);
         directory.set_prefixes(config.id, Some(config.record().prefixes));
         let snapshot = Snapshot {
@@ -82,7 +85,7 @@ impl Node {
             addresses: config.addresses.iter().map(|address| address.addr()).collect(),
         };
         let mut node = Self {
-            plane: Arc::new(Plane::new(socket, snapshot, inbox)),
+            plane: Arc::new(Plane::new(socket, snapshot, inbox)?),
             filter: config.filter.clone(),
             routed: BTreeSet::new(),
             diary: Diary::new(change_log),
@@ -98,11 +101,16 @@ impl Node {
             datagram: Vec::new(),
             config,
             router,
-            peers,
+            peers: Peers::default(),
+            gate: None,
+            next_tend: now,
             directory,
             kernel,
             saved,
         };
+        node.plane.listen(&node.config)?;
+        node.kernel.plane.get_or_init(|| node.plane.clone());
+        node.set_peers(now);
         if let Some(host) = node.kernel.take_host() {
             node.set_host(now, host);
         }
@@ -137,7 +145,7 @@ impl Node {
             return Ok(());
         }
         let needed = Time(deadline.0.saturating_sub(TOLERATED_LAG.0));
-        while !self.plane.progress.has_reached(needed, || self.plane.socket.backlog().bytes == 0) {
+        while !self.plane.has_read(needed) {
             if let Some(Command::Fail(error)) =
                 self.plane.inbox.take_commands(|c| matches!(c, Command::Fail(_))).pop()
             {
@@ -149,10 +157,8 @@ impl Node {
     }
 
     fn turn(&mut self, now: Time, mail: &mut Mail) -> anyhow::Result<()> {
-        for (envelope, datagram) in mail.packets() {
-            self.peers.heard(envelope.link, envelope.from);
-            self.router.receive(now, envelope.link, envelope.arrival, datagram);
-        }
+        mail.packets().for_each(|(envelope, datagram)| self.receive(now, envelope, datagram));
+        mail.handshakes.iter().for_each(|handshake| self.shake(now, handshake));
         let mut questions = Vec::new();
         for command in mail.commands.drain(..) {
             match command {
@@ -170,6 +176,7 @@ impl Node {
         }
         self.router.advance(now, &Meters { links: &self.peers.meters, buckets: &self.plane.buckets });
         self.take_events(now);
+        self.tend(now);
         self.publish(now);
         self.pursue_inquiries(now);
         self.transmit();
@@ -194,18 +201,23 @@ impl Node {
             self.router.set_record(now, host.record);
         }
         self.peers.set_interfaces(now, &mut self.router, &host.interfaces);
-        if host.filter != self.filter {
-            self.filter = host.filter;
+        self.set_filter(now, Filter { endpoints: self.filter.endpoints.clone(), ..host.filter });
+    }
+
+    fn set_filter(&mut self, now: Time, filter: Filter) {
+        if filter != self.filter {
+            self.filter = filter;
             let nodes: Vec<_> = self.router.records().map(|(node, _)| node).collect();
             nodes.into_iter().for_each(|node| self.read_record(now, node));
         }
     }
 
-    fn reconfigure(&mut self, _now: Time, config: Arc<Config>) {
+    fn reconfigure(&mut self, now: Time, config: Arc<Config>) {
         let addresses = config.addresses.iter().map(|address| address.addr()).collect();
         let old = self.plane.snapshot.load_full();
         self.plane.snapshot.store(Arc::new(Snapshot { addresses, ..Snapshot::clone(&old) }));
         self.config = config;
+        self.set_peers(now);
     }
 
     fn take_events(&mut self, now: Time) {
@@ -213,6 +225,9 @@ impl Node {
             self.diary.event(now, event, &self.router, &self.peers);
             match event {
                 Event::Record(node) => self.read_record(now, node),
+                Event::LinkDown { link, .. } => {
+                    self.peers.get_mut(link).dialer_mut().into_iter().for_each(|dialer| dialer.close_lanes());
+                }
                 Event::Route { dest, cause, traffic } => {
                     self.history.note(now, dest, cause, traffic, self.router.table());
                     let routed = self.router.table().next_hops(dest).is_some();
@@ -245,6 +260,10 @@ impl Node {
             self.next_nearest = now + NEAREST_EVERY;
             self.directory.touch_shared();
         }
+        let tunnels = self.peers.take_tunnels().map(Arc::new);
+        if let Some(tunnels) = &tunnels {
+            self.set_filter(now, Filter { endpoints: tunnels.endpoints.clone(), ..self.filter.clone() });
+        }
         let mut changes = Vec::new();
         let mut prefixes = None;
         if self.directory.is_dirty() && now >= self.next_prefixes {
@@ -254,7 +273,6 @@ impl Node {
                 prefixes = Some(Arc::new(self.directory.table().clone()));
             }
         }
-        let tunnels = self.peers.take_tunnels().map(Arc::new);
         let version = self.router.table_version();
         if version != self.published_version || prefixes.is_some() || tunnels.is_some() {
             self.published_version = version;
@@ -274,9 +292,8 @@ impl Node {
     fn transmit(&mut self) {
         let meters = Meters { links: &self.peers.meters, buckets: &self.plane.buckets };
         while let Some(link) = self.router.poll_transmit(sys::now(), &meters, &mut self.datagram) {
-            let to = self.peers.get(link).address(self.router.table().port(link).is_some());
-            if to.is_some_and(|to| self.plane.socket.send_to(&self.datagram, to).is_err()) {
-                bump(&self.plane.totals.send_drops, 1);
+            if let Some(tunnel) = self.peers.get(link).open_tunnel(self.router.table().port(link).is_some()) {
+                tunnel.send(&self.plane, &self.datagram);
             }
         }
     }

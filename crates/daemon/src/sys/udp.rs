@@ -10,33 +10,50 @@ use std::ptr;
 use std::time::Duration;
 
 use nix::sys::socket::{SockaddrIn6, setsockopt, sockopt};
-use socket2::{SockFilter, SockRef};
+use socket2::{Domain, SockFilter, SockRef, Type};
 
 /// Messages per system call.
 pub const BATCH: usize = 32;
 /// The most datagrams and bytes in one GSO message that every kernel takes.
 pub const MAX_SEGMENTS: usize = 64;
 pub const MAX_MESSAGE: usize = 65_000;
-const SLOT: usize = 1 << 16;
+/// Room for the longest message.
+pub const SLOT: usize = 1 << 16;
 /// The kernel doubles these, and uses the memory only while packets wait. All tunnels share the send buffer,
 /// so it is larger than what a few backed-up interfaces can hold of it.
 const RECEIVE_BUFFER: usize = 4 << 20;
 const SEND_BUFFER: usize = 32 << 20;
 
-pub struct Socket(UdpSocket);
+/// It takes both IP versions.
+pub struct Socket {
+    udp: UdpSocket,
+    port: u16,
+}
+
+/// How the kernel can tell data from control packets.
+#[derive(Clone, Copy)]
+pub enum Data {
+    /// The first byte has its top bit set.
+    Plain,
+    /// The length is a multiple of 16.
+    Sealed,
+}
 
 /// The state of the receive queue.
 #[derive(Clone, Copy, Default)]
 pub struct Backlog {
     pub bytes: u32,
     pub limit: u32,
-    /// Datagrams ever dropped, for lack of room or by [`Socket::refuse_data`].
+    /// Datagrams ever dropped, for lack of room or by [`Socket::refuse`].
     pub drops: u32,
 }
 
 impl Socket {
     pub fn bind(port: u16) -> io::Result<Self> {
-        let socket = UdpSocket::bind((Ipv6Addr::UNSPECIFIED, port))?;
+        let socket = socket2::Socket::new(Domain::IPV6, Type::DGRAM, None)?;
+        socket.set_only_v6(false)?;
+        socket.bind(&SocketAddrV6::new(Ipv6Addr::UNSPECIFIED, port, 0, 0).into())?;
+        let socket = UdpSocket::from(socket);
         socket.set_nonblocking(true)?;
         socket.set_multicast_loop_v6(false)?;
         setsockopt(&socket, sockopt::ReceiveTimestampns, &true)?;
@@ -46,34 +63,44 @@ impl Socket {
             .or_else(|_| setsockopt(&socket, sockopt::RcvBuf, &RECEIVE_BUFFER))?;
         setsockopt(&socket, sockopt::SndBufForce, &SEND_BUFFER)
             .or_else(|_| setsockopt(&socket, sockopt::SndBuf, &SEND_BUFFER))?;
-        Ok(Self(socket))
+        Ok(Self { port: socket.local_addr()?.port(), udp: socket })
+    }
+
+    pub fn port(&self) -> u16 {
+        self.port
     }
 
     /// Sends one datagram, in fragments if it is too large for the interface.
     pub fn send_to(&self, datagram: &[u8], to: SocketAddrV6) -> io::Result<()> {
-        self.0.send_to(datagram, to).map(drop)
+        self.udp.send_to(datagram, to).map(drop)
     }
 
-    /// Has the kernel drop every datagram whose first byte has its top bit set, or ends that.
-    pub fn refuse_data(&self, refuse: bool) -> io::Result<()> {
+    /// Has the kernel drop all data, or ends that.
+    pub fn refuse(&self, data: Option<Data>) -> io::Result<()> {
+        use libc::{BPF_ABS, BPF_ALU, BPF_AND, BPF_B, BPF_JEQ, BPF_JMP, BPF_LD, BPF_LEN, BPF_RET};
         const UDP_HEADER: u32 = 8;
+        let socket = SockRef::from(&self.udp);
+        let (load, mask, value) = match data {
+            None => return socket.detach_filter(),
+            Some(Data::Plain) => (BPF_B | BPF_ABS, 0x80, 0x80),
+            Some(Data::Sealed) => (BPF_LEN, 15, UDP_HEADER),
+        };
         let step =
             |code: u32, skip_if_false, operand| SockFilter::new(code as u16, 0, skip_if_false, operand);
-        let program = [
-            step(libc::BPF_LD | libc::BPF_B | libc::BPF_ABS, 0, UDP_HEADER),
-            step(libc::BPF_JMP | libc::BPF_JSET | libc::BPF_K, 1, 0x80),
-            step(libc::BPF_RET | libc::BPF_K, 0, 0),
-            step(libc::BPF_RET | libc::BPF_K, 0, u32::MAX),
-        ];
-        let socket = SockRef::from(&self.0);
-        if refuse { socket.attach_filter(&program) } else { socket.detach_filter() }
+        socket.attach_filter(&[
+            step(BPF_LD | load, 0, UDP_HEADER),
+            step(BPF_ALU | BPF_AND, 0, mask),
+            step(BPF_JMP | BPF_JEQ, 1, value),
+            step(BPF_RET, 0, 0),
+            step(BPF_RET, 0, u32::MAX),
+        ])
     }
 
     /// Reads `SO_MEMINFO`, which every kernel with UDP GRO has.
     pub fn backlog(&self) -> Backlog {
         let mut info = [0_u32; 9];
         let mut size = size_of_val(&info) as libc::socklen_t;
-        let fd = self.0.as_raw_fd();
+        let fd = self.udp.as_raw_fd();
         // SAFETY: the kernel writes at most `size` bytes, which is the size of `info`.
         unsafe {
             libc::getsockopt(fd, libc::SOL_SOCKET, libc::SO_MEMINFO, info.as_mut_ptr().cast(), &mut size)
@@ -88,7 +115,7 @@ impl Socket {
 
 impl AsFd for Socket {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.0.as_fd()
+        self.udp.as_fd()
     }
 }
 
@@ -108,6 +135,9 @@ struct Headers {
     headers: [libc::mmsghdr; BATCH],
     parts: [Parts; BATCH],
 }
+
+// SAFETY: the pointers are written afresh before each call, and read only through the box that they point into.
+unsafe impl Send for Headers {}
 
 impl Headers {
     fn new() -> Box<Self> {
@@ -149,14 +179,15 @@ impl Receiver {
         Self { slots: vec![0; BATCH * SLOT], batch: Headers::new(), count: 0 }
     }
 
-    /// Reads up to [`BATCH`] messages. Fewer mean that the socket is empty.
-    pub fn receive(&mut self, socket: &Socket) -> usize {
-        for (index, slot) in self.slots.chunks_exact_mut(SLOT).enumerate() {
+    /// Reads up to `most` messages, or [`BATCH`]. Fewer mean that the socket is empty.
+    pub fn receive(&mut self, socket: &Socket, most: usize) -> usize {
+        let most = most.min(BATCH);
+        for (index, slot) in self.slots.chunks_exact_mut(SLOT).enumerate().take(most) {
             self.batch.link(index, slot.as_mut_ptr(), SLOT, size_of::<Control>());
         }
-        let (fd, headers) = (socket.0.as_raw_fd(), self.batch.headers.as_mut_ptr());
-        // SAFETY: every header was just pointed at buffers in `self`, with their true sizes.
-        let count = unsafe { libc::recvmmsg(fd, headers, BATCH as _, 0, ptr::null_mut()) };
+        let (fd, headers) = (socket.udp.as_raw_fd(), self.batch.headers.as_mut_ptr());
+        // SAFETY: that many headers were just pointed at buffers in `self`, with their true sizes.
+        let count = unsafe { libc::recvmmsg(fd, headers, most as _, 0, ptr::null_mut()) };
         self.count = count.try_into().unwrap_or(0);
         self.count
     }
@@ -202,11 +233,13 @@ pub struct Run {
 
 pub struct Sender(Box<Headers>);
 
-impl Sender {
-    pub fn new() -> Self {
+impl Default for Sender {
+    fn default() -> Self {
         Self(Headers::new())
     }
+}
 
+impl Sender {
     /// Sends up to [`BATCH`] runs, and says how many. An error is the first run's.
     pub fn send<'a>(
         &mut self,
@@ -233,7 +266,7 @@ impl Sender {
         }
         // SAFETY: the first `count` headers point into `self` and at borrowed bytes, which the kernel only reads.
         let sent =
-            unsafe { libc::sendmmsg(socket.0.as_raw_fd(), self.0.headers.as_mut_ptr(), count as _, 0) };
+            unsafe { libc::sendmmsg(socket.udp.as_raw_fd(), self.0.headers.as_mut_ptr(), count as _, 0) };
         sent.try_into().map_err(|_| io::Error::last_os_error())
     }
 }
@@ -246,15 +279,15 @@ mod tests {
 
     /// Sends runs to the socket itself, and gives the datagrams that arrive up to one that starts with zero.
     fn echo(socket: &Socket, runs: &[(&[u8], usize)]) -> Vec<Vec<u8>> {
-        let to = SocketAddrV6::new(Ipv6Addr::LOCALHOST, socket.0.local_addr().unwrap().port(), 0, 0);
+        let to = SocketAddrV6::new(Ipv6Addr::LOCALHOST, socket.port(), 0, 0);
         for &(bytes, stride) in runs {
             let run = Run { to, stride, bytes: 0..bytes.len() };
-            assert_eq!(Sender::new().send(socket, [(&run, bytes)].into_iter()).unwrap(), 1);
+            assert_eq!(Sender::default().send(socket, [(&run, bytes)].into_iter()).unwrap(), 1);
         }
         let (mut receiver, mut datagrams) = (Receiver::new(), Vec::<Vec<u8>>::new());
         while datagrams.last().is_none_or(|last| last[0] != 0) {
             assert_eq!(poll(&mut [PollFd::new(socket.as_fd(), PollFlags::POLLIN)], 10_000_u16), Ok(1));
-            receiver.receive(socket);
+            receiver.receive(socket, BATCH);
             for message in receiver.messages() {
                 assert_eq!((message.from, message.stamp.is_some()), (to, true));
                 datagrams.extend(message.bytes.chunks(message.stride).map(<[u8]>::to_vec));
@@ -267,10 +300,12 @@ mod tests {
     fn runs_arrive_as_their_datagrams_and_data_can_be_refused() {
         let socket = Socket::bind(0).unwrap();
         let runs: [(&[u8], _); 2] = [(&[0x80, 1, 0x80, 2, 0x80], 2), (&[0, 3], 2)];
-        socket.refuse_data(true).unwrap();
+        socket.refuse(Some(Data::Plain)).unwrap();
         assert_eq!(echo(&socket, &runs), [[0, 3]]);
         assert!(socket.backlog().drops > 0);
-        socket.refuse_data(false).unwrap();
+        socket.refuse(Some(Data::Sealed)).unwrap();
+        assert_eq!(echo(&socket, &[(&[4; 96], 48), (&[0; 33], 33)]), [[0; 33]]);
+        socket.refuse(None).unwrap();
         assert_eq!(echo(&socket, &runs), [&[0x80, 1][..], &[0x80, 2], &[0x80], &[0, 3]]);
     }
 }

@@ -1,5 +1,7 @@
 //! The daemon as its users meet it: real processes, interfaces and tools.
 
+mod encrypted;
+mod middlebox;
 mod world;
 
 use std::io::{Read, Write};

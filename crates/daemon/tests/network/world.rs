@@ -1,7 +1,7 @@
 //! Real daemons in anonymous namespaces, joined by veth pairs. Node `n` has 10.9.0.n and fd00:9::n, and its
 //! tunnel to node `m` is called `to<m>`.
 //!
-//! It needs user namespaces, a usable /dev/net/tun, and util-linux, iproute2, ping, traceroute and iperf3.
+//! It needs user namespaces, a usable /dev/net/tun, and util-linux, iproute2, ping, traceroute, iperf3, socat and libfaketime.
 //! Every process dies with the test, and the namespaces with them.
 
 use std::fs;
@@ -109,9 +109,15 @@ impl World {
         self.run(b, &format!("ip link set to{a} up"));
     }
 
+    /// If the node has a file `prelude`, that script runs first, with mounts of its own.
     pub fn start(&mut self, node: usize) {
         let log = fs::File::options().create(true).append(true).open(self.path(node, "log")).unwrap();
         let mut command = inside(&self.holders[node]);
+        if self.path(node, "prelude").exists() {
+            command
+                .args(["unshare", "--mount", "sh", "-c", r#". "$0" && exec "$@""#])
+                .arg(self.path(node, "prelude"));
+        }
         command.args([NEAP, "run", "--config"]).arg(self.path(node, "toml")).stderr(log);
         self.daemons[node] = Some(Process(command.spawn().unwrap()));
     }

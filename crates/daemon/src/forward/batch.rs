@@ -1,0 +1,259 @@
+//! One read's packets, from when they are opened and routed to when they leave.
+//!
+//! Filling a batch touches nothing whose order matters, so threads do that side by side. All the rest waits
+//! for [`Batch::finish`], which runs in the order of reading.
+
+use std::net::SocketAddrV6;
+use std::ops::Range;
+use std::sync::Arc;
+
+use neap_core::{Arrival, Bucket, LinkId, MAX_CONTROL_PACKET, NodeId, Time, can_wait, is_control};
+use neap_packet::offload::{self, Joiner};
+use neap_packet::{Fate, IpPacket, Outgoing, Output, Switch, kind, pieces, sizing};
+
+use super::outbox::Outbox;
+use super::pacer::Pacer;
+use super::{Device, Plane, Snapshot, Tunnel, bump};
+use crate::inbox::Envelope;
+use crate::secure::{self, Handshake, Opener, Refused};
+use crate::sys::udp::Received;
+
+enum Arrived {
+    Data { packets: usize, bytes: usize },
+    Control { from: SocketAddrV6, at: Time, bytes: Range<usize> },
+}
+
+pub struct Batch {
+    snapshot: Option<Arc<Snapshot>>,
+    arrived: Vec<(LinkId, Arrived)>,
+    /// Datagrams for paced links.
+    held: Vec<(LinkId, Range<usize>)>,
+    /// The bytes of those, and of the control packets.
+    bytes: Vec<u8>,
+    outbox: Outbox,
+    joiner: Joiner,
+    /// For a socket's batch: all that arrived before this is in it, or in an earlier one.
+    pub read_until: Time,
+}
+
+impl Batch {
+    pub fn new(device: &Device) -> Self {
+        Self {
+            snapshot: None,
+            arrived: Vec::new(),
+            held: Vec::new(),
+            bytes: Vec::new(),
+            outbox: Outbox::default(),
+            joiner: device.joiner(),
+            read_until: Time(0),
+        }
+    }
+
+    /// Routes what `take` hands over, all by one snapshot, and seals it.
+    pub fn fill(&mut self, plane: &Plane, take: impl FnOnce(&mut Filler<'_>)) {
+        let snapshot = plane.snapshot.load_full();
+        let mut filler = Filler { plane, snapshot: &snapshot, batch: self, fates: None, routed: None };
+        take(&mut filler);
+        filler.settle_fates();
+        filler.settle_routed();
+        self.outbox.seal(plane, &snapshot.tunnels);
+        self.snapshot = Some(snapshot);
+    }
+
+    /// Counts and queues what arrived, calls `counted`, and sends what leaves.
+    pub fn finish(&mut self, plane: &Plane, device: &Device, pacer: &Pacer, counted: impl FnOnce(Time)) {
+        let snapshot = self.snapshot.take().expect("the batch was filled");
+        for (link, arrived) in self.arrived.drain(..) {
+            let tunnel = snapshot.tunnels.get(link).expect("it arrived by this snapshot");
+            match arrived {
+                Arrived::Data { packets, bytes } => tunnel.meter.received.add(packets, bytes),
+                Arrived::Control { from, at, bytes } => {
+                    let arrival = Arrival { at, data: tunnel.meter.received.get() };
+                    let (envelope, datagram) =
+                        (Envelope { link, serial: tunnel.serial, from, arrival }, &self.bytes[bytes]);
+                    let lane = matches!(datagram.first(), Some(&(kind::LANE_OFFER | kind::LANE_ANSWER)));
+                    if !plane.inbox.packet(envelope, datagram, can_wait(datagram) && !lane) {
+                        bump(&plane.totals.overload_drops, 1);
+                    }
+                }
+            }
+        }
+        counted(self.read_until);
+        self.outbox.send(plane, &snapshot.tunnels);
+        if !self.held.is_empty() {
+            pacer.serve(plane, |queues| {
+                for (link, bytes) in self.held.drain(..) {
+                    Outgoing::reread(&mut self.bytes[bytes], |packet| queues.hold(&snapshot, link, packet));
+                }
+            });
+        }
+        self.bytes.clear();
+        self.joiner.drain(|frame| {
+            if device.write(frame).is_err() {
+                bump(&plane.totals.device_errors, 1);
+            }
+        });
+    }
+}
+
+pub struct Filler<'a> {
+    plane: &'a Plane,
+    snapshot: &'a Snapshot,
+    batch: &'a mut Batch,
+    /// Like packets come in runs, which are counted at once, so that threads do not fight over the counters.
+    fates: Option<(Fate, usize)>,
+    routed: Option<((NodeId, Bucket), usize)>,
+}
+
+impl Filler<'_> {
+    fn settle_fates(&mut self) {
+        if let Some((fate, packets)) = self.fates.take() {
+            self.plane.totals.count(fate, packets);
+        }
+    }
+
+    fn settle_routed(&mut self) {
+        if let Some(((dest, bucket), bytes)) = self.routed.take() {
+            self.plane.buckets.add(dest, bucket, bytes);
+        }
+    }
+
+    fn count(&mut self, fate: Fate) {
+        if self.fates.is_some_and(|(last, _)| last != fate) {
+            self.settle_fates();
+        }
+        self.fates.get_or_insert((fate, 0)).1 += 1;
+    }
+
+    pub fn take_frame(&mut self, frame: &mut [u8]) {
+        let split = offload::split(frame, |packet| {
+            if self.is_our_tunnels(packet) {
+                return bump(&self.plane.totals.nested_drops, 1);
+            }
+            let fate = Switch::ingress(self.snapshot.view(), packet, self);
+            self.count(fate);
+        });
+        if split.is_err() {
+            bump(&self.plane.totals.device_errors, 1);
+        }
+    }
+
+    /// Whether the host has routed one of our own sealed datagrams into the overlay.
+    fn is_our_tunnels(&self, packet: &mut [u8]) -> bool {
+        let (Some(socket), Ok(packet)) = (self.plane.sealed(), IpPacket::parse(packet)) else { return false };
+        packet.udp_source_port() == Some(socket.port())
+            && (self.snapshot.addresses.contains(&packet.source())
+                || self.snapshot.tunnels.endpoints.contains(&packet.destination()))
+    }
+
+    pub fn take_plain(&mut self, message: Received<'_>, at: Time, switch: &mut Switch) {
+        let Some((link, tunnel)) = self.snapshot.tunnels.source(message.from) else {
+            return bump(&self.plane.totals.stranger_drops, 1);
+        };
+        if message.bytes.is_empty() {
+            return self.count(Fate::Malformed);
+        }
+        let origin = Origin { link, tunnel, from: message.from, at };
+        message.bytes.chunks_mut(message.stride).for_each(|datagram| self.take(origin, datagram, switch));
+    }
+
+    /// `opened` has room for the longest message.
+    pub fn take_sealed(&mut self, messages: Received<'_>, at: Time, switch: &mut Switch, opened: &mut [u8]) {
+        let (totals, from, mut opener) = (&self.plane.totals, messages.from, Opener::default());
+        for message in messages.bytes.chunks(messages.stride.max(1)) {
+            if let Some(handshake) = Handshake::parse(from, message) {
+                if !self.plane.inbox.handshake(handshake) {
+                    bump(&totals.overload_drops, 1);
+                }
+                continue;
+            }
+            let tunnels = &self.snapshot.tunnels;
+            let found = secure::link_of(message).and_then(|link| Some((link, tunnels.get(link)?)));
+            let Some((link, tunnel @ Tunnel { session: Some(session), .. })) = found else {
+                totals.refuse(Refused::Unauthentic);
+                continue;
+            };
+            match opener.open(session, message, opened) {
+                Ok(Some(datagram)) => self.take(Origin { link, tunnel, from, at }, datagram, switch),
+                Ok(None) => {}
+                Err(why) => totals.refuse(why),
+            }
+        }
+    }
+
+    /// Takes a datagram that is known to be the neighbour's.
+    fn take(&mut self, origin: Origin<'_>, datagram: &mut [u8], switch: &mut Switch) {
+        if !pieces::is_piece(datagram) {
+            return self.take_whole(origin, datagram, switch);
+        }
+        match origin.tunnel.cutter.arriving.lock().add(origin.at, datagram) {
+            Ok(Some(whole)) => self.take_whole(origin, whole, switch),
+            Ok(None) => {}
+            Err(_) => self.count(Fate::Malformed),
+        }
+    }
+
+    fn take_whole(
+        &mut self,
+        Origin { link, tunnel, from, at }: Origin<'_>,
+        datagram: &mut [u8],
+        switch: &mut Switch,
+    ) {
+        if is_control(datagram) {
+            // A size probe has done its work by arriving.
+            let probe = datagram.get(..sizing::HEADER).filter(|header| header[0] == kind::SIZE_PROBE);
+            let datagram = probe.unwrap_or(datagram);
+            if datagram.len() > MAX_CONTROL_PACKET {
+                return self.count(Fate::Malformed);
+            }
+            let start = self.batch.bytes.len();
+            self.batch.bytes.extend_from_slice(datagram);
+            let bytes = start..self.batch.bytes.len();
+            return self.batch.arrived.push((link, Arrived::Control { from, at, bytes }));
+        }
+        let (size, view) = (datagram.len() + tunnel.overhead(), self.snapshot.view());
+        let fate = Switch::admit(view, link, datagram).map(|packet| {
+            match self.batch.arrived.last_mut() {
+                Some((last, Arrived::Data { packets, bytes })) if *last == link => {
+                    (*packets, *bytes) = (*packets + 1, *bytes + size);
+                }
+                _ => self.batch.arrived.push((link, Arrived::Data { packets: 1, bytes: size })),
+            }
+            switch.transit(at, view, packet, self)
+        });
+        self.count(fate.unwrap_or_else(|fate| fate));
+    }
+}
+
+#[derive(Clone, Copy)]
+struct Origin<'a> {
+    link: LinkId,
+    tunnel: &'a Tunnel,
+    from: SocketAddrV6,
+    at: Time,
+}
+
+impl Output for Filler<'_> {
+    fn send(&mut self, link: LinkId, packet: &Outgoing<'_>) {
+        let Some(tunnel) = self.snapshot.tunnels.get(link).filter(|tunnel| tunnel.far_end.is_some()) else {
+            return bump(&self.plane.totals.send_drops, 1);
+        };
+        let route = (packet.header.dest, packet.header.bucket);
+        if self.routed.is_some_and(|(last, _)| last != route) {
+            self.settle_routed();
+        }
+        self.routed.get_or_insert((route, 0)).1 += packet.size() + tunnel.overhead();
+        let Batch { held, bytes, outbox, .. } = self.batch;
+        if self.snapshot.table.pace(link).is_some() || tunnel.meter.backlog.is_in_use() {
+            let start = bytes.len();
+            packet.encode(bytes);
+            held.push((link, start..bytes.len()));
+        } else {
+            outbox.push(link, tunnel, packet.size(), |out| packet.encode(out));
+        }
+    }
+
+    fn deliver(&mut self, packet: &IpPacket<'_>) {
+        self.batch.joiner.push(packet);
+    }
+}

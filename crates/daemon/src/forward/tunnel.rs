@@ -1,0 +1,124 @@
+//! How each link's datagrams travel: over an interface or sealed, whole or in pieces.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::{IpAddr, SocketAddrV6};
+use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
+
+use neap_core::LinkId;
+use neap_packet::pieces::{self, Piece, Reassembly};
+use parking_lot::Mutex;
+
+use super::{LinkMeter, OUTER_HEADERS, PORT, Plane, bump};
+use crate::secure::{self, MOST_OVERHEAD, SEAL, Session};
+
+/// What a link keeps about large datagrams, through every snapshot.
+#[derive(Default)]
+pub struct Cutter {
+    /// The largest datagram that was sent since the control thread last looked, before any cutting.
+    pub largest: AtomicUsize,
+    number: AtomicU32,
+    pub(super) arriving: Mutex<Reassembly>,
+}
+
+pub struct Tunnel {
+    /// Tells this peer from an earlier one that had its link.
+    pub serial: u64,
+    /// For an interface, the neighbour's address with that scope, or all nodes on the link until it is known.
+    pub far_end: Option<SocketAddrV6>,
+    /// An encrypted peer's keys. With these, nothing leaves unsealed.
+    pub session: Option<Arc<Session>>,
+    /// The interface's MTU, if there is one.
+    pub mtu: Option<usize>,
+    /// The path drops larger datagrams.
+    pub limit: Option<usize>,
+    pub meter: Arc<LinkMeter>,
+    pub cutter: Arc<Cutter>,
+    /// Set once the interface has refused GSO.
+    pub no_gso: AtomicBool,
+}
+
+impl Tunnel {
+    /// What each datagram is taken to grow by on the wire.
+    pub(super) fn overhead(&self) -> usize {
+        OUTER_HEADERS + if self.session.is_some() { MOST_OVERHEAD } else { 0 }
+    }
+
+    /// Notes a datagram's size, and says whether it must be cut.
+    pub(super) fn is_too_large(&self, size: usize) -> bool {
+        if size > self.cutter.largest.load(Relaxed) {
+            self.cutter.largest.fetch_max(size, Relaxed);
+        }
+        self.limit.is_some_and(|limit| size > limit)
+    }
+
+    pub(super) fn cut<'a>(&self, datagram: &'a [u8]) -> impl Iterator<Item = Piece<'a>> {
+        pieces::cut(datagram, self.cutter.number.fetch_add(1, Relaxed), self.limit.unwrap_or(usize::MAX))
+    }
+
+    /// Sends a control packet, at once.
+    pub fn send(&self, plane: &Plane, datagram: &[u8]) {
+        if !self.is_too_large(datagram.len()) {
+            return self.send_whole(plane, datagram);
+        }
+        for piece in self.cut(datagram) {
+            let mut bytes = Vec::new();
+            piece.encode(&mut bytes);
+            self.send_whole(plane, &bytes);
+        }
+    }
+
+    pub fn send_whole(&self, plane: &Plane, datagram: &[u8]) {
+        let Some(to) = self.far_end else { return };
+        let sent = match &self.session {
+            None => plane.socket.send_to(datagram, to),
+            Some(session) => {
+                let mut frame = Vec::with_capacity(datagram.len() + MOST_OVERHEAD);
+                secure::frame(&mut frame, |out| out.extend_from_slice(datagram));
+                let mut message = vec![0; frame.len() + SEAL];
+                let socket = plane.sealed().filter(|_| session.seal(&frame, frame.len(), &mut message));
+                socket.map_or(Ok(()), |socket| socket.send_to(&message, to))
+            }
+        };
+        if sent.is_err() {
+            bump(&plane.totals.send_drops, 1);
+        }
+    }
+}
+
+/// The encrypted links, and those whose interfaces exist.
+#[derive(Default)]
+pub struct Tunnels {
+    by_link: Vec<Option<Tunnel>>,
+    by_interface: BTreeMap<u32, LinkId>,
+    /// The addresses of encrypted peers.
+    pub endpoints: BTreeSet<IpAddr>,
+}
+
+impl Tunnels {
+    pub fn new(by_link: Vec<Option<Tunnel>>, endpoints: BTreeSet<IpAddr>) -> Self {
+        let interface = |(tunnel, link): (&Option<Tunnel>, _)| {
+            let plain = tunnel.as_ref().filter(|tunnel| tunnel.session.is_none())?;
+            Some((plain.far_end?.scope_id(), LinkId(link)))
+        };
+        Self { by_interface: by_link.iter().zip(0..).filter_map(interface).collect(), by_link, endpoints }
+    }
+
+    pub(super) fn get(&self, link: LinkId) -> Option<&Tunnel> {
+        self.by_link.get(link.index())?.as_ref()
+    }
+
+    /// The link that an unsealed datagram came over, if a neighbour's daemon sent it.
+    ///
+    /// No router forwards a link-local source, and the kernel sets its scope to the interface that it came in
+    /// by, so nothing from the overlay or another interface passes. The daemons hold the port, so nothing from
+    /// an ordinary user of either host does.
+    pub(super) fn source(&self, from: SocketAddrV6) -> Option<(LinkId, &Tunnel)> {
+        if from.port() != PORT || !from.ip().is_unicast_link_local() {
+            return None;
+        }
+        let link = *self.by_interface.get(&from.scope_id())?;
+        Some((link, self.get(link)?))
+    }
+}

@@ -1,0 +1,154 @@
+//! Opens and retires a peer's lanes.
+//!
+//! A lane is a WireGuard tunnel between the same two keys, whose handshake travels inside the main one. That
+//! authenticates it and guards it against replay, so each lane can start from a blank state. A lane is never
+//! rekeyed: while the load lasts, a new one takes its place.
+
+use std::sync::Arc;
+
+use arc_swap::ArcSwap;
+use boringtun::noise::{Packet, Tunn, TunnResult};
+use neap_core::{LinkId, Rate, Span, Time};
+use neap_packet::RateLimit;
+use neap_packet::kind::{LANE_ANSWER, LANE_OFFER};
+
+use super::PublicKey;
+use super::gate::{Gate, LONGEST};
+use super::session::{Index, Lane, Session};
+
+/// As many as there can be forwarding threads.
+const LANES: usize = 8;
+/// 1 Gbit/s, in bytes: well under what one thread can seal.
+const BUSY: Rate = 125e6;
+/// An offer that is unanswered for this long is given up.
+const PATIENCE: Span = Span::secs(2);
+/// A lane is replaced at this age, or at that of the main keys if they change sooner, and used a little longer.
+const LONGEST_LIFE: Span = Span::secs(60);
+const OVERLAP: Span = Span::secs(5);
+/// The far end's lanes are kept for this long, and this many at most, which is more than it can be using.
+const KEPT_FOR: Span = Span::secs(90);
+const MOST_INBOUND: usize = 16 * LANES;
+
+pub(super) struct Lanes {
+    link: LinkId,
+    peer: PublicKey,
+    serial: u32,
+    offered: Vec<Lane>,
+    /// When the link's count of bytes was last read, and what it was.
+    mark: (Time, u64),
+    accepts: RateLimit,
+}
+
+fn expire(lanes: &ArcSwap<Vec<Lane>>, keep: impl Fn(&Lane) -> bool) {
+    if !lanes.load().iter().all(&keep) {
+        lanes.store(Arc::new(lanes.load().iter().filter(|lane| keep(lane)).cloned().collect()));
+    }
+}
+
+fn add(lanes: &ArcSwap<Vec<Lane>>, lane: Lane, most: usize) {
+    let old = lanes.load();
+    lanes.store(Arc::new(old[old.len().saturating_sub(most - 1)..].iter().cloned().chain([lane]).collect()));
+}
+
+impl Lanes {
+    pub fn new(link: LinkId, peer: PublicKey, serial: u32) -> Self {
+        let accepts = RateLimit::new(4 * LANES as u64, Span::millis(50));
+        Self { link, peer, serial, offered: Vec::new(), mark: (Time(0), 0), accepts }
+    }
+
+    fn lane(&mut self, now: Time, gate: &Gate) -> Lane {
+        self.serial = self.serial.wrapping_add(1);
+        let index = Index::new(self.link, true, self.serial);
+        Lane { index, born: now, tunnel: Arc::new(gate.tunnel(self.peer, index).into()) }
+    }
+
+    /// The far end may have restarted, and lost its half of our lanes.
+    pub fn close(&mut self, session: &Session) {
+        self.offered.clear();
+        expire(&session.outbound, |_| false);
+    }
+
+    /// Gives the offers to send. `sent` counts the link's bytes.
+    pub fn poll(&mut self, now: Time, gate: &Gate, session: &Session, life: Span, sent: u64) -> Vec<Vec<u8>> {
+        let life = life.min(LONGEST_LIFE);
+        self.offered.retain(|lane| now - lane.born < PATIENCE);
+        expire(&session.outbound, |lane| now - lane.born < life + OVERLAP);
+        expire(&session.inbound, |lane| now - lane.born < KEPT_FOR);
+        let (since, before) = std::mem::replace(&mut self.mark, (now, sent));
+        if (sent - before) as f64 <= BUSY * (now - since).as_secs() {
+            return Vec::new();
+        }
+        let fresh = session.outbound.load().iter().filter(|lane| now - lane.born < life).count();
+        let missing = LANES.saturating_sub(fresh + self.offered.len());
+        let offer = |_| {
+            let lane = self.lane(now, gate);
+            self.offered.push(lane.clone());
+            match lane.tunnel.lock().format_handshake_initiation(&mut [0; LONGEST], true) {
+                TunnResult::WriteToNetwork(initiation) => Some([&[LANE_OFFER], &*initiation].concat()),
+                _ => None,
+            }
+        };
+        (0..missing).filter_map(offer).collect()
+    }
+
+    /// Takes an offer or an answer, and gives the answer to an offer.
+    pub fn receive(&mut self, now: Time, gate: &Gate, session: &Session, datagram: &[u8]) -> Option<Vec<u8>> {
+        let message = datagram.get(1..)?;
+        let (lane, is_offer) = match Tunn::parse_incoming_packet(message).ok()? {
+            Packet::HandshakeInit(_) if self.accepts.allow(now) => (self.lane(now, gate), true),
+            Packet::HandshakeResponse(_) => {
+                let offer = self.offered.iter().position(|lane| Some(lane.index) == Index::of(message))?;
+                (self.offered.remove(offer), false)
+            }
+            _ => return None,
+        };
+        let out = &mut [0; LONGEST];
+        let TunnResult::WriteToNetwork(reply) = lane.tunnel.lock().decapsulate(None, message, out) else {
+            return None;
+        };
+        if is_offer {
+            add(&session.inbound, lane, MOST_INBOUND)
+        } else {
+            add(&session.outbound, lane, LANES)
+        }
+        is_offer.then(|| [&[LANE_ANSWER], &*reply].concat())
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::secure::{Opener, PrivateKey, Refused, SEAL, frame};
+
+    #[test]
+    fn a_busy_link_deals_its_runs_over_lanes_and_replaces_them_in_time() {
+        let gates = [1, 2].map(|byte| Gate::new(PrivateKey::new([byte; 32])));
+        let [(mut ours, near), (mut theirs, far)] = [0, 1].map(|end| {
+            let peer = gates[1 - end].key.public;
+            let main = gates[end].tunnel(peer, Index::new(LinkId(3), false, 0));
+            (Lanes::new(LinkId(3), peer, 2040), Session::new(main))
+        });
+        let mut frames = Vec::new();
+        (0..8).for_each(|_| frame(&mut frames, |out| out.extend([0x80; 1020])));
+        let (mut sealed, mut used) = (vec![0; frames.len() + 8 * SEAL], std::collections::BTreeSet::new());
+        assert!(!near.seal(&frames, 1024, &mut sealed), "there are no keys yet");
+        assert!(ours.poll(Time(1_000_000), &gates[0], &near, Span::secs(10), 1000).is_empty());
+
+        for second in 2..=201 {
+            let now = Time(0) + Span::secs(second);
+            for offer in ours.poll(now, &gates[0], &near, Span::secs(10), second * 1_000_000_000) {
+                let answer = theirs.receive(now, &gates[1], &far, &offer).unwrap();
+                assert_eq!(ours.receive(now, &gates[0], &near, &answer), None);
+            }
+            theirs.poll(now, &gates[1], &far, Span::secs(120), 0);
+            assert!(near.seal(&frames, 1024, &mut sealed));
+            let (message, out, mut opener) = (&sealed[..1024 + SEAL], &mut [0; 2000], Opener::default());
+            assert_eq!(opener.open(&far, message, out), Ok(Some(&mut [0x80; 1020][..])));
+            assert_eq!(opener.open(&far, message, out), Err(Refused::Replayed));
+            used.insert(Index::of(message).unwrap().0);
+        }
+        assert_eq!(used.len(), 20 * LANES);
+        ours.close(&near);
+        assert_eq!(near.lanes(), 0);
+    }
+}

@@ -1,0 +1,15 @@
+//! Encrypted peers. All the cryptography is WireGuard's, and is done by `boringtun`.
+//!
+//! Forwarding threads only seal and open, with a peer's [`Session`]. The control thread does the rest: the
+//! [`Gate`] vets handshakes, and each peer's [`Dialer`] finds it, starts handshakes and opens lanes.
+
+mod dialer;
+mod gate;
+mod keys;
+mod lanes;
+mod session;
+
+pub use self::dialer::Dialer;
+pub use self::gate::{Gate, Handshake, Vetted};
+pub use self::keys::{PrivateKey, PublicKey, hide_keys, keygen};
+pub use self::session::{MOST_OVERHEAD, Opener, Refused, SEAL, Session, frame, link_of};

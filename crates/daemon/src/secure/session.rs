@@ -1,0 +1,161 @@
+//! Seals and opens one peer's datagrams. `docs/encryption.md` gives the format.
+//!
+//! The library lets one thread at a time use a WireGuard tunnel. So beside the main one, a busy peer has lanes:
+//! further tunnels, each used in one direction, over which successive runs of datagrams are dealt.
+
+use std::sync::Arc;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+
+use arc_swap::ArcSwap;
+use boringtun::noise::errors::WireGuardError;
+use boringtun::noise::{Packet, Tunn, TunnResult};
+use neap_core::{LinkId, Time, is_control};
+use parking_lot::{ArcMutexGuard, Mutex, RawMutex};
+
+/// What WireGuard adds to a frame.
+pub const SEAL: usize = 32;
+/// The library hands over only what starts like an IPv4 packet, and trims it to the length that it finds there.
+const FRAME: [u8; 4] = [0x40, 0, 0, 0];
+const BLOCK: usize = 16;
+/// The most that framing and sealing add to a data packet.
+pub const MOST_OVERHEAD: usize = SEAL + FRAME.len() + BLOCK - 1;
+/// A shorter run takes the main tunnel, where it waits behind no bulk.
+const LONG_RUN: usize = 4096;
+
+/// The 24 bits of a WireGuard index that are ours to choose: the link, whether it is a lane, and a serial number.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(super) struct Index(pub u32);
+
+impl Index {
+    const LANE: u32 = 1 << 11;
+
+    pub fn new(link: LinkId, lane: bool, serial: u32) -> Self {
+        Self(u32::from(link.0) << 12 | if lane { Self::LANE } else { 0 } | serial & (Self::LANE - 1))
+    }
+
+    /// The tunnel that a message is for. An initiation names none.
+    pub fn of(message: &[u8]) -> Option<Self> {
+        let index = match Tunn::parse_incoming_packet(message).ok()? {
+            Packet::HandshakeInit(_) => return None,
+            Packet::HandshakeResponse(message) => message.receiver_idx,
+            Packet::PacketCookieReply(message) => message.receiver_idx,
+            Packet::PacketData(message) => message.receiver_idx,
+        };
+        Some(Self(index >> 8))
+    }
+
+    pub fn link(self) -> LinkId {
+        LinkId((self.0 >> 12) as u16)
+    }
+}
+
+/// The link that a message claims to be for.
+pub fn link_of(message: &[u8]) -> Option<LinkId> {
+    Index::of(message).map(Index::link)
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Refused {
+    Replayed,
+    /// Altered, or made with a key that we do not have.
+    Unauthentic,
+}
+
+impl From<WireGuardError> for Refused {
+    fn from(error: WireGuardError) -> Self {
+        use WireGuardError::{DuplicateCounter, InvalidCounter, UnexpectedPacket, WrongTai64nTimestamp};
+        match error {
+            DuplicateCounter | InvalidCounter | WrongTai64nTimestamp | UnexpectedPacket => Self::Replayed,
+            _ => Self::Unauthentic,
+        }
+    }
+}
+
+#[derive(Clone)]
+pub(super) struct Lane {
+    pub index: Index,
+    pub born: Time,
+    pub tunnel: Arc<Mutex<Tunn>>,
+}
+
+pub struct Session {
+    pub(super) main: Arc<Mutex<Tunn>>,
+    pub(super) outbound: ArcSwap<Vec<Lane>>,
+    pub(super) inbound: ArcSwap<Vec<Lane>>,
+    turn: AtomicUsize,
+}
+
+/// Appends a frame around the datagram that `write` appends. Data is padded to whole blocks and control to one
+/// byte more, by which an overloaded socket can tell them apart.
+pub fn frame(out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
+    let start = out.len();
+    out.extend_from_slice(&FRAME);
+    write(out);
+    let length = out.len() - start;
+    out[start + 2..start + 4].copy_from_slice(&(length as u16).to_be_bytes());
+    let mark = usize::from(is_control(&out[start + FRAME.len()..]));
+    out.resize(start + length.next_multiple_of(BLOCK).max(2 * BLOCK) + mark, 0);
+}
+
+impl Session {
+    pub(super) fn new(main: Tunn) -> Self {
+        let none = || ArcSwap::from_pointee(Vec::new());
+        Self { main: Arc::new(main.into()), outbound: none(), inbound: none(), turn: 0.into() }
+    }
+
+    /// How many lanes we send on.
+    pub fn lanes(&self) -> usize {
+        self.outbound.load().len()
+    }
+
+    /// Seals frames of `stride` bytes into `out`, each growing by [`SEAL`]. False if there are no keys yet.
+    pub fn seal(&self, frames: &[u8], stride: usize, out: &mut [u8]) -> bool {
+        let lanes = (frames.len() >= LONG_RUN).then(|| self.outbound.load());
+        let lane = lanes
+            .as_ref()
+            .filter(|lanes| !lanes.is_empty())
+            .map(|lanes| &lanes[self.turn.fetch_add(1, Relaxed) % lanes.len()].tunnel);
+        let mut tunnel = lane.unwrap_or(&self.main).lock();
+        // Without keys, the library would queue the frames and start a handshake of its own.
+        tunnel.time_since_last_handshake().is_some()
+            && frames
+                .chunks(stride)
+                .zip(out.chunks_mut(stride + SEAL))
+                .all(|(frame, out)| matches!(tunnel.encapsulate(frame, out), TunnResult::WriteToNetwork(_)))
+    }
+}
+
+/// Opens a run of messages, and keeps a tunnel locked for as long as they are for the same one.
+#[derive(Default)]
+pub struct Opener(Option<(Index, ArcMutexGuard<RawMutex, Tunn>)>);
+
+impl Opener {
+    /// The datagram in a transport message, or `None` for a keepalive. `out` is at least as long as the message.
+    pub fn open<'a>(
+        &mut self,
+        session: &Session,
+        message: &[u8],
+        out: &'a mut [u8],
+    ) -> Result<Option<&'a mut [u8]>, Refused> {
+        let Ok(Packet::PacketData(data)) = Tunn::parse_incoming_packet(message) else {
+            return Err(Refused::Unauthentic);
+        };
+        let index = Index(data.receiver_idx >> 8);
+        self.0.take_if(|(held, _)| *held != index);
+        let (_, tunnel) = match &mut self.0 {
+            Some(held) => held,
+            none if index.0 & Index::LANE == 0 => none.insert((index, session.main.lock_arc())),
+            none => {
+                let lanes = session.inbound.load();
+                let lane = lanes.iter().rfind(|lane| lane.index == index).ok_or(Refused::Unauthentic)?;
+                none.insert((index, lane.tunnel.lock_arc()))
+            }
+        };
+        match tunnel.decapsulate(None, message, out) {
+            TunnResult::WriteToTunnelV4(frame, _) => Ok(frame.get_mut(FRAME.len()..)),
+            TunnResult::Err(error) => Err(error.into()),
+            _ => Ok(None),
+        }
+    }
+}
