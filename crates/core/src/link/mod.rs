@@ -101,6 +101,8 @@ impl Link {
         self.epoch.insert(Epoch::new(now, port, rtt, outbound)).sender =
             std::mem::take(&mut self.next_sender);
         self.shun.returned(now);
+        // The neighbour drops our segments until this hello has begun its half of the epoch.
+        self.hello_due = self.hello_due.min(now);
         Greeted::EpochBegan
     }
 
