@@ -37,11 +37,11 @@ impl World {
     }
 
     fn command(&self, daemon: &str) -> Command {
-        let built = daemon != "neap" || Path::new(LAB).with_file_name("neap").exists();
+        let built = !daemon.starts_with("neap") || Path::new(LAB).with_file_name("neap").exists();
         assert!(built, "these tests run the daemon: use `cargo test --workspace`, or build it first");
         let mut command = Command::new(LAB);
         command.current_dir(&self.directory);
-        command.args(["run", "scenario.json", "--report", "report.json", "--daemon", daemon]);
+        command.args(["run", "scenario.json", "--report", "report.json", "--daemon"]).args(daemon.split(' '));
         command
     }
 
@@ -102,6 +102,15 @@ fn everyday_tools_work_across_hops_in_both_ip_versions() {
 
 #[test]
 fn neap_routes_round_a_cut_and_restarts_safely() {
+    cut_and_restart("neap");
+}
+
+#[test]
+fn packets_are_followed_through_encrypted_peers() {
+    assert_eq!(cut_and_restart("neap --encrypted")["run"]["encrypted"], true);
+}
+
+fn cut_and_restart(daemon: &str) -> Value {
     let events = json!([
         {"at_s": 3, "do": "cut", "a": "b", "b": "d"},
         {"at_s": 7, "do": "mend", "a": "b", "b": "d"},
@@ -109,13 +118,14 @@ fn neap_routes_round_a_cut_and_restarts_safely() {
         {"at_s": 8, "do": "start", "node": "b", "disk": "old"},
     ]);
     let world = World::new(12, &DIAMOND, json!([{"from": "a", "to": "d", "rate_mbit": 0.05}]), events);
-    let report = world.play("neap", &[]);
+    let report = world.play(daemon, &[]);
     assert_eq!(report["outage_s"]["faults"][0]["count"], 1);
     assert_within(&report, "/outage_s/faults/0/max", 0.01, 3.9);
     assert_eq!(report["outage_s"]["dark_at_end"], 0);
     for promise in ["revisits", "early_transit", "flaps", "wire_flaps"] {
         assert_eq!(report[promise], 0, "{promise}");
     }
+    report
 }
 
 /// The kernel forwards for babeld, and would go on doing so after its death if the lab let it.

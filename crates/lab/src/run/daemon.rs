@@ -41,6 +41,7 @@ pub trait Insight: Sync {
 /// Where one run of a node's daemon keeps things. The paths are plain ASCII.
 pub struct NodeFiles {
     pub config: String,
+    pub key: String,
     pub state: String,
     pub state_at_zero: String,
     pub socket: String,
@@ -54,6 +55,7 @@ impl NodeFiles {
         let stem = format!("{SCRATCH}/{}", super::hosts::id(node));
         Self {
             config: format!("{stem}.conf"),
+            key: format!("{stem}.key"),
             state: format!("{stem}.state"),
             state_at_zero: format!("{stem}.state-at-zero"),
             socket: format!("{stem}.sock"),

@@ -70,6 +70,7 @@ pub struct Carried {
 #[derive(Serialize)]
 pub struct RunFigures {
     pub cores: usize,
+    pub encrypted: bool,
     pub set_up_s: f64,
     /// The lab's own CPU time per second, the kernel's work on its packets included.
     pub lab_cores: f64,

@@ -17,6 +17,8 @@ use super::sys::netns::{Namespace, sysctl};
 use super::sys::{sandbox, tun};
 
 const TUNNEL_MTU: u32 = 1420;
+/// Beneath encrypted peers, a tunnel is an ordinary link.
+const LINK_MTU: u32 = 1500;
 pub const LOOPBACK: u32 = 1;
 
 /// Interfaces are usable at once and silent, and a namespace inherits nothing that matters from the host.
@@ -48,6 +50,11 @@ pub fn interface(neighbour: NodeIx) -> String {
     format!("to{}", id(neighbour))
 }
 
+/// Where `neighbour` reaches `node` as an encrypted peer.
+pub fn endpoint(node: NodeIx, neighbour: NodeIx) -> Ipv6Addr {
+    Ipv6Addr::new(0xfd00, 0xe, id(node.min(neighbour)), id(node.max(neighbour)), 0, 0, 0, id(node))
+}
+
 pub struct Host {
     pub namespace: Namespace,
     /// Sends whole IPv6 packets, so that each flow has its own port and no socket of its own.
@@ -61,11 +68,12 @@ pub struct Host {
 pub struct Hosts(Vec<Host>);
 
 impl Hosts {
-    pub fn build(scenario: &Scenario) -> Result<Self> {
+    pub fn build(scenario: &Scenario, encrypted: bool) -> Result<Self> {
         let nodes = scenario.nodes.len();
         ensure!(nodes <= usize::from(u16::MAX), "the lab has addresses for at most 65,535 nodes");
         let hosts = (0..nodes).into_par_iter().map(|node| {
-            Host::build(scenario, node).with_context(|| format!("setting up {}", scenario.nodes[node].name))
+            Host::build(scenario, node, encrypted)
+                .with_context(|| format!("setting up {}", scenario.nodes[node].name))
         });
         Ok(Self(hosts.collect::<Result<_>>()?))
     }
@@ -89,7 +97,7 @@ impl std::ops::Index<NodeIx> for Hosts {
 }
 
 impl Host {
-    fn build(scenario: &Scenario, node: NodeIx) -> Result<Self> {
+    fn build(scenario: &Scenario, node: NodeIx, encrypted: bool) -> Result<Self> {
         let namespace = Namespace::new()?;
         let (tunnels, sender, receiver) = namespace.within(|| {
             SYSCTLS.iter().try_for_each(|&(key, value)| sysctl(key, value))?;
@@ -99,9 +107,10 @@ impl Host {
                 let name = interface(neighbour);
                 let device = tun::create(&name)?;
                 let index = if_nametoindex(name.as_str())?;
-                netlink.bring_up(index, TUNNEL_MTU)?;
+                netlink.bring_up(index, if encrypted { LINK_MTU } else { TUNNEL_MTU })?;
                 let link_local = Ipv6Addr::new(0xfe80, 0, 0, 0, 0, 0, id(node), id(neighbour));
-                netlink.set_address(index, link_local.into(), 64)?;
+                let address = if encrypted { endpoint(node, neighbour) } else { link_local };
+                netlink.set_address(index, address.into(), 64)?;
                 Ok(device)
             });
             let tunnels = tunnels.collect::<Result<_>>()?;

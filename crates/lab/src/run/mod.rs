@@ -24,6 +24,7 @@ mod sys;
 mod tables;
 mod traffic;
 mod watch;
+mod wiretap;
 
 use std::ffi::OsString;
 use std::io::Write;
@@ -55,6 +56,9 @@ pub struct Args {
     /// The routing daemon to run on every node
     #[arg(long, value_enum, default_value_t = DaemonName::Neap)]
     daemon: DaemonName,
+    /// Give Neap encrypted peers over plain links, instead of peers that are interfaces
+    #[arg(long)]
+    encrypted: bool,
     /// The size of the steady flows' IP packets [default: 200 to 1000, by the slowest tunnel]
     #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(packet::SMALLEST_PROBE as i64..=1280))]
     packet_bytes: Option<u16>,
@@ -91,6 +95,8 @@ struct Lab {
     with_ipv4: bool,
     clock: clock::Clock,
     hosts: hosts::Hosts,
+    /// There is one if the peers are encrypted.
+    wiretap: Option<wiretap::Wiretap>,
     paths: paths::Paths,
     inbox: records::Inbox,
     watch: watch::Watch,
@@ -105,6 +111,11 @@ struct Lab {
 /// Forks, so no thread may have been started before. It returns in both processes, with the same exit code.
 pub fn run(args: &Args) -> Result<ExitCode> {
     let scenario = args.common.load()?.scaled(args.scale);
+    ensure!(
+        !args.encrypted || args.daemon == DaemonName::Neap,
+        "--encrypted: {} cannot encrypt; leave it out",
+        args.daemon
+    );
     let commands = commands::Commands::parse(&scenario, &args.exec)?;
     let daemon: Box<dyn daemon::Daemon> = match args.daemon {
         DaemonName::Neap => Box::new(neapd::Neap::beside_the_lab()?),
@@ -144,7 +155,8 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         cores,
         with_ipv4: !commands.is_empty(),
         clock: clock::Clock::new(),
-        hosts: hosts::Hosts::build(&scenario)?,
+        hosts: hosts::Hosts::build(&scenario, args.encrypted)?,
+        wiretap: args.encrypted.then(|| wiretap::Wiretap::new(&scenario)),
         paths: paths::Paths::new(scenario.nodes.len()),
         inbox: records::Inbox::default(),
         watch: watch::Watch::new(&scenario),

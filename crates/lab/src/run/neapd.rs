@@ -35,11 +35,19 @@ impl Daemon for Neap {
     fn prepare(&self, lab: &Lab, node: NodeIx, files: &NodeFiles) -> Result<Vec<String>> {
         let about = &lab.scenario.nodes[node];
         let peer = |&(neighbour, _): &(NodeIx, _)| {
-            toml::Table::from_iter([("interface".into(), hosts::interface(neighbour).into())])
+            let interface = hosts::interface(neighbour).into();
+            let Some(wiretap) = &lab.wiretap else {
+                return toml::Table::from_iter([("interface".into(), interface)]);
+            };
+            toml::Table::from_iter([
+                ("name".into(), interface),
+                ("endpoint".into(), hosts::endpoint(neighbour, node).to_string().into()),
+                ("public_key".into(), wiretap.public_key(neighbour).into()),
+            ])
         };
         let mut addresses = vec![format!("{}/128", hosts::ipv6(node))];
         addresses.extend(lab.with_ipv4.then(|| format!("{}/32", hosts::ipv4(node))));
-        let config = toml::Table::from_iter([
+        let mut config = toml::Table::from_iter([
             ("name".into(), about.name.as_str().into()),
             ("id".into(), u32::from(hosts::id(node)).into()),
             ("addresses".into(), addresses.into()),
@@ -48,6 +56,10 @@ impl Daemon for Neap {
             ("change_log".into(), files.changes.as_str().into()),
             ("peer".into(), about.links.iter().map(peer).collect::<Vec<_>>().into()),
         ]);
+        if let Some(wiretap) = &lab.wiretap {
+            wiretap.write_private_key(node, &files.key)?;
+            config.insert("private_key_file".into(), files.key.as_str().into());
+        }
         fs::write(&files.config, config.to_string())?;
         Ok(vec!["run".into(), "--config".into(), files.config.clone()])
     }

@@ -10,7 +10,8 @@ use neap_scenario::Nanos;
 const IPV6_HEADER: usize = 40;
 const UDP_HEADER: usize = 8;
 const ICMP_HEADER: usize = 8;
-const UDP: u8 = 17;
+pub const HEADERS: usize = IPV6_HEADER + UDP_HEADER;
+pub const UDP: u8 = 17;
 const ICMPV6: u8 = 58;
 const MAGIC: [u8; 2] = *b"NL";
 
@@ -94,6 +95,8 @@ fn fold(sum: u32) -> u16 {
 pub enum Kind {
     /// A routing daemon's own message.
     Control,
+    /// What keeps an encrypted tunnel going. It counts as control traffic, but proves no round trip.
+    Upkeep,
     Probe(Marker),
     /// TCP, ICMP, the user's own traffic and the kernel's chatter.
     Other,
@@ -108,6 +111,15 @@ pub fn classify(packet: &[u8]) -> Kind {
     if packet[8..10] == [0xfe, 0x80] && packet[IPV6_HEADER + UDP_HEADER] < 0x80 {
         return Kind::Control;
     }
+    find_probe(packet)
+}
+
+/// Says what a datagram that Neap had sealed is.
+pub fn classify_opened(datagram: &[u8]) -> Kind {
+    if datagram.first().is_some_and(|&first| first < 0x80) { Kind::Control } else { find_probe(datagram) }
+}
+
+fn find_probe(packet: &[u8]) -> Kind {
     let Some(marker) = Marker::read(packet) else { return Kind::Other };
     let Some(start) = packet.len().checked_sub(marker.bytes.into()) else { return Kind::Other };
     // An ICMP error quotes the whole probe, marker and all, and travels the other way.
@@ -117,7 +129,7 @@ pub fn classify(packet: &[u8]) -> Kind {
 }
 
 /// Whether `bytes` is exactly one IPv6 packet that carries `protocol`.
-fn starts_ipv6(bytes: &[u8], protocol: u8) -> bool {
+pub fn starts_ipv6(bytes: &[u8], protocol: u8) -> bool {
     bytes.len() >= IPV6_HEADER
         && bytes[0] >> 4 == 6
         && bytes[6] == protocol

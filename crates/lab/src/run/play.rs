@@ -95,6 +95,7 @@ pub fn play(
     let senders = Lateness::merged(clients.iter());
     let figures = RunFigures {
         cores: lab.cores,
+        encrypted: lab.wiretap.is_some(),
         set_up_s: to_seconds(set_up),
         lab_cores,
         daemon: usage,

@@ -18,10 +18,11 @@ use rand_chacha::ChaCha8Rng;
 
 use super::Lab;
 use super::figures::{Lateness, ShaperFigures};
-use super::packet::{Kind, Marker, TRIAL_FLOW, classify};
+use super::packet::{Kind, Marker, TRIAL_FLOW, classify, classify_opened};
 use super::paths::Known;
 use super::records::{Outbox, Seen};
 use super::sys::priority;
+use super::wiretap::Entered;
 
 /// A packet waits half of this on average to be read, and as long again to be written.
 const TICK: Nanos = 100_000;
@@ -69,6 +70,7 @@ pub struct Shaper<'a> {
     control_counted: Nanos,
     load_sampled: Nanos,
     figures: ShaperFigures,
+    scratch: Vec<u8>,
 }
 
 impl<'a> Shaper<'a> {
@@ -113,6 +115,7 @@ impl<'a> Shaper<'a> {
             control_bytes: 0,
             control_counted: 0,
             load_sampled: 0,
+            scratch: vec![0; 1 << 16],
             figures: ShaperFigures { real_time: false, packets: 0, lateness: Lateness::new() },
         })
     }
@@ -177,15 +180,22 @@ impl<'a> Shaper<'a> {
         let dir = lane.dir as u32;
         let waited = lane.pipe.queue_delay(now);
         let outcome = lane.pipe.try_offer(now, packet.len(), &mut self.rng);
-        let kind = classify(packet);
+        let size = packet.len() as u64;
+        let (kind, contents, passes) =
+            match self.lab.wiretap.as_ref().map(|tap| tap.enter(lane.dir, packet, &mut self.scratch)) {
+                Some(Entered::Opened(datagram)) => (classify_opened(datagram), datagram, true),
+                Some(Entered::Overhead) => (Kind::Upkeep, &mut [][..], true),
+                Some(Entered::Refused) => (Kind::Other, &mut [][..], false),
+                Some(Entered::NotWireGuard) | None => (classify(packet), &mut *packet, true),
+            };
 
         if self.lab.clock.zero().is_some() {
             lane.load.packets += 1;
-            lane.load.bytes += packet.len() as u64;
+            lane.load.bytes += size;
             lane.load.waited += waited;
-            if kind == Kind::Control {
-                self.control_bytes += packet.len() as u64;
-                if let (true, Ok(arrives)) = (lane.watched, outcome) {
+            if let Kind::Control | Kind::Upkeep = kind {
+                self.control_bytes += size;
+                if let (true, Kind::Control, Ok(arrives)) = (lane.watched, kind, outcome) {
                     self.outbox.push(now, Seen::Control { dir, arrives });
                 }
             }
@@ -197,7 +207,7 @@ impl<'a> Shaper<'a> {
             (Kind::Probe(Marker { flow: TRIAL_FLOW, .. }), _) => {}
             (Kind::Probe(mut marker), Ok(arrives)) => {
                 marker.path = self.lab.paths.extend(&mut self.known_paths, marker.path, lane.to);
-                marker.write(packet);
+                marker.write(contents);
                 self.outbox.push(now, Seen::Hop { marker, dir, arrives });
             }
             (Kind::Probe(marker), Err(why)) => {
@@ -207,7 +217,7 @@ impl<'a> Shaper<'a> {
             _ => {}
         }
 
-        if let Ok(due) = outcome {
+        if let (Ok(due), true) = (outcome, passes) {
             if lane.in_flight.is_empty() {
                 self.due.push(Reverse((due, index)));
             }
@@ -223,13 +233,20 @@ impl<'a> Shaper<'a> {
         {
             self.due.pop();
             let lane = &mut self.lanes[index];
-            while let Some(packet) = lane.in_flight.pop_front_if(|packet| packet.due <= until) {
+            while let Some(mut packet) = lane.in_flight.pop_front_if(|packet| packet.due <= until) {
                 if measured {
                     self.figures.packets += 1;
                     self.figures.lateness.record(self.lab.clock.now() - packet.due + packet.unread);
                 }
-                // This fails only if the interface is down, and then the packet is lost as on a real one.
-                let _ = lane.exit.write(&packet.bytes);
+                if self
+                    .lab
+                    .wiretap
+                    .as_ref()
+                    .is_none_or(|tap| tap.leave(lane.dir, &mut packet.bytes, &mut self.scratch))
+                {
+                    // This fails only if the interface is down, and then the packet is lost as on a real one.
+                    let _ = lane.exit.write(&packet.bytes);
+                }
             }
             if let Some(next) = lane.in_flight.front() {
                 self.due.push(Reverse((next.due, index)));

@@ -1,0 +1,139 @@
+//! Lets the shaper follow packets through encrypted tunnels.
+//!
+//! WireGuard's keys are forward secret, so even the holder of every private key cannot read along. The lab
+//! therefore stands in the middle: it is each daemon's peer, with the other daemon's key. A message is opened as
+//! it enters a tunnel, and sealed again as it leaves. A handshake is passed on step by step, so it takes the same
+//! round trip, and meets the same cuts and loss, as it would from end to end.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::os::unix::fs::OpenOptionsExt;
+use std::sync::{Arc, Mutex};
+
+use base64::prelude::{BASE64_STANDARD, Engine};
+use boringtun::noise::rate_limiter::RateLimiter;
+use boringtun::noise::{Packet, Tunn, TunnResult};
+use boringtun::x25519::{PublicKey, StaticSecret};
+use internet_checksum::Checksum;
+use neap_scenario::{DirIx, NodeIx, Scenario};
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::packet::{HEADERS, UDP, starts_ipv6};
+
+/// A transport message's header and tag, and the frame's own header.
+const HEADER: usize = 16;
+const TAG: usize = 16;
+const FRAME: usize = 4;
+/// Lanes would run from end to end and be unreadable, so their offers are dropped.
+const LANE_OFFER: u8 = 0x72;
+
+pub struct Wiretap {
+    keys: Vec<StaticSecret>,
+    /// By direction: what its sender talks to. The two directions of a tunnel are side by side.
+    ends: Vec<Mutex<End>>,
+}
+
+struct End {
+    tunnel: Tunn,
+    /// The daemon's last initiation to have crossed the tunnel. It is answered when the far daemon's answer is back.
+    initiation: Vec<u8>,
+}
+
+pub enum Entered<'a> {
+    /// The datagram that was sealed. It may be changed.
+    Opened(&'a mut [u8]),
+    /// A handshake message or a keepalive.
+    Overhead,
+    /// It was not for the tunnel's keys, and the far daemon would have dropped it too.
+    Refused,
+    NotWireGuard,
+}
+
+fn message(packet: &[u8]) -> Option<Packet<'_>> {
+    Tunn::parse_incoming_packet(packet.get(HEADERS..).filter(|_| starts_ipv6(packet, UDP))?).ok()
+}
+
+impl Wiretap {
+    pub fn new(scenario: &Scenario) -> Self {
+        let mut rng = ChaCha8Rng::seed_from_u64(scenario.seed);
+        let keys: Vec<_> =
+            scenario.nodes.iter().map(|_| StaticSecret::from(rng.random::<[u8; 32]>())).collect();
+        let public: Vec<_> = keys.iter().map(PublicKey::from).collect();
+        let unlimited: Vec<_> = public.iter().map(|key| Arc::new(RateLimiter::new(key, u64::MAX))).collect();
+        let end = |dir| {
+            let (from, to) = scenario.ends(dir);
+            let tunnel = Tunn::new(
+                keys[to].clone(),
+                public[from],
+                None,
+                None,
+                dir as u32 & 0xff_ffff,
+                Some(unlimited[to].clone()),
+            );
+            Mutex::new(End { tunnel, initiation: Vec::new() })
+        };
+        Self { ends: (0..scenario.dirs()).map(end).collect(), keys }
+    }
+
+    pub fn public_key(&self, node: NodeIx) -> String {
+        BASE64_STANDARD.encode(PublicKey::from(&self.keys[node]))
+    }
+
+    pub fn write_private_key(&self, node: NodeIx, path: &str) -> io::Result<()> {
+        let mut file = File::options().write(true).create(true).truncate(true).mode(0o600).open(path)?;
+        file.write_all(BASE64_STANDARD.encode(&self.keys[node]).as_bytes())
+    }
+
+    /// Takes a packet as it enters a tunnel. A transport message is opened in place.
+    pub fn enter<'a>(&self, dir: DirIx, packet: &'a mut [u8], scratch: &mut [u8]) -> Entered<'a> {
+        let is_data = match message(packet) {
+            None => return Entered::NotWireGuard,
+            Some(Packet::HandshakeInit(_)) => return Entered::Overhead,
+            Some(message) => matches!(message, Packet::PacketData(_)),
+        };
+        let message = &mut packet[HEADERS..];
+        let length = match self.ends[dir].lock().unwrap().tunnel.decapsulate(None, message, scratch) {
+            TunnResult::WriteToTunnelV4(frame, _) if frame.get(FRAME) != Some(&LANE_OFFER) => frame.len(),
+            TunnResult::Done if is_data => return Entered::Overhead,
+            TunnResult::WriteToNetwork(_) => return Entered::Overhead,
+            _ => return Entered::Refused,
+        };
+        let padded = message.len() - HEADER - TAG;
+        message[HEADER..HEADER + padded].copy_from_slice(&scratch[..padded]);
+        Entered::Opened(&mut message[HEADER + FRAME..HEADER + length])
+    }
+
+    /// Makes a packet that has crossed a tunnel into one that the far daemon takes. False if there can be none.
+    pub fn leave(&self, dir: DirIx, packet: &mut [u8], scratch: &mut [u8]) -> bool {
+        let Some(kind) = message(packet) else { return true };
+        let message = &packet[HEADERS..];
+        if let Packet::HandshakeInit(_) = kind {
+            message.clone_into(&mut self.ends[dir].lock().unwrap().initiation);
+        }
+        let End { tunnel, initiation } = &mut *self.ends[dir ^ 1].lock().unwrap();
+        let made = match kind {
+            Packet::PacketData(_) if tunnel.time_since_last_handshake().is_some() => {
+                tunnel.encapsulate(&message[HEADER..message.len() - TAG], scratch)
+            }
+            Packet::HandshakeInit(_) => tunnel.format_handshake_initiation(scratch, true),
+            Packet::HandshakeResponse(_) if !initiation.is_empty() => {
+                tunnel.decapsulate(None, &std::mem::take(initiation), scratch)
+            }
+            _ => return false,
+        };
+        let TunnResult::WriteToNetwork(made) = made else { return false };
+        if made.len() != message.len() {
+            return false;
+        }
+        packet[HEADERS..].copy_from_slice(made);
+        packet[HEADERS - 2..HEADERS].fill(0);
+        let mut sum = Checksum::new();
+        [&packet[8..], &[0; 1][..packet.len() % 2], &packet[4..6], &[0, UDP]]
+            .iter()
+            .for_each(|part| sum.add_bytes(part));
+        packet[HEADERS - 2..HEADERS]
+            .copy_from_slice(&Some(sum.checksum()).filter(|sum| *sum != [0, 0]).unwrap_or([0xff; 2]));
+        true
+    }
+}
