@@ -68,7 +68,12 @@ fn start_log() -> WorkerGuard {
         NonBlockingBuilder::default().buffered_lines_limit(256).thread_name("log").finish(io::stderr());
     // The WireGuard library warns of every timer, without saying for which peer.
     let ours = Targets::new().with_target("neap", tracing::Level::INFO);
-    tracing_subscriber::fmt().with_writer(writer).with_target(false).finish().with(ours).init();
+    let log = tracing_subscriber::fmt().with_writer(writer).with_target(false);
+    // systemd's journal stamps each line itself.
+    match std::env::var_os("JOURNAL_STREAM") {
+        Some(_) => log.without_time().finish().with(ours).init(),
+        None => log.finish().with(ours).init(),
+    }
     guard
 }
 

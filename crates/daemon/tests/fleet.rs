@@ -55,7 +55,10 @@ interface = "wg-lon-01"
     assert_eq!(desk.config("lon-01").filter.protect.len(), 1);
     assert_eq!(desk.config("fra-02").peers.len(), 1);
 
-    let windows = format!("\u{feff}{}", example().replace("fd00:7e", "FD00:7E").replace('\n', "\r\n"));
+    let windows = format!(
+        "\u{feff}{}",
+        example().replace("fd00:7e", "FD00:7E").replace("a = \"fra", "a = \"FRA").replace('\n', "\r\n")
+    );
     assert_eq!(desk.write(&windows), Ok(Written { unchanged: 3, ..Written::default() }));
 }
 
@@ -116,4 +119,26 @@ fn a_bad_inventory_is_refused_by_name_and_writes_nothing() {
         assert!(error.contains(expected), "{error}");
         assert_eq!(fs::read_dir(desk.path("")).unwrap().count(), 1);
     }
+}
+
+#[test]
+fn nodes_with_keys_become_encrypted_peers() {
+    let desk = Desk::new();
+    let [fra, lon] = ["fra", "lon"].map(|name| neap::keygen(&desk.path(name)).unwrap());
+    let keyed = |fra: &str, lon: &str| {
+        let add = |text: &str, line: &str, more: &str| text.replace(line, &format!("{line}\n{more}"));
+        desk.write(&add(&add(example(), "name = \"fra-01\"", fra), "name = \"lon-01\"", lon))
+    };
+    let (fra, lon) = (format!("public_key = '{fra}'"), format!("public_key = '{lon}'"));
+    let called = format!("{fra}\nendpoint = '192.0.2.1'");
+    assert!(keyed(&fra, &lon).unwrap_err().contains("`fra-01` and lon-01 cannot call each other"));
+    assert!(keyed(&called, &fra).unwrap_err().contains("`lon-01` has another node's `public_key`"));
+    assert!(keyed(&called, "endpoint = '192.0.2.2'").unwrap_err().contains("add the node's `public_key`"));
+    assert!(keyed(&called, "public_key = 'abc'").unwrap_err().contains("public_key: `abc` is no public key"));
+
+    keyed(&called, &lon).unwrap();
+    let names = |node| desk.config(node).peers.into_iter().map(|peer| peer.name).collect::<Vec<_>>();
+    assert_eq!(names("fra-01"), ["wg-fra-02", "lon-01"]);
+    let text = fs::read_to_string(desk.path("out/lon-01.toml")).unwrap();
+    assert!(text.contains("endpoint = \"192.0.2.1\"") && text.contains(&fra.replace('\'', "\"")), "{text}");
 }

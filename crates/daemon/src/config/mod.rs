@@ -272,7 +272,7 @@ fn metrics(text: &str) -> Result<Metrics, String> {
 fn node_name(name: &str) -> Result<String, String> {
     let name = name.trim();
     if name.is_empty() || name.len() > MAX_NAME || name.contains(char::is_control) {
-        return Err(format!("is no node name; use 1 to {MAX_NAME} bytes of printable text"));
+        return Err(format!("is no name; use 1 to {MAX_NAME} bytes of printable text"));
     }
     Ok(name.into())
 }

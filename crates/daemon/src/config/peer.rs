@@ -212,7 +212,7 @@ impl Source<'_> {
     }
 
     /// The peer's kind, and the name that it has unless it is given one. `hosts` are those so far, by key.
-    fn encrypted(
+    pub(super) fn encrypted(
         &self,
         key: &Text,
         endpoint: Option<&Text>,

@@ -2,9 +2,41 @@
 
 use std::fs;
 
+use neap::control::PeerState;
 use nix::sys::signal::Signal;
 
 use crate::{Load, SQUARE, World, alone, together};
+
+#[test]
+fn a_hundred_reloads_lose_nothing_on_the_peers_that_stay() {
+    let _alone = alone();
+    let world = World::running(4, &[(1, 2), (2, 3), (2, 4)]);
+    let whole = world.read(2, "toml");
+    let without_4 = whole.replace("[[peer]]\ninterface = 'to4'\n", "");
+    let loads = [Load::start(&world, 1, "10.9.0.3"), Load::start(&world, 3, "fd00:9::2")];
+    for round in 0..20 {
+        let more =
+            format!("announce = ['10.50.{round}.0/24']\n{}", without_4.replace("['10.", "['10.8.0.1', '10."));
+        assert!(world.reload(2, &more).unwrap().contains("removed peer to4"));
+        assert_eq!(world.peers(2).len(), 2);
+        for (bad, named) in [
+            (whole.replace("addresses", "adresses"), "adresses"),
+            (format!("mtu = 1400\n{whole}"), "mtu cannot change"),
+            (whole[..whole.len() - 3].into(), "interface"),
+        ] {
+            let refusal = world.reload(2, &bad).unwrap_err();
+            assert!(refusal.contains("stays") && refusal.contains(named), "{refusal}");
+            assert_eq!(world.peers(2).len(), 2);
+        }
+        world.until("the new prefix arrives", || world.routes_to(1, &format!("10.50.{round}.0/24")));
+        assert!(world.reload(2, &whole).unwrap().contains("added peer to4"));
+        world.until("the peer is back", || world.peers(2).iter().all(|peer| peer.state == PeerState::Up));
+    }
+    loads.iter().for_each(Load::assert_nothing_lost);
+    world.until("what was withdrawn is gone", || !world.routes_to(1, "10.8.0.1"));
+    world.converge();
+    world.ping(1, 4);
+}
 
 #[test]
 fn sighup_changes_addresses_and_what_is_accepted() {

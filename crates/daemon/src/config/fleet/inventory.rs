@@ -10,10 +10,13 @@ use toml::{Spanned, Table, Value};
 
 use super::MARK;
 use super::ids::Ids;
-use crate::config::{Config, Error, Source, Text, interface_name, network, node_name, routable, within};
+use crate::config::{
+    Config, Error, PeerKind, Source, Text, interface_name, network, node_name, routable, within,
+};
 use crate::text::Plain;
 
 const DEFAULT_INTERFACE: &str = "wg-{name}";
+const DEFAULT_KEY_FILE: &str = "/etc/neap/private.key";
 /// A mesh of this many nodes already has 32,640 tunnels.
 const MAX_MESH: usize = 256;
 
@@ -49,6 +52,8 @@ struct Node {
     name: Text,
     site: Option<Text>,
     id: Option<Spanned<i64>>,
+    public_key: Option<Text>,
+    endpoint: Option<Text>,
     #[serde(default)]
     config: Table,
 }
@@ -71,16 +76,16 @@ struct Member<'a> {
     peers: BTreeMap<usize, Option<&'a Value>>,
 }
 
-/// Finds sites or nodes by name.
-struct Index<'a> {
+/// Finds sites or nodes by name, in any case: some file systems would give `a` and `A` one file.
+struct Index {
     kind: &'static str,
-    positions: BTreeMap<&'a str, usize>,
+    positions: BTreeMap<String, usize>,
 }
 
-impl Index<'_> {
+impl Index {
     fn find(&self, name: &str) -> Result<usize, String> {
         let missing = || format!("is no {0}; check its spelling, or add a [[{0}]]", self.kind);
-        self.positions.get(name.trim()).copied().ok_or_else(missing)
+        self.positions.get(&name.trim().to_lowercase()).copied().ok_or_else(missing)
     }
 }
 
@@ -107,25 +112,18 @@ impl Source<'_> {
         members.iter().map(configure).collect()
     }
 
-    fn index<'a>(
-        &self,
-        kind: &'static str,
-        names: impl Iterator<Item = &'a Text>,
-    ) -> Result<Index<'a>, Error> {
+    fn index<'a>(&self, kind: &'static str, names: impl Iterator<Item = &'a Text>) -> Result<Index, Error> {
         let mut positions = BTreeMap::new();
-        // Some file systems would give two names that differ only in case one file.
-        let mut seen = BTreeSet::new();
         for (position, name) in names.enumerate() {
             self.check(&format!("{kind}.name"), name, |name| match node_name(name)? {
                 name if name.starts_with('.') || name.contains('/') => {
                     Err("cannot name a file; use no `/`, and no `.` at the start".into())
                 }
-                name if !seen.insert(name.to_lowercase()) => {
+                name if positions.insert(name.to_lowercase(), position).is_some() => {
                     Err("is there twice; rename or remove one".into())
                 }
                 _ => Ok(()),
             })?;
-            positions.insert(name.get_ref().trim(), position);
         }
         Ok(Index { kind, positions })
     }
@@ -133,6 +131,25 @@ impl Source<'_> {
     fn members<'a>(&self, inventory: &'a Inventory, ids: &mut Ids) -> Result<Vec<Member<'a>>, Error> {
         let sites = self.index("site", inventory.site.iter().map(|site| &site.name))?;
         let nodes = self.index("node", inventory.node.iter().map(|node| &node.name))?;
+        let mut keys = BTreeSet::new();
+        for node in &inventory.node {
+            let Some(key) = &node.public_key else {
+                let keyless =
+                    |_: &String| Err::<(), _>("is always encrypted; add the node's `public_key`".into());
+                node.endpoint
+                    .iter()
+                    .try_for_each(|endpoint| self.check("node.endpoint", endpoint, keyless))?;
+                continue;
+            };
+            // Checked here, an error names the node that is wrong instead of its first neighbour.
+            let key = self.encrypted(key, node.endpoint.as_ref(), &mut BTreeMap::new())?.1;
+            self.check("node", &node.name, |_| match key {
+                PeerKind::Encrypted { key, .. } if !keys.insert(key) => {
+                    Err("has another node's `public_key`; run `neap keygen` on each".into())
+                }
+                _ => Ok(()),
+            })?;
+        }
         let wish = |node: &'a Node| {
             let id = node.id.as_ref().map(|id| self.check("node.id", id, within(1..=u16::MAX)));
             Ok((node.name.get_ref().trim(), id.transpose()?))
@@ -203,6 +220,9 @@ impl Inventory {
                 "has `{key}` in a config table, and the inventory itself sets that; remove it"
             ));
         }
+        if member.node.public_key.is_some() {
+            settings.entry("private_key_file").or_insert(DEFAULT_KEY_FILE.into());
+        }
         let mut addresses = Vec::new();
         for &network in networks {
             addresses.push(Value::from(nth_host(network, member.id)?.to_string()));
@@ -220,14 +240,27 @@ impl Inventory {
             member.peers.iter().map(|(&far, &bandwidth)| (&all[far], bandwidth)).collect();
         peers.sort_unstable_by_key(|(far, _)| far.id);
         for (far, bandwidth) in peers {
-            let mut peer = self.peer(far)?;
+            let mut peer = self.peer(member, far)?;
             peer.extend(bandwidth.map(|bandwidth| ("bandwidth".to_owned(), bandwidth.clone())));
             let _ = write!(text, "\n[[peer]]\n{peer}");
         }
         Ok(text)
     }
 
-    fn peer(&self, far: &Member<'_>) -> Result<Table, String> {
+    /// Two nodes that both have keys are joined by Neap itself, and any others by an interface.
+    fn peer(&self, near: &Member<'_>, far: &Member<'_>) -> Result<Table, String> {
+        if let (Some(_), Some(key)) = (&near.node.public_key, &far.node.public_key) {
+            if near.node.endpoint.is_none() && far.node.endpoint.is_none() {
+                return Err(format!(
+                    "and {} cannot call each other; give one an `endpoint`",
+                    Plain(far.name)
+                ));
+            }
+            let endpoint =
+                far.node.endpoint.as_ref().map(|endpoint| ("endpoint", endpoint.get_ref().as_str()));
+            let fields = [("name", far.name), ("public_key", key.get_ref())].into_iter().chain(endpoint);
+            return Ok(fields.map(|(field, value)| (field.into(), value.into())).collect());
+        }
         let pattern = self.interface.as_deref().unwrap_or(DEFAULT_INTERFACE);
         let interface = pattern.replace("{id}", &far.id.to_string()).replace("{name}", far.name);
         let checked = interface_name(&interface).ok().filter(|name| !name.contains(['{', '}']));
