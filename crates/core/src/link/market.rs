@@ -11,9 +11,14 @@ use crate::wire::{Claim, Deal, Need};
 use crate::{Metric, NodeId, Rate, Span, Time};
 
 /// Grants fill a link to this share of its capacity, and releases empty it to the same.
-pub(crate) const TARGET: f64 = 0.90;
+const TARGET: f64 = 0.88;
+/// The same for the smallest flows, and the share of the capacity from which a bucket is no longer small.
+const TOP: f64 = 0.94;
+const SMALL: f64 = 0.01;
 const OVERLOADED: f64 = 0.95;
 const SLACK: f64 = 0.80;
+/// Above this load the price rises twice as fast: speed matters more than who leaves first.
+const HEAVY: f64 = 2.0;
 /// Long enough for a claim to finish and for the traffic to show in the load.
 pub(crate) const HOLD_FOR: Span = Span::millis(2200);
 /// Offers come from all over the world. This gathers most of those that one rise of the price set off.
@@ -28,6 +33,13 @@ const MOST_PRICE: Metric = Metric(512_000);
 /// at this price is there no such room, and then the link makes some.
 const PRESSED_PRICE: Metric = Metric(256_000);
 const PRESSURE_LINGER: Span = Span::secs(3);
+
+/// How full a grant may make a link. The last few percent are kept for small flows on their way to a shorter
+/// path: many of them fit where one large flow would, and each is somebody's game or call.
+pub(crate) fn ceiling(need: Need, size: Rate, bucket: Rate) -> Rate {
+    let small = if need == Need::Wish { (1.0 - bucket / (SMALL * size)).max(0.0) } else { 0.0 };
+    (TARGET + (TOP - TARGET) * small) * size
+}
 
 #[derive(Clone, Copy, Debug)]
 struct Held {
@@ -155,7 +167,7 @@ impl Market {
             if self.price != Metric::ZERO && (since < RISE_EVERY || self.is_active()) {
                 return;
             }
-            let factor = if crowded || self.load > 1.2 * capacity { 4 } else { 2 };
+            let factor = if crowded || self.load > HEAVY * capacity { 4 } else { 2 };
             // A detour of any length that beats the queue must come into view.
             let ceiling = MOST_PRICE.max(Metric::from(queue * 2)).max(self.price);
             Metric(self.price.0.max(FIRST_PRICE.0 / 2).saturating_mul(factor)).min(ceiling)
@@ -172,17 +184,18 @@ impl Market {
     /// Lowers the claim's rate to the room that there is, and holds that much.
     pub fn grant(&mut self, now: Time, size: &mut Size, claim: &mut Claim) {
         let Deal::Grant { need, assumed, step } = claim.deal else { return };
-        if size.assumed.is_none() && assumed * OVERLOADED > size.proven.max(self.load) {
+        if size.assumed.is_none() && assumed * 1.02 > size.proven.max(self.load) {
             size.assumed = Some(assumed);
         }
+        let bucket = claim.rate / f64::from(claim.buckets.count_ones().max(1));
         let most = match (size.capacity, size.assumed) {
-            (Some(capacity), _) => TARGET * capacity,
+            (Some(capacity), _) => ceiling(need, capacity, bucket),
             // A guess is no reason to go on losing traffic elsewhere.
             _ if need == Need::LastChance => f64::INFINITY,
             (_, Some(assumed)) if need == Need::Spill && self.is_pressed(now) => {
                 TARGET * assumed.max(self.load * 1.5)
             }
-            (_, Some(assumed)) => TARGET * assumed,
+            (_, Some(assumed)) => ceiling(need, assumed, bucket),
             (None, None) => self.load + step.max(size.proven / 2.0),
         };
         let room = most - self.promised();

@@ -18,7 +18,7 @@ pub(crate) use cost::LAST_RESORT;
 pub(crate) use epoch::Epoch;
 pub(crate) use grace::Grace;
 pub(crate) use liveness::{HELLO_INTERVAL, MOST_PATIENCE, TICK};
-pub(crate) use market::{AUCTION, HOLD_FOR, TARGET};
+pub(crate) use market::{AUCTION, HOLD_FOR, ceiling};
 
 use self::channel::{Sender, Timing};
 use self::cost::Shun;

@@ -1,6 +1,6 @@
 //! Works out, from surveyed paths, which buckets to move where.
 
-use crate::link::TARGET;
+use crate::link::ceiling;
 use crate::routes::margin;
 use crate::wire::{Basis, Hop, Need};
 use crate::{BUCKETS, LinkId, Metric, NodeId, Rate};
@@ -10,7 +10,7 @@ const DOMINANT: f64 = 0.25;
 /// A bucket this much smaller than the route's largest brings little relief, and may hold as many flows.
 const MOUSE: f64 = 6.0;
 /// At this gain the large buckets alone have not brought relief. A node that clears out also opens a detour to others.
-const EVERYONE_LEAVES: Metric = Metric(20_000);
+const EVERYONE_LEAVES: Metric = Metric(100_000);
 
 /// Where some buckets go if this node sends them on `hops[0]`.
 #[derive(Clone, Debug)]
@@ -76,13 +76,14 @@ impl Traffic {
         self.of(buckets).map(|(_, rate)| rate).fold(f64::INFINITY, f64::min)
     }
 
-    /// Picks buckets, largest first, that fit `room`, until they reach `enough`.
-    pub fn pick(&self, buckets: u64, room: Rate, enough: Rate) -> u64 {
+    /// Picks buckets until they reach `enough`, as long as each fits `room` for a bucket of its size.
+    /// Spills take the largest first, so that few flows go the long way, and other moves the smallest.
+    pub fn pick(&self, buckets: u64, spill: bool, room: impl Fn(Rate) -> Rate, enough: Rate) -> u64 {
         let mut by_size: Vec<_> = self.of(buckets).collect();
-        by_size.sort_by(|a, b| b.1.total_cmp(&a.1));
+        by_size.sort_by(|a, b| if spill { b.1.total_cmp(&a.1) } else { a.1.total_cmp(&b.1) });
         let (mut picked, mut sum) = (0, 0.0);
         for (bit, rate) in by_size {
-            if sum < enough && sum + rate <= room {
+            if sum < enough && sum + rate <= room(rate) {
                 (picked, sum) = (picked | bit, sum + rate);
             }
         }
@@ -124,13 +125,13 @@ impl Plan {
         new.hops.iter().enumerate().find_map(meets).unwrap_or((old.hops.len(), new.hops.len()))
     }
 
-    fn room(&self, hops: &[Hop], manner: Manner) -> Rate {
+    fn room(&self, hops: &[Hop], manner: Manner, need: Need, bucket: Rate) -> Rate {
         let room = |hop: &Hop| match hop.basis {
             _ if manner == Manner::Insistent => f64::INFINITY,
-            Basis::Learned => TARGET * hop.size - hop.load,
+            Basis::Learned => ceiling(need, hop.size, bucket) - hop.load,
             _ if manner == Manner::Bold => f64::INFINITY,
-            Basis::Assumed => TARGET * hop.size - hop.load,
-            Basis::Proven if self.assumed > hop.size / TARGET => TARGET * self.assumed - hop.load,
+            Basis::Assumed => ceiling(need, hop.size, bucket) - hop.load,
+            Basis::Proven if self.assumed > hop.size => ceiling(need, self.assumed, bucket) - hop.load,
             Basis::Proven => f64::INFINITY,
         };
         hops.iter().map(room).fold(f64::INFINITY, f64::min)
@@ -191,7 +192,9 @@ impl Plan {
         {
             return None;
         }
-        let spill = new.delay() + Metric(margin(new.delay()).0 / 2) >= old.delay();
+        // Past an overloaded tunnel only the metric is known, and its prices would pass for delay.
+        let unsure = old_hops == old.hops.len() && old.last().to != self.dest && old.last().to != joins;
+        let spill = unsure || new.delay() + Metric(margin(new.delay()).0 / 2) >= old.delay();
         let relieves = old_hops == old.hops.len() && old.last().excess > 0.0;
         let mut enough = f64::INFINITY;
         if spill {
@@ -208,13 +211,13 @@ impl Plan {
         }
         // Paths of ours that share a tunnel also share its room, which the grants sort out.
         let spent: Rate = earlier.iter().filter(|t| t.to == to).map(|t| self.traffic.sum(t.buckets)).sum();
-        let room = self.room(fresh, manner) - spent;
-        let buckets = self.traffic.pick(buckets, room, enough);
         let need = match manner {
             _ if !relieves => Need::Wish,
             Manner::Bold => Need::LastChance,
             _ => Need::Spill,
         };
+        let room = |bucket| self.room(fresh, manner, need, bucket) - spent;
+        let buckets = self.traffic.pick(buckets, spill, room, enough);
         (buckets != 0).then_some(Trade { from, to, fresh_hops, buckets, spill, need })
     }
 
@@ -227,7 +230,7 @@ impl Plan {
     /// Delay added, summed over buckets, for each unit of relief. A detour over twice as slow goes last.
     pub fn harm(&self, trade: &Trade) -> u64 {
         let (old, new) = (&self.paths[trade.from], &self.paths[trade.to]);
-        let detour = f64::from((new.delay() - old.delay()).0) + 100.0;
+        let detour = f64::from((new.delay() - old.delay()).0) + 200.0;
         let relief = self.traffic.sum(trade.buckets).min(old.last().excess) / old.last().size;
         let harm = (detour * f64::from(trade.buckets.count_ones()) / relief).min(1e12) as u64;
         if new.delay() - old.delay() > old.delay() { harm + (1 << 40) } else { harm }

@@ -34,7 +34,10 @@ impl Mover {
         };
         let last = claim.ahead.is_empty();
         match claim.deal {
-            Deal::Grant { .. } => {
+            Deal::Grant { ref mut assumed, .. } => {
+                if *assumed == 0.0 {
+                    *assumed = self.surveyor.typical_capacity;
+                }
                 epoch.market.grant(node.now, size, &mut claim);
                 if !claim.back.is_empty() && claim.rate > 0.0 {
                     self.pin(node.now, claim.dest);

@@ -148,7 +148,8 @@ impl Round {
         let found = self.agreements.iter_mut().find(|it| it.awaited && it.ticket == claim.ticket);
         let Some(agreement) = found.filter(|_| expected) else { return };
         let trade = &mut agreement.trade;
-        let kept = self.plan.traffic.pick(trade.buckets, claim.rate * ROUNDING, f64::INFINITY);
+        let kept =
+            self.plan.traffic.pick(trade.buckets, trade.spill, |_| claim.rate * ROUNDING, f64::INFINITY);
         self.plan.paths[trade.to].exhausted |= kept != trade.buckets;
         (trade.buckets, agreement.awaited) = (kept, false);
     }
