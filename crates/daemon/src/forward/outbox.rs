@@ -9,6 +9,9 @@ use super::{OUTER_HEADERS, Plane, Tunnel, Tunnels, bump};
 use crate::secure::{self, SEAL};
 use crate::sys::udp::{MAX_MESSAGE, MAX_SEGMENTS, Run, Sender, Socket};
 
+/// A batch with this many bytes for one link is bulk.
+const BULK: usize = 4096;
+
 /// One link's datagrams, back to back.
 #[derive(Default)]
 struct Tray {
@@ -86,15 +89,16 @@ impl Outbox {
     pub fn seal(&mut self, plane: &Plane, tunnels: &Tunnels) {
         let mut end = 0;
         for (link, run) in &self.frames {
-            let frames = &self.trays[link.index()].bytes[run.bytes.clone()];
+            let tray = &self.trays[link.index()].bytes;
+            let (frames, bulk) = (&tray[run.bytes.clone()], tray.len() >= BULK);
             let count = frames.len().div_ceil(run.stride);
             let bytes = end..end + frames.len() + count * SEAL;
             end = bytes.end;
             self.messages.resize(self.messages.len().max(end), 0);
             let session = tunnels.get(*link).and_then(|tunnel| tunnel.session.as_ref());
-            if session
-                .is_some_and(|session| session.seal(frames, run.stride, &mut self.messages[bytes.clone()]))
-            {
+            if session.is_some_and(|session| {
+                session.seal(frames, run.stride, bulk, &mut self.messages[bytes.clone()])
+            }) {
                 self.sealed.push((*link, Run { to: run.to, stride: run.stride + SEAL, bytes }));
             } else {
                 bump(&plane.totals.send_drops, count);

@@ -77,7 +77,8 @@ impl Tunnel {
                 let mut frame = Vec::with_capacity(datagram.len() + MOST_OVERHEAD);
                 secure::frame(&mut frame, |out| out.extend_from_slice(datagram));
                 let mut message = vec![0; frame.len() + SEAL];
-                let socket = plane.sealed().filter(|_| session.seal(&frame, frame.len(), &mut message));
+                let socket =
+                    plane.sealed().filter(|_| session.seal(&frame, frame.len(), false, &mut message));
                 socket.map_or(Ok(()), |socket| socket.send_to(&message, to))
             }
         };

@@ -167,7 +167,7 @@ impl Node {
         let mut moved = false;
         for (link, peer) in self.peers.iter_mut() {
             let (up, mut datagrams) = (self.router.table().port(link).is_some(), Vec::new());
-            let sent = peer.meter.sent.get().bytes;
+            let sent = peer.meter.sent.get().packets;
             if let (Way::Encrypted(dialer), Some(gate), Some(socket)) =
                 (&mut peer.way, &self.gate, plane.sealed())
             {

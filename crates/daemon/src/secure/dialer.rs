@@ -193,7 +193,7 @@ impl Dialer {
         }
     }
 
-    /// Gives the offers of lanes to send. `sent` counts the link's bytes.
+    /// Gives the offers of lanes to send. `sent` counts the link's packets.
     pub fn offer_lanes(&mut self, now: Time, gate: &Gate, life: Span, sent: u64) -> Vec<Vec<u8>> {
         self.lanes.poll(now, gate, &self.session, life, sent)
     }

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use arc_swap::ArcSwap;
 use boringtun::noise::{Packet, Tunn, TunnResult};
-use neap_core::{LinkId, Rate, Span, Time};
+use neap_core::{LinkId, Span, Time};
 use neap_packet::RateLimit;
 use neap_packet::kind::{LANE_ANSWER, LANE_OFFER};
 
@@ -18,8 +18,9 @@ use super::session::{Index, Lane, Session};
 
 /// As many as there can be forwarding threads.
 const LANES: usize = 8;
-/// 1 Gbit/s, in bytes: well under what one thread can seal.
-const BUSY: Rate = 125e6;
+/// Packets a second, well under what one thread can seal. Several threads on one tunnel would not only queue for
+/// it, but could reorder its packets by more than the 1,024 that its check for replays allows.
+const BUSY: f64 = 40_000.0;
 /// An offer that is unanswered for this long is given up.
 const PATIENCE: Span = Span::secs(2);
 /// A lane is replaced at this age, or at that of the main keys if they change sooner, and used a little longer.
@@ -34,7 +35,7 @@ pub(super) struct Lanes {
     peer: PublicKey,
     serial: u32,
     offered: Vec<Lane>,
-    /// When the link's count of bytes was last read, and what it was.
+    /// When the link's count of packets was last read, and what it was.
     mark: (Time, u64),
     accepts: RateLimit,
 }
@@ -68,7 +69,7 @@ impl Lanes {
         expire(&session.outbound, |_| false);
     }
 
-    /// Gives the offers to send. `sent` counts the link's bytes.
+    /// Gives the offers to send. `sent` counts the link's packets.
     pub fn poll(&mut self, now: Time, gate: &Gate, session: &Session, life: Span, sent: u64) -> Vec<Vec<u8>> {
         let life = life.min(LONGEST_LIFE);
         self.offered.retain(|lane| now - lane.born < PATIENCE);
@@ -131,7 +132,7 @@ mod tests {
         let mut frames = Vec::new();
         (0..8).for_each(|_| frame(&mut frames, |out| out.extend([0x80; 1020])));
         let (mut sealed, mut used) = (vec![0; frames.len() + 8 * SEAL], std::collections::BTreeSet::new());
-        assert!(!near.seal(&frames, 1024, &mut sealed), "there are no keys yet");
+        assert!(!near.seal(&frames, 1024, true, &mut sealed), "there are no keys yet");
         assert!(ours.poll(Time(1_000_000), &gates[0], &near, Span::secs(10), 1000).is_empty());
 
         for second in 2..=201 {
@@ -141,7 +142,7 @@ mod tests {
                 assert_eq!(ours.receive(now, &gates[0], &near, &answer), None);
             }
             theirs.poll(now, &gates[1], &far, Span::secs(120), 0);
-            assert!(near.seal(&frames, 1024, &mut sealed));
+            assert!(near.seal(&frames, 1024, true, &mut sealed));
             let (message, out, mut opener) = (&sealed[..1024 + SEAL], &mut [0; 2000], Opener::default());
             assert_eq!(opener.open(&far, message, out), Ok(Some(&mut [0x80; 1020][..])));
             assert_eq!(opener.open(&far, message, out), Err(Refused::Replayed));

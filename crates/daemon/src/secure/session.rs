@@ -20,8 +20,6 @@ const FRAME: [u8; 4] = [0x40, 0, 0, 0];
 const BLOCK: usize = 16;
 /// The most that framing and sealing add to a data packet.
 pub const MOST_OVERHEAD: usize = SEAL + FRAME.len() + BLOCK - 1;
-/// A shorter run takes the main tunnel, where it waits behind no bulk.
-const LONG_RUN: usize = 4096;
 
 /// The 24 bits of a WireGuard index that are ours to choose: the link, whether it is a lane, and a serial number.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -110,8 +108,9 @@ impl Session {
     }
 
     /// Seals frames of `stride` bytes into `out`, each growing by [`SEAL`]. False if there are no keys yet.
-    pub fn seal(&self, frames: &[u8], stride: usize, out: &mut [u8]) -> bool {
-        let lanes = (frames.len() >= LONG_RUN).then(|| self.outbound.load());
+    /// Only `bulk` takes a lane, so that the rest need not wait for one.
+    pub fn seal(&self, frames: &[u8], stride: usize, bulk: bool, out: &mut [u8]) -> bool {
+        let lanes = bulk.then(|| self.outbound.load());
         let lane = lanes
             .as_ref()
             .filter(|lanes| !lanes.is_empty())
