@@ -25,7 +25,7 @@ pub trait Meter {
     /// Data that has gone into the link, including any that the socket or the tunnel then dropped.
     fn sent(&self, link: LinkId) -> Count;
 
-    /// Asked only of a link that has a [`Table::pace`](crate::Table::pace).
+    /// Asked only of a link that is paced, or is about to be.
     fn queued(&self, _: LinkId) -> Queued {
         Queued::default()
     }

@@ -18,7 +18,10 @@ pub struct LinkView {
     pub queue: Span,
     /// The share of our packets that do not arrive, 0 to 1.
     pub loss: f64,
+    /// All that is offered to the link.
     pub load: Rate,
+    /// The most that is let into the link, while it is paced.
+    pub pace: Option<Rate>,
     /// Known only once the link has been full, or from a hint.
     pub capacity: Option<Rate>,
     /// How much longer the link is a last resort because it kept failing.

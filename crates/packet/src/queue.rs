@@ -7,7 +7,7 @@
 
 use std::collections::VecDeque;
 
-use neap_core::{Queued, Rate, Span, Time};
+use neap_core::{BULK_SHARE, Queued, Rate, Span, Time};
 
 use crate::{IpPacket, Outgoing};
 
@@ -30,9 +30,9 @@ const BUFFER_BYTES: usize = 500;
 /// Packets leave this far apart at the least, which bounds wake-ups. A late one may catch up to [`CREDIT`].
 const SLICE: Span = Span(400);
 const CREDIT: Span = Span(1500);
-/// A TCP flow is bulk while it takes this share of the rate, over [`CENSUS`].
-pub const BULK_SHARE: f64 = 0.01;
+/// How often bulk flows are counted.
 const CENSUS: Span = Span::millis(500);
+const FEW_PACKETS: u64 = 8 * QUANTUM as u64;
 
 #[derive(Default)]
 struct Slot {
@@ -71,7 +71,10 @@ pub struct FlowQueue {
     /// Bytes that may be sent, as of `credited`. The last packet may overdraw it.
     credit: f64,
     credited: Time,
+    /// When the last census was, and all the bytes offered since then and between the last two.
     census: Time,
+    recent: u64,
+    earlier: u64,
     totals: Queued,
 }
 
@@ -88,6 +91,8 @@ impl FlowQueue {
             credit: 0.0,
             credited: Time(0),
             census: now,
+            recent: 0,
+            earlier: 0,
             totals: Queued::default(),
         }
     }
@@ -106,11 +111,12 @@ impl FlowQueue {
         let index = (packet.inner.flow_hash() >> 32) as usize % LINES + if tcp { 0 } else { LINES };
         let size = packet.size() + self.overhead;
         if now - self.census >= CENSUS {
-            self.take_census(now, rate);
+            self.take_census(now);
         }
         let line = &mut self.lines[index];
         line.recent += size as u64;
-        if tcp && (line.bulk || line.recent as f64 > BULK_SHARE * rate * CENSUS.as_secs()) {
+        self.recent += size as u64;
+        if tcp && (line.bulk || is_bulk(line.recent, self.recent.max(self.earlier))) {
             self.totals.bulk_bytes += size as u64;
         }
 
@@ -215,12 +221,12 @@ impl FlowQueue {
     }
 
     /// Counts the bulk flows, each by its weight: one large flow and one tiny one are little more than one.
-    fn take_census(&mut self, now: Time, rate: Rate) {
-        let least = BULK_SHARE * rate * (now - self.census).as_secs();
+    fn take_census(&mut self, now: Time) {
+        self.earlier = std::mem::take(&mut self.recent);
         let (mut sum, mut squares) = (0.0, 0.0);
         for line in &mut self.lines[..LINES] {
+            line.bulk = is_bulk(line.recent, self.earlier);
             let bytes = std::mem::take(&mut line.recent) as f64;
-            line.bulk = bytes > least;
             if line.bulk {
                 (sum, squares) = (sum + bytes, squares + bytes * bytes);
             }
@@ -228,6 +234,11 @@ impl FlowQueue {
         self.totals.bulk_flows = sum * sum / f64::max(squares, 1.0);
         self.census = now;
     }
+}
+
+/// Whether a TCP flow that has sent `bytes` of `all` is bulk.
+fn is_bulk(bytes: u64, all: u64) -> bool {
+    bytes > FEW_PACKETS && bytes as f64 > BULK_SHARE * all as f64
 }
 
 impl Line {

@@ -1,4 +1,5 @@
 //! TCP, as far as routing sees it: bulk flows share their bottleneck equally and keep its queue full.
+//! In front of a paced tunnel that is the daemon's queue.
 //!
 //! At each step every tunnel works out the rate that would bring its load to a little over its capacity, were
 //! its largest bulk flows all given it. A flow takes the least such rate on its path, but at most doubles, as in
@@ -41,19 +42,22 @@ impl Bulk {
                 load.largest_bps = load.largest_bps.max(flow.sent.bps);
             }
         }
-        let fair_bps = |dir: DirIx| {
-            let (pipe, load) = (fleet.wire(dir).pipe(), &loads[&dir]);
+        let fair_bps = |fluid: &Fluid, dir: DirIx| {
+            let (pipe, load, queue) = (fleet.wire(dir).pipe(), &loads[&dir], fluid.queue(dir));
             let aim = if pipe.queue_delay(now) < pipe.params().buffer { FILLING } else { FULL };
-            let others_bps = pipe.fluid_bps() - load.total_bps;
-            let room_bps =
-                (aim * pipe.params().rate_bps - others_bps).max(LEAST_SHARE * pipe.params().rate_bps);
+            let (aim_bps, paced_bps) = (aim * pipe.params().rate_bps, FULL * queue.pace_bps);
+            if paced_bps < aim_bps && queue.level_bps.is_finite() {
+                return FULL * queue.level_bps;
+            }
+            let others_bps = fluid.load_bps(dir) - load.total_bps;
+            let room_bps = (aim_bps.min(paced_bps) - others_bps).max(LEAST_SHARE * pipe.params().rate_bps);
             load.largest_bps * room_bps / load.total_bps.max(1.0)
         };
         for &index in &self.0 {
             let flow = &fluid.flows[index];
             if flow.running {
                 let bps = if flow.lit {
-                    flow.dirs().map(fair_bps).fold(2.0 * flow.sent.bps, f64::min)
+                    flow.dirs().map(|dir| fair_bps(fluid, dir)).fold(2.0 * flow.sent.bps, f64::min)
                 } else {
                     FIRST_BPS
                 };

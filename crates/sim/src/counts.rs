@@ -3,7 +3,7 @@
 //! A count is a straight line in time, replaced whenever its rate changes, so reading one costs a
 //! multiplication. Readings are whole packets of [`PACKET_BYTES`].
 
-use neap_core::{BUCKETS, Count, LinkId, Meter, NodeId};
+use neap_core::{BUCKETS, Count, LinkId, Meter, NodeId, Queued};
 use neap_scenario::{Nanos, NodeIx};
 
 use crate::routed::Routed;
@@ -103,6 +103,10 @@ impl Received {
 pub struct LinkCounts {
     pub sent: Ramp,
     pub received: Received,
+    /// What the queue in front of the link drops, and what bulk flows offer it.
+    pub dropped: Ramp,
+    pub bulk: Ramp,
+    pub bulk_flows: f64,
 }
 
 /// One node's counters at one moment.
@@ -116,6 +120,12 @@ pub struct Readings<'a> {
 impl Meter for Readings<'_> {
     fn sent(&self, link: LinkId) -> Count {
         count(self.links[link.index()].sent.packets_at(self.now))
+    }
+
+    fn queued(&self, link: LinkId) -> Queued {
+        let LinkCounts { dropped, bulk, bulk_flows, .. } = self.links[link.index()];
+        let [dropped, bulk] = [dropped, bulk].map(|ramp| count(ramp.packets_at(self.now)));
+        Queued { dropped, bulk_bytes: bulk.bytes, bulk_flows }
     }
 
     fn received(&self, link: LinkId) -> Count {

@@ -4,11 +4,13 @@
 //! passes a different share. A change takes effect along the whole path at once.
 
 use neap_core::{Bucket, Verdict};
-use neap_scenario::{DirIx, FlowIx, Nanos, NodeIx, Scenario};
+use neap_packet::LONGEST_WAIT;
+use neap_scenario::{DirIx, FlowIx, FlowKind, Nanos, NodeIx, Scenario};
 use rand::{Rng, RngExt};
 use smallvec::SmallVec;
 
 use crate::counts::Ramp;
+use crate::queue::Queue;
 use crate::routed::Routed;
 use crate::tables::Tables;
 use crate::wire::{Shares, Wire};
@@ -16,6 +18,8 @@ use crate::{MAX_HOPS, node_id};
 
 /// A tunnel's flows follow its shares when the part that it loses has moved by this much of itself.
 const SHARE_TOLERANCE: f64 = 0.002;
+/// A paced tunnel's flows follow its fair level when that has moved by this much of itself.
+const LEVEL_TOLERANCE: f64 = 1e-4;
 
 pub struct Fluid<'a> {
     pub flows: Vec<Flow>,
@@ -33,6 +37,7 @@ pub struct Fluid<'a> {
 pub struct Flow {
     pub bucket: Bucket,
     dest: u32,
+    tcp: bool,
     pub running: bool,
     /// Whether the path reaches the destination.
     pub lit: bool,
@@ -56,6 +61,10 @@ struct Load {
     bps: u64,
     shares: Shares,
     flows: Vec<u32>,
+    tcp_flows: u32,
+    queue: Queue,
+    /// The flows or the pace have changed since `queue` was worked out.
+    stale: bool,
 }
 
 /// A set of small numbers that remembers the order in which they came.
@@ -95,6 +104,7 @@ impl<'a> Fluid<'a> {
             flows.push(Flow {
                 bucket: Bucket::from_hash(rng.random()),
                 dest: flow.to as u32,
+                tcp: flow.kind == FlowKind::Bulk,
                 running: false,
                 lit: false,
                 hops: Vec::new(),
@@ -102,7 +112,14 @@ impl<'a> Fluid<'a> {
                 delivered: Ramp::default(),
             });
         }
-        let idle = || Load { bps: 0, shares: Shares { kept: 0.0, onward: 0.0 }, flows: Vec::new() };
+        let idle = || Load {
+            bps: 0,
+            shares: Shares { kept: 0.0, onward: 0.0 },
+            flows: Vec::new(),
+            tcp_flows: 0,
+            queue: Queue::UNPACED,
+            stale: false,
+        };
         Self {
             to_route: WorkList::new(flows.len()),
             to_rate: WorkList::new(flows.len()),
@@ -116,6 +133,49 @@ impl<'a> Fluid<'a> {
 
     pub fn load_bps(&self, dir: DirIx) -> f64 {
         self.loads[dir].bps as f64
+    }
+
+    pub fn queue(&self, dir: DirIx) -> &Queue {
+        &self.loads[dir].queue
+    }
+
+    pub fn set_pace(&mut self, dir: DirIx, bps: f64) {
+        (self.loads[dir].queue.pace_bps, self.loads[dir].stale) = (bps, true);
+        self.changed_dirs.add(dir as u32);
+    }
+
+    /// Shares the direction's pace out anew, if anything has changed.
+    pub fn follow_pace(&mut self, dir: DirIx) {
+        let load = &mut self.loads[dir];
+        if !std::mem::take(&mut load.stale) {
+            return;
+        }
+        let old = load.queue;
+        let mut new = Queue::unfilled(old.pace_bps);
+        if load.bps as f64 > old.pace_bps || load.tcp_flows > 0 && old.pace_bps.is_finite() {
+            let offered = |flow: &Flow| {
+                let hop = flow.hops.iter().find(|hop| hop.dir == Some(dir as u32))?;
+                Some((hop.bps as f64, flow.tcp))
+            };
+            let flows = load.flows.iter().filter_map(|&flow| offered(&self.flows[flow as usize]));
+            new = Queue::new(old.pace_bps, flows.collect());
+        }
+        if (new.level_bps - old.level_bps).abs() > LEVEL_TOLERANCE * old.level_bps.min(new.level_bps) {
+            self.to_rate.add_all(&load.flows);
+        } else {
+            new.level_bps = old.level_bps;
+        }
+        if new != old {
+            load.queue = new;
+            self.changed_dirs.add(dir as u32);
+        }
+    }
+
+    /// How long the flow waits in the queues in front of paced tunnels.
+    pub fn wait(&self, flow: FlowIx) -> Nanos {
+        let held =
+            |hop: &&Hop| hop.dir.is_some_and(|dir| hop.bps as f64 > self.queue(dir as DirIx).level_bps);
+        self.flows[flow].hops.iter().filter(held).count() as Nanos * LONGEST_WAIT.0 * 1000
     }
 
     pub fn flows_on(&self, dir: DirIx) -> &[u32] {
@@ -219,9 +279,10 @@ impl<'a> Fluid<'a> {
             for hop in 0..self.flows[index].hops.len() {
                 let Some(dir) = self.flows[index].hops[hop].dir else { break };
                 self.set_hop_rate(now, index, hop, onward_bps.round() as u64);
-                let shares = self.loads[dir as usize].shares;
-                onward_bps *= shares.onward;
-                kept *= shares.kept;
+                let Load { shares, queue, .. } = &self.loads[dir as usize];
+                let passing = queue.passing(onward_bps);
+                onward_bps *= passing * shares.onward;
+                kept *= passing * shares.kept;
             }
             self.flows[index].delivered.set_rate(now, sent_bps * kept);
         }
@@ -232,7 +293,7 @@ impl<'a> Fluid<'a> {
         if let Some(dir) = hop.dir.filter(|_| hop.bps != bps) {
             let load = &mut self.loads[dir as usize];
             load.bps = load.bps - hop.bps + bps;
-            hop.bps = bps;
+            (hop.bps, load.stale) = (bps, true);
             self.routed.write().bits(hop.crossing).set_rate(now, bps as f64);
             self.changed_dirs.add(dir);
         }
@@ -242,7 +303,8 @@ impl<'a> Fluid<'a> {
         for hop in length..self.flows[flow].hops.len() {
             self.set_hop_rate(now, flow, hop, 0);
             if let Some(dir) = self.flows[flow].hops[hop].dir {
-                let flows = &mut self.loads[dir as usize].flows;
+                let Load { flows, tcp_flows, .. } = &mut self.loads[dir as usize];
+                *tcp_flows -= u32::from(self.flows[flow].tcp);
                 let place = flows.iter().position(|&other| other as FlowIx == flow);
                 flows.swap_remove(place.expect("a hop is listed on its direction"));
             }
@@ -256,6 +318,7 @@ impl<'a> Fluid<'a> {
             self.routed.write().number(node, self.flows[index].dest, flow, self.flows[index].bucket);
         if let Some(dir) = dir {
             self.loads[dir as usize].flows.push(flow);
+            self.loads[dir as usize].tcp_flows += u32::from(self.flows[index].tcp);
         }
         self.flows[index].hops.push(Hop { node, dir, crossing, bps: 0 });
     }

@@ -38,6 +38,12 @@ impl World<'_, '_> {
             self.release_tracers(at, |world, tracer| world.end_tracer(tracer, Fate::Lost));
             (0..self.scenario.nodes.len()).for_each(|dest| _ = self.tables.set_route(at, dest, None));
         }
+        for (&(_, dir), link) in self.scenario.nodes[at].links.iter().zip((0..).map(LinkId)) {
+            let [old, new] = [self.tables.table(at), table.as_ref()].map(|table| table?.pace(link));
+            if old != new {
+                self.fluid.set_pace(dir, new.map_or(f64::INFINITY, |bytes| 8.0 * bytes));
+            }
+        }
         let links_changed = self.tables.publish(at, table);
         let changed = routes.into_iter().filter(|(dest, hops)| self.copy_route(at, *dest, hops.as_ref()));
         let dests = changed.map(|route| route.0).collect();
@@ -131,8 +137,13 @@ impl World<'_, '_> {
         self.route_flows();
         self.fluid.rate_flows(now);
         while let Some(dir) = self.fluid.changed_dirs.pop() {
-            let (bps, (sender, link)) = (self.fluid.load_bps(dir), self.fleet.sender(dir));
-            sender.counts[link].sent.set_rate(now, bps);
+            let (offered_bps, queue) = (self.fluid.load_bps(dir), self.fluid.queue(dir));
+            let (bps, (sender, link)) = (offered_bps.min(queue.pace_bps), self.fleet.sender(dir));
+            let counts = &mut sender.counts[link];
+            counts.sent.set_rate(now, bps);
+            counts.dropped.set_rate(now, offered_bps - bps);
+            counts.bulk.set_rate(now, queue.bulk_bps);
+            counts.bulk_flows = queue.bulk_flows;
             let wire = &mut sender.links[link].wire;
             wire.edit(now, |pipe| pipe.set_fluid(now, bps));
             let ramp = wire.next_ramp(now);
@@ -148,6 +159,7 @@ impl World<'_, '_> {
         for dir in dirs {
             let wire = self.fleet.wire_mut(dir);
             self.fluid.follow_shares(dir, wire.shares(now));
+            self.fluid.follow_pace(dir);
             self.tracers.note_delay(now, dir, wire);
             if wire.is_busy(now) {
                 self.busy.add(dir as u32);

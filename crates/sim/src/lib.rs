@@ -17,6 +17,7 @@ mod gate;
 mod host;
 mod laws;
 mod node;
+mod queue;
 mod routed;
 pub mod search;
 mod tables;

@@ -121,9 +121,10 @@ impl<'a> Trace<'a> {
                     let [from, to] =
                         [at, scenario.ends(link.dir as usize).1].map(|node| &scenario.nodes[node].name);
                     let capacity = view.capacity.map_or("?".into(), |bytes| format!("{:.1}M", bytes * 8e-6));
+                    let pace = view.pace.map_or(String::new(), |bytes| format!(" pace {:.1}M", bytes * 8e-6));
                     let text = format_args!(
                         "link {from} > {to} true {:.1}/{:.1}M queue {:.2} sees {:.1}M/{capacity} queue {:.2} \
-                         loss {:.4} distance {:.2} price {:.2} shunned {:.0}{}",
+                         loss {:.4} distance {:.2} price {:.2} shunned {:.0}{pace}{}",
                         pipe.fluid_bps() / 1e6,
                         rate / 1e6,
                         queue as f64 / 1e6,

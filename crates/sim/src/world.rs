@@ -278,12 +278,13 @@ impl<'a, 'o> World<'a, 'o> {
             self.judge.tunnel_sample(TunnelSample { dir, at, span, offered_bits, queue_delay });
             delays.push(wire.pipe().mean_delay(now, PACKET_BYTES));
         }
-        for (index, (flow, spec)) in self.fluid.flows.iter_mut().zip(&self.scenario.flows).enumerate() {
+        for (index, spec) in self.scenario.flows.iter().enumerate() {
+            let (wait, flow) = (self.fluid.wait(index), &mut self.fluid.flows[index]);
             let (sent_bits, delivered_bits) = (flow.sent.take(now), flow.delivered.take(now));
             if spec.kind == FlowKind::Bulk {
                 self.judge.bulk_delivered(at, delivered_bits);
             } else if sent_bits > 0.0 {
-                let delay = flow.lit.then(|| flow.dirs().map(|dir| delays[dir]).sum());
+                let delay = flow.lit.then(|| wait + flow.dirs().map(|dir| delays[dir]).sum::<Nanos>());
                 let (at, end) = (at.max(spec.start), spec.stop.min(at + span));
                 self.judge.sample(Sample {
                     flow: index,

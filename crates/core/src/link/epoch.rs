@@ -2,15 +2,18 @@
 
 use std::collections::VecDeque;
 
+use super::bulk::Bulk;
 use super::channel::{Receiver, Sender};
 use super::cost::Cost;
 use super::delay::Delay;
-use super::gauge::{Departure, Gauge, Size};
+use super::gauge::{Departure, Gauge, Interval, Size};
 use super::liveness::{HELLO_INTERVAL, Liveness};
 use super::market::Market;
+use super::pace::Pace;
 use super::train::Trains;
+use super::trial::{Setting, Trial};
 use crate::wire::{Echo, Hello};
-use crate::{Arrival, Count, Port, Span, Time};
+use crate::{Arrival, Count, Metric, Port, Queued, Span, Time};
 
 /// Hellos remembered until their echo: enough for a round trip of six seconds at one a tick.
 const DEPARTURES: usize = 256;
@@ -30,6 +33,9 @@ pub(crate) struct Epoch {
     pub gauge: Gauge,
     pub cost: Cost,
     pub market: Market,
+    pub pace: Pace,
+    pub bulk: Bulk,
+    trial: Trial,
     pub trains: Trains,
     pub sender: Sender,
     pub receiver: Receiver,
@@ -66,6 +72,9 @@ impl Epoch {
             gauge: Gauge::default(),
             cost: Cost::new(now, rtt),
             market: Market::default(),
+            pace: Pace::default(),
+            bulk: Bulk::default(),
+            trial: Trial::default(),
             trains: Trains::default(),
             sender: Sender::default(),
             receiver: Receiver::default(),
@@ -79,13 +88,21 @@ impl Epoch {
         }
     }
 
+    pub fn price(&self) -> Metric {
+        self.market.price() + self.bulk.price()
+    }
+
+    /// Whether our traffic fills the tunnel itself, and not only the queue in front of it.
     pub fn is_saturated(&self, now: Time, size: &Size) -> bool {
-        self.gauge.is_backed_up(now) || self.market.is_overloaded(size)
+        self.gauge.is_backed_up(now) || self.market.is_overloaded(size) && self.pace.limit().is_none()
     }
 
     /// Whether traffic fills the link in either direction.
     pub fn is_crowded(&self, now: Time, size: &Size) -> bool {
-        self.is_saturated(now, size) || self.neighbour_saturated || self.hellos_are_lost(now)
+        self.is_saturated(now, size)
+            || self.pace.is_holding(now)
+            || self.neighbour_saturated
+            || self.hellos_are_lost(now)
     }
 
     /// What to tell the neighbour about a hello of its own.
@@ -114,7 +131,7 @@ impl Epoch {
         self.departures.push_back(Departure { at: now, packets, bytes: data.bytes });
     }
 
-    pub fn hear_hello(&mut self, hello: &Hello, arrived: Time, size: &mut Size) {
+    pub fn hear_hello(&mut self, hello: &Hello, arrived: Time, size: &mut Size, may_pace: bool) {
         self.liveness.hear_promise(hello.patience, hello.grace);
         (self.neighbour_saturated, self.neighbour_drained) = (hello.saturated, hello.drained);
         let Some((echo, (rtt, outbound))) = hello.echo.zip(round_trip(hello, arrived)) else { return };
@@ -127,19 +144,49 @@ impl Epoch {
 
         let (was_saturated, base) = (self.is_saturated(arrived, size), self.delay.base());
         let queue = self.delay.sample(arrived, rtt, outbound, was_saturated || self.neighbour_saturated);
-        self.gauge.echoed(arrived, departure, echo, queue, size);
+        let interval = self.gauge.echoed(arrived, (departure, echo, queue), self.pace.limit(), size);
+        if let Some(interval) = interval.filter(|_| may_pace) {
+            self.judge_pace(arrived, interval, size);
+        }
         self.cost.set_base_rtt(arrived, self.delay.base());
         self.cost.set_loss(self.gauge.loss(), self.gauge.sure_loss());
         // Our own queue is the price's business.
-        if self.is_saturated(arrived, size) || self.delay.base() > base {
+        if self.is_saturated(arrived, size) || self.pace.is_draining() || self.delay.base() > base {
             self.delay.own_queue();
             self.cost.forget_queue();
         }
         self.cost.set_queue(self.delay.foreign_queue());
     }
 
-    /// Reads the forwarding plane's counts.
-    pub fn count(&mut self, now: Time, sent: Count, received: Count) {
+    fn judge_pace(&mut self, now: Time, mut interval: Interval, size: &mut Size) {
+        let explained = self.gauge.is_backed_up(now) || self.pace.is_holding(now);
+        let setting = Setting { base: self.delay.base(), bulk: self.bulk.rate, explained };
+        let guessed = self.trial.judge(now, &interval, &setting, size);
+        if guessed {
+            self.gauge.own_queue(now, &mut interval);
+        }
+        self.pace.judge(now, &interval, self.delay.rtt(), size);
+        self.pace.guessed |= guessed;
+    }
+
+    /// Reads the forwarding plane's counts, and sets the pace by them.
+    pub fn count(&mut self, now: Time, data: (Count, Count), queued: impl Fn() -> Queued, size: &Size) {
+        let was_paced = self.pace.rate().is_some();
+        if was_paced {
+            self.bulk.read(queued());
+        }
+        self.count_data(now, data, size);
+        if was_paced && self.hellos_are_lost(now) {
+            self.pace.end_probe(now, size);
+        }
+        self.pace.set(size, &self.bulk, self.trial.is_watching());
+        if !was_paced && self.pace.rate().is_some() {
+            self.bulk.start(queued());
+        }
+        self.market.wanted |= self.pace.is_holding(now);
+    }
+
+    fn count_data(&mut self, now: Time, (sent, received): (Count, Count), size: &Size) {
         let Some((sent_before, received_before)) = self.counted.replace((sent, received)) else {
             self.load_marks = [(now, sent, received); 2];
             return;
@@ -154,6 +201,7 @@ impl Epoch {
         if now - newer.0 >= HELLO_INTERVAL {
             let seconds = (now - older.0).as_secs();
             self.market.load = sent.bytes.wrapping_sub(older.1.bytes) as f64 / seconds;
+            self.bulk.weigh(now, seconds, size, self.cost.distance(), &mut self.market);
             let packets = sent
                 .packets
                 .wrapping_sub(older.1.packets)

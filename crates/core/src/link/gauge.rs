@@ -5,6 +5,7 @@
 //! standing queue, or when loss begins just as the load passes everything carried so far, which is all that a
 //! shallow buffer shows. Loss that stays the same after the load has fallen was not ours after all.
 
+use super::pace::HELD;
 use crate::wire::Echo;
 use crate::{Rate, Span, Time};
 
@@ -16,6 +17,8 @@ const ENOUGH_PACKETS: f64 = 16.0;
 const BACKLOG_LINGER: Span = Span::millis(700);
 /// How long loss that turned out not to be ours is kept from teaching a capacity.
 const FOREIGN_FOR: Span = Span::secs(30);
+/// In microseconds: the jitter of an ordinary tunnel.
+const QUIET_JITTER: f64 = 300.0;
 
 /// One of our hellos, and how things stood when it left.
 #[derive(Clone, Copy, Debug)]
@@ -32,14 +35,20 @@ struct Mark {
     queue: Span,
 }
 
-struct Interval {
+/// The time between two hellos.
+pub(crate) struct Interval {
     length: Span,
-    packets: f64,
-    lost: f64,
-    offered: Rate,
-    delivered: Rate,
-    queue_before: Span,
-    queue: Span,
+    pub packets: f64,
+    pub lost: f64,
+    /// What went into the tunnel, and what came out.
+    pub offered: Rate,
+    pub delivered: Rate,
+    pub queue_before: Span,
+    pub queue: Span,
+    /// A queue up to this long may be only jitter.
+    pub noise: Span,
+    /// Our traffic overfilled the tunnel, and so showed its capacity.
+    pub taught: bool,
 }
 
 /// What is known of a link's size. It outlives epochs.
@@ -71,25 +80,32 @@ pub(crate) struct Gauge {
     losing: u8,
     previous_delivered: Rate,
     backlog_until: Time,
-    /// The load and the share lost when this backlog first lost packets.
-    onset: Option<(Rate, f64)>,
+    /// What was offered and delivered, and the share lost, when this backlog first lost packets.
+    onset: Option<(Rate, Rate, f64)>,
     foreign_until: Time,
 }
 
 impl Gauge {
-    pub fn echoed(&mut self, now: Time, departure: Departure, echo: Echo, queue: Span, size: &mut Size) {
+    /// Takes a hello's echo and the queue that the hello met. Gives the interval that it ends, if any.
+    pub fn echoed(
+        &mut self,
+        now: Time,
+        (departure, echo, queue): (Departure, Echo, Span),
+        pace: Option<Rate>,
+        size: &mut Size,
+    ) -> Option<Interval> {
         let mark = Mark { departure, echo, queue };
         let earlier = *self.mark.get_or_insert(mark);
         let length = departure.at - earlier.departure.at;
         if length < INTERVAL {
-            return;
+            return None;
         }
         self.mark = Some(mark);
         let packets = departure.packets.wrapping_sub(earlier.departure.packets) as f64;
         let arrived = f64::from(echo.packets.wrapping_sub(earlier.echo.packets));
         let volume = u64::from(echo.volume.wrapping_sub(earlier.echo.volume)) * Echo::UNIT;
         let far_length = Span(echo.arrived.wrapping_sub(earlier.echo.arrived).into()).max(length / 2);
-        let interval = Interval {
+        let mut interval = Interval {
             length,
             packets,
             // Threads race a little in counting, so a packet may be counted in the next interval instead.
@@ -98,27 +114,38 @@ impl Gauge {
             delivered: volume as f64 / far_length.as_secs(),
             queue_before: earlier.queue,
             queue,
+            noise: self.noise(),
+            taught: false,
         };
-        self.judge(now, &interval, size);
+        self.judge(now, &mut interval, pace, size);
         self.previous_delivered = interval.delivered;
+        Some(interval)
     }
 
-    fn judge(&mut self, now: Time, it: &Interval, size: &mut Size) {
+    fn judge(&mut self, now: Time, it: &mut Interval, pace: Option<Rate>, size: &mut Size) {
         let expected = self.loss() * it.packets;
         let losing = it.lost > expected + 3.0 * expected.sqrt() + (0.002 * it.packets).max(2.0);
-        let noise = Span(300 + (3.0 * self.jitter) as u64);
+        let noise = it.noise;
         let rising = it.queue > it.queue_before + noise.max(it.length / 200);
         let standing = it.queue.min(it.queue_before) > noise;
         self.rising = if rising { self.rising.saturating_add(1) } else { 0 };
         self.losing = if losing { self.losing.saturating_add(1) } else { 0 };
 
-        let beyond = it.offered > size.capacity.map_or(size.proven * 1.01, |capacity| capacity * 0.97);
-        let ours = self.rising >= 3 || (losing && standing) || (self.losing >= 2 && beyond);
+        let full = size.capacity.map(|capacity| HELD * pace.unwrap_or(capacity).min(capacity));
+        let beyond = it.offered > full.unwrap_or(size.proven * 1.01);
+        // Under a flood few hellos get through, so the first that does must be enough.
+        let flooded =
+            it.length > INTERVAL * 3 && it.lost > it.packets / 2.0 && it.offered > 2.0 * size.proven;
+        let ours =
+            flooded && beyond || self.rising >= 3 || (losing && standing) || (self.losing >= 2 && beyond);
         if ours && it.packets >= ENOUGH_PACKETS && now >= self.foreign_until {
             self.backed_up(now, it, losing, size);
+            it.taught = true;
         } else if self.is_backed_up(now) {
             if standing && it.queue + noise < it.queue_before {
-                // The queue is draining, and is still ours.
+                // The queue is draining, and is still ours. All that while the tunnel sent at its full rate.
+                size.capacity =
+                    size.capacity.map(|known| known.max(it.delivered.min(self.previous_delivered)));
                 self.backlog_until = now + BACKLOG_LINGER;
             }
         } else if self.losing != 1 && !(rising && self.rising < 3 && it.queue > noise * 4) {
@@ -130,13 +157,16 @@ impl Gauge {
     fn backed_up(&mut self, now: Time, it: &Interval, losing: bool, size: &mut Size) {
         let share = it.lost / it.packets;
         if losing {
-            let (load, lost) = *self.onset.get_or_insert((it.offered, share));
-            if it.offered < 0.85 * load && it.delivered < 0.85 * load * (1.0 - lost) && share > 0.7 * lost {
+            let (load, delivered, lost) = *self.onset.get_or_insert((it.offered, it.delivered, share));
+            if it.offered < 0.85 * load && it.delivered < 0.85 * delivered && share > 0.7 * lost {
                 (self.foreign_until, self.backlog_until, size.capacity) = (now + FOREIGN_FOR, now, None);
                 return;
             }
         }
-        let passed = it.delivered / (1.0 - self.loss().min(0.5));
+        // One interval that lost a burst for some other reason must not lower the estimate.
+        let first = !self.is_backed_up(now) && size.capacity.is_some();
+        let delivered = if first { it.delivered.max(self.previous_delivered) } else { it.delivered };
+        let passed = delivered / (1.0 - self.loss().min(0.5));
         size.capacity = Some(match size.capacity {
             Some(known) if (passed / known - 1.0).abs() < 0.1 => known + (passed - known) / 3.0,
             _ => passed.max(1.0),
@@ -162,6 +192,16 @@ impl Gauge {
         size.assumed = size.assumed.filter(|&assumed| carried < 1.02 * assumed);
         size.capacity =
             size.capacity.filter(|&capacity| carried < 1.1 * capacity).map(|known| known.max(carried));
+    }
+
+    /// Takes a trial's word that the queue is ours, and with it what had passed for jitter.
+    pub fn own_queue(&mut self, now: Time, it: &mut Interval) {
+        self.jitter = self.jitter.min(QUIET_JITTER);
+        (self.backlog_until, it.noise, it.taught) = (now + BACKLOG_LINGER, self.noise(), true);
+    }
+
+    fn noise(&self) -> Span {
+        Span(300 + (3.0 * self.jitter) as u64)
     }
 
     /// Whether our own traffic is queueing or being dropped.

@@ -106,6 +106,9 @@ impl Ledger {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Market {
     pub load: Rate,
+    /// The part of `load` that would make way for a spill, and the bulk traffic that may leave for a larger share.
+    pub yielding: Rate,
+    pub spare: Rate,
     price: Metric,
     priced_at: Time,
     grants: Ledger,
@@ -153,6 +156,15 @@ impl Market {
         }
     }
 
+    pub fn is_releasing(&self) -> bool {
+        !self.releases.0.is_empty()
+    }
+
+    /// The bulk traffic that may still leave.
+    pub fn spare(&self) -> Rate {
+        (self.spare - self.releases.0.iter().map(|held| held.rate).sum::<Rate>()).max(0.0)
+    }
+
     /// Moves the price, and hands any offers whose auction has ended to `answer`.
     pub fn tick(&mut self, now: Time, size: &Size, queue: Span, answer: &mut Vec<Claim>) {
         self.grants.expire(now);
@@ -198,7 +210,7 @@ impl Market {
             (_, Some(assumed)) => ceiling(need, assumed, bucket),
             (None, None) => self.load + step.max(size.proven / 2.0),
         };
-        let room = most - self.promised();
+        let room = most - self.promised() + if need == Need::Wish { 0.0 } else { self.yielding };
         if room < claim.rate {
             (self.wanted, claim.rate) = (true, room);
             // A bucket that would not fit however much left is no reason for anything to leave.
@@ -230,7 +242,7 @@ impl Market {
     fn close_auction(&mut self, now: Time, size: &Size, answer: &mut Vec<Claim>) {
         let mut offers = std::mem::take(&mut self.offers);
         offers.sort_by_key(|claim| if let Deal::Release { harm } = claim.deal { harm } else { u64::MAX });
-        let mut excess = self.excess(now, size);
+        let mut excess = Some(self.excess(now, size)).filter(|&excess| excess > 0.0).unwrap_or(self.spare());
         for claim in &mut offers {
             if excess <= 0.0
                 || self.releases.0.len() >= MOST_HELD

@@ -4,6 +4,7 @@
 //! nonces, so nothing sent in an earlier epoch, or by an earlier run of either node, counts in this one. An end
 //! that leaves an epoch draws a new nonce, and the other end leaves as soon as it hears that.
 
+mod bulk;
 mod channel;
 mod cost;
 mod delay;
@@ -12,13 +13,17 @@ mod gauge;
 mod grace;
 mod liveness;
 mod market;
+mod pace;
 mod train;
+mod trial;
 
+pub use bulk::BULK_SHARE;
 pub(crate) use cost::LAST_RESORT;
 pub(crate) use epoch::Epoch;
 pub(crate) use grace::Grace;
 pub(crate) use liveness::{HELLO_INTERVAL, MOST_PATIENCE, TICK};
 pub(crate) use market::{AUCTION, HOLD_FOR, ceiling};
+pub use pace::UNHINDERED;
 
 use self::channel::{Sender, Timing};
 use self::cost::Shun;
@@ -109,7 +114,8 @@ impl Link {
     pub fn hear_hello(&mut self, hello: &Hello, arrival: Arrival) {
         if let Some(epoch) = &mut self.epoch {
             self.echo = Some(epoch.echo(hello, arrival));
-            epoch.hear_hello(hello, arrival.at, &mut self.size);
+            // The rivals' costs read the tunnel's queue, which a pace would hide.
+            epoch.hear_hello(hello, arrival.at, &mut self.size, self.rival.is_none());
         }
     }
 
@@ -211,7 +217,7 @@ impl Link {
         match &mut self.rival {
             Some(rule) => rule
                 .cost(now, Reading { base_rtt, rtt, load: epoch.market.load, capacity: self.size.capacity }),
-            None => self.steady_cost(epoch, now) + epoch.market.price(),
+            None => self.steady_cost(epoch, now) + epoch.price(),
         }
     }
 
@@ -222,18 +228,21 @@ impl Link {
     /// This link's entry in a survey.
     pub fn hop(&self, now: Time, link: LinkId) -> Option<Hop> {
         let epoch = self.epoch.as_ref()?;
+        let excess = epoch.market.excess(now, &self.size);
+        let shared = excess == 0.0 && epoch.market.spare > 0.0;
         Some(Hop {
             link,
             to: epoch.port.neighbour,
             delay: self.steady_cost(epoch, now),
             basis: match self.size {
+                _ if shared => Basis::Shared,
                 Size { capacity: Some(_), .. } => Basis::Learned,
                 Size { assumed: Some(_), .. } => Basis::Assumed,
                 _ => Basis::Proven,
             },
             size: self.size.limit().unwrap_or(self.size.proven.max(epoch.market.load)),
             load: epoch.market.promised(),
-            excess: epoch.market.excess(now, &self.size),
+            excess: if shared { epoch.market.spare() } else { excess },
             detail: Some(Detail { distance: epoch.cost.distance(), queue: epoch.delay.queue() }),
         })
     }
@@ -246,10 +255,11 @@ impl Link {
             up_for: epoch.map(|epoch| now - epoch.began),
             distance,
             price: epoch
-                .map_or(Metric::ZERO, |epoch| self.steady_cost(epoch, now) + epoch.market.price() - distance),
+                .map_or(Metric::ZERO, |epoch| self.steady_cost(epoch, now) + epoch.price() - distance),
             queue: epoch.map_or(Span::ZERO, |epoch| epoch.delay.queue()),
             loss: epoch.map_or(0.0, |epoch| epoch.gauge.loss()),
-            load: epoch.map_or(0.0, |epoch| epoch.market.load),
+            load: epoch.map_or(0.0, |epoch| epoch.bulk.offered),
+            pace: epoch.and_then(|epoch| epoch.pace.limit()),
             capacity: self.size.capacity,
             shunned_for: self.shun.remaining(now),
             drained: self.drained || epoch.is_some_and(|epoch| epoch.neighbour_drained),

@@ -1,6 +1,6 @@
 //! Works out, from surveyed paths, which buckets to move where.
 
-use crate::link::ceiling;
+use crate::link::{BULK_SHARE, ceiling};
 use crate::routes::margin;
 use crate::wire::{Basis, Hop, Need};
 use crate::{BUCKETS, LinkId, Metric, NodeId, Rate};
@@ -34,9 +34,20 @@ impl Path {
         self.hops.iter().fold(Metric::ZERO, |sum, hop| sum + hop.delay)
     }
 
+    fn is_overloaded(&self) -> bool {
+        self.last().excess > 0.0 && self.last().basis != Basis::Shared
+    }
+
     fn last(&self) -> &Hop {
         &self.hops[self.hops.len() - 1]
     }
+}
+
+/// A path as far as the tunnel that could release its traffic. That hop takes on the delay beyond it.
+pub(super) fn up_to_excess(hops: &[Hop]) -> Vec<Hop> {
+    let Some(last) = hops.iter().rposition(|hop| hop.excess > 0.0) else { return hops.to_vec() };
+    let delay = hops[last..].iter().fold(Metric::ZERO, |sum, hop| sum + hop.delay);
+    hops[..last].iter().copied().chain([Hop { delay, ..hops[last] }]).collect()
 }
 
 /// Some buckets' move from one path to another.
@@ -92,7 +103,11 @@ impl Traffic {
 
     fn without_mice(&self, buckets: u64) -> u64 {
         let largest = self.of(buckets).map(|(_, rate)| rate).fold(0.0, f64::max);
-        self.of(buckets).filter(|&(_, rate)| rate * MOUSE >= largest).fold(0, |mask, (bit, _)| mask | bit)
+        self.at_least(buckets, largest / MOUSE)
+    }
+
+    fn at_least(&self, buckets: u64, least: Rate) -> u64 {
+        self.of(buckets).filter(|&(_, rate)| rate >= least).fold(0, |mask, (bit, _)| mask | bit)
     }
 }
 
@@ -128,7 +143,7 @@ impl Plan {
     fn room(&self, hops: &[Hop], manner: Manner, need: Need, bucket: Rate) -> Rate {
         let room = |hop: &Hop| match hop.basis {
             _ if manner == Manner::Insistent => f64::INFINITY,
-            Basis::Learned => ceiling(need, hop.size, bucket) - hop.load,
+            Basis::Learned | Basis::Shared => ceiling(need, hop.size, bucket) - hop.load,
             _ if manner == Manner::Bold => f64::INFINITY,
             Basis::Assumed => ceiling(need, hop.size, bucket) - hop.load,
             Basis::Proven if self.assumed > hop.size => ceiling(need, self.assumed, bucket) - hop.load,
@@ -151,13 +166,16 @@ impl Plan {
     /// Whether some overloaded tunnel depends on this route for relief that `agreed` does not bring.
     pub fn falls_short(&self, agreed: &[Trade]) -> bool {
         let short = |(from, old): (usize, &Path)| {
-            old.current && self.dominates(old) && self.unrelieved(from, agreed) > 0.08 * old.last().size
+            old.current
+                && old.is_overloaded()
+                && self.dominates(old)
+                && self.unrelieved(from, agreed) > 0.08 * old.last().size
         };
         self.paths.iter().enumerate().any(short)
     }
 
     pub fn is_overloaded(&self) -> bool {
-        self.paths.iter().any(|path| path.current && path.last().excess > 0.0)
+        self.paths.iter().any(|path| path.current && path.is_overloaded())
     }
 
     /// Further trades, given those `agreed`.
@@ -201,6 +219,9 @@ impl Plan {
             enough = self.unrelieved(from, earlier);
             if !relieves || enough <= 0.0 {
                 return None;
+            } else if !old.is_overloaded() {
+                buckets &=
+                    new.gain.map_or(0, |_| self.traffic.at_least(buckets, BULK_SHARE * old.last().size));
             } else if !self.dominates(old) {
                 buckets &= match new.gain {
                     None => 0,
@@ -212,7 +233,7 @@ impl Plan {
         // Paths of ours that share a tunnel also share its room, which the grants sort out.
         let spent: Rate = earlier.iter().filter(|t| t.to == to).map(|t| self.traffic.sum(t.buckets)).sum();
         let need = match manner {
-            _ if !relieves => Need::Wish,
+            _ if !relieves || !old.is_overloaded() => Need::Wish,
             Manner::Bold => Need::LastChance,
             _ => Need::Spill,
         };

@@ -2,7 +2,7 @@
 //! old ones, and then make one change.
 
 use super::Node;
-use super::plan::{Manner, Path, Plan, Trade, Traffic};
+use super::plan::{Manner, Path, Plan, Trade, Traffic, up_to_excess};
 use super::survey::{SURVEY_WITHIN, Surveyor};
 use crate::link::{AUCTION, HOLD_FOR};
 use crate::routes::{Haste, Routes, margin};
@@ -128,7 +128,7 @@ impl Round {
                     if buckets != 0 {
                         self.plan.paths.push(Path {
                             buckets,
-                            hops: hops.clone(),
+                            hops: if current { up_to_excess(&hops) } else { hops.clone() },
                             current,
                             gain,
                             exhausted: false,

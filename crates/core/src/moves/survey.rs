@@ -41,7 +41,7 @@ impl Surveyor {
             return Some(Vec::new());
         };
         // A question would wait in an overloaded link's queue, and be lost with the traffic.
-        if hop.to == dest || hop.excess > 0.0 || link.is_overloaded() {
+        if hop.to == dest || hop.excess > 0.0 && hop.basis != Basis::Shared || link.is_overloaded() {
             self.note(&[hop]);
             hop.delay = hop.delay + node.routes.beyond(dest, id);
             return Some(vec![Sight { dest, buckets: u64::MAX, hops: vec![hop] }]);
@@ -66,7 +66,7 @@ impl Surveyor {
     }
 
     fn note(&mut self, hops: &[Hop]) {
-        if let Some(hop) = hops.iter().rfind(|hop| hop.basis == Basis::Learned) {
+        if let Some(hop) = hops.iter().rfind(|hop| matches!(hop.basis, Basis::Learned | Basis::Shared)) {
             self.typical_capacity = hop.size;
         }
     }

@@ -103,7 +103,8 @@ impl Router {
             link.want_hello(now);
         }
         let Some(epoch) = &mut link.epoch else { return false };
-        epoch.count(now, meter.sent(id), meter.received(id));
+        epoch.count(now, (meter.sent(id), meter.received(id)), || meter.queued(id), &link.size);
+        self.routes.table_version += u64::from(self.routes.table.set_pace(id, epoch.pace.rate()));
         let rtt = epoch.delay.rtt();
         let grace = self.grace.at(now);
         let alive = epoch.liveness.tick(now, rtt, epoch.gauge.loss(), grace);

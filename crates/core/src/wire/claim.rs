@@ -51,6 +51,8 @@ pub enum Basis {
     Assumed,
     /// Its capacity.
     Learned,
+    /// Its capacity, which bulk flows fill. Only they may take up the hop's excess, and they need not.
+    Shared,
 }
 
 /// Asks tunnels to take or to let go of some traffic. It goes out along `ahead`, and comes home along `back`.
@@ -158,7 +160,7 @@ impl Hop {
         let word: u32 = body.varint()?;
         Ok(Self {
             link: LinkId(u16::try_from(word >> 3).map_err(|_| Malformed::Range)?),
-            basis: [Basis::Proven, Basis::Assumed, Basis::Learned, Basis::Learned][word as usize & 3],
+            basis: [Basis::Proven, Basis::Assumed, Basis::Learned, Basis::Shared][word as usize & 3],
             to: body.node()?,
             delay: Metric(body.varint()?),
             size: rate(body)?,

@@ -10,7 +10,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use neap_core::{LinkId, Queued, Rate, Time};
+use neap_core::{LinkId, Queued, Time, UNHINDERED};
 use neap_packet::{FlowQueue, Outgoing};
 use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags};
 use parking_lot::Mutex;
@@ -18,9 +18,6 @@ use parking_lot::Mutex;
 use super::outbox::Outbox;
 use super::{LinkMeter, Plane, Snapshot};
 use crate::sys;
-
-/// The rate of a queue whose tunnel is no longer paced: faster than any tunnel.
-const UNPACED: Rate = 1e12;
 
 /// One tunnel's queue, which takes no memory until the tunnel has been paced.
 #[derive(Default)]
@@ -59,7 +56,7 @@ impl Queues {
         let (now, backlog) = (sys::now(), &tunnel.meter.backlog);
         let mut queue = backlog.queue.lock();
         let queue = queue.get_or_insert_with(|| FlowQueue::new(now, tunnel.overhead()).into());
-        queue.push(now, snapshot.table.pace(link).unwrap_or(UNPACED), packet);
+        queue.push(now, snapshot.table.pace(link).unwrap_or(UNHINDERED), packet);
         if !backlog.in_use.swap(true, Relaxed) {
             self.serving.push((link, tunnel.meter.clone()));
         }
@@ -70,7 +67,7 @@ impl Queues {
         let (snapshot, mut due) = (plane.snapshot.load(), Time::NEVER);
         for &(link, ref meter) in &self.serving {
             let tunnel = snapshot.tunnels.get(link).filter(|tunnel| Arc::ptr_eq(&tunnel.meter, meter));
-            let rate = tunnel.and(snapshot.table.pace(link)).unwrap_or(UNPACED);
+            let rate = tunnel.and(snapshot.table.pace(link)).unwrap_or(UNHINDERED);
             let send = |datagram: &[u8]| {
                 if let Some(tunnel) = tunnel {
                     self.outbox.push(link, tunnel, datagram.len(), |out| out.extend_from_slice(datagram));

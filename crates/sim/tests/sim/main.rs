@@ -1,12 +1,13 @@
 //! Whole networks of real routers in virtual time.
 
 mod model;
+mod pacing;
 mod sabotage;
 mod search;
 
 use neap_judge::Report;
 use neap_scenario::Scenario;
-use neap_sim::{Options, simulate};
+use neap_sim::{LAWS, Options, simulate};
 use serde_json::{Value, json};
 
 /// A scenario whose nodes are those that its tunnels name.
@@ -35,7 +36,17 @@ fn flow(from: &str, to: &str, rate_mbit: f64) -> Value {
 
 /// Runs a scenario in which every promise must hold.
 fn run(scenario: &Scenario) -> Report {
-    let report = simulate(scenario, Options::default(), |_| {});
+    run_with(scenario, Options::default())
+}
+
+/// The same under a law that never paces, so that the tunnels' own queues show.
+fn unpaced(scenario: &Scenario) -> Report {
+    let law = LAWS.iter().position(|law| law.0 == "rfc9616").unwrap();
+    run_with(scenario, Options { law, ..Options::default() })
+}
+
+fn run_with(scenario: &Scenario, options: Options) -> Report {
+    let report = simulate(scenario, options, |_| {});
     assert_eq!(report.exit_code(), 0, "{report}");
     report
 }

@@ -4,7 +4,7 @@ use neap_scenario::generate::Provider;
 use neap_sim::{Options, Trace, simulate};
 use serde_json::json;
 
-use crate::{flow, run, scenario, tunnel};
+use crate::{flow, run, scenario, tunnel, unpaced};
 
 #[test]
 fn a_seed_gives_the_same_run_every_time_and_another_seed_does_not() {
@@ -58,7 +58,7 @@ fn the_number_of_threads_changes_nothing_even_under_churn() {
 #[test]
 fn an_overloaded_only_path_loses_its_excess_and_queues_its_whole_buffer() {
     let tunnels = json!([tunnel("a", "b", 10), tunnel("b", "c", 10)]);
-    let report = run(&scenario(80, tunnels, json!(vec![flow("a", "c", 25.0); 5]), json!([])));
+    let report = unpaced(&scenario(80, tunnels, json!(vec![flow("a", "c", 25.0); 5]), json!([])));
     assert!((report.last_minute.loss - 0.2).abs() < 0.001, "{report}");
     assert!(
         (report.last_minute.excess_ms.p50 - 100.0).abs() < 2.0,
@@ -71,7 +71,7 @@ fn an_overloaded_only_path_loses_its_excess_and_queues_its_whole_buffer() {
 fn bulk_flows_take_what_is_left_and_fill_the_queue() {
     let bulk = json!({"from": "a", "to": "b", "rate_mbit": 1000, "kind": "bulk"});
     let flows = json!([flow("a", "b", 20.0), bulk, bulk, bulk]);
-    let report = run(&scenario(80, json!([tunnel("a", "b", 10)]), flows, json!([])));
+    let report = unpaced(&scenario(80, json!([tunnel("a", "b", 10)]), flows, json!([])));
     assert!((report.last_minute.bulk_mbit - 80.0).abs() < 1.0, "{report}");
     assert!(report.last_minute.excess_ms.p50 > 90.0 && report.last_minute.loss < 0.01, "{report}");
 }

@@ -1,6 +1,9 @@
 //! Packets through the middle node of a chain 1 - 2 - 3, with tables that real routers made.
 
+#[path = "../common/mod.rs"]
 mod common;
+
+mod queue;
 
 use std::net::IpAddr;
 use std::sync::LazyLock;

@@ -1,0 +1,138 @@
+//! The flow queue, in virtual time, in front of a tunnel that takes a thousand full packets a second.
+
+use neap_core::{LinkId, Span, Time};
+use neap_packet::{DataPacket, FlowQueue, IpPacket, LONGEST_WAIT, Outgoing, Output, Switch};
+
+use crate::common::{udp4, udp6};
+use crate::view;
+
+const OVERHEAD: usize = 48;
+/// The inner packet that takes 1,000 bytes on the tunnel.
+const FULL: usize = 1000 - OVERHEAD - 11;
+const RATE: f64 = 1e6;
+const TCP: u8 = 6;
+const UDP: u8 = 17;
+const TICK: Span = Span(100);
+
+#[derive(Clone, Copy)]
+struct Flow {
+    protocol: u8,
+    port: u16,
+    per_second: u64,
+    ecn: bool,
+}
+
+fn flow(protocol: u8, port: u16, per_second: u64) -> Flow {
+    Flow { protocol, port, per_second, ecn: false }
+}
+
+struct Left {
+    port: u16,
+    sent: Time,
+    waited: Span,
+    marked: bool,
+}
+
+struct Paced(FlowQueue, Time);
+
+impl Output for Paced {
+    fn send(&mut self, _: LinkId, packet: &Outgoing<'_>) {
+        self.0.push(self.1, RATE, packet);
+    }
+
+    fn deliver(&mut self, _: &IpPacket<'_>) {
+        unreachable!()
+    }
+}
+
+/// Serves the queue only when a packet comes or when it has asked to be, as the daemon does.
+fn play(seconds: u64, flows: &[Flow]) -> (FlowQueue, Vec<Left>) {
+    let (mut paced, mut left, mut due) =
+        (Paced(FlowQueue::new(Time(0), OVERHEAD), Time(0)), Vec::new(), None);
+    for now in (1..seconds * 1_000_000 / TICK.0).map(|tick| Time(tick * TICK.0)) {
+        paced.1 = now;
+        for flow in flows {
+            let count = |at: u64| at * flow.per_second / 1_000_000;
+            for _ in count(now.0 - TICK.0)..count(now.0) {
+                let mut packet = udp6(2, 3, 64, flow.port);
+                packet.extend(now.0.to_be_bytes());
+                packet.resize(FULL, 0);
+                (packet[1], packet[6]) = (if flow.ecn { 0x20 } else { 0 }, flow.protocol);
+                packet[4..6].copy_from_slice(&(FULL as u16 - 40).to_be_bytes());
+                Switch::ingress(view(), &mut packet, &mut paced);
+                due = Some(now);
+            }
+        }
+        if due.is_some_and(|due| due <= now) {
+            due = paced.0.release(now, RATE, |datagram| {
+                let mut datagram = datagram.to_vec();
+                let inner = DataPacket::parse(&mut datagram).unwrap().inner;
+                let sent = Time(u64::from_be_bytes(inner[48..56].try_into().unwrap()));
+                let port = u16::from_be_bytes([inner[40], inner[41]]);
+                left.push(Left { port, sent, waited: now - sent, marked: inner[1] & 0x30 == 0x30 });
+            });
+        }
+    }
+    (paced.0, left)
+}
+
+fn of(left: &[Left], port: u16) -> impl Iterator<Item = &Left> {
+    left.iter().filter(move |packet| packet.port == port)
+}
+
+#[test]
+fn traffic_under_the_pace_neither_waits_nor_is_dropped() {
+    let (queue, left) = play(2, &[flow(TCP, 1, 900)]);
+    assert_eq!((left.len(), queue.totals().dropped.packets), (1799, 0));
+    assert!(left.iter().all(|packet| packet.waited == Span::ZERO));
+}
+
+#[test]
+fn heavy_flows_share_the_pace_equally_in_order_and_a_light_one_passes_them() {
+    let (_, left) = play(4, &[flow(TCP, 1, 700), flow(UDP, 2, 50_000), flow(UDP, 3, 600), flow(UDP, 4, 30)]);
+    assert!(left.len().abs_diff(4000) <= 3, "{}", left.len());
+    for port in 1..=3 {
+        assert!(of(&left, port).count().abs_diff(1293) < 15, "{port}: {}", of(&left, port).count());
+        assert!(of(&left, port).is_sorted_by_key(|packet| packet.sent));
+    }
+    assert_eq!(of(&left, 4).count(), 119);
+    assert!(of(&left, 4).all(|packet| packet.waited <= Span::millis(2)));
+}
+
+#[test]
+fn a_lasting_overload_waits_only_briefly() {
+    let (queue, left) = play(3, &[flow(UDP, 1, 1500)]);
+    assert!(left.iter().any(|packet| packet.waited > LONGEST_WAIT * 3), "a burst may wait longer");
+    assert!(left[1500..].iter().all(|packet| packet.waited <= LONGEST_WAIT));
+    assert!((queue.totals().dropped.packets as usize + left.len()).abs_diff(4499) < 50);
+}
+
+#[test]
+fn tcp_is_marked_if_it_asks_to_be_and_is_dropped_if_not() {
+    for ecn in [false, true] {
+        let (queue, left) = play(2, &[Flow { ecn, ..flow(TCP, 1, 1050) }]);
+        let signals = [queue.totals().dropped.packets as usize, left.iter().filter(|it| it.marked).count()];
+        assert!(
+            (10..40).contains(&signals[usize::from(ecn)]) && signals[usize::from(!ecn)] == 0,
+            "{signals:?}"
+        );
+    }
+}
+
+#[test]
+fn only_large_tcp_flows_count_as_bulk() {
+    let flows = [flow(TCP, 1, 300), flow(TCP, 2, 300), flow(TCP, 3, 4), flow(UDP, 4, 300)];
+    let totals = play(2, &flows).0.totals();
+    assert!((totals.bulk_flows - 2.0).abs() < 0.01, "{totals:?}");
+    assert!((1_150_000..=1_200_000).contains(&totals.bulk_bytes), "{totals:?}");
+}
+
+#[test]
+fn a_mark_keeps_the_ipv4_checksum_right() {
+    let mut packet = udp4(1, 2, 64, 1);
+    assert!(!IpPacket::parse(&mut packet).unwrap().mark_congested());
+    (packet[1], packet[10], packet[11]) = (0xb9, 0, 0);
+    [packet[10], packet[11]] = internet_checksum::checksum(&packet[..20]);
+    assert!(IpPacket::parse(&mut packet).unwrap().mark_congested());
+    assert_eq!((packet[1], internet_checksum::checksum(&packet[..20])), (0xbb, [0, 0]));
+}
