@@ -158,7 +158,10 @@ impl Gauge {
         let share = it.lost / it.packets;
         if losing {
             let (load, delivered, lost) = *self.onset.get_or_insert((it.offered, it.delivered, share));
-            if it.offered < 0.85 * load && it.delivered < 0.85 * delivered && share > 0.7 * lost {
+            // A queue that is emptying was ours, and so is the loss that its last full moments still show.
+            let emptying = it.queue + it.noise < it.queue_before;
+            if !emptying && it.offered < 0.85 * load && it.delivered < 0.85 * delivered && share > 0.7 * lost
+            {
                 (self.foreign_until, self.backlog_until, size.capacity) = (now + FOREIGN_FOR, now, None);
                 return;
             }

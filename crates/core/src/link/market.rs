@@ -11,7 +11,7 @@ use crate::wire::{Claim, Deal, Need};
 use crate::{Metric, NodeId, Rate, Span, Time};
 
 /// Grants fill a link to this share of its capacity, and releases empty it to the same.
-const TARGET: f64 = 0.88;
+pub(super) const TARGET: f64 = 0.88;
 /// The same for the smallest flows, and the share of the capacity from which a bucket is no longer small.
 const TOP: f64 = 0.94;
 const SMALL: f64 = 0.01;

@@ -9,6 +9,7 @@ mod bulk;
 mod clock;
 mod commands;
 mod converge;
+mod crowding;
 mod daemon;
 mod figures;
 mod fleet;

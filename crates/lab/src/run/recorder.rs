@@ -7,6 +7,7 @@ use neap_judge::{Fate, Judge, Packet, Sample, TunnelSample};
 use neap_scenario::{MILLISECOND, Nanos, NodeIx, SECOND};
 
 use super::Lab;
+use super::crowding::Crowding;
 use super::figures::Carried;
 use super::packet::Marker;
 use super::records::{Record, Seen};
@@ -35,6 +36,7 @@ pub struct Recorder<'a> {
     zero: Nanos,
     watcher: Watcher<'a>,
     journeys: HashMap<(u32, Nanos), Journey>,
+    crowding: Crowding,
     nodes: Vec<NodeIx>,
     carried: Carried,
 }
@@ -48,6 +50,7 @@ impl<'a> Recorder<'a> {
             zero,
             watcher,
             journeys: HashMap::new(),
+            crowding: Crowding::new(lab.scenario.dirs()),
             nodes: Vec::new(),
             carried: Carried::default(),
         }
@@ -75,7 +78,10 @@ impl<'a> Recorder<'a> {
             let mut overdue: Vec<Journey> = overdue.map(|(_, journey)| journey).collect();
             overdue.sort_by_key(|journey| journey.marker.sent);
             for journey in overdue {
-                self.conclude(journey, Fate::Lost);
+                let Journey { marker, last_seen, .. } = journey;
+                let node = self.lab.paths.backwards(marker.path).next();
+                let crowded = node.is_some_and(|node| self.crowding.explains(marker.flow, node, last_seen));
+                self.conclude(journey, if crowded { Fate::Congested } else { Fate::Lost });
             }
             *self.lab.progress.lock().unwrap() = self.carried;
             if over_at.is_some_and(|at| settled > at) && self.journeys.is_empty() {
@@ -94,6 +100,7 @@ impl<'a> Recorder<'a> {
             }
             Seen::Hop { marker, dir, arrives } => {
                 self.entered(marker, dir, time);
+                self.crowding.left(marker.flow, self.lab.scenario.ends(dir as usize).0, dir as usize, at);
                 let journey = self.journey(marker, at);
                 (journey.marker, journey.last_seen) = (marker, arrives);
             }
@@ -106,13 +113,18 @@ impl<'a> Recorder<'a> {
                 self.judge.control_packet(dir as usize, time, arrives - self.zero)
             }
             Seen::ControlBytes(bytes) => self.judge.control_bytes(time, bytes),
-            Seen::Load { dir, span, bytes, queue_delay } => self.judge.tunnel_sample(TunnelSample {
-                dir: dir as usize,
-                at: time - span,
-                span,
-                offered_bits: bytes as f64 * 8.0,
-                queue_delay,
-            }),
+            Seen::Load { dir, span, bytes, queue_delay, full } => {
+                if full {
+                    self.crowding.was_full(dir as usize, at);
+                }
+                self.judge.tunnel_sample(TunnelSample {
+                    dir: dir as usize,
+                    at: time - span,
+                    span,
+                    offered_bits: bytes as f64 * 8.0,
+                    queue_delay,
+                })
+            }
             Seen::BulkBytes(bytes) => {
                 self.carried.bulk_bytes += bytes;
                 self.judge.bulk_delivered(time, bytes as f64 * 8.0);

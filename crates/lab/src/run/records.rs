@@ -47,6 +47,8 @@ pub enum Seen {
         span: Nanos,
         bytes: u64,
         queue_delay: Nanos,
+        /// The tunnel worked, and was about as busy as it can be.
+        full: bool,
     },
     BulkBytes(u64),
     Started {

@@ -16,13 +16,13 @@ use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTime
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use super::Lab;
 use super::figures::{Lateness, ShaperFigures};
 use super::packet::{Kind, Marker, TRIAL_FLOW, classify, classify_opened};
 use super::paths::Known;
 use super::records::{Outbox, Seen};
 use super::sys::priority;
 use super::wiretap::Entered;
+use super::{Lab, crowding};
 
 /// A packet waits half of this on average to be read, and as long again to be written.
 const TICK: Nanos = 100_000;
@@ -264,7 +264,10 @@ impl<'a> Shaper<'a> {
             self.load_sampled = now;
             for lane in self.lanes.iter_mut().filter(|lane| lane.load.packets > 0) {
                 let Load { packets, bytes, waited } = std::mem::take(&mut lane.load);
-                let load = Seen::Load { dir: lane.dir as u32, span, bytes, queue_delay: waited / packets };
+                let busy_ns = lane.pipe.params().sending_ns(bytes as usize);
+                let full = !lane.pipe.is_cut() && busy_ns > crowding::FULL * span as f64;
+                let load =
+                    Seen::Load { dir: lane.dir as u32, span, bytes, queue_delay: waited / packets, full };
                 self.outbox.push(now, load);
             }
         }
