@@ -7,7 +7,7 @@ use crate::config::MBIT;
 
 type Reading = fn(&Peer) -> Option<f64>;
 
-const PER_PEER: [(&str, &str, Reading); 14] = [
+const PER_PEER: [(&str, &str, Reading); 16] = [
     ("up", "Whether the neighbour answers.", |peer| Some((peer.state == PeerState::Up).into())),
     ("drained", "Whether either end has drained the tunnel.", |peer| Some(peer.drained.into())),
     ("shunned", "Whether the tunnel is a last resort because it kept failing.", |peer| {
@@ -24,6 +24,10 @@ const PER_PEER: [(&str, &str, Reading); 14] = [
     ("capacity_bytes_per_second", "The learned or configured capacity.", |peer| {
         Some(peer.capacity_mbit? * MBIT)
     }),
+    ("pace_bytes_per_second", "The most that is let into a paced tunnel.", |peer| {
+        Some(peer.pace_mbit? * MBIT)
+    }),
+    ("pace_drops_total", "Data packets dropped to keep to the pace.", |peer| Some(peer.pace_drops as f64)),
     ("sent_packets_total", "Data packets sent.", |peer| Some(peer.sent_packets as f64)),
     ("sent_bytes_total", "Bytes of data sent.", |peer| Some(peer.sent_bytes as f64)),
     ("received_packets_total", "Data packets received.", |peer| Some(peer.received_packets as f64)),

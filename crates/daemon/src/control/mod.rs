@@ -149,6 +149,10 @@ pub struct Peer {
     pub loss: f64,
     pub load_mbit: f64,
     pub capacity_mbit: Option<f64>,
+    /// The most that is let into the tunnel, while it is paced, and the packets dropped for that.
+    pub pace_mbit: Option<f64>,
+    #[serde(default)]
+    pub pace_drops: u64,
     pub shunned_for_s: f64,
     /// By either end.
     #[serde(default)]

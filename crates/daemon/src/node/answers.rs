@@ -120,6 +120,8 @@ impl Node {
             loss: view.loss,
             load_mbit: view.load / MBIT,
             capacity_mbit: view.capacity.map(|rate| rate / MBIT),
+            pace_mbit: view.pace.map(|rate| rate / MBIT),
+            pace_drops: meter.backlog.totals().dropped.packets,
             shunned_for_s: view.shunned_for.as_secs(),
             drained: view.drained,
             size_limit: peer.sizing.limit(),

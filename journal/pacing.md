@@ -1,0 +1,51 @@
+# Pacing, and bulk TCP in the market
+
+## The problem
+
+Test network: two sites, three tunnels of 200 Mbit/s (48, 51 and 58 ms; 150 ms buffers), 120 games and 12 TCP flows.
+Without pacing the simulator gave the games 150 ms of excess and 0.2% loss, with 570 Mbit/s of bulk. No route can help,
+as TCP fills whichever tunnel it is given.
+
+## What was built
+
+A flow queue (RFC 8290's scheduler) behind a pace of 98% of the learned capacity. In the simulator the games' p99 excess
+fell to 2.1-2.8 ms with no loss, for 553 Mbit/s of bulk (five seeds, measured at 97%). Of 1,500 random fault schedules,
+60 broke a promise without pacing and 19 with it.
+
+## Wrong guesses
+
+**That the gauge would see TCP fill a tunnel.** It learns from a queue that grows or loses packets, and the simulator's
+bulk flows obliged. Real TCP (BBR here) is clocked by its acknowledgements: the queue jumped and stood, with little loss.
+The link's distance followed it from 48 to 93 ms, the swings passed for jitter, and no capacity was ever learned: p99
+excess 137 ms with the pacer built and idle. A standing queue and a longer path cannot be told apart by watching, so there
+is now an experiment (`link/trial.rs`). It needs bulk traffic, because pacing on a guess must never cost a game a packet.
+
+**That a lasting price would do for bulk.** The first version priced a shared tunnel by its number of flows for as long as
+they stayed. It rested in the simulator. On real daemons, games that had left in the first unpaced second never came back,
+as the prices had levelled the three tunnels: median excess 10.8 ms, the longest tunnel's. The price is now a short call,
+and the median was 3.9 and 4.6 ms in the next two runs. The cost is that idle routes follow each call.
+
+**That the test for foreign loss was safe beside a pace.** It forgets a capacity when load falls and the share lost does
+not. It worked out the earlier delivery as load times the share kept, which is far too high while a deep buffer is
+still filling. A pace then cut the load, the test fired, and a six-fold overload passed for 83% loss on a 930 ms link for
+good. It now remembers what was really delivered.
+
+**That a probe would always hear of its own overshoot.** One stopped exactly at the capacity with the buffer full, lost
+every hello and so never ended. Lost hellos now end a probe.
+
+**That load just over the capacity could be left alone.** Tolerating 105% made a 104% load swing the tunnel's queue
+between 0 and 12 ms every two seconds. Only load that fits is spared now.
+
+## Choices not measured against each other
+
+- Bulk is told by protocol, not by how a flow answers drops. An unresponsive flow 1% over its share and TCP on a short path
+  lose about the same share of their packets.
+- Probes are slow ramps, not BBR's 25% pulses. A pulse one hello long would put 50 ms of queue in front of the games.
+- The market is shown a newcomer's fair share as room. With the true load, a tunnel that one TCP flow fills would have
+  no room for a second, and any tunnel with bulk on it would shed for ever.
+
+## What it costs
+
+A paced overload drops at once what the tunnel's buffer would have held. Over five seeds each, total loss in the simulator was
+27.9 Gbit against 26.7 for a herd, and 11.6 against 10.3 for a funnel, which calmed 0.4 s later.
+A 25% overload with no other path loses 22% and not 20%.
