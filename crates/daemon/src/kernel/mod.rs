@@ -37,8 +37,7 @@ use crate::sys;
 
 const SWEEP_EVERY: Span = Span::secs(5);
 const AUDIT_EVERY: Span = Span::secs(60);
-/// This many prefixes waiting to be installed are a backlog, during which the host is looked at this often.
-const BACKLOG: usize = 128;
+/// How often the host is looked at during a backlog of routes.
 const LOOK_EVERY: Span = Span::secs(1);
 
 /// The host as the kernel last described it.
@@ -170,8 +169,12 @@ impl Keeper {
     pub fn run(mut self) -> anyhow::Result<()> {
         let mut next_sweep = Time(0);
         loop {
-            let busy = self.routes.backlog() > 0 || self.notices.is_none();
-            let sleep = if busy { Span::ZERO } else { next_sweep.min(self.subnets.due()) - sys::now() };
+            let look = match self.notices {
+                Some(_) => Time::NEVER,
+                None if self.routes.backlog() == 0 => Time(0),
+                None => self.next_look,
+            };
+            let sleep = next_sweep.min(look).min(self.routes.due()).min(self.subnets.due()) - sys::now();
             let notices = self.notices.as_ref().map_or(self.signals.as_fd(), Netlink::as_fd);
             let mut fds = [self.signals.as_fd(), notices, self.shared.wake.as_fd()]
                 .map(|fd| PollFd::new(fd, PollFlags::POLLIN));
@@ -189,7 +192,7 @@ impl Keeper {
                 self.shared.wake.read()?;
                 let changes = std::mem::take(&mut *self.shared.routes.lock());
                 changes.into_iter().for_each(|(prefix, change)| self.routes.set(now, prefix, change));
-                if self.routes.backlog() > BACKLOG && self.notices.take().is_some() {
+                if self.routes.backlog() > routes::MANY && self.notices.take().is_some() {
                     self.next_look = now + LOOK_EVERY;
                 }
                 self.save_state();

@@ -2,10 +2,14 @@
 //!
 //! Each prefix has two. The route into the device vanishes with the process. Behind it stands a guard, an
 //! `unreachable` route that stays, so that the prefix never falls through to the host's default route.
+//!
+//! Adding a route takes a lock that all namespaces share, so hundreds of daemons on one machine cannot each add
+//! thousands. In a large network, a whole block of hosts' addresses therefore shares one pair of routes.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::ops::Bound::{Excluded, Included};
 
 use ipnet::IpNet;
 use neap_core::{Span, Time};
@@ -15,6 +19,7 @@ use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
 
 use super::interfaces::family;
 use super::netlink::{MAX_REQUESTS, Netlink};
+use crate::config::MAIN_TABLE;
 
 pub const FAMILIES: [AddressFamily; 2] = [AddressFamily::Inet, AddressFamily::Inet6];
 /// The protocol number on all our routes. It is unassigned, and the letter N.
@@ -26,6 +31,13 @@ const GUARD_METRIC: u32 = 2_000_000_000;
 const LINGER: Span = Span::secs(10);
 /// How long a prefix stays refused when no reachable node announces it.
 const GUARD_LIFE: Span = Span::secs(3600);
+
+/// A block has 2 to this power addresses. It is small, so that it is soon whole and cheap to take apart.
+const BLOCK_BITS: u8 = 4;
+/// With no more prefixes than this, each has its own routes. More of them waiting at once are a backlog.
+pub const MANY: usize = 128;
+/// A backlog waits for its blocks to fill: until no new prefix has come for the first span, and the second at most.
+const GATHER: (Span, Span) = (Span::millis(300), Span::secs(3));
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Kind {
@@ -42,6 +54,9 @@ enum Want {
     Guarded(Time),
 }
 
+/// A route, and whether to add or remove it.
+type Step = ((IpNet, Kind), bool);
+
 pub struct Routes {
     device: u32,
     table: u32,
@@ -49,25 +64,59 @@ pub struct Routes {
     present: BTreeSet<(IpNet, Kind)>,
     /// Where the two may differ.
     dirty: BTreeSet<IpNet>,
+    /// Blocks that are routed as one. A member may have routes of its own too, and those win.
+    blocks: BTreeSet<IpNet>,
+    /// Blocks that are no longer whole. Their routes stay until the members have theirs.
+    broken: BTreeSet<IpNet>,
+    /// When the present backlog began, and when it last grew.
+    gathering: Option<(Time, Time)>,
     complaints: RateLimit,
 }
 
 impl Routes {
     pub fn new(device: u32, table: u32) -> Self {
-        let complaints = RateLimit::new(3, Span::secs(60));
         Self {
             device,
             table,
             wanted: BTreeMap::new(),
             present: BTreeSet::new(),
             dirty: BTreeSet::new(),
-            complaints,
+            blocks: BTreeSet::new(),
+            broken: BTreeSet::new(),
+            gathering: None,
+            complaints: RateLimit::new(3, Span::secs(60)),
         }
     }
 
     /// How many prefixes may need a change.
     pub fn backlog(&self) -> usize {
-        self.dirty.len()
+        self.dirty.len() + self.broken.len()
+    }
+
+    /// When `install` next has work to do.
+    pub fn due(&self) -> Time {
+        match self.gathering {
+            _ if self.backlog() == 0 => Time::NEVER,
+            Some((began, grew)) => (grew + GATHER.0).min(began + GATHER.1),
+            None => Time(0),
+        }
+    }
+
+    /// Another daemon that reads a table of its own should see exactly what was announced.
+    fn may_merge(&self) -> bool {
+        self.table == MAIN_TABLE && self.wanted.len() > MANY
+    }
+
+    fn members(&self, block: IpNet) -> impl Iterator<Item = IpNet> {
+        self.wanted
+            .range((Excluded(block), Included(IpNet::from(block.broadcast()))))
+            .map(|(&prefix, _)| prefix)
+    }
+
+    /// Any other prefix inside a block could have a guard, which would hide the hosts under it.
+    fn is_whole(&self, block: IpNet) -> bool {
+        let is_host = |prefix: IpNet| prefix.prefix_len() == prefix.max_prefix_len();
+        self.members(block).all(is_host) && self.members(block).count() == 1 << BLOCK_BITS
     }
 
     pub fn set(&mut self, now: Time, prefix: IpNet, change: Change) {
@@ -80,6 +129,10 @@ impl Routes {
             (Change::Gone, _) => self.wanted.remove(&prefix),
         };
         self.dirty.insert(prefix);
+        let is_new = change == Change::Remote && !self.is_routed(prefix);
+        if is_new && self.may_merge() && self.dirty.len() > MANY {
+            self.gathering = Some((self.gathering.map_or(now, |(began, _)| began), now));
+        }
     }
 
     /// Ages the prefixes that are unreachable.
@@ -124,31 +177,85 @@ impl Routes {
         if adopt {
             self.wanted.extend(self.present.iter().map(|&(prefix, _)| (prefix, Want::Guarded(now))));
         }
-        self.dirty.extend(self.present.iter().map(|(prefix, _)| prefix).chain(self.wanted.keys()));
+        self.dirty.extend(
+            self.present.iter().map(|(prefix, _)| prefix).chain(self.wanted.keys()).chain(&self.blocks),
+        );
         Ok(())
     }
 
-    /// Makes one batch of changes. Returns whether each prefix that it looked at now leads into the device.
-    pub fn install(&mut self, now: Time, netlink: &mut Netlink) -> io::Result<Vec<(IpNet, bool)>> {
+    /// Whether the kernel leads the prefix into the device.
+    fn is_routed(&self, prefix: IpNet) -> bool {
+        let by_block = || self.wanted.contains_key(&prefix) && !self.present.contains(&(prefix, Kind::Guard));
+        self.present.contains(&(prefix, Kind::Device))
+            || block_around(prefix)
+                .is_some_and(|block| self.present.contains(&(block, Kind::Device)) && by_block())
+    }
+
+    /// The prefix whose routes must change for `prefix` to be as wanted: itself, or its block.
+    fn carrier(&mut self, prefix: IpNet) -> IpNet {
+        let Some(block) = block_around(prefix) else { return prefix };
+        let is_bare = [Kind::Device, Kind::Guard].iter().all(|&kind| !self.present.contains(&(prefix, kind)));
+        let is_new = self.wants(prefix).1 && is_bare;
+        if !(self.blocks.contains(&block) || is_new && self.may_merge()) {
+            return prefix;
+        }
+        if self.is_whole(block) {
+            // A guard that an earlier run left for the block would otherwise outlast a member that is withdrawn.
+            if matches!(self.wanted.get(&block), Some(Want::Guarded(_))) {
+                self.wanted.remove(&block);
+            }
+            self.blocks.insert(block);
+            return if is_new { block } else { prefix };
+        }
+        if self.blocks.remove(&block) {
+            self.broken.insert(block);
+            self.dirty.extend(self.members(block).collect::<Vec<_>>());
+        }
+        prefix
+    }
+
+    /// Whether the prefix should have a guard, and a route into the device.
+    fn wants(&self, prefix: IpNet) -> (bool, bool) {
+        match self.wanted.get(&prefix) {
+            _ if self.blocks.contains(&prefix) || self.broken.contains(&prefix) => (true, true),
+            want => (want.is_some(), matches!(want, Some(Want::Routed | Want::Lingering(_)))),
+        }
+    }
+
+    /// The next batch: the prefixes that it settles, and the routes to add or remove for them, in order.
+    fn plan(&mut self) -> (Vec<IpNet>, Vec<Step>) {
+        if self.dirty.is_empty() {
+            self.dirty.append(&mut self.broken);
+        }
         let (mut prefixes, mut changes) = (Vec::new(), Vec::new());
         while changes.len() + 2 <= MAX_REQUESTS
             && let Some(prefix) = self.dirty.pop_first()
         {
-            let want = self.wanted.get(&prefix);
-            let routed = matches!(want, Some(Want::Routed | Want::Lingering(_)));
-            let both = [((prefix, Kind::Guard), want.is_some()), ((prefix, Kind::Device), routed)];
-            changes.extend(both.into_iter().filter(|(route, add)| self.present.contains(route) != *add));
+            let carrier = self.carrier(prefix);
+            let (guarded, routed) = self.wants(carrier);
+            // A guard that came first would hide the block's route for a moment.
+            for (route, add) in [((carrier, Kind::Device), routed), ((carrier, Kind::Guard), guarded)] {
+                if if add { self.present.insert(route) } else { self.present.remove(&route) } {
+                    changes.push((route, add));
+                }
+            }
             prefixes.push(prefix);
         }
+        if self.dirty.is_empty() {
+            self.gathering = None;
+        }
+        (prefixes, changes)
+    }
+
+    /// Makes one batch of changes, if any are due. Returns whether each prefix that it looked at now leads into
+    /// the device.
+    pub fn install(&mut self, now: Time, netlink: &mut Netlink) -> io::Result<Vec<(IpNet, bool)>> {
+        if now < self.due() {
+            return Ok(Vec::new());
+        }
+        let (prefixes, changes) = self.plan();
         let failures =
             netlink.change(changes.iter().map(|&(route, add)| self.request(self.table, route, add)))?;
-        for &(route, add) in &changes {
-            if add {
-                self.present.insert(route)
-            } else {
-                self.present.remove(&route)
-            };
-        }
         for (position, error) in failures {
             let (route, add) = changes[position];
             self.present.remove(&route);
@@ -156,10 +263,7 @@ impl Routes {
                 tracing::warn!("cannot install a kernel route to {}: {error}", route.0);
             }
         }
-        Ok(prefixes
-            .into_iter()
-            .map(|prefix| (prefix, self.present.contains(&(prefix, Kind::Device))))
-            .collect())
+        Ok(prefixes.into_iter().map(|prefix| (prefix, self.is_routed(prefix))).collect())
     }
 
     fn request(&self, table: u32, (prefix, kind): (IpNet, Kind), add: bool) -> Message {
@@ -180,6 +284,11 @@ impl Routes {
         }
         if add { Message::NewRoute(route) } else { Message::DelRoute(route) }
     }
+}
+
+fn block_around(prefix: IpNet) -> Option<IpNet> {
+    let length = prefix.max_prefix_len() - BLOCK_BITS;
+    (prefix.prefix_len() > length).then(|| IpNet::new_assert(prefix.addr(), length).trunc())
 }
 
 fn ours(family: AddressFamily) -> RouteMessage {
@@ -219,6 +328,8 @@ fn recognise(message: Message) -> Option<(u32, (IpNet, Kind))> {
 
 #[cfg(test)]
 mod tests {
+    use proptest::prelude::*;
+
     use super::*;
 
     fn at(seconds: u64) -> Time {
@@ -232,7 +343,7 @@ mod tests {
 
     #[test]
     fn an_unreachable_prefix_lingers_is_guarded_and_goes_only_if_we_are_connected() {
-        let (mut routes, prefix) = (Routes::new(1, 254), "10.1.0.0/24".parse().unwrap());
+        let (mut routes, prefix) = (Routes::new(1, MAIN_TABLE), "10.1.0.0/24".parse().unwrap());
         routes.set(at(0), prefix, Change::Unreachable);
         assert_eq!(after(&mut routes, 9, prefix), Some(Want::Lingering(at(0))));
         assert_eq!(after(&mut routes, 10, prefix), Some(Want::Guarded(at(0))));
@@ -243,10 +354,71 @@ mod tests {
 
     #[test]
     fn a_guard_gives_way_to_a_reachable_shorter_prefix() {
-        let (mut routes, prefix) = (Routes::new(1, 254), "10.1.0.0/24".parse().unwrap());
+        let (mut routes, prefix) = (Routes::new(1, MAIN_TABLE), "10.1.0.0/24".parse().unwrap());
         routes.set(at(0), "10.0.0.0/8".parse().unwrap(), Change::Remote);
         routes.set(at(0), prefix, Change::Unreachable);
         after(&mut routes, 10, prefix);
         assert_eq!(after(&mut routes, 11, prefix), None);
+    }
+
+    fn host(number: u8) -> IpNet {
+        IpAddr::from([10, 0, 0, number]).into()
+    }
+
+    /// What the longest match among `routes` does with an address.
+    fn fate(routes: &BTreeSet<(IpNet, Kind)>, address: IpNet) -> Option<Kind> {
+        let mut around = std::iter::successors(Some(address), IpNet::supernet);
+        around
+            .find_map(|it| [Kind::Device, Kind::Guard].into_iter().find(|&kind| routes.contains(&(it, kind))))
+    }
+
+    fn large_network() -> Routes {
+        let mut routes = Routes::new(1, MAIN_TABLE);
+        (0..=255).for_each(|number| routes.set(at(1), host(number), Change::Remote));
+        assert_eq!(routes.due(), at(1) + GATHER.0);
+        assert_eq!(routes.plan().1.len(), 32);
+        routes
+    }
+
+    #[test]
+    fn a_block_is_taken_apart_without_a_gap_for_those_that_stay() {
+        let mut routes = large_network();
+        let mut kernel = routes.present.clone();
+        routes.set(at(2), host(7), Change::Gone);
+        while routes.backlog() > 0 {
+            for (route, add) in routes.plan().1 {
+                if add {
+                    kernel.insert(route)
+                } else {
+                    kernel.remove(&route)
+                };
+                assert!((0..16).all(|n| n == 7 || fate(&kernel, host(n)) == Some(Kind::Device)));
+            }
+        }
+        assert_eq!(fate(&kernel, host(7)), None);
+    }
+
+    proptest! {
+        #[test]
+        fn blocks_treat_every_address_as_separate_routes_would(
+            steps in prop::collection::vec((0_u8..48, prop::sample::select(vec![32, 32, 32, 30, 28]), 0..5_usize), 1..60)
+        ) {
+            let mut routes = large_network();
+            for (second, (number, length, step)) in (2..).step_by(6).zip(steps) {
+                let prefix = IpNet::new_assert(host(number).addr(), length).trunc();
+                let changes = [Change::Remote, Change::Remote, Change::Unreachable, Change::Gone];
+                let Some(&change) = changes.get(step) else { continue };
+                routes.set(at(second), prefix, change);
+                routes.sweep(at(second), &Filter::default());
+                while routes.backlog() > 0 {
+                    routes.plan();
+                }
+                let kind = |want: &Want| if matches!(want, Want::Guarded(_)) { Kind::Guard } else { Kind::Device };
+                let separate = routes.wanted.iter().map(|(&prefix, want)| (prefix, kind(want))).collect();
+                for address in (0..64).map(host) {
+                    prop_assert_eq!(fate(&routes.present, address), fate(&separate, address), "{}", address);
+                }
+            }
+        }
     }
 }

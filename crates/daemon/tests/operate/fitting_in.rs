@@ -97,6 +97,36 @@ fn routes_go_to_the_chosen_table_and_leave_the_one_before() {
 }
 
 #[test]
+fn many_hosts_share_routes_that_are_guarded_and_come_apart() {
+    let _together = together();
+    let hosts = |skip: u8| {
+        let hosts =
+            (0..=255).filter(|&n| n != skip).flat_map(|n| [format!("10.70.0.{n}"), format!("fd70::{n:x}")]);
+        format!("announce = {:?}", hosts.collect::<Vec<_>>())
+    };
+    let mut world = pair("", &hosts(255));
+    world.run(1, &format!("{LAN} && ip route add default dev lan && ip -6 route add default dev lan"));
+    let way = |world: &World, address: &str| {
+        let route = world.attempt(1, &format!("ip route get {address}"));
+        route.map_or("refused", |route| if route.contains("neap0") { "overlay" } else { "default" })
+    };
+    let ways =
+        |world: &World| ["10.70.0.7", "10.70.0.8", "fd70::7", "fd70::8"].map(|address| way(world, address));
+    assert!(world.routes_to(1, "10.70.0.0/28"));
+    assert_eq!((ways(&world), way(&world, "10.70.0.255")), (["overlay"; 4], "default"));
+
+    world.signal(1, Signal::SIGKILL);
+    world.reap(1);
+    assert_eq!(ways(&world), ["refused"; 4]);
+    world.start(1);
+    world.converge();
+    assert_eq!(ways(&world), ["overlay"; 4]);
+
+    world.reload(2, &world.read(2, "toml").replace(&hosts(255), &hosts(7))).unwrap();
+    world.until("one host is withdrawn", || ways(&world) == ["default", "overlay", "default", "overlay"]);
+}
+
+#[test]
 #[ignore = "needs BIRD 2"]
 fn bird_learns_routes_as_the_manual_says() {
     let _together = together();
