@@ -16,9 +16,22 @@ one daemon, so without contention for the routing lock. It is a thread of its ow
 That guess of a low price was wrong for many daemons on one machine. For each route the kernel walks every netlink listener in every
 namespace, for IPv4 under its one routing lock: with 900 listeners the same 2,000 routes took 40 ms (IPv6) and 52 ms (IPv4). So a daemon with
 a backlog of routes stops listening until it is through. With 900 daemons in pairs, each installing 300 IPv4 prefixes at once, one run each,
-that cut the time until all reported their routes from 14.9 s to 10.8 s, and the kernel threads' CPU from 210 s to 69 s. It is still too slow for 900 IPv4
-prefixes on each of 900. Merging adjacent prefixes would avoid the work, but a host's own route could then beat the shorter prefix, and other
-routing daemons would not see what was announced. Not built.
+that cut the time until all reported their routes from 14.9 s to 10.8 s, and the kernel threads' CPU from 210 s to 69 s. It was still too slow for 900 IPv4
+prefixes on each of 900.
+
+Merging adjacent prefixes avoids the work. It was first turned down, because a host's own route could beat the shorter prefix and other
+routing daemons would not see what was announced. Both worries shrink if only whole blocks of 16 host addresses merge, only in the main table, and only
+past 128 prefixes. Merging just the guards would at best halve the work, and putting them off would open a window for leaks; neither was built.
+A backlog waits up to 3 s for its blocks to fill, as prefixes arrive in no order. Seconds until 900 daemons with an IPv4 and an IPv6 address each had
+all their routes, one run each, beside builds on a shared 32-core VM:
+
+| network | separate routes | blocks |
+|---|---|---|
+| a tree of 899 tunnels, where routing itself is cheap | 38.6 | 12.7 |
+| a provider's 7,000 tunnels; the second build also had other changes | 32.9 | 19.9 |
+
+The trap is that the longest match wins whatever the metric: a host's guard hides its block's route. So a route now goes in before its guard, and
+a block with any other prefix inside it is not merged.
 
 An unreachable prefix keeps its route into the device for 10 s. Removing it at once would turn a repair of 300 ms
 into errors from `sendto` in every application.

@@ -124,7 +124,7 @@ fn a_bad_inventory_is_refused_by_name_and_writes_nothing() {
 #[test]
 fn nodes_with_keys_become_encrypted_peers() {
     let desk = Desk::new();
-    let [fra, lon] = ["fra", "lon"].map(|name| neap::keygen(&desk.path(name)).unwrap());
+    let [fra, lon] = ["fra", "lon"].map(|name| neap::keygen(&desk.path(name).join("private.key")).unwrap());
     let keyed = |fra: &str, lon: &str| {
         let add = |text: &str, line: &str, more: &str| text.replace(line, &format!("{line}\n{more}"));
         desk.write(&add(&add(example(), "name = \"fra-01\"", fra), "name = \"lon-01\"", lon))

@@ -103,6 +103,8 @@ impl fmt::Debug for PrivateKey {
 pub fn keygen(path: &Path) -> anyhow::Result<PublicKey> {
     let mut bytes = [0; 32];
     getrandom::fill(&mut bytes)?;
+    // Without the package, nothing else has made the default directory. A failure shows below.
+    let _ = path.parent().map(fs::create_dir_all);
     match File::options().write(true).create_new(true).mode(0o600).open(path) {
         Err(error) if error.kind() == io::ErrorKind::AlreadyExists => Ok(()),
         file => file.and_then(|mut file| {

@@ -1,0 +1,44 @@
+# Changing and questioning a running daemon
+
+## A reload is all or nothing
+
+The control thread must not touch the disk, and a half-applied file is worse than a refused one. So the kernel thread reads
+the file, does all that can fail (the key, the UDP port, the device's addresses, with a way back), and only then hands
+over the new configuration, by the slot that already carries the host's state. No new queue was needed.
+
+A key that needs a restart could be skipped with a warning while the rest applies. Then the file would no longer say what
+runs, and the surprise would come at the next reboot. The whole reload is refused instead.
+
+## The path in `neap why`
+
+- Asking each node over the overlay needs a network service on every node, and fails when the overlay does. Not built.
+- The survey that moves of traffic use already walks the path. Chosen. Its price: it stops at an overloaded tunnel, which
+  is when one most wants to see further, and the answer takes a round trip.
+
+A survey's hops had only the sum of their costs. Adding distance and queue to each hop looked like two bytes, but the
+worst Sight, 64 hops of 16 bytes, would then pass the 1,100 bytes of a segment and block a relay's outbox. They travel
+behind the hops instead, and not at all past 32.
+
+## Metrics
+
+The official client library writes OpenMetrics and has no server, while every figure is already in `status` and `peers`.
+A table and a few lines of formatting make the classic text format from those two answers, so a new counter needs no code.
+The listener shares the control socket's thread: a daemon gains no thread until someone scrapes it.
+
+## The watchdog and the change log
+
+Both could block the control thread: a datagram to a busy systemd, a write to a slow disk. The watchdog is fed by the
+socket's thread, and only after the control thread has answered it. The change log has a thread of its own, if there is a
+log at all. The kernel thread could have written it, but waits for the routing lock for seconds at a time.
+
+## Ids in a fleet
+
+- From the order in the inventory: a removal renumbers all that follow.
+- From a hash of the name: 900 names in 65,535 ids give about six collisions.
+- Written by hand: safe, but the tool is there to spare that. Allowed.
+- Kept in a file beside the inventory, as a lock file is. Chosen. Losing that file would renumber the fleet silently, so
+  the command refuses if it is missing and existing configurations would get other ids.
+
+## What trying it as a user found
+
+The quick start passed from the package and failed after `cargo install`, because only the package made `/etc/neap`.
