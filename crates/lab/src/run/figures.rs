@@ -1,7 +1,7 @@
 //! What only a run of real daemons measures: the `run` section of the report, and whether the run is valid.
 
 use hdrhistogram::Histogram;
-use neap_scenario::{Nanos, to_seconds};
+use neap_scenario::{Nanos, Scenario, to_seconds};
 use serde::Serialize;
 
 /// Beyond these the shaper's own delay would be mistaken for a queue, or its silence for a failure.
@@ -93,6 +93,7 @@ pub struct DaemonFigures {
 
 #[derive(Serialize)]
 pub struct TrafficFigures {
+    pub flows: usize,
     pub packet_bytes: u16,
     pub sent_mbit: f64,
     pub delivered_mbit: f64,
@@ -104,10 +105,11 @@ pub struct TrafficFigures {
 }
 
 impl TrafficFigures {
-    pub fn new(carried: Carried, duration: Nanos, packet_bytes: u16, slowest_bps: f64, late: Spread) -> Self {
-        let seconds = to_seconds(duration);
+    pub fn new(carried: Carried, scenario: &Scenario, packet_bytes: u16, late: Spread) -> Self {
+        let (seconds, slowest_bps) = (to_seconds(scenario.duration), super::traffic::slowest_bps(scenario));
         let mbit = |bytes: u64| bytes as f64 * 8e-6 / seconds;
         Self {
+            flows: scenario.flows.len(),
             packet_bytes,
             sent_mbit: mbit(carried.sent * u64::from(packet_bytes)),
             delivered_mbit: mbit(carried.delivered * u64::from(packet_bytes)),

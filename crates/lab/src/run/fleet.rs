@@ -172,6 +172,11 @@ impl<'a> Fleet<'a> {
         }
     }
 
+    /// Stops the daemons where they are, or they would fight over every core once the tunnels fall silent.
+    pub fn freeze(&self) -> Result<()> {
+        self.members.iter().try_for_each(|member| member.signal(Signal::SIGSTOP))
+    }
+
     /// Tells the judge what the daemons have logged, if they keep such logs.
     pub fn replay_changes(&self, judge: &mut Judge) -> Result<()> {
         let Some(insight) = self.daemon.insight() else { return Ok(()) };

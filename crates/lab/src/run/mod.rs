@@ -54,6 +54,9 @@ pub struct Args {
     /// Multiply every tunnel's and flow's rate by this, so that the network fits the CPUs
     #[arg(long, value_name = "F", default_value_t = 1.0, value_parser = |text: &str| number_within(text, 1e-6, 1e3))]
     scale: f64,
+    /// Play only this share of the flows, evenly picked, so that fewer packets cross tunnels of the same size
+    #[arg(long, value_name = "F", default_value_t = 1.0, value_parser = |text: &str| number_within(text, 0.0, 1.0))]
+    flow_share: f64,
     /// The routing daemon to run on every node
     #[arg(long, value_enum, default_value_t = DaemonName::Neap)]
     daemon: DaemonName,
@@ -111,7 +114,8 @@ struct Lab {
 
 /// Forks, so no thread may have been started before. It returns in both processes, with the same exit code.
 pub fn run(args: &Args) -> Result<ExitCode> {
-    let scenario = args.common.load()?.scaled(args.scale);
+    let mut scenario = args.common.load()?.scaled(args.scale);
+    traffic::thin(&mut scenario, args.flow_share);
     ensure!(
         !args.encrypted || args.daemon == DaemonName::Neap,
         "--encrypted: {} cannot encrypt; leave it out",

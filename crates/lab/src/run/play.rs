@@ -87,11 +87,11 @@ pub fn play(
     tables.map(join).transpose()?;
     lab.observed.store(true, Relaxed);
     let (mut judge, carried) = join(recorder);
+    fleet.freeze()?;
     lab.finished.store(true, Relaxed);
     let shapers = shapers.into_iter().map(join).collect::<Result<Vec<_>>>()?;
     let clients: Vec<Lateness> = clients.into_iter().map(join).collect();
 
-    let (duration, slowest_bps) = (scenario.duration, traffic::slowest_bps(scenario));
     let senders = Lateness::merged(clients.iter());
     let figures = RunFigures {
         cores: lab.cores,
@@ -99,8 +99,8 @@ pub fn play(
         set_up_s: to_seconds(set_up),
         lab_cores,
         daemon: usage,
-        traffic: TrafficFigures::new(carried, duration, lab.packet_bytes, slowest_bps, senders),
-        shaper: ShaperSummary::new(&shapers, duration),
+        traffic: TrafficFigures::new(carried, scenario, lab.packet_bytes, senders),
+        shaper: ShaperSummary::new(&shapers, scenario.duration),
         event_lateness_ms: Lateness::merged([&events_late].into_iter()),
         commands: commands.outcomes(scenario),
     };

@@ -31,6 +31,16 @@ const LONGEST_GAP: Nanos = 2 * SECOND;
 /// The gap between the probes that accompany a TCP flow, whose own packets carry no marker.
 const BULK_GAP: Nanos = 100 * MILLISECOND;
 
+/// Keeps `share` of the flows, evenly spread over the scenario's list.
+pub fn thin(scenario: &mut Scenario, share: f64) {
+    let kept_before = |index: usize| (index as f64 * share).ceil();
+    let mut index = 0;
+    scenario.flows.retain(|_| {
+        index += 1;
+        kept_before(index) > kept_before(index - 1)
+    });
+}
+
 /// The rate of the slowest tunnel at time 0.
 pub fn slowest_bps(scenario: &Scenario) -> f64 {
     let rates = scenario.tunnels.iter().flat_map(|tunnel| tunnel.params).map(|params| params.rate_bps);
