@@ -14,6 +14,8 @@ const KEPT_FOR: u64 = 3;
 const HALF_LIFE_AT_START: Span = Span::secs(1);
 /// Stalls come in spells, and the long ones are rare.
 const HALF_LIFE: Span = Span::secs(4);
+/// The most that a stall out of the blue earns.
+const FIRST_STALL: Span = Span::millis(300);
 /// Lateness that the ordinary patience absorbs.
 const HARMLESS: Span = Span::millis(20);
 
@@ -34,9 +36,9 @@ impl Grace {
     }
 
     pub fn ran_late(&mut self, now: Time, late: Span) {
-        // The next stall may well be longer than this one.
-        let (needed, level) =
-            (((late - HARMLESS) * 8).min(MOST_GRACE), faded(self.level, now - self.stalled, HALF_LIFE));
+        // The next stall may well be longer than this one. But one alone, however long, is no sign of a spell.
+        let needed = ((late - HARMLESS) * 8).min(self.at(now) * 2 + FIRST_STALL).min(MOST_GRACE);
+        let level = faded(self.level, now - self.stalled, HALF_LIFE);
         if needed > level / 2 {
             (self.stalled, self.level) = (now, needed.max(level));
         }
@@ -48,5 +50,21 @@ impl Grace {
             now - self.stalled,
             HALF_LIFE,
         ))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn one_stall_earns_little_and_a_spell_of_them_earns_the_most() {
+        let mut grace = Grace::new(Time(0));
+        let at = |second: u64| Time(0) + Span::secs(second);
+        grace.ran_late(at(100), Span::secs(1));
+        assert_eq!(grace.at(at(100)), FIRST_STALL);
+        (101..104).for_each(|second| grace.ran_late(at(second), Span::secs(1)));
+        assert_eq!(grace.at(at(104)), MOST_GRACE);
+        assert_eq!(grace.at(at(300)), Span::ZERO);
     }
 }
