@@ -55,8 +55,16 @@ impl Cost {
         if correcting {
             self.next_correction = now + ((now - self.began) * 3).min(RAREST_CORRECTION);
         }
-        if change > 150 + self.distance.0 / 32 || (correcting && change > 40 + self.distance.0 / 128) {
+        // The further the samples lie above their minimum, the more of it is luck.
+        let noise = 40 + self.slow_queue.min(100);
+        if change > 150 + self.distance.0 / 32 || (correcting && change > noise + self.distance.0 / 128) {
             self.distance = distance(rtt);
+        }
+        // On a very short link, jitter that lies inside the queue's band can still double the delay.
+        if correcting
+            && self.slow_queue.abs_diff(self.queue.0) > (self.distance + self.queue).0.max(100) * 7 / 8
+        {
+            self.queue = Metric(self.slow_queue);
         }
     }
 
@@ -68,7 +76,7 @@ impl Cost {
         }
         self.slow_queue = (self.slow_queue * (SLOW - 1) + queue) / SLOW;
         let band = 300 + self.distance.0 / 32;
-        if self.slow_queue < band / 3 {
+        if self.slow_queue < (band / 3).min(self.queue.0 / 2) {
             self.queue = Metric::ZERO;
         } else if self.slow_queue.abs_diff(self.queue.0) > band + self.queue.0 / 2 {
             self.queue = Metric(self.slow_queue);
