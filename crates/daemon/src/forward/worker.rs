@@ -177,7 +177,7 @@ impl<'a> Worker<'a> {
         plane.progress[source as usize].begin();
         let (before, appetite) = (sys::now(), intake.appetite.max(2));
         let emptied = self.receiver.receive(socket, appetite) < appetite;
-        let clocks = Clocks { now: sys::now(), wall: sys::unix_time(), earliest: intake.empty_at };
+        let clocks = Clocks::read(sys::unix_time, sys::now, intake.empty_at);
         let datagrams =
             self.receiver.messages().map(|message| message.bytes.len().div_ceil(message.stride.max(1)));
         intake.appetite = (BATCH_DATAGRAMS / datagrams.fold(1, usize::max)).min(2 * appetite).min(BATCH);
@@ -227,6 +227,13 @@ impl Clocks {
     /// How long the kernel may hold a datagram between stamping it and queueing it.
     const IN_KERNEL: Span = Span::millis(100);
 
+    /// The thread may lose its core between the two readings. In this order, that makes an arrival seem late, as a
+    /// queue would. One that seemed early would shorten the least round trip, and with it the link's distance.
+    fn read(wall: impl FnOnce() -> Duration, now: impl FnOnce() -> Time, earliest: Time) -> Self {
+        let wall = wall();
+        Self { now: now(), wall, earliest }
+    }
+
     /// An impossible age means that the wall clock was set meanwhile, and the stamp is then of no use.
     fn arrival(&self, stamp: Option<Duration>) -> Time {
         let age =
@@ -239,6 +246,14 @@ impl Clocks {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn a_stall_between_the_clocks_never_makes_an_arrival_early() {
+        let micros = std::cell::Cell::new(5_000_000);
+        let slowly = || micros.replace(micros.get() + 30_000);
+        let clocks = Clocks::read(|| Duration::from_micros(slowly()), || Time(slowly()), Time(0));
+        assert!(clocks.arrival(Some(Duration::from_micros(4_999_000))) >= Time(4_999_000));
+    }
 
     #[test]
     fn stamps_become_monotonic_unless_the_wall_clock_jumped() {
