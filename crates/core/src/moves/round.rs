@@ -148,8 +148,12 @@ impl Round {
         let found = self.agreements.iter_mut().find(|it| it.awaited && it.ticket == claim.ticket);
         let Some(agreement) = found.filter(|_| expected) else { return };
         let trade = &mut agreement.trade;
-        let kept =
-            self.plan.traffic.pick(trade.buckets, trade.spill, |_| claim.rate * ROUNDING, f64::INFINITY);
+        // A grant must not be exceeded. A release may be, by part of a bucket, or the overload would last the hold.
+        let (room, enough) = match self.stage {
+            Stage::Granting => (claim.rate * ROUNDING, f64::INFINITY),
+            _ => (f64::INFINITY, claim.rate / ROUNDING),
+        };
+        let kept = self.plan.traffic.pick(trade.buckets, trade.spill, |_| room, enough);
         self.plan.paths[trade.to].exhausted |= kept != trade.buckets;
         (trade.buckets, agreement.awaited) = (kept, false);
     }

@@ -1,0 +1,37 @@
+# Repair without asking the destination
+
+## The problem
+
+Babel's feasibility condition lets a node switch only to a neighbour whose metric is under its own best. At an ocean
+tunnel that is almost never so: a site-mate with a better metric would be the next hop already. So the usual case of
+a cut is starvation, and Babel's cure is a new seqno from the destination. That is a round trip of up to 0.5 s on top
+of detection, and the seqno is news to every node. We saw this from the shape of the networks before writing any code.
+
+## Options
+
+1. **Eager seqnos.** The origin raises its seqno and everyone announces it.
+2. **Lazy seqnos.** The new seqno goes back to the requester, and otherwise travels only with other news.
+3. **Raising one's own label with the neighbours' consent**, as DUAL does. It waits for the whole upstream tree, which
+   also crosses oceans, and one paused node stalls it. Not built.
+4. **Using an unfeasible hop and trusting the trail.** Packets would be safe, but the tables could loop. Not built.
+5. **Lowering the neighbour's label.** The ordering value need not be the metric. A node may lower its own rank to
+   anything above its next hop's without asking anyone, and across an ocean there is room for 40,000 steps. Chosen.
+
+The first two are one line each away from the fifth, and run as `neap-lab sim --law eager-seqno` and `lazy-seqno`.
+
+RESULTS
+
+## What went wrong
+
+- **Ranks alone are quadratic on a ring.** When a long path turns round, each node needs a rank under the one before
+  it, and each request walks the whole way again. The fault search found rings of 36 to 54 nodes that took 10.9 to
+  12.3 s to repair (3 of the first 300 schedules). A request that has been passed on several times now asks for a seqno,
+  which serves everyone behind it. Those three then passed.
+- **Three relays was too few.** In a mesh, compressed ranks make three hops common, and `tidewell-peak` raised 2,525
+  seqnos in 25 s. Mixed seqnos make every other neighbour unfeasible. It is six now.
+- **Most requests were futile.** When a price rises, a neighbour that routes through us looks better until it has
+  heard so. We asked it, and it asked us. Waiting for news to go round before an optional request, together with the
+  six relays, took that run from 3.19 million requests to 0.30 million (in 16 s), and to 56 seqnos.
+
+A wrong guess: that ranks would need large gaps, to leave room for later insertions. Steps of one do, since a later
+request just pushes the next node down too.
