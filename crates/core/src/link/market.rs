@@ -37,7 +37,7 @@ const PRESSURE_LINGER: Span = Span::secs(3);
 /// How full a grant may make a link. The last few percent are kept for small flows on their way to a shorter
 /// path: many of them fit where one large flow would, and each is somebody's game or call.
 pub(crate) fn ceiling(need: Need, size: Rate, bucket: Rate) -> Rate {
-    let small = if need == Need::Wish { (1.0 - bucket / (SMALL * size)).max(0.0) } else { 0.0 };
+    let small = if !need.is_pressing() { (1.0 - bucket / (SMALL * size)).max(0.0) } else { 0.0 };
     (TARGET + (TOP - TARGET) * small) * size
 }
 
@@ -103,6 +103,26 @@ impl Ledger {
     }
 }
 
+/// A full link hides the second-best path from traffic that it refuses, for its neighbours route through it.
+/// So refused shortcuts raise its price for a while. If they go on all the same, it tries ever more rarely.
+#[derive(Clone, Copy, Debug, Default)]
+struct Reveal {
+    asked: bool,
+    tries: u32,
+    rests_until: Time,
+}
+
+impl Reveal {
+    const MOST_PRICE: Metric = Metric(16_000);
+    const RISE_EVERY: Span = Span::secs(3);
+    const FIRST_REST: Span = Span::secs(2);
+
+    fn price_fell(&mut self, now: Time, slack: bool) {
+        self.tries = if slack { 0 } else { (self.tries + 1).min(8) };
+        self.rests_until = now + Self::FIRST_REST * (1 << self.tries);
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Market {
     pub load: Rate,
@@ -117,6 +137,7 @@ pub(crate) struct Market {
     auction_ends: Time,
     /// When a spill was last refused.
     refused_spill: Option<Time>,
+    reveal: Reveal,
     /// A claim was refused, so it would help to know if the link has grown.
     pub wanted: bool,
 }
@@ -183,6 +204,8 @@ impl Market {
             // A detour of any length that beats the queue must come into view.
             let ceiling = MOST_PRICE.max(Metric::from(queue * 2)).max(self.price);
             Metric(self.price.0.max(FIRST_PRICE.0 / 2).saturating_mul(factor)).min(ceiling)
+        } else if self.reveal.asked && self.price < Reveal::MOST_PRICE && since > Reveal::RISE_EVERY {
+            Metric(self.price.0 * 2).max(FIRST_PRICE)
         } else if self.price == Metric::ZERO || self.is_overloaded(size) {
             return;
         } else if since > if self.load < SLACK * capacity { Span::secs(5) } else { Span::secs(10) } {
@@ -190,7 +213,10 @@ impl Market {
         } else {
             return;
         };
-        (self.price, self.priced_at) = (price, now);
+        if price == Metric::ZERO {
+            self.reveal.price_fell(now, self.load < SLACK * size.limit().unwrap_or(f64::INFINITY));
+        }
+        (self.price, self.priced_at, self.reveal.asked) = (price, now, false);
     }
 
     /// Lowers the claim's rate to the room that there is, and holds that much.
@@ -210,12 +236,13 @@ impl Market {
             (_, Some(assumed)) => ceiling(need, assumed, bucket),
             (None, None) => self.load + step.max(size.proven / 2.0),
         };
-        let room = most - self.promised() + if need == Need::Wish { 0.0 } else { self.yielding };
+        let room = most - self.promised() + if need.is_pressing() { self.yielding } else { 0.0 };
         if room < claim.rate {
             (self.wanted, claim.rate) = (true, room);
             // A bucket that would not fit however much left is no reason for anything to leave.
-            if need != Need::Wish && claim.least < most && self.promised() > most / 2.0 {
-                self.refused_spill = Some(now);
+            if claim.least < most && self.promised() > most / 2.0 {
+                self.reveal.asked |= need == Need::Shortcut && now >= self.reveal.rests_until;
+                self.refused_spill = need.is_pressing().then_some(now).or(self.refused_spill);
             }
         }
         if claim.rate < claim.least || claim.rate <= 0.0 || self.grants.0.len() >= MOST_HELD {

@@ -270,12 +270,12 @@ impl Mover {
         let Some(outcome) = outcome else { return Some(deadline) };
         self.rounds -= 1;
         watch.stage = Stage::Waiting;
-        watch.wide = matches!(outcome, Outcome::Widen | Outcome::Stuck);
+        watch.wide = matches!(outcome, Outcome::Widen | Outcome::Stuck | Outcome::Barred);
         match outcome {
             Outcome::Moved => None,
             Outcome::Widen => Some(node.now),
             Outcome::Stuck => Some(watch.back_off(node.now, STUCK_RETRY)),
-            Outcome::Stayed => Some(watch.back_off(node.now, STAYED_RETRY)),
+            Outcome::Barred | Outcome::Stayed => Some(watch.back_off(node.now, STAYED_RETRY)),
         }
     }
 }

@@ -12,6 +12,9 @@ const MOUSE: f64 = 6.0;
 /// At this gain the large buckets alone have not brought relief. A node that clears out also opens a detour to others.
 const EVERYONE_LEAVES: Metric = Metric(100_000);
 
+/// A gain of this much, or of half the delay, is worth looking behind a full tunnel for.
+const SHORTCUT: Metric = Metric(5_000);
+
 /// Where some buckets go if this node sends them on `hops[0]`.
 #[derive(Clone, Debug)]
 pub(super) struct Path {
@@ -233,6 +236,9 @@ impl Plan {
         // Paths of ours that share a tunnel also share its room, which the grants sort out.
         let spent: Rate = earlier.iter().filter(|t| t.to == to).map(|t| self.traffic.sum(t.buckets)).sum();
         let need = match manner {
+            _ if !spill && old.delay() - new.delay() > SHORTCUT.min(new.delay()) && !old.is_overloaded() => {
+                Need::Shortcut
+            }
             _ if !relieves || !old.is_overloaded() => Need::Wish,
             Manner::Bold => Need::LastChance,
             _ => Need::Spill,

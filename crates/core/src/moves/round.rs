@@ -6,7 +6,7 @@ use super::plan::{Manner, Path, Plan, Trade, Traffic, up_to_excess};
 use super::survey::{SURVEY_WITHIN, Surveyor};
 use crate::link::{AUCTION, HOLD_FOR};
 use crate::routes::{Haste, Routes, margin};
-use crate::wire::{Claim, Deal, Sight};
+use crate::wire::{Claim, Deal, Need, Sight};
 use crate::{Cause, LinkId, Metric, NextHops, NodeId, Rate, Span, Time};
 
 /// Neighbours tried at first, and when those are not enough.
@@ -33,6 +33,8 @@ pub(super) enum Outcome {
     Moved,
     /// The path in use is overloaded, and the traffic could not leave it.
     Stuck,
+    /// A far shorter path had no room. Other neighbours may know another.
+    Barred,
     /// There was no reason to move, or no room.
     Stayed,
     /// More neighbours should be tried before the one change is spent.
@@ -325,6 +327,12 @@ impl Round {
         }
         self.agreements.iter_mut().for_each(|agreement| agreement.trade.buckets = 0);
         self.give_back(out);
-        if self.plan.is_overloaded() { Outcome::Stuck } else { Outcome::Stayed }
+        if self.plan.is_overloaded() {
+            Outcome::Stuck
+        } else if self.agreements.iter().any(|agreement| agreement.trade.need == Need::Shortcut) {
+            Outcome::Barred
+        } else {
+            Outcome::Stayed
+        }
     }
 }

@@ -87,7 +87,7 @@ pub enum Deal {
 }
 
 /// How badly a claimant needs room.
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Need {
     /// The traffic could only be faster.
     Wish,
@@ -95,6 +95,15 @@ pub enum Need {
     Spill,
     /// The overload is mostly this route's, and what does not move now must stay for the whole hold.
     LastChance,
+    /// The traffic could be far faster.
+    Shortcut = 5,
+}
+
+impl Need {
+    /// Whether the traffic is leaving an overload.
+    pub fn is_pressing(self) -> bool {
+        matches!(self, Self::Spill | Self::LastChance)
+    }
 }
 
 /// Rates travel as the upper 16 bits of an `f32` less its sign, rounded up, which keeps them to 0.4%.
@@ -224,7 +233,7 @@ impl Claim {
     /// Gives nothing for a kind of claim that this version does not know.
     pub(super) fn decode(body: &mut Reader<'_>) -> Decoded<Option<Self>> {
         let first = body.u8()?;
-        let kind @ ..=4 = usize::from(first >> 1) else { return Ok(None) };
+        let kind @ ..=5 = usize::from(first >> 1) else { return Ok(None) };
         Ok(Some(Self {
             homeward: first & 1 != 0,
             claimant: body.node()?,
@@ -235,10 +244,14 @@ impl Claim {
             ahead: list(body, link)?,
             rate: rate(body)?,
             least: rate(body)?,
-            deal: match [Need::Wish, Need::Spill, Need::LastChance].get(kind) {
-                Some(&need) => Deal::Grant { need, assumed: rate(body)?, step: rate(body)? },
-                None if kind == 3 => Deal::Release { harm: body.varint()? },
-                None => Deal::Amend,
+            deal: match kind {
+                3 => Deal::Release { harm: body.varint()? },
+                4 => Deal::Amend,
+                _ => {
+                    let need =
+                        *[Need::Wish, Need::Spill, Need::LastChance].get(kind).unwrap_or(&Need::Shortcut);
+                    Deal::Grant { need, assumed: rate(body)?, step: rate(body)? }
+                }
             },
         }))
     }

@@ -114,6 +114,7 @@ fn messages() -> Vec<(Message, &'static str)> {
         (Message::Clash { dest: NODE, hops: 64 }, "06 03 0102 40"),
         (grant(Need::Wish), "07 15 00 0009 07 0102 05 01 ac02 02 01 02 8000 7f00 8100 7e00"),
         (grant(Need::Spill), "07 15 02 0009 07 0102 05 01 ac02 02 01 02 8000 7f00 8100 7e00"),
+        (grant(Need::Shortcut), "07 15 0a 0009 07 0102 05 01 ac02 02 01 02 8000 7f00 8100 7e00"),
         (grant(Need::LastChance), "07 15 04 0009 07 0102 05 01 ac02 02 01 02 8000 7f00 8100 7e00"),
         (release, "07 13 07 0009 07 0102 05 01 ac02 02 01 02 8000 7f00 ac02"),
         (Message::Claim(claim(Deal::Amend).into()), "07 11 08 0009 07 0102 05 01 ac02 02 01 02 8000 7f00"),

@@ -147,7 +147,8 @@ impl Side {
     }
 
     fn speak(&mut self, packets: &mut Numbering<Sent>) {
-        self.now += Span::secs(1);
+        // Longer than any retransmission timer, with the most grace.
+        self.now += Span::secs(4);
         self.router.set_carrier(self.now, LINK, true);
         self.shown.packets.clear();
         let mut datagram = Vec::new();
