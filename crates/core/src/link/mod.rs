@@ -91,11 +91,14 @@ impl Link {
 
     /// Takes a greeting that does not end the present epoch.
     pub fn greeted(&mut self, now: Time, greeting: &Greeting, hello: &Hello, arrived: Time) -> Greeted {
+        // A neighbour that has yet to enter our epoch needs a fresh echo to do so.
+        if !self.epoch.as_ref().is_some_and(|epoch| epoch.confirmed) {
+            self.echo = Some(Echo { stamp: hello.stamp, arrived: arrived.0 as u32, packets: 0, volume: 0 });
+        }
         if self.epoch.is_some() {
             return Greeted::Nothing;
         }
         let news = std::mem::replace(&mut self.neighbour_nonce, greeting.nonce) != greeting.nonce;
-        self.echo = Some(Echo { stamp: hello.stamp, arrived: arrived.0 as u32, packets: 0, volume: 0 });
         let sample = epoch::round_trip(hello, arrived).filter(|_| greeting.echo == self.nonce);
         if news || sample.is_some() {
             self.hello_due = self.hello_due.min(now.max(self.hello_sent + GREETING_GAP));

@@ -116,3 +116,17 @@ fn wrapping_stamps_and_counts_disturb_no_measurement() {
     assert_eq!(net.nodes[0].router.counters().route_changes, changes);
     assert!(net.nodes.iter().all(|node| node.router.counters().link_downs == 0));
 }
+
+#[test]
+fn a_stall_in_mid_handshake_leaves_no_end_outside_the_epoch() {
+    for stall_at in 0..20 {
+        let mut net = Net::settled(&[(0, 1, 2), (1, 2, 2)]);
+        let (near, far) = (net.join(0, 2, 2), net.end(2, 0));
+        net.run(stall_at);
+        net.nodes[2].stopped = true;
+        net.run(900);
+        net.nodes[2].stopped = false;
+        net.run(600);
+        assert!(net.view(near).neighbour.is_some() && net.view(far).neighbour.is_some(), "at {stall_at} ms");
+    }
+}
