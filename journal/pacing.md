@@ -49,3 +49,15 @@ between 0 and 12 ms every two seconds. Only load that fits is spared now.
 A paced overload drops at once what the tunnel's buffer would have held. Over five seeds each, total loss in the simulator was
 27.9 Gbit against 26.7 for a herd, and 11.6 against 10.3 for a funnel, which calmed 0.4 s later.
 A 25% overload with no other path loses 22% and not 20%.
+
+## On real daemons
+
+Every run so far shared its machine, and the daemons waited for a core 3% to 36% of the time. The tunnels' own queues
+stayed at 1 to 2 ms at 97% load. The games' delay was then the daemons' wait for a core: last-minute p99 excess of 41, 50,
+51 and 127 ms, loss of 0.4% to 1.5%, and 386 to 466 Mbit/s of bulk. The least starved run lost nothing after the first
+two seconds of TCP. Two faults showed:
+
+- Stalls at the far end read as loss that is not ours. The capacity was forgotten, and the buffer was full for 2 s until a
+  trial found it again. Keeping the capacity from before the episode has not been tried.
+- A tunnel's only TCP flow moved to a crowded shorter one and left it empty. The likely cause is BBR's pause of 200 ms in
+  every 10 s, which makes it look light. A route's rates are now the larger of its last two measurements.

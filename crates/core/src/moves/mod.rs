@@ -16,7 +16,7 @@ use self::survey::Surveyor;
 use crate::link::{HOLD_FOR, LAST_RESORT, Link};
 use crate::routes::{Haste, Routes};
 use crate::wire::{Claim, Sight};
-use crate::{BUCKETS, Cause, LinkId, Meter, Metric, NextHops, NodeId, Span, Time};
+use crate::{BUCKETS, Cause, LinkId, Meter, Metric, NextHops, NodeId, Rate, Span, Time};
 
 /// Long enough to see a game's packets, and to gauge a flow of any size that matters.
 const MEASURE: Span = Span::millis(250);
@@ -59,6 +59,8 @@ struct Watch {
     tried_gain: Metric,
     failures: u8,
     wide: bool,
+    /// The rates that were measured for the last try.
+    measured: Option<Box<[Rate; BUCKETS]>>,
 }
 
 #[derive(Clone, Default)]
@@ -153,6 +155,7 @@ impl Mover {
             tried_gain: Metric::ZERO,
             failures: 0,
             wide: false,
+            measured: None,
         });
         let due = match watch.stage {
             Stage::Queued(_) => Some(Time::NEVER),
@@ -216,7 +219,12 @@ impl Mover {
             let rate = |bucket: usize| {
                 f64::from(counts[bucket].wrapping_sub(before[bucket])) / (now - *since).as_secs()
             };
-            let traffic = Traffic(std::array::from_fn(rate));
+            let mut traffic = Traffic(std::array::from_fn(rate));
+            // TCP all but pauses now and then, and must not pass for a light flow that fits anywhere.
+            if let Some(earlier) = watch.measured.replace(traffic.0.into()) {
+                let active = traffic.0.iter_mut().zip(*earlier).filter(|(rate, _)| **rate > 0.0);
+                active.for_each(|(rate, earlier)| *rate = rate.max(earlier));
+            }
             self.queue.insert((traffic.sum(u64::MAX) as u64, dest));
             watch.stage = Stage::Queued(traffic.into());
             return Some(Time::NEVER);
