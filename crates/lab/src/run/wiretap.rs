@@ -112,6 +112,10 @@ impl Wiretap {
             message.clone_into(&mut self.ends[dir].lock().unwrap().initiation);
         }
         let End { tunnel, initiation } = &mut *self.ends[dir ^ 1].lock().unwrap();
+        if !matches!(kind, Packet::PacketData(_)) {
+            // This is the library's only clock. Without it, a late packet would make old keys current again.
+            tunnel.update_timers(scratch);
+        }
         let made = match kind {
             Packet::PacketData(_) if tunnel.time_since_last_handshake().is_some() => {
                 tunnel.encapsulate(&message[HEADER..message.len() - TAG], scratch)
