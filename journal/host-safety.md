@@ -51,4 +51,4 @@ in by. Packets out of the overlay have the TUN device's scope, or none. Demandin
 also shuts out ordinary users of both hosts. Discovery uses `ff02::1`, so 500 tunnels need no group memberships.
 
 Two idle daemons joined by parallel veth pairs, one run of 5 s each: 0.26% of a core and 6.5 MiB with 15 tunnels, and 12% and 8.3 MiB with 500.
-That is 47 times the CPU for 33 times the tunnels; the excess has not been profiled.
+That is 47 times the CPU for 33 times the tunnels; [forwarding.md](forwarding.md) has the cause.
