@@ -240,7 +240,7 @@ impl Market {
         if room < claim.rate {
             (self.wanted, claim.rate) = (true, room);
             // A bucket that would not fit however much left is no reason for anything to leave.
-            if claim.least < most && self.promised() > most / 2.0 {
+            if size.limit().is_some() && claim.least < most && self.promised() > most / 2.0 {
                 self.reveal.asked |= need == Need::Shortcut && now >= self.reveal.rests_until;
                 self.refused_spill = need.is_pressing().then_some(now).or(self.refused_spill);
             }

@@ -15,6 +15,9 @@ const EVERYONE_LEAVES: Metric = Metric(100_000);
 /// A gain of this much, or of half the delay, is worth looking behind a full tunnel for.
 const SHORTCUT: Metric = Metric(5_000);
 
+/// A metric this much too long holds the price of an overload that nothing has relieved.
+const DOOMED: Metric = Metric(500_000);
+
 /// Where some buckets go if this node sends them on `hops[0]`.
 #[derive(Clone, Debug)]
 pub(super) struct Path {
@@ -58,7 +61,7 @@ pub(super) fn up_to_excess(hops: &[Hop]) -> Vec<Hop> {
 pub(super) struct Trade {
     pub from: usize,
     pub to: usize,
-    /// How many hops of the new path come before it joins the old one.
+    /// How many hops of the new path must grant room: those before it joins the old one.
     pub fresh_hops: usize,
     pub buckets: u64,
     /// The old path's last tunnel must release the traffic, as the new path is no shorter.
@@ -186,7 +189,12 @@ impl Plan {
         let mut all = agreed.to_vec();
         let mut order: Vec<_> = (0..self.paths.len()).collect();
         order.sort_by_key(|&index| self.paths[index].delay());
-        for &to in &order {
+        let mut targets = order.clone();
+        if manner == Manner::Insistent {
+            // The best metric is the way that the neighbours go, so it is the one that hides the others.
+            targets.sort_by_key(|&index| std::cmp::Reverse(self.paths[index].gain));
+        }
+        for to in targets {
             for from in order.iter().copied().rev() {
                 all.extend(self.trade(from, to, &all, manner));
                 if manner == Manner::Insistent && all.len() > agreed.len() {
@@ -214,7 +222,8 @@ impl Plan {
             return None;
         }
         // Past an overloaded tunnel only the metric is known, and its prices would pass for delay.
-        let unsure = old_hops == old.hops.len() && old.last().to != self.dest && old.last().to != joins;
+        let cut_short = old.last().basis != Basis::Shared && ![self.dest, joins].contains(&old.last().to);
+let unsure = old_hops == old.hops.len() && cut_short;
         let spill = unsure || new.delay() + Metric(margin(new.delay()).0 / 2) >= old.delay();
         let relieves = old_hops == old.hops.len() && old.last().excess > 0.0;
         let mut enough = f64::INFINITY;
@@ -243,7 +252,12 @@ impl Plan {
             Manner::Bold => Need::LastChance,
             _ => Need::Spill,
         };
-        let room = |bucket| self.room(fresh, manner, need, bucket) - spent;
+        // Traffic that will meet an overload whichever way it goes needs no room to take the short way there.
+        // That frees the detour for traffic that it can really help.
+        let doomed =
+            spill && old.is_overloaded() && new.is_overloaded() && old.delay() > new.delay() + DOOMED;
+        let fresh_hops = if doomed { 0 } else { fresh_hops };
+        let room = |bucket| self.room(&fresh[..fresh_hops], manner, need, bucket) - spent;
         let buckets = self.traffic.pick(buckets, spill, room, enough);
         (buckets != 0).then_some(Trade { from, to, fresh_hops, buckets, spill, need })
     }

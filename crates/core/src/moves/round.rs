@@ -286,7 +286,7 @@ impl Round {
                 Deal::Grant { assumed: self.plan.assumed, step: self.plan.step(&trade), need: trade.need };
             let (ticket, held) =
                 (self.ticket + self.agreements.len() as u32, self.plan.traffic.sum(trade.buckets));
-            let agreement = Agreement { trade, ticket, held, awaited: true };
+            let agreement = Agreement { awaited: trade.fresh_hops > 0, trade, ticket, held };
             out.push(self.reserve(&agreement, deal));
             self.agreements.push(agreement);
         }
