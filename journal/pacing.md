@@ -61,3 +61,7 @@ two seconds of TCP. Two faults showed:
   trial found it again. Keeping the capacity from before the episode has not been tried.
 - A tunnel's only TCP flow moved to a crowded shorter one and left it empty. The likely cause is BBR's pause of 200 ms in
   every 10 s, which makes it look light. A route's rates are now the larger of its last two measurements.
+
+A further run of 112 s, with a wait of 12%, gave a p50 excess of 1.3 ms, a p99 of 21.7 ms, 0.13% loss, 484 Mbit/s and no
+move in the last minute. Its one sampled burst of loss came with the receiving daemon shedding a backlog. The tuned babeld
+gave 150 ms, 161 ms, 12% and 297 Mbit/s. The aim of 15 ms and 0.1% has not yet been shown on real daemons.
