@@ -223,7 +223,7 @@ impl Plan {
         }
         // Past an overloaded tunnel only the metric is known, and its prices would pass for delay.
         let cut_short = old.last().basis != Basis::Shared && ![self.dest, joins].contains(&old.last().to);
-let unsure = old_hops == old.hops.len() && cut_short;
+        let unsure = old_hops == old.hops.len() && cut_short;
         let spill = unsure || new.delay() + Metric(margin(new.delay()).0 / 2) >= old.delay();
         let relieves = old_hops == old.hops.len() && old.last().excess > 0.0;
         let mut enough = f64::INFINITY;

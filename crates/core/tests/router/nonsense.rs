@@ -124,6 +124,8 @@ fn flood(mut act: impl FnMut(&mut Net, &mut Puppet, u32)) {
         puppet.run(&mut net, 1);
         puppet.heard.clear();
     }
+    let cars = net.nodes.iter().flat_map(|node| &node.plane.tunnels).map(|tunnel| tunnel.cars);
+    assert_eq!(cars.sum::<usize>(), 0, "with no train, the byte limit covers all that was sent");
     assert!(net.memory(0) < 4 << 20, "{} bytes", net.memory(0));
     assert_recovers(net, &puppet, 10_000);
 }

@@ -68,6 +68,14 @@ fn an_overloaded_only_path_loses_its_excess_and_queues_its_whole_buffer() {
 }
 
 #[test]
+fn an_overloaded_only_path_loses_no_more_than_its_excess_over_the_pace() {
+    let tunnels = json!([tunnel("a", "b", 10), tunnel("b", "c", 10)]);
+    let report = run(&scenario(80, tunnels, json!(vec![flow("a", "c", 25.0); 5]), json!([])));
+    let (least, most) = (1.0 - 100.0 / 125.0, 1.0 - 98.0 / 125.0);
+    assert!((least - 0.001..most + 0.001).contains(&report.last_minute.loss), "{report}");
+}
+
+#[test]
 fn bulk_flows_take_what_is_left_and_fill_the_queue() {
     let bulk = json!({"from": "a", "to": "b", "rate_mbit": 1000, "kind": "bulk"});
     let flows = json!([flow("a", "b", 20.0), bulk, bulk, bulk]);
