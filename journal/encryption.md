@@ -30,6 +30,9 @@ Lanes first opened at 1 Gbit/s and took only long runs. A flood of 100-byte pack
 counted 64 good packets as replays; the likely cause is threads reordering the main tunnel past its window. They now open by the rate of
 packets. In the few hundred milliseconds before they do, that can still happen.
 
+With `rekey_seconds = 1`, one TCP flow ran for 11 s at 5.5 Gbit/s, and for 11 s through a relay at 3.3, with no
+retransmission and no drop counted.
+
 ## A clock set back
 
 Having both ends dial is not enough behind a NAT, where the healthy end may not know where to dial. So an
@@ -47,3 +50,4 @@ by size and time fails at real rates, and asking the daemons is no evidence. So 
 
 Its first long run had 110 false downs, against none without encryption, and its worst outages came 180 s after a
 handshake. The shaper never advanced the library's clock, so a late packet made the old keys current again until they expired.
+With that mended, the next run had none.

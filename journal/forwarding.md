@@ -27,6 +27,11 @@ That separates none of the variants. It also flatters Neap: on a calm host wireg
 The guess that the cipher is the limit was wrong. In a profile of the forwarding threads, on a busy machine, it was
 27%, and nothing else passed 7%. On the calm host the two ends together used only about three cores.
 
+Nor is it the number of threads. On a busy machine, two runs each, one flow reached 5.3 and 4.6 Gbit/s on 3.6 cores as
+built; 5.3 and 4.6 on 7 cores with helpers called at once and lingering for 500 µs; and 4.6 and 4.8 on 11 cores with small
+batches as well. So the limit is a step that takes turns: the read, the send, the write to the TUN device, or the
+sender's own TCP, which reached only 12 Gbit/s with no tunnel. Which of them has not been found.
+
 ## Why 500 idle tunnels are dear
 
 Two idle daemons on parallel veth pairs, one run of 5 s each: 0.3% of a core and 6.6 MiB with 15 tunnels, and 20% and
