@@ -11,7 +11,7 @@ pub(crate) const LAST_RESORT: Metric = Metric(30_000_000);
 const MOST_QUEUE: Span = Span::secs(4);
 /// Under 1% a path still has room, and Locality applies.
 const LOSS_BEGINS: f64 = 0.012;
-const LOSS_ENDS: f64 = 0.008;
+pub(super) const LOSS_ENDS: f64 = 0.008;
 /// The penalty for total loss; 8% costs 80 ms.
 const LOSS_PENALTY: f64 = 1e6;
 

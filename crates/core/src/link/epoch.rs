@@ -4,7 +4,7 @@ use std::collections::VecDeque;
 
 use super::bulk::Bulk;
 use super::channel::{Receiver, Sender};
-use super::cost::Cost;
+use super::cost::{Cost, LOSS_ENDS};
 use super::delay::Delay;
 use super::gauge::{Departure, Gauge, Interval, Size};
 use super::liveness::{HELLO_INTERVAL, Liveness};
@@ -206,7 +206,7 @@ impl Epoch {
                 .packets
                 .wrapping_sub(older.1.packets)
                 .max(received.packets.wrapping_sub(older.2.packets));
-            self.liveness.weigh(now, packets as f64 / seconds, self.cost.is_lossy());
+            self.liveness.weigh(now, packets as f64 / seconds, self.gauge.loss() > LOSS_ENDS);
             self.load_marks = [newer, (now, sent, received)];
         }
     }

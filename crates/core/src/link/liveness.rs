@@ -75,7 +75,7 @@ impl Liveness {
         self.sent_since_tick = true;
     }
 
-    /// Notes the link's traffic. A lossy link gets beats too, as they also measure its loss.
+    /// Notes the link's traffic. A link that seems lossy gets beats too, as they measure its loss far sooner.
     pub fn weigh(&mut self, now: Time, packets_per_second: f64, lossy: bool) {
         if packets_per_second >= BUSY_PACKETS || lossy {
             self.promising_until = now + Span::secs(1);

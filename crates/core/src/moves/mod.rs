@@ -22,6 +22,8 @@ use crate::{BUCKETS, Cause, LinkId, Meter, Metric, NextHops, NodeId, Rate, Span,
 const MEASURE: Span = Span::millis(250);
 /// Rounds at once. The rest wait, largest traffic first, which bounds the control traffic that claims cause.
 const MOST_ROUNDS: usize = 24;
+/// When a path gets worse, the node at the trouble moves first. Others would spend their hold on a wider detour.
+const YIELD_FOR: Span = Span::secs(2);
 const FIRST_RETRY: Span = Span::millis(250);
 /// The longest waits between tries: when traffic is suffering, and when it could only be faster.
 const STUCK_RETRY: Span = Span::secs(2);
@@ -255,7 +257,12 @@ impl Mover {
         self.next_ticket = (self.next_ticket + TICKETS) % (1 << 14);
         let active = traffic.active();
         let due = match Round::start(node.now, node.routes, (dest, *traffic), self.next_ticket, watch.wide) {
-            Some(round) => {
+            Some(mut round) => {
+                if !node.routes.is_settling(node.now, dest)
+                    && node.routes.worsened_further_on(dest, watch.since)
+                {
+                    round.patient_until = watch.since + YIELD_FOR;
+                }
                 self.rounds += 1;
                 watch.stage = Stage::Claiming(round.into());
                 node.now
@@ -282,6 +289,10 @@ impl Mover {
         match outcome {
             Outcome::Moved => None,
             Outcome::Widen => Some(node.now),
+            Outcome::Early => {
+                watch.retry = watch.since + YIELD_FOR;
+                Some(watch.retry)
+            }
             Outcome::Stuck => Some(watch.back_off(node.now, STUCK_RETRY)),
             Outcome::Barred | Outcome::Stayed => Some(watch.back_off(node.now, STAYED_RETRY)),
         }

@@ -152,7 +152,6 @@ impl Plan {
             Basis::Learned | Basis::Shared => ceiling(need, hop.size, bucket) - hop.load,
             _ if manner == Manner::Bold => f64::INFINITY,
             Basis::Assumed => ceiling(need, hop.size, bucket) - hop.load,
-            Basis::Proven if self.assumed > hop.size => ceiling(need, self.assumed, bucket) - hop.load,
             Basis::Proven => f64::INFINITY,
         };
         hops.iter().map(room).fold(f64::INFINITY, f64::min)

@@ -37,6 +37,8 @@ pub(super) enum Outcome {
     Barred,
     /// There was no reason to move, or no room.
     Stayed,
+    /// A node nearer to the trouble may be about to get round it.
+    Early,
     /// More neighbours should be tried before the one change is spent.
     Widen,
 }
@@ -56,6 +58,8 @@ pub(super) struct Round {
     before: NextHops,
     stage: Stage,
     wide: bool,
+    /// Until then, only an overload is reason enough to move.
+    pub patient_until: Time,
     ticket: u32,
     /// The links still to be surveyed, each with its gain if it has one.
     unsurveyed: Vec<(LinkId, Option<Metric>)>,
@@ -107,6 +111,7 @@ impl Round {
             before,
             stage: Stage::Surveying,
             wide,
+            patient_until: now,
             ticket,
             unsurveyed,
             agreements: Vec::new(),
@@ -187,6 +192,9 @@ impl Round {
         self.give_back(out);
         match self.stage {
             _ if overtaken => return Some(Outcome::Stuck),
+            Stage::Surveying if now < self.patient_until && !self.plan.is_overloaded() => {
+                return Some(Outcome::Early);
+            }
             Stage::Surveying => {
                 let own =
                     self.plan.paths.iter().filter_map(|path| path.hops.last().filter(|hop| hop.excess > 0.0));

@@ -141,7 +141,7 @@ impl Router {
         if let Some(distance) = self.link_mut(id).and_then(|link| Some(link.epoch.as_ref()?.cost.distance()))
         {
             let cost = self.cost(now, id);
-            self.routes.set_cost(id, distance, cost);
+            self.routes.set_cost(now, id, distance, cost);
         }
     }
 

@@ -87,7 +87,7 @@ impl RoutingLayer {
                     other => matches!(other, Message::Request(_)),
                 });
             }
-            Input::Cost(link, cost) => routes.set_cost(link, cost, cost),
+            Input::Cost(link, cost) => routes.set_cost(Time(0), link, cost, cost),
             Input::Switch(ref hops) => drop(routes.switch(now, dest, hops.clone(), Cause::Better, true)),
             Input::Ask(link) => routes.ask_to_use(now, dest, link, Haste::Answer),
             Input::Expire => {

@@ -54,6 +54,8 @@ struct Dest {
     label: Label,
     settle_until: Time,
     hold_until: Time,
+    /// When the announced metric last rose.
+    worsened: Time,
     /// Sweeps since the route was lost, and when the first of them found the retraction sent everywhere.
     sweeps_lost: u8,
     retracted_by: Time,
@@ -76,6 +78,7 @@ impl Dest {
             label: Label::UNSET,
             settle_until: Time(0),
             hold_until: Time(0),
+            worsened: Time(0),
             sweeps_lost: 0,
             retracted_by: Time::NEVER,
             edition: Edition::UNKNOWN,
@@ -90,6 +93,7 @@ impl Dest {
 struct Peer {
     /// Infinite outside an epoch.
     cost: Metric,
+    cost_rose: Time,
     /// The window that the link's own latest change opened.
     settle_until: Time,
     outbox: Outbox,
@@ -99,7 +103,13 @@ struct Peer {
 
 impl Peer {
     fn down() -> Self {
-        Self { cost: Metric::INFINITE, settle_until: Time(0), outbox: Outbox::new(), partial: None }
+        Self {
+            cost: Metric::INFINITE,
+            cost_rose: Time(0),
+            settle_until: Time(0),
+            outbox: Outbox::new(),
+            partial: None,
+        }
     }
 
     fn is_up(&self) -> bool {
@@ -242,9 +252,10 @@ impl Routes {
         self.peers[link.index()].settle_until = now + SETTLING;
     }
 
-    pub fn set_cost(&mut self, link: LinkId, distance: Metric, cost: Metric) {
+    pub fn set_cost(&mut self, now: Time, link: LinkId, distance: Metric, cost: Metric) {
         let peer = &mut self.peers[link.index()];
         if peer.cost != cost {
+            peer.cost_rose = if cost > peer.cost { now } else { peer.cost_rose };
             (peer.cost, peer.outbox.distance) = (cost, Span(distance.0.into()));
             for slot in 1..self.dests.len() {
                 self.reconsider(slot, link);

@@ -57,6 +57,13 @@ impl Routes {
             .then_some((best, worst - best.metric))
     }
 
+    /// Whether the route has got worse since then, and not on one of our own links.
+    pub fn worsened_further_on(&self, dest: NodeId, since: Time) -> bool {
+        let mut links = self.table.next_hops(dest).into_iter().flat_map(NextHops::shares);
+        self.slot(dest).is_some_and(|slot| self.dests[slot].worsened >= since)
+            && links.all(|(link, _)| self.peers[link.index()].cost_rose < since)
+    }
+
     pub fn is_settling(&self, now: Time, dest: NodeId) -> bool {
         self.slot(dest).is_some_and(|slot| now < self.dests[slot].settle_until)
     }
@@ -156,6 +163,7 @@ impl Routes {
         if change <= dead_band(dest.metric.min(dest.announced)) && !new_seqno && !lost_or_found {
             return;
         }
+        dest.worsened = if dest.metric > dest.announced { now } else { dest.worsened };
         (dest.announced, dest.label) = (dest.metric, dest.label.min(natural));
         (dest.sweeps_lost, dest.retracted_by) = (0, Time::NEVER);
         self.tell_all(now, slot, if change > LAST_RESORT.0 / 2 { Haste::Repair } else { Haste::News });
