@@ -57,6 +57,9 @@ pub(crate) struct Size {
     pub capacity: Option<Rate>,
     /// For a link that never filled, the capacity of others that did.
     pub assumed: Option<Rate>,
+    /// Whether `assumed` was measured by a train, and when the link may be sounded again.
+    pub sounded: bool,
+    pub next_sounding: Time,
     /// The most that the link has carried without distress.
     pub proven: Rate,
 }

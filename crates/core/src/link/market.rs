@@ -223,11 +223,12 @@ impl Market {
     pub fn grant(&mut self, now: Time, size: &mut Size, claim: &mut Claim) {
         let Deal::Grant { need, assumed, step } = claim.deal else { return };
         if size.assumed.is_none() && assumed * 1.02 > size.proven.max(self.load) {
-            size.assumed = Some(assumed);
+            (size.assumed, size.sounded) = (Some(assumed), false);
         }
         let bucket = claim.rate / f64::from(claim.buckets.count_ones().max(1));
         let most = match (size.capacity, size.assumed) {
             (Some(capacity), _) => ceiling(need, capacity, bucket),
+            (_, Some(measured)) if size.sounded && !self.is_pressed(now) => ceiling(need, measured, bucket),
             // A guess is no reason to go on losing traffic elsewhere.
             _ if need == Need::LastChance => f64::INFINITY,
             (_, Some(assumed)) if need == Need::Spill && self.is_pressed(now) => {

@@ -240,6 +240,7 @@ impl Link {
             basis: match self.size {
                 _ if shared => Basis::Shared,
                 Size { capacity: Some(_), .. } => Basis::Learned,
+                Size { assumed: Some(_), sounded: true, .. } => Basis::Learned,
                 Size { assumed: Some(_), .. } => Basis::Assumed,
                 _ => Basis::Proven,
             },

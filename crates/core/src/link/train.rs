@@ -16,6 +16,7 @@ const LENGTH: Span = Span::millis(4);
 const EVERY: Span = Span::secs(28);
 /// A policer lets a burst through at line rate. A link whose trains mislead is asked less and less often.
 const MOST_DOUBLINGS: u32 = 6;
+const SOUND_EVERY: Span = Span::secs(60);
 /// A train is a rough measure, so only a clear gain counts.
 const CLEAR_GAIN: f64 = 1.5;
 /// No car for this long means that the train has passed.
@@ -27,6 +28,8 @@ pub(crate) struct Trains {
     cars_left: usize,
     next: Time,
     report_awaited: bool,
+    /// The bytes in the last train, if that was to find the size of a link that never filled.
+    sounding: Option<usize>,
     /// The last train showed a clear gain; it takes two in a row.
     promising: Option<Rate>,
     /// The capacity that trains last overruled.
@@ -57,10 +60,24 @@ impl Trains {
         if now < self.next {
             return false;
         }
-        (self.next, self.report_awaited) = (now + pause, true);
-        self.number = self.number.wrapping_add(1);
-        self.cars_left = ((limit * LENGTH.as_secs()) as usize / CAR_BYTES).clamp(*CARS.start(), *CARS.end());
+        self.next = now + pause;
+        self.depart(limit);
         true
+    }
+
+    fn depart(&mut self, rate: Rate) {
+        (self.number, self.report_awaited, self.sounding) = (self.number.wrapping_add(1), true, None);
+        self.cars_left = ((rate * LENGTH.as_secs()) as usize / CAR_BYTES).clamp(*CARS.start(), *CARS.end());
+    }
+
+    /// Measures a link that never filled, before `rate` is moved onto it in one change that cannot be taken back.
+    pub fn sound(&mut self, now: Time, rate: Rate, size: &mut Size) {
+        if size.capacity.is_none() && now >= size.next_sounding && rate > size.proven {
+            size.next_sounding = now + SOUND_EVERY;
+            self.next = self.next.max(now + EVERY / 8);
+            self.depart(rate);
+            self.sounding = Some(self.cars_left * CAR_BYTES);
+        }
     }
 
     pub fn is_leaving(&self) -> bool {
@@ -98,8 +115,15 @@ impl Trains {
     }
 
     /// Takes the far end's report. Says whether the link is worth testing again at once.
-    pub fn reported(&mut self, now: Time, rate: Rate, size: &mut Size) -> bool {
+    pub fn reported(&mut self, now: Time, rate: Rate, jitter: Span, size: &mut Size) -> bool {
         if !std::mem::take(&mut self.report_awaited) {
+            return false;
+        }
+        if let Some(bytes) = self.sounding.take() {
+            // A train that passed in little more than the jitter shows only that the link is at least that fast.
+            size.sounded = rate > size.proven && bytes as f64 / rate > (jitter * 6 + Span(300)).as_secs();
+            size.assumed =
+                if size.sounded { Some(rate) } else { size.assumed.map(|assumed| assumed.max(rate)) };
             return false;
         }
         let earlier = self.promising.take();
@@ -111,7 +135,7 @@ impl Trains {
             None => self.promising = Some(rate),
             Some(earlier) => {
                 self.overruled = size.capacity.take().or(self.overruled);
-                size.assumed = Some(rate.min(earlier));
+                (size.assumed, size.sounded) = (Some(rate.min(earlier)), false);
             }
         }
         true

@@ -61,6 +61,7 @@ struct Watch {
     tried_gain: Metric,
     failures: u8,
     wide: bool,
+    sounded: bool,
     /// The rates that were measured for the last try.
     measured: Option<Box<[Rate; BUCKETS]>>,
 }
@@ -157,6 +158,7 @@ impl Mover {
             tried_gain: Metric::ZERO,
             failures: 0,
             wide: false,
+            sounded: false,
             measured: None,
         });
         let due = match watch.stage {
@@ -194,7 +196,7 @@ impl Mover {
             return None;
         }
         let unclaimed = escaping || !routes.law.claims;
-        if gain.0 / 3 > watch.tried_gain.0 / 2 {
+        if gain.0 / 3 > watch.tried_gain.0 / 2 && (watch.failures > 0 || !watch.sounded) {
             (watch.retry, watch.tried_gain) = (now, gain);
         }
         let (idle, counts) = match &watch.stage {
@@ -263,6 +265,7 @@ impl Mover {
                 {
                     round.patient_until = watch.since + YIELD_FOR;
                 }
+                round.sounded = watch.sounded;
                 self.rounds += 1;
                 watch.stage = Stage::Claiming(round.into());
                 node.now
@@ -285,10 +288,15 @@ impl Mover {
         let Some(outcome) = outcome else { return Some(deadline) };
         self.rounds -= 1;
         watch.stage = Stage::Waiting;
-        watch.wide = matches!(outcome, Outcome::Widen | Outcome::Stuck | Outcome::Barred);
+        watch.wide =
+            matches!(outcome, Outcome::Widen | Outcome::Stuck | Outcome::Barred | Outcome::Sounding(_));
         match outcome {
             Outcome::Moved => None,
             Outcome::Widen => Some(node.now),
+            Outcome::Sounding(until) => {
+                (watch.retry, watch.sounded) = (until, true);
+                Some(until)
+            }
             Outcome::Early => {
                 watch.retry = watch.since + YIELD_FOR;
                 Some(watch.retry)

@@ -179,6 +179,21 @@ impl Plan {
         self.paths.iter().enumerate().any(short)
     }
 
+    /// Trades of everything onto each path with a tunnel of unknown size, if an overload depends on this route.
+    pub fn gambles(&self) -> Vec<Trade> {
+        let dominant = |old: &Path| old.current && old.is_overloaded() && self.dominates(old);
+        let Some(from) = self.paths.iter().position(dominant) else { return Vec::new() };
+        let unknown = |hop: &Hop| matches!(hop.basis, Basis::Proven | Basis::Assumed);
+        let gamble = |(to, new): (usize, &Path)| {
+            let (fresh_hops, buckets) = (self.fork(&self.paths[from], new).1, self.paths[from].buckets);
+            let risky = !new.current
+                && new.hops.iter().all(|hop| hop.to != self.me)
+                && new.hops[..fresh_hops].iter().any(unknown);
+            risky.then_some(Trade { from, to, fresh_hops, buckets, spill: true, need: Need::Spill })
+        };
+        self.paths.iter().enumerate().filter_map(gamble).collect()
+    }
+
     pub fn is_overloaded(&self) -> bool {
         self.paths.iter().any(|path| path.current && path.is_overloaded())
     }

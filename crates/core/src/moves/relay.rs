@@ -43,11 +43,12 @@ impl Mover {
                     self.pin(node.now, claim.dest);
                 }
             }
+            Deal::Sound => epoch.trains.sound(node.now, claim.rate, size),
             Deal::Amend => epoch.market.amend(&claim),
             Deal::Release { .. } if last => return epoch.market.offer(node.now, claim),
             Deal::Release { .. } => {}
         }
-        if claim.deal != Deal::Amend && (last || claim.rate <= 0.0) {
+        if !matches!(claim.deal, Deal::Amend | Deal::Sound) && (last || claim.rate <= 0.0) {
             self.send_home(node, claim);
         } else if !last {
             node.routes.post(node.now, id, Message::Claim(claim.into()));

@@ -14,6 +14,8 @@ const NARROW: usize = 3;
 const WIDE: usize = 6;
 /// A claim that takes this much longer than the survey is given up. It allows for a retransmission.
 const ANSWER_WITHIN: Span = Span::millis(800);
+/// Time for a train to pass and be reported, beyond the round trip. Measuring the traffic again adds as much.
+const SOUNDING: Span = Span::millis(200);
 const MOST_PASSES: u8 = 5;
 
 /// Rates are rounded on the wire.
@@ -39,6 +41,8 @@ pub(super) enum Outcome {
     Stayed,
     /// A node nearer to the trouble may be about to get round it.
     Early,
+    /// Tunnels are being measured, until then.
+    Sounding(Time),
     /// More neighbours should be tried before the one change is spent.
     Widen,
 }
@@ -60,6 +64,8 @@ pub(super) struct Round {
     wide: bool,
     /// Until then, only an overload is reason enough to move.
     pub patient_until: Time,
+    /// Whether the paths have been sounded already.
+    pub sounded: bool,
     ticket: u32,
     /// The links still to be surveyed, each with its gain if it has one.
     unsurveyed: Vec<(LinkId, Option<Metric>)>,
@@ -112,6 +118,7 @@ impl Round {
             stage: Stage::Surveying,
             wide,
             patient_until: now,
+            sounded: false,
             ticket,
             unsurveyed,
             agreements: Vec::new(),
@@ -202,6 +209,19 @@ impl Round {
                 self.answer_within = ANSWER_WITHIN + (now - self.started);
                 if !self.wide && self.plan.falls_short(&self.plan.trades(&[], Manner::Careful)) {
                     return Some(Outcome::Widen);
+                }
+                let gambles = if self.sounded { Vec::new() } else { self.plan.gambles() };
+                if !gambles.is_empty() {
+                    if !self.wide {
+                        return Some(Outcome::Widen);
+                    }
+                    for trade in gambles {
+                        out.push(self.reserve(
+                            &Agreement { trade, ticket: self.ticket, held: 0.0, awaited: false },
+                            Deal::Sound,
+                        ));
+                    }
+                    return Some(Outcome::Sounding(now + (now - self.started) + SOUNDING));
                 }
                 self.ask_for_room(now, routes, out);
             }

@@ -115,7 +115,8 @@ impl Router {
                 let Some(epoch) = &mut link.epoch else { return };
                 match message {
                     Message::TrainReport(rate) => {
-                        epoch.market.wanted |= epoch.trains.reported(now, rate, &mut link.size)
+                        epoch.market.wanted |=
+                            epoch.trains.reported(now, rate, epoch.gauge.jitter(), &mut link.size)
                     }
                     _ => epoch.synced = true,
                 }

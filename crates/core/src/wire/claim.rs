@@ -84,6 +84,8 @@ pub enum Deal {
     Release { harm: u64 },
     /// Every tunnel on the way shrinks what it holds for this ticket to `rate`.
     Amend,
+    /// Every tunnel on the way that never filled tests whether it could carry `rate`. There is no answer.
+    Sound,
 }
 
 /// How badly a claimant needs room.
@@ -211,6 +213,7 @@ impl Claim {
             Deal::Grant { need, .. } => need as u8,
             Deal::Release { .. } => 3,
             Deal::Amend => 4,
+            Deal::Sound => 6,
         };
         out.push(kind << 1 | u8::from(self.homeward));
         out.node(self.claimant);
@@ -226,14 +229,14 @@ impl Claim {
                 [assumed, step].into_iter().for_each(|rate| put_rate(out, rate))
             }
             Deal::Release { harm } => out.varint(harm),
-            Deal::Amend => {}
+            Deal::Amend | Deal::Sound => {}
         }
     }
 
     /// Gives nothing for a kind of claim that this version does not know.
     pub(super) fn decode(body: &mut Reader<'_>) -> Decoded<Option<Self>> {
         let first = body.u8()?;
-        let kind @ ..=5 = usize::from(first >> 1) else { return Ok(None) };
+        let kind @ ..=6 = usize::from(first >> 1) else { return Ok(None) };
         Ok(Some(Self {
             homeward: first & 1 != 0,
             claimant: body.node()?,
@@ -247,6 +250,7 @@ impl Claim {
             deal: match kind {
                 3 => Deal::Release { harm: body.varint()? },
                 4 => Deal::Amend,
+                6 => Deal::Sound,
                 _ => {
                     let need =
                         *[Need::Wish, Need::Spill, Need::LastChance].get(kind).unwrap_or(&Need::Shortcut);
