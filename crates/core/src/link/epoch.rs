@@ -13,10 +13,13 @@ use super::pace::Pace;
 use super::train::Trains;
 use super::trial::{Setting, Trial};
 use crate::wire::{Echo, Hello};
-use crate::{Arrival, Count, Metric, Port, Queued, Span, Time};
+use crate::{Arrival, Count, Metric, Port, Queued, Rate, Span, Time};
 
 /// Hellos remembered until their echo: enough for a round trip of six seconds at one a tick.
 const DEPARTURES: usize = 256;
+/// The share of a trial's guess, and the multiple of the demand that taught a capacity, at which each is doubted.
+const GUESS_OUTGROWN: f64 = 0.85;
+const UNTESTED: f64 = 1.5;
 /// RFC 9616, 3.3, with a bound that suits hellos five times a second.
 const LONGEST_RTT: Span = Span::secs(20);
 
@@ -43,6 +46,8 @@ pub(crate) struct Epoch {
     pub control_received: u64,
     pub neighbour_drained: bool,
     neighbour_saturated: bool,
+    /// The most traffic that wanted the link while it taught the capacity that is paced by.
+    tested_demand: Rate,
     departures: VecDeque<Departure>,
     /// The meter at the last tick.
     counted: Option<(Count, Count)>,
@@ -82,6 +87,7 @@ impl Epoch {
             control_received: 0,
             neighbour_drained: false,
             neighbour_saturated: false,
+            tested_demand: 0.0,
             departures: VecDeque::new(),
             counted: None,
             load_marks: Default::default(),
@@ -159,11 +165,27 @@ impl Epoch {
     }
 
     fn judge_pace(&mut self, now: Time, mut interval: Interval, size: &mut Size) {
+        // A trial's guess is about bulk. Other traffic that reaches it must be let through to show the truth.
+        let firm = self.bulk.offered - self.bulk.rate;
+        if self.pace.guessed && size.capacity.take_if(|guess| firm > GUESS_OUTGROWN * *guess).is_some() {
+            self.pace.guessed = false;
+        }
         let explained = self.gauge.is_backed_up(now) || self.pace.is_holding(now);
         let setting = Setting { base: self.delay.base(), bulk: self.bulk.rate, explained };
         let guessed = self.trial.judge(now, &interval, &setting, size);
         if guessed {
             self.gauge.own_queue(now, &mut interval);
+        }
+        let demand = self.bulk.offered.max(interval.offered);
+        if interval.taught {
+            self.tested_demand =
+                if self.pace.limit().is_some() { self.tested_demand.max(demand) } else { demand };
+        } else if firm > UNTESTED * self.tested_demand
+            && self.pace.is_holding(now)
+            && interval.queue <= interval.noise
+        {
+            // The capacity may be a mistake, and only the tunnel can say. If it is right, it is soon taught again.
+            self.pace = Pace::default();
         }
         self.pace.judge(now, &interval, self.delay.rtt(), size);
         self.pace.guessed |= guessed;

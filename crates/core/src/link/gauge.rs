@@ -4,6 +4,9 @@
 //! be there whatever we sent. They count as ours when a queue keeps growing, when packets are lost behind a
 //! standing queue, or when loss begins just as the load passes everything carried so far, which is all that a
 //! shallow buffer shows. Loss that stays the same after the load has fallen was not ours after all.
+//!
+//! A growing queue alone may also be someone else's. What it teaches is provisional: nothing is paced by it, and it
+//! is unlearned if the queue shrinks while our load does not.
 
 use super::pace::HELD;
 use crate::wire::Echo;
@@ -13,6 +16,8 @@ use crate::{Rate, Span, Time};
 const INTERVAL: Span = Span::millis(150);
 /// Fewer packets in an interval cannot be what fills a link.
 const ENOUGH_PACKETS: f64 = 16.0;
+/// Longer than a passing queue of someone else's is likely to grow.
+const LONG_QUEUE: Span = Span::millis(80);
 /// How long after its last sign a backlog is still taken to be there.
 const BACKLOG_LINGER: Span = Span::millis(700);
 /// How long loss that turned out not to be ours is kept from teaching a capacity.
@@ -86,6 +91,8 @@ pub(crate) struct Gauge {
     /// What was offered and delivered, and the share lost, when this backlog first lost packets.
     onset: Option<(Rate, Rate, f64)>,
     foreign_until: Time,
+    /// The load at which a provisional capacity was learned, and what was known before.
+    provisional: Option<(Rate, Size)>,
 }
 
 impl Gauge {
@@ -139,11 +146,24 @@ impl Gauge {
         // Under a flood few hellos get through, so the first that does must be enough.
         let flooded =
             it.length > INTERVAL * 3 && it.lost > it.packets / 2.0 && it.offered > 2.0 * size.proven;
-        let ours =
-            flooded && beyond || self.rising >= 3 || (losing && standing) || (self.losing >= 2 && beyond);
+        let growing = self.rising >= 3;
+        let certain = flooded && beyond
+            || (growing && it.queue > LONG_QUEUE)
+            || (self.losing >= 2 && (standing || beyond));
+        let likely = growing || losing && standing;
+        // A pace is already keeping the load under the capacity, unless it is probing.
+        let ours = certain || likely && (pace.is_none() || beyond);
         if ours && it.packets >= ENOUGH_PACKETS && now >= self.foreign_until {
+            it.taught = certain || pace.is_some();
+            let earlier =
+                self.provisional.filter(|_| self.is_backed_up(now)).map_or(*size, |(_, earlier)| earlier);
+            self.provisional = (!it.taught).then_some((it.offered, earlier));
             self.backed_up(now, it, losing, size);
-            it.taught = true;
+        } else if let Some((_, earlier)) = self
+            .provisional
+            .take_if(|&mut (load, _)| it.queue + noise < it.queue_before && it.offered > 0.97 * load)
+        {
+            (size.capacity, size.proven, self.backlog_until) = (earlier.capacity, earlier.proven, now);
         } else if self.is_backed_up(now) {
             if standing && it.queue + noise < it.queue_before {
                 // The queue is draining, and is still ours. All that while the tunnel sent at its full rate.
@@ -183,6 +203,7 @@ impl Gauge {
 
     fn calm(&mut self, it: &Interval, size: &mut Size) {
         self.onset = None;
+        self.provisional.take_if(|_| it.queue <= it.noise);
         // Remember a few seconds of a busy link, and longer of one that gives few samples.
         let memory = if self.packets > 1000.0 { 1.5 } else { 15.0 };
         let kept = memory / (memory + it.length.as_secs());

@@ -93,7 +93,7 @@ impl Pace {
         // A draining queue, too, can show that the tunnel passes more.
         if it.taught || self.level.is_some() && level < self.passed && capacity > self.passed * NEAR.end {
             self.settle(now, capacity);
-        } else if stands && held && !self.is_draining() {
+        } else if self.level.is_some() && stands && held && !self.is_draining() {
             self.settle(now, capacity);
             self.level = Some((USABLE * it.delivered.min(level)).max(LEAST * capacity));
         } else if self.level.is_none() || now - self.held_at > PACE_LAPSES {

@@ -18,6 +18,9 @@ use crate::inbox::Envelope;
 use crate::secure::{self, Handshake, Opener, Refused};
 use crate::sys::udp::Received;
 
+/// Data that waited this long sat out a pause, and the epoch that it came in is probably over.
+const STALE_AFTER: neap_core::Span = neap_core::Span::secs(1);
+
 enum Arrived {
     Data { packets: usize, bytes: usize },
     Control { from: SocketAddrV6, at: Time, bytes: Range<usize> },
@@ -210,6 +213,9 @@ impl Filler<'_> {
             self.batch.bytes.extend_from_slice(datagram);
             let bytes = start..self.batch.bytes.len();
             return self.batch.arrived.push((link, Arrived::Control { from, at, bytes }));
+        }
+        if crate::sys::now() - at > STALE_AFTER {
+            return self.count(Fate::Stale);
         }
         let (size, view) = (datagram.len() + tunnel.overhead(), self.snapshot.view());
         let fate = Switch::admit(view, link, datagram).map(|packet| {

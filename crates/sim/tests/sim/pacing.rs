@@ -79,3 +79,12 @@ fn a_steady_load_that_only_just_fits_loses_nothing_to_the_pace() {
     let report = run(&scenario(90, json!([tunnel("a", "b", 20)]), flows, json!([])));
     assert!(report.last_minute.loss == 0.0 && report.last_minute.excess_ms.p99 < 5.0, "{report}");
 }
+
+#[test]
+fn a_passing_queue_of_someone_elses_throttles_nothing() {
+    let delays = [10, 12, 14, 16, 18, 8].into_iter().zip(0..);
+    let ramp = delays.map(|(ms, step)| json!({"at_s": 20.0 + 0.2 * f64::from(step), "do": "set", "a": "a", "b": "b", "delay_ms": ms}));
+    let flows = json!([flow("a", "b", 0.6), {"from": "a", "to": "b", "rate_mbit": 6, "start_s": 22}]);
+    let report = run(&scenario(45, json!([tunnel("a", "b", 8)]), flows, ramp.collect()));
+    assert!(report.lost_gbit < 1e-6, "{report}");
+}
