@@ -104,7 +104,7 @@ impl Ledger {
 }
 
 /// A full link hides the second-best path from traffic that it refuses, for its neighbours route through it.
-/// So refused shortcuts raise its price for a while. If they go on all the same, it tries ever more rarely.
+/// So refused spills and shortcuts raise its price for a while. If they go on all the same, it tries ever more rarely.
 #[derive(Clone, Copy, Debug, Default)]
 struct Reveal {
     asked: bool,
@@ -240,10 +240,11 @@ impl Market {
         let room = most - self.promised() + if need.is_pressing() { self.yielding } else { 0.0 };
         if room < claim.rate {
             (self.wanted, claim.rate) = (true, room);
+            let known = size.limit().is_some();
+            self.reveal.asked |= known && need != Need::Wish && now >= self.reveal.rests_until;
             // A bucket that would not fit however much left is no reason for anything to leave.
-            if size.limit().is_some() && claim.least < most && self.promised() > most / 2.0 {
-                self.reveal.asked |= need == Need::Shortcut && now >= self.reveal.rests_until;
-                self.refused_spill = need.is_pressing().then_some(now).or(self.refused_spill);
+            if known && need.is_pressing() && claim.least < most && self.promised() > most / 2.0 {
+                self.refused_spill = Some(now);
             }
         }
         if claim.rate < claim.least || claim.rate <= 0.0 || self.grants.0.len() >= MOST_HELD {

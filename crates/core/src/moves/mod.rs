@@ -24,6 +24,9 @@ const MEASURE: Span = Span::millis(250);
 const MOST_ROUNDS: usize = 24;
 /// When a path gets worse, the node at the trouble moves first. Others would spend their hold on a wider detour.
 const YIELD_FOR: Span = Span::secs(2);
+/// Such a gain, with no reason for our own traffic to move, means that others are being refused. Our idle buckets
+/// then take the detour, to open it to them.
+const MAKE_WAY: Metric = Metric(100_000);
 const FIRST_RETRY: Span = Span::millis(250);
 /// The longest waits between tries: when traffic is suffering, and when it could only be faster.
 const STUCK_RETRY: Span = Span::secs(2);
@@ -282,11 +285,14 @@ impl Mover {
         let Stage::Claiming(round) = &mut watch.stage else { return None };
         let mut out = Vec::new();
         let outcome = round.step(node, &mut self.surveyor, &mut out);
-        let deadline = round.deadline;
+        let (deadline, (dest, active)) = (round.deadline, round.dest_and_active_buckets());
         node.routes.counters.claims_sent += out.len() as u64;
         out.into_iter().for_each(|claim| self.carry(node, claim));
         let Some(outcome) = outcome else { return Some(deadline) };
         self.rounds -= 1;
+        if outcome == Outcome::Stayed && node.routes.better(dest).is_some_and(|(_, gain)| gain > MAKE_WAY) {
+            move_idle_buckets(node, dest, active);
+        }
         watch.stage = Stage::Waiting;
         watch.wide =
             matches!(outcome, Outcome::Widen | Outcome::Stuck | Outcome::Barred | Outcome::Sounding(_));
@@ -307,7 +313,7 @@ impl Mover {
     }
 }
 
-/// Tidies a split route on which only idle buckets are in the wrong place.
+/// Gives the buckets that carry nothing to the best link.
 fn move_idle_buckets(node: &mut Node<'_>, dest: NodeId, active: u64) {
     let Some(((best, _), hops)) = node.routes.better(dest).zip(node.routes.table.next_hops(dest)) else {
         return;

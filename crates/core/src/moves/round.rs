@@ -154,6 +154,10 @@ impl Round {
         });
     }
 
+    pub fn dest_and_active_buckets(&self) -> (NodeId, u64) {
+        (self.plan.dest, self.plan.traffic.active())
+    }
+
     pub fn answered(&mut self, claim: &Claim) {
         let expected = matches!(
             (self.stage, claim.deal),
