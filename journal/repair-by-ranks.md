@@ -19,7 +19,17 @@ of detection, and the seqno is news to every node. We saw this from the shape of
 
 The first two are one line each away from the fifth, and run as `neap-lab sim --law eager-seqno` and `lazy-seqno`.
 
-RESULTS
+One simulation each, at commit 8eb1157. Outage is p50 / p99 / worst, and control traffic is per node.
+
+| | `small-faults`, outage in s | `tidewell-faults`, outage in s | worst second | last minute | seqnos raised | lost |
+|---|---|---|---|---|---|---|
+| eager | 0.23 / 0.60 / 0.60 | 0.22 / 0.31 / 2.93 | 555 kB | 140 kB/s | 188,931 | 76 Gbit |
+| lazy | 0.25 / 0.96 / 0.98 | 0.22 / 0.50 / 1.10 | 181 kB | 33 kB/s | 49,865 | 89 Gbit |
+| ranks | 0.23 / 0.61 / 0.61 | 0.22 / 0.30 / 0.82 | 146 kB | 26 kB/s | 144 | 72 Gbit |
+
+We expected eager seqnos to repair more slowly. At p99 they do not, since the flood keeps every backup feasible, but they
+cost five times the traffic, and the worst case waits behind it. Lazy seqnos leave neighbours on different seqnos, and so
+mostly unfeasible to each other.
 
 ## What went wrong
 
