@@ -77,7 +77,7 @@ pub(crate) struct Mover {
     queue: BTreeSet<(u64, NodeId)>,
     rounds: usize,
     next_ticket: u32,
-    /// Idle routes that another node has been granted a way along, and until when.
+    /// Routes that another node has been granted a way along, and until when.
     pins: BTreeMap<NodeId, Time>,
     /// Our own claims, back home.
     answers: Vec<Claim>,
@@ -283,6 +283,8 @@ impl Mover {
 
     fn step_round(&mut self, node: &mut Node<'_>, watch: &mut Watch) -> Option<Time> {
         let Stage::Claiming(round) = &mut watch.stage else { return None };
+        round.pinned |=
+            self.pins.get(&round.dest_and_active_buckets().0).is_some_and(|&until| node.now < until);
         let mut out = Vec::new();
         let outcome = round.step(node, &mut self.surveyor, &mut out);
         let (deadline, (dest, active)) = (round.deadline, round.dest_and_active_buckets());

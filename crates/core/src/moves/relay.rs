@@ -1,9 +1,9 @@
 //! Carries claims, our own and others', one hop further.
 
 use super::{Mover, Node};
-use crate::LinkId;
 use crate::link::Link;
 use crate::wire::{Claim, Deal, MAX_HOPS, Message};
+use crate::{LinkId, NextHops};
 
 impl Mover {
     pub fn hear_claim(&mut self, node: &mut Node<'_>, from: LinkId, mut claim: Claim) {
@@ -38,7 +38,16 @@ impl Mover {
                 if *assumed == 0.0 {
                     *assumed = self.surveyor.typical_capacity;
                 }
-                epoch.market.grant(node.now, size, &mut claim);
+                // This node may have moved since the survey, and the traffic would then go where it has no room.
+                let mut shares =
+                    node.routes.table.next_hops(claim.dest).into_iter().flat_map(NextHops::shares);
+                if claim.back.is_empty()
+                    || shares.any(|(link, buckets)| link == id && claim.buckets & !buckets == 0)
+                {
+                    epoch.market.grant(node.now, size, &mut claim);
+                } else {
+                    claim.rate = 0.0;
+                }
                 if !claim.back.is_empty() && claim.rate > 0.0 {
                     self.pin(node.now, claim.dest);
                 }

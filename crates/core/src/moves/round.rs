@@ -66,6 +66,8 @@ pub(super) struct Round {
     pub patient_until: Time,
     /// Whether the paths have been sounded already.
     pub sounded: bool,
+    /// Another node has been granted a way through this one, so the traffic measured here is about to grow.
+    pub pinned: bool,
     ticket: u32,
     /// The links still to be surveyed, each with its gain if it has one.
     unsurveyed: Vec<(LinkId, Option<Metric>)>,
@@ -119,6 +121,7 @@ impl Round {
             wide,
             patient_until: now,
             sounded: false,
+            pinned: false,
             ticket,
             unsurveyed,
             agreements: Vec::new(),
@@ -192,7 +195,8 @@ impl Round {
             Stage::Granting | Stage::Releasing => self.agreements.iter().any(|agreement| agreement.awaited),
             Stage::Committing => !self.is_feasible(routes),
         };
-        let overtaken = routes.table.next_hops(self.plan.dest) != Some(&self.before);
+        let yields = self.pinned && self.stage != Stage::Surveying && !self.plan.is_overloaded();
+        let overtaken = yields || routes.table.next_hops(self.plan.dest) != Some(&self.before);
         if waiting && now < self.deadline && !overtaken {
             return None;
         }
@@ -202,6 +206,7 @@ impl Round {
         }
         self.give_back(out);
         match self.stage {
+            _ if yields => return Some(Outcome::Stayed),
             _ if overtaken => return Some(Outcome::Stuck),
             Stage::Surveying if now < self.patient_until && !self.plan.is_overloaded() => {
                 return Some(Outcome::Early);
