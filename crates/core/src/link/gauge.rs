@@ -76,6 +76,26 @@ impl Size {
     }
 }
 
+/// A capacity that only a growing queue has taught.
+#[derive(Clone, Copy, Debug)]
+struct Provisional {
+    since: Time,
+    load: Rate,
+    /// What was known before.
+    earlier: Size,
+}
+
+impl Provisional {
+    /// Routing takes longer than this to relieve an overload.
+    const TOO_SOON: Span = Span::millis(1200);
+
+    /// Whether the queue is going away without our having done anything about it.
+    fn is_refuted(&self, now: Time, it: &Interval) -> bool {
+        let shrinks = it.queue + it.noise < it.queue_before || it.queue <= it.noise;
+        shrinks && (now - self.since < Self::TOO_SOON || it.offered > 0.97 * self.load)
+    }
+}
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Gauge {
     mark: Option<Mark>,
@@ -91,8 +111,7 @@ pub(crate) struct Gauge {
     /// What was offered and delivered, and the share lost, when this backlog first lost packets.
     onset: Option<(Rate, Rate, f64)>,
     foreign_until: Time,
-    /// The load at which a provisional capacity was learned, and what was known before.
-    provisional: Option<(Rate, Size)>,
+    provisional: Option<Provisional>,
 }
 
 impl Gauge {
@@ -155,13 +174,12 @@ impl Gauge {
         let ours = certain || likely && (pace.is_none() || beyond);
         if ours && it.packets >= ENOUGH_PACKETS && now >= self.foreign_until {
             it.taught = certain || pace.is_some();
-            let earlier =
-                self.provisional.filter(|_| self.is_backed_up(now)).map_or(*size, |(_, earlier)| earlier);
-            self.provisional = (!it.taught).then_some((it.offered, earlier));
+            let fresh = Provisional { since: now, load: it.offered, earlier: *size };
+            let provisional = self.provisional.filter(|_| self.is_backed_up(now)).unwrap_or(fresh);
+            self.provisional = (!it.taught).then_some(Provisional { load: it.offered, ..provisional });
             self.backed_up(now, it, losing, size);
-        } else if let Some((_, earlier)) = self
-            .provisional
-            .take_if(|&mut (load, _)| it.queue + noise < it.queue_before && it.offered > 0.97 * load)
+        } else if let Some(Provisional { earlier, .. }) =
+            self.provisional.take_if(|known| known.is_refuted(now, it))
         {
             (size.capacity, size.proven, self.backlog_until) = (earlier.capacity, earlier.proven, now);
         } else if self.is_backed_up(now) {
