@@ -90,11 +90,23 @@ queue through a tunnel that was 3% full. The daemon learned 0.58 Mbit/s of 20, p
 rose. The simulator's scenarios had no such ramp. Demanding five rises would only have needed a longer one. A capacity without loss
 or a long queue is now provisional and paces nothing (222 lost; and 0 once a second way into pacing was closed).
 
+That is not the end of it. The same check, with TCP among the traffic and its delay lines 1 to 2 ms late, found 25 of 38 directions believed
+under half their size, for 837 s in all. On a quiet machine it was 1, for 6 s. Unlearning a capacity whose queue goes within 1.2 s
+made that 24 and 636 s, under somewhat less noise, so it may have done little. We suspect the trial in `link/trial.rs`, which takes a queue that goes
+away by itself for proof, but have not shown it. On real daemons `elephant` also needs a second move in about half the runs, which it never
+does in the simulator. A train of 1,200-byte packets at 1,250 a second is a rough measure, and may be why.
+
 ## What is left
 
-The fault search breaks Locality in about one schedule in a hundred; `docs/performance.md` has the count. It began at 12 in a
+The fault search breaks Locality in one or two schedules in a hundred; `docs/performance.md` has the count. It began at 12 in a
 hundred. The steps that helped most were a shorter shun, idle buckets that leave with the last traffic, pacing, and sounding. Making
 the node at the trouble move before those upstream changed the count by no more than chance (23 of 1,500 before and after), though it
 cures the case that we traced. Two causes remain. A route spends its move shortly before a better path shows, which the hold makes
 final for a minute. Or, beside an overload that cannot be relieved, the path with room is nobody's chosen path. Surveys that try
 a neighbour's second-best would be the next thing to build.
+
+## Two moves at once
+
+One network in four lost 0.1% for two seconds at 67 s, when the first holds expired together. We took the cause to be a node moving while traffic
+granted through it was on its way. A node now refuses a grant along a link that it has left, and yields to one that it has passed. All four
+networks were then calm within 7 s.

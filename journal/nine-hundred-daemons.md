@@ -22,8 +22,8 @@ Retries came as often as every 10 ms, and 18,706 of one node's 25,631 packets we
 allows for grace, and a budget for part-filled segments, made that 134 of 9,706.
 
 ## Wrong guess: that the other jobs were to blame
-They took 35 to 45% of the machine even at nice 19. (With the kernel's autogroups, nice counts only within a login
-session.) But six runs of 25 s on a quiet machine, at `--scale 0.002 --packet-bytes 200`, failed too:
+They took 35 to 45% of the machine even at nice 19. (With the kernel's autogroups, nice counts only within one
+group.) But six runs of 25 s on a quiet machine, at `--scale 0.002 --packet-bytes 200`, failed too:
 
 | converged | false downs | flaps in the tables | p99 excess | control per node |
 |---|---|---|---|---|
