@@ -89,8 +89,11 @@ impl Routes {
             relays,
             until: now,
         });
-        (pending.bound, pending.haste) = (pending.bound.min(bound), pending.haste.min(haste));
-        (pending.relays, pending.until) = (pending.relays.max(relays), now + PENDING_FOR);
+        // A milder request does not keep a stricter one alive, which may be one that can never be answered.
+        if bound <= pending.bound {
+            (pending.bound, pending.until) = (bound, now + PENDING_FOR);
+        }
+        (pending.haste, pending.relays) = (pending.haste.min(haste), pending.relays.max(relays));
         if !pending.links.contains(&link) {
             pending.links.push(link);
         }
