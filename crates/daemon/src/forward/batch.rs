@@ -19,7 +19,7 @@ use crate::secure::{self, Handshake, Opener, Refused};
 use crate::sys::udp::Received;
 
 /// Data that waited this long sat out a pause, and the epoch that it came in is probably over.
-const STALE_AFTER: neap_core::Span = neap_core::Span::secs(1);
+pub(super) const STALE_AFTER: neap_core::Span = neap_core::Span::secs(1);
 
 enum Arrived {
     Data { packets: usize, bytes: usize },
