@@ -41,3 +41,16 @@ of one flow also count, when none of its packets could have overtaken another.
 
 At first only changes in steady periods were kept. A real run then showed no moves for babeld across a cut, and an
 empty plot. All are kept now, and only flaps look at steadiness.
+
+## Where it was too kind
+
+A review of the judge against the promises found four gaps. Closing them took `neap-lab search --seeds 0..1000` from 11 failures to 20,
+with the daemon unchanged. All nine new ones were bulk flows.
+
+- Bulk flows escaped Locality. A path has room for one if it has room for its ceiling. Its present rate would be the harsher test, but
+  would blame a flow for not moving to a path that it would then fill.
+- A flow that delivered nothing had no delay, and so was not slow.
+- Any later event, however far away, ended "for good". Now an event excuses only darkness that begins within 3 s of it. Letting only
+  failures on the flow's own path excuse it would turn one packet lost at a mend into an outage of minutes.
+- Any gap under 1 s at a tunnel 70% full passed for congestion, which could hide a whole repair at peak. A queue drops only what stands in it,
+  so the flow's next packet must now be seen to have waited in that node.

@@ -32,10 +32,7 @@ impl TableChanges {
         self.changes.sort_unstable();
         let mut flaps = Tally::default();
         for &[(route, before), (same, at)] in self.changes.array_windows() {
-            if route == same
-                && at - before < HOLD
-                && timeline.steady_period(before) == timeline.steady_period(at)
-            {
+            if route == same && at - before < HOLD && timeline.steady_throughout(before, at) {
                 count(&mut flaps, timeline.scenario, route, at, at - before);
             }
         }
@@ -113,9 +110,7 @@ impl WireChanges {
     pub fn finish(mut self, timeline: &Timeline) -> (Vec<Nanos>, Tally) {
         self.changes.sort_unstable();
         let seen = distinct(self.changes.iter().copied()).iter().map(|change| change.latest).collect();
-        let steady = |from, until| {
-            timeline.steady_period(from).is_some_and(|period| timeline.steady_period(until) == Some(period))
-        };
+        let steady = |from, until| timeline.steady_throughout(from, until);
         let in_steady = self.changes.into_iter().filter(|change| steady(change.earliest, change.latest));
         let mut flaps = Tally::default();
         for [first, second] in distinct(in_steady).array_windows() {

@@ -1,6 +1,6 @@
 //! The judge's front: takes each observation to the checks that need it, and assembles the report.
 
-use neap_scenario::{DirIx, FlowIx, FlowKind, Nanos, Network, NodeIx, SECOND, Scenario, to_seconds};
+use neap_scenario::{Action, DirIx, FlowIx, FlowKind, Nanos, Network, NodeIx, SECOND, Scenario, to_seconds};
 
 use crate::delivery::Delivery;
 use crate::flaps::{TableChanges, WireChanges};
@@ -11,14 +11,10 @@ use crate::report::{self, LastMinute, Series};
 use crate::restart::RoundTrips;
 use crate::tables::{LoopSearch, count_unrouted};
 use crate::tally::{Tally, flow_name, path_name};
-use crate::timeline::Timeline;
+use crate::timeline::{NOTICING, Timeline};
 use crate::track::{REORDERING, Track};
 use crate::verdict::{self, Findings};
 use crate::*;
-
-/// A tunnel may rightly be declared dead this long after it worked again, plus a round trip: the news of a
-/// short cut or of a restart takes time to arrive.
-const NOTICING: Nanos = 3 * SECOND;
 
 pub struct Judge<'a> {
     scenario: &'a Scenario,
@@ -107,6 +103,12 @@ impl<'a> Judge<'a> {
         if self.setup.mode == Mode::Run && !self.tracks[packet.flow].add_packet(&self.timeline, &packet) {
             self.losses_reported_late += 1;
         }
+        // Real TCP gives no samples, so the probes beside it stand for its delay.
+        if self.setup.mode == Mode::Run && self.scenario.flows[packet.flow].kind == FlowKind::Bulk {
+            let Packet { flow, sent: at, last_seen, fate, .. } = packet;
+            let delay = (fate == Fate::Delivered).then(|| last_seen.saturating_sub(at));
+            self.sample(Sample { flow, at, span: 1, sent_bits: 0.0, delivered_bits: 0.0, delay });
+        }
     }
 
     /// In [`Mode::Sim`]: from `at` on, the flow takes this path, the source first, or is dark (`None`).
@@ -115,20 +117,25 @@ impl<'a> Judge<'a> {
         self.tracks[flow].set_path(&self.timeline, at, path);
     }
 
-    /// A steady flow's loss and delay. Flows whose ends are dead or cut off are left out here.
+    /// A flow's loss and delay. Flows whose ends are dead or cut off are left out here.
     pub fn sample(&mut self, sample: Sample) {
-        if self.scenario.flows[sample.flow].kind == FlowKind::Bulk {
-            self.bulk_delivered(sample.at, sample.delivered_bits);
-        } else if sample.at < self.scenario.duration
+        let bulk = self.scenario.flows[sample.flow].kind == FlowKind::Bulk;
+        if bulk {
+            self.bulk_delivered(sample.flow, sample.at, sample.delivered_bits);
+        }
+        if sample.at < self.scenario.duration
             && let Some(best) = self.ideal.best(&self.timeline, sample.flow, sample.at)
         {
-            self.delivery.add(&sample, best);
+            if !bulk {
+                self.delivery.add(&sample, best);
+            }
             self.locality.add_sample(&sample, best, &self.tracks[sample.flow].path);
         }
     }
 
     /// What a bulk flow delivered in the second or less from `at`.
-    pub fn bulk_delivered(&mut self, at: Nanos, bits: f64) {
+    pub fn bulk_delivered(&mut self, flow: FlowIx, at: Nanos, bits: f64) {
+        self.locality.add_bulk(flow, at, bits);
         if self.timeline.last_minute().contains(&at) {
             self.bulk_bits += bits;
         }
@@ -187,6 +194,18 @@ impl<'a> Judge<'a> {
             self.table_changes.add(&self.timeline, at, node, dest);
             self.changes_by_second[(at / SECOND) as usize] += 1;
             self.moves += u64::from(moved_traffic && self.timeline.last_minute().contains(&at));
+        }
+    }
+
+    /// An operator drained or undrained `node`, or its tunnel `dir`: a change of topology that the scenario does not
+    /// list. Call it in order of time for each node.
+    pub fn drained(&mut self, at: Nanos, node: NodeIx, dir: Option<DirIx>, drained: bool) {
+        if at < self.scenario.duration {
+            self.timeline.add_change(at);
+            let restarts = |action: &Action| matches!(*action, Action::Start { node: it, .. } if it == node);
+            if !self.timeline.actions(at, Nanos::MAX).any(restarts) {
+                self.locality.set_drained(node, dir, drained);
+            }
         }
     }
 

@@ -49,7 +49,7 @@ pub enum Fate {
     Lost,
 }
 
-/// What became of a steady flow's traffic for a short while: one packet, or a tick of fluid.
+/// What became of a flow's traffic for a short while: one packet, or a tick of fluid.
 #[derive(Clone, Copy, Debug)]
 pub struct Sample {
     pub flow: FlowIx,

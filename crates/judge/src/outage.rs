@@ -7,7 +7,7 @@ use neap_scenario::{Action, Flow, FlowIx, Nanos, to_seconds};
 use crate::delivery::Losses;
 use crate::report::{Fault, Outages, Waits};
 use crate::tally::{Tally, flow_name};
-use crate::timeline::{SETTLING, Timeline};
+use crate::timeline::{NOTICING, SETTLING, Timeline};
 use crate::track::{AFTERMATH, Spell, Track};
 
 /// Why a flow had to wait.
@@ -55,9 +55,14 @@ fn waits_of(timeline: &Timeline, flow: &Flow, track: &Track) -> FlowWaits {
         for part in timeline.connected_parts(flow.from, flow.to, from..until) {
             let blamed = trigger
                 .map(|at| (if connected(at.saturating_sub(1)) { Cause::Fault } else { Cause::Rejoin }, at));
-            let key = match blamed {
+            let explained = |key: &&(Cause, Nanos)| key.0 != Cause::Unexplained && key.1 <= from;
+            let last_hit = waits.keys().filter(explained).max_by_key(|key| key.1);
+            let key = match (blamed, last_hit) {
                 _ if part.start > from => (Cause::Rejoin, part.start),
-                Some(key) if from - key.1 <= SETTLING || waits.contains_key(&(Cause::Fault, key.1)) => key,
+                (Some(key), _) if from - key.1 <= NOTICING => key,
+                // No event since has touched the flow, so its path was not for good.
+                (_, Some(&key)) => key,
+                (Some(key), _) if from - key.1 <= SETTLING => key,
                 _ => (Cause::Unexplained, from),
             };
             let lit = waits.entry(key).or_default();

@@ -7,6 +7,8 @@ use neap_scenario::{Action, DirIx, Nanos, Network, NodeIx, Params, SECOND, Scena
 
 /// How long after a change the network counts as steady, and so how long Repair may take.
 pub const SETTLING: Nanos = 10 * SECOND;
+/// How long the news of an event may take to arrive.
+pub const NOTICING: Nanos = 3 * SECOND;
 /// The label of the largest component. Giving it a fixed one keeps most nodes' histories empty.
 const MAINLAND: u32 = u32::MAX;
 
@@ -105,6 +107,13 @@ impl<'a> Timeline<'a> {
         }
     }
 
+    /// Notes a change of topology that is no event of the scenario.
+    pub fn add_change(&mut self, at: Nanos) {
+        if let Err(place) = self.changes.binary_search(&at) {
+            self.changes.insert(place, at);
+        }
+    }
+
     /// How many of the instants have passed at `time`. The network does not change within a phase.
     pub fn phase(&self, time: Nanos) -> usize {
         self.instants.partition_point(|&at| at <= time)
@@ -161,6 +170,10 @@ impl<'a> Timeline<'a> {
     pub fn steady_period(&self, time: Nanos) -> Option<usize> {
         let period = self.changes.partition_point(|&at| at <= time) - 1;
         (time >= self.changes[period] + SETTLING && time <= self.scenario.duration).then_some(period)
+    }
+
+    pub fn steady_throughout(&self, from: Nanos, until: Nanos) -> bool {
+        self.steady_period(from).is_some_and(|period| self.steady_period(until) == Some(period))
     }
 
     pub fn steady_starts(&self) -> Vec<Nanos> {

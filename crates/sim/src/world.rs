@@ -281,9 +281,7 @@ impl<'a, 'o> World<'a, 'o> {
         for (index, spec) in self.scenario.flows.iter().enumerate() {
             let (wait, flow) = (self.fluid.wait(index), &mut self.fluid.flows[index]);
             let (sent_bits, delivered_bits) = (flow.sent.take(now), flow.delivered.take(now));
-            if spec.kind == FlowKind::Bulk {
-                self.judge.bulk_delivered(at, delivered_bits);
-            } else if sent_bits > 0.0 {
+            if sent_bits > 0.0 {
                 let delay = flow.lit.then(|| wait + flow.dirs().map(|dir| delays[dir]).sum::<Nanos>());
                 let (at, end) = (at.max(spec.start), spec.stop.min(at + span));
                 self.judge.sample(Sample {

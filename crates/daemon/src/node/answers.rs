@@ -46,6 +46,7 @@ impl Node {
         let Some(name) = peer else {
             if std::mem::replace(&mut self.drained, drained) != drained {
                 tracing::info!("this node is {done}, at the operator's request");
+                self.diary.drain(drained, None);
             }
             self.router.set_drained(now, drained);
             return Answer::Drained(Drained { packets: self.plane.totals.read().relayed });
@@ -67,6 +68,9 @@ impl Node {
             self.router.set_link_drained(now, link, drained);
             if self.router.link_view(now, link).drained != before {
                 tracing::info!("{}: {done}, at the operator's request", Plain(&self.peers.get(link).name));
+                if let Some(neighbour) = self.router.link_view(now, link).neighbour {
+                    self.diary.drain(drained, Some(neighbour));
+                }
             }
             let peer = self.peer(now, link);
             packets += peer.sent_packets + peer.received_packets;

@@ -63,6 +63,12 @@ impl Diary {
         if self.link_lines.allow(now) { tracing::info!("{line}") } else { self.left_out += 1 }
     }
 
+    /// An operator drained or undrained this node, or its tunnel to a neighbour.
+    pub fn drain(&mut self, drained: bool, neighbour: Option<NodeId>) {
+        let verb = if drained { "drain" } else { "undrain" };
+        self.record(format_args!("{verb}{}", neighbour.map(|id| format!(" {id}")).unwrap_or_default()));
+    }
+
     pub fn refusal(&mut self, now: Time, line: Arguments<'_>) {
         if self.refusal_lines.allow(now) { tracing::warn!("{line}") } else { self.left_out += 1 }
     }

@@ -57,7 +57,7 @@ fn totals_are_per_node_and_second() {
     let report = judged(Mode::Sim, json!([]), |judge| {
         for at in (0..200).map(|second| second * S) {
             judge.control_bytes(at, if at == 7 * S { 8000 } else { 400 });
-            judge.bulk_delivered(at, 5e6);
+            judge.bulk_delivered(1, at, 5e6);
             judge.tunnel_sample(TunnelSample {
                 dir: B_TO_D,
                 at,

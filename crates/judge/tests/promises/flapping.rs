@@ -42,3 +42,16 @@ fn a_standing_split_and_uncertain_gaps_are_no_flap() {
     // The packets allow the two changes to lie 80 s apart.
     assert_keeps(&on_the_wire(40 * S, |flow, at| flow == 0 && at == 80 * S), "bounded_flapping");
 }
+
+#[test]
+fn a_drain_is_a_change_of_topology() {
+    let changed = |times: [Nanos; 2]| {
+        judged(Mode::Run, json!([]), |judge| {
+            times.iter().for_each(|&at| judge.route_change(at * S, A, D, true));
+            judge.drained(30 * S, B, None, true);
+        })
+    };
+    assert_keeps(&changed([20, 45]), "bounded_flapping");
+    assert_keeps(&changed([31, 32]), "bounded_flapping");
+    assert_breaks_only(&changed([41, 45]), "bounded_flapping");
+}

@@ -53,3 +53,46 @@ fn it_is_reported_but_not_promised_soon_after_a_change() {
     let report = staying(json!([{"at_s": 80, "do": "mend", "a": "A", "b": "B"}]), DIRECT, 40 * MS, 0.0);
     assert_eq!((report.last_minute.over_2x, report.promises[4].verdict), (1, Verdict::Untested));
 }
+
+#[test]
+fn a_flow_that_delivers_nothing_is_slower_than_any_path() {
+    let report = judged(Mode::Run, json!([]), |judge| {
+        (0..200).for_each(|at| judge.sample(Sample { delay: None, ..second(at * S, 0, 1.0) }));
+    });
+    assert_breaks_only(&report, "locality");
+}
+
+#[test]
+fn a_bulk_flow_is_caught_if_a_path_has_room_for_its_ceiling() {
+    let direct = |mode, ceiling_bps| {
+        let mut scenario = diamond(json!([]));
+        (scenario.flows[0].kind, scenario.flows[0].rate_bps) = (neap_scenario::FlowKind::Bulk, ceiling_bps);
+        let mut judge = Judge::new(&scenario, setup(mode));
+        judge.converged(S);
+        for at in (0..200).map(|second| second * S) {
+            match mode {
+                Mode::Sim => judge.sample(second(at, 40 * MS, 0.0)),
+                Mode::Run => judge.packet(Packet { last_seen: at + 40 * MS, ..delivered(0, at, DIRECT) }),
+            }
+        }
+        judge.finish()
+    };
+    for mode in [Mode::Sim, Mode::Run] {
+        assert_breaks_only(&direct(mode, 79e6), "locality");
+        assert_keeps(&direct(mode, 81e6), "locality");
+    }
+}
+
+#[test]
+fn what_is_drained_has_no_room() {
+    let direct = |still_drained| {
+        judged(Mode::Run, json!([]), |judge| {
+            (0..200).for_each(|at| judge.sample(second(at * S, 40 * MS, 0.0)));
+            judge.drained(S, B, None, true);
+            judge.drained(S, C, Some(A_TO_C ^ 1), true);
+            judge.drained(2 * S, B, None, still_drained);
+        })
+    };
+    assert_keeps(&direct(true), "locality");
+    assert_breaks_only(&direct(false), "locality");
+}

@@ -136,3 +136,17 @@ fn tables_that_send_even_one_bucket_into_a_cut_leave_a_pair_unrouted() {
 fn a_network_that_never_converged_fails() {
     assert_breaks_only(&Judge::new(&diamond(json!([])), setup(Mode::Run)).finish(), "repair");
 }
+
+#[test]
+fn a_later_event_takes_the_blame_only_for_darkness_that_comes_with_it() {
+    let events = json!([cut()[0], {"at_s": 40, "do": "cut", "a": "A", "b": "D"}]);
+    let dark_again = |ms| {
+        simulated(
+            events.clone(),
+            &[(20_000, None), (20_300, Some(SLOWER)), (ms, None), (ms + 100, Some(SLOWER))],
+        )
+    };
+    assert_eq!(dark_again(42_000).outage_s.all.max, 2.1);
+    assert_eq!(dark_again(44_000).outage_s.all.max, 24.1);
+    assert_breaks_only(&dark_again(90_000), "repair");
+}

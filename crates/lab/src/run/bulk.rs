@@ -5,7 +5,7 @@ use std::net::{Ipv6Addr, SocketAddrV6, TcpListener};
 use std::time::Duration;
 
 use anyhow::Result;
-use neap_scenario::{Flow, MILLISECOND, Nanos, SECOND};
+use neap_scenario::{Flow, FlowIx, MILLISECOND, Nanos, SECOND};
 use socket2::{Domain, Socket, Type};
 
 use super::records::Seen;
@@ -17,11 +17,12 @@ const CHUNK: usize = 64 << 10;
 const POLL: Duration = Duration::from_millis(100);
 
 /// Starts the flow's sender and receiver, which last until the lab's process ends.
-pub fn start(lab: &'static Lab, flow: &'static Flow, zero: Nanos) -> Result<()> {
+pub fn start(lab: &'static Lab, index: FlowIx, zero: Nanos) -> Result<()> {
+    let flow = &lab.scenario.flows[index];
     let listener =
         lab.hosts[flow.to].namespace.within(|| Ok(TcpListener::bind((Ipv6Addr::UNSPECIFIED, 0))?))?;
     let server = SocketAddrV6::new(hosts::ipv6(flow.to), listener.local_addr()?.port(), 0, 0);
-    super::spawn("bulk-in", move || receive(lab, &listener));
+    super::spawn("bulk-in", move || receive(lab, index as u32, &listener));
     super::spawn("bulk-out", move || {
         let stop = zero + flow.stop.min(lab.scenario.duration);
         lab.clock.sleep_until(zero + flow.start);
@@ -58,7 +59,7 @@ fn send(lab: &Lab, flow: &Flow, server: SocketAddrV6, stop: Nanos) -> Result<()>
     Ok(())
 }
 
-fn receive(lab: &'static Lab, listener: &TcpListener) {
+fn receive(lab: &'static Lab, flow: u32, listener: &TcpListener) {
     // Each connection has a thread, because one that its sender has abandoned may never be heard of again.
     for mut connection in listener.incoming().flatten() {
         super::spawn("bulk-in", move || {
@@ -69,7 +70,7 @@ fn receive(lab: &'static Lab, listener: &TcpListener) {
                 bytes += read as u64;
                 let now = lab.clock.now();
                 if read == 0 || now >= since + SECOND / 20 {
-                    lab.inbox.post(now, Seen::BulkBytes(bytes));
+                    lab.inbox.post(now, Seen::BulkBytes { flow, bytes });
                     (bytes, since) = (0, now);
                 }
                 if read == 0 {

@@ -93,6 +93,9 @@ impl Insight for Neap {
             log => log?,
         };
         let unix_zero = lab.clock.unix_origin() + lab.clock.zero().unwrap_or_default();
+        let dir_to = |id: &&str| {
+            lab.scenario.dir(node, node_with_id(lab, id.parse()?)?).context("that node is no neighbour")
+        };
         let mut guard_drops = 0;
         let mut replay = |line: &str| -> Result<()> {
             let words: Vec<&str> = line.split_whitespace().collect();
@@ -103,9 +106,9 @@ impl Insight for Neap {
                 (["route", dest, _, moved], Some(at)) => {
                     judge.route_change(at, node, node_with_id(lab, dest.parse()?)?, *moved == "1");
                 }
-                (["down", neighbour, _], Some(at)) => {
-                    let dir = lab.scenario.dir(node, node_with_id(lab, neighbour.parse()?)?);
-                    judge.link_down(dir.context("that node is no neighbour")?, at);
+                (["down", neighbour, _], Some(at)) => judge.link_down(dir_to(neighbour)?, at),
+                ([verb @ ("drain" | "undrain"), neighbour @ ..], Some(at)) => {
+                    judge.drained(at, node, neighbour.first().map(dir_to).transpose()?, *verb == "drain");
                 }
                 (["up", _], _) | (_, None) => {}
                 _ => bail!("its form is unknown"),

@@ -75,7 +75,7 @@ pub fn play(
     let recorder = spawn("recorder", move || Recorder::new(lab, judge, zero).run());
     let tables =
         daemon.insight().map(|insight| spawn("tables", move || tables::read_at(lab, insight, starts, zero)));
-    for flow in scenario.flows.iter().filter(|flow| flow.kind == FlowKind::Bulk) {
+    for flow in (0..scenario.flows.len()).filter(|&flow| scenario.flows[flow].kind == FlowKind::Bulk) {
         bulk::start(lab, flow, zero)?;
     }
     commands.start(lab)?;

@@ -100,9 +100,11 @@ impl<'a> Recorder<'a> {
             }
             Seen::Hop { marker, dir, arrives } => {
                 self.entered(marker, dir, time);
-                self.crowding.left(marker.flow, self.lab.scenario.ends(dir as usize).0, dir as usize, at);
                 let journey = self.journey(marker, at);
-                (journey.marker, journey.last_seen) = (marker, arrives);
+                let reached = std::mem::replace(&mut journey.last_seen, arrives);
+                journey.marker = marker;
+                let node = self.lab.scenario.ends(dir as usize).0;
+                self.crowding.left(marker.flow, node, dir as usize, reached..at);
             }
             Seen::Dropped { marker, dir, congested } => {
                 self.entered(marker, dir, time);
@@ -125,9 +127,9 @@ impl<'a> Recorder<'a> {
                     queue_delay,
                 })
             }
-            Seen::BulkBytes(bytes) => {
+            Seen::BulkBytes { flow, bytes } => {
                 self.carried.bulk_bytes += bytes;
-                self.judge.bulk_delivered(time, bytes as f64 * 8.0);
+                self.judge.bulk_delivered(flow as usize, time, bytes as f64 * 8.0);
             }
             Seen::Started { node } => self.judge.node_started(node as NodeIx, time),
             Seen::Tables(tables) => {

@@ -50,7 +50,10 @@ pub enum Seen {
         /// The tunnel worked, and was about as busy as it can be.
         full: bool,
     },
-    BulkBytes(u64),
+    BulkBytes {
+        flow: u32,
+        bytes: u64,
+    },
     Started {
         node: u32,
     },
