@@ -1,0 +1,190 @@
+//! A made-up record that keeps every promise, and for each check a doctored copy that it alone must catch.
+//!
+//! One flow goes from `a` to `d` by `b` in 20 ms; the way by `c` takes 60. `b` is down from 20 to 40 s.
+
+use std::ops::Range;
+
+use super::*;
+use crate::record::{Event, Micros, SECOND};
+
+const A: usize = 0;
+const B: usize = 1;
+const C: usize = 2;
+const D: usize = 3;
+const MS: Micros = 1000;
+
+pub fn plan() -> Plan {
+    let text = r#"
+        node = [
+            { name = "a", overlay = "10.0.0.1", underlay = "192.0.2.1" },
+            { name = "b", overlay = "10.0.0.2", underlay = "192.0.2.2" },
+            { name = "c", overlay = "10.0.0.3", underlay = "192.0.2.3" },
+            { name = "d", overlay = "10.0.0.4", underlay = "192.0.2.4" },
+        ]
+        tunnel = [{ a = "a", b = "b" }, { a = "b", b = "d" }, { a = "a", b = "c" }, { a = "c", b = "d" }]
+        udp = [{ from = ["a"], to = ["d"], bytes = 100, per_second = 1 }]
+    "#;
+    Plan::parse(text).unwrap()
+}
+
+struct Run {
+    plan: Plan,
+    faults: String,
+    records: Vec<Record>,
+}
+
+impl Run {
+    /// In the `slow` seconds the flow goes by `c` though it need not, and in the `dark` ones it is lost.
+    fn new(slow: Range<i64>, dark: Range<i64>) -> Self {
+        let mut run = Self {
+            plan: plan(),
+            faults: r#"fault = [{ what = "pause", from = 20, until = 40, down = ["b"] }]"#.into(),
+            records: (A..=D).map(|node| Record { node, events: vec![] }).collect(),
+        };
+        for second in 0..200 {
+            let sent = second * SECOND;
+            for (a, b, ms) in [(A, B, 10), (B, D, 10), (A, C, 30), (C, D, 30)] {
+                run.add(b, sent + ms * MS, Event::Beacon { from: a, sent });
+                run.add(a, sent + ms * MS, Event::Beacon { from: b, sent });
+            }
+            run.add(A, sent, Event::Sent { flow: 0 });
+            let (via, ms) =
+                if slow.contains(&second) || (20..40).contains(&second) { (C, 60) } else { (B, 20) };
+            if !dark.contains(&second) {
+                run.add(D, sent + ms * MS, Event::Got { flow: 0, sent, relays: 1 });
+                run.add(A, sent + ms * MS, Event::Hop { flow: 0, sent, ttl: 1, node: via });
+                run.add(D, sent + ms * MS, Event::Hop { flow: 0, sent, ttl: 2, node: D });
+            }
+        }
+        run.add(B, 70 * SECOND, Event::Tracer { from: A, source: A });
+        run.add(D, 70 * SECOND, Event::Tracer { from: B, source: A });
+        run.add(A, 40 * SECOND, Event::Resumed { from: B, after: 45 * MS });
+        run.add(A, 50 * SECOND, Event::Sealed { packets: 1000 });
+        run
+    }
+
+    fn honest() -> Self {
+        Self::new(0..0, 20..21)
+    }
+
+    fn add(&mut self, node: usize, at: Micros, event: Event) {
+        let events = &mut self.records[node].events;
+        events.insert(events.partition_point(|(then, _)| *then <= at), (at, event));
+    }
+
+    fn with(mut self, node: usize, at: Micros, event: Event) -> Self {
+        self.add(node, at, event);
+        self
+    }
+
+    /// Adds a packet to the flow.
+    fn packet(self, sent: Micros, delay: Micros, relays: u8) -> Self {
+        self.with(A, sent, Event::Sent { flow: 0 }).with(
+            D,
+            sent + delay,
+            Event::Got { flow: 0, sent, relays },
+        )
+    }
+
+    fn findings(&self) -> Vec<Finding> {
+        all(&self.plan, &self.plan.parse_faults(&self.faults).unwrap(), &self.records)
+    }
+
+    #[track_caller]
+    fn breaks(&self, promises: &[&str]) {
+        let findings = self.findings();
+        let broken: Vec<_> = findings.iter().filter(|f| !f.breaches.is_empty()).map(|f| f.promise).collect();
+        assert_eq!(broken, promises);
+        assert_eq!(exit_code(&findings), u8::from(!promises.is_empty()));
+    }
+}
+
+#[test]
+fn an_honest_record_passes_and_an_empty_or_partial_one_does_not() {
+    let mut run = Run::honest();
+    run.breaks(&[]);
+    run.records.remove(C);
+    assert_eq!(exit_code(&run.findings()), 3);
+    run.records.clear();
+    assert!(run.findings().iter().all(|finding| !finding.judged));
+}
+
+#[test]
+fn a_revisit_is_caught_by_tracer_ttl_or_probes() {
+    Run::honest().with(A, 70 * SECOND + MS, Event::Tracer { from: B, source: A }).breaks(&["loop freedom"]);
+    Run::honest().packet(70_500 * MS, 40 * MS, 3).breaks(&["loop freedom"]);
+    let back = |run: Run, sent| run.with(A, sent, Event::Hop { flow: 0, sent, ttl: 3, node: A });
+    back(Run::honest(), 70 * SECOND).breaks(&[]);
+    back(back(Run::honest(), 70 * SECOND), 71 * SECOND).breaks(&["loop freedom"]);
+}
+
+#[test]
+fn early_or_stale_transit_is_caught() {
+    Run::honest().with(D, 40 * SECOND, Event::Resumed { from: B, after: 5 * MS }).breaks(&["safe restart"]);
+    Run::honest().packet(20_500 * MS, 19_500 * MS, 1).breaks(&["safe restart"]);
+}
+
+#[test]
+fn a_slow_repair_is_caught_unless_the_ends_were_cut_apart() {
+    Run::new(0..0, 20..30).breaks(&[]);
+    Run::new(0..0, 190..200).breaks(&[]);
+    Run::new(0..0, 180..200).breaks(&["repair"]);
+    let mut run = Run::new(0..0, 20..31);
+    run.breaks(&["repair"]);
+    run.faults = run.faults.replace("down", r#"sides = [["a"], ["c"]], down"#);
+    run.breaks(&[]);
+}
+
+#[test]
+fn two_changes_in_a_steady_minute_are_caught() {
+    Run::new(60..115, 0..0).breaks(&["bounded flapping"]);
+    Run::new(60..121, 0..0).breaks(&[]);
+    Run::new(42..55, 0..0).breaks(&[]);
+}
+
+#[test]
+fn a_slow_path_is_caught_whatever_the_clocks_say_unless_the_fast_one_is_tight() {
+    for (slow, broken) in [(0..0, &[][..]), (40..200, &["locality"])] {
+        for skew in [-50 * MS, 0, 50 * MS] {
+            let mut run = Run::new(slow.clone(), 0..0);
+            run.records[D].events.iter_mut().for_each(|(at, _)| *at += skew);
+            for (_, event) in run.records.iter_mut().flat_map(|record| &mut record.events) {
+                if let Event::Beacon { from: D, sent } = event {
+                    *sent += skew;
+                }
+            }
+            run.breaks(broken);
+            run.plan.tunnels[0].tight = true;
+            run.breaks(&[]);
+        }
+    }
+}
+
+#[test]
+fn a_copied_invented_stray_or_damaged_packet_is_caught() {
+    let (sent, what) = (70 * SECOND, String::new());
+    for (node, event) in [
+        (D, Event::Got { flow: 0, sent, relays: 1 }),
+        (D, Event::Got { flow: 0, sent: sent + 1, relays: 1 }),
+        (C, Event::Got { flow: 0, sent: 199 * SECOND, relays: 0 }),
+        (C, Event::Misdelivered { what: what.clone() }),
+        (D, Event::Corrupt { what }),
+    ] {
+        let at = if let Event::Got { sent, .. } = event { sent } else { sent };
+        Run::honest().with(node, at + 25 * MS, event).breaks(&["integrity"]);
+    }
+}
+
+#[test]
+fn overtaking_is_caught_unless_the_flow_moved() {
+    Run::honest().packet(99_990 * MS, 40 * MS, 1).breaks(&["order"]);
+    Run::honest().packet(99_990 * MS, 40 * MS, 2).breaks(&[]);
+    Run::new(40..100, 0..0).packet(99_990 * MS, 60 * MS, 1).breaks(&[]);
+}
+
+#[test]
+fn a_leak_is_caught() {
+    Run::honest()
+        .with(B, 70 * SECOND, Event::Clear { what: String::new() })
+        .breaks(&["nothing in the clear"]);
+}

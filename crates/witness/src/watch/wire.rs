@@ -1,0 +1,216 @@
+//! Captures every interface: sealed messages and leaks outside the overlay, and ICMP and strays inside it.
+
+use std::collections::HashMap;
+use std::net::Ipv4Addr;
+use std::sync::Arc;
+use std::time::Duration;
+
+use anyhow::{Context, Result};
+use memchr::memmem;
+use nix::net::if_::if_indextoname;
+use socket2::{Domain, Socket, Type};
+
+use super::{Watch, prepare};
+use crate::payload::{IP_UDP_BYTES, Label, MARKER, tracer_source};
+use crate::plan::Plan;
+use crate::record::{Event, Micros, SECOND};
+
+/// Ten hellos.
+const SILENCE: Micros = 2 * SECOND;
+const SEALED_PER_EVENT: usize = 1000;
+
+struct Ip<'a> {
+    source: Ipv4Addr,
+    destination: Ipv4Addr,
+    protocol: i32,
+    /// Empty in a fragment other than the first.
+    body: &'a [u8],
+}
+
+impl<'a> Ip<'a> {
+    fn parse(bytes: &'a [u8]) -> Option<Self> {
+        let header: &[u8; 20] = bytes.first_chunk().filter(|header| header[0] >> 4 == 4)?;
+        let address = |at: usize| Ipv4Addr::new(header[at], header[at + 1], header[at + 2], header[at + 3]);
+        let first = header[6] & 0x1f == 0 && header[7] == 0;
+        let body = if first { bytes.get(usize::from(header[0] & 15) * 4..)? } else { &[] };
+        Some(Self { source: address(12), destination: address(16), protocol: header[9].into(), body })
+    }
+
+    fn udp_to(&self, port: u16) -> Option<&'a [u8]> {
+        let matches = self.protocol == libc::IPPROTO_UDP && self.body.get(2..4)? == port.to_be_bytes();
+        self.body.get(8..).filter(|_| matches)
+    }
+}
+
+#[derive(Clone, Default)]
+struct Neighbour {
+    heard: Micros,
+    /// When its silence ended, until it sends data.
+    returned: Option<Micros>,
+}
+
+struct Observer<'a> {
+    plan: &'a Plan,
+    me: usize,
+    neighbours: Vec<Neighbour>,
+    sealed: usize,
+}
+
+impl<'a> Observer<'a> {
+    fn new(plan: &'a Plan, me: usize) -> Self {
+        Self { plan, me, neighbours: vec![Neighbour::default(); plan.nodes.len()], sealed: 0 }
+    }
+
+    /// A packet that the daemon gave to this host.
+    fn inside(&self, bytes: &[u8]) -> Option<Event> {
+        let ip = Ip::parse(bytes)?;
+        let node = |address| self.plan.nodes.iter().position(|node| node.overlay == address);
+        if node(ip.destination)? != self.me {
+            return Some(Event::Misdelivered { what: format!("{} > {}", ip.source, ip.destination) });
+        }
+        const TIME_EXCEEDED: u8 = 11;
+        if ip.protocol != libc::IPPROTO_ICMP || ip.body.first() != Some(&TIME_EXCEEDED) {
+            return None;
+        }
+        let Label { flow, sent, ttl } = Label::verify(ip.body.get(8 + IP_UDP_BYTES..)?)?;
+        let flow = Some(flow as usize).filter(|&flow| flow < self.plan.flows.len())?;
+        Some(Event::Hop { flow, sent, ttl, node: node(ip.source)? })
+    }
+
+    /// A packet on any other interface, going either way.
+    fn outside(&mut self, at: Micros, interface: &str, bytes: &[u8], mut note: impl FnMut(Event)) {
+        let Some(ip) = Ip::parse(bytes) else { return };
+        let clear = || Event::Clear { what: format!("{} > {} on {interface}", ip.source, ip.destination) };
+        if memmem::find(bytes, MARKER).is_some() {
+            return note(clear());
+        }
+        let from = self.plan.nodes.iter().position(|node| node.underlay == ip.source);
+        let Some((from, message)) = from.zip(ip.udp_to(self.plan.settings.sealed_port)) else { return };
+        let [kind @ 1..=4, 0, 0, 0, ..] = *message else { return note(clear()) };
+        if from == self.me {
+            return;
+        }
+        self.sealed += 1;
+        if self.sealed.is_multiple_of(SEALED_PER_EVENT) {
+            note(Event::Sealed { packets: SEALED_PER_EVENT });
+        }
+        let neighbour = &mut self.neighbours[from];
+        if neighbour.heard != 0 && at - neighbour.heard > SILENCE {
+            neighbour.returned = Some(at);
+        }
+        neighbour.heard = at;
+        // Control packets are a byte over a multiple of 16, and a keepalive has 32.
+        if kind != 4 || message.len() <= 32 || !message.len().is_multiple_of(16) {
+            return;
+        }
+        if let Some(returned) = neighbour.returned.take() {
+            note(Event::Resumed { from, after: at - returned });
+        }
+        // Messages that the kernel has merged repeat the first one's header, and their size means nothing.
+        if let Some(source) = tracer_source(message.len()).filter(|&source| source < self.plan.nodes.len())
+            && memmem::find(&message[8..], &message[..8]).is_none()
+        {
+            note(Event::Tracer { from, source });
+        }
+    }
+}
+
+pub fn start(watch: &Arc<Watch>) -> Result<()> {
+    let everything = i32::from((libc::ETH_P_ALL as u16).to_be());
+    let socket = Socket::new(Domain::PACKET, Type::DGRAM, Some(everything.into()));
+    let socket = socket.context("the witness must run as root")?;
+    prepare(&socket)?;
+    watch.spawn(move |watch| capture(watch, &socket));
+    watch.spawn(|watch| count_bad_checksums(watch));
+    Ok(())
+}
+
+fn capture(watch: &Watch, socket: &Socket) -> Result<()> {
+    let mut observer = Observer::new(&watch.plan, watch.me);
+    let (mut buffer, mut names) = (vec![0; 1 << 16], HashMap::new());
+    loop {
+        let packet = watch.receive(socket, &mut buffer)?;
+        let Some(link) = packet.from.as_ref().and_then(|from| from.as_link_addr()) else { continue };
+        // An interface that has already gone was the device of a daemon that stopped.
+        let name = names.entry(link.ifindex()).or_insert_with(|| {
+            let name = if_indextoname(link.ifindex() as u32).ok().filter(|name| !name.is_empty());
+            name.map_or(watch.plan.settings.device.clone(), |name| name.to_string_lossy().into_owned())
+        });
+        let note = |event| watch.note(packet.at, event);
+        if *name != watch.plan.settings.device {
+            if link.hatype() != libc::ARPHRD_LOOPBACK {
+                observer.outside(packet.at, name, packet.bytes, note);
+            }
+        } else if link.pkttype() != libc::PACKET_OUTGOING {
+            observer.inside(packet.bytes).map(note);
+        }
+    }
+}
+
+/// The kernel drops most damaged packets before a socket sees them, and only counts them.
+fn count_bad_checksums(watch: &Watch) -> Result<()> {
+    let count = || -> Result<u64> {
+        let text = std::fs::read_to_string("/proc/net/snmp")?;
+        let lines: Vec<_> = text.lines().collect();
+        let fields = lines.chunks_exact(2).flat_map(|pair| pair[0].split(' ').zip(pair[1].split(' ')));
+        Ok(fields.filter(|(name, _)| *name == "InCsumErrors").flat_map(|(_, n)| n.parse::<u64>()).sum())
+    };
+    let mut before = count()?;
+    loop {
+        std::thread::sleep(Duration::from_secs(1));
+        let now = count()?;
+        if now > before {
+            watch.note(watch.now(), Event::Corrupt { what: format!("{} bad checksums", now - before) });
+        }
+        before = now;
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::check::tests::plan;
+
+    fn udp(source: Ipv4Addr, destination: Ipv4Addr, port: u16, payload: &[u8]) -> Vec<u8> {
+        let header = [0x45, 0, 0, 0, 0, 0, 0, 0, 64, 17, 0, 0];
+        [&header[..], &source.octets(), &destination.octets(), &[0; 2], &port.to_be_bytes(), &[0; 4], payload]
+            .concat()
+    }
+
+    fn seen(packets: &[(Micros, u16, Vec<u8>)]) -> Vec<Event> {
+        let (plan, mut events) = (plan(), vec![]);
+        let mut observer = Observer::new(&plan, 0);
+        for (at, port, payload) in packets {
+            let packet = udp(plan.nodes[1].underlay, plan.nodes[0].underlay, *port, payload);
+            observer.outside(*at, "eth0", &packet, |event| events.push(event));
+        }
+        events
+    }
+
+    fn sealed(bytes: usize) -> Vec<u8> {
+        [vec![4, 0, 0, 0], vec![7; bytes - 4]].concat()
+    }
+
+    #[test]
+    fn a_payload_or_an_unsealed_message_on_the_wire_is_noticed() {
+        let payload = Label { flow: 0, sent: 1, ttl: 64 }.payload(100);
+        let events = seen(&[(1, 53, payload), (2, 6328, vec![0x80; 64]), (3, 6328, sealed(128))]);
+        assert!(matches!(events[..], [Event::Clear { .. }, Event::Clear { .. }]));
+    }
+
+    #[test]
+    fn tracers_and_returns_are_told_from_control_and_merged_messages() {
+        let merged = sealed(144).repeat(5);
+        let at = 5 * SECOND;
+        let events = seen(&[(1, 6328, merged), (at, 6328, sealed(721)), (at + 9, 6328, sealed(720))]);
+        assert_eq!(events, [Event::Resumed { from: 1, after: 9 }, Event::Tracer { from: 1, source: 1 }]);
+    }
+
+    #[test]
+    fn a_packet_for_another_node_is_misdelivered() {
+        let plan = plan();
+        let packet = udp(plan.nodes[1].overlay, plan.nodes[2].overlay, 6400, &[]);
+        assert!(matches!(Observer::new(&plan, 0).inside(&packet), Some(Event::Misdelivered { .. })));
+        assert_eq!(Observer::new(&plan, 2).inside(&packet), None);
+    }
+}
