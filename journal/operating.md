@@ -19,6 +19,20 @@ A survey's hops had only the sum of their costs. Adding distance and queue to ea
 worst Sight, 64 hops of 16 bytes, would then pass the 1,100 bytes of a segment and block a relay's outbox. They travel
 behind the hops instead, and not at all past 32.
 
+No design gets a path across an ocean within 100 ms. So `why` first prints what the node knows by itself.
+
+## Commands on a busy machine
+
+Questions were answered at the end of a turn of the control loop, and that loop stands still while forwarding is behind. Publishing
+a snapshot for the socket's thread would remove every wait, but costs an idle daemon work for answers that nobody reads, and shows a hung daemon as
+well. Now questions that only read are answered before each turn and during that standstill, so they wait for one turn at most.
+
+## A drain over a restart
+
+It is kept in the state file, which is otherwise only a hint and written lazily. `neap drain && reboot` needs it on disk first, so the
+client's own thread writes and syncs the file; the kernel thread could be waiting for the routing lock. Once the file could take a node out
+of transit, a cloned disk became harmful, so the file now names its node.
+
 ## Metrics
 
 The official client library writes OpenMetrics and has no server, while every figure is already in `status` and `peers`.

@@ -119,6 +119,15 @@ impl Inbox {
         std::mem::swap(&mut *self.mail.lock(), mail);
     }
 
+    /// Takes the requests that only read, as far as the first other command, which they must not overtake.
+    pub fn take_questions(&self) -> Vec<(Request, SyncSender<Answer>)> {
+        let commands = &mut self.mail.lock().commands;
+        let reads = |command: &&Command| matches!(command, Command::Ask(request, _) if request.only_reads());
+        let count = commands.iter().take_while(reads).count();
+        let question = |command| if let Command::Ask(it, reply) = command { Some((it, reply)) } else { None };
+        commands.drain(..count).filter_map(question).collect()
+    }
+
     /// Takes only the commands that `wanted` picks.
     pub fn take_commands(&self, wanted: impl Fn(&Command) -> bool) -> Vec<Command> {
         self.mail.lock().commands.extract_if(.., |command| wanted(command)).collect()

@@ -8,7 +8,7 @@ use std::time::{Duration, Instant};
 use anyhow::bail;
 use clap::{Args, CommandFactory, Parser};
 use neap::config::{Config, fleet};
-use neap::control::{self, Drained, Reloaded, Request, metrics};
+use neap::control::{self, Drained, Explanation, Reloaded, Request, metrics};
 use neap::tables;
 use serde::de::DeserializeOwned;
 
@@ -38,6 +38,9 @@ enum Command {
     Why {
         /// A node's name or id, or an address
         destination: String,
+        /// Leave out the path, which takes a round trip to learn
+        #[arg(long)]
+        local: bool,
         #[command(flatten)]
         query: Query,
     },
@@ -121,10 +124,26 @@ impl Query {
     }
 }
 
+/// What the node knows itself is shown at once, while the path is being asked for.
+fn why(destination: &str, local: bool, query: &Query) -> anyhow::Result<()> {
+    let request = |local| Request::Why { destination: destination.into(), local };
+    if query.json || local {
+        return query.show(&request(local), |why| tables::why(&why));
+    }
+    let known: Explanation = query.socket.ask(&request(true))?;
+    print(&tables::why(&known))?;
+    if known.paths.is_empty() {
+        return Ok(());
+    }
+    query.show(&request(false), |why| format!("\n{}", tables::paths(&why)))
+}
+
 fn drain(Target { peer, socket }: Target, wait: Duration) -> anyhow::Result<()> {
     let request = Request::Drain { peer };
     let count = || socket.ask(&request).map(|drained: Drained| drained.packets);
-    let (started, mut packets) = (Instant::now(), count()?);
+    let started = Instant::now();
+    let Drained { mut packets, unsaved } = socket.ask(&request)?;
+    unsaved.iter().for_each(|why| eprintln!("neap: the drain will not outlast a restart: {why}"));
     if wait.is_zero() {
         return print("drained; traffic is moving away");
     }
@@ -164,9 +183,7 @@ fn execute(command: Command) -> anyhow::Result<()> {
         Command::Status(query) => query.show(&Request::Status, |status| tables::status(&status)),
         Command::Peers(query) => query.show(&Request::Peers, |peers: Vec<_>| tables::peers(&peers)),
         Command::Routes(query) => query.show(&Request::Routes, |routes: Vec<_>| tables::routes(&routes)),
-        Command::Why { destination, query } => {
-            query.show(&Request::Why { destination }, |why| tables::why(&why))
-        }
+        Command::Why { destination, local, query } => why(&destination, local, &query),
         Command::Metrics(socket) => {
             print(&metrics::render(&socket.ask(&Request::Status)?, &socket.ask::<Vec<_>>(&Request::Peers)?))
         }
@@ -175,7 +192,8 @@ fn execute(command: Command) -> anyhow::Result<()> {
         }),
         Command::Drain { target, wait } => drain(target, Duration::from_secs(wait.into())),
         Command::Undrain(Target { peer, socket }) => {
-            socket.ask::<Drained>(&Request::Undrain { peer })?;
+            let Drained { unsaved, .. } = socket.ask(&Request::Undrain { peer })?;
+            unsaved.iter().for_each(|why| eprintln!("neap: the drain may be back after a restart: {why}"));
             print("undrained")
         }
         Command::Fleet { inventory, out } => {

@@ -39,10 +39,7 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
         format!("cannot listen on UDP port {PORT}; is another daemon running on this host, or IPv6 disabled?")
     })?;
     let metrics = metrics_listener(config.metrics)?;
-    let change_log = config.change_log.as_ref().map(|path| {
-        ChangeLog::open(path).with_context(|| format!("change_log {}: cannot open it", path.display()))
-    });
-    let change_log = change_log.transpose()?;
+    let change_log = config.change_log.as_deref().map_or(Ok(None), change_log)?;
     let device = Device::create(&config.device).with_context(|| {
         format!(
             "cannot make the TUN device {}; that needs CAP_NET_ADMIN, /dev/net/tun and a free name",
@@ -86,6 +83,18 @@ fn control_socket(config: &Config) -> anyhow::Result<Option<(Claim, UnixListener
             Ok(None)
         }
         result => result.map(Some),
+    }
+}
+
+/// A wrong path is the operator's to mend, but a sick disk must not keep a router from starting.
+fn change_log(path: &Path) -> anyhow::Result<Option<ChangeLog>> {
+    use io::ErrorKind::{QuotaExceeded, ReadOnlyFilesystem, StorageFull};
+    match ChangeLog::open(path) {
+        Err(error) if matches!(error.kind(), StorageFull | QuotaExceeded | ReadOnlyFilesystem) => {
+            tracing::warn!("running without change_log {}: {error}", path.display());
+            Ok(None)
+        }
+        result => result.map(Some).with_context(|| format!("change_log {}: cannot open it", path.display())),
     }
 }
 

@@ -1,59 +1,171 @@
-//! The state file: each tunnel's learned capacity, as a head start for the next run.
+//! The state file: what a daemon remembers from one run to the next.
 //!
-//! Nothing depends on it, so one that is missing, old, corrupt or unwritable is never an error.
+//! No promise depends on it, so one that is missing, old, corrupt or unwritable never stops the daemon.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
-use std::io::{self, BufReader, Read};
-use std::path::Path;
+use std::io::{self, BufReader, Read, Write};
+use std::path::{Path, PathBuf};
 
+use anyhow::{Context, anyhow};
+use ipnet::IpNet;
+use neap_core::NodeId;
+use parking_lot::Mutex;
 use serde::{Deserialize, Serialize};
 
 const FILE: &str = "state.json";
 const VERSION: u32 = 1;
-const MAX_SIZE: u64 = 1 << 20;
+const MAX_SIZE: u64 = 16 << 20;
+/// So many always fit the file.
+pub const MAX_GUARDS: usize = 200_000;
 
-/// Mbit/s by interface.
-pub type Capacities = BTreeMap<String, f64>;
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
+pub struct State {
+    /// By peer, as a head start.
+    pub capacity_mbit: BTreeMap<String, f64>,
+    pub drained: bool,
+    pub drained_peers: BTreeSet<String>,
+    /// The prefixes that must not take the host's default route, which the kernel forgets when it restarts.
+    pub guards: Vec<IpNet>,
+}
+
+impl State {
+    fn has_drain(&self) -> bool {
+        self.drained || !self.drained_peers.is_empty()
+    }
+}
 
 #[derive(Serialize, Deserialize)]
 struct Stored {
     version: u32,
-    capacity_mbit: Capacities,
+    /// Whose state it is. A disk may have been cloned from another node's.
+    id: Option<u16>,
+    #[serde(flatten)]
+    state: State,
 }
 
-pub fn load(dir: &Path) -> Capacities {
-    let read = |file: File| serde_json::from_reader::<_, Stored>(BufReader::new(file.take(MAX_SIZE))).ok();
-    let stored = File::open(dir.join(FILE)).ok().and_then(read).filter(|stored| stored.version == VERSION);
-    let mut capacities = stored.map(|stored| stored.capacity_mbit).unwrap_or_default();
-    capacities.retain(|_, mbit| (0.001..1e7).contains(mbit));
-    capacities
+/// The state in memory, which any thread may change at once, and the file that follows it.
+pub struct Store {
+    latest: Mutex<State>,
+    disk: Option<Mutex<Disk>>,
 }
 
-pub fn save(dir: &Path, capacity_mbit: Capacities) -> io::Result<()> {
-    let draft = dir.join(FILE).with_extension("new");
+struct Disk {
+    dir: PathBuf,
+    id: NodeId,
+    /// The directory, locked against other daemons.
+    held: Option<File>,
+    written: State,
+    failing: bool,
+}
+
+impl Store {
+    pub fn open(dir: Option<&Path>, id: NodeId) -> Self {
+        let written = dir.and_then(|dir| load(dir, id)).unwrap_or_default();
+        let latest = Mutex::new(written.clone());
+        let disk =
+            dir.map(|dir| Disk { dir: dir.to_owned(), id, held: hold(dir).ok(), written, failing: false });
+        Self { latest, disk: disk.map(Mutex::new) }
+    }
+
+    pub fn with<T>(&self, act: impl FnOnce(&mut State) -> T) -> T {
+        act(&mut self.latest.lock())
+    }
+
+    /// Fails if the next run would not have the drains that this one has.
+    pub fn save_drains(&self) -> anyhow::Result<()> {
+        let drains = |state: &State| (state.drained, state.drained_peers.clone());
+        let written = self.disk.as_ref().map(|disk| drains(&disk.lock().written)).unwrap_or_default();
+        if self.with(|state| drains(state)) == written { Ok(()) } else { self.flush() }
+    }
+
+    /// Brings the file up to date, so it may wait for the disk. The first of a run of failures is logged.
+    pub fn flush(&self) -> anyhow::Result<()> {
+        let mut disk = self.disk.as_ref().context("the configuration has no state_dir")?.lock();
+        let Some(state) = self.with(|state| (*state != disk.written).then(|| state.clone())) else {
+            return Ok(());
+        };
+        let result = disk.write(state).with_context(|| format!("state_dir {}", disk.dir.display()));
+        if let (false, Err(error)) = (std::mem::replace(&mut disk.failing, result.is_err()), &result) {
+            tracing::warn!("drains and learned capacities will not outlast a restart: {error:#}");
+        }
+        result
+    }
+}
+
+fn load(dir: &Path, id: NodeId) -> Option<State> {
+    let file = File::open(dir.join(FILE)).ok()?;
+    let Stored { version, id: owner, mut state } =
+        serde_json::from_reader(BufReader::new(file.take(MAX_SIZE))).ok()?;
+    state.capacity_mbit.retain(|_, mbit| (0.001..1e7).contains(mbit));
+    (version == VERSION && owner.is_none_or(|owner| owner == id.0)).then_some(state)
+}
+
+fn hold(dir: &Path) -> anyhow::Result<File> {
     fs::create_dir_all(dir)?;
-    fs::write(&draft, serde_json::to_vec_pretty(&Stored { version: VERSION, capacity_mbit })?)?;
-    fs::rename(draft, dir.join(FILE))
+    let held = File::open(dir)?;
+    held.try_lock().map_err(|error| match error {
+        fs::TryLockError::WouldBlock => anyhow!("another daemon is using it; give each its own"),
+        other => io::Error::from(other).into(),
+    })?;
+    Ok(held)
+}
+
+impl Disk {
+    fn write(&mut self, state: State) -> anyhow::Result<()> {
+        if self.held.is_none() || !self.dir.exists() {
+            self.held = Some(hold(&self.dir)?);
+        }
+        // A drain is often followed by pulling the plug. Nothing else is worth waiting for the disk.
+        let durable = state.has_drain() || self.written.has_drain();
+        let stored = Stored { version: VERSION, id: Some(self.id.0), state };
+        let draft = self.dir.join(FILE).with_extension("new");
+        let mut file = File::create(&draft)?;
+        file.write_all(&serde_json::to_vec_pretty(&stored)?)?;
+        durable.then(|| file.sync_all()).transpose()?;
+        fs::rename(draft, self.dir.join(FILE))?;
+        self.held.as_ref().filter(|_| durable).map(File::sync_all).transpose()?;
+        self.written = stored.state;
+        Ok(())
+    }
 }
 
 #[cfg(test)]
 mod tests {
     use super::*;
 
-    fn loaded(text: &str) -> Capacities {
+    fn opened(dir: &Path, id: u16) -> State {
+        Store::open(Some(dir), NodeId(id)).with(|state| state.clone())
+    }
+
+    fn loaded(text: &str) -> State {
         let dir = tempfile::tempdir().unwrap();
         fs::write(dir.path().join(FILE), text).unwrap();
-        load(dir.path())
+        opened(dir.path(), 1)
     }
 
     #[test]
-    fn version_1_opens_and_round_trips() {
-        let capacities = loaded(r#"{"version": 1, "capacity_mbit": {"wg0": 940.5, "bad": -1}, "later": 0}"#);
-        assert_eq!(capacities, [("wg0".to_owned(), 940.5)].into());
-        let dir = tempfile::tempdir().unwrap();
-        save(&dir.path().join("new"), capacities.clone()).unwrap();
-        assert_eq!(load(&dir.path().join("new")), capacities);
+    fn the_first_releases_file_opens() {
+        let state = loaded(r#"{"version": 1, "capacity_mbit": {"wg0": 940.5, "bad": -1}, "later": 0}"#);
+        assert_eq!(state, State { capacity_mbit: [("wg0".to_owned(), 940.5)].into(), ..State::default() });
+    }
+
+    #[test]
+    fn it_comes_back_whole_to_its_own_node_and_no_other_daemon_overwrites_it() {
+        let scratch = tempfile::tempdir().unwrap();
+        let dir = scratch.path().join("new");
+        let state = State {
+            capacity_mbit: [("wg0".to_owned(), 940.5)].into(),
+            drained: true,
+            drained_peers: ["wg1".to_owned()].into(),
+            guards: vec!["10.1.0.0/24".parse().unwrap()],
+        };
+        let [first, second] = [1, 2].map(|id| Store::open(Some(&dir), NodeId(id)));
+        [&first, &second].iter().for_each(|store| store.with(|latest| *latest = state.clone()));
+        first.flush().unwrap();
+        assert!(format!("{:#}", second.flush().unwrap_err()).contains("another daemon"));
+        assert_eq!([opened(&dir, 1), opened(&dir, 2)], [state, State::default()]);
     }
 
     #[test]
@@ -61,8 +173,8 @@ mod tests {
         for text in
             ["", "\0\0\0", r#"{"version": 1, "capa"#, r#"{"version": 2, "capacity_mbit": {"wg0": 1}}"#]
         {
-            assert!(loaded(text).is_empty(), "{text:?}");
+            assert_eq!(loaded(text), State::default(), "{text:?}");
         }
-        assert!(load(Path::new("/dev/null/none")).is_empty());
+        assert_eq!(opened(Path::new("/dev/null/none"), 1), State::default());
     }
 }

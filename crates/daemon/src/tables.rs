@@ -82,11 +82,15 @@ pub fn peers(peers: &[Peer]) -> String {
             PeerState::NoAddress => "no link-local address".into(),
             PeerState::Unresolved => "unknown host name".into(),
             PeerState::Searching => "no answer".into(),
-            PeerState::Up if peer.drained => "up, drained".into(),
             PeerState::Up if peer.shunned_for_s > 0.0 => {
                 format!("up, shunned for {}", age(peer.shunned_for_s))
             }
             PeerState::Up => "up".into(),
+        };
+        let state = match (peer.drained_here, peer.drained) {
+            (true, _) => format!("{state}, drained"),
+            (false, true) => format!("{state}, drained at the far end"),
+            (false, false) => state,
         };
         let state = match peer.size_limit {
             Some(limit) => format!("{state}, drops large packets (cut at {limit} bytes)"),
@@ -151,6 +155,7 @@ pub fn routes(routes: &[Route]) -> String {
     table(["NODE", ">ID", ">METRIC", "VIA", "PREFIXES"], routes.iter().map(row))
 }
 
+/// All that a node knows by itself.
 pub fn why(why: &Explanation) -> String {
     let node = format!("{} (id {})", Plain(&why.name), why.id);
     let mut opening = match why.metric_ms {
@@ -170,7 +175,6 @@ pub fn why(why: &Explanation) -> String {
             &format!("\nThe route is on hold: for {} only a failure moves it.", age(why.held_for_s.ceil()));
     }
     let mut parts = vec![opening];
-    parts.extend(why.paths.iter().map(|one| path(one, why.id)));
     if !why.alternatives.is_empty() {
         let row = |it: &Alternative| {
             [it.interface.clone(), it.neighbour_name.clone(), millis(it.metric_ms), standing(it, why)]
@@ -184,6 +188,10 @@ pub fn why(why: &Explanation) -> String {
         parts.push(table([">CHANGED", "TO", "CAUSE"], why.changes.iter().map(row)));
     }
     parts.join("\n\n")
+}
+
+pub fn paths(why: &Explanation) -> String {
+    why.paths.iter().map(|one| path(one, why.id)).collect::<Vec<_>>().join("\n\n")
 }
 
 fn path(path: &TracedPath, dest: u16) -> String {
@@ -209,7 +217,7 @@ fn path(path: &TracedPath, dest: u16) -> String {
         Some(last) if last.id == dest => hops,
         Some(last) if last.overloaded => {
             format!(
-                "{hops}\nNo survey crosses an overloaded tunnel. For the rest, ask on {}.",
+                "{hops}\nNo answer crossed that overloaded tunnel in time. For the rest, ask on {}.",
                 Plain(&last.name)
             )
         }

@@ -1,6 +1,6 @@
 //! Words for people. Other people's text is kept from acting on a terminal or forging a line in a log.
 
-use std::fmt::{self, Write};
+use std::fmt;
 
 use neap_core::{Cause, DownReason};
 
@@ -30,9 +30,10 @@ pub struct Plain<'a>(pub &'a str);
 
 impl fmt::Display for Plain<'_> {
     fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
-        self.0.chars().try_for_each(|c| match c {
-            '"' | '\'' => f.write_char(c),
-            _ => c.escape_debug().fmt(f),
+        // A string's own escaping keeps the accents that follow a letter, but would escape quotes.
+        self.0.split_inclusive(['"', '\'']).try_for_each(|part| {
+            let text = part.trim_end_matches(['"', '\'']);
+            write!(f, "{}{}", text.escape_debug(), &part[text.len()..])
         })
     }
 }
@@ -45,5 +46,6 @@ mod tests {
     fn escapes_and_line_breaks_become_text() {
         assert_eq!(Plain("a\x1b[2J\nb\u{202e}\u{9b}").to_string(), r"a\u{1b}[2J\nb\u{202e}\u{9b}");
         assert_eq!(Plain("zürich's-東京").to_string(), "zürich's-東京");
+        assert_eq!(Plain("मुंबई-zu\u{308}rich").to_string(), "मुंबई-zu\u{308}rich");
     }
 }

@@ -117,6 +117,14 @@ impl Router {
         LinkId(u16::try_from(index).expect("a node has fewer than 65,536 links"))
     }
 
+    /// Replaces what is known of a link's capacity with a new head start, or with nothing.
+    pub fn set_capacity(&mut self, id: LinkId, capacity: Option<Rate>) {
+        if let Some(link) = self.link_mut(id) {
+            link.size.capacity = capacity.filter(|rate| rate.is_normal() && *rate > 0.0);
+            link.size.proven = link.size.proven.min(link.size.capacity.unwrap_or(Rate::INFINITY));
+        }
+    }
+
     /// To tell the neighbour at once, take the carrier away and poll the goodbye first.
     pub fn remove_link(&mut self, now: Time, link: LinkId) {
         self.end_epoch(now, link, DownReason::Closed);

@@ -38,7 +38,7 @@ pub struct Path {
     /// The peer that it leaves by.
     pub interface: String,
     pub buckets: Vec<u8>,
-    /// They stop short of the destination at an overloaded tunnel, or at a node that gave no way on in time.
+    /// They stop short at a node that knows no way on, or at an overloaded tunnel if no answer crossed it in time.
     pub hops: Vec<Hop>,
 }
 

@@ -36,13 +36,24 @@ pub enum Request {
     /// Answered with an array of [`Route`].
     Routes,
     /// Answered with an [`Explanation`]. The destination is a node's name or id, or an address.
-    Why { destination: String },
+    /// With `local` no other node is asked, so the paths have no hops.
+    Why {
+        destination: String,
+        #[serde(default)]
+        local: bool,
+    },
     /// Reads the configuration file again. Answered with a [`Reloaded`], once it is in force.
     Reload,
     /// Makes the node, or one peer's tunnel, a last resort. Answered with a [`Drained`].
     Drain { peer: Option<String> },
     /// Ends that. Answered with a [`Drained`].
     Undrain { peer: Option<String> },
+}
+
+impl Request {
+    pub(crate) fn only_reads(&self) -> bool {
+        matches!(self, Self::Status | Self::Peers | Self::Routes | Self::Why { local: true, .. })
+    }
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -55,6 +66,8 @@ pub struct Reloaded {
 pub struct Drained {
     /// A running count of the packets that the node has relayed, or that the tunnel has carried.
     pub packets: u64,
+    /// Why the change will not outlast a restart, if it will not.
+    pub unsaved: Option<String>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -157,6 +170,8 @@ pub struct Peer {
     /// By either end.
     #[serde(default)]
     pub drained: bool,
+    #[serde(default)]
+    pub drained_here: bool,
     /// The tunnel drops large datagrams, so those over this many bytes go in pieces.
     pub size_limit: Option<usize>,
     pub encryption: Option<Encryption>,

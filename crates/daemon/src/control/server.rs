@@ -117,7 +117,13 @@ impl Daemon {
                 },
                 Err(error) => Answer::refused(format_args!("the running configuration stays: {error}")),
             },
-            Ok(request) => self.ask(request),
+            Ok(request) => match self.ask(request) {
+                Answer::Drained(drained) => {
+                    let unsaved = self.kernel.store.save_drains().err().map(|error| format!("{error:#}"));
+                    Answer::Drained(Drained { unsaved, ..drained })
+                }
+                answer => answer,
+            },
         }
     }
 }

@@ -44,12 +44,13 @@ pub struct Interfaces(BTreeMap<u32, Entry>);
 impl Interfaces {
     pub fn load(netlink: &mut Netlink) -> io::Result<Self> {
         let mut all = Self::default();
-        netlink.dump(Message::GetLink(LinkMessage::default()), |message| all.apply(message))?;
-        netlink.dump(Message::GetAddress(AddressMessage::default()), |message| all.apply(message))?;
+        netlink.dump(Message::GetLink(LinkMessage::default()), |message| _ = all.apply(message))?;
+        netlink.dump(Message::GetAddress(AddressMessage::default()), |message| _ = all.apply(message))?;
         Ok(all)
     }
 
-    pub fn apply(&mut self, message: Message) {
+    /// Returns whether the message was about an interface.
+    pub fn apply(&mut self, message: Message) -> bool {
         // Bridges report on their ports with the same messages, in a family of their own.
         let is_link = |link: &LinkMessage| link.header.interface_family == AddressFamily::Unspec;
         match message {
@@ -67,8 +68,13 @@ impl Interfaces {
             Message::DelLink(link) if is_link(&link) => drop(self.0.remove(&link.header.index)),
             Message::NewAddress(address) => self.set_address(&address, true),
             Message::DelAddress(address) => self.set_address(&address, false),
-            _ => {}
+            _ => return false,
         }
+        true
+    }
+
+    pub fn has(&self, index: u32, address: IpAddr) -> bool {
+        self.0.get(&index).is_some_and(|entry| entry.addresses.keys().any(|&(own, _)| own == address))
     }
 
     fn set_address(&mut self, message: &AddressMessage, present: bool) {

@@ -11,12 +11,15 @@ mod subnets;
 use std::collections::{BTreeMap, BTreeSet};
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::SyncSender;
 use std::sync::{Arc, OnceLock};
 
 use ipnet::IpNet;
 use neap_core::{Record, Span, Time};
 use neap_packet::{Change, Filter};
+use netlink_packet_route::RouteNetlinkMessage as Message;
 use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::eventfd::{EfdFlags, EventFd};
@@ -32,11 +35,13 @@ use self::subnets::Subnets;
 use crate::config::Config;
 use crate::forward::Plane;
 use crate::inbox::{Command, Inbox};
-use crate::state::{self, Capacities};
+use crate::state::{MAX_GUARDS, Store};
 use crate::sys;
 
 const SWEEP_EVERY: Span = Span::secs(5);
 const AUDIT_EVERY: Span = Span::secs(60);
+/// `ip route flush` goes on until it finds nothing, so routes that someone removes are put back after a moment.
+const MEND_AFTER: Span = Span::millis(200);
 /// How often the host is looked at during a backlog of routes.
 const LOOK_EVERY: Span = Span::secs(1);
 
@@ -52,13 +57,14 @@ pub struct Host {
     pub filter: Filter,
 }
 
-/// Where the two threads meet. No lock here is held across a system call.
+/// Where the two threads meet. The control thread takes no lock that is held across a system call.
 pub struct Kernel {
     wake: EventFd,
     /// Set before the kernel thread starts.
     pub plane: OnceLock<Arc<Plane>>,
     routes: Mutex<BTreeMap<IpNet, Change>>,
-    capacities: Mutex<Option<Capacities>>,
+    pub store: Store,
+    unsaved: AtomicBool,
     host: Mutex<Option<Host>>,
     /// The prefixes that lead into the TUN device.
     pub installed: Mutex<BTreeSet<IpNet>>,
@@ -74,8 +80,9 @@ impl Kernel {
         let _ = self.wake.write(1);
     }
 
-    pub fn save(&self, capacities: Capacities) {
-        *self.capacities.lock() = Some(capacities);
+    /// Has the kernel thread write the state file.
+    pub fn save(&self) {
+        self.unsaved.store(true, Relaxed);
         let _ = self.wake.write(1);
     }
 
@@ -90,8 +97,8 @@ pub fn signals() -> SigSet {
     [Signal::SIGTERM, Signal::SIGINT, Signal::SIGHUP].into_iter().collect()
 }
 
-fn listen(config: &Config) -> std::io::Result<Netlink> {
-    let routes = config.announce_table.map_or(0, |_| libc::RTMGRP_IPV4_ROUTE | libc::RTMGRP_IPV6_ROUTE);
+fn listen() -> std::io::Result<Netlink> {
+    let routes = libc::RTMGRP_IPV4_ROUTE | libc::RTMGRP_IPV6_ROUTE;
     Netlink::open(libc::RTMGRP_LINK | libc::RTMGRP_IPV4_IFADDR | libc::RTMGRP_IPV6_IFADDR | routes)
 }
 
@@ -112,9 +119,10 @@ pub struct Keeper {
     subnets: Subnets,
     /// Peers' interfaces that refused an address, and have been complained of.
     unaddressable: BTreeSet<u32>,
+    /// The TUN device was last seen without one of its addresses.
+    bare: bool,
     next_audit: Time,
     told_to_leave: bool,
-    save_failed: bool,
 }
 
 impl Keeper {
@@ -122,15 +130,18 @@ impl Keeper {
     pub fn new(file: &Path, config: Arc<Config>, device: u32, inbox: Arc<Inbox>) -> anyhow::Result<Self> {
         let mut requests = Netlink::open(0)?;
         interfaces::set_up_device(&mut requests, device, &config)?;
-        let notices = Some(listen(&config)?);
+        let notices = Some(listen()?);
         let now = sys::now();
         let mut routes = Routes::new(device, config.table);
         routes.audit(now, &mut requests, true)?;
+        let store = Store::open(config.state_dir.as_deref(), config.id);
+        store.with(|state| routes.recall(now, &state.guards));
         let shared = Kernel {
             wake: EventFd::from_flags(EfdFlags::EFD_NONBLOCK | EfdFlags::EFD_CLOEXEC)?,
             plane: OnceLock::new(),
             routes: Mutex::default(),
-            capacities: Mutex::default(),
+            store,
+            unsaved: false.into(),
             host: Mutex::default(),
             installed: Mutex::default(),
             reloads: Mutex::default(),
@@ -151,8 +162,8 @@ impl Keeper {
             unaddressable: BTreeSet::new(),
             next_audit: now + AUDIT_EVERY,
             next_look: now,
+            bare: false,
             told_to_leave: false,
-            save_failed: false,
             config,
             inbox,
             device,
@@ -174,7 +185,8 @@ impl Keeper {
                 None if self.routes.backlog() == 0 => Time(0),
                 None => self.next_look,
             };
-            let sleep = next_sweep.min(look).min(self.routes.due()).min(self.subnets.due()) - sys::now();
+            let sleep = next_sweep.min(look).min(self.routes.due()).min(self.subnets.due());
+            let sleep = sleep.min(self.next_audit) - sys::now();
             let notices = self.notices.as_ref().map_or(self.signals.as_fd(), Netlink::as_fd);
             let mut fds = [self.signals.as_fd(), notices, self.shared.wake.as_fd()]
                 .map(|fd| PollFd::new(fd, PollFlags::POLLIN));
@@ -195,7 +207,6 @@ impl Keeper {
                 if self.routes.backlog() > routes::MANY && self.notices.take().is_some() {
                     self.next_look = now + LOOK_EVERY;
                 }
-                self.save_state();
                 let clients = std::mem::take(&mut *self.shared.reloads.lock());
                 if !clients.is_empty() {
                     let outcome = self.reload(now)?;
@@ -210,6 +221,7 @@ impl Keeper {
                 next_sweep = now + SWEEP_EVERY;
                 let endpoints = self.shared.plane.wait().snapshot.load().tunnels.endpoints.clone();
                 self.routes.sweep(now, &Filter { endpoints, ..self.host.filter.clone() });
+                self.remember_guards();
                 // Enabling IPv6 on an interface may bring no notice.
                 if !self.unaddressable.is_empty() {
                     self.review_host();
@@ -227,6 +239,10 @@ impl Keeper {
                     installed.remove(&prefix)
                 };
             }
+            if self.shared.unsaved.swap(false, Relaxed) {
+                // A failure has been logged.
+                let _ = self.shared.store.flush();
+            }
         }
     }
 
@@ -234,24 +250,35 @@ impl Keeper {
     /// namespace, and for IPv4 holds its one routing lock meanwhile. With hundreds of daemons on a machine that
     /// is most of a route's cost, so a daemon with a backlog stops listening, and looks now and then instead.
     fn follow_host(&mut self, now: Time, noticed: bool) -> std::io::Result<()> {
+        let mut host_changed = false;
         let complete = match &mut self.notices {
             Some(notices) if noticed => notices.notices(|notice| {
                 self.subnets.notice(&notice, &self.config);
-                self.interfaces.apply(notice);
+                if self.routes.is_robbed_by(&notice) {
+                    self.next_audit = self.next_audit.min(now + MEND_AFTER);
+                }
+                // One that was put back may have gone again already.
+                self.bare &= !matches!(&notice, Message::DelAddress(it) if it.header.index == self.device);
+                host_changed |= self.interfaces.apply(notice);
             })?,
             None if self.routes.backlog() == 0 => {
-                self.notices = Some(listen(&self.config)?);
+                self.notices = Some(listen()?);
                 false
             }
             None if now >= self.next_look => false,
             _ => return Ok(()),
         };
         if !complete {
+            if noticed {
+                self.next_audit = self.next_audit.min(now + LOOK_EVERY);
+            }
             self.subnets.doubt();
             self.interfaces = Interfaces::load(&mut self.requests)?;
             self.next_look = sys::now() + LOOK_EVERY;
         }
-        self.review_host();
+        if host_changed || !complete {
+            self.review_host();
+        }
         Ok(())
     }
 
@@ -287,11 +314,14 @@ impl Keeper {
 
         // Taking the device down costs it its routes and IPv6 addresses, and its MTU sizes our buffers.
         let device = interfaces.values().find(|found| found.index == self.device);
-        if device.is_some_and(|device| !device.running || device.mtu != u32::from(self.config.mtu)) {
+        let bare = !self.config.addresses.iter().all(|it| self.interfaces.has(self.device, it.addr()));
+        let robbed = !std::mem::replace(&mut self.bare, bare) && bare;
+        if robbed || device.is_some_and(|device| !device.running || device.mtu != u32::from(self.config.mtu))
+        {
             tracing::warn!("{} was taken down or changed: setting it up again", self.config.device);
         }
         let before = self.host.interfaces.values().find(|found| found.index == self.device);
-        if before.is_some() && device.is_some() && before != device {
+        if device.is_some() && (robbed || before.is_some() && before != device) {
             if let Err(error) = interfaces::set_up_device(&mut self.requests, self.device, &self.config) {
                 tracing::warn!("{error:#}");
             }
@@ -314,13 +344,11 @@ impl Keeper {
         }
     }
 
-    fn save_state(&mut self) {
-        let capacities = self.shared.capacities.lock().take();
-        if let (Some(dir), Some(capacities)) = (&self.config.state_dir, capacities)
-            && let Err(error) = state::save(dir, capacities)
-            && !std::mem::replace(&mut self.save_failed, true)
-        {
-            tracing::warn!("state_dir {}: cannot save learned capacities: {error}", dir.display());
+    fn remember_guards(&self) {
+        if self.routes.backlog() == 0 && self.config.state_dir.is_some() {
+            let guards = self.routes.guards().take(MAX_GUARDS).collect();
+            self.shared.store.with(|state| state.guards = guards);
+            self.shared.unsaved.store(true, Relaxed);
         }
     }
 }

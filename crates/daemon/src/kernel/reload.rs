@@ -26,7 +26,6 @@ impl Kernel {
 impl Keeper {
     /// Fails only if the kernel cannot be reached.
     pub(super) fn reload(&mut self, now: Time) -> io::Result<Outcome> {
-        let followed = self.config.announce_table;
         let outcome = self.adopt_file().map_err(|error| format!("{error:#}"));
         match &outcome {
             Ok(changes) if changes.is_empty() => tracing::info!("reloaded: nothing changed"),
@@ -34,10 +33,6 @@ impl Keeper {
             Err(error) => tracing::error!("not reloaded, so the running configuration stays: {error}"),
         }
         *self.shared.reload_error.lock() = outcome.clone().err();
-        if self.config.announce_table != followed {
-            // What the old socket still holds is lost with it. The loop then opens a new one, and looks afresh.
-            self.notices = None;
-        }
         self.subnets.refresh(now, &mut self.requests, &self.config, self.device)?;
         self.review_host();
         Ok(outcome)
@@ -55,6 +50,8 @@ impl Keeper {
                 return Err(error.context(self.file.display().to_string()));
             }
         }
+        // The notices of new addresses are still to come.
+        self.bare |= new.addresses != self.config.addresses;
         self.config = Arc::new(new);
         Ok(changes)
     }

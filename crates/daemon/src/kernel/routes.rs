@@ -165,9 +165,11 @@ impl Routes {
         self.present.clear();
         let mut strays = Vec::new();
         for family in FAMILIES {
-            netlink.dump(Message::GetRoute(ours(family)), |message| match recognise(message) {
-                Some((table, route)) if table == self.table => drop(self.present.insert(route)),
-                other => strays.extend(other),
+            netlink.dump(Message::GetRoute(ours(family)), |message| {
+                match route_in(message).as_ref().and_then(recognise) {
+                    Some((table, route)) if table == self.table => drop(self.present.insert(route)),
+                    other => strays.extend(other),
+                }
             })?;
         }
         // Guards in a table that an earlier run used would otherwise refuse their prefixes for ever.
@@ -181,6 +183,24 @@ impl Routes {
             self.present.iter().map(|(prefix, _)| prefix).chain(self.wanted.keys()).chain(&self.blocks),
         );
         Ok(())
+    }
+
+    /// Whether the notice says that someone else removed a route of ours.
+    pub fn is_robbed_by(&self, notice: &Message) -> bool {
+        let Message::DelRoute(route) = notice else { return false };
+        recognise(route).is_some_and(|(table, route)| table == self.table && self.present.contains(&route))
+    }
+
+    pub fn guards(&self) -> impl Iterator<Item = IpNet> {
+        self.present.iter().filter(|(_, kind)| *kind == Kind::Guard).map(|&(prefix, _)| prefix)
+    }
+
+    /// Puts back the guards of an earlier run, unless the kernel still has that run's own.
+    pub fn recall(&mut self, now: Time, guards: &[IpNet]) {
+        if self.wanted.is_empty() {
+            self.wanted.extend(guards.iter().map(|prefix| (prefix.trunc(), Want::Guarded(now))));
+            self.dirty.extend(self.wanted.keys());
+        }
     }
 
     /// Whether the kernel leads the prefix into the device.
@@ -316,14 +336,17 @@ pub fn place(route: &RouteMessage) -> Option<(u32, IpNet)> {
     Some((table, IpNet::new(address, route.header.destination_prefix_length).ok()?))
 }
 
-fn recognise(message: Message) -> Option<(u32, (IpNet, Kind))> {
-    let Message::NewRoute(route) = message else { return None };
+fn route_in(message: Message) -> Option<RouteMessage> {
+    if let Message::NewRoute(route) = message { Some(route) } else { None }
+}
+
+fn recognise(route: &RouteMessage) -> Option<(u32, (IpNet, Kind))> {
     let kind = route.attributes.iter().find_map(|attribute| match attribute {
         RouteAttribute::Priority(GUARD_METRIC) => Some(Kind::Guard),
         RouteAttribute::Priority(DEVICE_METRIC) => Some(Kind::Device),
         _ => None,
     })?;
-    place(&route).map(|(table, prefix)| (table, (prefix, kind)))
+    place(route).map(|(table, prefix)| (table, (prefix, kind)))
 }
 
 #[cfg(test)]

@@ -8,8 +8,8 @@ use neap_core::{BUCKETS, LinkId, Metric, NodeId, Time};
 use super::Node;
 use crate::config::MBIT;
 use crate::control::server::Answer;
-use crate::control::{Counters, Drained, NextHop, Peer, Request, Route, Status};
-use crate::text::Plain;
+use crate::control::{Counters, NextHop, Peer, Request, Route, Status};
+use crate::sys;
 
 /// A metric as a time, which leaves out the penalty on a last resort.
 pub fn millis(metric: Metric) -> Option<f64> {
@@ -21,8 +21,25 @@ pub fn bucket_list(mask: u64) -> Vec<u8> {
 }
 
 impl Node {
+    /// Answers the questions that only read, ahead of all work on routes.
+    pub(super) fn answer_at_once(&self) {
+        for (question, reply) in self.plane.inbox.take_questions() {
+            let _ = reply.send(self.read(sys::now(), &question));
+        }
+    }
+
     pub(super) fn answer(&mut self, now: Time, request: Request, reply: SyncSender<Answer>) {
         let answer = match request {
+            Request::Why { destination, local: false } => return self.inquire(now, &destination, reply),
+            Request::Drain { peer } => self.drain(now, peer.as_deref(), true),
+            Request::Undrain { peer } => self.drain(now, peer.as_deref(), false),
+            question => self.read(now, &question),
+        };
+        let _ = reply.send(answer);
+    }
+
+    fn read(&self, now: Time, question: &Request) -> Answer {
+        match question {
             Request::Status => Answer::Status(Box::new(self.status(now))),
             Request::Peers => {
                 Answer::Peers(self.peers.iter().map(|(link, _)| self.peer(now, link)).collect())
@@ -32,50 +49,9 @@ impl Node {
                 let nodes: BTreeSet<_> = recorded.chain(self.routed.iter().copied()).collect();
                 Answer::Routes(nodes.into_iter().map(|node| self.route(node)).collect())
             }
-            Request::Why { destination } => return self.inquire(now, &destination, reply),
-            Request::Drain { peer } => self.drain(now, peer.as_deref(), true),
-            Request::Undrain { peer } => self.drain(now, peer.as_deref(), false),
-            Request::Reload => unreachable!("reloads go to the kernel thread"),
-        };
-        let _ = reply.send(answer);
-    }
-
-    /// Asking again changes nothing, which lets a client watch the count of packets.
-    fn drain(&mut self, now: Time, peer: Option<&str>, drained: bool) -> Answer {
-        let done = if drained { "drained" } else { "undrained" };
-        let Some(name) = peer else {
-            if std::mem::replace(&mut self.drained, drained) != drained {
-                tracing::info!("this node is {done}, at the operator's request");
-                self.diary.drain(drained, None);
-            }
-            self.router.set_drained(now, drained);
-            return Answer::Drained(Drained { packets: self.plane.totals.read().relayed });
-        };
-        let neighbour =
-            |link| self.router.table().port(link).and_then(|port| self.router.record(port.neighbour));
-        let mut links: Vec<_> =
-            self.peers.iter().filter(|(_, peer)| peer.name == name).map(|it| it.0).collect();
-        if links.is_empty() {
-            let all = self.peers.iter().map(|it| it.0);
-            links.extend(all.filter(|&link| neighbour(link).is_some_and(|record| record.name == name)));
+            Request::Why { destination, .. } => self.explain_locally(now, destination),
+            Request::Reload | Request::Drain { .. } | Request::Undrain { .. } => unreachable!("no question"),
         }
-        if links.is_empty() {
-            return Answer::refused(format_args!("there is no peer `{}`; see `neap peers`", Plain(name)));
-        }
-        let mut packets = 0;
-        for link in links {
-            let before = self.router.link_view(now, link).drained;
-            self.router.set_link_drained(now, link, drained);
-            if self.router.link_view(now, link).drained != before {
-                tracing::info!("{}: {done}, at the operator's request", Plain(&self.peers.get(link).name));
-                if let Some(neighbour) = self.router.link_view(now, link).neighbour {
-                    self.diary.drain(drained, Some(neighbour));
-                }
-            }
-            let peer = self.peer(now, link);
-            packets += peer.sent_packets + peer.received_packets;
-        }
-        Answer::Drained(Drained { packets })
     }
 
     fn status(&self, now: Time) -> Status {
@@ -108,7 +84,7 @@ impl Node {
         }
     }
 
-    fn peer(&self, now: Time, link: LinkId) -> Peer {
+    pub(super) fn peer(&self, now: Time, link: LinkId) -> Peer {
         let (peer, view) = (self.peers.get(link), self.router.link_view(now, link));
         let meter = &self.peers.meters[link.index()];
         let (sent, received) = (meter.sent.get(), meter.received.get());
@@ -128,6 +104,7 @@ impl Node {
             pace_drops: meter.backlog.totals().dropped.packets,
             shunned_for_s: view.shunned_for.as_secs(),
             drained: view.drained,
+            drained_here: peer.drained,
             size_limit: peer.sizing.limit(),
             encryption: self.encryption(now, link),
             sent_packets: sent.packets,

@@ -92,6 +92,9 @@ impl Diary {
         match event {
             Event::LinkUp { link, neighbour } => {
                 self.record(format_args!("up {neighbour}"));
+                if peers.get(link).drained {
+                    self.drain(true, Some(neighbour));
+                }
                 self.link(
                     now,
                     format_args!("{}: {} is up", peers.get(link).name, node_name(router, neighbour)),

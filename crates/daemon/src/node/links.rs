@@ -34,7 +34,12 @@ impl Node {
         let mut leaving = Vec::new();
         for (link, peer) in self.peers.iter_mut() {
             match (!new_key || peer.dialer().is_none()).then(|| wanted.remove(&peer.kind)).flatten() {
-                Some(kept) => peer.name.clone_from(&kept.name),
+                Some(kept) => {
+                    peer.name.clone_from(&kept.name);
+                    if std::mem::replace(&mut peer.bandwidth, kept.bandwidth) != kept.bandwidth {
+                        self.router.set_capacity(link, kept.bandwidth);
+                    }
+                }
                 None => leaving.push(link),
             }
         }
@@ -50,7 +55,8 @@ impl Node {
             self.gate = config.encryption.key.clone().map(Gate::new);
         }
         for peer in config.peers.iter().filter(|peer| wanted.contains_key(&peer.kind)) {
-            self.peers.add(now, &mut self.router, peer, self.gate.as_ref(), &self.saved);
+            let gate = self.gate.as_ref();
+            self.kernel.store.with(|state| self.peers.add(now, &mut self.router, peer, gate, state));
         }
         self.next_tend = now;
     }

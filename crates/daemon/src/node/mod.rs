@@ -3,6 +3,7 @@
 mod answers;
 mod change_log;
 mod diary;
+mod drain;
 mod links;
 mod peers;
 mod why;
@@ -25,7 +26,6 @@ use crate::forward::{Meters, Plane, Snapshot};
 use crate::inbox::{Command, Inbox, Mail};
 use crate::kernel::{Host, Kernel};
 use crate::secure::Gate;
-use crate::state::{self, Capacities};
 use crate::sys::{self, udp::Socket};
 
 /// Forwarding may be this far behind without holding the core up: little beside the 200 ms that mean death.
@@ -54,8 +54,6 @@ pub struct Node {
     inquiries: Vec<Inquiry>,
     drained: bool,
     published_version: u64,
-    /// What the state file holds.
-    saved: Capacities,
     started: Time,
     leaving: bool,
     next_prefixes: Time,
@@ -73,7 +71,6 @@ impl Node {
         kernel: Arc<Kernel>,
         change_log: Option<ChangeLog>,
     ) -> anyhow::Result<Self> {
-        let saved = config.state_dir.as_deref().map(state::load).unwrap_or_default();
         let now = sys::now();
         let router = Router::new(config.id, config.record(), getrandom::u64()?, now);
         let mut directory = Directory::new(config.id);
@@ -106,11 +103,11 @@ impl Node {
             next_tend: now,
             directory,
             kernel,
-            saved,
         };
         node.plane.listen(&node.config)?;
         node.kernel.plane.get_or_init(|| node.plane.clone());
         node.set_peers(now);
+        node.resume_drains(now);
         if let Some(host) = node.kernel.take_host() {
             node.set_host(now, host);
         }
@@ -127,13 +124,13 @@ impl Node {
         while !(self.leaving && self.router.has_left()) {
             let prefixes = if self.directory.is_dirty() { self.next_prefixes } else { self.next_nearest };
             self.plane.inbox.wait(self.router.deadline().min(prefixes) - sys::now());
+            self.answer_at_once();
             self.wait_for_forwarding()?;
             self.plane.inbox.take(&mut mail);
             self.turn(sys::now(), &mut mail)?;
         }
-        if let (Some(capacities), Some(dir)) = (self.unsaved(sys::now()), &self.config.state_dir) {
-            let _ = state::save(dir, capacities);
-        }
+        self.remember(sys::now());
+        let _ = self.kernel.store.flush();
         Ok(())
     }
 
@@ -152,6 +149,7 @@ impl Node {
                 return Err(error);
             }
             std::thread::sleep(Duration::from_millis(1));
+            self.answer_at_once();
         }
         Ok(())
     }
@@ -187,7 +185,8 @@ impl Node {
         }
         if now >= self.next_save {
             self.next_save = now + SAVE_EVERY;
-            self.unsaved(now).into_iter().for_each(|capacities| self.kernel.save(capacities));
+            self.remember(now);
+            self.kernel.save();
         }
         Ok(())
     }
@@ -218,6 +217,8 @@ impl Node {
         self.plane.snapshot.store(Arc::new(Snapshot { addresses, ..Snapshot::clone(&old) }));
         self.config = config;
         self.set_peers(now);
+        self.remember(now);
+        self.kernel.save();
     }
 
     fn take_events(&mut self, now: Time) {
@@ -298,15 +299,16 @@ impl Node {
         }
     }
 
-    /// The learned capacities, if they differ from the state file's.
-    fn unsaved(&mut self, now: Time) -> Option<Capacities> {
+    /// Updates the state, short of writing it. A configured bandwidth was not learned, and must not outlive its line.
+    fn remember(&self, now: Time) {
+        let learning = self.peers.iter().filter(|(_, peer)| peer.bandwidth.is_none());
         let capacity = |(link, peer): (_, &peers::Peer)| {
             Some((peer.name.clone(), self.router.link_view(now, link).capacity? / MBIT))
         };
-        let capacities: Capacities = self.peers.iter().filter_map(capacity).collect();
-        (capacities != self.saved).then(|| {
-            self.saved.clone_from(&capacities);
-            capacities
-        })
+        let drained = self.peers.iter().filter(|(_, peer)| peer.drained).map(|(_, peer)| peer.name.clone());
+        self.kernel.store.with(|state| {
+            state.capacity_mbit = learning.filter_map(capacity).collect();
+            (state.drained, state.drained_peers) = (self.drained, drained.collect());
+        });
     }
 }

@@ -4,7 +4,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv6Addr, SocketAddrV6};
 use std::sync::Arc;
 
-use neap_core::{LinkId, Router, Time};
+use neap_core::{LinkId, Rate, Router, Time};
 use neap_packet::sizing::Sizing;
 
 use crate::config::{MBIT, PeerConfig, PeerKind};
@@ -12,7 +12,7 @@ use crate::control::PeerState;
 use crate::forward::{Cutter, LinkMeter, PORT, Tunnel, Tunnels};
 use crate::kernel::Interface;
 use crate::secure::{Dialer, Gate};
-use crate::state::Capacities;
+use crate::state::State;
 
 /// Every interface is in this group already, so there is nothing to join.
 const ALL_NODES: Ipv6Addr = Ipv6Addr::new(0xff02, 0, 0, 0, 0, 0, 0, 1);
@@ -30,6 +30,9 @@ pub enum Way {
 pub struct Peer {
     pub name: String,
     pub kind: PeerKind,
+    pub bandwidth: Option<Rate>,
+    /// By this end.
+    pub drained: bool,
     pub serial: u64,
     pub way: Way,
     pub sizing: Sizing,
@@ -110,10 +113,12 @@ impl Peers {
         router: &mut Router,
         config: &PeerConfig,
         gate: Option<&Gate>,
-        stored: &Capacities,
+        stored: &State,
     ) {
-        let learned = stored.get(&config.name).map(|mbit| mbit * MBIT);
+        let learned = stored.capacity_mbit.get(&config.name).map(|mbit| mbit * MBIT);
         let link = router.add_link(now, config.bandwidth.or(learned));
+        let drained = stored.drained_peers.contains(&config.name);
+        router.set_link_drained(now, link, drained);
         let way = match &config.kind {
             PeerKind::Interface(_) => {
                 router.set_carrier(now, link, false);
@@ -129,6 +134,8 @@ impl Peers {
         let peer = Peer {
             name: config.name.clone(),
             kind: config.kind.clone(),
+            bandwidth: config.bandwidth,
+            drained,
             serial: self.serial,
             way,
             sizing: Sizing::default(),

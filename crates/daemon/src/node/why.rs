@@ -42,11 +42,13 @@ impl History {
     }
 }
 
+/// What lies beyond each link that has answered.
+type Seen = BTreeMap<LinkId, Vec<Sight>>;
+
 pub struct Inquiry {
     dest: NodeId,
     prefix: Option<IpNet>,
-    /// What lies beyond each link that has answered.
-    seen: BTreeMap<LinkId, Vec<Sight>>,
+    seen: Seen,
     until: Time,
     reply: SyncSender<Answer>,
 }
@@ -56,7 +58,7 @@ impl Node {
         match self.find(destination.trim()) {
             Ok((dest, prefix)) => {
                 let until = now + SURVEY_WITHIN;
-                self.inquiries.push(Inquiry { dest, prefix, seen: BTreeMap::new(), until, reply });
+                self.inquiries.push(Inquiry { dest, prefix, seen: Seen::new(), until, reply });
                 self.pursue_inquiries(now);
             }
             Err(why) => drop(reply.send(Answer::refused(why))),
@@ -74,11 +76,16 @@ impl Node {
                 }
             }
             if complete || now >= inquiry.until {
-                let _ = inquiry.reply.send(Answer::Explained(Box::new(self.explain(now, &inquiry))));
+                let _ = inquiry.reply.send(self.explain(now, inquiry.dest, inquiry.prefix, &inquiry.seen));
             } else {
                 self.inquiries.push(inquiry);
             }
         }
+    }
+
+    pub(super) fn explain_locally(&self, now: Time, destination: &str) -> Answer {
+        let found = self.find(destination.trim());
+        found.map_or_else(Answer::refused, |(dest, prefix)| self.explain(now, dest, prefix, &Seen::new()))
     }
 
     fn shares(&self, dest: NodeId) -> Vec<(LinkId, u64)> {
@@ -137,7 +144,7 @@ impl Node {
         Err(refused.unwrap_or_else(|| format!("no node announces {address}, so the host's own routes apply")))
     }
 
-    fn explain(&self, now: Time, &Inquiry { dest, prefix, ref seen, .. }: &Inquiry) -> Explanation {
+    fn explain(&self, now: Time, dest: NodeId, prefix: Option<IpNet>, seen: &Seen) -> Answer {
         let view = self.router.route_view(now, dest);
         let rivals = self.nodes().filter(|&node| {
             node != dest && prefix.is_some_and(|prefix| self.directory.prefixes(node).contains(&prefix))
@@ -161,7 +168,7 @@ impl Node {
             })
             .collect();
         paths.sort_by_key(|path| std::cmp::Reverse(path.buckets.len()));
-        Explanation {
+        Answer::Explained(Box::new(Explanation {
             id: dest.0,
             name: self.name(dest),
             local: dest == self.config.id,
@@ -176,7 +183,7 @@ impl Node {
                 .filter_map(|it| self.alternative(it))
                 .collect(),
             changes: self.history.0.get(&dest).into_iter().flatten().map(change).collect(),
-        }
+        }))
     }
 
     /// The paths of the buckets in `share`, which leave by `link`.

@@ -97,3 +97,39 @@ fn a_drain_fails_while_traffic_has_no_other_way() {
     assert!(world.try_neap(2, "drain to9").unwrap_err().contains("no peer `to9`"));
     load.assert_nothing_lost();
 }
+
+#[test]
+fn drains_outlast_a_crash_and_so_does_their_end() {
+    let _together = together();
+    let mut world = World::chain(3);
+    assert!(world.neap(2, "drain --wait 0").contains("will not outlast a restart: state_dir /dev/null"));
+    world.keep_state(2);
+    world.crash_and_start(2);
+    let drains = |world: &World| {
+        let peers = world.peers(2).into_iter().filter(|peer| peer.drained_here);
+        (world.status(2).unwrap().drained, peers.map(|peer| peer.interface).collect::<Vec<_>>())
+    };
+    assert_eq!(drains(&world), (false, vec![]));
+    assert!(!(world.neap(2, "drain --wait 0") + &world.neap(2, "drain --wait 0 node3")).contains("restart"));
+    world.crash_and_start(2);
+    assert_eq!(drains(&world), (true, vec!["to3".into()]));
+    world.until("the others know", || world.neap(1, "routes").contains("as a last resort"));
+    assert!(world.try_neap(3, "undrain to2").unwrap_err().contains("at its far end"));
+    world.neap(2, "undrain");
+    world.neap(2, "undrain to3");
+    world.crash_and_start(2);
+    assert_eq!(drains(&world), (false, vec![]));
+}
+
+#[test]
+fn a_reload_applies_a_bandwidth_without_disturbing_the_peer() {
+    let _together = together();
+    let world = World::chain(2);
+    let first = world.read(1, "toml");
+    for mbit in [Some(500.0), Some(20.0), None] {
+        let line = mbit.map(|mbit| format!("bandwidth = '{mbit} Mbit/s'")).unwrap_or_default();
+        assert!(world.reload(1, &format!("{first}{line}")).unwrap().contains("changed peer to2"));
+        assert_eq!(world.peers(1)[0].capacity_mbit, mbit);
+    }
+    assert!(!world.read(1, "log").contains("is down"));
+}

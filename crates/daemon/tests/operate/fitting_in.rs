@@ -175,3 +175,32 @@ fn systemd_hears_of_readiness_and_of_life_only_while_the_control_thread_runs() {
     assert!(fell_silent);
     assert!(hear(30).unwrap().starts_with("WATCHDOG=1"));
 }
+
+#[test]
+fn routes_and_addresses_that_someone_removes_come_back() {
+    let _together = together();
+    let world = World::chain(2);
+    for theft in
+        ["ip route flush proto 78", "ip -6 route flush proto 78", "ip address delete 10.9.0.1/32 dev neap0"]
+    {
+        world.run(1, theft);
+        world.until(theft, || world.attempt(1, "ping -c1 -W1 10.9.0.2 && ping -c1 -W1 fd00:9::2").is_ok());
+    }
+}
+
+#[test]
+fn after_a_reboot_the_overlay_is_guarded_before_any_neighbour_answers() {
+    let _together = together();
+    let mut world = World::chain(2);
+    world.keep_state(1);
+    world.crash_and_start(1);
+    world.until("it is saved", || world.read(1, "state/state.json").contains("10.9.0.2/32"));
+    [1, 2].into_iter().for_each(|node| world.crash(node));
+    world.run(1, "ip -6 route flush proto 78");
+    world.run(1, "ip route flush proto 78 && ip route add default dev to2 && ip route get 10.9.0.2");
+    world.start(1);
+    world.until("the default route is closed to it", || world.attempt(1, "ip route get 10.9.0.2").is_err());
+    world.start(2);
+    world.converge();
+    world.ping(1, 2);
+}

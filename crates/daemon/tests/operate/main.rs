@@ -11,6 +11,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::sync::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
+use nix::sys::signal::Signal;
 use world::{NEAP, Process, World};
 
 const SQUARE: [(usize, usize); 4] = [(1, 2), (2, 3), (3, 4), (4, 1)];
@@ -38,6 +39,23 @@ impl World {
     fn reload(&self, node: usize, config: &str) -> Result<String, String> {
         fs::write(self.path(node, "toml"), config).unwrap();
         self.try_neap(node, "reload")
+    }
+
+    fn keep_state(&self, node: usize) {
+        let dir = self.path(node, "state");
+        let config = self.read(node, "toml").replace("/dev/null/unwritable", dir.to_str().unwrap());
+        fs::write(self.path(node, "toml"), config).unwrap();
+    }
+
+    fn crash(&mut self, node: usize) {
+        self.signal(node, Signal::SIGKILL);
+        self.reap(node);
+    }
+
+    fn crash_and_start(&mut self, node: usize) {
+        self.crash(node);
+        self.start(node);
+        self.converge();
     }
 
     fn routes_to(&self, node: usize, prefix: &str) -> bool {

@@ -1,0 +1,82 @@
+//! Drains: an operator's wish that traffic keep off this node or a tunnel. They last until they are undone.
+
+use neap_core::{LinkId, Time};
+
+use super::Node;
+use crate::control::Drained;
+use crate::control::server::Answer;
+use crate::text::Plain;
+
+fn done(drained: bool) -> &'static str {
+    if drained { "drained" } else { "undrained" }
+}
+
+impl Node {
+    /// Takes up the drains of the last run, before the first hello.
+    pub(super) fn resume_drains(&mut self, now: Time) {
+        if self.kernel.store.with(|state| state.drained) {
+            self.drained = true;
+            self.router.set_drained(now, true);
+            self.diary.drain(true, None);
+            tracing::warn!("this node is still drained; `neap undrain` ends that");
+        }
+        for (_, peer) in self.peers.iter().filter(|(_, peer)| peer.drained) {
+            self.diary.link(now, format_args!("{}: still drained", Plain(&peer.name)));
+        }
+    }
+
+    /// Asking again changes nothing, which lets a client watch the count of packets.
+    pub(super) fn drain(&mut self, now: Time, peer: Option<&str>, drained: bool) -> Answer {
+        let packets = match peer.map(|name| (name, self.links_called(name))) {
+            None => self.drain_node(now, drained),
+            Some((name, links)) if links.is_empty() => {
+                return Answer::refused(format_args!("there is no peer `{}`; see `neap peers`", Plain(name)));
+            }
+            Some((name, links)) => {
+                let ours = links.iter().any(|&link| self.peers.get(link).drained);
+                let theirs = !ours && links.iter().any(|&link| self.router.link_view(now, link).drained);
+                if theirs && !drained {
+                    let name = Plain(name);
+                    return Answer::refused(format_args!(
+                        "`{name}` was drained at its far end; undrain it there"
+                    ));
+                }
+                links.into_iter().map(|link| self.drain_link(now, link, drained)).sum()
+            }
+        };
+        self.remember(now);
+        Answer::Drained(Drained { packets, unsaved: None })
+    }
+
+    fn drain_node(&mut self, now: Time, drained: bool) -> u64 {
+        if std::mem::replace(&mut self.drained, drained) != drained {
+            tracing::info!("this node is {}, at the operator's request", done(drained));
+            self.diary.drain(drained, None);
+            self.router.set_drained(now, drained);
+        }
+        self.plane.totals.read().relayed
+    }
+
+    fn drain_link(&mut self, now: Time, link: LinkId, drained: bool) -> u64 {
+        let peer = self.peers.get_mut(link);
+        if std::mem::replace(&mut peer.drained, drained) != drained {
+            tracing::info!("{}: {}, at the operator's request", Plain(&peer.name), done(drained));
+            self.router.set_link_drained(now, link, drained);
+            if let Some(port) = self.router.table().port(link) {
+                self.diary.drain(drained, Some(port.neighbour));
+            }
+        }
+        let peer = self.peer(now, link);
+        peer.sent_packets + peer.received_packets
+    }
+
+    /// The peer of that name, or else every tunnel to the neighbour of that name.
+    fn links_called(&self, name: &str) -> Vec<LinkId> {
+        let links = || self.peers.iter().map(|(link, _)| link);
+        let neighbour = |link| self.router.record(self.router.table().port(link)?.neighbour);
+        match links().find(|&link| self.peers.get(link).name == name) {
+            Some(link) => vec![link],
+            None => links().filter(|&link| neighbour(link).is_some_and(|it| it.name == name)).collect(),
+        }
+    }
+}
