@@ -52,15 +52,18 @@ impl Batch {
         }
     }
 
-    /// Routes what `take` hands over, all by one snapshot, and seals it.
-    pub fn fill(&mut self, plane: &Plane, take: impl FnOnce(&mut Filler<'_>)) {
-        let snapshot = plane.snapshot.load_full();
-        let mut filler = Filler { plane, snapshot: &snapshot, batch: self, fates: None, routed: None };
+    /// Routes what `take` hands over, all by one snapshot, and seals it. Says how many packets that was.
+    pub fn fill(&mut self, plane: &Plane, take: impl FnOnce(&mut Filler<'_>)) -> usize {
+        let (snapshot, now) = (plane.snapshot.load_full(), crate::sys::now());
+        let mut filler =
+            Filler { plane, snapshot: &snapshot, batch: self, now, packets: 0, fates: None, routed: None };
         take(&mut filler);
         filler.settle_fates();
         filler.settle_routed();
+        let packets = filler.packets;
         self.outbox.seal(plane, &snapshot.tunnels);
         self.snapshot = Some(snapshot);
+        packets
     }
 
     /// Counts and queues what arrived, calls `counted`, and sends what leaves.
@@ -103,6 +106,8 @@ pub struct Filler<'a> {
     plane: &'a Plane,
     snapshot: &'a Snapshot,
     batch: &'a mut Batch,
+    now: Time,
+    packets: usize,
     /// Like packets come in runs, which are counted at once, so that threads do not fight over the counters.
     fates: Option<(Fate, usize)>,
     routed: Option<((NodeId, Bucket), usize)>,
@@ -122,6 +127,7 @@ impl Filler<'_> {
     }
 
     fn count(&mut self, fate: Fate) {
+        self.packets += 1;
         if self.fates.is_some_and(|(last, _)| last != fate) {
             self.settle_fates();
         }
@@ -163,7 +169,7 @@ impl Filler<'_> {
     /// `opened` has room for the longest message.
     pub fn take_sealed(&mut self, messages: Received<'_>, at: Time, switch: &mut Switch, opened: &mut [u8]) {
         let (totals, from, mut opener) = (&self.plane.totals, messages.from, Opener::default());
-        for message in messages.bytes.chunks(messages.stride.max(1)) {
+        for message in messages.datagrams() {
             if let Some(handshake) = Handshake::parse(from, message) {
                 if !self.plane.inbox.handshake(handshake) {
                     bump(&totals.overload_drops, 1);
@@ -179,7 +185,10 @@ impl Filler<'_> {
             match opener.open(session, message, opened) {
                 Ok(Some(datagram)) => self.take(Origin { link, tunnel, from, at }, datagram, switch),
                 Ok(None) => {}
-                Err(why) => totals.refuse(why),
+                Err(why) => {
+                    self.packets += 1;
+                    totals.refuse(why);
+                }
             }
         }
     }
@@ -214,7 +223,7 @@ impl Filler<'_> {
             let bytes = start..self.batch.bytes.len();
             return self.batch.arrived.push((link, Arrived::Control { from, at, bytes }));
         }
-        if crate::sys::now() - at > STALE_AFTER {
+        if self.now - at > STALE_AFTER {
             return self.count(Fate::Stale);
         }
         let (size, view) = (datagram.len() + tunnel.overhead(), self.snapshot.view());

@@ -1,52 +1,118 @@
-//! Calls more forwarding threads while one cannot keep up. They sleep when the rush is over, and then end.
+//! Decides how many forwarding threads stay awake, from how busy they have lately been.
+//!
+//! Waking a core takes about as long as a batch, and later batches wait behind a late one. So under load a few
+//! threads poll and none sleeps between batches. With less, the first thread works alone and sleeps on its sources.
 
-use std::sync::LazyLock;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
+use neap_core::{Span, Time};
 use parking_lot::{Condvar, Mutex};
 
-/// With the first thread, eight. Reading and sending take turns, and more would only wait for those.
-static MOST_HELPERS: LazyLock<usize> =
-    LazyLock::new(|| std::thread::available_parallelism().map_or(0, |cores| cores.get().min(8) - 1));
+/// Reading and sending take turns, and more threads would only wait for those.
+const MOST_THREADS: usize = 8;
 const DISMISSED_AFTER: Duration = Duration::from_secs(10);
+const REVIEW_EVERY: Span = Span::millis(1);
+/// The load is averaged over about this long.
+const MEMORY: Span = Span::millis(8);
+/// The load, in cores, from which polling starts. This bounds what it can waste.
+const POLL_FROM: f64 = 0.3;
+/// The load for each thread. The rest is what keeps queues short.
+const SHARE: f64 = 0.7;
+/// A batch that took longer than this for each packet was waiting for a core, and polling would make that worse.
+const SLOWEST_PACKET: Span = Span(5);
 
-#[derive(Default)]
 pub struct Crew {
+    most: usize,
+    /// Microseconds of work since the last review.
+    worked: AtomicU64,
+    /// The threads whose rank is under this poll. The first thread's is zero.
+    polling: AtomicUsize,
     state: Mutex<State>,
-    bell: Condvar,
+    bells: [Condvar; MOST_THREADS],
 }
 
 #[derive(Default)]
 struct State {
-    helpers: usize,
-    asleep: usize,
-    /// A helper has been called, and is not yet at work.
-    called: bool,
+    reviewed: Time,
+    load: f64,
+    hired: [bool; MOST_THREADS],
 }
 
 impl Crew {
-    /// Asks for one more thread. `hire` starts one, which must call [`Self::rest`] first, and says whether it did.
-    pub fn call(&self, hire: impl FnOnce() -> bool) {
-        let mut state = self.state.lock();
-        if state.called {
-            return;
-        }
-        if state.asleep > 0 {
-            state.called = true;
-            drop(state);
-            self.bell.notify_one();
-        } else if state.helpers < *MOST_HELPERS && hire() {
-            (state.helpers, state.called) = (state.helpers + 1, true);
+    /// One of the cores is left to the programs whose traffic this is.
+    pub fn new(cores: usize) -> Self {
+        Self {
+            most: cores.saturating_sub(1).min(MOST_THREADS),
+            worked: 0.into(),
+            polling: 0.into(),
+            state: Mutex::default(),
+            bells: Default::default(),
         }
     }
 
-    /// Sleeps until called. False means that the thread is no longer needed.
-    pub fn rest(&self) -> bool {
+    pub fn record(&self, took: Span, packets: usize) {
+        self.worked.fetch_add(took.0.min(SLOWEST_PACKET.0 * packets as u64), Relaxed);
+    }
+
+    pub fn polls(&self, rank: usize) -> bool {
+        rank < self.polling.load(Relaxed)
+    }
+
+    /// Call this after every turn. `hire` starts the helper of a rank, and says whether it did.
+    pub fn review(&self, now: Time, mut hire: impl FnMut(usize) -> bool) {
+        let Some(mut state) = self.state.try_lock().filter(|state| now - state.reviewed >= REVIEW_EVERY)
+        else {
+            return;
+        };
+        let elapsed = now - std::mem::replace(&mut state.reviewed, now);
+        let load = self.worked.swap(0, Relaxed) as f64 / elapsed.0 as f64;
+        state.load += (load - state.load) * (elapsed.as_secs() / MEMORY.as_secs()).min(1.0);
+        let wanted =
+            if state.load < POLL_FROM { 0 } else { self.most.min((state.load / SHARE).ceil() as usize) };
+        for rank in self.polling.swap(wanted, Relaxed).max(1)..wanted {
+            state.hired[rank] = state.hired[rank] || hire(rank);
+            self.bells[rank].notify_one();
+        }
+    }
+
+    /// Has a helper sleep until it is to poll. False means that it is no longer needed.
+    pub fn rest(&self, rank: usize) -> bool {
         let mut state = self.state.lock();
-        state.asleep += 1;
-        self.bell.wait_while_for(&mut state, |state| !state.called, DISMISSED_AFTER);
-        state.asleep -= 1;
-        state.helpers -= usize::from(!state.called);
-        std::mem::take(&mut state.called)
+        self.bells[rank].wait_while_for(&mut state, |_| !self.polls(rank), DISMISSED_AFTER);
+        state.hired[rank] = self.polls(rank);
+        state.hired[rank]
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// How many threads poll after 100 ms with this much work in each, and which were hired for it.
+    fn after(crew: &Crew, now: &mut Time, micros: u64, packets: usize) -> (usize, Vec<usize>) {
+        let mut hired = Vec::new();
+        for _ in 0..100 {
+            *now += Span::millis(1);
+            crew.record(Span(micros), packets);
+            crew.review(*now, |rank| {
+                hired.push(rank);
+                true
+            });
+        }
+        ((0..MOST_THREADS).filter(|&rank| crew.polls(rank)).count(), hired)
+    }
+
+    #[test]
+    fn threads_poll_in_proportion_to_the_load_and_never_for_a_trickle() {
+        let (crew, now) = (Crew::new(6), &mut Time(0));
+        assert_eq!(after(&crew, now, 100, 50), (0, vec![]));
+        assert_eq!(after(&crew, now, 1000, 10), (0, vec![]), "slow, for want of a core");
+        assert_eq!(after(&crew, now, 400, 200), (1, vec![]));
+        assert_eq!(after(&crew, now, 1500, 1000), (3, vec![1, 2]));
+        assert_eq!(after(&crew, now, 0, 0), (0, vec![]));
+        assert_eq!(after(&crew, now, 5000, 3000), (5, vec![3, 4]));
+        assert_eq!(after(&Crew::new(1), now, 1000, 1000), (0, vec![]));
     }
 }

@@ -9,7 +9,7 @@ use tun_rs::{DeviceBuilder, SyncDevice};
 
 const LONGEST_FRAME: usize = FRAME_HEADER + (1 << 16);
 /// A batch ends at this many bytes or frames.
-const BATCH_BYTES: usize = 96 << 10;
+const BATCH_BYTES: usize = 48 << 10;
 const BATCH_FRAMES: usize = 64;
 
 pub struct Device(SyncDevice);
@@ -57,19 +57,19 @@ impl Reader {
         Self { bytes: vec![0; BATCH_BYTES + LONGEST_FRAME], frames: Vec::new() }
     }
 
-    /// Reads a batch, and says whether it is full. After an error it holds what came before.
-    pub fn read(&mut self, device: &Device) -> io::Result<bool> {
+    /// Reads a batch. After an error it holds what came before.
+    pub fn read(&mut self, device: &Device) -> io::Result<()> {
         self.frames.clear();
         let mut end = 0;
         while end < BATCH_BYTES && self.frames.len() < BATCH_FRAMES {
             let start = end;
             end += match device.0.recv(&mut self.bytes[start..start + LONGEST_FRAME]) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(false),
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
                 size => size?,
             };
             self.frames.push(start..end);
         }
-        Ok(true)
+        Ok(())
     }
 
     pub fn take_frames(&mut self, mut take: impl FnMut(&mut [u8])) {

@@ -7,8 +7,10 @@ use std::collections::VecDeque;
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-/// Batches that may be under way at once. This bounds both memory and how far out of order sealing can run.
+/// Batches that may be under way at once, which bounds memory.
 const DEPTH: usize = 8;
+/// What they may weigh together. See [`crate::secure::Spread`]: the rest of the 1,024 is for the network's reordering.
+const HEAVIEST: u64 = 768;
 
 pub struct Ticket(u64);
 
@@ -19,9 +21,22 @@ pub struct Line<T> {
 
 struct State<T> {
     /// From the oldest on. A batch that is being worked on or finished has left its place empty.
-    places: VecDeque<Option<Box<T>>>,
+    places: VecDeque<Place<T>>,
     oldest: u64,
     spare: Vec<Box<T>>,
+}
+
+struct Place<T> {
+    weight: u64,
+    batch: Option<Box<T>>,
+}
+
+impl<T> State<T> {
+    /// A batch of any weight may go alone.
+    fn has_room(&self, weight: u64) -> bool {
+        let total = self.places.iter().fold(weight, |total, place| total.saturating_add(place.weight));
+        self.places.is_empty() || self.places.len() < DEPTH && total <= HEAVIEST
+    }
 }
 
 impl<T> Line<T> {
@@ -30,15 +45,16 @@ impl<T> Line<T> {
         Self { state: Mutex::new(state), room: Condvar::new() }
     }
 
+    /// Whether a batch of ordinary weight could enter at once.
     pub fn has_room(&self) -> bool {
-        self.state.lock().places.len() < DEPTH
+        self.state.lock().has_room(HEAVIEST / DEPTH as u64)
     }
 
     /// Takes the next place, waiting for one if need be, and a used batch if there is one.
-    pub fn enter(&self) -> (Ticket, Option<Box<T>>) {
+    pub fn enter(&self, weight: u64) -> (Ticket, Option<Box<T>>) {
         let mut state = self.state.lock();
-        self.room.wait_while(&mut state, |state| state.places.len() >= DEPTH);
-        state.places.push_back(None);
+        self.room.wait_while(&mut state, |state| !state.has_room(weight));
+        state.places.push_back(Place { weight, batch: None });
         (Ticket(state.oldest + state.places.len() as u64 - 1), state.spare.pop())
     }
 
@@ -46,8 +62,10 @@ impl<T> Line<T> {
     pub fn leave(&self, ticket: Ticket, batch: Box<T>, mut finish: impl FnMut(&mut T)) {
         let mut state = self.state.lock();
         let place = (ticket.0 - state.oldest) as usize;
-        state.places[place] = Some(batch);
-        while let Some(mut batch) = state.places.front_mut().filter(|_| place == 0).and_then(Option::take) {
+        state.places[place].batch = Some(batch);
+        while let Some(mut batch) =
+            state.places.front_mut().filter(|_| place == 0).and_then(|it| it.batch.take())
+        {
             MutexGuard::unlocked(&mut state, || finish(&mut batch));
             state.places.pop_front();
             state.oldest += 1;
@@ -68,7 +86,7 @@ mod tests {
             loop {
                 let mut source = source.lock();
                 let Some(number) = source.next() else { return };
-                let (ticket, _) = line.enter();
+                let (ticket, _) = line.enter(number % 1000);
                 drop(source);
                 if number % 7 == 0 {
                     std::thread::yield_now();
@@ -78,5 +96,15 @@ mod tests {
         };
         std::thread::scope(|scope| (0..12).for_each(|_| drop(scope.spawn(work))));
         assert!(finished.into_inner().into_iter().eq(0..20_000));
+    }
+
+    #[test]
+    fn batches_that_are_too_heavy_together_go_one_by_one() {
+        let line = Line::new();
+        let (ticket, _) = line.enter(u64::MAX);
+        assert!(!line.has_room());
+        line.leave(ticket, Box::new(()), |_| {});
+        line.enter(HEAVIEST / 2);
+        assert!(line.has_room() && !line.state.lock().has_room(HEAVIEST / 2 + 1));
     }
 }

@@ -6,10 +6,10 @@ use std::sync::atomic::Ordering::Relaxed;
 use neap_core::LinkId;
 
 use super::{OUTER_HEADERS, Plane, Tunnel, Tunnels, bump};
-use crate::secure::{self, SEAL};
+use crate::secure::{self, Lease, SEAL};
 use crate::sys::udp::{MAX_MESSAGE, MAX_SEGMENTS, Run, Sender, Socket};
 
-/// A batch with this many bytes for one link is bulk.
+/// A batch with this many bytes for one link is worth a lane.
 const BULK: usize = 4096;
 
 /// One link's datagrams, back to back.
@@ -21,6 +21,8 @@ struct Tray {
     /// As the link's meter counts them: whole, with their overhead.
     packets: usize,
     volume: usize,
+    /// The lane that its frames were sealed with.
+    lease: Option<Lease>,
 }
 
 #[derive(Default)]
@@ -85,35 +87,55 @@ impl Outbox {
         }
     }
 
-    /// Call this once, after the last push. It is the slow part, and need not wait for the batch's turn.
+    /// Call this once, after the last push. It seals what can have a lane, and need not wait for the batch's turn.
     pub fn seal(&mut self, plane: &Plane, tunnels: &Tunnels) {
         let mut end = 0;
         for (link, run) in &self.frames {
-            let tray = &self.trays[link.index()].bytes;
-            let (frames, bulk) = (&tray[run.bytes.clone()], tray.len() >= BULK);
-            let count = frames.len().div_ceil(run.stride);
-            let bytes = end..end + frames.len() + count * SEAL;
-            end = bytes.end;
-            self.messages.resize(self.messages.len().max(end), 0);
-            let session = tunnels.get(*link).and_then(|tunnel| tunnel.session.as_ref());
-            if session.is_some_and(|session| {
-                session.seal(frames, run.stride, bulk, &mut self.messages[bytes.clone()])
-            }) {
-                self.sealed.push((*link, Run { to: run.to, stride: run.stride + SEAL, bytes }));
+            let tray = &mut self.trays[link.index()];
+            // All of a tray takes a lane or none of it, which keeps its order.
+            if run.bytes.start == 0 && tray.bytes.len() >= BULK {
+                tray.lease = tunnels.get(*link).and_then(|tunnel| tunnel.session.as_ref()?.lease());
+            }
+            let Some(lease) = &mut tray.lease else { continue };
+            let sealed = make_room(&mut self.messages, end, run);
+            end = sealed.bytes.end;
+            if lease.seal(
+                &tray.bytes[run.bytes.clone()],
+                run.stride,
+                &mut self.messages[sealed.bytes.clone()],
+            ) {
+                self.sealed.push((*link, sealed));
             } else {
-                bump(&plane.totals.send_drops, count);
+                bump(&plane.totals.send_drops, run.datagrams());
             }
         }
     }
 
+    /// Says how many datagrams were dropped.
+    fn send_sealed(&mut self, socket: &Socket, tunnels: &Tunnels) -> usize {
+        let Self { trays, frames, sealed, messages, sender, .. } = self;
+        let mut dropped = send(sender, socket, tunnels, sealed, |_| messages);
+        sealed.clear();
+        for (link, run) in frames.iter().filter(|(link, _)| trays[link.index()].lease.is_none()) {
+            let (frames, sealed) =
+                (&trays[link.index()].bytes[run.bytes.clone()], make_room(messages, 0, run));
+            let out = &mut messages[sealed.bytes.clone()];
+            let send = |out: &[u8]| send(sender, socket, tunnels, &[(*link, sealed)], |_| out);
+            let session = tunnels.get(*link).and_then(|tunnel| tunnel.session.as_ref());
+            dropped += session
+                .and_then(|session| session.seal_and_send(frames, run.stride, out, send))
+                .unwrap_or(run.datagrams());
+        }
+        dropped
+    }
+
     pub fn send(&mut self, plane: &Plane, tunnels: &Tunnels) {
-        let Self { trays, plain, sealed, messages, sender, .. } = self;
+        let Self { trays, plain, sender, .. } = self;
         let mut dropped = send(sender, &plane.socket, tunnels, plain, |link| &trays[link.index()].bytes);
-        dropped += plane.sealed().map_or(0, |socket| send(sender, socket, tunnels, sealed, |_| messages));
+        dropped += plane.sealed().map_or(0, |socket| self.send_sealed(socket, tunnels));
         if dropped > 0 {
             bump(&plane.totals.send_drops, dropped);
         }
-        sealed.clear();
         for (link, _) in self.plain.drain(..).chain(self.frames.drain(..)) {
             let Tray { mut bytes, packets, volume, .. } = std::mem::take(&mut self.trays[link.index()]);
             if let Some(tunnel) = tunnels.get(link).filter(|_| !bytes.is_empty()) {
@@ -126,12 +148,19 @@ impl Outbox {
     }
 }
 
+/// What a run of frames becomes, sealed into `messages` from `start` on.
+fn make_room(messages: &mut Vec<u8>, start: usize, frames: &Run) -> Run {
+    let end = start + frames.bytes.len() + frames.datagrams() * SEAL;
+    messages.resize(messages.len().max(end), 0);
+    Run { to: frames.to, stride: frames.stride + SEAL, bytes: start..end }
+}
+
 /// Says how many datagrams the kernel would not take.
 fn send<'a>(
     sender: &mut Sender,
     socket: &Socket,
     tunnels: &Tunnels,
-    mut runs: &'a [(LinkId, Run)],
+    mut runs: &[(LinkId, Run)],
     buffer: impl Fn(LinkId) -> &'a [u8],
 ) -> usize {
     let mut dropped = 0;

@@ -12,6 +12,7 @@ use parking_lot::Mutex;
 
 use super::{LinkMeter, OUTER_HEADERS, PORT, Plane, bump};
 use crate::secure::{self, MOST_OVERHEAD, SEAL, Session};
+use crate::sys::udp::Socket;
 
 /// What a link keeps about large datagrams, through every snapshot.
 #[derive(Default)]
@@ -77,9 +78,10 @@ impl Tunnel {
                 let mut frame = Vec::with_capacity(datagram.len() + MOST_OVERHEAD);
                 secure::frame(&mut frame, |out| out.extend_from_slice(datagram));
                 let mut message = vec![0; frame.len() + SEAL];
-                let socket =
-                    plane.sealed().filter(|_| session.seal(&frame, frame.len(), false, &mut message));
-                socket.map_or(Ok(()), |socket| socket.send_to(&message, to))
+                let send = |socket: &Socket| {
+                    session.seal_and_send(&frame, frame.len(), &mut message, |it| socket.send_to(it, to))
+                };
+                plane.sealed().and_then(send).unwrap_or(Ok(()))
             }
         };
         if sent.is_err() {

@@ -1,4 +1,4 @@
-//! The forwarding threads. One sleeps on the sockets and the device, and calls helpers when batches come full.
+//! The forwarding threads. One sleeps on the sockets and the device, until the [`Crew`] has it and others poll.
 //!
 //! Each takes a batch from a source under that source's lock, fills it at leisure, and hands it in to the
 //! source's [`Line`]. So even one flow's packets are opened and sealed on several cores, and leave in order.
@@ -18,20 +18,17 @@ use parking_lot::{Mutex, MutexGuard};
 use super::batch::Batch;
 use super::crew::Crew;
 use super::device::Reader;
-use super::line::Line;
+use super::line::{Line, Ticket};
 use super::pacer::Pacer;
 use super::{Device, Plane, Source, bump};
+use crate::secure::Spread;
 use crate::sys;
-use crate::sys::udp::{BATCH, Data, Receiver, SLOT, Socket};
+use crate::sys::udp::{BATCH, Data, Received, Receiver, SLOT, Socket};
 
 const SOURCES: [Source; 3] = [Source::Plain, Source::Sealed, Source::Host];
 const PACER: u64 = SOURCES.len() as u64;
 /// About how many datagrams to take from a socket at once. The kernel may have merged 64 into each message.
-const BATCH_DATAGRAMS: usize = 96;
-/// Helpers are called once full batches have outnumbered the others by this many, and not for one burst.
-const HOT: u8 = 4;
-/// How long a helper looks for more work before it sleeps: about what waking it costs.
-const LINGER: Span = Span(30);
+const BATCH_DATAGRAMS: usize = 64;
 
 struct Shared {
     plane: Arc<Plane>,
@@ -45,13 +42,13 @@ struct Shared {
 /// The state of reading one source.
 #[derive(Default)]
 struct Intake {
-    heat: u8,
     /// Messages to ask the socket for.
     appetite: usize,
     /// When the socket was last seen empty. Nothing in it is older.
     empty_at: Time,
     /// The socket is letting in only control packets.
     shedding: bool,
+    spread: Spread,
 }
 
 /// Forwards on this thread, and on others under load. Returns only if forwarding cannot go on.
@@ -60,25 +57,31 @@ pub fn run(plane: Arc<Plane>, device: Device) -> anyhow::Result<()> {
     plane.epoll.add(&device, EpollEvent::new(EpollFlags::EPOLLIN, Source::Host as u64))?;
     plane.epoll.add(&pacer, EpollEvent::new(EpollFlags::EPOLLIN | EpollFlags::EPOLLET, PACER))?;
     let lines = SOURCES.map(|_| Line::new());
-    let shared = Shared { plane, device, pacer, intakes: Default::default(), lines, crew: Crew::default() };
-    let shared = Arc::new(shared);
+    let crew = Crew::new(thread::available_parallelism().map_or(1, usize::from));
+    let shared = Arc::new(Shared { plane, device, pacer, intakes: Default::default(), lines, crew });
     let mut worker = Worker::new(&shared);
     loop {
-        worker.turn(true).context("the TUN device was deleted")?;
+        worker.turn(!shared.crew.polls(0)).context("the TUN device was deleted")?;
     }
 }
 
-fn help(shared: &Arc<Shared>) {
-    let mut worker = Worker::new(shared);
-    while shared.crew.rest() {
-        let mut worked = sys::now();
-        while sys::now() - worked < LINGER {
+fn hire(shared: &Arc<Shared>, rank: usize) -> bool {
+    let shared = shared.clone();
+    let help = move || {
+        let mut worker = Worker::new(&shared);
+        while shared.crew.polls(rank) || shared.crew.rest(rank) {
             // The first thread meets any error too, and reports it.
-            if worker.turn(false).unwrap_or(false) {
-                worked = sys::now();
-            }
+            let _ = worker.turn(false);
         }
-    }
+    };
+    thread::Builder::new().name("forward+".into()).spawn(help).is_ok()
+}
+
+/// A batch that is ready to be handed in.
+struct Filled {
+    ticket: Ticket,
+    batch: Box<Batch>,
+    packets: usize,
 }
 
 struct Worker<'a> {
@@ -95,18 +98,16 @@ impl<'a> Worker<'a> {
         Self { shared, receiver, reader, opened: vec![0; SLOT], switch: Switch::default() }
     }
 
-    /// Takes a batch from each source that is ready, and says whether there was one. Only the first thread waits.
-    fn turn(&mut self, waits: bool) -> io::Result<bool> {
-        let Shared { plane, pacer, intakes, lines, .. } = &**self.shared;
+    /// Takes a batch from each source that is ready. Only the first thread `waits`, when none polls.
+    fn turn(&mut self, waits: bool) -> io::Result<()> {
+        let Shared { plane, pacer, intakes, lines, crew, .. } = &**self.shared;
         let mut events = [EpollEvent::empty(); SOURCES.len() + 1];
-        let ready = match plane
-            .epoll
-            .wait(&mut events, if waits { EpollTimeout::NONE } else { EpollTimeout::ZERO })
-        {
+        let timeout = if waits { EpollTimeout::NONE } else { EpollTimeout::ZERO };
+        let ready = match plane.epoll.wait(&mut events, timeout) {
             Err(Errno::EINTR) => 0,
             ready => ready?,
         };
-        let mut worked = false;
+        let (mut now, mut worked) = (sys::now(), false);
         for event in &events[..ready] {
             let Some(&source) = SOURCES.get(event.data() as usize) else {
                 pacer.serve(plane, |_| {});
@@ -116,81 +117,73 @@ impl<'a> Worker<'a> {
             let intake =
                 if waits { Some(intake.lock()) } else { intake.try_lock().filter(|_| line.has_room()) };
             if let Some(intake) = intake {
-                self.serve(source, intake)?;
-                worked = true;
+                let (began, packets) = (now, self.serve(source, intake)?);
+                (now, worked) = (sys::now(), true);
+                crew.record(now - began, packets);
             }
         }
-        Ok(worked)
-    }
-
-    fn serve(&mut self, source: Source, intake: MutexGuard<'_, Intake>) -> io::Result<()> {
-        let Shared { plane, device, pacer, lines, .. } = &**self.shared;
-        let (ticket, used) = lines[source as usize].enter();
-        let mut batch = used.unwrap_or_else(|| Batch::new(device).into());
-        let mut result = Ok(());
-        match source {
-            Source::Plain => self.read_socket(source, &plane.socket, intake, &mut batch),
-            Source::Sealed => {
-                self.read_socket(source, plane.sealed().expect("it is ready"), intake, &mut batch)
-            }
-            Source::Host => result = self.read_host(intake, &mut batch),
-        }
-        let counted = |until| plane.progress.get(source as usize).into_iter().for_each(|it| it.end(until));
-        lines[source as usize].leave(ticket, batch, |batch| batch.finish(plane, device, pacer, counted));
-        result
-    }
-
-    /// Lets others read the source, and calls one if it has more than this thread can do.
-    fn release(&self, source: Source, mut intake: MutexGuard<'_, Intake>, full: bool) {
-        intake.heat = if full { (intake.heat + 1).min(8 * HOT) } else { intake.heat.saturating_sub(1) };
-        let wanted = full && intake.heat >= HOT;
-        drop(intake);
-        if wanted && self.shared.lines[source as usize].has_room() {
-            self.shared.crew.call(|| {
-                let shared = self.shared.clone();
-                thread::Builder::new().name("forward+".into()).spawn(move || help(&shared)).is_ok()
-            });
-        }
-    }
-
-    fn read_host(&mut self, intake: MutexGuard<'_, Intake>, batch: &mut Batch) -> io::Result<()> {
-        let Shared { plane, device, .. } = &**self.shared;
-        let read = self.reader.read(device);
-        self.release(Source::Host, intake, matches!(read, Ok(true)));
-        batch.fill(plane, |filler| self.reader.take_frames(|frame| filler.take_frame(frame)));
-        match read {
-            Err(error) if error.raw_os_error() == Some(libc::EBADFD) => return Err(error),
-            Err(_) => bump(&plane.totals.device_errors, 1),
-            Ok(_) => {}
+        crew.review(now, |rank| hire(self.shared, rank));
+        if !waits && !worked {
+            // Any program that wants this core has more use for it.
+            thread::yield_now();
         }
         Ok(())
     }
 
-    fn read_socket(
-        &mut self,
-        source: Source,
-        socket: &Socket,
-        mut intake: MutexGuard<'_, Intake>,
-        batch: &mut Batch,
-    ) {
+    /// Says how many packets there were.
+    fn serve(&mut self, source: Source, intake: MutexGuard<'_, Intake>) -> io::Result<usize> {
+        let Shared { plane, device, pacer, lines, .. } = &**self.shared;
+        let Filled { ticket, batch, packets } = match source {
+            Source::Plain => self.read_socket(source, &plane.socket, intake),
+            Source::Sealed => self.read_socket(source, plane.sealed().expect("it is ready"), intake),
+            Source::Host => self.read_host(intake)?,
+        };
+        let counted = |until| plane.progress.get(source as usize).into_iter().for_each(|it| it.end(until));
+        lines[source as usize].leave(ticket, batch, |batch| batch.finish(plane, device, pacer, counted));
+        Ok(packets)
+    }
+
+    /// Takes a place in the line for what was just read, and only then lets others read the source.
+    fn enter(&self, source: Source, intake: MutexGuard<'_, Intake>, weight: u64) -> (Ticket, Box<Batch>) {
+        let (ticket, used) = self.shared.lines[source as usize].enter(weight);
+        drop(intake);
+        (ticket, used.unwrap_or_else(|| Batch::new(&self.shared.device).into()))
+    }
+
+    fn read_host(&mut self, intake: MutexGuard<'_, Intake>) -> io::Result<Filled> {
+        let Shared { plane, device, .. } = &**self.shared;
+        match self.reader.read(device) {
+            Err(error) if error.raw_os_error() == Some(libc::EBADFD) => return Err(error),
+            Err(_) => bump(&plane.totals.device_errors, 1),
+            Ok(()) => {}
+        }
+        let (ticket, mut batch) = self.enter(Source::Host, intake, 0);
+        let packets = batch.fill(plane, |filler| self.reader.take_frames(|frame| filler.take_frame(frame)));
+        Ok(Filled { ticket, batch, packets })
+    }
+
+    fn read_socket(&mut self, source: Source, socket: &Socket, mut intake: MutexGuard<'_, Intake>) -> Filled {
         let plane = &self.shared.plane;
         plane.progress[source as usize].begin();
-        let (before, appetite) = (sys::now(), intake.appetite.max(2));
+        let (before, appetite) = (sys::now(), intake.appetite.max(1));
         let emptied = self.receiver.receive(socket, appetite) < appetite;
         let clocks = Clocks::read(sys::unix_time, sys::now, intake.empty_at);
-        let datagrams =
-            self.receiver.messages().map(|message| message.bytes.len().div_ceil(message.stride.max(1)));
-        intake.appetite = (BATCH_DATAGRAMS / datagrams.fold(1, usize::max)).min(2 * appetite).min(BATCH);
+        let longest = self.receiver.messages().map(|message| message.datagrams().len()).fold(1, usize::max);
+        intake.appetite = (BATCH_DATAGRAMS / longest).min(2 * appetite).min(BATCH);
         if emptied {
             intake.empty_at = before;
         }
         if !emptied || intake.shedding {
             intake.shed_if_behind(socket, if source == Source::Plain { Data::Plain } else { Data::Sealed });
         }
-        self.release(source, intake, !emptied);
+        let weight = match source {
+            Source::Sealed => intake.spread.measure(self.receiver.messages().flat_map(Received::datagrams)),
+            _ => 0,
+        };
+        let (ticket, mut batch) = self.enter(source, intake, weight);
 
         let mut latest = Time(0);
-        batch.fill(plane, |filler| {
+        let packets = batch.fill(plane, |filler| {
             for message in self.receiver.messages() {
                 latest = clocks.arrival(message.stamp);
                 match source {
@@ -200,6 +193,7 @@ impl<'a> Worker<'a> {
             }
         });
         batch.read_until = if emptied { before } else { latest };
+        Filled { ticket, batch, packets }
     }
 }
 

@@ -18,8 +18,7 @@ use super::session::{Index, Lane, Session};
 
 /// As many as there can be forwarding threads.
 const LANES: usize = 8;
-/// Packets a second, well under what one thread can seal. Several threads on one tunnel would not only queue for
-/// it, but could reorder its packets by more than the 1,024 that its check for replays allows.
+/// Packets a second, well under what one thread can seal.
 const BUSY: f64 = 40_000.0;
 /// An offer that is unanswered for this long is given up.
 const PATIENCE: Span = Span::secs(2);
@@ -132,7 +131,7 @@ mod tests {
         let mut frames = Vec::new();
         (0..8).for_each(|_| frame(&mut frames, |out| out.extend([0x80; 1020])));
         let (mut sealed, mut used) = (vec![0; frames.len() + 8 * SEAL], std::collections::BTreeSet::new());
-        assert!(!near.seal(&frames, 1024, true, &mut sealed), "there are no keys yet");
+        assert!(near.seal_and_send(&frames, 1024, &mut sealed, |_| ()).is_none(), "there are no keys yet");
         assert!(ours.poll(Time(1_000_000), &gates[0], &near, Span::secs(10), 1000).is_empty());
 
         for second in 2..=201 {
@@ -142,13 +141,15 @@ mod tests {
                 assert_eq!(ours.receive(now, &gates[0], &near, &answer), None);
             }
             theirs.poll(now, &gates[1], &far, Span::secs(120), 0);
-            assert!(near.seal(&frames, 1024, true, &mut sealed));
+            assert!(near.lease().unwrap().seal(&frames, 1024, &mut sealed));
             let (message, out, mut opener) = (&sealed[..1024 + SEAL], &mut [0; 2000], Opener::default());
             assert_eq!(opener.open(&far, message, out), Ok(Some(&mut [0x80; 1020][..])));
             assert_eq!(opener.open(&far, message, out), Err(Refused::Replayed));
             used.insert(Index::of(message).unwrap().0);
         }
         assert_eq!(used.len(), 20 * LANES);
+        let leases: Vec<_> = std::iter::from_fn(|| near.lease()).take(2 * LANES).collect();
+        assert_eq!(leases.len(), LANES);
         ours.close(&near);
         assert_eq!(near.lanes(), 0);
     }

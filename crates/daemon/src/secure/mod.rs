@@ -8,8 +8,10 @@ mod gate;
 mod keys;
 mod lanes;
 mod session;
+mod spread;
 
 pub use self::dialer::Dialer;
 pub use self::gate::{Gate, Handshake, Vetted};
 pub use self::keys::{PrivateKey, PublicKey, hide_keys, keygen};
-pub use self::session::{MOST_OVERHEAD, Opener, Refused, SEAL, Session, frame, link_of};
+pub use self::session::{Lease, MOST_OVERHEAD, Opener, Refused, SEAL, Session, frame, link_of};
+pub use self::spread::Spread;

@@ -2,6 +2,9 @@
 //!
 //! The library lets one thread at a time use a WireGuard tunnel. So beside the main one, a busy peer has lanes:
 //! further tunnels, each used in one direction, over which successive runs of datagrams are dealt.
+//!
+//! Whoever seals with a tunnel keeps other senders off it until the messages are sent. Otherwise those of a thread
+//! that lost its core could fall so far behind that the peer took them for replays.
 
 use std::sync::Arc;
 use std::sync::atomic::AtomicUsize;
@@ -82,6 +85,27 @@ pub struct Session {
     pub(super) outbound: ArcSwap<Vec<Lane>>,
     pub(super) inbound: ArcSwap<Vec<Lane>>,
     turn: AtomicUsize,
+    /// Held from sealing with the main tunnel to sending. Its own lock would hold up what arrives as well.
+    sending: Mutex<()>,
+}
+
+/// The sole use of a lane. Keep it until what it sealed has been sent.
+pub struct Lease(ArcMutexGuard<RawMutex, Tunn>);
+
+impl Lease {
+    /// Seals frames of `stride` bytes into `out`, each growing by [`SEAL`].
+    pub fn seal(&mut self, frames: &[u8], stride: usize, out: &mut [u8]) -> bool {
+        seal(&mut self.0, frames, stride, out)
+    }
+}
+
+fn seal(tunnel: &mut Tunn, frames: &[u8], stride: usize, out: &mut [u8]) -> bool {
+    // Without keys, the library would queue the frames and start a handshake of its own.
+    tunnel.time_since_last_handshake().is_some()
+        && frames
+            .chunks(stride)
+            .zip(out.chunks_mut(stride + SEAL))
+            .all(|(frame, out)| matches!(tunnel.encapsulate(frame, out), TunnResult::WriteToNetwork(_)))
 }
 
 /// Appends a frame around the datagram that `write` appends. Data is padded to whole blocks and control to one
@@ -99,7 +123,8 @@ pub fn frame(out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
 impl Session {
     pub(super) fn new(main: Tunn) -> Self {
         let none = || ArcSwap::from_pointee(Vec::new());
-        Self { main: Arc::new(main.into()), outbound: none(), inbound: none(), turn: 0.into() }
+        let main = Arc::new(main.into());
+        Self { main, outbound: none(), inbound: none(), turn: 0.into(), sending: Mutex::new(()) }
     }
 
     /// How many lanes we send on.
@@ -107,21 +132,25 @@ impl Session {
         self.outbound.load().len()
     }
 
-    /// Seals frames of `stride` bytes into `out`, each growing by [`SEAL`]. False if there are no keys yet.
-    /// Only `bulk` takes a lane, so that the rest need not wait for one.
-    pub fn seal(&self, frames: &[u8], stride: usize, bulk: bool, out: &mut [u8]) -> bool {
-        let lanes = bulk.then(|| self.outbound.load());
-        let lane = lanes
-            .as_ref()
-            .filter(|lanes| !lanes.is_empty())
-            .map(|lanes| &lanes[self.turn.fetch_add(1, Relaxed) % lanes.len()].tunnel);
-        let mut tunnel = lane.unwrap_or(&self.main).lock();
-        // Without keys, the library would queue the frames and start a handshake of its own.
-        tunnel.time_since_last_handshake().is_some()
-            && frames
-                .chunks(stride)
-                .zip(out.chunks_mut(stride + SEAL))
-                .all(|(frame, out)| matches!(tunnel.encapsulate(frame, out), TunnResult::WriteToNetwork(_)))
+    /// The next lane that is free, if there is one.
+    pub fn lease(&self) -> Option<Lease> {
+        let (lanes, turn) = (self.outbound.load(), self.turn.fetch_add(1, Relaxed));
+        (0..lanes.len())
+            .find_map(|step| lanes[turn.wrapping_add(step) % lanes.len()].tunnel.try_lock_arc())
+            .map(Lease)
+    }
+
+    /// As [`Lease::seal`], with the main tunnel, and then calls `send`. `None` if there are no keys yet.
+    pub fn seal_and_send<T>(
+        &self,
+        frames: &[u8],
+        stride: usize,
+        out: &mut [u8],
+        send: impl FnOnce(&[u8]) -> T,
+    ) -> Option<T> {
+        let _sending = self.sending.lock();
+        let sealed = seal(&mut self.main.lock(), frames, stride, out);
+        sealed.then(|| send(out))
     }
 }
 

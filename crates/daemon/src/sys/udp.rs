@@ -167,6 +167,12 @@ pub struct Received<'a> {
     pub bytes: &'a mut [u8],
 }
 
+impl<'a> Received<'a> {
+    pub fn datagrams(self) -> std::slice::Chunks<'a, u8> {
+        self.bytes.chunks(self.stride.max(1))
+    }
+}
+
 pub struct Receiver {
     /// Zeroed pages cost no memory until the kernel writes to them.
     slots: Vec<u8>,
@@ -229,6 +235,12 @@ pub struct Run {
     pub to: SocketAddrV6,
     pub stride: usize,
     pub bytes: Range<usize>,
+}
+
+impl Run {
+    pub fn datagrams(&self) -> usize {
+        self.bytes.len().div_ceil(self.stride)
+    }
 }
 
 pub struct Sender(Box<Headers>);

@@ -212,6 +212,18 @@ fn ten_key_rotations_under_load_lose_nothing() {
 }
 
 #[test]
+fn a_flood_is_not_taken_for_replays() {
+    let world = World::pair("");
+    let before = world.counters(2);
+    // With `UDP_SEGMENT`, each write is 64 small packets.
+    let flood = "exec socat -u -b4608 /dev/zero UDP4-SENDTO:10.9.0.2:9,setsockopt-int=17:103:72";
+    let flood = Process(world.shell(1, flood).spawn().unwrap());
+    world.until("much has arrived", || world.counters(2).delivered > before.delivered + 500_000);
+    drop(flood);
+    assert_eq!(world.counters(2).replay_drops, before.replay_drops);
+}
+
+#[test]
 fn ends_that_restart_together_or_with_a_clock_set_back_are_joined_again() {
     let mut world = World::pair("");
     (1..=2).for_each(|node| world.kill(node));

@@ -209,3 +209,19 @@ fn a_thousand_prefixes_are_installed_and_interfaces_are_still_followed() {
     world.run(1, "ip link delete to2");
     world.until("the interface is missed", || world.peers(1)[0].state == PeerState::Missing);
 }
+
+#[test]
+fn data_that_sat_out_a_pause_is_dropped() {
+    let world = World::chain(2);
+    let counters = |node| world.status(node).unwrap().counters.data;
+    let (sent, delivered, stale) = (counters(1).originated, counters(2).delivered, counters(2).stale_drops);
+    // The sender is paused too while its packets are queued, so that it cannot give up on the other first.
+    [2, 1].into_iter().for_each(|node| world.signal(node, Signal::SIGSTOP));
+    world.run(1, "bash -c 'for n in {1..20}; do echo >/dev/udp/10.9.0.2/9; done'");
+    world.signal(1, Signal::SIGCONT);
+    world.until("they are sent", || counters(1).originated >= sent + 20);
+    std::thread::sleep(std::time::Duration::from_millis(1200));
+    world.signal(2, Signal::SIGCONT);
+    world.until("they are dropped", || counters(2).stale_drops >= stale + 20);
+    assert_eq!(counters(2).delivered, delivered);
+}
