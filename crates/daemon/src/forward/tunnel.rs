@@ -112,6 +112,11 @@ impl Tunnels {
         self.by_link.get(link.index())?.as_ref()
     }
 
+    /// Where each interface's datagrams go.
+    pub fn plain_far_ends(&self) -> Vec<SocketAddrV6> {
+        self.by_interface.values().filter_map(|&link| self.get(link)?.far_end).collect()
+    }
+
     /// The link that an unsealed datagram came over, if a neighbour's daemon sent it.
     ///
     /// No router forwards a link-local source, and the kernel sets its scope to the interface that it came in

@@ -152,8 +152,9 @@ pub fn readdress(netlink: &mut Netlink, index: u32, old: &Config, new: &Config) 
 }
 
 /// WireGuard interfaces have no link-local address, and others wait a second or two for theirs.
-pub fn add_link_local(netlink: &mut Netlink, index: u32, id: NodeId) -> io::Result<()> {
-    let address = Ipv6Addr::new(0xfe80, 0, 0, 0, 0x6e65, 0x6170, 0, id.0);
+/// With `many`, each gets another, as the kernel walks all equal ones for every datagram that arrives.
+pub fn add_link_local(netlink: &mut Netlink, index: u32, id: NodeId, many: bool) -> io::Result<()> {
+    let address = Ipv6Addr::new(0xfe80, 0, 0, 0, 0x6e65, 0x6170, if many { index as u16 } else { 0 }, id.0);
     add_address(netlink, index, IpNet::new_assert(address.into(), 64))
 }
 

@@ -3,6 +3,7 @@
 //! It and the control thread leave each other the latest state, never a history, so nothing piles up between them.
 
 mod interfaces;
+mod neighbours;
 mod netlink;
 mod reload;
 mod routes;
@@ -29,6 +30,7 @@ use parking_lot::Mutex;
 
 pub use self::interfaces::Interface;
 use self::interfaces::Interfaces;
+use self::neighbours::Neighbours;
 use self::netlink::Netlink;
 use self::routes::Routes;
 use self::subnets::Subnets;
@@ -117,6 +119,7 @@ pub struct Keeper {
     host: Host,
     routes: Routes,
     subnets: Subnets,
+    neighbours: Neighbours,
     /// Peers' interfaces that refused an address, and have been complained of.
     unaddressable: BTreeSet<u32>,
     /// The TUN device was last seen without one of its addresses.
@@ -158,6 +161,7 @@ impl Keeper {
                 filter: Filter::default(),
             },
             subnets: Subnets::default(),
+            neighbours: Neighbours::default(),
             file: file.to_owned(),
             unaddressable: BTreeSet::new(),
             next_audit: now + AUDIT_EVERY,
@@ -222,6 +226,7 @@ impl Keeper {
                 let endpoints = self.shared.plane.wait().snapshot.load().tunnels.endpoints.clone();
                 self.routes.sweep(now, &Filter { endpoints, ..self.host.filter.clone() });
                 self.remember_guards();
+                self.route_neighbours(false)?;
                 // Enabling IPv6 on an interface may bring no notice.
                 if !self.unaddressable.is_empty() {
                     self.review_host();
@@ -230,6 +235,7 @@ impl Keeper {
             if now >= self.next_audit {
                 self.next_audit = now + AUDIT_EVERY;
                 self.routes.audit(now, &mut self.requests, false)?;
+                self.route_neighbours(true)?;
             }
             for (prefix, routed) in self.routes.install(now, &mut self.requests)? {
                 let mut installed = self.shared.installed.lock();
@@ -282,6 +288,11 @@ impl Keeper {
         Ok(())
     }
 
+    fn route_neighbours(&mut self, afresh: bool) -> std::io::Result<()> {
+        let far_ends = self.shared.plane.wait().snapshot.load().tunnels.plain_far_ends();
+        self.neighbours.route(&mut self.requests, &far_ends, afresh)
+    }
+
     fn take_signals(&mut self, now: Time) -> std::io::Result<()> {
         while let Some(signal) = self.signals.read_signal()? {
             if signal.ssi_signo == Signal::SIGHUP as u32 {
@@ -298,10 +309,12 @@ impl Keeper {
     fn review_host(&mut self) {
         let interfaces = self.interfaces.by_name();
         let mut unaddressable = BTreeSet::new();
-        for name in self.config.peers.iter().filter_map(|peer| peer.interface()) {
+        let names = self.config.peers.iter().filter_map(|peer| peer.interface());
+        let many = names.clone().count() > neighbours::FEW;
+        for name in names {
             if let Some(found) = interfaces.get(name).filter(|found| found.running && !found.addressed)
                 && let Err(error) =
-                    interfaces::add_link_local(&mut self.requests, found.index, self.config.id)
+                    interfaces::add_link_local(&mut self.requests, found.index, self.config.id, many)
                 && unaddressable.insert(found.index)
                 && !self.unaddressable.contains(&found.index)
             {

@@ -311,7 +311,7 @@ fn block_around(prefix: IpNet) -> Option<IpNet> {
     (prefix.prefix_len() > length).then(|| IpNet::new_assert(prefix.addr(), length).trunc())
 }
 
-fn ours(family: AddressFamily) -> RouteMessage {
+pub(super) fn ours(family: AddressFamily) -> RouteMessage {
     let mut route = RouteMessage::default();
     route.header.address_family = family;
     route.header.protocol = PROTOCOL.into();

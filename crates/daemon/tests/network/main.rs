@@ -225,3 +225,22 @@ fn data_that_sat_out_a_pause_is_dropped() {
     world.until("they are dropped", || counters(2).stale_drops >= stale + 20);
     assert_eq!(counters(2).delivered, delivered);
 }
+
+#[test]
+fn on_a_node_with_many_interfaces_each_neighbour_has_a_route_of_its_own() {
+    let mut world = World::new(2, &[(1, 2)]);
+    world.plug(1, 2);
+    let names: Vec<_> = (1..=40).map(|n| format!("t{n}")).collect();
+    names.iter().for_each(|name| world.plug_named((1, name), (2, name)));
+    for node in 1..=2 {
+        let peers: String = names.iter().map(|name| format!("[[peer]]\ninterface = '{name}'\n")).collect();
+        std::fs::write(world.path(node, "toml"), world.read(node, "toml") + &peers).unwrap();
+        world.start(node);
+    }
+    let routed = || world.run(2, "ip -6 route show proto 78 root fe80::/64").lines().count();
+    world.until("all have routes", || routed() == 41);
+    world.converge();
+    world.ping(1, 2);
+    world.run(1, "for n in $(seq 20); do ip link delete t$n; done");
+    world.until("the few that remain have none", || routed() == 0);
+}

@@ -103,10 +103,14 @@ impl World {
 
     /// Makes a tunnel. Like a WireGuard interface, its end at `a` has no link-local address.
     pub fn plug(&self, a: usize, b: usize) {
+        self.plug_named((a, &format!("to{b}")), (b, &format!("to{a}")));
+    }
+
+    pub fn plug_named(&self, (a, at_a): (usize, &str), (b, at_b): (usize, &str)) {
         let far = self.holders[b].0.id();
-        self.run(a, &format!("ip link add to{b} mtu 1420 type veth peer name to{a} mtu 1420 netns {far}"));
-        self.run(a, &format!("ip link set to{b} addrgenmode none && ip link set to{b} up"));
-        self.run(b, &format!("ip link set to{a} up"));
+        self.run(a, &format!("ip link add {at_a} mtu 1420 type veth peer name {at_b} mtu 1420 netns {far}"));
+        self.run(a, &format!("ip link set {at_a} addrgenmode none && ip link set {at_a} up"));
+        self.run(b, &format!("ip link set {at_b} up"));
     }
 
     /// If the node has a file `prelude`, that script runs first, with mounts of its own.

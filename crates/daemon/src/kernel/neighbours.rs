@@ -1,0 +1,54 @@
+//! A route to each neighbour's link-local address, on a node with many interfaces.
+//!
+//! Every interface has an equal `fe80::/64` route, and the kernel walks them all for each datagram that it sends.
+//! A longer route leads to the same place and spares it that. So one that is missing or left behind does no harm.
+
+use std::collections::BTreeMap;
+use std::io;
+use std::net::{IpAddr, Ipv6Addr, SocketAddrV6};
+
+use netlink_packet_route::route::{RouteAttribute, RouteType};
+use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
+
+use super::netlink::{MAX_REQUESTS, Netlink};
+use super::routes::ours;
+
+/// Up to this many interfaces, the walk costs little.
+pub const FEW: usize = 32;
+/// No other route of ours has it, so their audit passes these by.
+const METRIC: u32 = 2049;
+
+/// The interface that each address has been routed to.
+#[derive(Default)]
+pub struct Neighbours(BTreeMap<Ipv6Addr, u32>);
+
+impl Neighbours {
+    /// Makes the routes those for `far_ends`. With `afresh`, also those that an interface may have lost by going down.
+    pub fn route(
+        &mut self,
+        netlink: &mut Netlink,
+        far_ends: &[SocketAddrV6],
+        afresh: bool,
+    ) -> io::Result<()> {
+        let wanted = far_ends.iter().filter(|end| far_ends.len() > FEW && end.ip().is_unicast_link_local());
+        let old = std::mem::replace(&mut self.0, wanted.map(|end| (*end.ip(), end.scope_id())).collect());
+        let gone = old.iter().filter(|&(address, index)| self.0.get(address) != Some(index));
+        let new = self.0.iter().filter(|&(address, index)| afresh || old.get(address) != Some(index));
+        let steps: Vec<_> = gone.map(|route| (route, false)).chain(new.map(|route| (route, true))).collect();
+        for batch in steps.chunks(MAX_REQUESTS) {
+            netlink.change(batch.iter().map(|&((&address, &index), add)| request(address, index, add)))?;
+        }
+        Ok(())
+    }
+}
+
+fn request(address: Ipv6Addr, index: u32, add: bool) -> Message {
+    let mut route = ours(AddressFamily::Inet6);
+    (route.header.destination_prefix_length, route.header.kind) = (128, RouteType::Unicast);
+    route.attributes = vec![
+        RouteAttribute::Destination(IpAddr::from(address).into()),
+        RouteAttribute::Priority(METRIC),
+        RouteAttribute::Oif(index),
+    ];
+    if add { Message::NewRoute(route) } else { Message::DelRoute(route) }
+}
