@@ -92,13 +92,7 @@ impl<'a> Judge<'a> {
     /// A lost packet must be reported before any of its flow that was sent 30 s later.
     pub fn packet(&mut self, packet: Packet) {
         self.packets += 1;
-        let nodes = packet.nodes;
-        if let Some(again) = (1..nodes.len()).find(|&hop| nodes[..hop].contains(&nodes[hop])) {
-            self.revisits.add(packet.sent, || {
-                let path = path_name(self.scenario, &nodes[..=again]);
-                format!("a packet of {} went {path}", flow_name(self.scenario, packet.flow))
-            });
-        }
+        self.check_revisit(packet.flow, packet.sent, packet.nodes);
         self.wire_changes.add(self.scenario, &packet);
         if self.setup.mode == Mode::Run && !self.tracks[packet.flow].add_packet(&self.timeline, &packet) {
             self.losses_reported_late += 1;
@@ -108,6 +102,16 @@ impl<'a> Judge<'a> {
             let Packet { flow, sent: at, last_seen, fate, .. } = packet;
             let delay = (fate == Fate::Delivered).then(|| last_seen.saturating_sub(at));
             self.sample(Sample { flow, at, span: 1, sent_bits: 0.0, delivered_bits: 0.0, delay });
+        }
+    }
+
+    /// The path of a packet of which nothing else is known. It feeds only `revisits`.
+    pub fn check_revisit(&mut self, flow: FlowIx, at: Nanos, nodes: &[NodeIx]) {
+        if let Some(again) = (1..nodes.len()).find(|&hop| nodes[..hop].contains(&nodes[hop])) {
+            self.revisits.add(at, || {
+                let path = path_name(self.scenario, &nodes[..=again]);
+                format!("a packet of {} went {path}", flow_name(self.scenario, flow))
+            });
         }
     }
 

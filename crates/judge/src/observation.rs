@@ -39,7 +39,7 @@ pub struct Packet<'a> {
     pub fate: Fate,
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fate {
     Delivered,
     /// Dropped by a working tunnel's random loss, or by a full queue in it or in front of it. It says nothing of

@@ -2,27 +2,66 @@
 
 use std::io::{Read, Write};
 use std::net::{Ipv6Addr, SocketAddrV6, TcpListener};
+use std::ops::Range;
 use std::time::Duration;
 
-use anyhow::Result;
-use neap_scenario::{Flow, FlowIx, MILLISECOND, Nanos, SECOND};
+use anyhow::{Result, ensure};
+use neap_scenario::{Flow, FlowIx, FlowKind, MILLISECOND, Nanos, SECOND, Scenario};
 use socket2::{Domain, Socket, Type};
 
-use super::records::Seen;
+use super::findings::Finding;
+use super::packet::find_segment;
 use super::{Lab, hosts};
 
 /// A flow needs a listener and the two ends of its connection.
-pub const OPEN_FILES: usize = 3;
+const OPEN_FILES: usize = 3;
 const CHUNK: usize = 64 << 10;
 const POLL: Duration = Duration::from_millis(100);
 
-/// Starts the flow's sender and receiver, which last until the lab's process ends.
-pub fn start(lab: &'static Lab, index: FlowIx, zero: Nanos) -> Result<()> {
-    let flow = &lab.scenario.flows[index];
-    let listener =
-        lab.hosts[flow.to].namespace.within(|| Ok(TcpListener::bind((Ipv6Addr::UNSPECIFIED, 0))?))?;
-    let server = SocketAddrV6::new(hosts::ipv6(flow.to), listener.local_addr()?.port(), 0, 0);
-    super::spawn("bulk-in", move || receive(lab, index as u32, &listener));
+/// The receivers' ports lie below those that the kernel picks for senders.
+const PORTS: Range<u16> = 10_000..32_000;
+
+/// The scenario's bulk flows, in the order of their ports.
+pub struct Bulk(Vec<FlowIx>);
+
+impl Bulk {
+    pub fn new(scenario: &Scenario) -> Result<Self> {
+        let flows = (0..scenario.flows.len()).filter(|&flow| scenario.flows[flow].kind == FlowKind::Bulk);
+        let flows: Vec<_> = flows.collect();
+        ensure!(flows.len() <= PORTS.len(), "the lab has ports for at most {} bulk flows", PORTS.len());
+        Ok(Self(flows))
+    }
+
+    pub fn open_files(&self) -> usize {
+        OPEN_FILES * self.0.len()
+    }
+
+    /// The flow whose TCP segment a packet on a tunnel ends in.
+    pub fn flow_of(&self, scenario: &Scenario, packet: &[u8]) -> Option<FlowIx> {
+        self.0.first()?;
+        let (address, port) = find_segment(packet)?;
+        let flow = *self.0.get(usize::from(port.checked_sub(PORTS.start)?))?;
+        (address == hosts::ipv6(scenario.flows[flow].to)).then_some(flow)
+    }
+
+    /// Starts this part's senders and receivers, which last until the lab's process ends.
+    pub fn start(&self, lab: &'static Lab, zero: Nanos) -> Result<()> {
+        for (&index, port) in self.0.iter().zip(PORTS) {
+            let flow = &lab.scenario.flows[index];
+            if lab.division.is_here(flow.to) {
+                let listen = || Ok(TcpListener::bind((Ipv6Addr::UNSPECIFIED, port))?);
+                let listener = lab.hosts[flow.to].namespace.within(listen)?;
+                super::spawn("bulk-in", move || receive(lab, index as u32, &listener));
+            }
+            if lab.division.is_here(flow.from) {
+                start_sender(lab, flow, SocketAddrV6::new(hosts::ipv6(flow.to), port, 0, 0), zero);
+            }
+        }
+        Ok(())
+    }
+}
+
+fn start_sender(lab: &'static Lab, flow: &'static Flow, server: SocketAddrV6, zero: Nanos) {
     super::spawn("bulk-out", move || {
         let stop = zero + flow.stop.min(lab.scenario.duration);
         lab.clock.sleep_until(zero + flow.start);
@@ -33,7 +72,6 @@ pub fn start(lab: &'static Lab, index: FlowIx, zero: Nanos) -> Result<()> {
             }
         }
     });
-    Ok(())
 }
 
 fn send(lab: &Lab, flow: &Flow, server: SocketAddrV6, stop: Nanos) -> Result<()> {
@@ -70,7 +108,7 @@ fn receive(lab: &'static Lab, flow: u32, listener: &TcpListener) {
                 bytes += read as u64;
                 let now = lab.clock.now();
                 if read == 0 || now >= since + SECOND / 20 {
-                    lab.inbox.post(now, Seen::BulkBytes { flow, bytes });
+                    lab.inbox.post(now, Finding::BulkBytes { flow, bytes });
                     (bytes, since) = (0, now);
                 }
                 if read == 0 {

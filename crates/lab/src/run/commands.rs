@@ -33,7 +33,9 @@ impl Commands {
         self.0.is_empty()
     }
 
+    /// Starts those of this part's nodes.
     pub fn start(&mut self, lab: &Lab) -> Result<()> {
+        self.0.retain(|entry| lab.division.is_here(entry.node));
         for entry in &mut self.0 {
             let mut command = Command::new("/bin/sh");
             command.args(["-c", &entry.text]).env("NEAP_SOCKET", NodeFiles::new(entry.node, 0).socket);

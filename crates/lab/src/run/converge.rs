@@ -2,11 +2,12 @@
 //!
 //! That each node had all its routes at some time proves little, since a struggling network loses routes as
 //! fast as it finds them. So all must have them in one unbroken sweep, and probes must then get through.
+//! Each part looks at its own nodes, and the first decides for all.
 
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Result, bail};
-use neap_scenario::{FlowIx, MILLISECOND, Nanos, Network, SECOND};
+use neap_scenario::{FlowIx, MILLISECOND, Nanos, Network, NodeIx, SECOND};
 
 use super::Lab;
 use super::daemon::Daemon;
@@ -30,64 +31,76 @@ pub fn wait(lab: &Lab, daemon: &dyn Daemon, fleet: &mut Fleet) -> Result<bool> {
         |&flow: &FlowIx| component[scenario.flows[flow].from] == component[scenario.flows[flow].to];
     let stride = scenario.flows.len().div_ceil(TRIAL_FLOWS).max(1);
     let trial_flows: Vec<FlowIx> = (0..scenario.flows.len()).step_by(stride).filter(connected).collect();
-    let mut receivers = Receivers::new(lab, 0..nodes)?;
+    let mut receivers = Receivers::new(lab, lab.division.nodes.iter().copied())?;
+    let lacks = |node: NodeIx| {
+        let wanted = sizes[component[node] as usize] - 1;
+        let why = match daemon.reachable(lab, node) {
+            Ok(reached) => (reached < wanted).then(|| format!("reaches {reached} of {wanted} nodes"))?,
+            Err(error) => format!("does not answer: {error:#}"),
+        };
+        Some(format!("{} {why}", scenario.nodes[node].name))
+    };
 
     let started = clock.now();
     let mut progress = Progress::start();
-    // Each sweep starts at the node that ended the last, so waiting costs the daemons almost nothing.
-    let mut first = 0;
-    while clock.now() < started + PATIENCE {
+    let mut sweep = lab.division.nodes.clone();
+    loop {
         if let Some(crash) = fleet.crashes().first() {
             bail!("{crash}");
         }
-        let laggard = (first..nodes).chain(0..first).find_map(|node| {
-            let wanted = sizes[component[node] as usize] - 1;
-            match daemon.reachable(lab, node) {
-                Ok(reached) => {
-                    (reached < wanted).then(|| (node, format!("reaches {reached} of {wanted} nodes")))
-                }
-                Err(error) => Some((node, format!("does not answer: {error:#}"))),
-            }
-        });
-        let obstacle = match laggard {
-            Some((node, why)) => {
-                first = node;
-                format!("{} {why}", scenario.nodes[node].name)
-            }
-            None if trial(lab, &trial_flows, &mut receivers) => return Ok(true),
+        let laggard = sweep.iter().enumerate().find_map(|(place, &node)| Some((place, lacks(node)?)));
+        // Each sweep starts at the node that ended the last, so waiting costs the daemons almost nothing.
+        sweep.rotate_left(laggard.as_ref().map_or(0, |laggard| laggard.0));
+        let (obstacle, in_time) = lab.conference.decide(&laggard, |laggards| {
+            Ok((laggards.into_iter().flatten().next(), clock.now() < started + PATIENCE))
+        })?;
+        let obstacle = match obstacle {
+            _ if !in_time => return Ok(false),
+            Some((_, why)) => why,
+            None if trial(lab, &trial_flows, &mut receivers)? => return Ok(true),
             None => "all have routes, but probes are lost".into(),
         };
         progress.show(|| format!("waiting for routes: {obstacle}"));
         clock.sleep_until(clock.now() + RETRY);
     }
-    Ok(false)
 }
 
 /// Sends one probe for each flow. All but 1% must arrive, leaving aside those lost to a tunnel's own `loss`.
-fn trial(lab: &Lab, flows: &[FlowIx], receivers: &mut Receivers) -> bool {
+fn trial(lab: &Lab, flows: &[FlowIx], receivers: &mut Receivers) -> Result<bool> {
     let clock = &lab.clock;
-    let began = clock.now();
     lab.trials_lost_by_chance.store(0, Relaxed);
+    let began = lab.conference.decide(&(), |_| Ok(clock.now()))?;
     // Slowly enough for all of them to cross the slowest tunnel.
     let gap =
         ((SMALLEST_PROBE as f64 * 4.0 * 8e9 / traffic::slowest_bps(&lab.scenario)) as Nanos).max(50_000);
     let mut scratch = Vec::new();
-    for (index, &flow) in flows.iter().enumerate() {
+    let here = |&(_, &flow): &(_, &FlowIx)| lab.division.is_here(lab.scenario.flows[flow].from);
+    for (index, &flow) in flows.iter().enumerate().filter(here) {
         clock.sleep_until(began + index as Nanos * gap);
-        let marker = Marker { flow: TRIAL_FLOW, sent: clock.now(), path: 0, bytes: SMALLEST_PROBE as u16 };
-        traffic::send(lab, flow, marker, &mut scratch);
+        let (sent, bytes) = (clock.now().max(began), SMALLEST_PROBE as u16);
+        traffic::send(
+            lab,
+            flow,
+            Marker { flow: TRIAL_FLOW, sent, path: 0, bytes, regular: false },
+            &mut scratch,
+        );
     }
+    lab.conference.keep_step()?;
 
     let network = Network::new(&lab.scenario);
     let longest = (0..lab.scenario.dirs()).map(|dir| network.params(dir).empty_delay(SMALLEST_PROBE)).max();
     let deadline = clock.now() + SECOND + 4 * longest.unwrap_or(0);
     let mut arrived = 0;
-    while clock.now() < deadline {
+    loop {
         receivers.drain(|marker, _| arrived += usize::from(marker.sent >= began));
-        if arrived + lab.trials_lost_by_chance.load(Relaxed) >= flows.len() - flows.len() / 100 {
-            return true;
+        let accounted = arrived + lab.trials_lost_by_chance.load(Relaxed);
+        let verdict = lab.conference.decide(&accounted, |counts| {
+            let passed = counts.iter().sum::<usize>() >= flows.len() - flows.len() / 100;
+            Ok((passed || clock.now() >= deadline).then_some(passed))
+        })?;
+        if let Some(passed) = verdict {
+            return Ok(passed);
         }
         clock.sleep_until(clock.now() + 2 * MILLISECOND);
     }
-    false
 }

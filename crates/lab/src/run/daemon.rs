@@ -3,10 +3,11 @@
 use std::path::Path;
 
 use anyhow::Result;
-use neap_judge::{Judge, NextHops};
-use neap_scenario::NodeIx;
+use neap_judge::NextHops;
+use neap_scenario::{Nanos, NodeIx};
 
 use super::Lab;
+use super::findings::Logged;
 use super::sys::sandbox::SCRATCH;
 
 pub trait Daemon: Sync {
@@ -34,8 +35,14 @@ pub trait Insight: Sync {
     /// A node's next hops, by destination.
     fn table(&self, lab: &Lab, node: NodeIx) -> Result<Vec<NextHops>>;
 
-    /// Tells the judge what one run of a node's daemon has logged.
-    fn replay(&self, lab: &Lab, node: NodeIx, files: &NodeFiles, judge: &mut Judge) -> Result<()>;
+    /// Adds what one run of a node's daemon has logged during the scenario, and when.
+    fn replay(
+        &self,
+        lab: &Lab,
+        node: NodeIx,
+        files: &NodeFiles,
+        logged: &mut Vec<(Nanos, Logged)>,
+    ) -> Result<()>;
 }
 
 /// Where one run of a node's daemon keeps things. The paths are plain ASCII.

@@ -1,8 +1,10 @@
 //! What only a run of real daemons measures: the `run` section of the report, and whether the run is valid.
 
 use hdrhistogram::Histogram;
-use neap_scenario::{Nanos, Scenario, to_seconds};
-use serde::Serialize;
+use neap_scenario::{Nanos, to_seconds};
+use serde::{Deserialize, Serialize};
+
+use super::Lab;
 
 /// Beyond these the shaper's own delay would be mistaken for a queue, or its silence for a failure.
 const SHAPER_P99_LIMIT_MS: f64 = 2.0;
@@ -13,21 +15,41 @@ const SENDER_P99_LIMIT_MS: f64 = 20.0;
 const SENDER_MAX_LIMIT_MS: f64 = 350.0;
 /// The judge takes each event to happen at its time.
 const EVENT_MAX_LIMIT_MS: f64 = 500.0;
+/// A tenth of the loss that ends calm. Control packets are lost with the probes, and daemons would notice more.
+const FERRY_LOSS_LIMIT: f64 = 1e-4;
 
-/// How late something happened, in nanoseconds.
+/// How late something happened, or how long it took, in nanoseconds.
+#[derive(Clone, Serialize, Deserialize)]
+#[serde(from = "Vec<(Nanos, u64)>", into = "Vec<(Nanos, u64)>")]
 pub struct Lateness(Histogram<u64>);
 
-impl Lateness {
-    pub fn new() -> Self {
+impl Default for Lateness {
+    fn default() -> Self {
         Self(Histogram::new_with_max(1 << 40, 2).expect("the bounds are valid"))
     }
+}
 
+impl From<Vec<(Nanos, u64)>> for Lateness {
+    fn from(counts: Vec<(Nanos, u64)>) -> Self {
+        let mut lateness = Self::default();
+        counts.into_iter().for_each(|(late, count)| lateness.0.saturating_record_n(late, count));
+        lateness
+    }
+}
+
+impl From<Lateness> for Vec<(Nanos, u64)> {
+    fn from(lateness: Lateness) -> Self {
+        lateness.0.iter_recorded().map(|bin| (bin.value_iterated_to(), bin.count_at_value())).collect()
+    }
+}
+
+impl Lateness {
     pub fn record(&mut self, late: Nanos) {
         self.0.saturating_record(late);
     }
 
-    pub fn merged<'a>(parts: impl Iterator<Item = &'a Self>) -> Spread {
-        let all = parts.fold(Self::new().0, |all, part| all + &part.0);
+    fn merged<'a>(parts: impl IntoIterator<Item = &'a Self>) -> Spread {
+        let all = parts.into_iter().fold(Self::default().0, |all, part| all + &part.0);
         let ms = |quantile| all.value_at_quantile(quantile) as f64 / 1e6;
         Spread { mean: all.mean() / 1e6, p50: ms(0.5), p99: ms(0.99), max: ms(1.0) }
     }
@@ -42,7 +64,7 @@ pub struct Spread {
 }
 
 impl Spread {
-    pub fn of(mut values: Vec<f64>) -> Self {
+    fn of(mut values: Vec<f64>) -> Self {
         values.sort_by(f64::total_cmp);
         let Some(&max) = values.last() else { return Self::default() };
         let count = values.len() as f64;
@@ -51,10 +73,47 @@ impl Spread {
     }
 }
 
-pub struct ShaperFigures {
+/// What one part has measured of itself.
+#[derive(Serialize, Deserialize)]
+pub struct PartTally {
+    pub cores: usize,
+    pub set_up: Nanos,
+    pub lab_cores: f64,
+    pub daemons: Vec<Usage>,
+    pub shapers: Vec<ShaperTally>,
+    pub senders: Vec<Lateness>,
+    pub events: Lateness,
+    pub ferry: FerryTally,
+    pub commands: Vec<CommandOutcome>,
+}
+
+/// One daemon's, from time 0.
+#[derive(Serialize, Deserialize)]
+pub struct Usage {
+    pub cpu_percent: f64,
+    pub starved_percent: f64,
+    pub peak_memory_mib: f64,
+}
+
+#[derive(Default, Serialize, Deserialize)]
+pub struct ShaperTally {
     pub real_time: bool,
-    pub packets: u64,
+    /// Of each packet that it delivered.
     pub lateness: Lateness,
+    /// The packets that it sent to other parts.
+    pub ferried: u64,
+}
+
+/// What came from other parts.
+#[derive(Default, Serialize, Deserialize)]
+pub struct FerryTally {
+    pub received: u64,
+    pub datagrams: u64,
+    pub crossing: Lateness,
+    pub lateness: Lateness,
+    pub longest_gap: Nanos,
+    pub clock_doubt: Lateness,
+    pub drift_ppm: f64,
 }
 
 /// The traffic whose fate is known so far.
@@ -65,6 +124,8 @@ pub struct Carried {
     pub delivered: u64,
     pub extra_probes: u64,
     pub bulk_bytes: u64,
+    /// The longest that a flow under watch was left without a probe.
+    pub longest_fast_gap: Nanos,
 }
 
 #[derive(Serialize)]
@@ -80,6 +141,35 @@ pub struct RunFigures {
     /// When the lab was done with each event, against the scenario's time for it.
     pub event_lateness_ms: Spread,
     pub commands: Vec<CommandOutcome>,
+    pub between_parts: FerryFigures,
+    pub parts: Vec<PartFigures>,
+}
+
+#[derive(Serialize)]
+pub struct FerryFigures {
+    pub packets: u64,
+    pub lost: u64,
+    pub datagrams: u64,
+    /// From a datagram's first packet to its arrival.
+    pub crossing_ms: Spread,
+    /// How long after it was due each packet came.
+    pub lateness_ms: Spread,
+    /// The longest time of which all that one shaper sent to one part may be lost.
+    pub longest_gap_ms: f64,
+    /// The most by which the parts' clocks can have differed from the first's.
+    pub clock_doubt_ms: Spread,
+}
+
+#[derive(Serialize)]
+pub struct PartFigures {
+    pub nodes: usize,
+    pub cores: usize,
+    pub lab_cores: f64,
+    pub daemon_cores: f64,
+    pub starved_percent: f64,
+    pub shaper_pps: f64,
+    pub shaper_lateness_ms: Spread,
+    pub drift_ppm: f64,
 }
 
 /// Over the nodes, from time 0.
@@ -99,13 +189,15 @@ pub struct TrafficFigures {
     pub delivered_mbit: f64,
     pub sent_pps: f64,
     pub extra_probes: u64,
+    pub outage_probe_gap_ms: f64,
     pub bulk_mbit: f64,
     pub slowest_tunnel_pps: f64,
     pub sender_lateness_ms: Spread,
 }
 
 impl TrafficFigures {
-    pub fn new(carried: Carried, scenario: &Scenario, packet_bytes: u16, late: Spread) -> Self {
+    fn new(lab: &Lab, carried: Carried, late: Spread) -> Self {
+        let (scenario, packet_bytes) = (&lab.scenario, lab.packet_bytes);
         let (seconds, slowest_bps) = (to_seconds(scenario.duration), super::traffic::slowest_bps(scenario));
         let mbit = |bytes: u64| bytes as f64 * 8e-6 / seconds;
         Self {
@@ -115,6 +207,7 @@ impl TrafficFigures {
             delivered_mbit: mbit(carried.delivered * u64::from(packet_bytes)),
             sent_pps: carried.sent as f64 / seconds,
             extra_probes: carried.extra_probes,
+            outage_probe_gap_ms: carried.longest_fast_gap as f64 / 1e6,
             bulk_mbit: mbit(carried.bulk_bytes),
             slowest_tunnel_pps: slowest_bps / 8.0 / f64::from(packet_bytes),
             sender_lateness_ms: late,
@@ -132,17 +225,51 @@ pub struct ShaperSummary {
 }
 
 impl ShaperSummary {
-    pub fn new(threads: &[ShaperFigures], duration: Nanos) -> Self {
+    fn new(parts: &[PartTally], duration: Nanos) -> Self {
+        let threads = || parts.iter().flat_map(|part| &part.shapers);
         Self {
-            threads: threads.len(),
-            real_time: threads.iter().all(|thread| thread.real_time),
-            pps: threads.iter().map(|thread| thread.packets).sum::<u64>() as f64 / to_seconds(duration),
-            lateness_ms: Lateness::merged(threads.iter().map(|thread| &thread.lateness)),
+            threads: threads().count(),
+            real_time: threads().all(|thread| thread.real_time),
+            pps: threads().map(|thread| thread.lateness.0.len()).sum::<u64>() as f64 / to_seconds(duration),
+            lateness_ms: Lateness::merged(threads().map(|thread| &thread.lateness)),
         }
     }
 }
 
-#[derive(Serialize)]
+impl FerryFigures {
+    fn new(parts: &[PartTally]) -> Self {
+        let ferries = || parts.iter().map(|part| &part.ferry);
+        let packets: u64 = parts.iter().flat_map(|part| &part.shapers).map(|shaper| shaper.ferried).sum();
+        Self {
+            packets,
+            lost: packets.saturating_sub(ferries().map(|ferry| ferry.received).sum()),
+            datagrams: ferries().map(|ferry| ferry.datagrams).sum(),
+            crossing_ms: Lateness::merged(ferries().map(|ferry| &ferry.crossing)),
+            lateness_ms: Lateness::merged(ferries().map(|ferry| &ferry.lateness)),
+            longest_gap_ms: ferries().map(|ferry| ferry.longest_gap).max().unwrap_or(0) as f64 / 1e6,
+            clock_doubt_ms: Lateness::merged(ferries().map(|ferry| &ferry.clock_doubt)),
+        }
+    }
+}
+
+impl PartFigures {
+    fn new(part: &PartTally, duration: Nanos) -> Self {
+        let shaper = ShaperSummary::new(std::slice::from_ref(part), duration);
+        Self {
+            nodes: part.daemons.len(),
+            cores: part.cores,
+            lab_cores: part.lab_cores,
+            daemon_cores: part.daemons.iter().map(|usage| usage.cpu_percent / 100.0).sum(),
+            starved_percent: Spread::of(part.daemons.iter().map(|usage| usage.starved_percent).collect())
+                .mean,
+            shaper_pps: shaper.pps,
+            shaper_lateness_ms: shaper.lateness_ms,
+            drift_ppm: part.ferry.drift_ppm,
+        }
+    }
+}
+
+#[derive(Serialize, Deserialize)]
 pub struct CommandOutcome {
     pub node: String,
     pub command: String,
@@ -151,10 +278,41 @@ pub struct CommandOutcome {
 }
 
 impl RunFigures {
+    pub fn new(lab: &Lab, carried: Carried, parts: Vec<PartTally>) -> Self {
+        let duration = lab.scenario.duration;
+        let daemons = |figure: fn(&Usage) -> f64| {
+            Spread::of(parts.iter().flat_map(|part| &part.daemons).map(figure).collect())
+        };
+        Self {
+            cores: parts.iter().map(|part| part.cores).sum(),
+            encrypted: lab.wiretap.is_some(),
+            set_up_s: to_seconds(parts.iter().map(|part| part.set_up).max().unwrap_or(0)),
+            lab_cores: parts.iter().map(|part| part.lab_cores).sum(),
+            daemon: DaemonFigures {
+                cpu_percent: daemons(|usage| usage.cpu_percent),
+                starved_percent: daemons(|usage| usage.starved_percent),
+                peak_memory_mib: daemons(|usage| usage.peak_memory_mib),
+            },
+            traffic: TrafficFigures::new(
+                lab,
+                carried,
+                Lateness::merged(parts.iter().flat_map(|part| &part.senders)),
+            ),
+            shaper: ShaperSummary::new(&parts, duration),
+            event_lateness_ms: Lateness::merged(parts.iter().map(|part| &part.events)),
+            between_parts: FerryFigures::new(&parts),
+            parts: parts.iter().map(|part| PartFigures::new(part, duration)).collect(),
+            commands: parts.into_iter().flat_map(|part| part.commands).collect(),
+        }
+    }
+
     /// The ways in which the lab itself failed to keep up.
     pub fn shortcomings(&self) -> Vec<String> {
         let (shaper, senders) = (self.shaper.lateness_ms, self.traffic.sender_lateness_ms);
+        let ferry = &self.between_parts;
         let checks = [
+            ("packets between machines", "p99", ferry.lateness_ms.p99, SHAPER_P99_LIMIT_MS),
+            ("packets between machines", "worst", ferry.lateness_ms.max, SHAPER_MAX_LIMIT_MS),
             ("shaper", "p99", shaper.p99, SHAPER_P99_LIMIT_MS),
             ("shaper", "worst", shaper.max, SHAPER_MAX_LIMIT_MS),
             ("senders", "p99", senders.p99, SENDER_P99_LIMIT_MS),
@@ -168,7 +326,19 @@ impl RunFigures {
                  use a smaller --scale or a quieter machine"
             )
         };
-        failed.map(reason).collect()
+        let lossy = ferry.lost as f64 > FERRY_LOSS_LIMIT * ferry.packets as f64
+            || ferry.longest_gap_ms > SHAPER_MAX_LIMIT_MS;
+        let loss = lossy.then(|| {
+            format!(
+                "{} of {} packets were lost between machines, in gaps of up to {:.0} ms; the limits are {}% and \
+                 {SHAPER_MAX_LIMIT_MS} ms; use a smaller --scale or a better network",
+                ferry.lost,
+                ferry.packets,
+                ferry.longest_gap_ms,
+                FERRY_LOSS_LIMIT * 100.0
+            )
+        });
+        failed.map(reason).chain(loss).collect()
     }
 }
 
@@ -189,6 +359,16 @@ impl std::fmt::Display for RunFigures {
             "shaped {:.0} packets/s, p99 {:.2} ms late; the slowest tunnel holds {:.0} packets/s",
             shaper.pps, shaper.lateness_ms.p99, traffic.slowest_tunnel_pps
         )?;
+        if self.parts.len() > 1 {
+            let FerryFigures { packets, lost, crossing_ms, lateness_ms, .. } = self.between_parts;
+            writeln!(
+                f,
+                "{packets} packets went between {} parts: {lost} lost, p99 {:.2} ms on the way and {:.2} ms late",
+                self.parts.len(),
+                crossing_ms.p99,
+                lateness_ms.p99
+            )?;
+        }
         write!(
             f,
             "the mean daemon took {:.2}% of a core and {:.1} MiB, and waited for a core {:.2}% of the time\n\

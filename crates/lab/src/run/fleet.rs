@@ -1,13 +1,13 @@
-//! The daemons' processes: starts them, applies the scenario's events to them, and measures what they use.
+//! This part's daemons: starts them, applies the scenario's events to them, and measures what they use.
 
+use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use neap_judge::Judge;
-use neap_scenario::{Action, Disk, Nanos, NodeIx};
+use neap_scenario::{Action, Disk, Event, Nanos, NodeIx};
 use nix::sys::signal::{Signal, kill};
 use nix::time::clock_getcpuclockid;
 use nix::unistd::Pid;
@@ -15,15 +15,15 @@ use rayon::prelude::*;
 
 use super::Lab;
 use super::daemon::{Daemon, NodeFiles};
-use super::figures::{DaemonFigures, Spread};
-use super::records::Seen;
+use super::figures::Usage;
+use super::findings::{Finding, Logged};
 
 pub struct Fleet<'a> {
     lab: &'a Lab,
     daemon: &'a dyn Daemon,
     /// A monotonic clock cannot be negative. So all clocks are this far ahead, and a slow one less so.
     clock_lead_s: f64,
-    members: Vec<Member>,
+    members: BTreeMap<NodeIx, Member>,
 }
 
 #[derive(Default)]
@@ -51,17 +51,18 @@ impl<'a> Fleet<'a> {
             Action::Start { clock_offset_s, .. } => -clock_offset_s,
             _ => 0.0,
         });
-        let mut fleet = Self { lab, daemon, clock_lead_s: offsets.fold(0.0, f64::max), members: Vec::new() };
+        let mut fleet =
+            Self { lab, daemon, clock_lead_s: offsets.fold(0.0, f64::max), members: BTreeMap::new() };
         let (nodes, began) = (lab.scenario.nodes.len(), lab.clock.now());
         let start = |node: NodeIx| {
             lab.clock.sleep_until(began + stagger / nodes as Nanos * node as Nanos);
             let mut member = Member::default();
             member.adopt(fleet.launch(node, 0, 0.0)?, lab.clock.now());
-            Ok(member)
+            Ok((node, member))
         };
         fleet.members = match stagger {
-            0 => (0..nodes).into_par_iter().map(start).collect::<Result<_>>()?,
-            _ => (0..nodes).map(start).collect::<Result<_>>()?,
+            0 => lab.division.nodes.par_iter().copied().map(start).collect::<Result<_>>()?,
+            _ => lab.division.nodes.iter().copied().map(start).collect::<Result<_>>()?,
         };
         Ok(fleet)
     }
@@ -88,44 +89,61 @@ impl<'a> Fleet<'a> {
     /// Keeps a copy of the disks that will be brought back as `old`, and starts counting CPU time.
     pub fn mark_time_zero(&mut self) -> Result<()> {
         for event in &self.lab.scenario.events {
-            if let Action::Start { node, disk: Disk::Old, .. } = event.action {
+            if let Action::Start { node, disk: Disk::Old, .. } = event.action
+                && self.members.contains_key(&node)
+            {
                 let files = NodeFiles::new(node, 0);
                 copy_disk(&files.state, &files.state_at_zero)?;
             }
         }
-        for member in &mut self.members {
+        for member in self.members.values_mut() {
             member.note_usage(self.lab.clock.now());
             member.used = Times::default();
         }
         Ok(())
     }
 
-    /// Applies an event to a daemon. The shaper applies those that concern tunnels.
-    pub fn apply(&mut self, action: Action) -> Result<()> {
-        let now = self.lab.clock.now();
-        match action {
-            Action::Kill { node } => {
-                self.daemon.killed(self.lab, node)?;
-                self.members[node].end(Signal::SIGKILL, now)
+    /// Applies an event to a daemon of this part. The shaper applies those that concern tunnels.
+    pub fn apply(&mut self, event: &Event) -> Result<()> {
+        let (Action::Kill { node }
+        | Action::Stop { node }
+        | Action::Pause { node }
+        | Action::Resume { node }
+        | Action::Start { node, .. }) = event.action
+        else {
+            return Ok(());
+        };
+        let (lab, now) = (self.lab, self.lab.clock.now());
+        let Some(member) = self.members.get_mut(&node) else { return Ok(()) };
+        match event.action {
+            Action::Kill { .. } => {
+                self.daemon.killed(lab, node)?;
+                member.end(Signal::SIGKILL, now)
             }
-            Action::Stop { node } => {
-                self.members[node].end(Signal::SIGTERM, now)?;
+            Action::Stop { .. } => {
+                member.end(Signal::SIGTERM, now)?;
                 // A paused daemon acts on that only once it runs.
-                self.members[node].signal(Signal::SIGCONT)
+                member.signal(Signal::SIGCONT)
             }
-            Action::Pause { node } => self.members[node].signal(Signal::SIGSTOP),
-            Action::Resume { node } => self.members[node].signal(Signal::SIGCONT),
-            Action::Start { node, disk, clock_offset_s } => self.restart(node, disk, clock_offset_s),
+            Action::Pause { .. } => member.signal(Signal::SIGSTOP),
+            Action::Resume { .. } => {
+                if lab.restarts.is_restart(node, event.at) {
+                    lab.inbox.post(now, Finding::Started { node: node as u32 });
+                }
+                member.signal(Signal::SIGCONT)
+            }
+            Action::Start { disk, clock_offset_s, .. } => self.restart(node, disk, clock_offset_s),
             Action::Cut { .. } | Action::Mend { .. } | Action::Set { .. } => Ok(()),
         }
     }
 
     fn restart(&mut self, node: NodeIx, disk: Disk, clock_offset_s: f64) -> Result<()> {
-        if let Some(mut old) = self.members[node].process.take() {
+        let mut member = self.members.remove(&node).unwrap_or_default();
+        if let Some(mut old) = member.process.take() {
             old.kill()?;
             old.wait()?;
         }
-        let life = self.members[node].starts;
+        let life = member.starts;
         let files = NodeFiles::new(node, life);
         if disk != Disk::Kept {
             fs::remove_dir_all(&files.state)?;
@@ -134,17 +152,17 @@ impl<'a> Fleet<'a> {
             copy_disk(&files.state_at_zero, &files.state)?;
         }
         let now = self.lab.clock.now();
-        self.lab.inbox.post(now, Seen::Started { node: node as u32 });
+        self.lab.inbox.post(now, Finding::Started { node: node as u32 });
         let process = self.launch(node, life, clock_offset_s)?;
-        self.members[node].adopt(process, now);
+        member.adopt(process, now);
+        self.members.insert(node, member);
         Ok(())
     }
 
     /// Describes each daemon that has ended, since the last call, without being told to.
     pub fn crashes(&mut self) -> Vec<String> {
         let mut crashes = Vec::new();
-        for (node, member) in self.members.iter_mut().enumerate().filter(|(_, member)| member.noted.is_some())
-        {
+        for (&node, member) in self.members.iter_mut().filter(|(_, member)| member.noted.is_some()) {
             if let Some(Ok(Some(status))) = member.process.as_mut().map(Child::try_wait) {
                 (member.process, member.noted) = (None, None);
                 let output =
@@ -158,29 +176,28 @@ impl<'a> Fleet<'a> {
         crashes
     }
 
-    pub fn usage(&mut self) -> DaemonFigures {
-        for member in &mut self.members {
+    pub fn usage(&mut self) -> Vec<Usage> {
+        let usage = |member: &mut Member| {
             member.note_usage(self.lab.clock.now());
-        }
-        let spread = |figure: fn(&Member) -> f64| Spread::of(self.members.iter().map(figure).collect());
-        DaemonFigures {
-            cpu_percent: spread(|member| 100.0 * member.used.cpu as f64 / member.used.wall.max(1) as f64),
-            starved_percent: spread(|member| {
-                100.0 * member.used.starved as f64 / member.used.wall.max(1) as f64
-            }),
-            peak_memory_mib: spread(|member| member.peak_kib as f64 / 1024.0),
-        }
+            let percent = |time: Nanos| 100.0 * time as f64 / member.used.wall.max(1) as f64;
+            Usage {
+                cpu_percent: percent(member.used.cpu),
+                starved_percent: percent(member.used.starved),
+                peak_memory_mib: member.peak_kib as f64 / 1024.0,
+            }
+        };
+        self.members.values_mut().map(usage).collect()
     }
 
     /// Stops the daemons where they are, or they would fight over every core once the tunnels fall silent.
     pub fn freeze(&self) -> Result<()> {
-        self.members.iter().try_for_each(|member| member.signal(Signal::SIGSTOP))
+        self.members.values().try_for_each(|member| member.signal(Signal::SIGSTOP))
     }
 
-    /// Tells the judge what the daemons have logged, if they keep such logs.
-    pub fn replay_changes(&self, judge: &mut Judge) -> Result<()> {
+    /// Adds what the daemons have logged, if they keep such logs.
+    pub fn replay_changes(&self, logged: &mut Vec<(Nanos, Logged)>) -> Result<()> {
         let Some(insight) = self.daemon.insight() else { return Ok(()) };
-        self.lives().try_for_each(|(node, files)| insight.replay(self.lab, node, &files, judge))
+        self.lives().try_for_each(|(node, files)| insight.replay(self.lab, node, &files, logged))
     }
 
     /// Copies each daemon's configuration, output and log of changes.
@@ -196,16 +213,16 @@ impl<'a> Fleet<'a> {
     }
 
     fn lives(&self) -> impl Iterator<Item = (NodeIx, NodeFiles)> {
-        let members = self.members.iter().enumerate();
-        members
-            .flat_map(|(node, member)| (0..member.starts).map(move |life| (node, NodeFiles::new(node, life))))
+        self.members.iter().flat_map(|(&node, member)| {
+            (0..member.starts).map(move |life| (node, NodeFiles::new(node, life)))
+        })
     }
 }
 
 /// The sandbox would kill the daemons too, but only after they had reacted to each tunnel being closed.
 impl Drop for Fleet<'_> {
     fn drop(&mut self) {
-        for member in &self.members {
+        for member in self.members.values() {
             _ = member.signal(Signal::SIGKILL);
         }
     }
@@ -240,7 +257,7 @@ impl Member {
             fs::read_to_string(thread.path().join("schedstat")).ok()?.split(' ').nth(1)?.parse::<Nanos>().ok()
         });
         let reading = Times { wall: now, cpu: Duration::from(cpu).as_nanos() as Nanos, starved: waits.sum() };
-        self.used.wall += reading.wall - then.wall;
+        self.used.wall += reading.wall.saturating_sub(then.wall);
         self.used.cpu += reading.cpu - then.cpu;
         self.used.starved += reading.starved.saturating_sub(then.starved);
         self.noted = Some(reading);

@@ -12,6 +12,7 @@ use rayon::prelude::*;
 use socket2::{Domain, Protocol, Socket, Type};
 
 use super::packet::PROBE_PORT;
+use super::parts::division::Division;
 use super::sys::netlink::Netlink;
 use super::sys::netns::{Namespace, sysctl};
 use super::sys::{sandbox, tun};
@@ -65,26 +66,31 @@ pub struct Host {
     tunnels: Vec<File>,
 }
 
-pub struct Hosts(Vec<Host>);
+/// By node. Those of other parts are missing.
+pub struct Hosts(Vec<Option<Host>>);
 
 impl Hosts {
-    pub fn build(scenario: &Scenario, encrypted: bool) -> Result<Self> {
+    pub fn build(scenario: &Scenario, division: &Division, encrypted: bool) -> Result<Self> {
         let nodes = scenario.nodes.len();
         ensure!(nodes <= usize::from(u16::MAX), "the lab has addresses for at most 65,535 nodes");
         let hosts = (0..nodes).into_par_iter().map(|node| {
-            Host::build(scenario, node, encrypted)
+            division
+                .is_here(node)
+                .then(|| Host::build(scenario, node, encrypted))
+                .transpose()
                 .with_context(|| format!("setting up {}", scenario.nodes[node].name))
         });
         Ok(Self(hosts.collect::<Result<_>>()?))
     }
 
-    pub fn open_files(scenario: &Scenario) -> usize {
-        scenario.dirs() + 3 * scenario.nodes.len()
+    pub fn open_files(scenario: &Scenario, division: &Division) -> usize {
+        division.nodes.iter().map(|&node| scenario.nodes[node].links.len() + 3).sum()
     }
 
-    /// `node`'s end of its tunnel to `neighbour`.
-    pub fn tunnel_end(&self, scenario: &Scenario, node: NodeIx, neighbour: NodeIx) -> &File {
-        &self[node].tunnels[scenario.nodes[node].links.partition_point(|link| link.0 < neighbour)]
+    /// `node`'s end of its tunnel to `neighbour`, if it is in this part.
+    pub fn tunnel_end(&self, scenario: &Scenario, node: NodeIx, neighbour: NodeIx) -> Option<&File> {
+        let link = scenario.nodes[node].links.partition_point(|link| link.0 < neighbour);
+        Some(&self.0[node].as_ref()?.tunnels[link])
     }
 }
 
@@ -92,7 +98,7 @@ impl std::ops::Index<NodeIx> for Hosts {
     type Output = Host;
 
     fn index(&self, node: NodeIx) -> &Host {
-        &self.0[node]
+        self.0[node].as_ref().expect("the node is in this part")
     }
 }
 

@@ -2,24 +2,29 @@
 //!
 //! [`hosts`] makes the namespaces and [`fleet`] runs a [`daemon`] in each. The [`shaper`] carries packets
 //! between them, while [`traffic`] and [`bulk`] play the flows. These threads only write [`records`]; the
-//! [`recorder`] turns those into observations for the judge. [`play`] gives the order of it all.
+//! [`recorder`] turns those into [`findings`], which the [`clerk`] gives to the judge. All but the clerk work on
+//! each machine of a run, for its share of the nodes: see [`parts`]. [`play`] gives the order of it all.
 
 mod babeld;
 mod bulk;
+mod clerk;
 mod clock;
 mod commands;
 mod converge;
 mod crowding;
 mod daemon;
 mod figures;
+mod findings;
 mod fleet;
 mod hosts;
 mod neapd;
 mod packet;
+mod parts;
 mod paths;
 mod play;
 mod recorder;
 mod records;
+mod restarts;
 mod shaper;
 mod sys;
 mod tables;
@@ -38,10 +43,15 @@ use std::thread::{self, JoinHandle};
 use std::time::Duration;
 
 use anyhow::{Context, Result, ensure};
+use blake2::{Blake2s256, Digest};
 use clap::ValueEnum;
-use neap_scenario::{FlowKind, Scenario};
+use neap_scenario::{Nanos, Scenario, to_seconds};
 
 use crate::trial::{Common, number_within};
+use parts::conference::Conference;
+use parts::division::Division;
+use parts::ferry::Ferry;
+use parts::meeting::{self, Meeting, Terms};
 use sys::sandbox::{self, Side};
 
 /// More probes than this have no chance of being carried, even over one hop, and are refused at once.
@@ -75,6 +85,31 @@ pub struct Args {
     /// Keep the daemons' configurations and logs in this directory
     #[arg(long, value_name = "DIR")]
     logs: Option<PathBuf>,
+    #[command(flatten)]
+    parts: meeting::Options,
+}
+
+impl Args {
+    /// All that decides what a run does, and so must be the same in each part.
+    fn terms(&self, scenario: &Scenario, packet_bytes: u16) -> Terms {
+        let digest = |text: String| format!("{:.12x}", Blake2s256::digest(text));
+        let terms = [
+            ("the lab's version", env!("CARGO_PKG_VERSION").into()),
+            ("--scale", self.scale.to_string()),
+            ("--flow-share", self.flow_share.to_string()),
+            ("--duration", to_seconds(scenario.duration).to_string()),
+            (
+                "the scenario",
+                format!("{:?} with the digest {}", scenario.name, digest(format!("{scenario:?}"))),
+            ),
+            ("--daemon", self.daemon.to_string()),
+            ("--encrypted", self.encrypted.to_string()),
+            ("--packet-bytes", packet_bytes.to_string()),
+            ("--stagger", self.stagger.to_string()),
+            ("--exec", format!("commands with the digest {}", digest(format!("{:?}", self.exec)))),
+        ];
+        terms.into_iter().map(|(name, value)| (name.into(), value)).collect()
+    }
 }
 
 #[derive(Clone, Copy, PartialEq, Eq, ValueEnum)]
@@ -90,14 +125,19 @@ impl std::fmt::Display for DaemonName {
     }
 }
 
-/// What all the threads of a run share. It lasts until the process ends.
+/// What all the threads of a part share. It lasts until the process ends.
 struct Lab {
     scenario: Scenario,
     packet_bytes: u16,
     cores: usize,
     /// Only the user's commands need IPv4. It doubles the routes, which all nodes install under one kernel lock.
     with_ipv4: bool,
+    conference: &'static Conference,
+    division: Division,
+    ferry: Ferry,
     clock: clock::Clock,
+    bulk: bulk::Bulk,
+    restarts: restarts::Restarts,
     hosts: hosts::Hosts,
     /// There is one if the peers are encrypted.
     wiretap: Option<wiretap::Wiretap>,
@@ -110,6 +150,13 @@ struct Lab {
     observed: AtomicBool,
     /// The shapers and clients may stop.
     finished: AtomicBool,
+}
+
+impl Lab {
+    /// Whether a time on the clock lies within the scenario.
+    fn is_measured(&self, at: Nanos) -> bool {
+        self.clock.zero().is_some_and(|zero| (zero..zero + self.scenario.duration).contains(&at))
+    }
 }
 
 /// Forks, so no thread may have been started before. It returns in both processes, with the same exit code.
@@ -135,43 +182,59 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     }
     let cores = thread::available_parallelism()?.get();
     let packet_bytes = args.packet_bytes.unwrap_or_else(|| traffic::default_packet_bytes(&scenario)) & !1;
-    let (pps, most_pps) = (traffic::peak_pps(&scenario, packet_bytes), MOST_PPS_PER_CORE * cores as f64);
+    let bulk = bulk::Bulk::new(&scenario)?;
+    let Meeting { me, machines, addresses, welcome, lines, socket } =
+        meeting::meet(&args.parts, args.terms(&scenario, packet_bytes), cores)?;
+    let all_cores: usize = welcome.cores.iter().sum();
+    let (pps, most_pps) = (traffic::peak_pps(&scenario, packet_bytes), MOST_PPS_PER_CORE * all_cores as f64);
     ensure!(
         pps <= most_pps,
-        "{}: the flows send {pps:.0} packets/s, and {cores} cores cannot carry over {most_pps:.0}; \
+        "{}: the flows send {pps:.0} packets/s, and {all_cores} cores cannot carry over {most_pps:.0}; \
          use a --scale well under {:.2e}",
         args.common.scenario.display(),
         args.scale * most_pps / pps
     );
-    let bulk_flows = scenario.flows.iter().filter(|flow| flow.kind == FlowKind::Bulk).count();
-    // Each thread holds a few files for a moment.
-    sandbox::allow_open_files(
-        hosts::Hosts::open_files(&scenario) + bulk::OPEN_FILES * bulk_flows + 8 * cores + 32,
-    )?;
 
     if let Side::Outside(code) = sandbox::enter()? {
         return Ok(code.into());
     }
-    if !commands.is_empty() {
-        hosts::publish_names(&scenario)?;
-    }
-    let lab = Lab {
-        packet_bytes,
-        cores,
-        with_ipv4: !commands.is_empty(),
-        clock: clock::Clock::new(),
-        hosts: hosts::Hosts::build(&scenario, args.encrypted)?,
-        wiretap: args.encrypted.then(|| wiretap::Wiretap::new(&scenario)),
-        paths: paths::Paths::new(scenario.nodes.len()),
-        inbox: records::Inbox::default(),
-        watch: watch::Watch::new(&scenario),
-        progress: Mutex::default(),
-        trials_lost_by_chance: AtomicUsize::new(0),
-        observed: AtomicBool::new(false),
-        finished: AtomicBool::new(false),
-        scenario,
+    let conference = Conference::open(me, machines, lines)?;
+    let play = || {
+        let division = Division::new(&scenario, packet_bytes, &welcome.cores, me)?;
+        // Each thread holds a few files for a moment, and each line two.
+        let spare = 8 * cores + 2 * conference.parts() + 32;
+        sandbox::allow_open_files(
+            hosts::Hosts::open_files(&scenario, &division) + bulk.open_files() + spare,
+        )?;
+        if !commands.is_empty() {
+            hosts::publish_names(&scenario)?;
+        }
+        let lab = Lab {
+            packet_bytes,
+            cores,
+            with_ipv4: !commands.is_empty(),
+            conference,
+            ferry: Ferry::new(welcome.run, me, addresses, socket),
+            clock: clock::Clock::new(),
+            bulk,
+            restarts: restarts::Restarts::new(&scenario),
+            hosts: hosts::Hosts::build(&scenario, &division, args.encrypted)?,
+            division,
+            wiretap: args.encrypted.then(|| wiretap::Wiretap::new(&scenario)),
+            paths: paths::Paths::new(scenario.nodes.len()),
+            inbox: records::Inbox::default(),
+            watch: watch::Watch::new(&scenario),
+            progress: Mutex::default(),
+            trials_lost_by_chance: AtomicUsize::new(0),
+            observed: AtomicBool::new(false),
+            finished: AtomicBool::new(false),
+            scenario,
+        };
+        play::play(Box::leak(Box::new(lab)), Box::leak(daemon), commands, args)
     };
-    args.common.conclude(&play::play(Box::leak(Box::new(lab)), Box::leak(daemon), commands, args)?)
+    let report = play();
+    conference.leave(&report);
+    args.common.conclude(&report?)
 }
 
 /// A program to run with its monotonic clocks ahead. Only a process of one thread can arrange that, so the

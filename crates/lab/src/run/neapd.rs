@@ -5,10 +5,11 @@ use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, bail, ensure};
 use neap::control::{self, Request, Route, Status};
-use neap_judge::{Judge, NextHops};
-use neap_scenario::NodeIx;
+use neap_judge::NextHops;
+use neap_scenario::{Nanos, NodeIx};
 
 use super::daemon::{Daemon, Insight, NodeFiles};
+use super::findings::Logged;
 use super::{Lab, hosts};
 
 pub struct Neap {
@@ -86,29 +87,39 @@ impl Insight for Neap {
         Ok(table)
     }
 
-    fn replay(&self, lab: &Lab, node: NodeIx, files: &NodeFiles, judge: &mut Judge) -> Result<()> {
+    fn replay(
+        &self,
+        lab: &Lab,
+        node: NodeIx,
+        files: &NodeFiles,
+        logged: &mut Vec<(Nanos, Logged)>,
+    ) -> Result<()> {
         let log = match fs::read_to_string(&files.changes) {
             // The daemon was killed before it had opened its log.
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(()),
             log => log?,
         };
-        let unix_zero = lab.clock.unix_origin() + lab.clock.zero().unwrap_or_default();
         let dir_to = |id: &&str| {
-            lab.scenario.dir(node, node_with_id(lab, id.parse()?)?).context("that node is no neighbour")
+            let dir = lab.scenario.dir(node, node_with_id(lab, id.parse()?)?);
+            dir.map(|dir| dir as u32).context("that node is no neighbour")
         };
         let mut guard_drops = 0;
         let mut replay = |line: &str| -> Result<()> {
             let words: Vec<&str> = line.split_whitespace().collect();
             let unix_us: u64 = words.first().context("it is empty")?.parse()?;
-            let at = (unix_us * 1000).checked_sub(unix_zero).filter(|&at| at < lab.scenario.duration);
+            let at = lab.clock.time_of(unix_us * 1000).filter(|&at| at < lab.scenario.duration);
             match (&words[1..], at) {
                 (["guard", total], _) => guard_drops = total.parse()?,
                 (["route", dest, _, moved], Some(at)) => {
-                    judge.route_change(at, node, node_with_id(lab, dest.parse()?)?, *moved == "1");
+                    let (node, dest) = (node as u16, node_with_id(lab, dest.parse()?)? as u16);
+                    logged.push((at, Logged::Route { node, dest, moved_traffic: *moved == "1" }));
                 }
-                (["down", neighbour, _], Some(at)) => judge.link_down(dir_to(neighbour)?, at),
+                (["down", neighbour, _], Some(at)) => {
+                    logged.push((at, Logged::Down { dir: dir_to(neighbour)? }))
+                }
                 ([verb @ ("drain" | "undrain"), neighbour @ ..], Some(at)) => {
-                    judge.drained(at, node, neighbour.first().map(dir_to).transpose()?, *verb == "drain");
+                    let dir = neighbour.first().map(dir_to).transpose()?;
+                    logged.push((at, Logged::Drained { node: node as u16, dir, drained: *verb == "drain" }));
                 }
                 (["up", _], _) | (_, None) => {}
                 _ => bail!("its form is unknown"),
@@ -119,7 +130,7 @@ impl Insight for Neap {
         for line in log.split_inclusive('\n').filter(|line| line.ends_with('\n')) {
             replay(line).with_context(|| format!("cannot understand the logged change {line:?}"))?;
         }
-        judge.guard_drops(guard_drops);
+        logged.push((0, Logged::GuardDrops(guard_drops)));
         Ok(())
     }
 }

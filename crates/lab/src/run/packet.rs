@@ -1,17 +1,20 @@
 //! Probes, and how the shaper tells them from other packets without knowing any daemon's wire format.
 //!
 //! A probe is an IPv6 UDP packet that ends in a [`Marker`]. A daemon that encapsulates it leaves it at the
-//! end of its own datagram, so the marker is always the last bytes on the tunnel.
+//! end of its own datagram, so the marker is always the last bytes on the tunnel. A bulk flow's TCP segments
+//! carry only zeros, so the shaper can keep a [`Trail`] at the end of those too.
 
 use std::net::Ipv6Addr;
 
 use neap_scenario::Nanos;
+use serde::{Deserialize, Serialize};
 
 const IPV6_HEADER: usize = 40;
 const UDP_HEADER: usize = 8;
 const ICMP_HEADER: usize = 8;
 pub const HEADERS: usize = IPV6_HEADER + UDP_HEADER;
 pub const UDP: u8 = 17;
+const TCP: u8 = 6;
 const ICMPV6: u8 = 58;
 const MAGIC: [u8; 2] = *b"NL";
 
@@ -22,10 +25,40 @@ pub const PROBE_PORT: u16 = 9000;
 /// The `flow` of the probes that test for convergence.
 pub const TRIAL_FLOW: u32 = u32::MAX;
 
-/// The layout is `flow`, `sent`, `path`, the complement of `path`, `bytes`, and a magic number.
+/// The place in a packet of its path's number, which the complement follows.
 ///
-/// The shaper rewrites `path` at each hop. A value and its complement always add up to the same, so that
-/// leaves the checksums of the probe, and of any datagram around it, correct.
+/// The shaper rewrites both at each hop. A value and its complement always add up to the same as zeros do, so
+/// that leaves the checksums of the packet, and of any datagram around it, correct.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Trail(usize);
+
+impl Trail {
+    const BYTES: usize = 8;
+    /// Where it lies in a marker.
+    const IN_MARKER: usize = 12;
+
+    /// Of a probe that ends at `end`.
+    pub fn of_probe(end: usize) -> Self {
+        Self(end - MARKER_BYTES + Self::IN_MARKER)
+    }
+
+    /// Of a TCP segment that ends at `end`.
+    pub fn of_segment(end: usize) -> Self {
+        Self(end - Self::BYTES)
+    }
+
+    pub fn read(self, packet: &[u8]) -> Option<u32> {
+        let both = u64::from_be_bytes(*packet.get(self.0..)?.first_chunk()?);
+        Some((both >> 32) as u32).filter(|&path| path == !both as u32)
+    }
+
+    pub fn write(self, packet: &mut [u8], path: u32) {
+        let both = u64::from(path) << 32 | u64::from(!path);
+        packet[self.0..][..Self::BYTES].copy_from_slice(&both.to_be_bytes());
+    }
+}
+
+/// The layout is `flow`, `sent`, a [`Trail`], `bytes` plus one if it is `regular`, and a magic number.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Marker {
     pub flow: u32,
@@ -35,6 +68,8 @@ pub struct Marker {
     pub path: u32,
     /// The size of the whole probe.
     pub bytes: u16,
+    /// It is one of its flow's evenly spaced probes, and no extra one.
+    pub regular: bool,
 }
 
 impl Marker {
@@ -42,12 +77,19 @@ impl Marker {
     pub fn read(bytes: &[u8]) -> Option<Self> {
         let tail: &[u8; MARKER_BYTES] = bytes.last_chunk()?;
         let word = |at: usize| u32::from_be_bytes([tail[at], tail[at + 1], tail[at + 2], tail[at + 3]]);
-        (tail[22..] == MAGIC && word(12) == !word(16)).then(|| Self {
+        let size = u16::from_be_bytes([tail[20], tail[21]]);
+        Some(Self {
             flow: word(0),
             sent: u64::from(word(4)) << 32 | u64::from(word(8)),
-            path: word(12),
-            bytes: u16::from_be_bytes([tail[20], tail[21]]),
+            path: Trail(Trail::IN_MARKER).read(tail).filter(|_| tail[22..] == MAGIC)?,
+            bytes: size & !1,
+            regular: size & 1 == 1,
         })
+    }
+
+    /// Reads the marker that a trail lies in, if any.
+    pub fn around(trail: Trail, packet: &[u8]) -> Option<Self> {
+        Self::read(packet.get(..trail.0 + MARKER_BYTES - Trail::IN_MARKER)?)
     }
 
     /// Writes the marker over the end of `bytes`.
@@ -55,9 +97,8 @@ impl Marker {
         let tail: &mut [u8; MARKER_BYTES] = bytes.last_chunk_mut().expect("a probe has room for its marker");
         tail[..4].copy_from_slice(&self.flow.to_be_bytes());
         tail[4..12].copy_from_slice(&self.sent.to_be_bytes());
-        tail[12..16].copy_from_slice(&self.path.to_be_bytes());
-        tail[16..20].copy_from_slice(&(!self.path).to_be_bytes());
-        tail[20..22].copy_from_slice(&self.bytes.to_be_bytes());
+        Trail(Trail::IN_MARKER).write(tail, self.path);
+        tail[20..22].copy_from_slice(&(self.bytes | u16::from(self.regular)).to_be_bytes());
         tail[22..].copy_from_slice(&MAGIC);
     }
 }
@@ -122,10 +163,28 @@ pub fn classify_opened(datagram: &[u8]) -> Kind {
 fn find_probe(packet: &[u8]) -> Kind {
     let Some(marker) = Marker::read(packet) else { return Kind::Other };
     let Some(start) = packet.len().checked_sub(marker.bytes.into()) else { return Kind::Other };
-    // An ICMP error quotes the whole probe, marker and all, and travels the other way.
-    let quoted =
-        start.checked_sub(IPV6_HEADER + ICMP_HEADER).is_some_and(|at| starts_ipv6(&packet[at..], ICMPV6));
-    if quoted || !starts_ipv6(&packet[start..], UDP) { Kind::Other } else { Kind::Probe(marker) }
+    if is_quoted(packet, start) || !starts_ipv6(&packet[start..], UDP) {
+        Kind::Other
+    } else {
+        Kind::Probe(marker)
+    }
+}
+
+/// An ICMP error quotes a whole packet, trail and all, and travels the other way.
+fn is_quoted(packet: &[u8], start: usize) -> bool {
+    start.checked_sub(IPV6_HEADER + ICMP_HEADER).is_some_and(|at| starts_ipv6(&packet[at..], ICMPV6))
+}
+
+/// The destination of the TCP segment that a packet ends in, if it has a trail or zeros to put one in.
+pub fn find_segment(packet: &[u8]) -> Option<(Ipv6Addr, u16)> {
+    let start = (0..packet.len()).find(|&start| starts_ipv6(&packet[start..], TCP))?;
+    let (header, segment) = packet[start..].split_first_chunk::<IPV6_HEADER>()?;
+    let payload = segment.get(usize::from(segment.get(12)? >> 4) * 4..)?;
+    let tail: &[u8; Trail::BYTES] = payload.last_chunk()?;
+    let usable = *tail == [0; Trail::BYTES] || Trail(0).read(tail).is_some();
+    let destination =
+        (Ipv6Addr::from(*header.last_chunk::<16>()?), u16::from_be_bytes([segment[2], segment[3]]));
+    (usable && !is_quoted(packet, start)).then_some(destination)
 }
 
 /// Whether `bytes` is exactly one IPv6 packet that carries `protocol`.
@@ -140,7 +199,7 @@ pub fn starts_ipv6(bytes: &[u8], protocol: u8) -> bool {
 mod tests {
     use super::*;
 
-    const MARKER: Marker = Marker { flow: 7, sent: 5_000_000_000, path: 3, bytes: 100 };
+    const MARKER: Marker = Marker { flow: 7, sent: 5_000_000_000, path: 3, bytes: 100, regular: true };
 
     fn probe() -> Vec<u8> {
         let mut packet = Vec::new();
@@ -182,6 +241,21 @@ mod tests {
             Marker { path: 0x1234_abcd, ..MARKER }.write(&mut packet);
             assert_eq!(fold(sum_words(&packet)), before);
         }
+    }
+
+    #[test]
+    fn a_tcp_segment_of_zeros_takes_a_trail_and_keeps_its_checksum() {
+        let mut segment = wrap(TCP, &[&[0; 12 + 101]]);
+        (segment[43], segment[52]) = (80, 5 << 4);
+        let mut packet = wrap(UDP, &[&[0x80, 1, 2], &segment]);
+        let (before, trail) = (fold(sum_words(&packet)), Trail::of_segment(packet.len()));
+        assert_eq!((find_segment(&packet), trail.read(&packet)), (Some((Ipv6Addr::UNSPECIFIED, 80)), None));
+        trail.write(&mut packet, 77);
+        assert_eq!((fold(sum_words(&packet)), trail.read(&packet)), (before, Some(77)));
+        assert!(find_segment(&packet).is_some());
+        assert_eq!(find_segment(&wrap(ICMPV6, &[&segment])), None);
+        *segment.last_mut().unwrap() = 1;
+        assert_eq!(find_segment(&segment), None, "that is someone's data");
     }
 
     #[test]

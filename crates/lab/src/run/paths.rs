@@ -6,6 +6,10 @@
 use std::collections::HashMap;
 
 use neap_scenario::NodeIx;
+use smallvec::SmallVec;
+
+/// A path spelled out, the source first.
+pub type Nodes = SmallVec<[u16; 12]>;
 
 /// A tree of paths, shared between threads without a lock. Path `n`, for each node `n`, is that node alone.
 pub struct Paths(boxcar::Vec<Step>);
@@ -31,6 +35,25 @@ impl Paths {
         *known.0.entry((path, node)).or_insert_with(|| self.0.push(Step { before: Some(path), node }) as u32)
     }
 
+    /// The number of a path that has come from another part.
+    pub fn name(&self, known: &mut Known, nodes: &[u16]) -> Option<u32> {
+        let (&source, rest) = nodes.split_first()?;
+        Some(rest.iter().fold(source.into(), |path, &node| self.extend(known, path, node.into())))
+    }
+
+    pub fn nodes(&self, path: u32) -> Nodes {
+        let mut nodes: Nodes = self.backwards(path).map(|node| node as u16).collect();
+        nodes.reverse();
+        nodes
+    }
+
+    /// Whether the path's last node is the first that it reaches twice.
+    pub fn has_just_circled(&self, path: u32) -> bool {
+        let nodes = self.nodes(path);
+        let first = (1..nodes.len()).find(|&hop| nodes[..hop].contains(&nodes[hop]));
+        first.is_some_and(|hop| hop + 1 == nodes.len())
+    }
+
     /// The nodes of a path, from its last to its first.
     pub fn backwards(&self, path: u32) -> impl Iterator<Item = NodeIx> {
         let step = |path: u32| self.0.get(path as usize);
@@ -49,5 +72,7 @@ mod tests {
         let path = walk();
         assert_eq!(walk(), path);
         assert_eq!(paths.backwards(path).collect::<Vec<_>>(), [1, 2, 1, 0]);
+        assert_eq!(paths.name(&mut known, &paths.nodes(path)), Some(path));
+        assert!(paths.has_just_circled(path) && !paths.has_just_circled(paths.extend(&mut known, path, 2)));
     }
 }

@@ -1,42 +1,57 @@
-//! The course of one run inside the sandbox: start, converge, play the events, and gather the report.
+//! The course of one part inside its sandbox: start, converge, play the events, and gather the report.
 
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::channel;
+use std::thread::JoinHandle;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
 use neap_judge::{Judge, Mode, Report, Setup};
-use neap_scenario::{FlowKind, Nanos, SECOND, from_seconds, to_seconds};
+use neap_scenario::{MILLISECOND, Nanos, SECOND, from_seconds, to_seconds};
 use nix::time::ClockId;
+use serde::{Deserialize, Serialize};
 
+use super::clerk::Clerk;
 use super::commands::Commands;
 use super::daemon::Daemon;
-use super::figures::{Carried, Lateness, RunFigures, ShaperSummary, TrafficFigures};
+use super::figures::{Carried, FerryTally, Lateness, PartTally, RunFigures, ShaperTally};
+use super::findings::Logged;
 use super::fleet::Fleet;
+use super::parts::FIRST;
+use super::parts::ferry::Arrivals;
 use super::recorder::Recorder;
 use super::shaper::Shaper;
 use super::sys::priority;
 use super::traffic::Clients;
-use super::{Args, Lab, bulk, converge, join, spawn, tables, tell, traffic};
+use super::{Args, Lab, converge, join, spawn, tables, tell, traffic};
 use crate::trial::Progress;
 
 /// What one thread is given to do. A packet that wakes a daemon on an idle virtual core takes about 25 µs.
 const SHAPER_PPS: f64 = 25_000.0;
 const CLIENT_PPS: f64 = 12_000.0;
-/// Rough figures, used only to choose the number of threads.
+/// A rough figure, used only to choose the number of threads.
 const HOPS: f64 = 4.0;
-const CONTROL_PPS: f64 = 15.0;
+/// Time 0 is fixed this far ahead, so that every part has heard of it when it comes.
+const NOTICE: Nanos = 200 * MILLISECOND;
 
+/// What each part hands in at the end.
+#[derive(Serialize, Deserialize)]
+struct Results {
+    tally: PartTally,
+    logged: Vec<(Nanos, Logged)>,
+    invalid: Vec<String>,
+}
+
+/// Every part returns the same report.
 pub fn play(
     lab: &'static Lab,
     daemon: &'static dyn Daemon,
     mut commands: Commands,
     args: &Args,
 ) -> Result<Report> {
-    let (scenario, clock) = (&lab.scenario, &lab.clock);
+    let Lab { scenario, clock, conference, .. } = lab;
+    let set_up = clock.own();
     let (shaper_count, client_count) = thread_counts(lab);
-    let shapers = (0..shaper_count).map(|share| Shaper::new(lab, share, shaper_count));
-    let shapers = shapers.map(|shaper| shaper.map(|shaper| spawn("shaper", || shaper.run())));
-    let shapers = shapers.collect::<Result<Vec<_>>>()?;
     let clients = (0..client_count).map(|share| Clients::new(lab, share, client_count));
     let clients = clients.collect::<Result<Vec<_>>>()?;
     let setup = Setup {
@@ -47,85 +62,126 @@ pub fn play(
         sees_tables: daemon.insight().is_some(),
     };
     let mut judge = Judge::new(scenario, setup);
+    let (arrivals, shapers) = start_tunnels(lab, shaper_count)?;
 
-    let set_up = clock.now();
     tell(format!(
-        "made {} nodes and {} tunnels in {:.1} s; starting {}",
+        "made {} of {} nodes in {:.1} s; starting {}",
+        lab.division.nodes.len(),
         scenario.nodes.len(),
-        scenario.tunnels.len(),
         to_seconds(set_up),
         args.daemon
     ));
+    let started = clock.now();
     let mut fleet = Fleet::start(lab, daemon, from_seconds(args.stagger))?;
     // This thread applies the events, and must do so on time however busy the daemons are.
     priority::favoured();
     let converged = converge::wait(lab, daemon, &mut fleet);
     if !matches!(converged, Ok(true)) {
         save_logs(&fleet, args)?;
-        return converged.map(|_| judge.finish());
+        return converged.and_then(|_| share_report(lab, &(), |_| Ok(judge.finish())));
     }
+    let converging = clock.now() - started;
+    judge.converged(converging);
+    tell(format!("converged in {:.1} s", to_seconds(converging)));
 
     fleet.mark_time_zero()?;
     let cpu_at_zero = own_cpu()?;
-    let zero = clock.start_scenario();
-    judge.converged(zero - set_up);
-    tell(format!("converged in {:.1} s", to_seconds(zero - set_up)));
+    let zero = conference.decide(&(), |_| Ok(clock.now() + NOTICE))?;
+    clock.start_scenario(zero);
     let starts = judge.steady_starts();
     let clients: Vec<_> = clients.into_iter().map(|each| spawn("clients", move || each.run(zero))).collect();
-    let recorder = spawn("recorder", move || Recorder::new(lab, judge, zero).run());
+    spawn("recorder", move || Recorder::new(lab, zero).run());
+    let clerk = (conference.me == FIRST).then(|| spawn("clerk", move || Clerk::new(lab, judge).run()));
     let tables =
         daemon.insight().map(|insight| spawn("tables", move || tables::read_at(lab, insight, starts, zero)));
-    for flow in (0..scenario.flows.len()).filter(|&flow| scenario.flows[flow].kind == FlowKind::Bulk) {
-        bulk::start(lab, flow, zero)?;
-    }
+    lab.bulk.start(lab, zero)?;
+    clock.sleep_until(zero);
     commands.start(lab)?;
 
-    let mut events_late = Lateness::new();
-    let mut invalid = follow_events(lab, &mut fleet, zero, &mut events_late)?;
-    let lab_cores = (own_cpu()? - cpu_at_zero).as_secs_f64() / to_seconds(clock.now() - zero);
-    let usage = fleet.usage();
+    let mut events = Lateness::default();
+    let mut invalid = follow_events(lab, &mut fleet, zero, &mut events)?;
+    let lab_cores = (own_cpu()? - cpu_at_zero).as_secs_f64() / to_seconds(clock.time());
+    let daemons = fleet.usage();
     tables.map(join).transpose()?;
     lab.observed.store(true, Relaxed);
-    let (mut judge, carried) = join(recorder);
+    let clerk = clerk.map(join);
+    conference.keep_step()?;
     fleet.freeze()?;
     lab.finished.store(true, Relaxed);
-    let shapers = shapers.into_iter().map(join).collect::<Result<Vec<_>>>()?;
-    let clients: Vec<Lateness> = clients.into_iter().map(join).collect();
-
-    let senders = Lateness::merged(clients.iter());
-    let figures = RunFigures {
+    let tally = PartTally {
         cores: lab.cores,
-        encrypted: lab.wiretap.is_some(),
-        set_up_s: to_seconds(set_up),
+        set_up,
         lab_cores,
-        daemon: usage,
-        traffic: TrafficFigures::new(carried, scenario, lab.packet_bytes, senders),
-        shaper: ShaperSummary::new(&shapers, scenario.duration),
-        event_lateness_ms: Lateness::merged([&events_late].into_iter()),
+        daemons,
+        shapers: shapers.into_iter().map(join).collect::<Result<_>>()?,
+        senders: clients.into_iter().map(join).collect(),
+        events,
+        ferry: join(arrivals)?,
         commands: commands.outcomes(scenario),
     };
-    tell(&figures);
-    invalid.extend(figures.shortcomings());
     // A failure from here on must not cost the report of a long run.
-    let chores = [fleet.replay_changes(&mut judge), save_logs(&fleet, args)];
+    let mut logged = Vec::new();
+    let chores = [fleet.replay_changes(&mut logged), save_logs(&fleet, args)];
     invalid.extend(chores.into_iter().filter_map(Result::err).map(|error| format!("{error:#}")));
-    let mut report = judge.finish();
-    report.invalid.extend(invalid);
+    let results = Results { tally, logged, invalid };
+    share_report(lab, &results, |results| report(lab, clerk.expect("the first part has a clerk"), results))
+}
+
+type Worker<T> = JoinHandle<Result<T>>;
+
+/// Returns when every part keeps the same time and hears every other.
+fn start_tunnels(lab: &'static Lab, count: usize) -> Result<(Worker<FerryTally>, Vec<Worker<ShaperTally>>)> {
+    let (senders, receivers): (Vec<_>, Vec<_>) = (0..count).map(|_| channel()).unzip();
+    lab.conference.keep_step()?;
+    let arrivals = spawn("arrivals", move || Arrivals::new(lab, senders).run());
+    lab.ferry.await_time(lab)?;
+    let shapers = receivers.into_iter().enumerate().map(|(share, arrivals)| {
+        Shaper::new(lab, share, count, arrivals).map(|shaper| spawn("shaper", || shaper.run()))
+    });
+    let shapers = shapers.collect::<Result<_>>()?;
+    lab.conference.keep_step()?;
+    lab.ferry.await_others(lab)?;
+    lab.conference.keep_step()?;
+    Ok((arrivals, shapers))
+}
+
+fn report(lab: &Lab, mut clerk: Clerk, results: Vec<Results>) -> Result<Report> {
+    let (mut tallies, mut spoiled) = (Vec::new(), Vec::new());
+    for Results { tally, logged, invalid } in results {
+        logged.iter().for_each(|(time, logged)| clerk.logged(*time, logged));
+        tallies.push(tally);
+        spoiled.extend(invalid);
+    }
+    let figures = RunFigures::new(lab, clerk.carried, tallies);
+    tell(&figures);
+    let mut report = clerk.judge.finish();
+    report.invalid.extend(spoiled.into_iter().chain(figures.shortcomings()));
     report.run = Some(serde_json::to_value(figures)?);
     Ok(report)
 }
 
+/// Has the first part make the report from all parts' shares.
+fn share_report<S: Serialize + serde::de::DeserializeOwned>(
+    lab: &Lab,
+    share: &S,
+    make: impl FnOnce(Vec<S>) -> Result<Report>,
+) -> Result<Report> {
+    let json = lab.conference.decide(share, |shares| Ok(serde_json::to_string(&make(shares)?)?))?;
+    Ok(serde_json::from_str(&json)?)
+}
+
 /// How many shapers and how many senders to run. Nothing preempts them, so they get only a share of the cores.
 fn thread_counts(lab: &Lab) -> (usize, usize) {
-    let scenario = &lab.scenario;
-    let probes = traffic::peak_pps(scenario, lab.packet_bytes);
-    let probes = probes + if scenario.events.is_empty() { 0.0 } else { lab.watch.alert_pps() };
-    let bulk = scenario.flows.iter().filter(|flow| flow.kind == FlowKind::Bulk);
-    let segments: f64 = bulk.map(|flow| flow.rate_bps / 8.0 / 1000.0).sum();
-    let shaped = (probes + segments) * HOPS + scenario.dirs() as f64 * CONTROL_PPS;
+    let Lab { scenario, division, .. } = lab;
+    let share = division.nodes.len() as f64 / scenario.nodes.len() as f64;
+    let extra = if scenario.events.is_empty() { 0.0 } else { share * lab.watch.alert_pps() };
+    let probes = extra + traffic::peak_pps_from(scenario, lab.packet_bytes, |node| division.is_here(node));
     let threads =
-        |wanted: f64, most: usize| (wanted.ceil() as usize).min(most).min(scenario.nodes.len()).max(1);
-    (threads(shaped / SHAPER_PPS, lab.cores / 3), threads(probes / CLIENT_PPS, lab.cores / 4))
+        |wanted: f64, most: usize| (wanted.ceil() as usize).min(most).min(division.nodes.len()).max(1);
+    (
+        threads((division.pps + extra * HOPS) / SHAPER_PPS, lab.cores / 3),
+        threads(probes / CLIENT_PPS, lab.cores / 4),
+    )
 }
 
 /// Applies each event at its time and shows progress, until the end. Returns what makes the run invalid.
@@ -135,21 +191,25 @@ fn follow_events(lab: &Lab, fleet: &mut Fleet, zero: Nanos, late: &mut Lateness)
     let mut crashes = Vec::new();
     let (mut progress, mut shown) = (Progress::start(), Carried::default());
     loop {
-        let time = clock.now() - zero;
+        let time = clock.time();
         if let Some(event) = events.next_if(|event| event.at <= time) {
             let what = scenario.describe(&event.action);
-            fleet.apply(event.action).with_context(|| format!("cannot {what}"))?;
-            late.record(clock.now() - zero - event.at);
+            fleet.apply(event).with_context(|| format!("cannot {what}"))?;
+            late.record(clock.time().saturating_sub(event.at));
             if scenario.events.len() <= 50 {
                 tell(format!("[{:4} s] {what}", to_seconds(event.at)));
             }
             continue;
         }
+        clock.note_wall();
         crashes.extend(fleet.crashes().into_iter().inspect(|crash| tell(crash)));
         if time >= scenario.duration {
             return Ok(crashes);
         }
         progress.show(|| {
+            if lab.conference.me != FIRST {
+                return format!("of {:.0} s", to_seconds(scenario.duration));
+            }
             let carried = *lab.progress.lock().unwrap();
             let (sent, delivered) = (carried.sent - shown.sent, carried.delivered - shown.delivered);
             shown = carried;

@@ -2,9 +2,9 @@
 
 use std::sync::Mutex;
 
-use neap_judge::NextHops;
 use neap_scenario::{MILLISECOND, Nanos};
 
+use super::findings::Finding;
 use super::packet::Marker;
 
 /// Something seen at `at`. All times are on the lab's clock.
@@ -14,10 +14,9 @@ pub struct Record {
 }
 
 pub enum Seen {
-    /// A probe left its source. `span` is the share of its flow's time that it stands for: 0 for an extra one.
+    /// A probe left its source.
     Sent {
         marker: Marker,
-        span: Nanos,
     },
     /// A probe entered a tunnel. The marker's path already includes the far end.
     Hop {
@@ -25,48 +24,40 @@ pub enum Seen {
         dir: u32,
         arrives: Nanos,
     },
+    /// A probe came from another part, and is still in its tunnel.
+    Landed {
+        marker: Marker,
+        arrives: Nanos,
+    },
     /// A tunnel dropped a probe. `congested` is false for a cut.
     Dropped {
         marker: Marker,
-        dir: u32,
         congested: bool,
     },
     Delivered {
         marker: Marker,
         arrived: Nanos,
     },
-    /// A control packet entered a tunnel of a node that the scenario restarts.
-    Control {
+    /// A tunnel works, and has just been about as busy as it can be.
+    Full {
         dir: u32,
-        arrives: Nanos,
     },
-    ControlBytes(u64),
-    /// What a tunnel was offered in the `span` that has just ended.
-    Load {
-        dir: u32,
-        span: Nanos,
-        bytes: u64,
-        queue_delay: Nanos,
-        /// The tunnel worked, and was about as busy as it can be.
-        full: bool,
-    },
-    BulkBytes {
-        flow: u32,
-        bytes: u64,
-    },
-    Started {
-        node: u32,
-    },
-    /// Each node's route to each destination.
-    Tables(Vec<Vec<NextHops>>),
+    /// Something that goes to the judge as it is. These are few, and the box keeps the others small.
+    Found(Box<Finding>),
+}
+
+impl From<Finding> for Seen {
+    fn from(finding: Finding) -> Self {
+        Self::Found(Box::new(finding))
+    }
 }
 
 #[derive(Default)]
 pub struct Inbox(Mutex<Vec<Vec<Record>>>);
 
 impl Inbox {
-    pub fn post(&self, at: Nanos, seen: Seen) {
-        self.0.lock().unwrap().push(vec![Record { at, seen }]);
+    pub fn post(&self, at: Nanos, finding: Finding) {
+        self.0.lock().unwrap().push(vec![Record { at, seen: finding.into() }]);
     }
 
     pub fn take(&self) -> Vec<Vec<Record>> {
@@ -83,8 +74,8 @@ pub struct Outbox {
 impl Outbox {
     const BATCH: Nanos = 20 * MILLISECOND;
 
-    pub fn push(&mut self, at: Nanos, seen: Seen) {
-        self.records.push(Record { at, seen });
+    pub fn push(&mut self, at: Nanos, seen: impl Into<Seen>) {
+        self.records.push(Record { at, seen: seen.into() });
     }
 
     /// Hands over a batch if one is due and the inbox is free.

@@ -3,12 +3,15 @@
 //! Each thread owns the directions that lead to a share of the nodes, so threads share nothing and a daemon's
 //! packets reach it together. A thread works in ticks: it reads what has come, writes what is due, and sleeps.
 //! No packet ever wakes it, which is what would cost most, and no packet is ever early.
+//!
+//! A direction that joins two parts has its queue in the sender's, and its exit in the receiver's.
 
 use std::cmp::Reverse;
 use std::collections::{BinaryHeap, VecDeque};
 use std::fs::File;
 use std::io::{Read, Write};
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::Receiver;
 
 use anyhow::Result;
 use neap_scenario::{Action, DirIx, Dropped, MILLISECOND, Nanos, Network, NodeIx, Pipe, SECOND};
@@ -16,8 +19,10 @@ use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTime
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use super::figures::{Lateness, ShaperFigures};
-use super::packet::{Kind, Marker, TRIAL_FLOW, classify, classify_opened};
+use super::figures::ShaperTally;
+use super::findings::Finding;
+use super::packet::{Kind, Marker, TRIAL_FLOW, Trail, classify, classify_opened};
+use super::parts::ferry::Departures;
 use super::paths::Known;
 use super::records::{Outbox, Seen};
 use super::sys::priority;
@@ -30,21 +35,21 @@ const TICK: Nanos = 100_000;
 /// One direction of a tunnel.
 struct Lane<'a> {
     dir: DirIx,
+    from: NodeIx,
     to: NodeIx,
-    entrance: &'a File,
-    exit: &'a File,
+    /// Each is there if its node is in this part.
+    entrance: Option<&'a File>,
+    exit: Option<&'a File>,
     pipe: Pipe,
-    /// Either end is restarted at some time, so the judge needs to see control packets.
-    watched: bool,
     in_flight: VecDeque<InFlight>,
     load: Load,
 }
 
-struct InFlight {
-    due: Nanos,
+pub struct InFlight<B = Box<[u8]>> {
+    pub due: Nanos,
     /// The longest that it can have lain unread.
-    unread: Nanos,
-    bytes: Box<[u8]>,
+    pub unread: Nanos,
+    pub bytes: B,
 }
 
 /// What a lane has been offered since the last sample.
@@ -61,6 +66,8 @@ pub struct Shaper<'a> {
     readable: Epoll,
     /// The lanes with packets in flight, by when the first is due.
     due: BinaryHeap<Reverse<(Nanos, usize)>>,
+    departures: Departures<'a>,
+    arrivals: Receiver<(DirIx, InFlight)>,
     network: Network<'a>,
     events_applied: usize,
     rng: ChaCha8Rng,
@@ -69,35 +76,39 @@ pub struct Shaper<'a> {
     control_bytes: u64,
     control_counted: Nanos,
     load_sampled: Nanos,
-    figures: ShaperFigures,
+    tally: ShaperTally,
     scratch: Vec<u8>,
 }
 
 impl<'a> Shaper<'a> {
     /// The shaper numbered `share` of `shares`.
-    pub fn new(lab: &'a Lab, share: usize, shares: usize) -> Result<Self> {
+    pub fn new(
+        lab: &'a Lab,
+        share: usize,
+        shares: usize,
+        arrivals: Receiver<(DirIx, InFlight)>,
+    ) -> Result<Self> {
         let scenario = &lab.scenario;
         let network = Network::new(scenario);
-        let mut restarted = vec![false; scenario.nodes.len()];
-        for event in &scenario.events {
-            if let Action::Start { node, .. } = event.action {
-                restarted[node] = true;
-            }
-        }
         let readable = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
         let mut lanes = Vec::new();
         for dir in (0..scenario.dirs()).filter(|&dir| scenario.ends(dir).1 % shares == share) {
             let (from, to) = scenario.ends(dir);
-            let entrance = lab.hosts.tunnel_end(scenario, from, to);
-            let interest = EpollFlags::EPOLLIN | EpollFlags::EPOLLET;
-            readable.add(entrance, EpollEvent::new(interest, lanes.len() as u64))?;
+            let (entrance, exit) =
+                (lab.hosts.tunnel_end(scenario, from, to), lab.hosts.tunnel_end(scenario, to, from));
+            if let Some(entrance) = entrance {
+                let interest = EpollFlags::EPOLLIN | EpollFlags::EPOLLET;
+                readable.add(entrance, EpollEvent::new(interest, lanes.len() as u64))?;
+            } else if exit.is_none() {
+                continue;
+            }
             lanes.push(Lane {
                 dir,
+                from,
                 to,
                 entrance,
-                exit: lab.hosts.tunnel_end(scenario, to, from),
+                exit,
                 pipe: Pipe::new(*network.params(dir)),
-                watched: restarted[from] || restarted[to],
                 in_flight: VecDeque::new(),
                 load: Load::default(),
             });
@@ -107,21 +118,25 @@ impl<'a> Shaper<'a> {
             lanes,
             readable,
             due: BinaryHeap::new(),
+            departures: Departures::new(lab, share),
+            arrivals,
             network,
             events_applied: 0,
-            rng: ChaCha8Rng::seed_from_u64(scenario.seed.wrapping_add(share as u64)),
+            rng: ChaCha8Rng::seed_from_u64(
+                scenario.seed.wrapping_add((lab.conference.me << 16 | share) as u64),
+            ),
             known_paths: Known::default(),
             outbox: Outbox::default(),
             control_bytes: 0,
             control_counted: 0,
             load_sampled: 0,
             scratch: vec![0; 1 << 16],
-            figures: ShaperFigures { real_time: false, packets: 0, lateness: Lateness::new() },
+            tally: ShaperTally::default(),
         })
     }
 
-    pub fn run(mut self) -> Result<ShaperFigures> {
-        self.figures.real_time = priority::real_time();
+    pub fn run(mut self) -> Result<ShaperTally> {
+        self.tally.real_time = priority::real_time();
         nix::sys::prctl::set_timerslack(1)?;
         let clock = &self.lab.clock;
         let mut ready = vec![EpollEvent::empty(); self.lanes.len().max(1)];
@@ -129,7 +144,7 @@ impl<'a> Shaper<'a> {
         let mut last_poll = clock.now();
         while !self.lab.finished.load(Relaxed) {
             let tick = clock.now();
-            let zero = clock.zero();
+            let zero = clock.zero().filter(|&zero| zero <= tick);
             if let Some(zero) = zero {
                 self.apply_events(tick, zero);
             }
@@ -139,19 +154,30 @@ impl<'a> Shaper<'a> {
             };
             for event in &ready[..count] {
                 let lane = event.data() as usize;
-                while let Ok(length) = self.lanes[lane].entrance.read(&mut buffer) {
+                let Some(mut entrance) = self.lanes[lane].entrance else { continue };
+                while let Ok(length) = entrance.read(&mut buffer) {
                     self.accept(lane, &mut buffer[..length], last_poll);
                 }
             }
             last_poll = tick;
-            self.deliver(zero);
+            self.departures.flush(clock.now());
+            while let Ok((dir, packet)) = self.arrivals.try_recv() {
+                if let Some(lane) = self.lane(dir) {
+                    self.hold(lane, packet);
+                }
+            }
+            self.deliver();
             if let Some(zero) = zero {
                 self.sample(tick, zero);
                 self.outbox.flush(tick, &self.lab.inbox);
             }
             clock.sleep_until(tick + TICK);
         }
-        Ok(self.figures)
+        Ok(ShaperTally { ferried: self.departures.sent, ..self.tally })
+    }
+
+    fn lane(&self, dir: DirIx) -> Option<usize> {
+        self.lanes.binary_search_by_key(&dir, |lane| lane.dir).ok()
     }
 
     fn apply_events(&mut self, now: Nanos, zero: Nanos) {
@@ -166,7 +192,7 @@ impl<'a> Shaper<'a> {
                 _ => continue,
             };
             for dir in [2 * tunnel, 2 * tunnel + 1] {
-                if let Ok(lane) = self.lanes.binary_search_by_key(&dir, |lane| lane.dir) {
+                if let Some(lane) = self.lane(dir) {
                     self.lanes[lane].pipe.set_params(now, *self.network.params(dir));
                     self.lanes[lane].pipe.set_cut(now, self.network.is_cut(dir));
                 }
@@ -175,68 +201,119 @@ impl<'a> Shaper<'a> {
     }
 
     fn accept(&mut self, index: usize, packet: &mut [u8], last_poll: Nanos) {
-        let now = self.lab.clock.now();
-        let lane = &mut self.lanes[index];
-        let dir = lane.dir as u32;
+        let (lab, lane) = (self.lab, &mut self.lanes[index]);
+        let now = lab.clock.now();
         let waited = lane.pipe.queue_delay(now);
         let outcome = lane.pipe.try_offer(now, packet.len(), &mut self.rng);
-        let size = packet.len() as u64;
-        let (kind, contents, passes) =
-            match self.lab.wiretap.as_ref().map(|tap| tap.enter(lane.dir, packet, &mut self.scratch)) {
-                Some(Entered::Opened(datagram)) => (classify_opened(datagram), datagram, true),
-                Some(Entered::Overhead) => (Kind::Upkeep, &mut [][..], true),
-                Some(Entered::Refused) => (Kind::Other, &mut [][..], false),
-                Some(Entered::NotWireGuard) | None => (classify(packet), &mut *packet, true),
+        let tap = lab.wiretap.as_ref();
+        // What the sender had put in the packet ends at `end`.
+        let (kind, end, passes) =
+            match tap.map(|tap| tap.enter(lane.dir, packet, outcome.is_ok(), &mut self.scratch)) {
+                Some(Entered::Opened(datagram)) => {
+                    (classify_opened(&packet[datagram.clone()]), datagram.end, true)
+                }
+                Some(Entered::Overhead) => (Kind::Upkeep, 0, true),
+                Some(Entered::Refused) => (Kind::Other, 0, false),
+                Some(Entered::NotWireGuard) | None => (classify(packet), packet.len(), true),
             };
 
-        if self.lab.clock.zero().is_some() {
+        if let Some(zero) = lab.clock.zero().filter(|&zero| zero <= now) {
             lane.load.packets += 1;
-            lane.load.bytes += size;
+            lane.load.bytes += packet.len() as u64;
             lane.load.waited += waited;
             if let Kind::Control | Kind::Upkeep = kind {
-                self.control_bytes += size;
-                if let (true, Kind::Control, Ok(arrives)) = (lane.watched, kind, outcome) {
-                    self.outbox.push(now, Seen::Control { dir, arrives });
+                self.control_bytes += packet.len() as u64;
+                let watched = lab.restarts.concern(lane.from) || lab.restarts.concern(lane.to);
+                if let (true, Kind::Control, Ok(arrives)) = (watched, kind, outcome) {
+                    self.outbox.push(now, Finding::Control { dir: lane.dir as u32, arrives: arrives - zero });
                 }
             }
         }
-        match (kind, outcome) {
-            (Kind::Probe(Marker { flow: TRIAL_FLOW, .. }), Err(Dropped::RandomLoss)) => {
-                self.lab.trials_lost_by_chance.fetch_add(1, Relaxed);
+        let trail = match kind {
+            Kind::Probe(Marker { flow: TRIAL_FLOW, .. }) => {
+                lab.trials_lost_by_chance
+                    .fetch_add(usize::from(outcome == Err(Dropped::RandomLoss)), Relaxed);
+                None
             }
-            (Kind::Probe(Marker { flow: TRIAL_FLOW, .. }), _) => {}
-            (Kind::Probe(mut marker), Ok(arrives)) => {
-                marker.path = self.lab.paths.extend(&mut self.known_paths, marker.path, lane.to);
-                marker.write(contents);
-                self.outbox.push(now, Seen::Hop { marker, dir, arrives });
-            }
-            (Kind::Probe(marker), Err(why)) => {
-                let congested = why != Dropped::Cut && lane.pipe.params().loss < 1.0;
-                self.outbox.push(now, Seen::Dropped { marker, dir, congested });
-            }
-            _ => {}
-        }
+            Kind::Probe(marker) => self.follow_probe(now, index, marker, &mut packet[..end], outcome),
+            Kind::Other if outcome.is_ok() => self.follow_segment(now, index, &mut packet[..end]),
+            _ => None,
+        };
 
-        if let (Ok(due), true) = (outcome, passes) {
-            if lane.in_flight.is_empty() {
-                self.due.push(Reverse((due, index)));
-            }
-            lane.in_flight.push_back(InFlight { due, unread: now - last_poll, bytes: (*packet).into() });
+        let (Ok(due), true) = (outcome, passes) else { return };
+        let (lane, unread) = (&self.lanes[index], now.saturating_sub(last_poll));
+        match lane.exit {
+            Some(_) => self.hold(index, InFlight { due, unread, bytes: (*packet).into() }),
+            None => self.departures.load(now, lane.dir, InFlight { due, unread, bytes: packet }, trail),
         }
     }
 
-    fn deliver(&mut self, zero: Option<Nanos>) {
+    fn follow_probe(
+        &mut self,
+        now: Nanos,
+        index: usize,
+        mut marker: Marker,
+        packet: &mut [u8],
+        outcome: Result<Nanos, Dropped>,
+    ) -> Option<Trail> {
+        self.note_relaying(now, index, marker.flow as usize);
+        let lane = &self.lanes[index];
+        let Ok(arrives) = outcome else {
+            let congested = outcome != Err(Dropped::Cut) && lane.pipe.params().loss < 1.0;
+            self.outbox.push(now, Seen::Dropped { marker, congested });
+            return None;
+        };
+        marker.path = self.lab.paths.extend(&mut self.known_paths, marker.path, lane.to);
+        marker.write(packet);
+        self.outbox.push(now, Seen::Hop { marker, dir: lane.dir as u32, arrives });
+        Some(Trail::of_probe(packet.len()))
+    }
+
+    /// TCP segments are too many to record, so only one that comes back to a node is.
+    fn follow_segment(&mut self, now: Nanos, index: usize, packet: &mut [u8]) -> Option<Trail> {
+        let lab = self.lab;
+        let flow = lab.bulk.flow_of(&lab.scenario, packet)?;
+        self.note_relaying(now, index, flow);
+        let (lane, trail) = (&self.lanes[index], Trail::of_segment(packet.len()));
+        let before = trail.read(packet).unwrap_or(lane.from as u32);
+        let path = lab.paths.extend(&mut self.known_paths, before, lane.to);
+        trail.write(packet, path);
+        if lab.paths.has_just_circled(path) {
+            self.outbox.push(now, Finding::Circled { flow: flow as u32, nodes: lab.paths.nodes(path) });
+        }
+        Some(trail)
+    }
+
+    fn note_relaying(&mut self, now: Nanos, index: usize, flow: usize) {
+        let Lane { dir, from, .. } = self.lanes[index];
+        if self.lab.restarts.concern(from)
+            && self.lab.scenario.flows.get(flow).is_some_and(|f| f.from != from)
+        {
+            self.outbox.push(now, Finding::Relayed { dir: dir as u32 });
+        }
+    }
+
+    fn hold(&mut self, index: usize, packet: InFlight) {
+        let in_flight = &mut self.lanes[index].in_flight;
+        if in_flight.is_empty() {
+            self.due.push(Reverse((packet.due, index)));
+        }
+        in_flight.push_back(packet);
+    }
+
+    fn deliver(&mut self) {
         let until = self.lab.clock.now();
-        let measured = zero.is_some_and(|zero| until < zero + self.lab.scenario.duration);
         while let Some(&Reverse((due, index))) = self.due.peek()
             && due <= until
         {
             self.due.pop();
             let lane = &mut self.lanes[index];
+            let Some(mut exit) = lane.exit else { continue };
             while let Some(mut packet) = lane.in_flight.pop_front_if(|packet| packet.due <= until) {
-                if measured {
-                    self.figures.packets += 1;
-                    self.figures.lateness.record(self.lab.clock.now() - packet.due + packet.unread);
+                if self.lab.is_measured(packet.due) {
+                    self.tally
+                        .lateness
+                        .record(self.lab.clock.now().saturating_sub(packet.due) + packet.unread);
                 }
                 if self
                     .lab
@@ -245,7 +322,7 @@ impl<'a> Shaper<'a> {
                     .is_none_or(|tap| tap.leave(lane.dir, &mut packet.bytes, &mut self.scratch))
                 {
                     // This fails only if the interface is down, and then the packet is lost as on a real one.
-                    let _ = lane.exit.write(&packet.bytes);
+                    let _ = exit.write(&packet.bytes);
                 }
             }
             if let Some(next) = lane.in_flight.front() {
@@ -257,7 +334,7 @@ impl<'a> Shaper<'a> {
     fn sample(&mut self, now: Nanos, zero: Nanos) {
         if now >= self.control_counted + 10 * MILLISECOND {
             self.control_counted = now;
-            self.outbox.push(now, Seen::ControlBytes(std::mem::take(&mut self.control_bytes)));
+            self.outbox.push(now, Finding::ControlBytes(std::mem::take(&mut self.control_bytes)));
         }
         let span = now.saturating_sub(self.load_sampled.max(zero));
         if span >= SECOND / 2 {
@@ -265,10 +342,11 @@ impl<'a> Shaper<'a> {
             for lane in self.lanes.iter_mut().filter(|lane| lane.load.packets > 0) {
                 let Load { packets, bytes, waited } = std::mem::take(&mut lane.load);
                 let busy_ns = lane.pipe.params().sending_ns(bytes as usize);
-                let full = !lane.pipe.is_cut() && busy_ns > crowding::FULL * span as f64;
-                let load =
-                    Seen::Load { dir: lane.dir as u32, span, bytes, queue_delay: waited / packets, full };
-                self.outbox.push(now, load);
+                let dir = lane.dir as u32;
+                if !lane.pipe.is_cut() && busy_ns > crowding::FULL * span as f64 {
+                    self.outbox.push(now, Seen::Full { dir });
+                }
+                self.outbox.push(now, Finding::Load { dir, span, bytes, queue_delay: waited / packets });
             }
         }
     }

@@ -1,4 +1,4 @@
-//! Reads every daemon's table as each steady period starts, for the judge's count of unrouted pairs.
+//! Reads the table of each of this part's daemons as each steady period starts, for the judge's count of unrouted pairs.
 
 use anyhow::{Context, Result};
 use neap_scenario::{Nanos, Network, NodeIx, SECOND};
@@ -6,7 +6,7 @@ use rayon::prelude::*;
 
 use super::Lab;
 use super::daemon::Insight;
-use super::records::Seen;
+use super::findings::Finding;
 
 /// Reading a thousand tables takes time. With an event this near, it starts early, which is only stricter.
 const READING: Nanos = 2 * SECOND;
@@ -26,9 +26,9 @@ pub fn read_at(lab: &Lab, insight: &dyn Insight, starts: Vec<Nanos>, zero: Nanos
             let table = insight.table(lab, node).with_context(|| format!("cannot read the routes of {name}"));
             table.inspect_err(|error| super::tell(format!("{error:#}"))).unwrap_or_default()
         };
-        let nodes = (0..scenario.nodes.len()).into_par_iter();
-        let tables = nodes.map(|node| if network.is_running(node) { read(node) } else { Vec::new() });
-        lab.inbox.post(zero + time, Seen::Tables(threads.install(|| tables.collect())));
+        let running = lab.division.nodes.par_iter().filter(|&&node| network.is_running(node));
+        let tables = running.map(|&node| (node, read(node)));
+        lab.inbox.post(zero + time, Finding::Tables(threads.install(|| tables.collect())));
     }
     Ok(())
 }

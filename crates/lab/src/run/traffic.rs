@@ -26,6 +26,8 @@ use super::{Lab, hosts};
 const TICK: Nanos = 250_000;
 /// Each flow is asked this often whether it needs an extra probe.
 const VISIT: Nanos = 10 * MILLISECOND;
+/// A large prime, so that its multiples fall anywhere in a gap.
+const STAGGER: Nanos = 2_654_435_761;
 /// However far a flow is scaled down, it sends often enough to be judged.
 const LONGEST_GAP: Nanos = 2 * SECOND;
 /// The gap between the probes that accompany a TCP flow, whose own packets carry no marker.
@@ -63,8 +65,13 @@ pub fn gap(flow: &Flow, packet_bytes: u16) -> Nanos {
 
 /// The regular probes that the flows send in a second, at the busiest time.
 pub fn peak_pps(scenario: &Scenario, packet_bytes: u16) -> f64 {
+    peak_pps_from(scenario, packet_bytes, |_| true)
+}
+
+/// The same for the flows of some sources.
+pub fn peak_pps_from(scenario: &Scenario, packet_bytes: u16, counts: impl Fn(NodeIx) -> bool) -> f64 {
     let mut steps = Vec::new();
-    for flow in scenario.flows.iter().filter(|flow| flow.start < scenario.duration) {
+    for flow in scenario.flows.iter().filter(|flow| flow.start < scenario.duration && counts(flow.from)) {
         let pps = 1e9 / gap(flow, packet_bytes) as f64;
         steps.extend([(flow.start, pps), (flow.stop, -pps)]);
     }
@@ -105,7 +112,7 @@ impl<'a> Receivers<'a> {
     /// Gives `each` the marker of every waiting probe, and the time at which the kernel received it.
     pub fn drain(&mut self, mut each: impl FnMut(Marker, Nanos)) {
         let count = self.readable.wait(&mut self.ready, EpollTimeout::ZERO).unwrap_or(0);
-        let unix_origin = self.lab.clock.unix_origin();
+        let wall_lead = self.lab.clock.wall_lead();
         for event in &self.ready[..count] {
             let socket = self.lab.hosts[event.data() as NodeIx].receiver.as_raw_fd();
             loop {
@@ -120,7 +127,7 @@ impl<'a> Receivers<'a> {
                     && let Some(marker) = Marker::read(&self.payload[..length])
                 {
                     let unix = stamp.tv_sec() as Nanos * SECOND + stamp.tv_nsec() as Nanos;
-                    each(marker, unix.saturating_sub(unix_origin).max(marker.sent));
+                    each(marker, unix.saturating_sub(wall_lead).max(marker.sent));
                 }
             }
         }
@@ -133,7 +140,7 @@ struct Train {
     last_sent: Nanos,
 }
 
-/// The senders and receivers on a share of the nodes.
+/// The senders and receivers on a share of this part's nodes.
 pub struct Clients<'a> {
     lab: &'a Lab,
     receivers: Receivers<'a>,
@@ -149,22 +156,23 @@ pub struct Clients<'a> {
 impl<'a> Clients<'a> {
     pub fn new(lab: &'a Lab, share: usize, shares: usize) -> Result<Self> {
         let scenario = &lab.scenario;
-        let mut rng = ChaCha8Rng::seed_from_u64(!scenario.seed ^ share as u64);
+        let mut rng = ChaCha8Rng::seed_from_u64(!scenario.seed ^ (lab.conference.me << 16 | share) as u64);
         let (mut trains, mut due) = (Vec::new(), BinaryHeap::new());
-        for (index, flow) in scenario.flows.iter().enumerate().skip(share).step_by(shares) {
+        let flows = scenario.flows.iter().enumerate().filter(|(_, flow)| lab.division.is_here(flow.from));
+        for (index, flow) in flows.skip(share).step_by(shares) {
             let gap = gap(flow, lab.packet_bytes);
             due.push(Reverse((flow.start + rng.random_range(0..gap), trains.len())));
             trains.push(Train { flow: index, gap, last_sent: 0 });
         }
         Ok(Self {
             lab,
-            receivers: Receivers::new(lab, (share..scenario.nodes.len()).step_by(shares))?,
+            receivers: Receivers::new(lab, lab.division.nodes.iter().copied().skip(share).step_by(shares))?,
             trains,
             due,
             visits: 0,
             scratch: Vec::new(),
             outbox: Outbox::default(),
-            lateness: Lateness::new(),
+            lateness: Lateness::default(),
         })
     }
 
@@ -175,8 +183,9 @@ impl<'a> Clients<'a> {
             priority::favoured();
         }
         let clock = &self.lab.clock;
+        clock.sleep_until(zero);
         while !self.lab.finished.load(Relaxed) {
-            let tick = clock.now();
+            let tick = clock.now().max(zero);
             if tick - zero < self.lab.scenario.duration {
                 self.send_regular(tick - zero, zero);
                 self.send_extra(tick - zero, zero);
@@ -202,10 +211,10 @@ impl<'a> Clients<'a> {
             if flow.runs_at(due) {
                 self.due.push(Reverse((due + gap, index)));
                 match flow.kind {
-                    FlowKind::Steady => self.send(index, self.lab.packet_bytes, gap),
-                    FlowKind::Bulk => self.send(index, SMALLEST_PROBE as u16, 0),
+                    FlowKind::Steady => self.send(index, self.lab.packet_bytes, true),
+                    FlowKind::Bulk => self.send(index, SMALLEST_PROBE as u16, true),
                 }
-                self.lateness.record(self.trains[index].last_sent - zero - due);
+                self.lateness.record(self.trains[index].last_sent.saturating_sub(zero + due));
             }
         }
     }
@@ -217,22 +226,24 @@ impl<'a> Clients<'a> {
         for visit in self.visits.max(goal.saturating_sub(count))..goal {
             let index = (visit % count) as usize;
             let Train { flow, last_sent, .. } = self.trains[index];
+            // Each flow's turns begin at their own moments, or all that one fault hits would send together.
+            let turn = |at: Nanos, gap: Nanos| (at + flow as Nanos * STAGGER % gap) / gap;
             if let Some(gap) = self.lab.watch.wanted_gap(flow, time)
-                && last_sent + gap <= zero + time
+                && turn(last_sent, gap) < turn(zero + time, gap)
                 && self.lab.scenario.flows[flow].runs_at(time)
             {
-                self.send(index, SMALLEST_PROBE as u16, 0);
+                self.send(index, SMALLEST_PROBE as u16, false);
             }
         }
-        self.visits = goal;
+        self.visits = self.visits.max(goal);
     }
 
-    fn send(&mut self, index: usize, bytes: u16, span: Nanos) {
+    fn send(&mut self, index: usize, bytes: u16, regular: bool) {
         let train = &mut self.trains[index];
         train.last_sent = self.lab.clock.now().max(train.last_sent + 1);
         let path = self.lab.scenario.flows[train.flow].from as u32;
-        let marker = Marker { flow: train.flow as u32, sent: train.last_sent, path, bytes };
+        let marker = Marker { flow: train.flow as u32, sent: train.last_sent, path, bytes, regular };
         send(self.lab, train.flow, marker, &mut self.scratch);
-        self.outbox.push(marker.sent, Seen::Sent { marker, span });
+        self.outbox.push(marker.sent, Seen::Sent { marker });
     }
 }

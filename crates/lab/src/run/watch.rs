@@ -2,19 +2,21 @@
 //!
 //! Around each event, every flow is probed as fast as a fixed budget allows. A flow whose path crosses the
 //! fault is probed at the full rate from just before it, and so is any flow for as long as it is dark.
-//! Times count from time 0.
+//! Only the first part knows the paths and the losses, so it publishes the [`Hits`]. Times count from time 0.
 
+use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use neap_scenario::{Action, FlowIx, MILLISECOND, Nanos, NodeIx, SECOND, Scenario};
+use neap_scenario::{Action, FlowIx, MILLISECOND, Nanos, SECOND, Scenario};
+use serde::{Deserialize, Serialize};
 
 use super::packet::SMALLEST_PROBE;
-use super::paths::Paths;
-use super::traffic::slowest_bps;
+use super::paths::Nodes;
+use super::traffic::{peak_pps, slowest_bps};
 
-/// Senders look at each flow every 10 ms, so this keeps gaps under 50 ms.
-const FAST_GAP: Nanos = 35 * MILLISECOND;
+/// Senders look at each flow every 10 ms, so this keeps gaps within 50 ms.
+const FAST_GAP: Nanos = 40 * MILLISECOND;
 /// Probing starts this long before an event.
 const LEAD: Nanos = 300 * MILLISECOND;
 /// It lasts this long after an event or the news of a loss. That news takes under 3 s to reach the recorder.
@@ -23,10 +25,24 @@ const LINGER: Nanos = 4 * SECOND;
 const PATIENCE: Nanos = 30 * SECOND;
 /// Probes a second for the flows that no fault is known to hit.
 const BUDGET_PPS: f64 = 25_000.0;
+/// Those that it hits get this many, or half as many as all flows' regular probes if that is more. Beyond that
+/// the measuring would be a large part of the load, so gaps grow instead, and outages are overstated.
+const FAST_PPS: f64 = 50_000.0;
+
+/// Flows that a fault has hit, or is about to.
+#[derive(Clone, Serialize, Deserialize)]
+pub struct Hits {
+    /// Each flow, and until when it needs watching.
+    flows: BTreeMap<FlowIx, Nanos>,
+    /// The gap between probes that the flows under watch can afford.
+    pub gap: Nanos,
+}
 
 /// What the senders read.
 pub struct Watch {
+    events: Vec<Nanos>,
     fast_until: Vec<AtomicU64>,
+    fast_gap: AtomicU64,
     alert_until: AtomicU64,
     alert_gap: Nanos,
 }
@@ -36,6 +52,8 @@ impl Watch {
         // Even all together, the probes within the budget fill only a quarter of the slowest tunnel.
         let budget_pps = BUDGET_PPS.min(slowest_bps(scenario) / 8.0 / SMALLEST_PROBE as f64 / 4.0);
         Self {
+            events: scenario.events.iter().map(|event| event.at).collect(),
+            fast_gap: AtomicU64::new(FAST_GAP),
             fast_until: scenario.flows.iter().map(|_| AtomicU64::new(0)).collect(),
             alert_until: AtomicU64::new(0),
             alert_gap: ((scenario.flows.len() as f64 / budget_pps * 1e9) as Nanos).max(FAST_GAP),
@@ -47,47 +65,81 @@ impl Watch {
         self.fast_until.len() as f64 * 1e9 / self.alert_gap as f64
     }
 
+    /// Must be called often, to start probing for the events that are about to happen.
+    pub fn update(&self, now: Nanos, news: &[Hits]) {
+        if let Some(last) = self.events[..self.events.partition_point(|&at| at <= now + LEAD)].last() {
+            self.alert_until.store(last + LINGER, Relaxed);
+        }
+        for hits in news {
+            self.fast_gap.store(hits.gap, Relaxed);
+            hits.flows.iter().for_each(|(&flow, &until)| self.fast_until[flow].store(until, Relaxed));
+        }
+    }
+
     /// The longest that the flow should now go without a probe, if it is being watched.
     pub fn wanted_gap(&self, flow: FlowIx, time: Nanos) -> Option<Nanos> {
         if time < self.fast_until[flow].load(Relaxed) {
-            Some(FAST_GAP)
+            Some(self.fast_gap.load(Relaxed))
         } else {
             (time < self.alert_until.load(Relaxed)).then_some(self.alert_gap)
         }
     }
 }
 
-/// The recorder's side, which knows each flow's path.
+/// The clerk's side, which knows each flow's path.
 pub struct Watcher<'a> {
     scenario: &'a Scenario,
-    watch: &'a Watch,
-    last_paths: Vec<u32>,
+    fast_pps: f64,
+    last_paths: Vec<Nodes>,
+    fast_until: Vec<Nanos>,
+    unpublished: BTreeMap<FlowIx, Nanos>,
     events_seen: usize,
 }
 
 impl<'a> Watcher<'a> {
-    pub fn new(scenario: &'a Scenario, watch: &'a Watch) -> Self {
-        let last_paths = scenario.flows.iter().map(|flow| flow.from as u32).collect();
-        Self { scenario, watch, last_paths, events_seen: 0 }
-    }
-
-    pub fn delivered(&mut self, flow: FlowIx, path: u32) {
-        self.last_paths[flow] = path;
-    }
-
-    pub fn lost(&self, flow: FlowIx, now: Nanos) {
-        if self.scenario.events[..self.events_seen].last().is_some_and(|event| now < event.at + PATIENCE) {
-            self.watch.fast_until[flow].fetch_max(now + LINGER, Relaxed);
+    pub fn new(scenario: &'a Scenario, packet_bytes: u16) -> Self {
+        Self {
+            scenario,
+            fast_pps: FAST_PPS.max(peak_pps(scenario, packet_bytes) / 2.0),
+            last_paths: vec![Nodes::new(); scenario.flows.len()],
+            fast_until: vec![0; scenario.flows.len()],
+            unpublished: BTreeMap::new(),
+            events_seen: 0,
         }
     }
 
-    /// Starts probing for the events that are about to happen.
-    pub fn look_ahead(&mut self, now: Nanos, paths: &Paths) {
+    pub fn delivered(&mut self, flow: FlowIx, path: Nodes) {
+        self.last_paths[flow] = path;
+    }
+
+    pub fn lost(&mut self, flow: FlowIx, now: Nanos) {
+        if self.scenario.events[..self.events_seen].last().is_some_and(|event| now < event.at + PATIENCE) {
+            self.hit(flow, now + LINGER);
+        }
+    }
+
+    fn hit(&mut self, flow: FlowIx, until: Nanos) {
+        if until > self.fast_until[flow] {
+            self.fast_until[flow] = until;
+            self.unpublished.insert(flow, until);
+        }
+    }
+
+    /// What is new since the last call.
+    pub fn news(&mut self, now: Nanos) -> Option<Hits> {
+        self.look_ahead(now);
+        (!self.unpublished.is_empty()).then(|| {
+            let watched = self.fast_until.iter().filter(|&&until| now < until).count();
+            let gap = FAST_GAP.max((watched as f64 / self.fast_pps * 1e9) as Nanos);
+            Hits { flows: std::mem::take(&mut self.unpublished), gap }
+        })
+    }
+
+    fn look_ahead(&mut self, now: Nanos) {
         let waiting = &self.scenario.events[self.events_seen..];
         let soon = &waiting[..waiting.partition_point(|event| event.at <= now + LEAD)];
         let Some(last) = soon.last() else { return };
         self.events_seen += soon.len();
-        self.watch.alert_until.store(last.at + LINGER, Relaxed);
 
         let mut failing_nodes = vec![false; self.scenario.nodes.len()];
         let mut failing_tunnels = vec![false; self.scenario.tunnels.len()];
@@ -103,12 +155,14 @@ impl<'a> Watcher<'a> {
                 Action::Mend { .. } | Action::Start { .. } | Action::Resume { .. } => {}
             }
         }
-        let fails = |(to, from): (NodeIx, NodeIx)| {
-            failing_nodes[to] || self.scenario.dir(from, to).is_some_and(|dir| failing_tunnels[dir / 2])
+        let scenario = self.scenario;
+        let fails = |hop: &[u16; 2]| {
+            let [from, to] = hop.map(usize::from);
+            failing_nodes[to] || scenario.dir(from, to).is_some_and(|dir| failing_tunnels[dir / 2])
         };
-        for (flow, &path) in self.last_paths.iter().enumerate() {
-            if paths.backwards(path).zip(paths.backwards(path).skip(1)).any(fails) {
-                self.watch.fast_until[flow].fetch_max(last.at + LINGER, Relaxed);
+        for flow in 0..self.last_paths.len() {
+            if self.last_paths[flow].array_windows().any(fails) {
+                self.hit(flow, last.at + LINGER);
             }
         }
     }
@@ -116,7 +170,6 @@ impl<'a> Watcher<'a> {
 
 #[cfg(test)]
 mod tests {
-    use super::super::paths::Known;
     use super::*;
 
     #[test]
@@ -130,19 +183,20 @@ mod tests {
                 "events": [{"at_s": 10, "do": "cut", "a": "b", "b": "a"}]}"#,
         )
         .unwrap();
-        let (watch, paths) = (Watch::new(&scenario), Paths::new(3));
-        let mut watcher = Watcher::new(&scenario, &watch);
+        let (watch, mut watcher) = (Watch::new(&scenario), Watcher::new(&scenario, 200));
+        let update = |watcher: &mut Watcher, now| watch.update(now, watcher.news(now).as_slice());
         for flow in 0..2 {
-            watcher.delivered(flow, paths.extend(&mut Known::default(), 0, flow + 1));
+            watcher.delivered(flow, Nodes::from_slice(&[0, flow as u16 + 1]));
         }
-        watcher.look_ahead(9 * SECOND, &paths);
+        update(&mut watcher, 9 * SECOND);
         assert_eq!(watch.wanted_gap(0, 9 * SECOND), None);
 
-        watcher.look_ahead(10 * SECOND - LEAD, &paths);
+        update(&mut watcher, 10 * SECOND - LEAD);
         assert_eq!(watch.wanted_gap(0, 10 * SECOND), Some(FAST_GAP));
         assert!(watch.wanted_gap(1, 10 * SECOND).unwrap() > FAST_GAP);
 
         watcher.lost(0, 13 * SECOND);
+        update(&mut watcher, 13 * SECOND);
         assert_eq!(watch.wanted_gap(0, 16 * SECOND), Some(FAST_GAP));
         assert_eq!(watch.wanted_gap(1, 16 * SECOND), None);
     }

@@ -7,6 +7,7 @@
 
 use std::fs::File;
 use std::io::{self, Write};
+use std::ops::Range;
 use std::os::unix::fs::OpenOptionsExt;
 use std::sync::{Arc, Mutex};
 
@@ -30,19 +31,20 @@ const LANE_OFFER: u8 = 0x72;
 
 pub struct Wiretap {
     keys: Vec<StaticSecret>,
-    /// By direction: what its sender talks to. The two directions of a tunnel are side by side.
+    /// By direction: what its sender talks to. The two directions of a tunnel are side by side. Only the
+    /// part that hosts the sender uses an end.
     ends: Vec<Mutex<End>>,
 }
 
 struct End {
     tunnel: Tunn,
-    /// The daemon's last initiation to have crossed the tunnel. It is answered when the far daemon's answer is back.
+    /// The daemon's last initiation to have got into the tunnel. It is answered when the far daemon's answer is back.
     initiation: Vec<u8>,
 }
 
-pub enum Entered<'a> {
-    /// The datagram that was sealed. It may be changed.
-    Opened(&'a mut [u8]),
+pub enum Entered {
+    /// Where the datagram that was sealed now lies in the packet. It may be changed.
+    Opened(Range<usize>),
     /// A handshake message or a keepalive.
     Overhead,
     /// It was not for the tunnel's keys, and the far daemon would have dropped it too.
@@ -85,11 +87,16 @@ impl Wiretap {
         file.write_all(BASE64_STANDARD.encode(&self.keys[node]).as_bytes())
     }
 
-    /// Takes a packet as it enters a tunnel. A transport message is opened in place.
-    pub fn enter<'a>(&self, dir: DirIx, packet: &'a mut [u8], scratch: &mut [u8]) -> Entered<'a> {
+    /// Takes a packet as it enters a tunnel, which it `crosses` or not. A transport message is opened in place.
+    pub fn enter(&self, dir: DirIx, packet: &mut [u8], crosses: bool, scratch: &mut [u8]) -> Entered {
         let is_data = match message(packet) {
             None => return Entered::NotWireGuard,
-            Some(Packet::HandshakeInit(_)) => return Entered::Overhead,
+            Some(Packet::HandshakeInit(_)) => {
+                if crosses {
+                    packet[HEADERS..].clone_into(&mut self.ends[dir].lock().unwrap().initiation);
+                }
+                return Entered::Overhead;
+            }
             Some(message) => matches!(message, Packet::PacketData(_)),
         };
         let message = &mut packet[HEADERS..];
@@ -101,16 +108,13 @@ impl Wiretap {
         };
         let padded = message.len() - HEADER - TAG;
         message[HEADER..HEADER + padded].copy_from_slice(&scratch[..padded]);
-        Entered::Opened(&mut message[HEADER + FRAME..HEADER + length])
+        Entered::Opened(HEADERS + HEADER + FRAME..HEADERS + HEADER + length.max(FRAME))
     }
 
     /// Makes a packet that has crossed a tunnel into one that the far daemon takes. False if there can be none.
     pub fn leave(&self, dir: DirIx, packet: &mut [u8], scratch: &mut [u8]) -> bool {
         let Some(kind) = message(packet) else { return true };
         let message = &packet[HEADERS..];
-        if let Packet::HandshakeInit(_) = kind {
-            message.clone_into(&mut self.ends[dir].lock().unwrap().initiation);
-        }
         let End { tunnel, initiation } = &mut *self.ends[dir ^ 1].lock().unwrap();
         if !matches!(kind, Packet::PacketData(_)) {
             // This is the library's only clock. Without it, a late packet would make old keys current again.

@@ -1,80 +1,15 @@
 //! `neap-lab run` on real daemons. These need what the lab needs, and babeld, ip, ping, iperf3 and traceroute.
 
-use std::fs::{self, File};
-use std::io::{BufRead, BufReader};
-use std::path::Path;
-use std::process::{Command, Stdio};
-use std::time::{Duration, Instant};
+mod parts;
+mod world;
 
+use std::time::Duration;
+
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 use serde_json::{Value, json};
-use tempfile::TempDir;
 
-const LAB: &str = env!("CARGO_BIN_EXE_neap-lab");
-
-/// A scenario in a directory of its own. Only one exists at a time, so that two cores are enough.
-struct World {
-    directory: TempDir,
-    _turn: File,
-}
-
-impl World {
-    /// Nodes are named by single letters, and a tunnel `"ab"` joins `a` and `b` at 20 Mbit/s.
-    fn new(seconds: u32, tunnels: &[(&str, f64)], flows: Value, events: Value) -> Self {
-        let turn = File::create(Path::new(env!("CARGO_TARGET_TMPDIR")).join("lab.lock")).unwrap();
-        turn.lock().unwrap();
-        let mut names: Vec<char> = tunnels.iter().flat_map(|tunnel| tunnel.0.chars()).collect();
-        names.sort_unstable();
-        names.dedup();
-        let tunnel = |&(ends, delay_ms): &(&str, f64)| json!({"a": ends[..1], "b": ends[1..], "delay_ms": delay_ms, "rate_mbit": 20});
-        let scenario = json!({
-            "name": "test", "seed": 1, "duration_s": seconds, "flows": flows, "events": events,
-            "nodes": names.iter().map(|name| json!({"name": name})).collect::<Value>(),
-            "tunnels": tunnels.iter().map(tunnel).collect::<Value>(),
-        });
-        let directory = TempDir::new().unwrap();
-        fs::write(directory.path().join("scenario.json"), scenario.to_string()).unwrap();
-        Self { directory, _turn: turn }
-    }
-
-    fn command(&self, daemon: &str) -> Command {
-        let built = !daemon.starts_with("neap") || Path::new(LAB).with_file_name("neap").exists();
-        assert!(built, "these tests run the daemon: use `cargo test --workspace`, or build it first");
-        let mut command = Command::new(LAB);
-        command.current_dir(&self.directory);
-        command.args(["run", "scenario.json", "--report", "report.json", "--daemon"]).args(daemon.split(' '));
-        command
-    }
-
-    /// Plays the scenario with commands in its nodes, and returns the report.
-    fn play(&self, daemon: &str, commands: &[(&str, &str)]) -> Value {
-        let mut lab = self.command(daemon);
-        lab.args(commands.iter().flat_map(|&(node, command)| ["--exec", node, command]));
-        let output = lab.output().unwrap();
-        println!("{}{}", String::from_utf8_lossy(&output.stderr), String::from_utf8_lossy(&output.stdout));
-        let report: Value = serde_json::from_str(&self.read("report.json")).unwrap();
-        // How promptly this machine runs the lab is a matter for benchmarks. Nothing else may spoil a run.
-        for reason in report["invalid"].as_array().unwrap() {
-            assert!(reason.as_str().unwrap().contains("fell behind"), "{reason}");
-        }
-        report
-    }
-
-    fn read(&self, file: &str) -> String {
-        fs::read_to_string(self.directory.path().join(file)).unwrap()
-    }
-}
-
-#[track_caller]
-fn assert_within(report: &Value, field: &str, low: f64, high: f64) {
-    let value = report.pointer(field).and_then(Value::as_f64);
-    assert!(
-        value.is_some_and(|value| (low..=high).contains(&value)),
-        "{field} is {value:?}, not {low} to {high}"
-    );
-}
-
-const CHAIN: [(&str, f64); 3] = [("ab", 2.0), ("bc", 2.0), ("cd", 2.0)];
-const DIAMOND: [(&str, f64); 4] = [("ab", 2.0), ("bd", 2.0), ("ac", 20.0), ("cd", 20.0)];
+use world::*;
 
 #[test]
 fn everyday_tools_work_across_hops_in_both_ip_versions() {
@@ -102,15 +37,15 @@ fn everyday_tools_work_across_hops_in_both_ip_versions() {
 
 #[test]
 fn neap_routes_round_a_cut_and_restarts_safely() {
-    cut_and_restart("neap");
+    cut_and_restart("neap", &[]);
 }
 
 #[test]
 fn packets_are_followed_through_encrypted_peers() {
-    assert_eq!(cut_and_restart("neap --encrypted")["run"]["encrypted"], true);
+    assert_eq!(cut_and_restart("neap --encrypted", &[])["run"]["encrypted"], true);
 }
 
-fn cut_and_restart(daemon: &str) -> Value {
+fn cut_and_restart(daemon: &str, machines: &[String]) -> Value {
     let events = json!([
         {"at_s": 3, "do": "cut", "a": "b", "b": "d"},
         {"at_s": 7, "do": "mend", "a": "b", "b": "d"},
@@ -118,7 +53,7 @@ fn cut_and_restart(daemon: &str) -> Value {
         {"at_s": 8, "do": "start", "node": "b", "disk": "old"},
     ]);
     let world = World::new(12, &DIAMOND, json!([{"from": "a", "to": "d", "rate_mbit": 0.05}]), events);
-    let report = world.play(daemon, &[]);
+    let report = world.play_in_parts(daemon, &[], machines);
     assert_eq!(report["outage_s"]["faults"][0]["count"], 1);
     assert_within(&report, "/outage_s/faults/0/max", 0.01, 3.9);
     assert_eq!(report["outage_s"]["dark_at_end"], 0);
@@ -158,6 +93,15 @@ fn a_forwarding_loop_is_caught_on_the_wire() {
 }
 
 #[test]
+fn a_loop_that_only_tcp_takes_is_caught_too() {
+    let flows = json!([{"from": "a", "to": "c", "rate_mbit": 1, "kind": "bulk"}]);
+    let misroute = "sleep 1.5; ip route add fd00:7e::3 dev to1 table 7; ip -6 rule add ipproto tcp table 7";
+    let report = World::new(3, &CHAIN[..2], flows, json!([])).play("babeld-fast", &[("b", misroute)]);
+    assert_within(&report, "/revisits", 1.0, 200.0);
+    assert!(report["promises"][0]["examples"][0].as_str().unwrap().ends_with("a > b > a"));
+}
+
+#[test]
 fn an_overloaded_tunnel_queues_and_drops_while_tcp_keeps_to_its_rate() {
     let flows = json!([
         {"from": "a", "to": "b", "rate_mbit": 40},
@@ -173,24 +117,43 @@ fn an_overloaded_tunnel_queues_and_drops_while_tcp_keeps_to_its_rate() {
 #[test]
 fn killing_the_lab_leaves_no_process() {
     let world = World::new(600, &CHAIN, json!([]), json!([]));
-    let mut lab = world.command("babeld-fast");
-    lab.args(["--exec", "a", "readlink /proc/self/ns/pid; exec sleep 600"]);
-    let mut lab = lab.stdout(Stdio::piped()).spawn().unwrap();
-    let sandbox = BufReader::new(lab.stdout.take().unwrap()).lines().next().unwrap().unwrap();
-    // A process that has died but is not yet reaped has a PID namespace, and no network namespace.
-    let inside = || {
-        let processes = fs::read_dir("/proc").unwrap().flatten().map(|entry| entry.path());
-        let alive = processes.filter(|process| fs::read_link(process.join("ns/net")).is_ok());
-        alive.filter(|process| fs::read_link(process.join("ns/pid")).is_ok_and(|ns| ns == *sandbox)).count()
-    };
-    assert_eq!(inside(), 6, "the lab, four daemons and the command");
+    let mut lab = world.start("babeld-fast", &[("a", "readlink /proc/self/ns/pid; exec sleep 600")], &[], 1);
+    let sandbox = first_line(&mut lab);
+    assert_eq!(processes_in(&sandbox), 6, "the lab, four daemons and the command");
 
     lab.kill().unwrap();
     lab.wait().unwrap();
-    let killed = Instant::now();
-    while inside() > 0 {
-        assert!(killed.elapsed() < Duration::from_secs(30), "processes outlived the lab");
-        std::thread::sleep(Duration::from_millis(20));
+    assert_empties(&sandbox);
+}
+
+#[test]
+fn a_stalled_shaper_makes_the_run_invalid() {
+    let world = World::new(3, &DIAMOND, json!([{"from": "a", "to": "d", "rate_mbit": 1}]), json!([]));
+    let mut lab = world.start("babeld-fast", &[("a", "echo begun")], &[], 1);
+    first_line(&mut lab);
+    let inner = std::fs::read_to_string(format!("/proc/{0}/task/{0}/children", lab.id())).unwrap();
+    let inner = Pid::from_raw(inner.trim().parse().unwrap());
+    std::thread::sleep(Duration::from_millis(100));
+    kill(inner, Signal::SIGSTOP).unwrap();
+    std::thread::sleep(Duration::from_millis(300));
+    kill(inner, Signal::SIGCONT).unwrap();
+    assert_eq!(finish(lab).0, Some(2));
+    assert!(world.invalid().iter().any(|reason| reason.contains("the shaper fell behind: worst")));
+}
+
+/// With routes put in by hand, the kernel relays for babeld whatever it has heard.
+#[test]
+fn relaying_straight_after_a_long_pause_is_early_transit() {
+    let by_hand = [
+        ("a", "ip route add fd00:7e::3 dev to2 metric 1"),
+        ("b", "ip route add fd00:7e::3 dev to3 metric 1"),
+    ];
+    for (daemon, commands, verdict) in [("babeld-fast", &by_hand[..], "broken"), ("neap", &[], "kept")] {
+        let events =
+            json!([{"at_s": 0.2, "do": "pause", "node": "b"}, {"at_s": 6.5, "do": "resume", "node": "b"}]);
+        let flows = json!([{"from": "a", "to": "c", "rate_mbit": 0.5}]);
+        let report = World::new(8, &[("ab", 30.0), ("bc", 30.0)], flows, events).play(daemon, commands);
+        assert_eq!(report["promises"][3]["verdict"], verdict, "{daemon}");
     }
 }
 

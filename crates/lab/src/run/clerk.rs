@@ -1,0 +1,155 @@
+//! In the first part: puts the findings of all parts in order of time, and tells the judge.
+
+use std::collections::{BTreeMap, HashSet};
+
+use neap_judge::{Fate, Judge, NextHops, Packet, Sample, TunnelSample};
+use neap_scenario::{FlowKind, MILLISECOND, Nanos, NodeIx};
+
+use super::figures::Carried;
+use super::findings::{Finding, Logged, Outcome};
+use super::sys::priority;
+use super::watch::Watcher;
+use super::{Lab, traffic};
+
+/// A probe that takes longer than this beyond its time to reach another part has made the run invalid anyway.
+const LONGEST_CROSSING: Nanos = 200 * MILLISECOND;
+
+pub struct Clerk<'a> {
+    lab: &'a Lab,
+    pub judge: Judge<'a>,
+    pub carried: Carried,
+    watcher: Watcher<'a>,
+    /// Probes under way that have already been counted as lost. Only their paths still matter.
+    stragglers: HashSet<(u32, Nanos)>,
+    /// By time: how many parts have sent their tables, and those tables by node.
+    tables: BTreeMap<Nanos, (usize, Vec<Vec<NextHops>>)>,
+    nodes: Vec<NodeIx>,
+}
+
+impl<'a> Clerk<'a> {
+    pub fn new(lab: &'a Lab, judge: Judge<'a>) -> Self {
+        Self {
+            lab,
+            judge,
+            carried: Carried::default(),
+            watcher: Watcher::new(&lab.scenario, lab.packet_bytes),
+            stragglers: HashSet::new(),
+            tables: BTreeMap::new(),
+            nodes: Vec::new(),
+        }
+    }
+
+    /// Returns when the scenario is over and the fate of every probe is known.
+    pub fn run(mut self) -> Self {
+        priority::favoured();
+        let conference = self.lab.conference;
+        let mut waiting = Vec::new();
+        let mut complete_until = vec![0; conference.parts()];
+        let mut busy_until = self.lab.scenario.duration;
+        loop {
+            for (part, batch) in conference.findings() {
+                waiting.extend(batch.findings);
+                complete_until[part] = batch.complete_until;
+                busy_until = busy_until.max(batch.busy_until);
+            }
+            let complete = complete_until.iter().copied().min().unwrap_or(0);
+            waiting.sort_by_key(|finding| finding.0);
+            for (time, finding) in waiting.drain(..waiting.partition_point(|finding| finding.0 < complete)) {
+                self.take(time, finding);
+            }
+            if let Some(hits) = self.watcher.news(self.lab.clock.time()) {
+                self.carried.longest_fast_gap = self.carried.longest_fast_gap.max(hits.gap);
+                conference.publish(hits);
+            }
+            *self.lab.progress.lock().unwrap() = self.carried;
+            if complete > busy_until + LONGEST_CROSSING {
+                return self;
+            }
+        }
+    }
+
+    fn take(&mut self, time: Nanos, finding: Finding) {
+        match finding {
+            Finding::Probe(outcome) => self.probe(outcome),
+            Finding::Straggler { flow, sent } => _ = self.stragglers.insert((flow, sent)),
+            Finding::Circled { flow, nodes } => {
+                let nodes: Vec<_> = nodes.into_iter().map(NodeIx::from).collect();
+                self.judge.check_revisit(flow as usize, time, &nodes);
+            }
+            Finding::Relayed { dir } => self.judge.relayed(dir as usize, time),
+            Finding::Control { dir, arrives } => self.judge.control_packet(dir as usize, time, arrives),
+            Finding::ControlBytes(bytes) => self.judge.control_bytes(time, bytes),
+            Finding::Load { dir, span, bytes, queue_delay } => self.judge.tunnel_sample(TunnelSample {
+                dir: dir as usize,
+                at: time.saturating_sub(span),
+                span,
+                offered_bits: bytes as f64 * 8.0,
+                queue_delay,
+            }),
+            Finding::BulkBytes { flow, bytes } => {
+                self.carried.bulk_bytes += bytes;
+                self.judge.bulk_delivered(flow as usize, time, bytes as f64 * 8.0);
+            }
+            Finding::Started { node } => self.judge.node_started(node as NodeIx, time),
+            Finding::Tables(share) => {
+                let (parts, tables) = self.tables.entry(time).or_default();
+                tables.resize(self.lab.scenario.nodes.len(), Vec::new());
+                share.into_iter().for_each(|(node, table)| tables[node] = table);
+                *parts += 1;
+                if *parts == self.lab.conference.parts() {
+                    self.judge
+                        .check_tables(time, |node, dest| tables[node].get(dest).cloned().unwrap_or_default());
+                    self.tables.remove(&time);
+                }
+            }
+        }
+    }
+
+    fn probe(&mut self, Outcome { flow, sent, last_seen, nodes, fate, regular }: Outcome) {
+        let straggler = self.stragglers.remove(&(flow, sent));
+        let fate = if straggler { Fate::Congested } else { fate };
+        let flow = flow as usize;
+        self.nodes.clear();
+        self.nodes.extend(nodes.iter().copied().map(NodeIx::from));
+        self.judge.packet(Packet { flow, sent, last_seen, nodes: &self.nodes, fate });
+        if straggler {
+            return;
+        }
+
+        match fate {
+            Fate::Delivered => self.watcher.delivered(flow, nodes),
+            Fate::Lost => self.watcher.lost(flow, self.lab.clock.time()),
+            Fate::Congested => {}
+        }
+        let about = &self.lab.scenario.flows[flow];
+        if !regular || about.kind == FlowKind::Bulk {
+            self.carried.extra_probes += 1;
+            return;
+        }
+        let delivered = fate == Fate::Delivered;
+        self.carried.sent += 1;
+        self.carried.delivered += u64::from(delivered);
+        let sent_bits = f64::from(self.lab.packet_bytes) * 8.0;
+        self.judge.sample(Sample {
+            flow,
+            at: sent,
+            span: traffic::gap(about, self.lab.packet_bytes),
+            sent_bits,
+            delivered_bits: if delivered { sent_bits } else { 0.0 },
+            delay: delivered.then(|| last_seen.saturating_sub(sent)),
+        });
+    }
+
+    pub fn logged(&mut self, time: Nanos, logged: &Logged) {
+        match *logged {
+            Logged::Route { node, dest, moved_traffic } => {
+                self.judge.route_change(time, node.into(), dest.into(), moved_traffic)
+            }
+            Logged::Down { dir } => self.judge.link_down(dir as usize, time),
+            Logged::Drained { node, dir, drained } => {
+                self.judge.drained(time, node.into(), dir.map(|dir| dir as usize), drained)
+            }
+            Logged::GuardDrops(packets) => self.judge.guard_drops(packets),
+        }
+    }
+}

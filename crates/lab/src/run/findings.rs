@@ -1,0 +1,87 @@
+//! What a part has found out, in the form in which it goes to the judge. Times count from time 0.
+
+use neap_judge::{Fate, NextHops};
+use neap_scenario::{Nanos, NodeIx};
+use serde::{Deserialize, Serialize};
+
+use super::paths::Nodes;
+
+/// A part sends one of these every so often, even if it is empty.
+#[derive(Serialize, Deserialize)]
+pub struct Batch {
+    pub findings: Vec<(Nanos, Finding)>,
+    /// The part has nothing more to tell of the time before this.
+    pub complete_until: Nanos,
+    /// The last time at which it is known to have had, or to expect, anything to observe.
+    pub busy_until: Nanos,
+}
+
+#[derive(Serialize, Deserialize)]
+pub enum Finding {
+    Probe(Outcome),
+    /// A probe that was given up as lost has come out of its node after all.
+    Straggler {
+        flow: u32,
+        sent: Nanos,
+    },
+    /// A bulk flow's TCP segment has reached a node for the second time.
+    Circled {
+        flow: u32,
+        nodes: Nodes,
+    },
+    /// A node that the scenario restarts has put another node's packet on a tunnel.
+    Relayed {
+        dir: u32,
+    },
+    Control {
+        dir: u32,
+        arrives: Nanos,
+    },
+    ControlBytes(u64),
+    Load {
+        dir: u32,
+        span: Nanos,
+        bytes: u64,
+        queue_delay: Nanos,
+    },
+    BulkBytes {
+        flow: u32,
+        bytes: u64,
+    },
+    Started {
+        node: u32,
+    },
+    /// The routes of all of one part's running nodes to each destination.
+    Tables(Vec<(NodeIx, Vec<NextHops>)>),
+}
+
+/// The whole journey of a probe.
+#[derive(Serialize, Deserialize)]
+pub struct Outcome {
+    pub flow: u32,
+    pub sent: Nanos,
+    pub last_seen: Nanos,
+    pub nodes: Nodes,
+    pub fate: Fate,
+    pub regular: bool,
+}
+
+/// What a daemon has logged.
+#[derive(Serialize, Deserialize)]
+pub enum Logged {
+    Route {
+        node: u16,
+        dest: u16,
+        moved_traffic: bool,
+    },
+    Down {
+        dir: u32,
+    },
+    /// The node, or one of its tunnels, was drained or put back in use.
+    Drained {
+        node: u16,
+        dir: Option<u32>,
+        drained: bool,
+    },
+    GuardDrops(u64),
+}

@@ -1,0 +1,106 @@
+//! Which part hosts which node. Every part works this out alike, from the scenario and the machines' cores.
+//!
+//! A site stays whole, since its tunnels are shorter than the way from one machine to another.
+
+use std::collections::BTreeMap;
+
+use anyhow::{Result, ensure};
+use neap_scenario::{FlowKind, Network, NodeIx, Scenario};
+
+use super::{FIRST, PartIx};
+use crate::run::traffic;
+
+/// Rough figures, good enough to share out work: the control packets on one direction of a tunnel,
+const CONTROL_PPS: f64 = 15.0;
+/// the size of a TCP segment,
+const SEGMENT_BITS: f64 = 8000.0;
+/// and what it costs to judge a probe, beside carrying it over one hop.
+const JUDGING: f64 = 0.15;
+
+pub struct Division {
+    me: PartIx,
+    parts: Vec<PartIx>,
+    /// The nodes of this part.
+    pub nodes: Vec<NodeIx>,
+    /// The packets that they will handle in a second, at a guess.
+    pub pps: f64,
+}
+
+impl Division {
+    pub fn new(scenario: &Scenario, packet_bytes: u16, cores: &[usize], me: PartIx) -> Result<Self> {
+        let node_pps = node_pps(scenario, packet_bytes);
+        let mut sites: BTreeMap<_, Vec<NodeIx>> = BTreeMap::new();
+        for (index, node) in scenario.nodes.iter().enumerate() {
+            sites.entry((&node.site, node.site.is_empty().then_some(index))).or_default().push(index);
+        }
+        ensure!(
+            cores.len() <= sites.len().max(1),
+            "--machines: a site cannot be split, and this scenario has only {}; list no more machines",
+            sites.len()
+        );
+        let pps = |nodes: &[NodeIx]| nodes.iter().map(|&node| node_pps[node]).sum::<f64>();
+        let mut sites: Vec<_> = sites.into_values().collect();
+        sites.sort_by(|a, b| pps(b).total_cmp(&pps(a)));
+
+        let mut loads = vec![0.0; cores.len()];
+        loads[FIRST] = JUDGING * traffic::peak_pps(scenario, packet_bytes);
+        let mut parts = vec![FIRST; scenario.nodes.len()];
+        for site in sites {
+            let strain = |part: PartIx| (loads[part] + pps(&site)) / cores[part] as f64;
+            let part = (0..cores.len()).min_by(|&a, &b| strain(a).total_cmp(&strain(b))).unwrap_or(FIRST);
+            loads[part] += pps(&site);
+            site.iter().for_each(|&node| parts[node] = part);
+        }
+        let nodes: Vec<_> = (0..parts.len()).filter(|&node| parts[node] == me).collect();
+        Ok(Self { me, parts, pps: pps(&nodes), nodes })
+    }
+
+    pub fn part_of(&self, node: NodeIx) -> PartIx {
+        self.parts[node]
+    }
+
+    pub fn is_here(&self, node: NodeIx) -> bool {
+        self.parts[node] == self.me
+    }
+}
+
+/// The packets that reach each node in a second, if every flow takes its fastest path.
+fn node_pps(scenario: &Scenario, packet_bytes: u16) -> Vec<f64> {
+    let network = Network::new(scenario);
+    let mut pps: Vec<_> = scenario.nodes.iter().map(|node| CONTROL_PPS * node.links.len() as f64).collect();
+    let mut flows: Vec<_> = scenario.flows.iter().collect();
+    flows.sort_by_key(|flow| flow.to);
+    for flows in flows.chunk_by(|a, b| a.to == b.to) {
+        let toward = network.fastest_to(flows[0].to, packet_bytes.into());
+        for flow in flows {
+            let segments = if flow.kind == FlowKind::Bulk { flow.rate_bps / SEGMENT_BITS } else { 0.0 };
+            let flow_pps = segments + 1e9 / traffic::gap(flow, packet_bytes) as f64;
+            let next = |&node: &NodeIx| toward[node].map(|(_, dir)| scenario.ends(dir).1);
+            std::iter::successors(Some(flow.from), next).for_each(|node| pps[node] += flow_pps);
+        }
+    }
+    pps
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sites_stay_whole_and_a_busy_one_gets_a_machine_to_itself() {
+        let scenario = Scenario::from_json(
+            r#"{"name": "t", "seed": 1, "duration_s": 100,
+                "nodes": [{"name": "a", "site": "x"}, {"name": "b", "site": "x"}, {"name": "c"}, {"name": "d"}],
+                "tunnels": [{"a": "a", "b": "b", "delay_ms": 1, "rate_mbit": 100},
+                            {"a": "b", "b": "c", "delay_ms": 1, "rate_mbit": 100},
+                            {"a": "c", "b": "d", "delay_ms": 1, "rate_mbit": 100}],
+                "flows": [{"from": "a", "to": "b", "rate_mbit": 10}]}"#,
+        )
+        .unwrap();
+        let nodes = |cores: &[usize], me| Division::new(&scenario, 1000, cores, me).map(|share| share.nodes);
+        assert_eq!(nodes(&[4, 4], 0).unwrap(), [2, 3]);
+        assert_eq!(nodes(&[4, 4], 1).unwrap(), [0, 1]);
+        assert_eq!(nodes(&[8, 2], 0).unwrap(), [0, 1]);
+        assert!(nodes(&[4; 4], 0).unwrap_err().to_string().contains("only 3"));
+    }
+}

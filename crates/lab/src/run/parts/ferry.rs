@@ -1,0 +1,319 @@
+//! Carries packets from part to part, many to a UDP datagram, and the questions and answers about the time.
+//!
+//! A packet goes through its tunnel's queue where it is sent, and leaves at once with the time at which it is
+//! due. The far part holds it until then. So the real way between two machines is part of the tunnel's delay,
+//! and adds nothing unless it is the longer. Nothing is sent twice: what is lost or late is counted instead.
+
+use std::collections::HashMap;
+use std::net::{SocketAddr, UdpSocket};
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU64};
+use std::sync::mpsc::Sender;
+use std::time::Duration;
+
+use anyhow::{Result, bail};
+use neap_scenario::{DirIx, MILLISECOND, Nanos};
+use serde::{Deserialize, Serialize};
+use socket2::SockRef;
+
+use super::timing::Follower;
+use super::{FIRST, PartIx};
+use crate::run::Lab;
+use crate::run::figures::FerryTally;
+use crate::run::packet::{Marker, Trail};
+use crate::run::paths::{Known, Nodes};
+use crate::run::records::{Outbox, Seen};
+use crate::run::shaper::InFlight;
+use crate::run::sys::priority;
+
+/// A datagram leaves once it is this long. The kernel splits it if the network needs that.
+const FULL: usize = 30_000;
+/// A packet waits for company for this share of the time until it is due,
+const WAITING_SHARE: u64 = 8;
+/// and no longer than this.
+const LONGEST_WAIT: Nanos = 4 * MILLISECOND;
+/// An empty datagram goes this often, so that the length of any gap is known.
+const BEAT: Nanos = 25 * MILLISECOND;
+const ASKING: Duration = Duration::from_millis(10);
+const PATIENCE: Duration = Duration::from_secs(10);
+
+#[derive(Serialize, Deserialize)]
+struct Head {
+    run: u64,
+    from: PartIx,
+    to: PartIx,
+    subject: Subject,
+}
+
+#[derive(Serialize, Deserialize)]
+enum Subject {
+    /// Parcels follow. Each shaper numbers its own datagrams to each part.
+    Parcels {
+        shaper: usize,
+        number: u64,
+        begun: Nanos,
+    },
+    Question {
+        asked: Nanos,
+    },
+    Answer {
+        asked: Nanos,
+        time: Nanos,
+    },
+}
+
+/// Comes before each packet.
+#[derive(Serialize, Deserialize)]
+struct Parcel {
+    dir: DirIx,
+    due: Nanos,
+    unread: Nanos,
+    length: usize,
+    /// A path's number means nothing in another part, so it is spelled out.
+    path: Option<(Trail, Nodes)>,
+}
+
+pub struct Ferry {
+    run: u64,
+    me: PartIx,
+    addresses: Vec<SocketAddr>,
+    socket: Option<UdpSocket>,
+    keeps_time: AtomicBool,
+    /// When the last datagram of parcels that came from each part was begun.
+    heard: Vec<AtomicU64>,
+}
+
+impl Ferry {
+    pub fn new(run: u64, me: PartIx, addresses: Vec<SocketAddr>, socket: Option<UdpSocket>) -> Self {
+        let heard = addresses.iter().map(|_| AtomicU64::new(0)).collect();
+        Self { run, me, addresses, socket, keeps_time: AtomicBool::new(me == FIRST), heard }
+    }
+
+    fn others(&self) -> impl Iterator<Item = PartIx> {
+        (0..self.addresses.len()).filter(|&part| part != self.me)
+    }
+
+    fn begin(&self, to: PartIx, subject: Subject, datagram: &mut Vec<u8>) {
+        append(&Head { run: self.run, from: self.me, to, subject }, datagram);
+    }
+
+    fn send(&self, datagram: &[u8], to: SocketAddr) {
+        if let Some(socket) = &self.socket {
+            // What cannot be sent now is missed by the far part, like any other loss.
+            _ = SockRef::from(socket).send_to_with_flags(datagram, &to.into(), libc::MSG_DONTWAIT);
+        }
+    }
+
+    fn say(&self, to: PartIx, address: SocketAddr, subject: Subject) {
+        let mut datagram = Vec::new();
+        self.begin(to, subject, &mut datagram);
+        self.send(&datagram, address);
+    }
+
+    /// Returns once this part's clock follows the first's.
+    pub fn await_time(&self, lab: &Lab) -> Result<()> {
+        await_part(lab, || (!self.keeps_time.load(Relaxed)).then_some(FIRST))
+    }
+
+    /// Returns once datagrams have come from the shapers of all other parts.
+    pub fn await_others(&self, lab: &Lab) -> Result<()> {
+        await_part(lab, || self.others().find(|&part| self.heard[part].load(Relaxed) == 0))
+    }
+}
+
+fn await_part(lab: &Lab, unheard: impl Fn() -> Option<PartIx>) -> Result<()> {
+    let began = std::time::Instant::now();
+    while let Some(part) = unheard() {
+        if began.elapsed() > PATIENCE {
+            let name = lab.conference.name(part);
+            bail!("no UDP comes from {name}; open the ports, and list the machines in one order everywhere");
+        }
+        std::thread::sleep(ASKING);
+    }
+    Ok(())
+}
+
+fn append(value: &impl Serialize, datagram: &mut Vec<u8>) {
+    postcard::to_io(value, datagram).expect("a vector takes anything");
+}
+
+/// One shaper's datagrams that are being filled.
+pub struct Departures<'a> {
+    lab: &'a Lab,
+    shaper: usize,
+    /// By part.
+    holds: Vec<Hold>,
+    /// The packets that were due during the scenario.
+    pub sent: u64,
+}
+
+#[derive(Default)]
+struct Hold {
+    datagram: Vec<u8>,
+    number: u64,
+    leaves: Nanos,
+}
+
+impl<'a> Departures<'a> {
+    pub fn new(lab: &'a Lab, shaper: usize) -> Self {
+        Self { lab, shaper, holds: lab.ferry.addresses.iter().map(|_| Hold::default()).collect(), sent: 0 }
+    }
+
+    /// Takes a packet that has entered `dir`, which leads to another part.
+    pub fn load(&mut self, now: Nanos, dir: DirIx, flight: InFlight<&[u8]>, trail: Option<Trail>) {
+        let InFlight { due, unread, bytes } = flight;
+        let part = self.lab.division.part_of(self.lab.scenario.ends(dir).1);
+        let path = trail.and_then(|trail| Some((trail, self.lab.paths.nodes(trail.read(bytes)?))));
+        let hold = self.hold(part, now);
+        append(&Parcel { dir, due, unread, length: bytes.len(), path }, &mut hold.datagram);
+        hold.datagram.extend_from_slice(bytes);
+        hold.leaves = hold.leaves.min(now + (due.saturating_sub(now) / WAITING_SHARE).min(LONGEST_WAIT));
+        if hold.datagram.len() >= FULL {
+            self.send(part, now);
+        }
+        self.sent += u64::from(self.lab.is_measured(due));
+    }
+
+    /// Sends the datagrams that should wait no longer.
+    pub fn flush(&mut self, now: Nanos) {
+        for part in self.lab.ferry.others() {
+            if self.holds[part].leaves <= now {
+                self.send(part, now);
+            }
+        }
+    }
+
+    fn hold(&mut self, part: PartIx, now: Nanos) -> &mut Hold {
+        let hold = &mut self.holds[part];
+        if hold.datagram.is_empty() {
+            hold.number += 1;
+            let subject = Subject::Parcels { shaper: self.shaper, number: hold.number, begun: now };
+            self.lab.ferry.begin(part, subject, &mut hold.datagram);
+        }
+        hold
+    }
+
+    fn send(&mut self, part: PartIx, now: Nanos) {
+        let ferry = &self.lab.ferry;
+        let hold = self.hold(part, now);
+        ferry.send(&hold.datagram, ferry.addresses[part]);
+        hold.datagram.clear();
+        hold.leaves = now + BEAT;
+    }
+}
+
+/// Reads the socket, and hands each packet to the shaper that will deliver it.
+pub struct Arrivals<'a> {
+    lab: &'a Lab,
+    shapers: Vec<Sender<(DirIx, InFlight)>>,
+    /// For each shaper of each other part, the number of its last datagram, and when that was begun.
+    streams: HashMap<(PartIx, usize), (u64, Nanos)>,
+    follower: Follower,
+    known_paths: Known,
+    outbox: Outbox,
+    tally: FerryTally,
+}
+
+impl<'a> Arrivals<'a> {
+    pub fn new(lab: &'a Lab, shapers: Vec<Sender<(DirIx, InFlight)>>) -> Self {
+        Self {
+            lab,
+            shapers,
+            streams: HashMap::new(),
+            follower: Follower::default(),
+            known_paths: Known::default(),
+            outbox: Outbox::default(),
+            tally: FerryTally::default(),
+        }
+    }
+
+    pub fn run(mut self) -> Result<FerryTally> {
+        let Lab { ferry, clock, .. } = self.lab;
+        let Some(socket) = &ferry.socket else { return Ok(self.tally) };
+        priority::real_time();
+        socket.set_read_timeout(Some(ASKING))?;
+        let mut buffer = vec![0; 1 << 16];
+        let mut next_question = 0;
+        while !self.lab.finished.load(Relaxed) {
+            if ferry.me != FIRST && clock.own() >= next_question {
+                let asked = clock.own();
+                ferry.say(FIRST, ferry.addresses[FIRST], Subject::Question { asked });
+                next_question = asked + ASKING.as_nanos() as Nanos;
+            }
+            if let Ok((length, source)) = socket.recv_from(&mut buffer) {
+                self.take(&buffer[..length], source);
+            }
+            self.outbox.flush(clock.now(), &self.lab.inbox);
+        }
+        for part in ferry.others() {
+            self.note_gap(ferry.heard[part].load(Relaxed), Nanos::MAX);
+        }
+        self.tally.drift_ppm = self.follower.drift * 1e6;
+        Ok(self.tally)
+    }
+
+    /// Ignores whatever is not meant for this part of this run.
+    fn take(&mut self, datagram: &[u8], source: SocketAddr) -> Option<()> {
+        let Lab { ferry, clock, .. } = self.lab;
+        let (Head { run, from, to, subject }, mut rest) = postcard::take_from_bytes(datagram).ok()?;
+        let heard = ferry.heard.get(from).filter(|_| (run, to) == (ferry.run, ferry.me))?;
+        let now = clock.now();
+        match subject {
+            Subject::Question { asked } => ferry.say(from, source, Subject::Answer { asked, time: now }),
+            Subject::Answer { asked, time } => {
+                let own = clock.own();
+                clock.steer(self.follower.answered(asked, time, own));
+                ferry.keeps_time.store(self.follower.is_settled(), Relaxed);
+                if let Some(doubt) = self.follower.doubt(own).filter(|_| self.lab.is_measured(now)) {
+                    self.tally.clock_doubt.record(doubt);
+                }
+            }
+            Subject::Parcels { shaper, number, begun } => {
+                heard.fetch_max(begun.max(1), Relaxed);
+                let stream = self.streams.entry((from, shaper)).or_insert((0, begun));
+                // A tunnel neither repeats nor reorders, so a datagram that was overtaken is lost.
+                let (last, since) =
+                    std::mem::replace(Some(stream).filter(|s| s.0 < number)?, (number, begun));
+                if number > last + 1 {
+                    self.note_gap(since, begun);
+                }
+                while !rest.is_empty() {
+                    let (parcel, after) = postcard::take_from_bytes::<Parcel>(rest).ok()?;
+                    let (packet, after) = after.split_at_checked(parcel.length)?;
+                    rest = after;
+                    self.land(parcel, packet.into(), now)?;
+                }
+                if self.lab.is_measured(begun) {
+                    self.tally.datagrams += 1;
+                    self.tally.crossing.record(now.saturating_sub(begun));
+                }
+            }
+        }
+        Some(())
+    }
+
+    /// Notes that what was sent between two times is lost.
+    fn note_gap(&mut self, from: Nanos, until: Nanos) {
+        if let Some(zero) = self.lab.clock.zero() {
+            let gap = until.min(zero + self.lab.scenario.duration).saturating_sub(from.max(zero));
+            self.tally.longest_gap = self.tally.longest_gap.max(gap);
+        }
+    }
+
+    fn land(&mut self, parcel: Parcel, mut bytes: Box<[u8]>, now: Nanos) -> Option<()> {
+        let (lab, Parcel { dir, due, unread, path, .. }) = (self.lab, parcel);
+        let to = (dir < lab.scenario.dirs()).then(|| lab.scenario.ends(dir).1)?;
+        if let Some((trail, nodes)) = path {
+            trail.read(&bytes)?;
+            trail.write(&mut bytes, lab.paths.name(&mut self.known_paths, &nodes)?);
+            if let Some(marker) = Marker::around(trail, &bytes) {
+                self.outbox.push(now, Seen::Landed { marker, arrives: due.max(now) });
+            }
+        }
+        if lab.is_measured(due) {
+            self.tally.received += 1;
+            self.tally.lateness.record(now.saturating_sub(due));
+        }
+        self.shapers[to % self.shapers.len()].send((dir, InFlight { due, unread, bytes })).ok()
+    }
+}
