@@ -227,10 +227,9 @@ impl Mover {
                 f64::from(counts[bucket].wrapping_sub(before[bucket])) / (now - *since).as_secs()
             };
             let mut traffic = Traffic(std::array::from_fn(rate));
-            // TCP all but pauses now and then, and must not pass for a light flow that fits anywhere.
             if let Some(earlier) = watch.measured.replace(traffic.0.into()) {
                 let active = traffic.0.iter_mut().zip(*earlier).filter(|(rate, _)| **rate > 0.0);
-                active.for_each(|(rate, earlier)| *rate = rate.max(earlier));
+                active.for_each(|(rate, earlier)| *rate = steady_rate(*rate, earlier));
             }
             self.queue.insert((traffic.sum(u64::MAX) as u64, dest));
             watch.stage = Stage::Queued(traffic.into());
@@ -313,6 +312,13 @@ impl Mover {
             Outcome::Barred | Outcome::Stayed => Some(watch.back_off(node.now, STAYED_RETRY)),
         }
     }
+}
+
+/// A bucket's rate, from two measurements. TCP all but pauses now and then, and must not pass for a light flow that
+/// fits anywhere. But the larger of two that differ only by a few packets is too high, and too little would move.
+fn steady_rate(one: Rate, other: Rate) -> Rate {
+    let (least, most) = (one.min(other), one.max(other));
+    if most > 1.5 * least { most } else { least.midpoint(most) }
 }
 
 /// Gives the buckets that carry nothing to the best link.
