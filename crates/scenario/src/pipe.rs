@@ -130,8 +130,10 @@ impl Pipe {
     }
 
     fn backlog_at(&self, now: Nanos) -> f64 {
-        let backlog = self.backlog_ns + (self.fluid_load - 1.0) * now.saturating_sub(self.updated) as f64;
-        if self.fluid_load > 1.0 { backlog.min(self.params.buffer as f64) } else { backlog.max(0.0) }
+        let (elapsed, buffer) = (now.saturating_sub(self.updated) as f64, self.params.buffer as f64);
+        // A packet may overfill the queue. No fluid enters until that has drained, or packets alone would be dropped.
+        let most = if self.fluid_load > 1.0 { buffer } else { buffer.max(self.backlog_ns - elapsed) };
+        (self.backlog_ns + (self.fluid_load - 1.0) * elapsed).clamp(0.0, most)
     }
 
     fn advance(&mut self, now: Nanos) {
