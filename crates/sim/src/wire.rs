@@ -24,6 +24,7 @@ pub struct Wire {
     undrawn_packets: f64,
     /// The data packets ahead of the latest control packet.
     ahead: u64,
+    last_arrival: Nanos,
     booked: Nanos,
     queue_when_booked: Nanos,
     /// Data and control since [`Self::take_offered`].
@@ -48,6 +49,7 @@ impl Wire {
             through_bits: 0.0,
             undrawn_packets: 0.0,
             ahead: 0,
+            last_arrival: 0,
             booked: 0,
             queue_when_booked: 0,
             offered_bits: 0.0,
@@ -103,7 +105,13 @@ impl Wire {
     /// Offers a control packet. Returns when it arrives, and how many data packets will have arrived before it.
     pub fn send(&mut self, now: Nanos, bytes: usize, rng: &mut impl Rng) -> Option<(Nanos, u64)> {
         self.offered_bits += (8 * bytes) as f64;
-        let arrives = self.edit(now, |pipe| pipe.offer(now, bytes, rng))?;
+        let mut arrives = self.edit(now, |pipe| pipe.offer(now, bytes, rng))?;
+        if self.is_overloaded() && self.pipe.queue_delay(now) >= self.pipe.params().buffer {
+            // In a full queue a packet takes the place of fluid, but a burst still comes out no faster than the rate.
+            arrives = arrives.max(self.last_arrival + self.pipe.params().sending_ns(bytes) as Nanos);
+        }
+        arrives = arrives.max(self.last_arrival);
+        self.last_arrival = arrives;
         self.draw_losses(rng);
         self.ahead = self.ahead.max(packets(self.through_bits));
         Some((arrives.max(now + 1), self.ahead))

@@ -5,7 +5,7 @@
 //! for what must leave, and a newcomer's fair share for what may come. A bulk flow moves only to a clearly larger
 //! share, and since every such move evens the shares out, the moves come to an end.
 
-use super::gauge::Size;
+use super::capacity::Size;
 use super::market::{Market, TARGET};
 use super::pace::USABLE;
 use crate::{Metric, Queued, Rate, Span, Time};

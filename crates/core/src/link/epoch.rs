@@ -3,23 +3,21 @@
 use std::collections::VecDeque;
 
 use super::bulk::Bulk;
+use super::capacity::Size;
 use super::channel::{Receiver, Sender};
 use super::cost::{Cost, LOSS_ENDS};
 use super::delay::Delay;
-use super::gauge::{Departure, Gauge, Interval, Size};
+use super::gauge::{Departure, Gauge, Interval};
 use super::liveness::{HELLO_INTERVAL, Liveness};
 use super::market::Market;
 use super::pace::Pace;
 use super::train::Trains;
 use super::trial::{Setting, Trial};
-use crate::wire::{Echo, Hello};
-use crate::{Arrival, Count, Metric, Port, Queued, Rate, Span, Time};
+use crate::wire::{Echo, Hello, Reach};
+use crate::{Arrival, Count, Metric, Port, Queued, Span, Time};
 
 /// Hellos remembered until their echo: enough for a round trip of six seconds at one a tick.
 const DEPARTURES: usize = 256;
-/// The share of a trial's guess, and the multiple of the demand that taught a capacity, at which each is doubted.
-const GUESS_OUTGROWN: f64 = 0.85;
-const UNTESTED: f64 = 1.5;
 /// RFC 9616, 3.3, with a bound that suits hellos five times a second.
 const LONGEST_RTT: Span = Span::secs(20);
 
@@ -46,8 +44,6 @@ pub(crate) struct Epoch {
     pub control_received: u64,
     pub neighbour_drained: bool,
     neighbour_saturated: bool,
-    /// The most traffic that wanted the link while it taught the capacity that is paced by.
-    tested_demand: Rate,
     departures: VecDeque<Departure>,
     /// The meter at the last tick.
     counted: Option<(Count, Count)>,
@@ -87,7 +83,6 @@ impl Epoch {
             control_received: 0,
             neighbour_drained: false,
             neighbour_saturated: false,
-            tested_demand: 0.0,
             departures: VecDeque::new(),
             counted: None,
             load_marks: Default::default(),
@@ -165,30 +160,33 @@ impl Epoch {
     }
 
     fn judge_pace(&mut self, now: Time, mut interval: Interval, size: &mut Size) {
-        // A trial's guess is about bulk. Other traffic that reaches it must be let through to show the truth.
-        let firm = self.bulk.offered - self.bulk.rate;
-        if self.pace.guessed && size.capacity.take_if(|guess| firm > GUESS_OUTGROWN * *guess).is_some() {
-            self.pace.guessed = false;
-        }
         let explained = self.gauge.is_backed_up(now) || self.pace.is_holding(now);
         let setting = Setting { base: self.delay.base(), bulk: self.bulk.rate, explained };
-        let guessed = self.trial.judge(now, &interval, &setting, size);
-        if guessed {
-            self.gauge.own_queue(now, &mut interval);
-        }
-        let demand = self.bulk.offered.max(interval.offered);
-        if interval.taught {
-            self.tested_demand =
-                if self.pace.limit().is_some() { self.tested_demand.max(demand) } else { demand };
-        } else if firm > UNTESTED * self.tested_demand
-            && self.pace.is_holding(now)
-            && interval.queue <= interval.noise
-        {
-            // The capacity may be a mistake, and only the tunnel can say. If it is right, it is soon taught again.
-            self.pace = Pace::default();
+        if let Some(sign) = self.trial.judge(now, &interval, &setting) {
+            self.gauge.overlooked(now, sign, &mut interval, self.pace.limit(), size);
         }
         self.pace.judge(now, &interval, self.delay.rtt(), size);
-        self.pace.guessed |= guessed;
+    }
+
+    /// Sends a train if the link's size is in doubt. `scatter` gives a number from 0 to 1.
+    pub fn tend_trains(&mut self, now: Time, size: &Size, scatter: impl FnOnce() -> f64) {
+        let saturated = self.is_saturated(now, size);
+        if self.market.wanted && !saturated && size.limit().is_some() {
+            self.market.wanted = !self.gauge.doubt.chafes(now, scatter);
+        }
+        if let Some(rate) = self.gauge.doubt.train_due(now, size, saturated) {
+            let swing = (self.delay.rtt() - self.delay.base()).max(self.gauge.jitter() * 6);
+            self.trains.depart(rate, swing, false);
+        }
+    }
+
+    pub fn hear_train_report(&mut self, now: Time, reported: Reach, size: &mut Size) {
+        let saturated = self.gauge.is_backed_up(now);
+        match self.trains.reported() {
+            Some(sent) if sent.sounding => size.sounded(sent.reach(reported)),
+            Some(_) => self.gauge.doubt.reported(now, reported, saturated, size),
+            None => {}
+        }
     }
 
     /// Reads the forwarding plane's counts, and sets the pace by them.

@@ -1,14 +1,13 @@
 //! Learns a link's loss and capacity from what the far end received between two of our hellos.
 //!
 //! Loss and delay are either our own doing, and then the rate that got through is the capacity, or they would
-//! be there whatever we sent. They count as ours when a queue keeps growing, when packets are lost behind a
+//! be there whatever we sent. They are proof of an overload when a queue grows long, when packets are lost behind a
 //! standing queue, or when loss begins just as the load passes everything carried so far, which is all that a
-//! shallow buffer shows. Loss that stays the same after the load has fallen was not ours after all.
-//!
-//! A growing queue alone may also be someone else's. What it teaches is provisional: nothing is paced by it, and it
-//! is unlearned if the queue shrinks while our load does not.
+//! shallow buffer shows. Anything less is a hint, for [`Doubt`] to weigh. Loss that stays the same after the load has
+//! fallen was not ours after all.
 
-use super::pace::HELD;
+use super::capacity::{Doubt, Sign, Size};
+use super::pace::{HELD, USABLE};
 use crate::wire::Echo;
 use crate::{Rate, Span, Time};
 
@@ -56,44 +55,13 @@ pub(crate) struct Interval {
     pub taught: bool,
 }
 
-/// What is known of a link's size. It outlives epochs.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Size {
-    pub capacity: Option<Rate>,
-    /// For a link that never filled, the capacity of others that did.
-    pub assumed: Option<Rate>,
-    /// Whether `assumed` was measured by a train, and when the link may be sounded again.
-    pub sounded: bool,
-    pub next_sounding: Time,
-    /// The most that the link has carried without distress.
-    pub proven: Rate,
-}
-
-impl Size {
-    /// What grants are measured against.
-    pub fn limit(&self) -> Option<Rate> {
-        self.capacity.or(self.assumed)
-    }
-}
-
-/// A capacity that only a growing queue has taught.
+/// How things stood when a backlog began to lose the share of packets that it loses now.
 #[derive(Clone, Copy, Debug)]
-struct Provisional {
-    since: Time,
-    load: Rate,
-    /// What was known before.
-    earlier: Size,
-}
-
-impl Provisional {
-    /// Routing takes longer than this to relieve an overload.
-    const TOO_SOON: Span = Span::millis(1200);
-
-    /// Whether the queue is going away without our having done anything about it.
-    fn is_refuted(&self, now: Time, it: &Interval) -> bool {
-        let shrinks = it.queue + it.noise < it.queue_before || it.queue <= it.noise;
-        shrinks && (now - self.since < Self::TOO_SOON || it.offered > 0.97 * self.load)
-    }
+struct Onset {
+    offered: Rate,
+    delivered: Rate,
+    share: f64,
+    capacity: Option<Rate>,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -108,10 +76,10 @@ pub(crate) struct Gauge {
     losing: u8,
     previous_delivered: Rate,
     backlog_until: Time,
-    /// What was offered and delivered, and the share lost, when this backlog first lost packets.
-    onset: Option<(Rate, Rate, f64)>,
-    foreign_until: Time,
-    provisional: Option<Provisional>,
+    onset: Option<Onset>,
+    /// The share of loss that turned out not to be ours, and until when it is expected.
+    foreign: (f64, Time),
+    pub doubt: Doubt,
 }
 
 impl Gauge {
@@ -152,7 +120,8 @@ impl Gauge {
     }
 
     fn judge(&mut self, now: Time, it: &mut Interval, pace: Option<Rate>, size: &mut Size) {
-        let expected = self.loss() * it.packets;
+        let foreign = if now < self.foreign.1 { 1.5 * self.foreign.0 } else { 0.0 };
+        let expected = self.loss().max(foreign) * it.packets;
         let losing = it.lost > expected + 3.0 * expected.sqrt() + (0.002 * it.packets).max(2.0);
         let noise = it.noise;
         let rising = it.queue > it.queue_before + noise.max(it.length / 200);
@@ -166,22 +135,23 @@ impl Gauge {
         let flooded =
             it.length > INTERVAL * 3 && it.lost > it.packets / 2.0 && it.offered > 2.0 * size.proven;
         let growing = self.rising >= 3;
-        let certain = flooded && beyond
+        let proof = flooded && beyond
             || (growing && it.queue > LONG_QUEUE)
             || (self.losing >= 2 && (standing || beyond));
-        let likely = growing || losing && standing;
         // A pace is already keeping the load under the capacity, unless it is probing.
-        let ours = certain || likely && (pace.is_none() || beyond);
-        if ours && it.packets >= ENOUGH_PACKETS && now >= self.foreign_until {
-            it.taught = certain || pace.is_some();
-            let fresh = Provisional { since: now, load: it.offered, earlier: *size };
-            let provisional = self.provisional.filter(|_| self.is_backed_up(now)).unwrap_or(fresh);
-            self.provisional = (!it.taught).then_some(Provisional { load: it.offered, ..provisional });
-            self.backed_up(now, it, losing, size);
-        } else if let Some(Provisional { earlier, .. }) =
-            self.provisional.take_if(|known| known.is_refuted(now, it))
-        {
-            (size.capacity, size.proven, self.backlog_until) = (earlier.capacity, earlier.proven, now);
+        let hint = (self.rising >= 2 && pace.is_none() || growing || losing && standing)
+            && (pace.is_none() || beyond);
+        if (proof || hint) && it.packets >= ENOUGH_PACKETS {
+            // One interval that lost a burst for some other reason must not lower the estimate.
+            let first = !self.is_backed_up(now) && size.capacity.is_some();
+            let delivered = if first { it.delivered.max(self.previous_delivered) } else { it.delivered };
+            let passed = delivered / (1.0 - self.loss().min(0.5));
+            if let Some(onset) = losing.then(|| self.foreign_loss(it, size)).flatten() {
+                self.foreign = (onset.share.max(it.lost / it.packets), now + FOREIGN_FOR);
+                (self.backlog_until, size.capacity) = (now, onset.capacity);
+            } else {
+                self.weigh(now, if proof { Sign::Proof(passed) } else { Sign::Hint(passed) }, it, pace, size);
+            }
         } else if self.is_backed_up(now) {
             if standing && it.queue + noise < it.queue_before {
                 // The queue is draining, and is still ours. All that while the tunnel sent at its full rate.
@@ -195,33 +165,51 @@ impl Gauge {
         }
     }
 
-    fn backed_up(&mut self, now: Time, it: &Interval, losing: bool, size: &mut Size) {
-        let share = it.lost / it.packets;
-        if losing {
-            let (load, delivered, lost) = *self.onset.get_or_insert((it.offered, it.delivered, share));
-            // A queue that is emptying was ours, and so is the loss that its last full moments still show.
-            let emptying = it.queue + it.noise < it.queue_before;
-            if !emptying && it.offered < 0.85 * load && it.delivered < 0.85 * delivered && share > 0.7 * lost
-            {
-                (self.foreign_until, self.backlog_until, size.capacity) = (now + FOREIGN_FOR, now, None);
-                return;
-            }
+    /// The onset of this loss, if the load has fallen since then and the share lost has not.
+    fn foreign_loss(&mut self, it: &Interval, size: &Size) -> Option<Onset> {
+        let Interval { offered, delivered, .. } = *it;
+        let present = Onset { offered, delivered, share: it.lost / it.packets, capacity: size.capacity };
+        let onset = *self.onset.get_or_insert(present);
+        let expected = onset.share * it.packets;
+        let chance = 0.3 * expected + 2.0 * expected.sqrt();
+        if it.lost < expected - chance {
+            self.onset = Some(present);
+            return None;
         }
-        // One interval that lost a burst for some other reason must not lower the estimate.
-        let first = !self.is_backed_up(now) && size.capacity.is_some();
-        let delivered = if first { it.delivered.max(self.previous_delivered) } else { it.delivered };
-        let passed = delivered / (1.0 - self.loss().min(0.5));
-        size.capacity = Some(match size.capacity {
-            Some(known) if (passed / known - 1.0).abs() < 0.1 => known + (passed - known) / 3.0,
-            _ => passed.max(1.0),
-        });
-        size.proven = size.proven.min(passed);
-        self.backlog_until = now + BACKLOG_LINGER;
+        // A queue that is emptying was ours, and so is the loss that its last full moments still show.
+        let emptying = it.queue + it.noise < it.queue_before;
+        let far_less = offered < 0.85 * onset.offered && delivered < 0.85 * onset.delivered && !emptying;
+        // With no queue, it is enough to send less than got through before.
+        let fits = offered < USABLE * onset.delivered && it.queue.max(it.queue_before) <= it.noise;
+        self.onset.take_if(|_| far_less || fits && it.lost < expected + chance)
+    }
+
+    /// Learns the capacity from a sign, if that is to be believed.
+    fn weigh(&mut self, now: Time, sign: Sign, it: &mut Interval, pace: Option<Rate>, size: &mut Size) {
+        if let Some(passed) = self.doubt.weigh(now, sign, pace.is_some(), size) {
+            size.filled(passed);
+            (self.backlog_until, it.taught) = (now + BACKLOG_LINGER, true);
+        }
+    }
+
+    /// The same for a queue that the gauge has missed. If it is ours, so was what had passed for jitter.
+    pub fn overlooked(
+        &mut self,
+        now: Time,
+        sign: Sign,
+        it: &mut Interval,
+        pace: Option<Rate>,
+        size: &mut Size,
+    ) {
+        self.weigh(now, sign, it, pace, size);
+        if it.taught && pace.is_none() {
+            self.jitter = self.jitter.min(QUIET_JITTER);
+            it.noise = self.noise();
+        }
     }
 
     fn calm(&mut self, it: &Interval, size: &mut Size) {
         self.onset = None;
-        self.provisional.take_if(|_| it.queue <= it.noise);
         // Remember a few seconds of a busy link, and longer of one that gives few samples.
         let memory = if self.packets > 1000.0 { 1.5 } else { 15.0 };
         let kept = memory / (memory + it.length.as_secs());
@@ -234,15 +222,7 @@ impl Gauge {
         if self.losing == 0 {
             size.proven = size.proven.max(carried);
         }
-        size.assumed = size.assumed.filter(|&assumed| carried < 1.02 * assumed);
-        size.capacity =
-            size.capacity.filter(|&capacity| carried < 1.1 * capacity).map(|known| known.max(carried));
-    }
-
-    /// Takes a trial's word that the queue is ours, and with it what had passed for jitter.
-    pub fn own_queue(&mut self, now: Time, it: &mut Interval) {
-        self.jitter = self.jitter.min(QUIET_JITTER);
-        (self.backlog_until, it.noise, it.taught) = (now + BACKLOG_LINGER, self.noise(), true);
+        size.carried(carried);
     }
 
     fn noise(&self) -> Span {

@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use super::gauge::Size;
+use super::capacity::Size;
 use crate::wire::{Claim, Deal, Need};
 use crate::{Metric, NodeId, Rate, Span, Time};
 

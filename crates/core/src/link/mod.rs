@@ -5,6 +5,7 @@
 //! that leaves an epoch draws a new nonce, and the other end leaves as soon as it hears that.
 
 mod bulk;
+mod capacity;
 mod channel;
 mod cost;
 mod delay;
@@ -25,9 +26,9 @@ pub(crate) use liveness::{HELLO_INTERVAL, MOST_PATIENCE, TICK};
 pub(crate) use market::{AUCTION, HOLD_FOR, ceiling};
 pub use pace::UNHINDERED;
 
+use self::capacity::Size;
 use self::channel::{Sender, Timing};
 use self::cost::Shun;
-use self::gauge::Size;
 use crate::wire::{Basis, Detail, Echo, Greeting, Hello, Hop, Packet};
 use crate::{
     Arrival, CostRule, Count, DownReason, EpochTag, LinkId, LinkView, Metric, NodeId, Port, Rate, Reading,
@@ -182,7 +183,7 @@ impl Link {
             epoch.hello_leaves(now, sent());
             packet.greeting = greeting.filter(|_| !epoch.confirmed);
         } else {
-            packet.train = epoch.trains.next_car();
+            packet.train = epoch.trains.next_car(now);
         }
         packet.hello = hello;
         epoch.control_sent += 1;

@@ -6,7 +6,8 @@
 //! before. Only the gauge lowers the capacity. The queue's own drops are no part of what the gauge sees.
 
 use super::bulk::Bulk;
-use super::gauge::{Interval, Size};
+use super::capacity::Size;
+use super::gauge::Interval;
 use crate::{Rate, Span, Time};
 
 /// The share of the capacity that is let in. The rest is for control packets and for error.
@@ -46,8 +47,6 @@ pub(crate) struct Pace {
     level: Option<Rate>,
     /// What the tunnel passed when it last queued.
     passed: Rate,
-    /// That was a trial's guess, which no probe has yet run into.
-    pub guessed: bool,
     /// The share of `level` that is given up because the tunnel is queueing.
     drain: f64,
     held_at: Time,
@@ -80,7 +79,7 @@ impl Pace {
     }
 
     /// Takes an interval that the gauge has judged.
-    pub fn judge(&mut self, now: Time, it: &Interval, rtt: Span, size: &mut Size) {
+    pub fn judge(&mut self, now: Time, it: &Interval, rtt: Span, size: &Size) {
         let Some(capacity) = size.capacity else { return self.level = None };
         let queues = it.queue > it.noise + SIGN;
         let stands = queues && it.queue_before > it.noise + SIGN;
@@ -90,8 +89,9 @@ impl Pace {
             self.held_at = now;
         }
 
-        // A draining queue, too, can show that the tunnel passes more.
-        if it.taught || self.level.is_some() && level < self.passed && capacity > self.passed * NEAR.end {
+        // A draining queue or a train, too, can show that the tunnel passes more.
+        if it.taught || self.level.is_some() && level < USABLE * capacity && capacity > self.passed * NEAR.end
+        {
             self.settle(now, capacity);
         } else if self.level.is_some() && stands && held && !self.is_draining() {
             self.settle(now, capacity);
@@ -107,9 +107,6 @@ impl Pace {
                 _ => (self.step * 1.5).clamp(CREEP, LEAP),
             };
             self.level = Some(level * (1.0 + self.step));
-        } else if self.guessed && level > self.passed * NEAR.end && now - self.held_at > PROBE_LAPSES {
-            // The traffic has been given all that it wants, and the tunnel has not queued.
-            (size.capacity, self.level) = (None, None);
         } else if now - self.held_at > PROBE_LAPSES {
             (self.level, self.passed) = (Some(USABLE * capacity), capacity);
         }
@@ -128,7 +125,6 @@ impl Pace {
 
     /// The tunnel has shown that it passes `passed` and no more.
     fn settle(&mut self, now: Time, passed: Rate) {
-        self.guessed &= now < self.probe_from;
         if (passed / self.passed - 1.0).abs() > 0.1 {
             self.rest = FIRST_REST;
         } else if now >= self.probe_from {

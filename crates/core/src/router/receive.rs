@@ -114,10 +114,7 @@ impl Router {
                 let Some(link) = &mut links[id.index()] else { return };
                 let Some(epoch) = &mut link.epoch else { return };
                 match message {
-                    Message::TrainReport(rate) => {
-                        epoch.market.wanted |=
-                            epoch.trains.reported(now, rate, epoch.gauge.jitter(), &mut link.size)
-                    }
+                    Message::TrainReport(reach) => epoch.hear_train_report(now, reach, &mut link.size),
                     _ => epoch.synced = true,
                 }
             }

@@ -117,14 +117,10 @@ impl Router {
         let watchful = epoch.liveness.is_watchful(now) || epoch.market.is_active();
         let mut answers = Vec::new();
         epoch.market.tick(now, &link.size, rtt, &mut answers);
-        if let Some(rate) = epoch.trains.passed(now, epoch.gauge.jitter()) {
-            self.routes.post(now, id, Message::TrainReport(rate));
+        if let Some(reach) = epoch.trains.passed(now, epoch.gauge.jitter()) {
+            self.routes.post(now, id, Message::TrainReport(reach));
         }
-        if let Some(limit) =
-            link.size.limit().filter(|_| hello && epoch.market.wanted && !epoch.is_saturated(now, &link.size))
-        {
-            epoch.market.wanted = !epoch.trains.start(now, limit, self.rng.random());
-        }
+        epoch.tend_trains(now, &link.size, || self.rng.random());
         for claim in answers {
             self.mover.send_home(&mut Node { now, routes: &mut self.routes, links: &mut self.links }, claim);
         }

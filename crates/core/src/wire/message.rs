@@ -36,8 +36,15 @@ pub enum Message {
     Look(NodeId),
     Sight(Sight),
     Claim(Box<Claim>),
-    /// How fast a train, and the data among it, arrived.
-    TrainReport(Rate),
+    TrainReport(Reach),
+}
+
+/// The least and the most that a link can carry, by how a train and the data among it arrived.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Reach {
+    pub least: Rate,
+    /// Infinite if the train does not show it.
+    pub most: Rate,
 }
 
 /// The sender's latest word on one destination. An infinite metric is a retraction.
@@ -182,7 +189,10 @@ impl Message {
             Self::Look(dest) => out.item(LOOK, |out| out.node(*dest)),
             Self::Sight(sight) => out.item(SIGHT, |out| sight.encode(out)),
             Self::Claim(claim) => out.item(CLAIM, |out| claim.encode(out)),
-            Self::TrainReport(rate) => out.item(TRAIN_REPORT, |out| out.varint(*rate as u64)),
+            Self::TrainReport(Reach { least, most }) => out.item(TRAIN_REPORT, |out| {
+                out.varint(*least as u64);
+                out.varint(if most.is_finite() { (*most as u64).saturating_add(1) } else { 0 });
+            }),
         }
     }
 
@@ -213,7 +223,12 @@ impl Message {
                 LOOK => into.push(Self::Look(body.node()?)),
                 SIGHT => into.push(Self::Sight(Sight::decode(&mut body)?)),
                 CLAIM => into.extend(Claim::decode(&mut body)?.map(|claim| Self::Claim(claim.into()))),
-                TRAIN_REPORT => into.push(Self::TrainReport(body.varint::<u64>()? as Rate)),
+                TRAIN_REPORT => {
+                    let least = body.varint::<u64>()? as Rate;
+                    let most = if body.is_empty() { 0 } else { body.varint::<u64>()? };
+                    let most = most.checked_sub(1).map_or(Rate::INFINITY, |most| most as Rate);
+                    into.push(Self::TrainReport(Reach { least, most }));
+                }
                 _ => {}
             }
         }

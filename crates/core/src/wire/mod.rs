@@ -7,7 +7,7 @@ mod packet;
 
 pub use claim::{Basis, Claim, Deal, Detail, Hop, MAX_HOPS, Need, Sight};
 pub use codec::Malformed;
-pub use message::{Message, RecordPart, Request, Update};
+pub use message::{Message, Reach, RecordPart, Request, Update};
 pub use packet::{Ack, Car, Echo, Greeting, Hello, Packet, Segment, can_wait, is_control};
 
 use crate::NodeId;

@@ -4,8 +4,8 @@ use std::net::IpAddr;
 
 use ipnet::IpNet;
 use neap_core::wire::{
-    Ack, Basis, Car, Claim, Deal, Echo, Hello, Hop, MAX_HOPS, Message, Need, Packet, RecordPart, Request,
-    Sight, Update,
+    Ack, Basis, Car, Claim, Deal, Echo, Hello, Hop, MAX_HOPS, Message, Need, Packet, Reach, RecordPart,
+    Request, Sight, Update,
 };
 use neap_core::{Edition, Label, LinkId, MAX_NAME, Metric, NodeId, Rate, Span};
 use rand::{RngExt, SeedableRng};
@@ -142,7 +142,7 @@ impl Dice {
             6 => Message::WantRecord(self.node()),
             7 => Message::Record(self.record_part()),
             8 => Message::Clash { dest: self.node(), hops: self.up_to(255) as u8 },
-            9 => Message::TrainReport(self.u32().into()),
+            9 => Message::TrainReport(Reach { least: self.u32().into(), most: self.u32().into() }),
             10 => Message::Look(self.node()),
             11 => {
                 let dest = self.node();

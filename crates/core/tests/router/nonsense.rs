@@ -2,7 +2,7 @@
 //! unbounded memory, and leaves no lasting harm.
 
 use neap_core::wire::{
-    Claim, Deal, Greeting, Hop, Message, Need, Packet, RecordPart, Request, Segment, Sight,
+    Claim, Deal, Greeting, Hop, Message, Need, Packet, Reach, RecordPart, Request, Segment, Sight,
 };
 use neap_core::{Edition, Label, LinkId, MAX_PREFIXES, NodeId, Span};
 
@@ -189,7 +189,8 @@ fn a_flood_of_train_reports_buys_no_trains() {
     flood(|net, puppet, count| {
         if count % 700 == 0 {
             let grant = claim(count, puppet.end.1, Deal::Grant { need: Need::Wish, assumed: 1e9, step: 0.0 });
-            puppet.say(net, [grant, Message::TrainReport(1e12), Message::TrainReport(0.0)]);
+            let report = |rate| Message::TrainReport(Reach { least: rate, most: rate });
+            puppet.say(net, [grant, report(1e12), report(0.0)]);
         }
         assert_eq!(net.tunnel(puppet.end).cars, 0);
     });

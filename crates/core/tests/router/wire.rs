@@ -2,7 +2,7 @@
 
 use neap_core::wire::{
     Ack, Basis, Car, Claim, Deal, Detail, Echo, Greeting, Hello, Hop, MAX_HOPS, MAX_SEGMENT, Malformed,
-    Message, Need, Packet, RecordPart, Request, Segment, Sight, Update,
+    Message, Need, Packet, Reach, RecordPart, Request, Segment, Sight, Update,
 };
 use neap_core::{
     Edition, EpochTag, Label, LinkId, MAX_CONTROL_PACKET, MAX_NAME, Metric, NodeId, Span, can_wait,
@@ -131,7 +131,8 @@ fn messages() -> Vec<(Message, &'static str)> {
             sight(3, hops),
             "0a 27 0102 41 0000000000000003 03 1a 0102 09 8000 7f00 19 0102 09 8000 7f00 1c 0102 09 8000 7f00 7e00 00",
         ),
-        (Message::TrainReport(300.0), "08 02 ac02"),
+        (Message::TrainReport(Reach { least: 300.0, most: f64::INFINITY }), "08 03 ac02 00"),
+        (Message::TrainReport(Reach { least: 300.0, most: 301.0 }), "08 04 ac02 ae02"),
     ]
 }
 
@@ -184,6 +185,12 @@ fn what_a_later_version_adds_is_skipped() {
             assert_eq!(decode(&with_new_field(hex(text), 1)), Ok(vec![message]));
         }
     }
+}
+
+#[test]
+fn a_train_report_of_the_first_release_is_a_lower_bound() {
+    let reach = Reach { least: 300.0, most: f64::INFINITY };
+    assert_eq!(decode(&hex("08 02 ac02")), Ok(vec![Message::TrainReport(reach)]));
 }
 
 #[test]

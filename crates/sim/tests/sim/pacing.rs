@@ -88,3 +88,14 @@ fn a_passing_queue_of_someone_elses_throttles_nothing() {
     let report = run(&scenario(45, json!([tunnel("a", "b", 8)]), flows, ramp.collect()));
     assert!(report.lost_gbit < 1e-6, "{report}");
 }
+
+#[test]
+fn slight_loss_neither_wears_the_capacity_down_nor_ends_the_pace() {
+    for (loss, buffer_ms) in [(0.006, 1400), (0.003, 40), (0.01, 100)] {
+        let mut lossy = tunnel("a", "b", 2);
+        (lossy["loss"], lossy["buffer_ms"]) = (loss.into(), buffer_ms.into());
+        let report = run(&scenario(70, json!([lossy]), with_games(vec![flow("a", "b", 160.0)]), json!([])));
+        let last = &report.last_minute;
+        assert!(last.excess_ms.p50 < 1.0 && last.loss < 1.0 - 96.0 / 162.0, "{loss}: {report}");
+    }
+}
