@@ -10,3 +10,10 @@ mod records;
 mod reparse;
 mod storms;
 mod wire;
+
+impl net::Net {
+    /// The heap that a router holds, less its records and table pages, which clones share.
+    pub fn memory(&self, node: usize) -> u64 {
+        allocation_counter::measure(|| drop(self.nodes[node].router.clone())).bytes_max
+    }
+}

@@ -279,9 +279,4 @@ impl Net {
         let tunnels = self.nodes.iter().flat_map(|node| &node.plane.tunnels);
         tunnels.map(|tunnel| tunnel.most_bytes_a_second).max().unwrap_or(0)
     }
-
-    /// The heap that a router holds, less its records and table pages, which clones share.
-    pub fn memory(&self, node: usize) -> u64 {
-        allocation_counter::measure(|| drop(self.nodes[node].router.clone())).bytes_max
-    }
 }

@@ -32,6 +32,8 @@ use crate::sys::{self, udp::Socket};
 const TOLERATED_LAG: Span = Span::millis(10);
 /// Publishing the prefixes copies them all, so a stream of changes is gathered for this long.
 const PREFIXES_EVERY: Span = Span::millis(20);
+/// News that repairs nothing waits longer by this much for each node, or learning a network would take quadratic time.
+const PREFIXES_PER_NODE: Span = Span(25);
 /// How often the nearest of a prefix's announcers is looked for.
 const NEAREST_EVERY: Span = Span::secs(1);
 const SAVE_EVERY: Span = Span::secs(60);
@@ -56,7 +58,9 @@ pub struct Node {
     published_version: u64,
     started: Time,
     leaving: bool,
-    next_prefixes: Time,
+    prefixes_published: Time,
+    /// A node with prefixes was lost or found since then.
+    prefixes_urgent: bool,
     next_nearest: Time,
     next_save: Time,
     next_tend: Time,
@@ -92,7 +96,8 @@ impl Node {
             published_version: router.table_version(),
             started: now,
             leaving: false,
-            next_prefixes: now,
+            prefixes_published: Time(0),
+            prefixes_urgent: false,
             next_nearest: now,
             next_save: now + SAVE_EVERY,
             datagram: Vec::new(),
@@ -122,7 +127,7 @@ impl Node {
     pub fn run(mut self) -> anyhow::Result<()> {
         let mut mail = Mail::default();
         while !(self.leaving && self.router.has_left()) {
-            let prefixes = if self.directory.is_dirty() { self.next_prefixes } else { self.next_nearest };
+            let prefixes = self.prefixes_due().min(self.next_nearest);
             self.plane.inbox.wait(self.router.deadline().min(prefixes) - sys::now());
             self.answer_at_once();
             self.wait_for_forwarding()?;
@@ -234,6 +239,7 @@ impl Node {
                     let routed = self.router.table().next_hops(dest).is_some();
                     if if routed { self.routed.insert(dest) } else { self.routed.remove(&dest) } {
                         self.directory.touch(dest);
+                        self.prefixes_urgent |= !self.directory.prefixes(dest).is_empty();
                     }
                 }
                 _ => {}
@@ -255,6 +261,14 @@ impl Node {
         self.directory.set_prefixes(node, accepted);
     }
 
+    fn prefixes_due(&self) -> Time {
+        let nodes = if self.prefixes_urgent { 0 } else { self.routed.len() as u64 };
+        match self.directory.is_dirty() {
+            true => self.prefixes_published + PREFIXES_EVERY + PREFIXES_PER_NODE * nodes,
+            false => Time::NEVER,
+        }
+    }
+
     /// Gives the forwarding plane and the kernel whatever changed.
     fn publish(&mut self, now: Time) {
         if now >= self.next_nearest {
@@ -267,8 +281,8 @@ impl Node {
         }
         let mut changes = Vec::new();
         let mut prefixes = None;
-        if self.directory.is_dirty() && now >= self.next_prefixes {
-            self.next_prefixes = now + PREFIXES_EVERY;
+        if now >= self.prefixes_due() {
+            (self.prefixes_published, self.prefixes_urgent) = (now, false);
             let report = |prefix, change| changes.push((prefix, change));
             if self.directory.refresh(now, |node| self.router.metric(node), report) {
                 prefixes = Some(Arc::new(self.directory.table().clone()));
