@@ -52,3 +52,12 @@ also shuts out ordinary users of both hosts. Discovery uses `ff02::1`, so 500 tu
 
 Two idle daemons joined by parallel veth pairs, one run of 5 s each: 0.26% of a core and 6.5 MiB with 15 tunnels, and 12% and 8.3 MiB with 500.
 That is 47 times the CPU for 33 times the tunnels; [forwarding.md](forwarding.md) has the cause.
+
+## After a reboot, and when someone else meddles
+
+The kernel forgets the guards when it restarts, so a rebooted node sent overlay traffic out in the clear until a neighbour answered, which with its
+tunnels down was never. The guards are now in the state file. That does nothing for a first boot, so the network of an address with a length
+is guarded too, and `neap fleet` writes that length.
+
+Routes that someone removed were found by a look once a minute. Now the kernel's notices say so. They are put back 200 ms later and not at once,
+as `ip route flush` keeps going while it finds any.

@@ -1,5 +1,6 @@
 //! The `neap` command.
 
+use std::fmt::Display;
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
@@ -143,7 +144,7 @@ fn drain(Target { peer, socket }: Target, wait: Duration) -> anyhow::Result<()> 
     let count = || socket.ask(&request).map(|drained: Drained| drained.packets);
     let started = Instant::now();
     let Drained { mut packets, unsaved } = socket.ask(&request)?;
-    unsaved.iter().for_each(|why| eprintln!("neap: the drain will not outlast a restart: {why}"));
+    unsaved.iter().for_each(|why| warn(format!("the drain will not outlast a restart: {why}")));
     if wait.is_zero() {
         return print("drained; traffic is moving away");
     }
@@ -161,6 +162,16 @@ fn drain(Target { peer, socket }: Target, wait: Duration) -> anyhow::Result<()> 
     print(&format!("drained; the last packet passed after {:.1} s", (last_packet - started).as_secs_f64()))
 }
 
+fn undrain(Target { peer, socket }: Target) -> anyhow::Result<()> {
+    let Drained { unsaved, .. } = socket.ask(&Request::Undrain { peer })?;
+    unsaved.iter().for_each(|why| warn(format!("the drain may be back after a restart: {why}")));
+    print(&tables::undrained(&socket.ask(&Request::Status)?, &socket.ask::<Vec<_>>(&Request::Peers)?))
+}
+
+fn warn(text: impl Display) {
+    let _ = writeln!(io::stderr(), "neap: {text}");
+}
+
 fn print(text: &str) -> anyhow::Result<()> {
     match writeln!(io::stdout(), "{}", text.trim_end()) {
         Err(error) if error.kind() == io::ErrorKind::BrokenPipe => Ok(()),
@@ -172,7 +183,9 @@ fn execute(command: Command) -> anyhow::Result<()> {
     match command {
         Command::Run(file) => neap::run(&file.config),
         Command::Check(file) => {
-            let Config { name, id, peers, .. } = Config::load(&file.config)?;
+            let config = Config::load(&file.config)?;
+            config.doubts().iter().for_each(warn);
+            let Config { name, id, peers, .. } = config;
             print(&format!(
                 "{} is valid: node {name}, id {id}, peers: {}",
                 file.config.display(),
@@ -191,13 +204,12 @@ fn execute(command: Command) -> anyhow::Result<()> {
             if changes.is_empty() { "nothing changed".into() } else { changes.join("\n") }
         }),
         Command::Drain { target, wait } => drain(target, Duration::from_secs(wait.into())),
-        Command::Undrain(Target { peer, socket }) => {
-            let Drained { unsaved, .. } = socket.ask(&Request::Undrain { peer })?;
-            unsaved.iter().for_each(|why| eprintln!("neap: the drain may be back after a restart: {why}"));
-            print("undrained")
-        }
+        Command::Undrain(target) => undrain(target),
         Command::Fleet { inventory, out } => {
-            let fleet::Written { new, changed, unchanged, removed } = fleet::write(&inventory, &out)?;
+            let mut doubts = Vec::new();
+            let fleet::Written { new, changed, unchanged, removed } =
+                fleet::write(&inventory, &out, &mut doubts)?;
+            doubts.iter().for_each(warn);
             print(&format!("{new} new, {changed} changed, {unchanged} unchanged, {removed} removed"))
         }
         Command::Completions { shell } => {
@@ -213,7 +225,7 @@ fn main() -> ExitCode {
     match execute(Command::parse()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            eprintln!("neap: {error:#}");
+            warn(format!("{error:#}"));
             ExitCode::FAILURE
         }
     }

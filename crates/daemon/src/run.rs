@@ -48,6 +48,8 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     })?;
     tracing::info!("{} (id {}) is starting on {}", Plain(&config.name), config.id, config.device);
 
+    config.doubts().iter().for_each(|doubt| tracing::warn!("{doubt}"));
+
     let inbox = Arc::new(Inbox::default());
     let keeper = Keeper::new(file, config.clone(), device.index()?, inbox.clone())?;
     let node = Node::new(config, socket, inbox.clone(), keeper.shared.clone(), change_log)?;

@@ -109,10 +109,14 @@ pub fn peers(peers: &[Peer]) -> String {
             or_dash(when_up(peer.loss).map(|loss| format!("{:.1}%", loss * 100.0))),
             mbit(when_up(peer.load_mbit)),
             mbit(peer.capacity_mbit),
+            peer.encryption
+                .as_ref()
+                .map(|it| or_dash(it.endpoint.map(|it| it.to_string())))
+                .unwrap_or_default(),
         ]
     };
     let headings = [
-        "INTERFACE",
+        "PEER",
         "NEIGHBOUR",
         ">ID",
         "STATE",
@@ -123,8 +127,20 @@ pub fn peers(peers: &[Peer]) -> String {
         ">LOSS",
         ">LOAD",
         ">CAPACITY",
+        if peers.iter().any(|peer| peer.encryption.is_some()) { "ENDPOINT" } else { "" },
     ];
     table(headings, peers.iter().map(row))
+}
+
+/// Says what an `undrain` has left drained.
+pub fn undrained(status: &Status, peers: &[Peer]) -> String {
+    let tunnels = peers.iter().filter(|peer| peer.drained).map(|peer| {
+        format!("{}{}", Plain(&peer.interface), if peer.drained_here { "" } else { " (at the far end)" })
+    });
+    match status.drained.then(|| "this node".into()).into_iter().chain(tunnels).collect::<Vec<_>>() {
+        left if left.is_empty() => "undrained".into(),
+        left => format!("undrained; still drained: {}", joined(left)),
+    }
 }
 
 pub fn routes(routes: &[Route]) -> String {
@@ -160,7 +176,10 @@ pub fn why(why: &Explanation) -> String {
     let node = format!("{} (id {})", Plain(&why.name), why.id);
     let mut opening = match why.metric_ms {
         _ if why.local => format!("{node} is this node."),
-        None => format!("{node} is unreachable."),
+        None if why.alternatives.is_empty() => {
+            format!("{node} is unreachable: no neighbour that is up has a route to it.")
+        }
+        None => format!("{node} is unreachable until a neighbour's route is known to be free of loops."),
         metric => format!("{node} is {} away.", millis(metric)),
     };
     if let Some(prefix) = why.prefix {

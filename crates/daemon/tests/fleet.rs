@@ -23,8 +23,13 @@ impl Desk {
     }
 
     fn write(&self, inventory: &str) -> Result<Written, String> {
+        self.write_doubting(inventory, &mut Vec::new())
+    }
+
+    fn write_doubting(&self, inventory: &str, doubts: &mut Vec<String>) -> Result<Written, String> {
         fs::write(self.path("fleet.toml"), inventory).unwrap();
-        fleet::write(&self.path("fleet.toml"), &self.path("out")).map_err(|error| format!("{error:#}"))
+        fleet::write(&self.path("fleet.toml"), &self.path("out"), doubts)
+            .map_err(|error| format!("{error:#}"))
     }
 
     fn config(&self, node: &str) -> Config {
@@ -40,7 +45,7 @@ fn the_manuals_inventory_gives_each_node_its_addresses_settings_and_peers() {
     let expected = r#"# Written by `neap fleet`. Edit the inventory, not this file.
 name = "fra-01"
 id = 1
-addresses = ["fd00:7e::1/128", "10.126.0.1/32"]
+addresses = ["fd00:7e::1/64", "10.126.0.1/16"]
 announce = ["192.168.7.0/24"]
 state_dir = "/var/lib/neap"
 
@@ -141,4 +146,18 @@ fn nodes_with_keys_become_encrypted_peers() {
     assert_eq!(names("fra-01"), ["wg-fra-02", "lon-01"]);
     let text = fs::read_to_string(desk.path("out/lon-01.toml")).unwrap();
     assert!(text.contains("endpoint = \"192.0.2.1\"") && text.contains(&fra.replace('\'', "\"")), "{text}");
+}
+
+#[test]
+fn a_public_or_full_network_works_and_slips_are_pointed_out() {
+    let (desk, mut doubts) = (Desk::new(), Vec::new());
+    desk.write_doubting(&example().replace("10.126.0.0/16", "203.1.0.0/30"), &mut doubts).unwrap();
+    assert_eq!(doubts, [""; 0]);
+    let (first, last) = (desk.config("fra-01"), desk.config("lon-01"));
+    assert_eq!(last.addresses[1].to_string(), "203.1.0.3/32");
+    assert!(first.record().prefixes.into_iter().all(|prefix| last.filter.check(prefix).is_ok()));
+
+    let lonely = format!("{}[[node]]\nname = 'x'\nconfig.announce = ['8.1.2.0/24']", example());
+    desk.write_doubting(&lonely, &mut doubts).unwrap();
+    assert!(doubts[0] == "x has no tunnel" && doubts[1].contains("refuse its 8.1.2.0/24"), "{doubts:?}");
 }

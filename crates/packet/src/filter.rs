@@ -30,7 +30,7 @@ const UNROUTABLE: [IpNet; 8] = [
 ];
 
 /// Private, shared, benchmarking and documentation space: none of it is on the Internet.
-const PRIVATE: [IpNet; 10] = [
+pub const PRIVATE: [IpNet; 10] = [
     v4(10, 0, 0, 8),
     v4(100, 64, 0, 10),
     v4(172, 16, 0, 12),

@@ -17,7 +17,7 @@ pub mod sizing;
 mod switch;
 
 pub use directory::{Change, Directory, PrefixTable};
-pub use filter::{Filter, Refusal, is_routable};
+pub use filter::{Filter, PRIVATE, Refusal, is_routable};
 pub use header::{DataPacket, Header, Trail};
 pub use ip::IpPacket;
 pub use limit::RateLimit;

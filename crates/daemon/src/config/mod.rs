@@ -14,7 +14,7 @@ use std::path::{Path, PathBuf};
 
 use ipnet::IpNet;
 use neap_core::{MAX_NAME, MAX_PREFIXES, NodeId, Rate, Record};
-use neap_packet::{Filter, is_routable};
+use neap_packet::{Filter, Refusal, is_routable};
 use serde::Deserialize;
 use toml::Spanned;
 
@@ -114,6 +114,28 @@ impl Config {
         source.config(toml::from_str(text).map_err(|error| source.syntax(&error))?)
     }
 
+    /// What is allowed, but is unlikely to do what its writer meant.
+    pub fn doubts(&self) -> Vec<String> {
+        let prefixes = self.record().prefixes;
+        let unaccepted = prefixes.iter().find(|&&it| self.filter.check(it) == Err(Refusal::NotAccepted));
+        let unaccepted = unaccepted.map(|prefix| {
+            format!(
+                "nodes with this one's `accept` will refuse its {prefix}; list the overlay's ranges in theirs"
+            )
+        });
+        let calls_itself = |peer: &&PeerConfig| {
+            let PeerKind::Encrypted { endpoint: Some(endpoint), .. } = &peer.kind else { return false };
+            endpoint.literal().is_some_and(|it| self.addresses.iter().any(|own| own.addr() == it.ip()))
+        };
+        let looped = self.peers.iter().find(calls_itself).map(|peer| {
+            format!(
+                "peer {} has this node's own address as its endpoint; use the peer's outside the overlay",
+                Plain(&peer.name)
+            )
+        });
+        unaccepted.into_iter().chain(looped).collect()
+    }
+
     /// What this node says about itself.
     pub fn record(&self) -> Record {
         let hosts = self.addresses.iter().map(|address| IpNet::from(address.addr()));
@@ -152,8 +174,9 @@ impl Source<'_> {
         let message = error.message().replace("expected i64", "expected a whole number without quotes");
         let mut error = self.error(error.span().map(|span| span.start), Plain(&message).to_string());
         if let Some(line) = error.line.and_then(|line| self.text.lines().nth(line - 1)) {
+            let remedy = remedy(line, &message).map(|remedy| format!("; {remedy}")).unwrap_or_default();
             let line: String = hide_keys(line.trim()).chars().take(100).collect();
-            error.message = format!("`{}`: {}", Plain(&line), error.message);
+            error.message = format!("`{}`: {}{remedy}", Plain(&line), error.message);
         }
         error
     }
@@ -239,6 +262,22 @@ impl Source<'_> {
         }
         Ok(config)
     }
+}
+
+/// For the slips that the parser's own words leave a puzzle.
+fn remedy(line: &str, message: &str) -> Option<&'static str> {
+    let wants_list = message.contains("expected a sequence");
+    Some(match () {
+        () if wants_list && line.trim_start().starts_with('[') => "double the brackets, as in [[peer]]",
+        () if wants_list => "put the value in brackets, as in [\"a\", \"b\"]",
+        () if message.starts_with("unknown field") && message.contains("`bandwidth`") => {
+            "a key for the whole file goes above every [[table]]"
+        }
+        () if line.contains(['“', '”', '‘', '’']) => "retype the quotes as plain ones",
+        () if line.contains('\u{a0}') => "retype the no-break space as a plain one",
+        () if line.contains('\r') => "save the file with Unix or Windows line endings",
+        () => return None,
+    })
 }
 
 fn within(range: RangeInclusive<u16>) -> impl Fn(&i64) -> Result<u16, String> {

@@ -139,6 +139,7 @@ impl Keeper {
         routes.audit(now, &mut requests, true)?;
         let store = Store::open(config.state_dir.as_deref(), config.id);
         store.with(|state| routes.recall(now, &state.guards));
+        routes.set_addresses(&config.addresses);
         let shared = Kernel {
             wake: EventFd::from_flags(EfdFlags::EFD_NONBLOCK | EfdFlags::EFD_CLOEXEC)?,
             plane: OnceLock::new(),

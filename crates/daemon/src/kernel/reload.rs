@@ -52,6 +52,8 @@ impl Keeper {
         }
         // The notices of new addresses are still to come.
         self.bare |= new.addresses != self.config.addresses;
+        self.routes.set_addresses(&new.addresses);
+        new.doubts().iter().for_each(|doubt| tracing::warn!("{doubt}"));
         self.config = Arc::new(new);
         Ok(changes)
     }

@@ -61,6 +61,8 @@ pub struct Routes {
     device: u32,
     table: u32,
     wanted: BTreeMap<IpNet, Want>,
+    /// The networks of the device's addresses. The kernel routes them into it, and they need only a guard.
+    own: BTreeSet<IpNet>,
     present: BTreeSet<(IpNet, Kind)>,
     /// Where the two may differ.
     dirty: BTreeSet<IpNet>,
@@ -79,6 +81,7 @@ impl Routes {
             device,
             table,
             wanted: BTreeMap::new(),
+            own: BTreeSet::new(),
             present: BTreeSet::new(),
             dirty: BTreeSet::new(),
             blocks: BTreeSet::new(),
@@ -135,6 +138,12 @@ impl Routes {
         }
     }
 
+    pub fn set_addresses(&mut self, addresses: &[IpNet]) {
+        let networks = addresses.iter().filter(|it| it.prefix_len() < it.max_prefix_len()).map(IpNet::trunc);
+        let before = std::mem::replace(&mut self.own, networks.collect());
+        self.dirty.extend(before.symmetric_difference(&self.own));
+    }
+
     /// Ages the prefixes that are unreachable.
     pub fn sweep(&mut self, now: Time, filter: &Filter) {
         let is_routed = |prefix| self.wanted.get(&prefix) == Some(&Want::Routed);
@@ -179,6 +188,7 @@ impl Routes {
         if adopt {
             self.wanted.extend(self.present.iter().map(|&(prefix, _)| (prefix, Want::Guarded(now))));
         }
+        self.dirty.extend(&self.own);
         self.dirty.extend(
             self.present.iter().map(|(prefix, _)| prefix).chain(self.wanted.keys()).chain(&self.blocks),
         );
@@ -238,7 +248,10 @@ impl Routes {
     fn wants(&self, prefix: IpNet) -> (bool, bool) {
         match self.wanted.get(&prefix) {
             _ if self.blocks.contains(&prefix) || self.broken.contains(&prefix) => (true, true),
-            want => (want.is_some(), matches!(want, Some(Want::Routed | Want::Lingering(_)))),
+            want => (
+                want.is_some() || self.own.contains(&prefix),
+                matches!(want, Some(Want::Routed | Want::Lingering(_))),
+            ),
         }
     }
 

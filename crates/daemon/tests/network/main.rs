@@ -171,7 +171,7 @@ fn the_control_socket_is_the_owners_alone_and_answers_in_tables_and_json() {
 
     let neap = |command| world.run(1, &format!("{NEAP} {command} --socket {socket:?}"));
     assert!(neap("status").contains("node1 (id 1)"));
-    assert!(neap("peers").lines().nth(1).unwrap().starts_with("to2        node2"));
+    assert!(neap("peers").lines().nth(1).unwrap().starts_with("to2   node2"));
     assert!(neap("routes").contains("to2  10.9.0.2/32, fd00:9::2/128"));
     let routes: serde_json::Value = serde_json::from_str(&neap("routes --json")).unwrap();
     assert_eq!(routes[0]["next_hops"][0]["neighbour_id"], 2);

@@ -115,7 +115,7 @@ fn drains_outlast_a_crash_and_so_does_their_end() {
     assert_eq!(drains(&world), (true, vec!["to3".into()]));
     world.until("the others know", || world.neap(1, "routes").contains("as a last resort"));
     assert!(world.try_neap(3, "undrain to2").unwrap_err().contains("at its far end"));
-    world.neap(2, "undrain");
+    assert_eq!(world.neap(2, "undrain"), "undrained; still drained: to3\n");
     world.neap(2, "undrain to3");
     world.crash_and_start(2);
     assert_eq!(drains(&world), (false, vec![]));

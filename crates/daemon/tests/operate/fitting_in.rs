@@ -204,3 +204,16 @@ fn after_a_reboot_the_overlay_is_guarded_before_any_neighbour_answers() {
     world.converge();
     world.ping(1, 2);
 }
+
+#[test]
+fn the_network_of_an_address_never_takes_the_default_route() {
+    let _together = together();
+    let mut world = World::chain(2);
+    world.run(1, "ip route add default dev to2");
+    world.reload(1, &world.read(1, "toml").replace("10.9.0.1", "10.9.0.1/16")).unwrap();
+    world.until("it is guarded", || world.run(1, "ip route").contains("unreachable 10.9.0.0/16"));
+    world.ping(1, 2);
+    assert!(world.run(1, "ip route get 10.9.7.7").contains("neap0"));
+    world.crash(1);
+    assert!(world.attempt(1, "ip route get 10.9.7.7").is_err());
+}

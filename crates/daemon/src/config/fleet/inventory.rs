@@ -5,6 +5,7 @@ use std::fmt::Write;
 use std::net::IpAddr;
 
 use ipnet::{IpAdd, IpNet};
+use neap_packet::{Filter, PRIVATE};
 use serde::Deserialize;
 use toml::{Spanned, Table, Value};
 
@@ -90,8 +91,12 @@ impl Index {
 }
 
 impl Source<'_> {
-    /// Each node's name and configuration.
-    pub(super) fn fleet(&self, ids: &mut Ids) -> Result<Vec<(String, String)>, Error> {
+    /// Each node's name and configuration. `doubts` gets what is allowed but looks like a slip.
+    pub(super) fn fleet(
+        &self,
+        ids: &mut Ids,
+        doubts: &mut Vec<String>,
+    ) -> Result<Vec<(String, String)>, Error> {
         let inventory: Inventory = toml::from_str(self.text).map_err(|error| self.syntax(&error))?;
         if inventory.node.is_empty() {
             return Err(self.error(None, "there are no nodes; add a [[node]] with a name".into()));
@@ -99,17 +104,24 @@ impl Source<'_> {
         let networks = self.list("networks", &inventory.networks, |text| routable(network(text)?))?;
         let mut members = self.members(&inventory, ids)?;
         self.connect(&inventory, &mut members)?;
+        doubts.extend(oddities(&members));
+        let networks: Vec<_> = networks.into_iter().map(|network| Network::new(network, &members)).collect();
+        let mut first_doubt = None;
         let configure = |member: &Member<'_>| {
             let text = self.check("node", &member.node.name, |_| {
                 let text = inventory.configuration(member, &members, &networks)?;
-                let checked = Config::parse(self.file, &text);
-                checked
-                    .map(|_| text)
-                    .map_err(|error| format!("would get a bad configuration: {}", error.message))
+                let config = Config::parse(self.file, &text)
+                    .map_err(|error| format!("would get a bad configuration: {}", error.message))?;
+                first_doubt = first_doubt
+                    .take()
+                    .or_else(|| Some(format!("{}: {}", Plain(member.name), config.doubts().pop()?)));
+                Ok(text)
             })?;
             Ok((member.name.to_owned(), text))
         };
-        members.iter().map(configure).collect()
+        let configs = members.iter().map(configure).collect();
+        doubts.extend(first_doubt);
+        configs
     }
 
     fn index<'a>(&self, kind: &'static str, names: impl Iterator<Item = &'a Text>) -> Result<Index, Error> {
@@ -210,7 +222,7 @@ impl Inventory {
         &self,
         member: &Member<'_>,
         all: &[Member<'_>],
-        networks: &[IpNet],
+        networks: &[Network],
     ) -> Result<String, String> {
         let mut settings = self.config.clone();
         settings.extend(member.site.into_iter().flat_map(|site| self.site[site].config.clone()));
@@ -224,8 +236,14 @@ impl Inventory {
             settings.entry("private_key_file").or_insert(DEFAULT_KEY_FILE.into());
         }
         let mut addresses = Vec::new();
-        for &network in networks {
-            addresses.push(Value::from(nth_host(network, member.id)?.to_string()));
+        for network in networks {
+            addresses.push(Value::from(network.host(member.id)?.to_string()));
+        }
+        let public: Vec<_> =
+            networks.iter().map(|it| it.prefix).filter(|&it| Filter::default().check(it).is_err()).collect();
+        if !public.is_empty() {
+            let ranges = public.iter().chain(&PRIVATE).map(IpNet::to_string);
+            settings.entry("accept").or_insert_with(|| ranges.collect::<Vec<_>>().into());
         }
         match settings.remove("addresses") {
             Some(Value::Array(more)) => addresses.extend(more),
@@ -275,12 +293,41 @@ impl Inventory {
     }
 }
 
-fn nth_host(network: IpNet, id: u16) -> Result<IpNet, String> {
-    let address: IpAddr = match network.addr() {
+/// The first node without a tunnel, and the first tunnel with a key at one end only.
+fn oddities(members: &[Member<'_>]) -> impl Iterator<Item = String> {
+    let alone = members.iter().find(|member| member.peers.is_empty() && members.len() > 1);
+    let alone = alone.map(|member| format!("{} has no tunnel", Plain(member.name)));
+    let half_keyed = members.iter().filter(|near| near.node.public_key.is_some()).find_map(|near| {
+        let far = near.peers.keys().map(|&far| &members[far]).find(|far| far.node.public_key.is_none())?;
+        let (near, far) = (Plain(near.name), Plain(far.name));
+        Some(format!("{far} has no `public_key`, so its tunnel to {near} must be an interface that you make"))
+    });
+    alone.into_iter().chain(half_keyed)
+}
+
+struct Network {
+    prefix: IpNet,
+    /// Addresses have the network's length, which keeps all of it off the hosts' default routes. But that would make
+    /// a broadcast address of the last one, so they have none if a node has that.
+    length: u8,
+}
+
+impl Network {
+    fn new(prefix: IpNet, members: &[Member<'_>]) -> Self {
+        let full = members.iter().any(|member| nth(prefix, member.id) == prefix.broadcast());
+        Self { prefix, length: if full { prefix.max_prefix_len() } else { prefix.prefix_len() } }
+    }
+
+    fn host(&self, id: u16) -> Result<IpNet, String> {
+        let address = Some(nth(self.prefix, id)).filter(|address| self.prefix.contains(address));
+        let host = address.map(|address| IpNet::new_assert(address, self.length));
+        host.ok_or_else(|| format!("has the id {id}, which is past the end of {}; widen it", self.prefix))
+    }
+}
+
+fn nth(network: IpNet, id: u16) -> IpAddr {
+    match network.addr() {
         IpAddr::V4(first) => first.saturating_add(u32::from(id)).into(),
         IpAddr::V6(first) => first.saturating_add(u128::from(id)).into(),
-    };
-    let fits = network.contains(&address);
-    fits.then(|| address.into())
-        .ok_or_else(|| format!("has the id {id}, which is past the end of {network}; widen it"))
+    }
 }
