@@ -21,7 +21,7 @@ pub use filter::{Filter, PRIVATE, Refusal, is_routable};
 pub use header::{DataPacket, Header, Trail};
 pub use ip::IpPacket;
 pub use limit::RateLimit;
-pub use queue::{FlowQueue, LONGEST_WAIT};
+pub use queue::{FlowQueue, LONGEST_WAIT, STALE_AFTER};
 pub use switch::{Fate, Outgoing, Output, Switch, View};
 
 /// Why a packet could not be read.

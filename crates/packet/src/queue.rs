@@ -22,6 +22,8 @@ const INTERVAL: Span = Span::millis(200);
 const BURST_WAIT: Span = Span::millis(100);
 pub const LONGEST_WAIT: Span = Span::millis(30);
 const BURST_LASTS: Span = Span::secs(1);
+/// Data that waited this long sat out a pause, and the epoch that it came in is probably over.
+pub const STALE_AFTER: Span = Span::secs(1);
 /// Beyond this much in all, only lines shorter than the mean may grow, and beyond twice as much none may.
 const DEPTH: Span = Span::millis(200);
 const DEPTH_BYTES: (f64, f64) = (64e3, 16e6);
@@ -197,6 +199,10 @@ impl FlowQueue {
             self.free.push(first);
 
             let waited = now - slot.since;
+            if waited > STALE_AFTER {
+                self.count_drop(size);
+                continue;
+            }
             // On a slow tunnel even a lone packet waits long, and dropping it would shorten nothing.
             let Some(stood) = line.stood(now, waited > TARGET && line.packets > 0) else {
                 return Some(first as usize);

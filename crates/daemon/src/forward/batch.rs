@@ -9,7 +9,7 @@ use std::sync::Arc;
 
 use neap_core::{Arrival, Bucket, LinkId, MAX_CONTROL_PACKET, NodeId, Time, can_wait, is_control};
 use neap_packet::offload::{self, Joiner};
-use neap_packet::{Fate, IpPacket, Outgoing, Output, Switch, kind, pieces, sizing};
+use neap_packet::{Fate, IpPacket, Outgoing, Output, STALE_AFTER, Switch, kind, pieces, sizing};
 
 use super::outbox::Outbox;
 use super::pacer::Pacer;
@@ -17,9 +17,6 @@ use super::{Device, Plane, Snapshot, Tunnel, bump};
 use crate::inbox::Envelope;
 use crate::secure::{self, Handshake, Opener, Refused};
 use crate::sys::udp::Received;
-
-/// Data that waited this long sat out a pause, and the epoch that it came in is probably over.
-pub(super) const STALE_AFTER: neap_core::Span = neap_core::Span::secs(1);
 
 enum Arrived {
     Data { packets: usize, bytes: usize },

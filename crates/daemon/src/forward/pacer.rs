@@ -15,7 +15,6 @@ use neap_packet::{FlowQueue, Outgoing};
 use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags};
 use parking_lot::Mutex;
 
-use super::batch::STALE_AFTER;
 use super::outbox::Outbox;
 use super::{LinkMeter, Plane, Snapshot};
 use crate::sys;
@@ -49,8 +48,6 @@ pub struct Queues {
     outbox: Outbox,
     /// When the timer rings.
     rings: Time,
-    /// When the last release said that more could leave.
-    due: Option<Time>,
 }
 
 impl Queues {
@@ -68,11 +65,8 @@ impl Queues {
     /// Sends what may leave now, and says when more may.
     fn release(&mut self, plane: &Plane) -> Option<Time> {
         let (snapshot, mut due) = (plane.snapshot.load(), Time::NEVER);
-        // What sat out a pause is flushed to nowhere.
-        let fresh = self.due.is_none_or(|due| sys::now() - due <= STALE_AFTER);
         for &(link, ref meter) in &self.serving {
-            let tunnel =
-                snapshot.tunnels.get(link).filter(|tunnel| fresh && Arc::ptr_eq(&tunnel.meter, meter));
+            let tunnel = snapshot.tunnels.get(link).filter(|tunnel| Arc::ptr_eq(&tunnel.meter, meter));
             let rate = tunnel.and(snapshot.table.pace(link)).unwrap_or(UNHINDERED);
             let send = |datagram: &[u8]| {
                 if let Some(tunnel) = tunnel {
@@ -90,8 +84,7 @@ impl Queues {
             meter.backlog.in_use.store(busy, Relaxed);
             busy
         });
-        self.due = (due != Time::NEVER).then_some(due);
-        self.due
+        (due != Time::NEVER).then_some(due)
     }
 }
 

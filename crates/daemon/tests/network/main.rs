@@ -2,6 +2,7 @@
 
 mod encrypted;
 mod middlebox;
+mod pacing;
 mod world;
 
 use std::io::{Read, Write};

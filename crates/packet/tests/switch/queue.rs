@@ -1,7 +1,7 @@
 //! The flow queue, in virtual time, in front of a tunnel that takes a thousand full packets a second.
 
 use neap_core::{LinkId, Span, Time};
-use neap_packet::{DataPacket, FlowQueue, IpPacket, LONGEST_WAIT, Outgoing, Output, Switch};
+use neap_packet::{DataPacket, FlowQueue, IpPacket, LONGEST_WAIT, Outgoing, Output, STALE_AFTER, Switch};
 
 use crate::common::{udp4, udp6};
 use crate::view;
@@ -117,6 +117,24 @@ fn tcp_is_marked_if_it_asks_to_be_and_is_dropped_if_not() {
             "{signals:?}"
         );
     }
+}
+
+#[test]
+fn what_was_held_through_a_pause_is_dropped() {
+    let flows = [Flow { ecn: true, ..flow(TCP, 1, 1500) }, flow(TCP, 2, 1500), flow(UDP, 3, 1500)];
+    let resumed_after = |pause| {
+        let (mut queue, _) = play(1, &flows);
+        let (dropped, mut sent) = (queue.totals().dropped.packets, 0);
+        let mut due = Some(Time(1_000_000) + pause);
+        while let Some(now) = due {
+            due = queue.release(now, RATE, |_| sent += 1);
+        }
+        assert!(queue.is_empty());
+        (sent, sent + queue.totals().dropped.packets - dropped)
+    };
+    let (sent, held) = resumed_after(Span::millis(10));
+    assert!(sent > 100, "{sent} of {held}");
+    assert_eq!(resumed_after(STALE_AFTER + TICK), (0, held));
 }
 
 #[test]
