@@ -20,7 +20,8 @@ pub fn safe_restart(history: &History) -> Finding {
             && let Some((there, back)) = least([from, node]).zip(least([node, from]))
         {
             returns += 1;
-            if after < there + back {
+            // Drifting clocks can make a short tunnel's least round trip seem negative.
+            if after < (there + back).max(1) {
                 let (tunnel, when) = (plan.names(&[from, node]), history.when(at));
                 breaches
                     .push(format!("{tunnel} {when}: data {after} µs after its return, within a round trip"));

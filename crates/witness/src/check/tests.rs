@@ -120,6 +120,8 @@ fn a_revisit_is_caught_by_tracer_ttl_or_probes() {
 
 #[test]
 fn early_or_stale_transit_is_caught() {
+    let drifted = Run::honest().with(D, 30 * SECOND, Event::Beacon { from: B, sent: 30 * SECOND + 15 * MS });
+    drifted.with(D, 40 * SECOND, Event::Resumed { from: B, after: 0 }).breaks(&["safe restart"]);
     Run::honest().with(D, 40 * SECOND, Event::Resumed { from: B, after: 5 * MS }).breaks(&["safe restart"]);
     Run::honest().packet(20_500 * MS, 19_500 * MS, 1).breaks(&["safe restart"]);
 }
