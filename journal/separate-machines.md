@@ -50,7 +50,8 @@ A rehearsal in namespaces, with no delay and a minute long, broke nothing. The r
 - **A resumed daemon forwards before it knows that it was paused.** After all three pauses, data left before any control packet.
   The code suggests that it was the node's own traffic, but the wire cannot tell, so the check was left as it is.
 - **A new machine leaks.** `neap fleet` wrote host addresses, so until a prefix was learned its traffic took the default route: 80
-  packets in 0.17 s. The manual said so, which did not make it safe.
+  packets in 0.17 s. The manual said so, which did not make it safe. With the network's length in each address, 16 daemons
+  started cold under load in namespaces leaked nothing.
 
 Two more findings break no promise. Beside the full trunks about 40 routes changed in each steady stretch, with a little loss each
 time. And stopping a distant node made two others move heavy flows back onto a full trunk: 1,097 packets were lost in 4.5 s.
