@@ -52,5 +52,14 @@ with the daemon unchanged. All nine new ones were bulk flows.
 - A flow that delivered nothing had no delay, and so was not slow.
 - Any later event, however far away, ended "for good". Now an event excuses only darkness that begins within 3 s of it. Letting only
   failures on the flow's own path excuse it would turn one packet lost at a mend into an outage of minutes.
-- Any gap under 1 s at a tunnel 70% full passed for congestion, which could hide a whole repair at peak. A queue drops only what stands in it,
-  so the flow's next packet must now be seen to have waited in that node.
+- Any gap under 1 s at a tunnel 70% full passed for congestion, which could hide a whole repair at peak. A queue drops only while it stands, so packets
+  must now be seen to wait in that node.
+
+The first try asked that of the flow's own next packet, and was wrong: a fair queue lets a flow whose line it has just emptied go first. The old
+rule was wrong too, for slow flows in a deep overload. Evidence is now gathered by destination, which is what a route is for. The worst outage, in seconds, of
+real runs of 70 s on a busy machine; the daemon also changed a little between them:
+
+| | the old rule | the flow's next packet waited | by destination |
+|---|---|---|---|
+| `overfull.json` with a cut and a mend, `--scale 0.02` | 35.0 | 44.4, 35.0 | 1.07 |
+| a herd of 20 nodes, `--scale 0.01` | 0.31 | 4.8, 5.0 | 0.30 |

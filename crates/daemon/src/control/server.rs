@@ -27,7 +27,7 @@ use super::{
 use crate::inbox::{Command, Inbox};
 use crate::kernel::Kernel;
 
-const MAX_CLIENTS: usize = 16;
+const MAX_CLIENTS: usize = 64;
 const MAX_REQUEST: u64 = 8192;
 const WAIT_FOR_ROOM: Duration = Duration::from_millis(10);
 

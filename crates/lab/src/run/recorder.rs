@@ -87,9 +87,14 @@ impl<'a> Recorder<'a> {
         overdue.sort_by_key(|journey| journey.marker.sent);
         for Journey { marker, last_seen } in overdue {
             let node = self.lab.paths.backwards(marker.path).next();
-            let crowded = node.is_some_and(|node| self.crowding.explains(marker.flow, node, last_seen));
+            let place = self.dest(marker).zip(node);
+            let crowded = place.is_some_and(|(dest, node)| self.crowding.explains(dest, node, last_seen));
             self.conclude(settled, marker, last_seen, if crowded { Fate::Congested } else { Fate::Lost });
         }
+    }
+
+    fn dest(&self, marker: Marker) -> Option<usize> {
+        self.lab.scenario.flows.get(marker.flow as usize).map(|flow| flow.to)
     }
 
     fn take(&mut self, Record { at, seen }: Record) {
@@ -99,7 +104,9 @@ impl<'a> Recorder<'a> {
             Seen::Hop { marker, dir, arrives } => {
                 let (from, to) = self.lab.scenario.ends(dir as usize);
                 let reached = self.reappeared(marker, at).unwrap_or(at);
-                self.crowding.left(marker.flow, from, dir as usize, reached..at);
+                if let Some(dest) = self.dest(marker) {
+                    self.crowding.left(dest, from, dir as usize, reached..at);
+                }
                 if self.lab.division.is_here(to) {
                     self.follow(marker, arrives);
                 }
