@@ -138,7 +138,10 @@ fn start_tunnels(lab: &'static Lab, count: usize) -> Result<(Worker<FerryTally>,
     let shapers = receivers.into_iter().enumerate().map(|(share, arrivals)| {
         Shaper::new(lab, share, count, arrivals).map(|shaper| spawn("shaper", || shaper.run()))
     });
-    let shapers = shapers.collect::<Result<_>>()?;
+    // A daemon on the core of a busy shaper gets only what is left of it, and falls behind until it is moved.
+    let busy = lab.division.pps > SHAPER_PPS * count as f64 && lab.cores > 2 * count;
+    let start = || shapers.collect::<Result<_>>();
+    let shapers = if busy { priority::set_aside(count, start)? } else { start() }?;
     lab.conference.keep_step()?;
     lab.ferry.await_others(lab)?;
     lab.conference.keep_step()?;

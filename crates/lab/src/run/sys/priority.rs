@@ -1,6 +1,9 @@
 //! Scheduling of the lab's own threads, which must run on time beside a thousand daemons.
 #![allow(unsafe_code)]
 
+use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
+use nix::unistd::Pid;
+
 /// Gives the calling thread real-time priority, and says whether that was permitted.
 pub fn real_time() -> bool {
     let lowest = libc::sched_param { sched_priority: 1 };
@@ -18,4 +21,20 @@ pub fn favoured() {
             libc::setpriority(libc::PRIO_PROCESS, 0, -15);
         }
     }
+}
+
+/// Gives the threads that `start` spawns `count` cores of their own. This thread and the pool that
+/// starts the daemons keep the rest, and so do their later children.
+pub fn set_aside<T>(count: usize, start: impl FnOnce() -> T) -> nix::Result<T> {
+    let me = Pid::from_raw(0);
+    let (allowed, mut aside) = (sched_getaffinity(me)?, CpuSet::new());
+    let mut rest = allowed;
+    for core in (0..CpuSet::count()).filter(|&core| allowed.is_set(core) == Ok(true)).take(count) {
+        aside.set(core)?;
+        rest.unset(core)?;
+    }
+    sched_setaffinity(me, &aside)?;
+    let started = start();
+    rayon::broadcast(|_| sched_setaffinity(me, &rest)).into_iter().collect::<nix::Result<()>>()?;
+    sched_setaffinity(me, &rest).map(|()| started)
 }
