@@ -11,6 +11,7 @@ const STEP: Nanos = 100_000;
 const PACKET: usize = 1250;
 const DELAY: Nanos = 10 * MILLISECOND;
 const TUNNEL_MBIT: f64 = 20.0;
+const POLICER_BURST: f64 = 50e3;
 const LINK: LinkId = LinkId(0);
 
 #[derive(Default)]
@@ -67,6 +68,8 @@ struct Pair {
     stalled_until: Nanos,
     /// The chance that the far end drops a packet.
     loss: f64,
+    /// A policer in front of the tunnel: its rate in Mbit/s, and the bytes that it would let through at once.
+    policer: (f64, f64),
     /// Packets that the application and the pace would allow, and when each one under way is acknowledged.
     wanted: f64,
     credit: f64,
@@ -75,6 +78,10 @@ struct Pair {
 
 fn packets_in_a_step(mbit: f64) -> f64 {
     mbit * 1e-3 * STEP as f64 / (8 * PACKET) as f64
+}
+
+fn police(tokens: &mut f64, bytes: usize) -> Option<()> {
+    (*tokens >= bytes as f64).then(|| *tokens -= bytes as f64)
 }
 
 impl Pair {
@@ -95,6 +102,7 @@ impl Pair {
             stalls: (0.0, 0),
             stalled_until: 0,
             loss: 0.0,
+            policer: (f64::INFINITY, 0.0),
             wanted: 0.0,
             credit: 0.0,
             unacknowledged: VecDeque::new(),
@@ -107,6 +115,10 @@ impl Pair {
     fn send_data(&mut self) {
         let (end, now) = (&mut self.ends[0], self.now);
         let pace = end.router.table().pace(LINK).map_or(f64::INFINITY, |rate| rate * 8e-6);
+        if self.load.window.is_none() && self.wanted >= 4.0 {
+            self.wanted -= 1.0;
+            count(&mut end.counts.queued.dropped);
+        }
         self.wanted = self.wanted.min(4.0) + packets_in_a_step(self.load.mbit);
         self.credit = self.credit.min(4.0) + packets_in_a_step(pace);
         while self.unacknowledged.pop_front_if(|at| *at <= now).is_some() {}
@@ -118,7 +130,8 @@ impl Pair {
             if self.load.window.is_some() {
                 end.counts.queued.bulk_bytes += PACKET as u64;
             }
-            let arrives = end.pipe.offer(now, PACKET, &mut self.rng);
+            let arrives =
+                police(&mut self.policer.1, PACKET).and_then(|()| end.pipe.offer(now, PACKET, &mut self.rng));
             end.flying.extend(arrives.map(|at| (at, Vec::new())));
             self.unacknowledged.push_back(arrives.unwrap_or(now).max(self.stalled_until) + DELAY);
         }
@@ -130,6 +143,8 @@ impl Pair {
         if self.rng.random_bool(self.stalls.0 * STEP as f64 / SECOND as f64) {
             self.stalled_until = self.stalled_until.max(now + self.rng.random_range(0..=self.stalls.1));
         }
+        self.policer.1 =
+            POLICER_BURST.min(self.policer.1 + packets_in_a_step(self.policer.0) * PACKET as f64);
         self.send_data();
         for side in 0..2 {
             while let Some((_, datagram)) =
@@ -146,7 +161,9 @@ impl Pair {
             router.advance(time, counts);
             let mut datagram = Vec::new();
             while router.poll_transmit(time, counts, &mut datagram).is_some() {
-                let arrives = pipe.offer(now, datagram.len() + 48, &mut self.rng);
+                let bytes = datagram.len() + 48;
+                let passes = if side == 0 { police(&mut self.policer.1, bytes) } else { Some(()) };
+                let arrives = passes.and_then(|()| pipe.offer(now, bytes, &mut self.rng));
                 flying.extend(arrives.map(|at| (at, datagram.clone())));
             }
             while router.poll_event().is_some() {}
@@ -230,4 +247,15 @@ fn a_capacity_that_a_spell_of_loss_taught_is_soon_put_right() {
         let (least, queue_ms) = pair.run(20 * SECOND);
         assert!(least > 0.85 * TUNNEL_MBIT && queue_ms < 5.0, "{least}, {queue_ms} ms with {load:?}");
     }
+}
+
+#[test]
+fn a_policer_that_lets_trains_through_is_paced_all_the_same() {
+    let mut pair = Pair { policer: (8.0, 0.0), ..Pair::new(1, Load { mbit: 12.0, window: None }) };
+    pair.run(30 * SECOND);
+    let counts = |pair: &Pair| (pair.ends[0].counts.sent.packets, pair.ends[1].counts.received.packets);
+    let before = counts(&pair);
+    pair.run(200 * SECOND);
+    let (sent, received) = (counts(&pair).0 - before.0, counts(&pair).1 - before.1);
+    assert!(received > 150_000 && sent - received < sent / 100, "{received} of {sent}");
 }

@@ -102,10 +102,18 @@ pub(crate) struct Doubt {
 impl Doubt {
     /// Gives the rate at which the link is believed to be full, if it is.
     pub fn weigh(&mut self, now: Time, sign: Sign, paced: bool, size: &Size) -> Option<Rate> {
-        match sign {
-            Sign::Hint(passed) => self.hinted(now, passed, paced, size),
-            Sign::Proof(passed) => Some(passed).inspect(|&passed| self.proved(passed, size)),
+        let (passed, untested) = match sign {
+            // A train that found no room has measured nothing.
+            Sign::Hint(passed) => (self.hinted(now, passed, paced, size)?, self.ceiling.0 == 0.0),
+            Sign::Proof(passed) => (passed, true),
+        };
+        if self.overruled.take_if(|old| passed < CLEAR_GAIN * *old && *old < CLEAR_GAIN * passed).is_some() {
+            self.doublings = (self.doublings + 2).min(MOST_DOUBLINGS);
+            (self.untested, self.promising, self.next) = (false, None, None);
+        } else if untested && size.capacity.is_none_or(|known| known > ALIKE * passed) {
+            (self.untested, self.promising) = (true, None);
         }
+        Some(passed)
     }
 
     fn hinted(&mut self, now: Time, passed: Rate, paced: bool, size: &Size) -> Option<Rate> {
@@ -116,22 +124,12 @@ impl Doubt {
         let (most, until) = self.ceiling;
         if now < until && most < ALIKE * passed {
             self.rest = Span::ZERO;
-            self.untested |= most < passed / ALIKE;
             return Some(passed.max(size.capacity.filter(|&known| known <= most).unwrap_or(0.0)));
         }
         if self.is_rested(now) || passed > CLEAR_GAIN * self.asked.1 {
             self.hint = Some(passed);
         }
         None
-    }
-
-    fn proved(&mut self, passed: Rate, size: &Size) {
-        if self.overruled.take_if(|old| (passed / *old).max(*old / passed) < ALIKE).is_some() {
-            self.doublings = (self.doublings + 2).min(MOST_DOUBLINGS);
-            (self.untested, self.promising, self.next) = (false, None, None);
-        } else if size.capacity.is_none_or(|known| known > ALIKE * passed) {
-            (self.untested, self.promising) = (self.doublings < MOST_DOUBLINGS, None);
-        }
     }
 
     fn is_rested(&self, now: Time) -> bool {
@@ -171,17 +169,20 @@ impl Doubt {
         let gain = size.limit().is_some_and(|limit| reach.least > enough * limit);
         if saturated || !self.untested && size.capacity.is_none() {
             return;
-        } else if !gain {
-            // A train that was held up says nothing either way.
-            self.untested &=
-                size.capacity.is_some_and(|known| reach.most > 2.0 * known) && self.rest < LONGEST_REST;
+        }
+        if !gain {
+            // A train that was held up says nothing either way, and is tried again a few times.
+            let unsure = size.capacity.is_some_and(|known| reach.most > 2.0 * known);
+            self.untested &= unsure && self.rest < LONGEST_REST;
+            self.doublings = if is_exact(reach) { 0 } else { self.doublings };
             return;
         }
         (self.untested, self.rest) = (true, Span::ZERO);
         let Some(earlier) = earlier else { return self.promising = Some(reach.least) };
         let rate = reach.least.min(earlier);
-        self.overruled = self.overruled.or(size.capacity.filter(|known| rate > CLEAR_GAIN * known));
-        size.capacity = size.capacity.filter(|_| is_exact(reach)).and(Some(rate));
+        self.overruled = size.capacity.filter(|known| rate > CLEAR_GAIN * known).or(self.overruled);
+        // Without an upper bound, the link is as good as one that never filled.
+        size.capacity = size.capacity.filter(|_| reach.most < 2.0 * rate).and(Some(rate));
         (size.assumed, size.sounded, self.untested) = (Some(rate), false, !is_exact(reach));
     }
 }

@@ -171,7 +171,8 @@ impl Epoch {
     /// Sends a train if the link's size is in doubt. `scatter` gives a number from 0 to 1.
     pub fn tend_trains(&mut self, now: Time, size: &Size, scatter: impl FnOnce() -> f64) {
         let saturated = self.is_saturated(now, size);
-        if self.market.wanted && !saturated && size.limit().is_some() {
+        // A train's queue would come on top of a probe's.
+        if self.market.wanted && !saturated && !self.pace.is_probing(now) && size.limit().is_some() {
             self.market.wanted = !self.gauge.doubt.chafes(now, scatter);
         }
         if let Some(rate) = self.gauge.doubt.train_due(now, size, saturated) {

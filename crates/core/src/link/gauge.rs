@@ -21,6 +21,10 @@ const LONG_QUEUE: Span = Span::millis(80);
 const BACKLOG_LINGER: Span = Span::millis(700);
 /// How long loss that turned out not to be ours is kept from teaching a capacity.
 const FOREIGN_FOR: Span = Span::secs(30);
+/// Above this share of the capacity, a trickle of loss may be ours. So intervals are judged together, and their loss
+/// is not taken for the link's own until so many packets have passed without a verdict.
+const BRIM: f64 = 0.995;
+const BRIM_PACKETS: f64 = 5000.0;
 /// In microseconds: the jitter of an ordinary tunnel.
 const QUIET_JITTER: f64 = 300.0;
 
@@ -70,6 +74,8 @@ pub(crate) struct Gauge {
     /// Decaying sums, over intervals in which we did not fill the link.
     packets: f64,
     lost: f64,
+    /// The packets sent and lost since the load reached [`BRIM`].
+    at_brim: (f64, f64),
     /// The usual change of queueing delay between two hellos, in microseconds.
     jitter: f64,
     rising: u8,
@@ -121,8 +127,18 @@ impl Gauge {
 
     fn judge(&mut self, now: Time, it: &mut Interval, pace: Option<Rate>, size: &mut Size) {
         let foreign = if now < self.foreign.1 { 1.5 * self.foreign.0 } else { 0.0 };
-        let expected = self.loss().max(foreign) * it.packets;
-        let losing = it.lost > expected + 3.0 * expected.sqrt() + (0.002 * it.packets).max(2.0);
+        if size.capacity.is_none_or(|capacity| it.offered < BRIM * capacity) {
+            self.at_brim = (0.0, 0.0);
+        }
+        let share = self.loss().max(foreign);
+        let is_much = |packets: f64, lost| {
+            lost > share * packets + 3.0 * (share * packets).sqrt() + (0.002 * packets).max(2.0)
+        };
+        let losing =
+            is_much(it.packets, it.lost) || is_much(self.at_brim.0 + it.packets, self.at_brim.1 + it.lost);
+        if size.capacity.is_some_and(|capacity| it.offered >= BRIM * capacity) {
+            self.at_brim = (self.at_brim.0 + it.packets, self.at_brim.1 + it.lost);
+        }
         let noise = it.noise;
         let rising = it.queue > it.queue_before + noise.max(it.length / 200);
         let standing = it.queue.min(it.queue_before) > noise;
@@ -130,12 +146,13 @@ impl Gauge {
         self.losing = if losing { self.losing.saturating_add(1) } else { 0 };
 
         let full = size.capacity.map(|capacity| HELD * pace.unwrap_or(capacity).min(capacity));
-        let beyond = it.offered > full.unwrap_or(size.proven * 1.01);
+        let beyond = it.offered > full.unwrap_or(f64::INFINITY).min(size.proven * 1.01);
         // Under a flood few hellos get through, so the first that does must be enough.
         let flooded =
             it.length > INTERVAL * 3 && it.lost > it.packets / 2.0 && it.offered > 2.0 * size.proven;
         let growing = self.rising >= 3;
-        let proof = flooded && beyond
+        let overflowing = losing && it.lost > it.packets / 20.0 && it.queue.min(it.queue_before) > noise * 4;
+        let proof = (flooded || overflowing) && beyond
             || (growing && it.queue > LONG_QUEUE)
             || (self.losing >= 2 && (standing || beyond));
         // A pace is already keeping the load under the capacity, unless it is probing.
@@ -188,6 +205,7 @@ impl Gauge {
     fn weigh(&mut self, now: Time, sign: Sign, it: &mut Interval, pace: Option<Rate>, size: &mut Size) {
         if let Some(passed) = self.doubt.weigh(now, sign, pace.is_some(), size) {
             size.filled(passed);
+            self.at_brim = (0.0, 0.0);
             (self.backlog_until, it.taught) = (now + BACKLOG_LINGER, true);
         }
     }
@@ -213,8 +231,10 @@ impl Gauge {
         // Remember a few seconds of a busy link, and longer of one that gives few samples.
         let memory = if self.packets > 1000.0 { 1.5 } else { 15.0 };
         let kept = memory / (memory + it.length.as_secs());
-        self.packets = self.packets * kept + it.packets;
-        self.lost = self.lost * kept + it.lost;
+        if self.at_brim.0 == 0.0 || self.at_brim.0 > BRIM_PACKETS {
+            self.packets = self.packets * kept + it.packets;
+            self.lost = self.lost * kept + it.lost;
+        }
         let step = it.queue.0.abs_diff(it.queue_before.0) as f64;
         self.jitter += (step.min(4.0 * self.jitter + 200.0) - self.jitter) / 8.0;
 

@@ -73,6 +73,10 @@ impl Pace {
         self.level.is_some() && self.drain > 0.0
     }
 
+    pub fn is_probing(&self, now: Time) -> bool {
+        self.is_holding(now) && self.level > Some(NEAR.start * self.passed)
+    }
+
     /// Whether traffic wants more than the pace gives it.
     pub fn is_holding(&self, now: Time) -> bool {
         self.limit.is_some() && now - self.held_at < LAG
