@@ -191,7 +191,7 @@ fn can_extend(run: &Run, size: usize) -> bool {
     let length = run.bytes.len();
     size <= run.stride
         && length.is_multiple_of(run.stride)
-        && length + size <= (MAX_MESSAGE - MAX_SEGMENTS * SEAL).min(MAX_SEGMENTS * run.stride)
+        && run.datagrams() < MAX_SEGMENTS.min(MAX_MESSAGE / (run.stride + SEAL))
 }
 
 #[cfg(test)]

@@ -166,7 +166,7 @@ impl<'a> Worker<'a> {
         let plane = &self.shared.plane;
         plane.progress[source as usize].begin();
         let (before, appetite) = (sys::now(), intake.appetite.max(1));
-        let emptied = self.receiver.receive(socket, appetite) < appetite;
+        let emptied = self.receiver.receive(socket, appetite);
         let clocks = Clocks::read(sys::unix_time, sys::now, intake.empty_at);
         let longest = self.receiver.messages().map(|message| message.datagrams().len()).fold(1, usize::max);
         intake.appetite = (BATCH_DATAGRAMS / longest).min(2 * appetite).min(BATCH);

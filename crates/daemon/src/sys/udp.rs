@@ -16,7 +16,7 @@ use socket2::{Domain, SockFilter, SockRef, Type};
 pub const BATCH: usize = 32;
 /// The most datagrams and bytes in one GSO message that every kernel takes.
 pub const MAX_SEGMENTS: usize = 64;
-pub const MAX_MESSAGE: usize = 65_000;
+pub const MAX_MESSAGE: usize = 65_400;
 /// Room for the longest message.
 pub const SLOT: usize = 1 << 16;
 /// The kernel doubles these, and uses the memory only while packets wait. All tunnels share the send buffer,
@@ -185,17 +185,27 @@ impl Receiver {
         Self { slots: vec![0; BATCH * SLOT], batch: Headers::new(), count: 0 }
     }
 
-    /// Reads up to `most` messages, or [`BATCH`]. Fewer mean that the socket is empty.
-    pub fn receive(&mut self, socket: &Socket, most: usize) -> usize {
-        let most = most.min(BATCH);
-        for (index, slot) in self.slots.chunks_exact_mut(SLOT).enumerate().take(most) {
+    /// Reads up to `most` messages, and says whether that left the socket empty.
+    ///
+    /// The host's longest frame comes as a full message and a short one. These are read together, so that the
+    /// frame is joined again, and no second thread waits for the first to be done with their tunnel.
+    pub fn receive(&mut self, socket: &Socket, most: usize) -> bool {
+        self.count = 0;
+        let is_full = |message: Received<'_>| message.bytes.len() + message.stride > MAX_MESSAGE;
+        self.append(socket, most.min(BATCH - 1))
+            || self.messages().last().is_some_and(is_full) && self.append(socket, 1)
+    }
+
+    fn append(&mut self, socket: &Socket, most: usize) -> bool {
+        for (index, slot) in self.slots.chunks_exact_mut(SLOT).enumerate().skip(self.count).take(most) {
             self.batch.link(index, slot.as_mut_ptr(), SLOT, size_of::<Control>());
         }
-        let (fd, headers) = (socket.udp.as_raw_fd(), self.batch.headers.as_mut_ptr());
+        let (fd, headers) = (socket.udp.as_raw_fd(), self.batch.headers[self.count..][..most].as_mut_ptr());
         // SAFETY: that many headers were just pointed at buffers in `self`, with their true sizes.
         let count = unsafe { libc::recvmmsg(fd, headers, most as _, 0, ptr::null_mut()) };
-        self.count = count.try_into().unwrap_or(0);
-        self.count
+        let count = count.try_into().unwrap_or(0);
+        self.count += count;
+        count < most
     }
 
     /// The messages of the last read.
