@@ -25,6 +25,8 @@ enum Arrived {
 
 pub struct Batch {
     snapshot: Option<Arc<Snapshot>>,
+    /// After this the node has been paused, and nothing may leave by the snapshot.
+    good_until: Time,
     arrived: Vec<(LinkId, Arrived)>,
     /// Datagrams for paced links.
     held: Vec<(LinkId, Range<usize>)>,
@@ -40,6 +42,7 @@ impl Batch {
     pub fn new(device: &Device) -> Self {
         Self {
             snapshot: None,
+            good_until: Time(0),
             arrived: Vec::new(),
             held: Vec::new(),
             bytes: Vec::new(),
@@ -51,7 +54,8 @@ impl Batch {
 
     /// Routes what `take` hands over, all by one snapshot, and seals it. Says how many packets that was.
     pub fn fill(&mut self, plane: &Plane, take: impl FnOnce(&mut Filler<'_>)) -> usize {
-        let (snapshot, now) = (plane.snapshot.load_full(), crate::sys::now());
+        let ((good_until, snapshot), now) = (plane.load(), crate::sys::now());
+        self.good_until = good_until;
         let mut filler =
             Filler { plane, snapshot: &snapshot, batch: self, now, packets: 0, fates: None, routed: None };
         take(&mut filler);
@@ -82,6 +86,9 @@ impl Batch {
             }
         }
         counted(self.read_until);
+        if crate::sys::now() > self.good_until {
+            bump(&plane.totals.stale_drops, self.outbox.discard() + self.held.drain(..).len());
+        }
         self.outbox.send(plane, &snapshot.tunnels);
         if !self.held.is_empty() {
             pacer.serve(plane, |queues| {
@@ -136,7 +143,8 @@ impl Filler<'_> {
             if self.is_our_tunnels(packet) {
                 return bump(&self.plane.totals.nested_drops, 1);
             }
-            let fate = Switch::ingress(self.snapshot.view(), packet, self);
+            let stale = self.now > self.batch.good_until;
+            let fate = if stale { Fate::Stale } else { Switch::ingress(self.snapshot.view(), packet, self) };
             self.count(fate);
         });
         if split.is_err() {
@@ -220,7 +228,7 @@ impl Filler<'_> {
             let bytes = start..self.batch.bytes.len();
             return self.batch.arrived.push((link, Arrived::Control { from, at, bytes }));
         }
-        if self.now - at > STALE_AFTER {
+        if self.now - at > STALE_AFTER || self.now > self.batch.good_until {
             return self.count(Fate::Stale);
         }
         let (size, view) = (datagram.len() + tunnel.overhead(), self.snapshot.view());

@@ -16,11 +16,13 @@ mod worker;
 
 use std::io;
 use std::net::IpAddr;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::{Acquire, Release};
 use std::sync::{Arc, OnceLock};
 
 use anyhow::Context;
 use arc_swap::ArcSwap;
-use neap_core::{Table, Time};
+use neap_core::{Span, Table, Time};
 use neap_packet::{PrefixTable, View};
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
 
@@ -37,6 +39,8 @@ use crate::sys::udp::Socket;
 pub const PORT: u16 = 6327;
 /// The IPv6 and UDP headers around every datagram.
 const OUTER_HEADERS: usize = 48;
+/// A core that has not run for this long may end every epoch as soon as it does.
+const TABLE_LIFE: Span = Span::secs(2);
 
 /// Where packets come from. Each has its own order, and its number is its token in `epoll`.
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -52,6 +56,8 @@ pub struct Plane {
     /// For the encrypted ones, from when there is a private key.
     sealed: OnceLock<Socket>,
     pub snapshot: ArcSwap<Snapshot>,
+    /// The time until which the snapshot may be forwarded by.
+    good_until: AtomicU64,
     pub inbox: Arc<Inbox>,
     pub totals: Totals,
     pub buckets: meter::BucketMeters,
@@ -67,6 +73,7 @@ impl Plane {
             socket,
             sealed: OnceLock::new(),
             snapshot: ArcSwap::from_pointee(snapshot),
+            good_until: 0.into(),
             inbox,
             totals: Totals::default(),
             buckets: meter::BucketMeters::new(),
@@ -86,6 +93,16 @@ impl Plane {
             self.epoll.add(socket, EpollEvent::new(EpollFlags::EPOLLIN, Source::Sealed as u64))?;
         }
         Ok(())
+    }
+
+    /// Says that the core has run at `now`, and that the snapshot holds all that came of it.
+    pub fn vouch(&self, now: Time) {
+        self.good_until.store((now + TABLE_LIFE).0, Release);
+    }
+
+    /// The snapshot, and until when it is good. In this order, a new time never goes with an old table.
+    fn load(&self) -> (Time, Arc<Snapshot>) {
+        (Time(self.good_until.load(Acquire)), self.snapshot.load_full())
     }
 
     pub fn sealed(&self) -> Option<&Socket> {

@@ -129,6 +129,11 @@ impl Outbox {
         dropped
     }
 
+    /// Drops all that was pushed, and says how many packets that was.
+    pub fn discard(&mut self) -> usize {
+        std::mem::take(self).trays.iter().map(|tray| tray.packets).sum()
+    }
+
     pub fn send(&mut self, plane: &Plane, tunnels: &Tunnels) {
         let Self { trays, plain, sender, .. } = self;
         let mut dropped = send(sender, &plane.socket, tunnels, plain, |link| &trays[link.index()].bytes);

@@ -181,6 +181,7 @@ impl Node {
         self.take_events(now);
         self.tend(now);
         self.publish(now);
+        self.plane.vouch(now);
         self.pursue_inquiries(now);
         self.transmit();
         self.take_events(now);

@@ -10,7 +10,7 @@ use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixStream;
 use std::process::Stdio;
 
-use neap::control::PeerState;
+use neap::control::{DataCounters, PeerState};
 use nix::sys::ptrace;
 use nix::sys::signal::Signal;
 use nix::sys::wait::{WaitPidFlag, waitpid};
@@ -244,4 +244,23 @@ fn on_a_node_with_many_interfaces_each_neighbour_has_a_route_of_its_own() {
     world.ping(1, 2);
     world.run(1, "for n in $(seq 20); do ip link delete t$n; done");
     world.until("the few that remain have none", || routed() == 0);
+}
+
+#[test]
+fn nothing_leaves_by_the_table_from_before_a_long_pause() {
+    let world = World::chain(2);
+    let counters = || world.status(1).unwrap().counters.data;
+    let before = counters();
+    world.signal(1, Signal::SIGSTOP);
+    // No neighbour is this patient.
+    std::thread::sleep(std::time::Duration::from_millis(5500));
+    world.run(1, "bash -c 'for n in {1..20}; do echo >/dev/udp/10.9.0.2/9; done'");
+    world.signal(1, Signal::SIGCONT);
+    let dropped = |it: &DataCounters| it.stale_drops + it.no_route_drops;
+    world.until("they are read", || {
+        let now = counters();
+        now.originated + dropped(&now) >= before.originated + dropped(&before) + 20
+    });
+    assert_eq!(counters().originated, before.originated);
+    world.until("traffic flows again", || world.attempt(1, "ping -c1 -W1 10.9.0.2").is_ok());
 }
