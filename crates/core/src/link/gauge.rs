@@ -195,10 +195,9 @@ impl Gauge {
         }
         // A queue that is emptying was ours, and so is the loss that its last full moments still show.
         let emptying = it.queue + it.noise < it.queue_before;
-        let far_less = offered < 0.85 * onset.offered && delivered < 0.85 * onset.delivered && !emptying;
-        // With no queue, it is enough to send less than got through before.
-        let fits = offered < USABLE * onset.delivered && it.queue.max(it.queue_before) <= it.noise;
-        self.onset.take_if(|_| far_less || fits && it.lost < expected + chance)
+        let far_less = offered < 0.85 * onset.offered && delivered < 0.85 * onset.delivered;
+        let fits = offered < USABLE * onset.delivered && it.lost < expected + chance;
+        self.onset.take_if(|_| !emptying && (far_less || fits))
     }
 
     /// Learns the capacity from a sign, if that is to be believed.
