@@ -61,4 +61,6 @@ pub enum Cause {
     Better,
     /// Traffic left an overloaded path.
     Spill,
+    /// Buckets without traffic took a detour, for another node's traffic to follow.
+    Steered,
 }

@@ -52,6 +52,20 @@ impl NextHops {
         }
     }
 
+    /// A bit for every bucket that `link` carries.
+    pub fn on(&self, link: LinkId) -> u64 {
+        match self {
+            Self::One(only) => {
+                if *only == link {
+                    u64::MAX
+                } else {
+                    0
+                }
+            }
+            Self::Split(links) => (0..BUCKETS).fold(0, |mask, b| mask | u64::from(links[b] == link) << b),
+        }
+    }
+
     /// Each link in use, with a bit set for every bucket that it carries.
     pub fn shares(&self) -> impl Iterator<Item = (LinkId, u64)> + '_ {
         let mut left = u64::MAX;
@@ -59,13 +73,8 @@ impl NextHops {
             if left == 0 {
                 return None;
             }
-            let share = match self {
-                Self::One(link) => (*link, left),
-                Self::Split(links) => {
-                    let link = links[left.trailing_zeros() as usize];
-                    (link, (0..BUCKETS).fold(0, |mask, b| mask | u64::from(links[b] == link) << b))
-                }
-            };
+            let link = self.link(Bucket::from_hash(left.trailing_zeros().into()));
+            let share = (link, self.on(link));
             left &= !share.1;
             Some(share)
         })

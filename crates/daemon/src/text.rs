@@ -11,6 +11,7 @@ pub fn cause(cause: Cause) -> &'static str {
         Cause::Repair => "the next hop was lost",
         Cause::Settle => "a faster path, just after a change of topology",
         Cause::Better => "a faster path had room",
+        Cause::Steered => "another node needed a path with room",
         Cause::Spill => "the path was overloaded",
     }
 }

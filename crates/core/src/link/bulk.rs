@@ -8,7 +8,7 @@
 use super::capacity::Size;
 use super::market::{Market, TARGET};
 use super::pace::USABLE;
-use crate::{Metric, Queued, Rate, Span, Time};
+use crate::{Queued, Rate};
 
 /// A flow is bulk while it takes this share of a link's traffic.
 pub const BULK_SHARE: f64 = 0.01;
@@ -16,16 +16,6 @@ pub const BULK_SHARE: f64 = 0.01;
 const FILLED: f64 = 0.75;
 /// A newcomer is offered this much of its fair share, so that TCP's own swings move nothing.
 const OFFERED: f64 = 0.7;
-/// Bulk is worth a detour as long again as the link itself, and this much in any case.
-const LEAST_DETOUR: Metric = Metric(2_000);
-/// One flow gains nothing by leaving a link to itself.
-const SEVERAL: f64 = 1.5;
-/// Long enough for idle routes to open the detours, and for claims on them.
-const CALL_LASTS: Span = Span::secs(12);
-/// The rest between calls outlasts the hold, and doubles while they move nothing.
-const REST: Span = Span::secs(65);
-const MOST_UNANSWERED: u32 = 3;
-
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Bulk {
     /// The queue's counts as last read, and at the start of the present load interval and of the one before.
@@ -36,7 +26,6 @@ pub(crate) struct Bulk {
     pub rate: Rate,
     /// The number of flows that fill the link, smoothed.
     flows: f64,
-    call: Call,
 }
 
 impl Bulk {
@@ -50,12 +39,12 @@ impl Bulk {
     }
 
     /// Ends a load interval. The market's load is what was sent in the last `seconds`, and is corrected here.
-    pub fn weigh(&mut self, now: Time, seconds: f64, size: &Size, distance: Metric, market: &mut Market) {
+    pub fn weigh(&mut self, seconds: f64, size: &Size, market: &mut Market) {
         let (older, queued) = (self.marks[0], self.queued);
         self.marks = [self.marks[1], queued];
         self.offered = market.load + queued.dropped.bytes.wrapping_sub(older.dropped.bytes) as f64 / seconds;
         self.rate = (queued.bulk_bytes.wrapping_sub(older.bulk_bytes) as f64 / seconds).min(self.offered);
-        (market.load, market.yielding, market.spare) = (self.offered, 0.0, 0.0);
+        (market.load, market.yielding, market.spare, market.sharers) = (self.offered, 0.0, 0.0, 0);
 
         let filled = size.capacity.filter(|capacity| self.rate > 0.0 && self.offered > FILLED * capacity);
         let flows = filled.map_or(1.0, |_| queued.bulk_flows.max(1.0));
@@ -65,56 +54,10 @@ impl Bulk {
             let share = (USABLE * capacity - firm) / (flows.max(self.flows) + 1.0);
             market.load = firm.max(TARGET * capacity - OFFERED * share);
             market.yielding = market.load - firm;
-            // Half may go, but never the last flow.
+            // Half may go. So may a lone flow, which only a larger link has room for.
             let flows = flows.min(self.flows);
-            market.spare = self.rate / flows * (flows.round() / 2.0).floor();
-        }
-        self.call.follow(now, self.flows, distance, market.is_releasing());
-    }
-
-    pub fn price(&self) -> Metric {
-        self.call.price
-    }
-}
-
-/// A price that lasts only long enough for bulk flows to look for larger shares. A lasting one would keep light
-/// flows from the shortest path, which has all the room that they need.
-#[derive(Clone, Debug, Default)]
-struct Call {
-    price: Metric,
-    /// When the present call ends, or else when the last one did.
-    ends: Time,
-    /// The most flows during the last call, and how many calls in a row have moved none.
-    flows: f64,
-    unanswered: u32,
-}
-
-impl Call {
-    fn follow(&mut self, now: Time, flows: f64, distance: Metric, answered: bool) {
-        if self.price == Metric::ZERO {
-            if flows < SEVERAL {
-                self.flows = self.flows.min(SEVERAL);
-                return;
-            }
-            let grown = flows > self.flows * SEVERAL;
-            let rest = if grown { CALL_LASTS } else { REST * (1 << self.unanswered.saturating_sub(1)) };
-            if self.flows > 0.0 && now - self.ends < rest {
-                return;
-            }
-            self.unanswered = if grown { 1 } else { (self.unanswered + 1).min(MOST_UNANSWERED) };
-            (self.ends, self.flows) = (now + CALL_LASTS, flows);
-        }
-        if answered {
-            self.unanswered = 0;
-        }
-        self.flows = self.flows.max(flows);
-        // The more crowded of two links that call at once is the dearer.
-        let most = f64::from(distance.max(LEAST_DETOUR).0);
-        let fair = most * (1.0 - 1.0 / flows);
-        if now >= self.ends {
-            self.price = Metric::ZERO;
-        } else if fair > f64::from(self.price.0) + most / 8.0 {
-            self.price = Metric(fair as u32);
+            market.sharers = flows.round() as usize;
+            market.spare = self.rate / flows * (market.sharers / 2).max(1) as f64;
         }
     }
 }

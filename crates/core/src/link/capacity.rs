@@ -61,9 +61,12 @@ impl Size {
 
     /// A train found the size of a link that never filled, or at least a lower bound.
     pub fn sounded(&mut self, reach: Reach) {
-        self.sounded = reach.least > self.proven && is_exact(reach);
-        self.assumed =
-            if self.sounded { Some(reach.least) } else { self.assumed.map(|it| it.max(reach.least)) };
+        self.sounded = reach.most > self.proven && is_exact(reach);
+        self.assumed = if self.sounded {
+            Some(reach.least.max(self.proven))
+        } else {
+            self.assumed.map(|it| it.max(reach.least))
+        };
     }
 }
 

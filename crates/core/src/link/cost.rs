@@ -117,7 +117,7 @@ impl Cost {
 const FORGIVE_AFTER: Span = Span::secs(30);
 const FIRST_SHUN: Span = Span::millis(2500);
 /// A term that outlasts the settling window costs each route that returns its hold, so terms stay short.
-const LONGEST_SHUN: Span = Span::secs(20);
+pub(crate) const LONGEST_SHUN: Span = Span::secs(20);
 
 /// Keeps traffic off a link that fails again soon after it returns.
 #[derive(Clone, Debug, Default)]

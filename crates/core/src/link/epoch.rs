@@ -90,7 +90,7 @@ impl Epoch {
     }
 
     pub fn price(&self) -> Metric {
-        self.market.price() + self.bulk.price()
+        self.market.price()
     }
 
     /// Whether our traffic fills the tunnel itself, and not only the queue in front of it.
@@ -177,7 +177,7 @@ impl Epoch {
         }
         if let Some(rate) = self.gauge.doubt.train_due(now, size, saturated) {
             let swing = (self.delay.rtt() - self.delay.base()).max(self.gauge.jitter() * 6);
-            self.trains.depart(rate, swing, false);
+            self.trains.depart(now, rate, swing, false);
         }
     }
 
@@ -222,7 +222,7 @@ impl Epoch {
         if now - newer.0 >= HELLO_INTERVAL {
             let seconds = (now - older.0).as_secs();
             self.market.load = sent.bytes.wrapping_sub(older.1.bytes) as f64 / seconds;
-            self.bulk.weigh(now, seconds, size, self.cost.distance(), &mut self.market);
+            self.bulk.weigh(seconds, size, &mut self.market);
             let packets = sent
                 .packets
                 .wrapping_sub(older.1.packets)

@@ -6,6 +6,7 @@
 
 use std::collections::VecDeque;
 
+use super::bids::Bids;
 use super::capacity::Size;
 use crate::wire::{Claim, Deal, Need};
 use crate::{Metric, NodeId, Rate, Span, Time};
@@ -14,7 +15,7 @@ use crate::{Metric, NodeId, Rate, Span, Time};
 pub(super) const TARGET: f64 = 0.88;
 /// The same for the smallest flows, and the share of the capacity from which a bucket is no longer small.
 const TOP: f64 = 0.94;
-const SMALL: f64 = 0.01;
+pub(crate) const SMALL: f64 = 0.01;
 const OVERLOADED: f64 = 0.95;
 const SLACK: f64 = 0.80;
 /// Above this load the price rises twice as fast: speed matters more than who leaves first.
@@ -103,32 +104,14 @@ impl Ledger {
     }
 }
 
-/// A full link hides the second-best path from traffic that it refuses, for its neighbours route through it.
-/// So refused spills and shortcuts raise its price for a while. If they go on all the same, it tries ever more rarely.
-#[derive(Clone, Copy, Debug, Default)]
-struct Reveal {
-    asked: bool,
-    tries: u32,
-    rests_until: Time,
-}
-
-impl Reveal {
-    const MOST_PRICE: Metric = Metric(16_000);
-    const RISE_EVERY: Span = Span::secs(3);
-    const FIRST_REST: Span = Span::secs(2);
-
-    fn price_fell(&mut self, now: Time, slack: bool) {
-        self.tries = if slack { 0 } else { (self.tries + 1).min(8) };
-        self.rests_until = now + Self::FIRST_REST * (1 << self.tries);
-    }
-}
-
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Market {
     pub load: Rate,
     /// The part of `load` that would make way for a spill, and the bulk traffic that may leave for a larger share.
     pub yielding: Rate,
     pub spare: Rate,
+    /// How many bulk flows fill the link.
+    pub sharers: usize,
     price: Metric,
     priced_at: Time,
     grants: Ledger,
@@ -137,7 +120,7 @@ pub(crate) struct Market {
     auction_ends: Time,
     /// When a spill was last refused.
     refused_spill: Option<Time>,
-    reveal: Reveal,
+    pub bids: Bids,
     /// A claim was refused, so it would help to know if the link has grown.
     pub wanted: bool,
 }
@@ -177,12 +160,17 @@ impl Market {
         }
     }
 
+    /// How many flows would gain if some traffic left, though the link is not overloaded.
+    pub fn cramped(&self) -> usize {
+        self.sharers + self.bids.open()
+    }
+
     pub fn is_releasing(&self) -> bool {
         !self.releases.0.is_empty()
     }
 
     /// The bulk traffic that may still leave.
-    pub fn spare(&self) -> Rate {
+    fn spare(&self) -> Rate {
         (self.spare - self.releases.0.iter().map(|held| held.rate).sum::<Rate>()).max(0.0)
     }
 
@@ -190,6 +178,7 @@ impl Market {
     pub fn tick(&mut self, now: Time, size: &Size, queue: Span, answer: &mut Vec<Claim>) {
         self.grants.expire(now);
         self.releases.expire(now);
+        self.bids.expire(now);
         if now >= self.auction_ends && !self.offers.is_empty() {
             self.close_auction(now, size, answer);
         }
@@ -204,8 +193,6 @@ impl Market {
             // A detour of any length that beats the queue must come into view.
             let ceiling = MOST_PRICE.max(Metric::from(queue * 2)).max(self.price);
             Metric(self.price.0.max(FIRST_PRICE.0 / 2).saturating_mul(factor)).min(ceiling)
-        } else if self.reveal.asked && self.price < Reveal::MOST_PRICE && since > Reveal::RISE_EVERY {
-            Metric(self.price.0 * 2).max(FIRST_PRICE)
         } else if self.price == Metric::ZERO || self.is_overloaded(size) {
             return;
         } else if since > if self.load < SLACK * capacity { Span::secs(5) } else { Span::secs(10) } {
@@ -213,19 +200,18 @@ impl Market {
         } else {
             return;
         };
-        if price == Metric::ZERO {
-            self.reveal.price_fell(now, self.load < SLACK * size.limit().unwrap_or(f64::INFINITY));
-        }
-        (self.price, self.priced_at, self.reveal.asked) = (price, now, false);
+        (self.price, self.priced_at) = (price, now);
     }
 
     /// Lowers the claim's rate to the room that there is, and holds that much.
     pub fn grant(&mut self, now: Time, size: &mut Size, claim: &mut Claim) {
-        let Deal::Grant { need, assumed, step } = claim.deal else { return };
+        let Deal::Grant { need, assumed, step, gain, .. } = claim.deal else { return };
         if size.assumed.is_none() && assumed * 1.02 > size.proven.max(self.load) {
             (size.assumed, size.sounded) = (Some(assumed), false);
         }
-        let bucket = claim.rate / f64::from(claim.buckets.count_ones().max(1));
+        // Whoever room was made for may use all of it.
+        let won = self.bids.withdraw(claim);
+        let bucket = if won { 0.0 } else { claim.rate / f64::from(claim.buckets.count_ones().max(1)) };
         let most = match (size.capacity, size.assumed) {
             (Some(capacity), _) => ceiling(need, capacity, bucket),
             (_, Some(measured)) if size.sounded && !self.is_pressed(now) => ceiling(need, measured, bucket),
@@ -237,11 +223,18 @@ impl Market {
             (_, Some(assumed)) => ceiling(need, assumed, bucket),
             (None, None) => self.load + step.max(size.proven / 2.0),
         };
-        let room = most - self.promised() + if need.is_pressing() { self.yielding } else { 0.0 };
+        let room = most - self.promised()
+            + match need {
+                _ if need.is_pressing() => self.yielding,
+                _ if won => 0.0,
+                _ => -self.bids.awarded(),
+            };
         if room < claim.rate {
-            (self.wanted, claim.rate) = (true, room);
             let known = size.limit().is_some();
-            self.reveal.asked |= known && need != Need::Wish && now >= self.reveal.rests_until;
+            if known && need == Need::Shortcut && room < claim.least {
+                self.bids.refused(now, claim, gain);
+            }
+            (self.wanted, claim.rate) = (true, room);
             // A bucket that would not fit however much left is no reason for anything to leave.
             if known && need.is_pressing() && claim.least < most && self.promised() > most / 2.0 {
                 self.refused_spill = Some(now);
@@ -270,19 +263,31 @@ impl Market {
 
     fn close_auction(&mut self, now: Time, size: &Size, answer: &mut Vec<Claim>) {
         let mut offers = std::mem::take(&mut self.offers);
-        offers.sort_by_key(|claim| if let Deal::Release { harm } = claim.deal { harm } else { u64::MAX });
+        offers.sort_by_key(|claim| match claim.deal {
+            Deal::Release { harm } => (0, harm),
+            Deal::MakeWay { detour } => (1, (f64::from(detour.0) * 1e9 / claim.rate) as u64),
+            _ => (2, 0),
+        });
         let mut excess = Some(self.excess(now, size)).filter(|&excess| excess > 0.0).unwrap_or(self.spare());
         for claim in &mut offers {
-            if excess <= 0.0
-                || self.releases.0.len() >= MOST_HELD
-                || self.releases.0.iter().any(|held| held.covers(claim))
-            {
-                claim.rate = 0.0;
-            } else {
-                claim.rate = claim.rate.min(excess.max(claim.least));
-                excess -= claim.rate;
-                self.releases.enter(now, claim, self.load);
+            let taken =
+                self.releases.0.len() >= MOST_HELD || self.releases.0.iter().any(|held| held.covers(claim));
+            match claim.deal {
+                Deal::MakeWay { detour }
+                    if !taken && self.sharers == 0 && detour < self.bids.worth(claim.rate) =>
+                {
+                    self.bids.award(now, claim.rate)
+                }
+                Deal::Release { .. } | Deal::MakeWay { .. } if !taken && excess > 0.0 => {
+                    claim.rate = claim.rate.min(excess.max(claim.least));
+                    excess -= claim.rate;
+                }
+                _ => {
+                    claim.rate = 0.0;
+                    continue;
+                }
             }
+            self.releases.enter(now, claim, self.load);
         }
         answer.append(&mut offers);
     }

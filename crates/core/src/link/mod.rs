@@ -4,6 +4,7 @@
 //! nonces, so nothing sent in an earlier epoch, or by an earlier run of either node, counts in this one. An end
 //! that leaves an epoch draws a new nonce, and the other end leaves as soon as it hears that.
 
+mod bids;
 mod bulk;
 mod capacity;
 mod channel;
@@ -19,11 +20,11 @@ mod train;
 mod trial;
 
 pub use bulk::BULK_SHARE;
-pub(crate) use cost::LAST_RESORT;
+pub(crate) use cost::{LAST_RESORT, LONGEST_SHUN};
 pub(crate) use epoch::Epoch;
 pub(crate) use grace::Grace;
 pub(crate) use liveness::{HELLO_INTERVAL, MOST_PATIENCE, TICK};
-pub(crate) use market::{AUCTION, HOLD_FOR, ceiling};
+pub(crate) use market::{AUCTION, HOLD_FOR, SMALL, ceiling};
 pub use pace::UNHINDERED;
 
 use self::capacity::Size;
@@ -233,7 +234,7 @@ impl Link {
     pub fn hop(&self, now: Time, link: LinkId) -> Option<Hop> {
         let epoch = self.epoch.as_ref()?;
         let excess = epoch.market.excess(now, &self.size);
-        let shared = excess == 0.0 && epoch.market.spare > 0.0;
+        let shared = excess == 0.0 && epoch.market.sharers > 0;
         Some(Hop {
             link,
             to: epoch.port.neighbour,
@@ -247,7 +248,7 @@ impl Link {
             },
             size: self.size.limit().unwrap_or(self.size.proven.max(epoch.market.load)),
             load: epoch.market.promised(),
-            excess: if shared { epoch.market.spare() } else { excess },
+            excess,
             detail: Some(Detail { distance: epoch.cost.distance(), queue: epoch.delay.queue() }),
         })
     }

@@ -16,6 +16,8 @@ const LENGTH: Span = Span::millis(4);
 /// On a link whose delay swings by more, a train is as long as the swings, or it would measure only them.
 const LONGEST: Span = Span::millis(32);
 const SOUND_EVERY: Span = Span::secs(60);
+/// The least time between two trains, whatever calls for them.
+const HEADWAY: Span = Span::secs(1);
 /// No car for this long means that the train has passed.
 const PASSED: Span = Span::millis(100);
 
@@ -23,6 +25,8 @@ const PASSED: Span = Span::millis(100);
 pub(crate) struct Trains {
     number: u8,
     cars_left: usize,
+    /// When the next train may leave.
+    clear_at: Time,
     awaited: Option<Sent>,
     arriving: Option<Arriving>,
 }
@@ -58,7 +62,11 @@ struct Arriving {
 }
 
 impl Trains {
-    pub fn depart(&mut self, rate: Rate, swing: Span, sounding: bool) {
+    pub fn depart(&mut self, now: Time, rate: Rate, swing: Span, sounding: bool) {
+        if now < self.clear_at {
+            return;
+        }
+        self.clear_at = now + HEADWAY;
         let bytes = rate * swing.clamp(LENGTH, LONGEST).as_secs();
         self.number = self.number.wrapping_add(1);
         self.cars_left = (bytes as usize / CAR_BYTES).clamp(*CARS.start(), *CARS.end());
@@ -66,11 +74,13 @@ impl Trains {
     }
 
     /// Measures a link that never filled, before `rate` is moved onto it in one change that cannot be taken back.
-    pub fn sound(&mut self, now: Time, rate: Rate, size: &mut Size) {
-        if size.capacity.is_none() && now >= size.next_sounding && rate > size.proven {
+    /// Says whether the result is still to come.
+    pub fn sound(&mut self, now: Time, rate: Rate, size: &mut Size) -> bool {
+        if size.capacity.is_none() && now >= size.next_sounding.max(self.clear_at) && rate > size.proven {
             size.next_sounding = now + SOUND_EVERY;
-            self.depart(rate, LENGTH, true);
+            self.depart(now, rate, LENGTH, true);
         }
+        self.awaited.is_some() && now < self.clear_at
     }
 
     pub fn is_leaving(&self) -> bool {

@@ -1,19 +1,18 @@
 //! Works out, from surveyed paths, which buckets to move where.
 
-use crate::link::{BULK_SHARE, ceiling};
+use super::traffic::Traffic;
+use crate::link::ceiling;
 use crate::routes::margin;
-use crate::wire::{Basis, Hop, Need};
-use crate::{BUCKETS, LinkId, Metric, NodeId, Rate};
+use crate::wire::{Basis, Deal, Demand, Hop, Need};
+use crate::{LinkId, Metric, NodeId, Rate};
 
 /// A route that is this much of a tunnel's load cannot leave the relief to others.
 const DOMINANT: f64 = 0.25;
-/// A bucket this much smaller than the route's largest brings little relief, and may hold as many flows.
-const MOUSE: f64 = 6.0;
 /// At this gain the large buckets alone have not brought relief. A node that clears out also opens a detour to others.
 const EVERYONE_LEAVES: Metric = Metric(100_000);
 
 /// A gain of this much, or of half the delay, is worth looking behind a full tunnel for.
-const SHORTCUT: Metric = Metric(5_000);
+const SHORTCUT: Metric = Metric(1_000);
 
 /// A metric this much too long holds the price of an overload that nothing has relieved.
 const DOOMED: Metric = Metric(500_000);
@@ -29,6 +28,10 @@ pub(super) struct Path {
     pub gain: Option<Metric>,
     /// A grant on it came up short.
     pub exhausted: bool,
+    /// It came from a look for room, so a node on it may have to be steered.
+    pub steered: bool,
+    /// Its last tunnel has invited the buckets to leave, by a detour of at most this much.
+    pub worth: Option<Metric>,
 }
 
 impl Path {
@@ -36,12 +39,21 @@ impl Path {
         self.hops[0].link
     }
 
+    pub fn is_along(&self, hops: &[Hop]) -> bool {
+        self.hops.iter().map(|hop| hop.link).eq(hops.iter().map(|hop| hop.link))
+    }
+
     fn delay(&self) -> Metric {
-        self.hops.iter().fold(Metric::ZERO, |sum, hop| sum + hop.delay)
+        delay(&self.hops)
     }
 
     fn is_overloaded(&self) -> bool {
-        self.last().excess > 0.0 && self.last().basis != Basis::Shared
+        self.last().excess > 0.0
+    }
+
+    /// Whether the buckets are bulk flows that have been invited to find larger shares.
+    fn is_cramped(&self) -> bool {
+        self.worth.is_some() && self.last().basis == Basis::Shared
     }
 
     fn last(&self) -> &Hop {
@@ -49,11 +61,25 @@ impl Path {
     }
 }
 
-/// A path as far as the tunnel that could release its traffic. That hop takes on the delay beyond it.
-pub(super) fn up_to_excess(hops: &[Hop]) -> Vec<Hop> {
-    let Some(last) = hops.iter().rposition(|hop| hop.excess > 0.0) else { return hops.to_vec() };
-    let delay = hops[last..].iter().fold(Metric::ZERO, |sum, hop| sum + hop.delay);
-    hops[..last].iter().copied().chain([Hop { delay, ..hops[last] }]).collect()
+pub(super) fn delay(hops: &[Hop]) -> Metric {
+    hops.iter().fold(Metric::ZERO, |sum, hop| sum + hop.delay)
+}
+
+/// What the fullest of these tunnels has left for buckets of one size.
+fn room(hops: &[Hop], manner: Manner, need: Need, bucket: Rate) -> Rate {
+    let room = |hop: &Hop| match hop.basis {
+        _ if manner == Manner::Insistent => f64::INFINITY,
+        Basis::Learned | Basis::Shared => ceiling(need, hop.size, bucket) - hop.load,
+        _ if manner == Manner::Bold => f64::INFINITY,
+        Basis::Assumed => ceiling(need, hop.size, bucket) - hop.load,
+        Basis::Proven => f64::INFINITY,
+    };
+    hops.iter().map(room).fold(f64::INFINITY, f64::min)
+}
+
+pub(super) fn has_room(hops: &[Hop], demand: Demand) -> bool {
+    let need = if demand.pressing { Need::Spill } else { Need::Shortcut };
+    room(hops, Manner::Careful, need, demand.rate()) >= demand.rate()
 }
 
 /// Some buckets' move from one path to another.
@@ -69,56 +95,8 @@ pub(super) struct Trade {
     pub need: Need,
 }
 
-#[derive(Clone)]
-pub(super) struct Traffic(pub [Rate; BUCKETS]);
-
-impl Traffic {
-    fn of(&self, buckets: u64) -> impl Iterator<Item = (u64, Rate)> {
-        self.0
-            .iter()
-            .enumerate()
-            .map(|(index, &rate)| (1 << index, rate))
-            .filter(move |(bit, _)| buckets & bit != 0)
-    }
-
-    pub fn active(&self) -> u64 {
-        self.of(u64::MAX).filter(|&(_, rate)| rate > 0.0).fold(0, |mask, (bit, _)| mask | bit)
-    }
-
-    pub fn sum(&self, buckets: u64) -> Rate {
-        self.of(buckets).map(|(_, rate)| rate).sum()
-    }
-
-    pub fn least(&self, buckets: u64) -> Rate {
-        self.of(buckets).map(|(_, rate)| rate).fold(f64::INFINITY, f64::min)
-    }
-
-    /// Picks buckets until they reach `enough`, as long as each fits `room` for a bucket of its size.
-    /// Spills take the largest first, so that few flows go the long way, and other moves the smallest.
-    pub fn pick(&self, buckets: u64, spill: bool, room: impl Fn(Rate) -> Rate, enough: Rate) -> u64 {
-        let mut by_size: Vec<_> = self.of(buckets).collect();
-        by_size.sort_by(|a, b| if spill { b.1.total_cmp(&a.1) } else { a.1.total_cmp(&b.1) });
-        let (mut picked, mut sum) = (0, 0.0);
-        for (bit, rate) in by_size {
-            if sum < enough && sum + rate <= room(rate) {
-                (picked, sum) = (picked | bit, sum + rate);
-            }
-        }
-        picked
-    }
-
-    fn without_mice(&self, buckets: u64) -> u64 {
-        let largest = self.of(buckets).map(|(_, rate)| rate).fold(0.0, f64::max);
-        self.at_least(buckets, largest / MOUSE)
-    }
-
-    fn at_least(&self, buckets: u64, least: Rate) -> u64 {
-        self.of(buckets).filter(|&(_, rate)| rate >= least).fold(0, |mask, (bit, _)| mask | bit)
-    }
-}
-
 /// How to treat the room that the survey saw.
-#[derive(Clone, Copy, PartialEq, Eq)]
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Manner {
     Careful,
     /// Only learned capacities count. For an overload that would otherwise last until the hold ends.
@@ -146,17 +124,6 @@ impl Plan {
         new.hops.iter().enumerate().find_map(meets).unwrap_or((old.hops.len(), new.hops.len()))
     }
 
-    fn room(&self, hops: &[Hop], manner: Manner, need: Need, bucket: Rate) -> Rate {
-        let room = |hop: &Hop| match hop.basis {
-            _ if manner == Manner::Insistent => f64::INFINITY,
-            Basis::Learned | Basis::Shared => ceiling(need, hop.size, bucket) - hop.load,
-            _ if manner == Manner::Bold => f64::INFINITY,
-            Basis::Assumed => ceiling(need, hop.size, bucket) - hop.load,
-            Basis::Proven => f64::INFINITY,
-        };
-        hops.iter().map(room).fold(f64::INFINITY, f64::min)
-    }
-
     fn dominates(&self, old: &Path) -> bool {
         self.traffic.sum(old.buckets) > DOMINANT * old.last().load
     }
@@ -179,9 +146,11 @@ impl Plan {
         self.paths.iter().enumerate().any(short)
     }
 
-    /// Trades of everything onto each path with a tunnel of unknown size, if an overload depends on this route.
+    /// Trades of everything onto each path with a tunnel of unknown size, if an overload depends on this route or its
+    /// bulk flows are looking for more.
     pub fn gambles(&self) -> Vec<Trade> {
-        let dominant = |old: &Path| old.current && old.is_overloaded() && self.dominates(old);
+        let dominant =
+            |old: &Path| old.current && (old.is_overloaded() && self.dominates(old) || old.is_cramped());
         let Some(from) = self.paths.iter().position(dominant) else { return Vec::new() };
         let unknown = |hop: &Hop| matches!(hop.basis, Basis::Proven | Basis::Assumed);
         let gamble = |(to, new): (usize, &Path)| {
@@ -196,6 +165,35 @@ impl Plan {
 
     pub fn is_overloaded(&self) -> bool {
         self.paths.iter().any(|path| path.current && path.is_overloaded())
+    }
+
+    /// What to look for room for, if the paths surveyed leave some traffic overloaded or far slower than it need be.
+    /// Successive `turn`s try different amounts.
+    pub fn unmet(&self, turn: u8) -> Option<Demand> {
+        let agreed = self.trades(&[], Manner::Careful);
+        let taken = agreed.iter().fold(0, |mask, trade| mask | trade.buckets);
+        if let Some(old) = self.paths.iter().find(|old| old.worth.is_some()) {
+            return Some(Demand::new(self.traffic.least(old.buckets), false));
+        }
+        let shortest = self.paths.iter().map(Path::delay).min()?;
+        let (mut pressing, mut wishes) = (Vec::new(), Vec::new());
+        for (from, old) in
+            self.paths.iter().enumerate().filter(|(_, old)| old.current && old.buckets & !taken != 0)
+        {
+            let buckets = old.buckets & !taken;
+            let excess = if old.is_overloaded() { self.unrelieved(from, &agreed) } else { 0.0 };
+            let sizes = self.traffic.of(buckets).map(|(_, rate)| rate);
+            if excess > 0.0 {
+                let sizes = sizes.chain([self.traffic.sum(buckets).min(excess)]);
+                pressing.extend(sizes.map(|rate| Demand::new(rate, true)));
+            } else if old.delay() - shortest > SHORTCUT.min(shortest) {
+                wishes.extend(sizes.map(|rate| Demand::new(rate, false)));
+            }
+        }
+        let mut demands = if pressing.is_empty() { wishes } else { pressing };
+        demands.sort_unstable_by(|a, b| b.cmp(a));
+        demands.dedup();
+        demands.get(usize::from(turn) % demands.len().max(1)).copied()
     }
 
     /// Further trades, given those `agreed`.
@@ -223,7 +221,12 @@ impl Plan {
         let (old, new) = (&self.paths[from], &self.paths[to]);
         let taken = earlier.iter().fold(0, |mask, trade| mask | trade.buckets);
         let mut buckets = old.buckets & new.buckets & !taken;
-        if !old.current || new.current || buckets == 0 || new.hops.iter().any(|hop| hop.to == self.me) {
+        if (new.steered && manner == Manner::Insistent)
+            || !old.current
+            || new.current
+            || buckets == 0
+            || new.hops.iter().any(|hop| hop.to == self.me)
+        {
             return None;
         }
         let (old_hops, fresh_hops) = self.fork(old, new);
@@ -236,18 +239,21 @@ impl Plan {
             return None;
         }
         // Past an overloaded tunnel only the metric is known, and its prices would pass for delay.
-        let cut_short = old.last().basis != Basis::Shared && ![self.dest, joins].contains(&old.last().to);
+        let cut_short = old.worth.is_none() && ![self.dest, joins].contains(&old.last().to);
         let unsure = old_hops == old.hops.len() && cut_short;
         let spill = unsure || new.delay() + Metric(margin(new.delay()).0 / 2) >= old.delay();
-        let relieves = old_hops == old.hops.len() && old.last().excess > 0.0;
+        let relieves = old_hops == old.hops.len() && old.is_overloaded();
         let mut enough = f64::INFINITY;
-        if spill {
+        if spill && let Some(worth) = old.worth {
+            // Only bulk, which waits in a queue where it is, may become over twice as slow.
+            let worth = if old.is_cramped() { worth } else { worth.min(old.delay()) };
+            if old_hops < old.hops.len() || new.delay() - old.delay() >= worth {
+                return None;
+            }
+        } else if spill {
             enough = self.unrelieved(from, earlier);
             if !relieves || enough <= 0.0 {
                 return None;
-            } else if !old.is_overloaded() {
-                buckets &=
-                    new.gain.map_or(0, |_| self.traffic.at_least(buckets, BULK_SHARE * old.last().size));
             } else if !self.dominates(old) {
                 buckets &= match new.gain {
                     None => 0,
@@ -262,7 +268,7 @@ impl Plan {
             _ if !spill && old.delay() - new.delay() > SHORTCUT.min(new.delay()) && !old.is_overloaded() => {
                 Need::Shortcut
             }
-            _ if !relieves || !old.is_overloaded() => Need::Wish,
+            _ if !relieves => Need::Wish,
             Manner::Bold => Need::LastChance,
             _ => Need::Spill,
         };
@@ -271,9 +277,42 @@ impl Plan {
         let doomed =
             spill && old.is_overloaded() && new.is_overloaded() && old.delay() > new.delay() + DOOMED;
         let fresh_hops = if doomed { 0 } else { fresh_hops };
-        let room = |bucket| self.room(&fresh[..fresh_hops], manner, need, bucket) - spent;
+        if manner == Manner::Insistent && !spill {
+            // A bid is worth most for the smallest flows.
+            buckets &= !self.traffic.at_least(buckets, 3.0 * self.traffic.least(buckets));
+        }
+        let room = |bucket| room(&fresh[..fresh_hops], manner, need, bucket) - spent;
         let buckets = self.traffic.pick(buckets, spill, room, enough);
         (buckets != 0).then_some(Trade { from, to, fresh_hops, buckets, spill, need })
+    }
+
+    /// The delay that each of the trade's buckets would save.
+    pub fn gain(&self, trade: &Trade) -> Metric {
+        self.paths[trade.from].delay() - self.paths[trade.to].delay()
+    }
+
+    /// How the old path's last tunnel is asked to let the trade's traffic go.
+    pub fn release(&self, trade: &Trade) -> Deal {
+        let (old, new) = (&self.paths[trade.from], &self.paths[trade.to]);
+        match old.worth {
+            Some(_) => Deal::MakeWay { detour: new.delay() - old.delay() },
+            None => Deal::Release { harm: self.harm(trade) },
+        }
+    }
+
+    /// The least of the trade that is worth having. Bulk flows go together if each would get more than they all have now.
+    pub fn least(&self, trade: &Trade) -> Rate {
+        let (old, all) = (&self.paths[trade.from], self.traffic.sum(trade.buckets));
+        let enough = all * f64::from(trade.buckets.count_ones());
+        let ample =
+            self.paths[trade.to].hops[..trade.fresh_hops].iter().all(|hop| hop.size - hop.load > enough);
+        if old.is_cramped() && ample { all } else { self.traffic.least(trade.buckets).min(all) }
+    }
+
+    /// The longest that a path worth trading for could be.
+    pub fn longest_useful(&self) -> Metric {
+        let current = self.paths.iter().filter(|path| path.current);
+        current.map(|path| path.delay() + path.worth.unwrap_or_default()).max().unwrap_or_default()
     }
 
     /// The load that the old path has shown it can carry, which makes a fair step for a tunnel of unknown size.
@@ -283,7 +322,7 @@ impl Plan {
     }
 
     /// Delay added, summed over buckets, for each unit of relief. A detour over twice as slow goes last.
-    pub fn harm(&self, trade: &Trade) -> u64 {
+    fn harm(&self, trade: &Trade) -> u64 {
         let (old, new) = (&self.paths[trade.from], &self.paths[trade.to]);
         let detour = f64::from((new.delay() - old.delay()).0) + 200.0;
         let relief = self.traffic.sum(trade.buckets).min(old.last().excess) / old.last().size;

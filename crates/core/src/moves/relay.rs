@@ -2,65 +2,78 @@
 
 use super::{Mover, Node};
 use crate::link::Link;
+use crate::routes::Routes;
 use crate::wire::{Claim, Deal, MAX_HOPS, Message};
-use crate::{LinkId, NextHops};
+use crate::{LinkId, Time};
 
 impl Mover {
-    pub fn hear_claim(&mut self, node: &mut Node<'_>, from: LinkId, mut claim: Claim) {
+    pub(super) fn hear_claim(&mut self, node: &mut Node<'_>, from: LinkId, mut claim: Claim) {
         if claim.homeward {
-            self.send_home(node, claim);
+            self.send_home(node.now, node.routes, claim);
         } else if claim.back.len() < MAX_HOPS {
             claim.back.push(from);
             self.carry(node, claim);
         }
     }
 
-    pub fn send_home(&mut self, node: &mut Node<'_>, mut claim: Claim) {
+    pub fn send_home(&mut self, now: Time, routes: &mut Routes, mut claim: Claim) {
         claim.homeward = true;
         claim.ahead.clear();
         match claim.back.pop() {
-            Some(link) => node.routes.post(node.now, link, Message::Claim(claim.into())),
+            Some(link) => routes.post(now, link, Message::Claim(claim.into())),
             None => self.answers.push(claim),
         }
     }
 
     /// Puts an outbound claim to the next link, then sends it over that link or turns it round.
     pub(super) fn carry(&mut self, node: &mut Node<'_>, mut claim: Claim) {
-        let Some(id) = claim.ahead.pop() else { return };
-        let Some(Link { epoch: Some(epoch), size, .. }) =
-            node.links.get_mut(id.index()).and_then(Option::as_mut)
-        else {
-            return;
+        let is_up =
+            |id: &LinkId| matches!(node.links.get(id.index()), Some(Some(Link { epoch: Some(_), .. })));
+        let Some(id) = claim.ahead.pop().filter(is_up) else { return };
+        let (now, dest, last) = (node.now, claim.dest, claim.ahead.is_empty());
+        let astray = claim.buckets & !node.routes.table.next_hops(dest).map_or(0, |hops| hops.on(id));
+        let follows = match (claim.deal, claim.back.last()) {
+            _ if astray == 0 => true,
+            (Deal::Steer, Some(_)) => self.steering.steer(node, dest, astray, id),
+            // This node may have moved since the survey, and the traffic would then go where it has no room.
+            (Deal::Grant { steered, .. }, Some(_)) => {
+                steered && astray & !self.steering.free_buckets(node, dest) == 0
+            }
+            _ => true,
         };
-        let last = claim.ahead.is_empty();
+        let Some(Link { epoch: Some(epoch), size, .. }) = &mut node.links[id.index()] else { return };
         match claim.deal {
-            Deal::Grant { ref mut assumed, .. } => {
+            _ if !follows => claim.rate = 0.0,
+            Deal::Grant { ref mut assumed, need, .. } => {
                 if *assumed == 0.0 {
                     *assumed = self.surveyor.typical_capacity;
                 }
-                // This node may have moved since the survey, and the traffic would then go where it has no room.
-                let mut shares =
-                    node.routes.table.next_hops(claim.dest).into_iter().flat_map(NextHops::shares);
-                if claim.back.is_empty()
-                    || shares.any(|(link, buckets)| link == id && claim.buckets & !buckets == 0)
+                // A tunnel that has outgrown every guess may be nearly full. Traffic that can wait lets it be measured.
+                if !need.is_pressing()
+                    && size.limit().is_none()
+                    && (1.0..epoch.market.load).contains(assumed)
+                    && epoch.trains.sound(now, 2.0 * epoch.market.load, size)
                 {
-                    epoch.market.grant(node.now, size, &mut claim);
-                } else {
                     claim.rate = 0.0;
                 }
-                if !claim.back.is_empty() && claim.rate > 0.0 {
-                    self.pin(node.now, claim.dest);
-                }
+                epoch.market.grant(now, size, &mut claim);
             }
-            Deal::Sound => epoch.trains.sound(node.now, claim.rate, size),
+
+            Deal::Sound => _ = epoch.trains.sound(now, claim.rate, size),
             Deal::Amend => epoch.market.amend(&claim),
-            Deal::Release { .. } if last => return epoch.market.offer(node.now, claim),
-            Deal::Release { .. } => {}
+            Deal::Release { .. } | Deal::MakeWay { .. } if last => return epoch.market.offer(now, claim),
+            Deal::Release { .. } | Deal::MakeWay { .. } | Deal::Steer => {}
+        }
+        match claim.deal {
+            _ if claim.back.is_empty() || claim.rate <= 0.0 => {}
+            Deal::Grant { .. } => self.steering.pin(now, dest, claim.buckets & !astray),
+            Deal::Steer => self.steering.pin(now, dest, claim.buckets),
+            _ => {}
         }
         if !matches!(claim.deal, Deal::Amend | Deal::Sound) && (last || claim.rate <= 0.0) {
-            self.send_home(node, claim);
+            self.send_home(now, node.routes, claim);
         } else if !last {
-            node.routes.post(node.now, id, Message::Claim(claim.into()));
+            node.routes.post(now, id, Message::Claim(claim.into()));
         }
     }
 }

@@ -2,20 +2,23 @@
 //! old ones, and then make one change.
 
 use super::Node;
-use super::plan::{Manner, Path, Plan, Trade, Traffic, up_to_excess};
+use super::plan::{Manner, Plan, Trade};
+use super::scout::Scout;
 use super::survey::{SURVEY_WITHIN, Surveyor};
+use super::traffic::Traffic;
 use crate::link::{AUCTION, HOLD_FOR};
-use crate::routes::{Haste, Routes, margin};
-use crate::wire::{Claim, Deal, Need, Sight};
-use crate::{Cause, LinkId, Metric, NextHops, NodeId, Rate, Span, Time};
+use crate::routes::{Haste, Routes};
+use crate::wire::{Claim, Deal, Demand, Invitation, Need};
+use crate::{Cause, LinkId, NextHops, NodeId, Rate, Span, Time};
 
-/// Neighbours tried at first, and when those are not enough.
-const NARROW: usize = 3;
-const WIDE: usize = 6;
 /// A claim that takes this much longer than the survey is given up. It allows for a retransmission.
 const ANSWER_WITHIN: Span = Span::millis(800);
 /// Time for a train to pass and be reported, beyond the round trip. Measuring the traffic again adds as much.
 const SOUNDING: Span = Span::millis(200);
+/// Failed rounds after which the paths that the neighbours have chosen are not all that is tried.
+const LOOK_FOR_ROOM_AFTER: u8 = 2;
+/// Failed rounds after which half a move is taken after all.
+const JOSTLES: u8 = 4;
 const MOST_PASSES: u8 = 5;
 
 /// Rates are rounded on the wire.
@@ -26,6 +29,8 @@ enum Stage {
     Surveying,
     Granting,
     Releasing,
+    /// Nodes on the new paths are changing their next hops to suit.
+    Steering,
     /// Waiting for the new next hops to become feasible.
     Committing,
 }
@@ -39,6 +44,8 @@ pub(super) enum Outcome {
     Barred,
     /// There was no reason to move, or no room.
     Stayed,
+    /// Others took room that had been seen, and there may soon be more.
+    Jostled,
     /// A node nearer to the trouble may be about to get round it.
     Early,
     /// Tunnels are being measured, until then.
@@ -56,28 +63,36 @@ struct Agreement {
     awaited: bool,
 }
 
+/// What a round knows of those before it.
+#[derive(Clone, Copy)]
+pub(super) struct Attempt {
+    /// The first of the round's [`TICKETS`].
+    pub ticket: u32,
+    pub invitation: Option<Invitation>,
+    pub wide: bool,
+    pub failures: u8,
+    /// Whether the paths have been sounded already.
+    pub sounded: bool,
+    /// Until then, only an overload is reason enough to move.
+    pub patient_until: Time,
+}
+
 #[derive(Clone)]
 pub(super) struct Round {
     plan: Plan,
     before: NextHops,
     stage: Stage,
-    wide: bool,
-    /// Until then, only an overload is reason enough to move.
-    pub patient_until: Time,
-    /// Whether the paths have been sounded already.
-    pub sounded: bool,
+    attempt: Attempt,
     /// Another node has been granted a way through this one, so the traffic measured here is about to grow.
-    pub pinned: bool,
-    ticket: u32,
-    /// The links still to be surveyed, each with its gain if it has one.
-    unsurveyed: Vec<(LinkId, Option<Metric>)>,
+    pinned: bool,
+    scout: Scout,
     agreements: Vec<Agreement>,
     passes: u8,
     manner: Manner,
     /// How long the survey took, which says how long other answers will.
     started: Time,
     answer_within: Span,
-    pub deadline: Time,
+    deadline: Time,
     /// When the first grant lapses.
     lapses: Time,
 }
@@ -89,41 +104,22 @@ impl Round {
     pub fn start(
         now: Time,
         routes: &Routes,
-        (dest, traffic): (NodeId, Traffic),
-        ticket: u32,
-        wide: bool,
+        dest: NodeId,
+        traffic: Traffic,
+        attempt: Attempt,
     ) -> Option<Self> {
-        let (before, active) = (routes.table.next_hops(dest)?.clone(), traffic.active());
-        let in_use =
-            || before.shares().map(|(link, buckets)| (link, buckets & active)).filter(|share| share.1 != 0);
-        let worst = in_use().filter_map(|(link, _)| routes.candidate(dest, link)).max()?.metric;
-        let mut candidates: Vec<_> = routes.candidates(dest).collect();
-        candidates.sort_unstable();
-        let mut unsurveyed = Vec::new();
-        for candidate in candidates.into_iter().take(if wide { WIDE } else { NARROW }) {
-            let better = candidate.metric + margin(candidate.metric) < worst;
-            if better || wide {
-                unsurveyed.push((candidate.link, better.then(|| worst - candidate.metric)));
-            }
-        }
-        if unsurveyed.is_empty() {
+        let before = routes.table.next_hops(dest)?.clone();
+        let (scout, others) = Scout::along_routes(routes, dest, traffic.active(), attempt.wide)?;
+        if !others && attempt.invitation.is_none() {
             return None;
-        }
-        for (link, _) in in_use() {
-            if unsurveyed.iter().all(|entry| entry.0 != link) {
-                unsurveyed.push((link, None));
-            }
         }
         Some(Self {
             plan: Plan { me: routes.me(), dest, traffic, paths: Vec::new(), assumed: 0.0 },
             before,
             stage: Stage::Surveying,
-            wide,
-            patient_until: now,
-            sounded: false,
+            attempt,
             pinned: false,
-            ticket,
-            unsurveyed,
+            scout,
             agreements: Vec::new(),
             passes: 0,
             manner: Manner::Careful,
@@ -134,44 +130,49 @@ impl Round {
         })
     }
 
-    fn survey(&mut self, node: &mut Node<'_>, surveyor: &mut Surveyor) {
-        let active = self.plan.traffic.active();
-        self.unsurveyed.retain(|&(link, gain)| {
-            let Some(sights) = surveyor.look(node, self.plan.dest, link) else { return true };
-            let here = self.before.shares().find(|share| share.0 == link).map_or(0, |share| share.1);
-            for Sight { buckets, hops, .. } in sights {
-                for (buckets, current) in [(buckets & active & here, true), (buckets & active & !here, false)]
-                {
-                    if buckets != 0 {
-                        self.plan.paths.push(Path {
-                            buckets,
-                            hops: if current { up_to_excess(&hops) } else { hops.clone() },
-                            current,
-                            gain,
-                            exhausted: false,
-                        });
-                    }
-                }
-            }
-            false
-        });
+    /// What to ask the neighbours to find room for, if the paths that they have chosen will not do.
+    fn demand(&self) -> Option<Demand> {
+        let turn = match self.attempt.failures.checked_sub(LOOK_FOR_ROOM_AFTER) {
+            _ if self.scout.is_for_room() => None,
+            _ if self.attempt.invitation.is_some() => Some(0),
+            // Relief must not wait for a second survey every time, while prices are still opening detours.
+            Some(turn) if self.plan.is_overloaded() => (turn % 2 == 1).then_some(turn / 2),
+            turn => turn,
+        };
+        self.plan.unmet(turn?)
     }
 
-    pub fn dest_and_active_buckets(&self) -> (NodeId, u64) {
-        (self.plan.dest, self.plan.traffic.active())
+    pub fn invitation(&self) -> Option<Invitation> {
+        self.attempt.invitation
+    }
+
+    /// The buckets for which a far shorter path was seen.
+    pub fn detoured_buckets(&self) -> u64 {
+        let trades = self.agreements.iter().map(|it| &it.trade).filter(|trade| trade.need == Need::Shortcut);
+        trades.fold(0, |mask, trade| mask | self.plan.paths[trade.from].buckets)
+    }
+
+    pub fn deadline(&self) -> Time {
+        self.deadline
+    }
+
+    pub fn active_buckets(&self) -> u64 {
+        self.plan.traffic.active()
     }
 
     pub fn answered(&mut self, claim: &Claim) {
         let expected = matches!(
             (self.stage, claim.deal),
-            (Stage::Granting, Deal::Grant { .. }) | (Stage::Releasing, Deal::Release { .. })
+            (Stage::Granting, Deal::Grant { .. })
+                | (Stage::Releasing, Deal::Release { .. } | Deal::MakeWay { .. })
+                | (Stage::Steering, Deal::Steer)
         );
         let found = self.agreements.iter_mut().find(|it| it.awaited && it.ticket == claim.ticket);
         let Some(agreement) = found.filter(|_| expected) else { return };
         let trade = &mut agreement.trade;
         // A grant must not be exceeded. A release may be, by part of a bucket, or the overload would last the hold.
         let (room, enough) = match self.stage {
-            Stage::Granting => (claim.rate * ROUNDING, f64::INFINITY),
+            Stage::Granting | Stage::Steering => (claim.rate * ROUNDING, f64::INFINITY),
             _ => (f64::INFINITY, claim.rate / ROUNDING),
         };
         let kept = self.plan.traffic.pick(trade.buckets, trade.spill, |_| room, enough);
@@ -184,15 +185,19 @@ impl Round {
         &mut self,
         node: &mut Node<'_>,
         surveyor: &mut Surveyor,
+        pinned: bool,
         out: &mut Vec<Claim>,
     ) -> Option<Outcome> {
+        self.pinned |= pinned;
         if self.stage == Stage::Surveying {
-            self.survey(node, surveyor);
+            self.scout.gather(node, surveyor, &mut self.plan, &self.before, self.attempt.invitation);
         }
         let (now, routes) = (node.now, &mut *node.routes);
         let waiting = match self.stage {
-            Stage::Surveying => !self.unsurveyed.is_empty(),
-            Stage::Granting | Stage::Releasing => self.agreements.iter().any(|agreement| agreement.awaited),
+            Stage::Surveying => !self.scout.is_done(),
+            Stage::Granting | Stage::Releasing | Stage::Steering => {
+                self.agreements.iter().any(|agreement| agreement.awaited)
+            }
             Stage::Committing => !self.is_feasible(routes),
         };
         let yields = self.pinned && self.stage != Stage::Surveying && !self.plan.is_overloaded();
@@ -208,37 +213,44 @@ impl Round {
         match self.stage {
             _ if yields => return Some(Outcome::Stayed),
             _ if overtaken => return Some(Outcome::Stuck),
-            Stage::Surveying if now < self.patient_until && !self.plan.is_overloaded() => {
+            Stage::Surveying if now < self.attempt.patient_until && !self.plan.is_overloaded() => {
                 return Some(Outcome::Early);
             }
             Stage::Surveying => {
-                let own =
-                    self.plan.paths.iter().filter_map(|path| path.hops.last().filter(|hop| hop.excess > 0.0));
-                self.plan.assumed = own.map(|hop| hop.size).next().unwrap_or(surveyor.typical_capacity);
-                self.answer_within = ANSWER_WITHIN + (now - self.started);
-                if !self.wide && self.plan.falls_short(&self.plan.trades(&[], Manner::Careful)) {
-                    return Some(Outcome::Widen);
+                if let Some(demand) = self.demand() {
+                    self.scout = Scout::for_room(routes, &self.plan, &self.before, demand);
+                    (self.started, self.deadline) = (now, now + SURVEY_WITHIN);
+                } else if let Some(outcome) = self.weigh_survey(now, surveyor.typical_capacity, out) {
+                    return Some(outcome);
+                } else {
+                    self.ask_for_room(now, routes, out);
                 }
-                let gambles = if self.sounded { Vec::new() } else { self.plan.gambles() };
-                if !gambles.is_empty() {
-                    if !self.wide {
-                        return Some(Outcome::Widen);
-                    }
-                    for trade in gambles {
-                        out.push(self.reserve(
-                            &Agreement { trade, ticket: self.ticket, held: 0.0, awaited: false },
-                            Deal::Sound,
-                        ));
-                    }
-                    return Some(Outcome::Sounding(now + (now - self.started) + SOUNDING));
-                }
-                self.ask_for_room(now, routes, out);
+            }
+            Stage::Granting if self.was_jostled() && !routes.is_settling(now, self.plan.dest) => {
+                self.give_up(out);
+                return Some(Outcome::Jostled);
             }
             Stage::Granting => self.ask_for_room(now, routes, out),
-            Stage::Releasing => (self.stage, self.deadline) = (Stage::Committing, now + self.answer_within),
+            Stage::Releasing => self.ask_for_steering(now, out),
+            Stage::Steering => (self.stage, self.deadline) = (Stage::Committing, now + self.answer_within),
             Stage::Committing => return Some(self.commit(now, routes, out)),
         }
-        self.step(node, surveyor, out)
+        self.step(node, surveyor, pinned, out)
+    }
+
+    /// Ends the round if more must be known before its one change is spent.
+    fn weigh_survey(&mut self, now: Time, typical_capacity: Rate, out: &mut Vec<Claim>) -> Option<Outcome> {
+        let mut own =
+            self.plan.paths.iter().filter_map(|path| path.hops.last().filter(|hop| hop.excess > 0.0));
+        self.plan.assumed = own.next().map_or(typical_capacity, |hop| hop.size);
+        self.answer_within = ANSWER_WITHIN + (now - self.started);
+        let narrow = !self.attempt.wide && !self.scout.is_for_room();
+        let gambles = if self.attempt.sounded { Vec::new() } else { self.plan.gambles() };
+        if narrow && (!gambles.is_empty() || self.plan.falls_short(&self.plan.trades(&[], Manner::Careful))) {
+            return Some(Outcome::Widen);
+        }
+        out.extend(gambles.iter().map(|trade| self.claim(trade, self.attempt.ticket, Deal::Sound)));
+        (!gambles.is_empty()).then(|| Outcome::Sounding(now + (now - self.started) + SOUNDING))
     }
 
     fn trades(&self) -> Vec<Trade> {
@@ -259,27 +271,29 @@ impl Round {
             .is_some_and(|candidate| candidate.feasible)
     }
 
-    fn reserve(&self, agreement: &Agreement, deal: Deal) -> Claim {
-        let Agreement { trade, ticket, .. } = agreement;
+    fn claim(&self, trade: &Trade, ticket: u32, deal: Deal) -> Claim {
         let hops = match deal {
-            Deal::Release { .. } => &self.plan.paths[trade.from].hops[..],
+            Deal::Release { .. } | Deal::MakeWay { .. } => &self.plan.paths[trade.from].hops[..],
             _ => &self.plan.paths[trade.to].hops[..trade.fresh_hops],
         };
-        let (rate, least) = (self.plan.traffic.sum(trade.buckets), self.plan.traffic.least(trade.buckets));
+        let (rate, least) = (self.plan.traffic.sum(trade.buckets), self.plan.least(trade));
         let ahead = hops.iter().rev().map(|hop| hop.link).collect();
         let (claimant, dest, buckets) = (self.plan.me, self.plan.dest, trade.buckets);
-        Claim {
-            claimant,
-            ticket: *ticket,
-            dest,
-            buckets,
-            homeward: false,
-            back: Vec::new(),
-            ahead,
-            rate,
-            least: least.min(rate),
-            deal,
-        }
+        Claim { claimant, ticket, dest, buckets, homeward: false, back: Vec::new(), ahead, rate, least, deal }
+    }
+
+    /// Whether others' claims took room that the survey saw, from traffic that can wait. In a moment their
+    /// traffic will have shown that the tunnel carries more, so half a move is not yet worth the hold.
+    fn was_jostled(&self) -> bool {
+        self.attempt.failures < JOSTLES
+            && !self.plan.is_overloaded()
+            && self.manner == Manner::Careful
+            && self.plan.paths.iter().any(|path| path.exhausted)
+    }
+
+    fn give_up(&mut self, out: &mut Vec<Claim>) {
+        self.agreements.iter_mut().for_each(|agreement| agreement.trade.buckets = 0);
+        self.give_back(out);
     }
 
     /// Frees the room that is held beyond what will be used.
@@ -287,7 +301,8 @@ impl Round {
         for index in 0..self.agreements.len() {
             let needed = self.plan.traffic.sum(self.agreements[index].trade.buckets);
             if std::mem::replace(&mut self.agreements[index].held, needed) > needed {
-                out.push(self.reserve(&self.agreements[index], Deal::Amend));
+                let Agreement { trade, ticket, .. } = &self.agreements[index];
+                out.push(self.claim(trade, *ticket, Deal::Amend));
             }
         }
     }
@@ -319,22 +334,38 @@ impl Round {
         (self.stage, self.deadline) = (Stage::Granting, now + self.answer_within);
         for trade in trades {
             routes.ask_to_use(now, self.plan.dest, self.plan.paths[trade.to].link(), Haste::Answer);
-            let deal =
-                Deal::Grant { assumed: self.plan.assumed, step: self.plan.step(&trade), need: trade.need };
+            let deal = Deal::Grant {
+                assumed: self.plan.assumed,
+                step: self.plan.step(&trade),
+                need: trade.need,
+                steered: self.plan.paths[trade.to].steered,
+                gain: self.plan.gain(&trade),
+            };
             let (ticket, held) =
-                (self.ticket + self.agreements.len() as u32, self.plan.traffic.sum(trade.buckets));
-            let agreement = Agreement { awaited: trade.fresh_hops > 0, trade, ticket, held };
-            out.push(self.reserve(&agreement, deal));
-            self.agreements.push(agreement);
+                (self.attempt.ticket + self.agreements.len() as u32, self.plan.traffic.sum(trade.buckets));
+            out.push(self.claim(&trade, ticket, deal));
+            self.agreements.push(Agreement { awaited: trade.fresh_hops > 0, trade, ticket, held });
         }
     }
 
     fn ask_for_release(&mut self, now: Time, out: &mut Vec<Claim>) {
         (self.stage, self.deadline) = (Stage::Releasing, now + AUCTION + self.answer_within);
+        self.put_to_agreed(out, |plan, trade| trade.spill.then(|| plan.release(trade)));
+    }
+
+    fn ask_for_steering(&mut self, now: Time, out: &mut Vec<Claim>) {
+        (self.stage, self.deadline) = (Stage::Steering, now + self.answer_within);
+        self.put_to_agreed(out, |plan, trade| {
+            (plan.paths[trade.to].steered && trade.fresh_hops > 1).then_some(Deal::Steer)
+        });
+    }
+
+    /// Sends a further claim for each trade that still stands and needs one.
+    fn put_to_agreed(&mut self, out: &mut Vec<Claim>, deal: impl Fn(&Plan, &Trade) -> Option<Deal>) {
         for index in 0..self.agreements.len() {
-            let agreement = &self.agreements[index];
-            if agreement.trade.spill && agreement.trade.buckets != 0 {
-                out.push(self.reserve(agreement, Deal::Release { harm: self.plan.harm(&agreement.trade) }));
+            let Agreement { trade, ticket, .. } = &self.agreements[index];
+            if let Some(deal) = deal(&self.plan, trade).filter(|_| trade.buckets != 0) {
+                out.push(self.claim(trade, *ticket, deal));
                 self.agreements[index].awaited = true;
             }
         }
@@ -353,8 +384,10 @@ impl Round {
             buckets & self.plan.traffic.active() & !moved != 0
                 && trades.iter().any(|it| self.plan.paths[it.from].link() == link)
         };
-        if let Some(shortest) = trades.first().filter(|_| !spilled || !self.before.shares().any(left_behind))
-        {
+        let idle_follow = |first: &&Trade| {
+            !self.plan.paths[first.to].steered && (!spilled || !self.before.shares().any(left_behind))
+        };
+        if let Some(shortest) = trades.first().filter(idle_follow) {
             assign(!self.plan.traffic.active(), self.plan.paths[shortest.to].link());
         }
         trades.iter().for_each(|trade| assign(trade.buckets, self.plan.paths[trade.to].link()));
@@ -362,8 +395,7 @@ impl Round {
         if routes.switch(now, self.plan.dest, hops, cause, true) {
             return Outcome::Moved;
         }
-        self.agreements.iter_mut().for_each(|agreement| agreement.trade.buckets = 0);
-        self.give_back(out);
+        self.give_up(out);
         if self.plan.is_overloaded() {
             Outcome::Stuck
         } else if self.agreements.iter().any(|agreement| agreement.trade.need == Need::Shortcut) {

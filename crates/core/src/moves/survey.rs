@@ -2,11 +2,18 @@
 //!
 //! A node asks its neighbour, which asks its own next hops and puts its link in front of what they saw. Answers
 //! are shared for a moment, so when a herd looks along one route, one question crosses each tunnel.
+//!
+//! A distance vector shows only the path that each neighbour has chosen. So a question may ask for room instead.
+//! Each node on the chosen path then also looks through its other neighbours, and answers with the shortest way
+//! that has room and that it could be steered onto.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Node;
-use crate::wire::{Basis, Hop, MAX_HOPS, Message, Sight};
+use super::plan::{delay, has_room};
+use super::steering::Steering;
+use crate::routes::{Haste, margin};
+use crate::wire::{Basis, Hop, Look, MAX_HOPS, Message, Scope, Sight};
 use crate::{LinkId, Metric, NodeId, Rate, Span, Time};
 
 /// How long an answer is shared.
@@ -15,8 +22,10 @@ const FRESH_FOR: Span = Span::millis(150);
 pub(super) const SURVEY_WITHIN: Span = Span::secs(3);
 /// The most questions and answers kept at once.
 const MOST_KEPT: usize = 8192;
+/// The other neighbours through which a node looks for room on someone else's behalf.
+const DETOURS: usize = 5;
 
-/// What lies beyond one link on the way to one destination.
+/// What a neighbour has said so far in answer to one question.
 #[derive(Clone)]
 struct Beyond {
     missing: u64,
@@ -24,34 +33,56 @@ struct Beyond {
     until: Time,
 }
 
+/// A look through one link, of which only some buckets are of interest.
+#[derive(Clone)]
+struct Lead {
+    link: LinkId,
+    scope: Scope,
+    buckets: u64,
+}
+
+/// A neighbours' question that is being looked into.
+#[derive(Clone)]
+struct Inquiry {
+    askers: BTreeSet<LinkId>,
+    leads: Vec<Lead>,
+    /// Each way found, with what it counts as in the choice between them.
+    found: Vec<(Metric, Sight)>,
+    until: Time,
+}
+
 #[derive(Clone, Default)]
 pub(super) struct Surveyor {
-    beyond: BTreeMap<(NodeId, LinkId), Beyond>,
-    /// The neighbours that wait for our answer, and until when.
-    askers: BTreeMap<NodeId, (BTreeSet<LinkId>, Time)>,
+    beyond: BTreeMap<(Look, LinkId), Beyond>,
+    inquiries: BTreeMap<Look, Inquiry>,
     /// The capacity last seen on any tunnel: the best guess at one that never filled.
     pub typical_capacity: Rate,
 }
 
 impl Surveyor {
     /// The paths of all buckets from this link on. If they are not known yet, the neighbour is asked.
-    pub fn look(&mut self, node: &mut Node<'_>, dest: NodeId, id: LinkId) -> Option<Vec<Sight>> {
+    pub fn look(&mut self, node: &mut Node<'_>, look: Look, id: LinkId) -> Option<Vec<Sight>> {
         let link = node.links[id.index()].as_ref();
         let Some((link, mut hop)) = link.and_then(|link| Some((link, link.hop(node.now, id)?))) else {
             return Some(Vec::new());
         };
-        // A question would wait in an overloaded link's queue, and be lost with the traffic.
-        if hop.to == dest || hop.excess > 0.0 && hop.basis != Basis::Shared || link.is_overloaded() {
+        let stops = match look.scope {
+            // A question would wait in an overloaded link's queue, and be lost with the traffic.
+            Scope::InUse => hop.excess > 0.0 || link.is_overloaded(),
+            Scope::Room(demand) if !has_room(&[hop], demand) => return Some(Vec::new()),
+            Scope::Room(_) | Scope::Whole => false,
+        };
+        if stops || hop.to == look.dest {
             self.note(&[hop]);
-            hop.delay = hop.delay + node.routes.beyond(dest, id);
-            return Some(vec![Sight { dest, buckets: u64::MAX, hops: vec![hop] }]);
+            hop.delay = hop.delay + node.routes.beyond(look.dest, id);
+            return Some(vec![Sight { look, buckets: u64::MAX, hops: vec![hop] }]);
         }
-        let Some(beyond) = self.beyond.get(&(dest, id)).filter(|beyond| node.now < beyond.until) else {
+        let Some(beyond) = self.beyond.get(&(look, id)).filter(|beyond| node.now < beyond.until) else {
             if self.beyond.len() < MOST_KEPT {
                 let beyond =
                     Beyond { missing: u64::MAX, sights: Vec::new(), until: node.now + SURVEY_WITHIN };
-                self.beyond.insert((dest, id), beyond);
-                node.routes.post(node.now, id, Message::Look(dest));
+                self.beyond.insert((look, id), beyond);
+                node.routes.post(node.now, id, Message::Look(look));
             }
             return None;
         };
@@ -71,20 +102,21 @@ impl Surveyor {
         }
     }
 
-    pub fn hear_look(&mut self, node: &mut Node<'_>, from: LinkId, dest: NodeId) {
-        if self.askers.len() < MOST_KEPT {
-            let (links, until) = self.askers.entry(dest).or_default();
-            links.insert(from);
-            *until = node.now + SURVEY_WITHIN;
-            self.answer(node, dest);
+    pub fn hear_look(&mut self, node: &mut Node<'_>, steering: &mut Steering, from: LinkId, look: Look) {
+        if let Some(inquiry) = self.inquiries.get_mut(&look).filter(|inquiry| node.now < inquiry.until) {
+            inquiry.askers.insert(from);
+        } else if self.inquiries.len() < MOST_KEPT {
+            let (leads, until) = (leads(node, steering, look), node.now + SURVEY_WITHIN);
+            self.inquiries.insert(look, Inquiry { askers: [from].into(), leads, found: Vec::new(), until });
         }
+        self.pursue(node, look);
     }
 
     /// Says whether the sight completes an answer.
     pub fn hear_sight(&mut self, node: &mut Node<'_>, from: LinkId, mut sight: Sight) -> bool {
         self.note(&sight.hops);
-        let dest = sight.dest;
-        let Some(beyond) = self.beyond.get_mut(&(dest, from)) else { return false };
+        let look = sight.look;
+        let Some(beyond) = self.beyond.get_mut(&(look, from)) else { return false };
         sight.buckets &= beyond.missing;
         if sight.buckets == 0 {
             return false;
@@ -95,36 +127,55 @@ impl Surveyor {
             return false;
         }
         beyond.until = node.now + FRESH_FOR;
-        // The parts of a split route answer at different times, and the early ones must wait for the last.
-        let waiting =
-            self.beyond.range((dest, LinkId(0))..=(dest, LinkId(u16::MAX))).filter(|(_, it)| it.missing != 0);
-        let until = waiting.map(|(_, it)| it.until).max().filter(|_| self.askers.contains_key(&dest));
-        if let Some((until, beyond)) = until.zip(self.beyond.get_mut(&(dest, from))) {
-            beyond.until = beyond.until.max(until.min(node.now + Span::secs(1)));
+        for look in self.inquiries_about(look.dest) {
+            self.pursue(node, look);
         }
-        self.answer(node, dest);
         true
     }
 
-    fn answer(&mut self, node: &mut Node<'_>, dest: NodeId) {
-        if !self.askers.contains_key(&dest) {
+    fn inquiries_about(&self, dest: NodeId) -> Vec<Look> {
+        let looks = self.inquiries.range(Look { dest, scope: Scope::InUse }..).map(|(&look, _)| look);
+        looks.take_while(|look| look.dest == dest).collect()
+    }
+
+    /// Takes in what has been seen along an inquiry's leads, and answers once none is left.
+    fn pursue(&mut self, node: &mut Node<'_>, look: Look) {
+        let Some(mut inquiry) = self.inquiries.remove(&look) else { return };
+        let me = node.routes.me();
+        inquiry.leads.retain(|lead| {
+            let Some(sights) = self.look(node, Look { scope: lead.scope, ..look }, lead.link) else {
+                return true;
+            };
+            for Sight { buckets, hops, .. } in sights {
+                let mut weight = delay(&hops);
+                if let Scope::Room(demand) = look.scope {
+                    if !weight.is_finite() || !has_room(&hops, demand) || hops.iter().any(|hop| hop.to == me)
+                    {
+                        continue;
+                    } else if lead.scope != look.scope {
+                        if !node.routes.candidate(look.dest, lead.link).is_some_and(|it| it.feasible) {
+                            // It can be offered next time.
+                            node.routes.ask_to_use(node.now, look.dest, lead.link, Haste::Answer);
+                            continue;
+                        }
+                        weight = weight + margin(weight);
+                    }
+                }
+                inquiry.found.push((weight, Sight { look, buckets: buckets & lead.buckets, hops }));
+            }
+            false
+        });
+        if !inquiry.leads.is_empty() {
+            self.inquiries.insert(look, inquiry);
             return;
         }
-        let hops = node.routes.table.next_hops(dest).cloned();
-        let (mut sights, mut complete) = (Vec::new(), true);
-        for (link, share) in hops.iter().flat_map(|hops| hops.shares()) {
-            let seen = self.look(node, dest, link);
-            complete &= seen.is_some();
-            let ours =
-                seen.into_iter().flatten().map(|sight| Sight { buckets: sight.buckets & share, ..sight });
-            sights.extend(ours.filter(|sight| sight.buckets != 0));
-        }
-        let unrouted = sights.iter().fold(u64::MAX, |left, sight| left & !sight.buckets);
-        sights.extend((unrouted != 0).then(|| Sight { dest, buckets: unrouted, hops: Vec::new() }));
-        if complete && let Some((links, _)) = self.askers.remove(&dest) {
-            for (link, sight) in
-                links.into_iter().flat_map(|link| sights.iter().map(move |sight| (link, sight)))
-            {
+        inquiry.found.sort_by_key(|found| found.0);
+        let none = Sight { look, buckets: u64::MAX, hops: Vec::new() };
+        let mut left = u64::MAX;
+        for mut sight in inquiry.found.into_iter().map(|found| found.1).chain([none]) {
+            sight.buckets &= left;
+            left &= !sight.buckets;
+            for &link in inquiry.askers.iter().filter(|_| sight.buckets != 0) {
                 node.routes.post(node.now, link, Message::Sight(sight.clone()));
             }
         }
@@ -132,6 +183,22 @@ impl Surveyor {
 
     pub fn expire(&mut self, now: Time) {
         self.beyond.retain(|_, beyond| now < beyond.until);
-        self.askers.retain(|_, (_, until)| now < *until);
+        self.inquiries.retain(|_, inquiry| now < inquiry.until);
     }
+}
+
+/// Where to look for the answer to a question.
+fn leads(node: &Node<'_>, steering: &mut Steering, Look { dest, scope }: Look) -> Vec<Lead> {
+    let Some(hops) = node.routes.table.next_hops(dest) else { return Vec::new() };
+    let mut leads: Vec<_> = hops.shares().map(|(link, buckets)| Lead { link, scope, buckets }).collect();
+    if matches!(scope, Scope::Room(_)) {
+        let free = steering.free_buckets(node, dest);
+        let detours = node.routes.varied_candidates(dest).into_iter().map(|it| Lead {
+            link: it.link,
+            scope: Scope::InUse,
+            buckets: free & !hops.on(it.link),
+        });
+        leads.extend(detours.filter(|lead| lead.buckets != 0).take(DETOURS));
+    }
+    leads
 }

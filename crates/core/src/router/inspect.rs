@@ -40,9 +40,7 @@ impl Router {
     pub fn route_view(&self, now: Time, dest: NodeId) -> Option<RouteView> {
         let mut candidates: Vec<_> = self.routes.candidates(dest).collect();
         candidates.sort_unstable();
-        let shares: Vec<_> =
-            self.table().next_hops(dest).into_iter().flat_map(|hops| hops.shares()).collect();
-        let buckets_on = |link| shares.iter().find(|share| share.0 == link).map_or(0, |share| share.1);
+        let buckets_on = |link| self.table().next_hops(dest).map_or(0, |hops| hops.on(link));
         let worst =
             candidates.iter().rfind(|it| buckets_on(it.link) != 0).map_or(Metric::INFINITE, |it| it.metric);
         let held_for = self.routes.held_for(now, dest);

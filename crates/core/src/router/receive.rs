@@ -2,7 +2,7 @@
 
 use super::Router;
 use crate::link::Greeted;
-use crate::moves::Node;
+
 use crate::wire::{Greeting, Hello, Message, Packet};
 use crate::{Arrival, DownReason, Event, LinkId, Time};
 
@@ -107,9 +107,9 @@ impl Router {
             Message::WantRecord(node) => routes.hear_want(now, id, node),
             Message::Record(part) => routes.hear_record(now, id, part),
             Message::Clash { dest, hops } => routes.hear_clash(now, dest, hops),
-            Message::Look(dest) => mover.hear_look(&mut Node { now, routes, links }, id, dest),
-            Message::Sight(sight) => mover.hear_sight(&mut Node { now, routes, links }, id, sight),
-            Message::Claim(claim) => mover.hear_claim(&mut Node { now, routes, links }, id, *claim),
+            Message::Look(_) | Message::Sight(_) | Message::Claim(_) | Message::Invitation(_) => {
+                mover.inbox.push_back((id, message))
+            }
             Message::EndOfTable | Message::TrainReport(_) => {
                 let Some(link) = &mut links[id.index()] else { return };
                 let Some(epoch) = &mut link.epoch else { return };

@@ -27,7 +27,7 @@ impl Router {
         }
         if self.routes.is_unsettled() || !self.routes.restless.is_empty() || now >= self.mover.deadline() {
             self.routes.choose(now);
-            self.mover.advance(&mut Node { now, routes: &mut self.routes, links: &mut self.links }, meter);
+            self.mover.advance(&mut Node { now, routes: &mut self.routes, links: &mut self.links, meter });
             self.stir();
         }
         if !self.routes.table.transit && self.gate_may_open(now) {
@@ -80,6 +80,12 @@ impl Router {
         let mut watchful = !self.routes.table.transit || self.leaving.is_some();
         for id in self.link_ids() {
             watchful |= self.tick_link(now, id, hello, meter);
+            if hello {
+                self.mover.tend_call(
+                    &mut Node { now, routes: &mut self.routes, links: &mut self.links, meter },
+                    id,
+                );
+            }
         }
         if hello {
             let oldest = self
@@ -122,7 +128,7 @@ impl Router {
         }
         epoch.tend_trains(now, &link.size, || self.rng.random());
         for claim in answers {
-            self.mover.send_home(&mut Node { now, routes: &mut self.routes, links: &mut self.links }, claim);
+            self.mover.send_home(now, &mut self.routes, claim);
         }
         self.refresh_cost(now, id);
         watchful

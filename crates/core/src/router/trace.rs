@@ -4,16 +4,20 @@ use super::Router;
 use crate::link::LAST_RESORT;
 use crate::moves::Node;
 use crate::wire::Sight;
-use crate::{LinkId, Metric, NodeId, Time};
+use crate::{LinkId, Metric, NoTraffic, NodeId, Time};
 
 impl Router {
-    /// The tunnels that each bucket would cross from `link` to `dest`, as far as the first that is overloaded.
+    /// The tunnels that each bucket would cross from `link` to `dest`.
     ///
     /// Gives nothing while the neighbour is being asked. An answer keeps only briefly, so call this again after
-    /// every `receive`, and before `poll_transmit`.
+    /// every `advance`, and before `poll_transmit`.
     pub fn trace(&mut self, now: Time, dest: NodeId, link: LinkId) -> Option<Vec<Sight>> {
         self.stir();
-        self.mover.look(&mut Node { now, routes: &mut self.routes, links: &mut self.links }, dest, link)
+        self.mover.trace(
+            &mut Node { now, routes: &mut self.routes, links: &mut self.links, meter: &NoTraffic },
+            dest,
+            link,
+        )
     }
 }
 

@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 pub(crate) use outbox::Haste;
-pub(crate) use select::margin;
+pub(crate) use select::{Candidate, margin};
 
 use self::outbox::Outbox;
 use self::request::Pending;
@@ -324,6 +324,10 @@ impl Routes {
             self.dests[slot].touched = false;
             self.select(now, slot);
         }
+    }
+
+    pub fn dests(&self) -> impl Iterator<Item = NodeId> {
+        self.dests[1..].iter().map(|dest| dest.id)
     }
 
     pub fn metric(&self, dest: NodeId) -> Metric {

@@ -1,5 +1,7 @@
 //! Repairs a destination's next hops, and decides what to announce about it.
 
+use std::collections::BTreeSet;
+
 use super::{Haste, Routes, Slot};
 use crate::link::LAST_RESORT;
 use crate::{Cause, Event, Label, LinkId, Metric, NextHops, NodeId, Repair, Span, Time};
@@ -44,6 +46,22 @@ impl Routes {
         self.slot(dest).into_iter().flat_map(|slot| self.candidates_at(slot))
     }
 
+    /// The candidates in an order that soon reaches different paths. The shortest often all lead through a near
+    /// neighbour onto one long tunnel, so they alternate with those whose own link covers the most ground.
+    pub fn varied_candidates(&self, dest: NodeId) -> Vec<Candidate> {
+        let mut shortest: Vec<_> = self.candidates(dest).collect();
+        shortest.sort_unstable();
+        let mut furthest = shortest.clone();
+        furthest.sort_by_key(|it| u64::from(it.metric.0) * 3 + u64::from(self.beyond(dest, it.link).0));
+        let mut seen = BTreeSet::new();
+        shortest
+            .into_iter()
+            .zip(furthest)
+            .flat_map(<[_; 2]>::from)
+            .filter(|it| seen.insert(it.link))
+            .collect()
+    }
+
     /// The metric that the neighbour on `link` announces.
     pub fn beyond(&self, dest: NodeId, link: LinkId) -> Metric {
         self.slot(dest).map_or(Metric::INFINITE, |slot| self.row(slot)[link.index()].metric)
@@ -55,6 +73,14 @@ impl Routes {
         let (best, worst) = (self.candidates_at(slot).min()?, self.dests[slot].worst);
         (worst.is_finite() && best.metric + margin(best.metric) < worst)
             .then_some((best, worst - best.metric))
+    }
+
+    /// Whether a last resort would be far shorter than `best`, and the route has been getting no worse.
+    pub fn awaits_last_resort(&self, dest: NodeId, best: Candidate, since: Time) -> bool {
+        let is_far_shorter =
+            |it: Candidate| it.metric >= LAST_RESORT && it.metric.0 % LAST_RESORT.0 < best.metric.0 / 2;
+        self.slot(dest).is_some_and(|slot| self.dests[slot].worsened + Span::secs(1) < since)
+            && self.candidates(dest).any(is_far_shorter)
     }
 
     /// Whether the route has got worse since then, and not on one of our own links.

@@ -4,8 +4,9 @@ use std::net::IpAddr;
 
 use ipnet::IpNet;
 
-use super::claim::{Claim, Sight};
+use super::claim::{Claim, Invitation};
 use super::codec::{Decoded, Malformed, Reader, Writer};
+use super::sight::{Look, Sight};
 use crate::{Edition, Label, MAX_NAME, Metric, NodeId, Rate, Span};
 
 const UPDATES: u8 = 1;
@@ -18,6 +19,7 @@ const CLAIM: u8 = 7;
 const TRAIN_REPORT: u8 = 8;
 const LOOK: u8 = 9;
 const SIGHT: u8 = 10;
+const INVITATION: u8 = 11;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Message {
@@ -32,10 +34,10 @@ pub enum Message {
         dest: NodeId,
         hops: u8,
     },
-    /// Asks for sights of the way to a destination.
-    Look(NodeId),
+    Look(Look),
     Sight(Sight),
     Claim(Box<Claim>),
+    Invitation(Invitation),
     TrainReport(Reach),
 }
 
@@ -186,8 +188,9 @@ impl Message {
                 out.node(*dest);
                 out.push(*hops);
             }),
-            Self::Look(dest) => out.item(LOOK, |out| out.node(*dest)),
+            Self::Look(look) => out.item(LOOK, |out| look.encode(out)),
             Self::Sight(sight) => out.item(SIGHT, |out| sight.encode(out)),
+            Self::Invitation(invitation) => out.item(INVITATION, |out| invitation.encode(out)),
             Self::Claim(claim) => out.item(CLAIM, |out| claim.encode(out)),
             Self::TrainReport(Reach { least, most }) => out.item(TRAIN_REPORT, |out| {
                 out.varint(*least as u64);
@@ -220,8 +223,9 @@ impl Message {
                 WANT_RECORD => into.push(Self::WantRecord(body.node()?)),
                 RECORD => into.push(Self::Record(RecordPart::decode(&mut body)?)),
                 CLASH => into.push(Self::Clash { dest: body.node()?, hops: body.u8()? }),
-                LOOK => into.push(Self::Look(body.node()?)),
+                LOOK => into.push(Self::Look(Look::decode(&mut body)?)),
                 SIGHT => into.push(Self::Sight(Sight::decode(&mut body)?)),
+                INVITATION => into.push(Self::Invitation(Invitation::decode(&mut body)?)),
                 CLAIM => into.extend(Claim::decode(&mut body)?.map(|claim| Self::Claim(claim.into()))),
                 TRAIN_REPORT => {
                     let least = body.varint::<u64>()? as Rate;

@@ -2,13 +2,17 @@
 
 mod claim;
 mod codec;
+mod fields;
 mod message;
 mod packet;
+mod sight;
 
-pub use claim::{Basis, Claim, Deal, Detail, Hop, MAX_HOPS, Need, Sight};
+pub use claim::{Claim, Deal, Invitation, Need};
 pub use codec::Malformed;
+pub use fields::MAX_HOPS;
 pub use message::{Message, Reach, RecordPart, Request, Update};
 pub use packet::{Ack, Car, Echo, Greeting, Hello, Packet, Segment, can_wait, is_control};
+pub use sight::{Basis, Demand, Detail, Hop, Look, Scope, Sight};
 
 use crate::NodeId;
 

@@ -4,8 +4,8 @@ use std::net::IpAddr;
 
 use ipnet::IpNet;
 use neap_core::wire::{
-    Ack, Basis, Car, Claim, Deal, Echo, Hello, Hop, MAX_HOPS, Message, Need, Packet, Reach, RecordPart,
-    Request, Sight, Update,
+    Ack, Basis, Car, Claim, Deal, Demand, Echo, Hello, Hop, Invitation, Look, MAX_HOPS, Message, Need,
+    Packet, Reach, RecordPart, Request, Scope, Sight, Update,
 };
 use neap_core::{Edition, Label, LinkId, MAX_NAME, Metric, NodeId, Rate, Span};
 use rand::{RngExt, SeedableRng};
@@ -81,9 +81,18 @@ impl Dice {
 
     fn claim(&mut self) -> Claim {
         let deal = match [Need::Wish, Need::Spill, Need::LastChance].get(self.below(5) as usize) {
-            Some(&need) => Deal::Grant { need, assumed: self.rate(), step: self.rate() },
+            Some(&need) => Deal::Grant {
+                need,
+                assumed: self.rate(),
+                step: self.rate(),
+                steered: self.flag(),
+                gain: Metric(self.u32()),
+            },
             None if self.flag() => Deal::Release { harm: self.up_to(u64::MAX) },
-            None => Deal::Amend,
+            None => {
+                let detour = Metric(self.u32());
+                [Deal::Amend, Deal::Sound, Deal::Steer, Deal::MakeWay { detour }][self.below(4) as usize]
+            }
         };
         Claim {
             claimant: self.node(),
@@ -99,8 +108,16 @@ impl Dice {
         }
     }
 
-    pub fn sight(&mut self, dest: NodeId) -> Sight {
-        Sight { dest, buckets: self.up_to(u64::MAX), hops: self.list(MAX_HOPS, Self::hop) }
+    fn look(&mut self) -> Look {
+        let demand = Demand::new(self.rate(), self.flag());
+        Look {
+            dest: self.node(),
+            scope: [Scope::InUse, Scope::Whole, Scope::Room(demand)][self.below(3) as usize],
+        }
+    }
+
+    pub fn sight(&mut self, look: Look) -> Sight {
+        Sight { look, buckets: self.up_to(u64::MAX), hops: self.list(MAX_HOPS, Self::hop) }
     }
 
     fn prefix(&mut self) -> IpNet {
@@ -121,7 +138,7 @@ impl Dice {
     }
 
     pub fn message(&mut self) -> Message {
-        match self.below(14) {
+        match self.below(15) {
             0..=2 => {
                 let metric = Metric(self.u32());
                 Message::Update(Update {
@@ -143,11 +160,16 @@ impl Dice {
             7 => Message::Record(self.record_part()),
             8 => Message::Clash { dest: self.node(), hops: self.up_to(255) as u8 },
             9 => Message::TrainReport(Reach { least: self.u32().into(), most: self.u32().into() }),
-            10 => Message::Look(self.node()),
+            10 => Message::Look(self.look()),
             11 => {
-                let dest = self.node();
-                Message::Sight(self.sight(dest))
+                let look = self.look();
+                Message::Sight(self.sight(look))
             }
+            12 => Message::Invitation(Invitation {
+                dest: self.node(),
+                buckets: self.up_to(u64::MAX),
+                leave: self.maybe(|it| (it.node(), Metric(it.u32()))),
+            }),
             _ => Message::Claim(self.claim().into()),
         }
     }

@@ -2,9 +2,10 @@
 //! unbounded memory, and leaves no lasting harm.
 
 use neap_core::wire::{
-    Claim, Deal, Greeting, Hop, Message, Need, Packet, Reach, RecordPart, Request, Segment, Sight,
+    Claim, Deal, Demand, Greeting, Hop, Invitation, Look, Message, Need, Packet, Reach, RecordPart, Request,
+    Scope, Segment, Sight,
 };
-use neap_core::{Edition, Label, LinkId, MAX_PREFIXES, NodeId, Span};
+use neap_core::{Edition, Label, LinkId, MAX_PREFIXES, Metric, NodeId, Span};
 
 use crate::dice::Dice;
 use crate::net::{MOST_BYTES_A_SECOND, Net, id, record};
@@ -40,10 +41,13 @@ fn assert_recovers(mut net: Net, puppet: &Puppet, ms: u64) {
 /// Answers that match what the router asked, so that it acts on what they say.
 fn false_answers(dice: &mut Dice, question: Message) -> Vec<Message> {
     match question {
-        Message::Look(dest) => {
-            let rest =
-                Sight { dest, buckets: u64::MAX, hops: vec![dice.hop(), Hop { to: dest, ..dice.hop() }] };
-            vec![Message::Sight(dice.sight(dest)), Message::Sight(rest)]
+        Message::Look(look) => {
+            let rest = Sight {
+                look,
+                buckets: u64::MAX,
+                hops: vec![dice.hop(), Hop { to: look.dest, ..dice.hop() }],
+            };
+            vec![Message::Sight(dice.sight(look)), Message::Sight(rest)]
         }
         Message::Claim(claim) => {
             vec![Message::Claim(Claim { homeward: true, rate: dice.rate(), ..*claim }.into())]
@@ -175,11 +179,38 @@ fn claim(ticket: u32, link: LinkId, deal: Deal) -> Message {
 #[test]
 fn a_flood_of_claims_and_looks_is_absorbed() {
     flood(|net, puppet, count| {
-        let deals =
-            [Deal::Grant { need: Need::LastChance, assumed: 0.0, step: 1e9 }, Deal::Release { harm: 0 }];
+        let deals = [
+            Deal::Grant {
+                need: Need::LastChance,
+                assumed: 0.0,
+                step: 1e9,
+                steered: false,
+                gain: Metric::ZERO,
+            },
+            Deal::Release { harm: 0 },
+        ];
         for _ in 0..5 {
             puppet.say(net, deals.map(|deal| claim(count, LinkId(0), deal)));
-            puppet.say(net, [Message::Look(id(3)), Message::Look(id(count as usize))]);
+            puppet.say(
+                net,
+                [id(3), id(count as usize)].map(|dest| Message::Look(Look { dest, scope: Scope::InUse })),
+            );
+        }
+    });
+}
+
+#[test]
+fn a_flood_of_looks_for_room_and_invitations_is_absorbed() {
+    flood(|net, puppet, count| {
+        for step in 0..5 {
+            let scope = Scope::Room(Demand::new(
+                f64::from((count * 5 + step) % 160).exp2().sqrt().sqrt(),
+                count % 2 == 0,
+            ));
+            let invitation =
+                Invitation { dest: id(3), buckets: u64::MAX, leave: Some((PUPPET, Metric(1_000_000))) };
+            puppet.say(net, [Message::Look(Look { dest: id(3), scope }), Message::Invitation(invitation)]);
+            puppet.say(net, [claim(count, LinkId(0), Deal::Steer)]);
         }
     });
 }
@@ -188,7 +219,11 @@ fn a_flood_of_claims_and_looks_is_absorbed() {
 fn a_flood_of_train_reports_buys_no_trains() {
     flood(|net, puppet, count| {
         if count % 700 == 0 {
-            let grant = claim(count, puppet.end.1, Deal::Grant { need: Need::Wish, assumed: 1e9, step: 0.0 });
+            let grant = claim(
+                count,
+                puppet.end.1,
+                Deal::Grant { need: Need::Wish, assumed: 1e9, step: 0.0, steered: false, gain: Metric::ZERO },
+            );
             let report = |rate| Message::TrainReport(Reach { least: rate, most: rate });
             puppet.say(net, [grant, report(1e12), report(0.0)]);
         }

@@ -1,8 +1,8 @@
 //! Pins the wire format with literal bytes, round trips and random input.
 
 use neap_core::wire::{
-    Ack, Basis, Car, Claim, Deal, Detail, Echo, Greeting, Hello, Hop, MAX_HOPS, MAX_SEGMENT, Malformed,
-    Message, Need, Packet, Reach, RecordPart, Request, Segment, Sight, Update,
+    Ack, Basis, Car, Claim, Deal, Demand, Detail, Echo, Greeting, Hello, Hop, Invitation, Look, MAX_HOPS,
+    MAX_SEGMENT, Malformed, Message, Need, Packet, Reach, RecordPart, Request, Scope, Segment, Sight, Update,
 };
 use neap_core::{
     Edition, EpochTag, Label, LinkId, MAX_CONTROL_PACKET, MAX_NAME, Metric, NodeId, Span, can_wait,
@@ -58,7 +58,7 @@ fn claim(deal: Deal) -> Claim {
 }
 
 fn sight(buckets: u64, hops: Vec<Hop>) -> Message {
-    Message::Sight(Sight { dest: NODE, buckets, hops })
+    Message::Sight(Sight { look: Look { dest: NODE, scope: Scope::InUse }, buckets, hops })
 }
 
 fn packets() -> Vec<(Packet<'static>, &'static str)> {
@@ -92,7 +92,14 @@ fn messages() -> Vec<(Message, &'static str)> {
         RecordPart { node: NODE, edition: Edition(9), name: "ab".into(), offset: 48, total: 50, prefixes };
     let hops =
         vec![HOP, Hop { basis: Basis::Assumed, ..HOP }, Hop { basis: Basis::Proven, excess: 0.5, ..HOP }];
-    let grant = |need| Message::Claim(claim(Deal::Grant { need, assumed: 4.0, step: 0.5 }).into());
+    let grant = |need| {
+        Message::Claim(
+            claim(Deal::Grant { need, assumed: 4.0, step: 0.5, steered: false, gain: Metric::ZERO }).into(),
+        )
+    };
+    let steered = Deal::Grant { need: Need::Wish, assumed: 4.0, step: 0.5, steered: true, gain: Metric(5) };
+    let invitation = |leave| Message::Invitation(Invitation { dest: NODE, buckets: 1 << 5, leave });
+    let (look, room) = (|scope| Look { dest: NODE, scope }, Scope::Room(Demand::new(1000.0, true)));
     let release = Message::Claim(Claim { homeward: true, ..claim(Deal::Release { harm: 300 }) }.into());
     vec![
         (Message::Update(UPDATE), "01 05 0102 9403 0a"),
@@ -112,24 +119,42 @@ fn messages() -> Vec<(Message, &'static str)> {
             "05 22 0102 00000009 02 6162 30 32 02 89 0a000000 10 fd000000000000000000000000000000",
         ),
         (Message::Clash { dest: NODE, hops: 64 }, "06 03 0102 40"),
-        (grant(Need::Wish), "07 15 00 0009 07 0102 05 01 ac02 02 01 02 8000 7f00 8100 7e00"),
-        (grant(Need::Spill), "07 15 02 0009 07 0102 05 01 ac02 02 01 02 8000 7f00 8100 7e00"),
-        (grant(Need::Shortcut), "07 15 0a 0009 07 0102 05 01 ac02 02 01 02 8000 7f00 8100 7e00"),
-        (grant(Need::LastChance), "07 15 04 0009 07 0102 05 01 ac02 02 01 02 8000 7f00 8100 7e00"),
+        (grant(Need::Wish), "07 16 00 0009 07 0102 05 01 ac02 02 01 02 8000 7f00 8100 7e00 00"),
+        (grant(Need::Spill), "07 16 02 0009 07 0102 05 01 ac02 02 01 02 8000 7f00 8100 7e00 00"),
+        (grant(Need::Shortcut), "07 16 0a 0009 07 0102 05 01 ac02 02 01 02 8000 7f00 8100 7e00 00"),
+        (grant(Need::LastChance), "07 16 04 0009 07 0102 05 01 ac02 02 01 02 8000 7f00 8100 7e00 00"),
         (release, "07 13 07 0009 07 0102 05 01 ac02 02 01 02 8000 7f00 ac02"),
         (Message::Claim(claim(Deal::Amend).into()), "07 11 08 0009 07 0102 05 01 ac02 02 01 02 8000 7f00"),
-        (Message::Look(NODE), "09 02 0102"),
-        (sight(u64::MAX, Vec::new()), "0a 05 0102 40 00 00"),
+        (Message::Claim(claim(Deal::Sound).into()), "07 11 0c 0009 07 0102 05 01 ac02 02 01 02 8000 7f00"),
+        (Message::Claim(claim(Deal::Steer).into()), "07 11 0e 0009 07 0102 05 01 ac02 02 01 02 8000 7f00"),
+        (
+            Message::Claim(claim(Deal::MakeWay { detour: Metric(300) }).into()),
+            "07 13 10 0009 07 0102 05 01 ac02 02 01 02 8000 7f00 ac02",
+        ),
+        (
+            Message::Claim(claim(steered).into()),
+            "07 16 00 0009 07 0102 05 01 ac02 02 01 02 8000 7f00 8100 7e00 0b",
+        ),
+        (invitation(None), "0b 04 0102 05 00"),
+        (invitation(Some((NodeId(9), Metric(300)))), "0b 08 0102 05 01 0009 ac02"),
+        (Message::Look(look(Scope::InUse)), "09 03 0102 00"),
+        (Message::Look(look(Scope::Whole)), "09 03 0102 01"),
+        (Message::Look(look(room)), "09 04 0102 03 28"),
+        (
+            Message::Sight(Sight { look: look(room), buckets: u64::MAX, hops: Vec::new() }),
+            "0a 07 0102 40 00 00 03 28",
+        ),
+        (sight(u64::MAX, Vec::new()), "0a 06 0102 40 00 00 00"),
         (
             sight(
                 u64::MAX,
                 vec![Hop { detail: Some(Detail { distance: Metric(7), queue: Span(50) }), ..HOP }],
             ),
-            "0a 0f 0102 40 01 1a 0102 09 8000 7f00 01 02 05",
+            "0a 10 0102 40 01 1a 0102 09 8000 7f00 01 02 05 00",
         ),
         (
             sight(3, hops),
-            "0a 27 0102 41 0000000000000003 03 1a 0102 09 8000 7f00 19 0102 09 8000 7f00 1c 0102 09 8000 7f00 7e00 00",
+            "0a 28 0102 41 0000000000000003 03 1a 0102 09 8000 7f00 19 0102 09 8000 7f00 1c 0102 09 8000 7f00 7e00 00 00",
         ),
         (Message::TrainReport(Reach { least: 300.0, most: f64::INFINITY }), "08 03 ac02 00"),
         (Message::TrainReport(Reach { least: 300.0, most: 301.0 }), "08 04 ac02 ae02"),
@@ -194,6 +219,18 @@ fn a_train_report_of_the_first_release_is_a_lower_bound() {
 }
 
 #[test]
+fn looks_sights_and_grants_of_the_first_release_end_a_field_early() {
+    let grant = Deal::Grant { need: Need::Wish, assumed: 4.0, step: 0.5, steered: false, gain: Metric::ZERO };
+    let look = Message::Look(Look { dest: NODE, scope: Scope::InUse });
+    let bytes =
+        hex("09 02 0102 0a 05 0102 40 00 00 07 15 00 0009 07 0102 05 01 ac02 02 01 02 8000 7f00 8100 7e00");
+    assert_eq!(
+        decode(&bytes),
+        Ok(vec![look, sight(u64::MAX, Vec::new()), Message::Claim(claim(grant).into())])
+    );
+}
+
+#[test]
 fn bad_input_is_refused_with_its_reason() {
     assert_eq!(Packet::decode(&[]), Err(Malformed::Truncated));
     assert_eq!(Packet::decode(&hex("20 aabbccdd")), Err(Malformed::Version));
@@ -204,7 +241,7 @@ fn bad_input_is_refused_with_its_reason() {
         ("a rank over 32 bits", "03 08 0102 8080808020 00"),
         ("a name that is not UTF-8", "05 0b 0102 00000009 01 ff 00 00 00"),
         ("an IPv4 prefix of 33 bits", "05 0f 0102 00000009 00 00 01 01 a2 0a000000"),
-        ("a path of 65 hops", "0a 04 0102 40 41"),
+        ("a path of 65 hops", "0a 05 0102 40 41 00"),
         ("an infinite rate", "07 0d 08 0009 07 0102 05 00 00 ff00 0000"),
     ] {
         assert_eq!(decode(&hex(text)), Err(Malformed::Range), "{what}");

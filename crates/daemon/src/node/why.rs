@@ -212,8 +212,7 @@ impl Node {
             queue_ms: hop.detail.map(|detail| detail.queue.as_secs() * 1e3),
             load_mbit: hop.load / MBIT,
             capacity_mbit: matches!(hop.basis, Basis::Learned | Basis::Shared).then_some(hop.size / MBIT),
-            overloaded: hop.excess > 0.0 && hop.basis != Basis::Shared
-                || stops_short && hop.delay.is_finite(),
+            overloaded: hop.excess > 0.0 || stops_short && hop.delay.is_finite(),
             last_resort: hop.delay.without_last_resorts().1,
         }
     }

@@ -2,6 +2,7 @@
 
 mod model;
 mod pacing;
+mod room;
 mod sabotage;
 mod search;
 

@@ -1,0 +1,115 @@
+//! Invitations, which start a round where the metric gives no reason for one.
+//!
+//! An invitation travels upstream, to every node that sends the buckets this way and has carried traffic in them.
+//! Unlike a price, it moves no idle route and spends nobody's hold.
+
+use super::traffic::Reading;
+use super::{Mover, Node, Stage};
+use crate::link::SMALL;
+use crate::wire::{Invitation, Message};
+use crate::{LinkId, Metric, NodeId, Span, Time};
+
+/// A link gathers bids, and measures its traffic, for this long before it invites any of it to leave.
+const GATHER: Span = Span::secs(1);
+/// The wait between a link's calls, which doubles up to this many times while they move nothing.
+const REST: Span = Span::secs(3);
+const MOST_DOUBLINGS: u32 = 5;
+/// Routes invited by a first call. Each call that moves nothing adds as many.
+const INVITED: usize = 6;
+/// Bulk is worth a detour as long again as the link itself, and in any case about the time that it spends queueing.
+const BULK_DETOUR: Metric = Metric(15_000);
+
+/// A link's call for traffic to leave it.
+#[derive(Clone, Default)]
+pub(super) struct Call {
+    due: Time,
+    unanswered: u32,
+    /// How many flows stood to gain at the last call.
+    cramped: usize,
+    /// The byte counts of the routes that use the link, while they are being measured.
+    counts: Option<Vec<(NodeId, Reading)>>,
+}
+
+impl Mover {
+    /// Invites the largest flows on a link to make way for those that it has refused, and bulk to find larger shares.
+    pub fn tend_call(&mut self, node: &mut Node<'_>, id: LinkId) {
+        let Some(epoch) = node.links[id.index()].as_ref().and_then(|link| link.epoch.as_ref()) else {
+            return;
+        };
+        let cramped = epoch.market.cramped();
+        if cramped == 0 && self.calls.get(&id).is_none_or(|call| node.now >= call.due) {
+            self.calls.remove(&id);
+            return;
+        }
+        let call = self.calls.entry(id).or_default();
+        if call.counts.is_none() && (epoch.market.is_releasing() || cramped > 2 * call.cramped) {
+            (call.unanswered, call.due) = (0, call.due.min(node.now + REST));
+        }
+        if node.now < call.due {
+            return;
+        }
+        let table = &node.routes.table;
+        let Some(before) = call.counts.take() else {
+            let dests =
+                node.routes.dests().filter(|&dest| table.next_hops(dest).is_some_and(|hops| hops.uses(id)));
+            let counts = dests
+                .map(|dest| (dest, Reading::take(node, dest)))
+                .filter(|(_, reading)| reading.used() != 0);
+            (call.counts, call.due) = (Some(counts.collect()), node.now + GATHER);
+            return;
+        };
+
+        let bulk = epoch.bulk.rate / 2.0 / epoch.market.sharers as f64;
+        let largest = |(dest, before): (NodeId, Reading)| {
+            let (here, traffic) =
+                (table.next_hops(dest)?.on(id), Reading::take(node, dest).traffic_since(&before));
+            let largest = traffic.most(here);
+            let (least, worth) = if epoch.market.sharers > 0 {
+                (bulk, BULK_DETOUR.max(epoch.cost.distance()))
+            } else {
+                (largest.max(SMALL * epoch.market.load), epoch.market.bids.worth(largest))
+            };
+            let buckets = traffic.at_least(here & traffic.active(), least);
+            (buckets != 0 && worth > Metric::ZERO).then_some((
+                largest,
+                Invitation { dest, buckets, leave: Some((epoch.port.neighbour, worth)) },
+            ))
+        };
+        let mut flows: Vec<_> = before.into_iter().filter_map(largest).collect();
+        flows.sort_unstable_by(|a, b| b.0.total_cmp(&a.0));
+        flows.truncate(INVITED * (1 + call.unanswered as usize));
+        (call.due, call.cramped) = (node.now + REST * (1 << call.unanswered), cramped.max(call.cramped));
+        call.unanswered = (call.unanswered + 1).min(MOST_DOUBLINGS);
+        for (_, invitation) in flows {
+            self.hear_invitation(node, id, invitation);
+        }
+    }
+
+    /// Takes an invitation for buckets that this node sends on `link`, and passes it upstream.
+    pub(super) fn hear_invitation(&mut self, node: &mut Node<'_>, link: LinkId, mut invitation: Invitation) {
+        let dest = invitation.dest;
+        invitation.buckets &= node.routes.table.next_hops(dest).map_or(0, |hops| hops.on(link));
+        invitation.buckets &= Reading::take(node, dest).used();
+        if invitation.buckets == 0 {
+            return;
+        }
+        send_upstream(node, invitation);
+        let busy = self
+            .watches
+            .get(&dest)
+            .is_some_and(|(watch, _)| matches!(watch.stage, Stage::Queued(_) | Stage::Claiming(_)));
+        if !busy {
+            let mut watch = self.take_watch(node.now, dest);
+            watch.invitation = Some(invitation);
+            self.keep_watch(dest, watch, node.now);
+        }
+    }
+}
+
+pub(super) fn send_upstream(node: &mut Node<'_>, invitation: Invitation) {
+    for link in (0..node.links.len()).map(|index| LinkId(index as u16)) {
+        if !node.routes.table.next_hops(invitation.dest).is_some_and(|hops| hops.uses(link)) {
+            node.routes.post(node.now, link, Message::Invitation(invitation));
+        }
+    }
+}

@@ -1,0 +1,276 @@
+//! Decides when a route that could be better should move, and whether it needs a round to do so.
+
+use super::Node;
+use super::invite::send_upstream;
+use super::round::{Attempt, Outcome, Round};
+use super::traffic::{IDLE_AFTER, Reading, Traffic};
+use crate::link::{LAST_RESORT, LONGEST_SHUN};
+use crate::routes::{Candidate, Haste};
+use crate::wire::Invitation;
+use crate::{Cause, LinkId, Metric, NextHops, NodeId, Span, Time};
+
+/// Long enough to see a game's packets, and to gauge a flow of any size that matters.
+const MEASURE: Span = Span::millis(250);
+/// When a path gets worse, the node at the trouble moves first. Others would spend their hold on a wider detour.
+const YIELD_FOR: Span = Span::secs(2);
+/// Such a gain, with no reason for our own traffic to move, means that others are being refused. Our idle buckets
+/// then take the detour, to open it to them.
+const MAKE_WAY: Metric = Metric(100_000);
+/// Failed rounds after which the nodes upstream are told that some of their traffic is on a detour.
+const TELL_UPSTREAM_AFTER: u8 = 4;
+const FIRST_RETRY: Span = Span::millis(250);
+/// The longest waits between tries: when traffic is suffering, and when it could only be faster.
+const STUCK_RETRY: Span = Span::secs(2);
+const STAYED_RETRY: Span = Span::secs(16);
+/// How soon a route that waits to become feasible is looked at again, should no answer come.
+const ASK_AGAIN: Span = Span::millis(500);
+
+#[derive(Clone)]
+pub(super) enum Stage {
+    Waiting,
+    Measuring(Reading),
+    /// Found to be idle, and waiting to become feasible.
+    Idle(Time),
+    /// Waiting for its turn at a round.
+    Queued(Box<Traffic>),
+    Claiming(Box<Round>),
+}
+
+/// A destination for which a better route is known or suspected.
+#[derive(Clone)]
+pub(super) struct Watch {
+    dest: NodeId,
+    pub stage: Stage,
+    /// A reason for one round, whatever the metric says.
+    pub invitation: Option<Invitation>,
+    /// The best link, and since when it has been.
+    best: Option<LinkId>,
+    since: Time,
+    /// When a round may next start, and the gain at which the last one failed.
+    retry: Time,
+    tried_gain: Metric,
+    failures: u8,
+    wide: bool,
+    sounded: bool,
+    /// The end of the last measurement, and what it found.
+    measured: Option<(Reading, Box<Traffic>)>,
+}
+
+impl Watch {
+    pub fn new(now: Time, dest: NodeId) -> Self {
+        Self {
+            dest,
+            stage: Stage::Waiting,
+            invitation: None,
+            best: None,
+            since: now,
+            retry: now,
+            tried_gain: Metric::ZERO,
+            failures: 0,
+            wide: false,
+            sounded: false,
+            measured: None,
+        }
+    }
+
+    /// Gives the time at which to look again, unless there is nothing more to do.
+    pub fn consider(&mut self, node: &mut Node<'_>, pinned_until: Time) -> Option<Time> {
+        let (now, dest) = (node.now, self.dest);
+        let held = node.routes.held_for(now, dest);
+        if self.invitation.is_some() {
+            return Some(if held > Span::ZERO { now + held } else { self.measure(node) });
+        }
+        let (best, gain) = node.routes.better(dest)?;
+        if self.best.replace(best.link) != Some(best.link) {
+            self.since = now;
+        }
+        if held > Span::ZERO {
+            self.stage = Stage::Waiting;
+            return Some(now + held);
+        }
+        let settling = node.routes.is_settling(now, dest);
+        // A far shorter path that is being shunned will soon be back, and the one change is better spent on that.
+        if !settling
+            && now < self.since + LONGEST_SHUN
+            && node.routes.awaits_last_resort(dest, best, self.since)
+        {
+            return Some(now + ASK_AGAIN);
+        }
+        if gain.0 > LAST_RESORT.0 / 2 {
+            // A last resort that has worked for a whole window will do until its term ends, and that may be soon.
+            let no_slower = best.metric.0 % LAST_RESORT.0 >= (best.metric + gain).0 % LAST_RESORT.0;
+            return if no_slower && !settling { None } else { self.escape(node, best, settling) };
+        }
+        if gain.0 / 3 > self.tried_gain.0 / 2 && (self.failures > 0 || !self.sounded) {
+            (self.retry, self.tried_gain) = (now, gain);
+        }
+        if matches!(self.stage, Stage::Waiting) && now < self.retry {
+            return Some(self.retry);
+        }
+        let idle = match self.is_idle(node, if settling { MEASURE } else { IDLE_AFTER }) {
+            Err(until) if node.routes.law.claims => return Some(until),
+            Ok(false) if node.routes.law.claims => return Some(self.measure(node)),
+            idle => idle == Ok(true),
+        };
+        let mut dwell = if settling { Span::ZERO } else { node.routes.law.dwell };
+        if !best.feasible {
+            // The neighbour may route through us, and look better only until it has heard our latest metric.
+            dwell = dwell.max(node.routes.echo_time(best.link));
+        }
+        match pinned_until.max(self.since + dwell) {
+            ready if now < ready => Some(ready),
+            _ => self.switch(node, NextHops::One(best.link), best.link, Haste::Answer, !idle),
+        }
+    }
+
+    /// Takes the buckets that are on a last resort off it. Like a repair, this waits for no claim.
+    fn escape(&self, node: &mut Node<'_>, best: Candidate, settling: bool) -> Option<Time> {
+        let ready = self.since + if settling { Span::ZERO } else { node.routes.law.dwell };
+        if node.now < ready {
+            return Some(ready);
+        }
+        let (routes, dest) = (&*node.routes, self.dest);
+        let hops = routes.table.next_hops(dest)?;
+        let is_avoided = |link| {
+            routes.candidate(dest, link).is_none_or(|it| (it.metric - best.metric).0 > LAST_RESORT.0 / 2)
+        };
+        let avoided = hops.shares().filter(|share| is_avoided(share.0)).fold(0, |mask, share| mask | share.1);
+        let (hops, used) = (hops.with(avoided, best.link), Reading::take(node, dest).used());
+        self.switch(node, hops, best.link, Haste::Repair, used & avoided != 0)
+    }
+
+    fn switch(
+        &self,
+        node: &mut Node<'_>,
+        hops: NextHops,
+        new: LinkId,
+        haste: Haste,
+        traffic: bool,
+    ) -> Option<Time> {
+        node.routes.ask_to_use(node.now, self.dest, new, haste);
+        (!node.routes.switch(node.now, self.dest, hops, Cause::Better, traffic)).then(|| node.now + ASK_AGAIN)
+    }
+
+    /// Whether the route has carried nothing for `long`, or else when that will be known.
+    fn is_idle(&mut self, node: &Node<'_>, long: Span) -> Result<bool, Time> {
+        match &self.stage {
+            Stage::Measuring(first) if node.now < first.at + MEASURE => return Err(first.at + MEASURE),
+            Stage::Idle(seen) if node.now - *seen < MEASURE => return Ok(true),
+            _ => {}
+        }
+        let reading = Reading::take(node, self.dest);
+        match &self.stage {
+            _ if reading.used() == 0 => {}
+            Stage::Measuring(first) if reading.used_since(first) == 0 => {
+                if node.now < first.at + long {
+                    return Err((first.at + long).min(node.now + MEASURE));
+                }
+            }
+            _ => return Ok(false),
+        }
+        // A route that once had traffic is watched on, so that it need not prove itself again.
+        if reading.used() == 0 {
+            self.stage = Stage::Idle(node.now);
+        }
+        Ok(true)
+    }
+
+    /// Measures the route's traffic, for a round. Gives the time at which to go on.
+    fn measure(&mut self, node: &Node<'_>) -> Time {
+        let reading = Reading::take(node, self.dest);
+        let first = match &self.stage {
+            Stage::Measuring(first) if node.now < first.at + MEASURE => return first.at + MEASURE,
+            Stage::Measuring(first) if node.now <= first.at + IDLE_AFTER => first,
+            _ => {
+                self.stage = Stage::Measuring(reading);
+                return node.now + MEASURE;
+            }
+        };
+        let traffic = reading.traffic_since(first);
+        let steadied = self
+            .measured
+            .as_ref()
+            .map(|(then, earlier)| traffic.steadied(earlier, &reading.traffic_since(then)));
+        self.stage = Stage::Queued(steadied.unwrap_or_else(|| traffic.clone()).into());
+        self.measured = Some((reading, traffic.into()));
+        Time::NEVER
+    }
+
+    /// Starts the round that the route was queued for. Gives the time at which to go on.
+    pub fn start_round(&mut self, node: &mut Node<'_>, ticket: u32) -> Time {
+        let (now, dest) = (node.now, self.dest);
+        let Stage::Queued(traffic) = std::mem::replace(&mut self.stage, Stage::Waiting) else { return now };
+        let (active, invitation) = (traffic.active(), self.invitation.take());
+        let patient = invitation.is_none()
+            && !node.routes.is_settling(now, dest)
+            && node.routes.worsened_further_on(dest, self.since);
+        let patient_until = if patient { self.since + YIELD_FOR } else { now };
+        let Self { wide, failures, sounded, .. } = *self;
+        match Round::start(
+            now,
+            node.routes,
+            dest,
+            *traffic,
+            Attempt { ticket, invitation, wide, failures, sounded, patient_until },
+        ) {
+            Some(round) => self.stage = Stage::Claiming(round.into()),
+            None if invitation.is_some() => {}
+            None => {
+                self.move_idle_buckets(node, active);
+                return self.back_off(now, STAYED_RETRY);
+            }
+        }
+        now
+    }
+
+    /// Takes a round's outcome. Gives the time at which to look again, unless there is nothing more to do.
+    pub fn end_round(&mut self, node: &mut Node<'_>, outcome: Outcome) -> Option<Time> {
+        let Stage::Claiming(round) = std::mem::replace(&mut self.stage, Stage::Waiting) else { return None };
+        let (now, dest) = (node.now, self.dest);
+        if let Some(invitation) = round.invitation() {
+            let Outcome::Sounding(until) = outcome else {
+                self.sounded = false;
+                return Some(now);
+            };
+            (self.invitation, self.sounded) = (Some(invitation), true);
+            return Some(until);
+        }
+        self.wide =
+            matches!(outcome, Outcome::Widen | Outcome::Stuck | Outcome::Barred | Outcome::Sounding(_));
+        match outcome {
+            Outcome::Moved => return None,
+            Outcome::Widen => self.retry = now,
+            Outcome::Sounding(until) => (self.retry, self.sounded) = (until, true),
+            Outcome::Early => self.retry = self.since + YIELD_FOR,
+            Outcome::Stuck | Outcome::Jostled => _ = self.back_off(now, STUCK_RETRY),
+            Outcome::Barred => {
+                if self.failures >= TELL_UPSTREAM_AFTER && self.failures.is_power_of_two() {
+                    send_upstream(node, Invitation { dest, buckets: round.detoured_buckets(), leave: None });
+                }
+                self.back_off(now, STAYED_RETRY);
+            }
+            Outcome::Stayed => {
+                if node.routes.better(dest).is_some_and(|(_, gain)| gain > MAKE_WAY) {
+                    self.move_idle_buckets(node, round.active_buckets());
+                }
+                self.back_off(now, STAYED_RETRY);
+            }
+        }
+        Some(self.retry)
+    }
+
+    /// Gives the buckets that carry nothing to the best link.
+    fn move_idle_buckets(&self, node: &mut Node<'_>, active: u64) {
+        if let Some(((best, _), hops)) =
+            node.routes.better(self.dest).zip(node.routes.table.next_hops(self.dest))
+        {
+            self.switch(node, hops.with(!active, best.link), best.link, Haste::Answer, false);
+        }
+    }
+
+    fn back_off(&mut self, now: Time, most: Span) -> Time {
+        self.retry = now + (FIRST_RETRY * (1 << self.failures.min(10))).min(most);
+        self.failures = self.failures.checked_add(1).unwrap_or(128);
+        self.retry
+    }
+}
