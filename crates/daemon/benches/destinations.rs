@@ -32,6 +32,7 @@ const FIRST_ID: u16 = 100;
 const EDITION: Edition = Edition(1);
 /// The longest time between two of the daemon's hellos since this was last read, in microseconds.
 static HELLO_GAP: AtomicU64 = AtomicU64::new(0);
+static SLOWEST_ANSWER: AtomicU64 = AtomicU64::new(0);
 
 fn main() {
     let words: Vec<String> = env::args().skip(1).filter(|word| word != "--bench").collect();
@@ -62,7 +63,12 @@ impl Daemon {
     /// Asks less and less often, so that asking costs the daemon little.
     fn wait_for(&self, reachable: usize) {
         let (start, timeout) = (Instant::now(), control::DEFAULT_TIMEOUT);
-        let status = || control::ask::<Status>(self.socket.as_ref(), &Request::Status, timeout).unwrap();
+        let status = || {
+            let asked = Instant::now();
+            let status: Status = control::ask(self.socket.as_ref(), &Request::Status, timeout).unwrap();
+            SLOWEST_ANSWER.fetch_max(asked.elapsed().as_millis() as u64, Relaxed);
+            status
+        };
         while status().reachable != reachable {
             assert!(start.elapsed().as_secs() < 120, "{:?}", status());
             thread::sleep(start.elapsed() / 10 + Duration::from_millis(10));
@@ -122,6 +128,7 @@ fn measure(count: u16, daemon: &Daemon) {
         daemon.wait_for(2);
     });
     daemon.phase("removing their routes", rest(20));
+    println!("  the slowest status while routes changed took {} ms", SLOWEST_ANSWER.load(Relaxed));
 }
 
 /// Announces all the destinations with each metric that comes in.

@@ -172,6 +172,8 @@ impl Source<'_> {
     /// Quotes the line, which shows the field that the parser's message leaves out.
     fn syntax(&self, error: &toml::de::Error) -> Error {
         let message = error.message().replace("expected i64", "expected a whole number without quotes");
+        // It may quote a key or a value of any length.
+        let message: String = hide_keys(&message).chars().take(500).collect();
         let mut error = self.error(error.span().map(|span| span.start), Plain(&message).to_string());
         if let Some(line) = error.line.and_then(|line| self.text.lines().nth(line - 1)) {
             let remedy = remedy(line, &message).map(|remedy| format!("; {remedy}")).unwrap_or_default();

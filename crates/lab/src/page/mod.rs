@@ -2,7 +2,8 @@
 
 mod plots;
 
-use std::fs;
+use std::fs::File;
+use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
@@ -13,6 +14,8 @@ use serde::Deserialize;
 use crate::trial::{refuse_to_overwrite, write_file};
 
 const MOST_REPORTS: usize = 8;
+/// Far more than the largest scenario gives.
+const MOST_MIB: u64 = 64;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -41,7 +44,9 @@ fn read(path: &Path) -> Result<Report> {
         format: u32,
     }
     const NO_REPORT: &str = "is not a report; give a file that `sim` or `run` wrote with --report";
-    let text = fs::read_to_string(path).context("cannot be read")?;
+    let text = File::open(path).and_then(|file| io::read_to_string(file.take(MOST_MIB << 20)));
+    let text = text.context("cannot be read")?;
+    ensure!((text.len() as u64) < MOST_MIB << 20, "is over {MOST_MIB} MiB, so it {NO_REPORT}");
     let text = text.trim_start_matches('\u{feff}');
     let Version { format } = serde_json::from_str(text).context(NO_REPORT)?;
     ensure!(format <= report::FORMAT, "is a report of format {format}; use a later neap-lab");
