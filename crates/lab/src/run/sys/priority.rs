@@ -1,7 +1,7 @@
 //! Scheduling of the lab's own threads, which must run on time beside a thousand daemons.
 #![allow(unsafe_code)]
 
-use nix::sched::{CpuSet, sched_getaffinity, sched_setaffinity};
+use nix::sched::{CpuSet, sched_getaffinity, sched_getcpu, sched_setaffinity};
 use nix::unistd::Pid;
 
 /// Gives the calling thread real-time priority, and says whether that was permitted.
@@ -29,7 +29,11 @@ pub fn set_aside<T>(count: usize, start: impl FnOnce() -> T) -> nix::Result<T> {
     let me = Pid::from_raw(0);
     let (allowed, mut aside) = (sched_getaffinity(me)?, CpuSet::new());
     let mut rest = allowed;
-    for core in (0..CpuSet::count()).filter(|&core| allowed.is_set(core) == Ok(true)).take(count) {
+    // Starting from the core in use keeps runs that share a machine apart.
+    let here = sched_getcpu()?;
+    for core in
+        (here..CpuSet::count()).chain(0..here).filter(|&core| allowed.is_set(core) == Ok(true)).take(count)
+    {
         aside.set(core)?;
         rest.unset(core)?;
     }
