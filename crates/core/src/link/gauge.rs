@@ -66,6 +66,8 @@ struct Onset {
     delivered: Rate,
     share: f64,
     capacity: Option<Rate>,
+    /// The intervals since then that lost as much, though they sent less than had got through.
+    fitted: u8,
 }
 
 #[derive(Clone, Debug, Default)]
@@ -125,20 +127,20 @@ impl Gauge {
         Some(interval)
     }
 
-    fn judge(&mut self, now: Time, it: &mut Interval, pace: Option<Rate>, size: &mut Size) {
-        let foreign = if now < self.foreign.1 { 1.5 * self.foreign.0 } else { 0.0 };
-        if size.capacity.is_none_or(|capacity| it.offered < BRIM * capacity) {
-            self.at_brim = (0.0, 0.0);
-        }
-        let share = self.loss().max(foreign);
-        let is_much = |packets: f64, lost| {
+    /// Whether more was lost than the link's own loss explains.
+    fn is_losing(&mut self, now: Time, it: &Interval, size: &Size) -> bool {
+        let share = self.loss().max(if now < self.foreign.1 { 1.5 * self.foreign.0 } else { 0.0 });
+        let is_much = |(packets, lost): (f64, f64)| {
             lost > share * packets + 3.0 * (share * packets).sqrt() + (0.002 * packets).max(2.0)
         };
-        let losing =
-            is_much(it.packets, it.lost) || is_much(self.at_brim.0 + it.packets, self.at_brim.1 + it.lost);
-        if size.capacity.is_some_and(|capacity| it.offered >= BRIM * capacity) {
-            self.at_brim = (self.at_brim.0 + it.packets, self.at_brim.1 + it.lost);
-        }
+        let brimming = size.capacity.is_some_and(|capacity| it.offered >= BRIM * capacity);
+        self.at_brim =
+            if brimming { (self.at_brim.0 + it.packets, self.at_brim.1 + it.lost) } else { (0.0, 0.0) };
+        is_much((it.packets, it.lost)) || is_much(self.at_brim)
+    }
+
+    fn judge(&mut self, now: Time, it: &mut Interval, pace: Option<Rate>, size: &mut Size) {
+        let losing = self.is_losing(now, it, size);
         let noise = it.noise;
         let rising = it.queue > it.queue_before + noise.max(it.length / 200);
         let standing = it.queue.min(it.queue_before) > noise;
@@ -185,19 +187,22 @@ impl Gauge {
     /// The onset of this loss, if the load has fallen since then and the share lost has not.
     fn foreign_loss(&mut self, it: &Interval, size: &Size) -> Option<Onset> {
         let Interval { offered, delivered, .. } = *it;
-        let present = Onset { offered, delivered, share: it.lost / it.packets, capacity: size.capacity };
-        let onset = *self.onset.get_or_insert(present);
+        let share = it.lost / it.packets;
+        let present = Onset { offered, delivered, share, capacity: size.capacity, fitted: 0 };
+        let onset = self.onset.get_or_insert(present);
         let expected = onset.share * it.packets;
         let chance = 0.3 * expected + 2.0 * expected.sqrt();
         if it.lost < expected - chance {
-            self.onset = Some(present);
+            *onset = present;
             return None;
         }
         // A queue that is emptying was ours, and so is the loss that its last full moments still show.
         let emptying = it.queue + it.noise < it.queue_before;
         let far_less = offered < 0.85 * onset.offered && delivered < 0.85 * onset.delivered;
         let fits = offered < USABLE * onset.delivered && it.lost < expected + chance;
-        self.onset.take_if(|_| !emptying && (far_less || fits))
+        // Bursts overflow a shallow buffer at any load, so the pace must have had time to smooth them.
+        onset.fitted += u8::from(fits && !emptying);
+        self.onset.take_if(|onset| far_less && !emptying || onset.fitted >= 3)
     }
 
     /// Learns the capacity from a sign, if that is to be believed.
