@@ -35,6 +35,7 @@ mod wiretap;
 use std::ffi::OsString;
 use std::io::Write;
 use std::os::unix::process::CommandExt;
+use std::panic::{AssertUnwindSafe, catch_unwind};
 use std::path::PathBuf;
 use std::process::ExitCode;
 use std::sync::Mutex;
@@ -263,10 +264,12 @@ fn tell(line: impl std::fmt::Display) {
     _ = writeln!(std::io::stderr(), "{line}");
 }
 
+/// The other threads, and the other parts, would wait for ever for one that has panicked. So that ends the run.
 fn spawn<T: Send + 'static>(name: &str, work: impl FnOnce() -> T + Send + 'static) -> JoinHandle<T> {
+    let work = || catch_unwind(AssertUnwindSafe(work)).unwrap_or_else(|_| std::process::exit(2));
     thread::Builder::new().name(name.into()).spawn(work).expect("the system allows another thread")
 }
 
 fn join<T>(thread: JoinHandle<T>) -> T {
-    thread.join().unwrap_or_else(|panic| std::panic::resume_unwind(panic))
+    thread.join().expect("a panic has ended the process")
 }

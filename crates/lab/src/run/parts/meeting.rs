@@ -3,7 +3,7 @@
 //! This comes before the sandbox, which has no way out to the network, and so it must start no thread.
 
 use std::io::{self, Read, Write};
-use std::net::{SocketAddr, TcpListener, TcpStream, ToSocketAddrs, UdpSocket};
+use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, TcpListener, TcpStream, ToSocketAddrs, UdpSocket};
 use std::thread::sleep;
 use std::time::{Duration, Instant, SystemTime};
 
@@ -83,7 +83,12 @@ pub fn meet(options: &Options, mut terms: Terms, cores: usize) -> Result<Meeting
         ensure!(!meeting.addresses.contains(&address), "--machines: {address} is listed twice");
         meeting.addresses.push(address);
     }
-    let own = meeting.addresses[meeting.me];
+    let mut own = meeting.addresses[meeting.me];
+    // Many a machine knows its own name as a loopback address, at which no other could reach it.
+    let elsewhere = meeting.addresses.iter().find(|address| !address.ip().is_loopback());
+    if let Some(other) = elsewhere.filter(|_| own.ip().is_loopback()) {
+        own.set_ip(if other.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() });
+    }
     let unusable =
         || format!("--machines: cannot listen on {own}; is this part {part}, and is the port free?");
     let socket = UdpSocket::bind(own).with_context(unusable)?;
