@@ -32,7 +32,7 @@ impl<'a> Clerk<'a> {
             lab,
             judge,
             carried: Carried::default(),
-            watcher: Watcher::new(&lab.scenario, lab.packet_bytes),
+            watcher: Watcher::new(&lab.scenario),
             stragglers: HashSet::new(),
             tables: BTreeMap::new(),
             nodes: Vec::new(),
@@ -58,7 +58,8 @@ impl<'a> Clerk<'a> {
                 self.take(time, finding);
             }
             if let Some(hits) = self.watcher.news(self.lab.clock.time()) {
-                self.carried.longest_fast_gap = self.carried.longest_fast_gap.max(hits.gap);
+                self.carried.longest_fast_gap =
+                    self.carried.longest_fast_gap.max(self.lab.watch.longest_gap(&hits));
                 conference.publish(hits);
             }
             *self.lab.progress.lock().unwrap() = self.carried;
@@ -105,7 +106,7 @@ impl<'a> Clerk<'a> {
         }
     }
 
-    fn probe(&mut self, Outcome { flow, sent, last_seen, nodes, fate, regular }: Outcome) {
+    fn probe(&mut self, Outcome { flow, sent, last_seen, nodes, fate, regular, bytes }: Outcome) {
         let straggler = self.stragglers.remove(&(flow, sent));
         let fate = if straggler { Fate::Congested } else { fate };
         let flow = flow as usize;
@@ -130,13 +131,19 @@ impl<'a> Clerk<'a> {
         self.carried.sent += 1;
         self.carried.delivered += u64::from(delivered);
         let sent_bits = f64::from(self.lab.packet_bytes) * 8.0;
+        // A probe that shrank to pay for extra ones stands for a whole one, which takes longer to send.
+        let (scenario, missing) = (&self.lab.scenario, self.lab.packet_bytes.saturating_sub(bytes));
+        let hops = self.nodes.array_windows().filter(|_| missing > 0);
+        let dirs = hops.filter_map(|&[from, to]| scenario.dir(from, to));
+        let spared: f64 =
+            dirs.map(|dir| scenario.tunnels[dir / 2].params[dir % 2].sending_ns(missing.into())).sum();
         self.judge.sample(Sample {
             flow,
             at: sent,
             span: traffic::gap(about, self.lab.packet_bytes),
             sent_bits,
             delivered_bits: if delivered { sent_bits } else { 0.0 },
-            delay: delivered.then(|| last_seen.saturating_sub(sent)),
+            delay: delivered.then(|| last_seen.saturating_sub(sent) + spared as Nanos),
         });
     }
 

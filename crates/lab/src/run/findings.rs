@@ -64,6 +64,7 @@ pub struct Outcome {
     pub nodes: Nodes,
     pub fate: Fate,
     pub regular: bool,
+    pub bytes: u16,
 }
 
 /// What a daemon has logged.

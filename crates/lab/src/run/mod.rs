@@ -224,7 +224,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             wiretap: args.encrypted.then(|| wiretap::Wiretap::new(&scenario)),
             paths: paths::Paths::new(scenario.nodes.len()),
             inbox: records::Inbox::default(),
-            watch: watch::Watch::new(&scenario),
+            watch: watch::Watch::new(&scenario, packet_bytes),
             progress: Mutex::default(),
             trials_lost_by_chance: AtomicUsize::new(0),
             observed: AtomicBool::new(false),

@@ -2,6 +2,7 @@
 //!
 //! A steady flow is a train of evenly spaced probes of one size. Extra probes, as small as possible, fill
 //! the gaps while [`super::watch`] asks for them. They show paths and outages, and count for no loss or delay.
+//! The next regular probe is smaller by what they took, so that the flow's load stays as it was.
 
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
@@ -32,6 +33,9 @@ const STAGGER: Nanos = 2_654_435_761;
 const LONGEST_GAP: Nanos = 2 * SECOND;
 /// The gap between the probes that accompany a TCP flow, whose own packets carry no marker.
 const BULK_GAP: Nanos = 100 * MILLISECOND;
+
+/// What an extra probe takes on a tunnel, with a guess at a daemon's own headers.
+pub const EXTRA_BYTES: u16 = SMALLEST_PROBE as u16 + 56;
 
 /// Keeps `share` of the flows, evenly spread over the scenario's list.
 pub fn thin(scenario: &mut Scenario, share: f64) {
@@ -138,6 +142,8 @@ struct Train {
     flow: FlowIx,
     gap: Nanos,
     last_sent: Nanos,
+    /// The bytes of the extra probes since the last regular one.
+    owed: u16,
 }
 
 /// The senders and receivers on a share of this part's nodes.
@@ -162,7 +168,7 @@ impl<'a> Clients<'a> {
         for (index, flow) in flows.skip(share).step_by(shares) {
             let gap = gap(flow, lab.packet_bytes);
             due.push(Reverse((flow.start + rng.random_range(0..gap), trains.len())));
-            trains.push(Train { flow: index, gap, last_sent: 0 });
+            trains.push(Train { flow: index, gap, last_sent: 0, owed: 0 });
         }
         Ok(Self {
             lab,
@@ -210,8 +216,9 @@ impl<'a> Clients<'a> {
             let flow = &self.lab.scenario.flows[flow];
             if flow.runs_at(due) {
                 self.due.push(Reverse((due + gap, index)));
+                let left = self.lab.packet_bytes.saturating_sub(std::mem::take(&mut self.trains[index].owed));
                 match flow.kind {
-                    FlowKind::Steady => self.send(index, self.lab.packet_bytes, true),
+                    FlowKind::Steady => self.send(index, left.max(SMALLEST_PROBE as u16), true),
                     FlowKind::Bulk => self.send(index, SMALLEST_PROBE as u16, true),
                 }
                 self.lateness.record(self.trains[index].last_sent.saturating_sub(zero + due));
@@ -233,6 +240,7 @@ impl<'a> Clients<'a> {
                 && self.lab.scenario.flows[flow].runs_at(time)
             {
                 self.send(index, SMALLEST_PROBE as u16, false);
+                self.trains[index].owed = self.trains[index].owed.saturating_add(EXTRA_BYTES);
             }
         }
         self.visits = self.visits.max(goal);

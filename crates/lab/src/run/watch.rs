@@ -1,19 +1,21 @@
-//! Decides which flows get extra probes, so that outages are resolved to 50 ms.
+//! Decides which flows get extra probes, so that outages are resolved to 50 ms where the network can afford it.
 //!
 //! Around each event, every flow is probed as fast as a fixed budget allows. A flow whose path crosses the
-//! fault is probed at the full rate from just before it, and so is any flow for as long as it is dark.
+//! fault is probed faster from just before it, and so is any flow for as long as it is dark. Measuring must not
+//! overload what is measured, so such a flow gets only its share of a budget, and what it can pay for by making
+//! its regular probes smaller.
 //! Only the first part knows the paths and the losses, so it publishes the [`Hits`]. Times count from time 0.
 
 use std::collections::BTreeMap;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use neap_scenario::{Action, FlowIx, MILLISECOND, Nanos, SECOND, Scenario};
+use neap_scenario::{Action, Flow, FlowIx, FlowKind, MILLISECOND, Nanos, SECOND, Scenario};
 use serde::{Deserialize, Serialize};
 
 use super::packet::SMALLEST_PROBE;
 use super::paths::Nodes;
-use super::traffic::{peak_pps, slowest_bps};
+use super::traffic::{EXTRA_BYTES, gap, peak_pps, slowest_bps};
 
 /// Senders look at each flow every 10 ms, so this keeps gaps within 50 ms.
 const FAST_GAP: Nanos = 40 * MILLISECOND;
@@ -25,8 +27,8 @@ const LINGER: Nanos = 4 * SECOND;
 const PATIENCE: Nanos = 30 * SECOND;
 /// Probes a second for the flows that no fault is known to hit.
 const BUDGET_PPS: f64 = 25_000.0;
-/// Those that it hits get this many, or half as many as all flows' regular probes if that is more. Beyond that
-/// the measuring would be a large part of the load, so gaps grow instead, and outages are overstated.
+/// For the machines' sake, those that it hits get at most this many, or half as many as all flows' regular
+/// probes if that is more.
 const FAST_PPS: f64 = 50_000.0;
 
 /// Flows that a fault has hit, or is about to.
@@ -34,26 +36,38 @@ const FAST_PPS: f64 = 50_000.0;
 pub struct Hits {
     /// Each flow, and until when it needs watching.
     flows: BTreeMap<FlowIx, Nanos>,
-    /// The gap between probes that the flows under watch can afford.
-    pub gap: Nanos,
+    /// How many are under watch in all.
+    watched: u64,
 }
 
 /// What the senders read.
 pub struct Watch {
     events: Vec<Nanos>,
     fast_until: Vec<AtomicU64>,
-    fast_gap: AtomicU64,
+    watched: AtomicU64,
+    /// By flow: the extra probes a second that its regular ones can pay for.
+    paid_pps: Vec<f64>,
+    budget_pps: f64,
+    fast_pps: f64,
     alert_until: AtomicU64,
     alert_gap: Nanos,
 }
 
 impl Watch {
-    pub fn new(scenario: &Scenario) -> Self {
+    pub fn new(scenario: &Scenario, packet_bytes: u16) -> Self {
         // Even all together, the probes within the budget fill only a quarter of the slowest tunnel.
         let budget_pps = BUDGET_PPS.min(slowest_bps(scenario) / 8.0 / SMALLEST_PROBE as f64 / 4.0);
+        let spare_probes = f64::from(packet_bytes - SMALLEST_PROBE as u16) / f64::from(EXTRA_BYTES);
+        let paid_pps = |flow: &Flow| match flow.kind {
+            FlowKind::Steady => spare_probes * 1e9 / gap(flow, packet_bytes) as f64,
+            FlowKind::Bulk => 0.0,
+        };
         Self {
+            paid_pps: scenario.flows.iter().map(paid_pps).collect(),
+            budget_pps,
+            fast_pps: FAST_PPS.max(peak_pps(scenario, packet_bytes) / 2.0),
             events: scenario.events.iter().map(|event| event.at).collect(),
-            fast_gap: AtomicU64::new(FAST_GAP),
+            watched: AtomicU64::new(1),
             fast_until: scenario.flows.iter().map(|_| AtomicU64::new(0)).collect(),
             alert_until: AtomicU64::new(0),
             alert_gap: ((scenario.flows.len() as f64 / budget_pps * 1e9) as Nanos).max(FAST_GAP),
@@ -71,15 +85,26 @@ impl Watch {
             self.alert_until.store(last + LINGER, Relaxed);
         }
         for hits in news {
-            self.fast_gap.store(hits.gap, Relaxed);
+            self.watched.store(hits.watched.max(1), Relaxed);
             hits.flows.iter().for_each(|(&flow, &until)| self.fast_until[flow].store(until, Relaxed));
         }
+    }
+
+    fn fast_gap(&self, flow: FlowIx, watched: u64) -> Nanos {
+        let share = |pps: f64| pps / watched as f64;
+        let pps = (self.paid_pps[flow] + share(self.budget_pps)).min(share(self.fast_pps));
+        FAST_GAP.max((1e9 / pps) as Nanos)
+    }
+
+    /// The longest gap that any of these flows will have between its probes.
+    pub fn longest_gap(&self, hits: &Hits) -> Nanos {
+        hits.flows.keys().map(|&flow| self.fast_gap(flow, hits.watched)).max().unwrap_or(0)
     }
 
     /// The longest that the flow should now go without a probe, if it is being watched.
     pub fn wanted_gap(&self, flow: FlowIx, time: Nanos) -> Option<Nanos> {
         if time < self.fast_until[flow].load(Relaxed) {
-            Some(self.fast_gap.load(Relaxed))
+            Some(self.fast_gap(flow, self.watched.load(Relaxed)))
         } else {
             (time < self.alert_until.load(Relaxed)).then_some(self.alert_gap)
         }
@@ -89,7 +114,6 @@ impl Watch {
 /// The clerk's side, which knows each flow's path.
 pub struct Watcher<'a> {
     scenario: &'a Scenario,
-    fast_pps: f64,
     last_paths: Vec<Nodes>,
     fast_until: Vec<Nanos>,
     unpublished: BTreeMap<FlowIx, Nanos>,
@@ -97,10 +121,9 @@ pub struct Watcher<'a> {
 }
 
 impl<'a> Watcher<'a> {
-    pub fn new(scenario: &'a Scenario, packet_bytes: u16) -> Self {
+    pub fn new(scenario: &'a Scenario) -> Self {
         Self {
             scenario,
-            fast_pps: FAST_PPS.max(peak_pps(scenario, packet_bytes) / 2.0),
             last_paths: vec![Nodes::new(); scenario.flows.len()],
             fast_until: vec![0; scenario.flows.len()],
             unpublished: BTreeMap::new(),
@@ -129,9 +152,8 @@ impl<'a> Watcher<'a> {
     pub fn news(&mut self, now: Nanos) -> Option<Hits> {
         self.look_ahead(now);
         (!self.unpublished.is_empty()).then(|| {
-            let watched = self.fast_until.iter().filter(|&&until| now < until).count();
-            let gap = FAST_GAP.max((watched as f64 / self.fast_pps * 1e9) as Nanos);
-            Hits { flows: std::mem::take(&mut self.unpublished), gap }
+            let watched = self.fast_until.iter().filter(|&&until| now < until).count() as u64;
+            Hits { flows: std::mem::take(&mut self.unpublished), watched }
         })
     }
 
@@ -179,11 +201,11 @@ mod tests {
                 "nodes": [{"name": "a"}, {"name": "b"}, {"name": "c"}],
                 "tunnels": [{"a": "a", "b": "b", "delay_ms": 1, "rate_mbit": 0.01},
                             {"a": "a", "b": "c", "delay_ms": 1, "rate_mbit": 0.01}],
-                "flows": [{"from": "a", "to": "b", "rate_mbit": 0.001}, {"from": "a", "to": "c", "rate_mbit": 0.001}],
+                "flows": [{"from": "a", "to": "b", "rate_mbit": 0.1}, {"from": "a", "to": "c", "rate_mbit": 0.001}],
                 "events": [{"at_s": 10, "do": "cut", "a": "b", "b": "a"}]}"#,
         )
         .unwrap();
-        let (watch, mut watcher) = (Watch::new(&scenario), Watcher::new(&scenario, 200));
+        let (watch, mut watcher) = (Watch::new(&scenario, 200), Watcher::new(&scenario));
         let update = |watcher: &mut Watcher, now| watch.update(now, watcher.news(now).as_slice());
         for flow in 0..2 {
             watcher.delivered(flow, Nodes::from_slice(&[0, flow as u16 + 1]));
@@ -199,5 +221,18 @@ mod tests {
         update(&mut watcher, 13 * SECOND);
         assert_eq!(watch.wanted_gap(0, 16 * SECOND), Some(FAST_GAP));
         assert_eq!(watch.wanted_gap(1, 16 * SECOND), None);
+    }
+
+    #[test]
+    fn probing_a_herd_adds_under_half_a_tunnel_to_its_load() {
+        let flows = vec![r#"{"from": "a", "to": "b", "rate_mbit": 0.01}"#; 3000].join(",");
+        let scenario = Scenario::from_json(&format!(
+            r#"{{"name": "t", "seed": 1, "duration_s": 100, "nodes": [{{"name": "a"}}, {{"name": "b"}}],
+                "tunnels": [{{"a": "a", "b": "b", "delay_ms": 1, "rate_mbit": 10}}], "flows": [{flows}]}}"#
+        ))
+        .unwrap();
+        let gap = Watch::new(&scenario, 1200).fast_gap(0, 3000);
+        let extra_bps = 3000.0 * f64::from(EXTRA_BYTES) * 8e9 / gap as f64;
+        assert!(gap < 120 * MILLISECOND && extra_bps < 30e6 + 5e6, "{gap} ns, {extra_bps} bit/s");
     }
 }
