@@ -40,11 +40,9 @@ The marker carries one number that names the whole path so far, and its compleme
 checksum valid. A list of nodes would need 128 bytes for the longest path. A table in the lab would have to remember
 every lost packet, in case a paused daemon sent it on later.
 
+A bulk flow's TCP segments have no marker, but their payload is zeros, which sum to the same as a number and its complement.
+So the shaper writes the path's number over their last eight bytes, and reports only a segment that comes back to a node.
+
 ## Check against a known daemon
 Default babeld has 12 of 12 flows over 2x on a network built to mislead hop counts. Tuned babeld on 30 nodes is dark for
 a median of 1.4 to 2.1 s after a cut or crash, and 3.4 s at worst.
-
-## What comes next
-A lane is an entrance, a queue and an exit, and each thread owns the lanes to a set of nodes. For several machines, a
-lane to a node elsewhere gets a UDP exit, and the path's number is spelled out on the way. Encrypted peers hide the
-marker: loss and delay will still come from the receivers, but paths will need the keys. Neither is built.
