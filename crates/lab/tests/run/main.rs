@@ -117,7 +117,8 @@ fn an_overloaded_tunnel_queues_and_drops_while_tcp_keeps_to_its_rate() {
 #[test]
 fn killing_the_lab_leaves_no_process() {
     let world = World::new(600, &CHAIN, json!([]), json!([]));
-    let mut lab = world.start("babeld-fast", &[("a", "readlink /proc/self/ns/pid; exec sleep 600")], &[], 1);
+    let mut lab =
+        world.start("babeld-fast", &[("a", "echo $(readlink /proc/self/ns/pid); exec sleep 600")], &[], 1);
     let sandbox = first_line(&mut lab);
     assert_eq!(processes_in(&sandbox), 6, "the lab, four daemons and the command");
 
