@@ -56,3 +56,10 @@ log at all. The kernel thread could have written it, but waits for the routing l
 ## What trying it as a user found
 
 The quick start passed from the package and failed after `cargo install`, because only the package made `/etc/neap`.
+
+## Nine thousand destinations
+
+`cargo bench -p neap --bench destinations` showed one thing worse than proportional: learning took 736 ms of CPU for 9,000 destinations and 44 for 900.
+The forwarding threads get a copy of the prefix table, which was made every 20 ms for as long as records arrived. A persistent trie would make copies
+free, but every packet's lookup slower. Instead the wait grows with the network, unless a node was lost or found. That gave 483 and 38 ms in the next run, and 361 to 668 for 9,000 in six later
+ones on a busier machine. What is left has a flat profile, and over half of it is the kernel adding 36,000 routes.

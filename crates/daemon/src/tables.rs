@@ -236,7 +236,7 @@ fn path(path: &TracedPath, dest: u16) -> String {
         Some(last) if last.id == dest => hops,
         Some(last) if last.overloaded => {
             format!(
-                "{hops}\nNo answer crossed that overloaded tunnel in time. For the rest, ask on {}.",
+                "{hops}\nThe answer ends at that overloaded tunnel. For the rest, ask on {}.",
                 Plain(&last.name)
             )
         }

@@ -38,7 +38,7 @@ pub struct Path {
     /// The peer that it leaves by.
     pub interface: String,
     pub buckets: Vec<u8>,
-    /// They stop short at a node that knows no way on, or at an overloaded tunnel if no answer crossed it in time.
+    /// They stop short at a node that knows no way on, or at an overloaded tunnel of the first release.
     pub hops: Vec<Hop>,
 }
 

@@ -3,7 +3,7 @@
 use neap::control::Explanation;
 use neap_core::{Cause, Standing};
 
-use crate::{World, together};
+use crate::{Process, World, alone, together};
 
 fn why(world: &World, node: usize, destination: &str) -> Explanation {
     serde_json::from_str(&world.neap(node, &format!("why --json {destination}"))).unwrap()
@@ -48,6 +48,22 @@ fn why_shows_the_path_the_alternative_and_what_changed() {
     world.run(1, "ip link delete to2");
     world
         .until("it is unreachable", || world.neap(1, "why 10.9.0.4").contains("node4 (id 4) is unreachable"));
+}
+
+#[test]
+fn why_sees_past_an_overloaded_tunnel() {
+    let _alone = alone();
+    let world = World::chain(4);
+    world.run(2, "tc qdisc add dev to3 root tbf rate 2mbit burst 5kb latency 50ms");
+    let _server = Process(world.shell(4, "exec iperf3 -s >/dev/null").spawn().unwrap());
+    world.until("it listens", || world.run(4, "ss -Hltn").contains(":5201"));
+    let flood = "exec iperf3 -c 10.9.0.4 -u -b 3M -l 1000 -t 60 >/dev/null";
+    let _client = Process(world.shell(1, flood).spawn().unwrap());
+    world.until("the whole path shows, with its overload", || {
+        let hops = why(&world, 1, "node4").paths.into_iter().flat_map(|path| path.hops);
+        hops.map(|hop| (hop.id, hop.overloaded)).eq([(2, false), (3, true), (4, false)])
+    });
+    assert!(!world.neap(1, "why --local node4").contains("HOP"));
 }
 
 /// The body of the metrics page of a node whose name needs escaping.
