@@ -44,7 +44,7 @@ impl Bulk {
         self.marks = [self.marks[1], queued];
         self.offered = market.load + queued.dropped.bytes.wrapping_sub(older.dropped.bytes) as f64 / seconds;
         self.rate = (queued.bulk_bytes.wrapping_sub(older.bulk_bytes) as f64 / seconds).min(self.offered);
-        (market.load, market.yielding, market.spare, market.sharers) = (self.offered, 0.0, 0.0, 0);
+        (market.load, market.yielding, market.share, market.sharers) = (self.offered, 0.0, 0.0, 0);
 
         let filled = size.capacity.filter(|capacity| self.rate > 0.0 && self.offered > FILLED * capacity);
         let flows = filled.map_or(1.0, |_| queued.bulk_flows.max(1.0));
@@ -54,10 +54,10 @@ impl Bulk {
             let share = (USABLE * capacity - firm) / (flows.max(self.flows) + 1.0);
             market.load = firm.max(TARGET * capacity - OFFERED * share);
             market.yielding = market.load - firm;
-            // Half may go. So may a lone flow, which only a larger link has room for.
+
             let flows = flows.min(self.flows);
             market.sharers = flows.round() as usize;
-            market.spare = self.rate / flows * (market.sharers / 2).max(1) as f64;
+            market.share = self.rate / flows;
         }
     }
 }

@@ -65,7 +65,9 @@ impl Size {
         self.assumed = if self.sounded {
             Some(reach.least.max(self.proven))
         } else {
-            self.assumed.map(|it| it.max(reach.least))
+            self.assumed
+                .map(|it| it.max(reach.least))
+                .or(Some(reach.least).filter(|&least| least > 2.0 * self.proven))
         };
     }
 }

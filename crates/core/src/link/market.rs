@@ -107,11 +107,11 @@ impl Ledger {
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Market {
     pub load: Rate,
-    /// The part of `load` that would make way for a spill, and the bulk traffic that may leave for a larger share.
+    /// The part of `load` that would make way for a spill.
     pub yielding: Rate,
-    pub spare: Rate,
-    /// How many bulk flows fill the link.
+    /// How many bulk flows fill the link, and what each of them gets.
     pub sharers: usize,
+    pub share: Rate,
     price: Metric,
     priced_at: Time,
     grants: Ledger,
@@ -169,9 +169,11 @@ impl Market {
         !self.releases.0.is_empty()
     }
 
-    /// The bulk traffic that may still leave.
+    /// The bulk traffic that may still leave: half of it, or a lone flow, which only a larger link has room for.
     fn spare(&self) -> Rate {
-        (self.spare - self.releases.0.iter().map(|held| held.rate).sum::<Rate>()).max(0.0)
+        (self.share * (self.sharers / 2).max(1) as f64
+            - self.releases.0.iter().map(|held| held.rate).sum::<Rate>())
+        .max(0.0)
     }
 
     /// Moves the price, and hands any offers whose auction has ended to `answer`.
@@ -268,7 +270,10 @@ impl Market {
             Deal::MakeWay { detour } => (1, (f64::from(detour.0) * 1e9 / claim.rate) as u64),
             _ => (2, 0),
         });
-        let mut excess = Some(self.excess(now, size)).filter(|&excess| excess > 0.0).unwrap_or(self.spare());
+        let (mut excess, least) = match self.excess(now, size) {
+            0.0 => (self.spare(), self.share / 2.0),
+            excess => (excess, 0.0),
+        };
         for claim in &mut offers {
             let taken =
                 self.releases.0.len() >= MOST_HELD || self.releases.0.iter().any(|held| held.covers(claim));
@@ -278,7 +283,9 @@ impl Market {
                 {
                     self.bids.award(now, claim.rate)
                 }
-                Deal::Release { .. } | Deal::MakeWay { .. } if !taken && excess > 0.0 => {
+                Deal::Release { .. } | Deal::MakeWay { .. }
+                    if !taken && excess > 0.0 && claim.rate >= least =>
+                {
                     claim.rate = claim.rate.min(excess.max(claim.least));
                     excess -= claim.rate;
                 }

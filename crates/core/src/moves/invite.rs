@@ -59,13 +59,12 @@ impl Mover {
             return;
         };
 
-        let bulk = epoch.bulk.rate / 2.0 / epoch.market.sharers as f64;
         let largest = |(dest, before): (NodeId, Reading)| {
             let (here, traffic) =
                 (table.next_hops(dest)?.on(id), Reading::take(node, dest).traffic_since(&before));
             let largest = traffic.most(here);
             let (least, worth) = if epoch.market.sharers > 0 {
-                (bulk, BULK_DETOUR.max(epoch.cost.distance()))
+                (epoch.market.share / 2.0, BULK_DETOUR.max(epoch.cost.distance()))
             } else {
                 (largest.max(SMALL * epoch.market.load), epoch.market.bids.worth(largest))
             };
@@ -100,7 +99,7 @@ impl Mover {
             .is_some_and(|(watch, _)| matches!(watch.stage, Stage::Queued(_) | Stage::Claiming(_)));
         if !busy {
             let mut watch = self.take_watch(node.now, dest);
-            watch.invitation = Some(invitation);
+            watch.invite(invitation);
             self.keep_watch(dest, watch, node.now);
         }
     }

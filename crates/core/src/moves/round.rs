@@ -7,7 +7,7 @@ use super::scout::Scout;
 use super::survey::{SURVEY_WITHIN, Surveyor};
 use super::traffic::Traffic;
 use crate::link::{AUCTION, HOLD_FOR};
-use crate::routes::{Haste, Routes};
+use crate::routes::{Candidate, Haste, Routes};
 use crate::wire::{Claim, Deal, Demand, Invitation, Need};
 use crate::{Cause, LinkId, NextHops, NodeId, Rate, Span, Time};
 
@@ -44,6 +44,8 @@ pub(super) enum Outcome {
     Barred,
     /// There was no reason to move, or no room.
     Stayed,
+    /// The neighbour on this link could not be made feasible.
+    Unfeasible(LinkId),
     /// Others took room that had been seen, and there may soon be more.
     Jostled,
     /// A node nearer to the trouble may be about to get round it.
@@ -64,7 +66,7 @@ struct Agreement {
 }
 
 /// What a round knows of those before it.
-#[derive(Clone, Copy)]
+#[derive(Clone)]
 pub(super) struct Attempt {
     /// The first of the round's [`TICKETS`].
     pub ticket: u32,
@@ -75,6 +77,14 @@ pub(super) struct Attempt {
     pub sounded: bool,
     /// Until then, only an overload is reason enough to move.
     pub patient_until: Time,
+    /// Neighbours that lately could not be made feasible, most likely since some of their buckets come through us.
+    pub dependants: Vec<LinkId>,
+}
+
+impl Attempt {
+    pub fn may_try(&self, candidate: &Candidate) -> bool {
+        candidate.feasible || !self.dependants.contains(&candidate.link)
+    }
 }
 
 #[derive(Clone)]
@@ -109,7 +119,7 @@ impl Round {
         attempt: Attempt,
     ) -> Option<Self> {
         let before = routes.table.next_hops(dest)?.clone();
-        let (scout, others) = Scout::along_routes(routes, dest, traffic.active(), attempt.wide)?;
+        let (scout, others) = Scout::along_routes(routes, dest, traffic.active(), &attempt)?;
         if !others && attempt.invitation.is_none() {
             return None;
         }
@@ -218,7 +228,7 @@ impl Round {
             }
             Stage::Surveying => {
                 if let Some(demand) = self.demand() {
-                    self.scout = Scout::for_room(routes, &self.plan, &self.before, demand);
+                    self.scout = Scout::for_room(routes, &self.plan, &self.before, demand, &self.attempt);
                     (self.started, self.deadline) = (now, now + SURVEY_WITHIN);
                 } else if let Some(outcome) = self.weigh_survey(now, surveyor.typical_capacity, out) {
                     return Some(outcome);
@@ -373,6 +383,10 @@ impl Round {
 
     fn commit(&mut self, now: Time, routes: &mut Routes, out: &mut Vec<Claim>) -> Outcome {
         let mut trades = self.trades();
+        let unfeasible = trades
+            .iter()
+            .find(|trade| !self.can_use(routes, trade))
+            .map(|trade| self.plan.paths[trade.to].link());
         trades.retain(|trade| self.can_use(routes, trade));
         let mut hops = self.before.clone();
         let mut assign = |buckets, link| hops = hops.with(buckets, link);
@@ -396,7 +410,9 @@ impl Round {
             return Outcome::Moved;
         }
         self.give_up(out);
-        if self.plan.is_overloaded() {
+        if let Some(link) = unfeasible {
+            Outcome::Unfeasible(link)
+        } else if self.plan.is_overloaded() {
             Outcome::Stuck
         } else if self.agreements.iter().any(|agreement| agreement.trade.need == Need::Shortcut) {
             Outcome::Barred

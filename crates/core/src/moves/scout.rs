@@ -2,6 +2,7 @@
 
 use super::Node;
 use super::plan::{Path, Plan, delay};
+use super::round::Attempt;
 use super::survey::Surveyor;
 use crate::routes::{Routes, margin};
 use crate::wire::{Demand, Hop, Invitation, Look, Scope, Sight};
@@ -20,16 +21,21 @@ pub(super) struct Scout {
 
 impl Scout {
     /// Looks through the links that carry the `active` buckets and through the best others. Says whether there are others.
-    pub fn along_routes(routes: &Routes, dest: NodeId, active: u64, wide: bool) -> Option<(Self, bool)> {
+    pub fn along_routes(
+        routes: &Routes,
+        dest: NodeId,
+        active: u64,
+        attempt: &Attempt,
+    ) -> Option<(Self, bool)> {
         let in_use = routes.table.next_hops(dest)?.shares().filter(|share| share.1 & active != 0);
         let in_use: Vec<_> = in_use.filter_map(|(link, _)| routes.candidate(dest, link)).collect();
         let worst = in_use.iter().max()?.metric;
-        let mut candidates: Vec<_> = routes.candidates(dest).collect();
+        let mut candidates: Vec<_> = routes.candidates(dest).filter(|it| attempt.may_try(it)).collect();
         candidates.sort_unstable();
         let mut awaited = Vec::new();
-        for candidate in candidates.into_iter().take(if wide { WIDE } else { NARROW }) {
+        for candidate in candidates.into_iter().take(if attempt.wide { WIDE } else { NARROW }) {
             let better = candidate.metric + margin(candidate.metric) < worst;
-            if better || wide {
+            if better || attempt.wide {
                 awaited.push((candidate.link, better.then(|| worst - candidate.metric)));
             }
         }
@@ -43,10 +49,19 @@ impl Scout {
     }
 
     /// Asks for ways with room, through neighbours that could lead to a path worth having.
-    pub fn for_room(routes: &Routes, plan: &Plan, hops: &NextHops, demand: Demand) -> Self {
+    pub fn for_room(
+        routes: &Routes,
+        plan: &Plan,
+        hops: &NextHops,
+        demand: Demand,
+        attempt: &Attempt,
+    ) -> Self {
         let in_use = hops.shares().filter_map(|(link, _)| routes.candidate(plan.dest, link));
         let worst = in_use.map(|it| it.metric).fold(plan.longest_useful(), Metric::max);
-        let candidates = routes.varied_candidates(plan.dest).into_iter().filter(|it| it.metric < worst);
+        let candidates = routes
+            .varied_candidates(plan.dest)
+            .into_iter()
+            .filter(|it| it.metric < worst && attempt.may_try(it));
         let awaited = candidates.take(WIDE).map(|it| (it.link, Some(worst - it.metric))).collect();
         Self { scope: Scope::Room(demand), awaited }
     }

@@ -22,6 +22,8 @@ const FIRST_RETRY: Span = Span::millis(250);
 /// The longest waits between tries: when traffic is suffering, and when it could only be faster.
 const STUCK_RETRY: Span = Span::secs(2);
 const STAYED_RETRY: Span = Span::secs(16);
+/// How long a neighbour that could not be made feasible is left out of rounds.
+const PASS_OVER_FOR: Span = Span::secs(10);
 /// How soon a route that waits to become feasible is looked at again, should no answer come.
 const ASK_AGAIN: Span = Span::millis(500);
 
@@ -41,8 +43,10 @@ pub(super) enum Stage {
 pub(super) struct Watch {
     dest: NodeId,
     pub stage: Stage,
-    /// A reason for one round, whatever the metric says.
-    pub invitation: Option<Invitation>,
+    /// A reason for a round, whatever the metric says.
+    invitation: Option<Invitation>,
+    /// The rounds that it has led to so far.
+    invited_rounds: u8,
     /// The best link, and since when it has been.
     best: Option<LinkId>,
     since: Time,
@@ -52,6 +56,8 @@ pub(super) struct Watch {
     failures: u8,
     wide: bool,
     sounded: bool,
+    /// Links that could not be made feasible, and until when they are passed over.
+    dependants: Vec<(LinkId, Time)>,
     /// The end of the last measurement, and what it found.
     measured: Option<(Reading, Box<Traffic>)>,
 }
@@ -62,6 +68,7 @@ impl Watch {
             dest,
             stage: Stage::Waiting,
             invitation: None,
+            invited_rounds: 0,
             best: None,
             since: now,
             retry: now,
@@ -69,8 +76,13 @@ impl Watch {
             failures: 0,
             wide: false,
             sounded: false,
+            dependants: Vec::new(),
             measured: None,
         }
+    }
+
+    pub fn invite(&mut self, invitation: Invitation) {
+        (self.invitation, self.invited_rounds) = (Some(invitation), 0);
     }
 
     /// Gives the time at which to look again, unless there is nothing more to do.
@@ -205,13 +217,16 @@ impl Watch {
             && !node.routes.is_settling(now, dest)
             && node.routes.worsened_further_on(dest, self.since);
         let patient_until = if patient { self.since + YIELD_FOR } else { now };
-        let Self { wide, failures, sounded, .. } = *self;
+        self.dependants.retain(|&(_, until)| now < until);
+        let dependants = self.dependants.iter().map(|it| it.0).collect();
+        let (wide, failures, sounded) =
+            (self.wide, if invitation.is_some() { self.invited_rounds } else { self.failures }, self.sounded);
         match Round::start(
             now,
             node.routes,
             dest,
             *traffic,
-            Attempt { ticket, invitation, wide, failures, sounded, patient_until },
+            Attempt { ticket, invitation, wide, failures, sounded, patient_until, dependants },
         ) {
             Some(round) => self.stage = Stage::Claiming(round.into()),
             None if invitation.is_some() => {}
@@ -227,22 +242,31 @@ impl Watch {
     pub fn end_round(&mut self, node: &mut Node<'_>, outcome: Outcome) -> Option<Time> {
         let Stage::Claiming(round) = std::mem::replace(&mut self.stage, Stage::Waiting) else { return None };
         let (now, dest) = (node.now, self.dest);
-        if let Some(invitation) = round.invitation() {
-            let Outcome::Sounding(until) = outcome else {
-                self.sounded = false;
-                return Some(now);
-            };
-            (self.invitation, self.sounded) = (Some(invitation), true);
-            return Some(until);
+        if let Outcome::Unfeasible(link) = outcome {
+            self.dependants.push((link, now + PASS_OVER_FOR));
         }
-        self.wide =
-            matches!(outcome, Outcome::Widen | Outcome::Stuck | Outcome::Barred | Outcome::Sounding(_));
+        if let Some(invitation) = round.invitation() {
+            let again = match outcome {
+                Outcome::Sounding(until) => Some(until),
+                Outcome::Unfeasible(_) => Some(now),
+                Outcome::Jostled => Some(now + STUCK_RETRY),
+                _ => None,
+            };
+            self.invited_rounds = self.invited_rounds.saturating_add(1);
+            (self.invitation, self.sounded, self.retry) =
+                (again.and(Some(invitation)), again.is_some(), again.unwrap_or(self.retry));
+            return again.or(Some(now));
+        }
+        self.wide = matches!(
+            outcome,
+            Outcome::Widen | Outcome::Stuck | Outcome::Barred | Outcome::Sounding(_) | Outcome::Unfeasible(_)
+        );
         match outcome {
             Outcome::Moved => return None,
             Outcome::Widen => self.retry = now,
             Outcome::Sounding(until) => (self.retry, self.sounded) = (until, true),
             Outcome::Early => self.retry = self.since + YIELD_FOR,
-            Outcome::Stuck | Outcome::Jostled => _ = self.back_off(now, STUCK_RETRY),
+            Outcome::Stuck | Outcome::Jostled | Outcome::Unfeasible(_) => _ = self.back_off(now, STUCK_RETRY),
             Outcome::Barred => {
                 if self.failures >= TELL_UPSTREAM_AFTER && self.failures.is_power_of_two() {
                     send_upstream(node, Invitation { dest, buckets: round.detoured_buckets(), leave: None });
