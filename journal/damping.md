@@ -59,7 +59,7 @@ tunnel, and one flow of `small-peak` stayed on a 135 ms path beside a free one o
 | to 16 ms, resting 30 s | 0 | 6.3, 8.5, 5.0, 6.2 | 3.3, 3.3, 3.9, 5.3 | 18 to 22 kB/s |
 | to 16 ms, for gains over 5 ms, with a doubling rest | 0 | 2.8, 8.2, 4.7, 8.3 | 3.2, 3.3, 4.0, 5.4 | 14 to 17 kB/s |
 
-The last is in use. Its price is a slow probe, so a full network is never quite silent. At first any refusal counted, also one
+We used the last, until steering and bids replaced it (`room.md`). Its price was a slow probe, so a full network was never quite silent. At first any refusal counted, also one
 that only meant "a smaller step, please", and hundreds of empty tunnels in `herd` had prices.
 
 Not built: letting an idle route announce its best path without switching to it, which would save its hold. Two such routes can
@@ -89,8 +89,13 @@ The fault search breaks Locality in one or two schedules in a hundred; `docs/per
 hundred. The steps that helped most were a shorter shun, idle buckets that leave with the last traffic, pacing, and sounding. Making
 the node at the trouble move before those upstream changed the count by no more than chance (23 of 1,500 before and after), though it
 cures the case that we traced. Two causes remain. A route spends its move shortly before a better path shows, which the hold makes
-final for a minute. Or, beside an overload that cannot be relieved, the path with room is nobody's chosen path. Surveys that try
-a neighbour's second-best would be the next thing to build.
+final for a minute. Or, beside an overload that cannot be relieved, the path with room is nobody's chosen path. `room.md` goes on from there.
+
+## News that can wait
+
+Steering raised a node's worst second of control traffic at peak to 144, 164 and 128 kB on three networks, over the aim of 150. Most
+of it is metrics that follow prices, told to neighbours whose own route is far shorter. Those changes now wait 2 s, or until the
+neighbour's route gets worse: 130, 141 and 110 kB, for a calm of 5.9, 6.5 and 6.3 s in place of 5.4, 6.5 and 5.9.
 
 ## Two moves at once
 

@@ -102,7 +102,7 @@ impl Router {
     fn act(&mut self, now: Time, id: LinkId, written: Time, message: Message) {
         let Self { routes, links, mover, .. } = self;
         match message {
-            Message::Update(update) => routes.hear(id, written, update),
+            Message::Update(update) => routes.hear(now, id, written, update),
             Message::Request(request) => routes.hear_request(now, id, request),
             Message::WantRecord(node) => routes.hear_want(now, id, node),
             Message::Record(part) => routes.hear_record(now, id, part),

@@ -69,13 +69,14 @@ impl RoutingLayer {
                 Message::decode_all(bytes, &mut messages).expect("a node wrote them");
                 for message in messages.drain(..) {
                     match message {
-                        Message::Update(update) => routes.hear(link, now, update),
+                        Message::Update(update) => routes.hear(now, link, now, update),
                         Message::Request(request) => routes.hear_request(now, link, request),
                         _ => unreachable!("only updates and requests are sent"),
                     }
                 }
             }
             Input::Send(link) => {
+                routes.peers[link.index()].outbox.release_asides(now);
                 Message::decode_all(&routes.take_mail(now, link), &mut messages).expect("we wrote them");
                 // The destination ignores updates about itself.
                 let heeded = routes.table.port(link).is_some_and(|port| port.neighbour != dest);

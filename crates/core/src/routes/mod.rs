@@ -276,7 +276,7 @@ impl Routes {
     }
 
     /// Takes an update that left the neighbour no earlier than `written`.
-    pub fn hear(&mut self, link: LinkId, written: Time, update: Update) {
+    pub fn hear(&mut self, now: Time, link: LinkId, written: Time, update: Update) {
         let slot = match self.slot(update.dest) {
             Some(0) => return,
             Some(slot) => slot,
@@ -289,6 +289,12 @@ impl Routes {
             metric: update.metric,
             edition: update.edition.unwrap_or(heard.edition),
         };
+        let outbox = &mut self.peers[link.index()].outbox;
+        if outbox.is_aside(slot)
+            && select::could_contend(self.dests[slot].announced + outbox.distance.into(), update.metric)
+        {
+            outbox.mark(now, slot, Haste::News);
+        }
         if update.settle > Span::ZERO {
             let dest = &mut self.dests[slot];
             dest.settle_until = dest.settle_until.max(written + update.settle.min(SETTLING));

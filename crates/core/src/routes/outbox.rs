@@ -17,6 +17,9 @@ const REQUEST_LEN: usize = 15;
 /// Gathers the changes that one event causes into one packet.
 const NEWS_WAIT: Span = Span::millis(100);
 
+/// The wait for changes that cannot yet affect the neighbour's choice. Many are overtaken in that time.
+const ASIDE_WAIT: Span = Span::secs(2);
+
 /// How soon something must be sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Haste {
@@ -88,6 +91,9 @@ pub(super) struct Outbox {
     pub distance: Span,
     repairs: SlotSet,
     news: SlotSet,
+    /// Changes to routes that are far longer than the neighbour's own, and when they become news.
+    asides: SlotSet,
+    asides_due: Time,
     /// Destinations whose next update must name the edition of their record.
     pub editions: SlotSet,
     pub requests: BTreeMap<NodeId, Request>,
@@ -108,6 +114,8 @@ impl Outbox {
             distance: Span::ZERO,
             repairs: SlotSet::default(),
             news: SlotSet::default(),
+            asides: SlotSet::default(),
+            asides_due: Time::NEVER,
             editions: SlotSet::default(),
             requests: BTreeMap::new(),
             wanted_records: SlotSet::default(),
@@ -131,6 +139,7 @@ impl Outbox {
     }
 
     pub fn mark(&mut self, now: Time, slot: Slot, haste: Haste) {
+        self.asides.remove(slot);
         if haste != Haste::News {
             self.news.remove(slot);
             self.repairs.insert(slot);
@@ -140,8 +149,27 @@ impl Outbox {
         self.hasten(now, haste);
     }
 
+    pub fn mark_aside(&mut self, now: Time, slot: Slot) {
+        if !self.is_marked(slot) {
+            self.asides.insert(slot);
+            self.asides_due = self.asides_due.min(now + ASIDE_WAIT);
+        }
+    }
+
+    pub fn is_aside(&self, slot: Slot) -> bool {
+        self.asides.contains(slot)
+    }
+
+    pub fn release_asides(&mut self, now: Time) {
+        while let Some(slot) = self.asides.pop() {
+            self.news.insert(slot);
+            self.due = self.due.min(now);
+        }
+        self.asides_due = Time::NEVER;
+    }
+
     pub fn is_marked(&self, slot: Slot) -> bool {
-        self.repairs.contains(slot) || self.news.contains(slot)
+        self.is_aside(slot) || self.repairs.contains(slot) || self.news.contains(slot)
     }
 }
 
@@ -165,7 +193,8 @@ impl Routes {
 
     /// When the link's outbox should next be emptied.
     pub fn mail_due(&self, link: LinkId) -> Time {
-        self.peers[link.index()].outbox.due
+        let outbox = &self.peers[link.index()].outbox;
+        outbox.due.min(outbox.asides_due)
     }
 
     /// Queues a claim or a notice, if the link is up and its queue has room.
@@ -182,6 +211,9 @@ impl Routes {
         let mut out = Vec::new();
         let Self { peers, dests, .. } = self;
         let outbox = &mut peers[link.index()].outbox;
+        if now >= outbox.asides_due {
+            outbox.release_asides(now);
+        }
         if outbox.due == Time::NEVER {
             return out;
         }

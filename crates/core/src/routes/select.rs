@@ -16,6 +16,11 @@ fn dead_band(metric: Metric) -> u32 {
     25 + metric.0 % LAST_RESORT.0 / 256
 }
 
+/// Whether a route is near enough to a neighbour's own for the neighbour to consider it.
+pub(super) fn could_contend(offered: Metric, own: Metric) -> bool {
+    offered <= own + Metric(own.0 / 8) + Metric(1_000)
+}
+
 /// One neighbour's route to a destination.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) struct Candidate {
@@ -189,10 +194,22 @@ impl Routes {
         if change <= dead_band(dest.metric.min(dest.announced)) && !new_seqno && !lost_or_found {
             return;
         }
+        let shorter = dest.metric.min(dest.announced);
         dest.worsened = if dest.metric > dest.announced { now } else { dest.worsened };
         (dest.announced, dest.label) = (dest.metric, dest.label.min(natural));
         (dest.sweeps_lost, dest.retracted_by) = (0, Time::NEVER);
-        self.tell_all(now, slot, if change > LAST_RESORT.0 / 2 { Haste::Repair } else { Haste::News });
+        if change > LAST_RESORT.0 / 2 || new_seqno {
+            self.tell_all(now, slot, if change > LAST_RESORT.0 / 2 { Haste::Repair } else { Haste::News });
+        } else if self.table.transit {
+            let row = &self.heard[slot * self.peers.len()..];
+            for (peer, heard) in self.peers.iter_mut().zip(row).filter(|(peer, _)| peer.is_up()) {
+                if could_contend(shorter + peer.outbox.distance.into(), heard.metric) {
+                    peer.outbox.mark(now, slot, Haste::News);
+                } else {
+                    peer.outbox.mark_aside(now, slot);
+                }
+            }
+        }
     }
 
     pub(super) fn tell_all(&mut self, now: Time, slot: Slot, haste: Haste) {
