@@ -129,6 +129,12 @@ fn finish_checksum(transport: &mut [u8], offset: usize) {
     transport[offset..offset + 2].copy_from_slice(&if sum == [0, 0] { [0xff; 2] } else { sum });
 }
 
+/// The hash of a frame's flow. A fragment does not show which that is.
+pub fn flow_hash(frame: &mut [u8]) -> Option<u64> {
+    let packet = IpPacket::parse(frame.get_mut(FRAME_HEADER..)?).ok()?;
+    (!packet.transport().fragment).then(|| packet.flow_hash())
+}
+
 /// Gives `take` each packet that a frame stands for. They are built in place, each over the end of the last.
 pub fn split(frame: &mut [u8], mut take: impl FnMut(&mut [u8])) -> Result<(), Malformed> {
     let (header, packet) = frame.split_first_chunk_mut::<FRAME_HEADER>().ok_or(Malformed::Truncated)?;

@@ -1,7 +1,7 @@
 //! One read's packets, from when they are opened and routed to when they leave.
 //!
 //! Filling a batch touches nothing whose order matters, so threads do that side by side. All the rest waits
-//! for [`Batch::finish`], which runs in the order of reading.
+//! for [`Batch::finish`], which runs in the order of reading for each neighbour, and each of the host's flows.
 
 use std::net::SocketAddrV6;
 use std::ops::Range;
@@ -68,7 +68,7 @@ impl Batch {
     }
 
     /// Counts and queues what arrived, calls `counted`, and sends what leaves.
-    pub fn finish(&mut self, plane: &Plane, device: &Device, pacer: &Pacer, counted: impl FnOnce(Time)) {
+    pub fn finish(&mut self, plane: &Plane, device: &Device, pacer: &Pacer, counted: impl FnOnce()) {
         let snapshot = self.snapshot.take().expect("the batch was filled");
         for (link, arrived) in self.arrived.drain(..) {
             let tunnel = snapshot.tunnels.get(link).expect("it arrived by this snapshot");
@@ -85,7 +85,7 @@ impl Batch {
                 }
             }
         }
-        counted(self.read_until);
+        counted();
         if crate::sys::now() > self.good_until {
             bump(&plane.totals.stale_drops, self.outbox.discard() + self.held.drain(..).len());
         }

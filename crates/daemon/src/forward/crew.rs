@@ -19,7 +19,7 @@ const MEMORY: Span = Span::millis(8);
 /// The load, in cores, from which polling starts. This bounds what it can waste.
 const POLL_FROM: f64 = 0.3;
 /// The load for each thread. The rest is what keeps queues short.
-const SHARE: f64 = 0.7;
+const SHARE: f64 = 0.75;
 /// A batch that took longer than this for each packet was waiting for a core, and polling would make that worse.
 const SLOWEST_PACKET: Span = Span(5);
 
@@ -110,7 +110,7 @@ mod tests {
         assert_eq!(after(&crew, now, 100, 50), (0, vec![]));
         assert_eq!(after(&crew, now, 1000, 10), (0, vec![]), "slow, for want of a core");
         assert_eq!(after(&crew, now, 400, 200), (1, vec![]));
-        assert_eq!(after(&crew, now, 1500, 1000), (3, vec![1, 2]));
+        assert_eq!(after(&crew, now, 2000, 1000), (3, vec![1, 2]));
         assert_eq!(after(&crew, now, 0, 0), (0, vec![]));
         assert_eq!(after(&crew, now, 5000, 3000), (5, vec![3, 4]));
         assert_eq!(after(&Crew::new(1), now, 1000, 1000), (0, vec![]));

@@ -4,7 +4,7 @@ use std::io;
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
 
-use neap_packet::offload::{FRAME_HEADER, Joiner};
+use neap_packet::offload::{self, FRAME_HEADER, Joiner};
 use tun_rs::{DeviceBuilder, SyncDevice};
 
 const LONGEST_FRAME: usize = FRAME_HEADER + (1 << 16);
@@ -70,6 +70,10 @@ impl Reader {
             self.frames.push(start..end);
         }
         Ok(())
+    }
+
+    pub fn flow_hashes(&mut self) -> impl Iterator<Item = Option<u64>> {
+        self.frames.iter().map(|frame| offload::flow_hash(&mut self.bytes[frame.clone()]))
     }
 
     pub fn take_frames(&mut self, mut take: impl FnMut(&mut [u8])) {

@@ -1,9 +1,7 @@
-//! Lets several threads work on one source's batches, and finishes them in the order in which they were read.
+//! Lets several threads work on one source's batches, and finishes those that share a flow in the order of reading.
 //!
-//! No thread waits for its turn. One that is early leaves its batch in the line, and whoever brings the oldest
-//! finishes all that are ready.
-
-use std::collections::VecDeque;
+//! No thread waits for its turn. One that is early leaves its batch in the line, for whoever finishes the last that
+//! it must follow. So acknowledgements, and other peers' packets, pass a bulk transfer's batches.
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
@@ -12,7 +10,19 @@ const DEPTH: usize = 8;
 /// What they may weigh together. See [`crate::secure::Spread`]: the rest of the 1,024 is for the network's reordering.
 const HEAVIEST: u64 = 768;
 
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub struct Ticket(u64);
+
+/// The flows that a batch may hold, as one bit for each hash.
+#[derive(Clone, Copy)]
+pub struct Flows(u64);
+
+/// `None` stands for a packet that may be of any flow.
+impl FromIterator<Option<u64>> for Flows {
+    fn from_iter<I: IntoIterator<Item = Option<u64>>>(hashes: I) -> Self {
+        Self(hashes.into_iter().fold(0, |bits, hash| bits | hash.map_or(u64::MAX, |hash| 1 << (hash % 64))))
+    }
+}
 
 pub struct Line<T> {
     state: Mutex<State<T>>,
@@ -20,14 +30,17 @@ pub struct Line<T> {
 }
 
 struct State<T> {
-    /// From the oldest on. A batch that is being worked on or finished has left its place empty.
-    places: VecDeque<Place<T>>,
-    oldest: u64,
+    /// From the oldest on.
+    places: Vec<Place<T>>,
+    issued: u64,
     spare: Vec<Box<T>>,
 }
 
 struct Place<T> {
+    ticket: Ticket,
+    flows: Flows,
     weight: u64,
+    /// Not here while it is being filled or finished.
     batch: Option<Box<T>>,
 }
 
@@ -37,11 +50,21 @@ impl<T> State<T> {
         let total = self.places.iter().fold(weight, |total, place| total.saturating_add(place.weight));
         self.places.is_empty() || self.places.len() < DEPTH && total <= HEAVIEST
     }
+
+    /// A batch that was handed in and follows no other, and whether it is the oldest.
+    fn take_ready(&mut self) -> Option<(Ticket, Box<T>, bool)> {
+        let mut ahead = 0;
+        self.places.iter_mut().enumerate().find_map(|(index, place)| {
+            let free = ahead & place.flows.0 == 0;
+            ahead |= place.flows.0;
+            Some((place.ticket, place.batch.take_if(|_| free)?, index == 0))
+        })
+    }
 }
 
 impl<T> Line<T> {
     pub fn new() -> Self {
-        let state = State { places: VecDeque::new(), oldest: 0, spare: Vec::new() };
+        let state = State { places: Vec::new(), issued: 0, spare: Vec::new() };
         Self { state: Mutex::new(state), room: Condvar::new() }
     }
 
@@ -51,24 +74,23 @@ impl<T> Line<T> {
     }
 
     /// Takes the next place, waiting for one if need be, and a used batch if there is one.
-    pub fn enter(&self, weight: u64) -> (Ticket, Option<Box<T>>) {
+    pub fn enter(&self, flows: Flows, weight: u64) -> (Ticket, Option<Box<T>>) {
         let mut state = self.state.lock();
         self.room.wait_while(&mut state, |state| !state.has_room(weight));
-        state.places.push_back(Place { weight, batch: None });
-        (Ticket(state.oldest + state.places.len() as u64 - 1), state.spare.pop())
+        state.issued += 1;
+        let ticket = Ticket(state.issued);
+        state.places.push(Place { ticket, flows, weight, batch: None });
+        (ticket, state.spare.pop())
     }
 
-    /// Hands a batch in. `finish` runs on one thread at a time, in the order of the tickets.
-    pub fn leave(&self, ticket: Ticket, batch: Box<T>, mut finish: impl FnMut(&mut T)) {
+    /// Hands a batch in, and finishes all that are ready. `finish` is told whether all earlier ones are finished.
+    pub fn leave(&self, ticket: Ticket, batch: Box<T>, mut finish: impl FnMut(&mut T, bool)) {
         let mut state = self.state.lock();
-        let place = (ticket.0 - state.oldest) as usize;
-        state.places[place].batch = Some(batch);
-        while let Some(mut batch) =
-            state.places.front_mut().filter(|_| place == 0).and_then(|it| it.batch.take())
-        {
-            MutexGuard::unlocked(&mut state, || finish(&mut batch));
-            state.places.pop_front();
-            state.oldest += 1;
+        let place = state.places.iter_mut().find(|place| place.ticket == ticket);
+        place.expect("it has entered").batch = Some(batch);
+        while let Some((ticket, mut batch, oldest)) = state.take_ready() {
+            MutexGuard::unlocked(&mut state, || finish(&mut batch, oldest));
+            state.places.retain(|place| place.ticket != ticket);
             state.spare.push(batch);
             self.room.notify_one();
         }
@@ -79,32 +101,53 @@ impl<T> Line<T> {
 mod tests {
     use super::*;
 
+    fn flows(hashes: &[u64]) -> Flows {
+        hashes.iter().copied().map(Some).collect()
+    }
+
     #[test]
-    fn batches_finish_in_the_order_of_reading_whatever_the_threads_do() {
+    fn each_flow_finishes_in_the_order_of_reading_whatever_the_threads_do() {
         let (line, source, finished) = (Line::new(), Mutex::new(0..20_000), Mutex::new(Vec::new()));
+        let flows_of = |number: u64| [number % 3, number % 5];
         let work = || {
             loop {
                 let mut source = source.lock();
                 let Some(number) = source.next() else { return };
-                let (ticket, _) = line.enter(number % 1000);
+                let (ticket, _) = line.enter(flows(&flows_of(number)), number % 1000);
                 drop(source);
                 if number % 7 == 0 {
                     std::thread::yield_now();
                 }
-                line.leave(ticket, Box::new(number), |number| finished.lock().push(*number));
+                line.leave(ticket, Box::new(number), |number, _| finished.lock().push(*number));
             }
         };
         std::thread::scope(|scope| (0..12).for_each(|_| drop(scope.spawn(work))));
-        assert!(finished.into_inner().into_iter().eq(0..20_000));
+        let finished = finished.into_inner();
+        for flow in 0..5 {
+            let has_it = |number: &u64| flows_of(*number).contains(&flow);
+            assert!(finished.iter().copied().filter(has_it).eq((0..20_000).filter(has_it)));
+        }
+    }
+
+    #[test]
+    fn a_batch_passes_only_those_of_other_flows() {
+        let (line, mut finished) = (Line::new(), Vec::new());
+        let unknown = [None].into_iter().collect();
+        let tickets =
+            [flows(&[1]), flows(&[2]), flows(&[1, 3]), flows(&[3]), unknown].map(|it| line.enter(it, 0).0);
+        for index in [4, 3, 2, 1, 0] {
+            line.leave(tickets[index], Box::new(index), |index, oldest| finished.push((*index, oldest)));
+        }
+        assert_eq!(finished, [(1, false), (0, true), (2, true), (3, true), (4, true)]);
     }
 
     #[test]
     fn batches_that_are_too_heavy_together_go_one_by_one() {
         let line = Line::new();
-        let (ticket, _) = line.enter(u64::MAX);
+        let (ticket, _) = line.enter(flows(&[]), u64::MAX);
         assert!(!line.has_room());
-        line.leave(ticket, Box::new(()), |_| {});
-        line.enter(HEAVIEST / 2);
+        line.leave(ticket, Box::new(()), |_, _| {});
+        line.enter(flows(&[]), HEAVIEST / 2);
         assert!(line.has_room() && !line.state.lock().has_room(HEAVIEST / 2 + 1));
     }
 }

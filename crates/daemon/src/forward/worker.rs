@@ -3,6 +3,7 @@
 //! Each takes a batch from a source under that source's lock, fills it at leisure, and hands it in to the
 //! source's [`Line`]. So even one flow's packets are opened and sealed on several cores, and leave in order.
 
+use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io;
 use std::sync::Arc;
 use std::thread;
@@ -18,7 +19,7 @@ use parking_lot::{Mutex, MutexGuard};
 use super::batch::Batch;
 use super::crew::Crew;
 use super::device::Reader;
-use super::line::{Line, Ticket};
+use super::line::{Flows, Line, Ticket};
 use super::pacer::Pacer;
 use super::{Device, Plane, Source, bump};
 use crate::secure::Spread;
@@ -138,14 +139,23 @@ impl<'a> Worker<'a> {
             Source::Sealed => self.read_socket(source, plane.sealed().expect("it is ready"), intake),
             Source::Host => self.read_host(intake)?,
         };
-        let counted = |until| plane.progress.get(source as usize).into_iter().for_each(|it| it.end(until));
-        lines[source as usize].leave(ticket, batch, |batch| batch.finish(plane, device, pacer, counted));
+        lines[source as usize].leave(ticket, batch, |batch, oldest| {
+            let until = if oldest { batch.read_until } else { Time(0) };
+            let counted = || plane.progress.get(source as usize).into_iter().for_each(|it| it.end(until));
+            batch.finish(plane, device, pacer, counted);
+        });
         Ok(packets)
     }
 
     /// Takes a place in the line for what was just read, and only then lets others read the source.
-    fn enter(&self, source: Source, intake: MutexGuard<'_, Intake>, weight: u64) -> (Ticket, Box<Batch>) {
-        let (ticket, used) = self.shared.lines[source as usize].enter(weight);
+    fn enter(
+        &self,
+        source: Source,
+        intake: MutexGuard<'_, Intake>,
+        flows: Flows,
+        weight: u64,
+    ) -> (Ticket, Box<Batch>) {
+        let (ticket, used) = self.shared.lines[source as usize].enter(flows, weight);
         drop(intake);
         (ticket, used.unwrap_or_else(|| Batch::new(&self.shared.device).into()))
     }
@@ -157,7 +167,8 @@ impl<'a> Worker<'a> {
             Err(_) => bump(&plane.totals.device_errors, 1),
             Ok(()) => {}
         }
-        let (ticket, mut batch) = self.enter(Source::Host, intake, 0);
+        let flows = self.reader.flow_hashes().collect();
+        let (ticket, mut batch) = self.enter(Source::Host, intake, flows, 0);
         let packets = batch.fill(plane, |filler| self.reader.take_frames(|frame| filler.take_frame(frame)));
         Ok(Filled { ticket, batch, packets })
     }
@@ -180,7 +191,10 @@ impl<'a> Worker<'a> {
             Source::Sealed => intake.spread.measure(self.receiver.messages().flat_map(Received::datagrams)),
             _ => 0,
         };
-        let (ticket, mut batch) = self.enter(source, intake, weight);
+        // A neighbour's packets all stay in order: they may be sealed, and its hellos count those before them.
+        let hasher = BuildHasherDefault::<DefaultHasher>::default();
+        let flows = self.receiver.messages().map(|message| Some(hasher.hash_one(message.from))).collect();
+        let (ticket, mut batch) = self.enter(source, intake, flows, weight);
 
         let mut latest = Time(0);
         let packets = batch.fill(plane, |filler| {
