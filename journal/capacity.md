@@ -62,7 +62,7 @@ delivered or a false alarm. Now none does.
 ## What it costs
 
 In the simulator, eight seeds of `funnel` lost 20.8 Gbit against 20.9, and four of `herd` 6.0 against 5.9. On `replicas` the games' p99
-rose from a mean of 2.0 ms to 2.8, as there are more trains. Of 2,000 fault schedules 35 broke Locality, against 39.
+averaged 2.65 ms against 2.4 over 24 seeds, most of the difference being one seed's 6.3. Of 2,000 fault schedules 35 broke Locality, against 39.
 
 ## The elephant's second move
 
