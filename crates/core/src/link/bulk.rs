@@ -16,6 +16,10 @@ pub const BULK_SHARE: f64 = 0.01;
 const FILLED: f64 = 0.75;
 /// A newcomer is offered this much of its fair share, so that TCP's own swings move nothing.
 const OFFERED: f64 = 0.7;
+/// Load intervals for which a link that bulk flows filled still counts as full. BBR's flows all but pause together
+/// every 10 s, and a newcomer would take that for an empty link.
+const LULL: u8 = 7;
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Bulk {
     /// The queue's counts as last read, and at the start of the present load interval and of the one before.
@@ -26,6 +30,8 @@ pub(crate) struct Bulk {
     pub rate: Rate,
     /// The number of flows that fill the link, smoothed.
     flows: f64,
+    /// The load intervals since they last did, while that may be only a lull.
+    lull: Option<u8>,
 }
 
 impl Bulk {
@@ -47,14 +53,21 @@ impl Bulk {
         (market.load, market.yielding, market.share, market.sharers) = (self.offered, 0.0, 0.0, 0);
 
         let filled = size.capacity.filter(|capacity| self.rate > 0.0 && self.offered > FILLED * capacity);
-        let flows = filled.map_or(1.0, |_| queued.bulk_flows.max(1.0));
+        self.lull = if filled.is_some() { Some(0) } else { self.lull.map(|n| n + 1).filter(|&n| n <= LULL) };
+        let flows = match (filled, self.lull) {
+            (Some(_), _) => queued.bulk_flows.max(1.0),
+            (None, Some(_)) => self.flows,
+            (None, None) => 1.0,
+        };
         self.flows = (self.flows + (flows - self.flows) / 8.0).max(1.0);
-        if let Some(capacity) = filled {
+        if let Some(capacity) = size.capacity.filter(|_| self.lull.is_some()) {
             let firm = self.offered - self.rate;
             let share = (USABLE * capacity - firm) / (flows.max(self.flows) + 1.0);
             market.load = firm.max(TARGET * capacity - OFFERED * share);
             market.yielding = market.load - firm;
-
+            if filled.is_none() {
+                return;
+            }
             let flows = flows.min(self.flows);
             market.sharers = flows.round() as usize;
             market.share = self.rate / flows;
