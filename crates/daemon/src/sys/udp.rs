@@ -21,7 +21,8 @@ pub const MAX_MESSAGE: usize = 65_400;
 pub const SLOT: usize = 1 << 16;
 /// The kernel doubles these, and uses the memory only while packets wait. All tunnels share the send buffer,
 /// so it is larger than what a few backed-up interfaces can hold of it.
-const RECEIVE_BUFFER: usize = 4 << 20;
+/// Data is shed at half the receive buffer, which must be more than one TCP flow's 4 MiB window takes up.
+const RECEIVE_BUFFER: usize = 6 << 20;
 const SEND_BUFFER: usize = 32 << 20;
 
 /// It takes both IP versions.
