@@ -7,7 +7,9 @@ use std::net::SocketAddrV6;
 use std::ops::Range;
 use std::sync::Arc;
 
-use neap_core::{Arrival, Bucket, LinkId, MAX_CONTROL_PACKET, NodeId, Time, can_wait, is_control};
+use neap_core::{
+    Arrival, Bucket, LinkId, MAX_CONTROL_PACKET, NodeId, Time, UNHINDERED, can_wait, is_control,
+};
 use neap_packet::offload::{self, Joiner};
 use neap_packet::{Fate, IpPacket, Outgoing, Output, STALE_AFTER, Switch, kind, pieces, sizing};
 
@@ -32,6 +34,8 @@ pub struct Batch {
     held: Vec<(LinkId, Range<usize>)>,
     /// The bytes of those, and of the control packets.
     bytes: Vec<u8>,
+    /// The links whose pace is [`UNHINDERED`], and whether they are queued in this batch.
+    watched: Vec<(LinkId, bool)>,
     outbox: Outbox,
     joiner: Joiner,
     /// For a socket's batch: all that arrived before this is in it, or in an earlier one.
@@ -46,6 +50,7 @@ impl Batch {
             arrived: Vec::new(),
             held: Vec::new(),
             bytes: Vec::new(),
+            watched: Vec::new(),
             outbox: Outbox::default(),
             joiner: device.joiner(),
             read_until: Time(0),
@@ -89,6 +94,15 @@ impl Batch {
         if crate::sys::now() > self.good_until {
             bump(&plane.totals.stale_drops, self.outbox.discard() + self.held.drain(..).len());
         }
+        // What an earlier batch left in a link's queue goes first. With no pace, it all goes at once.
+        if self
+            .outbox
+            .links()
+            .filter_map(|link| snapshot.tunnels.get(link))
+            .any(|it| it.meter.backlog.is_in_use())
+        {
+            pacer.serve(plane, |_| {});
+        }
         self.outbox.send(plane, &snapshot.tunnels);
         if !self.held.is_empty() {
             pacer.serve(plane, |queues| {
@@ -98,6 +112,7 @@ impl Batch {
             });
         }
         self.bytes.clear();
+        self.watched.clear();
         self.joiner.drain(|frame| {
             if device.write(frame).is_err() {
                 bump(&plane.totals.device_errors, 1);
@@ -136,6 +151,21 @@ impl Filler<'_> {
             self.settle_fates();
         }
         self.fates.get_or_insert((fate, 0)).1 += 1;
+    }
+
+    /// Whether a link's packets go through its flow queue. The answer holds for the whole batch.
+    fn is_queued(&mut self, link: LinkId, tunnel: &Tunnel) -> bool {
+        let pace = self.snapshot.table.pace(link);
+        if pace != Some(UNHINDERED) {
+            return pace.is_some();
+        }
+        // The core only wants to know what traffic this is, which is not worth slowing it for.
+        let known = self.batch.watched.iter().find(|(it, _)| *it == link).map(|&(_, queued)| queued);
+        known.unwrap_or_else(|| {
+            let queued = !tunnel.meter.outruns_its_queue(self.now);
+            self.batch.watched.push((link, queued));
+            queued
+        })
     }
 
     pub fn take_frame(&mut self, frame: &mut [u8]) {
@@ -263,8 +293,9 @@ impl Output for Filler<'_> {
             self.settle_routed();
         }
         self.routed.get_or_insert((route, 0)).1 += packet.size() + tunnel.overhead();
+        let queued = self.is_queued(link, tunnel);
         let Batch { held, bytes, outbox, .. } = self.batch;
-        if self.snapshot.table.pace(link).is_some() || tunnel.meter.backlog.is_in_use() {
+        if queued {
             let start = bytes.len();
             packet.encode(bytes);
             held.push((link, start..bytes.len()));

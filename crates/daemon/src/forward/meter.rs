@@ -4,8 +4,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU32, AtomicU64};
 use std::sync::{Arc, OnceLock};
 
-use neap_core::{BUCKETS, Bucket, Count, LinkId, Meter, NodeId, Queued};
+use neap_core::{BUCKETS, Bucket, Count, LinkId, Meter, NodeId, Queued, Span, Time};
 use neap_packet::Fate;
+use parking_lot::Mutex;
 
 use super::pacer::Backlog;
 use crate::control::DataCounters;
@@ -37,6 +38,22 @@ pub struct LinkMeter {
     pub sent: Tally,
     pub received: Tally,
     pub backlog: Backlog,
+    /// When the bytes sent were last looked at, how many they were, and whether that was fast.
+    speed: Mutex<(Time, u64, bool)>,
+}
+
+impl LinkMeter {
+    /// Whether the link sends nearly as fast as its queue can be served, which one thread does at a time.
+    pub fn outruns_its_queue(&self, now: Time) -> bool {
+        const BYTES_A_SECOND: f64 = 2.5e9 / 8.0;
+        let (since, before, fast) = &mut *self.speed.lock();
+        if now - *since >= Span::millis(20) {
+            let sent = self.sent.get().bytes;
+            *fast = (sent - *before) as f64 > BYTES_A_SECOND * (now - *since).as_secs();
+            (*since, *before) = (now, sent);
+        }
+        *fast
+    }
 }
 
 const PAGE: usize = 256;
@@ -133,6 +150,21 @@ impl Totals {
             overload_drops: self.overload_drops.load(Relaxed),
             send_drops: self.send_drops.load(Relaxed),
             device_errors: self.device_errors.load(Relaxed),
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn only_a_link_of_several_gigabits_outruns_its_queue() {
+        let (meter, mut now) = (LinkMeter::default(), Time(0));
+        for (gbit, fast) in [(1, false), (4, true), (2, false)] {
+            now += Span::millis(100);
+            meter.sent.add(1, gbit * 100_000_000 / 8);
+            assert_eq!(meter.outruns_its_queue(now), fast);
         }
     }
 }

@@ -129,6 +129,11 @@ impl Outbox {
         dropped
     }
 
+    /// The links that something waits for, some more than once.
+    pub fn links(&self) -> impl Iterator<Item = LinkId> {
+        self.plain.iter().chain(&self.frames).map(|&(link, _)| link)
+    }
+
     /// Drops all that was pushed, and says how many packets that was.
     pub fn discard(&mut self) -> usize {
         std::mem::take(self).trays.iter().map(|tray| tray.packets).sum()
