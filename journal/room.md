@@ -63,6 +63,19 @@ Six of eight light-load failures in the search had left one bucket behind. In th
 asked for, and spent its hold on that half. It now gives the room back and asks again. A route also waits up to 20 s for a far
 shorter path that is only being shunned.
 
+## Sparse flows
+
+Rates came from a measurement of 250 ms, taken when a better route was seen. With `herd` scaled to 1%, each flow sends a packet a
+second, so most routes passed for idle and the whole herd moved without claims. It took 11.5, 14 and 12 s to calm. A longer
+measurement for sparse routes gave 9 to 17 s. Each route in use is now read every 2 s, and small rates come from that history: 6.5, 5.5 and 4 s.
+It also replaced three other ways of telling what a route carries.
+
+## Tried and dropped
+
+Holding back a spill that relieves under half of an overload, and sounding again after each failed round, left the search's
+failures at 52 of 4,000 fresh seeds, against 50. The seeds that we had studied improved far more than fresh ones: 39 of the first
+2,000 became 19, while fresh seeds fail at about 25 in 2,000.
+
 ## What is left
 
 Feasibility is kept for each destination, not each bucket. A neighbour that sends one light flow through us can therefore never be our

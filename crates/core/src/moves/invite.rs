@@ -1,18 +1,17 @@
 //! Invitations, which start a round where the metric gives no reason for one.
 //!
-//! An invitation travels upstream, to every node that sends the buckets this way and has carried traffic in them.
+//! An invitation travels upstream, to every node that sends the buckets this way and has traffic in them.
 //! Unlike a price, it moves no idle route and spends nobody's hold.
 
-use super::traffic::Reading;
 use super::{Mover, Node, Stage};
 use crate::link::SMALL;
 use crate::wire::{Invitation, Message};
 use crate::{LinkId, Metric, NodeId, Span, Time};
 
-/// A link gathers bids, and measures its traffic, for this long before it invites any of it to leave.
+/// A link gathers bids for this long before it invites any of it to leave.
 const GATHER: Span = Span::secs(1);
 /// The wait between a link's calls, which doubles up to this many times while they move nothing.
-const REST: Span = Span::secs(3);
+const REST: Span = Span::secs(4);
 const MOST_DOUBLINGS: u32 = 5;
 /// Routes invited by a first call. Each call that moves nothing adds as many.
 const INVITED: usize = 6;
@@ -20,19 +19,17 @@ const INVITED: usize = 6;
 const BULK_DETOUR: Metric = Metric(15_000);
 
 /// A link's call for traffic to leave it.
-#[derive(Clone, Default)]
+#[derive(Clone)]
 pub(super) struct Call {
     due: Time,
     unanswered: u32,
     /// How many flows stood to gain at the last call.
     cramped: usize,
-    /// The byte counts of the routes that use the link, while they are being measured.
-    counts: Option<Vec<(NodeId, Reading)>>,
 }
 
 impl Mover {
     /// Invites the largest flows on a link to make way for those that it has refused, and bulk to find larger shares.
-    pub fn tend_call(&mut self, node: &mut Node<'_>, id: LinkId) {
+    pub(super) fn tend_call(&mut self, node: &mut Node<'_>, id: LinkId) {
         let Some(epoch) = node.links[id.index()].as_ref().and_then(|link| link.epoch.as_ref()) else {
             return;
         };
@@ -41,27 +38,17 @@ impl Mover {
             self.calls.remove(&id);
             return;
         }
-        let call = self.calls.entry(id).or_default();
-        if call.counts.is_none() && (epoch.market.is_releasing() || cramped > 2 * call.cramped) {
+        let call = self.calls.entry(id).or_insert(Call { due: node.now + GATHER, unanswered: 0, cramped });
+        if epoch.market.is_releasing() || cramped > 2 * call.cramped {
             (call.unanswered, call.due) = (0, call.due.min(node.now + REST));
         }
         if node.now < call.due {
             return;
         }
         let table = &node.routes.table;
-        let Some(before) = call.counts.take() else {
-            let dests =
-                node.routes.dests().filter(|&dest| table.next_hops(dest).is_some_and(|hops| hops.uses(id)));
-            let counts = dests
-                .map(|dest| (dest, Reading::take(node, dest)))
-                .filter(|(_, reading)| reading.used() != 0);
-            (call.counts, call.due) = (Some(counts.collect()), node.now + GATHER);
-            return;
-        };
-
-        let largest = |(dest, before): (NodeId, Reading)| {
-            let (here, traffic) =
-                (table.next_hops(dest)?.on(id), Reading::take(node, dest).traffic_since(&before));
+        let largest = |dest: NodeId| {
+            let here = Some(table.next_hops(dest)?.on(id)).filter(|&here| here != 0)?;
+            let traffic = self.history.lately(node, dest);
             let largest = traffic.most(here);
             let (least, worth) = if epoch.market.sharers > 0 {
                 (epoch.market.share / 2.0, BULK_DETOUR.max(epoch.cost.distance()))
@@ -74,7 +61,7 @@ impl Mover {
                 Invitation { dest, buckets, leave: Some((epoch.port.neighbour, worth)) },
             ))
         };
-        let mut flows: Vec<_> = before.into_iter().filter_map(largest).collect();
+        let mut flows: Vec<_> = self.history.dests().filter_map(largest).collect();
         flows.sort_unstable_by(|a, b| b.0.total_cmp(&a.0));
         flows.truncate(INVITED * (1 + call.unanswered as usize));
         (call.due, call.cramped) = (node.now + REST * (1 << call.unanswered), cramped.max(call.cramped));
@@ -88,7 +75,7 @@ impl Mover {
     pub(super) fn hear_invitation(&mut self, node: &mut Node<'_>, link: LinkId, mut invitation: Invitation) {
         let dest = invitation.dest;
         invitation.buckets &= node.routes.table.next_hops(dest).map_or(0, |hops| hops.on(link));
-        invitation.buckets &= Reading::take(node, dest).used();
+        invitation.buckets &= self.history.lately(node, dest).active();
         if invitation.buckets == 0 {
             return;
         }

@@ -3,6 +3,7 @@
 //! Prices say where to go, and claims say how much may go. A route without traffic follows the metric after a
 //! short dwell. A route with traffic moves only the buckets for which a [`round::Round`] has found room.
 
+mod history;
 mod invite;
 mod plan;
 mod relay;
@@ -15,6 +16,7 @@ mod watch;
 
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
+use self::history::History;
 use self::invite::Call;
 use self::round::TICKETS;
 use self::steering::Steering;
@@ -51,6 +53,7 @@ pub(crate) struct Mover {
     answers: Vec<Claim>,
     surveyor: Surveyor,
     steering: Steering,
+    history: History,
     calls: BTreeMap<LinkId, Call>,
 }
 
@@ -63,9 +66,14 @@ impl Mover {
         }
     }
 
-    pub fn expire(&mut self, now: Time) {
-        self.steering.expire(now);
-        self.surveyor.expire(now);
+    /// Called with every hello.
+    pub fn tend(&mut self, node: &mut Node<'_>) {
+        self.steering.expire(node.now);
+        self.surveyor.expire(node.now);
+        self.history.step(node);
+        for link in (0..node.links.len()).map(|index| LinkId(index as u16)) {
+            self.tend_call(node, link);
+        }
     }
 
     pub fn trace(&mut self, node: &mut Node<'_>, dest: NodeId, link: LinkId) -> Option<Vec<Sight>> {
@@ -101,7 +109,10 @@ impl Mover {
 
     fn hear(&mut self, node: &mut Node<'_>, from: LinkId, message: Message) {
         match message {
-            Message::Look(look) => self.surveyor.hear_look(node, &mut self.steering, from, look),
+            Message::Look(look) => {
+                let free = |node: &Node<'_>| self.steering.free_buckets(node, &self.history, look.dest);
+                self.surveyor.hear_look(node, from, look, free);
+            }
             Message::Sight(sight) => {
                 let dest = sight.look.dest;
                 if self.surveyor.hear_sight(node, from, sight) && self.round(dest).is_some() {
@@ -148,7 +159,7 @@ impl Mover {
                 }
             }
             _ => {
-                let due = watch.consider(node, pinned_until);
+                let due = watch.consider(node, &self.history, pinned_until);
                 if let Stage::Queued(traffic) = &watch.stage {
                     self.queue.insert((traffic.sum(u64::MAX) as u64, dest));
                 }

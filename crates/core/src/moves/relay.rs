@@ -34,10 +34,10 @@ impl Mover {
         let astray = claim.buckets & !node.routes.table.next_hops(dest).map_or(0, |hops| hops.on(id));
         let follows = match (claim.deal, claim.back.last()) {
             _ if astray == 0 => true,
-            (Deal::Steer, Some(_)) => self.steering.steer(node, dest, astray, id),
+            (Deal::Steer, Some(_)) => self.steering.steer(node, &self.history, dest, astray, id),
             // This node may have moved since the survey, and the traffic would then go where it has no room.
             (Deal::Grant { steered, .. }, Some(_)) => {
-                steered && astray & !self.steering.free_buckets(node, dest) == 0
+                steered && astray & !self.steering.free_buckets(node, &self.history, dest) == 0
             }
             _ => true,
         };

@@ -242,7 +242,12 @@ impl Round {
             }
             Stage::Granting => self.ask_for_room(now, routes, out),
             Stage::Releasing => self.ask_for_steering(now, out),
-            Stage::Steering => (self.stage, self.deadline) = (Stage::Committing, now + self.answer_within),
+            Stage::Steering => {
+                (self.stage, self.deadline) = (Stage::Committing, now + self.answer_within);
+                for trade in self.trades() {
+                    routes.ask_to_use(now, self.plan.dest, self.plan.paths[trade.to].link(), Haste::Answer);
+                }
+            }
             Stage::Committing => return Some(self.commit(now, routes, out)),
         }
         self.step(node, surveyor, pinned, out)
@@ -343,7 +348,10 @@ impl Round {
         }
         (self.stage, self.deadline) = (Stage::Granting, now + self.answer_within);
         for trade in trades {
-            routes.ask_to_use(now, self.plan.dest, self.plan.paths[trade.to].link(), Haste::Answer);
+            // A neighbour that is yet to be steered would lower its label under that of the detour.
+            if !self.plan.paths[trade.to].steered {
+                routes.ask_to_use(now, self.plan.dest, self.plan.paths[trade.to].link(), Haste::Answer);
+            }
             let deal = Deal::Grant {
                 assumed: self.plan.assumed,
                 step: self.plan.step(&trade),

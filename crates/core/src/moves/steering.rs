@@ -3,19 +3,14 @@
 use std::collections::BTreeMap;
 
 use super::Node;
-use super::traffic::{IDLE_AFTER, Reading};
+use super::history::History;
 use crate::link::HOLD_FOR;
 use crate::{Cause, LinkId, NodeId, Span, Time};
-
-/// Longer than the time between a claimant's tries.
-const KEEP_READING: Span = Span::secs(40);
 
 #[derive(Clone, Default)]
 pub(super) struct Steering {
     /// Buckets that another node has been granted a way along, and until when.
     pins: BTreeMap<NodeId, (u64, Time)>,
-    /// A reading of each route that was asked about, and the buckets that were in use before it.
-    readings: BTreeMap<NodeId, (Reading, u64)>,
 }
 
 impl Steering {
@@ -29,22 +24,23 @@ impl Steering {
     }
 
     /// The buckets that may be steered: the route is not on hold, and they carry no traffic and await none.
-    pub fn free_buckets(&mut self, node: &Node<'_>, dest: NodeId) -> u64 {
+    pub fn free_buckets(&self, node: &Node<'_>, history: &History, dest: NodeId) -> u64 {
         if node.routes.table.next_hops(dest).is_none() || node.routes.held_for(node.now, dest) > Span::ZERO {
             return 0;
         }
-        let reading = Reading::take(node, dest);
-        let (earlier, used) = self.readings.entry(dest).or_insert_with(|| (reading.clone(), reading.used()));
-        let lately = reading.used_since(earlier);
-        if node.now - earlier.at >= IDLE_AFTER {
-            (*earlier, *used) = (reading, lately);
-        }
-        !(*used | lately) & !self.pins.get(&dest).map_or(0, |pin| pin.0)
+        !history.lately(node, dest).active() & !self.pins.get(&dest).map_or(0, |pin| pin.0)
     }
 
     /// Sends `buckets` on `to`. Says whether that could be done.
-    pub fn steer(&mut self, node: &mut Node<'_>, dest: NodeId, buckets: u64, to: LinkId) -> bool {
-        let free = self.free_buckets(node, dest);
+    pub fn steer(
+        &self,
+        node: &mut Node<'_>,
+        history: &History,
+        dest: NodeId,
+        buckets: u64,
+        to: LinkId,
+    ) -> bool {
+        let free = self.free_buckets(node, history, dest);
         let Some(hops) = node.routes.table.next_hops(dest) else { return false };
         // All idle buckets go, so that this one change serves every claimant that has the same need.
         let hops = hops.with(free, to);
@@ -53,6 +49,5 @@ impl Steering {
 
     pub fn expire(&mut self, now: Time) {
         self.pins.retain(|_, pin| now < pin.1);
-        self.readings.retain(|_, (reading, _)| now - reading.at < KEEP_READING);
     }
 }

@@ -11,7 +11,7 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use super::Node;
 use super::plan::{delay, has_room};
-use super::steering::Steering;
+
 use crate::routes::{Haste, margin};
 use crate::wire::{Basis, Hop, Look, MAX_HOPS, Message, Scope, Sight};
 use crate::{LinkId, Metric, NodeId, Rate, Span, Time};
@@ -102,11 +102,18 @@ impl Surveyor {
         }
     }
 
-    pub fn hear_look(&mut self, node: &mut Node<'_>, steering: &mut Steering, from: LinkId, look: Look) {
+    /// `free` gives the buckets that could be steered.
+    pub fn hear_look(
+        &mut self,
+        node: &mut Node<'_>,
+        from: LinkId,
+        look: Look,
+        free: impl Fn(&Node<'_>) -> u64,
+    ) {
         if let Some(inquiry) = self.inquiries.get_mut(&look).filter(|inquiry| node.now < inquiry.until) {
             inquiry.askers.insert(from);
         } else if self.inquiries.len() < MOST_KEPT {
-            let (leads, until) = (leads(node, steering, look), node.now + SURVEY_WITHIN);
+            let (leads, until) = (leads(node, look, free), node.now + SURVEY_WITHIN);
             self.inquiries.insert(look, Inquiry { askers: [from].into(), leads, found: Vec::new(), until });
         }
         self.pursue(node, look);
@@ -188,11 +195,11 @@ impl Surveyor {
 }
 
 /// Where to look for the answer to a question.
-fn leads(node: &Node<'_>, steering: &mut Steering, Look { dest, scope }: Look) -> Vec<Lead> {
+fn leads(node: &Node<'_>, Look { dest, scope }: Look, free: impl Fn(&Node<'_>) -> u64) -> Vec<Lead> {
     let Some(hops) = node.routes.table.next_hops(dest) else { return Vec::new() };
     let mut leads: Vec<_> = hops.shares().map(|(link, buckets)| Lead { link, scope, buckets }).collect();
     if matches!(scope, Scope::Room(_)) {
-        let free = steering.free_buckets(node, dest);
+        let free = free(node);
         let detours = node.routes.varied_candidates(dest).into_iter().map(|it| Lead {
             link: it.link,
             scope: Scope::InUse,

@@ -1,16 +1,15 @@
 //! Decides when a route that could be better should move, and whether it needs a round to do so.
 
 use super::Node;
+use super::history::{History, MEASURE, Reading};
 use super::invite::send_upstream;
 use super::round::{Attempt, Outcome, Round};
-use super::traffic::{IDLE_AFTER, Reading, Traffic};
+use super::traffic::Traffic;
 use crate::link::{LAST_RESORT, LONGEST_SHUN};
 use crate::routes::{Candidate, Haste};
 use crate::wire::Invitation;
 use crate::{Cause, LinkId, Metric, NextHops, NodeId, Span, Time};
 
-/// Long enough to see a game's packets, and to gauge a flow of any size that matters.
-const MEASURE: Span = Span::millis(250);
 /// When a path gets worse, the node at the trouble moves first. Others would spend their hold on a wider detour.
 const YIELD_FOR: Span = Span::secs(2);
 /// Such a gain, with no reason for our own traffic to move, means that others are being refused. Our idle buckets
@@ -30,8 +29,8 @@ const ASK_AGAIN: Span = Span::millis(500);
 #[derive(Clone)]
 pub(super) enum Stage {
     Waiting,
-    Measuring(Reading),
-    /// Found to be idle, and waiting to become feasible.
+    Measuring(Box<Reading>),
+    /// Found then to have lost the traffic that it had.
     Idle(Time),
     /// Waiting for its turn at a round.
     Queued(Box<Traffic>),
@@ -58,8 +57,6 @@ pub(super) struct Watch {
     sounded: bool,
     /// Links that could not be made feasible, and until when they are passed over.
     dependants: Vec<(LinkId, Time)>,
-    /// The end of the last measurement, and what it found.
-    measured: Option<(Reading, Box<Traffic>)>,
 }
 
 impl Watch {
@@ -77,7 +74,6 @@ impl Watch {
             wide: false,
             sounded: false,
             dependants: Vec::new(),
-            measured: None,
         }
     }
 
@@ -86,11 +82,11 @@ impl Watch {
     }
 
     /// Gives the time at which to look again, unless there is nothing more to do.
-    pub fn consider(&mut self, node: &mut Node<'_>, pinned_until: Time) -> Option<Time> {
+    pub fn consider(&mut self, node: &mut Node<'_>, history: &History, pinned_until: Time) -> Option<Time> {
         let (now, dest) = (node.now, self.dest);
         let held = node.routes.held_for(now, dest);
         if self.invitation.is_some() {
-            return Some(if held > Span::ZERO { now + held } else { self.measure(node) });
+            return Some(if held > Span::ZERO { now + held } else { self.measure(node, history) });
         }
         let (best, gain) = node.routes.better(dest)?;
         if self.best.replace(best.link) != Some(best.link) {
@@ -111,7 +107,7 @@ impl Watch {
         if gain.0 > LAST_RESORT.0 / 2 {
             // A last resort that has worked for a whole window will do until its term ends, and that may be soon.
             let no_slower = best.metric.0 % LAST_RESORT.0 >= (best.metric + gain).0 % LAST_RESORT.0;
-            return if no_slower && !settling { None } else { self.escape(node, best, settling) };
+            return if no_slower && !settling { None } else { self.escape(node, history, best, settling) };
         }
         if gain.0 / 3 > self.tried_gain.0 / 2 && (self.failures > 0 || !self.sounded) {
             (self.retry, self.tried_gain) = (now, gain);
@@ -119,11 +115,17 @@ impl Watch {
         if matches!(self.stage, Stage::Waiting) && now < self.retry {
             return Some(self.retry);
         }
-        let idle = match self.is_idle(node, if settling { MEASURE } else { IDLE_AFTER }) {
-            Err(until) if node.routes.law.claims => return Some(until),
-            Ok(false) if node.routes.law.claims => return Some(self.measure(node)),
-            idle => idle == Ok(true),
-        };
+        if matches!(self.stage, Stage::Measuring(_)) {
+            let due = self.measure(node, history);
+            if !matches!(self.stage, Stage::Idle(_)) {
+                return Some(due);
+            }
+        }
+        let idle = matches!(self.stage, Stage::Idle(seen) if now - seen < MEASURE)
+            || history.lately(node, dest).active() == 0;
+        if !idle && node.routes.law.claims {
+            return Some(self.measure(node, history));
+        }
         let mut dwell = if settling { Span::ZERO } else { node.routes.law.dwell };
         if !best.feasible {
             // The neighbour may route through us, and look better only until it has heard our latest metric.
@@ -136,7 +138,13 @@ impl Watch {
     }
 
     /// Takes the buckets that are on a last resort off it. Like a repair, this waits for no claim.
-    fn escape(&self, node: &mut Node<'_>, best: Candidate, settling: bool) -> Option<Time> {
+    fn escape(
+        &self,
+        node: &mut Node<'_>,
+        history: &History,
+        best: Candidate,
+        settling: bool,
+    ) -> Option<Time> {
         let ready = self.since + if settling { Span::ZERO } else { node.routes.law.dwell };
         if node.now < ready {
             return Some(ready);
@@ -147,7 +155,7 @@ impl Watch {
             routes.candidate(dest, link).is_none_or(|it| (it.metric - best.metric).0 > LAST_RESORT.0 / 2)
         };
         let avoided = hops.shares().filter(|share| is_avoided(share.0)).fold(0, |mask, share| mask | share.1);
-        let (hops, used) = (hops.with(avoided, best.link), Reading::take(node, dest).used());
+        let (hops, used) = (hops.with(avoided, best.link), history.lately(node, dest).active());
         self.switch(node, hops, best.link, Haste::Repair, used & avoided != 0)
     }
 
@@ -163,48 +171,22 @@ impl Watch {
         (!node.routes.switch(node.now, self.dest, hops, Cause::Better, traffic)).then(|| node.now + ASK_AGAIN)
     }
 
-    /// Whether the route has carried nothing for `long`, or else when that will be known.
-    fn is_idle(&mut self, node: &Node<'_>, long: Span) -> Result<bool, Time> {
-        match &self.stage {
-            Stage::Measuring(first) if node.now < first.at + MEASURE => return Err(first.at + MEASURE),
-            Stage::Idle(seen) if node.now - *seen < MEASURE => return Ok(true),
-            _ => {}
-        }
-        let reading = Reading::take(node, self.dest);
-        match &self.stage {
-            _ if reading.used() == 0 => {}
-            Stage::Measuring(first) if reading.used_since(first) == 0 => {
-                if node.now < first.at + long {
-                    return Err((first.at + long).min(node.now + MEASURE));
-                }
-            }
-            _ => return Ok(false),
-        }
-        // A route that once had traffic is watched on, so that it need not prove itself again.
-        if reading.used() == 0 {
-            self.stage = Stage::Idle(node.now);
-        }
-        Ok(true)
-    }
-
     /// Measures the route's traffic, for a round. Gives the time at which to go on.
-    fn measure(&mut self, node: &Node<'_>) -> Time {
-        let reading = Reading::take(node, self.dest);
+    fn measure(&mut self, node: &Node<'_>, history: &History) -> Time {
         let first = match &self.stage {
             Stage::Measuring(first) if node.now < first.at + MEASURE => return first.at + MEASURE,
-            Stage::Measuring(first) if node.now <= first.at + IDLE_AFTER => first,
+            Stage::Measuring(first) => first,
             _ => {
-                self.stage = Stage::Measuring(reading);
+                self.stage = Stage::Measuring(Reading::take(node, self.dest).into());
                 return node.now + MEASURE;
             }
         };
-        let traffic = reading.traffic_since(first);
-        let steadied = self
-            .measured
-            .as_ref()
-            .map(|(then, earlier)| traffic.steadied(earlier, &reading.traffic_since(then)));
-        self.stage = Stage::Queued(steadied.unwrap_or_else(|| traffic.clone()).into());
-        self.measured = Some((reading, traffic.into()));
+        let traffic = history.measured(node, self.dest, first);
+        if traffic.active() == 0 {
+            (self.stage, self.invitation) = (Stage::Idle(node.now), None);
+            return node.now;
+        }
+        self.stage = Stage::Queued(traffic.into());
         Time::NEVER
     }
 

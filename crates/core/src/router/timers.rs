@@ -80,12 +80,6 @@ impl Router {
         let mut watchful = !self.routes.table.transit || self.leaving.is_some();
         for id in self.link_ids() {
             watchful |= self.tick_link(now, id, hello, meter);
-            if hello {
-                self.mover.tend_call(
-                    &mut Node { now, routes: &mut self.routes, links: &mut self.links, meter },
-                    id,
-                );
-            }
         }
         if hello {
             let oldest = self
@@ -95,7 +89,7 @@ impl Router {
                 .filter_map(|link| Some(link.epoch.as_ref()?.sender.oldest()))
                 .min();
             self.routes.sweep(now, oldest.unwrap_or(now).min(now));
-            self.mover.expire(now);
+            self.mover.tend(&mut Node { now, routes: &mut self.routes, links: &mut self.links, meter });
         }
         self.tick_leaving(now, meter);
         self.next_tick = self.next_hello.min(now + if watchful { TICK } else { HELLO_INTERVAL / 2 });
