@@ -6,7 +6,6 @@ mod world;
 use std::time::Duration;
 
 use nix::sys::signal::{Signal, kill};
-use nix::unistd::Pid;
 use serde_json::{Value, json};
 
 use world::*;
@@ -132,8 +131,7 @@ fn a_stalled_shaper_makes_the_run_invalid() {
     let world = World::new(3, &DIAMOND, json!([{"from": "a", "to": "d", "rate_mbit": 1}]), json!([]));
     let mut lab = world.start("babeld-fast", &[("a", "echo begun")], &[], 1);
     first_line(&mut lab);
-    let inner = std::fs::read_to_string(format!("/proc/{0}/task/{0}/children", lab.id())).unwrap();
-    let inner = Pid::from_raw(inner.trim().parse().unwrap());
+    let inner = inner_process(&lab);
     std::thread::sleep(Duration::from_millis(100));
     kill(inner, Signal::SIGSTOP).unwrap();
     std::thread::sleep(Duration::from_millis(300));

@@ -3,6 +3,7 @@
 use std::net::UdpSocket;
 use std::time::{Duration, Instant};
 
+use nix::sys::signal::{Signal, kill};
 use serde_json::{Value, json};
 
 use crate::world::*;
@@ -104,6 +105,19 @@ fn a_part_that_never_comes_is_named() {
         assert_eq!(code, Some(2));
         assert!(said.contains(&format!("part {absent} ({}) did not come", machines[absent - 1])));
     }
+}
+
+#[test]
+fn a_part_that_falls_silent_is_given_up() {
+    let (world, machines) = (pair(600), machines(2));
+    let commands = [("a", "echo begun"), ("b", "echo begun")];
+    let [first, mut second] = [1, 2].map(|part| world.start("babeld-fast", &commands, &machines, part));
+    first_line(&mut second);
+    kill(inner_process(&second), Signal::SIGSTOP).unwrap();
+    let (code, said) = finish(first);
+    kill(inner_process(&second), Signal::SIGCONT).unwrap();
+    assert_eq!([code, finish(second).0], [Some(2); 2]);
+    assert!(said.contains(&format!("part 2 ({}) has been silent", machines[1])));
 }
 
 #[test]

@@ -7,6 +7,7 @@ use std::path::Path;
 use std::process::{Child, Command, Stdio};
 use std::time::{Duration, Instant};
 
+use nix::unistd::Pid;
 use serde_json::{Value, json};
 use tempfile::TempDir;
 
@@ -131,6 +132,12 @@ pub fn processes_in(sandbox: &str) -> usize {
     let processes = fs::read_dir("/proc").unwrap().flatten().map(|entry| entry.path());
     let alive = processes.filter(|process| fs::read_link(process.join("ns/net")).is_ok());
     alive.filter(|process| fs::read_link(process.join("ns/pid")).is_ok_and(|ns| ns == *sandbox)).count()
+}
+
+/// The process that does a lab's work, inside its sandbox.
+pub fn inner_process(lab: &Child) -> Pid {
+    let children = fs::read_to_string(format!("/proc/{0}/task/{0}/children", lab.id())).unwrap();
+    Pid::from_raw(children.trim().parse().unwrap())
 }
 
 /// The first line that a command inside the lab prints. So time 0 has come when this returns.
