@@ -3,12 +3,12 @@
 //! An invitation travels upstream, to every node that sends the buckets this way and has traffic in them.
 //! Unlike a price, it moves no idle route and spends nobody's hold.
 
-use super::{Mover, Node, Stage};
+use super::{Mover, Node};
 use crate::link::SMALL;
 use crate::wire::{Invitation, Message};
 use crate::{LinkId, Metric, NodeId, Span, Time};
 
-/// A link gathers bids for this long before it invites any of it to leave.
+/// A link gathers bids for this long before it invites any traffic to leave.
 const GATHER: Span = Span::secs(1);
 /// The wait between a link's calls, which doubles up to this many times while they move nothing.
 const REST: Span = Span::secs(4);
@@ -80,11 +80,7 @@ impl Mover {
             return;
         }
         send_upstream(node, invitation);
-        let busy = self
-            .watches
-            .get(&dest)
-            .is_some_and(|(watch, _)| matches!(watch.stage, Stage::Queued(_) | Stage::Claiming(_)));
-        if !busy {
+        if self.watches.get(&dest).is_none_or(|(watch, _)| !watch.is_busy()) {
             let mut watch = self.take_watch(node.now, dest);
             watch.invite(invitation);
             self.keep_watch(dest, watch, node.now);

@@ -145,6 +145,7 @@ impl Mover {
 
     fn visit(&mut self, node: &mut Node<'_>, dest: NodeId) {
         let (mut watch, pinned_until) = (self.take_watch(node.now, dest), self.steering.pinned_until(dest));
+        watch.flee(node, &self.history);
         let due = match &mut watch.stage {
             Stage::Queued(_) => Some(Time::NEVER),
             Stage::Claiming(round) => {

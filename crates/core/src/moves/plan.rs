@@ -11,7 +11,7 @@ const DOMINANT: f64 = 0.25;
 /// At this gain the large buckets alone have not brought relief. A node that clears out also opens a detour to others.
 const EVERYONE_LEAVES: Metric = Metric(100_000);
 
-/// A gain of this much, or of half the delay, is worth looking behind a full tunnel for.
+/// A gain of this much, or of half the delay, is worth a bid for room on a full tunnel, and a look round it.
 const SHORTCUT: Metric = Metric(1_000);
 
 /// A metric this much too long holds the price of an overload that nothing has relieved.

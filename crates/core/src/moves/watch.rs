@@ -137,6 +137,23 @@ impl Watch {
         }
     }
 
+    /// Leaves a node that is being drained or stopped, which will not wait for a round to end.
+    pub fn flee(&self, node: &mut Node<'_>, history: &History) {
+        let busy = self.invitation.is_some() || self.is_busy();
+        if busy
+            && node.routes.is_settling(node.now, self.dest)
+            && let Some((best, gain)) = node.routes.better(self.dest)
+            && gain.0 > LAST_RESORT.0 / 2
+        {
+            self.escape(node, history, best, true);
+        }
+    }
+
+    /// Whether a round is queued or under way.
+    pub fn is_busy(&self) -> bool {
+        matches!(self.stage, Stage::Queued(_) | Stage::Claiming(_))
+    }
+
     /// Takes the buckets that are on a last resort off it. Like a repair, this waits for no claim.
     fn escape(
         &self,

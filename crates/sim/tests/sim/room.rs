@@ -55,3 +55,22 @@ fn a_lone_bulk_flow_finds_the_larger_tunnel() {
     let report = run(&scenario(150, tunnels, flows, json!([])));
     assert!(report.last_minute.bulk_mbit > 190.0 && report.last_minute.excess_ms.max < 1.0, "{report}");
 }
+
+#[test]
+fn a_node_that_is_stopped_loses_nothing_of_a_route_that_is_busy_claiming() {
+    // Rounds over such distances take seconds, and the overload keeps one going.
+    let tunnels = json!([
+        sized("a", "m", 1, 1000),
+        sized("m", "y", 300, 1000),
+        sized("a", "n", 2, 1000),
+        sized("n", "y", 300, 1000),
+        sized("y", "z", 1, 100),
+        sized("a", "o", 700, 1000),
+        sized("o", "z", 1, 5),
+    ]);
+    for tenth in 0..20 {
+        let events = json!([{"at_s": 20.0 + f64::from(tenth) / 5.0, "do": "stop", "node": "m"}]);
+        let report = run(&scenario(35, tunnels.clone(), vec![flow("a", "z", 10.0); 12].into(), events));
+        assert!(report.outage_s.all.max < 0.01, "{report}");
+    }
+}
