@@ -57,6 +57,9 @@ work all the same, one round later, which hid the bug for two rows of the table.
 **That more moves are harmless.** They found tunnels that had run at 99% without ever filling, and tipped them over a minute into a
 calm run. Such a tunnel is now measured with a train before it grants a wish.
 
+**That a longer round costs only time.** A route in a round did not notice that its next hop was being stopped. In a test with long
+tunnels it went dark for 2.5 s. The fault was older than steering, and may explain earlier losses on SIGTERM in full networks.
+
 ## Half a move
 
 Six of eight light-load failures in the search had left one bucket behind. In the one that we traced, several routes claimed a tunnel of unknown size at once, one got half of what it
