@@ -52,16 +52,38 @@ A 25% overload with no other path loses 22% and not 20%.
 
 ## On real daemons
 
-Every run so far shared its machine, and the daemons waited for a core 3% to 36% of the time. The tunnels' own queues
+The first runs shared their machine, and the daemons waited for a core 3% to 36% of the time. The tunnels' own queues
 stayed at 1 to 2 ms at 97% load. The games' delay was then the daemons' wait for a core: last-minute p99 excess of 41, 50,
 51 and 127 ms, loss of 0.4% to 1.5%, and 386 to 466 Mbit/s of bulk. The least starved run lost nothing after the first
 two seconds of TCP. Two faults showed:
 
 - Stalls at the far end read as loss that is not ours. The capacity was forgotten, and the buffer was full for 2 s until a
-  trial found it again. Keeping the capacity from before the episode has not been tried.
+  trial found it again. The capacity from before the episode now stands; see [capacity](capacity.md).
 - A tunnel's only TCP flow moved to a crowded shorter one and left it empty. The likely cause is BBR's pause of 200 ms in
-  every 10 s, which makes it look light. A route's rates are now the larger of its last two measurements.
+  every 10 s, which makes it look light. A route's rates became the larger of its last two measurements.
 
 A further run of 112 s, with a wait of 12%, gave a p50 excess of 1.3 ms, a p99 of 21.7 ms, 0.13% loss, 484 Mbit/s and no
 move in the last minute. Its one sampled burst of loss came with the receiving daemon shedding a backlog. The tuned babeld
-gave 150 ms, 161 ms, 12% and 297 Mbit/s. The aim of 15 ms and 0.1% has not yet been shown on real daemons.
+gave 150 ms, 161 ms, 12% and 297 Mbit/s.
+
+## It was the lab
+
+With six cores to itself the run still gave a p99 of 47 and 53 ms, and 0.2 and 0.3% loss, with two cores idle. We looked for long waits
+for a core, and a scheduler trace had none over 16 ms. The loss was the daemon shedding a backlog of some 50 ms. Our reading is that a forwarding
+thread on the core of a real-time shaper, which was 60 to 80% busy, got less than it needed in many short waits. Keeping the two
+apart, and changing nothing else, gave 5.2 ms and no loss. The lab now does so itself. A first attempt moved the shapers but not the daemons: 59 ms and 1.5%.
+
+Every run of 300 s since then, in order:
+
+| code | p99 excess, ms | loss | bulk, Mbit/s | moves in the last minute |
+|---|---|---|---|---|
+| bulk called away by a price | 4.6, 5.4 | 0, 0.04% | 489, 493 | 0, 0 |
+| bulk invited | 11.7 | 0 | 490 | 4 |
+| and a tunnel counted full through a lull | 7.1, 11.5, 19.7 | 0, 0, 0.16% | 488, 488, 481 | 1, 3, 2 |
+
+In the run that missed, all the loss that we looked at was shed by one daemon, which took 300 Mbit/s on four cores that it shared with seven others
+and the TCP stacks. A p99 near 11.5 ms is probably games on the longest tunnel, 10 ms away.
+
+Invited bulk does not come to rest on real daemons. BBR's flows pause together every 10 s, and a tunnel then carries 10 to 40 Mbit/s for
+0.4 s. We guessed that surveys saw room in those lulls, and hid them. That alone changed little: 11 and 14 moves in a run, against 14. The flow's own
+rate, if measured in a lull, is the other suspect.
