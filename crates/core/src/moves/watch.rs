@@ -192,7 +192,7 @@ impl Watch {
     fn measure(&mut self, node: &Node<'_>, history: &History) -> Time {
         let first = match &self.stage {
             Stage::Measuring(first) if node.now < first.at + MEASURE => return first.at + MEASURE,
-            Stage::Measuring(first) => first,
+            Stage::Measuring(first) if node.now < first.at + MEASURE * 8 => first,
             _ => {
                 self.stage = Stage::Measuring(Reading::take(node, self.dest).into());
                 return node.now + MEASURE;
