@@ -26,12 +26,29 @@ Both libraries let one thread at a time use a tunnel, for both directions.
 - Lanes: more tunnels whose handshakes travel inside the main one, with runs dealt over them and order restored
   by the forwarding threads. Chosen. They exist only under load, so an idle peer pays nothing.
 
-Lanes first opened at 1 Gbit/s and took only long runs. A flood of 100-byte packets stayed under that, and one run
-counted 64 good packets as replays; the likely cause is threads reordering the main tunnel past its window. They now open by the rate of
-packets. In the few hundred milliseconds before they do, that can still happen.
+Lanes first opened at 1 Gbit/s and took only long runs. They now open by the rate of packets.
 
 With `rekey_seconds = 1`, one TCP flow ran for 11 s at 5.5 Gbit/s, and for 11 s through a relay at 3.3, with no
 retransmission and no drop counted.
+
+## Good packets counted as replays
+
+A flood of 100-byte packets now and then had a few hundred counted as replays. Opening lanes sooner was taken for the cure,
+and was not. A sender that writes 64 datagrams at a time makes it plain. Through a relay, for 2 s, with about 3 million delivered:
+
+| | false replays at the relay |
+|---|---|
+| as it was, three runs | 0, 17,408, 316,868 |
+| a tunnel is held from sealing to sending, one run | 448 |
+| and batches are opened together only within the window, five runs | 0 |
+
+A thread that lost its core between sealing and sending fell over 1,024 behind the others. So a batch now leases a lane until it is
+sent. Without a lane it is sealed in its turn, under a lock that hellos take too. That makes sealing serial for peers under
+40,000 packets a second; a node with many such peers has not been measured.
+
+The receiver does the same harm by opening a later batch first. Bounding the packets under way would not do, as an overloaded
+socket drops thousands between two batches. So the bound is on how far the counters move. Sealing a late batch again
+was considered, but leaves a race in the send itself.
 
 ## A clock set back
 
