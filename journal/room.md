@@ -79,7 +79,14 @@ Holding back a spill that relieves under half of an overload, and sounding again
 failures at 52 of 4,000 fresh seeds, against 50. The seeds that we had studied improved far more than fresh ones: 39 of the first
 2,000 became 19, while fresh seeds fail at about 25 in 2,000.
 
+Letting several buckets of one route make way at once did not help `funnel` 7 and 9, the two fresh networks that miss: 13.3 and 15.9 ms,
+against 11.8 and 12.2. Light traffic that gives way along with a steer cured 2 of 22 bulk failures and left the total as it was.
+
 ## What is left
+
+Where hundreds of flows go to one node, every bucket is busy at every relay and holds about ten of them. Nothing can then be steered,
+and a bucket of small flows passes for a large one. `funnel` 7 ends at 9 to 13 ms, where the all-knowing placement has 4.2. Counting
+the flows in a bucket would be the next thing to try.
 
 Feasibility is kept for each destination, not each bucket. A neighbour that sends one light flow through us can therefore never be our
 detour, however much room it has. Labels for each bucket would cure that. They touch repair and the model check, and a node that could not keep

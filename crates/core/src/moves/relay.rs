@@ -4,7 +4,7 @@ use super::{Mover, Node};
 use crate::link::Link;
 use crate::routes::Routes;
 use crate::wire::{Claim, Deal, MAX_HOPS, Message};
-use crate::{LinkId, Time};
+use crate::{LinkId, Metric, Time};
 
 impl Mover {
     pub(super) fn hear_claim(&mut self, node: &mut Node<'_>, from: LinkId, mut claim: Claim) {
@@ -44,14 +44,17 @@ impl Mover {
         let Some(Link { epoch: Some(epoch), size, .. }) = &mut node.links[id.index()] else { return };
         match claim.deal {
             _ if !follows => claim.rate = 0.0,
-            Deal::Grant { ref mut assumed, need, .. } => {
+            Deal::Grant { ref mut assumed, need, steered, gain, .. } => {
                 if *assumed == 0.0 {
                     *assumed = self.surveyor.typical_capacity;
                 }
-                // A tunnel that has outgrown every guess may be nearly full. Traffic that can wait lets it be measured.
+                // A busy tunnel of unknown size may be nearly full, and traffic that can wait lets it be measured. That is
+                // done for a tunnel that has outgrown the guess, and for the rarer moves that only make room or find it.
+                let busy =
+                    if steered || gain == Metric::ZERO { 4.0 * epoch.market.load } else { epoch.market.load };
                 if !need.is_pressing()
-                    && size.limit().is_none()
-                    && (1.0..epoch.market.load).contains(assumed)
+                    && !size.sounded
+                    && (1.0..busy).contains(assumed)
                     && epoch.trains.sound(now, 2.0 * epoch.market.load, size)
                 {
                     claim.rate = 0.0;
