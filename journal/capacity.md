@@ -71,3 +71,7 @@ packets a second has ten cars. That was wrong: trains gave 9.7 to 10.0 Mbit/s of
 measurements of 250 ms, in which a bucket has about ten packets, and the larger of two such counts is some 6% too high. A route that must shed
 60% of its traffic then sheds too little, and left 9.2 to 9.7 Mbit/s where it aimed at 8.8. Fluid has no such noise. Two measurements within
 a factor of 1.5 are now averaged.
+
+Three runs of 150 s were then calm after 2.2, 2.4 and 3.0 s, with one spill each. In one, the route moved traffic back at the end of each hold, with
+no loss. An earlier run beside `herd-small` and `small-peak`, all on six cores of a busy machine, was calm only after 219 s. All three lost packets in the same
+seconds, so we blame the host.
