@@ -156,7 +156,7 @@ impl FlowQueue {
         self.credit = (self.credit + earned).min(rate * CREDIT.as_secs());
         self.credited = self.credited.max(now);
         while self.credit >= 0.0 {
-            let slot = self.next_in_turn(now)?;
+            let slot = self.next_in_turn(now, rate)?;
             let datagram = &self.slots[slot].datagram;
             self.credit -= (datagram.len() + self.overhead) as f64;
             send(datagram);
@@ -165,12 +165,12 @@ impl FlowQueue {
     }
 
     /// The slot of the next packet to send. It is free again, and valid until the next push.
-    fn next_in_turn(&mut self, now: Time) -> Option<usize> {
+    fn next_in_turn(&mut self, now: Time, rate: Rate) -> Option<usize> {
         loop {
             let is_fresh = !self.fresh.is_empty();
             let index = usize::from(*self.fresh.front().or(self.old.front())?);
             if self.lines[index].deficit > 0
-                && let Some(slot) = self.take(now, index)
+                && let Some(slot) = self.take(now, rate, index)
             {
                 self.lines[index].deficit -= (self.slots[slot].datagram.len() + self.overhead) as i32;
                 return Some(slot);
@@ -178,7 +178,9 @@ impl FlowQueue {
             if is_fresh { &mut self.fresh } else { &mut self.old }.pop_front();
             let line = &mut self.lines[index];
             // A fresh line that ran dry takes one turn among the old, or it could starve them by coming and going.
-            line.listed = line.deficit <= 0 || is_fresh;
+            // A sparse one cannot, and its next packet would wait there for as long as a crowd of its kind keeps coming.
+            let sparse = index >= LINES && line.recent <= FEW_PACKETS;
+            line.listed = if sparse { line.packets > 0 } else { line.deficit <= 0 || is_fresh };
             if line.listed {
                 line.deficit += if line.deficit <= 0 { QUANTUM } else { 0 };
                 self.old.push_back(index as u16);
@@ -187,7 +189,7 @@ impl FlowQueue {
     }
 
     /// Takes the line's first packet that is not to be dropped.
-    fn take(&mut self, now: Time, index: usize) -> Option<usize> {
+    fn take(&mut self, now: Time, rate: Rate, index: usize) -> Option<usize> {
         loop {
             let line = &mut self.lines[index];
             let (first, last) = line.ends?;
@@ -199,7 +201,10 @@ impl FlowQueue {
             self.free.push(first);
 
             let waited = now - slot.since;
-            if waited > STALE_AFTER {
+            // Among many sparse flows each packet is alone in its line, and yet waits behind all the others.
+            let crowded =
+                index >= LINES && waited > BURST_WAIT && waited.as_secs() * rate > FEW_PACKETS as f64;
+            if waited > STALE_AFTER || crowded {
                 self.count_drop(size);
                 continue;
             }
@@ -229,6 +234,7 @@ impl FlowQueue {
     /// Counts the bulk flows, each by its weight: one large flow and one tiny one are little more than one.
     fn take_census(&mut self, now: Time) {
         self.earlier = std::mem::take(&mut self.recent);
+        self.lines[LINES..].iter_mut().for_each(|line| line.recent = 0);
         let (mut sum, mut squares) = (0.0, 0.0);
         for line in &mut self.lines[..LINES] {
             line.bulk = is_bulk(line.recent, self.earlier);

@@ -20,10 +20,11 @@ struct Flow {
     port: u16,
     per_second: u64,
     ecn: bool,
+    phase: Span,
 }
 
 fn flow(protocol: u8, port: u16, per_second: u64) -> Flow {
-    Flow { protocol, port, per_second, ecn: false }
+    Flow { protocol, port, per_second, ecn: false, phase: Span::ZERO }
 }
 
 struct Left {
@@ -52,7 +53,7 @@ fn play(seconds: u64, flows: &[Flow]) -> (FlowQueue, Vec<Left>) {
     for now in (1..seconds * 1_000_000 / TICK.0).map(|tick| Time(tick * TICK.0)) {
         paced.1 = now;
         for flow in flows {
-            let count = |at: u64| at * flow.per_second / 1_000_000;
+            let count = |at: u64| (at + flow.phase.0) * flow.per_second / 1_000_000;
             for _ in count(now.0 - TICK.0)..count(now.0) {
                 let mut packet = udp6(2, 3, 64, flow.port);
                 packet.extend(now.0.to_be_bytes());
@@ -153,4 +154,25 @@ fn a_mark_keeps_the_ipv4_checksum_right() {
     [packet[10], packet[11]] = internet_checksum::checksum(&packet[..20]);
     assert!(IpPacket::parse(&mut packet).unwrap().mark_congested());
     assert_eq!((packet[1], internet_checksum::checksum(&packet[..20])), (0xbb, [0, 0]));
+}
+
+#[test]
+fn a_crowd_of_sparse_flows_waits_no_longer_than_a_burst() {
+    for (flows, longest) in [(970, LONGEST_WAIT * 2), (3000, Span::millis(100))] {
+        let phase = |port: u16| Span((u64::from(port).pow(3) * 7919) % 1_000_003);
+        let crowd: Vec<_> =
+            (1..=flows).map(|port| Flow { phase: phase(port), ..flow(UDP, port, 1) }).collect();
+        let (_, left) = play(4, &crowd);
+        assert!(left.len() > 3800, "{} of {flows} flows' packets left", left.len());
+        let waited = left.iter().map(|packet| packet.waited).max().unwrap();
+        assert!(waited <= longest, "one of {flows} flows waited {waited:?}");
+    }
+}
+
+#[test]
+fn a_smooth_flow_cannot_pass_tcp_by_coming_and_going() {
+    for per_second in [550, 650, 800, 950] {
+        let (_, left) = play(4, &[Flow { ecn: true, ..flow(TCP, 1, 700) }, flow(UDP, 2, per_second)]);
+        assert!(of(&left, 1).count() > 1900, "{} beside {per_second} a second", of(&left, 1).count());
+    }
 }
