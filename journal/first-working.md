@@ -5,5 +5,7 @@ carry traffic and route round a cut. Later versions are measured against it.
 
 It does not start 900 daemons on one machine; `nine-hundred-daemons.md` tells how that came to work.
 
-Three alternating simulations of the first 70 s of `herd` gave the same result each time: that version lost 10.9 Gbit and was calm after 16.5 s,
-and `dd1ea3b` lost 1.1 Gbit and was calm after 2.0 s. They took 8.0 to 9.2 s and 6.7 to 10.4 s to run, which is no difference.
+The current comparison is in `docs/performance.md`. One row of it is a loss: at peak with a dead site, the first version lost 27 Gbit in 55 s and the
+present one 51. Nearly all of the 51 goes in the first six seconds, while a network that starts overloaded learns its capacities. Since
+then the price has been made gentler, to shed in a better order, and a pace drops at once what buffers used to hold. We have not
+separated the two.
