@@ -42,3 +42,8 @@ in which the core's gate missed the loss of all epochs in a pause.
 
 Drawn networks are scaled so that no path starts at over 1 s. Sixty tunnels of 330 ms take 20 s to cross once,
 so no protocol could keep Repair on them.
+
+## Two corrections that the search prompted
+
+Fluid at exactly a tunnel's rate kept a full queue full, which dropped every packet for ever. An overfilled queue now drains before fluid
+enters it. And a burst of packets now leaves a full queue at line rate, as it does on a real tunnel, which a train depends on. The second has no test of its own.
