@@ -19,7 +19,7 @@ We first thought that measured delays would be only as good as the clocks, which
 here). They are better: the far part holds a packet until it is due by the same clock that times its arrival, so along a path
 the errors cancel. What is left moves delay from one direction of a tunnel to the other. That makes smoothness matter more than
 accuracy, since a daemon would take a jump for a queue, so the clock slews. One machine's wall clock was set three hours
-ahead for the first runs, and nothing showed.
+ahead for the first runs, and its part kept time like the others.
 
 ## Records
 Sending every hop to the judge would have been a million records a second for one thread. Sending them to each flow's source
@@ -33,7 +33,36 @@ part reports that it has come out again, and the judge takes findings in order o
 The first `herd` on 342 real daemons broke Repair: flows were dark for up to 80 s, and the network was calm after 77 s, against
 2 s in the simulator. The cut hits all 3,000 flows, and the lab probed each of them to time its outage: 50,000 probes a second,
 or about 50 Mbit/s, into five tunnels that held 50 and already had 30. Each lost probe prolonged the probing. With 200 flows
-it had gone unnoticed.
+it had gone unnoticed. That run also had 1,580 unrouted pairs 10 s after the cut. Tables are read one by one while routes move, which
+may explain those, but we have not shown it.
 
 A fixed cap of a quarter of the flows' own traffic would have left gaps of 0.4 s. Now a flow pays for its extra probes by
 shrinking its next regular one, which gives the herd a probe every 94 ms for less than half a tunnel of added load.
+
+## What the herd showed once it was measured fairly
+It was still far from the simulator's 2 s. With its rates scaled as in the lab, the simulator was slow too: calm after 11 to 16 s at 1%, and after 2 to 10 s
+at 3% and 10%. The same slow tunnels with 200 flows took 2.5 to 6 s. So the trouble was flows of one or two packets a second, most of which a
+measurement of 250 ms takes for idle. Measuring such routes for a second, sharing what was seen among their silent buckets, and waiting longer to call a route
+idle each left it at 7 to 18 s. A rolling history of each route's counts brought it to 6.5 s.
+
+On real daemons the excess also stood at 900 ms for six seconds, with the outage probes off and the machine 45% idle. That was the paced queue. A line that has
+run dry takes a turn among the old lines, which never comes while a thousand fresh ones keep arriving, and a line's last packet was spared until it had waited a second.
+Letting every line without TCP skip that turn gave a smooth UDP flow more than its share beside TCP, so only sparse lines skip it.
+
+Full runs on 10 cores, one each. They differ too much to show that the change cured more than the waiting, which its unit test shows:
+
+| | lost, Gbit | outage p99, s | false downs | p99 excess, ms | broken |
+|---|---|---|---|---|---|
+| before | 0.22 | 8.8 | 168 | 30 | repair, locality |
+| all lines without TCP skip | 0.09 | 2.2 | 12 | 28 | flapping |
+| **sparse lines skip** | 0.27 | 77 | 6 | 27 | repair |
+
+In the second, working tunnels were declared dead up to 4.5 s after the cut, and routes were still settling from that when the steady period began. In the third, loss
+came back as the holds ended, with the tunnels at 60 to 80%; we do not know why. On 16 cores that other jobs kept full, the same scenario collapsed: 5,632 false downs.
+
+## How many machines
+A machine carries about 45,000 packet-hops a second at 35 to 65% busy, depending on its processor. Even then the daemons on the slower ones wait for a core 4 to 7% of the time,
+which put 50 short flows over 2x at 300 nodes, and babeld, whose kernel forwards, had half the p99 excess. At 72,000 on each of 13 machines the run was invalid. So `tidewell-peak` needs over 20, and
+Locality probably about 30. We never had more than 13.
+
+Not tried: sharing sites out by each machine's measured speed, keeping near sites together, and real-time priority for the daemons.
