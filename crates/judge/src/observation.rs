@@ -42,9 +42,10 @@ pub struct Packet<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fate {
     Delivered,
-    /// Dropped by a working tunnel's random loss, or by a full queue in it or in front of it. It says nothing of
-    /// whether the flow is dark.
+    /// Dropped by a working tunnel's random loss, or by its full queue. It says nothing of whether the flow is dark.
     Congested,
+    /// It vanished in a node whose own queue was dropping packets. The same holds, unless the flow delivers nothing for 10 s.
+    Crowded,
     /// Lost in any other way: in a cut, in a dead node, or dropped by a daemon for another reason.
     Lost,
 }

@@ -21,6 +21,10 @@ const LASTING: (u32, Nanos) = (3, 100 * MILLISECOND);
 /// A node that dies loses the packets that reached it just before.
 const IN_HAND: Nanos = 10 * MILLISECOND;
 
+/// A daemon's queue excuses a flow's losses for this long, if none of its packets gets through.
+const STARVING: Nanos = 10 * SECOND;
+const CROWDED: u32 = u32::MAX;
+
 #[derive(Clone, Copy)]
 pub struct Spell {
     pub from: Nanos,
@@ -33,7 +37,7 @@ pub struct Spell {
 #[derive(Clone, Copy)]
 struct Probe {
     sent_ticks: u32,
-    /// 0 if it was delivered.
+    /// 0 if it was delivered, or [`CROWDED`].
     lost_by_ticks: u32,
 }
 
@@ -53,6 +57,7 @@ pub struct Track {
     last_delay: Nanos,
     lost_in_a_row: u32,
     last_lost: Nanos,
+    crowded_since: Option<Nanos>,
 }
 
 impl Track {
@@ -93,7 +98,9 @@ impl Track {
         }
         // A packet that sat out a pause is delivered, but shows no working path at the time it was sent.
         let resumed = |action: &Action| matches!(action, Action::Resume { node } if nodes.contains(node));
-        let lost_by = if fate == Fate::Lost {
+        let lost_by = if fate == Fate::Crowded {
+            Nanos::from(CROWDED) * TICK
+        } else if fate == Fate::Lost {
             last_seen.max(sent + self.last_delay) + IN_HAND
         } else if timeline.actions(sent, last_seen).any(resumed) {
             sent + self.last_delay + IN_HAND
@@ -126,7 +133,14 @@ impl Track {
             let sent = Nanos::from(probe.sent_ticks) * TICK;
             self.sorted_until = sent;
             if probe.lost_by_ticks == 0 {
+                self.crowded_since = None;
                 self.end_losses(timeline, sent);
+            } else if probe.lost_by_ticks == CROWDED {
+                let from = *self.crowded_since.get_or_insert(sent);
+                if sent - from > STARVING {
+                    self.open.get_or_insert(Spell { from, until: Nanos::MAX, struck_by: from });
+                    (self.lost_in_a_row, self.last_lost) = (self.lost_in_a_row + LASTING.0, sent);
+                }
             } else {
                 let struck_by = Nanos::from(probe.lost_by_ticks) * TICK;
                 self.open.get_or_insert(Spell { from: sent, until: Nanos::MAX, struck_by });

@@ -88,6 +88,16 @@ fn a_stray_drop_or_a_full_queue_is_not_darkness() {
 }
 
 #[test]
+fn a_daemons_queue_excuses_a_flow_that_delivers_nothing_for_ten_seconds_only() {
+    let crowded_until =
+        |end| move |ms| if (30_000..end).contains(&ms) { Fate::Crowded } else { Fate::Delivered };
+    assert_keeps(&probed(cut(), crowded_until(39_000)), "repair");
+    assert_breaks_only(&probed(cut(), crowded_until(41_000)), "repair");
+    let thinned = |ms| if ms % 5_000 < 200 { Fate::Delivered } else { Fate::Crowded };
+    assert_keeps(&probed(cut(), |ms| if ms < 30_000 { Fate::Delivered } else { thinned(ms) }), "repair");
+}
+
+#[test]
 fn packets_in_flight_to_a_dying_end_are_not_blamed_on_an_earlier_fault() {
     let events = json!([cut()[0], {"at_s": 50, "do": "kill", "node": "D"}]);
     assert_eq!(probed(events, lost_in(&[(19_990, 20_400), (49_990, 200_000)])).outage_s.all.max, 0.415);

@@ -120,7 +120,7 @@ impl<'a> Clerk<'a> {
         match fate {
             Fate::Delivered => self.watcher.delivered(flow, nodes),
             Fate::Lost => self.watcher.lost(flow, self.lab.clock.time()),
-            Fate::Congested => {}
+            Fate::Congested | Fate::Crowded => {}
         }
         let about = &self.lab.scenario.flows[flow];
         if !regular || about.kind == FlowKind::Bulk {

@@ -10,7 +10,7 @@ use neap_scenario::{DirIx, MILLISECOND, Nanos, NodeIx, SECOND};
 
 /// A pace that empties the tunnel's queue still uses this much of its rate.
 pub const FULL: f64 = 0.7;
-/// No longer outage of a whole destination can pass for congestion. That of one flow can.
+/// No longer outage of a whole destination can pass for congestion. The judge bounds that of one flow.
 const GAP: Nanos = SECOND;
 /// No queue drops packets while they pass sooner than this.
 const QUEUED: Nanos = 5 * MILLISECOND;

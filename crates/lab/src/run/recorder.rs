@@ -89,7 +89,7 @@ impl<'a> Recorder<'a> {
             let node = self.lab.paths.backwards(marker.path).next();
             let place = self.dest(marker).zip(node);
             let crowded = place.is_some_and(|(dest, node)| self.crowding.explains(dest, node, last_seen));
-            self.conclude(settled, marker, last_seen, if crowded { Fate::Congested } else { Fate::Lost });
+            self.conclude(settled, marker, last_seen, if crowded { Fate::Crowded } else { Fate::Lost });
         }
     }
 
