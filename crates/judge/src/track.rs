@@ -136,16 +136,17 @@ impl Track {
                 self.crowded_since = None;
                 self.end_losses(timeline, sent);
             } else if probe.lost_by_ticks == CROWDED {
-                let from = *self.crowded_since.get_or_insert(sent);
-                if sent - from > STARVING {
-                    self.open.get_or_insert(Spell { from, until: Nanos::MAX, struck_by: from });
-                    (self.lost_in_a_row, self.last_lost) = (self.lost_in_a_row + LASTING.0, sent);
-                }
+                self.crowded_since.get_or_insert(sent);
             } else {
                 let struck_by = Nanos::from(probe.lost_by_ticks) * TICK;
                 self.open.get_or_insert(Spell { from: sent, until: Nanos::MAX, struck_by });
                 self.lost_in_a_row += 1;
                 self.last_lost = sent;
+            }
+            if let Some(from) = self.crowded_since.filter(|from| sent - from > STARVING) {
+                let spell = self.open.get_or_insert(Spell { from, until: Nanos::MAX, struck_by: from });
+                (spell.from, spell.struck_by) = (spell.from.min(from), spell.struck_by.min(from));
+                (self.lost_in_a_row, self.last_lost) = (self.lost_in_a_row.max(LASTING.0), sent);
             }
         }
     }

@@ -93,6 +93,13 @@ fn a_daemons_queue_excuses_a_flow_that_delivers_nothing_for_ten_seconds_only() {
         |end| move |ms| if (30_000..end).contains(&ms) { Fate::Crowded } else { Fate::Delivered };
     assert_keeps(&probed(cut(), crowded_until(39_000)), "repair");
     assert_breaks_only(&probed(cut(), crowded_until(41_000)), "repair");
+    let then_lost = |ms| match ms {
+        30_000..39_000 => Fate::Crowded,
+        39_000..48_000 => Fate::Lost,
+        _ => Fate::Delivered,
+    };
+    assert_breaks_only(&probed(json!([]), then_lost), "repair");
+    assert_breaks_only(&probed(json!([]), crowded_until(41_000)), "repair");
     let thinned = |ms| if ms % 5_000 < 200 { Fate::Delivered } else { Fate::Crowded };
     assert_keeps(&probed(cut(), |ms| if ms < 30_000 { Fate::Delivered } else { thinned(ms) }), "repair");
 }
