@@ -55,10 +55,14 @@ Full runs on 10 cores, one each. They differ too much to show that the change cu
 |---|---|---|---|---|---|
 | before | 0.22 | 8.8 | 168 | 30 | repair, locality |
 | all lines without TCP skip | 0.09 | 2.2 | 12 | 28 | flapping |
-| **sparse lines skip** | 0.27 | 77 | 6 | 27 | repair |
+| sparse lines skip, with a compiler on the same cores from 46 to 125 s | 0.27 | 77 | 6 | 27 | repair |
+| **sparse lines skip** | 0.2 | 5.2 | 82 | 26 | flapping |
+| that, and hubs that brace, twice | 0.2, 0.3 | 4.7, 13.3 | 596, 1,138 | 26, 23 | nothing; repair |
 
-In the second, working tunnels were declared dead up to 4.5 s after the cut, and routes were still settling from that when the steady period began. In the third, loss
-came back as the holds ended, with the tunnels at 60 to 80%; we do not know why. On 16 cores that other jobs kept full, the same scenario collapsed: 5,632 false downs.
+In the second, working tunnels were declared dead up to 4.5 s after the cut, and routes were still settling from that when the steady period began. The fourth went the same way. In the third, loss
+came back just while the compiler ran, and the undisturbed run has no such loss. To brace, a node with 64 links or more asked its neighbours for 4 ms of grace a link whenever
+many of its routes changed at once. All 300 neighbours of a gateway still gave up on it together, so we took that out. Either the silence begins
+before the routes change, or 300 more hellos lengthen it. Hellos sent from the forwarding threads would be the next thing to try. On 16 cores that other jobs kept full, the same scenario collapsed: 5,632 false downs.
 
 ## How many machines
 A machine carries about 45,000 packet-hops a second at 35 to 65% busy, depending on its processor. Even then the daemons on the slower ones wait for a core 4 to 7% of the time,
