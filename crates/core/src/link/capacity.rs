@@ -39,6 +39,12 @@ pub(crate) struct Size {
 }
 
 impl Size {
+    /// Takes a capacity from the configuration or the state file, or none, in place of what was learned.
+    pub fn with_head_start(self, capacity: Option<Rate>) -> Self {
+        let capacity = capacity.filter(|rate| rate.is_normal() && *rate > 0.0);
+        Self { capacity, proven: self.proven.min(capacity.unwrap_or(Rate::INFINITY)), ..self }
+    }
+
     /// What grants are measured against.
     pub fn limit(&self) -> Option<Rate> {
         self.capacity.or(self.assumed)

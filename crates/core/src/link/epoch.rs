@@ -14,7 +14,7 @@ use super::pace::Pace;
 use super::train::Trains;
 use super::trial::{Setting, Trial};
 use crate::wire::{Echo, Hello, Reach};
-use crate::{Arrival, Count, Metric, Port, Queued, Span, Time};
+use crate::{Arrival, Count, Port, Queued, Span, Time};
 
 /// Hellos remembered until their echo: enough for a round trip of six seconds at one a tick.
 const DEPARTURES: usize = 256;
@@ -87,10 +87,6 @@ impl Epoch {
             counted: None,
             load_marks: Default::default(),
         }
-    }
-
-    pub fn price(&self) -> Metric {
-        self.market.price()
     }
 
     /// Whether our traffic fills the tunnel itself, and not only the queue in front of it.

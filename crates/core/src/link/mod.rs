@@ -71,10 +71,7 @@ impl Link {
             epoch: None,
             carrier: true,
             drained: false,
-            size: Size {
-                capacity: capacity.filter(|rate| rate.is_normal() && *rate > 0.0),
-                ..Size::default()
-            },
+            size: Size::default().with_head_start(capacity),
             nonce,
             neighbour_nonce: 0,
             echo: None,
@@ -222,7 +219,7 @@ impl Link {
         match &mut self.rival {
             Some(rule) => rule
                 .cost(now, Reading { base_rtt, rtt, load: epoch.market.load, capacity: self.size.capacity }),
-            None => self.steady_cost(epoch, now) + epoch.price(),
+            None => self.steady_cost(epoch, now) + epoch.market.price(),
         }
     }
 
@@ -261,7 +258,7 @@ impl Link {
             up_for: epoch.map(|epoch| now - epoch.began),
             distance,
             price: epoch
-                .map_or(Metric::ZERO, |epoch| self.steady_cost(epoch, now) + epoch.price() - distance),
+                .map_or(Metric::ZERO, |epoch| self.steady_cost(epoch, now) + epoch.market.price() - distance),
             queue: epoch.map_or(Span::ZERO, |epoch| epoch.delay.queue()),
             loss: epoch.map_or(0.0, |epoch| epoch.gauge.loss()),
             load: epoch.map_or(0.0, |epoch| epoch.bulk.offered),

@@ -6,7 +6,7 @@ use super::invite::send_upstream;
 use super::round::{Attempt, Outcome, Round};
 use super::traffic::Traffic;
 use crate::link::{LAST_RESORT, LONGEST_SHUN};
-use crate::routes::{Candidate, Haste};
+use crate::routes::{Candidate, Haste, spans_last_resort};
 use crate::wire::Invitation;
 use crate::{Cause, LinkId, Metric, NextHops, NodeId, Span, Time};
 
@@ -104,7 +104,7 @@ impl Watch {
         {
             return Some(now + ASK_AGAIN);
         }
-        if gain.0 > LAST_RESORT.0 / 2 {
+        if spans_last_resort(gain) {
             // A last resort that has worked for a whole window will do until its term ends, and that may be soon.
             let no_slower = best.metric.0 % LAST_RESORT.0 >= (best.metric + gain).0 % LAST_RESORT.0;
             return if no_slower && !settling { None } else { self.escape(node, history, best, settling) };
@@ -143,7 +143,7 @@ impl Watch {
         if busy
             && node.routes.is_settling(node.now, self.dest)
             && let Some((best, gain)) = node.routes.better(self.dest)
-            && gain.0 > LAST_RESORT.0 / 2
+            && spans_last_resort(gain)
         {
             self.escape(node, history, best, true);
         }
@@ -168,9 +168,8 @@ impl Watch {
         }
         let (routes, dest) = (&*node.routes, self.dest);
         let hops = routes.table.next_hops(dest)?;
-        let is_avoided = |link| {
-            routes.candidate(dest, link).is_none_or(|it| (it.metric - best.metric).0 > LAST_RESORT.0 / 2)
-        };
+        let is_avoided =
+            |link| routes.candidate(dest, link).is_none_or(|it| spans_last_resort(it.metric - best.metric));
         let avoided = hops.shares().filter(|share| is_avoided(share.0)).fold(0, |mask, share| mask | share.1);
         let (hops, used) = (hops.with(avoided, best.link), history.lately(node, dest).active());
         self.switch(node, hops, best.link, Haste::Repair, used & avoided != 0)

@@ -120,8 +120,7 @@ impl Router {
     /// Replaces what is known of a link's capacity with a new head start, or with nothing.
     pub fn set_capacity(&mut self, id: LinkId, capacity: Option<Rate>) {
         if let Some(link) = self.link_mut(id) {
-            link.size.capacity = capacity.filter(|rate| rate.is_normal() && *rate > 0.0);
-            link.size.proven = link.size.proven.min(link.size.capacity.unwrap_or(Rate::INFINITY));
+            link.size = link.size.with_head_start(capacity);
         }
     }
 

@@ -11,6 +11,11 @@ pub(crate) fn margin(metric: Metric) -> Metric {
     Metric(50 + metric.0 % LAST_RESORT.0 / 128)
 }
 
+/// Whether so large a difference between two metrics must come from a last resort.
+pub(crate) fn spans_last_resort(difference: Metric) -> bool {
+    difference.0 > LAST_RESORT.0 / 2
+}
+
 /// A change of metric that is not worth announcing. Over 64 hops the error stays under a quarter plus 1.6 ms.
 fn dead_band(metric: Metric) -> u32 {
     25 + metric.0 % LAST_RESORT.0 / 256
@@ -198,8 +203,10 @@ impl Routes {
         dest.worsened = if dest.metric > dest.announced { now } else { dest.worsened };
         (dest.announced, dest.label) = (dest.metric, dest.label.min(natural));
         (dest.sweeps_lost, dest.retracted_by) = (0, Time::NEVER);
-        if change > LAST_RESORT.0 / 2 || new_seqno {
-            self.tell_all(now, slot, if change > LAST_RESORT.0 / 2 { Haste::Repair } else { Haste::News });
+        if spans_last_resort(Metric(change)) {
+            self.tell_all(now, slot, Haste::Repair);
+        } else if new_seqno {
+            self.tell_all(now, slot, Haste::News);
         } else if self.table.transit {
             let row = &self.heard[slot * self.peers.len()..];
             for (peer, heard) in self.peers.iter_mut().zip(row).filter(|(peer, _)| peer.is_up()) {
