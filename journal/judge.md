@@ -32,6 +32,19 @@ reasoned out, and each has a test; the thresholds were not tuned on measurements
 "For good" is strict. In one 70 s herd under tuned babeld, packets were still being lost outside the queues long after
 the cut, and the outage came to 37.8 s, although most packets were arriving again within 2 s.
 
+## An outage of 41 s that lasted under 2
+
+A real run of 150 nodes had a flow hit at 190 s and dark until 230.61 s, just after a site died at 230 s. No regular probe of any flow was lost
+from 211 to 229 s, and this one sent seven a second. So one spell had begun just before the death, and was taken for a relapse.
+
+Killing that site again, with every loss printed, showed 123 probes that vanished over 12 ms before it died, in two ways.
+120 were in the site's own nodes, some for 0.1 s: they were in a paced queue, and died with it. We had allowed a node 10 ms, and had not suspected this one.
+The other three were lone drops in a queue elsewhere, and the flow's next probe was lost to the death. Both come of the lab's extra probes, which start 0.3 s before
+an event. Blame now reaches to the death in both cases, while the 10 s still count from the first loss.
+
+We also tried to shorten the 10 s for which a crowded queue excuses a flow. In the overload at the start of a peak, a large flow lost 187 probes in a row,
+over 3 s, in a paced queue that others were leaving. A bound near that would turn overload into a broken Repair, so it stays at the promise's own.
+
 ## Flaps on the wire
 
 One change moves many flows, and each shows it at another time. Counting per flow would make one change a flap.

@@ -1,6 +1,7 @@
 //! Repair: blames each dark spell on an event, and measures how long each flow waited.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 
 use neap_scenario::{Action, Flow, FlowIx, Nanos, to_seconds};
 
@@ -52,6 +53,13 @@ fn waits_of(timeline: &Timeline, flow: &Flow, track: &Track) -> FlowWaits {
         let trigger = trigger(timeline, track, spell).filter(|&at| at >= flow.start);
         let from = spell.from.max(trigger.unwrap_or(flow.start));
         let until = spell.until.min(flow.stop).min(timeline.scenario.duration);
+        // Darkness that began before its event has no more time for that.
+        let began = spell.from.max(flow.start);
+        let whole = timeline.connected_parts(flow.from, flow.to, began..until).into_iter().next();
+        let late = |whole: &Range<Nanos>| whole.end - whole.start > SETTLING && whole.end <= from + SETTLING;
+        if let Some(whole) = whole.filter(|whole| whole.start < from && late(whole)) {
+            waits.insert((Cause::Unexplained, whole.start), whole.end);
+        }
         for part in timeline.connected_parts(flow.from, flow.to, from..until) {
             let blamed = trigger
                 .map(|at| (if connected(at.saturating_sub(1)) { Cause::Fault } else { Cause::Rejoin }, at));

@@ -22,6 +22,8 @@ pub struct Timeline<'a> {
     toggles: Vec<Vec<Nanos>>,
     /// For each node, each time that its component's label changes.
     labels: Vec<Vec<(Nanos, u32)>>,
+    /// For each node, when it is killed, stopped or paused.
+    halts: Vec<Vec<Nanos>>,
     /// For each tunnel, its `set` events.
     underlays: Vec<Vec<(Nanos, [Params; 2])>>,
 }
@@ -46,6 +48,7 @@ impl<'a> Timeline<'a> {
             changes,
             toggles: vec![Vec::new(); scenario.dirs()],
             labels: vec![Vec::new(); scenario.nodes.len()],
+            halts: vec![Vec::new(); scenario.nodes.len()],
             underlays: vec![Vec::new(); scenario.tunnels.len()],
         };
         timeline.replay();
@@ -61,6 +64,9 @@ impl<'a> Timeline<'a> {
             let (at, mut toggled) = (events[0].at, false);
             for event in events {
                 network.apply(&event.action);
+                if let Action::Kill { node } | Action::Stop { node } | Action::Pause { node } = event.action {
+                    self.halts[node].push(at);
+                }
                 let tunnels = match event.action {
                     Action::Cut { dir, .. } => vec![dir / 2],
                     Action::Mend { tunnel } => vec![tunnel],
@@ -124,6 +130,12 @@ impl<'a> Timeline<'a> {
         let events = &self.scenario.events;
         let first = events.partition_point(|event| event.at < from);
         events[first..].iter().take_while(move |event| event.at <= through).map(|event| &event.action)
+    }
+
+    /// When `node` is first killed, stopped or paused, from one time up to and including another.
+    pub fn halt(&self, node: NodeIx, from: Nanos, through: Nanos) -> Option<Nanos> {
+        let halts = &self.halts[node];
+        halts.get(halts.partition_point(|&at| at < from)).copied().filter(|&at| at <= through)
     }
 
     pub fn params(&self, dir: DirIx, time: Nanos) -> &Params {

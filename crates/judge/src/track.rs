@@ -20,6 +20,8 @@ pub const AFTERMATH: Nanos = SECOND;
 const LASTING: (u32, Nanos) = (3, 100 * MILLISECOND);
 /// A node that dies loses the packets that reached it just before.
 const IN_HAND: Nanos = 10 * MILLISECOND;
+/// It also loses those in its own queues, which may have reached it this long before.
+const IN_QUEUE: Nanos = SECOND;
 
 /// A daemon's queue excuses a flow's losses for this long, if none of its packets gets through.
 const STARVING: Nanos = 10 * SECOND;
@@ -30,7 +32,7 @@ pub struct Spell {
     pub from: Nanos,
     /// `Nanos::MAX` if it never ended.
     pub until: Nanos,
-    /// The latest that its cause can have struck: the first lost packet was under way until then.
+    /// The latest that its cause can have struck: the first lost packet, stray drops aside, was under way until then.
     pub struck_by: Nanos,
 }
 
@@ -101,7 +103,8 @@ impl Track {
         let lost_by = if fate == Fate::Crowded {
             Nanos::from(CROWDED) * TICK
         } else if fate == Fate::Lost {
-            last_seen.max(sent + self.last_delay) + IN_HAND
+            let halted = nodes.last().and_then(|&node| timeline.halt(node, last_seen, last_seen + IN_QUEUE));
+            last_seen.max(sent + self.last_delay).max(halted.unwrap_or(0)) + IN_HAND
         } else if timeline.actions(sent, last_seen).any(resumed) {
             sent + self.last_delay + IN_HAND
         } else {
@@ -139,7 +142,12 @@ impl Track {
                 self.crowded_since.get_or_insert(sent);
             } else {
                 let struck_by = Nanos::from(probe.lost_by_ticks) * TICK;
-                self.open.get_or_insert(Spell { from: sent, until: Nanos::MAX, struck_by });
+                let stray = !self.is_dark(timeline);
+                let spell = self.open.get_or_insert(Spell { from: sent, until: Nanos::MAX, struck_by });
+                // A stray drop just before an event must not shift the blame for what the event does.
+                if stray && timeline.phase(spell.struck_by) < timeline.phase(struck_by) {
+                    spell.struck_by = struck_by;
+                }
                 self.lost_in_a_row += 1;
                 self.last_lost = sent;
             }
@@ -151,13 +159,17 @@ impl Track {
         }
     }
 
+    /// Whether the losses so far are more than stray drops.
+    fn is_dark(&self, timeline: &Timeline) -> bool {
+        self.open.is_some_and(|spell| {
+            self.lost_in_a_row >= LASTING.0 && self.last_lost - spell.from >= LASTING.1
+                || timeline.actions(spell.from.saturating_sub(AFTERMATH), spell.struck_by).next().is_some()
+        })
+    }
+
     fn end_losses(&mut self, timeline: &Timeline, until: Nanos) {
-        let Some(spell) = self.open.take() else { return };
-        let lasting = self.lost_in_a_row >= LASTING.0 && self.last_lost - spell.from >= LASTING.1;
-        if lasting || timeline.actions(spell.from.saturating_sub(AFTERMATH), spell.struck_by).next().is_some()
-        {
-            self.spells.push(Spell { until, ..spell });
-        }
+        let dark = self.is_dark(timeline);
+        self.spells.extend(self.open.take().filter(|_| dark).map(|spell| Spell { until, ..spell }));
         self.lost_in_a_row = 0;
     }
 
