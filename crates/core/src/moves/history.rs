@@ -77,8 +77,11 @@ impl History {
     /// The route's rates at present, by a measurement that began with `first`.
     pub fn measured(&self, node: &Node<'_>, dest: NodeId, first: &Reading) -> Traffic {
         let (short, long) = (Reading::take(node, dest).traffic_since(first), self.lately(node, dest));
+        // Sparse flows come and go together when a node upstream moves. Their sum shows that long before each does.
+        let sparse = !short.at_least(u64::MAX, SPARSE) & !long.at_least(u64::MAX, SPARSE);
+        let trend = (short.sum(sparse) + SPARSE) / (long.sum(sparse) + SPARSE);
         Traffic(std::array::from_fn(|at| match (short.0[at], long.0[at]) {
-            (short, long) if short.max(long) < SPARSE => long,
+            (_, long) if sparse >> at & 1 == 1 => long * trend,
             // TCP all but pauses now and then, and must not pass for a light flow that fits anywhere.
             (short, long) if short > 0.0 && long > 1.5 * short => long,
             (short, long) if short > 0.0 && short < 1.2 * long => long.midpoint(short),
