@@ -77,6 +77,7 @@ impl Spread {
 #[derive(Serialize, Deserialize)]
 pub struct PartTally {
     pub cores: usize,
+    pub seated: bool,
     pub set_up: Nanos,
     pub lab_cores: f64,
     pub daemons: Vec<Usage>,
@@ -164,6 +165,8 @@ pub struct FerryFigures {
 pub struct PartFigures {
     pub nodes: usize,
     pub cores: usize,
+    /// Its shapers never slept, so `lab_cores` includes all the time that the daemons left them.
+    pub seated: bool,
     pub lab_cores: f64,
     pub daemon_cores: f64,
     pub starved_percent: f64,
@@ -258,6 +261,7 @@ impl PartFigures {
         Self {
             nodes: part.daemons.len(),
             cores: part.cores,
+            seated: part.seated,
             lab_cores: part.lab_cores,
             daemon_cores: part.daemons.iter().map(|usage| usage.cpu_percent / 100.0).sum(),
             starved_percent: Spread::of(part.daemons.iter().map(|usage| usage.starved_percent).collect())

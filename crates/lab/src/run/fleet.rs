@@ -13,10 +13,11 @@ use nix::time::clock_getcpuclockid;
 use nix::unistd::Pid;
 use rayon::prelude::*;
 
-use super::Lab;
 use super::daemon::{Daemon, NodeFiles};
 use super::figures::Usage;
 use super::findings::{Finding, Logged};
+use super::sys::priority;
+use super::{Lab, seating};
 
 pub struct Fleet<'a> {
     lab: &'a Lab,
@@ -79,11 +80,15 @@ impl<'a> Fleet<'a> {
         let output = File::create(&files.output)?;
         command.args(self.daemon.prepare(self.lab, node, &files)?);
         command.stdin(Stdio::null()).stdout(output.try_clone()?).stderr(output);
-        self.lab.hosts[node].namespace.within(|| {
-            command
-                .spawn()
+        let cores = self.lab.seating.core(self.lab.seating.shaper_of(node));
+        let daemon = self.lab.hosts[node].namespace.within(|| {
+            priority::start_on(cores, || command.spawn())?
                 .with_context(|| format!("cannot start {}: build or install it", program.display()))
-        })
+        })?;
+        if seating::is_hub(&self.lab.scenario, node) {
+            priority::favour_process(daemon.id());
+        }
+        Ok(daemon)
     }
 
     /// Keeps a copy of the disks that will be brought back as `old`, and starts counting CPU time.

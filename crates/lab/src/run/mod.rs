@@ -25,10 +25,12 @@ mod play;
 mod recorder;
 mod records;
 mod restarts;
+mod seating;
 mod shaper;
 mod sys;
 mod tables;
 mod traffic;
+mod usher;
 mod watch;
 mod wiretap;
 
@@ -80,6 +82,9 @@ pub struct Args {
     /// Spread the daemons' first starts over this many seconds
     #[arg(long, value_name = "S", default_value_t = 0.0, value_parser = |text: &str| number_within(text, 0.0, 3600.0))]
     stagger: f64,
+    /// Keep each daemon on one core, beside a shaper that never sleeps [default: if many nodes share much traffic]
+    #[arg(long, value_name = "BOOL")]
+    seated: Option<bool>,
     /// Run a shell command inside a node from time 0; may be repeated
     #[arg(long, num_args = 2, value_names = ["NODE", "COMMAND"])]
     exec: Vec<String>,
@@ -135,6 +140,7 @@ struct Lab {
     with_ipv4: bool,
     conference: &'static Conference,
     division: Division,
+    seating: seating::Seating,
     ferry: Ferry,
     clock: clock::Clock,
     bulk: bulk::Bulk,
@@ -210,6 +216,9 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         if !commands.is_empty() {
             hosts::publish_names(&scenario)?;
         }
+        let watch = watch::Watch::new(&scenario, packet_bytes);
+        let extra_pps = watch.alert_pps(division.nodes.len() as f64 / scenario.nodes.len() as f64);
+        let seating = seating::Seating::new(&scenario, &division, cores, extra_pps, args.seated)?;
         let lab = Lab {
             packet_bytes,
             cores,
@@ -220,11 +229,12 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             bulk,
             restarts: restarts::Restarts::new(&scenario),
             hosts: hosts::Hosts::build(&scenario, &division, args.encrypted)?,
+            seating,
             division,
             wiretap: args.encrypted.then(|| wiretap::Wiretap::new(&scenario)),
             paths: paths::Paths::new(scenario.nodes.len()),
             inbox: records::Inbox::default(),
-            watch: watch::Watch::new(&scenario, packet_bytes),
+            watch,
             progress: Mutex::default(),
             trials_lost_by_chance: AtomicUsize::new(0),
             observed: AtomicBool::new(false),

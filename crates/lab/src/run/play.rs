@@ -20,17 +20,15 @@ use super::fleet::Fleet;
 use super::parts::FIRST;
 use super::parts::ferry::Arrivals;
 use super::recorder::Recorder;
-use super::shaper::Shaper;
+use super::shaper::{self, Shaper};
 use super::sys::priority;
 use super::traffic::Clients;
+use super::usher::{self, Seat};
 use super::{Args, Lab, converge, join, spawn, tables, tell, traffic};
 use crate::trial::Progress;
 
-/// What one thread is given to do. A packet that wakes a daemon on an idle virtual core takes about 25 µs.
-const SHAPER_PPS: f64 = 25_000.0;
+/// What one thread that sends probes is given to do.
 const CLIENT_PPS: f64 = 12_000.0;
-/// A rough figure, used only to choose the number of threads.
-const HOPS: f64 = 4.0;
 /// Time 0 is fixed this far ahead, so that every part has heard of it when it comes.
 const NOTICE: Nanos = 200 * MILLISECOND;
 
@@ -51,8 +49,8 @@ pub fn play(
 ) -> Result<Report> {
     let Lab { scenario, clock, conference, .. } = lab;
     let set_up = clock.own();
-    let (shaper_count, client_count) = thread_counts(lab);
-    let clients = (0..client_count).map(|share| Clients::new(lab, share, client_count));
+    let count = client_threads(lab);
+    let clients = (0..count).map(|share| Clients::new(lab, share, |node| node % count == share));
     let clients = clients.collect::<Result<Vec<_>>>()?;
     let setup = Setup {
         mode: Mode::Run,
@@ -62,7 +60,7 @@ pub fn play(
         sees_tables: daemon.insight().is_some(),
     };
     let mut judge = Judge::new(scenario, setup);
-    let (arrivals, shapers) = start_tunnels(lab, shaper_count)?;
+    let (arrivals, shapers) = start_tunnels(lab)?;
 
     tell(format!(
         "made {} of {} nodes in {:.1} s; starting {}",
@@ -90,10 +88,12 @@ pub fn play(
     clock.start_scenario(zero);
     let starts = judge.steady_starts();
     let clients: Vec<_> = clients.into_iter().map(|each| spawn("clients", move || each.run(zero))).collect();
-    spawn("recorder", move || Recorder::new(lab, zero).run());
-    let clerk = (conference.me == FIRST).then(|| spawn("clerk", move || Clerk::new(lab, judge).run()));
-    let tables =
-        daemon.insight().map(|insight| spawn("tables", move || tables::read_at(lab, insight, starts, zero)));
+    let (clerk, tables) = priority::start_on(&lab.seating.spare, || {
+        spawn("recorder", move || Recorder::new(lab, zero).run());
+        let read = |insight| spawn("tables", move || tables::read_at(lab, insight, starts, zero));
+        let clerk = (conference.me == FIRST).then(|| spawn("clerk", move || Clerk::new(lab, judge).run()));
+        (clerk, daemon.insight().map(read))
+    })?;
     lab.bulk.start(lab, zero)?;
     clock.sleep_until(zero);
     commands.start(lab)?;
@@ -108,13 +108,16 @@ pub fn play(
     conference.keep_step()?;
     fleet.freeze()?;
     lab.finished.store(true, Relaxed);
+    let shapers: Vec<_> = shapers.into_iter().map(join).collect::<Result<_>>()?;
+    let (shapers, senders): (_, Vec<_>) = shapers.into_iter().unzip();
     let tally = PartTally {
         cores: lab.cores,
+        seated: lab.seating.is_seated(),
         set_up,
         lab_cores,
         daemons,
-        shapers: shapers.into_iter().map(join).collect::<Result<_>>()?,
-        senders: clients.into_iter().map(join).collect(),
+        shapers,
+        senders: senders.into_iter().chain(clients.into_iter().map(join)).collect(),
         events,
         ferry: join(arrivals)?,
         commands: commands.outcomes(scenario),
@@ -128,20 +131,38 @@ pub fn play(
 }
 
 type Worker<T> = JoinHandle<Result<T>>;
+/// A shaper's figures, and how late it sent probes.
+type Shaped = (ShaperTally, Lateness);
 
 /// Returns when every part keeps the same time and hears every other.
-fn start_tunnels(lab: &'static Lab, count: usize) -> Result<(Worker<FerryTally>, Vec<Worker<ShaperTally>>)> {
-    let (senders, receivers): (Vec<_>, Vec<_>) = (0..count).map(|_| channel()).unzip();
+fn start_tunnels(lab: &'static Lab) -> Result<(Worker<FerryTally>, Vec<Worker<Shaped>>)> {
+    let seating = &lab.seating;
+    let (senders, receivers): (Vec<_>, Vec<_>) = (0..seating.shapers).map(|_| channel()).unzip();
+    let seats: &[_] = receivers.iter().map(|_| Seat::default()).collect::<Vec<_>>().leak();
     lab.conference.keep_step()?;
-    let arrivals = spawn("arrivals", move || Arrivals::new(lab, senders).run());
+    let arrivals = priority::start_on(&seating.spare, || {
+        seating.is_seated().then(|| spawn("usher", || usher::watch(lab, seats)));
+        spawn("arrivals", move || Arrivals::new(lab, senders).run())
+    })?;
     lab.ferry.await_time(lab)?;
     let shapers = receivers.into_iter().enumerate().map(|(share, arrivals)| {
-        Shaper::new(lab, share, count, arrivals).map(|shaper| spawn("shaper", || shaper.run()))
+        let shaper = Shaper::new(lab, share, arrivals)?;
+        if !seating.is_seated() {
+            let ticks = || shaper.run(|tick| lab.clock.sleep_until(tick + shaper::TICK));
+            return Ok(spawn("shaper", || Ok((ticks()?, Lateness::default()))));
+        }
+        let mut clients = Clients::new(lab, share, |node| seating.shaper_of(node) == share)?;
+        let spins = move || {
+            let tally = shaper.run(|_| {
+                lab.clock.zero().into_iter().for_each(|zero| clients.turn(zero));
+                seats[share].give_way(lab.clock.now());
+            });
+            Ok((tally?, clients.lateness))
+        };
+        Ok(priority::start_on(seating.core(share), || spawn("shaper", spins))?)
     });
-    // A daemon on the core of a busy shaper gets only what is left of it, and falls behind until it is moved.
-    let busy = lab.division.pps > SHAPER_PPS * count as f64 && lab.cores > 2 * count;
     let start = || shapers.collect::<Result<_>>();
-    let shapers = if busy { priority::set_aside(count, start)? } else { start() }?;
+    let shapers = if seating.apart { priority::set_aside(seating.shapers, start)? } else { start() }?;
     lab.conference.keep_step()?;
     lab.ferry.await_others(lab)?;
     lab.conference.keep_step()?;
@@ -173,18 +194,15 @@ fn share_report<S: Serialize + serde::de::DeserializeOwned>(
     Ok(serde_json::from_str(&json)?)
 }
 
-/// How many shapers and how many senders to run. Nothing preempts them, so they get only a share of the cores.
-fn thread_counts(lab: &Lab) -> (usize, usize) {
+/// How many threads send probes, unless the shapers do. Nothing preempts them, so they get only a share of the cores.
+fn client_threads(lab: &Lab) -> usize {
     let Lab { scenario, division, .. } = lab;
-    let share = division.nodes.len() as f64 / scenario.nodes.len() as f64;
-    let extra = if scenario.events.is_empty() { 0.0 } else { share * lab.watch.alert_pps() };
+    if lab.seating.is_seated() {
+        return 0;
+    }
+    let extra = lab.watch.alert_pps(division.nodes.len() as f64 / scenario.nodes.len() as f64);
     let probes = extra + traffic::peak_pps_from(scenario, lab.packet_bytes, |node| division.is_here(node));
-    let threads =
-        |wanted: f64, most: usize| (wanted.ceil() as usize).min(most).min(division.nodes.len()).max(1);
-    (
-        threads((division.pps + extra * HOPS) / SHAPER_PPS, lab.cores / 3),
-        threads(probes / CLIENT_PPS, lab.cores / 4),
-    )
+    ((probes / CLIENT_PPS).ceil() as usize).min(lab.cores / 4).min(division.nodes.len()).max(1)
 }
 
 /// Applies each event at its time and shows progress, until the end. Returns what makes the run invalid.

@@ -1,8 +1,9 @@
 //! Carries packets between the ends of each tunnel, through the scenario's model of its queue.
 //!
 //! Each thread owns the directions that lead to a share of the nodes, so threads share nothing and a daemon's
-//! packets reach it together. A thread works in ticks: it reads what has come, writes what is due, and sleeps.
-//! No packet ever wakes it, which is what would cost most, and no packet is ever early.
+//! packets reach it together. A thread works in turns: it reads what has come and writes what is due. Then it
+//! sleeps until the next tick, or gives way to its daemons if it is [seated](super::seating). No packet ever wakes
+//! it, which is what would cost most, and no packet is ever early.
 //!
 //! A direction that joins two parts has its queue in the sender's, and its exit in the receiver's.
 
@@ -29,8 +30,8 @@ use super::sys::priority;
 use super::wiretap::Entered;
 use super::{Lab, crowding};
 
-/// A packet waits half of this on average to be read, and as long again to be written.
-const TICK: Nanos = 100_000;
+/// A packet waits half of this on average to be read, and as long again to be written, unless the shaper is seated.
+pub const TICK: Nanos = 100_000;
 
 /// One direction of a tunnel.
 struct Lane<'a> {
@@ -81,18 +82,13 @@ pub struct Shaper<'a> {
 }
 
 impl<'a> Shaper<'a> {
-    /// The shaper numbered `share` of `shares`.
-    pub fn new(
-        lab: &'a Lab,
-        share: usize,
-        shares: usize,
-        arrivals: Receiver<(DirIx, InFlight)>,
-    ) -> Result<Self> {
+    /// The shaper numbered `share`.
+    pub fn new(lab: &'a Lab, share: usize, arrivals: Receiver<(DirIx, InFlight)>) -> Result<Self> {
         let scenario = &lab.scenario;
         let network = Network::new(scenario);
         let readable = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
         let mut lanes = Vec::new();
-        for dir in (0..scenario.dirs()).filter(|&dir| scenario.ends(dir).1 % shares == share) {
+        for dir in (0..scenario.dirs()).filter(|&dir| lab.seating.shaper_of(scenario.ends(dir).1) == share) {
             let (from, to) = scenario.ends(dir);
             let (entrance, exit) =
                 (lab.hosts.tunnel_end(scenario, from, to), lab.hosts.tunnel_end(scenario, to, from));
@@ -135,7 +131,8 @@ impl<'a> Shaper<'a> {
         })
     }
 
-    pub fn run(mut self) -> Result<ShaperTally> {
+    /// `pause` is called after each turn, with the time at which that began.
+    pub fn run(mut self, mut pause: impl FnMut(Nanos)) -> Result<ShaperTally> {
         self.tally.real_time = priority::real_time();
         nix::sys::prctl::set_timerslack(1)?;
         let clock = &self.lab.clock;
@@ -171,7 +168,7 @@ impl<'a> Shaper<'a> {
                 self.sample(tick, zero);
                 self.outbox.flush(tick, &self.lab.inbox);
             }
-            clock.sleep_until(tick + TICK);
+            pause(tick);
         }
         Ok(ShaperTally { ferried: self.departures.sent, ..self.tally })
     }

@@ -25,6 +25,10 @@ use super::sys::priority;
 use super::{Lab, hosts};
 
 const TICK: Nanos = 250_000;
+/// The kernel stamps each probe as it arrives, so they can be read at leisure.
+const DRAINING: Nanos = 2 * MILLISECOND;
+/// The most regular probes in one turn.
+const BURST: usize = 64;
 /// Each flow is asked this often whether it needs an extra probe.
 const VISIT: Nanos = 10 * MILLISECOND;
 /// A large prime, so that its multiples fall anywhere in a gap.
@@ -156,33 +160,35 @@ pub struct Clients<'a> {
     visits: u64,
     scratch: Vec<u8>,
     outbox: Outbox,
-    lateness: Lateness,
+    drained: Nanos,
+    pub lateness: Lateness,
 }
 
 impl<'a> Clients<'a> {
-    pub fn new(lab: &'a Lab, share: usize, shares: usize) -> Result<Self> {
+    pub fn new(lab: &'a Lab, share: usize, serves: impl Fn(NodeIx) -> bool) -> Result<Self> {
         let scenario = &lab.scenario;
         let mut rng = ChaCha8Rng::seed_from_u64(!scenario.seed ^ (lab.conference.me << 16 | share) as u64);
         let (mut trains, mut due) = (Vec::new(), BinaryHeap::new());
-        let flows = scenario.flows.iter().enumerate().filter(|(_, flow)| lab.division.is_here(flow.from));
-        for (index, flow) in flows.skip(share).step_by(shares) {
+        let served = |node: NodeIx| lab.division.is_here(node) && serves(node);
+        for (index, flow) in scenario.flows.iter().enumerate().filter(|(_, flow)| served(flow.from)) {
             let gap = gap(flow, lab.packet_bytes);
             due.push(Reverse((flow.start + rng.random_range(0..gap), trains.len())));
             trains.push(Train { flow: index, gap, last_sent: 0, owed: 0 });
         }
         Ok(Self {
             lab,
-            receivers: Receivers::new(lab, lab.division.nodes.iter().copied().skip(share).step_by(shares))?,
+            receivers: Receivers::new(lab, (0..scenario.nodes.len()).filter(|&node| served(node)))?,
             trains,
             due,
             visits: 0,
+            drained: 0,
             scratch: Vec::new(),
             outbox: Outbox::default(),
             lateness: Lateness::default(),
         })
     }
 
-    /// Runs from time 0 to the end, and returns how late the regular probes left.
+    /// Runs on a thread of its own from time 0 to the end, and returns how late the regular probes left.
     pub fn run(mut self, zero: Nanos) -> Lateness {
         // On two cores, the shaper and a sender that nothing preempts could leave the daemons none.
         if self.lab.cores <= 2 || !priority::real_time() {
@@ -191,25 +197,35 @@ impl<'a> Clients<'a> {
         let clock = &self.lab.clock;
         clock.sleep_until(zero);
         while !self.lab.finished.load(Relaxed) {
-            let tick = clock.now().max(zero);
-            if tick - zero < self.lab.scenario.duration {
-                self.send_regular(tick - zero, zero);
-                self.send_extra(tick - zero, zero);
-            }
-            self.receivers.drain(|marker, arrived| {
-                if marker.flow != TRIAL_FLOW {
-                    self.outbox.push(clock.now(), Seen::Delivered { marker, arrived });
-                }
-            });
-            self.outbox.flush(tick, &self.lab.inbox);
+            let tick = clock.now();
+            self.turn(zero);
             clock.sleep_until(tick + TICK);
         }
         self.lateness
     }
 
+    /// Sends what is due, and records what has come.
+    pub fn turn(&mut self, zero: Nanos) {
+        let clock = &self.lab.clock;
+        let now = clock.now();
+        if self.lab.is_measured(now) {
+            self.send_regular(now - zero, zero);
+            self.send_extra(now - zero, zero);
+        }
+        if now >= self.drained + DRAINING {
+            self.drained = now;
+            self.receivers.drain(|marker, arrived| {
+                if marker.flow != TRIAL_FLOW {
+                    self.outbox.push(clock.now(), Seen::Delivered { marker, arrived });
+                }
+            });
+            self.outbox.flush(now, &self.lab.inbox);
+        }
+    }
+
     fn send_regular(&mut self, time: Nanos, zero: Nanos) {
         // A sender that cannot keep up still returns, to receive and to report.
-        for _ in 0..1000 {
+        for _ in 0..BURST {
             let Some(&Reverse((due, index))) = self.due.peek().filter(|next| next.0.0 <= time) else { break };
             self.due.pop();
             let Train { flow, gap, .. } = self.trains[index];

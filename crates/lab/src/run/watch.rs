@@ -74,9 +74,13 @@ impl Watch {
         }
     }
 
-    /// The probes a second that an event brings about, leaving aside the flows that it hits.
-    pub fn alert_pps(&self) -> f64 {
-        self.fast_until.len() as f64 * 1e9 / self.alert_gap as f64
+    /// The probes a second that an event brings about in a share of the flows, leaving aside those that it hits.
+    pub fn alert_pps(&self, share: f64) -> f64 {
+        if self.events.is_empty() {
+            0.0
+        } else {
+            share * self.fast_until.len() as f64 * 1e9 / self.alert_gap as f64
+        }
     }
 
     /// Must be called often, to start probing for the events that are about to happen.

@@ -24,6 +24,10 @@ pub struct Division {
     pub nodes: Vec<NodeIx>,
     /// The packets that they will handle in a second, at a guess.
     pub pps: f64,
+    /// The work of judging, in the same unit. It falls to the first part.
+    pub judging_pps: f64,
+    /// The packets of each node of any part.
+    pub node_pps: Vec<f64>,
 }
 
 impl Division {
@@ -39,20 +43,17 @@ impl Division {
             sites.len()
         );
         let pps = |nodes: &[NodeIx]| nodes.iter().map(|&node| node_pps[node]).sum::<f64>();
-        let mut sites: Vec<_> = sites.into_values().collect();
-        sites.sort_by(|a, b| pps(b).total_cmp(&pps(a)));
-
-        let mut loads = vec![0.0; cores.len()];
-        loads[FIRST] = JUDGING * traffic::peak_pps(scenario, packet_bytes);
+        let mut taken = vec![0.0; cores.len()];
+        taken[FIRST] = JUDGING * traffic::peak_pps(scenario, packet_bytes);
+        let judging_pps = taken[me];
+        let loads: Vec<_> = sites.values().map(|site| pps(site)).collect();
+        let strengths: Vec<_> = cores.iter().map(|&cores| cores as f64).collect();
         let mut parts = vec![FIRST; scenario.nodes.len()];
-        for site in sites {
-            let strain = |part: PartIx| (loads[part] + pps(&site)) / cores[part] as f64;
-            let part = (0..cores.len()).min_by(|&a, &b| strain(a).total_cmp(&strain(b))).unwrap_or(FIRST);
-            loads[part] += pps(&site);
+        for (site, part) in sites.values().zip(share_out(&loads, &strengths, taken)) {
             site.iter().for_each(|&node| parts[node] = part);
         }
         let nodes: Vec<_> = (0..parts.len()).filter(|&node| parts[node] == me).collect();
-        Ok(Self { me, parts, pps: pps(&nodes), nodes })
+        Ok(Self { me, parts, pps: pps(&nodes), judging_pps, nodes, node_pps })
     }
 
     pub fn part_of(&self, node: NodeIx) -> PartIx {
@@ -62,6 +63,19 @@ impl Division {
     pub fn is_here(&self, node: NodeIx) -> bool {
         self.parts[node] == self.me
     }
+}
+
+/// Who gets each load: the heaviest first, to whoever is then the least strained, counting what each has `taken`.
+pub fn share_out(loads: &[f64], strengths: &[f64], mut taken: Vec<f64>) -> Vec<usize> {
+    let mut order: Vec<_> = (0..loads.len()).collect();
+    order.sort_by(|&a, &b| loads[b].total_cmp(&loads[a]));
+    let mut takers = vec![0; loads.len()];
+    for index in order {
+        let strain = |taker: usize| (taken[taker] + loads[index]) / strengths[taker];
+        takers[index] = (0..taken.len()).min_by(|&a, &b| strain(a).total_cmp(&strain(b))).unwrap_or(0);
+        taken[takers[index]] += loads[index];
+    }
+    takers
 }
 
 /// The packets that reach each node in a second, if every flow takes its fastest path.

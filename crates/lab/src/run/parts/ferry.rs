@@ -141,6 +141,8 @@ fn append(value: &impl Serialize, datagram: &mut Vec<u8>) {
 pub struct Departures<'a> {
     lab: &'a Lab,
     shaper: usize,
+    /// Those that this shaper sends to.
+    parts: Vec<PartIx>,
     /// By part.
     holds: Vec<Hold>,
     /// The packets that were due during the scenario.
@@ -156,7 +158,9 @@ struct Hold {
 
 impl<'a> Departures<'a> {
     pub fn new(lab: &'a Lab, shaper: usize) -> Self {
-        Self { lab, shaper, holds: lab.ferry.addresses.iter().map(|_| Hold::default()).collect(), sent: 0 }
+        let parts = lab.ferry.others().filter(|&part| lab.seating.shaper_to(part) == shaper).collect();
+        let holds = lab.ferry.addresses.iter().map(|_| Hold::default()).collect();
+        Self { lab, shaper, parts, holds, sent: 0 }
     }
 
     /// Takes a packet that has entered `dir`, which leads to another part.
@@ -176,7 +180,8 @@ impl<'a> Departures<'a> {
 
     /// Sends the datagrams that should wait no longer.
     pub fn flush(&mut self, now: Nanos) {
-        for part in self.lab.ferry.others() {
+        for index in 0..self.parts.len() {
+            let part = self.parts[index];
             if self.holds[part].leaves <= now {
                 self.send(part, now);
             }
@@ -314,6 +319,6 @@ impl<'a> Arrivals<'a> {
             self.tally.received += 1;
             self.tally.lateness.record(now.saturating_sub(due));
         }
-        self.shapers[to % self.shapers.len()].send((dir, InFlight { due, unread, bytes })).ok()
+        self.shapers[lab.seating.shaper_of(to)].send((dir, InFlight { due, unread, bytes })).ok()
     }
 }

@@ -1,0 +1,107 @@
+//! Which of this part's shapers serves which node, and on which core.
+//!
+//! Waking an idle core costs far more than a packet does, above all in a VM, and so does a timer. So a busy part is
+//! *seated*: each core but one or two has a shaper that never sleeps, and the daemons of its nodes stay on that core. The
+//! shaper has the least priority, so a daemon runs as soon as it is handed a packet. See [`super::usher`].
+
+use anyhow::{Result, ensure};
+use neap_scenario::{NodeIx, Scenario};
+
+use super::parts::PartIx;
+use super::parts::division::{Division, share_out};
+use super::sys::priority;
+
+/// What one shaper can carry unless it is seated. A packet that wakes an idle virtual core takes about 25 µs.
+const SHAPER_PPS: f64 = 25_000.0;
+/// A node with more than this needs more than a share of one core.
+const SEAT_PPS: f64 = 15_000.0;
+/// With more work than this, the judge needs a core of its own.
+const JUDGING_PPS: f64 = 10_000.0;
+const HUB_LINKS: usize = 128;
+/// With fewer cores, too large a part of them would be left out.
+const FEWEST_CORES: usize = 4;
+/// A rough figure, used only to choose the number of threads.
+const HOPS: f64 = 4.0;
+
+/// A hub does the work of many daemons at once when routes change. It needs several cores, and comes before
+/// the others, since it would have a machine of its own.
+pub fn is_hub(scenario: &Scenario, node: NodeIx) -> bool {
+    scenario.nodes[node].links.len() >= HUB_LINKS
+}
+
+pub struct Seating {
+    pub shapers: usize,
+    /// The shapers are not seated, and need cores that the daemons keep off.
+    pub apart: bool,
+    /// Each shaper's core, and those that are left to the lab's other threads. Both are empty unless the part is seated.
+    cores: Vec<usize>,
+    pub spare: Vec<usize>,
+    /// By node.
+    shaper_of: Vec<usize>,
+}
+
+impl Seating {
+    /// `extra_pps` is what an event adds to this part's probes. `seated` overrides the choice.
+    pub fn new(
+        scenario: &Scenario,
+        division: &Division,
+        cores: usize,
+        extra_pps: f64,
+        seated: Option<bool>,
+    ) -> Result<Self> {
+        let loads: Vec<_> = division.nodes.iter().map(|&node| division.node_pps[node]).collect();
+        let mut allowed = priority::allowed_cores()?;
+        // With a quota of fewer cores than it may run on, a process that spins would be stopped in turns.
+        let possible = cores >= 2 && cores == allowed.len() && priority::is_permitted();
+        ensure!(
+            possible || seated != Some(true),
+            "--seated true needs root, two cores or more, and no CPU quota; leave it out"
+        );
+        let fits = |&node: &NodeIx| division.node_pps[node] < SEAT_PPS && !is_hub(scenario, node);
+        let suits = division.pps > SHAPER_PPS && division.nodes.iter().all(fits);
+        let seated = seated.unwrap_or(possible && suits && cores >= FEWEST_CORES);
+        // Nothing preempts a shaper that is not seated, so those get only a share of the cores.
+        let wanted = ((division.pps + extra_pps * HOPS) / SHAPER_PPS).ceil() as usize;
+        let spare = 1 + usize::from(division.judging_pps > JUDGING_PPS);
+        let most = if seated { cores - spare } else { wanted.min(cores / 3) };
+        let shapers = most.min(loads.len()).max(1);
+        allowed.truncate(if seated { cores } else { 0 });
+        let spare = allowed.split_off(shapers.min(allowed.len()));
+
+        let mut seating = Self {
+            shapers,
+            // A daemon on the core of a busy shaper gets only what is left of it, and falls behind until it is moved.
+            apart: !seated && division.pps > SHAPER_PPS * shapers as f64 && cores > 2 * shapers,
+            cores: allowed,
+            spare,
+            shaper_of: Vec::new(),
+        };
+        seating.shaper_of =
+            (0..scenario.nodes.len()).map(|node| seating.shaper_to(division.part_of(node))).collect();
+        for (&node, shaper) in
+            division.nodes.iter().zip(share_out(&loads, &vec![1.0; shapers], vec![0.0; shapers]))
+        {
+            seating.shaper_of[node] = shaper;
+        }
+        Ok(seating)
+    }
+
+    pub fn is_seated(&self) -> bool {
+        !self.cores.is_empty()
+    }
+
+    /// The shaper that hands a node its packets, or sends them to its part.
+    pub fn shaper_of(&self, node: NodeIx) -> usize {
+        self.shaper_of[node]
+    }
+
+    /// One shaper sends all that goes to another part, so that it fills few datagrams.
+    pub fn shaper_to(&self, part: PartIx) -> usize {
+        part % self.shapers
+    }
+
+    /// A shaper's core, unless it may have any.
+    pub fn core(&self, shaper: usize) -> &[usize] {
+        self.cores.get(shaper..=shaper).unwrap_or_default()
+    }
+}
