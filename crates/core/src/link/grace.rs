@@ -3,6 +3,9 @@
 //! When a whole machine is overloaded, neighbours that give up on each other must exchange their tables again,
 //! which overloads it further. So a node measures how late its own timers run, says so in its hellos, and both
 //! ends of each link allow for it. A node is busiest just after its start, before it could have measured that.
+//!
+//! A hub cannot wait for its first stall either: all its neighbours would give up on it together, and it would owe
+//! each of them a table. So it always asks for some.
 
 use crate::{Span, Time};
 
@@ -18,6 +21,10 @@ const HALF_LIFE: Span = Span::secs(4);
 const FIRST_STALL: Span = Span::millis(300);
 /// Lateness that the ordinary patience absorbs.
 const HARMLESS: Span = Span::millis(20);
+/// A hub asks for this much for each link beyond the first few, and so little in all that its death costs under a second.
+const PER_LINK: Span = Span::millis(2);
+const FEW_LINKS: usize = 64;
+const MOST_FOR_LINKS: Span = Span::millis(400);
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Grace {
@@ -50,6 +57,11 @@ impl Grace {
             now - self.stalled,
             HALF_LIFE,
         ))
+    }
+
+    /// What a node with so many links asks of its neighbours.
+    pub fn asked(&self, now: Time, links: usize) -> Span {
+        self.at(now).max((PER_LINK * links.saturating_sub(FEW_LINKS) as u64).min(MOST_FOR_LINKS))
     }
 }
 

@@ -25,6 +25,7 @@ use crate::{
 #[derive(Clone)]
 pub struct Router {
     links: Vec<Option<Link>>,
+    links_in_use: usize,
     routes: Routes,
     mover: Mover,
     rng: ChaCha8Rng,
@@ -68,6 +69,7 @@ impl Router {
         let first_hello = now + TICK + Span(rng.random_range(0..TICK.0 * 7));
         let mut router = Self {
             links: Vec::new(),
+            links_in_use: 0,
             routes: Routes::new(id, law),
             mover: Mover::default(),
             rng,
@@ -99,6 +101,10 @@ impl Router {
         self.links.get_mut(link.index())?.as_mut()
     }
 
+    fn asked_grace(&self, now: Time) -> Span {
+        self.grace.asked(now, self.links_in_use)
+    }
+
     /// Something may have become due on some link.
     fn stir(&mut self) {
         (self.cursor, self.send_due) = ((0, Time::NEVER), Time(0));
@@ -113,6 +119,7 @@ impl Router {
         });
         self.links[index] =
             Some(Link::new(now, self.nonce(), capacity, self.routes.law.cost.map(|make| make())));
+        self.links_in_use += 1;
         self.stir();
         LinkId(u16::try_from(index).expect("a node has fewer than 65,536 links"))
     }
@@ -127,9 +134,7 @@ impl Router {
     /// To tell the neighbour at once, take the carrier away and poll the goodbye first.
     pub fn remove_link(&mut self, now: Time, link: LinkId) {
         self.end_epoch(now, link, DownReason::Closed);
-        if let Some(slot) = self.links.get_mut(link.index()) {
-            *slot = None;
-        }
+        self.links_in_use -= usize::from(self.links.get_mut(link.index()).and_then(Option::take).is_some());
         // No route may name the link by the time that its number is used again.
         self.routes.choose(now);
     }
@@ -202,7 +207,9 @@ impl Router {
         let since = match reason {
             DownReason::Silent => epoch.liveness.last_heard(),
             // The neighbour may have waited this long, beyond the two seconds that the window allows for.
-            DownReason::Ended => Time(now.0.saturating_sub(epoch.liveness.grace.max(self.grace.at(now)).0)),
+            DownReason::Ended => {
+                Time(now.0.saturating_sub(epoch.liveness.grace.max(self.asked_grace(now)).0))
+            }
             DownReason::Unacknowledged => Time(0),
             DownReason::Paused | DownReason::Closed => now,
         };
@@ -229,7 +236,7 @@ impl Router {
         if now < self.send_due {
             return None;
         }
-        let me = (self.routes.me(), self.grace.at(now));
+        let me = (self.routes.me(), self.asked_grace(now));
         let Self { links, routes, cursor: (index, earliest), .. } = self;
         while let Some(link) = links.get_mut(*index) {
             let id = LinkId(*index as u16);

@@ -118,6 +118,20 @@ fn wrapping_stamps_and_counts_disturb_no_measurement() {
 }
 
 #[test]
+fn a_hub_may_stall_for_longer_than_a_small_node_and_its_death_is_still_found_within_a_second() {
+    for (spokes, forgiven) in [(20, false), (270, true)] {
+        let mut net = Net::settled(&(1..=spokes).map(|spoke| (0, spoke, 1)).collect::<Vec<_>>());
+        let waiting =
+            |net: &Net| (1..=spokes).filter(|&at| net.view(net.end(at, 0)).neighbour.is_some()).count();
+        net.nodes[0].stopped = true;
+        net.run(550);
+        assert_eq!(waiting(&net), if forgiven { spokes } else { 0 });
+        net.run(400);
+        assert_eq!(waiting(&net), 0);
+    }
+}
+
+#[test]
 fn a_stall_in_mid_handshake_leaves_no_end_outside_the_epoch() {
     for stall_at in 0..20 {
         let mut net = Net::settled(&[(0, 1, 2), (1, 2, 2)]);
