@@ -36,6 +36,26 @@ every hello and so never ended. Lost hellos now end a probe.
 **That load just over the capacity could be left alone.** Tolerating 105% made a 104% load swing the tunnel's queue
 between 0 and 12 ms every two seconds. Only load that fits is spared now.
 
+## Light flows that starve the rest
+
+Sparse lines skip the turn among the old lines, so a crowd that overfills the pace keeps the fresh list from ever emptying. On real daemons
+a flow of 60 packets a second got none of 187 through in 3 s. In the queue's tests, at 1,000 packets a second, such a flow got nothing for 5.8 to 5.9 s of 6.
+
+Old lines now get a share, but only those that have waited 100 ms, and only once fresh lines have had 100 ms to themselves. A few bulk flows thus
+cost light ones almost nothing. Many bulk flows are always overdue and take the whole share, so it must be small:
+
+| share | longest gap of three heavier flows beside crowds of 1.3 to 8 times the pace | light load of 93% beside 50 bulk flows: lost of 2,611, longest wait |
+|---|---|---|
+| none | 6 s, the whole run | 0, 31 ms |
+| 1/8 | 0.45 s | 248, 100 ms |
+| 1/16 | 0.35 s | 22, 100 ms |
+| **1/32** | 0.65 s | 0, 52 ms |
+
+Beside a crowd of 45 times the pace the gap is 2.6 s.
+
+One run with 1/32 lost 26 light packets at a load of 80%, with no long wait. Equal TCP lines that ignore drops creep up together, each being at times under the mean,
+until the queue is shut to all. A TCP backlog now stops at one and a half depths. Doing that to every backlog lengthened the longest gap above to 1.5 s.
+
 ## Choices not measured against each other
 
 - Bulk is told by protocol, not by how a flow answers drops. An unresponsive flow 1% over its share and TCP on a short path

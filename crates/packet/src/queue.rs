@@ -3,7 +3,7 @@
 //! Turns are deficit round robin, and a flow that had nothing waiting goes first (RFC 8290), so a flow that sends
 //! less than its share never waits behind one that sends more. TCP is held back by CoDel (RFC 8289), with a mark
 //! if it asks for one. Other traffic is not expected to slow down, so what waits too long is simply dropped.
-//! Control packets never come here.
+//! If such light flows overfill the pace by themselves, the others still get turns. Control packets never come here.
 
 use std::collections::VecDeque;
 
@@ -22,9 +22,13 @@ const INTERVAL: Span = Span::millis(200);
 const BURST_WAIT: Span = Span::millis(100);
 pub const LONGEST_WAIT: Span = Span::millis(30);
 const BURST_LASTS: Span = Span::secs(1);
+/// Fresh lines may hold the tunnel for [`BURST_WAIT`]. From then on they yield one byte for this many of their own,
+/// to old lines that have waited that long for a turn.
+const FRESH_PER_OLD: f64 = 31.0;
 /// Data that waited this long sat out a pause, and the epoch that it came in is probably over.
 pub const STALE_AFTER: Span = Span::secs(1);
 /// Beyond this much in all, only lines shorter than the mean may grow, and beyond twice as much none may.
+/// A backlog of TCP stops halfway between, or many equal lines would creep up together and shut light flows out.
 const DEPTH: Span = Span::millis(200);
 const DEPTH_BYTES: (f64, f64) = (64e3, 16e6);
 /// What a waiting packet is taken to cost in memory at the least, as buffers are used again.
@@ -52,6 +56,8 @@ struct Line {
     packets: usize,
     deficit: i32,
     listed: bool,
+    /// When it joined the end of the old lines.
+    queued: Time,
     /// Since when every packet has waited longer than [`TARGET`].
     standing: Option<Time>,
     signals: u32,
@@ -67,6 +73,8 @@ pub struct FlowQueue {
     lines: Vec<Line>,
     fresh: VecDeque<u16>,
     old: VecDeque<u16>,
+    /// Bytes that fresh lines have sent beyond their share while old ones waited.
+    owed: f64,
     slots: Vec<Slot>,
     free: Vec<u32>,
     bytes: usize,
@@ -87,6 +95,7 @@ impl FlowQueue {
             lines: vec![Line::default(); 2 * LINES],
             fresh: VecDeque::new(),
             old: VecDeque::new(),
+            owed: 0.0,
             slots: Vec::new(),
             free: Vec::new(),
             bytes: 0,
@@ -126,7 +135,8 @@ impl FlowQueue {
         let depth = (rate * DEPTH.as_secs()).clamp(DEPTH_BYTES.0, DEPTH_BYTES.1) as usize;
         let used = self.bytes.max(waiting * BUFFER_BYTES);
         let long = line.packets * (self.fresh.len() + self.old.len()) >= waiting;
-        if used > if long { depth } else { 2 * depth } {
+        let spare = if tcp && line.packets > 0 { depth / 2 } else { depth };
+        if used > if long { depth } else { depth + spare } {
             return self.count_drop(size);
         }
 
@@ -167,12 +177,16 @@ impl FlowQueue {
     /// The slot of the next packet to send. It is free again, and valid until the next push.
     fn next_in_turn(&mut self, now: Time, rate: Rate) -> Option<usize> {
         loop {
-            let is_fresh = !self.fresh.is_empty();
-            let index = usize::from(*self.fresh.front().or(self.old.front())?);
+            let is_fresh = !self.fresh.is_empty() && !self.old_is_starved(now);
+            let index = usize::from(*if is_fresh { &self.fresh } else { &self.old }.front()?);
             if self.lines[index].deficit > 0
                 && let Some(slot) = self.take(now, rate, index)
             {
-                self.lines[index].deficit -= (self.slots[slot].datagram.len() + self.overhead) as i32;
+                let size = self.slots[slot].datagram.len() + self.overhead;
+                self.lines[index].deficit -= size as i32;
+                let weight = if is_fresh && !self.old.is_empty() { 1.0 } else { -FRESH_PER_OLD };
+                self.owed = (self.owed + weight * size as f64)
+                    .clamp(-rate * BURST_WAIT.as_secs(), FEW_PACKETS as f64);
                 return Some(slot);
             }
             if is_fresh { &mut self.fresh } else { &mut self.old }.pop_front();
@@ -183,9 +197,15 @@ impl FlowQueue {
             line.listed = if sparse { line.packets > 0 } else { line.deficit <= 0 || is_fresh };
             if line.listed {
                 line.deficit += if line.deficit <= 0 { QUANTUM } else { 0 };
+                line.queued = now;
                 self.old.push_back(index as u16);
             }
         }
+    }
+
+    fn old_is_starved(&self, now: Time) -> bool {
+        let is_overdue = |&index: &u16| now - self.lines[usize::from(index)].queued >= BURST_WAIT;
+        self.owed > 0.0 && self.old.front().is_some_and(is_overdue)
     }
 
     /// Takes the line's first packet that is not to be dropped.

@@ -27,6 +27,12 @@ fn flow(protocol: u8, port: u16, per_second: u64) -> Flow {
     Flow { protocol, port, per_second, ecn: false, phase: Span::ZERO }
 }
 
+/// Sparse flows on the ports from 1 up, at scattered times.
+fn crowd(flows: u16, per_second: u64) -> Vec<Flow> {
+    let phase = |port: u16| Span((u64::from(port).pow(3) * 7919) % 1_000_003);
+    (1..=flows).map(|port| Flow { phase: phase(port), ..flow(UDP, port, per_second) }).collect()
+}
+
 struct Left {
     port: u16,
     sent: Time,
@@ -159,10 +165,7 @@ fn a_mark_keeps_the_ipv4_checksum_right() {
 #[test]
 fn a_crowd_of_sparse_flows_waits_no_longer_than_a_burst() {
     for (flows, longest) in [(970, LONGEST_WAIT * 2), (3000, Span::millis(100))] {
-        let phase = |port: u16| Span((u64::from(port).pow(3) * 7919) % 1_000_003);
-        let crowd: Vec<_> =
-            (1..=flows).map(|port| Flow { phase: phase(port), ..flow(UDP, port, 1) }).collect();
-        let (_, left) = play(4, &crowd);
+        let (_, left) = play(4, &crowd(flows, 1));
         assert!(left.len() > 3800, "{} of {flows} flows' packets left", left.len());
         let waited = left.iter().map(|packet| packet.waited).max().unwrap();
         assert!(waited <= longest, "one of {flows} flows waited {waited:?}");
@@ -174,5 +177,35 @@ fn a_smooth_flow_cannot_pass_tcp_by_coming_and_going() {
     for per_second in [550, 650, 800, 950] {
         let (_, left) = play(4, &[Flow { ecn: true, ..flow(TCP, 1, 700) }, flow(UDP, 2, per_second)]);
         assert!(of(&left, 1).count() > 1900, "{} beside {per_second} a second", of(&left, 1).count());
+    }
+}
+
+#[test]
+fn a_crowd_that_overfills_the_pace_starves_nobody() {
+    for (flows, per_second, seconds) in [(1300, 1, 1), (3000, 1, 1), (600, 4, 1), (1000, 8, 1), (9000, 5, 3)]
+    {
+        let others = [flow(UDP, 10_001, 60), flow(UDP, 10_002, 400), flow(TCP, 10_003, 60)];
+        let (_, left) = play(6, &[&crowd(flows, per_second), &others[..]].concat());
+        for Flow { port, .. } in others {
+            let mut times = vec![Time(0)];
+            times.extend(of(&left, port).map(|it| it.sent + it.waited).chain([Time(6_000_000)]));
+            let gap = times.windows(2).map(|pair| pair[1] - pair[0]).max().unwrap();
+            assert!(gap < Span::secs(seconds), "{port} got nothing for {gap:?} beside {flows} flows");
+        }
+    }
+}
+
+#[test]
+fn a_crowd_that_fits_loses_nothing_to_bulk_flows_and_hardly_waits_for_them() {
+    for (flows, bulk, millis) in [(400, 1, 5), (400, 50, 5), (800, 50, 5), (930, 1, 5), (930, 50, 40)] {
+        let bulk = (10_000..10_000 + bulk).map(|port| flow(TCP, port, 2000 / u64::from(bulk)));
+        let [alone, beside] =
+            [crowd(flows, 1), crowd(flows, 1).into_iter().chain(bulk).collect()].map(|all| {
+                let (_, mut left) = play(4, &all);
+                // At first the bulk flows are fresh too.
+                left.retain(|it| it.port <= flows && (Time(1_000_000)..Time(3_800_000)).contains(&it.sent));
+                (left.len(), left.iter().map(|it| it.waited).max().unwrap())
+            });
+        assert!(beside.0 == alone.0 && beside.1 <= alone.1 + Span::millis(millis), "{alone:?}, {beside:?}");
     }
 }
