@@ -2,7 +2,6 @@
 //! the threads.
 
 use std::net::TcpListener;
-use std::os::unix::net::UnixListener;
 use std::path::Path;
 use std::sync::Arc;
 use std::{io, panic, process, thread};
@@ -77,7 +76,7 @@ fn start_log() -> WorkerGuard {
 }
 
 /// Daemons in several network namespaces share the default path, so only a configured one is a must.
-fn control_socket(config: &Config) -> anyhow::Result<Option<(Claim, UnixListener)>> {
+fn control_socket(config: &Config) -> anyhow::Result<Option<(Claim, server::Listener)>> {
     let path = config.control_socket.as_deref().unwrap_or(Path::new(DEFAULT_SOCKET));
     match server::bind(path).with_context(|| format!("control_socket {}", path.display())) {
         Err(error) if config.control_socket.is_none() => {

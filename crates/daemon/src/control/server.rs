@@ -5,7 +5,7 @@ use std::fs::{self, File, TryLockError};
 use std::io::{self, BufRead, BufReader, BufWriter, Read, Write};
 use std::net::{TcpListener, TcpStream};
 use std::os::fd::AsFd;
-use std::os::unix::fs::{FileTypeExt, OpenOptionsExt};
+use std::os::unix::fs::{FileTypeExt, MetadataExt, OpenOptionsExt};
 use std::os::unix::net::{UnixListener, UnixStream};
 use std::path::{Path, PathBuf};
 use std::sync::{Arc, mpsc};
@@ -16,9 +16,11 @@ use anyhow::{Context, bail};
 use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, poll};
 use nix::sys::socket::{getsockopt, sockopt};
-use nix::sys::stat::{Mode, umask};
+use nix::sys::stat::{Mode, fchmod};
 use nix::unistd::Uid;
+use parking_lot::Mutex;
 use serde::Serialize;
+use socket2::{Domain, SockAddr, Socket, Type};
 
 use super::supervisor::Supervisor;
 use super::{
@@ -30,6 +32,8 @@ use crate::kernel::Kernel;
 const MAX_CLIENTS: usize = 64;
 const MAX_REQUEST: u64 = 8192;
 const WAIT_FOR_ROOM: Duration = Duration::from_millis(10);
+/// How often the socket's file is looked for.
+const CHECK_EVERY: Duration = Duration::from_secs(1);
 
 #[derive(Serialize)]
 #[serde(untagged)]
@@ -50,38 +54,85 @@ impl Answer {
 }
 
 /// The sole right to a socket's path. Dropping it removes the socket.
-pub struct Claim {
+pub struct Claim(Arc<Place>);
+
+struct Place {
     path: PathBuf,
-    _lock: File,
+    /// The file whose lock keeps other daemons away, until the claim is dropped.
+    lock: Mutex<Option<File>>,
 }
 
 impl Drop for Claim {
     fn drop(&mut self) {
-        let _ = fs::remove_file(&self.path);
+        if let Some(_held) = self.0.lock.lock().take() {
+            let _ = fs::remove_file(&self.0.path);
+        }
     }
 }
 
-/// Call this before starting threads, as it briefly changes the umask.
-pub fn bind(path: &Path) -> anyhow::Result<(Claim, UnixListener)> {
-    if fs::symlink_metadata(path).is_ok_and(|found| !found.file_type().is_socket()) {
-        bail!("something that is not a socket is there; choose another path");
-    }
-    if let Some(dir) = path.parent() {
-        fs::create_dir_all(dir).context("cannot make its directory")?;
-    }
-    let lock = File::options().create(true).append(true).mode(0o600).open(path.with_added_extension("lock"));
-    let lock = lock.context("cannot write to its directory")?;
-    match lock.try_lock() {
-        Err(TryLockError::WouldBlock) => {
-            bail!("another daemon is using it; stop that one, or choose another path")
+impl Place {
+    /// Takes the lock, unless `held` is still the file that has it, and makes the socket.
+    fn listen(&self, held: &mut Option<File>) -> anyhow::Result<UnixListener> {
+        if fs::symlink_metadata(&self.path).is_ok_and(|found| !found.file_type().is_socket()) {
+            bail!("something that is not a socket is there; choose another path");
         }
-        result => result?,
+        if let Some(dir) = self.path.parent() {
+            fs::create_dir_all(dir).context("cannot make its directory")?;
+        }
+        let lock = self.path.with_added_extension("lock");
+        let lock = File::options().create(true).append(true).mode(0o600).open(lock);
+        let lock = lock.context("cannot write to its directory")?;
+        let identity = |file: &File| file.metadata().map(|it| (it.dev(), it.ino()));
+        if held.as_ref().map(identity).transpose()? != Some(identity(&lock)?) {
+            match lock.try_lock() {
+                Err(TryLockError::WouldBlock) => {
+                    bail!("another daemon is using it; stop that one, or choose another path")
+                }
+                result => result?,
+            }
+            *held = Some(lock);
+        }
+        let _ = fs::remove_file(&self.path);
+        let socket = Socket::new(Domain::UNIX, Type::STREAM.nonblocking(), None)?;
+        // Linux gives the file the mode that the socket has when it is bound.
+        fchmod(&socket, Mode::S_IRUSR | Mode::S_IWUSR)?;
+        socket.bind(&SockAddr::unix(&self.path)?)?;
+        socket.listen(libc::SOMAXCONN)?;
+        Ok(socket.into())
     }
-    let _ = fs::remove_file(path);
-    let usual = umask(Mode::from_bits_truncate(0o177));
-    let listener = UnixListener::bind(path);
-    umask(usual);
-    Ok((Claim { path: path.to_owned(), _lock: lock }, listener?))
+}
+
+pub struct Listener {
+    socket: UnixListener,
+    place: Arc<Place>,
+    /// It is gone and could not be made again, which has been logged.
+    missed: bool,
+}
+
+pub fn bind(path: &Path) -> anyhow::Result<(Claim, Listener)> {
+    let place = Arc::new(Place { path: path.to_owned(), lock: Mutex::new(None) });
+    let socket = place.listen(&mut place.lock.lock())?;
+    Ok((Claim(place.clone()), Listener { socket, place, missed: false }))
+}
+
+impl Listener {
+    /// Makes the socket again if someone has deleted it.
+    fn restore(&mut self) {
+        let (mut held, path) = (self.place.lock.lock(), &self.place.path);
+        if held.is_none() || fs::symlink_metadata(path).is_ok() {
+            return;
+        }
+        match self.place.listen(&mut held) {
+            Ok(socket) => {
+                tracing::warn!("control_socket {} was deleted, and is back", path.display());
+                (self.socket, self.missed) = (socket, false);
+            }
+            Err(error) if !std::mem::replace(&mut self.missed, true) => {
+                tracing::warn!("control_socket {} was deleted: {error:#}", path.display());
+            }
+            Err(_) => {}
+        }
+    }
 }
 
 /// What clients' threads need of the daemon.
@@ -155,20 +206,20 @@ impl Clients {
 }
 
 /// Serves the control socket, the metrics and the service manager. Returns only if it cannot wait for them.
-pub fn serve(socket: Option<UnixListener>, metrics: Option<TcpListener>, daemon: &Daemon) -> io::Result<()> {
-    socket.iter().try_for_each(|socket| socket.set_nonblocking(true))?;
+pub fn serve(mut socket: Option<Listener>, metrics: Option<TcpListener>, daemon: &Daemon) -> io::Result<()> {
     metrics.iter().try_for_each(|metrics| metrics.set_nonblocking(true))?;
     let (operators, scrapers) = (Clients::default(), Clients::default());
     let mut supervisor = Supervisor::greet();
     loop {
+        socket.iter_mut().for_each(Listener::restore);
         let next_report = supervisor.as_mut().map(|supervisor| supervisor.report(daemon));
         let full = !operators.has_room() || !scrapers.has_room();
-        let sleep = if full { Some(WAIT_FOR_ROOM) } else { next_report };
-        let socket = socket.as_ref().filter(|_| operators.has_room());
+        let sleep = if full { WAIT_FOR_ROOM } else { next_report.unwrap_or(CHECK_EVERY).min(CHECK_EVERY) };
+        let socket = socket.as_ref().map(|it| &it.socket).filter(|_| operators.has_room());
         let metrics = metrics.as_ref().filter(|_| scrapers.has_room());
         let fds = [socket.map(AsFd::as_fd), metrics.map(AsFd::as_fd)].into_iter().flatten();
         let mut fds: Vec<_> = fds.map(|fd| PollFd::new(fd, PollFlags::POLLIN)).collect();
-        match poll(&mut fds, sleep.map(|sleep| u16::try_from(sleep.as_millis() + 1).unwrap_or(u16::MAX))) {
+        match poll(&mut fds, sleep.as_millis() as u16 + 1) {
             Err(Errno::EINTR) => continue,
             result => result?,
         };

@@ -180,6 +180,20 @@ fn the_control_socket_is_the_owners_alone_and_answers_in_tables_and_json() {
 }
 
 #[test]
+fn a_deleted_control_socket_comes_back_and_is_still_the_owners_alone() {
+    let world = World::chain(2);
+    let socket = world.path(1, "sock");
+    for deleted in [vec![socket.clone()], vec![socket.with_added_extension("lock"), socket.clone()]] {
+        deleted.iter().for_each(|path| std::fs::remove_file(path).unwrap());
+        world.until("it answers again", || world.status(1).is_some());
+        assert_eq!(socket.metadata().unwrap().permissions().mode() & 0o777, 0o600);
+        let second =
+            world.attempt(2, &format!("{NEAP} run --config {:?}", world.path(1, "toml"))).unwrap_err();
+        assert!(second.contains("another daemon is using it"), "{second}");
+    }
+}
+
+#[test]
 fn a_node_whose_forwarding_stalls_is_given_up_on_and_blames_nobody() {
     let world = World::chain(2);
     let blames = |node| world.read(node, "changes").matches("silent").count();
