@@ -12,8 +12,8 @@
 | replay window | 8,192 | 1,024 |
 
 boringtun was chosen for the first three rows, from reading both; only it was built. Its check for IP costs
-nothing, as padding needs a length anyway and IPv4 keeps one in bytes 2 and 3. Its timers do not matter once the
-daemon starts handshakes itself. The small window did matter: see below.
+nothing, as padding needs a length anyway and IPv4 keeps one in bytes 2 and 3. We thought that its timers would not matter once the
+daemon started handshakes itself. They did (see `rekeying.md`), and so did the small window: see below.
 
 ## One flow on several cores
 

@@ -14,6 +14,7 @@ use crate::control;
 use crate::forward::bump;
 use crate::inbox::Envelope;
 use crate::secure::{Gate, Handshake, PublicKey, Refused, Vetted};
+use crate::sys::udp::Socket;
 use crate::text::Plain;
 
 /// A little less than between hellos, for which the thread wakes anyway.
@@ -22,6 +23,11 @@ const TEND_EVERY: Span = Span::millis(150);
 /// An address as people write it.
 fn shown(address: SocketAddrV6) -> SocketAddr {
     address.ip().to_ipv4_mapped().map_or(address.into(), |v4| (v4, address.port()).into())
+}
+
+/// A handshake message that cannot be sent is as good as lost, and is made up for in the same way.
+fn poster(socket: &Socket) -> impl FnMut(&[u8], SocketAddrV6) {
+    |message, to| drop(socket.send_to(message, to))
 }
 
 impl Node {
@@ -126,12 +132,13 @@ impl Node {
     fn try_to_shake(&mut self, now: Time, message: &Handshake) -> Result<(), Refused> {
         let (plane, from) = (self.plane.clone(), message.from);
         let (gate, socket) = self.gate.as_mut().zip(plane.sealed()).ok_or(Refused::Unauthentic)?;
+        let post = &mut poster(socket);
         let in_budget = || {
             let mut dialers = self.peers.iter_mut().filter_map(|(_, peer)| peer.dialer_mut());
             let sender = dialers.find(|dialer| dialer.addresses().any(|address| address == from))?;
             Some(sender.budget.allow(now))
         };
-        let link = match gate.vet(now, message, in_budget, |cookie| drop(socket.send_to(cookie, from)))? {
+        let link = match gate.vet(now, message, in_budget, |cookie| post(cookie, from))? {
             Vetted::For(link) => Some(link),
             Vetted::From(key) => self.caller(now, key, from),
             Vetted::Busy => {
@@ -141,7 +148,7 @@ impl Node {
         };
         let (link, peer) =
             self.peers.iter_mut().find(|(it, _)| Some(*it) == link).ok_or(Refused::Unauthentic)?;
-        if peer.dialer_mut().ok_or(Refused::Unauthentic)?.shake(now, socket, message)? {
+        if peer.dialer_mut().ok_or(Refused::Unauthentic)?.shake(now, post, message)? {
             self.locate(now, link, from);
             self.router.set_carrier(now, link, true);
         }
@@ -178,7 +185,7 @@ impl Node {
                 (&mut peer.way, &self.gate, plane.sealed())
             {
                 let resolved = dialer.unresolved.is_none();
-                moved |= dialer.poll(now, socket, up, life);
+                moved |= dialer.poll(now, &mut poster(socket), up, life);
                 if let Some(why) = dialer.unresolved.as_ref().filter(|_| resolved) {
                     self.diary
                         .link(now, format_args!("{}: no address for its endpoint: {why}", Plain(&peer.name)));
@@ -202,7 +209,7 @@ impl Node {
             public_key: dialer.key.to_string(),
             endpoint: dialer.addresses().next().map(shown),
             handshakes: dialer.handshakes,
-            handshake_age_s: dialer.shaken_at.map(|at| (now - at).as_secs()),
+            handshake_age_s: dialer.renewed_at().map(|at| (now - at).as_secs()),
             lanes: dialer.session.lanes(),
         })
     }

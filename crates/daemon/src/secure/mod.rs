@@ -7,8 +7,11 @@ mod dialer;
 mod gate;
 mod keys;
 mod lanes;
+mod ring;
 mod session;
 mod spread;
+#[cfg(test)]
+mod tests;
 
 pub use self::dialer::Dialer;
 pub use self::gate::{Gate, Handshake, Vetted};

@@ -7,8 +7,8 @@
 //! that lost its core could fall so far behind that the peer took them for replays.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicUsize;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU32, AtomicUsize};
 
 use arc_swap::ArcSwap;
 use boringtun::noise::errors::WireGuardError;
@@ -84,6 +84,8 @@ pub struct Session {
     pub(super) main: Arc<Mutex<Tunn>>,
     pub(super) outbound: ArcSwap<Vec<Lane>>,
     pub(super) inbound: ArcSwap<Vec<Lane>>,
+    /// WireGuard's index of the keys that opened the main tunnel's latest message.
+    pub(super) opened_with: AtomicU32,
     turn: AtomicUsize,
     /// Held from sealing with the main tunnel to sending. Its own lock would hold up what arrives as well.
     sending: Mutex<()>,
@@ -123,8 +125,8 @@ pub fn frame(out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
 impl Session {
     pub(super) fn new(main: Tunn) -> Self {
         let none = || ArcSwap::from_pointee(Vec::new());
-        let main = Arc::new(main.into());
-        Self { main, outbound: none(), inbound: none(), turn: 0.into(), sending: Mutex::new(()) }
+        let (main, sending) = (Arc::new(main.into()), Mutex::new(()));
+        Self { main, outbound: none(), inbound: none(), opened_with: 0.into(), turn: 0.into(), sending }
     }
 
     /// How many lanes we send on.
@@ -180,10 +182,14 @@ impl Opener {
                 none.insert((index, lane.tunnel.lock_arc()))
             }
         };
-        match tunnel.decapsulate(None, message, out) {
-            TunnResult::WriteToTunnelV4(frame, _) => Ok(frame.get_mut(FRAME.len()..)),
-            TunnResult::Err(error) => Err(error.into()),
-            _ => Ok(None),
+        let datagram = match tunnel.decapsulate(None, message, out) {
+            TunnResult::WriteToTunnelV4(frame, _) => frame.get_mut(FRAME.len()..),
+            TunnResult::Err(error) => return Err(error.into()),
+            _ => None,
+        };
+        if index.0 & Index::LANE == 0 {
+            session.opened_with.store(data.receiver_idx, Relaxed);
         }
+        Ok(datagram)
     }
 }
