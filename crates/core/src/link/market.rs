@@ -20,6 +20,9 @@ const OVERLOADED: f64 = 0.95;
 const SLACK: f64 = 0.80;
 /// Above this load the price rises twice as fast: speed matters more than who leaves first.
 const HEAVY: f64 = 2.0;
+/// The same while the price has got under a tenth of the excess to leave, so that hardly any detour is in view.
+const CLEARLY_OVER: f64 = 1.2;
+const LITTLE_RELIEF: f64 = 0.1;
 /// Long enough for a claim to finish and for the traffic to show in the load.
 pub(crate) const HOLD_FOR: Span = Span::millis(2200);
 /// Offers come from all over the world. This gathers most of those that one rise of the price set off.
@@ -74,6 +77,10 @@ impl Ledger {
             *sum += held.rate;
             Some(held.load + sign * *sum)
         })
+    }
+
+    fn total(&self) -> Rate {
+        self.0.iter().map(|held| held.rate).sum()
     }
 
     fn enter(&mut self, now: Time, claim: &Claim, load: Rate) {
@@ -171,9 +178,7 @@ impl Market {
 
     /// The bulk traffic that may still leave: half of it, or a lone flow, which only a larger link has room for.
     fn spare(&self) -> Rate {
-        (self.share * (self.sharers / 2).max(1) as f64
-            - self.releases.0.iter().map(|held| held.rate).sum::<Rate>())
-        .max(0.0)
+        (self.share * (self.sharers / 2).max(1) as f64 - self.releases.total()).max(0.0)
     }
 
     /// Moves the price, and hands any offers whose auction has ended to `answer`.
@@ -191,7 +196,9 @@ impl Market {
             if self.price != Metric::ZERO && (since < RISE_EVERY || self.is_active()) {
                 return;
             }
-            let factor = if crowded || self.load > HEAVY * capacity { 4 } else { 2 };
+            let unheeded = self.releases.total() < LITTLE_RELIEF * self.excess(now, size);
+            let urgent = self.load > if unheeded { CLEARLY_OVER } else { HEAVY } * capacity;
+            let factor = if crowded || urgent { 4 } else { 2 };
             // A detour of any length that beats the queue must come into view.
             let ceiling = MOST_PRICE.max(Metric::from(queue * 2)).max(self.price);
             Metric(self.price.0.max(FIRST_PRICE.0 / 2).saturating_mul(factor)).min(ceiling)
