@@ -76,16 +76,33 @@ impl History {
 
     /// The route's rates at present, by a measurement that began with `first`.
     pub fn measured(&self, node: &Node<'_>, dest: NodeId, first: &Reading) -> Traffic {
-        let (short, long) = (Reading::take(node, dest).traffic_since(first), self.lately(node, dest));
-        // Sparse flows come and go together when a node upstream moves. Their sum shows that long before each does.
-        let sparse = !short.at_least(u64::MAX, SPARSE) & !long.at_least(u64::MAX, SPARSE);
-        let trend = (short.sum(sparse) + SPARSE) / (long.sum(sparse) + SPARSE);
-        Traffic(std::array::from_fn(|at| match (short.0[at], long.0[at]) {
-            (_, long) if sparse >> at & 1 == 1 => long * trend,
-            // TCP all but pauses now and then, and must not pass for a light flow that fits anywhere.
-            (short, long) if short > 0.0 && long > 1.5 * short => long,
-            (short, long) if short > 0.0 && short < 1.2 * long => long.midpoint(short),
-            (short, _) => short,
-        }))
+        blend(&Reading::take(node, dest).traffic_since(first), &self.lately(node, dest))
+    }
+}
+
+/// The present rates, from a short measurement and the means over a few seconds.
+fn blend(short: &Traffic, long: &Traffic) -> Traffic {
+    // Sparse flows come and go together when a node upstream moves. Their sum shows that long before each does.
+    let sparse = !short.at_least(u64::MAX, SPARSE) & !long.at_least(u64::MAX, SPARSE);
+    let trend = (short.sum(sparse) + SPARSE) / (long.sum(sparse) + SPARSE);
+    Traffic(std::array::from_fn(|at| match (short.0[at], long.0[at]) {
+        (_, long) if sparse >> at & 1 == 1 => long * trend,
+        // TCP all but pauses now and then, and must not pass for a light flow that fits anywhere.
+        (short, long) if short > 0.0 && long > 1.5 * short => long,
+        (short, long) if short > 0.0 && short < 1.2 * long => long.midpoint(short),
+        (short, _) => short,
+    }))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn sparse_flows_count_while_most_are_silent_but_not_once_all_have_gone() {
+        let long = Traffic([2_000.0; BUCKETS]);
+        let one_in_four = Traffic(std::array::from_fn(|at| if at % 4 == 0 { 8_000.0 } else { 0.0 }));
+        assert_eq!(blend(&one_in_four, &long).0, long.0);
+        assert!(blend(&Traffic([0.0; BUCKETS]), &long).sum(u64::MAX) < long.sum(u64::MAX) / 5.0);
     }
 }
