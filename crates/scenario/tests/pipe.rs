@@ -70,3 +70,13 @@ fn queued_bytes_take_longer_at_a_lower_rate() {
     pipe.set_params(0, Params { rate_bps: 4e6, ..PLAIN });
     assert_eq!(pipe.queue_delay(0), 8 * MS);
 }
+
+#[test]
+fn a_queue_that_a_packet_overfilled_takes_packets_again_beside_fluid_at_its_full_rate() {
+    let (mut pipe, mut rng) = (Pipe::new(PLAIN), rng());
+    pipe.set_fluid(0, PLAIN.rate_bps);
+    while pipe.offer(0, 1500, &mut rng).is_some() {}
+    assert!(pipe.queue_delay(0) > PLAIN.buffer);
+    assert_eq!(pipe.queue_delay(SECOND), PLAIN.buffer);
+    assert!(pipe.offer(SECOND, 100, &mut rng).is_some());
+}

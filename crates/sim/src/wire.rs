@@ -191,6 +191,15 @@ mod tests {
     }
 
     #[test]
+    fn a_burst_leaves_a_full_queue_no_faster_than_the_tunnel_sends() {
+        let (mut wire, mut rng) = (wire(5e6), ChaCha8Rng::seed_from_u64(1));
+        let arrivals: Vec<_> =
+            (0..20).filter_map(|_| Some(wire.send(2 * SECOND, 500, &mut rng)?.0)).collect();
+        assert!(arrivals.len() > 10);
+        assert!(arrivals.array_windows().all(|[first, next]| next - first >= MILLISECOND));
+    }
+
+    #[test]
     fn a_control_packet_follows_what_was_sent_less_what_overflowed() {
         let (mut wire, mut rng) = (wire(5e6), ChaCha8Rng::seed_from_u64(1));
         let (arrives, ahead) = wire.send(200 * MILLISECOND, 0, &mut rng).unwrap();
