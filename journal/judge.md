@@ -39,8 +39,11 @@ from 211 to 229 s, and this one sent seven a second. So one spell had begun just
 
 Killing that site again, with every loss printed, showed 123 probes that vanished over 12 ms before it died, in two ways.
 120 were in the site's own nodes, some for 0.1 s: they were in a paced queue, and died with it. We had allowed a node 10 ms, and had not suspected this one.
-The other three were lone drops in a queue elsewhere, and the flow's next probe was lost to the death. Both come of the lab's extra probes, which start 0.3 s before
-an event. Blame now reaches to the death in both cases, while the 10 s still count from the first loss.
+The other three were lone drops in a queue elsewhere, and the flow's next probe was lost to the death. Blame now reaches to the death in both cases, while the 10 s still count from the first loss.
+
+That was not all. In a later run a flow lost four probes in a row before the death, as a queue had just formed, which no rule should excuse. The queue was
+the lab's doing: it probed the doomed paths fast from 0.3 s ahead, before the flows had paid for that. A wait counts from its event, so those probes measured
+nothing, and they now start with it.
 
 We also tried to shorten the 10 s for which a crowded queue excuses a flow. In the overload at the start of a peak, a large flow lost 187 probes in a row,
 over 3 s, in a paced queue that others were leaving. A bound near that would turn overload into a broken Repair, so it stays at the promise's own.

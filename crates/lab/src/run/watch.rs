@@ -1,12 +1,13 @@
 //! Decides which flows get extra probes, so that outages are resolved to 50 ms where the network can afford it.
 //!
 //! Around each event, every flow is probed as fast as a fixed budget allows. A flow whose path crosses the
-//! fault is probed faster from just before it, and so is any flow for as long as it is dark. Measuring must not
+//! fault is probed faster from its moment on, and so is any flow for as long as it is dark. Measuring must not
 //! overload what is measured, so such a flow gets only its share of a budget, and what it can pay for by making
 //! its regular probes smaller.
 //! Only the first part knows the paths and the losses, so it publishes the [`Hits`]. Times count from time 0.
 
 use std::collections::BTreeMap;
+use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -19,7 +20,7 @@ use super::traffic::{EXTRA_BYTES, gap, peak_pps, slowest_bps};
 
 /// Senders look at each flow every 10 ms, so this keeps gaps within 50 ms.
 const FAST_GAP: Nanos = 40 * MILLISECOND;
-/// Probing starts this long before an event.
+/// The flows that an event will hit are picked this long before it, so that every part has heard of them in time.
 const LEAD: Nanos = 300 * MILLISECOND;
 /// It lasts this long after an event or the news of a loss. That news takes under 3 s to reach the recorder.
 const LINGER: Nanos = 4 * SECOND;
@@ -34,8 +35,8 @@ const FAST_PPS: f64 = 50_000.0;
 /// Flows that a fault has hit, or is about to.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Hits {
-    /// Each flow, and until when it needs watching.
-    flows: BTreeMap<FlowIx, Nanos>,
+    /// Each flow, and when it needs watching.
+    flows: BTreeMap<FlowIx, Range<Nanos>>,
     /// How many are under watch in all.
     watched: u64,
 }
@@ -43,6 +44,7 @@ pub struct Hits {
 /// What the senders read.
 pub struct Watch {
     events: Vec<Nanos>,
+    fast_from: Vec<AtomicU64>,
     fast_until: Vec<AtomicU64>,
     watched: AtomicU64,
     /// By flow: the extra probes a second that its regular ones can pay for.
@@ -68,6 +70,7 @@ impl Watch {
             fast_pps: FAST_PPS.max(peak_pps(scenario, packet_bytes) / 2.0),
             events: scenario.events.iter().map(|event| event.at).collect(),
             watched: AtomicU64::new(1),
+            fast_from: scenario.flows.iter().map(|_| AtomicU64::new(0)).collect(),
             fast_until: scenario.flows.iter().map(|_| AtomicU64::new(0)).collect(),
             alert_until: AtomicU64::new(0),
             alert_gap: ((scenario.flows.len() as f64 / budget_pps * 1e9) as Nanos).max(FAST_GAP),
@@ -90,7 +93,10 @@ impl Watch {
         }
         for hits in news {
             self.watched.store(hits.watched.max(1), Relaxed);
-            hits.flows.iter().for_each(|(&flow, &until)| self.fast_until[flow].store(until, Relaxed));
+            for (&flow, during) in &hits.flows {
+                self.fast_from[flow].store(during.start, Relaxed);
+                self.fast_until[flow].store(during.end, Relaxed);
+            }
         }
     }
 
@@ -107,7 +113,7 @@ impl Watch {
 
     /// The longest that the flow should now go without a probe, if it is being watched.
     pub fn wanted_gap(&self, flow: FlowIx, time: Nanos) -> Option<Nanos> {
-        if time < self.fast_until[flow].load(Relaxed) {
+        if time < self.fast_until[flow].load(Relaxed) && time >= self.fast_from[flow].load(Relaxed) {
             Some(self.fast_gap(flow, self.watched.load(Relaxed)))
         } else {
             (time < self.alert_until.load(Relaxed)).then_some(self.alert_gap)
@@ -119,8 +125,8 @@ impl Watch {
 pub struct Watcher<'a> {
     scenario: &'a Scenario,
     last_paths: Vec<Nodes>,
-    fast_until: Vec<Nanos>,
-    unpublished: BTreeMap<FlowIx, Nanos>,
+    fast: Vec<Range<Nanos>>,
+    unpublished: BTreeMap<FlowIx, Range<Nanos>>,
     events_seen: usize,
 }
 
@@ -129,7 +135,7 @@ impl<'a> Watcher<'a> {
         Self {
             scenario,
             last_paths: vec![Nodes::new(); scenario.flows.len()],
-            fast_until: vec![0; scenario.flows.len()],
+            fast: vec![0..0; scenario.flows.len()],
             unpublished: BTreeMap::new(),
             events_seen: 0,
         }
@@ -141,22 +147,22 @@ impl<'a> Watcher<'a> {
 
     pub fn lost(&mut self, flow: FlowIx, now: Nanos) {
         if self.scenario.events[..self.events_seen].last().is_some_and(|event| now < event.at + PATIENCE) {
-            self.hit(flow, now + LINGER);
+            self.hit(flow, now, now..now + LINGER);
         }
     }
 
-    fn hit(&mut self, flow: FlowIx, until: Nanos) {
-        if until > self.fast_until[flow] {
-            self.fast_until[flow] = until;
-            self.unpublished.insert(flow, until);
-        }
+    fn hit(&mut self, flow: FlowIx, now: Nanos, during: Range<Nanos>) {
+        let fast = &mut self.fast[flow];
+        let start = if now < fast.end { fast.start.min(during.start) } else { during.start };
+        *fast = start..fast.end.max(during.end);
+        self.unpublished.insert(flow, fast.clone());
     }
 
     /// What is new since the last call.
     pub fn news(&mut self, now: Nanos) -> Option<Hits> {
         self.look_ahead(now);
         (!self.unpublished.is_empty()).then(|| {
-            let watched = self.fast_until.iter().filter(|&&until| now < until).count() as u64;
+            let watched = self.fast.iter().filter(|fast| now < fast.end).count() as u64;
             Hits { flows: std::mem::take(&mut self.unpublished), watched }
         })
     }
@@ -188,7 +194,8 @@ impl<'a> Watcher<'a> {
         };
         for flow in 0..self.last_paths.len() {
             if self.last_paths[flow].array_windows().any(fails) {
-                self.hit(flow, last.at + LINGER);
+                // Any sooner, the probes would crowd a path that still works, and its losses would pass for darkness.
+                self.hit(flow, now, soon[0].at..last.at + LINGER);
             }
         }
     }
@@ -199,7 +206,7 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_flow_is_probed_fast_before_its_fault_and_while_it_is_dark() {
+    fn a_flow_is_probed_fast_from_its_fault_and_while_it_is_dark() {
         let scenario = Scenario::from_json(
             r#"{"name": "t", "seed": 1, "duration_s": 100,
                 "nodes": [{"name": "a"}, {"name": "b"}, {"name": "c"}],
@@ -218,6 +225,7 @@ mod tests {
         assert_eq!(watch.wanted_gap(0, 9 * SECOND), None);
 
         update(&mut watcher, 10 * SECOND - LEAD);
+        assert!(watch.wanted_gap(0, 10 * SECOND - 1).unwrap() > FAST_GAP);
         assert_eq!(watch.wanted_gap(0, 10 * SECOND), Some(FAST_GAP));
         assert!(watch.wanted_gap(1, 10 * SECOND).unwrap() > FAST_GAP);
 
