@@ -12,8 +12,10 @@ use nix::unistd::{Pid, gettid};
 use super::Lab;
 use super::sys::priority;
 
-/// A shaper is overdue after this long, and is looked at this often.
-const PATIENCE: Nanos = 250_000;
+/// A shaper is overdue after this long.
+const PATIENCE: Nanos = 100_000;
+/// The usher looks this often.
+const ROUND: Nanos = 250_000;
 
 /// One shaper's. It has a cache line to itself.
 #[derive(Default)]
@@ -49,6 +51,6 @@ pub fn watch(lab: &Lab, seats: &[Seat]) {
                 seat.first.store(true, SeqCst);
             }
         }
-        lab.clock.sleep_until(now + PATIENCE);
+        lab.clock.sleep_until(now + ROUND);
     }
 }

@@ -44,6 +44,21 @@ fn packets_are_followed_through_encrypted_peers() {
     assert_eq!(cut_and_restart("neap --encrypted", &[])["run"]["encrypted"], true);
 }
 
+#[test]
+fn a_seated_run_keeps_each_daemon_on_one_core_or_says_what_it_needs() {
+    let world = World::new(3, &CHAIN, json!([{"from": "a", "to": "d", "rate_mbit": 0.1}]), json!([]));
+    let cores =
+        "for p in /proc/[0-9]*; do grep -qx neap $p/comm && grep Cpus_allowed_list $p/status; done > cores";
+    let (code, said) = finish(world.start("neap --seated true", &[("a", cores)], &[], 1));
+    if said.contains("--seated true needs root") {
+        return assert_eq!(code, Some(2));
+    }
+    let (report, cores) = (world.report(), world.read("cores"));
+    assert_eq!(report["run"]["parts"][0]["seated"], true);
+    assert_within(&report, "/run/traffic/delivered_mbit", 0.05, 0.11);
+    assert!(cores.lines().count() == 4 && !cores.contains(['-', ',']), "{cores}");
+}
+
 fn cut_and_restart(daemon: &str, machines: &[String]) -> Value {
     let events = json!([
         {"at_s": 3, "do": "cut", "a": "b", "b": "d"},
