@@ -5,6 +5,8 @@ written on time, on cores that the daemons also want. All figures are single run
 were using, so small differences mean nothing.
 
 ## Ticks, not wake-ups
+Busy runs now do without ticks: see [the cost of a hop](cost-of-a-hop.md).
+
 A shaper thread polls its TUN devices with one `epoll_wait`, reads and writes what is due, and sleeps to the next tick.
 No packet wakes it. We did not build an io_uring version: in a profile at 300 nodes, `write` took 12.4% of the machine
 and `read` 1.7%, and 10.0 of the 12.4 were the kernel waking the receiving daemon. Batching system calls would not touch

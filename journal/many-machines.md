@@ -69,4 +69,4 @@ A machine carries about 45,000 packet-hops a second at 35 to 65% busy, depending
 which put 50 short flows over 2x at 300 nodes, and babeld, whose kernel forwards, had half the p99 excess. At 72,000 on each of 13 machines the run was invalid. So `tidewell-peak` needs over 20, and
 Locality probably about 30. We never had more than 13.
 
-Not tried: sharing sites out by each machine's measured speed, keeping near sites together, and real-time priority for the daemons.
+Not tried: sharing sites out by each machine's measured speed, and keeping near sites together. [The cost of a hop](cost-of-a-hop.md) has what came after these runs.
