@@ -45,6 +45,9 @@ That was not all. In a later run a flow lost four probes in a row before the dea
 the lab's doing: it probed the doomed paths fast from 0.3 s ahead, before the flows had paid for that. A wait counts from its event, so those probes measured
 nothing, and they now start with it.
 
+With both changes the whole scenario had no relapse at that site's death, and still broke Repair. A flow that was hit at 30 s was dark for about half a second or less, until
+113.5 s. That is over 3 s after a node died at 110 s, and so counts as a relapse. We suspect a queue's drops that the wire could not explain, but have not shown it, and left the rule alone.
+
 We also tried to shorten the 10 s for which a crowded queue excuses a flow. In the overload at the start of a peak, a large flow lost 187 probes in a row,
 over 3 s, in a paced queue that others were leaving. A bound near that would turn overload into a broken Repair, so it stays at the promise's own.
 
