@@ -107,3 +107,20 @@ and the TCP stacks. A p99 near 11.5 ms is probably games on the longest tunnel, 
 Invited bulk does not come to rest on real daemons. BBR's flows pause together every 10 s, and a tunnel then carries 10 to 40 Mbit/s for
 0.4 s. We guessed that surveys saw room in those lulls, and hid them. That alone changed little: 11 and 14 moves in a run, against 14. The flow's own
 rate, if measured in a lull, is the other suspect.
+
+## A late daemon lowered its own pace
+In a real run of faults on 150 nodes, loss went on for 8 s after a cut that the simulator took with none, and flows that had been repaired
+went dark again. Counters by the second showed one daemon dropping 500 packets a second from a queue whose load was 6 of a pace of 10.4 Mbit/s.
+Its timers were running late just then. The queue made up at most 1.5 ms, so a daemon that gets its core every 5 ms passed under half of its pace.
+
+Without bulk TCP it now makes up 20 ms. A burst that long fits the tunnel's buffer better than a drop suits a game. Beside bulk we kept 1.5 ms,
+since TCP yields and the burst would delay the light flows; we did not measure the other choice there.
+
+| 150 daemons on 12 cores | outage p99, s | broken |
+|---|---|---|
+| before, the first cut only | 4.65 | |
+| after, the same, twice | 0.52, 0.38 | |
+| before, all seven faults, with outage probes that began 0.3 s early | 58 | repair, flapping |
+| after, all seven | 0.78 | nothing |
+
+The last pair differs in the probes and in the host's load as well: the daemons waited for a core 9% and 1% of the time.

@@ -36,6 +36,9 @@ const BUFFER_BYTES: usize = 500;
 /// Packets leave this far apart at the least, which bounds wake-ups. A late one may catch up to [`CREDIT`].
 const SLICE: Span = Span(400);
 const CREDIT: Span = Span(1500);
+/// A host that keeps us waiting for longer would lower the pace. Bulk TCP slows down to suit, and spares the tunnel a
+/// burst. Other traffic would be lost, so without bulk this much lateness is made up.
+const CATCH_UP: Span = Span::millis(20);
 /// How often bulk flows are counted.
 const CENSUS: Span = Span::millis(500);
 const FEW_PACKETS: u64 = 8 * QUANTUM as u64;
@@ -81,6 +84,8 @@ pub struct FlowQueue {
     /// Bytes that may be sent, as of `credited`. The last packet may overdraw it.
     credit: f64,
     credited: Time,
+    /// When the packets that wait were to be served next.
+    due: Time,
     /// When the last census was, and all the bytes offered since then and between the last two.
     census: Time,
     recent: u64,
@@ -101,6 +106,7 @@ impl FlowQueue {
             bytes: 0,
             credit: 0.0,
             credited: Time(0),
+            due: Time::NEVER,
             census: now,
             recent: 0,
             earlier: 0,
@@ -163,7 +169,9 @@ impl FlowQueue {
     /// Hands `send` the datagrams that may leave now. Returns when more may, if any are left.
     pub fn release(&mut self, now: Time, rate: Rate, mut send: impl FnMut(&[u8])) -> Option<Time> {
         let earned = rate * (now - self.credited).as_secs();
-        self.credit = (self.credit + earned).min(rate * CREDIT.as_secs());
+        let late = now - std::mem::replace(&mut self.due, Time::NEVER);
+        let made_up = if self.totals.bulk_flows > 0.0 { Span::ZERO } else { late.min(CATCH_UP) };
+        self.credit = (self.credit + earned).min(rate * (CREDIT + made_up).as_secs());
         self.credited = self.credited.max(now);
         while self.credit >= 0.0 {
             let slot = self.next_in_turn(now, rate)?;
@@ -171,7 +179,10 @@ impl FlowQueue {
             self.credit -= (datagram.len() + self.overhead) as f64;
             send(datagram);
         }
-        (!self.is_empty()).then(|| now + Span((-1e6 * self.credit / rate).ceil() as u64).max(SLICE))
+        (!self.is_empty()).then(|| {
+            self.due = now + Span((-1e6 * self.credit / rate).ceil() as u64).max(SLICE);
+            self.due
+        })
     }
 
     /// The slot of the next packet to send. It is free again, and valid until the next push.

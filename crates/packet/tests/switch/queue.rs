@@ -54,6 +54,11 @@ impl Output for Paced {
 
 /// Serves the queue only when a packet comes or when it has asked to be, as the daemon does.
 fn play(seconds: u64, flows: &[Flow]) -> (FlowQueue, Vec<Left>) {
+    play_on_host(TICK, seconds, flows)
+}
+
+/// The same on a host that lets the queue be served only once in each `turn`.
+fn play_on_host(turn: Span, seconds: u64, flows: &[Flow]) -> (FlowQueue, Vec<Left>) {
     let (mut paced, mut left, mut due) =
         (Paced(FlowQueue::new(Time(0), OVERHEAD), Time(0)), Vec::new(), None);
     for now in (1..seconds * 1_000_000 / TICK.0).map(|tick| Time(tick * TICK.0)) {
@@ -70,7 +75,7 @@ fn play(seconds: u64, flows: &[Flow]) -> (FlowQueue, Vec<Left>) {
                 due = Some(now);
             }
         }
-        if due.is_some_and(|due| due <= now) {
+        if due.is_some_and(|due| due <= now) && now.0 % turn.0 == 0 {
             due = paced.0.release(now, RATE, |datagram| {
                 let mut datagram = datagram.to_vec();
                 let inner = DataPacket::parse(&mut datagram).unwrap().inner;
@@ -104,6 +109,15 @@ fn heavy_flows_share_the_pace_equally_in_order_and_a_light_one_passes_them() {
     }
     assert_eq!(of(&left, 4).count(), 119);
     assert!(of(&left, 4).all(|packet| packet.waited <= Span::millis(2)));
+}
+
+#[test]
+fn a_busy_host_does_not_lower_the_pace_of_traffic_that_cannot_slow_down() {
+    let (queue, left) = play_on_host(Span::millis(5), 4, &[flow(UDP, 1, 450), flow(UDP, 2, 450)]);
+    assert_eq!(queue.totals().dropped.packets, 0);
+    assert!(left.iter().all(|packet| packet.waited <= Span::millis(15)));
+    let (_, left) = play_on_host(Span::millis(5), 4, &[flow(UDP, 1, 3000)]);
+    assert!((3950..=4003).contains(&left.len()), "{}", left.len());
 }
 
 #[test]
