@@ -23,12 +23,19 @@ const BOTHER: Metric = Metric(1_000);
 #[derive(Clone, Copy, Debug)]
 struct Bid {
     rate: Rate,
-    buckets: f64,
-    /// The delay that its flows would save, added up, in microseconds.
-    gain: f64,
+    /// The rate of each of its buckets, and the delay that each would save.
+    bucket: Rate,
+    gain: Metric,
     until: Time,
     /// Room has been made for it.
     won: bool,
+}
+
+impl Bid {
+    /// The microseconds that its flows would save, added up, for each unit of room.
+    fn value(&self) -> f64 {
+        f64::from(self.gain.0) / self.bucket
+    }
 }
 
 #[derive(Clone, Debug, Default)]
@@ -37,9 +44,8 @@ pub(crate) struct Bids(BTreeMap<(NodeId, NodeId), Bid>);
 impl Bids {
     pub fn refused(&mut self, now: Time, claim: &Claim, gain: Metric) {
         if self.0.len() < MOST_BIDS {
-            let buckets = f64::from(claim.buckets.count_ones().max(1));
-            let gain = f64::from(gain.0) * buckets;
-            let bid = Bid { rate: claim.rate.max(1.0), buckets, gain, until: now + BID_LASTS, won: false };
+            let (rate, bucket) = (claim.rate.max(1.0), claim.bucket_rate().max(1.0));
+            let bid = Bid { rate, bucket, gain, until: now + BID_LASTS, won: false };
             self.0.insert((claim.claimant, claim.dest), bid);
         }
     }
@@ -62,33 +68,31 @@ impl Bids {
         self.0.values().filter(|bid| !bid.won).count()
     }
 
-    /// The bids that would make the most of `room`, each with the share of it that fits.
-    fn best(&self, mut room: Rate) -> Vec<((NodeId, NodeId), f64)> {
+    /// The bids that would make the most of `room`, each with the rate of it that fits.
+    fn best(&self, mut room: Rate) -> Vec<((NodeId, NodeId), Rate)> {
         let mut open: Vec<_> =
-            self.0.iter().filter(|(_, bid)| !bid.won && SMALLER * bid.rate <= room * bid.buckets).collect();
-        open.sort_by(|(_, a), (_, b)| (b.gain / b.rate).total_cmp(&(a.gain / a.rate)));
+            self.0.iter().filter(|(_, bid)| !bid.won && SMALLER * bid.bucket <= room).collect();
+        open.sort_by(|(_, a), (_, b)| b.value().total_cmp(&a.value()));
         let fitting = open.into_iter().map_while(|(&key, bid)| {
-            let share = (room / bid.rate).min(1.0);
+            let fits = room.min(bid.rate);
             room -= bid.rate;
-            (share > 0.0).then_some((key, share))
+            (fits > 0.0).then_some((key, fits))
         });
         fitting.collect()
     }
 
     /// The most delay that a flow of this rate should take on to make way.
     pub fn worth(&self, rate: Rate) -> Metric {
-        Metric(
-            (self.best(rate).iter().map(|(key, share)| self.0[key].gain * share).sum::<f64>() / PROFIT)
-                .min(1e7) as u32,
-        ) - BOTHER
+        let gain: f64 = self.best(rate).iter().map(|(key, fits)| self.0[key].value() * fits).sum();
+        Metric((gain / PROFIT).min(1e7) as u32) - BOTHER
     }
 
     /// A flow of this rate is making way.
     pub fn award(&mut self, now: Time, rate: Rate) {
-        for (key, share) in self.best(rate) {
+        for (key, fits) in self.best(rate) {
             self.0
                 .entry(key)
-                .and_modify(|bid| (bid.won, bid.rate, bid.until) = (true, bid.rate * share, now + BID_LASTS));
+                .and_modify(|bid| (bid.won, bid.rate, bid.until) = (true, fits, now + BID_LASTS));
         }
     }
 }

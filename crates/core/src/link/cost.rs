@@ -21,6 +21,18 @@ const RAREST_CORRECTION: Span = Span::secs(120);
 /// Samples in the slow mean of the queue: about eight seconds.
 const SLOW: u32 = 40;
 
+impl Metric {
+    /// The metric without its penalties for drained and shunned links, and whether it had any.
+    pub fn without_last_resorts(self) -> (Self, bool) {
+        if self.is_finite() { (Self(self.0 % LAST_RESORT.0), self >= LAST_RESORT) } else { (self, false) }
+    }
+
+    /// The first of those.
+    pub(crate) fn plain(self) -> Self {
+        self.without_last_resorts().0
+    }
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct Cost {
     distance: Metric,

@@ -220,7 +220,7 @@ impl Market {
         }
         // Whoever room was made for may use all of it.
         let won = self.bids.withdraw(claim);
-        let bucket = if won { 0.0 } else { claim.rate / f64::from(claim.buckets.count_ones().max(1)) };
+        let bucket = if won { 0.0 } else { claim.bucket_rate() };
         let most = match (size.capacity, size.assumed) {
             (Some(capacity), _) => ceiling(need, capacity, bucket),
             (_, Some(measured)) if size.sounded && !self.is_pressed(now) => ceiling(need, measured, bucket),

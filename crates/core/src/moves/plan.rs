@@ -95,6 +95,23 @@ pub(super) struct Trade {
     pub need: Need,
 }
 
+/// The buckets that these trades move.
+pub(super) fn traded(trades: &[Trade]) -> u64 {
+    trades.iter().fold(0, |mask, trade| mask | trade.buckets)
+}
+
+fn is_shortcut(old: Metric, new: Metric) -> bool {
+    old - new > SHORTCUT.min(new)
+}
+
+/// How a new path differs from an old one. The fields are as in [`Trade`].
+struct Detour {
+    fresh_hops: usize,
+    spill: bool,
+    /// Whether it goes round the old path's last tunnel.
+    avoids_last: bool,
+}
+
 /// How to treat the room that the survey saw.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(super) enum Manner {
@@ -171,7 +188,7 @@ impl Plan {
     /// Successive `turn`s try different amounts.
     pub fn unmet(&self, turn: u8) -> Option<Demand> {
         let agreed = self.trades(&[], Manner::Careful);
-        let taken = agreed.iter().fold(0, |mask, trade| mask | trade.buckets);
+        let taken = traded(&agreed);
         if let Some(old) = self.paths.iter().find(|old| old.worth.is_some()) {
             return Some(Demand::new(self.traffic.least(old.buckets), false));
         }
@@ -186,7 +203,7 @@ impl Plan {
             if excess > 0.0 {
                 let sizes = sizes.chain([self.traffic.sum(buckets).min(excess)]);
                 pressing.extend(sizes.map(|rate| Demand::new(rate, true)));
-            } else if old.delay() - shortest > SHORTCUT.min(shortest) {
+            } else if is_shortcut(old.delay(), shortest) {
                 wishes.extend(sizes.map(|rate| Demand::new(rate, false)));
             }
         }
@@ -219,56 +236,27 @@ impl Plan {
 
     fn trade(&self, from: usize, to: usize, earlier: &[Trade], manner: Manner) -> Option<Trade> {
         let (old, new) = (&self.paths[from], &self.paths[to]);
-        let taken = earlier.iter().fold(0, |mask, trade| mask | trade.buckets);
-        let mut buckets = old.buckets & new.buckets & !taken;
-        if (new.steered && manner == Manner::Insistent)
-            || !old.current
-            || new.current
-            || buckets == 0
-            || new.hops.iter().any(|hop| hop.to == self.me)
-        {
+        let barred = match manner {
+            Manner::Careful => new.exhausted,
+            Manner::Bold => false,
+            Manner::Insistent => new.steered,
+        };
+        let mut buckets = old.buckets & new.buckets & !traded(earlier);
+        if barred || buckets == 0 {
             return None;
         }
-        let (old_hops, fresh_hops) = self.fork(old, new);
-        let fresh = &new.hops[..fresh_hops];
-        let joins = fresh[fresh_hops - 1].to;
-        if (new.exhausted && manner == Manner::Careful)
-            || !new.delay().is_finite()
-            || (joins != self.dest && joins != old.hops[old_hops - 1].to)
-        {
-            return None;
-        }
-        // Past an overloaded tunnel only the metric is known, and its prices would pass for delay.
-        let cut_short = old.worth.is_none() && ![self.dest, joins].contains(&old.last().to);
-        let unsure = old_hops == old.hops.len() && cut_short;
-        let spill = unsure || new.delay() + Metric(margin(new.delay()).0 / 2) >= old.delay();
-        let relieves = old_hops == old.hops.len() && old.is_overloaded();
+        let Detour { fresh_hops, avoids_last, spill } = self.detour(old, new)?;
         let mut enough = f64::INFINITY;
-        if spill && let Some(worth) = old.worth {
-            // Only bulk, which waits in a queue where it is, may become over twice as slow.
-            let worth = if old.is_cramped() { worth } else { worth.min(old.delay()) };
-            if old_hops < old.hops.len() || new.delay() - old.delay() >= worth {
-                return None;
-            }
-        } else if spill {
-            enough = self.unrelieved(from, earlier);
-            if !relieves || enough <= 0.0 {
-                return None;
-            } else if !self.dominates(old) {
-                buckets &= match new.gain {
-                    None => 0,
-                    Some(gain) if gain < EVERYONE_LEAVES => self.traffic.without_mice(old.buckets),
-                    Some(_) => u64::MAX,
-                };
-            }
+        if spill {
+            let (may_go, wanted) = self.spillable(from, new, earlier).filter(|_| avoids_last)?;
+            (buckets, enough) = (buckets & may_go, wanted);
+        } else if manner == Manner::Insistent {
+            // A bid is worth most for the smallest flows.
+            buckets &= !self.traffic.at_least(buckets, 3.0 * self.traffic.least(buckets));
         }
-        // Paths of ours that share a tunnel also share its room, which the grants sort out.
-        let spent: Rate = earlier.iter().filter(|t| t.to == to).map(|t| self.traffic.sum(t.buckets)).sum();
         let need = match manner {
-            _ if !spill && old.delay() - new.delay() > SHORTCUT.min(new.delay()) && !old.is_overloaded() => {
-                Need::Shortcut
-            }
-            _ if !relieves => Need::Wish,
+            _ if !spill && is_shortcut(old.delay(), new.delay()) && !old.is_overloaded() => Need::Shortcut,
+            _ if !(avoids_last && old.is_overloaded()) => Need::Wish,
             Manner::Bold => Need::LastChance,
             _ => Need::Spill,
         };
@@ -277,13 +265,48 @@ impl Plan {
         let doomed =
             spill && old.is_overloaded() && new.is_overloaded() && old.delay() > new.delay() + DOOMED;
         let fresh_hops = if doomed { 0 } else { fresh_hops };
-        if manner == Manner::Insistent && !spill {
-            // A bid is worth most for the smallest flows.
-            buckets &= !self.traffic.at_least(buckets, 3.0 * self.traffic.least(buckets));
-        }
-        let room = |bucket| room(&fresh[..fresh_hops], manner, need, bucket) - spent;
+        // Paths of ours that share a tunnel also share its room, which the grants sort out.
+        let spent: Rate = earlier.iter().filter(|t| t.to == to).map(|t| self.traffic.sum(t.buckets)).sum();
+        let room = |bucket| room(&new.hops[..fresh_hops], manner, need, bucket) - spent;
         let buckets = self.traffic.pick(buckets, spill, room, enough);
         (buckets != 0).then_some(Trade { from, to, fresh_hops, buckets, spill, need })
+    }
+
+    /// How `new` differs from `old`, if traffic could move from the one to the other.
+    fn detour(&self, old: &Path, new: &Path) -> Option<Detour> {
+        let (old_hops, fresh_hops) = self.fork(old, new);
+        let joins = new.hops[fresh_hops - 1].to;
+        if !old.current
+            || new.current
+            || !new.delay().is_finite()
+            || new.hops.iter().any(|hop| hop.to == self.me)
+            || (joins != self.dest && joins != old.hops[old_hops - 1].to)
+        {
+            return None;
+        }
+        let avoids_last = old_hops == old.hops.len();
+        // Past an overloaded tunnel only the metric is known, and its prices would pass for delay.
+        let unsure = avoids_last && old.worth.is_none() && ![self.dest, joins].contains(&old.last().to);
+        let spill = unsure || new.delay() + Metric(margin(new.delay()).0 / 2) >= old.delay();
+        Some(Detour { fresh_hops, avoids_last, spill })
+    }
+
+    /// The buckets that may leave a path's last tunnel for `new`, which is no shorter, and the rate that is enough.
+    fn spillable(&self, from: usize, new: &Path, earlier: &[Trade]) -> Option<(u64, Rate)> {
+        let old = &self.paths[from];
+        if let Some(worth) = old.worth {
+            // Only bulk, which waits in a queue where it is, may become over twice as slow.
+            let worth = if old.is_cramped() { worth } else { worth.min(old.delay()) };
+            return (new.delay() - old.delay() < worth).then_some((u64::MAX, f64::INFINITY));
+        }
+        let enough = self.unrelieved(from, earlier);
+        let buckets = match new.gain {
+            _ if self.dominates(old) => u64::MAX,
+            None => 0,
+            Some(gain) if gain < EVERYONE_LEAVES => self.traffic.without_mice(old.buckets),
+            Some(_) => u64::MAX,
+        };
+        (old.is_overloaded() && enough > 0.0).then_some((buckets, enough))
     }
 
     /// The delay that each of the trade's buckets would save.

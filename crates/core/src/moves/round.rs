@@ -2,7 +2,7 @@
 //! old ones, and then make one change.
 
 use super::Node;
-use super::plan::{Manner, Plan, Trade};
+use super::plan::{Manner, Plan, Trade, traded};
 use super::scout::Scout;
 use super::survey::{SURVEY_WITHIN, Surveyor};
 use super::traffic::Traffic;
@@ -401,7 +401,7 @@ impl Round {
         let spilled = trades.iter().any(|trade| trade.spill);
         // Idle buckets come along to a shorter path, so that new flows start on it. They also leave with the last
         // of the traffic, which frees the old next hop to use this node as a detour.
-        let moved = trades.iter().fold(0, |moved, trade| moved | trade.buckets);
+        let moved = traded(&trades);
         let left_behind = |(link, buckets): (LinkId, u64)| {
             buckets & self.plan.traffic.active() & !moved != 0
                 && trades.iter().any(|it| self.plan.paths[it.from].link() == link)

@@ -5,7 +5,7 @@ use super::history::{History, MEASURE, Reading};
 use super::invite::send_upstream;
 use super::round::{Attempt, Outcome, Round};
 use super::traffic::Traffic;
-use crate::link::{LAST_RESORT, LONGEST_SHUN};
+use crate::link::LONGEST_SHUN;
 use crate::routes::{Candidate, Haste, spans_last_resort};
 use crate::wire::Invitation;
 use crate::{Cause, LinkId, Metric, NextHops, NodeId, Span, Time};
@@ -106,7 +106,7 @@ impl Watch {
         }
         if spans_last_resort(gain) {
             // A last resort that has worked for a whole window will do until its term ends, and that may be soon.
-            let no_slower = best.metric.0 % LAST_RESORT.0 >= (best.metric + gain).0 % LAST_RESORT.0;
+            let no_slower = best.metric.plain() >= (best.metric + gain).plain();
             return if no_slower && !settling { None } else { self.escape(node, history, best, settling) };
         }
         if gain.0 / 3 > self.tried_gain.0 / 2 && (self.failures > 0 || !self.sounded) {

@@ -1,10 +1,10 @@
 //! Lets an operator look along a route, with the survey that moves of traffic use.
 
 use super::Router;
-use crate::link::LAST_RESORT;
+
 use crate::moves::Node;
 use crate::wire::Sight;
-use crate::{LinkId, Metric, NoTraffic, NodeId, Time};
+use crate::{LinkId, NoTraffic, NodeId, Time};
 
 impl Router {
     /// The tunnels that each bucket would cross from `link` to `dest`.
@@ -18,12 +18,5 @@ impl Router {
             dest,
             link,
         )
-    }
-}
-
-impl Metric {
-    /// The metric without its penalties for drained and shunned links, and whether it had any.
-    pub fn without_last_resorts(self) -> (Self, bool) {
-        if self.is_finite() { (Self(self.0 % LAST_RESORT.0), self >= LAST_RESORT) } else { (self, false) }
     }
 }

@@ -8,7 +8,7 @@ use crate::{Cause, Event, Label, LinkId, Metric, NextHops, NodeId, Repair, Span,
 
 /// The gain that an optional move must bring. The hold bounds flapping, so this need only exceed the noise.
 pub(crate) fn margin(metric: Metric) -> Metric {
-    Metric(50 + metric.0 % LAST_RESORT.0 / 128)
+    Metric(50 + metric.plain().0 / 128)
 }
 
 /// Whether so large a difference between two metrics must come from a last resort.
@@ -18,7 +18,7 @@ pub(crate) fn spans_last_resort(difference: Metric) -> bool {
 
 /// A change of metric that is not worth announcing. Over 64 hops the error stays under a quarter plus 1.6 ms.
 fn dead_band(metric: Metric) -> u32 {
-    25 + metric.0 % LAST_RESORT.0 / 256
+    25 + metric.plain().0 / 256
 }
 
 /// Whether a route is near enough to a neighbour's own for the neighbour to consider it.
@@ -88,7 +88,7 @@ impl Routes {
     /// Whether a last resort would be far shorter than `best`, and the route has been getting no worse.
     pub fn awaits_last_resort(&self, dest: NodeId, best: Candidate, since: Time) -> bool {
         let is_far_shorter =
-            |it: Candidate| it.metric >= LAST_RESORT && it.metric.0 % LAST_RESORT.0 < best.metric.0 / 2;
+            |it: Candidate| it.metric >= LAST_RESORT && it.metric.plain().0 < best.metric.0 / 2;
         self.slot(dest).is_some_and(|slot| self.dests[slot].worsened + Span::secs(1) < since)
             && self.candidates(dest).any(is_far_shorter)
     }

@@ -100,6 +100,11 @@ fn link(body: &mut Reader<'_>) -> Decoded<LinkId> {
 }
 
 impl Claim {
+    /// The mean rate of its buckets.
+    pub fn bucket_rate(&self) -> Rate {
+        self.rate / f64::from(self.buckets.count_ones().max(1))
+    }
+
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
         let kind = match self.deal {
             Deal::Grant { need, .. } => need as u8,
