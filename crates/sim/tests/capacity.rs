@@ -68,6 +68,8 @@ struct Pair {
     stalled_until: Nanos,
     /// The chance that the far end drops a packet.
     loss: f64,
+    /// Nothing that the first end sends arrives.
+    cut: bool,
     /// A policer in front of the tunnel: its rate in Mbit/s, and the bytes that it would let through at once.
     policer: (f64, f64),
     /// Packets that the application and the pace would allow, and when each one under way is acknowledged.
@@ -102,6 +104,7 @@ impl Pair {
             stalls: (0.0, 0),
             stalled_until: 0,
             loss: 0.0,
+            cut: false,
             policer: (f64::INFINITY, 0.0),
             wanted: 0.0,
             credit: 0.0,
@@ -151,7 +154,9 @@ impl Pair {
                 self.ends[1 - side].flying.pop_front_if(|packet| packet.0.max(self.stalled_until) <= now)
             {
                 let End { router, counts, .. } = &mut self.ends[side];
-                if !datagram.is_empty() {
+                if self.cut && side == 1 {
+                    continue;
+                } else if !datagram.is_empty() {
                     router.receive(time, LINK, Arrival { at: time, data: counts.received }, &datagram);
                 } else if !self.rng.random_bool(self.loss) {
                     count(&mut counts.received);
@@ -246,6 +251,20 @@ fn a_capacity_that_a_spell_of_loss_taught_is_soon_put_right() {
         pair.run(3 * SECOND);
         let (least, queue_ms) = pair.run(20 * SECOND);
         assert!(least > 0.85 * TUNNEL_MBIT && queue_ms < 5.0, "{least}, {queue_ms} ms with {load:?}");
+    }
+}
+
+#[test]
+fn short_outages_and_a_bad_line_teach_no_false_capacity() {
+    for seed in 0..20 {
+        let mut pair = Pair::new(seed, Load { mbit: 1.0, window: None });
+        pair.cut = true;
+        pair.run((100 + 20 * seed) * MILLISECOND);
+        pair.cut = false;
+        assert_eq!(pair.run(3 * SECOND).0, f64::INFINITY, "after an outage, seed {seed}");
+
+        let mut pair = Pair { loss: 0.1, ..Pair::new(seed, Load { mbit: 3.0, window: None }) };
+        assert_eq!(pair.run(5 * SECOND).0, f64::INFINITY, "on a bad line, seed {seed}");
     }
 }
 

@@ -34,6 +34,8 @@ pub(crate) struct Size {
     /// Whether `assumed` was measured by a train, and when the link may be sounded again.
     pub sounded: bool,
     pub next_sounding: Time,
+    /// The limit waits for a train. What taught it may have been the failure that ended an epoch.
+    pub untested: bool,
     /// The most that the link has carried without distress.
     pub proven: Rate,
 }
@@ -94,8 +96,7 @@ pub(crate) enum Sign {
 pub(crate) struct Doubt {
     /// The rate of a hint that waits for a train.
     hint: Option<Rate>,
-    /// The limit waits for a train.
-    untested: bool,
+
     /// When the last train left and for what rate, and the rest after it.
     asked: (Time, Rate),
     rest: Span,
@@ -112,7 +113,7 @@ pub(crate) struct Doubt {
 
 impl Doubt {
     /// Gives the rate at which the link is believed to be full, if it is.
-    pub fn weigh(&mut self, now: Time, sign: Sign, paced: bool, size: &Size) -> Option<Rate> {
+    pub fn weigh(&mut self, now: Time, sign: Sign, paced: bool, size: &mut Size) -> Option<Rate> {
         let (passed, untested) = match sign {
             // A train that found no room has measured nothing.
             Sign::Hint(passed) => (self.hinted(now, passed, paced, size)?, self.ceiling.0 == 0.0),
@@ -120,9 +121,9 @@ impl Doubt {
         };
         if self.overruled.take_if(|old| passed < CLEAR_GAIN * *old && *old < CLEAR_GAIN * passed).is_some() {
             self.doublings = (self.doublings + 2).min(MOST_DOUBLINGS);
-            (self.untested, self.promising, self.next) = (false, None, None);
+            (size.untested, self.promising, self.next) = (false, None, None);
         } else if untested && size.capacity.is_none_or(|known| known > ALIKE * passed) {
-            (self.untested, self.promising) = (true, None);
+            (size.untested, self.promising) = (true, None);
         }
         Some(passed)
     }
@@ -148,14 +149,14 @@ impl Doubt {
     }
 
     /// The limit is holding traffic back. Says whether it will be tested. `scatter` keeps links out of step.
-    pub fn chafes(&mut self, now: Time, scatter: impl FnOnce() -> f64) -> bool {
+    pub fn chafes(&mut self, now: Time, size: &mut Size, scatter: impl FnOnce() -> f64) -> bool {
         if self.next.is_some_and(|next| now < next) {
             return false;
         }
         let pause = Span((EVERY.0 as f64 * (0.5 + scatter())) as u64) * (1 << self.doublings);
         let due = self.next.is_some();
         self.next = Some(now + if due { pause } else { pause / 8 });
-        self.untested |= due;
+        size.untested |= due;
         due
     }
 
@@ -164,7 +165,7 @@ impl Doubt {
         if now - self.asked.0 < FIRST_REST {
             return None;
         }
-        let test = size.limit().filter(|_| self.untested && !saturated && self.is_rested(now));
+        let test = size.limit().filter(|_| size.untested && !saturated && self.is_rested(now));
         let rate = self.hint.take().or(test)?;
         let recent = now - self.asked.0 < LONGEST_REST * 2;
         self.rest = if recent { (self.rest * 2).clamp(FIRST_REST, LONGEST_REST) } else { FIRST_REST };
@@ -178,22 +179,22 @@ impl Doubt {
         let earlier = self.promising.take();
         let enough = if is_exact(reach) { EXACT_GAIN } else { CLEAR_GAIN };
         let gain = size.limit().is_some_and(|limit| reach.least > enough * limit);
-        if saturated || !self.untested && size.capacity.is_none() {
+        if saturated || !size.untested && size.capacity.is_none() {
             return;
         }
         if !gain {
             // A train that was held up says nothing either way, and is tried again a few times.
             let unsure = size.capacity.is_some_and(|known| reach.most > 2.0 * known);
-            self.untested &= unsure && self.rest < LONGEST_REST;
+            size.untested &= unsure && self.rest < LONGEST_REST;
             self.doublings = if is_exact(reach) { 0 } else { self.doublings };
             return;
         }
-        (self.untested, self.rest) = (true, Span::ZERO);
+        (size.untested, self.rest) = (true, Span::ZERO);
         let Some(earlier) = earlier else { return self.promising = Some(reach.least) };
         let rate = reach.least.min(earlier);
         self.overruled = size.capacity.filter(|known| rate > CLEAR_GAIN * known).or(self.overruled);
         // Without an upper bound, the link is as good as one that never filled.
         size.capacity = size.capacity.filter(|_| reach.most < 2.0 * rate).and(Some(rate));
-        (size.assumed, size.sounded, self.untested) = (Some(rate), false, !is_exact(reach));
+        (size.assumed, size.sounded, size.untested) = (Some(rate), false, !is_exact(reach));
     }
 }

@@ -44,6 +44,8 @@ pub(crate) struct Epoch {
     pub control_received: u64,
     pub neighbour_drained: bool,
     neighbour_saturated: bool,
+    /// Data arrived in the last load interval. A flood of it can keep out even the hellos that would say so.
+    receiving: bool,
     departures: VecDeque<Departure>,
     /// The meter at the last tick.
     counted: Option<(Count, Count)>,
@@ -83,6 +85,7 @@ impl Epoch {
             control_received: 0,
             neighbour_drained: false,
             neighbour_saturated: false,
+            receiving: false,
             departures: VecDeque::new(),
             counted: None,
             load_marks: Default::default(),
@@ -99,7 +102,7 @@ impl Epoch {
         self.is_saturated(now, size)
             || self.pace.is_holding(now)
             || self.neighbour_saturated
-            || self.hellos_are_lost(now)
+            || self.echoes_are_overdue(now) && (self.market.load > 0.0 || self.receiving)
     }
 
     /// What to tell the neighbour about a hello of its own.
@@ -115,9 +118,13 @@ impl Epoch {
     /// Whether the neighbour is alive but has missed several hellos in a row, as it does behind a badly overloaded
     /// queue. That is just when measurements are needed.
     pub fn hellos_are_lost(&self, now: Time) -> bool {
+        self.market.load > 0.0 && self.echoes_are_overdue(now)
+    }
+
+    fn echoes_are_overdue(&self, now: Time) -> bool {
         let patience = self.delay.rtt() + HELLO_INTERVAL * 2 + self.liveness.grace;
         let overdue = self.departures.front().is_some_and(|oldest| now - oldest.at > patience);
-        overdue && self.market.load > 0.0 && now - self.liveness.last_heard() < HELLO_INTERVAL
+        overdue && now - self.liveness.last_heard() < HELLO_INTERVAL
     }
 
     pub fn hello_leaves(&mut self, now: Time, data: Count) {
@@ -165,11 +172,11 @@ impl Epoch {
     }
 
     /// Sends a train if the link's size is in doubt. `scatter` gives a number from 0 to 1.
-    pub fn tend_trains(&mut self, now: Time, size: &Size, scatter: impl FnOnce() -> f64) {
+    pub fn tend_trains(&mut self, now: Time, size: &mut Size, scatter: impl FnOnce() -> f64) {
         let saturated = self.is_saturated(now, size);
         // A train's queue would come on top of a probe's.
         if self.market.wanted && !saturated && !self.pace.is_probing(now) && size.limit().is_some() {
-            self.market.wanted = !self.gauge.doubt.chafes(now, scatter);
+            self.market.wanted = !self.gauge.doubt.chafes(now, size, scatter);
         }
         if let Some(rate) = self.gauge.doubt.train_due(now, size, saturated) {
             let swing = (self.delay.rtt() - self.delay.base()).max(self.gauge.jitter() * 6);
@@ -224,6 +231,7 @@ impl Epoch {
                 .wrapping_sub(older.1.packets)
                 .max(received.packets.wrapping_sub(older.2.packets));
             self.liveness.weigh(now, packets as f64 / seconds, self.gauge.loss() > LOSS_ENDS);
+            self.receiving = received.packets != older.2.packets;
             self.load_marks = [newer, (now, sent, received)];
         }
     }

@@ -15,6 +15,12 @@ use crate::{Rate, Span, Time};
 const INTERVAL: Span = Span::millis(150);
 /// Fewer packets in an interval cannot be what fills a link.
 const ENOUGH_PACKETS: f64 = 16.0;
+/// A flood fills the link. If fewer packets than this got through and none queued, the link was merely out.
+const FLOOD_PACKETS: f64 = 500.0;
+/// In packets a second. Loss without a queue on a slower link is taken for the link's own.
+const SLOWEST_POLICER: f64 = 100.0;
+/// The bytes of a fair-sized packet.
+const PACKET: f64 = 500.0;
 /// Longer than a passing queue of someone else's is likely to grow.
 const LONG_QUEUE: Span = Span::millis(80);
 /// How long after its last sign a backlog is still taken to be there.
@@ -149,14 +155,23 @@ impl Gauge {
 
         let full = size.capacity.map(|capacity| HELD * pace.unwrap_or(capacity).min(capacity));
         let beyond = it.offered > full.unwrap_or(f64::INFINITY).min(size.proven * 1.01);
+        // A full tunnel holds at least a packet. Without one, loss is more often a short outage or a bad line than a
+        // policer, so it takes more of it.
+        let queued = it.queue > noise && it.queue.as_secs() * it.delivered > PACKET;
+        let arrived = it.packets - it.lost;
+        let policed = it.lost >= ENOUGH_PACKETS && arrived > SLOWEST_POLICER * it.length.as_secs();
+        let lasting = self.losing >= 2 && queued || self.losing >= 3 && policed;
         // Under a flood few hellos get through, so the first that does must be enough.
-        let flooded =
-            it.length > INTERVAL * 3 && it.lost > it.packets / 2.0 && it.offered > 2.0 * size.proven;
+        let flooded = it.length > INTERVAL * 3
+            && it.lost > it.packets / 2.0
+            && it.offered > 2.0 * size.proven
+            && (queued || arrived > FLOOD_PACKETS);
         let growing = self.rising >= 3;
-        let overflowing = losing && it.lost > it.packets / 20.0 && it.queue.min(it.queue_before) > noise * 4;
-        let proof = (flooded || overflowing) && beyond
+        let overflowing =
+            losing && queued && it.lost > it.packets / 20.0 && it.queue.min(it.queue_before) > noise * 4;
+        let proof = (flooded || overflowing || lasting) && beyond
             || (growing && it.queue > LONG_QUEUE)
-            || (self.losing >= 2 && (standing || beyond));
+            || (lasting && standing);
         // A pace is already keeping the load under the capacity, unless it is probing.
         let hint = (self.rising >= 2 && pace.is_none() || growing || losing && standing)
             && (pace.is_none() || beyond);
@@ -178,8 +193,11 @@ impl Gauge {
                     size.capacity.map(|known| known.max(it.delivered.min(self.previous_delivered)));
                 self.backlog_until = now + BACKLOG_LINGER;
             }
-        } else if self.losing != 1 && !(rising && self.rising < 3 && it.queue > noise * 4) {
-            // The first sign of trouble is left out, as it cannot yet be told whose it is.
+        } else if self.losing != 1
+            && !(self.losing == 2 && beyond)
+            && !(rising && self.rising < 3 && it.queue > noise * 4)
+        {
+            // The first signs of trouble are left out, as it cannot yet be told whose it is.
             self.calm(it, size);
         }
     }

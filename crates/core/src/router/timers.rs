@@ -120,7 +120,7 @@ impl Router {
         if let Some(reach) = epoch.trains.passed(now, epoch.gauge.jitter()) {
             self.routes.post(now, id, Message::TrainReport(reach));
         }
-        epoch.tend_trains(now, &link.size, || self.rng.random());
+        epoch.tend_trains(now, &mut link.size, || self.rng.random());
         for claim in answers {
             self.mover.send_home(now, &mut self.routes, claim);
         }
