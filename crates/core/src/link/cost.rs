@@ -128,7 +128,9 @@ impl Cost {
 /// Failures further apart than this are unrelated.
 const FORGIVE_AFTER: Span = Span::secs(30);
 const FIRST_SHUN: Span = Span::millis(2500);
-/// A term that outlasts the settling window costs each route that returns its hold, so terms stay short.
+/// A term that outlasts the settling window costs each route that returns its hold. So a term is longer than this only
+/// as far as the link has to outlive its recent lives.
+const BRIEF_SHUN: Span = Span::millis(6500);
 pub(crate) const LONGEST_SHUN: Span = Span::secs(20);
 
 /// Keeps traffic off a link that fails again soon after it returns.
@@ -136,16 +138,24 @@ pub(crate) const LONGEST_SHUN: Span = Span::secs(20);
 pub(crate) struct Shun {
     strikes: u32,
     until: Time,
+    returned: Time,
+    /// The longest that the link has stayed up between strikes.
+    longest_life: Span,
 }
 
 impl Shun {
     pub fn failed(&mut self, now: Time) {
-        self.strikes = if now - self.until > FORGIVE_AFTER { 1 } else { self.strikes.saturating_add(1) };
+        (self.strikes, self.longest_life) = if now - self.until > FORGIVE_AFTER || self.strikes == 0 {
+            (1, Span::ZERO)
+        } else {
+            (self.strikes.saturating_add(1), self.longest_life.max(now - self.returned))
+        };
     }
 
     pub fn returned(&mut self, now: Time) {
         let term = self.strikes.checked_sub(2).map(|doublings| FIRST_SHUN * (1 << doublings.min(8)));
-        self.until = now + term.unwrap_or_default().min(LONGEST_SHUN);
+        let enough = (self.longest_life * 3 / 2).clamp(BRIEF_SHUN, LONGEST_SHUN);
+        (self.returned, self.until) = (now, now + term.unwrap_or_default().min(enough));
     }
 
     pub fn remaining(&self, now: Time) -> Span {

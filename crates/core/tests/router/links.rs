@@ -31,6 +31,22 @@ fn a_tunnel_that_keeps_failing_is_shunned_yet_used_if_it_is_the_only_way() {
     assert!(goes_by(&net, 1) && net.view(flaky).shunned_for == Span::ZERO);
 }
 
+#[test]
+fn a_shun_outlasts_the_settling_window_only_if_the_tunnel_has_lived_that_long() {
+    let term = |life_ms| {
+        let mut net = Net::settled(&DIAMOND);
+        let flaky = net.end(0, 1);
+        for _ in 0..6 {
+            net.set_cut(flaky, true);
+            net.run(1_500);
+            net.set_cut(flaky, false);
+            net.run(life_ms);
+        }
+        Span::millis(life_ms) + net.view(flaky).shunned_for
+    };
+    assert!((Span::secs(6)..Span::secs(7)).contains(&term(2_000)) && term(10_000) > Span::secs(14));
+}
+
 /// Runs until traffic goes by `via`, and checks that the ends were never without a path.
 fn moves_without_a_gap(net: &mut Net, via: usize) {
     net.run_until(3_000, |net| {
