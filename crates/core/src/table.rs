@@ -169,6 +169,13 @@ impl Table {
         self.port(link).is_some_and(|port| port.inbound == tag)
     }
 
+    /// A link that is up, and leads to this neighbour.
+    pub(crate) fn link_to(&self, neighbour: NodeId) -> Option<LinkId> {
+        let index =
+            self.ports.iter().position(|port| port.is_some_and(|port| port.neighbour == neighbour))?;
+        Some(LinkId(index as u16))
+    }
+
     pub fn next_hops(&self, dest: NodeId) -> Option<&NextHops> {
         let id = usize::from(dest.0);
         self.pages.get(id / PAGE)?.as_ref()?[id % PAGE].as_ref()

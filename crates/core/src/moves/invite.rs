@@ -3,6 +3,7 @@
 //! An invitation travels upstream, to every node that sends the buckets this way and has traffic in them.
 //! Unlike a price, it moves no idle route and spends nobody's hold.
 
+use super::plan::bulk_worth;
 use super::{Mover, Node};
 use crate::link::SMALL;
 use crate::wire::{Invitation, Message};
@@ -15,8 +16,8 @@ const REST: Span = Span::secs(4);
 const MOST_DOUBLINGS: u32 = 5;
 /// Routes invited by a first call. Each call that moves nothing adds as many.
 const INVITED: usize = 6;
-/// Bulk is worth a detour as long again as the link itself, and in any case about the time that it spends queueing.
-const BULK_DETOUR: Metric = Metric(15_000);
+/// The hellos between a route's looks behind prices: 16 s.
+const LOOK_EVERY: u16 = 80;
 
 /// A link's call for traffic to leave it.
 #[derive(Clone)]
@@ -51,7 +52,7 @@ impl Mover {
             let traffic = self.history.lately(node, dest);
             let largest = traffic.most(here);
             let (least, worth) = if epoch.market.sharers > 0 {
-                (epoch.market.share / 2.0, BULK_DETOUR.max(epoch.cost.distance()))
+                (epoch.market.share / 2.0, bulk_worth(epoch.cost.distance()))
             } else {
                 (largest.max(SMALL * epoch.market.load), epoch.market.bids.worth(largest))
             };
@@ -71,6 +72,27 @@ impl Mover {
         }
     }
 
+    /// Now and then, invites a route with traffic to look through neighbours whose metric a price has made meaningless.
+    pub(super) fn look_behind_prices(&mut self, node: &Node<'_>) {
+        self.hellos = (self.hellos + 1) % LOOK_EVERY;
+        let hides = |&dest: &NodeId| {
+            dest.0 % LOOK_EVERY == self.hellos
+                && node.routes.candidates(dest).any(|it| node.routes.may_hide_shortcut(dest, &it))
+        };
+        for dest in self.history.dests().filter(hides).collect::<Vec<_>>() {
+            self.invite(node.now, Invitation { dest, buckets: u64::MAX, leave: None });
+        }
+    }
+
+    fn invite(&mut self, now: Time, invitation: Invitation) {
+        let dest = invitation.dest;
+        if self.watches.get(&dest).is_none_or(|(watch, _)| !watch.is_busy()) {
+            let mut watch = self.take_watch(now, dest);
+            watch.invite(invitation);
+            self.keep_watch(dest, watch, now);
+        }
+    }
+
     /// Takes an invitation for buckets that this node sends on `link`, and passes it upstream.
     pub(super) fn hear_invitation(&mut self, node: &mut Node<'_>, link: LinkId, mut invitation: Invitation) {
         let dest = invitation.dest;
@@ -80,11 +102,7 @@ impl Mover {
             return;
         }
         send_upstream(node, invitation);
-        if self.watches.get(&dest).is_none_or(|(watch, _)| !watch.is_busy()) {
-            let mut watch = self.take_watch(node.now, dest);
-            watch.invite(invitation);
-            self.keep_watch(dest, watch, node.now);
-        }
+        self.invite(node.now, invitation);
     }
 }
 

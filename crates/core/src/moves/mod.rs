@@ -47,6 +47,7 @@ pub(crate) struct Mover {
     queue: BTreeSet<(u64, NodeId)>,
     rounds: usize,
     next_ticket: u32,
+    hellos: u16,
     /// Messages for the mover that have just arrived.
     pub inbox: VecDeque<(LinkId, Message)>,
     /// Our own claims, back home.
@@ -60,7 +61,7 @@ pub(crate) struct Mover {
 impl Mover {
     pub fn deadline(&self) -> Time {
         if self.answers.is_empty() && self.inbox.is_empty() {
-            self.timers.first().map_or(Time::NEVER, |timer| timer.0)
+            self.timers.first().map_or(Time::NEVER, |timer| timer.0).min(self.steering.deadline())
         } else {
             Time(0)
         }
@@ -71,6 +72,7 @@ impl Mover {
         self.steering.expire(node.now);
         self.surveyor.expire(node.now);
         self.history.step(node);
+        self.look_behind_prices(node);
         for link in (0..node.links.len()).map(|index| LinkId(index as u16)) {
             self.tend_call(node, link);
         }
@@ -84,6 +86,8 @@ impl Mover {
         loop {
             if let Some((from, message)) = self.inbox.pop_front() {
                 self.hear(node, from, message);
+            } else if let Some(steer) = self.steering.due(node.now) {
+                self.steer(node, steer);
             } else if let Some(dest) = node.routes.restless.pop() {
                 self.visit(node, dest);
             } else if let Some(claim) = self.answers.pop() {
@@ -109,6 +113,12 @@ impl Mover {
 
     fn hear(&mut self, node: &mut Node<'_>, from: LinkId, message: Message) {
         match message {
+            Message::Look(look @ Look { dest, scope: Scope::Room(demand) })
+                if self.steering.is_bound_to(node, &self.history, dest, from, demand.rate()) =>
+            {
+                let none = Sight { look, buckets: u64::MAX, hops: Vec::new() };
+                node.routes.post(node.now, from, Message::Sight(none));
+            }
             Message::Look(look) => {
                 let free = |node: &Node<'_>| self.steering.free_buckets(node, &self.history, look.dest);
                 self.surveyor.hear_look(node, from, look, free);
@@ -145,6 +155,7 @@ impl Mover {
 
     fn visit(&mut self, node: &mut Node<'_>, dest: NodeId) {
         let (mut watch, pinned_until) = (self.take_watch(node.now, dest), self.steering.pinned_until(dest));
+        watch.pinned_until = pinned_until;
         watch.flee(node, &self.history);
         let due = match &mut watch.stage {
             Stage::Queued(_) => Some(Time::NEVER),
@@ -156,11 +167,11 @@ impl Mover {
                 self.rounds -= usize::from(outcome.is_some());
                 match outcome {
                     Some(outcome) => watch.end_round(node, outcome),
-                    None => Some(round.deadline()),
+                    None => Some(round.due(node.now)),
                 }
             }
             _ => {
-                let due = watch.consider(node, &self.history, pinned_until);
+                let due = watch.consider(node, &self.history);
                 if let Stage::Queued(traffic) = &watch.stage {
                     self.queue.insert((traffic.sum(u64::MAX) as u64, dest));
                 }

@@ -1,5 +1,7 @@
 //! Works out, from surveyed paths, which buckets to move where.
 
+use std::collections::BTreeSet;
+
 use super::traffic::Traffic;
 use crate::link::ceiling;
 use crate::routes::margin;
@@ -14,8 +16,16 @@ const EVERYONE_LEAVES: Metric = Metric(100_000);
 /// A gain of this much, or of half the delay, is worth a bid for room on a full tunnel, and a look round it.
 const SHORTCUT: Metric = Metric(1_000);
 
+/// Bulk is worth a detour as long again as its tunnel, and in any case about the time that it spends queueing.
+const BULK_DETOUR: Metric = Metric(15_000);
+/// Bulk flows leave a tunnel together if each would then get this much of what they all have now.
+const AMPLE: f64 = 0.8;
+
 /// A metric this much too long holds the price of an overload that nothing has relieved.
 const DOOMED: Metric = Metric(500_000);
+
+/// Tunnels, each by its owner's number for it and its far end.
+pub(super) type Tunnels = BTreeSet<(LinkId, NodeId)>;
 
 /// Where some buckets go if this node sends them on `hops[0]`.
 #[derive(Clone, Debug)]
@@ -63,6 +73,16 @@ impl Path {
 
 pub(super) fn delay(hops: &[Hop]) -> Metric {
     hops.iter().fold(Metric::ZERO, |sum, hop| sum + hop.delay)
+}
+
+/// The longest detour for bulk that fills a tunnel of this length.
+pub(super) fn bulk_worth(distance: Metric) -> Metric {
+    BULK_DETOUR.max(distance)
+}
+
+/// What one more bulk flow is offered on a shared tunnel. Those that fill it have more.
+pub(super) fn newcomers_share(hop: &Hop) -> Rate {
+    ceiling(Need::Spill, hop.size, 0.0) - hop.load
 }
 
 /// What the fullest of these tunnels has left for buckets of one size.
@@ -163,21 +183,28 @@ impl Plan {
         self.paths.iter().enumerate().any(short)
     }
 
-    /// Trades of everything onto each path with a tunnel of unknown size, if an overload depends on this route or its
-    /// bulk flows are looking for more.
-    pub fn gambles(&self) -> Vec<Trade> {
-        let dominant =
-            |old: &Path| old.current && (old.is_overloaded() && self.dominates(old) || old.is_cramped());
-        let Some(from) = self.paths.iter().position(dominant) else { return Vec::new() };
-        let unknown = |hop: &Hop| matches!(hop.basis, Basis::Proven | Basis::Assumed);
-        let gamble = |(to, new): (usize, &Path)| {
-            let (fresh_hops, buckets) = (self.fork(&self.paths[from], new).1, self.paths[from].buckets);
-            let risky = !new.current
-                && new.hops.iter().all(|hop| hop.to != self.me)
-                && new.hops[..fresh_hops].iter().any(unknown);
-            risky.then_some(Trade { from, to, fresh_hops, buckets, spill: true, need: Need::Spill })
+    /// Trades of everything onto each path with a tunnel that should be measured first, and has not been. That is any of
+    /// unknown size, if an overload depends on this route or its bulk flows are looking for more. Otherwise it is one on
+    /// a shortcut, which a mere guess at its size would bar.
+    pub fn gambles(&self, sounded: &Tunnels) -> Vec<Trade> {
+        let gamble = |from: usize, to: usize| {
+            let (old, new) = (&self.paths[from], &self.paths[to]);
+            let Detour { fresh_hops, spill, .. } = self.detour(old, new)?;
+            let dominant = old.is_overloaded() && self.dominates(old) || old.is_cramped();
+            let shortcut = !spill && !self.is_overloaded() && is_shortcut(old.delay(), new.delay());
+            let rate = self.traffic.sum(old.buckets & new.buckets);
+            let is_unknown = |hop: &Hop| match hop.basis {
+                Basis::Proven | Basis::Assumed if dominant || new.steered && shortcut => true,
+                Basis::Assumed => shortcut && room(&[*hop], Manner::Careful, Need::Shortcut, rate) < rate,
+                _ => false,
+            };
+            let risky = new.hops[..fresh_hops]
+                .iter()
+                .any(|hop| is_unknown(hop) && !sounded.contains(&(hop.link, hop.to)));
+            risky.then_some(Trade { from, to, fresh_hops, buckets: old.buckets, spill, need: Need::Spill })
         };
-        self.paths.iter().enumerate().filter_map(gamble).collect()
+        let paths = 0..self.paths.len();
+        paths.clone().filter_map(|to| paths.clone().find_map(|from| gamble(from, to))).collect()
     }
 
     pub fn is_overloaded(&self) -> bool {
@@ -185,14 +212,11 @@ impl Plan {
     }
 
     /// What to look for room for, if the paths surveyed leave some traffic overloaded or far slower than it need be.
-    /// Successive `turn`s try different amounts.
-    pub fn unmet(&self, turn: u8) -> Option<Demand> {
+    /// These are the amounts worth trying, the largest first.
+    pub fn unmet(&self) -> Vec<Demand> {
         let agreed = self.trades(&[], Manner::Careful);
         let taken = traded(&agreed);
-        if let Some(old) = self.paths.iter().find(|old| old.worth.is_some()) {
-            return Some(Demand::new(self.traffic.least(old.buckets), false));
-        }
-        let shortest = self.paths.iter().map(Path::delay).min()?;
+        let shortest = self.shortest();
         let (mut pressing, mut wishes) = (Vec::new(), Vec::new());
         for (from, old) in
             self.paths.iter().enumerate().filter(|(_, old)| old.current && old.buckets & !taken != 0)
@@ -210,7 +234,7 @@ impl Plan {
         let mut demands = if pressing.is_empty() { wishes } else { pressing };
         demands.sort_unstable_by(|a, b| b.cmp(a));
         demands.dedup();
-        demands.get(usize::from(turn) % demands.len().max(1)).copied()
+        demands
     }
 
     /// Further trades, given those `agreed`.
@@ -222,6 +246,12 @@ impl Plan {
         if manner == Manner::Insistent {
             // The best metric is the way that the neighbours go, so it is the one that hides the others.
             targets.sort_by_key(|&index| std::cmp::Reverse(self.paths[index].gain));
+        }
+        // Bulk takes a path that would end its queueing before a shorter one that would only halve it.
+        for (&to, &from) in order.iter().flat_map(|to| order.iter().map(move |from| (to, from))) {
+            if manner == Manner::Careful && self.paths[from].is_cramped() {
+                all.extend(self.trade(from, to, &all, manner).filter(|trade| self.is_ample(trade)));
+            }
         }
         for to in targets {
             for from in order.iter().copied().rev() {
@@ -323,13 +353,58 @@ impl Plan {
         }
     }
 
-    /// The least of the trade that is worth having. Bulk flows go together if each would get more than they all have now.
+    /// The room in which all the bulk flows of a path would be about as well off as the last of them could be by staying.
+    fn ample_room(&self, old: &Path) -> Rate {
+        AMPLE * self.traffic.sum(old.buckets) * f64::from(old.buckets.count_ones())
+    }
+
+    fn is_ample(&self, trade: &Trade) -> bool {
+        let (old, fresh) = (&self.paths[trade.from], &self.paths[trade.to].hops[..trade.fresh_hops]);
+        old.is_cramped() && fresh.iter().all(|hop| hop.size - hop.load > self.ample_room(old))
+    }
+
+    /// The least of the trade that is worth having.
     pub fn least(&self, trade: &Trade) -> Rate {
-        let (old, all) = (&self.paths[trade.from], self.traffic.sum(trade.buckets));
-        let enough = all * f64::from(trade.buckets.count_ones());
-        let ample =
-            self.paths[trade.to].hops[..trade.fresh_hops].iter().all(|hop| hop.size - hop.load > enough);
-        if old.is_cramped() && ample { all } else { self.traffic.least(trade.buckets).min(all) }
+        let all = self.traffic.sum(trade.buckets);
+        if self.is_ample(trade) { all } else { self.traffic.least(trade.buckets).min(all) }
+    }
+
+    /// The rate that a path should be sounded for.
+    pub fn hoped_for(&self, trade: &Trade) -> Rate {
+        let old = &self.paths[trade.from];
+        let all = self.traffic.sum(trade.buckets);
+        if old.is_cramped() { all.max(self.ample_room(old)) } else { all }
+    }
+
+    /// What to look for room for on behalf of traffic that may leave its tunnel, after `looks` such looks. Bulk tries first
+    /// for ample room.
+    pub fn sought(&self, looks: u8) -> Option<Demand> {
+        let agreed = self.trades(&[], Manner::Careful);
+        let amply_served = |from| agreed.iter().any(|trade| trade.from == from && self.is_ample(trade));
+        let mut leaving =
+            self.paths.iter().enumerate().filter(|(from, old)| old.worth.is_some() && !amply_served(*from));
+        let (_, old) = leaving.next()?;
+        let ample = old.is_cramped().then(|| self.ample_room(old).max(self.traffic.sum(old.buckets)));
+        let least = Demand::new(self.traffic.least(old.buckets), false);
+        let ample = ample.map(|rate| Demand::new(rate, false));
+        let last = Some(least).filter(|&least| Some(least) != ample);
+        [ample, ample.map(Demand::deepened), last].into_iter().flatten().nth(looks.into())
+    }
+
+    /// The buckets that are over twice as slow as they would be on some path that was surveyed.
+    pub fn far_too_slow(&self) -> u64 {
+        let shortest = self.shortest();
+        let slow = self.paths.iter().filter(|path| path.current && path.delay() - shortest > shortest);
+        slow.fold(0, |mask, path| mask | path.buckets)
+    }
+
+    fn shortest(&self) -> Metric {
+        self.paths.iter().map(Path::delay).min().unwrap_or_default()
+    }
+
+    /// Whether some traffic may leave a tunnel that is not overloaded.
+    pub fn may_leave(&self) -> bool {
+        self.paths.iter().any(|path| path.worth.is_some())
     }
 
     /// The longest that a path worth trading for could be.

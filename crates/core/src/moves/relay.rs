@@ -1,5 +1,6 @@
 //! Carries claims, our own and others', one hop further.
 
+use super::steering::Steer;
 use super::{Mover, Node};
 use crate::link::Link;
 use crate::routes::Routes;
@@ -8,11 +9,19 @@ use crate::{LinkId, Metric, Time};
 
 impl Mover {
     pub(super) fn hear_claim(&mut self, node: &mut Node<'_>, from: LinkId, mut claim: Claim) {
-        if claim.homeward {
+        if claim.homeward && claim.deal == Deal::Steer && claim.rate > 0.0 && !claim.back.is_empty() {
+            self.steer(node, Steer::new(node.now, claim, from));
+        } else if claim.homeward {
             self.send_home(node.now, node.routes, claim);
         } else if claim.back.len() < MAX_HOPS {
             claim.back.push(from);
             self.carry(node, claim);
+        }
+    }
+
+    pub(super) fn steer(&mut self, node: &mut Node<'_>, steer: Steer) {
+        if let Some(claim) = self.steering.steer(node, &self.history, steer) {
+            self.send_home(node.now, node.routes, claim);
         }
     }
 
@@ -34,7 +43,6 @@ impl Mover {
         let astray = claim.buckets & !node.routes.table.next_hops(dest).map_or(0, |hops| hops.on(id));
         let follows = match (claim.deal, claim.back.last()) {
             _ if astray == 0 => true,
-            (Deal::Steer, Some(_)) => self.steering.steer(node, &self.history, dest, astray, id),
             // This node may have moved since the survey, and the traffic would then go where it has no room.
             (Deal::Grant { steered, .. }, Some(_)) => {
                 steered && astray & !self.steering.free_buckets(node, &self.history, dest) == 0
@@ -61,19 +69,17 @@ impl Mover {
                 }
                 epoch.market.grant(now, size, &mut claim);
             }
-
             Deal::Sound => _ = epoch.trains.sound(now, claim.rate, size),
             Deal::Amend => epoch.market.amend(&claim),
             Deal::Release { .. } | Deal::MakeWay { .. } if last => return epoch.market.offer(now, claim),
             Deal::Release { .. } | Deal::MakeWay { .. } | Deal::Steer => {}
         }
-        match claim.deal {
-            _ if claim.back.is_empty() || claim.rate <= 0.0 => {}
-            Deal::Grant { .. } => self.steering.pin(now, dest, claim.buckets & !astray),
-            Deal::Steer => self.steering.pin(now, dest, claim.buckets),
-            _ => {}
+        if matches!(claim.deal, Deal::Grant { .. }) && !claim.back.is_empty() && claim.rate > 0.0 {
+            self.steering.pin(now, dest, claim.buckets & !astray);
         }
-        if !matches!(claim.deal, Deal::Amend | Deal::Sound) && (last || claim.rate <= 0.0) {
+        if claim.deal == Deal::Steer && last && !claim.back.is_empty() {
+            self.steer(node, Steer::new(now, claim, id));
+        } else if !matches!(claim.deal, Deal::Amend | Deal::Sound) && (last || claim.rate <= 0.0) {
             self.send_home(now, node.routes, claim);
         } else if !last {
             node.routes.post(now, id, Message::Claim(claim.into()));

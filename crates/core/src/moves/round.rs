@@ -2,14 +2,15 @@
 //! old ones, and then make one change.
 
 use super::Node;
-use super::plan::{Manner, Plan, Trade, traded};
+use super::plan::{Manner, Plan, Trade, Tunnels, traded};
 use super::scout::Scout;
+use super::steering::LOOK_AGAIN;
 use super::survey::{SURVEY_WITHIN, Surveyor};
 use super::traffic::Traffic;
 use crate::link::{AUCTION, HOLD_FOR};
-use crate::routes::{Candidate, Haste, Routes};
+use crate::routes::{Candidate, Haste, Routes, is_far_better};
 use crate::wire::{Claim, Deal, Demand, Invitation, Need};
-use crate::{Cause, LinkId, NextHops, NodeId, Rate, Span, Time};
+use crate::{Cause, LinkId, Metric, NextHops, NodeId, Rate, Span, Time};
 
 /// A claim that takes this much longer than the survey is given up. It allows for a retransmission.
 const ANSWER_WITHIN: Span = Span::millis(800);
@@ -17,6 +18,8 @@ const ANSWER_WITHIN: Span = Span::millis(800);
 const SOUNDING: Span = Span::millis(200);
 /// Failed rounds after which the paths that the neighbours have chosen are not all that is tried.
 const LOOK_FOR_ROOM_AFTER: u8 = 2;
+/// The same for ways on which several nodes would have to be steered. Such a look spreads far.
+const LOOK_DEEP_AFTER: u8 = 5;
 /// Failed rounds after which half a move is taken after all.
 const JOSTLES: u8 = 4;
 const MOST_PASSES: u8 = 5;
@@ -73,8 +76,8 @@ pub(super) struct Attempt {
     pub invitation: Option<Invitation>,
     pub wide: bool,
     pub failures: u8,
-    /// Whether the paths have been sounded already.
-    pub sounded: bool,
+    /// The tunnels that have been sounded already.
+    pub sounded: Tunnels,
     /// Until then, only an overload is reason enough to move.
     pub patient_until: Time,
     /// Neighbours that lately could not be made feasible, most likely since some of their buckets come through us.
@@ -91,11 +94,14 @@ impl Attempt {
 pub(super) struct Round {
     plan: Plan,
     before: NextHops,
+    /// The best metric on offer when the round began.
+    best: Metric,
     stage: Stage,
     attempt: Attempt,
     /// Another node has been granted a way through this one, so the traffic measured here is about to grow.
     pinned: bool,
     scout: Scout,
+    room_looks: u8,
     agreements: Vec<Agreement>,
     passes: u8,
     manner: Manner,
@@ -126,10 +132,12 @@ impl Round {
         Some(Self {
             plan: Plan { me: routes.me(), dest, traffic, paths: Vec::new(), assumed: 0.0 },
             before,
+            best: routes.candidates(dest).min()?.metric,
             stage: Stage::Surveying,
             attempt,
             pinned: false,
             scout,
+            room_looks: 0,
             agreements: Vec::new(),
             passes: 0,
             manner: Manner::Careful,
@@ -142,18 +150,33 @@ impl Round {
 
     /// What to ask the neighbours to find room for, if the paths that they have chosen will not do.
     fn demand(&self) -> Option<Demand> {
+        if self.room_looks > 0 && !self.plan.gambles(&self.attempt.sounded).is_empty() {
+            return None;
+        } else if self.plan.may_leave() {
+            return self.plan.sought(self.room_looks);
+        }
+        let invited = self.attempt.invitation.is_some();
         let turn = match self.attempt.failures.checked_sub(LOOK_FOR_ROOM_AFTER) {
-            _ if self.scout.is_for_room() => None,
-            _ if self.attempt.invitation.is_some() => Some(0),
+            _ if invited => Some(0),
             // Relief must not wait for a second survey every time, while prices are still opening detours.
             Some(turn) if self.plan.is_overloaded() => (turn % 2 == 1).then_some(turn / 2),
             turn => turn,
-        };
-        self.plan.unmet(turn?)
+        }?;
+        // Successive rounds try different amounts. An invitation has only one, which ends with the least.
+        let demands = self.plan.unmet();
+        let demand = *demands.get(usize::from(turn) % demands.len().max(1))?;
+        let dire = (invited || self.attempt.failures >= LOOK_DEEP_AFTER)
+            && (demand.pressing || self.plan.far_too_slow() != 0);
+        match self.room_looks {
+            0 => Some(demand),
+            1 if dire => Some(demand.deepened()),
+            2 if invited => demands.last().filter(|&&least| least != demand).map(|least| least.deepened()),
+            _ => None,
+        }
     }
 
-    pub fn invitation(&self) -> Option<Invitation> {
-        self.attempt.invitation
+    pub fn take_sounded(&mut self) -> Tunnels {
+        std::mem::take(&mut self.attempt.sounded)
     }
 
     /// The buckets for which a far shorter path was seen.
@@ -162,8 +185,14 @@ impl Round {
         trades.fold(0, |mask, trade| mask | self.plan.paths[trade.from].buckets)
     }
 
-    pub fn deadline(&self) -> Time {
-        self.deadline
+    /// The buckets that the round leaves over twice as slow as they could be, with no overload to excuse it.
+    pub fn stranded_buckets(&self) -> u64 {
+        if self.plan.is_overloaded() { 0 } else { self.plan.far_too_slow() & !traded(&self.trades()) }
+    }
+
+    /// When to step again. A label that becomes feasible is not reported, so it is looked for.
+    pub fn due(&self, now: Time) -> Time {
+        if self.stage == Stage::Committing { self.deadline.min(now + LOOK_AGAIN) } else { self.deadline }
     }
 
     pub fn active_buckets(&self) -> u64 {
@@ -210,7 +239,8 @@ impl Round {
             }
             Stage::Committing => !self.is_feasible(routes),
         };
-        let yields = self.pinned && self.stage != Stage::Surveying && !self.plan.is_overloaded();
+        let yields =
+            self.pinned && !(self.stage == Stage::Surveying && waiting) && !self.plan.is_overloaded();
         let overtaken = yields || routes.table.next_hops(self.plan.dest) != Some(&self.before);
         if waiting && now < self.deadline && !overtaken {
             return None;
@@ -230,6 +260,7 @@ impl Round {
                 if let Some(demand) = self.demand() {
                     self.scout = Scout::for_room(routes, &self.plan, &self.before, demand, &self.attempt);
                     (self.started, self.deadline) = (now, now + SURVEY_WITHIN);
+                    self.room_looks += 1;
                 } else if let Some(outcome) = self.weigh_survey(now, surveyor.typical_capacity, out) {
                     return Some(outcome);
                 } else {
@@ -239,6 +270,10 @@ impl Round {
             Stage::Granting if self.was_jostled() && !routes.is_settling(now, self.plan.dest) => {
                 self.give_up(out);
                 return Some(Outcome::Jostled);
+            }
+            Stage::Releasing if self.is_outdated(routes) => {
+                self.give_up(out);
+                return Some(Outcome::Early);
             }
             Stage::Granting => self.ask_for_room(now, routes, out),
             Stage::Releasing => self.ask_for_steering(now, out),
@@ -259,12 +294,17 @@ impl Round {
             self.plan.paths.iter().filter_map(|path| path.hops.last().filter(|hop| hop.excess > 0.0));
         self.plan.assumed = own.next().map_or(typical_capacity, |hop| hop.size);
         self.answer_within = ANSWER_WITHIN + (now - self.started);
-        let narrow = !self.attempt.wide && !self.scout.is_for_room();
-        let gambles = if self.attempt.sounded { Vec::new() } else { self.plan.gambles() };
+        let narrow = !self.attempt.wide && self.room_looks == 0 && self.attempt.invitation.is_none();
+        let gambles = self.plan.gambles(&self.attempt.sounded);
         if narrow && (!gambles.is_empty() || self.plan.falls_short(&self.plan.trades(&[], Manner::Careful))) {
             return Some(Outcome::Widen);
         }
-        out.extend(gambles.iter().map(|trade| self.claim(trade, self.attempt.ticket, Deal::Sound)));
+        for trade in &gambles {
+            let claim = self.claim(trade, self.attempt.ticket, Deal::Sound);
+            out.push(Claim { rate: self.plan.hoped_for(trade), ..claim });
+            let hops = &self.plan.paths[trade.to].hops[..trade.fresh_hops];
+            self.attempt.sounded.extend(hops.iter().map(|hop| (hop.link, hop.to)));
+        }
         (!gambles.is_empty()).then(|| Outcome::Sounding(now + (now - self.started) + SOUNDING))
     }
 
@@ -304,6 +344,12 @@ impl Round {
             && !self.plan.is_overloaded()
             && self.manner == Manner::Careful
             && self.plan.paths.iter().any(|path| path.exhausted)
+    }
+
+    /// Whether a far better route has been announced meanwhile, for traffic that can wait.
+    fn is_outdated(&self, routes: &Routes) -> bool {
+        !self.plan.is_overloaded()
+            && routes.candidates(self.plan.dest).any(|it| is_far_better(it.metric, self.best))
     }
 
     fn give_up(&mut self, out: &mut Vec<Claim>) {

@@ -1,11 +1,12 @@
 //! Chooses which neighbours a round looks through, and turns what they saw into the plan's paths.
 
 use super::Node;
-use super::plan::{Path, Plan, delay};
+use super::plan::{Path, Plan, bulk_worth, delay, newcomers_share};
 use super::round::Attempt;
 use super::survey::Surveyor;
+use super::traffic::Traffic;
 use crate::routes::{Routes, margin};
-use crate::wire::{Demand, Hop, Invitation, Look, Scope, Sight};
+use crate::wire::{Basis, Demand, Hop, Invitation, Look, Scope, Sight};
 use crate::{LinkId, Metric, NextHops, NodeId};
 
 /// Neighbours tried at first, and when those are not enough.
@@ -40,7 +41,10 @@ impl Scout {
             }
         }
         let others = !awaited.is_empty();
-        for candidate in in_use {
+        let hiding = routes
+            .candidates(dest)
+            .filter(|it| attempt.invitation.is_some() && routes.may_hide_shortcut(dest, it));
+        for candidate in in_use.into_iter().chain(hiding.take(NARROW)) {
             if awaited.iter().all(|entry| entry.0 != candidate.link) {
                 awaited.push((candidate.link, None));
             }
@@ -58,11 +62,13 @@ impl Scout {
     ) -> Self {
         let in_use = hops.shares().filter_map(|(link, _)| routes.candidate(plan.dest, link));
         let worst = in_use.map(|it| it.metric).fold(plan.longest_useful(), Metric::max);
-        let candidates = routes
-            .varied_candidates(plan.dest)
-            .into_iter()
-            .filter(|it| it.metric < worst && attempt.may_try(it));
-        let awaited = candidates.take(WIDE).map(|it| (it.link, Some(worst - it.metric))).collect();
+        let candidates = routes.varied_candidates(plan.dest).into_iter().filter(|it| {
+            (it.metric < worst || routes.may_hide_shortcut(plan.dest, it)) && attempt.may_try(it)
+        });
+        let awaited = candidates
+            .take(if demand.deep { 2 * WIDE } else { WIDE })
+            .map(|it| (it.link, Some(worst - it.metric)))
+            .collect();
         Self { scope: Scope::Room(demand), awaited }
     }
 
@@ -98,7 +104,8 @@ impl Scout {
                     worth: None,
                 };
                 if !steered {
-                    plan.paths.extend(current_parts(&path, path.buckets & here, invitation));
+                    let parts = current_parts(&path, path.buckets & here, &plan.traffic, invitation);
+                    plan.paths.extend(parts);
                 }
                 let known = plan.paths.iter().filter(|known| steered && known.is_along(&path.hops));
                 path.buckets = known.fold(path.buckets & !here, |left, known| left & !known.buckets);
@@ -115,20 +122,32 @@ impl Scout {
 fn current_parts(
     path: &Path,
     mut buckets: u64,
+    traffic: &Traffic,
     invitation: Option<Invitation>,
-) -> impl Iterator<Item = Path> {
+) -> Vec<Path> {
     let overloaded = up_to(&path.hops, |hop| hop.excess > 0.0);
-    let mut invited = None;
-    if let Some(Invitation { buckets: named, leave: Some((far_end, worth)), .. }) = invitation
-        && overloaded.is_none()
-        && let Some(hops) = up_to(&path.hops, |hop| hop.to == far_end)
-    {
-        invited = Some(Path { buckets: buckets & named, hops, current: true, worth: Some(worth), ..*path });
-        buckets &= !named;
+    // Bulk is always ready to leave a tunnel that it fills, since a change for any other reason would spend the hold.
+    let shared = path.hops.iter().filter(|hop| hop.basis == Basis::Shared);
+    let cramped = shared.min_by(|a, b| newcomers_share(a).total_cmp(&newcomers_share(b))).map(|hop| {
+        let bulk = traffic.at_least(traffic.without_mice(buckets), newcomers_share(hop));
+        (bulk, hop.to, bulk_worth(hop.delay.plain()))
+    });
+    let invited = invitation.and_then(|it| it.leave.map(|(far_end, worth)| (it.buckets, far_end, worth)));
+    let mut parts = Vec::new();
+    for (named, far_end, worth) in invited.into_iter().chain(cramped).filter(|_| overloaded.is_none()) {
+        if let Some(hops) = up_to(&path.hops, |hop| hop.to == far_end) {
+            parts.push(Path { buckets: buckets & named, hops, current: true, worth: Some(worth), ..*path });
+            buckets &= !named;
+        }
     }
-    let rest =
-        Path { buckets, hops: overloaded.unwrap_or_else(|| path.hops.clone()), current: true, ..*path };
-    invited.into_iter().chain([rest]).filter(|part| part.buckets != 0)
+    parts.push(Path {
+        buckets,
+        hops: overloaded.unwrap_or_else(|| path.hops.clone()),
+        current: true,
+        ..*path
+    });
+    parts.retain(|part| part.buckets != 0);
+    parts
 }
 
 /// The hops as far as the last that `releases`, which takes on the delay beyond it.

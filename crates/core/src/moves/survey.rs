@@ -5,7 +5,7 @@
 //!
 //! A distance vector shows only the path that each neighbour has chosen. So a question may ask for room instead.
 //! Each node on the chosen path then also looks through its other neighbours, and answers with the shortest way
-//! that has room and that it could be steered onto.
+//! that has room and that it could be steered onto. A deep question has those neighbours do the same.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -160,7 +160,10 @@ impl Surveyor {
                     {
                         continue;
                     } else if lead.scope != look.scope {
-                        if !node.routes.candidate(look.dest, lead.link).is_some_and(|it| it.feasible) {
+                        // A neighbour that is steered too can make itself feasible then.
+                        let feasible =
+                            node.routes.candidate(look.dest, lead.link).is_some_and(|it| it.feasible);
+                        if !feasible && lead.scope == Scope::InUse {
                             // It can be offered next time.
                             node.routes.ask_to_use(node.now, look.dest, lead.link, Haste::Answer);
                             continue;
@@ -178,12 +181,18 @@ impl Surveyor {
         }
         inquiry.found.sort_by_key(|found| found.0);
         let none = Sight { look, buckets: u64::MAX, hops: Vec::new() };
-        let mut left = u64::MAX;
-        for mut sight in inquiry.found.into_iter().map(|found| found.1).chain([none]) {
-            sight.buckets &= left;
-            left &= !sight.buckets;
-            for &link in inquiry.askers.iter().filter(|_| sight.buckets != 0) {
-                node.routes.post(node.now, link, Message::Sight(sight.clone()));
+        for &link in &inquiry.askers {
+            let asker = node.routes.table.ports[link.index()].map(|port| port.neighbour);
+            let of_use = |sight: &&Sight| {
+                !matches!(look.scope, Scope::Room(_)) || sight.hops.iter().all(|hop| Some(hop.to) != asker)
+            };
+            let mut left = u64::MAX;
+            for sight in inquiry.found.iter().map(|found| &found.1).filter(of_use).chain([&none]) {
+                let buckets = sight.buckets & left;
+                left &= !buckets;
+                if buckets != 0 {
+                    node.routes.post(node.now, link, Message::Sight(Sight { buckets, ..sight.clone() }));
+                }
             }
         }
     }
@@ -198,11 +207,11 @@ impl Surveyor {
 fn leads(node: &Node<'_>, Look { dest, scope }: Look, free: impl Fn(&Node<'_>) -> u64) -> Vec<Lead> {
     let Some(hops) = node.routes.table.next_hops(dest) else { return Vec::new() };
     let mut leads: Vec<_> = hops.shares().map(|(link, buckets)| Lead { link, scope, buckets }).collect();
-    if matches!(scope, Scope::Room(_)) {
+    if let Scope::Room(demand) = scope {
         let free = free(node);
         let detours = node.routes.varied_candidates(dest).into_iter().map(|it| Lead {
             link: it.link,
-            scope: Scope::InUse,
+            scope: demand.beyond_detour(),
             buckets: free & !hops.on(it.link),
         });
         leads.extend(detours.filter(|lead| lead.buckets != 0).take(DETOURS));

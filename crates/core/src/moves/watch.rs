@@ -3,15 +3,18 @@
 use super::Node;
 use super::history::{History, MEASURE, Reading};
 use super::invite::send_upstream;
+use super::plan::Tunnels;
 use super::round::{Attempt, Outcome, Round};
 use super::traffic::Traffic;
 use crate::link::LONGEST_SHUN;
-use crate::routes::{Candidate, Haste, spans_last_resort};
+use crate::routes::{Candidate, Haste, is_far_better, spans_last_resort};
 use crate::wire::Invitation;
 use crate::{Cause, LinkId, Metric, NextHops, NodeId, Span, Time};
 
 /// When a path gets worse, the node at the trouble moves first. Others would spend their hold on a wider detour.
 const YIELD_FOR: Span = Span::secs(2);
+/// The wait before a move that is in no hurry, for each doubling of the metric from 0.1 ms.
+const PATIENCE: Span = Span::millis(350);
 /// Such a gain, with no reason for our own traffic to move, means that others are being refused. Our idle buckets
 /// then take the detour, to open it to them.
 const MAKE_WAY: Metric = Metric(100_000);
@@ -26,6 +29,12 @@ const PASS_OVER_FOR: Span = Span::secs(10);
 /// How soon a route that waits to become feasible is looked at again, should no answer come.
 const ASK_AGAIN: Span = Span::millis(500);
 
+/// How long a route that can wait leaves its best choice to settle. News of a far shorter path spreads one move at a
+/// time, from the nodes with the least metric. If they go first, nobody spends a hold on what they are about to beat.
+fn patience(best: Metric) -> Span {
+    Span((PATIENCE.0 as f64 * (1.0 + f64::from(best.plain().0) / 100.0).log2()) as u64)
+}
+
 #[derive(Clone)]
 pub(super) enum Stage {
     Waiting,
@@ -35,6 +44,17 @@ pub(super) enum Stage {
     /// Waiting for its turn at a round.
     Queued(Box<Traffic>),
     Claiming(Box<Round>),
+    /// Tunnels are being measured for the next round, until then.
+    Sounding(Time),
+}
+
+/// Why a route is watched.
+#[derive(Clone, Copy)]
+enum Motive {
+    /// Some neighbour's metric is better.
+    Gain,
+    /// A reason for a round whatever the metric says, and the rounds that it has led to so far.
+    Invited(Invitation, u8),
 }
 
 /// A destination for which a better route is known or suspected.
@@ -42,19 +62,20 @@ pub(super) enum Stage {
 pub(super) struct Watch {
     dest: NodeId,
     pub stage: Stage,
-    /// A reason for a round, whatever the metric says.
-    invitation: Option<Invitation>,
-    /// The rounds that it has led to so far.
-    invited_rounds: u8,
+    /// Until then, another node counts on the route staying as it is.
+    pub pinned_until: Time,
+    motive: Motive,
     /// The best link, and since when it has been.
     best: Option<LinkId>,
     since: Time,
+    /// When the best link last changed or became far better, and its metric then.
+    stirred: (Time, Metric),
     /// When a round may next start, and the gain at which the last one failed.
     retry: Time,
     tried_gain: Metric,
     failures: u8,
     wide: bool,
-    sounded: bool,
+    sounded: Tunnels,
     /// Links that could not be made feasible, and until when they are passed over.
     dependants: Vec<(LinkId, Time)>,
 }
@@ -64,33 +85,44 @@ impl Watch {
         Self {
             dest,
             stage: Stage::Waiting,
-            invitation: None,
-            invited_rounds: 0,
+            pinned_until: Time(0),
+            motive: Motive::Gain,
             best: None,
             since: now,
+            stirred: (now, Metric::INFINITE),
             retry: now,
             tried_gain: Metric::ZERO,
             failures: 0,
             wide: false,
-            sounded: false,
+            sounded: Tunnels::new(),
             dependants: Vec::new(),
         }
     }
 
     pub fn invite(&mut self, invitation: Invitation) {
-        (self.invitation, self.invited_rounds) = (Some(invitation), 0);
+        self.motive = Motive::Invited(invitation, 0);
+        self.sounded.clear();
     }
 
     /// Gives the time at which to look again, unless there is nothing more to do.
-    pub fn consider(&mut self, node: &mut Node<'_>, history: &History, pinned_until: Time) -> Option<Time> {
+    pub fn consider(&mut self, node: &mut Node<'_>, history: &History) -> Option<Time> {
         let (now, dest) = (node.now, self.dest);
         let held = node.routes.held_for(now, dest);
-        if self.invitation.is_some() {
+        if let Stage::Sounding(until) = self.stage {
+            if now < until {
+                return Some(until);
+            }
+            self.stage = Stage::Waiting;
+        }
+        if self.is_invited() {
             return Some(if held > Span::ZERO { now + held } else { self.measure(node, history) });
         }
         let (best, gain) = node.routes.better(dest)?;
         if self.best.replace(best.link) != Some(best.link) {
-            self.since = now;
+            (self.since, self.stirred) = (now, (now, best.metric));
+        }
+        if is_far_better(best.metric, self.stirred.1) {
+            self.stirred = (now, best.metric);
         }
         if held > Span::ZERO {
             self.stage = Stage::Waiting;
@@ -109,7 +141,13 @@ impl Watch {
             let no_slower = best.metric.plain() >= (best.metric + gain).plain();
             return if no_slower && !settling { None } else { self.escape(node, history, best, settling) };
         }
-        if gain.0 / 3 > self.tried_gain.0 / 2 && (self.failures > 0 || !self.sounded) {
+        let pressed = settling || self.wide || now < node.routes.worsened_at(dest) + YIELD_FOR;
+        let ready = self.stirred.0 + patience(best.metric);
+        if !pressed && now < ready {
+            self.stage = Stage::Waiting;
+            return Some(ready);
+        }
+        if gain.0 / 3 > self.tried_gain.0 / 2 {
             (self.retry, self.tried_gain) = (now, gain);
         }
         if matches!(self.stage, Stage::Waiting) && now < self.retry {
@@ -131,7 +169,7 @@ impl Watch {
             // The neighbour may route through us, and look better only until it has heard our latest metric.
             dwell = dwell.max(node.routes.echo_time(best.link));
         }
-        match pinned_until.max(self.since + dwell) {
+        match self.pinned_until.max(self.since + dwell) {
             ready if now < ready => Some(ready),
             _ => self.switch(node, NextHops::One(best.link), best.link, Haste::Answer, !idle),
         }
@@ -139,7 +177,7 @@ impl Watch {
 
     /// Leaves a node that is being drained or stopped, which will not wait for a round to end.
     pub fn flee(&self, node: &mut Node<'_>, history: &History) {
-        let busy = self.invitation.is_some() || self.is_busy();
+        let busy = self.is_invited() || self.is_busy();
         if busy
             && node.routes.is_settling(node.now, self.dest)
             && let Some((best, gain)) = node.routes.better(self.dest)
@@ -149,9 +187,13 @@ impl Watch {
         }
     }
 
-    /// Whether a round is queued or under way.
+    fn is_invited(&self) -> bool {
+        matches!(self.motive, Motive::Invited(..))
+    }
+
+    /// Whether a round is being prepared or is under way.
     pub fn is_busy(&self) -> bool {
-        matches!(self.stage, Stage::Queued(_) | Stage::Claiming(_))
+        matches!(self.stage, Stage::Queued(_) | Stage::Claiming(_) | Stage::Sounding(_))
     }
 
     /// Takes the buckets that are on a last resort off it. Like a repair, this waits for no claim.
@@ -199,7 +241,7 @@ impl Watch {
         };
         let traffic = history.measured(node, self.dest, first);
         if traffic.active() == 0 {
-            (self.stage, self.invitation) = (Stage::Idle(node.now), None);
+            (self.stage, self.motive) = (Stage::Idle(node.now), Motive::Gain);
             return node.now;
         }
         self.stage = Stage::Queued(traffic.into());
@@ -210,15 +252,17 @@ impl Watch {
     pub fn start_round(&mut self, node: &mut Node<'_>, ticket: u32) -> Time {
         let (now, dest) = (node.now, self.dest);
         let Stage::Queued(traffic) = std::mem::replace(&mut self.stage, Stage::Waiting) else { return now };
-        let (active, invitation) = (traffic.active(), self.invitation.take());
+        let (invitation, failures) = match self.motive {
+            Motive::Gain => (None, self.failures),
+            Motive::Invited(invitation, rounds) => (Some(invitation), rounds),
+        };
         let patient = invitation.is_none()
             && !node.routes.is_settling(now, dest)
             && node.routes.worsened_further_on(dest, self.since);
         let patient_until = if patient { self.since + YIELD_FOR } else { now };
         self.dependants.retain(|&(_, until)| now < until);
         let dependants = self.dependants.iter().map(|it| it.0).collect();
-        let (wide, failures, sounded) =
-            (self.wide, if invitation.is_some() { self.invited_rounds } else { self.failures }, self.sounded);
+        let (active, wide, sounded) = (traffic.active(), self.wide, std::mem::take(&mut self.sounded));
         match Round::start(
             now,
             node.routes,
@@ -227,7 +271,7 @@ impl Watch {
             Attempt { ticket, invitation, wide, failures, sounded, patient_until, dependants },
         ) {
             Some(round) => self.stage = Stage::Claiming(round.into()),
-            None if invitation.is_some() => {}
+            None if invitation.is_some() => self.motive = Motive::Gain,
             None => {
                 self.move_idle_buckets(node, active);
                 return self.back_off(now, STAYED_RETRY);
@@ -238,31 +282,41 @@ impl Watch {
 
     /// Takes a round's outcome. Gives the time at which to look again, unless there is nothing more to do.
     pub fn end_round(&mut self, node: &mut Node<'_>, outcome: Outcome) -> Option<Time> {
-        let Stage::Claiming(round) = std::mem::replace(&mut self.stage, Stage::Waiting) else { return None };
+        let Stage::Claiming(mut round) = std::mem::replace(&mut self.stage, Stage::Waiting) else {
+            return None;
+        };
         let (now, dest) = (node.now, self.dest);
-        if let Outcome::Unfeasible(link) = outcome {
-            self.dependants.push((link, now + PASS_OVER_FOR));
+        self.sounded = round.take_sounded();
+        match outcome {
+            Outcome::Unfeasible(link) => self.dependants.push((link, now + PASS_OVER_FOR)),
+            Outcome::Sounding(until) => self.stage = Stage::Sounding(until),
+            _ => {}
         }
-        if let Some(invitation) = round.invitation() {
+        if let Motive::Invited(invitation, rounds) = self.motive {
             let again = match outcome {
-                Outcome::Sounding(until) => Some(until),
-                Outcome::Unfeasible(_) => Some(now),
+                Outcome::Sounding(_) | Outcome::Unfeasible(_) => Some(now),
                 Outcome::Jostled => Some(now + STUCK_RETRY),
                 _ => None,
             };
-            self.invited_rounds = self.invited_rounds.saturating_add(1);
-            (self.invitation, self.sounded, self.retry) =
-                (again.and(Some(invitation)), again.is_some(), again.unwrap_or(self.retry));
+            self.motive =
+                again.map_or(Motive::Gain, |_| Motive::Invited(invitation, rounds.saturating_add(1)));
             return again.or(Some(now));
         }
         self.wide = matches!(
             outcome,
             Outcome::Widen | Outcome::Stuck | Outcome::Barred | Outcome::Sounding(_) | Outcome::Unfeasible(_)
         );
+        let stranded = round.stranded_buckets();
         match outcome {
-            Outcome::Moved => return None,
-            Outcome::Widen => self.retry = now,
-            Outcome::Sounding(until) => (self.retry, self.sounded) = (until, true),
+            Outcome::Moved => {
+                // This node can do nothing more for a minute, but those upstream may have other ways.
+                if stranded != 0 {
+                    send_upstream(node, Invitation { dest, buckets: stranded, leave: None });
+                }
+                return None;
+            }
+            Outcome::Widen | Outcome::Sounding(_) => self.retry = now,
+
             Outcome::Early => self.retry = self.since + YIELD_FOR,
             Outcome::Stuck | Outcome::Jostled | Outcome::Unfeasible(_) => _ = self.back_off(now, STUCK_RETRY),
             Outcome::Barred => {
@@ -285,6 +339,7 @@ impl Watch {
     fn move_idle_buckets(&self, node: &mut Node<'_>, active: u64) {
         if let Some(((best, _), hops)) =
             node.routes.better(self.dest).zip(node.routes.table.next_hops(self.dest))
+            && node.now >= self.pinned_until
         {
             self.switch(node, hops.with(!active, best.link), best.link, Haste::Answer, false);
         }

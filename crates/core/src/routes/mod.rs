@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 pub(crate) use outbox::Haste;
-pub(crate) use select::{Candidate, margin, spans_last_resort};
+pub(crate) use select::{Candidate, is_far_better, margin, spans_last_resort};
 
 use self::outbox::Outbox;
 use self::request::Pending;

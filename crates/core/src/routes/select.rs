@@ -6,9 +6,17 @@ use super::{Haste, Routes, Slot};
 use crate::link::LAST_RESORT;
 use crate::{Cause, Event, Label, LinkId, Metric, NextHops, NodeId, Repair, Span, Time};
 
+/// What only an overload that has lasted for seconds adds to a metric.
+const HEAVY_PRICE: Metric = Metric(100_000);
+
 /// The gain that an optional move must bring. The hold bounds flapping, so this need only exceed the noise.
 pub(crate) fn margin(metric: Metric) -> Metric {
     Metric(50 + metric.plain().0 / 128)
+}
+
+/// Whether a choice made for the sake of `old` should be made again.
+pub(crate) fn is_far_better(new: Metric, old: Metric) -> bool {
+    new.0 < old.0 / 4 * 3
 }
 
 /// Whether so large a difference between two metrics must come from a last resort.
@@ -77,6 +85,23 @@ impl Routes {
         self.slot(dest).map_or(Metric::INFINITE, |slot| self.row(slot)[link.index()].metric)
     }
 
+    /// The buckets whose next hop's label is not under that of the neighbour on `link`.
+    pub fn buckets_not_under(&self, dest: NodeId, link: LinkId) -> u64 {
+        let Some((slot, hops)) = self.slot(dest).zip(self.table.next_hops(dest)) else { return 0 };
+        let label = |link: LinkId| self.row(slot).get(link.index()).map_or(Label::UNSET, |heard| heard.label);
+        hops.shares().filter(|share| label(share.0) >= label(link)).fold(0, |mask, share| mask | share.1)
+    }
+
+    /// Whether this route may be far shorter than the one in use, but for a heavy price on some of its buckets.
+    /// Its rank tells how short it has been.
+    pub fn may_hide_shortcut(&self, dest: NodeId, it: &Candidate) -> bool {
+        self.slot(dest).is_some_and(|slot| {
+            let rank = Metric(self.row(slot)[it.link.index()].label.rank());
+            let (shortest, worst) = (rank + self.peers[it.link.index()].cost, self.dests[slot].worst);
+            shortest.0 < worst.0 / 2 && it.metric.plain() > worst.max(shortest + HEAVY_PRICE)
+        })
+    }
+
     /// The best route, and its gain over the worst one in use, if that is worth a move.
     pub fn better(&self, dest: NodeId) -> Option<(Candidate, Metric)> {
         let slot = self.slot(dest)?;
@@ -91,6 +116,10 @@ impl Routes {
             |it: Candidate| it.metric >= LAST_RESORT && it.metric.plain().0 < best.metric.0 / 2;
         self.slot(dest).is_some_and(|slot| self.dests[slot].worsened + Span::secs(1) < since)
             && self.candidates(dest).any(is_far_shorter)
+    }
+
+    pub fn worsened_at(&self, dest: NodeId) -> Time {
+        self.slot(dest).map_or(Time(0), |slot| self.dests[slot].worsened)
     }
 
     /// Whether the route has got worse since then, and not on one of our own links.

@@ -36,7 +36,7 @@ pub enum Deal {
     Amend,
     /// Every tunnel on the way that never filled tests whether it could carry `rate`. There is no answer.
     Sound,
-    /// Every node on the way that sends the buckets elsewhere changes to the link named.
+    /// On its way home, every node that sends the buckets elsewhere changes to the link named.
     Steer,
     /// The last tunnel releases the traffic, if those that it has refused would gain more than `detour` in its place.
     MakeWay { detour: Metric },

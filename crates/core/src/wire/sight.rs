@@ -32,11 +32,22 @@ pub struct Demand {
     quarter_octaves: u8,
     /// Whether the traffic is leaving an overload.
     pub pressing: bool,
+    /// Whether the way may leave the paths in use at two nodes, and not only at one.
+    pub deep: bool,
 }
 
 impl Demand {
     pub fn new(rate: Rate, pressing: bool) -> Self {
-        Self { quarter_octaves: (4.0 * rate.log2()).ceil() as u8, pressing }
+        Self { quarter_octaves: (4.0 * rate.log2()).ceil() as u8, pressing, deep: false }
+    }
+
+    pub fn deepened(self) -> Self {
+        Self { deep: true, ..self }
+    }
+
+    /// What to ask of a neighbour that the asked node would have to be steered to.
+    pub fn beyond_detour(self) -> Scope {
+        if self.deep { Scope::Room(Self { deep: false, ..self }) } else { Scope::InUse }
     }
 
     pub fn rate(self) -> Rate {
@@ -49,14 +60,17 @@ impl Scope {
         match self {
             Self::InUse => out.push(0),
             Self::Whole => out.push(1),
-            Self::Room(demand) => out.extend([2 + u8::from(demand.pressing), demand.quarter_octaves]),
+            Self::Room(demand) => out
+                .extend([2 + 2 * u8::from(demand.deep) + u8::from(demand.pressing), demand.quarter_octaves]),
         }
     }
 
     fn decode(body: &mut Reader<'_>) -> Decoded<Self> {
         Ok(match if body.is_empty() { 0 } else { body.u8()? } {
             1 => Self::Whole,
-            kind @ (2 | 3) => Self::Room(Demand { quarter_octaves: body.u8()?, pressing: kind == 3 }),
+            kind @ 2..=5 => {
+                Self::Room(Demand { quarter_octaves: body.u8()?, pressing: kind % 2 == 1, deep: kind >= 4 })
+            }
             _ => Self::InUse,
         })
     }

@@ -109,7 +109,8 @@ impl Dice {
     }
 
     fn look(&mut self) -> Look {
-        let demand = Demand::new(self.rate(), self.flag());
+        let mut demand = Demand::new(self.rate(), self.flag());
+        demand.deep = self.flag();
         Look {
             dest: self.node(),
             scope: [Scope::InUse, Scope::Whole, Scope::Room(demand)][self.below(3) as usize],

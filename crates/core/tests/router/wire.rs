@@ -139,6 +139,7 @@ fn messages() -> Vec<(Message, &'static str)> {
         (invitation(Some((NodeId(9), Metric(300)))), "0b 08 0102 05 01 0009 ac02"),
         (Message::Look(look(Scope::InUse)), "09 03 0102 00"),
         (Message::Look(look(Scope::Whole)), "09 03 0102 01"),
+        (Message::Look(look(Scope::Room(Demand::new(1000.0, false).deepened()))), "09 04 0102 04 28"),
         (Message::Look(look(room)), "09 04 0102 03 28"),
         (
             Message::Sight(Sight { look: look(room), buckets: u64::MAX, hops: Vec::new() }),

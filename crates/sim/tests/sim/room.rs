@@ -74,3 +74,116 @@ fn a_node_that_is_stopped_loses_nothing_of_a_route_that_is_busy_claiming() {
         assert!(report.outage_s.all.max < 0.01, "{report}");
     }
 }
+
+fn bulk(from: &str, to: &str, rate_mbit: u32) -> Value {
+    json!({"from": from, "to": to, "rate_mbit": rate_mbit, "kind": "bulk"})
+}
+
+#[test]
+fn bulk_passes_over_a_near_tunnel_that_it_would_fill_too() {
+    let tunnels = json!([
+        sized("a", "z", 2, 20),
+        sized("a", "b", 2, 20),
+        sized("b", "z", 1, 20),
+        sized("a", "c", 3, 1000),
+        sized("c", "z", 3, 1000)
+    ]);
+    let report = run(&scenario(75, tunnels, vec![bulk("a", "z", 20); 4].into(), json!([])));
+    assert!(report.last_minute.bulk_mbit > 79.0 && report.last_minute.moves == 0, "{report}");
+}
+
+/// A small tunnel from a to z, and a large way round on which both b and c route through a.
+fn way_round() -> Value {
+    json!([
+        sized("a", "z", 1, 20),
+        sized("a", "b", 1, 1000),
+        sized("b", "c", 1, 1000),
+        sized("c", "d", 2, 1000),
+        sized("d", "z", 2, 1000)
+    ])
+}
+
+#[test]
+fn two_nodes_in_a_row_are_steered() {
+    let report = run(&scenario(150, way_round(), vec![bulk("a", "z", 20); 4].into(), json!([])));
+    assert!(report.last_minute.bulk_mbit > 79.0, "{report}");
+}
+
+#[test]
+fn a_slight_flow_gives_way_to_bulk_if_it_loses_next_to_nothing() {
+    let bulk_mbit = |detour_ms| {
+        let tunnels =
+            json!([sized("a", "z", 4, 20), sized("a", "b", 1, 1000), sized("b", "z", detour_ms, 1000)]);
+        let mut flows = vec![bulk("a", "z", 20); 4];
+        flows.push(flow("b", "z", 0.1));
+        run(&scenario(100, tunnels, flows.into(), json!([]))).last_minute.bulk_mbit
+    };
+    assert!(bulk_mbit(6) > 79.0 && bulk_mbit(15) < 20.0);
+}
+
+#[test]
+fn a_path_that_turns_up_later_is_sounded_too() {
+    // Both of b's ways are too small, and the second is seen only once the first has been measured.
+    let tunnels = json!([
+        sized("a", "z", 10, 100),
+        sized("a", "b", 1, 1000),
+        sized("b", "z", 10, 5),
+        sized("b", "c", 1, 5),
+        sized("c", "z", 10, 1000),
+        sized("b", "d", 2, 1000),
+        sized("d", "z", 10, 1000)
+    ]);
+    let flows = vec![json!({"from": "a", "to": "z", "rate_mbit": 10, "start_s": 20}); 13];
+    let report = run(&scenario(100, tunnels, flows.into(), json!([])));
+    assert_eq!(report.last_minute.loss, 0.0, "{report}");
+}
+
+#[test]
+fn a_light_flow_finds_room_behind_a_lasting_price() {
+    // The overload at m cannot be relieved, as the side road is too small for any of its flows.
+    let tunnels = json!([
+        sized("s", "m", 1, 1000),
+        sized("m", "z", 2, 100),
+        sized("m", "side", 2, 5),
+        sized("side", "z", 2, 5),
+        sized("s", "z", 100, 1)
+    ]);
+    let mut flows = vec![flow("m", "z", 30.0); 5];
+    flows.push(json!({"from": "s", "to": "z", "rate_mbit": 0.1, "start_s": 20}));
+    let report = run(&scenario(200, tunnels, flows.into(), json!([])));
+    assert_eq!(report.last_minute.over_2x, 0, "{report}");
+}
+
+#[test]
+fn news_of_a_far_shorter_path_is_awaited_before_the_hold_is_spent() {
+    // Two tunnels get shorter at once. The better way is offered to s only when m has moved to it.
+    let tunnels = json!([
+        sized("s", "z", 200, 100),
+        sized("s", "n", 1, 100),
+        sized("n", "z", 300, 100),
+        sized("s", "m", 1, 100),
+        sized("m", "y", 1, 100),
+        sized("y", "z", 300, 100)
+    ]);
+    let events = json!([
+        {"at_s": 20, "do": "set", "a": "n", "b": "z", "delay_ms": 50},
+        {"at_s": 20, "do": "set", "a": "y", "b": "z", "delay_ms": 1},
+    ]);
+    let report = run(&scenario(90, tunnels, json!([flow("s", "z", 0.1)]), events));
+    assert!(report.last_minute.excess_ms.max < 1.0, "{report}");
+}
+
+#[test]
+fn a_flood_that_keeps_out_acknowledgements_ends_no_epoch() {
+    for tenth in 0..40 {
+        let tunnels = json!([sized("a", "z", 1, 20), sized("z", "y", 1, 20)]);
+        let mend_s = 5.0 + f64::from(tenth) / 10.0;
+        let events = json!([
+            {"at_s": 0, "do": "cut", "a": "a", "b": "z"},
+            {"at_s": mend_s, "do": "mend", "a": "a", "b": "z"},
+            {"at_s": mend_s + 0.1, "do": "cut", "a": "z", "b": "y"},
+        ]);
+        let report = run(&scenario(25, tunnels, json!([flow("a", "z", 4000.0)]), events));
+        assert_eq!(report.false_downs, Some(0), "{report}");
+    }
+}
