@@ -19,6 +19,9 @@ const INVITED: usize = 6;
 /// The hellos between a route's looks behind prices: 16 s.
 const LOOK_EVERY: u16 = 80;
 
+/// A route that got worse this lately is about to move anyway, and a look would find only a far detour.
+const PRICES_SETTLE: Span = Span::secs(10);
+
 /// A link's call for traffic to leave it.
 #[derive(Clone)]
 pub(super) struct Call {
@@ -77,18 +80,33 @@ impl Mover {
         self.hellos = (self.hellos + 1) % LOOK_EVERY;
         let hides = |&dest: &NodeId| {
             dest.0 % LOOK_EVERY == self.hellos
+                && !self.watches.contains_key(&dest)
+                && node.now - node.routes.worsened_at(dest) > PRICES_SETTLE
                 && node.routes.candidates(dest).any(|it| node.routes.may_hide_shortcut(dest, &it))
         };
         for dest in self.history.dests().filter(hides).collect::<Vec<_>>() {
-            self.invite(node.now, Invitation { dest, buckets: u64::MAX, leave: None });
+            self.invite(node.now, Invitation { dest, buckets: u64::MAX, leave: None }, false);
         }
     }
 
-    fn invite(&mut self, now: Time, invitation: Invitation) {
+    /// Invites a route to take all its traffic off `link`, so that the neighbour there can use it and save `gain`.
+    pub(super) fn clear_the_way(&mut self, node: &Node<'_>, dest: NodeId, link: LinkId, gain: Metric) {
+        let there = node.routes.table.next_hops(dest).map_or(0, |hops| hops.on(link));
+        let buckets = there & self.history.lately(node, dest).active();
+        if buckets != 0
+            && gain > Metric::ZERO
+            && let Some(port) = node.routes.table.ports[link.index()]
+        {
+            let leave = Some((port.neighbour, Metric(gain.0 / buckets.count_ones())));
+            self.invite(node.now, Invitation { dest, buckets, leave }, true);
+        }
+    }
+
+    fn invite(&mut self, now: Time, invitation: Invitation, clearing: bool) {
         let dest = invitation.dest;
         if self.watches.get(&dest).is_none_or(|(watch, _)| !watch.is_busy()) {
             let mut watch = self.take_watch(now, dest);
-            watch.invite(invitation);
+            watch.invite(invitation, clearing);
             self.keep_watch(dest, watch, now);
         }
     }
@@ -102,7 +120,7 @@ impl Mover {
             return;
         }
         send_upstream(node, invitation);
-        self.invite(node.now, invitation);
+        self.invite(node.now, invitation, false);
     }
 }
 

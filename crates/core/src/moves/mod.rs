@@ -114,7 +114,7 @@ impl Mover {
     fn hear(&mut self, node: &mut Node<'_>, from: LinkId, message: Message) {
         match message {
             Message::Look(look @ Look { dest, scope: Scope::Room(demand) })
-                if self.steering.is_bound_to(node, &self.history, dest, from, demand.rate()) =>
+                if self.steering.is_bound_to(node, &self.history, dest, from, demand) =>
             {
                 let none = Sight { look, buckets: u64::MAX, hops: Vec::new() };
                 node.routes.post(node.now, from, Message::Sight(none));

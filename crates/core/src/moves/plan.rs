@@ -344,6 +344,12 @@ impl Plan {
         self.paths[trade.from].delay() - self.paths[trade.to].delay()
     }
 
+    /// The steer for a trade. Others' traffic is asked to leave only for traffic that is over twice as slow.
+    pub fn steer(&self, trade: &Trade) -> Deal {
+        let stranded = if trade.spill { 0 } else { (trade.buckets & self.far_too_slow()).count_ones() };
+        Deal::Steer { gain: Metric(self.gain(trade).0.saturating_mul(stranded)) }
+    }
+
     /// How the old path's last tunnel is asked to let the trade's traffic go.
     pub fn release(&self, trade: &Trade) -> Deal {
         let (old, new) = (&self.paths[trade.from], &self.paths[trade.to]);

@@ -9,7 +9,11 @@ use crate::{LinkId, Metric, Time};
 
 impl Mover {
     pub(super) fn hear_claim(&mut self, node: &mut Node<'_>, from: LinkId, mut claim: Claim) {
-        if claim.homeward && claim.deal == Deal::Steer && claim.rate > 0.0 && !claim.back.is_empty() {
+        if claim.homeward
+            && matches!(claim.deal, Deal::Steer { .. })
+            && claim.rate > 0.0
+            && !claim.back.is_empty()
+        {
             self.steer(node, Steer::new(node.now, claim, from));
         } else if claim.homeward {
             self.send_home(node.now, node.routes, claim);
@@ -20,9 +24,13 @@ impl Mover {
     }
 
     pub(super) fn steer(&mut self, node: &mut Node<'_>, steer: Steer) {
-        if let Some(claim) = self.steering.steer(node, &self.history, steer) {
-            self.send_home(node.now, node.routes, claim);
+        let Some(claim) = self.steering.steer(node, &self.history, steer) else { return };
+        if let (Deal::Steer { gain }, Some(&back)) = (claim.deal, claim.back.last())
+            && claim.rate == 0.0
+        {
+            self.clear_the_way(node, claim.dest, back, gain);
         }
+        self.send_home(node.now, node.routes, claim);
     }
 
     pub fn send_home(&mut self, now: Time, routes: &mut Routes, mut claim: Claim) {
@@ -72,12 +80,12 @@ impl Mover {
             Deal::Sound => _ = epoch.trains.sound(now, claim.rate, size),
             Deal::Amend => epoch.market.amend(&claim),
             Deal::Release { .. } | Deal::MakeWay { .. } if last => return epoch.market.offer(now, claim),
-            Deal::Release { .. } | Deal::MakeWay { .. } | Deal::Steer => {}
+            Deal::Release { .. } | Deal::MakeWay { .. } | Deal::Steer { .. } => {}
         }
         if matches!(claim.deal, Deal::Grant { .. }) && !claim.back.is_empty() && claim.rate > 0.0 {
             self.steering.pin(now, dest, claim.buckets & !astray);
         }
-        if claim.deal == Deal::Steer && last && !claim.back.is_empty() {
+        if matches!(claim.deal, Deal::Steer { .. }) && last && !claim.back.is_empty() {
             self.steer(node, Steer::new(now, claim, id));
         } else if !matches!(claim.deal, Deal::Amend | Deal::Sound) && (last || claim.rate <= 0.0) {
             self.send_home(now, node.routes, claim);

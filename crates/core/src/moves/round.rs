@@ -2,7 +2,7 @@
 //! old ones, and then make one change.
 
 use super::Node;
-use super::plan::{Manner, Plan, Trade, Tunnels, traded};
+use super::plan::{Manner, Path, Plan, Trade, Tunnels, traded};
 use super::scout::Scout;
 use super::steering::LOOK_AGAIN;
 use super::survey::{SURVEY_WITHIN, Surveyor};
@@ -74,6 +74,8 @@ pub(super) struct Attempt {
     /// The first of the round's [`TICKETS`].
     pub ticket: u32,
     pub invitation: Option<Invitation>,
+    /// The invited traffic is to leave a neighbour that wants to use this node. All of it goes or none, without a release.
+    pub clearing: bool,
     pub wide: bool,
     pub failures: u8,
     /// The tunnels that have been sounded already.
@@ -102,6 +104,8 @@ pub(super) struct Round {
     pinned: bool,
     scout: Scout,
     room_looks: u8,
+    /// The link on which a steer was refused.
+    unsteered: Option<LinkId>,
     agreements: Vec<Agreement>,
     passes: u8,
     manner: Manner,
@@ -138,6 +142,7 @@ impl Round {
             pinned: false,
             scout,
             room_looks: 0,
+            unsteered: None,
             agreements: Vec::new(),
             passes: 0,
             manner: Manner::Careful,
@@ -204,7 +209,7 @@ impl Round {
             (self.stage, claim.deal),
             (Stage::Granting, Deal::Grant { .. })
                 | (Stage::Releasing, Deal::Release { .. } | Deal::MakeWay { .. })
-                | (Stage::Steering, Deal::Steer)
+                | (Stage::Steering, Deal::Steer { .. })
         );
         let found = self.agreements.iter_mut().find(|it| it.awaited && it.ticket == claim.ticket);
         let Some(agreement) = found.filter(|_| expected) else { return };
@@ -215,6 +220,9 @@ impl Round {
             _ => (f64::INFINITY, claim.rate / ROUNDING),
         };
         let kept = self.plan.traffic.pick(trade.buckets, trade.spill, |_| room, enough);
+        if self.stage == Stage::Steering && kept == 0 {
+            self.unsteered = Some(self.plan.paths[trade.to].link());
+        }
         self.plan.paths[trade.to].exhausted |= kept != trade.buckets;
         (trade.buckets, agreement.awaited) = (kept, false);
     }
@@ -414,13 +422,14 @@ impl Round {
 
     fn ask_for_release(&mut self, now: Time, out: &mut Vec<Claim>) {
         (self.stage, self.deadline) = (Stage::Releasing, now + AUCTION + self.answer_within);
-        self.put_to_agreed(out, |plan, trade| trade.spill.then(|| plan.release(trade)));
+        let free = self.is_clearing();
+        self.put_to_agreed(out, |plan, trade| (trade.spill && !free).then(|| plan.release(trade)));
     }
 
     fn ask_for_steering(&mut self, now: Time, out: &mut Vec<Claim>) {
         (self.stage, self.deadline) = (Stage::Steering, now + self.answer_within);
         self.put_to_agreed(out, |plan, trade| {
-            (plan.paths[trade.to].steered && trade.fresh_hops > 1).then_some(Deal::Steer)
+            (plan.paths[trade.to].steered && trade.fresh_hops > 1).then(|| plan.steer(trade))
         });
     }
 
@@ -435,12 +444,13 @@ impl Round {
         }
     }
 
+    fn is_clearing(&self) -> bool {
+        self.attempt.clearing && !self.plan.is_overloaded()
+    }
+
     fn commit(&mut self, now: Time, routes: &mut Routes, out: &mut Vec<Claim>) -> Outcome {
         let mut trades = self.trades();
-        let unfeasible = trades
-            .iter()
-            .find(|trade| !self.can_use(routes, trade))
-            .map(|trade| self.plan.paths[trade.to].link());
+        let unfeasible = trades.iter().find(|trade| !self.can_use(routes, trade)).cloned();
         trades.retain(|trade| self.can_use(routes, trade));
         let mut hops = self.before.clone();
         let mut assign = |buckets, link| hops = hops.with(buckets, link);
@@ -452,19 +462,28 @@ impl Round {
             buckets & self.plan.traffic.active() & !moved != 0
                 && trades.iter().any(|it| self.plan.paths[it.from].link() == link)
         };
+        let stays = |path: &Path| path.worth.is_some() && path.buckets & !moved != 0;
+        let cleared = self.is_clearing() && !self.plan.paths.iter().any(stays);
         let idle_follow = |first: &&Trade| {
-            !self.plan.paths[first.to].steered && (!spilled || !self.before.shares().any(left_behind))
+            cleared
+                || !self.plan.paths[first.to].steered && (!spilled || !self.before.shares().any(left_behind))
         };
         if let Some(shortest) = trades.first().filter(idle_follow) {
             assign(!self.plan.traffic.active(), self.plan.paths[shortest.to].link());
         }
         trades.iter().for_each(|trade| assign(trade.buckets, self.plan.paths[trade.to].link()));
         let cause = if spilled { Cause::Spill } else { Cause::Better };
-        if routes.switch(now, self.plan.dest, hops, cause, true) {
+        if (cleared || !self.is_clearing()) && routes.switch(now, self.plan.dest, hops, cause, true) {
             return Outcome::Moved;
         }
         self.give_up(out);
-        if let Some(link) = unfeasible {
+        if let Some(trade) = unfeasible {
+            // The neighbour may send other buckets this way. A steer asks it to stop.
+            if trade.buckets & self.plan.far_too_slow() != 0 {
+                out.push(self.claim(&trade, self.attempt.ticket, self.plan.steer(&trade)));
+            }
+            Outcome::Unfeasible(self.plan.paths[trade.to].link())
+        } else if let Some(link) = self.unsteered {
             Outcome::Unfeasible(link)
         } else if self.plan.is_overloaded() {
             Outcome::Stuck

@@ -6,7 +6,7 @@ use super::Node;
 use super::history::History;
 use crate::link::HOLD_FOR;
 use crate::routes::{Candidate, Haste};
-use crate::wire::Claim;
+use crate::wire::{Claim, Demand};
 use crate::{Cause, LinkId, Metric, NextHops, NodeId, Rate, Span, Time};
 
 /// Traffic up to this share of a claim's goes along with it if need be. It fits in the room that grants leave.
@@ -88,18 +88,24 @@ impl Steering {
         self.unpinned_buckets(node, dest) & (slight | !traffic.active())
     }
 
-    /// Whether some buckets go on `link` and must stay there, so that the neighbour cannot send `rate` this way.
+    /// Whether some buckets go on `link` and must stay there, so that the neighbour cannot meet its demand this way.
     pub fn is_bound_to(
         &self,
         node: &Node<'_>,
         history: &History,
         dest: NodeId,
         link: LinkId,
-        rate: Rate,
+        demand: Demand,
     ) -> bool {
         let there = node.routes.table.next_hops(dest).map_or(0, |hops| hops.on(link));
         let detour = node.routes.candidates(dest).filter(|it| it.link != link).min();
-        there != 0 && there & !self.yielding_buckets(node, history, dest, detour, rate) != 0
+        // Relief cannot wait for a round that clears the way.
+        let movable = if demand.pressing {
+            self.yielding_buckets(node, history, dest, detour, demand.rate())
+        } else {
+            self.unpinned_buckets(node, dest)
+        };
+        there & !movable != 0
     }
 
     /// Does what a steer asks of this node, and gives its claim. Keeps it instead if the next hop is yet to be feasible.

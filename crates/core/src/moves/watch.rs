@@ -54,7 +54,7 @@ enum Motive {
     /// Some neighbour's metric is better.
     Gain,
     /// A reason for a round whatever the metric says, and the rounds that it has led to so far.
-    Invited(Invitation, u8),
+    Invited { invitation: Invitation, clearing: bool, rounds: u8 },
 }
 
 /// A destination for which a better route is known or suspected.
@@ -99,8 +99,8 @@ impl Watch {
         }
     }
 
-    pub fn invite(&mut self, invitation: Invitation) {
-        self.motive = Motive::Invited(invitation, 0);
+    pub fn invite(&mut self, invitation: Invitation, clearing: bool) {
+        self.motive = Motive::Invited { invitation, clearing, rounds: 0 };
         self.sounded.clear();
     }
 
@@ -115,7 +115,8 @@ impl Watch {
             self.stage = Stage::Waiting;
         }
         if self.is_invited() {
-            return Some(if held > Span::ZERO { now + held } else { self.measure(node, history) });
+            let ready = self.pinned_until.max(now + held);
+            return Some(if now < ready { ready } else { self.measure(node, history) });
         }
         let (best, gain) = node.routes.better(dest)?;
         if self.best.replace(best.link) != Some(best.link) {
@@ -188,7 +189,7 @@ impl Watch {
     }
 
     fn is_invited(&self) -> bool {
-        matches!(self.motive, Motive::Invited(..))
+        matches!(self.motive, Motive::Invited { .. })
     }
 
     /// Whether a round is being prepared or is under way.
@@ -252,9 +253,9 @@ impl Watch {
     pub fn start_round(&mut self, node: &mut Node<'_>, ticket: u32) -> Time {
         let (now, dest) = (node.now, self.dest);
         let Stage::Queued(traffic) = std::mem::replace(&mut self.stage, Stage::Waiting) else { return now };
-        let (invitation, failures) = match self.motive {
-            Motive::Gain => (None, self.failures),
-            Motive::Invited(invitation, rounds) => (Some(invitation), rounds),
+        let (invitation, clearing, failures) = match self.motive {
+            Motive::Gain => (None, false, self.failures),
+            Motive::Invited { invitation, clearing, rounds } => (Some(invitation), clearing, rounds),
         };
         let patient = invitation.is_none()
             && !node.routes.is_settling(now, dest)
@@ -268,7 +269,7 @@ impl Watch {
             node.routes,
             dest,
             *traffic,
-            Attempt { ticket, invitation, wide, failures, sounded, patient_until, dependants },
+            Attempt { ticket, invitation, clearing, wide, failures, sounded, patient_until, dependants },
         ) {
             Some(round) => self.stage = Stage::Claiming(round.into()),
             None if invitation.is_some() => self.motive = Motive::Gain,
@@ -292,14 +293,14 @@ impl Watch {
             Outcome::Sounding(until) => self.stage = Stage::Sounding(until),
             _ => {}
         }
-        if let Motive::Invited(invitation, rounds) = self.motive {
+        if let Motive::Invited { rounds, .. } = &mut self.motive {
+            *rounds = rounds.saturating_add(1);
             let again = match outcome {
                 Outcome::Sounding(_) | Outcome::Unfeasible(_) => Some(now),
                 Outcome::Jostled => Some(now + STUCK_RETRY),
                 _ => None,
             };
-            self.motive =
-                again.map_or(Motive::Gain, |_| Motive::Invited(invitation, rounds.saturating_add(1)));
+            self.motive = again.map_or(Motive::Gain, |_| self.motive);
             return again.or(Some(now));
         }
         self.wide = matches!(

@@ -36,8 +36,9 @@ pub enum Deal {
     Amend,
     /// Every tunnel on the way that never filled tests whether it could carry `rate`. There is no answer.
     Sound,
-    /// On its way home, every node that sends the buckets elsewhere changes to the link named.
-    Steer,
+    /// On its way home, every node that sends the buckets elsewhere changes to the link named. One whose own
+    /// traffic is in the way refuses, and moves that if it would lose less than `gain` in all.
+    Steer { gain: Metric },
     /// The last tunnel releases the traffic, if those that it has refused would gain more than `detour` in its place.
     MakeWay { detour: Metric },
 }
@@ -111,7 +112,7 @@ impl Claim {
             Deal::Release { .. } => 3,
             Deal::Amend => 4,
             Deal::Sound => 6,
-            Deal::Steer => 7,
+            Deal::Steer { .. } => 7,
             Deal::MakeWay { .. } => 8,
         };
         out.push(kind << 1 | u8::from(self.homeward));
@@ -129,8 +130,8 @@ impl Claim {
                 out.varint(u64::from(gain.0) << 1 | u64::from(steered));
             }
             Deal::Release { harm } => out.varint(harm),
-            Deal::MakeWay { detour } => out.varint(detour.0),
-            Deal::Amend | Deal::Sound | Deal::Steer => {}
+            Deal::Amend | Deal::Sound => {}
+            Deal::MakeWay { detour: delay } | Deal::Steer { gain: delay } => out.varint(delay.0),
         }
     }
 
@@ -152,7 +153,7 @@ impl Claim {
                 3 => Deal::Release { harm: body.varint()? },
                 4 => Deal::Amend,
                 6 => Deal::Sound,
-                7 => Deal::Steer,
+                7 => Deal::Steer { gain: Metric(if body.is_empty() { 0 } else { body.varint()? }) },
                 8 => Deal::MakeWay { detour: Metric(body.varint()?) },
                 _ => {
                     let need =

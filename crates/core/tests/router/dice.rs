@@ -91,7 +91,8 @@ impl Dice {
             None if self.flag() => Deal::Release { harm: self.up_to(u64::MAX) },
             None => {
                 let detour = Metric(self.u32());
-                [Deal::Amend, Deal::Sound, Deal::Steer, Deal::MakeWay { detour }][self.below(4) as usize]
+                [Deal::Amend, Deal::Sound, Deal::Steer { gain: detour }, Deal::MakeWay { detour }]
+                    [self.below(4) as usize]
             }
         };
         Claim {

@@ -210,7 +210,7 @@ fn a_flood_of_looks_for_room_and_invitations_is_absorbed() {
             let invitation =
                 Invitation { dest: id(3), buckets: u64::MAX, leave: Some((PUPPET, Metric(1_000_000))) };
             puppet.say(net, [Message::Look(Look { dest: id(3), scope }), Message::Invitation(invitation)]);
-            puppet.say(net, [claim(count, LinkId(0), Deal::Steer)]);
+            puppet.say(net, [claim(count, LinkId(0), Deal::Steer { gain: Metric(1_000_000) })]);
         }
     });
 }

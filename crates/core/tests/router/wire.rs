@@ -126,7 +126,10 @@ fn messages() -> Vec<(Message, &'static str)> {
         (release, "07 13 07 0009 07 0102 05 01 ac02 02 01 02 8000 7f00 ac02"),
         (Message::Claim(claim(Deal::Amend).into()), "07 11 08 0009 07 0102 05 01 ac02 02 01 02 8000 7f00"),
         (Message::Claim(claim(Deal::Sound).into()), "07 11 0c 0009 07 0102 05 01 ac02 02 01 02 8000 7f00"),
-        (Message::Claim(claim(Deal::Steer).into()), "07 11 0e 0009 07 0102 05 01 ac02 02 01 02 8000 7f00"),
+        (
+            Message::Claim(claim(Deal::Steer { gain: Metric(5) }).into()),
+            "07 12 0e 0009 07 0102 05 01 ac02 02 01 02 8000 7f00 05",
+        ),
         (
             Message::Claim(claim(Deal::MakeWay { detour: Metric(300) }).into()),
             "07 13 10 0009 07 0102 05 01 ac02 02 01 02 8000 7f00 ac02",
@@ -217,6 +220,12 @@ fn what_a_later_version_adds_is_skipped() {
 fn a_train_report_of_the_first_release_is_a_lower_bound() {
     let reach = Reach { least: 300.0, most: f64::INFINITY };
     assert_eq!(decode(&hex("08 02 ac02")), Ok(vec![Message::TrainReport(reach)]));
+}
+
+#[test]
+fn a_steer_without_a_gain_asks_no_traffic_to_leave() {
+    let steer = Message::Claim(claim(Deal::Steer { gain: Metric::ZERO }).into());
+    assert_eq!(decode(&hex("07 11 0e 0009 07 0102 05 01 ac02 02 01 02 8000 7f00")), Ok(vec![steer]));
 }
 
 #[test]

@@ -187,3 +187,25 @@ fn a_flood_that_keeps_out_acknowledgements_ends_no_epoch() {
         assert_eq!(report.false_downs, Some(0), "{report}");
     }
 }
+
+#[test]
+fn a_neighbour_that_routes_through_us_leaves_so_that_we_can_use_it() {
+    // The trunk is full. With flows of its own on it, n keeps the spill of a from its tunnel, and on one four times as long.
+    for own_flows in [0, 3] {
+        let tunnels = json!([
+            sized("a", "z", 30, 100),
+            sized("a", "n", 4, 1000),
+            sized("n", "z", 45, 1000),
+            sized("a", "far", 100, 1000),
+            sized("far", "z", 100, 1000)
+        ]);
+        let mut flows = vec![json!({"from": "a", "to": "z", "rate_mbit": 10, "start_s": 10}); 13];
+        flows.extend(vec![flow("n", "z", 2.0); own_flows]);
+        let events = json!([
+            {"at_s": 0, "do": "cut", "a": "n", "b": "z"},
+            {"at_s": 60, "do": "mend", "a": "n", "b": "z"},
+        ]);
+        let report = run(&scenario(240, tunnels, flows.into(), events));
+        assert!(report.last_minute.excess_ms.max < 20.0 && report.last_minute.loss == 0.0, "{report}");
+    }
+}
