@@ -40,6 +40,7 @@ from 211 to 229 s, and this one sent seven a second. So one spell had begun just
 Killing that site again, with every loss printed, showed 123 probes that vanished over 12 ms before it died, in two ways.
 120 were in the site's own nodes, some for 0.1 s: they were in a paced queue, and died with it. We had allowed a node 10 ms, and had not suspected this one.
 The other three were lone drops in a queue elsewhere, and the flow's next probe was lost to the death. Blame now reaches to the death in both cases, while the 10 s still count from the first loss.
+At first it reached back 1 s, which also hid a true relapse that ended 0.4 s before the death. It is now 0.2 s, twice the longest wait that we saw.
 
 That was not all. In a later run a flow lost four probes in a row before the death, as a queue had just formed, which no rule should excuse. The queue was
 the lab's doing: it probed the doomed paths fast from 0.3 s ahead, before the flows had paid for that. A wait counts from its event, so those probes measured

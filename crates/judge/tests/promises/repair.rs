@@ -110,8 +110,8 @@ fn packets_in_flight_to_a_dying_end_are_not_blamed_on_an_earlier_fault() {
     assert_eq!(probed(events, lost_in(&[(19_990, 20_400), (49_990, 200_000)])).outage_s.all.max, 0.415);
 }
 
-/// The first flow is hit at 20 s, and again when C dies at 50 s. It sends a probe every 160 ms.
-fn before_a_second_fault(vanishes_in: NodeIx, lost: &[(Nanos, Nanos)]) -> Report {
+/// The first flow is hit at 20 s, and again when C dies at 50 s. It sends a probe every `gap_ms`.
+fn before_a_second_fault(vanishes_in: NodeIx, gap_ms: usize, lost: &[(Nanos, Nanos)]) -> Report {
     let events = json!([cut()[0], {"at_s": 50, "do": "kill", "node": "C"}]);
     let probe = |ms| match lost_in(lost)(ms) {
         Fate::Lost => Packet {
@@ -124,22 +124,31 @@ fn before_a_second_fault(vanishes_in: NodeIx, lost: &[(Nanos, Nanos)]) -> Report
             [FAST, SLOWER, DIRECT][usize::from(ms >= 20_000) + usize::from(ms >= 50_000)],
         ),
     };
-    judged(Mode::Run, events, |judge| (15..200_000).step_by(160).for_each(|ms| judge.packet(probe(ms))))
+    judged(Mode::Run, events, |judge| (15..200_000).step_by(gap_ms).for_each(|ms| judge.packet(probe(ms))))
 }
 
 #[test]
 fn stray_drops_just_before_a_fault_do_not_blame_it_on_an_earlier_one() {
-    assert_eq!(before_a_second_fault(A, &[(49_700, 50_500)]).outage_s.all.max, 0.575);
-    assert_eq!(before_a_second_fault(A, &[(49_500, 50_500)]).outage_s.all.max, 30.575, "three are a relapse");
-    assert_keeps(&before_a_second_fault(A, &[(49_700, 59_500)]), "repair");
-    assert_breaks_only(&before_a_second_fault(A, &[(49_700, 59_800)]), "repair");
+    assert_eq!(before_a_second_fault(A, 160, &[(49_700, 50_500)]).outage_s.all.max, 0.575);
+    assert_eq!(
+        before_a_second_fault(A, 160, &[(49_500, 50_500)]).outage_s.all.max,
+        30.575,
+        "three are a relapse"
+    );
+    assert_keeps(&before_a_second_fault(A, 160, &[(49_700, 59_500)]), "repair");
+    assert_breaks_only(&before_a_second_fault(A, 160, &[(49_700, 59_800)]), "repair");
 }
 
 #[test]
 fn what_was_queued_in_a_node_is_lost_to_its_death() {
-    assert_eq!(before_a_second_fault(C, &[(49_100, 50_500)]).outage_s.all.max, 0.575);
-    assert_eq!(before_a_second_fault(C, &[(48_500, 50_500)]).outage_s.all.max, 30.575, "no queue is so long");
-    assert_breaks_only(&before_a_second_fault(C, &[(49_100, 59_500)]), "repair");
+    assert_eq!(before_a_second_fault(C, 20, &[(49_800, 50_500)]).outage_s.all.max, 0.515);
+    assert_breaks_only(&before_a_second_fault(C, 20, &[(49_800, 59_900)]), "repair");
+}
+
+#[test]
+fn a_nodes_death_does_not_excuse_what_vanished_in_it_earlier_than_a_queue_holds() {
+    assert_eq!(before_a_second_fault(C, 20, &[(49_650, 50_500)]).outage_s.all.max, 30.515);
+    assert_eq!(before_a_second_fault(C, 20, &[(49_100, 49_600)]).outage_s.all.max, 29.615);
 }
 
 #[test]
