@@ -92,8 +92,8 @@ fn handshakes_that_come_to_nothing_spare_the_keys_in_use() {
     for_many_pairs(|pair| {
         pair.run(REPAIR);
         pair.ends.iter_mut().for_each(|end| end.path.loss = [0.0, 1.0]);
-        // Tries begin when the keys are 60 s old, and the library allows them 90 s.
-        let outage = Span::secs(pair.rng.random_range(50..130));
+        // From the first try, when the keys are 60 s old, until two tries before they expire at 180 s.
+        let outage = Span::secs(pair.rng.random_range(50..160));
         loses_nothing(pair, outage)?;
         pair.ends.iter_mut().for_each(|end| end.path = Path::default());
         loses_nothing(pair, Span::secs(200))
