@@ -17,6 +17,8 @@ const PENDING_FOR: Span = Span::secs(3);
 /// A request that has come this far goes on to the origin. When a long path turns round, each node along it
 /// needs a lower rank than the one before, and would otherwise wait for a round trip of its own.
 const MOST_RELAYS: u8 = 6;
+/// Those round trips add up sooner on long links, so each such distance counts as one more relay.
+const LONG_LINK: Span = Span::millis(100);
 
 /// Requests for one destination that cannot be answered yet.
 #[derive(Clone, Debug)]
@@ -112,11 +114,13 @@ impl Routes {
                 Some(Label::new(bound.seqno(), 0)).filter(|label| label.origin_under().is_some());
             // Any rank of a seqno newer than ours will do, so such a request needs no help.
             let far = relays >= MOST_RELAYS && bound.seqno() <= self.dests[slot].label.seqno();
-            let onward = (
-                next_seqno.filter(|_| far).map_or(needed, |label| label.min(needed)),
-                relays.saturating_add(1),
-            );
-            return in_the_way.into_iter().for_each(|link| self.ask(now, slot, link, onward, haste));
+            let onward = next_seqno.filter(|_| far).map_or(needed, |label| label.min(needed));
+            for link in in_the_way {
+                let steps =
+                    1 + (self.peers[link.index()].outbox.distance.0 / LONG_LINK.0).min(MOST_RELAYS.into());
+                self.ask(now, slot, link, (onward, relays.saturating_add(steps as u8)), haste);
+            }
+            return;
         }
         let dest = &mut self.dests[slot];
         dest.label = dest.label.min(natural).min(needed);

@@ -28,3 +28,9 @@ fn drawn_scenarios_are_valid_survive_a_file_and_use_every_verb() {
     }
     assert_eq!(verbs.len(), 8);
 }
+
+#[test]
+fn a_ring_of_ocean_tunnels_turns_round_in_time() {
+    let report = neap_sim::search::Trial::run(20_025).report.unwrap();
+    assert_eq!(report.exit_code(), 0, "{report}");
+}
