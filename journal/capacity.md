@@ -75,3 +75,19 @@ a factor of 1.5 are now averaged.
 Three runs of 150 s were then calm after 2.2, 2.4 and 3.0 s, with one spill each. In one, the route moved traffic back at the end of each hold, with
 no loss. An earlier run beside `herd-small` and `small-peak`, all on six cores of a busy machine, was calm only after 219 s. All three lost packets in the same
 seconds, so we blame the host.
+
+## Outages that passed for floods
+
+One search seed learned 0.1 Mbit/s of 1,000. We took it for a rarity, and logged every capacity that fell under 3.2 Mbit/s, which no tunnel in the
+search is near: 1,037 in 2,401 schedules. A cut of half a second loses most of an interval's packets, as a flood does, and on a new link any load is a
+new peak. Two intervals of 10% loss did the same. Trains put most of these right, but the doubt that calls a train died with the epoch, and the false
+size spread to other tunnels as their guess.
+
+| loss is proof when | false capacities |
+|---|---|
+| it lasts two intervals at a new peak, or one long one | 1,037 |
+| the same behind a queue above the noise; otherwise three intervals with 16 packets lost | 195 |
+| the queue must hold a packet at the rate that passed; without one, 100 packets a second must pass | 54 |
+
+The last is in use, and the doubt now outlives the epoch. The price is that a policer under about 1 Mbit/s counts as a lossy line. The search's count
+of slow flows did not move (26, 27 and 24), so this was a wrong answer that seldom broke a promise.

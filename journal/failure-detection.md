@@ -38,4 +38,5 @@ many of its packets are lost.
 Terms were first 5 to 40 s. A term that ends after the settling window makes every returning route spend its hold, and
 when two end seconds apart, the first move blocks the second for a minute. Flows sat on paths 13 to 43 times too slow.
 Terms are now 2.5 to 20 s, and a route leaves a shunned tunnel outside a window only for a path that is really shorter.
-A longest term inside the window would cure the rest, but would not keep traffic off a tunnel that fails every 10 s.
+A longest term inside the window would cure the rest, but would not keep traffic off a tunnel that fails every 10 s. So a term now passes
+6.5 s only as far as the tunnel's recent lives call for; `locality.md` has the numbers.

@@ -45,3 +45,9 @@ mostly unfeasible to each other.
 
 A wrong guess: that ranks would need large gaps, to leave room for later insertions. Steps of one do, since a later
 request just pushes the next node down too.
+
+## Long links
+
+A search seed that we had never run broke Repair: a ring of eleven nodes, about 100 ms apart, turned round in 10.5 s. Each node needs a rank one under the last,
+so each waits for a round trip of its own, and six relays on such links come too late. A relay now counts once more for each 100 ms of its link. That seed
+passes, and the longest waits in two others fell from 9.0 to 8.0 s and from 7.6 to 4.5 s. We had first blamed the origin's restart, and old seqnos; all were 0.

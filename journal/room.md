@@ -91,4 +91,4 @@ the flows in a bucket would be the next thing to try.
 Feasibility is kept for each destination, not each bucket. A neighbour that sends one light flow through us can therefore never be our
 detour, however much room it has. Labels for each bucket would cure that. They touch repair and the model check, and a node that could not keep
 one would have to withdraw part of a route, which the protocol cannot say. Not built. The other cause that remains is the hold
-itself: the right path shows a few seconds after a route has moved.
+itself: the right path shows a few seconds after a route has moved. `locality.md` goes on from there.
