@@ -20,7 +20,15 @@ and seldom fail, so they are of 8,084 schedules, or of the 1,318 with an overloa
 | deep looks, giving way, looking behind prices, refusing futile spills | 6 | 75 | 20 |
 | futile spills allowed again, and steering's bugs fixed | 3 | 40 | 15 |
 
-FINAL
+In the end, on whole runs of 10,000:
+
+| seeds | before | after | light | overload | bulk |
+|---|---|---|---|---|---|
+| from 0, used in tuning | 125 | 66 | 19, 4 | 56, 44 | 50, 18 |
+| from 20,000, not used | 116 | 72 | 17, 6 | 58, 49 | 41, 17 |
+
+Overloads gained least. Clearing the way left the count as it was (59 and 58), but cures a flow that sixteen real machines kept at three times its best delay,
+as far as a small copy of that case can show.
 
 ## Choices
 
@@ -62,6 +70,6 @@ so the idle end gave the tunnel up. A link that is receiving data and misses its
 
 ## What is left
 
-Of 60 failures that we listed near the end, 11 were flows that share a bucket with a heavy one, and about as many more had such a flow among several. Only more buckets would
+Of 60 failures with an overload or bulk that we listed near the end, 11 were flows that share a bucket with a heavy one, and more had such a flow among several. Only more buckets would
 help. Many others are overloads far beyond all the room there is, where each move finds one more tunnel that takes a single flow. Loss of 1 to 3%
 is still measured slowly. Labels for each bucket are still not built: they would put loop freedom at risk for a few schedules in 10,000.
