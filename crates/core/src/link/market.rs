@@ -27,6 +27,7 @@ const LITTLE_RELIEF: f64 = 0.1;
 pub(crate) const HOLD_FOR: Span = Span::millis(2200);
 /// Offers come from all over the world. This gathers most of those that one rise of the price set off.
 pub(crate) const AUCTION: Span = Span::millis(400);
+const FAR_AFTER: Span = Span::secs(3);
 /// The most grants, releases or offers kept at once.
 const MOST_HELD: usize = 4096;
 
@@ -125,6 +126,8 @@ pub(crate) struct Market {
     releases: Ledger,
     offers: Vec<Claim>,
     auction_ends: Time,
+    /// When the present overload first had an offer of a detour over twice as slow.
+    far_offered: Option<Time>,
     /// When a spill was last refused.
     refused_spill: Option<Time>,
     pub bids: Bids,
@@ -190,6 +193,7 @@ impl Market {
             self.close_auction(now, size, answer);
         }
         let capacity = size.capacity.unwrap_or(f64::INFINITY);
+        self.far_offered = self.far_offered.filter(|_| self.load > TARGET * capacity);
         let since = now - self.priced_at;
         let crowded = self.refused_spill.is_some_and(|at| at >= self.priced_at && now - at < RISE_EVERY);
         let price = if crowded || self.excess(now, size) > 0.0 {
@@ -270,6 +274,14 @@ impl Market {
         }
     }
 
+    /// Whether traffic must go over twice as slow. Holds would keep it there long after a nearer detour had opened, so
+    /// a slight overload first waits for one.
+    fn must_send_far(&mut self, now: Time, size: &Size) -> bool {
+        self.sharers > 0
+            || size.capacity.is_some_and(|capacity| self.load > CLEARLY_OVER * capacity)
+            || self.is_overloaded(size) && now - *self.far_offered.get_or_insert(now) >= FAR_AFTER
+    }
+
     fn close_auction(&mut self, now: Time, size: &Size, answer: &mut Vec<Claim>) {
         let mut offers = std::mem::take(&mut self.offers);
         offers.sort_by_key(|claim| match claim.deal {
@@ -284,6 +296,8 @@ impl Market {
         for claim in &mut offers {
             let taken =
                 self.releases.0.len() >= MOST_HELD || self.releases.0.iter().any(|held| held.covers(claim));
+            let spared = matches!(claim.deal, Deal::Release { harm } if harm >= Deal::OVER_TWICE)
+                && !self.must_send_far(now, size);
             match claim.deal {
                 Deal::MakeWay { detour }
                     if !taken && self.sharers == 0 && detour < self.bids.worth(claim.rate) =>
@@ -291,7 +305,7 @@ impl Market {
                     self.bids.award(now, claim.rate)
                 }
                 Deal::Release { .. } | Deal::MakeWay { .. }
-                    if !taken && excess > 0.0 && claim.rate >= least =>
+                    if !taken && !spared && excess > 0.0 && claim.rate >= least =>
                 {
                     claim.rate = claim.rate.min(excess.max(claim.least));
                     excess -= claim.rate;
@@ -304,5 +318,40 @@ impl Market {
             self.releases.enter(now, claim, self.load);
         }
         answer.append(&mut offers);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The first second in which a link of 100 with this load releases a flow onto a detour over twice as slow.
+    fn sends_far_after(load: Rate) -> Option<u64> {
+        let size = Size::default().with_head_start(Some(100.0));
+        let mut market = Market { load, price: PRESSED_PRICE, ..Market::default() };
+        (0..10).find(|&second| {
+            let (now, mut answers) = (Time(0) + Span::secs(second), Vec::new());
+            market.refused_spill = Some(now);
+            let offer = Claim {
+                claimant: NodeId(1),
+                ticket: 0,
+                dest: NodeId(2),
+                buckets: 1,
+                homeward: false,
+                back: Vec::new(),
+                ahead: Vec::new(),
+                rate: 1.0,
+                least: 1.0,
+                deal: Deal::Release { harm: Deal::OVER_TWICE },
+            };
+            market.offer(now, offer);
+            market.tick(now + AUCTION, &size, Span::ZERO, &mut answers);
+            answers[0].rate > 0.0
+        })
+    }
+
+    #[test]
+    fn only_a_heavy_or_lasting_overload_sends_traffic_over_twice_as_far() {
+        assert_eq!([90.0, 105.0, 150.0].map(sends_far_after), [None, Some(3), Some(0)]);
     }
 }

@@ -431,6 +431,6 @@ impl Plan {
         let detour = f64::from((new.delay() - old.delay()).0) + 200.0;
         let relief = self.traffic.sum(trade.buckets).min(old.last().excess) / old.last().size;
         let harm = (detour * f64::from(trade.buckets.count_ones()) / relief).min(1e12) as u64;
-        if new.delay() - old.delay() > old.delay() { harm + (1 << 40) } else { harm }
+        if new.delay() - old.delay() > old.delay() { harm + Deal::OVER_TWICE } else { harm }
     }
 }

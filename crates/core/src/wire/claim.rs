@@ -43,6 +43,11 @@ pub enum Deal {
     MakeWay { detour: Metric },
 }
 
+impl Deal {
+    /// Added to the harm of a detour that is over twice as slow. No other harm is as large.
+    pub const OVER_TWICE: u64 = 1 << 40;
+}
+
 /// Tells the nodes that send some buckets this way that it may pay them to look for another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Invitation {
