@@ -58,7 +58,9 @@ impl Seating {
             "--seated true needs root, two cores or more, and no CPU quota; leave it out"
         );
         let fits = |&node: &NodeIx| division.node_pps[node] < SEAT_PPS && !is_hub(scenario, node);
-        let suits = division.pps > SHAPER_PPS && division.nodes.iter().all(fits);
+        // A seated daemon cannot leave a core that something else takes. Parts have their machines to themselves.
+        let is_part = division.nodes.len() < scenario.nodes.len();
+        let suits = is_part && division.pps > SHAPER_PPS && division.nodes.iter().all(fits);
         let seated = seated.unwrap_or(possible && suits && cores >= FEWEST_CORES);
         // Nothing preempts a shaper that is not seated, so those get only a share of the cores.
         let wanted = ((division.pps + extra_pps * HOPS) / SHAPER_PPS).ceil() as usize;
