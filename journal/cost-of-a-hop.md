@@ -54,3 +54,7 @@ Running hubs at nice -12 instead gave 3.3 and 3.9 s. With that, spinning shapers
 - The shortest scheduler slice for the daemon's forwarding thread, so that it would cut in on control threads: a wait of 4.6 and 2.4%, against 2.7 and 3.4%.
 - Letting pinned daemons spill onto the spare core: it softened an overload, and cost a fifth more CPU without one.
 - Three ticking shapers on 8 cores instead of two: the daemons then waited 92% of the time in a fault.
+
+## Not on one machine
+Seating was at first chosen for any busy run. `tidewell-quiet` on 900 daemons, 29 to a core, then collapsed twice: 134 and 544 false downs, and a p99 excess of 117 and 331 ms, against
+6.4 ms without it. A peak of 300 nodes lost 210 tunnels in one run, probably to another program on one core, and none in the next. So only the parts of a run on several machines are seated by default.

@@ -62,11 +62,21 @@ Full runs on 10 cores, one each. They differ too much to show that the change cu
 In the second, working tunnels were declared dead up to 4.5 s after the cut, and routes were still settling from that when the steady period began. The fourth went the same way. In the third, loss
 came back just while the compiler ran, and the undisturbed run has no such loss. To brace, a node with 64 links or more asked its neighbours for 4 ms of grace a link whenever
 many of its routes changed at once. All 300 neighbours of a gateway still gave up on it together, so we took that out. Either the silence begins
-before the routes change, or 300 more hellos lengthen it. Hellos sent from the forwarding threads would be the next thing to try. On 16 cores that other jobs kept full, the same scenario collapsed: 5,632 false downs.
+before the routes change, or 300 more hellos lengthen it. `real-herd.md` has the cause. On 16 cores that other jobs kept full, the same scenario collapsed: 5,632 false downs.
 
 ## How many machines
 A machine carries about 45,000 packet-hops a second at 35 to 65% busy, depending on its processor. Even then the daemons on the slower ones wait for a core 4 to 7% of the time,
 which put 50 short flows over 2x at 300 nodes, and babeld, whose kernel forwards, had half the p99 excess. At 72,000 on each of 13 machines the run was invalid. So `tidewell-peak` needs over 20, and
-Locality probably about 30. We never had more than 13.
+Locality probably about 30.
+
+Later we had 26, and then 30. Load mattered less than the neighbours: a part's lateness followed the time that its host gave to other tenants.
+
+| machines | run | the lab's p99 lateness, ms | flows over 2x |
+|---|---|---|---|
+| 26, seated | 25 s of peak | 4.2, invalid | |
+| 26, not seated | the same | 4.2 between machines, invalid | |
+| 26, seated | 190 s of peak | 2.9, invalid | 46 |
+| 30: the seven latest dropped, and eleven added | 190 s of peak | 0.9 | 11 |
+| the same | faults | 1.2 | |
 
 Not tried: sharing sites out by each machine's measured speed, and keeping near sites together. [The cost of a hop](cost-of-a-hop.md) has what came after these runs.

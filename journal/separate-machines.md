@@ -60,3 +60,23 @@ time. And stopping a distant node made two others move heavy flows back onto a f
 
 It took a tunnel's least round trip as the sum of each direction's least delay over the whole run. Within a site that sum was
 zero or less, presumably from clocks that drift, and two of the seven early senders went uncounted. The bound now has a floor.
+
+## The second and third runs
+
+The second, of ff3ffce, passed safe restart and leaked nothing. It found that a healthy tunnel died after 180 s (`rekeying.md`), which made one flap, and left one flow at 2.9x.
+The third, of edff490, passed everything but Locality: four flows went round the world, 208 ms for 73, for over two minutes.
+
+We had trusted a five-node copy of the second run's case. A copy of the whole network and its load, with 60 seeds, takes four seconds and showed the miss in 15.
+By 300 s only one of them was still slow, so the trouble is a chain of holds. In two of four traces the flows were sent the long way by a tunnel at 84% load, to make room for another's spill.
+
+| option | failures in 60 |
+|---|---|
+| as it was | 15 |
+| try again after 4 or 2 s while a flow is over 2x, not after 16 | 14, 13 |
+| after a hold, small gains wait 10 or 20 s, so that neighbours can be steered first | 14, 14 |
+| a tunnel that is not overloaded releases nothing onto a detour over 2x | 11 |
+| that, and never under 110% load | 2, but such an overload could then last for ever |
+| under 120% load that waits 2, 4, 6 or 10 s, with the quicker tries | 6, 4, 5, 6 |
+| **it waits 3 s, without them** | 4 |
+
+We tuned on these 60 seeds. The wait makes this network calm about 2 s later. The search fails 69 schedules in 10,000 with it and 66 without, and the peak, the herd and the faults hardly change.
