@@ -96,7 +96,6 @@ pub(crate) enum Sign {
 pub(crate) struct Doubt {
     /// The rate of a hint that waits for a train.
     hint: Option<Rate>,
-
     /// When the last train left and for what rate, and the rest after it.
     asked: (Time, Rate),
     rest: Span,

@@ -27,6 +27,7 @@ const LITTLE_RELIEF: f64 = 0.1;
 pub(crate) const HOLD_FOR: Span = Span::millis(2200);
 /// Offers come from all over the world. This gathers most of those that one rise of the price set off.
 pub(crate) const AUCTION: Span = Span::millis(400);
+/// How long an overload under [`CLEARLY_OVER`] waits for a detour that is less than twice as slow.
 const FAR_AFTER: Span = Span::secs(3);
 /// The most grants, releases or offers kept at once.
 const MOST_HELD: usize = 4096;

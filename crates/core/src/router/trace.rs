@@ -1,7 +1,6 @@
 //! Lets an operator look along a route, with the survey that moves of traffic use.
 
 use super::Router;
-
 use crate::moves::Node;
 use crate::wire::Sight;
 use crate::{LinkId, NoTraffic, NodeId, Time};

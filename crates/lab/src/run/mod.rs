@@ -82,7 +82,7 @@ pub struct Args {
     /// Spread the daemons' first starts over this many seconds
     #[arg(long, value_name = "S", default_value_t = 0.0, value_parser = |text: &str| number_within(text, 0.0, 3600.0))]
     stagger: f64,
-    /// Keep each daemon on one core, beside a shaper that never sleeps [default: if many nodes share much traffic]
+    /// Keep each daemon on one core, beside a shaper that never sleeps [default: with --machines, under much traffic]
     #[arg(long, value_name = "BOOL")]
     seated: Option<bool>,
     /// Run a shell command inside a node from time 0; may be repeated
@@ -217,7 +217,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             hosts::publish_names(&scenario)?;
         }
         let watch = watch::Watch::new(&scenario, packet_bytes);
-        let extra_pps = watch.alert_pps(division.nodes.len() as f64 / scenario.nodes.len() as f64);
+        let extra_pps = watch.alert_pps(division.share());
         let seating = seating::Seating::new(&scenario, &division, cores, extra_pps, args.seated)?;
         let lab = Lab {
             packet_bytes,

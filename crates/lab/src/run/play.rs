@@ -200,7 +200,7 @@ fn client_threads(lab: &Lab) -> usize {
     if lab.seating.is_seated() {
         return 0;
     }
-    let extra = lab.watch.alert_pps(division.nodes.len() as f64 / scenario.nodes.len() as f64);
+    let extra = lab.watch.alert_pps(division.share());
     let probes = extra + traffic::peak_pps_from(scenario, lab.packet_bytes, |node| division.is_here(node));
     ((probes / CLIENT_PPS).ceil() as usize).min(lab.cores / 4).min(division.nodes.len()).max(1)
 }

@@ -59,7 +59,7 @@ impl Seating {
         );
         let fits = |&node: &NodeIx| division.node_pps[node] < SEAT_PPS && !is_hub(scenario, node);
         // A seated daemon cannot leave a core that something else takes. Parts have their machines to themselves.
-        let is_part = division.nodes.len() < scenario.nodes.len();
+        let is_part = division.share() < 1.0;
         let suits = is_part && division.pps > SHAPER_PPS && division.nodes.iter().all(fits);
         let seated = seated.unwrap_or(possible && suits && cores >= FEWEST_CORES);
         // Nothing preempts a shaper that is not seated, so those get only a share of the cores.

@@ -56,6 +56,11 @@ impl Division {
         Ok(Self { me, parts, pps: pps(&nodes), judging_pps, nodes, node_pps })
     }
 
+    /// The share of all nodes that is in this part.
+    pub fn share(&self) -> f64 {
+        self.nodes.len() as f64 / self.parts.len() as f64
+    }
+
     pub fn part_of(&self, node: NodeIx) -> PartIx {
         self.parts[node]
     }
