@@ -23,7 +23,7 @@ pub use label::Label;
 #[cfg(feature = "sabotage")]
 pub use law::Sabotage;
 pub use law::{CostRule, Law, Reading, Repair};
-pub use link::{BULK_SHARE, UNHINDERED};
+pub use link::{BULK_SHARE, UNHINDERED, UplinkId, Usage};
 pub use meter::{Arrival, Count, Meter, NoTraffic, Queued};
 pub use record::{Edition, MAX_NAME, MAX_PREFIXES, Record};
 pub use router::Router;

@@ -40,6 +40,10 @@ impl Bulk {
         (self.queued, self.marks) = (queued, [queued; 2]);
     }
 
+    pub fn flows(&self) -> f64 {
+        if self.rate > 0.0 { self.queued.bulk_flows.max(1.0) } else { 0.0 }
+    }
+
     pub fn read(&mut self, queued: Queued) {
         self.queued = queued;
     }

@@ -20,6 +20,7 @@ mod train;
 mod trial;
 
 pub use bulk::BULK_SHARE;
+pub use capacity::{UplinkId, Usage};
 pub(crate) use cost::{LAST_RESORT, LONGEST_SHUN};
 pub(crate) use epoch::Epoch;
 pub(crate) use grace::Grace;
@@ -63,6 +64,17 @@ pub(crate) enum Greeted {
 
 fn tag(receiver: u64, sender: u64) -> EpochTag {
     EpochTag(((receiver ^ sender >> 32) as u32).max(1))
+}
+
+/// A shared uplink as a whole. Nothing once its links have been found not to share it.
+pub(crate) fn uplink_usage(links: &[Option<Link>], now: Time, uplink: UplinkId) -> Option<Usage> {
+    let members = links.iter().flatten().filter_map(|link| link.usage(now));
+    members.filter(|usage| usage.uplink == Some(uplink)).reduce(|sum, usage| Usage {
+        offered: sum.offered + usage.offered,
+        bulk: sum.bulk + usage.bulk,
+        bulk_flows: sum.bulk_flows + usage.bulk_flows,
+        ..sum
+    })
 }
 
 impl Link {
@@ -220,6 +232,29 @@ impl Link {
             Some(rule) => rule
                 .cost(now, Reading { base_rtt, rtt, load: epoch.market.load, capacity: self.size.capacity }),
             None => self.steady_cost(epoch, now) + epoch.market.price(),
+        }
+    }
+
+    /// Nothing outside an epoch.
+    pub fn usage(&self, now: Time) -> Option<Usage> {
+        let (epoch, size) = (self.epoch.as_ref()?, &self.size);
+        let sounded = size.assumed.filter(|_| size.sounded);
+        Some(Usage {
+            capacity: size.capacity.or(sounded).unwrap_or(size.proven),
+            measured: size.capacity.or(sounded).is_some(),
+            measuring: epoch.trains.is_awaited(now),
+            offered: epoch.bulk.offered,
+            bulk: epoch.bulk.rate,
+            bulk_flows: epoch.bulk.flows(),
+            uplink: None,
+        })
+    }
+
+    /// Asks whether the link could carry `rate` in all. Cheap to repeat: a measurement starts only if one is due.
+    pub fn measure(&mut self, now: Time, rate: Rate) {
+        if let Some(epoch) = &mut self.epoch {
+            epoch.trains.sound(now, rate, &mut self.size);
+            epoch.market.wanted |= self.size.limit().is_some_and(|limit| rate > limit);
         }
     }
 

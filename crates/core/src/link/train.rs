@@ -80,6 +80,10 @@ impl Trains {
             size.next_sounding = now + SOUND_EVERY;
             self.depart(now, rate, LENGTH, true);
         }
+        self.is_awaited(now)
+    }
+
+    pub fn is_awaited(&self, now: Time) -> bool {
         self.awaited.is_some() && now < self.clear_at
     }
 

@@ -1,5 +1,6 @@
 //! One node's protocol state, and the contract with the host that runs it.
 
+mod capacity;
 #[cfg(feature = "sabotage")]
 mod exposed;
 mod inspect;

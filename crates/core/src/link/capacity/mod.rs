@@ -6,6 +6,10 @@
 //! proof enough to act on at once, and the train follows. Whenever the far end receives clearly more than the
 //! capacity, from traffic or from two trains in a row, the capacity gives way.
 
+mod usage;
+
+pub use usage::{UplinkId, Usage};
+
 use super::pace::HELD;
 use crate::wire::Reach;
 use crate::{Rate, Span, Time};
