@@ -78,6 +78,7 @@ impl<'a> Timeline<'a> {
                     | Action::Stop { node }
                     | Action::Start { node, .. }
                     | Action::Pause { node }
+                    | Action::Throttle { node, .. }
                     | Action::Resume { node } => scenario.nodes[node].links.iter().map(|l| l.1 / 2).collect(),
                 };
                 tunnels.into_iter().for_each(|tunnel| toggled |= self.note_tunnel(&network, tunnel, at));

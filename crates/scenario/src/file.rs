@@ -6,6 +6,7 @@ use std::path::Path;
 
 use flate2::bufread::MultiGzDecoder;
 use serde::{Deserialize, Serialize};
+use serde_with::rust::double_option;
 
 /// The most JSON that is read, after decompression.
 pub const MAX_BYTES: u64 = 128 << 20;
@@ -83,6 +84,12 @@ pub struct TunnelEntry {
     pub buffer_ms: Option<f64>,
     pub jitter_ms: Option<f64>,
     pub loss: Option<f64>,
+    pub data_loss: Option<f64>,
+    pub max_bytes: Option<u32>,
+    pub cross_mbit: Option<f64>,
+    pub policed: Option<bool>,
+    pub uplink: Option<String>,
+    pub uplink_back: Option<String>,
 }
 
 #[serde_with::skip_serializing_none]
@@ -95,6 +102,18 @@ pub struct FlowEntry {
     pub kind: Option<FlowKind>,
     pub start_s: Option<f64>,
     pub stop_s: Option<f64>,
+    pub packet_bytes: Option<u32>,
+    pub arrivals: Option<Arrivals>,
+}
+
+/// When a steady flow's packets come.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "lowercase")]
+pub enum Arrivals {
+    #[default]
+    Even,
+    /// At Poisson times.
+    Random,
 }
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -130,6 +149,7 @@ pub enum Verb {
     Start,
     Pause,
     Resume,
+    Throttle,
 }
 
 /// One flat record for every verb, rather than a tagged enum, so that an error can name its field.
@@ -149,9 +169,22 @@ pub struct EventEntry {
     pub buffer_ms: Option<f64>,
     pub jitter_ms: Option<f64>,
     pub loss: Option<f64>,
+    pub data_loss: Option<f64>,
+    /// `null` lifts the limit.
+    #[serde(default, with = "double_option")]
+    pub max_bytes: Option<Option<u32>>,
+    pub cross_mbit: Option<f64>,
+    pub policed: Option<bool>,
+    /// `null` gives the direction a queue of its own.
+    #[serde(default, with = "double_option")]
+    pub uplink: Option<Option<String>>,
+    #[serde(default, with = "double_option")]
+    pub uplink_back: Option<Option<String>>,
     pub node: Option<String>,
     pub disk: Option<Disk>,
     pub clock_offset_s: Option<f64>,
+    pub run_ms: Option<f64>,
+    pub period_ms: Option<f64>,
 }
 
 impl ScenarioFile {

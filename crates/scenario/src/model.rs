@@ -4,7 +4,7 @@ use std::path::Path;
 
 use crate::Error;
 use crate::file::ScenarioFile;
-pub use crate::file::{Disk, FlowKind};
+pub use crate::file::{Arrivals, Disk, FlowKind};
 
 /// A span of time, or a moment counted from the scenario's time 0.
 pub type Nanos = u64;
@@ -20,6 +20,10 @@ pub type FlowIx = usize;
 /// One direction of a tunnel: `2 * tunnel` from `a` to `b`, and `2 * tunnel + 1` back.
 /// So `dir / 2` is the tunnel and `dir ^ 1` the opposite direction.
 pub type DirIx = usize;
+/// An index into [`Scenario::uplinks`].
+pub type UplinkIx = usize;
+/// A direction's own queue, under its [`DirIx`], or after all of those an uplink's. See [`Scenario::queue`].
+pub type QueueIx = usize;
 
 pub fn from_seconds(seconds: f64) -> Nanos {
     (seconds * 1e9).round() as Nanos
@@ -38,6 +42,8 @@ pub struct Scenario {
     pub scale: f64,
     pub nodes: Vec<Node>,
     pub tunnels: Vec<Tunnel>,
+    /// The names of the queues that directions share, at any time.
+    pub uplinks: Vec<String>,
     pub flows: Vec<Flow>,
     /// By time, then in the file's order. All lie before `duration`, and each is possible in the state
     /// that the earlier ones leave.
@@ -72,17 +78,52 @@ pub struct Params {
     pub buffer: Nanos,
     pub jitter: Nanos,
     pub loss: f64,
+    /// A further share that data packets lose, and control packets do not.
+    pub data_loss: f64,
+    /// Larger IP packets are dropped.
+    pub max_bytes: Option<usize>,
+    /// Other people's traffic in the same queue.
+    pub cross_bps: f64,
+    /// Whether a token bucket of `buffer` stands in place of the queue.
+    pub policed: bool,
+    /// The queue that this direction shares. All who do agree on `rate_bps`, `buffer` and `policed`.
+    pub uplink: Option<UplinkIx>,
 }
 
 impl Params {
-    /// The time that it takes to send `bytes`, in nanoseconds.
+    /// A direction with the default buffer and no fault.
+    pub const fn new(delay: Nanos, rate_bps: f64) -> Self {
+        Self {
+            delay,
+            rate_bps,
+            buffer: 100 * MILLISECOND,
+            jitter: 0,
+            loss: 0.0,
+            data_loss: 0.0,
+            max_bytes: None,
+            cross_bps: 0.0,
+            policed: false,
+            uplink: None,
+        }
+    }
+
+    pub fn fits(&self, bytes: usize) -> bool {
+        self.max_bytes.is_none_or(|most| bytes <= most)
+    }
+
+    /// The share of data packets of `bytes` that this direction loses by itself, with no queue full.
+    pub fn loss_of_data(&self, bytes: usize) -> f64 {
+        if self.fits(bytes) { self.loss + (1.0 - self.loss) * self.data_loss } else { 1.0 }
+    }
+
+    /// The time that it takes to send `bytes`, in nanoseconds, at `rate_bps`.
     pub fn sending_ns(&self, bytes: usize) -> f64 {
         bytes as f64 * 8e9 / self.rate_bps
     }
 
-    /// The mean time that a packet of `bytes` takes to cross with an empty queue.
+    /// The mean time that a packet of `bytes` takes to cross with an empty queue. A policer adds none.
     pub fn empty_delay(&self, bytes: usize) -> Nanos {
-        self.delay + self.jitter / 2 + self.sending_ns(bytes) as Nanos
+        self.delay + self.jitter / 2 + if self.policed { 0 } else { self.sending_ns(bytes) as Nanos }
     }
 }
 
@@ -95,6 +136,9 @@ pub struct Flow {
     pub start: Nanos,
     /// `Nanos::MAX` for a flow that runs to the end.
     pub stop: Nanos,
+    /// The size of a steady flow's IP packets, unless the file leaves it to the rig.
+    pub packet_bytes: Option<usize>,
+    pub arrivals: Arrivals,
 }
 
 impl Flow {
@@ -142,6 +186,31 @@ pub enum Action {
     Resume {
         node: NodeIx,
     },
+    /// `None` ends it. A throttle belongs to the host, so it outlasts a restart of the daemon.
+    Throttle {
+        node: NodeIx,
+        throttle: Option<Throttle>,
+    },
+}
+
+/// A CPU quota: the daemon runs for the first `run` of each `period`, counted from the event.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Throttle {
+    pub run: Nanos,
+    pub period: Nanos,
+}
+
+impl Throttle {
+    /// How long work must wait that comes `elapsed` after the throttle began.
+    pub fn wait(&self, elapsed: Nanos) -> Nanos {
+        let phase = elapsed % self.period;
+        if phase < self.run { 0 } else { self.period - phase }
+    }
+
+    /// The mean of [`Self::wait`] for work that comes at any time.
+    pub fn mean_wait(&self) -> Nanos {
+        (((self.period - self.run) as f64).powi(2) / (2.0 * self.period as f64)) as Nanos
+    }
 }
 
 impl Scenario {
@@ -155,7 +224,7 @@ impl Scenario {
         ScenarioFile::parse(text)?.resolve()
     }
 
-    /// Multiplies every tunnel's and flow's rate by `factor`, which must be positive.
+    /// Multiplies every rate of a tunnel, a flow or cross traffic by `factor`, which must be positive.
     pub fn scaled(mut self, factor: f64) -> Self {
         assert!(factor > 0.0 && factor.is_finite(), "a scale must be positive");
         self.scale *= factor;
@@ -165,6 +234,7 @@ impl Scenario {
         });
         for params in self.tunnels.iter_mut().map(|tunnel| &mut tunnel.params).chain(later).flatten() {
             params.rate_bps *= factor;
+            params.cross_bps *= factor;
         }
         for flow in &mut self.flows {
             flow.rate_bps *= factor;
@@ -182,6 +252,16 @@ impl Scenario {
     /// The number of tunnel directions.
     pub fn dirs(&self) -> usize {
         2 * self.tunnels.len()
+    }
+
+    /// The number of queues: one for each direction, in use or not, and one for each uplink.
+    pub fn queues(&self) -> usize {
+        self.dirs() + self.uplinks.len()
+    }
+
+    /// The queue that `dir` enters while it has `params`.
+    pub fn queue(&self, dir: DirIx, params: &Params) -> QueueIx {
+        params.uplink.map_or(dir, |uplink| self.dirs() + uplink)
     }
 
     /// The direction that leads from one node to another, if they are neighbours.
@@ -212,6 +292,8 @@ impl Scenario {
             Action::Start { node, .. } => format!("start {}", name(node)),
             Action::Pause { node } => format!("pause {}", name(node)),
             Action::Resume { node } => format!("resume {}", name(node)),
+            Action::Throttle { node, throttle: Some(_) } => format!("throttle {}", name(node)),
+            Action::Throttle { node, throttle: None } => format!("unthrottle {}", name(node)),
         }
     }
 }

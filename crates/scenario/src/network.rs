@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use crate::{Action, DirIx, Nanos, NodeIx, Params, Scenario, TunnelIx};
+use crate::{Action, DirIx, Nanos, NodeIx, Params, QueueIx, Scenario, Throttle, TunnelIx};
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum NodeState {
@@ -17,6 +17,7 @@ pub enum NodeState {
 pub struct Network<'a> {
     scenario: &'a Scenario,
     nodes: Vec<NodeState>,
+    throttles: Vec<Option<Throttle>>,
     params: Vec<Params>,
     cut: Vec<bool>,
 }
@@ -27,6 +28,7 @@ impl<'a> Network<'a> {
         Self {
             scenario,
             nodes: vec![NodeState::Running; scenario.nodes.len()],
+            throttles: vec![None; scenario.nodes.len()],
             params: scenario.tunnels.iter().flat_map(|tunnel| tunnel.params).collect(),
             cut: vec![false; scenario.dirs()],
         }
@@ -52,6 +54,7 @@ impl<'a> Network<'a> {
             Action::Kill { node } | Action::Stop { node } => self.nodes[node] = NodeState::Dead,
             Action::Start { node, .. } | Action::Resume { node } => self.nodes[node] = NodeState::Running,
             Action::Pause { node } => self.nodes[node] = NodeState::Paused,
+            Action::Throttle { node, throttle } => self.throttles[node] = throttle,
         }
     }
 
@@ -71,11 +74,20 @@ impl<'a> Network<'a> {
         &self.params[dir]
     }
 
+    pub fn throttle(&self, node: NodeIx) -> Option<Throttle> {
+        self.throttles[node]
+    }
+
+    /// The queue that `dir` enters, which other directions may share.
+    pub fn queue(&self, dir: DirIx) -> QueueIx {
+        self.scenario.queue(dir, &self.params[dir])
+    }
+
     pub fn is_cut(&self, dir: DirIx) -> bool {
         self.cut[dir]
     }
 
-    /// Whether a packet can cross this direction, between two running nodes.
+    /// Whether a control packet can cross this direction, between two running nodes.
     pub fn carries(&self, dir: DirIx) -> bool {
         let (from, to) = self.scenario.ends(dir);
         !self.cut[dir] && self.params[dir].loss < 1.0 && self.is_running(from) && self.is_running(to)

@@ -54,6 +54,29 @@ fn errors_name_the_field_and_the_remedy() {
         ("/tunnels/1/delay_ms", json!("7"), "tunnels[1].delay_ms", "invalid type"),
         ("/tunnels/1/loss", json!(5), "tunnels[1].loss", "use 0 to 1"),
         ("/tunnels/1/b", json!("a"), "tunnels[1].b", "tunnels[0] already joins"),
+        ("/tunnels/1/data_loss", json!(-1), "tunnels[1].data_loss", "use 0 to 1"),
+        ("/tunnels/1/max_bytes", json!(0), "tunnels[1].max_bytes", "use 28 to 65535"),
+        ("/tunnels/1/uplink_back", json!(""), "tunnels[1].uplink_back", "1 to 255 bytes"),
+        ("/flows/0/arrivals", json!("bursty"), "flows[0].arrivals", "`random`"),
+        ("/flows/0/packet_bytes", json!(70_000), "flows[0].packet_bytes", "use 28 to 65535"),
+        (
+            "/flows",
+            json!([{"from": "a", "to": "b", "rate_mbit": 1, "kind": "bulk", "packet_bytes": 100}]),
+            "flows[0].packet_bytes",
+            "steady",
+        ),
+        (
+            "/events",
+            event(json!({"at_s": 1, "do": "throttle", "node": "a"})),
+            "events[1].period_ms",
+            "missing",
+        ),
+        (
+            "/events",
+            event(json!({"at_s": 1, "do": "throttle", "node": "a", "run_ms": 11, "period_ms": 10})),
+            "events[1].run_ms",
+            "to 10",
+        ),
         ("/flows/0/to", json!("z"), "flows[0].to", "no node is named \"z\""),
         ("/flows/0/stop_s", json!(0), "flows[0].stop_s", "later"),
         ("/events", event(json!({"at_s": 1, "do": "kill"})), "events[1].node", "missing"),
@@ -82,6 +105,49 @@ fn set_moves_the_way_back_only_if_it_was_never_given() {
     assert_eq!([0, 1, 2, 3].map(|dir| network.params(dir).delay / MILLISECOND), [50, 50, 2, 30]);
     assert_eq!([0, 2].map(|dir| network.params(dir).rate_bps), [50e6, 5e6]);
     assert_eq!(scenario.flows[0].rate_bps, 0.5e6);
+}
+
+#[test]
+fn faults_of_one_direction_follow_the_event_s_own_a_and_b() {
+    let events = json!([
+        {"at_s": 1, "do": "set", "a": "b", "b": "a", "data_loss": 0.5, "cross_mbit": 40, "max_bytes": 400,
+         "policed": true, "uplink": "port"},
+        {"at_s": 2, "do": "set", "a": "a", "b": "b", "max_bytes": null, "uplink_back": null}
+    ]);
+    let scenario = with("/events", events).unwrap().scaled(0.5);
+    let plain = Params { policed: true, ..Params::new(5 * MILLISECOND, 50e6) };
+    let back = Params { data_loss: 0.5, cross_bps: 20e6, ..plain };
+    let both = |s| [0, 1].map(|dir| *Network::at(&scenario, s * SECOND).params(dir));
+    let max_bytes = Some(400);
+    assert_eq!(both(1), [Params { max_bytes, ..plain }, Params { max_bytes, uplink: Some(0), ..back }]);
+    assert_eq!(both(2), [plain, back]);
+    assert_eq!([400, 401].map(|bytes| both(1)[1].loss_of_data(bytes)), [0.5, 1.0]);
+}
+
+#[test]
+fn the_directions_of_an_uplink_share_a_queue_and_must_agree_after_each_moment() {
+    let mut file = triangle();
+    file["tunnels"][0]["uplink"] = json!("port");
+    file["tunnels"][2]["uplink"] = json!("port");
+    let slow = |b| json!({"at_s": 1, "do": "set", "a": "a", "b": b, "rate_mbit": 10});
+    file["events"] = json!([slow("b"), slow("c")]);
+    let scenario = Scenario::from_json(&file.to_string()).unwrap();
+    assert_eq!([0, 1, 4].map(|dir| Network::new(&scenario).queue(dir)), [6, 1, 6]);
+
+    file["events"] = json!([slow("c")]);
+    assert_eq!(Scenario::from_json(&file.to_string()).unwrap_err().field, "events[0].uplink");
+    file["tunnels"][2]["buffer_ms"] = json!(5);
+    let error = Scenario::from_json(&file.to_string()).unwrap_err();
+    assert!(error.field == "tunnels[2].uplink" && error.problem.contains("tunnels[0]"), "{error}");
+}
+
+#[test]
+fn a_throttle_lasts_until_one_with_equal_times() {
+    let throttle = |at_s, run_ms| json!({"at_s": at_s, "do": "throttle", "node": "b", "run_ms": run_ms, "period_ms": 100});
+    let scenario = with("/events", json!([throttle(1, 20), throttle(2, 100)])).unwrap();
+    let [during, after] = [1, 2].map(|s| Network::at(&scenario, s * SECOND).throttle(1));
+    let waits = [0, 19, 20, 99, 100].map(|ms| during.unwrap().wait(ms * MILLISECOND) / MILLISECOND);
+    assert_eq!((waits, during.unwrap().mean_wait(), after), ([0, 0, 80, 1, 0], 32 * MILLISECOND, None));
 }
 
 #[test]

@@ -8,7 +8,7 @@ use rand_chacha::ChaCha8Rng;
 
 const MS: Nanos = MILLISECOND;
 /// One byte takes a microsecond.
-const PLAIN: Params = Params { delay: 10 * MS, rate_bps: 8e6, buffer: 20 * MS, jitter: 0, loss: 0.0 };
+const PLAIN: Params = Params { buffer: 20 * MS, ..Params::new(10 * MS, 8e6) };
 
 fn rng() -> ChaCha8Rng {
     ChaCha8Rng::seed_from_u64(1)

@@ -37,6 +37,7 @@ impl World<'_, '_> {
             Action::Start { node, disk, clock_offset_s } => self.restart(node, disk, clock_offset_s),
             Action::Pause { node } => self.pause(node),
             Action::Resume { node } => self.resume(node),
+            Action::Throttle { .. } => {}
         }
     }
 
@@ -49,6 +50,7 @@ impl World<'_, '_> {
             | Action::Stop { node }
             | Action::Start { node, .. }
             | Action::Pause { node }
+            | Action::Throttle { node, .. }
             | Action::Resume { node } => {
                 self.scenario.nodes[node].links.iter().map(|link| link.1 ^ 1).collect()
             }

@@ -184,7 +184,7 @@ mod tests {
     /// 1,000 packets a second, 50 ms long, with room for 100 packets in the queue.
     fn wire(fluid_bps: f64) -> Wire {
         let (delay, buffer) = (50 * MILLISECOND, 100 * MILLISECOND);
-        let mut wire = Wire::new(Params { delay, rate_bps: 4e6, buffer, jitter: 0, loss: 0.0 });
+        let mut wire = Wire::new(Params { buffer, ..Params::new(delay, 4e6) });
         wire.set_taken(0, true);
         wire.edit(0, |pipe| pipe.set_fluid(0, fluid_bps));
         wire

@@ -93,7 +93,7 @@ impl Pair {
             let mut router = Router::new(NodeId(id), record, seed << 8 | u64::from(id), Time(1_000_000));
             router.add_link(Time(1_000_000), None);
             let (rate_bps, buffer) = (TUNNEL_MBIT * 1e6, 150 * MILLISECOND);
-            let pipe = Pipe::new(Params { delay: DELAY, rate_bps, buffer, jitter: 0, loss: 0.0 });
+            let pipe = Pipe::new(Params { buffer, ..Params::new(DELAY, rate_bps) });
             End { router, counts: Counts::default(), pipe, flying: VecDeque::new() }
         };
         let mut pair = Self {

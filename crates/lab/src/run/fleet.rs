@@ -138,7 +138,7 @@ impl<'a> Fleet<'a> {
                 member.signal(Signal::SIGCONT)
             }
             Action::Start { disk, clock_offset_s, .. } => self.restart(node, disk, clock_offset_s),
-            Action::Cut { .. } | Action::Mend { .. } | Action::Set { .. } => Ok(()),
+            Action::Cut { .. } | Action::Mend { .. } | Action::Set { .. } | Action::Throttle { .. } => Ok(()),
         }
     }
 

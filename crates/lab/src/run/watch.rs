@@ -184,7 +184,10 @@ impl<'a> Watcher<'a> {
                 Action::Kill { node } | Action::Stop { node } | Action::Pause { node } => {
                     failing_nodes[node] = true
                 }
-                Action::Mend { .. } | Action::Start { .. } | Action::Resume { .. } => {}
+                Action::Mend { .. }
+                | Action::Start { .. }
+                | Action::Resume { .. }
+                | Action::Throttle { .. } => {}
             }
         }
         let scenario = self.scenario;

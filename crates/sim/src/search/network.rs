@@ -78,6 +78,7 @@ fn tunnels(rng: &mut ChaCha8Rng, count: usize, edges: &Edges) -> Vec<TunnelEntry
         buffer_ms: Some(spread(rng, 1.0, 2_000.0)),
         jitter_ms: rng.random_bool(jittery).then(|| round(delay_ms * spread(rng, 0.01, 0.5))),
         loss: rng.random_bool(lossy).then(|| spread(rng, 0.001, 0.1)),
+        ..<_>::default()
     };
     edges.iter().zip(delays).map(tunnel).collect()
 }

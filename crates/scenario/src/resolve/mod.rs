@@ -1,14 +1,17 @@
 //! Validates a [`ScenarioFile`] and turns it into a [`Scenario`].
 
+mod underlay;
+
 use std::collections::HashMap;
 use std::ops::RangeInclusive;
 
+use self::underlay::Underlay;
 use crate::file::{self, EventEntry, FlowEntry, NodeEntry, ScenarioFile, TunnelEntry, Verb};
 use crate::*;
 
-const DEFAULT_BUFFER: Nanos = 100 * MILLISECOND;
-const DELAY_MS: RangeInclusive<f64> = 0.0..=60_000.0;
-const TUNNEL_MBIT: RangeInclusive<f64> = 0.001..=1e7;
+/// From an empty IPv4 datagram to the largest.
+const PACKET_BYTES: RangeInclusive<f64> = 28.0..=65_535.0;
+const PERIOD_MS: RangeInclusive<f64> = 0.1..=60_000.0;
 const FLOW_MBIT: RangeInclusive<f64> = 0.0..=1e7;
 const TIME_S: RangeInclusive<f64> = 0.0..=1e9;
 /// A century either way.
@@ -22,6 +25,17 @@ fn within(field: &str, value: f64, range: RangeInclusive<f64>) -> Checked<f64> {
     }
     let (least, most) = range.into_inner();
     Err(Error::new(field, format!("{value:?} is out of range; use {least} to {most}")))
+}
+
+fn check_name(field: &str, name: &str) -> Checked<()> {
+    if name.is_empty() || name.len() > 255 || name.contains(char::is_control) {
+        return Err(Error::new(field, "use 1 to 255 bytes, without control characters"));
+    }
+    Ok(())
+}
+
+fn packet_size(field: &str, bytes: u32) -> Checked<usize> {
+    within(field, bytes.into(), PACKET_BYTES).map(|bytes| bytes as usize)
 }
 
 /// Puts an entry's place in front of the field that its error names.
@@ -39,19 +53,30 @@ impl ScenarioFile {
         }
         for (index, tunnel) in self.tunnels.iter().enumerate() {
             entry("tunnels", index, resolver.add_tunnel(tunnel))?;
+            entry("tunnels", index, resolver.underlay.check_uplinks(index, 0))?;
         }
         let flows = self.flows.iter().enumerate().map(|(i, flow)| entry("flows", i, resolver.flow(flow)));
         let flows = flows.collect::<Checked<_>>()?;
 
         let mut in_order: Vec<_> = self.events.iter().enumerate().collect();
         in_order.sort_by(|x, y| x.1.at_s.total_cmp(&y.1.at_s));
-        let events = in_order.into_iter().map(|(i, event)| entry("events", i, resolver.event(event)));
-        let events = events.collect::<Checked<Vec<_>>>()?.into_iter().flatten().collect();
+        let mut events = Vec::new();
+        for moment in in_order.chunk_by(|x, y| x.1.at_s == y.1.at_s) {
+            for &(index, event) in moment {
+                events.extend(entry("events", index, resolver.event(event))?);
+            }
+            // An uplink's rate changes by one event for each of its directions, so they may differ in between.
+            for &(index, event) in moment.iter().filter(|(_, event)| event.verb == Verb::Set) {
+                let dir = resolver.dir(event)?;
+                entry("events", index, resolver.underlay.check_uplinks(dir / 2, dir % 2))?;
+            }
+        }
 
-        let Resolver { mut nodes, tunnels, .. } = resolver;
+        let Resolver { mut nodes, tunnels, underlay, .. } = resolver;
+        let uplinks = underlay.into_uplinks();
         nodes.iter_mut().for_each(|node| node.links.sort_unstable());
         let (name, seed) = (self.name.clone(), self.seed);
-        Ok(Scenario { name, seed, duration, scale: 1.0, nodes, tunnels, flows, events }
+        Ok(Scenario { name, seed, duration, scale: 1.0, nodes, tunnels, uplinks, flows, events }
             .with_duration(duration))
     }
 
@@ -77,56 +102,20 @@ impl ScenarioFile {
     }
 }
 
-/// A tunnel as the entries so far have left it.
-#[derive(Clone, Copy)]
-struct Underlay {
-    params: [Params; 2],
-    /// Whether `delay_back_ms` was ever given. Until then `delay_ms` sets both directions.
-    asymmetric: bool,
-}
-
-impl Underlay {
-    /// Takes the tunnel fields that `change` gives. Its `a` sends on direction `side`.
-    fn update(&mut self, side: usize, change: &EventEntry) -> Checked<()> {
-        let checked = |field, value: Option<f64>, range| value.map(|v| within(field, v, range)).transpose();
-        let time = |field, ms| Ok(checked(field, ms, DELAY_MS)?.map(|ms| from_seconds(ms / 1e3)));
-        let delay = time("delay_ms", change.delay_ms)?;
-        let delay_back = time("delay_back_ms", change.delay_back_ms)?;
-        let buffer = time("buffer_ms", change.buffer_ms)?;
-        let jitter = time("jitter_ms", change.jitter_ms)?;
-        let rate_mbit = checked("rate_mbit", change.rate_mbit, TUNNEL_MBIT)?;
-        let loss = checked("loss", change.loss, 0.0..=1.0)?;
-        self.asymmetric |= delay_back.is_some();
-        for (index, params) in self.params.iter_mut().enumerate() {
-            let delay = if index != side && self.asymmetric { delay_back } else { delay };
-            *params = Params {
-                delay: delay.unwrap_or(params.delay),
-                rate_bps: rate_mbit.map_or(params.rate_bps, |mbit| mbit * 1e6),
-                buffer: buffer.unwrap_or(params.buffer),
-                jitter: jitter.unwrap_or(params.jitter),
-                loss: loss.unwrap_or(params.loss),
-            };
-        }
-        Ok(())
-    }
-}
-
 #[derive(Default)]
 struct Resolver<'a> {
     nodes: Vec<Node>,
     tunnels: Vec<Tunnel>,
     by_name: HashMap<&'a str, NodeIx>,
     by_ends: HashMap<(NodeIx, NodeIx), DirIx>,
-    underlays: Vec<Underlay>,
+    underlay: Underlay,
     states: Vec<NodeState>,
 }
 
 impl<'a> Resolver<'a> {
     fn add_node(&mut self, node: &'a NodeEntry) -> Checked<()> {
         let name = &node.name;
-        if name.is_empty() || name.len() > 255 || name.contains(char::is_control) {
-            return Err(Error::new("name", "use 1 to 255 bytes, without control characters"));
-        }
+        check_name("name", name)?;
         if let Some(first) = self.by_name.insert(name, self.nodes.len()) {
             return Err(Error::new("name", format!("{name:?} also names nodes[{first}]; rename one")));
         }
@@ -160,15 +149,7 @@ impl<'a> Resolver<'a> {
             }
             self.nodes[from].links.push((to, dir));
         }
-        let defaults = Params { delay: 0, rate_bps: 0.0, buffer: DEFAULT_BUFFER, jitter: 0, loss: 0.0 };
-        let mut underlay = Underlay { params: [defaults; 2], asymmetric: false };
-        let &TunnelEntry { delay_ms, delay_back_ms, rate_mbit, buffer_ms, jitter_ms, loss, .. } = tunnel;
-        let (delay_ms, rate_mbit) = (Some(delay_ms), Some(rate_mbit));
-        let fields =
-            EventEntry { delay_ms, delay_back_ms, rate_mbit, buffer_ms, jitter_ms, loss, ..<_>::default() };
-        underlay.update(0, &fields)?;
-        self.tunnels.push(Tunnel { a, b, params: underlay.params });
-        self.underlays.push(underlay);
+        self.tunnels.push(Tunnel { a, b, params: self.underlay.add(tunnel)? });
         Ok(())
     }
 
@@ -180,7 +161,16 @@ impl<'a> Resolver<'a> {
         if stop <= start {
             return Err(Error::new("stop_s", "is not after `start_s`; give a later time"));
         }
-        Ok(Flow { from, to, rate_bps, kind: flow.kind.unwrap_or_default(), start, stop })
+        let kind = flow.kind.unwrap_or_default();
+        let only_steady =
+            [("packet_bytes", flow.packet_bytes.is_some()), ("arrivals", flow.arrivals.is_some())];
+        if let Some((field, _)) = only_steady.into_iter().find(|&(_, given)| given && kind == FlowKind::Bulk)
+        {
+            return Err(Error::new(field, "is for steady flows, and TCP chooses its own; remove it"));
+        }
+        let packet_bytes = flow.packet_bytes.map(|bytes| packet_size("packet_bytes", bytes)).transpose()?;
+        let arrivals = flow.arrivals.unwrap_or_default();
+        Ok(Flow { from, to, rate_bps, kind, start, stop, packet_bytes, arrivals })
     }
 
     /// `None` for a signal that has no effect, such as a second `kill`.
@@ -192,9 +182,10 @@ impl<'a> Resolver<'a> {
             Verb::Mend => Action::Mend { tunnel: self.dir(event)? / 2 },
             Verb::Set => {
                 let dir = self.dir(event)?;
-                let underlay = &mut self.underlays[dir / 2];
-                underlay.update(dir % 2, event)?;
-                Action::Set { tunnel: dir / 2, params: underlay.params }
+                Action::Set { tunnel: dir / 2, params: self.underlay.update(dir, event)? }
+            }
+            Verb::Throttle => {
+                Action::Throttle { node: self.node("node", event.node.as_ref())?, throttle: throttle(event)? }
             }
             _ => return Ok(self.signal(event)?.map(|action| Event { at, action })),
         };
@@ -233,6 +224,17 @@ impl<'a> Resolver<'a> {
     }
 }
 
+fn throttle(event: &EventEntry) -> Checked<Option<Throttle>> {
+    let span = |field, ms: Option<f64>, range| {
+        let ms = ms.ok_or_else(|| Error::new(field, "is missing; give a time in milliseconds"))?;
+        within(field, ms, range)
+    };
+    let period_ms = span("period_ms", event.period_ms, PERIOD_MS)?;
+    let run_ms = span("run_ms", event.run_ms, *PERIOD_MS.start()..=period_ms)?;
+    let [run, period] = [run_ms, period_ms].map(|ms| from_seconds(ms / 1e3));
+    Ok((run < period).then_some(Throttle { run, period }))
+}
+
 fn refuse_foreign_fields(event: &EventEntry) -> Checked<()> {
     let on_tunnel = matches!(event.verb, Verb::Cut | Verb::Mend | Verb::Set);
     let (set, start) = (event.verb == Verb::Set, event.verb == Verb::Start);
@@ -246,6 +248,14 @@ fn refuse_foreign_fields(event: &EventEntry) -> Checked<()> {
         ("buffer_ms", event.buffer_ms.is_some(), set),
         ("jitter_ms", event.jitter_ms.is_some(), set),
         ("loss", event.loss.is_some(), set),
+        ("data_loss", event.data_loss.is_some(), set),
+        ("max_bytes", event.max_bytes.is_some(), set),
+        ("cross_mbit", event.cross_mbit.is_some(), set),
+        ("policed", event.policed.is_some(), set),
+        ("uplink", event.uplink.is_some(), set),
+        ("uplink_back", event.uplink_back.is_some(), set),
+        ("run_ms", event.run_ms.is_some(), event.verb == Verb::Throttle),
+        ("period_ms", event.period_ms.is_some(), event.verb == Verb::Throttle),
         ("node", event.node.is_some(), !on_tunnel),
         ("disk", event.disk.is_some(), start),
         ("clock_offset_s", event.clock_offset_s.is_some(), start),

@@ -1,0 +1,132 @@
+//! The tunnels' fields, as the entries and `set` events so far have left them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::ops::RangeInclusive;
+
+use super::{Checked, FLOW_MBIT, check_name, packet_size, within};
+use crate::file::{EventEntry, TunnelEntry};
+use crate::*;
+
+const DELAY_MS: RangeInclusive<f64> = 0.0..=60_000.0;
+const TUNNEL_MBIT: RangeInclusive<f64> = 0.001..=1e7;
+const UPLINK_FIELDS: [&str; 2] = ["uplink", "uplink_back"];
+
+/// What the directions of an uplink must agree on: the rate's bits, the buffer and the policer.
+type Shape = (u64, Nanos, bool);
+
+fn shape(params: &Params) -> Shape {
+    (params.rate_bps.to_bits(), params.buffer, params.policed)
+}
+
+#[derive(Default)]
+pub struct Underlay {
+    tunnels: Vec<[Params; 2]>,
+    /// For each tunnel, whether `delay_back_ms` was ever given. Until then `delay_ms` sets both directions.
+    asymmetric: Vec<bool>,
+    by_name: BTreeMap<String, UplinkIx>,
+    /// Each uplink's directions. Sorted so, they all agree if the first and the last do.
+    members: Vec<BTreeSet<(Shape, DirIx)>>,
+}
+
+impl Underlay {
+    pub fn add(&mut self, tunnel: &TunnelEntry) -> Checked<[Params; 2]> {
+        self.tunnels.push([Params::new(0, 0.0); 2]);
+        self.asymmetric.push(false);
+        let fields = EventEntry {
+            delay_ms: Some(tunnel.delay_ms),
+            delay_back_ms: tunnel.delay_back_ms,
+            rate_mbit: Some(tunnel.rate_mbit),
+            buffer_ms: tunnel.buffer_ms,
+            jitter_ms: tunnel.jitter_ms,
+            loss: tunnel.loss,
+            data_loss: tunnel.data_loss,
+            max_bytes: Some(tunnel.max_bytes),
+            cross_mbit: tunnel.cross_mbit,
+            policed: tunnel.policed,
+            uplink: Some(tunnel.uplink.clone()),
+            uplink_back: Some(tunnel.uplink_back.clone()),
+            ..<_>::default()
+        };
+        self.update(2 * (self.tunnels.len() - 1), &fields)
+    }
+
+    /// Takes the tunnel fields that `change` gives, whose `a` sends on `forth`. Returns the tunnel's new state.
+    pub fn update(&mut self, forth: DirIx, change: &EventEntry) -> Checked<[Params; 2]> {
+        let checked = |field, value: Option<f64>, range| value.map(|v| within(field, v, range)).transpose();
+        let time = |field, ms| Ok(checked(field, ms, DELAY_MS)?.map(|ms| from_seconds(ms / 1e3)));
+        let delay = time("delay_ms", change.delay_ms)?;
+        let delay_back = time("delay_back_ms", change.delay_back_ms)?;
+        let buffer = time("buffer_ms", change.buffer_ms)?;
+        let jitter = time("jitter_ms", change.jitter_ms)?;
+        let rate_mbit = checked("rate_mbit", change.rate_mbit, TUNNEL_MBIT)?;
+        let loss = checked("loss", change.loss, 0.0..=1.0)?;
+        let data_loss = checked("data_loss", change.data_loss, 0.0..=1.0)?;
+        let cross_mbit = checked("cross_mbit", change.cross_mbit, FLOW_MBIT)?;
+        let size = |bytes: Option<u32>| bytes.map(|bytes| packet_size("max_bytes", bytes)).transpose();
+        let max_bytes = change.max_bytes.map(size).transpose()?;
+        let tunnel = forth / 2;
+        self.asymmetric[tunnel] |= delay_back.is_some();
+        for (back, name) in [(false, &change.uplink), (true, &change.uplink_back)] {
+            let dir = forth ^ usize::from(back);
+            let old = self.tunnels[tunnel][dir % 2];
+            let delay = if back && self.asymmetric[tunnel] { delay_back } else { delay };
+            let uplink = match name {
+                Some(Some(name)) => Some(self.uplink(UPLINK_FIELDS[usize::from(back)], name)?),
+                Some(None) => None,
+                None => old.uplink,
+            };
+            let new = Params {
+                delay: delay.unwrap_or(old.delay),
+                rate_bps: rate_mbit.map_or(old.rate_bps, |mbit| mbit * 1e6),
+                buffer: buffer.unwrap_or(old.buffer),
+                jitter: jitter.unwrap_or(old.jitter),
+                loss: loss.unwrap_or(old.loss),
+                data_loss: data_loss.filter(|_| !back).unwrap_or(old.data_loss),
+                max_bytes: max_bytes.unwrap_or(old.max_bytes),
+                cross_bps: cross_mbit.filter(|_| !back).map_or(old.cross_bps, |mbit| mbit * 1e6),
+                policed: change.policed.unwrap_or(old.policed),
+                uplink,
+            };
+            if let Some(uplink) = old.uplink {
+                self.members[uplink].remove(&(shape(&old), dir));
+            }
+            if let Some(uplink) = new.uplink {
+                self.members[uplink].insert((shape(&new), dir));
+            }
+            self.tunnels[tunnel][dir % 2] = new;
+        }
+        Ok(self.tunnels[tunnel])
+    }
+
+    /// Refuses a tunnel that differs from another on one of its uplinks. The entry's `a` sends on `side`.
+    pub fn check_uplinks(&self, tunnel: TunnelIx, side: usize) -> Checked<()> {
+        for (back, field) in UPLINK_FIELDS.into_iter().enumerate() {
+            let params = &self.tunnels[tunnel][side ^ back];
+            let Some(members) = params.uplink.map(|uplink| &self.members[uplink]) else { continue };
+            let mut extremes = members.first().into_iter().chain(members.last());
+            if let Some((_, other)) = extremes.find(|member| member.0 != shape(params)) {
+                let problem = format!(
+                    "is shared with tunnels[{}], whose `rate_mbit`, `buffer_ms` or `policed` differs; \
+                     give both the same, and change both at the same `at_s`",
+                    other / 2
+                );
+                return Err(Error::new(field, problem));
+            }
+        }
+        Ok(())
+    }
+
+    /// The uplinks' names, by index.
+    pub fn into_uplinks(self) -> Vec<String> {
+        let by_index: BTreeMap<_, _> = self.by_name.into_iter().map(|(name, index)| (index, name)).collect();
+        by_index.into_values().collect()
+    }
+
+    fn uplink(&mut self, field: &str, name: &str) -> Checked<UplinkIx> {
+        check_name(field, name)?;
+        Ok(*self.by_name.entry(name.to_owned()).or_insert_with(|| {
+            self.members.push(BTreeSet::new());
+            self.members.len() - 1
+        }))
+    }
+}
