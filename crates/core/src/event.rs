@@ -4,7 +4,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::{LinkId, NodeId};
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+#[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
     LinkUp {
         link: LinkId,
@@ -15,11 +15,20 @@ pub enum Event {
         neighbour: NodeId,
         reason: DownReason,
     },
-    /// The destination's next hops changed. `traffic` is false if the buckets that moved are known to be idle.
+    /// The vector's next hop for the destination changed.
     Route {
         dest: NodeId,
         cause: Cause,
-        traffic: bool,
+    },
+    /// Some of this node's own flows moved between its paths to the destination. With a [`Self::Route`] for the same
+    /// destination in the same table, that is one change.
+    Detour {
+        dest: NodeId,
+        cause: Cause,
+        /// The paths that flows left, and those that they joined, as the nodes after this one. The vector's path is
+        /// empty if it is not known.
+        left: Vec<Vec<NodeId>>,
+        joined: Vec<Vec<NodeId>>,
     },
     /// A node's record arrived, changed or was forgotten.
     Record(NodeId),
@@ -45,7 +54,7 @@ pub enum DownReason {
     Closed,
 }
 
-/// Why a destination's next hops changed.
+/// Why a route changed.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Cause {
@@ -53,7 +62,7 @@ pub enum Cause {
     Found,
     /// There is no route now.
     Lost,
-    /// A next hop was lost and another took over.
+    /// A next hop or a detour was lost, and another way took over.
     Repair,
     /// A better path was taken in the settling window after a change of topology.
     Settle,
@@ -61,6 +70,4 @@ pub enum Cause {
     Better,
     /// Traffic left an overloaded path.
     Spill,
-    /// Buckets without traffic took a detour, for another node's traffic to follow.
-    Steered,
 }

@@ -4,13 +4,13 @@ use crate::{Metric, Rate, Span, Time};
 
 #[derive(Clone, Copy, Debug)]
 pub struct Law {
-    /// Makes one link's rule for its cost, in place of distance plus price.
+    /// Makes one link's rule for its cost, in place of the one that ignores our own load.
     pub cost: Option<fn() -> Box<dyn CostRule>>,
-    /// Whether traffic moves only with a claim.
-    pub claims: bool,
+    /// Whether ingresses take detours round full tunnels.
+    pub detours: bool,
     /// The least time between two optional changes of a route.
     pub hold: Span,
-    /// How long a route must stay better before it is taken without a claim, outside a settling window.
+    /// How long a route must stay better before it is taken, outside a settling window.
     pub dwell: Span,
     pub repair: Repair,
 }
@@ -19,7 +19,7 @@ impl Law {
     /// The hold is a little over the promised minute, for clocks that run fast.
     pub const NEAP: Self = Self {
         cost: None,
-        claims: true,
+        detours: true,
         hold: Span::millis(60_250),
         dwell: Span::millis(600),
         repair: Repair::Ranks,

@@ -1,7 +1,8 @@
 //! Neap's routing protocol, free of I/O: time, randomness and packets go in, and actions come out.
 //!
 //! Start at [`Router`]. Beneath it, `link` measures each tunnel and carries messages over it reliably, `routes`
-//! is the distance vector, `moves` decides when traffic takes a better route, and [`Table`] forwards packets.
+//! is the distance vector, `map` lists the network's tunnels, `admission` shares out the room on our own, `ingress`
+//! puts our own flows on detours, and [`Table`] forwards packets.
 
 mod event;
 mod gate;
@@ -9,7 +10,6 @@ mod label;
 mod law;
 mod link;
 mod meter;
-mod moves;
 mod record;
 mod router;
 mod routes;
@@ -24,12 +24,12 @@ pub use label::Label;
 pub use law::Sabotage;
 pub use law::{CostRule, Law, Reading, Repair};
 pub use link::{BULK_SHARE, UNHINDERED, UplinkId, Usage};
-pub use meter::{Arrival, Count, Meter, NoTraffic, Queued};
+pub use meter::{Arrival, Count, Flow, Meter, NoTraffic, Queued, Sender};
 pub use record::{Edition, MAX_NAME, MAX_PREFIXES, Record};
 pub use router::Router;
 #[cfg(feature = "sabotage")]
 pub use routes::exposed;
-pub use table::{NextHops, Port, Table, Verdict};
-pub use units::{BUCKETS, Bucket, EpochTag, LinkId, Metric, NodeId, Rate, Span, Time};
-pub use view::{CandidateView, Counters, LinkView, RouteView, Standing};
+pub use table::{Detours, Port, Table, Verdict};
+pub use units::{EpochTag, FlowId, LinkId, Metric, NodeId, PathId, Rate, Span, Time};
+pub use view::{CandidateView, Counters, DetourView, LinkView, RouteView, Standing};
 pub use wire::{Announced, MAX_CONTROL_PACKET, announced, can_wait, is_control};

@@ -1,6 +1,6 @@
 //! What the forwarding plane counts for the core. All counts only grow, wrap freely and leave out control packets.
 
-use crate::{BUCKETS, LinkId, NodeId, Time};
+use crate::{FlowId, LinkId, NodeId, PathId, Rate, Time};
 
 /// Data packets, and their size on the tunnel with the outer IP and UDP headers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -20,6 +20,28 @@ pub struct Queued {
     pub bulk_flows: f64,
 }
 
+/// A running flow that enters the overlay at this node.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Flow {
+    pub dest: NodeId,
+    pub id: FlowId,
+    /// The path that its last packet took.
+    pub path: PathId,
+    /// Over the last second or so, or since it began, sized as in [`Count`].
+    pub rate: Rate,
+    /// It is TCP or QUIC, so it slows down when it is held back.
+    pub elastic: bool,
+}
+
+/// What one ingress offers a link for one destination, be it this node or another.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Sender {
+    pub ingress: NodeId,
+    pub dest: NodeId,
+    /// As for a [`Flow`].
+    pub rate: Rate,
+}
+
 /// Read access to the forwarding plane's counters.
 pub trait Meter {
     /// Data that has gone into the link, including any that the socket or the tunnel then dropped.
@@ -33,8 +55,15 @@ pub trait Meter {
     /// Data received from the link that [`Table::admits`](crate::Table::admits) let in.
     fn received(&self, link: LinkId) -> Count;
 
-    /// Bytes routed towards `dest` in each bucket, both our own and relayed, sized as in [`Count`].
-    fn buckets(&self, dest: NodeId) -> [u32; BUCKETS];
+    /// The running flows, in any order. Some light ones may be missing, and they stay on the vector.
+    fn flows(&self) -> Vec<Flow> {
+        Vec::new()
+    }
+
+    /// Whose traffic the link is offered, in any order. Some light senders may be missing.
+    fn senders(&self, _: LinkId) -> Vec<Sender> {
+        Vec::new()
+    }
 }
 
 /// The meter of a node that carries no traffic.
@@ -47,10 +76,6 @@ impl Meter for NoTraffic {
 
     fn received(&self, _: LinkId) -> Count {
         Count::default()
-    }
-
-    fn buckets(&self, _: NodeId) -> [u32; BUCKETS] {
-        [0; BUCKETS]
     }
 }
 

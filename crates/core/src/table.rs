@@ -1,83 +1,31 @@
 //! The forwarding table and the decision made for every data packet.
 //!
 //! Loop freedom rests on one rule here: a packet is never sent to a node on its trail. The rule needs no
-//! timing and no agreement between nodes.
+//! timing and no agreement between nodes, and holds on a detour as it does on the vector.
 
 use std::sync::Arc;
 
-use crate::{BUCKETS, Bucket, EpochTag, LinkId, NodeId, Rate};
+use crate::{EpochTag, FlowId, LinkId, NodeId, PathId, Rate};
 
-/// Where each bucket of a destination's traffic goes.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
-pub enum NextHops {
-    One(LinkId),
-    Split(Arc<[LinkId; BUCKETS]>),
+/// The paths that an ingress has to one destination besides the vector's, and which of its flows take them.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Detours {
+    /// Each path's waypoints: for every node on it but the last, that node's number for the link to take.
+    pub paths: Vec<(PathId, Vec<LinkId>)>,
+    /// The flows that have been moved since they began, in order of their ids.
+    pub moved: Vec<(FlowId, PathId)>,
+    /// Where new flows start.
+    pub newborn: PathId,
 }
 
-impl NextHops {
-    pub fn from_buckets(links: [LinkId; BUCKETS]) -> Self {
-        if links.iter().all(|&link| link == links[0]) {
-            Self::One(links[0])
-        } else {
-            Self::Split(links.into())
-        }
-    }
-
-    pub fn link(&self, bucket: Bucket) -> LinkId {
-        match self {
-            Self::One(link) => *link,
-            Self::Split(links) => links[bucket.index()],
-        }
-    }
-
-    pub fn to_buckets(&self) -> [LinkId; BUCKETS] {
-        match self {
-            Self::One(link) => [*link; BUCKETS],
-            Self::Split(links) => **links,
-        }
-    }
-
-    /// These next hops, but with `buckets` sent on `link`.
-    pub(crate) fn with(&self, buckets: u64, link: LinkId) -> Self {
-        let links = self.to_buckets();
-        Self::from_buckets(std::array::from_fn(
-            |bucket| if buckets >> bucket & 1 == 1 { link } else { links[bucket] },
-        ))
-    }
-
-    pub fn uses(&self, link: LinkId) -> bool {
-        match self {
-            Self::One(only) => *only == link,
-            Self::Split(links) => links.contains(&link),
-        }
-    }
-
-    /// A bit for every bucket that `link` carries.
-    pub fn on(&self, link: LinkId) -> u64 {
-        match self {
-            Self::One(only) => {
-                if *only == link {
-                    u64::MAX
-                } else {
-                    0
-                }
-            }
-            Self::Split(links) => (0..BUCKETS).fold(0, |mask, b| mask | u64::from(links[b] == link) << b),
-        }
-    }
-
-    /// Each link in use, with a bit set for every bucket that it carries.
-    pub fn shares(&self) -> impl Iterator<Item = (LinkId, u64)> + '_ {
-        let mut left = u64::MAX;
-        std::iter::from_fn(move || {
-            if left == 0 {
-                return None;
-            }
-            let link = self.link(Bucket::from_hash(left.trailing_zeros().into()));
-            let share = (link, self.on(link));
-            left &= !share.1;
-            Some(share)
-        })
+impl Detours {
+    /// The path that a flow takes now. `last` is the one that its last packet took, unless it is new.
+    pub fn path_of(&self, flow: FlowId, last: Option<PathId>) -> (PathId, &[LinkId]) {
+        let id = match self.moved.binary_search_by_key(&flow, |moved| moved.0) {
+            Ok(index) => self.moved[index].1,
+            Err(_) => last.unwrap_or(self.newborn),
+        };
+        self.paths.iter().find(|path| path.0 == id).map_or((PathId::VECTOR, &[]), |path| (id, &path.1))
     }
 }
 
@@ -100,6 +48,8 @@ pub enum Verdict {
     Send {
         link: LinkId,
         tag: EpochTag,
+        /// The link is the packet's next waypoint, and the rest go with it. If not, it loses any that it had.
+        on_detour: bool,
     },
     NoRoute,
     /// The next hop is on the packet's trail.
@@ -108,8 +58,14 @@ pub enum Verdict {
     NoTransit,
 }
 
+#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+struct Entry {
+    next_hop: Option<LinkId>,
+    detours: Option<Arc<Detours>>,
+}
+
 const PAGE: usize = 64;
-type Page = [Option<NextHops>; PAGE];
+type Page = [Entry; PAGE];
 
 /// Everything that the forwarding decision needs. A clone is a cheap snapshot for other threads.
 #[derive(Clone, Debug, PartialEq, Eq, Hash)]
@@ -169,41 +125,65 @@ impl Table {
         self.port(link).is_some_and(|port| port.inbound == tag)
     }
 
-    /// A link that is up, and leads to this neighbour.
-    pub(crate) fn link_to(&self, neighbour: NodeId) -> Option<LinkId> {
-        let index =
-            self.ports.iter().position(|port| port.is_some_and(|port| port.neighbour == neighbour))?;
-        Some(LinkId(index as u16))
-    }
-
-    pub fn next_hops(&self, dest: NodeId) -> Option<&NextHops> {
+    fn entry(&self, dest: NodeId) -> Option<&Entry> {
         let id = usize::from(dest.0);
-        self.pages.get(id / PAGE)?.as_ref()?[id % PAGE].as_ref()
+        Some(&self.pages.get(id / PAGE)?.as_ref()?[id % PAGE])
     }
 
-    pub(crate) fn set_next_hops(&mut self, dest: NodeId, hops: Option<NextHops>) {
+    fn entry_mut(&mut self, dest: NodeId) -> &mut Entry {
         let id = usize::from(dest.0);
         if self.pages.len() <= id / PAGE {
             self.pages.resize(id / PAGE + 1, None);
         }
-        let page = self.pages[id / PAGE].get_or_insert_with(|| Arc::new([const { None }; PAGE]));
-        Arc::make_mut(page)[id % PAGE] = hops;
+        let empty = || Arc::new([const { Entry { next_hop: None, detours: None } }; PAGE]);
+        &mut Arc::make_mut(self.pages[id / PAGE].get_or_insert_with(empty))[id % PAGE]
+    }
+
+    /// The vector's next hop.
+    pub fn next_hop(&self, dest: NodeId) -> Option<LinkId> {
+        self.entry(dest)?.next_hop
+    }
+
+    pub(crate) fn set_next_hop(&mut self, dest: NodeId, link: Option<LinkId>) {
+        self.entry_mut(dest).next_hop = link;
+    }
+
+    /// They are only for packets that enter the overlay here. Without any, all flows follow the vector.
+    pub fn detours(&self, dest: NodeId) -> Option<&Detours> {
+        self.entry(dest)?.detours.as_deref()
+    }
+
+    pub(crate) fn set_detours(&mut self, dest: NodeId, detours: Option<Detours>) {
+        self.entry_mut(dest).detours = detours.map(Arc::new);
     }
 
     /// Decides a packet's fate. `trail` lists the nodes that it visited before this one: none at the ingress.
-    pub fn forward(&self, dest: NodeId, bucket: Bucket, trail: impl IntoIterator<Item = NodeId>) -> Verdict {
+    ///
+    /// A packet whose next `waypoint` is down, or leads back onto its trail, falls back on the vector.
+    pub fn forward(
+        &self,
+        dest: NodeId,
+        waypoint: Option<LinkId>,
+        trail: impl Iterator<Item = NodeId> + Clone,
+    ) -> Verdict {
         if dest == self.me {
             return Verdict::Deliver;
         }
-        let mut trail = trail.into_iter().peekable();
-        if !self.transit && trail.peek().is_some() {
+        if !self.transit && trail.clone().next().is_some() {
             return Verdict::NoTransit;
         }
-        let Some(link) = self.next_hops(dest).map(|hops| hops.link(bucket)) else { return Verdict::NoRoute };
-        let Some(port) = self.port(link) else { return Verdict::NoRoute };
-        let revisit = trail.any(|node| node == port.neighbour);
-        #[cfg(feature = "sabotage")]
-        let revisit = revisit && !self.ignore_trail;
-        if revisit { Verdict::Revisit } else { Verdict::Send { link, tag: port.outbound } }
+        let by = |link: Option<LinkId>, on_detour| {
+            let Some((link, port)) = link.and_then(|link| Some((link, self.port(link)?))) else {
+                return Verdict::NoRoute;
+            };
+            let revisit = trail.clone().any(|node| node == port.neighbour);
+            #[cfg(feature = "sabotage")]
+            let revisit = revisit && !self.ignore_trail;
+            if revisit { Verdict::Revisit } else { Verdict::Send { link, tag: port.outbound, on_detour } }
+        };
+        match by(waypoint, true) {
+            send @ Verdict::Send { .. } => send,
+            _ => by(self.next_hop(dest), false),
+        }
     }
 }

@@ -25,21 +25,17 @@ impl LinkId {
     }
 }
 
-/// How many buckets a destination's flows are hashed into.
-pub const BUCKETS: usize = 64;
-
-/// A share of a destination's flows. The ingress chooses it, so it is the same at every node.
+/// Tells apart the flows from one ingress to one destination: a hash of their addresses, protocol and ports.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub struct Bucket(u8);
+pub struct FlowId(pub u32);
 
-impl Bucket {
-    pub const fn from_hash(hash: u64) -> Self {
-        Self((hash % BUCKETS as u64) as u8)
-    }
+/// One of an ingress's paths to a destination. Numbers are not used again until they wrap.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
+pub struct PathId(pub u16);
 
-    pub const fn index(self) -> usize {
-        self.0 as usize
-    }
+impl PathId {
+    /// Wherever the next hops lead.
+    pub const VECTOR: Self = Self(0);
 }
 
 /// Names a link epoch in the packets that travel inside it. The receiver chooses it, and it is never zero.

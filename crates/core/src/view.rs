@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LinkId, Metric, NodeId, Rate, Span};
+use crate::{LinkId, Metric, NodeId, PathId, Rate, Span};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LinkView {
@@ -12,7 +12,7 @@ pub struct LinkView {
     pub up_for: Option<Span>,
     /// Half the smallest recent round trip, plus the constant for a hop.
     pub distance: Metric,
-    /// Everything that the cost has beyond the distance: congestion, loss, shunning and draining.
+    /// Everything that the cost has beyond the distance: other people's queues, loss, shunning and draining.
     pub price: Metric,
     /// The smoothed queueing delay towards the neighbour.
     pub queue: Span,
@@ -35,6 +35,19 @@ pub struct RouteView {
     pub held_for: Span,
     /// Every neighbour that announces the destination, best first.
     pub candidates: Vec<CandidateView>,
+    pub detours: Vec<DetourView>,
+    /// Where this node's new flows start.
+    pub newborn: PathId,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct DetourView {
+    pub id: PathId,
+    /// The first link, and the nodes after this one.
+    pub link: LinkId,
+    pub nodes: Vec<NodeId>,
+    /// The sum of its links' costs.
+    pub metric: Metric,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -42,8 +55,6 @@ pub struct CandidateView {
     pub link: LinkId,
     /// The neighbour's metric plus the link's cost.
     pub metric: Metric,
-    /// A bit for each bucket that goes this way.
-    pub buckets: u64,
     pub standing: Standing,
 }
 
@@ -58,7 +69,7 @@ pub enum Standing {
     Unfeasible,
     /// Better, but the hold forbids a change.
     OnHold,
-    /// Better, but no claim for it has been granted.
+    /// Better, but it has not granted room for the route's traffic.
     NoRoom,
 }
 
@@ -79,6 +90,10 @@ pub struct Counters {
     pub route_changes: u64,
     pub requests_sent: u64,
     pub seqno_rises: u64,
+    /// Requests for room along a path that this node began.
     pub claims_sent: u64,
+    /// Messages, grants and offers that were dropped because a queue or table was full.
+    #[serde(default)]
+    pub overflows: u64,
     pub duplicate_id_alarms: u64,
 }

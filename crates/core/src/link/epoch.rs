@@ -9,12 +9,11 @@ use super::cost::{Cost, LOSS_ENDS};
 use super::delay::Delay;
 use super::gauge::{Departure, Gauge, Interval};
 use super::liveness::{HELLO_INTERVAL, Liveness};
-use super::market::Market;
 use super::pace::Pace;
 use super::train::Trains;
 use super::trial::{Setting, Trial};
 use crate::wire::{Echo, Hello, Reach};
-use crate::{Arrival, Count, Port, Queued, Span, Time};
+use crate::{Arrival, Count, Port, Queued, Rate, Span, Time};
 
 /// Hellos remembered until their echo: enough for a round trip of six seconds at one a tick.
 const DEPARTURES: usize = 256;
@@ -33,7 +32,10 @@ pub(crate) struct Epoch {
     pub delay: Delay,
     pub gauge: Gauge,
     pub cost: Cost,
-    pub market: Market,
+    /// The data sent, in bytes a second.
+    pub load: Rate,
+    /// It would help to know if the link has grown.
+    pub wanted: bool,
     pub pace: Pace,
     pub bulk: Bulk,
     trial: Trial,
@@ -74,7 +76,8 @@ impl Epoch {
             delay: Delay::new(now, rtt, outbound),
             gauge: Gauge::default(),
             cost: Cost::new(now, rtt),
-            market: Market::default(),
+            load: 0.0,
+            wanted: false,
             pace: Pace::default(),
             bulk: Bulk::default(),
             trial: Trial::default(),
@@ -94,7 +97,9 @@ impl Epoch {
 
     /// Whether our traffic fills the tunnel itself, and not only the queue in front of it.
     pub fn is_saturated(&self, now: Time, size: &Size) -> bool {
-        self.gauge.is_backed_up(now) || self.market.is_overloaded(size) && self.pace.limit().is_none()
+        self.gauge.is_backed_up(now)
+            || size.capacity.is_some_and(|capacity| self.load > 0.95 * capacity)
+                && self.pace.limit().is_none()
     }
 
     /// Whether traffic fills the link in either direction.
@@ -102,7 +107,7 @@ impl Epoch {
         self.is_saturated(now, size)
             || self.pace.is_holding(now)
             || self.neighbour_saturated
-            || self.echoes_are_overdue(now) && (self.market.load > 0.0 || self.receiving)
+            || self.echoes_are_overdue(now) && (self.load > 0.0 || self.receiving)
     }
 
     /// What to tell the neighbour about a hello of its own.
@@ -118,7 +123,7 @@ impl Epoch {
     /// Whether the neighbour is alive but has missed several hellos in a row, as it does behind a badly overloaded
     /// queue. That is just when measurements are needed.
     pub fn hellos_are_lost(&self, now: Time) -> bool {
-        self.market.load > 0.0 && self.echoes_are_overdue(now)
+        self.load > 0.0 && self.echoes_are_overdue(now)
     }
 
     fn echoes_are_overdue(&self, now: Time) -> bool {
@@ -154,7 +159,7 @@ impl Epoch {
         }
         self.cost.set_base_rtt(arrived, self.delay.base());
         self.cost.set_loss(self.gauge.loss(), self.gauge.sure_loss());
-        // Our own queue is the price's business.
+        // Our own queue is no part of the cost.
         if self.is_saturated(arrived, size) || self.pace.is_draining() || self.delay.base() > base {
             self.delay.own_queue();
             self.cost.forget_queue();
@@ -175,8 +180,8 @@ impl Epoch {
     pub fn tend_trains(&mut self, now: Time, size: &mut Size, scatter: impl FnOnce() -> f64) {
         let saturated = self.is_saturated(now, size);
         // A train's queue would come on top of a probe's.
-        if self.market.wanted && !saturated && !self.pace.is_probing(now) && size.limit().is_some() {
-            self.market.wanted = !self.gauge.doubt.chafes(now, size, scatter);
+        if self.wanted && !saturated && !self.pace.is_probing(now) && size.limit().is_some() {
+            self.wanted = !self.gauge.doubt.chafes(now, size, scatter);
         }
         if let Some(rate) = self.gauge.doubt.train_due(now, size, saturated) {
             let swing = (self.delay.rtt() - self.delay.base()).max(self.gauge.jitter() * 6);
@@ -199,7 +204,7 @@ impl Epoch {
         if was_paced {
             self.bulk.read(queued());
         }
-        self.count_data(now, data, size);
+        self.count_data(now, data);
         if was_paced && self.hellos_are_lost(now) {
             self.pace.end_probe(now, size);
         }
@@ -207,10 +212,10 @@ impl Epoch {
         if !was_paced && self.pace.rate().is_some() {
             self.bulk.start(queued());
         }
-        self.market.wanted |= self.pace.is_holding(now);
+        self.wanted |= self.pace.is_holding(now);
     }
 
-    fn count_data(&mut self, now: Time, (sent, received): (Count, Count), size: &Size) {
+    fn count_data(&mut self, now: Time, (sent, received): (Count, Count)) {
         let Some((sent_before, received_before)) = self.counted.replace((sent, received)) else {
             self.load_marks = [(now, sent, received); 2];
             return;
@@ -224,8 +229,8 @@ impl Epoch {
         let [older, newer] = self.load_marks;
         if now - newer.0 >= HELLO_INTERVAL {
             let seconds = (now - older.0).as_secs();
-            self.market.load = sent.bytes.wrapping_sub(older.1.bytes) as f64 / seconds;
-            self.bulk.weigh(seconds, size, &mut self.market);
+            self.load = sent.bytes.wrapping_sub(older.1.bytes) as f64 / seconds;
+            self.bulk.weigh(seconds, self.load);
             let packets = sent
                 .packets
                 .wrapping_sub(older.1.packets)

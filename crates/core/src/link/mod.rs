@@ -4,7 +4,6 @@
 //! nonces, so nothing sent in an earlier epoch, or by an earlier run of either node, counts in this one. An end
 //! that leaves an epoch draws a new nonce, and the other end leaves as soon as it hears that.
 
-mod bids;
 mod bulk;
 mod capacity;
 mod channel;
@@ -14,24 +13,22 @@ mod epoch;
 mod gauge;
 mod grace;
 mod liveness;
-mod market;
 mod pace;
 mod train;
 mod trial;
 
 pub use bulk::BULK_SHARE;
 pub use capacity::{UplinkId, Usage};
-pub(crate) use cost::{LAST_RESORT, LONGEST_SHUN};
+pub(crate) use cost::LAST_RESORT;
 pub(crate) use epoch::Epoch;
 pub(crate) use grace::Grace;
 pub(crate) use liveness::{HELLO_INTERVAL, MOST_PATIENCE, TICK};
-pub(crate) use market::{AUCTION, HOLD_FOR, SMALL, ceiling};
 pub use pace::UNHINDERED;
 
 use self::capacity::Size;
 use self::channel::{Sender, Timing};
 use self::cost::Shun;
-use crate::wire::{Basis, Detail, Echo, Greeting, Hello, Hop, Packet};
+use crate::wire::{Echo, Greeting, Hello, Packet};
 use crate::{
     Arrival, CostRule, Count, DownReason, EpochTag, LinkId, LinkView, Metric, NodeId, Port, Rate, Reading,
     Span, Time,
@@ -219,7 +216,7 @@ impl Link {
         retransmission
     }
 
-    /// The cost without the price: what the link would cost whatever we sent.
+    /// What the link would cost whatever we sent.
     fn steady_cost(&self, epoch: &Epoch, now: Time) -> Metric {
         let avoided = self.drained || epoch.neighbour_drained || self.shun.remaining(now) > Span::ZERO;
         epoch.cost.total() + if avoided { LAST_RESORT } else { Metric::ZERO }
@@ -229,9 +226,10 @@ impl Link {
         let Some(epoch) = &self.epoch else { return Metric::INFINITE };
         let (base_rtt, rtt) = (epoch.delay.base(), epoch.delay.rtt());
         match &mut self.rival {
-            Some(rule) => rule
-                .cost(now, Reading { base_rtt, rtt, load: epoch.market.load, capacity: self.size.capacity }),
-            None => self.steady_cost(epoch, now) + epoch.market.price(),
+            Some(rule) => {
+                rule.cost(now, Reading { base_rtt, rtt, load: epoch.load, capacity: self.size.capacity })
+            }
+            None => self.steady_cost(epoch, now),
         }
     }
 
@@ -254,35 +252,8 @@ impl Link {
     pub fn measure(&mut self, now: Time, rate: Rate) {
         if let Some(epoch) = &mut self.epoch {
             epoch.trains.sound(now, rate, &mut self.size);
-            epoch.market.wanted |= self.size.limit().is_some_and(|limit| rate > limit);
+            epoch.wanted |= self.size.limit().is_some_and(|limit| rate > limit);
         }
-    }
-
-    pub fn is_overloaded(&self) -> bool {
-        self.epoch.as_ref().is_some_and(|epoch| epoch.market.is_overloaded(&self.size))
-    }
-
-    /// This link's entry in a survey.
-    pub fn hop(&self, now: Time, link: LinkId) -> Option<Hop> {
-        let epoch = self.epoch.as_ref()?;
-        let excess = epoch.market.excess(now, &self.size);
-        let shared = excess == 0.0 && epoch.market.sharers > 0;
-        Some(Hop {
-            link,
-            to: epoch.port.neighbour,
-            delay: self.steady_cost(epoch, now),
-            basis: match self.size {
-                _ if shared => Basis::Shared,
-                Size { capacity: Some(_), .. } => Basis::Learned,
-                Size { assumed: Some(_), sounded: true, .. } => Basis::Learned,
-                Size { assumed: Some(_), .. } => Basis::Assumed,
-                _ => Basis::Proven,
-            },
-            size: self.size.limit().unwrap_or(self.size.proven.max(epoch.market.load)),
-            load: epoch.market.promised(),
-            excess,
-            detail: Some(Detail { distance: epoch.cost.distance(), queue: epoch.delay.queue() }),
-        })
     }
 
     pub fn view(&self, now: Time) -> LinkView {
@@ -292,8 +263,7 @@ impl Link {
             neighbour: epoch.map(|epoch| epoch.port.neighbour),
             up_for: epoch.map(|epoch| now - epoch.began),
             distance,
-            price: epoch
-                .map_or(Metric::ZERO, |epoch| self.steady_cost(epoch, now) + epoch.market.price() - distance),
+            price: epoch.map_or(Metric::ZERO, |epoch| self.steady_cost(epoch, now) - distance),
             queue: epoch.map_or(Span::ZERO, |epoch| epoch.delay.queue()),
             loss: epoch.map_or(0.0, |epoch| epoch.gauge.loss()),
             load: epoch.map_or(0.0, |epoch| epoch.bulk.offered),

@@ -3,7 +3,8 @@
 use super::Router;
 use crate::routes::margin;
 use crate::{
-    CandidateView, Counters, LinkId, LinkView, Metric, NodeId, Record, RouteView, Span, Standing, Table, Time,
+    CandidateView, Counters, LinkId, LinkView, Metric, NodeId, PathId, Record, RouteView, Span, Standing,
+    Table, Time,
 };
 
 impl Router {
@@ -40,22 +41,26 @@ impl Router {
     pub fn route_view(&self, now: Time, dest: NodeId) -> Option<RouteView> {
         let mut candidates: Vec<_> = self.routes.candidates(dest).collect();
         candidates.sort_unstable();
-        let buckets_on = |link| self.table().next_hops(dest).map_or(0, |hops| hops.on(link));
-        let worst =
-            candidates.iter().rfind(|it| buckets_on(it.link) != 0).map_or(Metric::INFINITE, |it| it.metric);
+        let (next_hop, present) = (self.table().next_hop(dest), self.metric(dest));
         let held_for = self.routes.held_for(now, dest);
         let views = candidates.iter().map(|candidate| {
-            let buckets = buckets_on(candidate.link);
             let standing = match () {
-                () if buckets != 0 => Standing::InUse,
-                () if candidate.metric + margin(candidate.metric) >= worst => Standing::Slower,
-                () if held_for > Span::ZERO && worst.is_finite() => Standing::OnHold,
+                () if next_hop == Some(candidate.link) => Standing::InUse,
+                () if candidate.metric + margin(candidate.metric) >= present => Standing::Slower,
+                () if held_for > Span::ZERO && present.is_finite() => Standing::OnHold,
                 () if !candidate.feasible => Standing::Unfeasible,
                 () => Standing::NoRoom,
             };
-            CandidateView { link: candidate.link, metric: candidate.metric, buckets, standing }
+            CandidateView { link: candidate.link, metric: candidate.metric, standing }
         });
-        (!candidates.is_empty()).then(|| RouteView { held_for, candidates: views.collect() })
+        let newborn = self.table().detours(dest).map_or(PathId::VECTOR, |detours| detours.newborn);
+        let detours = Vec::new();
+        (!candidates.is_empty()).then(|| RouteView {
+            held_for,
+            candidates: views.collect(),
+            detours,
+            newborn,
+        })
     }
 
     pub fn counters(&self) -> &Counters {

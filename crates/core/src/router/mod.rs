@@ -12,7 +12,6 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::link::{Epoch, Grace, Link, MOST_PATIENCE, TICK};
-use crate::moves::Mover;
 use crate::routes::Routes;
 use crate::{
     DownReason, Edition, Event, Law, LinkId, MAX_NAME, MAX_PREFIXES, Meter, NodeId, Rate, Record, Span, Time,
@@ -28,7 +27,6 @@ pub struct Router {
     links: Vec<Option<Link>>,
     links_in_use: usize,
     routes: Routes,
-    mover: Mover,
     rng: ChaCha8Rng,
     next_tick: Time,
     next_hello: Time,
@@ -72,7 +70,6 @@ impl Router {
             links: Vec::new(),
             links_in_use: 0,
             routes: Routes::new(id, law),
-            mover: Mover::default(),
             rng,
             next_tick: first_hello,
             next_hello: first_hello,
@@ -264,11 +261,7 @@ impl Router {
 
     /// When `advance` is next needed. It may lie in the past.
     pub fn deadline(&self) -> Time {
-        if self.routes.is_unsettled() {
-            Time(0)
-        } else {
-            self.next_tick.min(self.send_due).min(self.mover.deadline())
-        }
+        if self.routes.is_unsettled() { Time(0) } else { self.next_tick.min(self.send_due) }
     }
 
     #[cfg(feature = "sabotage")]

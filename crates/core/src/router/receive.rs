@@ -100,16 +100,13 @@ impl Router {
     }
 
     fn act(&mut self, now: Time, id: LinkId, written: Time, message: Message) {
-        let Self { routes, links, mover, .. } = self;
+        let Self { routes, links, .. } = self;
         match message {
             Message::Update(update) => routes.hear(now, id, written, update),
             Message::Request(request) => routes.hear_request(now, id, request),
             Message::WantRecord(node) => routes.hear_want(now, id, node),
             Message::Record(part) => routes.hear_record(now, id, part),
             Message::Clash { dest, hops } => routes.hear_clash(now, dest, hops),
-            Message::Look(_) | Message::Sight(_) | Message::Claim(_) | Message::Invitation(_) => {
-                mover.inbox.push_back((id, message))
-            }
             Message::EndOfTable | Message::TrainReport(_) => {
                 let Some(link) = &mut links[id.index()] else { return };
                 let Some(epoch) = &mut link.epoch else { return };

@@ -5,7 +5,6 @@ use rand::RngExt;
 use super::Router;
 use crate::gate::{self, Progress};
 use crate::link::{Grace, HELLO_INTERVAL, LAST_RESORT, MOST_PATIENCE, TICK};
-use crate::moves::Node;
 use crate::wire::Message;
 use crate::{DownReason, LinkId, Meter, Metric, Span, Time};
 
@@ -25,9 +24,14 @@ impl Router {
         if now >= self.next_tick {
             self.tick(now, meter);
         }
-        if self.routes.is_unsettled() || !self.routes.restless.is_empty() || now >= self.mover.deadline() {
+        if self.routes.is_unsettled() || !self.routes.restless.is_empty() {
             self.routes.choose(now);
-            self.mover.advance(&mut Node { now, routes: &mut self.routes, links: &mut self.links, meter });
+            while let Some(dest) = self.routes.restless.pop() {
+                if let Some((best, _)) = self.routes.better(dest) {
+                    self.routes.ask_to_use(now, dest, best.link, crate::routes::Haste::Answer);
+                    self.routes.switch(now, dest, best.link);
+                }
+            }
             self.stir();
         }
         if !self.routes.table.transit && self.gate_may_open(now) {
@@ -89,7 +93,6 @@ impl Router {
                 .filter_map(|link| Some(link.epoch.as_ref()?.sender.oldest()))
                 .min();
             self.routes.sweep(now, oldest.unwrap_or(now).min(now));
-            self.mover.tend(&mut Node { now, routes: &mut self.routes, links: &mut self.links, meter });
         }
         self.tick_leaving(now, meter);
         self.next_tick = self.next_hello.min(now + if watchful { TICK } else { HELLO_INTERVAL / 2 });
@@ -114,16 +117,11 @@ impl Router {
             self.end_epoch(now, id, if alive { DownReason::Unacknowledged } else { DownReason::Silent });
             return true;
         }
-        let watchful = epoch.liveness.is_watchful(now) || epoch.market.is_active();
-        let mut answers = Vec::new();
-        epoch.market.tick(now, &link.size, rtt, &mut answers);
+        let watchful = epoch.liveness.is_watchful(now);
         if let Some(reach) = epoch.trains.passed(now, epoch.gauge.jitter()) {
             self.routes.post(now, id, Message::TrainReport(reach));
         }
         epoch.tend_trains(now, &mut link.size, || self.rng.random());
-        for claim in answers {
-            self.mover.send_home(now, &mut self.routes, claim);
-        }
         self.refresh_cost(now, id);
         watchful
     }
@@ -137,7 +135,7 @@ impl Router {
         if let Some(distance) = self.link_mut(id).and_then(|link| Some(link.epoch.as_ref()?.cost.distance()))
         {
             let cost = self.cost(now, id);
-            self.routes.set_cost(now, id, distance, cost);
+            self.routes.set_cost(id, distance, cost);
         }
     }
 

@@ -1,21 +1,15 @@
-//! Lets an operator look along a route, with the survey that moves of traffic use.
+//! Lets an operator look along a path, with the probe that detours use.
 
 use super::Router;
-use crate::moves::Node;
-use crate::wire::Sight;
-use crate::{LinkId, NoTraffic, NodeId, Time};
+use crate::wire::Hop;
+use crate::{NodeId, PathId, Time};
 
 impl Router {
-    /// The tunnels that each bucket would cross from `link` to `dest`.
+    /// The tunnels of one of this node's paths to `dest`. They stop short of it if the path is broken.
     ///
-    /// Gives nothing while the neighbour is being asked. An answer keeps only briefly, so call this again after
-    /// every `advance`, and before `poll_transmit`.
-    pub fn trace(&mut self, now: Time, dest: NodeId, link: LinkId) -> Option<Vec<Sight>> {
-        self.stir();
-        self.mover.trace(
-            &mut Node { now, routes: &mut self.routes, links: &mut self.links, meter: &NoTraffic },
-            dest,
-            link,
-        )
+    /// Gives nothing while the probe is out, and a node of an older release never answers. An answer keeps only
+    /// briefly, so call this again after every `advance`, and before `poll_transmit`.
+    pub fn trace(&mut self, _now: Time, _dest: NodeId, _path: PathId) -> Option<Vec<Hop>> {
+        None
     }
 }

@@ -4,7 +4,7 @@ use std::hash::{Hash, Hasher};
 
 use super::{Haste, Routes};
 use crate::wire::Message;
-use crate::{Cause, EpochTag, Law, LinkId, Metric, NextHops, NodeId, Port, Span, Table, Time};
+use crate::{EpochTag, Law, LinkId, Metric, NodeId, Port, Span, Table, Time};
 
 /// Enough steps of the sweep for a lost route's label to be forgotten.
 const LONG_SWEEP: usize = 200;
@@ -24,7 +24,7 @@ pub enum Input {
     Send(LinkId),
     Cost(LinkId, Metric),
     /// Tries an optional move.
-    Switch(NextHops),
+    Switch(LinkId),
     /// Asks for the link to be made feasible.
     Ask(LinkId),
     /// Requests expire, and a starved node asks again.
@@ -88,8 +88,8 @@ impl RoutingLayer {
                     other => matches!(other, Message::Request(_)),
                 });
             }
-            Input::Cost(link, cost) => routes.set_cost(Time(0), link, cost, cost),
-            Input::Switch(ref hops) => drop(routes.switch(now, dest, hops.clone(), Cause::Better, true)),
+            Input::Cost(link, cost) => routes.set_cost(link, cost, cost),
+            Input::Switch(link) => drop(routes.switch(now, dest, link)),
             Input::Ask(link) => routes.ask_to_use(now, dest, link, Haste::Answer),
             Input::Expire => {
                 self.now += Span::secs(10);
@@ -130,8 +130,8 @@ impl Hash for RoutingLayer {
         let routes = &self.routes;
         let slot = routes.slot(self.dest).expect("it was added at the start");
         let dest = &routes.dests[slot];
-        (routes.me(), routes.table.next_hops(self.dest), routes.row(slot), &routes.starved).hash(state);
-        (dest.metric, dest.worst, dest.announced, dest.label, dest.retracted_by == Time::NEVER).hash(state);
+        (routes.me(), routes.table.next_hop(self.dest), routes.row(slot), &routes.starved).hash(state);
+        (dest.metric, dest.announced, dest.label, dest.retracted_by == Time::NEVER).hash(state);
         for peer in &routes.peers {
             (peer.cost, peer.outbox.is_marked(slot), &peer.outbox.requests).hash(state);
         }

@@ -1,9 +1,9 @@
 //! The distance vector: what each neighbour announces, what this node uses, and what it announces in turn.
 //!
 //! This layer sees links only as costs and as reliable, ordered streams that an epoch's end empties. It repairs
-//! routes by itself. A route that could merely be better is reported as restless, and left to [`crate::moves`].
+//! routes by itself. A route that could merely be better is reported as restless, and left to [`crate::reroute`].
 //!
-//! Invariant: for every destination, `label` is greater than the label heard from each next hop in use.
+//! Invariant: for every destination, `label` is greater than the label heard from the next hop.
 
 #[cfg(feature = "sabotage")]
 pub mod exposed;
@@ -17,7 +17,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
 pub(crate) use outbox::Haste;
-pub(crate) use select::{Candidate, is_far_better, margin, spans_last_resort};
+pub(crate) use select::{Candidate, margin, spans_last_resort};
 
 use self::outbox::Outbox;
 use self::request::Pending;
@@ -46,16 +46,13 @@ impl Heard {
 struct Dest {
     id: NodeId,
     touched: bool,
-    /// The mean, over buckets, of the metrics in use, and the largest of them.
+    /// The metric by the next hop.
     metric: Metric,
-    worst: Metric,
     /// The metric that the neighbours are told, which follows `metric` outside a dead band.
     announced: Metric,
     label: Label,
     settle_until: Time,
     hold_until: Time,
-    /// When the announced metric last rose.
-    worsened: Time,
     /// Sweeps since the route was lost, and when the first of them found the retraction sent everywhere.
     sweeps_lost: u8,
     retracted_by: Time,
@@ -73,12 +70,10 @@ impl Dest {
             id,
             touched: false,
             metric: Metric::INFINITE,
-            worst: Metric::INFINITE,
             announced: Metric::INFINITE,
             label: Label::UNSET,
             settle_until: Time(0),
             hold_until: Time(0),
-            worsened: Time(0),
             sweeps_lost: 0,
             retracted_by: Time::NEVER,
             edition: Edition::UNKNOWN,
@@ -93,7 +88,6 @@ impl Dest {
 struct Peer {
     /// Infinite outside an epoch.
     cost: Metric,
-    cost_rose: Time,
     /// The window that the link's own latest change opened.
     settle_until: Time,
     outbox: Outbox,
@@ -103,13 +97,7 @@ struct Peer {
 
 impl Peer {
     fn down() -> Self {
-        Self {
-            cost: Metric::INFINITE,
-            cost_rose: Time(0),
-            settle_until: Time(0),
-            outbox: Outbox::new(),
-            partial: None,
-        }
+        Self { cost: Metric::INFINITE, settle_until: Time(0), outbox: Outbox::new(), partial: None }
     }
 
     fn is_up(&self) -> bool {
@@ -242,7 +230,7 @@ impl Routes {
         for slot in 1..self.dests.len() {
             self.dests[slot].fetching.take_if(|(from, _)| *from == link);
             if std::mem::replace(self.heard_mut(slot, link), Heard::NOTHING).metric.is_finite() {
-                self.reconsider(slot, link);
+                self.reconsider(slot, link, Time(0));
             }
         }
     }
@@ -252,13 +240,12 @@ impl Routes {
         self.peers[link.index()].settle_until = now + SETTLING;
     }
 
-    pub fn set_cost(&mut self, now: Time, link: LinkId, distance: Metric, cost: Metric) {
+    pub fn set_cost(&mut self, link: LinkId, distance: Metric, cost: Metric) {
         let peer = &mut self.peers[link.index()];
         if peer.cost != cost {
-            peer.cost_rose = if cost > peer.cost { now } else { peer.cost_rose };
             (peer.cost, peer.outbox.distance) = (cost, Span(distance.0.into()));
             for slot in 1..self.dests.len() {
-                self.reconsider(slot, link);
+                self.reconsider(slot, link, Time(0));
             }
         }
     }
@@ -295,20 +282,18 @@ impl Routes {
         {
             outbox.mark(now, slot, Haste::News);
         }
-        if update.settle > Span::ZERO {
-            let dest = &mut self.dests[slot];
-            dest.settle_until = dest.settle_until.max(written + update.settle.min(SETTLING));
-        }
-        self.reconsider(slot, link);
+        let settle_until =
+            if update.settle > Span::ZERO { written + update.settle.min(SETTLING) } else { Time(0) };
+        self.reconsider(slot, link, settle_until);
     }
 
-    /// Has the destination chosen again, unless what changed about this link cannot matter to it.
-    fn reconsider(&mut self, slot: Slot, link: LinkId) {
+    /// Has the destination chosen again, unless what changed about this link cannot matter to it. Only then does a
+    /// change of topology on or behind the link bear on the route, and open its window.
+    fn reconsider(&mut self, slot: Slot, link: LinkId, settle_until: Time) {
         let (dest, peer) = (&self.dests[slot], &self.peers[link.index()]);
-        let contends =
-            !dest.worst.is_finite() || self.row(slot)[link.index()].metric + peer.cost < dest.worst;
-        if contends || self.table.next_hops(dest.id).is_some_and(|hops| hops.uses(link)) {
-            self.dests[slot].settle_until = dest.settle_until.max(peer.settle_until);
+        let offered = self.row(slot)[link.index()].metric + peer.cost;
+        if !dest.metric.is_finite() || offered < dest.metric || self.table.next_hop(dest.id) == Some(link) {
+            self.dests[slot].settle_until = dest.settle_until.max(peer.settle_until).max(settle_until);
             self.touch(slot);
         }
     }

@@ -9,7 +9,7 @@ use super::{Routes, Slot};
 use crate::wire::{MAX_SEGMENT, Message, Request, Update};
 use crate::{LinkId, Metric, NodeId, Span, Time};
 
-/// The most claims and notices that may wait. Whoever sent one that does not fit tries again.
+/// The most probes and notices that may wait. Whoever sent one that does not fit tries again.
 const MOST_LOOSE: usize = 4096;
 /// The longest encoding of a request, which is longer than that of a wish for a record.
 const REQUEST_LEN: usize = 15;
@@ -197,12 +197,14 @@ impl Routes {
         outbox.due.min(outbox.asides_due)
     }
 
-    /// Queues a claim or a notice, if the link is up and its queue has room.
+    /// Queues a probe or a notice, if the link is up and its queue has room.
     pub fn post(&mut self, now: Time, link: LinkId, message: Message) {
         let Some(peer) = self.peers.get_mut(link.index()).filter(|peer| peer.is_up()) else { return };
         if peer.outbox.loose.len() < MOST_LOOSE {
             peer.outbox.loose.push_back(message);
             peer.outbox.hasten(now, Haste::Answer);
+        } else {
+            self.counters.overflows += 1;
         }
     }
 

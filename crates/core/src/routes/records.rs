@@ -7,7 +7,7 @@ use std::sync::Arc;
 
 use super::{Dest, Haste, Routes, Slot};
 use crate::wire::{Message, RecordPart};
-use crate::{Bucket, Edition, Event, LinkId, MAX_PREFIXES, NodeId, Record, Time};
+use crate::{Edition, Event, LinkId, MAX_PREFIXES, NodeId, Record, Time};
 
 /// The most prefixes kept for all other nodes together.
 const MOST_FOREIGN_PREFIXES: usize = 1 << 20;
@@ -63,8 +63,7 @@ impl Routes {
     }
 
     pub(super) fn fetch_record(&mut self, now: Time, slot: Slot) {
-        let Some(hops) = self.table.next_hops(self.dests[slot].id) else { return };
-        let link = hops.link(Bucket::from_hash(0));
+        let Some(link) = self.table.next_hop(self.dests[slot].id) else { return };
         let edition = self.row(slot)[link.index()].edition;
         if edition == Edition::UNKNOWN {
             return;

@@ -1,7 +1,7 @@
 //! Requests, which make an unfeasible route feasible.
 //!
 //! A node that wants to use a neighbour asks it for a label under its own. The neighbour can comply at once if
-//! its next hops' labels leave room. If not, it asks them in turn, for one step less. The request stops at the
+//! its next hop's label leaves room. If not, it asks that in turn, for one step less. The request stops at the
 //! first long link, since ranks start out as distances. Only after several hops does it go on to the origin,
 //! which then raises its seqno as in RFC 8966, 3.8.1.2. Answers go only to those who asked.
 
@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 
 use super::{Haste, Routes, Slot};
 use crate::wire::Request;
-use crate::{Label, LinkId, NextHops, NodeId, Repair, Span, Time};
+use crate::{Label, LinkId, NodeId, Repair, Span, Time};
 
 /// Requests are reliable, so a repeat is needed only when one has expired on the way.
 const ASK_AGAIN: Span = Span::secs(1);
@@ -106,21 +106,16 @@ impl Routes {
     pub(super) fn serve(&mut self, now: Time, slot: Slot, natural: Label) {
         let Some(&Pending { bound, haste, relays, .. }) = self.pending.get(&slot) else { return };
         let needed = bound.just_under();
-        let links = self.table.next_hops(self.dests[slot].id).into_iter().flat_map(NextHops::shares);
-        let in_the_way: SmallVec<[LinkId; 4]> =
-            links.map(|(link, _)| link).filter(|link| self.row(slot)[link.index()].label >= needed).collect();
-        if !in_the_way.is_empty() {
+        let next_hop = self.table.next_hop(self.dests[slot].id);
+        if let Some(link) = next_hop.filter(|link| self.row(slot)[link.index()].label >= needed) {
             let next_seqno =
                 Some(Label::new(bound.seqno(), 0)).filter(|label| label.origin_under().is_some());
             // Any rank of a seqno newer than ours will do, so such a request needs no help.
             let far = relays >= MOST_RELAYS && bound.seqno() <= self.dests[slot].label.seqno();
             let onward = next_seqno.filter(|_| far).map_or(needed, |label| label.min(needed));
-            for link in in_the_way {
-                let steps =
-                    1 + (self.peers[link.index()].outbox.distance.0 / LONG_LINK.0).min(MOST_RELAYS.into());
-                self.ask(now, slot, link, (onward, relays.saturating_add(steps as u8)), haste);
-            }
-            return;
+            let steps =
+                1 + (self.peers[link.index()].outbox.distance.0 / LONG_LINK.0).min(MOST_RELAYS.into());
+            return self.ask(now, slot, link, (onward, relays.saturating_add(steps as u8)), haste);
         }
         let dest = &mut self.dests[slot];
         dest.label = dest.label.min(natural).min(needed);

@@ -1,22 +1,12 @@
-//! Repairs a destination's next hops, and decides what to announce about it.
-
-use std::collections::BTreeSet;
+//! Repairs a destination's next hop, and decides what to announce about it.
 
 use super::{Haste, Routes, Slot};
 use crate::link::LAST_RESORT;
-use crate::{Cause, Event, Label, LinkId, Metric, NextHops, NodeId, Repair, Span, Time};
-
-/// What only an overload that has lasted for seconds adds to a metric.
-const HEAVY_PRICE: Metric = Metric(100_000);
+use crate::{Cause, Event, Label, LinkId, Metric, NodeId, Repair, Span, Time};
 
 /// The gain that an optional move must bring. The hold bounds flapping, so this need only exceed the noise.
 pub(crate) fn margin(metric: Metric) -> Metric {
     Metric(50 + metric.plain().0 / 128)
-}
-
-/// Whether a choice made for the sake of `old` should be made again.
-pub(crate) fn is_far_better(new: Metric, old: Metric) -> bool {
-    new.0 < old.0 / 4 * 3
 }
 
 /// Whether so large a difference between two metrics must come from a last resort.
@@ -64,69 +54,12 @@ impl Routes {
         self.slot(dest).into_iter().flat_map(|slot| self.candidates_at(slot))
     }
 
-    /// The candidates in an order that soon reaches different paths. The shortest often all lead through a near
-    /// neighbour onto one long tunnel, so they alternate with those whose own link covers the most ground.
-    pub fn varied_candidates(&self, dest: NodeId) -> Vec<Candidate> {
-        let mut shortest: Vec<_> = self.candidates(dest).collect();
-        shortest.sort_unstable();
-        let mut furthest = shortest.clone();
-        furthest.sort_by_key(|it| u64::from(it.metric.0) * 3 + u64::from(self.beyond(dest, it.link).0));
-        let mut seen = BTreeSet::new();
-        shortest
-            .into_iter()
-            .zip(furthest)
-            .flat_map(<[_; 2]>::from)
-            .filter(|it| seen.insert(it.link))
-            .collect()
-    }
-
-    /// The metric that the neighbour on `link` announces.
-    pub fn beyond(&self, dest: NodeId, link: LinkId) -> Metric {
-        self.slot(dest).map_or(Metric::INFINITE, |slot| self.row(slot)[link.index()].metric)
-    }
-
-    /// The buckets whose next hop's label is not under that of the neighbour on `link`.
-    pub fn buckets_not_under(&self, dest: NodeId, link: LinkId) -> u64 {
-        let Some((slot, hops)) = self.slot(dest).zip(self.table.next_hops(dest)) else { return 0 };
-        let label = |link: LinkId| self.row(slot).get(link.index()).map_or(Label::UNSET, |heard| heard.label);
-        hops.shares().filter(|share| label(share.0) >= label(link)).fold(0, |mask, share| mask | share.1)
-    }
-
-    /// Whether this route may be far shorter than the one in use, but for a heavy price on some of its buckets.
-    /// Its rank tells how short it has been.
-    pub fn may_hide_shortcut(&self, dest: NodeId, it: &Candidate) -> bool {
-        self.slot(dest).is_some_and(|slot| {
-            let rank = Metric(self.row(slot)[it.link.index()].label.rank());
-            let (shortest, worst) = (rank + self.peers[it.link.index()].cost, self.dests[slot].worst);
-            shortest.0 < worst.0 / 2 && it.metric.plain() > worst.max(shortest + HEAVY_PRICE)
-        })
-    }
-
-    /// The best route, and its gain over the worst one in use, if that is worth a move.
+    /// The best route, and its gain over the one in use, if that is worth a move.
     pub fn better(&self, dest: NodeId) -> Option<(Candidate, Metric)> {
         let slot = self.slot(dest)?;
-        let (best, worst) = (self.candidates_at(slot).min()?, self.dests[slot].worst);
-        (worst.is_finite() && best.metric + margin(best.metric) < worst)
-            .then_some((best, worst - best.metric))
-    }
-
-    /// Whether a last resort would be far shorter than `best`, and the route has been getting no worse.
-    pub fn awaits_last_resort(&self, dest: NodeId, best: Candidate, since: Time) -> bool {
-        let is_far_shorter =
-            |it: Candidate| it.metric >= LAST_RESORT && it.metric.plain().0 < best.metric.0 / 2;
-        self.slot(dest).is_some_and(|slot| self.dests[slot].worsened + Span::secs(1) < since)
-            && self.candidates(dest).any(is_far_shorter)
-    }
-
-    pub fn worsened_at(&self, dest: NodeId) -> Time {
-        self.slot(dest).map_or(Time(0), |slot| self.dests[slot].worsened)
-    }
-
-    /// Whether the route has got worse since then, and not on one of our own links.
-    pub fn worsened_further_on(&self, dest: NodeId, since: Time) -> bool {
-        let mut links = self.table.next_hops(dest).into_iter().flat_map(NextHops::shares);
-        self.slot(dest).is_some_and(|slot| self.dests[slot].worsened >= since)
-            && links.all(|(link, _)| self.peers[link.index()].cost_rose < since)
+        let (best, present) = (self.candidates_at(slot).min()?, self.dests[slot].metric);
+        (present.is_finite() && best.metric + margin(best.metric) < present)
+            .then_some((best, present - best.metric))
     }
 
     pub fn is_settling(&self, now: Time, dest: NodeId) -> bool {
@@ -139,85 +72,82 @@ impl Routes {
         slot.map_or(Span::ZERO, |slot| self.dests[slot].hold_until - now)
     }
 
-    /// Makes an optional change. This is the only way to make one, so the hold and feasibility always apply.
-    pub fn switch(&mut self, now: Time, dest: NodeId, hops: NextHops, cause: Cause, traffic: bool) -> bool {
-        let Some(slot) = self.slot(dest) else { return false };
-        let feasible =
-            hops.shares().all(|(link, _)| self.candidate_at(slot, link).is_some_and(|c| c.feasible));
-        if !feasible || self.held_for(now, dest) > Span::ZERO || self.table.next_hops(dest) == Some(&hops) {
-            return false;
-        }
-        let settling = self.is_settling(now, dest);
-        if !settling {
+    /// Takes the route's one optional change, unless the hold forbids it.
+    pub fn spend_hold(&mut self, now: Time, dest: NodeId) -> bool {
+        let free = self.held_for(now, dest) == Span::ZERO;
+        if let Some(slot) = self.slot(dest).filter(|_| free && !self.is_settling(now, dest)) {
             self.dests[slot].hold_until = now + self.law.hold;
         }
-        let cause = if settling && cause == Cause::Better { Cause::Settle } else { cause };
-        self.install(slot, Some(hops), cause, traffic);
+        free
+    }
+
+    /// Changes a next hop that still works. This is the only way to, so the hold and feasibility always apply.
+    pub fn switch(&mut self, now: Time, dest: NodeId, link: LinkId) -> bool {
+        let Some(slot) = self.slot(dest) else { return false };
+        let feasible = self.candidate_at(slot, link).is_some_and(|candidate| candidate.feasible);
+        if !feasible || self.table.next_hop(dest) == Some(link) || !self.spend_hold(now, dest) {
+            return false;
+        }
+        self.install(
+            slot,
+            Some(link),
+            if self.is_settling(now, dest) { Cause::Settle } else { Cause::Better },
+        );
         self.select(now, slot);
         true
     }
 
-    fn install(&mut self, slot: Slot, hops: Option<NextHops>, cause: Cause, traffic: bool) {
+    fn install(&mut self, slot: Slot, link: Option<LinkId>, cause: Cause) {
         let dest = self.dests[slot].id;
-        self.table.set_next_hops(dest, hops);
+        self.table.set_next_hop(dest, link);
         self.table_version += 1;
         self.counters.route_changes += 1;
-        self.events.push_back(Event::Route { dest, cause, traffic });
+        self.events.push_back(Event::Route { dest, cause });
     }
 
     pub(super) fn select(&mut self, now: Time, slot: Slot) {
         self.repair(slot);
         let id = self.dests[slot].id;
-        let (mut sum, mut worst, mut natural) = (0, Metric::ZERO, Label::new(u32::MAX, 0));
-        for (link, buckets) in self.table.next_hops(id).into_iter().flat_map(NextHops::shares) {
+        let next_hop = self.table.next_hop(id);
+        let (metric, natural) = next_hop.map_or((Metric::INFINITE, Label::UNSET), |link| {
             let (heard, peer) = (self.row(slot)[link.index()], &self.peers[link.index()]);
-            sum += u64::from((heard.metric + peer.cost).0) * u64::from(buckets.count_ones());
-            worst = worst.max(heard.metric + peer.cost);
-            natural = natural.max(heard.label.behind(peer.outbox.distance.into()));
-        }
-        let routed = self.table.next_hops(id).is_some();
-        let dest = &mut self.dests[slot];
-        (dest.metric, dest.worst) =
-            if routed { (Metric((sum / 64) as u32), worst) } else { (Metric::INFINITE, Metric::INFINITE) };
-        self.publish(now, slot, if routed { natural } else { Label::UNSET });
+            (heard.metric + peer.cost, heard.label.behind(peer.outbox.distance.into()))
+        });
+        self.dests[slot].metric = metric;
+        self.publish(now, slot, natural);
 
         match self.candidates_at(slot).min() {
-            Some(best) if !routed => {
+            Some(best) if next_hop.is_none() => {
                 self.starved.insert(slot);
                 self.ask_to_use(now, id, best.link, Haste::Repair);
             }
             best => {
                 self.starved.remove(&slot);
-                if best.is_some_and(|best| best.metric + margin(best.metric) < worst) {
+                if best.is_some_and(|best| best.metric + margin(best.metric) < metric) {
                     self.restless.push(id);
                 }
             }
         }
-        if routed {
+        if next_hop.is_some() {
             self.serve(now, slot, natural);
             self.fetch_record(now, slot);
         }
     }
 
-    /// Gives the buckets that have no usable next hop to the best feasible one.
+    /// Replaces a next hop that cannot be used with the best feasible one.
     fn repair(&mut self, slot: Slot) {
-        let usable = |link| self.candidate_at(slot, link).is_some_and(|candidate| candidate.feasible);
-        let hops = self.table.next_hops(self.dests[slot].id);
-        if hops.is_some_and(|hops| hops.shares().all(|(link, _)| usable(link))) {
+        let next_hop = self.table.next_hop(self.dests[slot].id);
+        if next_hop.and_then(|link| self.candidate_at(slot, link)).is_some_and(|it| it.feasible) {
             return;
         }
         let best = self.candidates_at(slot).filter(|candidate| candidate.feasible).min();
-        let (hops, cause) = match (hops, best) {
+        let cause = match (next_hop, best) {
             (None, None) => return,
-            (Some(_), None) => (None, Cause::Lost),
-            (None, Some(best)) => (Some(NextHops::One(best.link)), Cause::Found),
-            (Some(NextHops::One(_)), Some(best)) => (Some(NextHops::One(best.link)), Cause::Repair),
-            (Some(hops), Some(best)) => {
-                let links = hops.to_buckets().map(|link| if usable(link) { link } else { best.link });
-                (Some(NextHops::from_buckets(links)), Cause::Repair)
-            }
+            (Some(_), None) => Cause::Lost,
+            (None, Some(_)) => Cause::Found,
+            (Some(_), Some(_)) => Cause::Repair,
         };
-        self.install(slot, hops, cause, true);
+        self.install(slot, best.map(|best| best.link), cause);
     }
 
     fn publish(&mut self, now: Time, slot: Slot, natural: Label) {
@@ -229,7 +159,6 @@ impl Routes {
             return;
         }
         let shorter = dest.metric.min(dest.announced);
-        dest.worsened = if dest.metric > dest.announced { now } else { dest.worsened };
         (dest.announced, dest.label) = (dest.metric, dest.label.min(natural));
         (dest.sweeps_lost, dest.retracted_by) = (0, Time::NEVER);
         if spans_last_resort(Metric(change)) {

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 
 use super::{Routes, Slot};
 use crate::wire::{MAX_HOPS, Message};
-use crate::{Bucket, Edition, Event, Label, LinkId, NodeId, Span, Time};
+use crate::{Edition, Event, Label, LinkId, NodeId, Span, Time};
 
 /// The round takes this many steps, one with every hello: ten seconds.
 const STEPS: usize = 50;
@@ -89,8 +89,8 @@ impl Routes {
     pub fn hear_clash(&mut self, now: Time, dest: NodeId, hops: u8) {
         if dest == self.me() {
             self.raise_duplicate_alarm(now);
-        } else if let Some((next, hops)) = self.table.next_hops(dest).zip(hops.checked_sub(1)) {
-            self.post(now, next.link(Bucket::from_hash(0)), Message::Clash { dest, hops });
+        } else if let Some((next, hops)) = self.table.next_hop(dest).zip(hops.checked_sub(1)) {
+            self.post(now, next, Message::Clash { dest, hops });
         }
     }
 

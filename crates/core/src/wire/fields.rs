@@ -17,26 +17,6 @@ pub(super) fn rate(body: &mut Reader<'_>) -> Decoded<Rate> {
     if rate.is_finite() { Ok(rate.into()) } else { Err(Malformed::Range) }
 }
 
-/// One bucket travels as its number, all of them as 64, and any other set as 65 and a bit for each.
-pub(super) fn put_buckets(out: &mut Vec<u8>, buckets: u64) {
-    match buckets.count_ones() {
-        1 => out.push(buckets.trailing_zeros() as u8),
-        64 => out.push(64),
-        _ => {
-            out.push(65);
-            out.u64(buckets);
-        }
-    }
-}
-
-pub(super) fn buckets(body: &mut Reader<'_>) -> Decoded<u64> {
-    match body.u8()? {
-        only @ ..64 => Ok(1 << only),
-        64 => Ok(u64::MAX),
-        _ => body.u64(),
-    }
-}
-
 pub(super) fn list<T>(
     body: &mut Reader<'_>,
     item: impl Fn(&mut Reader<'_>) -> Decoded<T>,

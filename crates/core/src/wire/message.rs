@@ -4,9 +4,7 @@ use std::net::IpAddr;
 
 use ipnet::IpNet;
 
-use super::claim::{Claim, Invitation};
 use super::codec::{Decoded, Malformed, Reader, Writer};
-use super::sight::{Look, Sight};
 use crate::{Edition, Label, MAX_NAME, Metric, NodeId, Rate, Span};
 
 const UPDATES: u8 = 1;
@@ -15,11 +13,7 @@ const REQUEST: u8 = 3;
 const WANT_RECORD: u8 = 4;
 const RECORD: u8 = 5;
 const CLASH: u8 = 6;
-const CLAIM: u8 = 7;
 const TRAIN_REPORT: u8 = 8;
-const LOOK: u8 = 9;
-const SIGHT: u8 = 10;
-const INVITATION: u8 = 11;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Message {
@@ -34,10 +28,6 @@ pub enum Message {
         dest: NodeId,
         hops: u8,
     },
-    Look(Look),
-    Sight(Sight),
-    Claim(Box<Claim>),
-    Invitation(Invitation),
     TrainReport(Reach),
 }
 
@@ -188,10 +178,6 @@ impl Message {
                 out.node(*dest);
                 out.push(*hops);
             }),
-            Self::Look(look) => out.item(LOOK, |out| look.encode(out)),
-            Self::Sight(sight) => out.item(SIGHT, |out| sight.encode(out)),
-            Self::Invitation(invitation) => out.item(INVITATION, |out| invitation.encode(out)),
-            Self::Claim(claim) => out.item(CLAIM, |out| claim.encode(out)),
             Self::TrainReport(Reach { least, most }) => out.item(TRAIN_REPORT, |out| {
                 out.varint(*least as u64);
                 out.varint(if most.is_finite() { (*most as u64).saturating_add(1) } else { 0 });
@@ -223,10 +209,6 @@ impl Message {
                 WANT_RECORD => into.push(Self::WantRecord(body.node()?)),
                 RECORD => into.push(Self::Record(RecordPart::decode(&mut body)?)),
                 CLASH => into.push(Self::Clash { dest: body.node()?, hops: body.u8()? }),
-                LOOK => into.push(Self::Look(Look::decode(&mut body)?)),
-                SIGHT => into.push(Self::Sight(Sight::decode(&mut body)?)),
-                INVITATION => into.push(Self::Invitation(Invitation::decode(&mut body)?)),
-                CLAIM => into.extend(Claim::decode(&mut body)?.map(|claim| Self::Claim(claim.into()))),
                 TRAIN_REPORT => {
                     let least = body.varint::<u64>()? as Rate;
                     let most = if body.is_empty() { 0 } else { body.varint::<u64>()? };

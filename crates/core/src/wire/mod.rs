@@ -1,18 +1,16 @@
 //! The format of control packets. Decoding only validates: nothing here changes protocol state.
 
-mod claim;
 mod codec;
 mod fields;
 mod message;
 mod packet;
-mod sight;
+mod probe;
 
-pub use claim::{Claim, Deal, Invitation, Need};
 pub use codec::Malformed;
 pub use fields::MAX_HOPS;
 pub use message::{Message, Reach, RecordPart, Request, Update};
 pub use packet::{Ack, Car, Echo, Greeting, Hello, Packet, Segment, can_wait, is_control};
-pub use sight::{Basis, Demand, Detail, Hop, Look, Scope, Sight};
+pub use probe::{Detail, Hop};
 
 use crate::NodeId;
 
