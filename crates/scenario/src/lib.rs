@@ -9,9 +9,11 @@ pub mod generate;
 mod model;
 mod network;
 mod pipe;
+mod queue;
 mod resolve;
 
 pub use file::Error;
 pub use model::*;
 pub use network::{Network, NodeState};
-pub use pipe::{Dropped, Pipe};
+pub use pipe::{Class, Dropped, Pipe, Underlay};
+pub use queue::Grain;

@@ -141,7 +141,20 @@ pub struct Flow {
     pub arrivals: Arrivals,
 }
 
+/// What a tunnel's IPv6 and UDP headers and a daemon's own add to a packet, about.
+pub const TUNNEL_OVERHEAD: usize = 60;
+/// A full TCP segment on a tunnel with WireGuard's MTU.
+const BULK_BYTES: usize = 1420;
+
 impl Flow {
+    /// The size of the flow's packets on a tunnel, all headers included. `default` is the rig's choice of that.
+    pub fn tunnel_bytes(&self, default: usize) -> usize {
+        match self.kind {
+            FlowKind::Steady => self.packet_bytes.map_or(default, |bytes| bytes + TUNNEL_OVERHEAD),
+            FlowKind::Bulk => BULK_BYTES,
+        }
+    }
+
     pub fn runs_at(&self, time: Nanos) -> bool {
         (self.start..self.stop).contains(&time)
     }

@@ -1,48 +1,87 @@
-//! One direction of a tunnel: a tail-drop FIFO queue, then random loss, a fixed delay and in-order jitter.
+//! One direction of a tunnel: a size limit, a [queue](crate::queue) that it may share, then random loss, a fixed
+//! delay and in-order jitter.
 //!
-//! The queue is held as the time that it needs to drain, so a packet's fate is known when it is offered and
-//! the pipe stores no packets. A cut therefore drops what is offered from then on, while packets already
-//! inside still arrive. Besides packets the queue takes a fluid: a steady rate that stands for many small
-//! packets. Its backlog is linear between calls, and so is integrated exactly.
-//!
-//! Times may be on any one clock. A time earlier than the latest seen counts as the latest.
+//! A packet's fate is known when it is offered. A cut therefore drops what is offered from then on, while packets
+//! already inside still arrive.
+
+use std::sync::{Arc, Mutex, MutexGuard};
 
 use rand::{Rng, RngExt};
 
-use crate::{Nanos, Params};
+use crate::queue::{Grain, Inflow, Queue};
+use crate::{Nanos, Params, UplinkIx};
 
 /// Why a packet will not arrive.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Dropped {
     Cut,
+    TooBig,
+    /// Or a policer had no tokens for it.
     QueueFull,
+    /// By `loss` or `data_loss`.
     RandomLoss,
 }
 
-#[derive(Clone, Debug)]
+/// Whether `data_loss` applies to a packet.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Class {
+    Control,
+    Data,
+}
+
+/// Makes the pipes of one network, which may then be used from different threads.
+#[derive(Clone, Debug, Default)]
+pub struct Underlay {
+    grain: Grain,
+    uplinks: Arc<[Mutex<Queue>]>,
+}
+
+impl Underlay {
+    /// `uplinks` is how many [`Scenario::uplinks`](crate::Scenario::uplinks) there are.
+    pub fn new(uplinks: usize, grain: Grain) -> Self {
+        Self { grain, uplinks: (0..uplinks).map(|_| Mutex::new(Queue::new(grain))).collect() }
+    }
+
+    /// Make one for each direction, and no more: each adds its cross traffic to its uplink.
+    pub fn pipe(&self, params: Params) -> Pipe {
+        let (own, inflow, underlay) = (Queue::new(self.grain), Inflow::default(), self.clone());
+        let mut pipe = Pipe {
+            params,
+            cut: false,
+            fluid_bps: 0.0,
+            fluid_pps: 0.0,
+            inflow,
+            own,
+            underlay,
+            last_arrival: 0,
+        };
+        pipe.join_queue(0);
+        pipe
+    }
+
+    fn uplink(&self, uplink: UplinkIx) -> MutexGuard<'_, Queue> {
+        self.uplinks[uplink].lock().expect("no user of the uplink has panicked")
+    }
+}
+
+#[derive(Debug)]
 pub struct Pipe {
     params: Params,
     cut: bool,
     fluid_bps: f64,
-    /// The fluid that enters the queue, as a share of the rate.
-    fluid_load: f64,
-    /// How long a packet offered at `updated` would wait.
-    backlog_ns: f64,
-    updated: Nanos,
+    fluid_pps: f64,
+    /// This direction's part of what its queue is offered.
+    inflow: Inflow,
+    /// Unused while the direction is on an uplink.
+    own: Queue,
+    underlay: Underlay,
     last_arrival: Nanos,
 }
 
 impl Pipe {
+    /// A pipe that is on no uplink, and carries packets.
     pub fn new(params: Params) -> Self {
-        Self {
-            params,
-            cut: false,
-            fluid_bps: 0.0,
-            fluid_load: 0.0,
-            backlog_ns: 0.0,
-            updated: 0,
-            last_arrival: 0,
-        }
+        Underlay::default().pipe(params)
     }
 
     pub fn params(&self) -> &Params {
@@ -59,55 +98,55 @@ impl Pipe {
 
     /// Changes the underlay. Queued bytes stay queued as far as the new buffer holds them.
     pub fn set_params(&mut self, now: Nanos, params: Params) {
-        self.change(now, |pipe| {
-            let same_bytes_ns = pipe.backlog_ns * pipe.params.rate_bps / params.rate_bps;
-            pipe.backlog_ns = same_bytes_ns.min(params.buffer as f64);
-            pipe.params = params;
-        });
+        self.set_inflow(now, Inflow::default());
+        self.params = params;
+        self.join_queue(now);
     }
 
     pub fn set_cut(&mut self, now: Nanos, cut: bool) {
-        self.change(now, |pipe| pipe.cut = cut);
+        self.cut = cut;
+        self.update_inflow(now);
     }
 
-    /// Sets the rate at which fluid is offered from `now` on.
-    pub fn set_fluid(&mut self, now: Nanos, bps: f64) {
-        self.change(now, |pipe| pipe.fluid_bps = bps);
+    /// From `now` on, data that fits `max_bytes` is offered as a fluid of this many bits and packets a second.
+    pub fn set_fluid(&mut self, now: Nanos, bps: f64, pps: f64) {
+        (self.fluid_bps, self.fluid_pps) = (bps, pps);
+        self.update_inflow(now);
     }
 
-    /// Offers a packet, and returns when it arrives at the far end. Arrivals keep the order of offers.
+    /// Offers a control packet, and returns when it arrives at the far end. Arrivals keep the order of offers.
     pub fn offer(&mut self, now: Nanos, bytes: usize, rng: &mut impl Rng) -> Option<Nanos> {
-        self.try_offer(now, bytes, rng).ok()
+        self.try_offer(now, bytes, Class::Control, rng).ok()
     }
 
-    /// [`Self::offer`], with the reason for a drop.
-    pub fn try_offer(&mut self, now: Nanos, bytes: usize, rng: &mut impl Rng) -> Result<Nanos, Dropped> {
+    /// [`Self::offer`] for any packet, with the reason for a drop. `bytes` is the whole IP packet.
+    pub fn try_offer(
+        &mut self,
+        now: Nanos,
+        bytes: usize,
+        class: Class,
+        rng: &mut impl Rng,
+    ) -> Result<Nanos, Dropped> {
         if self.cut {
             return Err(Dropped::Cut);
         }
-        self.advance(now);
-        let Params { delay, buffer, jitter, loss, .. } = self.params;
-        // An overflowing fluid keeps the queue exactly full, and a packet takes the same chance as the fluid.
-        let full = if self.fluid_load > 1.0 {
-            self.backlog_ns >= buffer as f64 && rng.random::<f64>() * self.fluid_load >= 1.0
-        } else {
-            self.backlog_ns > buffer as f64
-        };
-        if full {
-            return Err(Dropped::QueueFull);
+        if !self.params.fits(bytes) {
+            return Err(Dropped::TooBig);
         }
-        self.backlog_ns += self.params.sending_ns(bytes);
+        let passage = self.edit_queue(|queue| queue.offer(now, bytes, rng)).ok_or(Dropped::QueueFull)?;
+        let Params { delay, jitter, loss, .. } = self.params;
+        let loss = if class == Class::Data { self.params.loss_of_data(bytes) } else { loss };
         if loss > 0.0 && rng.random::<f64>() < loss {
             return Err(Dropped::RandomLoss);
         }
         let extra = if jitter > 0 { rng.random_range(0..=jitter) } else { 0 };
-        self.last_arrival = self.last_arrival.max(self.updated + self.backlog_ns as Nanos + delay + extra);
+        self.last_arrival = (self.last_arrival + passage.spacing).max(passage.leaves + delay + extra);
         Ok(self.last_arrival)
     }
 
-    /// How long a packet offered at `now` would wait in the queue.
+    /// How long a packet offered at `now` would wait in the queue, on average.
     pub fn queue_delay(&self, now: Nanos) -> Nanos {
-        self.backlog_at(now) as Nanos
+        self.read_queue(|queue| queue.wait(now))
     }
 
     /// The mean time to the far end for a packet of `bytes` that is offered at `now` and not dropped.
@@ -115,35 +154,72 @@ impl Pipe {
         self.queue_delay(now) + self.params.empty_delay(bytes)
     }
 
+    /// All the fluid and cross traffic that the queue is offered, as a share of its rate.
+    pub fn queue_load(&self) -> f64 {
+        self.read_queue(Queue::load)
+    }
+
+    /// Whether the queue, or the policer's bucket, is filling, overflowing or draining.
+    pub fn is_busy(&self, now: Nanos) -> bool {
+        self.read_queue(|queue| queue.is_busy(now))
+    }
+
+    /// Whether the queue or the policer is dropping fluid.
+    pub fn overflows(&self, now: Nanos) -> bool {
+        self.read_queue(|queue| queue.overflows(now))
+    }
+
+    /// How many nanoseconds' worth of each fluid the present queue has dropped, ever.
+    pub fn spilt_ns(&self, now: Nanos) -> f64 {
+        self.read_queue(|queue| queue.spilt_ns(now))
+    }
+
     /// The share of the fluid offered at `now` that will arrive. A queue that is still filling drops none.
     pub fn fluid_passing(&self, now: Nanos) -> f64 {
-        if self.cut {
-            return 0.0;
+        self.fluid_spared() / if self.overflows(now) { self.queue_load() } else { 1.0 }
+    }
+
+    /// The fluid's rate out over its rate in. Unlike a policer, a queue holds it to the rate while it still fills.
+    pub fn fluid_onward(&self, now: Nanos) -> f64 {
+        if self.params.policed {
+            self.fluid_passing(now)
+        } else {
+            self.fluid_spared() / self.queue_load().max(1.0)
         }
-        let overflowing = self.fluid_load > 1.0 && self.backlog_at(now) >= self.params.buffer as f64;
-        (1.0 - self.params.loss) / if overflowing { self.fluid_load } else { 1.0 }
     }
 
-    /// The rate at which fluid leaves the far end: never above the tunnel's, even while the queue fills.
-    pub fn fluid_out_bps(&self) -> f64 {
-        self.fluid_load.min(1.0) * self.params.rate_bps * (1.0 - self.params.loss)
+    /// The share of the fluid that is lost neither to a cut nor at random.
+    pub fn fluid_spared(&self) -> f64 {
+        if self.cut { 0.0 } else { 1.0 - self.params.loss_of_data(0) }
     }
 
-    fn backlog_at(&self, now: Nanos) -> f64 {
-        let (elapsed, buffer) = (now.saturating_sub(self.updated) as f64, self.params.buffer as f64);
-        // A packet may overfill the queue. No fluid enters until that has drained, or packets alone would be dropped.
-        let most = if self.fluid_load > 1.0 { buffer } else { buffer.max(self.backlog_ns - elapsed) };
-        (self.backlog_ns + (self.fluid_load - 1.0) * elapsed).clamp(0.0, most)
+    fn join_queue(&mut self, now: Nanos) {
+        let params = self.params;
+        self.edit_queue(|queue| queue.reshape(now, &params));
+        self.update_inflow(now);
     }
 
-    fn advance(&mut self, now: Nanos) {
-        self.backlog_ns = self.backlog_at(now);
-        self.updated = self.updated.max(now);
+    fn update_inflow(&mut self, now: Nanos) {
+        let (fluid_bps, fluid_pps) = if self.cut { (0.0, 0.0) } else { (self.fluid_bps, self.fluid_pps) };
+        self.set_inflow(now, Inflow { fluid_bps, fluid_pps, cross_bps: self.params.cross_bps });
     }
 
-    fn change(&mut self, now: Nanos, edit: impl FnOnce(&mut Self)) {
-        self.advance(now);
-        edit(self);
-        self.fluid_load = if self.cut { 0.0 } else { self.fluid_bps / self.params.rate_bps };
+    fn set_inflow(&mut self, now: Nanos, new: Inflow) {
+        let old = std::mem::replace(&mut self.inflow, new);
+        self.edit_queue(|queue| queue.replace(now, old, new));
+    }
+
+    fn read_queue<T>(&self, read: impl FnOnce(&Queue) -> T) -> T {
+        match self.params.uplink {
+            Some(uplink) => read(&self.underlay.uplink(uplink)),
+            None => read(&self.own),
+        }
+    }
+
+    fn edit_queue<T>(&mut self, edit: impl FnOnce(&mut Queue) -> T) -> T {
+        match self.params.uplink {
+            Some(uplink) => edit(&mut self.underlay.uplink(uplink)),
+            None => edit(&mut self.own),
+        }
     }
 }

@@ -5,10 +5,13 @@ use std::collections::VecDeque;
 use neap_scenario::*;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rand_distr::Exp1;
 
 const MS: Nanos = MILLISECOND;
 /// One byte takes a microsecond.
 const PLAIN: Params = Params { buffer: 20 * MS, ..Params::new(10 * MS, 8e6) };
+
+const FLUID_BITS: f64 = 4000.0;
 
 fn rng() -> ChaCha8Rng {
     ChaCha8Rng::seed_from_u64(1)
@@ -44,12 +47,12 @@ fn jitter_keeps_order_and_loss_takes_its_share() {
 #[test]
 fn fluid_fills_the_queue_overflows_and_drains() {
     let (mut pipe, mut rng) = (Pipe::new(PLAIN), rng());
-    pipe.set_fluid(0, 16e6);
+    pipe.set_fluid(0, 16e6, 16e6 / FLUID_BITS);
     assert_eq!((pipe.queue_delay(5 * MS), pipe.fluid_passing(5 * MS)), (5 * MS, 1.0));
     assert_eq!((pipe.queue_delay(SECOND), pipe.fluid_passing(SECOND)), (20 * MS, 0.5));
     let passed = (0..10_000).filter_map(|i| pipe.offer(SECOND + i * MS, 100, &mut rng)).count();
     assert!((4800..5200).contains(&passed), "{passed}");
-    pipe.set_fluid(20 * SECOND, 4e6);
+    pipe.set_fluid(20 * SECOND, 4e6, 4e6 / FLUID_BITS);
     assert_eq!(pipe.queue_delay(20 * SECOND + 10 * MS), 15 * MS);
     assert_eq!(pipe.mean_delay(21 * SECOND, 1000), 11 * MS);
 }
@@ -57,9 +60,9 @@ fn fluid_fills_the_queue_overflows_and_drains() {
 #[test]
 fn a_cut_drops_everything_and_lets_the_queue_drain() {
     let mut pipe = Pipe::new(PLAIN);
-    pipe.set_fluid(0, 16e6);
+    pipe.set_fluid(0, 16e6, 16e6 / FLUID_BITS);
     pipe.set_cut(SECOND, true);
-    assert_eq!(pipe.try_offer(SECOND, 100, &mut rng()), Err(Dropped::Cut));
+    assert_eq!(pipe.try_offer(SECOND, 100, Class::Control, &mut rng()), Err(Dropped::Cut));
     assert_eq!((pipe.fluid_passing(SECOND), pipe.queue_delay(2 * SECOND)), (0.0, 0));
 }
 
@@ -74,9 +77,119 @@ fn queued_bytes_take_longer_at_a_lower_rate() {
 #[test]
 fn a_queue_that_a_packet_overfilled_takes_packets_again_beside_fluid_at_its_full_rate() {
     let (mut pipe, mut rng) = (Pipe::new(PLAIN), rng());
-    pipe.set_fluid(0, PLAIN.rate_bps);
+    pipe.set_fluid(0, PLAIN.rate_bps, PLAIN.rate_bps / FLUID_BITS);
     while pipe.offer(0, 1500, &mut rng).is_some() {}
     assert!(pipe.queue_delay(0) > PLAIN.buffer);
     assert_eq!(pipe.queue_delay(SECOND), PLAIN.buffer);
     assert!(pipe.offer(SECOND, 100, &mut rng).is_some());
+}
+
+#[test]
+fn data_loss_spares_control_and_a_size_limit_spares_nothing() {
+    let (mut pipe, mut rng) = (Pipe::new(Params { data_loss: 1.0, max_bytes: Some(400), ..PLAIN }), rng());
+    let mut fate = |bytes, class| pipe.try_offer(0, bytes, class, &mut rng).err();
+    assert_eq!([400, 401].map(|bytes| fate(bytes, Class::Control)), [None, Some(Dropped::TooBig)]);
+    assert_eq!(fate(400, Class::Data), Some(Dropped::RandomLoss));
+}
+
+#[test]
+fn a_policer_treats_packets_as_a_bucket_of_tokens_does_and_holds_none_back() {
+    let (mut pipe, mut rng) = (Pipe::new(Params { policed: true, ..PLAIN }), rng());
+    let (mut tokens, mut now, mut dropped) = (20_000, 0, 0);
+    for _ in 0..100_000 {
+        let (gap_us, bytes) = (rng.random_range(2..1200), rng.random_range(40..1500));
+        (now, tokens) = (now + gap_us * 1000, (tokens + gap_us).min(20_000));
+        let passes = tokens >= bytes;
+        (tokens, dropped) = if passes { (tokens - bytes, dropped) } else { (tokens, dropped + 1) };
+        assert_eq!(pipe.offer(now, bytes as usize, &mut rng), passes.then_some(now + PLAIN.delay));
+    }
+    assert!(dropped > 1000);
+}
+
+#[test]
+fn a_burst_passes_a_policer_at_line_rate_until_the_bucket_is_empty() {
+    let (mut pipe, mut rng) = (Pipe::new(Params { policed: true, ..PLAIN }), rng());
+    let arrivals: Vec<_> = (0..30).filter_map(|_| pipe.offer(0, 1250, &mut rng)).collect();
+    assert_eq!(arrivals, (0..16).map(|i| PLAIN.delay + i * 1000).collect::<Vec<_>>());
+    pipe.set_fluid(SECOND, 16e6, 4000.0);
+    assert_eq!([19, 21].map(|ms| pipe.fluid_onward(SECOND + ms * MS)), [1.0, 0.5]);
+    assert_eq!(pipe.queue_delay(2 * SECOND), 0);
+}
+
+/// The share of rare packets of `bytes` that arrive, and their mean wait in milliseconds.
+/// `between` is called before each with its time.
+fn probe(pipe: &mut Pipe, bytes: usize, mut between: impl FnMut(&mut Pipe, Nanos)) -> (f64, f64) {
+    let (mut rng, empty, count) = (rng(), pipe.params().empty_delay(bytes), 10_000);
+    let mut wait = |now| {
+        between(pipe, now);
+        Some((pipe.offer(now, bytes, &mut rng)? - now).saturating_sub(empty) as f64 / MS as f64)
+    };
+    // A backlog that never empties moves on a lattice, so the gap must be no multiple of a packet's time.
+    let waits: Vec<_> = (1..=count).filter_map(|i| wait(i * 90_123_457)).collect();
+    (waits.len() as f64 / count as f64, waits.iter().sum::<f64>() / waits.len() as f64)
+}
+
+#[test]
+fn an_exhausted_policer_favours_small_packets_beside_fluid_as_beside_poisson_packets() {
+    let params = Params { policed: true, ..PLAIN };
+    for bytes in [80, 500, 1200] {
+        let (mut rng, mut next) = (ChaCha8Rng::seed_from_u64(2), 0);
+        let (exact, _) = probe(&mut Pipe::new(params), bytes, |pipe, now| {
+            while next < now {
+                pipe.offer(next, 500, &mut rng);
+                next += (rng.sample::<f64, _>(Exp1) * 1e9 / 3000.0) as Nanos;
+            }
+        });
+        let mut fluid = Underlay::new(0, Grain::Fluid).pipe(params);
+        fluid.set_fluid(0, 12e6, 3000.0);
+        let (drawn, _) = probe(&mut fluid, bytes, |_, _| {});
+        assert!((exact - drawn).abs() < 0.03, "{bytes} bytes: {exact} and {drawn}");
+    }
+}
+
+#[test]
+fn cross_traffic_queues_as_in_m_d_1_below_full_load_and_shares_the_loss_above_it() {
+    for grain in [Grain::Packets, Grain::Fluid] {
+        let pipe = |load: f64| {
+            Underlay::new(0, grain).pipe(Params { cross_bps: load * 8e6, buffer: 100 * MS, ..PLAIN })
+        };
+        for load in [0.3, 0.6, 0.85] {
+            let ((passed, wait_ms), theory_ms) =
+                (probe(&mut pipe(load), 0, |_, _| {}), 1.2 * load / (2.0 * (1.0 - load)));
+            assert!(
+                passed == 1.0 && (wait_ms / theory_ms - 1.0).abs() < 0.08,
+                "{grain:?} {load}: {wait_ms} ms"
+            );
+        }
+        let (passed, wait_ms) = probe(&mut pipe(1.6), 0, |_, _| {});
+        assert!((passed - 1.0 / 1.6).abs() < 0.02 && wait_ms > 98.0, "{grain:?}: {passed}, {wait_ms} ms");
+    }
+}
+
+#[test]
+fn a_burst_crosses_cross_traffic_at_the_full_rate() {
+    for grain in [Grain::Packets, Grain::Fluid] {
+        let (mut pipe, mut rng) = (Underlay::new(0, grain).pipe(Params { cross_bps: 4e6, ..PLAIN }), rng());
+        for now in (1..100).map(|s| s * SECOND) {
+            let arrivals = [(); 4].map(|()| pipe.offer(now, 1000, &mut rng).unwrap());
+            assert!(
+                arrivals.array_windows().all(|[first, next]| (next - first).abs_diff(MS) < 2),
+                "{grain:?}"
+            );
+        }
+    }
+}
+
+#[test]
+fn directions_on_an_uplink_wait_for_each_other_and_overflow_together() {
+    let (underlay, mut rng) = (Underlay::new(1, Grain::Fluid), rng());
+    let [mut one, mut other] = [(); 2].map(|()| underlay.pipe(Params { uplink: Some(0), ..PLAIN }));
+    one.offer(0, 5000, &mut rng);
+    assert_eq!(other.offer(0, 1000, &mut rng), Some(16 * MS));
+    one.set_fluid(SECOND, 4e6, 1000.0);
+    other.set_fluid(SECOND, 12e6, 3000.0);
+    assert_eq!([&one, &other].map(|pipe| pipe.fluid_passing(2 * SECOND)), [0.5; 2]);
+    assert_eq!(one.spilt_ns(2 * SECOND), (490 * MS) as f64, "half of all that came once the queue was full");
+    other.set_params(2 * SECOND, PLAIN);
+    assert_eq!([&one, &other].map(Pipe::queue_load), [0.5, 1.5]);
 }

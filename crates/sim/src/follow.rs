@@ -145,7 +145,7 @@ impl World<'_, '_> {
             counts.bulk.set_rate(now, queue.bulk_bps);
             counts.bulk_flows = queue.bulk_flows;
             let wire = &mut sender.links[link].wire;
-            wire.edit(now, |pipe| pipe.set_fluid(now, bps));
+            wire.edit(now, |pipe| pipe.set_fluid(now, bps, bps / crate::counts::PACKET_BITS));
             let ramp = wire.next_ramp(now);
             self.post_ramp(dir, ramp);
             self.busy.add(dir as u32);

@@ -85,8 +85,7 @@ impl Wire {
             return Shares { kept: 0.0, onward: 0.0 };
         }
         let kept = self.pipe.fluid_passing(now);
-        let onward =
-            if self.is_overloaded() { self.pipe.fluid_out_bps() / self.pipe.fluid_bps() } else { kept };
+        let onward = if self.is_overloaded() { self.pipe.fluid_onward(now) } else { kept };
         Shares { kept, onward }
     }
 
@@ -129,7 +128,10 @@ impl Wire {
 
     /// How the fluid offered from `now` on will come out, unless the far end already expects just that.
     pub fn next_ramp(&mut self, now: Nanos) -> Option<Ramp> {
-        self.ramp(now, if self.carries_data() { self.pipe.fluid_out_bps() } else { 0.0 })
+        self.ramp(
+            now,
+            if self.carries_data() { self.pipe.fluid_onward(now) * self.pipe.fluid_bps() } else { 0.0 },
+        )
     }
 
     /// Ends the present ramp, so that a jump in delay leaves a gap in the arrivals.
@@ -186,7 +188,7 @@ mod tests {
         let (delay, buffer) = (50 * MILLISECOND, 100 * MILLISECOND);
         let mut wire = Wire::new(Params { buffer, ..Params::new(delay, 4e6) });
         wire.set_taken(0, true);
-        wire.edit(0, |pipe| pipe.set_fluid(0, fluid_bps));
+        wire.edit(0, |pipe| pipe.set_fluid(0, fluid_bps, fluid_bps / PACKET_BITS));
         wire
     }
 
@@ -204,7 +206,7 @@ mod tests {
         let (mut wire, mut rng) = (wire(5e6), ChaCha8Rng::seed_from_u64(1));
         let (arrives, ahead) = wire.send(200 * MILLISECOND, 0, &mut rng).unwrap();
         assert_eq!((arrives / MILLISECOND, ahead), (300, 250), "a queue that is still filling loses nothing");
-        wire.edit(2 * SECOND, |pipe| pipe.set_fluid(2 * SECOND, 0.0));
+        wire.edit(2 * SECOND, |pipe| pipe.set_fluid(2 * SECOND, 0.0, 0.0));
         let (arrives, ahead) = wire.send(2 * SECOND, 0, &mut rng).unwrap();
         assert_eq!((arrives / MILLISECOND, ahead), (2150, 2100), "400 of 2,500 overflowed");
     }

@@ -201,7 +201,7 @@ impl<'a> Shaper<'a> {
         let (lab, lane) = (self.lab, &mut self.lanes[index]);
         let now = lab.clock.now();
         let waited = lane.pipe.queue_delay(now);
-        let outcome = lane.pipe.try_offer(now, packet.len(), &mut self.rng);
+        let outcome = lane.pipe.try_offer(now, packet.len(), neap_scenario::Class::Control, &mut self.rng);
         let tap = lab.wiretap.as_ref();
         // What the sender had put in the packet ends at `end`.
         let (kind, end, passes) =

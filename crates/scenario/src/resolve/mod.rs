@@ -1,11 +1,11 @@
 //! Validates a [`ScenarioFile`] and turns it into a [`Scenario`].
 
-mod underlay;
+mod tunnels;
 
 use std::collections::HashMap;
 use std::ops::RangeInclusive;
 
-use self::underlay::Underlay;
+use self::tunnels::Tunnels;
 use crate::file::{self, EventEntry, FlowEntry, NodeEntry, ScenarioFile, TunnelEntry, Verb};
 use crate::*;
 
@@ -108,7 +108,7 @@ struct Resolver<'a> {
     tunnels: Vec<Tunnel>,
     by_name: HashMap<&'a str, NodeIx>,
     by_ends: HashMap<(NodeIx, NodeIx), DirIx>,
-    underlay: Underlay,
+    underlay: Tunnels,
     states: Vec<NodeState>,
 }
 

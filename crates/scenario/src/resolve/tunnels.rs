@@ -19,7 +19,7 @@ fn shape(params: &Params) -> Shape {
 }
 
 #[derive(Default)]
-pub struct Underlay {
+pub struct Tunnels {
     tunnels: Vec<[Params; 2]>,
     /// For each tunnel, whether `delay_back_ms` was ever given. Until then `delay_ms` sets both directions.
     asymmetric: Vec<bool>,
@@ -28,7 +28,7 @@ pub struct Underlay {
     members: Vec<BTreeSet<(Shape, DirIx)>>,
 }
 
-impl Underlay {
+impl Tunnels {
     pub fn add(&mut self, tunnel: &TunnelEntry) -> Checked<[Params; 2]> {
         self.tunnels.push([Params::new(0, 0.0); 2]);
         self.asymmetric.push(false);
