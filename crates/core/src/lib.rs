@@ -25,7 +25,7 @@ pub use law::Sabotage;
 pub use law::{CostRule, Law, Reading, Repair};
 pub use link::{BULK_SHARE, UNHINDERED, UplinkId, Usage};
 pub use meter::{Arrival, Count, Meter, NoTraffic, Queued};
-pub use record::{Edition, MAX_NAME, MAX_PREFIXES, Record};
+pub use record::{Edition, MAX_NAME, MAX_PREFIXES, Record, Roles};
 pub use router::Router;
 #[cfg(feature = "sabotage")]
 pub use routes::exposed;

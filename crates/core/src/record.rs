@@ -8,10 +8,21 @@ pub const MAX_PREFIXES: usize = 1024;
 pub const MAX_NAME: usize = 63;
 
 /// A node's name and prefixes. They travel together, and take effect together.
-#[derive(Clone, Debug, PartialEq, Eq, Hash)]
+#[derive(Clone, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Record {
     pub name: String,
     pub prefixes: Vec<IpNet>,
+    /// Optional on the wire, and dropped by a relay that does not know it.
+    pub roles: Option<Roles>,
+}
+
+/// What a record's prefixes are to their node.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct Roles {
+    /// So many of the first prefixes are the node's own addresses. The rest are networks behind it.
+    pub addresses: u16,
+    /// Networks are missing because the node has lost its way to them. They still belong to the overlay.
+    pub suspended: bool,
 }
 
 /// Names one version of a node's record. The origin draws a new one at every start and every change, so it

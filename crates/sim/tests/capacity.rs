@@ -89,7 +89,7 @@ fn police(tokens: &mut f64, bytes: usize) -> Option<()> {
 impl Pair {
     fn new(seed: u64, load: Load) -> Self {
         let end = |id: u16| {
-            let record = Record { name: id.to_string(), prefixes: Vec::new() };
+            let record = Record { name: id.to_string(), ..Record::default() };
             let mut router = Router::new(NodeId(id), record, seed << 8 | u64::from(id), Time(1_000_000));
             router.add_link(Time(1_000_000), None);
             let (rate_bps, buffer) = (TUNNEL_MBIT * 1e6, 150 * MILLISECOND);

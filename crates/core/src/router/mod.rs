@@ -161,9 +161,19 @@ impl Router {
             "the record is too large"
         );
         if self.routes.record(self.routes.me()) != Some(&record) {
-            self.routes.set_own_record(now, record, Edition(self.rng.random_range(1..=u32::MAX)));
-            self.stir();
+            self.issue_record(now, record);
         }
+    }
+
+    /// Has every node fetch this node's record again, though it has not changed.
+    pub fn reissue_record(&mut self, now: Time) {
+        let record = self.routes.record(self.routes.me()).cloned().unwrap_or_default();
+        self.issue_record(now, record);
+    }
+
+    fn issue_record(&mut self, now: Time, record: Record) {
+        self.routes.set_own_record(now, record, Edition(self.rng.random_range(1..=u32::MAX)));
+        self.stir();
     }
 
     /// Makes this node a last resort for transit, or ends that.

@@ -32,6 +32,7 @@ impl Dest {
                     offset: offset as u16,
                     total: total as u16,
                     prefixes: record.prefixes[offset..total.min(offset + RecordPart::PREFIXES)].to_vec(),
+                    roles: record.roles,
                 })
             })
         })
@@ -137,7 +138,7 @@ impl Routes {
         self.dests[slot].fetching = None;
         self.replace_record(
             slot,
-            Some((whole.edition, Record { name: whole.name, prefixes: whole.prefixes })),
+            Some((whole.edition, Record { name: whole.name, prefixes: whole.prefixes, roles: whole.roles })),
         );
         self.pass_record_on(now, slot);
     }

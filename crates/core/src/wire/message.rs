@@ -7,7 +7,7 @@ use ipnet::IpNet;
 use super::claim::{Claim, Invitation};
 use super::codec::{Decoded, Malformed, Reader, Writer};
 use super::sight::{Look, Sight};
-use crate::{Edition, Label, MAX_NAME, Metric, NodeId, Rate, Span};
+use crate::{Edition, Label, MAX_NAME, Metric, NodeId, Rate, Roles, Span};
 
 const UPDATES: u8 = 1;
 const END_OF_TABLE: u8 = 2;
@@ -82,6 +82,7 @@ pub struct RecordPart {
     pub offset: u16,
     pub total: u16,
     pub prefixes: Vec<IpNet>,
+    pub roles: Option<Roles>,
 }
 
 const SETTLE_STEP: Span = Span::millis(32);
@@ -137,6 +138,8 @@ impl Update {
 impl RecordPart {
     /// The most prefixes that fit one segment beside the longest name.
     pub const PREFIXES: usize = 48;
+    /// The type of an item after the prefixes.
+    const ROLES: u8 = 1;
 
     fn encode(&self, out: &mut Vec<u8>) {
         out.node(self.node);
@@ -153,6 +156,9 @@ impl RecordPart {
                 IpNet::V6(net) => out.extend([net.prefix_len()].into_iter().chain(net.addr().octets())),
             }
         }
+        if let Some(Roles { addresses, suspended }) = self.roles {
+            out.item(Self::ROLES, |out| out.varint(u32::from(addresses) << 1 | u32::from(suspended)));
+        }
     }
 
     fn decode(body: &mut Reader<'_>) -> Decoded<Self> {
@@ -168,7 +174,15 @@ impl RecordPart {
             IpNet::new(address, len).map_err(|_| Malformed::Range)
         };
         let prefixes = (0..count).map(|_| prefix()).collect::<Decoded<_>>()?;
-        Ok(Self { node, edition, name, offset, total, prefixes })
+        let mut roles = None;
+        while !body.is_empty() {
+            if let (Self::ROLES, mut item) = body.item()? {
+                let word: u32 = item.varint()?;
+                let addresses = u16::try_from(word >> 1).map_err(|_| Malformed::Range)?;
+                roles = Some(Roles { addresses, suspended: word & 1 == 1 });
+            }
+        }
+        Ok(Self { node, edition, name, offset, total, prefixes, roles })
     }
 }
 

@@ -7,7 +7,7 @@ use neap_core::wire::{
     Ack, Basis, Car, Claim, Deal, Demand, Echo, Hello, Hop, Invitation, Look, MAX_HOPS, Message, Need,
     Packet, Reach, RecordPart, Request, Scope, Sight, Update,
 };
-use neap_core::{Edition, Label, LinkId, MAX_NAME, Metric, NodeId, Rate, Span};
+use neap_core::{Edition, Label, LinkId, MAX_NAME, Metric, NodeId, Rate, Roles, Span};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -136,7 +136,9 @@ impl Dice {
         let (offset, total) =
             self.maybe(|it| (it.up_to(65_535) as u16, it.up_to(65_535) as u16)).unwrap_or(whole);
         let name = "n".repeat(self.up_to(MAX_NAME as u64) as usize);
-        RecordPart { node: self.node(), edition: Edition(self.u32()), name, offset, total, prefixes }
+        let roles =
+            self.maybe(|it| Roles { addresses: it.up_to(65_535) as u16, suspended: it.below(2) == 1 });
+        RecordPart { node: self.node(), edition: Edition(self.u32()), name, offset, total, prefixes, roles }
     }
 
     pub fn message(&mut self) -> Message {

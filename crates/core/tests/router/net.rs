@@ -90,7 +90,7 @@ pub fn id(node: usize) -> NodeId {
 /// A record with `count` prefixes that no other `series` has.
 pub fn record(series: u16, count: u16) -> Record {
     let prefixes = (0..count).map(|index| format!("fd00:{series:x}:{index:x}::/48").parse().unwrap());
-    Record { name: format!("node-{series}"), prefixes: prefixes.collect() }
+    Record { name: format!("node-{series}"), prefixes: prefixes.collect(), roles: None }
 }
 
 fn count_packet(count: &mut Count) {

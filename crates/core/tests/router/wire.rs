@@ -5,7 +5,7 @@ use neap_core::wire::{
     MAX_SEGMENT, Malformed, Message, Need, Packet, Reach, RecordPart, Request, Scope, Segment, Sight, Update,
 };
 use neap_core::{
-    Edition, EpochTag, Label, LinkId, MAX_CONTROL_PACKET, MAX_NAME, Metric, NodeId, Span, can_wait,
+    Edition, EpochTag, Label, LinkId, MAX_CONTROL_PACKET, MAX_NAME, Metric, NodeId, Roles, Span, can_wait,
     is_control,
 };
 use proptest::prelude::*;
@@ -88,8 +88,15 @@ fn messages() -> Vec<(Message, &'static str)> {
     let full =
         Update { label: Label::new(3, 5), settle: Span::millis(64), edition: Some(Edition(9)), ..UPDATE };
     let prefixes = vec!["10.0.0.0/8".parse().unwrap(), "fd00::/16".parse().unwrap()];
-    let part =
-        RecordPart { node: NODE, edition: Edition(9), name: "ab".into(), offset: 48, total: 50, prefixes };
+    let part = RecordPart {
+        node: NODE,
+        edition: Edition(9),
+        name: "ab".into(),
+        offset: 48,
+        total: 50,
+        prefixes,
+        roles: None,
+    };
     let hops =
         vec![HOP, Hop { basis: Basis::Assumed, ..HOP }, Hop { basis: Basis::Proven, excess: 0.5, ..HOP }];
     let grant = |need| {
@@ -280,8 +287,15 @@ fn the_longest_messages_fit_a_segment() {
     }
 
     let (name, prefixes) = ("n".repeat(MAX_NAME), vec!["fd00::1/128".parse().unwrap(); RecordPart::PREFIXES]);
-    let part =
-        RecordPart { node: NODE, edition: Edition(1), name, offset: u16::MAX, total: u16::MAX, prefixes };
+    let part = RecordPart {
+        node: NODE,
+        edition: Edition(1),
+        name,
+        offset: u16::MAX,
+        total: u16::MAX,
+        prefixes,
+        roles: Some(Roles { addresses: u16::MAX, suspended: true }),
+    };
     // These are relayed, so whatever a neighbour can send must fit, or it would block the outbox for ever.
     let detail = Some(Detail { distance: Metric::ZERO, queue: Span(u64::MAX) });
     let hop = Hop { link: LinkId(u16::MAX), delay: Metric::INFINITE, excess: 1.0, detail, ..HOP };
@@ -345,4 +359,15 @@ proptest! {
             parse_every_way(&bytes);
         }
     }
+}
+
+#[test]
+fn a_records_roles_follow_its_prefixes_and_other_items_there_are_skipped() {
+    let (name, roles) = (String::new(), Some(Roles { addresses: 2, suspended: true }));
+    let part =
+        RecordPart { node: NODE, edition: Edition(9), name, offset: 0, total: 0, prefixes: vec![], roles };
+    let (expected, mut found) = ([Message::Record(part)], Vec::new());
+    assert_eq!(segment_bytes(&expected), [5, 13, 1, 2, 0, 0, 0, 9, 0, 0, 0, 0, 1, 1, 5]);
+    Message::decode_all(&[5, 16, 1, 2, 0, 0, 0, 9, 0, 0, 0, 0, 99, 1, 7, 1, 1, 5], &mut found).unwrap();
+    assert_eq!(found, expected);
 }

@@ -140,7 +140,7 @@ impl Config {
     pub fn record(&self) -> Record {
         let hosts = self.addresses.iter().map(|address| IpNet::from(address.addr()));
         let prefixes: BTreeSet<_> = hosts.chain(self.announce.iter().copied()).collect();
-        Record { name: self.name.clone(), prefixes: prefixes.into_iter().collect() }
+        Record { name: self.name.clone(), prefixes: prefixes.into_iter().collect(), roles: None }
     }
 }
 

@@ -85,7 +85,7 @@ struct Pair {
 impl Side {
     /// The seed's lowest bit says which side this is.
     fn new(seed: u64) -> Self {
-        let (record, now) = (Record { name: String::new(), prefixes: Vec::new() }, Time(1_000_000));
+        let (record, now) = (Record::default(), Time(1_000_000));
         let mut router = Router::new(NodeId(1 + seed as u16 % 2), record, seed, now);
         router.stop_ticks();
         router.add_link(now, None);

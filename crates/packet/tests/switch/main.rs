@@ -21,7 +21,7 @@ fn addresses(node: u16) -> [IpAddr; 2] {
 }
 
 static MIDDLE: LazyLock<(Table, PrefixTable, [IpAddr; 2])> = LazyLock::new(|| {
-    let record = Record { name: "n".into(), prefixes: Vec::new() };
+    let record = Record { name: "n".into(), ..Record::default() };
     let mut routers = [1, 2, 3].map(|id| Router::new(NodeId(id), record.clone(), id.into(), Time(0)));
     for node in [0, 1, 1, 2] {
         routers[node].add_link(Time(0), None);
