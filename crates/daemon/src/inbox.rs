@@ -8,8 +8,7 @@ use std::time::Duration;
 use neap_core::{Arrival, LinkId, Span};
 use parking_lot::{Condvar, Mutex};
 
-use crate::control::Request;
-use crate::control::server::Answer;
+use crate::control::{Answer, Request};
 use crate::secure::Handshake;
 
 /// Past this many packets the control thread is woken even for hellos that could wait.

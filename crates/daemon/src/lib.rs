@@ -5,8 +5,8 @@
 //! | control | `node` | runs the core, sends control packets and publishes snapshots to forward by |
 //! | forward | `forward` | reads the tunnels and the TUN device, and moves data; under load it has helpers |
 //! | kernel | `kernel` | follows interfaces and signals, reloads the configuration, installs routes and saves the state file |
-//! | socket | [`control`] | serves the control socket, the metrics and systemd |
-//! | log | | writes to standard error |
+//! | socket | `server` | serves the control socket, the metrics and systemd |
+//! | log | [`log`] | writes to standard error |
 //! | changes | `node` | writes the change log, if there is one |
 //!
 //! The first two never wait for the others, for the disk or for the kernel's routing lock.
@@ -16,9 +16,11 @@ pub mod control;
 mod forward;
 mod inbox;
 mod kernel;
+pub mod log;
 mod node;
 mod run;
 mod secure;
+mod server;
 mod state;
 mod sys;
 pub mod tables;

@@ -12,6 +12,7 @@ use neap::config::{Config, fleet};
 use neap::control::{self, Drained, Explanation, Reloaded, Request, metrics};
 use neap::tables;
 use serde::de::DeserializeOwned;
+use tracing::Level;
 
 /// A drain is complete once nothing has passed for this long.
 const QUIET: Duration = Duration::from_secs(1);
@@ -169,7 +170,11 @@ fn undrain(Target { peer, socket }: Target) -> anyhow::Result<()> {
 }
 
 fn warn(text: impl Display) {
-    let _ = writeln!(io::stderr(), "neap: {text}");
+    complain(Level::WARN, text);
+}
+
+fn complain(level: Level, text: impl Display) {
+    let _ = writeln!(io::stderr(), "{}neap: {text}", neap::log::prefix(level));
 }
 
 fn print(text: &str) -> anyhow::Result<()> {
@@ -225,7 +230,7 @@ fn main() -> ExitCode {
     match execute(Command::parse()) {
         Ok(()) => ExitCode::SUCCESS,
         Err(error) => {
-            warn(format!("{error:#}"));
+            complain(Level::ERROR, format!("{error:#}"));
             ExitCode::FAILURE
         }
     }

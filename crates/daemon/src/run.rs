@@ -1,23 +1,19 @@
 //! Start-up: takes what the daemon needs from the host, in an order that harms no running daemon, then starts
 //! the threads.
 
-use std::net::TcpListener;
 use std::path::Path;
 use std::sync::Arc;
 use std::{io, panic, process, thread};
 
 use anyhow::Context;
-use tracing_appender::non_blocking::{NonBlockingBuilder, WorkerGuard};
-use tracing_subscriber::filter::Targets;
-use tracing_subscriber::prelude::*;
 
 use crate::config::{Config, DEFAULT_METRICS, Metrics};
 use crate::control::DEFAULT_SOCKET;
-use crate::control::server::{self, Claim, Daemon};
 use crate::forward::{self, Device, PORT};
 use crate::inbox::{Command, Inbox};
 use crate::kernel::{self, Keeper};
 use crate::node::{ChangeLog, Node};
+use crate::server::{self, Claim, Daemon};
 use crate::sys::udp::Socket;
 use crate::text::Plain;
 
@@ -32,12 +28,11 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
         process::abort();
     }));
 
-    let _log = start_log();
+    let _log = crate::log::start();
     let (_claim, listener) = control_socket(&config)?.unzip();
     let socket = Socket::bind(PORT).with_context(|| {
         format!("cannot listen on UDP port {PORT}; is another daemon running on this host, or IPv6 disabled?")
     })?;
-    let metrics = metrics_listener(config.metrics)?;
     let change_log = config.change_log.as_deref().map_or(Ok(None), change_log)?;
     let device = Device::create(&config.device).with_context(|| {
         format!(
@@ -51,6 +46,8 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
 
     let inbox = Arc::new(Inbox::default());
     let keeper = Keeper::new(file, config.clone(), device.index()?, inbox.clone())?;
+    // Only now does the host have the node's own addresses.
+    let metrics = metrics_listener(config.metrics)?;
     let node = Node::new(config, socket, inbox.clone(), keeper.shared.clone(), change_log)?;
     let daemon = Daemon { inbox: inbox.clone(), kernel: keeper.shared.clone() };
     let plane = node.plane.clone();
@@ -58,21 +55,6 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     spawn("kernel", &inbox, move |_| keeper.run())?;
     spawn("socket", &inbox, move |_| Ok(server::serve(listener, metrics, &daemon)?))?;
     node.run()
-}
-
-/// Lines are dropped rather than waited for, so a stuck reader of the log cannot stop the hellos.
-fn start_log() -> WorkerGuard {
-    let (writer, guard) =
-        NonBlockingBuilder::default().buffered_lines_limit(256).thread_name("log").finish(io::stderr());
-    // The WireGuard library warns of every timer, without saying for which peer.
-    let ours = Targets::new().with_target("neap", tracing::Level::INFO);
-    let log = tracing_subscriber::fmt().with_writer(writer).with_target(false);
-    // systemd's journal stamps each line itself.
-    match std::env::var_os("JOURNAL_STREAM") {
-        Some(_) => log.without_time().finish().with(ours).init(),
-        None => log.finish().with(ours).init(),
-    }
-    guard
 }
 
 /// Daemons in several network namespaces share the default path, so only a configured one is a must.
@@ -99,13 +81,13 @@ fn change_log(path: &Path) -> anyhow::Result<Option<ChangeLog>> {
     }
 }
 
-fn metrics_listener(metrics: Metrics) -> anyhow::Result<Option<TcpListener>> {
+fn metrics_listener(metrics: Metrics) -> anyhow::Result<Option<socket2::Socket>> {
     Ok(match metrics {
         Metrics::Off => None,
-        Metrics::At(address) => Some(TcpListener::bind(address).with_context(|| {
+        Metrics::At(address) => Some(server::listen_for_scrapers(address).with_context(|| {
             format!("metrics: cannot listen on {address}; choose a free port on one of this host's addresses")
         })?),
-        Metrics::Default => TcpListener::bind(DEFAULT_METRICS)
+        Metrics::Default => server::listen_for_scrapers(DEFAULT_METRICS)
             .inspect_err(|error| tracing::warn!("running without metrics: {DEFAULT_METRICS}: {error}"))
             .ok(),
     })

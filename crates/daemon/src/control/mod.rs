@@ -5,10 +5,9 @@
 
 mod explanation;
 pub mod metrics;
-pub(crate) mod server;
-mod supervisor;
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::io::{self, BufRead, BufReader, Write};
 use std::net::SocketAddr;
 use std::os::unix::net::UnixStream;
@@ -51,6 +50,20 @@ pub enum Request {
 }
 
 impl Request {
+    /// An unknown key is an error: without its `peer`, a drain would be of the whole node.
+    pub(crate) fn parse(line: &[u8]) -> serde_json::Result<Self> {
+        let given: serde_json::Map<_, _> = serde_json::from_slice(line)?;
+        let request: Self = serde_json::from_slice(line)?;
+        // `deny_unknown_fields` would overlook the commands that have no fields.
+        let known = serde_json::to_value(&request)?;
+        match given.keys().find(|key| known.get(key).is_none()) {
+            Some(key) => {
+                Err(serde::de::Error::custom(format_args!("unknown key `{key}`; the form is {known}")))
+            }
+            None => Ok(request),
+        }
+    }
+
     pub(crate) fn only_reads(&self) -> bool {
         matches!(self, Self::Status | Self::Peers | Self::Routes | Self::Why { local: true, .. })
     }
@@ -232,6 +245,25 @@ pub struct NextHop {
     pub neighbour_id: u16,
     /// Which of the 64 buckets go this way.
     pub buckets: Vec<u8>,
+}
+
+/// What the daemon may say to a [`Request`].
+#[derive(Serialize)]
+#[serde(untagged)]
+pub(crate) enum Answer {
+    Status(Box<Status>),
+    Peers(Vec<Peer>),
+    Routes(Vec<Route>),
+    Explained(Box<Explanation>),
+    Reloaded(Reloaded),
+    Drained(Drained),
+    Refused(Refusal),
+}
+
+impl Answer {
+    pub fn refused(why: impl Display) -> Self {
+        Self::Refused(Refusal { error: why.to_string() })
+    }
 }
 
 /// The answer to a request that the daemon will not serve.

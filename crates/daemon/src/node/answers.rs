@@ -7,8 +7,7 @@ use neap_core::{BUCKETS, LinkId, Metric, NodeId, Time};
 
 use super::Node;
 use crate::config::MBIT;
-use crate::control::server::Answer;
-use crate::control::{Counters, NextHop, Peer, Request, Route, Status};
+use crate::control::{Answer, Counters, NextHop, Peer, Request, Route, Status};
 use crate::sys;
 
 /// A metric as a time, which leaves out the penalty on a last resort.

@@ -3,8 +3,7 @@
 use neap_core::{LinkId, Time};
 
 use super::Node;
-use crate::control::Drained;
-use crate::control::server::Answer;
+use crate::control::{Answer, Drained};
 use crate::text::Plain;
 
 fn done(drained: bool) -> &'static str {

@@ -10,8 +10,7 @@ use neap_core::{CandidateView, Cause, LinkId, NodeId, Span, Table, Time};
 use super::Node;
 use super::answers::{bucket_list, millis};
 use crate::config::{self, MBIT};
-use crate::control::server::Answer;
-use crate::control::{Alternative, Announcer, Change, Explanation, Hop, TracedPath};
+use crate::control::{Alternative, Announcer, Answer, Change, Explanation, Hop, TracedPath};
 use crate::text::Plain;
 
 /// After this the answer goes without the hops that are still unknown.

@@ -8,8 +8,8 @@ use std::time::{Duration, Instant};
 
 use sd_notify::NotifyState;
 
-use super::Request;
-use super::server::{Answer, Daemon};
+use super::Daemon;
+use crate::control::{Answer, Request};
 
 const REPORT_EVERY: Duration = Duration::from_secs(2);
 

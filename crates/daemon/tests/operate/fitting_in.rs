@@ -11,20 +11,10 @@ use crate::{NEAP, Process, World, together};
 
 const LAN: &str = "ip link add lan type veth peer name far && ip link set lan up && ip link set far up";
 
-fn pair(first: &str, second: &str) -> World {
-    let mut world = World::new(2, &[(1, 2)]);
-    world.configure(1, first);
-    world.configure(2, second);
-    world.plug(1, 2);
-    (1..=2).for_each(|node| world.start(node));
-    world.converge();
-    world
-}
-
 #[test]
 fn subnets_in_a_kernel_table_are_announced_until_they_go() {
     let _together = together();
-    let world = pair("", "");
+    let world = World::pair("", "");
     let announces = |prefixes: &[&str]| {
         world.until(&format!("node 2 announces {prefixes:?}"), || {
             let own = world.status(2).unwrap().prefixes;
@@ -80,7 +70,7 @@ fn a_prefix_that_two_nodes_announce_passes_to_the_other() {
 #[test]
 fn routes_go_to_the_chosen_table_and_leave_the_one_before() {
     let _together = together();
-    let mut world = pair("", "");
+    let mut world = World::pair("", "");
     world.signal(1, Signal::SIGTERM);
     world.reap(1);
     world.configure(1, "table = 1000");
@@ -104,7 +94,7 @@ fn many_hosts_share_routes_that_are_guarded_and_come_apart() {
             (0..=255).filter(|&n| n != skip).flat_map(|n| [format!("10.70.0.{n}"), format!("fd70::{n:x}")]);
         format!("announce = {:?}", hosts.collect::<Vec<_>>())
     };
-    let mut world = pair("", &hosts(255));
+    let mut world = World::pair("", &hosts(255));
     world.run(1, &format!("{LAN} && ip route add default dev lan && ip -6 route add default dev lan"));
     let way = |world: &World, address: &str| {
         let route = world.attempt(1, &format!("ip route get {address}"));
@@ -130,7 +120,7 @@ fn many_hosts_share_routes_that_are_guarded_and_come_apart() {
 #[ignore = "needs BIRD 2"]
 fn bird_learns_routes_as_the_manual_says() {
     let _together = together();
-    let mut world = pair("table = 78", "announce = ['10.60.0.0/24']");
+    let mut world = World::pair("table = 78", "announce = ['10.60.0.0/24']");
     let manual = include_str!("../../../../docs/operating.md");
     let config = manual.split("```bird").nth(1).and_then(|rest| rest.split("```").next()).unwrap();
     let [file, socket] = ["bird", "birdc"].map(|kind| world.path(1, kind));

@@ -3,6 +3,7 @@
 mod changing;
 mod fitting_in;
 mod seeing;
+mod serving;
 #[allow(dead_code)]
 #[path = "../network/world.rs"]
 mod world;
@@ -28,6 +29,17 @@ fn together() -> RwLockReadGuard<'static, ()> {
 }
 
 impl World {
+    /// Two running neighbours, each with these lines in its configuration.
+    fn pair(first: &str, second: &str) -> Self {
+        let mut world = Self::new(2, &[(1, 2)]);
+        world.configure(1, first);
+        world.configure(2, second);
+        world.plug(1, 2);
+        (1..=2).for_each(|node| world.start(node));
+        world.converge();
+        world
+    }
+
     fn try_neap(&self, node: usize, command: &str) -> Result<String, String> {
         self.attempt(node, &format!("NEAP_SOCKET={:?} {NEAP} {command}", self.path(node, "sock")))
     }

@@ -1,0 +1,100 @@
+//! The connections to one listener. There is always room for a new one, as the oldest gives way.
+//!
+//! A client gets a thread only once its request is whole, so idle ones never displace one that is being answered.
+
+use std::collections::VecDeque;
+use std::io::{self, Read};
+use std::net::Shutdown;
+use std::sync::{Arc, Weak};
+use std::thread;
+use std::time::{Duration, Instant};
+
+use socket2::Socket;
+
+use super::Daemon;
+use crate::control::DEFAULT_TIMEOUT;
+
+/// The most that wait to send their request, and the most that are being answered.
+const MAX_CLIENTS: usize = 64;
+const MAX_REQUEST: usize = 8192;
+const WAIT_FOR_DESCRIPTORS: Duration = Duration::from_millis(10);
+
+pub struct Protocol {
+    pub is_whole: fn(&[u8]) -> bool,
+    pub answer: fn(&Socket, &[u8], &Daemon) -> io::Result<()>,
+}
+
+struct Waiting {
+    socket: Socket,
+    request: Vec<u8>,
+    since: Instant,
+}
+
+pub struct Clients {
+    protocol: Protocol,
+    waiting: VecDeque<Waiting>,
+    answering: VecDeque<Weak<Socket>>,
+}
+
+impl Clients {
+    pub fn new(protocol: Protocol) -> Self {
+        Self { protocol, waiting: VecDeque::new(), answering: VecDeque::new() }
+    }
+
+    /// Those whose requests are still to come.
+    pub fn sockets(&self) -> impl Iterator<Item = &Socket> {
+        self.waiting.iter().map(|client| &client.socket)
+    }
+
+    /// Reads what has come and takes in new clients, without waiting. Each is read once before it can be displaced.
+    pub fn serve(&mut self, listener: &Socket, daemon: &Daemon) {
+        for client in std::mem::take(&mut self.waiting) {
+            self.read(client, daemon);
+        }
+        for _ in 0..MAX_CLIENTS / 2 {
+            match listener.accept4(libc::SOCK_CLOEXEC | libc::SOCK_NONBLOCK) {
+                Ok((socket, _)) => {
+                    self.read(Waiting { socket, request: Vec::new(), since: Instant::now() }, daemon)
+                }
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
+                // It would fail again at once.
+                Err(_) => return thread::sleep(WAIT_FOR_DESCRIPTORS),
+            }
+        }
+        self.waiting.drain(..self.waiting.len().saturating_sub(MAX_CLIENTS));
+    }
+
+    fn read(&mut self, mut client: Waiting, daemon: &Daemon) {
+        let room = (MAX_REQUEST - client.request.len()) as u64;
+        // This ends well when the client has closed its end, or has sent all that a request may be.
+        let ended = match (&client.socket).take(room).read_to_end(&mut client.request) {
+            Err(error) if error.kind() != io::ErrorKind::WouldBlock => return,
+            result => result.is_ok(),
+        };
+        if (self.protocol.is_whole)(&client.request) || ended && !client.request.is_empty() {
+            self.answer(client, daemon);
+        } else if !ended && client.since.elapsed() < DEFAULT_TIMEOUT {
+            self.waiting.push_back(client);
+        }
+    }
+
+    fn answer(&mut self, Waiting { socket, request, .. }: Waiting, daemon: &Daemon) {
+        self.answering.retain(|client| client.strong_count() > 0);
+        // One that is shut down ends as soon as the control thread has answered it. Until then it counts.
+        let excess = (self.answering.len() + 1).saturating_sub(MAX_CLIENTS);
+        for oldest in self.answering.iter().take(excess).filter_map(Weak::upgrade) {
+            let _ = oldest.shutdown(Shutdown::Both);
+        }
+        if excess > MAX_CLIENTS {
+            return;
+        }
+        let (socket, answer, daemon) = (Arc::new(socket), self.protocol.answer, daemon.clone());
+        self.answering.push_back(Arc::downgrade(&socket));
+        // A client that goes away, or cannot have a thread, harms only itself.
+        let _ = thread::Builder::new().spawn(move || {
+            socket.set_nonblocking(false)?;
+            socket.set_write_timeout(Some(DEFAULT_TIMEOUT))?;
+            answer(&socket, &request, &daemon)
+        });
+    }
+}
