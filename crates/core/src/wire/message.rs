@@ -175,8 +175,9 @@ impl RecordPart {
         };
         let prefixes = (0..count).map(|_| prefix()).collect::<Decoded<_>>()?;
         let mut roles = None;
-        while !body.is_empty() {
-            if let (Self::ROLES, mut item) = body.item()? {
+        // Whatever else follows is a later version's.
+        while let Ok((kind, mut item)) = body.item() {
+            if kind == Self::ROLES {
                 let word: u32 = item.varint()?;
                 let addresses = u16::try_from(word >> 1).map_err(|_| Malformed::Range)?;
                 roles = Some(Roles { addresses, suspended: word & 1 == 1 });
