@@ -2,10 +2,11 @@
 
 use comfy_table::{CellAlignment, Table, presets};
 use ipnet::IpNet;
-use neap_core::{BUCKETS, Standing};
+use neap_core::Standing;
 
 use crate::control::{
-    Alternative, Change, Explanation, Hop, NextHop, Peer, PeerState, Route, Status, TracedPath,
+    Alternative, Change, Detour, Explanation, Hop, NextHop, OwnTraffic, Peer, PeerState, Route, Status,
+    TracedPath,
 };
 use crate::text::{self, Plain};
 
@@ -64,6 +65,8 @@ pub fn status(status: &Status) -> String {
         ("peers up", format!("{} of {}", status.peers_up, status.peers)),
         ("nodes reachable", format!("{} of {}", status.reachable, status.known)),
         ("relays traffic", transit.into()),
+        ("own flows", format!("{}, of which {} on detours", status.flows, status.detoured_flows)),
+        ("detours", status.detours.to_string()),
     ];
     let node = format!("{} (id {})", Plain(&status.name), status.id);
     let facts = table(["node", &node], facts.map(|(name, value)| [name.into(), value]));
@@ -109,6 +112,8 @@ pub fn peers(peers: &[Peer]) -> String {
             or_dash(when_up(peer.loss).map(|loss| format!("{:.1}%", loss * 100.0))),
             mbit(when_up(peer.load_mbit)),
             mbit(peer.capacity_mbit),
+            peer.routes.to_string(),
+            peer.detours.to_string(),
             peer.encryption
                 .as_ref()
                 .map(|it| or_dash(it.endpoint.map(|it| it.to_string())))
@@ -127,6 +132,8 @@ pub fn peers(peers: &[Peer]) -> String {
         ">LOSS",
         ">LOAD",
         ">CAPACITY",
+        ">ROUTES",
+        ">DETOURS",
         if peers.iter().any(|peer| peer.encryption.is_some()) { "ENDPOINT" } else { "" },
     ];
     table(headings, peers.iter().map(row))
@@ -143,32 +150,46 @@ pub fn undrained(status: &Status, peers: &[Peer]) -> String {
     }
 }
 
+fn flows(traffic: OwnTraffic) -> String {
+    let flows = format!("{} {}", traffic.flows, if traffic.flows == 1 { "flow" } else { "flows" });
+    let new = if traffic.takes_new_flows { ", and new flows" } else { "" };
+    format!("{flows} at {}{new}", mbit(Some(traffic.rate_mbit)))
+}
+
+/// Each route that has detours, with all its paths.
+fn detours<'a>(routes: impl Iterator<Item = &'a Route>) -> String {
+    let rows = routes.flat_map(|route| {
+        let next_hop = |hop: &NextHop| {
+            let path = format!("the next hop, {}", hop.interface);
+            [route.name.clone(), path, millis(route.metric_ms), flows(hop.traffic)]
+        };
+        let detour = |it: &Detour| {
+            [route.name.clone(), text::path(&it.names), millis(it.metric_ms), flows(it.traffic)]
+        };
+        route.next_hops.iter().map(next_hop).chain(route.detours.iter().map(detour))
+    });
+    table(["DETOURED", "PATH", ">METRIC", "CARRIES"], rows)
+}
+
 pub fn routes(routes: &[Route]) -> String {
-    let hop = |hop: &NextHop| match hop.buckets.len() {
-        BUCKETS => hop.interface.clone(),
-        share => format!("{} ({share}/{BUCKETS})", hop.interface),
-    };
     let row = |route: &Route| {
         let refused = route.refused.iter().map(|prefix| format!("{prefix} (refused)"));
+        let notes = [(route.last_resort, "as a last resort"), (!route.detours.is_empty(), "and detours")];
+        let notes = notes.into_iter().filter(|note| note.0).map(|note| note.1.into());
         [
             or_dash(Some(route.name.clone())),
             route.id.to_string(),
             millis(route.metric_ms),
-            if route.next_hops.is_empty() {
-                "unreachable".into()
-            } else {
-                joined(
-                    route
-                        .next_hops
-                        .iter()
-                        .map(hop)
-                        .chain(route.last_resort.then(|| "as a last resort".into())),
-                )
-            },
+            route
+                .next_hops
+                .first()
+                .map_or("unreachable".into(), |hop| joined([hop.interface.clone()].into_iter().chain(notes))),
             joined(route.prefixes.iter().map(IpNet::to_string).chain(refused)),
         ]
     };
-    table(["NODE", ">ID", ">METRIC", "VIA", "PREFIXES"], routes.iter().map(row))
+    let all = table(["NODE", ">ID", ">METRIC", "VIA", "PREFIXES"], routes.iter().map(row));
+    let mut detoured = routes.iter().filter(|route| !route.detours.is_empty()).peekable();
+    if detoured.peek().is_none() { all } else { format!("{all}\n\n{}", detours(detoured)) }
 }
 
 /// All that a node knows by itself.
@@ -200,9 +221,17 @@ pub fn why(why: &Explanation) -> String {
         };
         parts.push(table(["VIA", "NEIGHBOUR", ">METRIC", "STANDING"], why.alternatives.iter().map(row)));
     }
+    if !why.detours.is_empty() {
+        let row = |it: &Detour| [text::path(&it.names), millis(it.metric_ms), flows(it.traffic)];
+        parts.push(table(["DETOUR", ">METRIC", "CARRIES"], why.detours.iter().map(row)));
+    }
     if !why.changes.is_empty() {
         let row = |it: &Change| {
-            [format!("{} ago", age(it.ago_s)), joined(it.via.iter().cloned()), text::cause(it.cause).into()]
+            let to = match (&it.left[..], &it.joined[..]) {
+                ([], []) => joined(it.via.iter().cloned()),
+                _ => format!("{}, from {}", text::paths(it.joined.clone()), text::paths(it.left.clone())),
+            };
+            [format!("{} ago", age(it.ago_s)), to, text::cause(it.cause).into()]
         };
         parts.push(table([">CHANGED", "TO", "CAUSE"], why.changes.iter().map(row)));
     }
@@ -210,12 +239,14 @@ pub fn why(why: &Explanation) -> String {
 }
 
 pub fn paths(why: &Explanation) -> String {
-    why.paths.iter().map(|one| path(one, why.id)).collect::<Vec<_>>().join("\n\n")
+    why.paths.iter().map(|one| path(one, why)).collect::<Vec<_>>().join("\n\n")
 }
 
-fn path(path: &TracedPath, dest: u16) -> String {
+fn path(path: &TracedPath, why: &Explanation) -> String {
     let row = |(hop, number): (&Hop, u32)| {
-        let notes = [(hop.overloaded, "overloaded"), (hop.last_resort, "last resort")];
+        let bulk = format!("{} is bulk", mbit(Some(hop.bulk_mbit)));
+        let notes =
+            [(hop.overloaded, "overloaded"), (hop.bulk_mbit > 0.0, &bulk), (hop.last_resort, "last resort")];
         let notes: Vec<_> = notes.iter().filter(|note| note.0).map(|note| note.1).collect();
         [
             number.to_string(),
@@ -232,21 +263,16 @@ fn path(path: &TracedPath, dest: u16) -> String {
         path.hops.iter().zip(1..).map(row),
     );
     let rest = match path.hops.last() {
-        None => "The nodes along it did not answer in time.".into(),
-        Some(last) if last.id == dest => hops,
-        Some(last) if last.overloaded => {
-            format!(
-                "{hops}\nThe answer ends at that overloaded tunnel. For the rest, ask on {}.",
-                Plain(&last.name)
-            )
-        }
+        None => "A node along it did not answer in time, or is yet to be upgraded.".into(),
+        Some(last) if last.id == why.id => hops,
         Some(last) => format!("{hops}\n{} knows no way on.", Plain(&last.name)),
     };
-    let share = match path.buckets.len() {
-        BUCKETS => "All traffic".into(),
-        some => format!("{some} of {BUCKETS} buckets"),
-    };
-    format!("{share}, by {}:\n{rest}", Plain(&path.interface))
+    let by = Plain(&path.interface);
+    match path.detour {
+        None if why.detours.is_empty() => format!("All traffic, by {by}:\n{rest}"),
+        None => format!("The next hop's path, by {by}, carries {}:\n{rest}", flows(path.traffic)),
+        Some(_) => format!("A detour, by {by}, carries {}:\n{rest}", flows(path.traffic)),
+    }
 }
 
 fn standing(alternative: &Alternative, why: &Explanation) -> String {

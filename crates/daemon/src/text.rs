@@ -8,12 +8,21 @@ pub fn cause(cause: Cause) -> &'static str {
     match cause {
         Cause::Found => "a route was found",
         Cause::Lost => "the last route was lost",
-        Cause::Repair => "the next hop was lost",
+        Cause::Repair => "the way in use was lost",
         Cause::Settle => "a faster path, just after a change of topology",
         Cause::Better => "a faster path had room",
-        Cause::Steered => "another node needed a path with room",
         Cause::Spill => "the path was overloaded",
     }
+}
+
+/// A path, given the names of the nodes after this one. The next hop's path may not be known.
+pub fn path(names: &[String]) -> String {
+    if names.is_empty() { "the next hop".into() } else { names.join(" > ") }
+}
+
+pub fn paths(paths: impl IntoIterator<Item = Vec<String>>) -> String {
+    let paths: Vec<_> = paths.into_iter().map(|names| path(&names)).collect();
+    if paths.is_empty() { "no path".into() } else { paths.join(" and ") }
 }
 
 pub fn down_reason(reason: DownReason) -> &'static str {

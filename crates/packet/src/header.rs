@@ -1,37 +1,44 @@
 //! The header in front of every data packet on a tunnel. `docs/data-format.md` gives the layout.
+//!
+//! A relay takes one waypoint off as it joins the trail, so a packet is as large all along a detour as it would be on
+//! the last hop of a path of that length. Without waypoints the header is the one that every release reads.
 
-use neap_core::{Bucket, EpochTag, NodeId};
+use neap_core::{EpochTag, LinkId, NodeId};
 
 use crate::Malformed;
 
-/// The first byte: the top bit marks data, and the others hold the version.
-const VERSION_0: u8 = 0x80;
+/// The first byte is this plus the number of waypoints.
+const DATA: u8 = 0x80;
 const FIXED: usize = 9;
+const HASH_BITS: u8 = 0x3f;
 
 /// The fixed part of the header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Header {
     pub tag: EpochTag,
     pub dest: NodeId,
-    pub bucket: Bucket,
+    /// The lowest byte of the flow's hash. Six bits are sent, by which a relay of release 0.1 splits its routes.
+    pub hash: u8,
 }
 
 impl Header {
-    /// The size of a header with this many nodes on its trail.
-    pub const fn size(trail: usize) -> usize {
-        FIXED + 2 * trail
+    /// The size of a header with this many nodes and waypoints together.
+    pub const fn size(entries: usize) -> usize {
+        FIXED + 2 * entries
     }
 
     /// Appends the header to `out`, with `sender` added to the trail.
     ///
     /// # Panics
     /// If the trail [is full](Trail::is_full).
-    pub fn encode(self, trail: Trail<'_>, sender: NodeId, out: &mut Vec<u8>) {
+    pub fn encode(self, trail: Trail<'_>, sender: NodeId, waypoints: Waypoints<'_>, out: &mut Vec<u8>) {
         let nodes = u8::try_from(trail.len() + 1).expect("the trail has room");
         let ([t0, t1, t2, t3], [d0, d1]) = (self.tag.0.to_be_bytes(), self.dest.0.to_be_bytes());
-        out.extend_from_slice(&[VERSION_0, self.bucket.index() as u8, t0, t1, t2, t3, d0, d1, nodes]);
+        let first = DATA + waypoints.len() as u8;
+        out.extend_from_slice(&[first, self.hash & HASH_BITS, t0, t1, t2, t3, d0, d1, nodes]);
         out.extend_from_slice(trail.0.as_flattened());
         out.extend_from_slice(&sender.0.to_be_bytes());
+        out.extend_from_slice(waypoints.0.as_flattened());
     }
 }
 
@@ -58,8 +65,36 @@ impl Trail<'_> {
         self.len() >= usize::from(u8::MAX)
     }
 
-    pub fn nodes(self) -> impl Iterator<Item = NodeId> {
+    pub fn nodes(self) -> impl Iterator<Item = NodeId> + Clone {
         self.0.iter().map(|&id| NodeId(u16::from_be_bytes(id)))
+    }
+}
+
+/// What is left of a packet's detour: for each node to come, that node's number for the link to take.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Waypoints<'a>(&'a [[u8; 2]]);
+
+impl<'a> Waypoints<'a> {
+    pub const MOST: usize = 63;
+
+    /// Writes `links` into `room`. Gives nothing if there are too many.
+    pub fn new(links: &[LinkId], room: &'a mut [[u8; 2]; Waypoints::MOST]) -> Option<Self> {
+        let room = room.get_mut(..links.len())?;
+        room.iter_mut().zip(links).for_each(|(bytes, link)| *bytes = link.0.to_be_bytes());
+        Some(Self(room))
+    }
+
+    /// The next link, and the waypoints after it.
+    pub fn split_first(self) -> Option<(LinkId, Self)> {
+        self.0.split_first().map(|(&next, rest)| (LinkId(u16::from_be_bytes(next)), Self(rest)))
+    }
+
+    pub fn len(self) -> usize {
+        self.0.len()
+    }
+
+    pub fn is_empty(self) -> bool {
+        self.0.is_empty()
     }
 }
 
@@ -69,26 +104,29 @@ pub struct DataPacket<'a> {
     pub header: Header,
     /// Never empty, so a neighbour's packet cannot pass for one that starts here.
     pub trail: Trail<'a>,
+    pub waypoints: Waypoints<'a>,
     pub inner: &'a mut [u8],
 }
 
 impl<'a> DataPacket<'a> {
     pub fn parse(datagram: &'a mut [u8]) -> Result<Self, Malformed> {
         let (fixed, rest) = datagram.split_first_chunk_mut::<FIXED>().ok_or(Malformed::Truncated)?;
-        let [version, bucket, t0, t1, t2, t3, d0, d1, nodes] = *fixed;
-        if version != VERSION_0 {
+        let [first, hash, t0, t1, t2, t3, d0, d1, nodes] = *fixed;
+        let (nodes, waypoints) = (usize::from(nodes), usize::from(first.wrapping_sub(DATA)));
+        if waypoints > Waypoints::MOST {
             return Err(Malformed::Version);
         }
         if nodes == 0 {
             return Err(Malformed::NoTrail);
         }
-        let (trail, inner) = rest.split_at_mut_checked(2 * usize::from(nodes)).ok_or(Malformed::Truncated)?;
+        let (entries, inner) =
+            rest.split_at_mut_checked(2 * (nodes + waypoints)).ok_or(Malformed::Truncated)?;
+        let (trail, waypoints) = entries.as_chunks().0.split_at(nodes);
         let header = Header {
             tag: EpochTag(u32::from_be_bytes([t0, t1, t2, t3])),
             dest: NodeId(u16::from_be_bytes([d0, d1])),
-            // This ignores the byte's two spare bits.
-            bucket: Bucket::from_hash(bucket.into()),
+            hash: hash & HASH_BITS,
         };
-        Ok(Self { header, trail: Trail(trail.as_chunks().0), inner })
+        Ok(Self { header, trail: Trail(trail), waypoints: Waypoints(waypoints), inner })
     }
 }

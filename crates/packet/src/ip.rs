@@ -2,8 +2,6 @@
 
 use std::net::IpAddr;
 
-use neap_core::Bucket;
-
 use crate::Malformed;
 
 pub(crate) const V4_HEADER: usize = 20;
@@ -150,10 +148,6 @@ impl<'a> IpPacket<'a> {
         let addresses = if self.is_v4() { &self.0[12..V4_HEADER] } else { &self.0[8..V6_HEADER] };
         let words = addresses.as_chunks().0.iter().map(|&word| u64::from_be_bytes(word));
         words.chain([flow, 0]).fold(0, mix)
-    }
-
-    pub fn bucket(&self) -> Bucket {
-        Bucket::from_hash(self.flow_hash())
     }
 }
 

@@ -18,7 +18,7 @@ mod switch;
 
 pub use directory::{Change, Directory, PrefixTable};
 pub use filter::{Filter, PRIVATE, Refusal, is_routable};
-pub use header::{DataPacket, Header, Trail};
+pub use header::{DataPacket, Header, Trail, Waypoints};
 pub use ip::IpPacket;
 pub use limit::RateLimit;
 pub use queue::{FlowQueue, LONGEST_WAIT, STALE_AFTER};

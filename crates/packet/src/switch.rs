@@ -5,9 +5,9 @@
 
 use std::net::IpAddr;
 
-use neap_core::{Bucket, LinkId, NodeId, Span, Table, Time, Verdict};
+use neap_core::{LinkId, NodeId, Span, Table, Time, Verdict};
 
-use crate::{DataPacket, Header, IpPacket, PrefixTable, RateLimit, Trail, icmp, is_routable};
+use crate::{DataPacket, Header, IpPacket, PrefixTable, RateLimit, Trail, Waypoints, icmp, is_routable};
 
 /// The state that a batch of packets is forwarded by.
 #[derive(Clone, Copy)]
@@ -25,26 +25,27 @@ pub struct Outgoing<'a> {
     pub inner: &'a IpPacket<'a>,
     trail: Trail<'a>,
     sender: NodeId,
+    waypoints: Waypoints<'a>,
 }
 
 impl Outgoing<'_> {
     /// Gives `take` the packet that [`Self::encode`] made this datagram from.
     pub fn reread(datagram: &mut [u8], take: impl FnOnce(&Outgoing<'_>)) {
-        if let Ok(DataPacket { header, trail, inner }) = DataPacket::parse(datagram)
+        if let Ok(DataPacket { header, trail, waypoints, inner }) = DataPacket::parse(datagram)
             && let (Some((trail, sender)), Ok(inner)) = (trail.split_last(), IpPacket::parse(inner))
         {
-            take(&Outgoing { header, inner: &inner, trail, sender });
+            take(&Outgoing { header, inner: &inner, trail, sender, waypoints });
         }
     }
 
     /// The length of the datagram.
     pub fn size(&self) -> usize {
-        Header::size(self.trail.len() + 1) + self.inner.bytes().len()
+        Header::size(self.trail.len() + 1 + self.waypoints.len()) + self.inner.bytes().len()
     }
 
     /// Appends the datagram to `out`.
     pub fn encode(&self, out: &mut Vec<u8>) {
-        self.header.encode(self.trail, self.sender, out);
+        self.header.encode(self.trail, self.sender, self.waypoints, out);
         out.extend_from_slice(self.inner.bytes());
     }
 }
@@ -98,9 +99,12 @@ impl Switch {
             return if is_routable(address.into()) { Fate::NoRoute } else { Fate::Ignored };
         };
         let trail = Trail::default();
-        match next_hop(view, dest, inner.bucket(), trail) {
-            Ok(Some((link, header))) => {
-                output.send(link, &Outgoing { header, inner: &inner, trail, sender: view.table.me() });
+        match next_hop(view, dest, inner.flow_hash() as u8, trail, Waypoints::default()) {
+            Ok(Some((link, header, waypoints))) => {
+                output.send(
+                    link,
+                    &Outgoing { header, inner: &inner, trail, sender: view.table.me(), waypoints },
+                );
                 Fate::Originated
             }
             // The host has no better route to a part of our own prefix, and would only send it back.
@@ -123,19 +127,19 @@ impl Switch {
         packet: DataPacket<'_>,
         output: &mut impl Output,
     ) -> Fate {
-        let DataPacket { header, trail, inner } = packet;
+        let DataPacket { header, trail, waypoints, inner } = packet;
         let Ok(mut inner) = IpPacket::parse(inner) else { return Fate::Malformed };
         let me = view.table.me();
-        match next_hop(view, header.dest, header.bucket, trail) {
+        match next_hop(view, header.dest, header.hash, trail, waypoints) {
             Ok(Some(_)) if inner.ttl() <= 1 || trail.is_full() => {
                 if self.errors.allow(now) && icmp::time_exceeded(&inner, view.addresses, &mut self.error) {
                     Self::ingress(view, &mut self.error, output);
                 }
                 Fate::Expired
             }
-            Ok(Some((link, header))) => {
+            Ok(Some((link, header, waypoints))) => {
                 inner.lower_ttl();
-                output.send(link, &Outgoing { header, inner: &inner, trail, sender: me });
+                output.send(link, &Outgoing { header, inner: &inner, trail, sender: me, waypoints });
                 Fate::Relayed
             }
             // The kernel would send anything else back in, and its trail would start again.
@@ -149,15 +153,19 @@ impl Switch {
     }
 }
 
-/// The link and header to send with, or `None` at the destination.
-fn next_hop(
+/// The link, header and waypoints to send with, or `None` at the destination.
+fn next_hop<'a>(
     view: View<'_>,
     dest: NodeId,
-    bucket: Bucket,
+    hash: u8,
     trail: Trail<'_>,
-) -> Result<Option<(LinkId, Header)>, Fate> {
-    match view.table.forward(dest, bucket, trail.nodes()) {
-        Verdict::Send { link, tag } => Ok(Some((link, Header { tag, dest, bucket }))),
+    waypoints: Waypoints<'a>,
+) -> Result<Option<(LinkId, Header, Waypoints<'a>)>, Fate> {
+    let (next, rest) = waypoints.split_first().unzip();
+    match view.table.forward(dest, next, trail.nodes()) {
+        Verdict::Send { link, tag, on_detour } => {
+            Ok(Some((link, Header { tag, dest, hash }, rest.filter(|_| on_detour).unwrap_or_default())))
+        }
         Verdict::Deliver => Ok(None),
         Verdict::NoRoute => Err(Fate::NoRoute),
         Verdict::Revisit => Err(Fate::Revisit),

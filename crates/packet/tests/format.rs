@@ -5,8 +5,8 @@ mod common;
 use std::collections::BTreeSet;
 
 use common::{udp4, udp6};
-use neap_core::{BUCKETS, Bucket, EpochTag, NodeId, Span, Time};
-use neap_packet::{DataPacket, Header, IpPacket, Malformed, RateLimit, Trail};
+use neap_core::{EpochTag, NodeId, Span, Time};
+use neap_packet::{DataPacket, Header, IpPacket, Malformed, RateLimit, Trail, Waypoints};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -18,13 +18,13 @@ fn hash(mut packet: Vec<u8>) -> u64 {
 fn header_has_these_bytes() {
     let mut datagram = [0x80, 5, 0xde, 0xad, 0xbe, 0xef, 0x01, 0x02, 2, 0, 7, 0x03, 0x84, 0x45, 0x99];
     let packet = DataPacket::parse(&mut datagram).unwrap();
-    let header = Header { tag: EpochTag(0xdead_beef), dest: NodeId(258), bucket: Bucket::from_hash(5) };
+    let header = Header { tag: EpochTag(0xdead_beef), dest: NodeId(258), hash: 5 };
     assert_eq!(packet.header, header);
     assert_eq!(packet.trail.nodes().collect::<Vec<_>>(), [NodeId(7), NodeId(900)]);
     assert_eq!(packet.inner, [0x45, 0x99]);
 
     let mut out = Vec::new();
-    header.encode(packet.trail, NodeId(65535), &mut out);
+    header.encode(packet.trail, NodeId(65535), packet.waypoints, &mut out);
     assert_eq!(out, [0x80, 5, 0xde, 0xad, 0xbe, 0xef, 0x01, 0x02, 3, 0, 7, 0x03, 0x84, 0xff, 0xff]);
     assert_eq!(out.len(), Header::size(3));
     assert!(!neap_core::is_control(&out));
@@ -35,7 +35,7 @@ fn bad_headers_are_refused_by_reason() {
     let refusal = |bytes: &[u8]| DataPacket::parse(&mut bytes.to_vec()).unwrap_err();
     assert_eq!(refusal(&[0x80, 0, 0, 0, 0, 1, 0, 1]), Malformed::Truncated);
     assert_eq!(refusal(&[0x80, 0, 0, 0, 0, 1, 0, 1, 2, 0, 1, 0]), Malformed::Truncated);
-    assert_eq!(refusal(&[0x81, 0, 0, 0, 0, 1, 0, 1, 1, 0, 1]), Malformed::Version);
+    assert_eq!(refusal(&[0xc0, 0, 0, 0, 0, 1, 0, 1, 1, 0, 1]), Malformed::Version);
     assert_eq!(refusal(&[0x80, 0, 0, 0, 0, 1, 0, 1, 0, 0x45]), Malformed::NoTrail);
 }
 
@@ -70,10 +70,10 @@ fn fragments_of_one_datagram_share_a_hash() {
 }
 
 #[test]
-fn consecutive_ports_and_hosts_spread_over_the_buckets() {
-    let bucket = |mut packet: Vec<u8>| IpPacket::parse(&mut packet).unwrap().bucket().index();
+fn consecutive_ports_and_hosts_spread_over_the_hash_in_the_header() {
+    let bucket = |packet: Vec<u8>| hash(packet) as usize % 64;
     for make in [udp4, udp6] {
-        let mut flows = [0; BUCKETS];
+        let mut flows = [0; 64];
         (0..6400).for_each(|port| flows[bucket(make(1, 2, 64, port))] += 1);
         assert!(flows.iter().all(|count| (60..140).contains(count)), "{flows:?}");
         assert!((0..=255).map(|host| bucket(make(host, 2, 64, 9))).collect::<BTreeSet<_>>().len() > 55);
@@ -89,13 +89,13 @@ fn rate_limit_allows_a_burst_and_then_a_trickle() {
 
 proptest! {
     #[test]
-    fn headers_round_trip(tag: u32, dest: u16, bucket: u64, path in vec(any::<u16>(), 1..=255)) {
-        let header = Header { tag: EpochTag(tag), dest: NodeId(dest), bucket: Bucket::from_hash(bucket) };
+    fn headers_round_trip(tag: u32, dest: u16, hash in 0_u8..64, path in vec(any::<u16>(), 1..=255)) {
+        let header = Header { tag: EpochTag(tag), dest: NodeId(dest), hash };
         let mut datagram = Vec::new();
         for &node in &path {
             let mut before = std::mem::take(&mut datagram);
             let trail = DataPacket::parse(&mut before).map_or(Trail::default(), |packet| packet.trail);
-            header.encode(trail, NodeId(node), &mut datagram);
+            header.encode(trail, NodeId(node), Waypoints::default(), &mut datagram);
         }
         let packet = DataPacket::parse(&mut datagram).unwrap();
         prop_assert_eq!(packet.header, header);
@@ -107,7 +107,7 @@ proptest! {
         bytes.insert(0, first);
         let size = bytes.len();
         if let Ok(packet) = DataPacket::parse(&mut bytes) {
-            prop_assert_eq!(Header::size(packet.trail.len()) + packet.inner.len(), size);
+            prop_assert_eq!(Header::size(packet.trail.len() + packet.waypoints.len()) + packet.inner.len(), size);
         }
     }
 

@@ -4,6 +4,8 @@ use ipnet::IpNet;
 use neap_core::{Cause, Standing};
 use serde::{Deserialize, Serialize};
 
+use super::{Detour, OwnTraffic};
+
 /// Why traffic to one node goes the way it does.
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Explanation {
@@ -18,8 +20,10 @@ pub struct Explanation {
     pub metric_ms: Option<f64>,
     /// How much longer the hold forbids an optional change.
     pub held_for_s: f64,
-    /// The paths in use, the one with the most buckets first.
+    /// The next hop's path, and then each detour's.
     pub paths: Vec<Path>,
+    #[serde(default)]
+    pub detours: Vec<Detour>,
     /// Every neighbour that announces the node, best first.
     pub alternatives: Vec<Alternative>,
     /// The latest first.
@@ -37,8 +41,11 @@ pub struct Announcer {
 pub struct Path {
     /// The peer that it leaves by.
     pub interface: String,
-    pub buckets: Vec<u8>,
-    /// They stop short at a node that knows no way on, or at an overloaded tunnel of the first release.
+    /// Its index in `detours`, unless it is the next hop's path.
+    pub detour: Option<usize>,
+    #[serde(flatten)]
+    pub traffic: OwnTraffic,
+    /// They stop short at a node that knows no way on. There are none if a node on it did not answer.
     pub hops: Vec<Hop>,
 }
 
@@ -48,11 +55,14 @@ pub struct Hop {
     /// The node at the far end.
     pub id: u16,
     pub name: String,
-    /// Half the smallest recent round trip. Like the queue, it is unknown on paths of over 32 hops.
+    /// Half the smallest recent round trip.
     pub distance_ms: Option<f64>,
     pub queue_ms: Option<f64>,
+    /// All of the load, and the part that is bulk TCP or QUIC, which fills whatever room there is.
     pub load_mbit: f64,
-    /// Known only once the tunnel has been full, or from `bandwidth`.
+    #[serde(default)]
+    pub bulk_mbit: f64,
+    /// Known only once the tunnel has been measured, or from `bandwidth`.
     pub capacity_mbit: Option<f64>,
     pub overloaded: bool,
     /// Drained or shunned.
@@ -68,15 +78,20 @@ pub struct Alternative {
     /// The path crosses something that is drained or shunned.
     pub last_resort: bool,
     pub standing: Standing,
-    pub buckets: Vec<u8>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Change {
     pub ago_s: f64,
     pub cause: Cause,
-    /// False if the buckets that moved were known to be idle.
+    /// False if no traffic was running.
     pub moved_traffic: bool,
-    /// The neighbours in use afterwards, up to three.
+    /// The neighbours that traffic was moved to.
     pub via: Vec<String>,
+    /// If this node moved its own flows between paths: those that they left and joined, as the nodes after this one.
+    /// An empty one is the next hop's.
+    #[serde(default)]
+    pub left: Vec<Vec<String>>,
+    #[serde(default)]
+    pub joined: Vec<Vec<String>>,
 }

@@ -7,17 +7,19 @@ use crate::config::MBIT;
 
 type Reading = fn(&Peer) -> Option<f64>;
 
-const PER_PEER: [(&str, &str, Reading); 16] = [
+const PER_PEER: [(&str, &str, Reading); 18] = [
     ("up", "Whether the neighbour answers.", |peer| Some((peer.state == PeerState::Up).into())),
     ("drained", "Whether either end has drained the tunnel.", |peer| Some(peer.drained.into())),
     ("shunned", "Whether the tunnel is a last resort because it kept failing.", |peer| {
         Some((peer.shunned_for_s > 0.0).into())
     }),
+    ("routes", "The nodes that the neighbour is the next hop to.", |peer| Some(peer.routes as f64)),
+    ("detours", "This node's detours that start on the tunnel.", |peer| Some(peer.detours as f64)),
     ("size_limit_bytes", "The size that datagrams are cut at, if the tunnel drops large ones.", |peer| {
         Some(peer.size_limit? as f64)
     }),
     ("distance_seconds", "Half the smallest recent round trip.", |peer| Some(peer.distance_ms? / 1e3)),
-    ("price_seconds", "What congestion and loss add to the cost.", |peer| Some(peer.price_ms? / 1e3)),
+    ("price_seconds", "What others' queues and loss add to the cost.", |peer| Some(peer.price_ms? / 1e3)),
     ("queue_seconds", "The smoothed queueing delay towards the neighbour.", |peer| Some(peer.queue_ms / 1e3)),
     ("loss_ratio", "The share of our packets that do not arrive.", |peer| Some(peer.loss)),
     ("load_bytes_per_second", "What this node sends.", |peer| Some(peer.load_mbit * MBIT)),
@@ -68,6 +70,9 @@ pub fn render(status: &Status, peers: &[Peer]) -> String {
     page.single("announced_prefixes", "The prefixes that this node announces.", status.prefixes.len() as f64);
     page.single("known_nodes", "Other nodes that are known, reachable or not.", status.known as f64);
     page.single("reachable_nodes", "Other nodes that have a route.", status.reachable as f64);
+    page.single("detours", "The detours that this node has for its own flows.", status.detours as f64);
+    page.single("flows", "The running flows that enter the overlay here.", status.flows as f64);
+    page.single("detoured_flows", "Those of them that are on a detour.", status.detoured_flows as f64);
 
     let mut drops = Vec::new();
     for (name, total) in status.counters.named() {

@@ -105,6 +105,14 @@ pub struct Status {
     pub reachable: usize,
     /// Other nodes whose record is known, reachable or not.
     pub known: usize,
+    /// The running flows that enter the overlay here, and those of them that are on a detour.
+    #[serde(default)]
+    pub flows: usize,
+    #[serde(default)]
+    pub detoured_flows: usize,
+    /// The detours that this node has for its own flows.
+    #[serde(default)]
+    pub detours: usize,
     pub counters: Counters,
 }
 
@@ -168,6 +176,11 @@ pub struct Peer {
     pub neighbour_id: Option<u16>,
     pub neighbour_name: Option<String>,
     pub up_for_s: Option<f64>,
+    /// The nodes that it is the next hop to, and this node's detours that start on it.
+    #[serde(default)]
+    pub routes: usize,
+    #[serde(default)]
+    pub detours: usize,
     pub distance_ms: Option<f64>,
     pub price_ms: Option<f64>,
     pub queue_ms: f64,
@@ -235,16 +248,41 @@ pub struct Route {
     /// The path crosses something that is drained or shunned.
     #[serde(default)]
     pub last_resort: bool,
-    /// Empty if the node is unreachable.
+    /// One, or none if the node is unreachable.
     pub next_hops: Vec<NextHop>,
+    /// The other paths that this node's own flows take.
+    #[serde(default)]
+    pub detours: Vec<Detour>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NextHop {
     pub interface: String,
     pub neighbour_id: u16,
-    /// Which of the 64 buckets go this way.
-    pub buckets: Vec<u8>,
+    #[serde(flatten)]
+    pub traffic: OwnTraffic,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Detour {
+    /// The peer that it leaves by.
+    pub interface: String,
+    /// The nodes after this one, by id and by name.
+    pub ids: Vec<u16>,
+    pub names: Vec<String>,
+    pub metric_ms: Option<f64>,
+    #[serde(flatten)]
+    pub traffic: OwnTraffic,
+}
+
+/// The running flows that enter the overlay at this node and take one path.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct OwnTraffic {
+    pub flows: usize,
+    pub rate_mbit: f64,
+    /// Whether flows that begin now start on it.
+    pub takes_new_flows: bool,
 }
 
 /// What the daemon may say to a [`Request`].

@@ -7,9 +7,7 @@ use std::net::SocketAddrV6;
 use std::ops::Range;
 use std::sync::Arc;
 
-use neap_core::{
-    Arrival, Bucket, LinkId, MAX_CONTROL_PACKET, NodeId, Time, UNHINDERED, can_wait, is_control,
-};
+use neap_core::{Arrival, LinkId, MAX_CONTROL_PACKET, Time, UNHINDERED, can_wait, is_control};
 use neap_packet::offload::{self, Joiner};
 use neap_packet::{Fate, IpPacket, Outgoing, Output, STALE_AFTER, Switch, kind, pieces, sizing};
 
@@ -61,11 +59,9 @@ impl Batch {
     pub fn fill(&mut self, plane: &Plane, take: impl FnOnce(&mut Filler<'_>)) -> usize {
         let ((good_until, snapshot), now) = (plane.load(), crate::sys::now());
         self.good_until = good_until;
-        let mut filler =
-            Filler { plane, snapshot: &snapshot, batch: self, now, packets: 0, fates: None, routed: None };
+        let mut filler = Filler { plane, snapshot: &snapshot, batch: self, now, packets: 0, fates: None };
         take(&mut filler);
         filler.settle_fates();
-        filler.settle_routed();
         let packets = filler.packets;
         self.outbox.seal(plane, &snapshot.tunnels);
         self.snapshot = Some(snapshot);
@@ -129,19 +125,12 @@ pub struct Filler<'a> {
     packets: usize,
     /// Like packets come in runs, which are counted at once, so that threads do not fight over the counters.
     fates: Option<(Fate, usize)>,
-    routed: Option<((NodeId, Bucket), usize)>,
 }
 
 impl Filler<'_> {
     fn settle_fates(&mut self) {
         if let Some((fate, packets)) = self.fates.take() {
             self.plane.totals.count(fate, packets);
-        }
-    }
-
-    fn settle_routed(&mut self) {
-        if let Some(((dest, bucket), bytes)) = self.routed.take() {
-            self.plane.buckets.add(dest, bucket, bytes);
         }
     }
 
@@ -288,11 +277,6 @@ impl Output for Filler<'_> {
         let Some(tunnel) = self.snapshot.tunnels.get(link).filter(|tunnel| tunnel.far_end.is_some()) else {
             return bump(&self.plane.totals.send_drops, 1);
         };
-        let route = (packet.header.dest, packet.header.bucket);
-        if self.routed.is_some_and(|(last, _)| last != route) {
-            self.settle_routed();
-        }
-        self.routed.get_or_insert((route, 0)).1 += packet.size() + tunnel.overhead();
         let queued = self.is_queued(link, tunnel);
         let Batch { held, bytes, outbox, .. } = self.batch;
         if queued {

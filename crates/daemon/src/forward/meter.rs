@@ -1,10 +1,10 @@
 //! The counters that forwarding writes and the control thread reads.
 
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicU64};
-use std::sync::{Arc, OnceLock};
 
-use neap_core::{BUCKETS, Bucket, Count, LinkId, Meter, NodeId, Queued, Span, Time};
+use neap_core::{Count, LinkId, Meter, Queued, Span, Time};
 use neap_packet::Fate;
 use parking_lot::Mutex;
 
@@ -56,37 +56,9 @@ impl LinkMeter {
     }
 }
 
-const PAGE: usize = 256;
-type Lazy<T, const N: usize> = OnceLock<Box<[T; N]>>;
-
-fn get_or_allocate<T: Default, const N: usize>(lazy: &Lazy<T, N>) -> &[T; N] {
-    lazy.get_or_init(|| Box::new(std::array::from_fn(|_| T::default())))
-}
-
-/// Bytes by destination and bucket. A destination takes memory only once traffic has been routed to it.
-pub struct BucketMeters([Lazy<Lazy<AtomicU32, BUCKETS>, PAGE>; PAGE]);
-
-impl BucketMeters {
-    pub fn new() -> Self {
-        Self([const { OnceLock::new() }; PAGE])
-    }
-
-    pub fn add(&self, dest: NodeId, bucket: Bucket, bytes: usize) {
-        let [page, entry] = dest.0.to_be_bytes().map(usize::from);
-        get_or_allocate(&get_or_allocate(&self.0[page])[entry])[bucket.index()]
-            .fetch_add(bytes as u32, Relaxed);
-    }
-
-    fn get(&self, dest: NodeId) -> Option<[u32; BUCKETS]> {
-        let [page, entry] = dest.0.to_be_bytes().map(usize::from);
-        Some(self.0[page].get()?[entry].get()?.each_ref().map(|bytes| bytes.load(Relaxed)))
-    }
-}
-
 /// The counters as the core reads them.
 pub struct Meters<'a> {
     pub links: &'a [Arc<LinkMeter>],
-    pub buckets: &'a BucketMeters,
 }
 
 impl Meter for Meters<'_> {
@@ -100,10 +72,6 @@ impl Meter for Meters<'_> {
 
     fn received(&self, link: LinkId) -> Count {
         self.links[link.index()].received.get()
-    }
-
-    fn buckets(&self, dest: NodeId) -> [u32; BUCKETS] {
-        self.buckets.get(dest).unwrap_or([0; BUCKETS])
     }
 }
 

@@ -27,7 +27,8 @@ use neap_packet::{PrefixTable, View};
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
 
 pub use self::device::Device;
-pub use self::meter::{LinkMeter, Meters, Totals, bump};
+use self::meter::Meters;
+pub use self::meter::{LinkMeter, Totals, bump};
 use self::progress::Progress;
 pub use self::tunnel::{Cutter, Tunnel, Tunnels};
 pub use self::worker::run;
@@ -60,7 +61,6 @@ pub struct Plane {
     good_until: AtomicU64,
     pub inbox: Arc<Inbox>,
     pub totals: Totals,
-    pub buckets: meter::BucketMeters,
     progress: [Progress; 2],
     epoll: Epoll,
 }
@@ -76,7 +76,6 @@ impl Plane {
             good_until: 0.into(),
             inbox,
             totals: Totals::default(),
-            buckets: meter::BucketMeters::new(),
             progress: Default::default(),
             epoll,
         })
@@ -103,6 +102,14 @@ impl Plane {
     /// The snapshot, and until when it is good. In this order, a new time never goes with an old table.
     fn load(&self) -> (Time, Arc<Snapshot>) {
         (Time(self.good_until.load(Acquire)), self.snapshot.load_full())
+    }
+
+    pub fn meters<'a>(&'a self, _now: Time, links: &'a [Arc<LinkMeter>]) -> Meters<'a> {
+        Meters { links }
+    }
+
+    pub fn has_traffic(&self, _now: Time, _dest: neap_core::NodeId) -> bool {
+        true
     }
 
     pub fn sealed(&self) -> Option<&Socket> {

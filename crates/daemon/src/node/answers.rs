@@ -3,9 +3,10 @@
 use std::collections::BTreeSet;
 use std::sync::mpsc::SyncSender;
 
-use neap_core::{BUCKETS, LinkId, Metric, NodeId, Time};
+use neap_core::{LinkId, Meter, Metric, NodeId, PathId, Time};
 
 use super::Node;
+use super::paths::FlowsByPath;
 use crate::config::MBIT;
 use crate::control::{Answer, Counters, NextHop, Peer, Request, Route, Status};
 use crate::sys;
@@ -13,10 +14,6 @@ use crate::sys;
 /// A metric as a time, which leaves out the penalty on a last resort.
 pub fn millis(metric: Metric) -> Option<f64> {
     metric.is_finite().then(|| f64::from(metric.without_last_resorts().0.0) / 1e3)
-}
-
-pub fn bucket_list(mask: u64) -> Vec<u8> {
-    (0..BUCKETS as u8).filter(|bucket| mask >> bucket & 1 == 1).collect()
 }
 
 impl Node {
@@ -40,13 +37,12 @@ impl Node {
     fn read(&self, now: Time, question: &Request) -> Answer {
         match question {
             Request::Status => Answer::Status(Box::new(self.status(now))),
-            Request::Peers => {
-                Answer::Peers(self.peers.iter().map(|(link, _)| self.peer(now, link)).collect())
-            }
+            Request::Peers => Answer::Peers(self.all_peers(now)),
             Request::Routes => {
                 let recorded = self.router.records().map(|(node, _)| node);
                 let nodes: BTreeSet<_> = recorded.chain(self.routed.iter().copied()).collect();
-                Answer::Routes(nodes.into_iter().map(|node| self.route(node)).collect())
+                let flows = self.flows_by_path(now);
+                Answer::Routes(nodes.into_iter().map(|node| self.route(now, &flows, node)).collect())
             }
             Request::Why { destination, .. } => self.explain_locally(now, destination),
             Request::Reload | Request::Drain { .. } | Request::Undrain { .. } => unreachable!("no question"),
@@ -64,6 +60,8 @@ impl Node {
         };
         let mut data = self.plane.totals.read();
         data.overload_drops += self.plane.socket_drops();
+        let flows = self.plane.meters(now, &self.peers.meters).flows();
+        let detours = self.routed.iter().filter_map(|&node| table.detours(node));
         Status {
             name: self.config.name.clone(),
             id: self.config.id.0,
@@ -79,11 +77,24 @@ impl Node {
             peers_up: self.peers.iter().filter(|&(link, _)| table.port(link).is_some()).count(),
             reachable,
             known: self.router.records().count(),
+            flows: flows.len(),
+            detoured_flows: flows.iter().filter(|flow| flow.path != PathId::VECTOR).count(),
+            detours: detours.map(|it| it.paths.len()).sum(),
             counters: Counters { data, protocol: self.router.counters().clone() },
         }
     }
 
-    pub(super) fn peer(&self, now: Time, link: LinkId) -> Peer {
+    fn all_peers(&self, now: Time) -> Vec<Peer> {
+        let (table, mut uses) = (self.router.table(), vec![(0, 0); self.peers.meters.len()]);
+        for &node in &self.routed {
+            table.next_hop(node).into_iter().for_each(|link| uses[link.index()].0 += 1);
+            let detours = table.detours(node).into_iter().flat_map(|it| &it.paths);
+            detours.filter_map(|path| path.1.first()).for_each(|link| uses[link.index()].1 += 1);
+        }
+        self.peers.iter().map(|(link, _)| self.peer(now, link, uses[link.index()])).collect()
+    }
+
+    fn peer(&self, now: Time, link: LinkId, (routes, detours): (usize, usize)) -> Peer {
         let (peer, view) = (self.peers.get(link), self.router.link_view(now, link));
         let meter = &self.peers.meters[link.index()];
         let (sent, received) = (meter.sent.get(), meter.received.get());
@@ -93,6 +104,8 @@ impl Node {
             neighbour_id: view.neighbour.map(|node| node.0),
             neighbour_name: view.neighbour.and_then(|node| Some(self.router.record(node)?.name.clone())),
             up_for_s: view.up_for.map(|age| age.as_secs()),
+            routes,
+            detours,
             distance_ms: view.neighbour.and(millis(view.distance)),
             price_ms: view.neighbour.and(millis(view.price)),
             queue_ms: view.queue.as_secs() * 1e3,
@@ -113,13 +126,13 @@ impl Node {
         }
     }
 
-    fn route(&self, node: NodeId) -> Route {
+    fn route(&self, now: Time, flows: &FlowsByPath, node: NodeId) -> Route {
         let (table, record) = (self.router.table(), self.router.record(node));
-        let next_hop = |(link, mask): (LinkId, u64)| {
+        let next_hop = |link| {
             Some(NextHop {
                 interface: self.peers.get(link).name.clone(),
                 neighbour_id: table.port(link)?.neighbour.0,
-                buckets: bucket_list(mask),
+                traffic: self.own_traffic(flows, node, PathId::VECTOR),
             })
         };
         let accepted = self.directory.prefixes(node);
@@ -131,12 +144,8 @@ impl Node {
             refused: announced.filter(|prefix| accepted.binary_search(prefix).is_err()).collect(),
             metric_ms: millis(self.router.metric(node)),
             last_resort: self.router.metric(node).without_last_resorts().1,
-            next_hops: table
-                .next_hops(node)
-                .into_iter()
-                .flat_map(|hops| hops.shares())
-                .filter_map(next_hop)
-                .collect(),
+            next_hops: table.next_hop(node).and_then(next_hop).into_iter().collect(),
+            detours: self.detour_views(now, node).iter().map(|it| self.detour(flows, node, it)).collect(),
         }
     }
 }

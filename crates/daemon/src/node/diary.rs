@@ -18,6 +18,13 @@ fn word(variant: impl Serialize) -> String {
     serde_json::to_value(variant).ok().and_then(|name| name.as_str().map(str::to_owned)).unwrap_or_default()
 }
 
+/// Paths as one word of the change log.
+fn ids(paths: &[Vec<NodeId>]) -> String {
+    let or_dash = |word: String| if word.is_empty() { "-".into() } else { word };
+    let path = |path: &Vec<NodeId>| or_dash(path.iter().map(NodeId::to_string).collect::<Vec<_>>().join(","));
+    or_dash(paths.iter().map(path).collect::<Vec<_>>().join("/"))
+}
+
 pub fn node_name(router: &Router, node: NodeId) -> String {
     match router.record(node) {
         Some(record) => format!("{} (id {node})", Plain(&record.name)),
@@ -73,23 +80,13 @@ impl Diary {
         if self.refusal_lines.allow(now) { tracing::warn!("{line}") } else { self.left_out += 1 }
     }
 
-    fn route(&mut self, now: Time, dest: NodeId, cause: Cause, router: &Router, peers: &Peers) {
-        if !self.route_lines.allow(now) {
-            self.left_out += 1;
-            return;
-        }
-        let (name, why) = (node_name(router, dest), text::cause(cause));
-        let shares = router.table().next_hops(dest).into_iter().flat_map(|hops| hops.shares());
-        let via: Vec<_> = shares.map(|(link, _)| peers.get(link).name.as_str()).collect();
-        if cause == Cause::Lost || via.is_empty() {
-            tracing::info!("{name} is unreachable");
-        } else {
-            tracing::info!("traffic to {name} now goes by {}: {why}", via.join(" and "));
-        }
+    fn route(&mut self, now: Time, line: Arguments<'_>) {
+        if self.route_lines.allow(now) { tracing::info!("{line}") } else { self.left_out += 1 }
     }
 
-    pub fn event(&mut self, now: Time, event: Event, router: &Router, peers: &Peers) {
-        match event {
+    /// `traffic` says whether any was running to the destination of an [`Event::Route`].
+    pub fn event(&mut self, now: Time, event: &Event, traffic: bool, router: &Router, peers: &Peers) {
+        match *event {
             Event::LinkUp { link, neighbour } => {
                 self.record(format_args!("up {neighbour}"));
                 if peers.get(link).drained {
@@ -105,10 +102,31 @@ impl Diary {
                 let (name, why) = (node_name(router, neighbour), text::down_reason(reason));
                 self.link(now, format_args!("{}: {name} is down: {why}", peers.get(link).name));
             }
-            Event::Route { dest, cause, traffic } => {
+            Event::Detour { dest, cause, ref left, ref joined } => {
+                let name = |node| router.record(node).map_or(format!("node {node}"), |it| it.name.clone());
+                let [from, to] = [left, joined].map(|paths| {
+                    text::paths(paths.iter().map(|path| path.iter().map(|&node| name(node)).collect()))
+                });
+                let (node, why) = (node_name(router, dest), text::cause(cause));
+                self.route(
+                    now,
+                    format_args!("flows to {node} move from {} to {}: {why}", Plain(&from), Plain(&to)),
+                );
+                let cause = word(cause);
+                self.record(format_args!("detour {dest} {cause} {} {}", ids(left), ids(joined)));
+                *self.changes.entry(format!("{cause} (detours)")).or_default() += 1;
+            }
+            Event::Route { dest, cause } => {
                 // Repairs and settling come by the hundred, and follow from a line about a tunnel somewhere.
-                if cause == Cause::Lost || traffic && matches!(cause, Cause::Better | Cause::Spill) {
-                    self.route(now, dest, cause, router, peers);
+                if cause == Cause::Lost || traffic && cause == Cause::Better {
+                    let (name, why) = (node_name(router, dest), text::cause(cause));
+                    match router.table().next_hop(dest).filter(|_| cause != Cause::Lost) {
+                        Some(link) => {
+                            let via = &peers.get(link).name;
+                            self.route(now, format_args!("traffic to {name} now goes by {via}: {why}"));
+                        }
+                        None => self.route(now, format_args!("{name} is unreachable")),
+                    }
                 }
                 let cause = word(cause);
                 self.record(format_args!("route {dest} {cause} {}", u8::from(traffic)));

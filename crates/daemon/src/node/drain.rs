@@ -65,8 +65,8 @@ impl Node {
                 self.diary.drain(drained, Some(port.neighbour));
             }
         }
-        let peer = self.peer(now, link);
-        peer.sent_packets + peer.received_packets
+        let meter = &self.peers.get(link).meter;
+        meter.sent.get().packets + meter.received.get().packets
     }
 
     /// The peer of that name, or else every tunnel to the neighbour of that name.

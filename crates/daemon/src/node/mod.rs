@@ -4,7 +4,9 @@ mod answers;
 mod change_log;
 mod diary;
 mod drain;
+mod history;
 mod links;
+mod paths;
 mod peers;
 mod why;
 
@@ -13,16 +15,17 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use neap_core::{Event, NodeId, Router, Span, Time};
+use neap_core::{Cause, Event, NodeId, Router, Span, Time};
 use neap_packet::{Directory, Filter};
 
 pub use self::change_log::ChangeLog;
 use self::diary::{Diary, node_name};
+use self::history::History;
 use self::peers::Peers;
-use self::why::{History, Inquiry};
+use self::why::Inquiry;
 use crate::config::{Config, MBIT};
 use crate::control::PeerState;
-use crate::forward::{Meters, Plane, Snapshot};
+use crate::forward::{Plane, Snapshot};
 use crate::inbox::{Command, Inbox, Mail};
 use crate::kernel::{Host, Kernel};
 use crate::secure::Gate;
@@ -52,7 +55,7 @@ pub struct Node {
     kernel: Arc<Kernel>,
     diary: Diary,
     history: History,
-    /// Each `neap why` that waits for its survey.
+    /// Each `neap why` that waits for its traces.
     inquiries: Vec<Inquiry>,
     drained: bool,
     published_version: u64,
@@ -177,7 +180,7 @@ impl Node {
                 Command::Fail(error) => return Err(error),
             }
         }
-        self.router.advance(now, &Meters { links: &self.peers.meters, buckets: &self.plane.buckets });
+        self.router.advance(now, &self.plane.meters(now, &self.peers.meters));
         self.take_events(now);
         self.tend(now);
         self.publish(now);
@@ -229,15 +232,23 @@ impl Node {
 
     fn take_events(&mut self, now: Time) {
         while let Some(event) = self.router.poll_event() {
-            self.diary.event(now, event, &self.router, &self.peers);
+            let traffic = matches!(event, Event::Route { dest, .. } if self.plane.has_traffic(now, dest));
+            self.diary.event(now, &event, traffic, &self.router, &self.peers);
             match event {
                 Event::Record(node) => self.read_record(now, node),
                 Event::LinkDown { link, .. } => {
                     self.peers.get_mut(link).dialer_mut().into_iter().for_each(|dialer| dialer.close_lanes());
                 }
-                Event::Route { dest, cause, traffic } => {
-                    self.history.note(now, dest, cause, traffic, self.router.table());
-                    let routed = self.router.table().next_hops(dest).is_some();
+                Event::Detour { dest, cause, left, joined } => {
+                    let (next_hop, paths) = (self.next_hop(dest), Some([left, joined].into()));
+                    self.history
+                        .note(dest, history::Entry { at: now, cause, traffic: true, next_hop, paths });
+                }
+                Event::Route { dest, cause } => {
+                    let next_hop = self.next_hop(dest).filter(|_| cause != Cause::Lost);
+                    self.history
+                        .note(dest, history::Entry { at: now, cause, traffic, next_hop, paths: None });
+                    let routed = self.router.table().next_hop(dest).is_some();
                     if if routed { self.routed.insert(dest) } else { self.routed.remove(&dest) } {
                         self.directory.touch(dest);
                         self.prefixes_urgent |= !self.directory.prefixes(dest).is_empty();
@@ -246,6 +257,11 @@ impl Node {
                 _ => {}
             }
         }
+    }
+
+    fn next_hop(&self, dest: NodeId) -> Option<NodeId> {
+        let table = self.router.table();
+        Some(table.port(table.next_hop(dest)?)?.neighbour)
     }
 
     fn read_record(&mut self, now: Time, node: NodeId) {
@@ -306,7 +322,7 @@ impl Node {
     }
 
     fn transmit(&mut self) {
-        let meters = Meters { links: &self.peers.meters, buckets: &self.plane.buckets };
+        let meters = self.plane.meters(sys::now(), &self.peers.meters);
         while let Some(link) = self.router.poll_transmit(sys::now(), &meters, &mut self.datagram) {
             if let Some(tunnel) = self.peers.get(link).open_tunnel(self.router.table().port(link).is_some()) {
                 tunnel.send(&self.plane, &self.datagram);

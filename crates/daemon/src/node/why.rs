@@ -1,48 +1,23 @@
-//! Answers `neap why`: finds the node that is meant, surveys the paths to it, and recalls how they came about.
+//! Answers `neap why`: finds the node that is meant, traces the paths to it, and recalls how they came about.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 use std::sync::mpsc::SyncSender;
 
 use ipnet::IpNet;
-use neap_core::wire::{self, Basis, Sight};
-use neap_core::{CandidateView, Cause, LinkId, NodeId, Span, Table, Time};
+use neap_core::{CandidateView, NodeId, PathId, Span, Time, wire};
 
 use super::Node;
-use super::answers::{bucket_list, millis};
+use super::answers::millis;
+use super::history::Entry;
 use crate::config::{self, MBIT};
 use crate::control::{Alternative, Announcer, Answer, Change, Explanation, Hop, TracedPath};
 use crate::text::Plain;
 
 /// After this the answer goes without the hops that are still unknown.
-const SURVEY_WITHIN: Span = Span::secs(2);
-const REMEMBERED: usize = 8;
+const TRACE_WITHIN: Span = Span::secs(2);
 
-struct Entry {
-    at: Time,
-    cause: Cause,
-    traffic: bool,
-    /// Padded with zeros, which are no node's id.
-    via: [u16; 3],
-}
-
-/// Each destination's last few changes, the latest first.
-#[derive(Default)]
-pub struct History(BTreeMap<NodeId, VecDeque<Entry>>);
-
-impl History {
-    pub fn note(&mut self, at: Time, dest: NodeId, cause: Cause, traffic: bool, table: &Table) {
-        let hops = table.next_hops(dest).filter(|_| cause != Cause::Lost);
-        let mut via =
-            hops.into_iter().flat_map(|hops| hops.shares()).filter_map(|(link, _)| table.port(link));
-        let via = [(); 3].map(|()| via.next().map_or(0, |port| port.neighbour.0));
-        let entries = self.0.entry(dest).or_default();
-        entries.truncate(REMEMBERED - 1);
-        entries.push_front(Entry { at, cause, traffic, via });
-    }
-}
-
-/// What lies beyond each link that has answered.
-type Seen = BTreeMap<LinkId, Vec<Sight>>;
+/// The tunnels of each path whose trace has come back.
+type Seen = BTreeMap<PathId, Vec<wire::Hop>>;
 
 pub struct Inquiry {
     dest: NodeId,
@@ -56,7 +31,7 @@ impl Node {
     pub(super) fn inquire(&mut self, now: Time, destination: &str, reply: SyncSender<Answer>) {
         match self.find(destination.trim()) {
             Ok((dest, prefix)) => {
-                let until = now + SURVEY_WITHIN;
+                let until = now + TRACE_WITHIN;
                 self.inquiries.push(Inquiry { dest, prefix, seen: Seen::new(), until, reply });
                 self.pursue_inquiries(now);
             }
@@ -67,11 +42,13 @@ impl Node {
     pub(super) fn pursue_inquiries(&mut self, now: Time) {
         for mut inquiry in std::mem::take(&mut self.inquiries) {
             let mut complete = true;
-            for (link, _) in self.shares(inquiry.dest) {
-                if !inquiry.seen.contains_key(&link) {
-                    let sights = self.router.trace(now, inquiry.dest, link);
-                    complete &= sights.is_some();
-                    inquiry.seen.extend(sights.map(|sights| (link, sights)));
+            let (dest, detours) = (inquiry.dest, self.detour_views(now, inquiry.dest));
+            let vector = self.router.table().next_hop(dest).map(|_| PathId::VECTOR);
+            for path in vector.into_iter().chain(detours.iter().map(|it| it.id)) {
+                if !inquiry.seen.contains_key(&path) {
+                    let hops = self.router.trace(now, dest, path);
+                    complete &= hops.is_some();
+                    inquiry.seen.extend(hops.map(|hops| (path, hops)));
                 }
             }
             if complete || now >= inquiry.until {
@@ -87,17 +64,9 @@ impl Node {
         found.map_or_else(Answer::refused, |(dest, prefix)| self.explain(now, dest, prefix, &Seen::new()))
     }
 
-    fn shares(&self, dest: NodeId) -> Vec<(LinkId, u64)> {
-        self.router.table().next_hops(dest).into_iter().flat_map(|hops| hops.shares()).collect()
-    }
-
     /// Every node that has a name, this one first.
     fn nodes(&self) -> impl Iterator<Item = NodeId> {
         std::iter::once(self.config.id).chain(self.router.records().map(|(node, _)| node))
-    }
-
-    fn name(&self, node: NodeId) -> String {
-        self.router.record(node).map_or_else(|| format!("node {node}"), |record| record.name.clone())
     }
 
     /// The node that the text means, and for an address the prefix that leads there.
@@ -113,7 +82,8 @@ impl Node {
             [a, b, ..] => return Err(format!("nodes {a} and {b} are both `{}`; give an id", Plain(text))),
             [] => {}
         }
-        let known = |node: &NodeId| self.router.record(*node).is_some() || self.history.0.contains_key(node);
+        let known =
+            |node: &NodeId| self.router.record(*node).is_some() || self.history.of(*node).next().is_some();
         if let Some(node) = text.parse().ok().map(NodeId).filter(known) {
             return Ok((node, None));
         }
@@ -153,20 +123,15 @@ impl Node {
             name: self.name(node),
             metric_ms: millis(self.router.metric(node)),
         };
-        let change = |entry: &Entry| Change {
-            ago_s: (now - entry.at).as_secs(),
-            cause: entry.cause,
-            moved_traffic: entry.traffic,
-            via: entry.via.iter().filter(|&&id| id != 0).map(|&id| self.name(NodeId(id))).collect(),
+        let (flows, detours) = (self.flows_by_path(now), self.detour_views(now, dest));
+        let vector = self.router.table().next_hop(dest).map(|link| (PathId::VECTOR, link, None));
+        let others = detours.iter().enumerate().map(|(index, it)| (it.id, it.link, Some(index)));
+        let path = |(id, link, detour)| TracedPath {
+            interface: self.peers.get(link).name.clone(),
+            detour,
+            traffic: self.own_traffic(&flows, dest, id),
+            hops: seen.get(&id).into_iter().flatten().map(|hop| self.hop(hop)).collect(),
         };
-        let mut paths: Vec<_> = self
-            .shares(dest)
-            .into_iter()
-            .flat_map(|(link, share)| {
-                self.paths(dest, link, share, seen.get(&link).map_or(&[], Vec::as_slice))
-            })
-            .collect();
-        paths.sort_by_key(|path| std::cmp::Reverse(path.buckets.len()));
         Answer::Explained(Box::new(Explanation {
             id: dest.0,
             name: self.name(dest),
@@ -175,44 +140,45 @@ impl Node {
             other_announcers: rivals.map(announcer).collect(),
             metric_ms: millis(self.router.metric(dest)),
             held_for_s: view.as_ref().map_or(0.0, |view| view.held_for.as_secs()),
-            paths,
+            paths: vector.into_iter().chain(others).map(path).collect(),
+            detours: detours.iter().map(|it| self.detour(&flows, dest, it)).collect(),
             alternatives: view
                 .iter()
                 .flat_map(|view| &view.candidates)
                 .filter_map(|it| self.alternative(it))
                 .collect(),
-            changes: self.history.0.get(&dest).into_iter().flatten().map(change).collect(),
+            changes: self.history.of(dest).map(|entry| self.change(now, entry)).collect(),
         }))
     }
 
-    /// The paths of the buckets in `share`, which leave by `link`.
-    fn paths(&self, dest: NodeId, link: LinkId, share: u64, sights: &[Sight]) -> Vec<TracedPath> {
-        let path = |buckets, hops: &[wire::Hop]| TracedPath {
-            interface: self.peers.get(link).name.clone(),
-            buckets: bucket_list(buckets),
-            hops: hops
-                .iter()
-                .enumerate()
-                .map(|(at, hop)| self.hop(hop, at + 1 == hops.len() && hop.to != dest))
-                .collect(),
+    fn change(&self, now: Time, entry: &Entry) -> Change {
+        let [left, joined] =
+            entry.paths.as_deref().map_or([&[][..]; 2], |it| it.each_ref().map(Vec::as_slice));
+        let via: Vec<_> = match joined {
+            [] => entry.next_hop.into_iter().collect(),
+            _ => joined.iter().filter_map(|path| path.first().copied().or(entry.next_hop)).collect(),
         };
-        let unseen = sights.iter().fold(share, |left, sight| left & !sight.buckets);
-        let parts =
-            sights.iter().map(|sight| (sight.buckets & share, &sight.hops[..])).chain([(unseen, &[][..])]);
-        parts.filter(|(buckets, _)| *buckets != 0).map(|(buckets, hops)| path(buckets, hops)).collect()
+        Change {
+            ago_s: (now - entry.at).as_secs(),
+            cause: entry.cause,
+            moved_traffic: entry.traffic,
+            via: self.names(&via),
+            left: left.iter().map(|path| self.names(path)).collect(),
+            joined: joined.iter().map(|path| self.names(path)).collect(),
+        }
     }
 
-    /// Where a survey stops short, its last delay stands for all the rest of the way, or is infinite if there is none.
-    fn hop(&self, hop: &wire::Hop, stops_short: bool) -> Hop {
+    fn hop(&self, hop: &wire::Hop) -> Hop {
         Hop {
             id: hop.to.0,
             name: self.name(hop.to),
             distance_ms: hop.detail.and_then(|detail| millis(detail.distance)),
             queue_ms: hop.detail.map(|detail| detail.queue.as_secs() * 1e3),
-            load_mbit: hop.load / MBIT,
-            capacity_mbit: matches!(hop.basis, Basis::Learned | Basis::Shared).then_some(hop.size / MBIT),
-            overloaded: hop.excess > 0.0 || stops_short && hop.delay.is_finite(),
-            last_resort: hop.delay.without_last_resorts().1,
+            load_mbit: (hop.firm + hop.bulk) / MBIT,
+            bulk_mbit: hop.bulk / MBIT,
+            capacity_mbit: hop.measured.then_some(hop.capacity / MBIT),
+            overloaded: hop.full,
+            last_resort: hop.cost.without_last_resorts().1,
         }
     }
 
@@ -225,7 +191,6 @@ impl Node {
             metric_ms: millis(candidate.metric),
             last_resort: candidate.metric.without_last_resorts().1,
             standing: candidate.standing,
-            buckets: bucket_list(candidate.buckets),
         })
     }
 }

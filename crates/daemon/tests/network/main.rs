@@ -176,7 +176,7 @@ fn the_control_socket_is_the_owners_alone_and_answers_in_tables_and_json() {
     assert!(neap("routes").contains("to2  10.9.0.2/32, fd00:9::2/128"));
     let routes: serde_json::Value = serde_json::from_str(&neap("routes --json")).unwrap();
     assert_eq!(routes[0]["next_hops"][0]["neighbour_id"], 2);
-    assert_eq!(routes[0]["next_hops"][0]["buckets"].as_array().unwrap().len(), 64);
+    assert_eq!(routes[0]["next_hops"][0]["takes_new_flows"], true);
 }
 
 #[test]

@@ -80,8 +80,7 @@ impl Insight for Neap {
         let mut table = vec![NextHops::new(); lab.scenario.nodes.len()];
         for route in ask::<Vec<Route>>(node, Request::Routes)? {
             for hop in route.next_hops {
-                let buckets = hop.buckets.iter().fold(0, |mask, &bucket| mask | 1 << bucket);
-                table[node_with_id(lab, route.id)?].push((node_with_id(lab, hop.neighbour_id)?, buckets));
+                table[node_with_id(lab, route.id)?].push((node_with_id(lab, hop.neighbour_id)?, u64::MAX));
             }
         }
         Ok(table)
@@ -113,6 +112,10 @@ impl Insight for Neap {
                 (["route", dest, _, moved], Some(at)) => {
                     let (node, dest) = (node as u16, node_with_id(lab, dest.parse()?)? as u16);
                     logged.push((at, Logged::Route { node, dest, moved_traffic: *moved == "1" }));
+                }
+                (["detour", dest, _, _, _], Some(at)) => {
+                    let (node, dest) = (node as u16, node_with_id(lab, dest.parse()?)? as u16);
+                    logged.push((at, Logged::Route { node, dest, moved_traffic: true }));
                 }
                 (["down", neighbour, _], Some(at)) => {
                     logged.push((at, Logged::Down { dir: dir_to(neighbour)? }))

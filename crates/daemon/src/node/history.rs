@@ -1,0 +1,33 @@
+//! The last few changes of each route, for `neap why`.
+
+use std::collections::{BTreeMap, VecDeque};
+
+use neap_core::{Cause, NodeId, Time};
+
+const REMEMBERED: usize = 8;
+
+pub struct Entry {
+    pub at: Time,
+    pub cause: Cause,
+    pub traffic: bool,
+    /// The next hop afterwards.
+    pub next_hop: Option<NodeId>,
+    /// For a change of detours, the paths that flows left and joined. Few entries have them.
+    pub paths: Option<Box<[Vec<Vec<NodeId>>; 2]>>,
+}
+
+#[derive(Default)]
+pub struct History(BTreeMap<NodeId, VecDeque<Entry>>);
+
+impl History {
+    pub fn note(&mut self, dest: NodeId, entry: Entry) {
+        let entries = self.0.entry(dest).or_default();
+        entries.truncate(REMEMBERED - 1);
+        entries.push_front(entry);
+    }
+
+    /// The latest first.
+    pub fn of(&self, dest: NodeId) -> impl Iterator<Item = &Entry> {
+        self.0.get(&dest).into_iter().flatten()
+    }
+}
