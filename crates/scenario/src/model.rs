@@ -267,6 +267,16 @@ impl Scenario {
         2 * self.tunnels.len()
     }
 
+    /// Every state that each direction is ever in.
+    pub fn params_ever(&self) -> impl Iterator<Item = (DirIx, &Params)> {
+        let later = self.events.iter().filter_map(|event| match &event.action {
+            Action::Set { tunnel, params } => Some((*tunnel, params)),
+            _ => None,
+        });
+        let states = self.tunnels.iter().map(|tunnel| &tunnel.params).enumerate().chain(later);
+        states.flat_map(|(tunnel, params)| (2 * tunnel..).zip(params))
+    }
+
     /// The number of queues: one for each direction, in use or not, and one for each uplink.
     pub fn queues(&self) -> usize {
         self.dirs() + self.uplinks.len()

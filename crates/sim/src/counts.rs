@@ -1,15 +1,14 @@
 //! The counters that a node's forwarding plane would keep, made from fluid rates.
 //!
 //! A count is a straight line in time, replaced whenever its rate changes, so reading one costs a
-//! multiplication. Readings are whole packets of [`PACKET_BYTES`].
+//! multiplication. Readings are whole packets, so a thin flow shows as one packet now and then.
 
 use neap_core::{BUCKETS, Count, LinkId, Meter, NodeId, Queued};
 use neap_scenario::{Nanos, NodeIx};
 
+use crate::node::Link;
+use crate::node_ix;
 use crate::routed::Routed;
-use crate::{PACKET_BYTES, node_ix};
-
-pub const PACKET_BITS: f64 = (8 * PACKET_BYTES) as f64;
 
 /// A number of bits that grows steadily from `since`.
 #[derive(Clone, Copy, Debug, Default)]
@@ -21,11 +20,7 @@ pub struct Ramp {
 
 impl Ramp {
     pub fn bits_at(&self, now: Nanos) -> f64 {
-        self.bits + self.bps * 1e-9 * now.saturating_sub(self.since) as i64 as f64
-    }
-
-    pub fn packets_at(&self, now: Nanos) -> u64 {
-        packets(self.bits_at(now))
+        self.bits + self.bps * seconds_since(self.since, now)
     }
 
     /// Returns the bits so far, and counts on from zero.
@@ -39,43 +34,102 @@ impl Ramp {
     }
 }
 
-pub fn packets(bits: f64) -> u64 {
-    (bits * (1.0 / PACKET_BITS)) as i64 as u64
+fn seconds_since(since: Nanos, now: Nanos) -> f64 {
+    1e-9 * now.saturating_sub(since) as i64 as f64
 }
 
-fn count(packets: u64) -> Count {
-    Count { packets, bytes: packets * PACKET_BYTES as u64 }
+/// A fluid's packets a second, and their mean size.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Stream {
+    pub pps: f64,
+    pub packet_bytes: f64,
 }
 
-/// The data that a node has received on one link, in packets.
+impl Stream {
+    pub fn new(bps: f64, packet_bytes: f64) -> Self {
+        if bps > 0.0 { Self { pps: bps / (8.0 * packet_bytes), packet_bytes } } else { Self::default() }
+    }
+
+    pub fn bps(self) -> f64 {
+        8.0 * self.pps * self.packet_bytes
+    }
+
+    pub fn thinned(self, share: f64) -> Self {
+        Self { pps: self.pps * share, ..self }
+    }
+}
+
+/// A count of whole packets that follows a stream from `since`.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Tally {
+    pub since: Nanos,
+    pub count: Count,
+    /// How much of the next packet had come by `since`.
+    pub part: f64,
+    pub stream: Stream,
+}
+
+impl Tally {
+    pub fn at(&self, now: Nanos) -> Count {
+        let packets = self.beyond_count(now) as i64 as f64;
+        let bytes = packets * self.stream.packet_bytes + 0.5;
+        plus(self.count, Count { packets: packets as u64, bytes: bytes as u64 })
+    }
+
+    /// The packets since `count`, with the part of one that is not yet whole.
+    pub fn beyond_count(&self, now: Nanos) -> f64 {
+        self.part + self.stream.pps * seconds_since(self.since, now)
+    }
+
+    pub fn set_stream(&mut self, now: Nanos, stream: Stream) {
+        if stream != self.stream {
+            *self = Self { since: now, count: self.at(now), part: self.beyond_count(now).fract(), stream };
+        }
+    }
+}
+
+pub fn plus(a: Count, b: Count) -> Count {
+    Count { packets: a.packets.wrapping_add(b.packets), bytes: a.bytes.wrapping_add(b.bytes) }
+}
+
+/// Nothing if `b` is the larger.
+pub fn minus(a: Count, b: Count) -> Count {
+    Count { packets: a.packets.saturating_sub(b.packets), bytes: a.bytes.saturating_sub(b.bytes) }
+}
+
+fn larger(a: Count, b: Count) -> Count {
+    Count { packets: a.packets.max(b.packets), bytes: a.bytes.max(b.bytes) }
+}
+
+/// The data that a node has received on one link.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Received {
     /// All that has come out of the tunnel since the run began.
-    arrived: Ramp,
+    arrived: Tally,
     /// The least that `arrived` may read, so that a correction never takes the count back.
-    floor: u64,
+    floor: Count,
     /// Whether the link is inside an epoch. Nothing is counted while it is not.
     counting: bool,
     /// The count, and the arrivals, when `counting` last changed.
-    count_then: u64,
-    arrived_then: u64,
+    count_then: Count,
+    arrived_then: Count,
 }
 
 impl Received {
-    /// From `ramp.since` on, arrivals follow `ramp`.
-    pub fn follow(&mut self, ramp: Ramp) {
-        self.floor = self.arrived(ramp.since);
-        self.arrived = ramp;
+    /// From `tally.since` on, arrivals follow `tally`.
+    pub fn follow(&mut self, tally: Tally) {
+        self.floor = self.arrived(tally.since);
+        self.arrived = tally;
     }
 
-    /// The count as a control packet found it, which had `ahead` data packets ahead of it in the tunnel.
-    pub fn behind(&mut self, ahead: u64) -> Count {
-        self.floor = self.floor.max(ahead);
-        count(self.counted(ahead))
+    /// The count as a control packet found it, which had the data `ahead` in front of it in the tunnel.
+    pub fn behind(&mut self, ahead: Count) -> Count {
+        self.floor = larger(self.floor, ahead);
+        self.counted(ahead)
     }
 
     pub fn at(&self, now: Nanos) -> Count {
-        count(self.counted(self.arrived(now)))
+        self.counted(self.arrived(now))
     }
 
     pub fn set_counting(&mut self, now: Nanos, counting: bool) {
@@ -85,59 +139,59 @@ impl Received {
         }
     }
 
-    /// A new process counts from zero.
-    pub fn reset(&mut self) {
-        (self.count_then, self.counting) = (0, false);
+    fn arrived(&self, now: Nanos) -> Count {
+        larger(self.arrived.at(now), self.floor)
     }
 
-    fn arrived(&self, now: Nanos) -> u64 {
-        self.arrived.packets_at(now).max(self.floor)
-    }
-
-    fn counted(&self, arrived: u64) -> u64 {
-        self.count_then + if self.counting { arrived.saturating_sub(self.arrived_then) } else { 0 }
+    fn counted(&self, arrived: Count) -> Count {
+        if self.counting { plus(self.count_then, minus(arrived, self.arrived_then)) } else { self.count_then }
     }
 }
 
 #[derive(Clone, Copy, Debug, Default)]
 pub struct LinkCounts {
-    pub sent: Ramp,
+    /// What earlier processes put on the wire.
+    sent_before: Count,
     pub received: Received,
     /// What the queue in front of the link drops, and what bulk flows offer it.
-    pub dropped: Ramp,
+    pub dropped: Tally,
     pub bulk: Ramp,
     pub bulk_flows: f64,
+}
+
+impl LinkCounts {
+    /// A new process counts from zero. `sent` is all that the wire was ever given.
+    pub fn restart(&mut self, sent: Count) {
+        self.sent_before = sent;
+        (self.received.count_then, self.received.counting) = (Count::default(), false);
+    }
 }
 
 /// One node's counters at one moment.
 pub struct Readings<'a> {
     pub now: Nanos,
     pub node: NodeIx,
-    pub links: &'a [LinkCounts],
+    pub links: &'a [Link],
     pub routed: &'a Routed,
 }
 
 impl Meter for Readings<'_> {
     fn sent(&self, link: LinkId) -> Count {
-        count(self.links[link.index()].sent.packets_at(self.now))
+        let Link { wire, counts, .. } = &self.links[link.index()];
+        minus(wire.sent(self.now), counts.sent_before)
     }
 
     fn queued(&self, link: LinkId) -> Queued {
-        let LinkCounts { dropped, bulk, bulk_flows, .. } = self.links[link.index()];
-        let [dropped, bulk] = [dropped, bulk].map(|ramp| count(ramp.packets_at(self.now)));
-        Queued { dropped, bulk_bytes: bulk.bytes, bulk_flows }
+        let LinkCounts { dropped, bulk, bulk_flows, .. } = &self.links[link.index()].counts;
+        let bulk_bytes = bulk.bits_at(self.now) as u64 / 8;
+        Queued { dropped: dropped.at(self.now), bulk_bytes, bulk_flows: *bulk_flows }
     }
 
     fn received(&self, link: LinkId) -> Count {
-        self.links[link.index()].received.at(self.now)
+        self.links[link.index()].counts.received.at(self.now)
     }
 
     fn buckets(&self, dest: NodeId) -> [u32; BUCKETS] {
-        let mut bytes = [0_u32; BUCKETS];
-        for crossing in self.routed.read().at(self.node, node_ix(dest)) {
-            let total = &mut bytes[crossing.bucket.index()];
-            *total = total.wrapping_add(count(crossing.bits.packets_at(self.now)).bytes as u32);
-        }
-        bytes
+        self.routed.read().bytes(self.now, self.node, node_ix(dest))
     }
 }

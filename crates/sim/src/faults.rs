@@ -3,6 +3,7 @@
 use neap_core::LinkId;
 use neap_scenario::{Action, DirIx, Disk, NodeIx, Pipe};
 
+use crate::node::Slices;
 use crate::world::World;
 
 impl World<'_, '_> {
@@ -37,7 +38,12 @@ impl World<'_, '_> {
             Action::Start { node, disk, clock_offset_s } => self.restart(node, disk, clock_offset_s),
             Action::Pause { node } => self.pause(node),
             Action::Resume { node } => self.resume(node),
-            Action::Throttle { .. } => {}
+            Action::Throttle { node, throttle } => {
+                self.fleet[node].slices = Slices(throttle.map(|throttle| (now, throttle)));
+                self.tracers.slices[node] = self.fleet[node].slices;
+                self.fluid.host_waits[node] = throttle.map_or(0, |throttle| throttle.mean_wait());
+                self.with_node(node, |group, index, around| group.run_node(now, index, around));
+            }
         }
     }
 
@@ -107,11 +113,13 @@ impl World<'_, '_> {
     }
 
     fn edit_wire(&mut self, dir: DirIx, edit: impl FnOnce(&mut Pipe)) {
+        // It may be about to leave its uplink.
+        self.stir_queue(dir);
         let wire = self.fleet.wire_mut(dir);
-        let last = wire.break_ramp(self.now);
+        let last = wire.break_tally(self.now);
         wire.edit(self.now, edit);
         self.fluid.wire_changed(self.now, dir, wire);
         self.tracers.note_delay(self.now, dir, wire);
-        self.post_ramp(dir, last);
+        self.post_tally(dir, last);
     }
 }

@@ -1,19 +1,23 @@
 //! All the nodes, in groups that can run side by side for a short window.
 //!
-//! No tunnel between two groups is ever shorter than a window, so nothing that one group does in a window can
-//! reach another before it ends. The groups depend on the scenario alone, and so the results do not depend on
+//! No tunnel between two groups is ever shorter than a window, and no uplink serves two, so nothing that one
+//! group does in a window can reach another before it ends.
+//! The groups depend on the scenario alone, and so the results do not depend on
 //! the number of threads.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 use std::ops::{Index, IndexMut};
 
-use neap_scenario::{Action, DirIx, MILLISECOND, Nanos, Network, NodeIx, Params, Scenario};
+use neap_scenario::{DirIx, Grain, MILLISECOND, Nanos, NodeIx, Scenario, Underlay};
+use petgraph::unionfind::UnionFind;
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::clock::Clock;
 use crate::host::{Group, Note, Place};
 use crate::node::{Link, Node};
+use crate::side_stream;
 use crate::wire::Wire;
 
 /// A longer window means fewer hand-overs, but joins neighbouring sites into one group. The first is taken that
@@ -33,6 +37,7 @@ pub struct Fleet {
     places: Vec<Place>,
     /// For each direction, the sender and its number for the link.
     senders: Vec<(Place, u16)>,
+    uplinks: Vec<BTreeSet<DirIx>>,
 }
 
 impl Fleet {
@@ -47,15 +52,18 @@ impl Fleet {
         let count = places.iter().map(|place| place.group + 1).max().unwrap_or(0);
         let mut groups: Vec<_> =
             (0..count).map(|group| Box::new(Group::new(group, ChaCha8Rng::from_rng(rng)))).collect();
+        let mut wires_rng = side_stream(rng, 1);
+        let underlay = Underlay::new(scenario.uplinks.len(), Grain::Fluid);
         for (at, (spec, place)) in scenario.nodes.iter().zip(&places).enumerate() {
-            let link = |&(_, dir): &(NodeIx, DirIx)| {
-                Link::new(dir, senders[dir ^ 1], Wire::new(scenario.tunnels[dir / 2].params[dir % 2]))
-            };
             let clock = Clock::new(rng.random_range(0..1 << 42), spec.clock_drift_ppm);
+            let link = |&(_, dir): &(NodeIx, DirIx)| {
+                let pipe = underlay.pipe(scenario.tunnels[dir / 2].params[dir % 2]);
+                Link::new(dir, senders[dir ^ 1], Wire::new(pipe, &mut wires_rng))
+            };
             let node = Node::new(at, spec.links.iter().map(link).collect(), clock);
             groups[usize::from(place.group)].add_node(node, rng.random_range(0..BOOT_SPREAD));
         }
-        Self { window, groups, places, senders }
+        Self { window, groups, places, senders, uplinks: uplink_members(scenario) }
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = &Node> {
@@ -87,6 +95,12 @@ impl Fleet {
     pub fn wire_mut(&mut self, dir: DirIx) -> &mut Wire {
         let (node, link) = self.sender(dir);
         &mut node.links[link].wire
+    }
+
+    /// A direction, and all that ever share its present uplink.
+    pub fn on_same_queue(&self, dir: DirIx) -> impl Iterator<Item = DirIx> {
+        let uplink = self.wire(dir).pipe().params().uplink;
+        uplink.into_iter().flat_map(|uplink| &self.uplinks[uplink]).copied().chain([dir])
     }
 
     pub fn first_due(&self) -> Nanos {
@@ -151,22 +165,30 @@ fn partition(scenario: &Scenario) -> (Nanos, Vec<Place>) {
     (*window, places)
 }
 
-/// The sets of nodes joined by tunnels that are ever shorter than `window`, the largest first.
+/// For each uplink, the directions that are ever on it.
+fn uplink_members(scenario: &Scenario) -> Vec<BTreeSet<DirIx>> {
+    let mut members = vec![BTreeSet::new(); scenario.uplinks.len()];
+    for (dir, uplink) in scenario.params_ever().filter_map(|(dir, params)| Some((dir, params.uplink?))) {
+        members[uplink].insert(dir);
+    }
+    members
+}
+
+/// The sets of nodes that ever share an uplink or a tunnel shorter than `window`, the largest first.
 fn clusters(scenario: &Scenario, window: Nanos) -> Vec<Vec<NodeIx>> {
-    let later = scenario.events.iter().filter_map(|event| match event.action {
-        Action::Set { tunnel, params } => Some((tunnel, params)),
-        _ => None,
-    });
-    let (mut network, mut short) = (Network::new(scenario), vec![false; scenario.tunnels.len()]);
-    for (tunnel, params) in scenario.tunnels.iter().map(|tunnel| tunnel.params).enumerate().chain(later) {
-        short[tunnel] |= params.iter().any(|params| params.delay < window);
-        // A tunnel that loses everything for a while still joins its ends.
-        network.apply(&Action::Set { tunnel, params: params.map(|params| Params { loss: 0.0, ..params }) });
+    let (count, mut first_senders) = (scenario.nodes.len(), vec![None; scenario.uplinks.len()]);
+    let mut sets = UnionFind::new(count);
+    for (dir, params) in scenario.params_ever() {
+        let (from, to) = scenario.ends(dir);
+        if params.delay < window {
+            sets.union(from, to);
+        }
+        if let Some(uplink) = params.uplink {
+            sets.union(from, *first_senders[uplink].get_or_insert(from));
+        }
     }
-    let mut clusters = vec![Vec::new(); scenario.nodes.len()];
-    for (node, label) in network.components_over(|tunnel| short[tunnel]).into_iter().enumerate() {
-        clusters[label as usize].push(node);
-    }
+    let mut clusters = vec![Vec::new(); count];
+    (0..count).for_each(|node| clusters[sets.find(node)].push(node));
     clusters.sort_by_key(|cluster| Reverse(cluster.len()));
     clusters
 }

@@ -9,12 +9,12 @@ use neap_scenario::{DirIx, FlowIx, FlowKind, Nanos, NodeIx, Scenario};
 use rand::{Rng, RngExt};
 use smallvec::SmallVec;
 
-use crate::counts::Ramp;
+use crate::counts::{Ramp, Stream};
 use crate::queue::Queue;
 use crate::routed::Routed;
 use crate::tables::Tables;
 use crate::wire::{Shares, Wire};
-use crate::{MAX_HOPS, node_id};
+use crate::{MAX_HOPS, PACKET_BYTES, node_id};
 
 /// A tunnel's flows follow its shares when the part that it loses has moved by this much of itself.
 const SHARE_TOLERANCE: f64 = 0.002;
@@ -27,6 +27,8 @@ pub struct Fluid<'a> {
     routed: &'a Routed,
     /// For each node, the flows that start there.
     sourced: Vec<Vec<u32>>,
+    /// For each node, how long a packet waits on average for its daemon to run.
+    pub host_waits: Vec<Nanos>,
     /// Flows whose path may have changed.
     pub to_route: WorkList,
     to_rate: WorkList,
@@ -38,6 +40,9 @@ pub struct Flow {
     pub bucket: Bucket,
     dest: u32,
     tcp: bool,
+    /// The size of its packets on a tunnel, and how many bits it puts there for each of its own.
+    pub bytes: usize,
+    inflation: f64,
     pub running: bool,
     /// Whether the path reaches the destination.
     pub lit: bool,
@@ -56,15 +61,50 @@ pub struct Hop {
     pub bps: u64,
 }
 
-/// The flows on one direction. Rates are whole numbers, so that adding and removing them leaves no residue.
-struct Load {
+/// The rates of some flows together. They are whole numbers, so that adding and removing them leaves no residue.
+#[derive(Clone, Copy, Default)]
+struct Sum {
     bps: u64,
+    micro_pps: u128,
+}
+
+impl Sum {
+    /// A flow with packets of `bytes` changes its rate.
+    fn replace(&mut self, old_bps: u64, new_bps: u64, bytes: usize) {
+        let [old, new] = [old_bps, new_bps].map(|bps| u128::from((bps as f64 * 125e3 / bytes as f64) as u64));
+        *self = Self { bps: self.bps - old_bps + new_bps, micro_pps: self.micro_pps - old + new };
+    }
+
+    fn stream(self) -> Stream {
+        Stream::new(self.bps as f64, self.bps as f64 * 125e3 / self.micro_pps as f64)
+    }
+}
+
+/// The flows on one direction.
+struct Load {
+    /// Those whose packets fit `max_bytes`, and the others.
+    sums: [Sum; 2],
+    max_bytes: usize,
     shares: Shares,
     flows: Vec<u32>,
     tcp_flows: u32,
     queue: Queue,
     /// The flows or the pace have changed since `queue` was worked out.
     stale: bool,
+}
+
+impl Load {
+    fn bps(&self) -> f64 {
+        (self.sums[0].bps + self.sums[1].bps) as f64
+    }
+
+    fn sum_for(&mut self, bytes: usize) -> &mut Sum {
+        &mut self.sums[usize::from(bytes > self.max_bytes)]
+    }
+
+    fn shares_for(&self, bytes: usize) -> Shares {
+        if bytes > self.max_bytes { Shares::NONE } else { self.shares }
+    }
 }
 
 /// A set of small numbers that remembers the order in which they came.
@@ -101,7 +141,10 @@ impl<'a> Fluid<'a> {
         let mut flows = Vec::new();
         for (index, flow) in scenario.flows.iter().enumerate() {
             sourced[flow.from].push(index as u32);
+            let bytes = flow.tunnel_bytes(PACKET_BYTES);
             flows.push(Flow {
+                bytes,
+                inflation: bytes as f64 / flow.packet_bytes.unwrap_or(bytes) as f64,
                 bucket: Bucket::from_hash(rng.random()),
                 dest: flow.to as u32,
                 tcp: flow.kind == FlowKind::Bulk,
@@ -113,8 +156,9 @@ impl<'a> Fluid<'a> {
             });
         }
         let idle = || Load {
-            bps: 0,
-            shares: Shares { kept: 0.0, onward: 0.0 },
+            sums: [Sum::default(); 2],
+            max_bytes: usize::MAX,
+            shares: Shares::NONE,
             flows: Vec::new(),
             tcp_flows: 0,
             queue: Queue::UNPACED,
@@ -128,11 +172,17 @@ impl<'a> Fluid<'a> {
             loads: (0..scenario.dirs()).map(|_| idle()).collect(),
             routed,
             sourced,
+            host_waits: vec![0; scenario.nodes.len()],
         }
     }
 
     pub fn load_bps(&self, dir: DirIx) -> f64 {
-        self.loads[dir].bps as f64
+        self.loads[dir].bps()
+    }
+
+    /// What is offered to a direction: the packets that fit its size limit, and the others.
+    pub fn streams(&self, dir: DirIx) -> [Stream; 2] {
+        self.loads[dir].sums.map(Sum::stream)
     }
 
     pub fn queue(&self, dir: DirIx) -> &Queue {
@@ -152,12 +202,9 @@ impl<'a> Fluid<'a> {
         }
         let old = load.queue;
         let mut new = Queue::unfilled(old.pace_bps);
-        if load.bps as f64 > old.pace_bps || load.tcp_flows > 0 && old.pace_bps.is_finite() {
-            let offered = |flow: &Flow| {
-                let hop = flow.hops.iter().find(|hop| hop.dir == Some(dir as u32))?;
-                Some((hop.bps as f64, flow.tcp))
-            };
-            let flows = load.flows.iter().filter_map(|&flow| offered(&self.flows[flow as usize]));
+        if load.bps() > old.pace_bps || load.tcp_flows > 0 && old.pace_bps.is_finite() {
+            let flows = load.flows.iter().map(|&flow| &self.flows[flow as usize]);
+            let flows = flows.map(|flow| (flow.bps_on(dir) as f64, flow.tcp));
             new = Queue::new(old.pace_bps, flows.collect());
         }
         if (new.level_bps - old.level_bps).abs() > LEVEL_TOLERANCE * old.level_bps.min(new.level_bps) {
@@ -171,20 +218,18 @@ impl<'a> Fluid<'a> {
         }
     }
 
-    /// How long the flow waits in the queues in front of paced tunnels.
+    /// How long the flow waits inside daemons: in front of paced tunnels, and for throttled hosts.
     pub fn wait(&self, flow: FlowIx) -> Nanos {
         let held =
             |hop: &&Hop| hop.dir.is_some_and(|dir| hop.bps as f64 > self.queue(dir as DirIx).level_bps);
-        self.flows[flow].hops.iter().filter(held).count() as Nanos * LONGEST_WAIT.0 * 1000
+        let Flow { hops, dest, .. } = &self.flows[flow];
+        let nodes = hops.iter().map(|hop| hop.node).chain([*dest]);
+        hops.iter().filter(held).count() as Nanos * LONGEST_WAIT.0 * 1000
+            + nodes.map(|node| self.host_waits[node as usize]).sum::<Nanos>()
     }
 
     pub fn flows_on(&self, dir: DirIx) -> &[u32] {
         &self.loads[dir].flows
-    }
-
-    pub fn set_running(&mut self, flow: FlowIx, running: bool) {
-        self.flows[flow].running = running;
-        self.to_route.add(flow as u32);
     }
 
     pub fn set_rate(&mut self, now: Nanos, flow: FlowIx, bps: f64) {
@@ -221,8 +266,16 @@ impl<'a> Fluid<'a> {
 
     /// The direction has begun or ceased to carry data, or its underlay has changed.
     pub fn wire_changed(&mut self, now: Nanos, dir: DirIx, wire: &Wire) {
-        self.to_route.add_all(&self.loads[dir].flows);
-        self.loads[dir].shares = wire.shares(now);
+        let load = &mut self.loads[dir];
+        self.to_route.add_all(&load.flows);
+        load.shares = wire.shares(now);
+        let max_bytes = wire.pipe().params().max_bytes.unwrap_or(usize::MAX);
+        if std::mem::replace(&mut load.max_bytes, max_bytes) != max_bytes {
+            load.sums = [Sum::default(); 2];
+            for flow in load.flows.clone().into_iter().map(|flow| &self.flows[flow as usize]) {
+                load.sum_for(flow.bytes).replace(0, flow.bps_on(dir), flow.bytes);
+            }
+        }
         self.changed_dirs.add(dir as u32);
     }
 
@@ -238,7 +291,7 @@ impl<'a> Fluid<'a> {
 
     /// Follows the tables from the flow's source. Returns whether its path changed.
     pub fn route(&mut self, now: Nanos, index: FlowIx, scenario: &Scenario, tables: &Tables) -> bool {
-        let Flow { bucket, dest, running, .. } = self.flows[index];
+        let Flow { bucket, dest, running, bytes, .. } = self.flows[index];
         let (mut at, mut length, mut changed, mut lit) = (scenario.flows[index].from, 0, false, false);
         while let Some(table) = tables.forwarding(at).filter(|_| running) {
             let trail = self.flows[index].hops[..length].iter().map(|hop| node_id(hop.node as NodeIx));
@@ -260,7 +313,7 @@ impl<'a> Fluid<'a> {
             }
             length += 1;
             match next {
-                Some((far, dir)) if self.loads[dir].shares.kept > 0.0 => at = far,
+                Some((far, dir)) if self.loads[dir].shares_for(bytes).kept > 0.0 => at = far,
                 _ => break,
             }
         }
@@ -274,13 +327,13 @@ impl<'a> Fluid<'a> {
     /// Brings the rate on every hop up to date.
     pub fn rate_flows(&mut self, now: Nanos) {
         while let Some(index) = self.to_rate.pop() {
-            let sent_bps = self.flows[index].sent.bps;
-            let (mut onward_bps, mut kept) = (sent_bps, f64::from(self.flows[index].lit));
+            let Flow { sent: Ramp { bps: sent_bps, .. }, inflation, bytes, lit, .. } = self.flows[index];
+            let (mut onward_bps, mut kept) = (sent_bps * inflation, f64::from(lit));
             for hop in 0..self.flows[index].hops.len() {
                 let Some(dir) = self.flows[index].hops[hop].dir else { break };
                 self.set_hop_rate(now, index, hop, onward_bps.round() as u64);
-                let Load { shares, queue, .. } = &self.loads[dir as usize];
-                let passing = queue.passing(onward_bps);
+                let load = &self.loads[dir as usize];
+                let (passing, shares) = (load.queue.passing(onward_bps), load.shares_for(bytes));
                 onward_bps *= passing * shares.onward;
                 kept *= passing * shares.kept;
             }
@@ -289,12 +342,13 @@ impl<'a> Fluid<'a> {
     }
 
     fn set_hop_rate(&mut self, now: Nanos, flow: FlowIx, hop: usize, bps: u64) {
-        let hop = &mut self.flows[flow].hops[hop];
+        let Flow { hops, bytes, .. } = &mut self.flows[flow];
+        let hop = &mut hops[hop];
         if let Some(dir) = hop.dir.filter(|_| hop.bps != bps) {
             let load = &mut self.loads[dir as usize];
-            load.bps = load.bps - hop.bps + bps;
+            load.sum_for(*bytes).replace(hop.bps, bps, *bytes);
             (hop.bps, load.stale) = (bps, true);
-            self.routed.write().bits(hop.crossing).set_rate(now, bps as f64);
+            self.routed.write().set_rate(now, hop.crossing, bps as f64);
             self.changed_dirs.add(dir);
         }
     }
@@ -302,7 +356,9 @@ impl<'a> Fluid<'a> {
     fn truncate(&mut self, now: Nanos, flow: FlowIx, length: usize) {
         for hop in length..self.flows[flow].hops.len() {
             self.set_hop_rate(now, flow, hop, 0);
-            if let Some(dir) = self.flows[flow].hops[hop].dir {
+            let Hop { node, dir, crossing, .. } = self.flows[flow].hops[hop];
+            self.routed.write().leave(now, node, self.flows[flow].dest, crossing);
+            if let Some(dir) = dir {
                 let Load { flows, tcp_flows, .. } = &mut self.loads[dir as usize];
                 *tcp_flows -= u32::from(self.flows[flow].tcp);
                 let place = flows.iter().position(|&other| other as FlowIx == flow);
@@ -314,8 +370,8 @@ impl<'a> Fluid<'a> {
 
     fn extend(&mut self, index: FlowIx, node: u32, dir: Option<u32>) {
         let flow = index as u32;
-        let crossing =
-            self.routed.write().number(node, self.flows[index].dest, flow, self.flows[index].bucket);
+        let Flow { dest, bucket, bytes, .. } = self.flows[index];
+        let crossing = self.routed.write().enter(node, dest, flow, bucket, bytes);
         if let Some(dir) = dir {
             self.loads[dir as usize].flows.push(flow);
             self.loads[dir as usize].tcp_flows += u32::from(self.flows[index].tcp);
@@ -325,6 +381,10 @@ impl<'a> Fluid<'a> {
 }
 
 impl Flow {
+    fn bps_on(&self, dir: DirIx) -> u64 {
+        self.hops.iter().find(|hop| hop.dir == Some(dir as u32)).map_or(0, |hop| hop.bps)
+    }
+
     /// The directions that the flow enters.
     pub fn dirs(&self) -> impl Iterator<Item = DirIx> {
         self.hops.iter().filter_map(|hop| Some(hop.dir? as DirIx))

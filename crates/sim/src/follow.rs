@@ -2,11 +2,11 @@
 
 use neap_core::{LinkId, NextHops, Table};
 use neap_judge::Fate;
-use neap_scenario::{DirIx, FlowIx, NodeIx};
+use neap_scenario::{DirIx, FlowIx, Nanos, NodeIx};
 
-use crate::counts::Ramp;
+use crate::counts::{Stream, Tally};
 use crate::host::Note;
-use crate::node::Inbound;
+use crate::node::{Inbound, Link};
 use crate::node_id;
 use crate::world::World;
 
@@ -16,7 +16,7 @@ impl World<'_, '_> {
         let mut notes = std::mem::take(&mut self.notes);
         self.fleet.collect(&mut notes);
         for (at, note) in notes.drain(..) {
-            self.fly_tracers(at);
+            self.catch_up(at);
             let time = self.time();
             match note {
                 Note::Published { node, table, routes } => self.publish(node, table, routes),
@@ -28,8 +28,17 @@ impl World<'_, '_> {
             }
         }
         self.notes = notes;
-        self.fly_tracers(self.front);
+        self.catch_up(self.front);
         self.settle_flows();
+    }
+
+    /// Moves the present to `limit`. On the way, tracers fly and flows start and stop.
+    fn catch_up(&mut self, limit: Nanos) {
+        while self.sessions.next_due() < limit {
+            self.fly_tracers(self.sessions.next_due());
+            self.start_and_stop_flows();
+        }
+        self.fly_tracers(limit);
     }
 
     fn publish(&mut self, at: NodeIx, table: Option<Table>, routes: Vec<(NodeIx, Option<NextHops>)>) {
@@ -138,18 +147,24 @@ impl World<'_, '_> {
         self.fluid.rate_flows(now);
         while let Some(dir) = self.fluid.changed_dirs.pop() {
             let (offered_bps, queue) = (self.fluid.load_bps(dir), self.fluid.queue(dir));
-            let (bps, (sender, link)) = (offered_bps.min(queue.pace_bps), self.fleet.sender(dir));
-            let counts = &mut sender.counts[link];
-            counts.sent.set_rate(now, bps);
-            counts.dropped.set_rate(now, offered_bps - bps);
+            let passing = if offered_bps > queue.pace_bps { queue.pace_bps / offered_bps } else { 1.0 };
+            let [fitting, too_big] = self.fluid.streams(dir);
+            let offered = Stream::new(offered_bps, offered_bps / 8.0 / (fitting.pps + too_big.pps));
+            let (sender, link) = self.fleet.sender(dir);
+            let Link { counts, wire, .. } = &mut sender.links[link];
+            counts.dropped.set_stream(now, offered.thinned(1.0 - passing));
             counts.bulk.set_rate(now, queue.bulk_bps);
             counts.bulk_flows = queue.bulk_flows;
-            let wire = &mut sender.links[link].wire;
-            wire.edit(now, |pipe| pipe.set_fluid(now, bps, bps / crate::counts::PACKET_BITS));
-            let ramp = wire.next_ramp(now);
-            self.post_ramp(dir, ramp);
-            self.busy.add(dir as u32);
+            wire.set_data(now, fitting.thinned(passing), too_big.thinned(passing));
+            let tally = wire.next_tally(now);
+            self.post_tally(dir, tally);
+            self.stir_queue(dir);
         }
+    }
+
+    /// Has all the directions that share this one's queue follow it.
+    pub fn stir_queue(&mut self, dir: DirIx) {
+        self.fleet.on_same_queue(dir).for_each(|dir| self.busy.add(dir as u32));
     }
 
     /// Lets flows and counters follow the queues that are filling, overflowing or draining.
@@ -161,23 +176,23 @@ impl World<'_, '_> {
             self.fluid.follow_shares(dir, wire.shares(now));
             self.fluid.follow_pace(dir);
             self.tracers.note_delay(now, dir, wire);
-            if wire.is_busy(now) {
+            if wire.pipe().is_busy(now) {
                 self.busy.add(dir as u32);
             }
-            let ramp = wire.next_ramp(now);
-            self.post_ramp(dir, ramp);
+            let tally = wire.next_tally(now);
+            self.post_tally(dir, tally);
         }
         self.settle_flows();
     }
 
     /// Tells the far end of a direction how its data will arrive.
-    pub fn post_ramp(&mut self, dir: DirIx, ramp: Option<Ramp>) {
-        if let Some(ramp) = ramp {
+    pub fn post_tally(&mut self, dir: DirIx, tally: Option<Tally>) {
+        if let Some(tally) = tally {
             let (group, _) = self.fleet.group_of(self.scenario.ends(dir).1);
-            // Earlier ramps may still be among the group's letters.
+            // Earlier tallies may still be among the group's letters.
             group.file_incoming();
             let (receiver, link) = self.fleet.sender(dir ^ 1);
-            receiver.post(Inbound::data(LinkId(link as u16), ramp));
+            receiver.post(Inbound::data(LinkId(link as u16), tally));
         }
     }
 }

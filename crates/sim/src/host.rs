@@ -7,9 +7,9 @@ use std::net::{IpAddr, Ipv6Addr};
 
 use neap_core::{
     Arrival, DownReason, Event, Law, LinkId, MAX_NAME, NextHops, Rate, Record, Router, Table, announced,
-    can_wait,
+    can_wait, is_control,
 };
-use neap_scenario::{DirIx, Nanos, NodeIx, Scenario};
+use neap_scenario::{Class, DirIx, Nanos, NodeIx, Scenario};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
@@ -76,6 +76,8 @@ enum Wake {
     Timer,
     /// A control packet that cannot wait has arrived.
     Packet,
+    /// A throttled node may take the turn that it had to put off.
+    Slice,
 }
 
 /// Aligned so that two threads never write to one cache line.
@@ -175,12 +177,11 @@ impl Group {
         if let Some(prepare) = around.prepare {
             prepare(&mut router);
         }
-        for (number, (link, counts)) in node.links.iter_mut().zip(&mut node.counts).enumerate() {
+        for (number, link) in node.links.iter_mut().enumerate() {
             let id = router.add_link(local, capacities.get(number).copied().flatten());
             assert_eq!(id.index(), number, "links are numbered from zero");
             link.heard_life = 0;
-            counts.sent = Default::default();
-            counts.received.reset();
+            link.counts.restart(link.wire.sent(now));
         }
         node.router = Some(router);
         node.life += 1;
@@ -202,7 +203,12 @@ impl Group {
     /// One turn of a node's loop, if it is running.
     pub fn run_node(&mut self, now: Nanos, index: u16, around: &Surroundings) {
         let node = &mut self.nodes[usize::from(index)];
-        if node.router.is_some() && !node.paused {
+        let next_run = node.slices.next_run(now);
+        if next_run > now {
+            if std::mem::replace(&mut node.put_off_to, next_run) != next_run {
+                self.agenda.add(next_run, (index, Wake::Slice));
+            }
+        } else if node.router.is_some() && !node.paused {
             self.totals.wakes += 1;
             let could_relay = node.gate.is_none();
             receive_and_advance(now, node, around.routed);
@@ -238,8 +244,8 @@ impl Group {
         }
         if node.table_version.replace(router.table_version()) != Some(router.table_version()) {
             let table = router.table().clone();
-            for (counts, link) in node.counts.iter_mut().zip(0..) {
-                counts.received.set_counting(now, table.port(LinkId(link)).is_some());
+            for (link, id) in node.links.iter_mut().zip(0..) {
+                link.counts.received.set_counting(now, table.port(LinkId(id)).is_some());
             }
             self.notes.push((now, Note::Published { node: node.at, table: Some(table), routes }));
         }
@@ -250,7 +256,7 @@ impl Group {
         loop {
             let node = &mut self.nodes[usize::from(index)];
             let Some(router) = &mut node.router else { return };
-            let readings = Readings { now, node: node.at, links: &node.counts, routed: around.routed };
+            let readings = Readings { now, node: node.at, links: &node.links, routed: around.routed };
             let Some(id) = router.poll_transmit(local, &readings, &mut self.datagram) else { return };
             let me = node_id(node.at);
             if node.gate.is_some() && announced(&self.datagram).routes.iter().any(|&dest| dest != me) {
@@ -258,21 +264,21 @@ impl Group {
             }
             let (link, size) = (&mut node.links[id.index()], self.datagram.len() + HEADER_BYTES);
             self.control_bytes += size as u64;
-            let Some((arrives, data_ahead)) = link.wire.send(now, size, &mut self.rng) else { continue };
-            if link.restarted {
+            let class = if is_control(&self.datagram) { Class::Control } else { Class::Data };
+            let Some((arrives, data_ahead)) = link.wire.send(now, size, class) else { continue };
+            if link.restarted && class == Class::Control {
                 self.notes.push((now, Note::Control { dir: link.dir as DirIx, arrives }));
             }
 
             let bytes = self.datagram[..].into();
             let control =
                 Control { bytes, data_ahead, sender_life: node.life, receiver_life: link.heard_life };
-            // On a lossy wire the packet has settled how much data was lost ahead of it.
-            let ramp = if link.wire.pipe().params().loss > 0.0 { link.wire.next_ramp(now) } else { None };
+            let tally = if link.wire.is_noisy() { link.wire.next_tally(now) } else { None };
             let (to, link) = (link.far, LinkId(link.far_link));
             let inbound = Inbound { at: arrives, link, what: Arriving::Control(control) };
             self.send(Letter { to, can_wait: can_wait(&self.datagram), inbound });
-            if let Some(ramp) = ramp {
-                self.send(Letter { to, can_wait: true, inbound: Inbound::data(link, ramp) });
+            if let Some(tally) = tally {
+                self.send(Letter { to, can_wait: true, inbound: Inbound::data(link, tally) });
             }
         }
     }
@@ -307,13 +313,13 @@ fn receive_and_advance(now: Nanos, node: &mut Node, routed: &Routed) {
                 gate.table_arrived(link.index());
             }
         }
-        let data = node.counts[link.index()].received.behind(control.data_ahead);
+        let data = node.links[link.index()].counts.received.behind(control.data_ahead);
         if let Some(router) = &mut node.router {
             router.receive(local, link, Arrival { at: node.clock.read(arrived), data }, &control.bytes);
         }
     }
     let Some(router) = &mut node.router else { return };
-    router.advance(local, &Readings { now, node: node.at, links: &node.counts, routed });
+    router.advance(local, &Readings { now, node: node.at, links: &node.links, routed });
 
     let port = |link: usize| router.table().port(LinkId(link as u16));
     if let Some((gate, before)) = resumed

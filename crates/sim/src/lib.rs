@@ -20,6 +20,7 @@ mod node;
 mod queue;
 mod routed;
 pub mod search;
+mod sessions;
 mod tables;
 mod totals;
 mod trace;
@@ -42,7 +43,7 @@ use crate::world::World;
 pub use laws::LAWS;
 pub use trace::Trace;
 
-/// The size of every data packet on a tunnel, all headers included.
+/// The size of a steady flow's packets on a tunnel, all headers included, unless the scenario gives one.
 pub const PACKET_BYTES: usize = 500;
 
 /// The most tunnels that a packet may cross, as with a TTL of 64.
@@ -86,6 +87,13 @@ pub fn simulate(scenario: &Scenario, options: Options, mut progress: impl FnMut(
     Crew::hire(around, fleet.groups.len(), threads, |crew| {
         World::new(crew, fleet, Judge::new(scenario, setup), options.trace, &mut rng).run(&mut progress)
     })
+}
+
+/// Draws from this leave a seed's clocks and flows as they are, so that runs of different versions compare.
+fn side_stream(rng: &ChaCha8Rng, number: u64) -> ChaCha8Rng {
+    let mut side = ChaCha8Rng::from_seed(rng.get_seed());
+    side.set_stream(number);
+    side
 }
 
 fn node_id(node: NodeIx) -> NodeId {

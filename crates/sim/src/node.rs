@@ -2,11 +2,11 @@
 
 use std::collections::VecDeque;
 
-use neap_core::{LinkId, Port, Rate, Router};
-use neap_scenario::{DirIx, Nanos, NodeIx};
+use neap_core::{Count, LinkId, Port, Rate, Router};
+use neap_scenario::{DirIx, Nanos, NodeIx, Throttle};
 
 use crate::clock::Clock;
-use crate::counts::{LinkCounts, Ramp};
+use crate::counts::{LinkCounts, Tally};
 use crate::gate::Gate;
 use crate::host::Place;
 use crate::wire::Wire;
@@ -20,6 +20,9 @@ pub struct Node {
     pub router: Option<Box<Router>>,
     pub paused: bool,
     pub leaving: bool,
+    pub slices: Slices,
+    /// The start of the slice for which a turn has been put off.
+    pub put_off_to: Nanos,
     /// How many times it has been started.
     pub life: u32,
     pub clock: Clock,
@@ -30,7 +33,6 @@ pub struct Node {
     pub table_version: Option<u64>,
     pub gate: Option<Gate>,
     pub links: Vec<Link>,
-    pub counts: Vec<LinkCounts>,
     /// By time of arrival.
     inbox: VecDeque<Inbound>,
     /// From a pause until the first turn after it.
@@ -40,10 +42,22 @@ pub struct Node {
     pub disk_at_zero: Vec<Option<Rate>>,
 }
 
+/// When a host lets its daemon run: always, or under a throttle that began at some time.
+#[derive(Clone, Copy, Default)]
+pub struct Slices(pub Option<(Nanos, Throttle)>);
+
+impl Slices {
+    /// The first moment from `time` on at which the daemon runs.
+    pub fn next_run(self, time: Nanos) -> Nanos {
+        time + self.0.map_or(0, |(began, throttle)| throttle.wait(time.saturating_sub(began)))
+    }
+}
+
 pub struct Link {
     /// The direction that leaves this node.
     pub dir: u32,
     pub wire: Wire,
+    pub counts: LinkCounts,
     pub far: Place,
     pub far_link: u16,
     /// Control packets that arrived while nothing read them.
@@ -56,7 +70,16 @@ pub struct Link {
 
 impl Link {
     pub fn new(dir: DirIx, (far, far_link): (Place, u16), wire: Wire) -> Self {
-        Self { dir: dir as u32, wire, far, far_link, waiting: 0, heard_life: 0, restarted: false }
+        Self {
+            dir: dir as u32,
+            wire,
+            counts: LinkCounts::default(),
+            far,
+            far_link,
+            waiting: 0,
+            heard_life: 0,
+            restarted: false,
+        }
     }
 }
 
@@ -67,20 +90,20 @@ pub struct Inbound {
 }
 
 impl Inbound {
-    pub fn data(link: LinkId, ramp: Ramp) -> Self {
-        Self { at: ramp.since, link, what: Arriving::Data(ramp) }
+    pub fn data(link: LinkId, tally: Tally) -> Self {
+        Self { at: tally.since, link, what: Arriving::Data(tally) }
     }
 }
 
 pub enum Arriving {
     Control(Control),
     /// A change in the rate at which data arrives.
-    Data(Ramp),
+    Data(Tally),
 }
 
 pub struct Control {
     pub bytes: Box<[u8]>,
-    pub data_ahead: u64,
+    pub data_ahead: Count,
     pub sender_life: u32,
     /// The life of the receiver that the sender had heard from.
     pub receiver_life: u32,
@@ -88,7 +111,7 @@ pub struct Control {
 
 impl Node {
     pub fn new(at: NodeIx, links: Vec<Link>, true_clock: Clock) -> Self {
-        Self { at, counts: vec![LinkCounts::default(); links.len()], links, true_clock, ..Self::default() }
+        Self { at, links, true_clock, ..Self::default() }
     }
 
     pub fn post(&mut self, inbound: Inbound) {
@@ -110,7 +133,7 @@ impl Node {
             let Inbound { at, link, what } = self.inbox.pop_front_if(|first| first.at <= now)?;
             match what {
                 Arriving::Control(control) => return Some((at, link, control)),
-                Arriving::Data(ramp) => self.counts[link.index()].received.follow(ramp),
+                Arriving::Data(tally) => self.links[link.index()].counts.received.follow(tally),
             }
         }
     }

@@ -14,6 +14,7 @@ use rand_chacha::ChaCha8Rng;
 
 use crate::agenda::Agenda;
 use crate::fleet::Fleet;
+use crate::node::Slices;
 use crate::wire::Wire;
 use crate::world::{TICK, World};
 use crate::{MAX_HOPS, PACKET_BYTES, node_id};
@@ -49,9 +50,10 @@ pub struct Tracers {
     held: Vec<Vec<u32>>,
     /// Apart from the nodes' own, so that tracers never change what a router sees.
     rng: ChaCha8Rng,
-    /// For each direction, its delay as of the last tick, unless it drops everything. The wires themselves are in
-    /// other threads' caches.
-    delays: Vec<Option<Nanos>>,
+    /// For each direction, as of the last tick: its delay, and the largest packet that it carries, unless it drops
+    /// all data. The wires themselves are in other threads' caches, and so are the nodes with their slices.
+    delays: Vec<Option<(Nanos, usize)>>,
+    pub slices: Vec<Slices>,
     /// For each node, whether the simulator's own restart gate is open.
     pub may_relay: Vec<bool>,
     next_routine: usize,
@@ -70,6 +72,7 @@ impl Tracers {
             held: vec![Vec::new(); scenario.nodes.len()],
             rng,
             delays: (0..scenario.dirs()).map(|dir| delay(0, fleet.wire(dir))).collect(),
+            slices: vec![Slices::default(); scenario.nodes.len()],
             may_relay: vec![false; scenario.nodes.len()],
             next_routine: 0,
             routine_credit: 0.0,
@@ -89,21 +92,28 @@ impl Tracers {
     }
 }
 
-fn delay(now: Nanos, wire: &Wire) -> Option<Nanos> {
-    wire.is_whole().then(|| wire.pipe().mean_delay(now, PACKET_BYTES))
+fn delay(now: Nanos, wire: &Wire) -> Option<(Nanos, usize)> {
+    let pipe = wire.pipe();
+    let max_bytes = pipe.params().max_bytes.unwrap_or(usize::MAX);
+    (pipe.fluid_spared() > 0.0).then(|| (pipe.mean_delay(now, PACKET_BYTES), max_bytes))
 }
 
 impl World<'_, '_> {
     /// Sends the coming tick's tracers.
     pub fn launch_tracers(&mut self) {
         let flows = self.scenario.flows.len();
-        let tracers = &mut self.tracers;
-        tracers.routine_credit +=
-            (flows as f64 * TICK as f64 / ROUTINE_GAP as f64).min(ROUTINE_PER_TICK as f64);
-        while self.tracers.routine_credit >= 1.0 {
-            self.tracers.routine_credit -= 1.0;
+        self.tracers.routine_credit += flows as f64 * TICK as f64 / ROUTINE_GAP as f64;
+        let (due, mut launched) = (self.tracers.routine_credit as usize, 0);
+        self.tracers.routine_credit -= due as f64;
+        for _ in 0..due {
             self.tracers.next_routine = (self.tracers.next_routine + 1) % flows;
-            self.launch(self.tracers.next_routine);
+            if self.fluid.flows[self.tracers.next_routine].running {
+                self.launch(self.tracers.next_routine);
+                launched += 1;
+            }
+            if launched == ROUTINE_PER_TICK {
+                break;
+            }
         }
         for _ in 0..self.tracers.interesting.len().min(INTERESTING_PER_TICK) {
             let Some(flow) = self.tracers.interesting.pop_front() else { break };
@@ -152,8 +162,12 @@ impl World<'_, '_> {
     pub fn move_tracer(&mut self, slot: u32) {
         let (now, time) = (self.now, self.time());
         let tracer = &mut self.tracers.slots[slot as usize];
-        tracer.last_seen = now;
         let (&at, trail) = tracer.nodes.split_last().expect("a tracer starts at its source");
+        let next_run = self.tracers.slices[at].next_run(now);
+        if next_run > now {
+            return self.tracers.agenda.add(next_run, slot);
+        }
+        tracer.last_seen = now;
         if self.tables.is_paused(at) && self.tracers.held[at].len() < HELD_IN_PAUSE {
             return self.tracers.held[at].push(slot);
         }
@@ -180,7 +194,10 @@ impl World<'_, '_> {
                 self.judge.announced_early(at, time);
             }
         }
-        let Some(delay) = self.tracers.delays[dir] else { return self.end_tracer(slot, Fate::Lost) };
+        let fits = |way: &(Nanos, usize)| self.fluid.flows[tracer.flow].bytes <= way.1;
+        let Some((delay, _)) = self.tracers.delays[dir].filter(fits) else {
+            return self.end_tracer(slot, Fate::Lost);
+        };
         tracer.nodes.push(far);
         tracer.entry = Some((self.fleet.far_link(dir), tag));
         self.tracers.agenda.add(now + delay, slot);

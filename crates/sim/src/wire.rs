@@ -1,38 +1,45 @@
 //! One direction of a tunnel: the shared queue model, and the books on the fluid that crosses it.
 //!
-//! The wire knows how much of all the fluid offered so far will come out. A control packet carries that number
-//! along, which makes the far end's count exact for it. Between control packets the far end follows
-//! [`Ramp`]s, which travel with the fluid and so lag by the queue and the delay as it does.
+//! The wire counts the whole packets that it is given, and settles for each whether it will come out. A control
+//! packet carries the number that will along, which makes the far end's count exact for it. Between control
+//! packets the far end follows [`Tally`]s, which travel with the fluid and so lag by the queue and the delay as it
+//! does.
 
-use neap_scenario::{Nanos, Params, Pipe};
-use rand::Rng;
+use neap_core::Count;
+use neap_scenario::{Class, Nanos, Pipe};
+use rand::rngs::Xoshiro256PlusPlus;
+use rand::{Rng, SeedableRng};
 use rand_distr::{Binomial, Distribution};
 
-use crate::PACKET_BYTES;
-use crate::counts::{PACKET_BITS, Ramp, packets};
+use crate::counts::{Stream, Tally, minus, plus};
 
 /// The IPv6 and UDP headers around a control packet.
 pub const HEADER_BYTES: usize = 48;
+/// The far end is told anew once its count would be off by this many packets.
+const TALLY_TOLERANCE: f64 = 0.01;
 
 pub struct Wire {
+    /// All the data ever given to the wire: what fits its size limit, and what does not.
+    fitting: Tally,
+    too_big: Tally,
     pipe: Pipe,
+    rng: Xoshiro256PlusPlus,
     /// Whether the far end takes in the data that reaches it.
     taken: bool,
-    /// Of the fluid offered up to `booked`, the bits that the far end will take in.
-    through_bits: f64,
-    /// Packets whose random loss `through_bits` so far holds only at its mean.
-    undrawn_packets: f64,
-    /// The data packets ahead of the latest control packet.
-    ahead: u64,
-    last_arrival: Nanos,
+    /// When the books were last brought up to date, with `fitting` and the queue's spill at that time.
     booked: Nanos,
-    queue_when_booked: Nanos,
+    fitting_booked: Count,
+    spilt_booked_ns: f64,
+    /// Of the data offered up to `booked`, what the far end will take in.
+    through: Count,
+    /// Overflow that is not yet a whole packet.
+    owed_packets: f64,
     /// Data and control since [`Self::take_offered`].
     offered_bits: f64,
-    last_ramp: Ramp,
+    last_tally: Tally,
 }
 
-/// What a wire does to the flows on it.
+/// What a wire does to the flows on it that fit its size limit.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Shares {
     /// The share that will arrive some time.
@@ -41,19 +48,25 @@ pub struct Shares {
     pub onward: f64,
 }
 
+impl Shares {
+    pub const NONE: Self = Self { kept: 0.0, onward: 0.0 };
+}
+
 impl Wire {
-    pub fn new(params: Params) -> Self {
+    pub fn new(pipe: Pipe, rng: &mut impl Rng) -> Self {
         Self {
-            pipe: Pipe::new(params),
+            fitting: Tally::default(),
+            too_big: Tally::default(),
+            pipe,
+            rng: Xoshiro256PlusPlus::from_rng(rng),
             taken: false,
-            through_bits: 0.0,
-            undrawn_packets: 0.0,
-            ahead: 0,
-            last_arrival: 0,
             booked: 0,
-            queue_when_booked: 0,
+            fitting_booked: Count::default(),
+            spilt_booked_ns: 0.0,
+            through: Count::default(),
+            owed_packets: 0.0,
             offered_bits: 0.0,
-            last_ramp: Ramp::default(),
+            last_tally: Tally::default(),
         }
     }
 
@@ -66,27 +79,21 @@ impl Wire {
         !self.pipe.is_cut() && self.pipe.params().loss < 1.0
     }
 
-    /// Whether data can cross, and is taken in at the far end.
+    /// Whether the tunnel is whole, and the far end takes in what data reaches it.
     pub fn carries_data(&self) -> bool {
         self.taken && self.is_whole()
     }
 
-    /// Whether the queue is in use, so that shares and arrivals change with time alone.
-    pub fn is_busy(&self, now: Nanos) -> bool {
-        self.is_overloaded() || self.pipe.fluid_bps() > 0.0 && self.pipe.queue_delay(now) > 0
-    }
-
-    fn is_overloaded(&self) -> bool {
-        self.pipe.fluid_bps() > self.pipe.params().rate_bps && !self.pipe.is_cut()
-    }
-
     pub fn shares(&self, now: Nanos) -> Shares {
-        if !self.carries_data() {
-            return Shares { kept: 0.0, onward: 0.0 };
+        if !self.taken {
+            return Shares::NONE;
         }
-        let kept = self.pipe.fluid_passing(now);
-        let onward = if self.is_overloaded() { self.pipe.fluid_onward(now) } else { kept };
-        Shares { kept, onward }
+        Shares { kept: self.pipe.fluid_passing(now), onward: self.pipe.fluid_onward(now) }
+    }
+
+    /// All the data that the wire was ever given.
+    pub fn sent(&self, now: Nanos) -> Count {
+        plus(self.fitting.at(now), self.too_big.at(now))
     }
 
     pub fn set_taken(&mut self, now: Nanos, taken: bool) -> bool {
@@ -94,49 +101,42 @@ impl Wire {
         std::mem::replace(&mut self.taken, taken) != taken
     }
 
-    pub fn edit<T>(&mut self, now: Nanos, edit: impl FnOnce(&mut Pipe) -> T) -> T {
+    pub fn set_data(&mut self, now: Nanos, fitting: Stream, too_big: Stream) {
         self.book(now);
-        let result = edit(&mut self.pipe);
-        self.queue_when_booked = self.pipe.queue_delay(now);
-        result
+        self.pipe.set_fluid(now, fitting.bps(), fitting.pps);
+        self.fitting.set_stream(now, fitting);
+        self.too_big.set_stream(now, too_big);
     }
 
-    /// Offers a control packet. Returns when it arrives, and how many data packets will have arrived before it.
-    pub fn send(&mut self, now: Nanos, bytes: usize, rng: &mut impl Rng) -> Option<(Nanos, u64)> {
+    /// Changes the underlay.
+    pub fn edit(&mut self, now: Nanos, edit: impl FnOnce(&mut Pipe)) {
+        self.book(now);
+        edit(&mut self.pipe);
+        // It may be on another queue now.
+        self.spilt_booked_ns = self.pipe.spilt_ns(now);
+    }
+
+    /// Offers a packet of the core's. Returns when it arrives, and the data that will have arrived before it.
+    pub fn send(&mut self, now: Nanos, bytes: usize, class: Class) -> Option<(Nanos, Count)> {
+        self.book(now);
         self.offered_bits += (8 * bytes) as f64;
-        let mut arrives = self.edit(now, |pipe| pipe.offer(now, bytes, rng))?;
-        if self.is_overloaded() && self.pipe.queue_delay(now) >= self.pipe.params().buffer {
-            // In a full queue a packet takes the place of fluid, but a burst still comes out no faster than the rate.
-            arrives = arrives.max(self.last_arrival + self.pipe.params().sending_ns(bytes) as Nanos);
-        }
-        arrives = arrives.max(self.last_arrival);
-        self.last_arrival = arrives;
-        self.draw_losses(rng);
-        self.ahead = self.ahead.max(packets(self.through_bits));
-        Some((arrives.max(now + 1), self.ahead))
+        let arrives = self.pipe.try_offer(now, bytes, class, &mut self.rng).ok()?;
+        Some((arrives.max(now + 1), self.through))
     }
 
-    /// Replaces the mean random loss with a real draw, so that the core's estimates are as noisy as in life.
-    fn draw_losses(&mut self, rng: &mut impl Rng) {
-        let (count, loss) = (self.undrawn_packets as u64, self.pipe.params().loss);
-        if count > 0 {
-            let lost = Binomial::new(count, loss).expect("loss is a share").sample(rng);
-            self.through_bits += (count as f64 * loss - lost as f64) * PACKET_BITS;
-            self.undrawn_packets -= count as f64;
-        }
+    /// Whether the data's losses are drawn, so that each control packet settles more than the far end expects.
+    pub fn is_noisy(&self) -> bool {
+        self.fitting.stream.pps > 0.0 && (self.pipe.fluid_spared() < 1.0 || self.has_company())
     }
 
     /// How the fluid offered from `now` on will come out, unless the far end already expects just that.
-    pub fn next_ramp(&mut self, now: Nanos) -> Option<Ramp> {
-        self.ramp(
-            now,
-            if self.carries_data() { self.pipe.fluid_onward(now) * self.pipe.fluid_bps() } else { 0.0 },
-        )
+    pub fn next_tally(&mut self, now: Nanos) -> Option<Tally> {
+        self.tally(now, self.fitting.stream.thinned(self.shares(now).onward))
     }
 
-    /// Ends the present ramp, so that a jump in delay leaves a gap in the arrivals.
-    pub fn break_ramp(&mut self, now: Nanos) -> Option<Ramp> {
-        self.ramp(now, 0.0)
+    /// Ends the present tally, so that a jump in delay leaves a gap in the arrivals.
+    pub fn break_tally(&mut self, now: Nanos) -> Option<Tally> {
+        self.tally(now, Stream::default())
     }
 
     /// The bits offered since the last call, dropped or not.
@@ -145,91 +145,146 @@ impl Wire {
         std::mem::take(&mut self.offered_bits)
     }
 
-    fn ramp(&mut self, now: Nanos, bps: f64) -> Option<Ramp> {
+    fn has_company(&self) -> bool {
+        self.pipe.params().cross_bps > 0.0 || self.pipe.params().uplink.is_some()
+    }
+
+    fn tally(&mut self, now: Nanos, stream: Stream) -> Option<Tally> {
         self.book(now);
-        let since = (now + self.pipe.mean_delay(now, PACKET_BYTES)).max(self.last_ramp.since);
-        if bps == self.last_ramp.bps && (self.last_ramp.bits_at(since) - self.through_bits).abs() < 8.0 {
+        let last = self.last_tally;
+        let since =
+            (now + self.pipe.mean_delay(now, self.fitting.stream.packet_bytes as usize)).max(last.since);
+        // Only a packet that is sure to arrive may be counted ahead of the control packet that settles it.
+        let sure = stream == self.fitting.stream;
+        let part = if sure { self.fitting.beyond_count(now).fract() } else { 0.0 };
+        let error = (self.through.packets - last.count.packets) as f64 + part - last.beyond_count(since);
+        if stream == last.stream && error.abs() < if sure { TALLY_TOLERANCE } else { 1.0 } {
             return None;
         }
-        self.last_ramp = Ramp { since, bits: self.through_bits, bps };
-        Some(self.last_ramp)
+        self.last_tally = Tally { since, count: self.through, part, stream };
+        Some(self.last_tally)
     }
 
     fn book(&mut self, now: Nanos) {
-        let (span, queue) = ((now - self.booked) as f64, self.pipe.queue_delay(now));
-        let Params { rate_bps, loss, .. } = *self.pipe.params();
-        let offered = self.pipe.fluid_bps() * 1e-9 * span;
-        self.offered_bits += offered;
-        if self.carries_data() {
-            let mut queued = offered;
-            if self.is_overloaded() {
-                // What entered an overloaded queue is what left it, plus its growth.
-                let sending_ns = span + queue as f64 - self.queue_when_booked as f64;
-                queued = (rate_bps * 1e-9 * sending_ns).clamp(0.0, offered);
-            }
-            self.through_bits += queued * (1.0 - loss);
-            self.undrawn_packets = if loss > 0.0 { self.undrawn_packets + queued / PACKET_BITS } else { 0.0 };
+        let span_ns = (now - std::mem::replace(&mut self.booked, now)) as f64;
+        if span_ns == 0.0 {
+            return;
         }
-        (self.booked, self.queue_when_booked) = (now, queue);
+        self.offered_bits += self.pipe.fluid_bps() * 1e-9 * span_ns;
+        let (fitting, spilt_ns) = (self.fitting.at(now), self.pipe.spilt_ns(now));
+        let new = minus(fitting, std::mem::replace(&mut self.fitting_booked, fitting));
+        let spilt_ns = (spilt_ns - std::mem::replace(&mut self.spilt_booked_ns, spilt_ns)).max(0.0);
+        if !self.taken {
+            return;
+        }
+        // Alone in a queue, even arrivals lose exactly their excess. In company, chance picks who is dropped.
+        let mut spared = self.pipe.fluid_spared();
+        if self.has_company() {
+            spared *= (1.0 - spilt_ns / span_ns).max(0.0);
+        } else {
+            self.owed_packets += self.fitting.stream.pps * 1e-9 * spilt_ns;
+        }
+        let overflow = new.packets.min(self.owed_packets as u64);
+        self.owed_packets -= overflow as f64;
+        let mut packets = new.packets - overflow;
+        if spared < 1.0 && packets > 0 {
+            packets = Binomial::new(packets, spared).expect("it is a share").sample(&mut self.rng);
+        }
+        let bytes = if packets == new.packets {
+            new.bytes
+        } else {
+            (new.bytes as f64 * packets as f64 / new.packets as f64) as u64
+        };
+        self.through = plus(self.through, Count { packets, bytes });
     }
 }
 
 #[cfg(test)]
 mod tests {
-    use neap_scenario::{MILLISECOND, SECOND};
-    use rand::SeedableRng;
-    use rand_chacha::ChaCha8Rng;
+    use neap_scenario::{Grain, MILLISECOND, Params, SECOND, Underlay};
 
     use super::*;
     use crate::counts::Received;
 
-    /// 1,000 packets a second, 50 ms long, with room for 100 packets in the queue.
-    fn wire(fluid_bps: f64) -> Wire {
-        let (delay, buffer) = (50 * MILLISECOND, 100 * MILLISECOND);
-        let mut wire = Wire::new(Params { buffer, ..Params::new(delay, 4e6) });
+    /// 1,000 packets of 500 bytes a second, 50 ms long, with room for 100 packets in the queue.
+    const PLAIN: Params = Params::new(50 * MILLISECOND, 4e6);
+
+    fn wire(params: Params, fluid_bps: f64) -> Wire {
+        let pipe = Underlay::new(0, Grain::Fluid).pipe(params);
+        let mut wire = Wire::new(pipe, &mut Xoshiro256PlusPlus::seed_from_u64(1));
         wire.set_taken(0, true);
-        wire.edit(0, |pipe| pipe.set_fluid(0, fluid_bps, fluid_bps / PACKET_BITS));
+        wire.set_data(0, Stream::new(fluid_bps, 500.0), Stream::default());
         wire
     }
 
     #[test]
     fn a_burst_leaves_a_full_queue_no_faster_than_the_tunnel_sends() {
-        let (mut wire, mut rng) = (wire(5e6), ChaCha8Rng::seed_from_u64(1));
+        let mut wire = wire(PLAIN, 5e6);
         let arrivals: Vec<_> =
-            (0..20).filter_map(|_| Some(wire.send(2 * SECOND, 500, &mut rng)?.0)).collect();
+            (0..20).filter_map(|_| Some(wire.send(2 * SECOND, 500, Class::Control)?.0)).collect();
         assert!(arrivals.len() > 10);
         assert!(arrivals.array_windows().all(|[first, next]| next - first >= MILLISECOND));
     }
 
     #[test]
     fn a_control_packet_follows_what_was_sent_less_what_overflowed() {
-        let (mut wire, mut rng) = (wire(5e6), ChaCha8Rng::seed_from_u64(1));
-        let (arrives, ahead) = wire.send(200 * MILLISECOND, 0, &mut rng).unwrap();
-        assert_eq!((arrives / MILLISECOND, ahead), (300, 250), "a queue that is still filling loses nothing");
-        wire.edit(2 * SECOND, |pipe| pipe.set_fluid(2 * SECOND, 0.0, 0.0));
-        let (arrives, ahead) = wire.send(2 * SECOND, 0, &mut rng).unwrap();
-        assert_eq!((arrives / MILLISECOND, ahead), (2150, 2100), "400 of 2,500 overflowed");
+        let mut wire = wire(PLAIN, 5e6);
+        let (arrives, ahead) = wire.send(200 * MILLISECOND + 1, 0, Class::Control).unwrap();
+        assert_eq!((arrives / MILLISECOND, ahead.packets), (300, 250), "a filling queue loses nothing");
+        wire.set_data(2 * SECOND + 1, Stream::default(), Stream::default());
+        let (arrives, ahead) = wire.send(2 * SECOND + 1, 0, Class::Control).unwrap();
+        assert_eq!((arrives / MILLISECOND, ahead.packets), (2150, 2100), "400 of 2,500 overflowed");
     }
 
     #[test]
-    fn random_loss_has_the_right_mean_and_spread() {
-        let (mut wire, mut rng) = (wire(2e6), ChaCha8Rng::seed_from_u64(1));
-        wire.edit(0, |pipe| pipe.set_params(0, Params { loss: 0.1, ..*pipe.params() }));
-        let seen: Vec<_> =
-            (1..2_000).filter_map(|s| Some((s, wire.send(s * SECOND, 0, &mut rng)?.1))).collect();
-        let in_a_second = seen.windows(2).filter(|pair| pair[1].0 - pair[0].0 == 1);
-        let errors: Vec<_> = in_a_second.map(|pair| (pair[1].1 - pair[0].1) as f64 - 450.0).collect();
-        let moment = |power| errors.iter().map(|error| error.powi(power)).sum::<f64>() / errors.len() as f64;
-        assert!(moment(1).abs() < 1.0 && (moment(2) - 45.0).abs() < 7.0, "{} {}", moment(1), moment(2));
+    fn random_loss_has_the_right_mean_and_spread_whatever_its_cause() {
+        for params in [
+            Params { loss: 0.1, ..PLAIN },
+            Params { data_loss: 0.1, ..PLAIN },
+            Params { cross_bps: 4e6 / 0.9 - 2e6, ..PLAIN },
+        ] {
+            let mut wire = wire(params, 2e6);
+            let ahead = |s| Some((s, wire.send(s * SECOND + 1, 0, Class::Control)?.1.packets));
+            let seen: Vec<_> = (2..2_000).filter_map(ahead).collect();
+            let in_a_second = seen.windows(2).filter(|pair| pair[1].0 - pair[0].0 == 1);
+            let errors: Vec<_> = in_a_second.map(|pair| (pair[1].1 - pair[0].1) as f64 - 450.0).collect();
+            let [mean, variance] =
+                [1, 2].map(|power| errors.iter().map(|e| e.powi(power)).sum::<f64>() / errors.len() as f64);
+            assert!(mean.abs() < 1.0 && (variance - 45.0).abs() < 7.0, "{params:?}: {mean} {variance}");
+        }
+    }
+
+    #[test]
+    fn a_thin_flow_is_missed_in_whole_packets_and_only_while_the_hole_lasts() {
+        let mut wire = wire(PLAIN, 2000.0);
+        for now in (1..150).map(|step| step * 200 * MILLISECOND + 1) {
+            let data_loss = f64::from((11 * SECOND..17 * SECOND).contains(&now));
+            wire.edit(now, |pipe| pipe.set_params(now, Params { data_loss, ..PLAIN }));
+            let missing = minus(wire.sent(now), wire.send(now, 50, Class::Control).unwrap().1);
+            let packets = (now / (2 * SECOND)).clamp(5, 8) - 5;
+            assert_eq!(missing, Count { packets, bytes: 500 * packets }, "at {now}");
+        }
+    }
+
+    #[test]
+    fn what_is_too_big_is_sent_and_never_arrives() {
+        let mut wire = wire(Params { max_bytes: Some(400), ..PLAIN }, 0.0);
+        wire.set_data(0, Stream::new(8e4, 100.0), Stream::new(8e4, 1000.0));
+        let (now, ahead) = (SECOND + 1, Count { packets: 100, bytes: 10_000 });
+        assert_eq!(wire.sent(now), Count { packets: 110, bytes: 20_000 });
+        assert_eq!(
+            [400, 401].map(|bytes| Some(wire.send(now, bytes, Class::Control)?.1)),
+            [Some(ahead), None]
+        );
     }
 
     #[test]
     fn data_keeps_arriving_for_one_delay_after_a_cut() {
-        let (mut wire, mut received) = (wire(2e6), Received::default());
+        let (mut wire, mut received) = (wire(PLAIN, 2e6), Received::default());
         received.set_counting(0, true);
-        received.follow(wire.next_ramp(0).unwrap());
-        wire.edit(SECOND, |pipe| pipe.set_cut(SECOND, true));
-        let last = wire.next_ramp(SECOND).unwrap();
+        received.follow(wire.next_tally(0).unwrap());
+        wire.edit(SECOND + 1, |pipe| pipe.set_cut(SECOND + 1, true));
+        let last = wire.next_tally(SECOND + 1).unwrap();
         assert_eq!(received.at(1002 * MILLISECOND).packets, 475);
         assert_eq!(last.since / MILLISECOND, 1051);
         received.follow(last);

@@ -5,7 +5,7 @@
 //! that queues and counters see wait for the window's end.
 
 use neap_judge::{Judge, Report, Sample, TunnelSample};
-use neap_scenario::{DirIx, FlowIx, FlowKind, MILLISECOND, Nanos, Network, NodeIx, SECOND, Scenario};
+use neap_scenario::{DirIx, MILLISECOND, Nanos, Network, NodeIx, SECOND, Scenario};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -14,10 +14,11 @@ use crate::crew::Crew;
 use crate::fleet::Fleet;
 use crate::fluid::{Fluid, WorkList};
 use crate::host::{Group, Note, Surroundings};
+use crate::sessions::Sessions;
 use crate::tables::Tables;
 use crate::totals::Totals;
 use crate::tracer::{self, Tracers};
-use crate::{PACKET_BYTES, Progress, Trace, node_id};
+use crate::{PACKET_BYTES, Progress, Trace, node_id, side_stream};
 
 /// How often flows follow the queues, and tracers are sent.
 pub const TICK: Nanos = 10 * MILLISECOND;
@@ -41,6 +42,7 @@ pub struct World<'a, 'o> {
     pub busy: WorkList,
     pub tables: Tables<'a>,
     pub fluid: Fluid<'a>,
+    pub sessions: Sessions,
     pub tracers: Tracers,
     pub judge: Judge<'a>,
     pub trace: Option<Trace<'o>>,
@@ -56,8 +58,6 @@ enum Cue {
     CheckTables,
     Sample,
     Event(usize),
-    FlowStops(FlowIx),
-    FlowStarts(FlowIx),
 }
 
 impl<'a, 'o> World<'a, 'o> {
@@ -79,6 +79,7 @@ impl<'a, 'o> World<'a, 'o> {
             busy: WorkList::new(scenario.dirs()),
             tables: Tables::new(scenario),
             fluid: Fluid::new(scenario, crew.around.routed, rng),
+            sessions: Sessions::new(side_stream(rng, 2)),
             tracers: Tracers::new(scenario, &fleet, ChaCha8Rng::from_rng(rng)),
             fleet,
             judge,
@@ -116,7 +117,8 @@ impl<'a, 'o> World<'a, 'o> {
 
     fn run_until(&mut self, limit: Nanos) {
         while self.front < limit {
-            let front = self.fleet.first_due().saturating_add(self.fleet.window).min(limit);
+            let due = self.fleet.first_due().min(self.sessions.next_due());
+            let front = due.saturating_add(self.fleet.window).min(limit);
             self.crew.run_until(&mut self.fleet.groups, front);
             self.front = front;
             self.follow_nodes();
@@ -177,9 +179,6 @@ impl<'a, 'o> World<'a, 'o> {
             cues.push((event.at.saturating_sub(tracer::LEAD), Cue::Anticipate(index)));
             cues.extend([(event.at, Cue::Sample), (event.at, Cue::Event(index))]);
         }
-        for (index, flow) in self.scenario.flows.iter().enumerate() {
-            cues.extend([(flow.start, Cue::FlowStarts(index)), (flow.stop, Cue::FlowStops(index))]);
-        }
         cues.retain(|cue| cue.0 < self.scenario.duration);
         cues.sort_unstable();
         cues
@@ -195,7 +194,8 @@ impl<'a, 'o> World<'a, 'o> {
                 node.links.iter_mut().for_each(|link| _ = link.wire.take_offered(self.now));
             }
         }
-        let (scenario, bulk) = (self.scenario, Bulk::new(self.scenario));
+        let (scenario, mut bulk) = (self.scenario, Bulk::new(self.scenario));
+        self.sessions.begin(scenario, self.zero);
         let mut cues = self.cues().into_iter().peekable();
         for tick in (0..scenario.duration).step_by(TICK as usize) {
             while let Some((at, cue)) = cues.next_if(|cue| cue.0 <= tick) {
@@ -206,6 +206,9 @@ impl<'a, 'o> World<'a, 'o> {
                 }
             }
             self.run_until(self.zero + tick);
+            self.start_and_stop_flows();
+            self.sessions.draw_arrivals(self.now, scenario, &mut self.fluid);
+            self.settle_flows();
             if tick.is_multiple_of(SAMPLE_GAP) {
                 self.sample();
             }
@@ -244,18 +247,6 @@ impl<'a, 'o> World<'a, 'o> {
                 let action = self.scenario.events[event].action;
                 self.trace_line(&format!("event {}", self.scenario.describe(&action)));
                 self.apply(action);
-            }
-            Cue::FlowStarts(index) => {
-                let flow = &self.scenario.flows[index];
-                let limit = if flow.kind == FlowKind::Bulk { bulk::FIRST_BPS } else { f64::INFINITY };
-                self.fluid.set_rate(self.now, index, flow.rate_bps.min(limit));
-                self.fluid.set_running(index, true);
-                self.fluid.route(self.now, index, self.scenario, &self.tables);
-                self.report_path(index);
-            }
-            Cue::FlowStops(index) => {
-                self.fluid.set_rate(self.now, index, 0.0);
-                self.fluid.set_running(index, false);
             }
         }
     }

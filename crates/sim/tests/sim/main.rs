@@ -5,6 +5,7 @@ mod pacing;
 mod room;
 mod sabotage;
 mod search;
+mod underlay;
 
 use neap_judge::Report;
 use neap_scenario::Scenario;
