@@ -22,7 +22,7 @@ pub struct Babeld {
 }
 
 impl Daemon for Babeld {
-    fn program(&self) -> &Path {
+    fn program(&self, _: NodeIx, _: usize) -> &Path {
         Path::new("babeld")
     }
 

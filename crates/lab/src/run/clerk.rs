@@ -5,11 +5,11 @@ use std::collections::{BTreeMap, HashSet};
 use neap_judge::{Fate, Judge, NextHops, Packet, Sample, TunnelSample};
 use neap_scenario::{FlowKind, MILLISECOND, Nanos, NodeIx};
 
+use super::Lab;
 use super::figures::Carried;
 use super::findings::{Finding, Logged, Outcome};
 use super::sys::priority;
 use super::watch::Watcher;
-use super::{Lab, traffic};
 
 /// A probe that takes longer than this beyond its time to reach another part has made the run invalid anyway.
 const LONGEST_CROSSING: Nanos = 200 * MILLISECOND;
@@ -128,11 +128,11 @@ impl<'a> Clerk<'a> {
             return;
         }
         let delivered = fate == Fate::Delivered;
-        self.carried.sent += 1;
-        self.carried.delivered += u64::from(delivered);
-        let sent_bits = f64::from(self.lab.packet_bytes) * 8.0;
+        let probes = self.lab.probing[flow];
+        self.carried.count(probes.bytes, delivered);
+        let sent_bits = f64::from(probes.bytes) * 8.0;
         // A probe that shrank to pay for extra ones stands for a whole one, which takes longer to send.
-        let (scenario, missing) = (&self.lab.scenario, self.lab.packet_bytes.saturating_sub(bytes));
+        let (scenario, missing) = (&self.lab.scenario, probes.bytes.saturating_sub(bytes));
         let hops = self.nodes.array_windows().filter(|_| missing > 0);
         let dirs = hops.filter_map(|&[from, to]| scenario.dir(from, to));
         let spared: f64 =
@@ -140,7 +140,7 @@ impl<'a> Clerk<'a> {
         self.judge.sample(Sample {
             flow,
             at: sent,
-            span: traffic::gap(about, self.lab.packet_bytes),
+            span: probes.gap,
             sent_bits,
             delivered_bits: if delivered { sent_bits } else { 0.0 },
             delay: delivered.then(|| last_seen.saturating_sub(sent) + spared as Nanos),

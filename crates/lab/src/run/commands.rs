@@ -2,12 +2,12 @@
 
 use std::process::{Child, Command};
 
-use anyhow::{Context, Result};
+use anyhow::Result;
 use neap_scenario::{NodeIx, Scenario};
 
-use super::Lab;
 use super::daemon::NodeFiles;
 use super::figures::CommandOutcome;
+use super::{Lab, node_named};
 
 pub struct Commands(Vec<Entry>);
 
@@ -21,10 +21,7 @@ impl Commands {
     /// `words` is a node's name, then a command, any number of times.
     pub fn parse(scenario: &Scenario, words: &[String]) -> Result<Self> {
         let entries = words.as_chunks().0.iter().map(|[name, text]| {
-            let node = scenario.nodes.iter().position(|node| node.name == *name);
-            let node = node
-                .with_context(|| format!("--exec: use the name of a node; the scenario has no {name:?}"))?;
-            Ok(Entry { node, text: text.clone(), process: None })
+            Ok(Entry { node: node_named(scenario, "--exec", name)?, text: text.clone(), process: None })
         });
         Ok(Self(entries.collect::<Result<_>>()?))
     }

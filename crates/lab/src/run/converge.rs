@@ -9,11 +9,11 @@ use std::sync::atomic::Ordering::Relaxed;
 use anyhow::{Result, bail};
 use neap_scenario::{FlowIx, MILLISECOND, Nanos, Network, NodeIx, SECOND};
 
-use super::Lab;
 use super::daemon::Daemon;
 use super::fleet::Fleet;
 use super::packet::{Marker, SMALLEST_PROBE, TRIAL_FLOW};
 use super::traffic::{self, Receivers};
+use super::{Lab, probing};
 use crate::trial::Progress;
 
 const PATIENCE: Nanos = 180 * SECOND;
@@ -65,14 +65,14 @@ pub fn wait(lab: &Lab, daemon: &dyn Daemon, fleet: &mut Fleet) -> Result<bool> {
     }
 }
 
-/// Sends one probe for each flow. All but 1% must arrive, leaving aside those lost to a tunnel's own `loss`.
+/// Sends one probe for each flow. All but 1% must arrive, leaving aside those that the scenario itself loses.
 fn trial(lab: &Lab, flows: &[FlowIx], receivers: &mut Receivers) -> Result<bool> {
     let clock = &lab.clock;
     lab.trials_lost_by_chance.store(0, Relaxed);
     let began = lab.conference.decide(&(), |_| Ok(clock.now()))?;
     // Slowly enough for all of them to cross the slowest tunnel.
     let gap =
-        ((SMALLEST_PROBE as f64 * 4.0 * 8e9 / traffic::slowest_bps(&lab.scenario)) as Nanos).max(50_000);
+        ((SMALLEST_PROBE as f64 * 4.0 * 8e9 / probing::slowest_bps(&lab.scenario)) as Nanos).max(50_000);
     let mut scratch = Vec::new();
     let here = |&(_, &flow): &(_, &FlowIx)| lab.division.is_here(lab.scenario.flows[flow].from);
     for (index, &flow) in flows.iter().enumerate().filter(here) {

@@ -11,7 +11,8 @@ use super::findings::Logged;
 use super::sys::sandbox::SCRATCH;
 
 pub trait Daemon: Sync {
-    fn program(&self) -> &Path;
+    /// `life` counts the node's earlier starts.
+    fn program(&self, node: NodeIx, life: usize) -> &Path;
 
     /// Readies a node for a start, and returns the program's arguments.
     fn prepare(&self, lab: &Lab, node: NodeIx, files: &NodeFiles) -> Result<Vec<String>>;

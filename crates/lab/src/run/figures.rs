@@ -123,10 +123,24 @@ pub struct Carried {
     /// The steady flows' regular probes.
     pub sent: u64,
     pub delivered: u64,
+    sent_bytes: u64,
+    delivered_bytes: u64,
     pub extra_probes: u64,
     pub bulk_bytes: u64,
     /// The longest that a flow under watch was left without a probe.
     pub longest_fast_gap: Nanos,
+}
+
+impl Carried {
+    /// Counts a regular probe.
+    pub fn count(&mut self, bytes: u16, delivered: bool) {
+        self.sent += 1;
+        self.sent_bytes += u64::from(bytes);
+        if delivered {
+            self.delivered += 1;
+            self.delivered_bytes += u64::from(bytes);
+        }
+    }
 }
 
 #[derive(Serialize)]
@@ -200,14 +214,16 @@ pub struct TrafficFigures {
 
 impl TrafficFigures {
     fn new(lab: &Lab, carried: Carried, late: Spread) -> Self {
-        let (scenario, packet_bytes) = (&lab.scenario, lab.packet_bytes);
-        let (seconds, slowest_bps) = (to_seconds(scenario.duration), super::traffic::slowest_bps(scenario));
+        let scenario = &lab.scenario;
+        let mean_bytes = carried.sent_bytes.checked_div(carried.sent);
+        let packet_bytes = mean_bytes.map_or(lab.probing.packet_bytes, |bytes| bytes as u16);
+        let (seconds, slowest_bps) = (to_seconds(scenario.duration), super::probing::slowest_bps(scenario));
         let mbit = |bytes: u64| bytes as f64 * 8e-6 / seconds;
         Self {
             flows: scenario.flows.len(),
             packet_bytes,
-            sent_mbit: mbit(carried.sent * u64::from(packet_bytes)),
-            delivered_mbit: mbit(carried.delivered * u64::from(packet_bytes)),
+            sent_mbit: mbit(carried.sent_bytes),
+            delivered_mbit: mbit(carried.delivered_bytes),
             sent_pps: carried.sent as f64 / seconds,
             extra_probes: carried.extra_probes,
             outage_probe_gap_ms: carried.longest_fast_gap as f64 / 1e6,
@@ -375,11 +391,13 @@ impl std::fmt::Display for RunFigures {
         }
         write!(
             f,
-            "the mean daemon took {:.2}% of a core and {:.1} MiB, and waited for a core {:.2}% of the time\n\
+            "the mean daemon took {:.2}% of a core and {:.1} MiB, and waited for a core {:.2}% of the time; \
+             the worst waited {:.2}%\n\
              the lab took {:.1} of {} cores",
             daemon.cpu_percent.mean,
             daemon.peak_memory_mib.mean,
             daemon.starved_percent.mean,
+            daemon.starved_percent.max,
             self.lab_cores,
             self.cores
         )

@@ -4,12 +4,10 @@ use std::collections::BTreeMap;
 use std::fs::{self, File};
 use std::path::Path;
 use std::process::{Child, Command, Stdio};
-use std::time::Duration;
 
 use anyhow::{Context, Result};
-use neap_scenario::{Action, Disk, Event, Nanos, NodeIx};
+use neap_scenario::{Action, Disk, Event, Nanos, NodeIx, Throttle};
 use nix::sys::signal::{Signal, kill};
-use nix::time::clock_getcpuclockid;
 use nix::unistd::Pid;
 use rayon::prelude::*;
 
@@ -17,6 +15,7 @@ use super::daemon::{Daemon, NodeFiles};
 use super::figures::Usage;
 use super::findings::{Finding, Logged};
 use super::sys::priority;
+use super::usage::{self, Account};
 use super::{Lab, seating};
 
 pub struct Fleet<'a> {
@@ -25,24 +24,20 @@ pub struct Fleet<'a> {
     /// A monotonic clock cannot be negative. So all clocks are this far ahead, and a slow one less so.
     clock_lead_s: f64,
     members: BTreeMap<NodeIx, Member>,
+    /// Each with the time at which it began.
+    throttles: BTreeMap<NodeIx, (Throttle, Nanos)>,
 }
 
 #[derive(Default)]
 struct Member {
     process: Option<Child>,
     starts: usize,
-    /// The last reading, while the daemon is meant to live.
-    noted: Option<Times>,
-    used: Times,
-    peak_kib: u64,
-}
-
-#[derive(Clone, Copy, Default)]
-struct Times {
-    wall: Nanos,
-    cpu: Nanos,
-    /// Ready to run, and waiting for a core.
-    starved: Nanos,
+    meant_to_live: bool,
+    paused: bool,
+    out_of_quota: bool,
+    /// The process was last sent SIGSTOP.
+    halted: bool,
+    account: Account,
 }
 
 impl<'a> Fleet<'a> {
@@ -52,8 +47,13 @@ impl<'a> Fleet<'a> {
             Action::Start { clock_offset_s, .. } => -clock_offset_s,
             _ => 0.0,
         });
-        let mut fleet =
-            Self { lab, daemon, clock_lead_s: offsets.fold(0.0, f64::max), members: BTreeMap::new() };
+        let mut fleet = Self {
+            lab,
+            daemon,
+            clock_lead_s: offsets.fold(0.0, f64::max),
+            members: BTreeMap::new(),
+            throttles: BTreeMap::new(),
+        };
         let (nodes, began) = (lab.scenario.nodes.len(), lab.clock.now());
         let start = |node: NodeIx| {
             lab.clock.sleep_until(began + stagger / nodes as Nanos * node as Nanos);
@@ -71,7 +71,7 @@ impl<'a> Fleet<'a> {
     fn launch(&self, node: NodeIx, life: usize, clock_offset_s: f64) -> Result<Child> {
         let files = NodeFiles::new(node, life);
         fs::create_dir_all(&files.state)?;
-        let program = self.daemon.program();
+        let program = self.daemon.program(node, life);
         let shift_s = self.clock_lead_s + clock_offset_s;
         let mut command = Command::new(if shift_s > 0.0 { Path::new("/proc/self/exe") } else { program });
         if shift_s > 0.0 {
@@ -103,7 +103,7 @@ impl<'a> Fleet<'a> {
         }
         for member in self.members.values_mut() {
             member.note_usage(self.lab.clock.now());
-            member.used = Times::default();
+            member.account.reset();
         }
         Ok(())
     }
@@ -114,6 +114,7 @@ impl<'a> Fleet<'a> {
         | Action::Stop { node }
         | Action::Pause { node }
         | Action::Resume { node }
+        | Action::Throttle { node, .. }
         | Action::Start { node, .. }) = event.action
         else {
             return Ok(());
@@ -128,18 +129,41 @@ impl<'a> Fleet<'a> {
             Action::Stop { .. } => {
                 member.end(Signal::SIGTERM, now)?;
                 // A paused daemon acts on that only once it runs.
-                member.signal(Signal::SIGCONT)
+                member.set_paused(false)
             }
-            Action::Pause { .. } => member.signal(Signal::SIGSTOP),
+            Action::Pause { .. } => member.set_paused(true),
             Action::Resume { .. } => {
                 if lab.restarts.is_restart(node, event.at) {
                     lab.inbox.post(now, Finding::Started { node: node as u32 });
                 }
-                member.signal(Signal::SIGCONT)
+                member.set_paused(false)
             }
             Action::Start { disk, clock_offset_s, .. } => self.restart(node, disk, clock_offset_s),
-            Action::Cut { .. } | Action::Mend { .. } | Action::Set { .. } | Action::Throttle { .. } => Ok(()),
+            Action::Throttle { throttle: Some(throttle), .. } => {
+                self.throttles.insert(node, (throttle, event.at));
+                Ok(())
+            }
+            Action::Throttle { throttle: None, .. } => {
+                self.throttles.remove(&node);
+                member.out_of_quota = false;
+                member.settle()
+            }
+            Action::Cut { .. } | Action::Mend { .. } | Action::Set { .. } => Ok(()),
         }
+    }
+
+    /// Stops and continues the throttled daemons, and says when that is next due. Throttles end with the scenario.
+    pub fn throttle(&mut self, time: Nanos) -> Result<Nanos> {
+        let mut next = Nanos::MAX;
+        for (node, &(throttle, since)) in &self.throttles {
+            let elapsed = time.saturating_sub(since);
+            let wait = throttle.wait(elapsed);
+            next = next.min(time + if wait > 0 { wait } else { throttle.run - elapsed % throttle.period });
+            let member = self.members.get_mut(node).expect("only members are throttled");
+            member.out_of_quota = wait > 0 && time < self.lab.scenario.duration;
+            member.settle()?;
+        }
+        Ok(next)
     }
 
     fn restart(&mut self, node: NodeIx, disk: Disk, clock_offset_s: f64) -> Result<()> {
@@ -167,9 +191,9 @@ impl<'a> Fleet<'a> {
     /// Describes each daemon that has ended, since the last call, without being told to.
     pub fn crashes(&mut self) -> Vec<String> {
         let mut crashes = Vec::new();
-        for (&node, member) in self.members.iter_mut().filter(|(_, member)| member.noted.is_some()) {
+        for (&node, member) in self.members.iter_mut().filter(|(_, member)| member.meant_to_live) {
             if let Some(Ok(Some(status))) = member.process.as_mut().map(Child::try_wait) {
-                (member.process, member.noted) = (None, None);
+                (member.process, member.meant_to_live) = (None, false);
                 let output =
                     fs::read_to_string(NodeFiles::new(node, member.starts - 1).output).unwrap_or_default();
                 let lines: Vec<&str> = output.lines().collect();
@@ -181,15 +205,16 @@ impl<'a> Fleet<'a> {
         crashes
     }
 
+    /// Call this each second. It reads only some of the daemons, so that it holds up no event for long.
+    pub fn note_usage_in_turn(&mut self, second: u64) {
+        let in_turn = self.members.values_mut().skip((second % usage::EVERY_S) as usize);
+        in_turn.step_by(usage::EVERY_S as usize).for_each(|member| member.note_usage(self.lab.clock.now()));
+    }
+
     pub fn usage(&mut self) -> Vec<Usage> {
         let usage = |member: &mut Member| {
             member.note_usage(self.lab.clock.now());
-            let percent = |time: Nanos| 100.0 * time as f64 / member.used.wall.max(1) as f64;
-            Usage {
-                cpu_percent: percent(member.used.cpu),
-                starved_percent: percent(member.used.starved),
-                peak_memory_mib: member.peak_kib as f64 / 1024.0,
-            }
+            member.account.usage()
         };
         self.members.values_mut().map(usage).collect()
     }
@@ -237,7 +262,8 @@ impl Member {
     fn adopt(&mut self, process: Child, now: Nanos) {
         self.process = Some(process);
         self.starts += 1;
-        self.noted = Some(Times { wall: now, ..Times::default() });
+        (self.meant_to_live, self.paused, self.halted) = (true, false, false);
+        self.account.open(now);
     }
 
     fn pid(&self) -> Option<Pid> {
@@ -250,25 +276,28 @@ impl Member {
 
     fn end(&mut self, signal: Signal, now: Nanos) -> Result<()> {
         self.note_usage(now);
-        self.noted = None;
+        self.meant_to_live = false;
         self.signal(signal)
     }
 
     fn note_usage(&mut self, now: Nanos) {
-        let (Some(pid), Some(then)) = (self.pid(), self.noted) else { return };
-        let Ok(cpu) = clock_getcpuclockid(pid).and_then(|clock| clock.now()) else { return };
-        let threads = fs::read_dir(format!("/proc/{pid}/task")).into_iter().flatten().flatten();
-        let waits = threads.filter_map(|thread| {
-            fs::read_to_string(thread.path().join("schedstat")).ok()?.split(' ').nth(1)?.parse::<Nanos>().ok()
-        });
-        let reading = Times { wall: now, cpu: Duration::from(cpu).as_nanos() as Nanos, starved: waits.sum() };
-        self.used.wall += reading.wall.saturating_sub(then.wall);
-        self.used.cpu += reading.cpu - then.cpu;
-        self.used.starved += reading.starved.saturating_sub(then.starved);
-        self.noted = Some(reading);
-        let status = fs::read_to_string(format!("/proc/{pid}/status")).unwrap_or_default();
-        let peak = status.split_whitespace().skip_while(|&word| word != "VmHWM:").nth(1);
-        self.peak_kib = self.peak_kib.max(peak.and_then(|kib| kib.parse().ok()).unwrap_or(0));
+        if let Some(pid) = self.pid().filter(|_| self.meant_to_live) {
+            self.account.note(pid, now);
+        }
+    }
+
+    /// Stops or continues the process, if a pause or its throttle now asks for the other.
+    fn settle(&mut self) -> Result<()> {
+        let halted = self.paused || self.out_of_quota;
+        if std::mem::replace(&mut self.halted, halted) == halted {
+            return Ok(());
+        }
+        self.signal(if halted { Signal::SIGSTOP } else { Signal::SIGCONT })
+    }
+
+    fn set_paused(&mut self, paused: bool) -> Result<()> {
+        self.paused = paused;
+        self.settle()
     }
 }
 

@@ -6,6 +6,7 @@
 //! each machine of a run, for its share of the nodes: see [`parts`]. [`play`] gives the order of it all.
 
 mod babeld;
+mod builds;
 mod bulk;
 mod clerk;
 mod clock;
@@ -22,6 +23,7 @@ mod packet;
 mod parts;
 mod paths;
 mod play;
+mod probing;
 mod recorder;
 mod records;
 mod restarts;
@@ -30,6 +32,8 @@ mod shaper;
 mod sys;
 mod tables;
 mod traffic;
+mod uplinks;
+mod usage;
 mod usher;
 mod watch;
 mod wiretap;
@@ -48,7 +52,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use blake2::{Blake2s256, Digest};
 use clap::ValueEnum;
-use neap_scenario::{Nanos, Scenario, to_seconds};
+use neap_scenario::{Nanos, NodeIx, Scenario, to_seconds};
 
 use crate::trial::{Common, number_within};
 use parts::conference::Conference;
@@ -64,7 +68,7 @@ const MOST_PPS_PER_CORE: f64 = 100_000.0;
 pub struct Args {
     #[command(flatten)]
     common: Common,
-    /// Multiply every tunnel's and flow's rate by this, so that the network fits the CPUs
+    /// Multiply the rates of tunnels, flows and cross traffic by this, so that the network fits the CPUs
     #[arg(long, value_name = "F", default_value_t = 1.0, value_parser = |text: &str| number_within(text, 1e-6, 1e3))]
     scale: f64,
     /// Play only this share of the flows, evenly picked, so that fewer packets cross tunnels of the same size
@@ -73,11 +77,13 @@ pub struct Args {
     /// The routing daemon to run on every node
     #[arg(long, value_enum, default_value_t = DaemonName::Neap)]
     daemon: DaemonName,
+    #[command(flatten)]
+    builds: builds::Options,
     /// Give Neap encrypted peers over plain links, instead of peers that are interfaces
     #[arg(long)]
     encrypted: bool,
-    /// The size of the steady flows' IP packets [default: 200 to 1000, by the slowest tunnel]
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(packet::SMALLEST_PROBE as i64..=1280))]
+    /// The size of the IP packets of steady flows that name none [default: 200 to 1000, by the slowest tunnel]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(*probing::SIZES.start() as i64..=*probing::SIZES.end() as i64))]
     packet_bytes: Option<u16>,
     /// Spread the daemons' first starts over this many seconds
     #[arg(long, value_name = "S", default_value_t = 0.0, value_parser = |text: &str| number_within(text, 0.0, 3600.0))]
@@ -109,6 +115,7 @@ impl Args {
                 format!("{:?} with the digest {}", scenario.name, digest(format!("{scenario:?}"))),
             ),
             ("--daemon", self.daemon.to_string()),
+            ("--old-neap", self.builds.terms()),
             ("--encrypted", self.encrypted.to_string()),
             ("--packet-bytes", packet_bytes.to_string()),
             ("--stagger", self.stagger.to_string()),
@@ -134,7 +141,7 @@ impl std::fmt::Display for DaemonName {
 /// What all the threads of a part share. It lasts until the process ends.
 struct Lab {
     scenario: Scenario,
-    packet_bytes: u16,
+    probing: probing::Probing,
     cores: usize,
     /// Only the user's commands need IPv4. It doubles the routes, which all nodes install under one kernel lock.
     with_ipv4: bool,
@@ -146,6 +153,7 @@ struct Lab {
     bulk: bulk::Bulk,
     restarts: restarts::Restarts,
     hosts: hosts::Hosts,
+    uplinks: uplinks::Uplinks,
     /// There is one if the peers are encrypted.
     wiretap: Option<wiretap::Wiretap>,
     paths: paths::Paths,
@@ -175,9 +183,14 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         "--encrypted: {} cannot encrypt; leave it out",
         args.daemon
     );
+    ensure!(
+        args.builds.is_default() || args.daemon == DaemonName::Neap,
+        "--neap and --old-neap do not go with --daemon {}; leave them out",
+        args.daemon
+    );
     let commands = commands::Commands::parse(&scenario, &args.exec)?;
     let daemon: Box<dyn daemon::Daemon> = match args.daemon {
-        DaemonName::Neap => Box::new(neapd::Neap::beside_the_lab()?),
+        DaemonName::Neap => Box::new(neapd::Neap(builds::Builds::new(&args.builds, &scenario)?)),
         name => Box::new(babeld::Babeld { tuned: name == DaemonName::BabeldFast }),
     };
     if let Some(directory) = &args.logs {
@@ -187,13 +200,20 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     if scenario.nodes.iter().any(|node| node.clock_drift_ppm != 0.0) {
         tell("clock_drift_ppm has no effect: real daemons on one machine share the rate of its clock");
     }
+    if scenario.flows.iter().filter_map(|flow| flow.packet_bytes).any(|size| !probing::SIZES.contains(&size))
+    {
+        let (least, most) = probing::SIZES.into_inner();
+        tell(format!(
+            "packet_bytes: the lab sends {least} to {most} bytes; flows beyond that keep only their rate"
+        ));
+    }
     let cores = thread::available_parallelism()?.get();
-    let packet_bytes = args.packet_bytes.unwrap_or_else(|| traffic::default_packet_bytes(&scenario)) & !1;
+    let probing = probing::Probing::new(&scenario, args.packet_bytes);
     let bulk = bulk::Bulk::new(&scenario)?;
     let Meeting { me, machines, addresses, welcome, lines, socket } =
-        meeting::meet(&args.parts, args.terms(&scenario, packet_bytes), cores)?;
+        meeting::meet(&args.parts, args.terms(&scenario, probing.packet_bytes), cores)?;
     let all_cores: usize = welcome.cores.iter().sum();
-    let (pps, most_pps) = (traffic::peak_pps(&scenario, packet_bytes), MOST_PPS_PER_CORE * all_cores as f64);
+    let (pps, most_pps) = (probing.peak_pps(&scenario), MOST_PPS_PER_CORE * all_cores as f64);
     ensure!(
         pps <= most_pps,
         "{}: the flows send {pps:.0} packets/s, and {all_cores} cores cannot carry over {most_pps:.0}; \
@@ -207,7 +227,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     }
     let conference = Conference::open(me, machines, lines)?;
     let play = || {
-        let division = Division::new(&scenario, packet_bytes, &welcome.cores, me)?;
+        let division = Division::new(&scenario, &probing, &welcome.cores, me)?;
         // Each thread holds a few files for a moment, and each line two.
         let spare = 8 * cores + 2 * conference.parts() + 32;
         sandbox::allow_open_files(
@@ -216,11 +236,11 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         if !commands.is_empty() {
             hosts::publish_names(&scenario)?;
         }
-        let watch = watch::Watch::new(&scenario, packet_bytes);
+        let watch = watch::Watch::new(&scenario, &probing);
         let extra_pps = watch.alert_pps(division.share());
         let seating = seating::Seating::new(&scenario, &division, cores, extra_pps, args.seated)?;
         let lab = Lab {
-            packet_bytes,
+            probing,
             cores,
             with_ipv4: !commands.is_empty(),
             conference,
@@ -228,6 +248,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             clock: clock::Clock::new(),
             bulk,
             restarts: restarts::Restarts::new(&scenario),
+            uplinks: uplinks::Uplinks::new(&scenario, &division)?,
             hosts: hosts::Hosts::build(&scenario, &division, args.encrypted)?,
             seating,
             division,
@@ -267,6 +288,12 @@ impl Shifted {
         let error = std::process::Command::new(&self.program).args(self.arguments).exec();
         Err(error).with_context(|| format!("cannot start {}: build or install it", self.program.display()))
     }
+}
+
+/// The node that an option names.
+fn node_named(scenario: &Scenario, option: &str, name: &str) -> Result<NodeIx> {
+    let node = scenario.nodes.iter().position(|node| node.name == name);
+    node.with_context(|| format!("{option}: use the name of a node; the scenario has no {name:?}"))
 }
 
 /// Shows a line on standard error. A closed pipe must not end a long run.

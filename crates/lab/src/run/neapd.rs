@@ -1,27 +1,38 @@
 //! Runs `neap` on a node, and reads its tables and its log of changes.
 
 use std::fs;
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
-use anyhow::{Context, Result, bail, ensure};
-use neap::control::{self, Request, Route, Status};
+use anyhow::{Context, Result, bail};
+use neap::control::{self, Request};
 use neap_judge::NextHops;
 use neap_scenario::{Nanos, NodeIx};
+use serde::Deserialize;
 
+use super::builds::Builds;
 use super::daemon::{Daemon, Insight, NodeFiles};
 use super::findings::Logged;
 use super::{Lab, hosts};
 
-pub struct Neap {
-    program: PathBuf,
+pub struct Neap(pub Builds);
+
+/// Only what the lab needs of a daemon's answers, so that it understands other builds too.
+#[derive(Deserialize)]
+struct Status {
+    transit: bool,
+    reachable: usize,
 }
 
-impl Neap {
-    pub fn beside_the_lab() -> Result<Self> {
-        let program = std::env::current_exe()?.with_file_name("neap");
-        ensure!(program.exists(), "{} is missing: build or install neap beside neap-lab", program.display());
-        Ok(Self { program })
-    }
+#[derive(Deserialize)]
+struct Route {
+    id: u16,
+    next_hops: Vec<NextHop>,
+}
+
+#[derive(Deserialize)]
+struct NextHop {
+    neighbour_id: u16,
+    buckets: Vec<u8>,
 }
 
 fn ask<T: serde::de::DeserializeOwned>(node: NodeIx, request: Request) -> Result<T> {
@@ -29,8 +40,8 @@ fn ask<T: serde::de::DeserializeOwned>(node: NodeIx, request: Request) -> Result
 }
 
 impl Daemon for Neap {
-    fn program(&self) -> &Path {
-        &self.program
+    fn program(&self, node: NodeIx, life: usize) -> &Path {
+        self.0.program(node, life)
     }
 
     fn prepare(&self, lab: &Lab, node: NodeIx, files: &NodeFiles) -> Result<Vec<String>> {

@@ -16,6 +16,7 @@ pub const HEADERS: usize = IPV6_HEADER + UDP_HEADER;
 pub const UDP: u8 = 17;
 const TCP: u8 = 6;
 const ICMPV6: u8 = 58;
+const MOST_PADDING: usize = 32;
 const MAGIC: [u8; 2] = *b"NL";
 
 pub const MARKER_BYTES: usize = 24;
@@ -68,7 +69,7 @@ pub struct Marker {
     pub path: u32,
     /// The size of the whole probe.
     pub bytes: u16,
-    /// It is one of its flow's evenly spaced probes, and no extra one.
+    /// It is one of its flow's regular probes, and no extra one.
     pub regular: bool,
 }
 
@@ -149,15 +150,35 @@ pub fn classify(packet: &[u8]) -> Kind {
         return Kind::Other;
     }
     // Both Neap's and Babel's messages are link-local and start with a byte under 0x80.
-    if packet[8..10] == [0xfe, 0x80] && packet[IPV6_HEADER + UDP_HEADER] < 0x80 {
+    let is_own = packet[8..10] == [0xfe, 0x80];
+    if is_own && packet[HEADERS] < 0x80 {
         return Kind::Control;
     }
-    find_probe(packet)
+    match find_probe(packet) {
+        Kind::Other if is_own => find_last_piece(&packet[HEADERS..]),
+        kind => kind,
+    }
 }
 
 /// Says what a datagram that Neap had sealed is.
 pub fn classify_opened(datagram: &[u8]) -> Kind {
-    if datagram.first().is_some_and(|&first| first < 0x80) { Kind::Control } else { find_probe(datagram) }
+    match find_probe(datagram) {
+        _ if datagram.first().is_some_and(|&first| first < 0x80) => Kind::Control,
+        Kind::Other => find_last_piece(datagram),
+        kind => kind,
+    }
+}
+
+/// A daemon may cut a probe up to pass a size limit, and pad the last piece with zeros. That then stands for it.
+fn find_last_piece(datagram: &[u8]) -> Kind {
+    let marker = Marker::read(unpadded(datagram)).filter(|marker| usize::from(marker.bytes) > datagram.len());
+    marker.map_or(Kind::Other, Kind::Probe)
+}
+
+/// A probe, or its last piece, up to the end of its marker.
+pub fn unpadded(bytes: &[u8]) -> &[u8] {
+    let padding = bytes.iter().rev().take(MOST_PADDING).take_while(|&&byte| byte == 0).count();
+    &bytes[..bytes.len() - padding]
 }
 
 fn find_probe(packet: &[u8]) -> Kind {
@@ -223,6 +244,13 @@ mod tests {
         assert_eq!(classify(&probe()), Kind::Probe(MARKER));
         assert_eq!(classify(&wrap(UDP, &[&[0x80, 1, 2], &probe()])), Kind::Probe(MARKER));
         assert_eq!(classify(&wrap(UDP, &[&[42, 2, 0, 0]])), Kind::Control);
+    }
+
+    #[test]
+    fn a_probe_in_pieces_is_found_once() {
+        let (first, last) = ([&[0xf4], &probe()[..52]].concat(), [&[0xf4], &probe()[52..], &[0; 4]].concat());
+        assert_eq!([&first, &last].map(|it| classify_opened(it)), [Kind::Other, Kind::Probe(MARKER)]);
+        assert_eq!([&first, &last].map(|it| classify(&wrap(UDP, &[it]))), [Kind::Other, Kind::Probe(MARKER)]);
     }
 
     #[test]

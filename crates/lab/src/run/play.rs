@@ -24,7 +24,7 @@ use super::shaper::{self, Shaper};
 use super::sys::priority;
 use super::traffic::Clients;
 use super::usher::{self, Seat};
-use super::{Args, Lab, converge, join, spawn, tables, tell, traffic};
+use super::{Args, Lab, converge, join, spawn, tables, tell};
 use crate::trial::Progress;
 
 /// What one thread that sends probes is given to do.
@@ -56,7 +56,7 @@ pub fn play(
         mode: Mode::Run,
         subject: args.daemon.to_string(),
         seed: scenario.seed,
-        packet_bytes: lab.packet_bytes.into(),
+        packet_bytes: lab.probing.packet_bytes.into(),
         sees_tables: daemon.insight().is_some(),
     };
     let mut judge = Judge::new(scenario, setup);
@@ -201,7 +201,7 @@ fn client_threads(lab: &Lab) -> usize {
         return 0;
     }
     let extra = lab.watch.alert_pps(division.share());
-    let probes = extra + traffic::peak_pps_from(scenario, lab.packet_bytes, |node| division.is_here(node));
+    let probes = extra + lab.probing.peak_pps_from(scenario, |node| division.is_here(node));
     ((probes / CLIENT_PPS).ceil() as usize).min(lab.cores / 4).min(division.nodes.len()).max(1)
 }
 
@@ -211,6 +211,7 @@ fn follow_events(lab: &Lab, fleet: &mut Fleet, zero: Nanos, late: &mut Lateness)
     let mut events = scenario.events.iter().peekable();
     let mut crashes = Vec::new();
     let (mut progress, mut shown) = (Progress::start(), Carried::default());
+    let mut next_round = 0;
     loop {
         let time = clock.time();
         if let Some(event) = events.next_if(|event| event.at <= time) {
@@ -222,7 +223,15 @@ fn follow_events(lab: &Lab, fleet: &mut Fleet, zero: Nanos, late: &mut Lateness)
             }
             continue;
         }
+        let next_event = events.peek().map_or(scenario.duration, |event| event.at);
+        let next = fleet.throttle(time)?.min(next_event);
+        if time < next_round {
+            clock.sleep_until(zero + next.min(next_round));
+            continue;
+        }
+        next_round = ((time / SECOND + 1) * SECOND).min(scenario.duration);
         clock.note_wall();
+        fleet.note_usage_in_turn(time / SECOND);
         crashes.extend(fleet.crashes().into_iter().inspect(|crash| tell(crash)));
         if time >= scenario.duration {
             return Ok(crashes);
@@ -240,8 +249,6 @@ fn follow_events(lab: &Lab, fleet: &mut Fleet, zero: Nanos, late: &mut Lateness)
                 sent - delivered
             )
         });
-        let next = events.peek().map_or(scenario.duration, |event| event.at);
-        clock.sleep_until(zero + next.min((time / SECOND + 1) * SECOND));
     }
 }
 

@@ -29,7 +29,7 @@ pub enum Seen {
         marker: Marker,
         arrives: Nanos,
     },
-    /// A tunnel dropped a probe. `congested` is false for a cut.
+    /// A tunnel dropped a probe. `congested` is false if the tunnel has failed for it.
     Dropped {
         marker: Marker,
         congested: bool,

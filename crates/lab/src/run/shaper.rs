@@ -15,20 +15,20 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Receiver;
 
 use anyhow::Result;
-use neap_scenario::{Action, DirIx, Dropped, MILLISECOND, Nanos, Network, NodeIx, Pipe, SECOND};
+use neap_scenario::{Action, Class, DirIx, Dropped, MILLISECOND, Nanos, Network, NodeIx, Pipe, SECOND};
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use super::figures::ShaperTally;
 use super::findings::Finding;
-use super::packet::{Kind, Marker, TRIAL_FLOW, Trail, classify, classify_opened};
+use super::packet::{Kind, Marker, TRIAL_FLOW, Trail, classify, classify_opened, unpadded};
 use super::parts::ferry::Departures;
 use super::paths::Known;
 use super::records::{Outbox, Seen};
 use super::sys::priority;
 use super::wiretap::Entered;
-use super::{Lab, crowding};
+use super::{Lab, crowding, watch};
 
 /// A packet waits half of this on average to be read, and as long again to be written, unless the shaper is seated.
 pub const TICK: Nanos = 100_000;
@@ -77,6 +77,7 @@ pub struct Shaper<'a> {
     control_bytes: u64,
     control_counted: Nanos,
     load_sampled: Nanos,
+    uplink_bytes: Vec<u64>,
     tally: ShaperTally,
     scratch: Vec<u8>,
 }
@@ -104,7 +105,7 @@ impl<'a> Shaper<'a> {
                 to,
                 entrance,
                 exit,
-                pipe: Pipe::new(*network.params(dir)),
+                pipe: lab.uplinks.underlay.pipe(*network.params(dir)),
                 in_flight: VecDeque::new(),
                 load: Load::default(),
             });
@@ -126,6 +127,7 @@ impl<'a> Shaper<'a> {
             control_bytes: 0,
             control_counted: 0,
             load_sampled: 0,
+            uplink_bytes: Vec::new(),
             scratch: vec![0; 1 << 16],
             tally: ShaperTally::default(),
         })
@@ -200,25 +202,31 @@ impl<'a> Shaper<'a> {
     fn accept(&mut self, index: usize, packet: &mut [u8], last_poll: Nanos) {
         let (lab, lane) = (self.lab, &mut self.lanes[index]);
         let now = lab.clock.now();
-        let waited = lane.pipe.queue_delay(now);
-        let outcome = lane.pipe.try_offer(now, packet.len(), neap_scenario::Class::Control, &mut self.rng);
         let tap = lab.wiretap.as_ref();
         // What the sender had put in the packet ends at `end`.
-        let (kind, end, passes) =
-            match tap.map(|tap| tap.enter(lane.dir, packet, outcome.is_ok(), &mut self.scratch)) {
-                Some(Entered::Opened(datagram)) => {
-                    (classify_opened(&packet[datagram.clone()]), datagram.end, true)
-                }
-                Some(Entered::Overhead) => (Kind::Upkeep, 0, true),
-                Some(Entered::Refused) => (Kind::Other, 0, false),
-                Some(Entered::NotWireGuard) | None => (classify(packet), packet.len(), true),
-            };
+        let (kind, end, passes) = match tap.map(|tap| tap.enter(lane.dir, packet, &mut self.scratch)) {
+            Some(Entered::Opened(datagram)) => {
+                (classify_opened(&packet[datagram.clone()]), datagram.end, true)
+            }
+            Some(Entered::Overhead) => (Kind::Upkeep, 0, true),
+            Some(Entered::Refused) => (Kind::Other, 0, false),
+            Some(Entered::NotWireGuard) | None => (classify(packet), packet.len(), true),
+        };
+        let class = if let Kind::Control | Kind::Upkeep = kind { Class::Control } else { Class::Data };
+        let waited = lane.pipe.queue_delay(now);
+        let outcome = lane.pipe.try_offer(now, packet.len(), class, &mut self.rng);
+        if let (Some(tap), Ok(_)) = (tap, outcome) {
+            tap.crosses(lane.dir, packet);
+        }
 
         if let Some(zero) = lab.clock.zero().filter(|&zero| zero <= now) {
             lane.load.packets += 1;
             lane.load.bytes += packet.len() as u64;
             lane.load.waited += waited;
-            if let Kind::Control | Kind::Upkeep = kind {
+            if let Some(uplink) = lane.pipe.params().uplink.filter(|_| !lane.pipe.is_cut()) {
+                lab.uplinks.count(uplink, packet.len());
+            }
+            if class == Class::Control {
                 self.control_bytes += packet.len() as u64;
                 let watched = lab.restarts.concern(lane.from) || lab.restarts.concern(lane.to);
                 if let (true, Kind::Control, Ok(arrives)) = (watched, kind, outcome) {
@@ -228,11 +236,18 @@ impl<'a> Shaper<'a> {
         }
         let trail = match kind {
             Kind::Probe(Marker { flow: TRIAL_FLOW, .. }) => {
-                lab.trials_lost_by_chance
-                    .fetch_add(usize::from(outcome == Err(Dropped::RandomLoss)), Relaxed);
+                // A queue that only the daemons fill shows that they have not yet settled.
+                let by_chance =
+                    outcome.is_err_and(|why| why != Dropped::QueueFull || lane.pipe.queue_load() > 0.0);
+                lab.trials_lost_by_chance.fetch_add(by_chance.into(), Relaxed);
                 None
             }
-            Kind::Probe(marker) => self.follow_probe(now, index, marker, &mut packet[..end], outcome),
+            Kind::Probe(marker) => {
+                let fails =
+                    lane.pipe.is_cut() || lane.pipe.params().loss_of_data(packet.len()) > watch::FAILED;
+                let end = unpadded(&packet[..end]).len();
+                self.follow_probe(now, index, marker, &mut packet[..end], outcome.map_err(|_| !fails))
+            }
             Kind::Other if outcome.is_ok() => self.follow_segment(now, index, &mut packet[..end]),
             _ => None,
         };
@@ -245,21 +260,19 @@ impl<'a> Shaper<'a> {
         }
     }
 
+    /// `outcome` is when it arrives, or else whether the tunnel that dropped it still works for its flow.
     fn follow_probe(
         &mut self,
         now: Nanos,
         index: usize,
         mut marker: Marker,
         packet: &mut [u8],
-        outcome: Result<Nanos, Dropped>,
+        outcome: Result<Nanos, bool>,
     ) -> Option<Trail> {
         self.note_relaying(now, index, marker.flow as usize);
         let lane = &self.lanes[index];
-        let Ok(arrives) = outcome else {
-            let congested = outcome != Err(Dropped::Cut) && lane.pipe.params().loss < 1.0;
-            self.outbox.push(now, Seen::Dropped { marker, congested });
-            return None;
-        };
+        let arrives =
+            outcome.map_err(|congested| self.outbox.push(now, Seen::Dropped { marker, congested })).ok()?;
         marker.path = self.lab.paths.extend(&mut self.known_paths, marker.path, lane.to);
         marker.write(packet);
         self.outbox.push(now, Seen::Hop { marker, dir: lane.dir as u32, arrives });
@@ -336,9 +349,12 @@ impl<'a> Shaper<'a> {
         let span = now.saturating_sub(self.load_sampled.max(zero));
         if span >= SECOND / 2 {
             self.load_sampled = now;
+            let shared = self.lab.uplinks.offered_since(&mut self.uplink_bytes);
             for lane in self.lanes.iter_mut().filter(|lane| lane.load.packets > 0) {
                 let Load { packets, bytes, waited } = std::mem::take(&mut lane.load);
-                let busy_ns = lane.pipe.params().sending_ns(bytes as usize);
+                let params = lane.pipe.params();
+                let queued = params.uplink.map_or(bytes, |uplink| shared[uplink]);
+                let busy_ns = params.sending_ns(queued as usize) + lane.pipe.queue_load() * span as f64;
                 let dir = lane.dir as u32;
                 if !lane.pipe.is_cut() && busy_ns > crowding::FULL * span as f64 {
                     self.outbox.push(now, Seen::Full { dir });

@@ -1,6 +1,6 @@
 //! Sends and receives the flows' UDP probes.
 //!
-//! A steady flow is a train of evenly spaced probes of one size. Extra probes, as small as possible, fill
+//! A steady flow is a train of probes of one size, at even or random times. Extra probes, as small as may be, fill
 //! the gaps while [`super::watch`] asks for them. They show paths and outages, and count for no loss or delay.
 //! The next regular probe is smaller by what they took, so that the flow's load stays as it was.
 
@@ -12,14 +12,16 @@ use std::os::fd::AsRawFd;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::Result;
-use neap_scenario::{Flow, FlowIx, FlowKind, MILLISECOND, Nanos, NodeIx, SECOND, Scenario};
+use neap_scenario::{Arrivals, Flow, FlowIx, MILLISECOND, Nanos, NodeIx, SECOND, Scenario};
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, recvmsg};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
+use rand_distr::Exp1;
 
 use super::figures::Lateness;
-use super::packet::{Marker, SMALLEST_PROBE, TRIAL_FLOW, build_probe};
+use super::packet::{Marker, TRIAL_FLOW, build_probe};
+use super::probing::Probes;
 use super::records::{Outbox, Seen};
 use super::sys::priority;
 use super::{Lab, hosts};
@@ -33,13 +35,6 @@ const BURST: usize = 64;
 const VISIT: Nanos = 10 * MILLISECOND;
 /// A large prime, so that its multiples fall anywhere in a gap.
 const STAGGER: Nanos = 2_654_435_761;
-/// However far a flow is scaled down, it sends often enough to be judged.
-const LONGEST_GAP: Nanos = 2 * SECOND;
-/// The gap between the probes that accompany a TCP flow, whose own packets carry no marker.
-const BULK_GAP: Nanos = 100 * MILLISECOND;
-
-/// What an extra probe takes on a tunnel, with a guess at a daemon's own headers.
-pub const EXTRA_BYTES: u16 = SMALLEST_PROBE as u16 + 56;
 
 /// Keeps `share` of the flows, evenly spread over the scenario's list.
 pub fn thin(scenario: &mut Scenario, share: f64) {
@@ -49,42 +44,6 @@ pub fn thin(scenario: &mut Scenario, share: f64) {
         index += 1;
         kept_before(index) > kept_before(index - 1)
     });
-}
-
-/// The rate of the slowest tunnel at time 0.
-pub fn slowest_bps(scenario: &Scenario) -> f64 {
-    let rates = scenario.tunnels.iter().flat_map(|tunnel| tunnel.params).map(|params| params.rate_bps);
-    rates.reduce(f64::min).unwrap_or(1e9)
-}
-
-/// The size at which the slowest tunnel carries 5,000 packets a second, within limits. Larger packets would
-/// make its queue coarse; smaller ones cost CPU, and make a daemon's own header a large part of the load.
-pub fn default_packet_bytes(scenario: &Scenario) -> u16 {
-    (slowest_bps(scenario) / 8.0 / 5000.0).clamp(200.0, 1000.0) as u16
-}
-
-/// The time between a flow's regular probes.
-pub fn gap(flow: &Flow, packet_bytes: u16) -> Nanos {
-    match flow.kind {
-        FlowKind::Steady => ((f64::from(packet_bytes) * 8e9 / flow.rate_bps) as Nanos).clamp(1, LONGEST_GAP),
-        FlowKind::Bulk => BULK_GAP,
-    }
-}
-
-/// The regular probes that the flows send in a second, at the busiest time.
-pub fn peak_pps(scenario: &Scenario, packet_bytes: u16) -> f64 {
-    peak_pps_from(scenario, packet_bytes, |_| true)
-}
-
-/// The same for the flows of some sources.
-pub fn peak_pps_from(scenario: &Scenario, packet_bytes: u16, counts: impl Fn(NodeIx) -> bool) -> f64 {
-    let mut steps = Vec::new();
-    for flow in scenario.flows.iter().filter(|flow| flow.start < scenario.duration && counts(flow.from)) {
-        let pps = 1e9 / gap(flow, packet_bytes) as f64;
-        steps.extend([(flow.start, pps), (flow.stop, -pps)]);
-    }
-    steps.sort_by(|a, b| a.0.cmp(&b.0).then(a.1.total_cmp(&b.1)));
-    steps.iter().fold((0.0, 0.0), |(now, peak), step| (now + step.1, f64::max(peak, now + step.1))).1
 }
 
 /// Sends a probe with the ports of `flow`.
@@ -144,7 +103,7 @@ impl<'a> Receivers<'a> {
 
 struct Train {
     flow: FlowIx,
-    gap: Nanos,
+    probes: Probes,
     last_sent: Nanos,
     /// The bytes of the extra probes since the last regular one.
     owed: u16,
@@ -158,6 +117,7 @@ pub struct Clients<'a> {
     /// When each train's next regular probe is due, from time 0.
     due: BinaryHeap<Reverse<(Nanos, usize)>>,
     visits: u64,
+    rng: ChaCha8Rng,
     scratch: Vec<u8>,
     outbox: Outbox,
     drained: Nanos,
@@ -171,9 +131,9 @@ impl<'a> Clients<'a> {
         let (mut trains, mut due) = (Vec::new(), BinaryHeap::new());
         let served = |node: NodeIx| lab.division.is_here(node) && serves(node);
         for (index, flow) in scenario.flows.iter().enumerate().filter(|(_, flow)| served(flow.from)) {
-            let gap = gap(flow, lab.packet_bytes);
-            due.push(Reverse((flow.start + rng.random_range(0..gap), trains.len())));
-            trains.push(Train { flow: index, gap, last_sent: 0, owed: 0 });
+            let probes = lab.probing[index];
+            due.push(Reverse((flow.start + rng.random_range(0..probes.gap), trains.len())));
+            trains.push(Train { flow: index, probes, last_sent: 0, owed: 0 });
         }
         Ok(Self {
             lab,
@@ -181,6 +141,7 @@ impl<'a> Clients<'a> {
             trains,
             due,
             visits: 0,
+            rng,
             drained: 0,
             scratch: Vec::new(),
             outbox: Outbox::default(),
@@ -228,15 +189,16 @@ impl<'a> Clients<'a> {
         for _ in 0..BURST {
             let Some(&Reverse((due, index))) = self.due.peek().filter(|next| next.0.0 <= time) else { break };
             self.due.pop();
-            let Train { flow, gap, .. } = self.trains[index];
+            let Train { flow, probes, .. } = self.trains[index];
             let flow = &self.lab.scenario.flows[flow];
             if flow.runs_at(due) {
+                let gap = match flow.arrivals {
+                    Arrivals::Even => probes.gap,
+                    Arrivals::Random => (self.rng.sample::<f64, _>(Exp1) * probes.gap as f64) as Nanos,
+                };
                 self.due.push(Reverse((due + gap, index)));
-                let left = self.lab.packet_bytes.saturating_sub(std::mem::take(&mut self.trains[index].owed));
-                match flow.kind {
-                    FlowKind::Steady => self.send(index, left.max(SMALLEST_PROBE as u16), true),
-                    FlowKind::Bulk => self.send(index, SMALLEST_PROBE as u16, true),
-                }
+                let left = probes.bytes.saturating_sub(std::mem::take(&mut self.trains[index].owed));
+                self.send(index, left.max(probes.least_bytes), true);
                 self.lateness.record(self.trains[index].last_sent.saturating_sub(zero + due));
             }
         }
@@ -248,15 +210,16 @@ impl<'a> Clients<'a> {
         let goal = (u128::from(time) * u128::from(count) / u128::from(VISIT)) as u64;
         for visit in self.visits.max(goal.saturating_sub(count))..goal {
             let index = (visit % count) as usize;
-            let Train { flow, last_sent, .. } = self.trains[index];
+            let Train { flow, probes, last_sent, .. } = self.trains[index];
             // Each flow's turns begin at their own moments, or all that one fault hits would send together.
             let turn = |at: Nanos, gap: Nanos| (at + flow as Nanos * STAGGER % gap) / gap;
             if let Some(gap) = self.lab.watch.wanted_gap(flow, time)
+                && gap < probes.gap
                 && turn(last_sent, gap) < turn(zero + time, gap)
                 && self.lab.scenario.flows[flow].runs_at(time)
             {
-                self.send(index, SMALLEST_PROBE as u16, false);
-                self.trains[index].owed = self.trains[index].owed.saturating_add(EXTRA_BYTES);
+                self.send(index, probes.least_bytes, false);
+                self.trains[index].owed = self.trains[index].owed.saturating_add(probes.extra_cost());
             }
         }
         self.visits = self.visits.max(goal);

@@ -11,12 +11,11 @@ use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use neap_scenario::{Action, Flow, FlowIx, FlowKind, MILLISECOND, Nanos, SECOND, Scenario};
+use neap_scenario::{Action, FlowIx, MILLISECOND, Nanos, SECOND, Scenario};
 use serde::{Deserialize, Serialize};
 
-use super::packet::SMALLEST_PROBE;
 use super::paths::Nodes;
-use super::traffic::{EXTRA_BYTES, gap, peak_pps, slowest_bps};
+use super::probing::{self, Probes, Probing, slowest_bps};
 
 /// Senders look at each flow every 10 ms, so this keeps gaps within 50 ms.
 const FAST_GAP: Nanos = 40 * MILLISECOND;
@@ -31,6 +30,10 @@ const BUDGET_PPS: f64 = 25_000.0;
 /// For the machines' sake, those that it hits get at most this many, or half as many as all flows' regular
 /// probes if that is more.
 const FAST_PPS: f64 = 50_000.0;
+/// No tunnel of the lab takes more.
+const LARGEST_PACKET: usize = 1500;
+/// A tunnel that loses over this share of a flow's packets has failed for that flow.
+pub const FAILED: f64 = 0.5;
 
 /// Flows that a fault has hit, or is about to.
 #[derive(Clone, Serialize, Deserialize)]
@@ -49,6 +52,8 @@ pub struct Watch {
     watched: AtomicU64,
     /// By flow: the extra probes a second that its regular ones can pay for.
     paid_pps: Vec<f64>,
+    /// How many run together at the most.
+    most_flows: f64,
     budget_pps: f64,
     fast_pps: f64,
     alert_until: AtomicU64,
@@ -56,34 +61,32 @@ pub struct Watch {
 }
 
 impl Watch {
-    pub fn new(scenario: &Scenario, packet_bytes: u16) -> Self {
+    pub fn new(scenario: &Scenario, probing: &Probing) -> Self {
+        let flows = || (0..scenario.flows.len()).map(|flow| probing[flow]);
+        let extra_bytes = flows().map(|probes| probes.least_bytes).max().unwrap_or(1);
         // Even all together, the probes within the budget fill only a quarter of the slowest tunnel.
-        let budget_pps = BUDGET_PPS.min(slowest_bps(scenario) / 8.0 / SMALLEST_PROBE as f64 / 4.0);
-        let spare_probes = f64::from(packet_bytes - SMALLEST_PROBE as u16) / f64::from(EXTRA_BYTES);
-        let paid_pps = |flow: &Flow| match flow.kind {
-            FlowKind::Steady => spare_probes * 1e9 / gap(flow, packet_bytes) as f64,
-            FlowKind::Bulk => 0.0,
+        let budget_pps = BUDGET_PPS.min(slowest_bps(scenario) / 8.0 / f64::from(extra_bytes) / 4.0);
+        let paid_pps = |probes: Probes| {
+            f64::from(probes.bytes - probes.least_bytes) / f64::from(probes.extra_cost()) * probes.pps()
         };
+        let most_flows = probing::peak(scenario, |_| 1.0).sum;
         Self {
-            paid_pps: scenario.flows.iter().map(paid_pps).collect(),
+            paid_pps: flows().map(paid_pps).collect(),
+            most_flows,
             budget_pps,
-            fast_pps: FAST_PPS.max(peak_pps(scenario, packet_bytes) / 2.0),
+            fast_pps: FAST_PPS.max(probing.peak_pps(scenario) / 2.0),
             events: scenario.events.iter().map(|event| event.at).collect(),
             watched: AtomicU64::new(1),
             fast_from: scenario.flows.iter().map(|_| AtomicU64::new(0)).collect(),
             fast_until: scenario.flows.iter().map(|_| AtomicU64::new(0)).collect(),
             alert_until: AtomicU64::new(0),
-            alert_gap: ((scenario.flows.len() as f64 / budget_pps * 1e9) as Nanos).max(FAST_GAP),
+            alert_gap: ((most_flows / budget_pps * 1e9) as Nanos).max(FAST_GAP),
         }
     }
 
     /// The probes a second that an event brings about in a share of the flows, leaving aside those that it hits.
     pub fn alert_pps(&self, share: f64) -> f64 {
-        if self.events.is_empty() {
-            0.0
-        } else {
-            share * self.fast_until.len() as f64 * 1e9 / self.alert_gap as f64
-        }
+        if self.events.is_empty() { 0.0 } else { share * self.most_flows * 1e9 / self.alert_gap as f64 }
     }
 
     /// Must be called often, to start probing for the events that are about to happen.
@@ -179,7 +182,7 @@ impl<'a> Watcher<'a> {
             match event.action {
                 Action::Cut { dir, .. } => failing_tunnels[dir / 2] = true,
                 Action::Set { tunnel, params } => {
-                    failing_tunnels[tunnel] |= params.iter().any(|p| p.loss >= 1.0)
+                    failing_tunnels[tunnel] |= params.iter().any(|p| p.loss_of_data(LARGEST_PACKET) > FAILED)
                 }
                 Action::Kill { node } | Action::Stop { node } | Action::Pause { node } => {
                     failing_nodes[node] = true
@@ -196,7 +199,7 @@ impl<'a> Watcher<'a> {
             failing_nodes[to] || scenario.dir(from, to).is_some_and(|dir| failing_tunnels[dir / 2])
         };
         for flow in 0..self.last_paths.len() {
-            if self.last_paths[flow].array_windows().any(fails) {
+            if now < scenario.flows[flow].stop && self.last_paths[flow].array_windows().any(fails) {
                 // Any sooner, the probes would crowd a path that still works, and its losses would pass for darkness.
                 self.hit(flow, now, soon[0].at..last.at + LINGER);
             }
@@ -219,7 +222,8 @@ mod tests {
                 "events": [{"at_s": 10, "do": "cut", "a": "b", "b": "a"}]}"#,
         )
         .unwrap();
-        let (watch, mut watcher) = (Watch::new(&scenario, 200), Watcher::new(&scenario));
+        let (watch, mut watcher) =
+            (Watch::new(&scenario, &Probing::new(&scenario, Some(200))), Watcher::new(&scenario));
         let update = |watcher: &mut Watcher, now| watch.update(now, watcher.news(now).as_slice());
         for flow in 0..2 {
             watcher.delivered(flow, Nodes::from_slice(&[0, flow as u16 + 1]));
@@ -246,8 +250,9 @@ mod tests {
                 "tunnels": [{{"a": "a", "b": "b", "delay_ms": 1, "rate_mbit": 10}}], "flows": [{flows}]}}"#
         ))
         .unwrap();
-        let gap = Watch::new(&scenario, 1200).fast_gap(0, 3000);
-        let extra_bps = 3000.0 * f64::from(EXTRA_BYTES) * 8e9 / gap as f64;
+        let probing = Probing::new(&scenario, Some(1200));
+        let gap = Watch::new(&scenario, &probing).fast_gap(0, 3000);
+        let extra_bps = 3000.0 * f64::from(probing[0].extra_cost()) * 8e9 / gap as f64;
         assert!(gap < 120 * MILLISECOND && extra_bps < 30e6 + 5e6, "{gap} ns, {extra_bps} bit/s");
     }
 }

@@ -87,16 +87,11 @@ impl Wiretap {
         file.write_all(BASE64_STANDARD.encode(&self.keys[node]).as_bytes())
     }
 
-    /// Takes a packet as it enters a tunnel, which it `crosses` or not. A transport message is opened in place.
-    pub fn enter(&self, dir: DirIx, packet: &mut [u8], crosses: bool, scratch: &mut [u8]) -> Entered {
+    /// Takes a packet as it enters a tunnel. A transport message is opened in place.
+    pub fn enter(&self, dir: DirIx, packet: &mut [u8], scratch: &mut [u8]) -> Entered {
         let is_data = match message(packet) {
             None => return Entered::NotWireGuard,
-            Some(Packet::HandshakeInit(_)) => {
-                if crosses {
-                    packet[HEADERS..].clone_into(&mut self.ends[dir].lock().unwrap().initiation);
-                }
-                return Entered::Overhead;
-            }
+            Some(Packet::HandshakeInit(_)) => return Entered::Overhead,
             Some(message) => matches!(message, Packet::PacketData(_)),
         };
         let message = &mut packet[HEADERS..];
@@ -109,6 +104,13 @@ impl Wiretap {
         let padded = message.len() - HEADER - TAG;
         message[HEADER..HEADER + padded].copy_from_slice(&scratch[..padded]);
         Entered::Opened(HEADERS + HEADER + FRAME..HEADERS + HEADER + length.max(FRAME))
+    }
+
+    /// Notes that a packet which has entered will reach the far end.
+    pub fn crosses(&self, dir: DirIx, packet: &[u8]) {
+        if let Some(Packet::HandshakeInit(_)) = message(packet) {
+            packet[HEADERS..].clone_into(&mut self.ends[dir].lock().unwrap().initiation);
+        }
     }
 
     /// Makes a packet that has crossed a tunnel into one that the far daemon takes. False if there can be none.

@@ -1,6 +1,7 @@
 //! `neap-lab run` on real daemons. These need what the lab needs, and babeld, ip, ping, iperf3 and traceroute.
 
 mod parts;
+mod underlay;
 mod world;
 
 use std::time::Duration;
@@ -168,6 +169,24 @@ fn relaying_straight_after_a_long_pause_is_early_transit() {
         let flows = json!([{"from": "a", "to": "c", "rate_mbit": 0.5}]);
         let report = World::new(8, &[("ab", 30.0), ("bc", 30.0)], flows, events).play(daemon, commands);
         assert_eq!(report["promises"][3]["verdict"], verdict, "{daemon}");
+    }
+}
+
+#[test]
+fn chosen_nodes_run_the_old_build_until_they_are_started_again() {
+    let events = json!([{"at_s": 1, "do": "stop", "node": "b"}, {"at_s": 2, "do": "start", "node": "b"}]);
+    let world = World::new(4, &CHAIN, json!([]), events);
+    world.copy_neap("old");
+    let names = "list() { cat /proc/[0-9]*/comm | grep -x -e neap -e old | sort | xargs; }";
+    let command = format!("{names}; list > before; sleep 3; list > after");
+    world.play("neap --old-neap old --old-nodes b,c", &[("a", &command)]);
+    assert_eq!([world.read("before"), world.read("after")], ["neap neap old old\n", "neap neap neap old\n"]);
+
+    for (options, cause) in
+        [("neap --neap none", "--neap"), ("neap --old-neap old --old-nodes z", "no \"z\"")]
+    {
+        let (code, said) = finish(world.start(options, &[], &[], 1));
+        assert!(code == Some(2) && said.contains(cause), "{said}");
     }
 }
 

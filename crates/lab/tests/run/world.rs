@@ -38,6 +38,21 @@ impl World {
         Self { directory, _turn: turn }
     }
 
+    /// Gives the tunnel of this index more fields, or other values.
+    pub fn with(self, tunnel: usize, fields: Value) -> Self {
+        let mut scenario: Value = serde_json::from_str(&self.read("scenario.json")).unwrap();
+        scenario["tunnels"][tunnel].as_object_mut().unwrap().extend(fields.as_object().unwrap().clone());
+        fs::write(self.directory.path().join("scenario.json"), scenario.to_string()).unwrap();
+        self
+    }
+
+    pub fn copy_neap(&self, name: &str) {
+        // Another process does the writing, or a test that forks meanwhile would keep the copy busy.
+        let mut copy = Command::new("cp");
+        copy.arg(Path::new(LAB).with_file_name("neap")).arg(self.directory.path().join(name));
+        assert!(copy.status().unwrap().success());
+    }
+
     pub fn command(&self, daemon: &str) -> Command {
         let built = !daemon.starts_with("neap") || Path::new(LAB).with_file_name("neap").exists();
         assert!(built, "these tests run the daemon: use `cargo test --workspace`, or build it first");

@@ -5,10 +5,10 @@
 use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
-use neap_scenario::{FlowKind, Network, NodeIx, Scenario};
+use neap_scenario::{FlowIx, FlowKind, Network, NodeIx, Scenario};
 
 use super::{FIRST, PartIx};
-use crate::run::traffic;
+use crate::run::probing::{self, Probing};
 
 /// Rough figures, good enough to share out work: the control packets on one direction of a tunnel,
 const CONTROL_PPS: f64 = 15.0;
@@ -31,8 +31,8 @@ pub struct Division {
 }
 
 impl Division {
-    pub fn new(scenario: &Scenario, packet_bytes: u16, cores: &[usize], me: PartIx) -> Result<Self> {
-        let node_pps = node_pps(scenario, packet_bytes);
+    pub fn new(scenario: &Scenario, probing: &Probing, cores: &[usize], me: PartIx) -> Result<Self> {
+        let node_pps = node_pps(scenario, probing);
         let mut sites: BTreeMap<_, Vec<NodeIx>> = BTreeMap::new();
         for (index, node) in scenario.nodes.iter().enumerate() {
             sites.entry((&node.site, node.site.is_empty().then_some(index))).or_default().push(index);
@@ -44,7 +44,7 @@ impl Division {
         );
         let pps = |nodes: &[NodeIx]| nodes.iter().map(|&node| node_pps[node]).sum::<f64>();
         let mut taken = vec![0.0; cores.len()];
-        taken[FIRST] = JUDGING * traffic::peak_pps(scenario, packet_bytes);
+        taken[FIRST] = JUDGING * probing.peak_pps(scenario);
         let judging_pps = taken[me];
         let loads: Vec<_> = sites.values().map(|site| pps(site)).collect();
         let strengths: Vec<_> = cores.iter().map(|&cores| cores as f64).collect();
@@ -83,19 +83,23 @@ pub fn share_out(loads: &[f64], strengths: &[f64], mut taken: Vec<f64>) -> Vec<u
     takers
 }
 
-/// The packets that reach each node in a second, if every flow takes its fastest path.
-fn node_pps(scenario: &Scenario, packet_bytes: u16) -> Vec<f64> {
+/// The packets that reach each node in a second at the busiest time, if every flow takes its fastest path.
+fn node_pps(scenario: &Scenario, probing: &Probing) -> Vec<f64> {
     let network = Network::new(scenario);
     let mut pps: Vec<_> = scenario.nodes.iter().map(|node| CONTROL_PPS * node.links.len() as f64).collect();
-    let mut flows: Vec<_> = scenario.flows.iter().collect();
-    flows.sort_by_key(|flow| flow.to);
-    for flows in flows.chunk_by(|a, b| a.to == b.to) {
-        let toward = network.fastest_to(flows[0].to, packet_bytes.into());
-        for flow in flows {
-            let segments = if flow.kind == FlowKind::Bulk { flow.rate_bps / SEGMENT_BITS } else { 0.0 };
-            let flow_pps = segments + 1e9 / traffic::gap(flow, packet_bytes) as f64;
+    let flow_pps = |index: FlowIx| {
+        let flow = &scenario.flows[index];
+        probing[index].pps() + if flow.kind == FlowKind::Bulk { flow.rate_bps / SEGMENT_BITS } else { 0.0 }
+    };
+    let busiest = probing::peak(scenario, flow_pps).at;
+    let mut flows: Vec<_> =
+        scenario.flows.iter().zip(0..).filter(|(flow, _)| flow.runs_at(busiest)).collect();
+    flows.sort_by_key(|(flow, _)| flow.to);
+    for flows in flows.chunk_by(|a, b| a.0.to == b.0.to) {
+        let toward = network.fastest_to(flows[0].0.to, probing.packet_bytes.into());
+        for &(flow, index) in flows {
             let next = |&node: &NodeIx| toward[node].map(|(_, dir)| scenario.ends(dir).1);
-            std::iter::successors(Some(flow.from), next).for_each(|node| pps[node] += flow_pps);
+            std::iter::successors(Some(flow.from), next).for_each(|node| pps[node] += flow_pps(index));
         }
     }
     pps
@@ -116,7 +120,9 @@ mod tests {
                 "flows": [{"from": "a", "to": "b", "rate_mbit": 10}]}"#,
         )
         .unwrap();
-        let nodes = |cores: &[usize], me| Division::new(&scenario, 1000, cores, me).map(|share| share.nodes);
+        let probing = Probing::new(&scenario, Some(1000));
+        let nodes =
+            |cores: &[usize], me| Division::new(&scenario, &probing, cores, me).map(|share| share.nodes);
         assert_eq!(nodes(&[4, 4], 0).unwrap(), [2, 3]);
         assert_eq!(nodes(&[4, 4], 1).unwrap(), [0, 1]);
         assert_eq!(nodes(&[8, 2], 0).unwrap(), [0, 1]);
