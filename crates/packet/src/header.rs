@@ -30,15 +30,19 @@ impl Header {
     /// Appends the header to `out`, with `sender` added to the trail.
     ///
     /// # Panics
-    /// If the trail [is full](Trail::is_full).
+    /// If the trail [is full](Trail::is_full), or there are over [`Waypoints::MOST`].
     pub fn encode(self, trail: Trail<'_>, sender: NodeId, waypoints: Waypoints<'_>, out: &mut Vec<u8>) {
         let nodes = u8::try_from(trail.len() + 1).expect("the trail has room");
         let ([t0, t1, t2, t3], [d0, d1]) = (self.tag.0.to_be_bytes(), self.dest.0.to_be_bytes());
+        assert!(waypoints.len() <= Waypoints::MOST);
         let first = DATA + waypoints.len() as u8;
         out.extend_from_slice(&[first, self.hash & HASH_BITS, t0, t1, t2, t3, d0, d1, nodes]);
         out.extend_from_slice(trail.0.as_flattened());
         out.extend_from_slice(&sender.0.to_be_bytes());
-        out.extend_from_slice(waypoints.0.as_flattened());
+        match waypoints {
+            Waypoints::Chosen(links) => out.extend(links.iter().flat_map(|link| link.0.to_be_bytes())),
+            Waypoints::Carried(links) => out.extend_from_slice(links.as_flattened()),
+        }
     }
 }
 
@@ -71,30 +75,39 @@ impl Trail<'_> {
 }
 
 /// What is left of a packet's detour: for each node to come, that node's number for the link to take.
-#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
-pub struct Waypoints<'a>(&'a [[u8; 2]]);
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Waypoints<'a> {
+    /// At the ingress.
+    Chosen(&'a [LinkId]),
+    /// At a relay.
+    Carried(&'a [[u8; 2]]),
+}
 
-impl<'a> Waypoints<'a> {
+impl Waypoints<'_> {
+    pub const NONE: Self = Self::Carried(&[]);
+    /// The most that a header holds.
     pub const MOST: usize = 63;
-
-    /// Writes `links` into `room`. Gives nothing if there are too many.
-    pub fn new(links: &[LinkId], room: &'a mut [[u8; 2]; Waypoints::MOST]) -> Option<Self> {
-        let room = room.get_mut(..links.len())?;
-        room.iter_mut().zip(links).for_each(|(bytes, link)| *bytes = link.0.to_be_bytes());
-        Some(Self(room))
-    }
 
     /// The next link, and the waypoints after it.
     pub fn split_first(self) -> Option<(LinkId, Self)> {
-        self.0.split_first().map(|(&next, rest)| (LinkId(u16::from_be_bytes(next)), Self(rest)))
+        match self {
+            Self::Chosen([next, rest @ ..]) => Some((*next, Self::Chosen(rest))),
+            Self::Carried([next, rest @ ..]) => {
+                Some((LinkId(u16::from_be_bytes(*next)), Self::Carried(rest)))
+            }
+            _ => None,
+        }
     }
 
     pub fn len(self) -> usize {
-        self.0.len()
+        match self {
+            Self::Chosen(links) => links.len(),
+            Self::Carried(links) => links.len(),
+        }
     }
 
     pub fn is_empty(self) -> bool {
-        self.0.is_empty()
+        self.len() == 0
     }
 }
 
@@ -127,6 +140,6 @@ impl<'a> DataPacket<'a> {
             dest: NodeId(u16::from_be_bytes([d0, d1])),
             hash: hash & HASH_BITS,
         };
-        Ok(Self { header, trail: Trail(trail), waypoints: Waypoints(waypoints), inner })
+        Ok(Self { header, trail: Trail(trail), waypoints: Waypoints::Carried(waypoints), inner })
     }
 }

@@ -25,8 +25,21 @@ pub struct IpPacket<'a>(&'a mut [u8]);
 pub(crate) struct Transport<'a> {
     pub protocol: u8,
     pub fragment: bool,
+    /// What the fragments of one datagram have in common.
+    pub identification: u32,
     /// From the transport header on. Empty in any fragment but the first.
     pub bytes: &'a [u8],
+}
+
+impl Transport<'_> {
+    /// What tells a flow from others between the same hosts.
+    pub fn protocol_and_ports(&self) -> u64 {
+        let ports = match (self.protocol, self.bytes.first_chunk()) {
+            (TCP | UDP | DCCP | SCTP | UDP_LITE, Some(&ports)) => u32::from_be_bytes(ports),
+            _ => 0,
+        };
+        u64::from(self.protocol) << 32 | u64::from(ports)
+    }
 }
 
 impl<'a> IpPacket<'a> {
@@ -102,6 +115,11 @@ impl<'a> IpPacket<'a> {
         self.transport().protocol == TCP
     }
 
+    /// Whether its flow slows down when it is held back.
+    pub fn is_elastic(&self) -> bool {
+        self.is_tcp()
+    }
+
     pub fn udp_source_port(&self) -> Option<u16> {
         let Transport { protocol: UDP, bytes, .. } = self.transport() else { return None };
         bytes.first_chunk().copied().map(u16::from_be_bytes)
@@ -114,10 +132,16 @@ impl<'a> IpPacket<'a> {
             return Transport {
                 protocol: self.0[9],
                 fragment: fragment & 0x3fff != 0,
+                identification: u32::from_be_bytes([0, self.0[9], self.0[4], self.0[5]]),
                 bytes: &self.0[start..],
             };
         }
-        let mut found = Transport { protocol: self.0[6], fragment: false, bytes: &self.0[V6_HEADER..] };
+        let mut found = Transport {
+            protocol: self.0[6],
+            fragment: false,
+            identification: 0,
+            bytes: &self.0[V6_HEADER..],
+        };
         while let Some(&[next, length, a, b]) = found.bytes.first_chunk() {
             let skip = match found.protocol {
                 HOP_BY_HOP | ROUTING | DESTINATION_OPTIONS => (usize::from(length) + 1) * 8,
@@ -128,6 +152,10 @@ impl<'a> IpPacket<'a> {
             found = Transport {
                 protocol: next,
                 fragment: found.fragment || found.protocol == FRAGMENT,
+                identification: match (found.protocol, found.bytes) {
+                    (FRAGMENT, &[_, _, _, _, a, b, c, d, ..]) => u32::from_be_bytes([a, b, c, d]),
+                    _ => found.identification,
+                },
                 bytes: found.bytes.get(skip..).unwrap_or_default(),
             };
         }
@@ -138,13 +166,11 @@ impl<'a> IpPacket<'a> {
     /// last two, so every fragment is hashed by its addresses alone.
     pub fn flow_hash(&self) -> u64 {
         let transport = self.transport();
-        let flow = match (transport.protocol, transport.bytes.first_chunk()) {
-            _ if transport.fragment => 0,
-            (protocol @ (TCP | UDP | DCCP | SCTP | UDP_LITE), Some(&ports)) => {
-                u64::from(protocol) << 32 | u64::from(u32::from_be_bytes(ports))
-            }
-            (protocol, _) => u64::from(protocol) << 32,
-        };
+        self.hash_with(if transport.fragment { 0 } else { transport.protocol_and_ports() })
+    }
+
+    /// A hash of the addresses and `flow`.
+    pub(crate) fn hash_with(&self, flow: u64) -> u64 {
         let addresses = if self.is_v4() { &self.0[12..V4_HEADER] } else { &self.0[8..V6_HEADER] };
         let words = addresses.as_chunks().0.iter().map(|&word| u64::from_be_bytes(word));
         words.chain([flow, 0]).fold(0, mix)
@@ -152,7 +178,7 @@ impl<'a> IpPacket<'a> {
 }
 
 /// Multiplies by the golden ratio and folds the product, so that every input bit reaches the low bits.
-fn mix(hash: u64, word: u64) -> u64 {
+pub(crate) fn mix(hash: u64, word: u64) -> u64 {
     let product = u128::from(hash ^ word) * 0x9e37_79b9_7f4a_7c15;
     product as u64 ^ (product >> 64) as u64
 }

@@ -15,6 +15,7 @@ pub mod pieces;
 mod queue;
 pub mod sizing;
 mod switch;
+mod traffic;
 
 pub use directory::{Change, Directory, PrefixTable};
 pub use filter::{Filter, PRIVATE, Refusal, is_routable};
@@ -23,6 +24,7 @@ pub use ip::IpPacket;
 pub use limit::RateLimit;
 pub use queue::{FlowQueue, LONGEST_WAIT, STALE_AFTER};
 pub use switch::{Fate, Outgoing, Output, Switch, View};
+pub use traffic::{FORGET_AFTER, Placement, Recorder, Traffic, TrafficTotals};
 
 /// Why a packet could not be read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

@@ -4,10 +4,14 @@
 //! so every node on a path counts as exactly one hop.
 
 use std::net::IpAddr;
+use std::sync::Arc;
 
 use neap_core::{LinkId, NodeId, Span, Table, Time, Verdict};
 
-use crate::{DataPacket, Header, IpPacket, PrefixTable, RateLimit, Trail, Waypoints, icmp, is_routable};
+use crate::{
+    DataPacket, Header, IpPacket, PrefixTable, RateLimit, Recorder, Traffic, Trail, Waypoints, icmp,
+    is_routable,
+};
 
 /// The state that a batch of packets is forwarded by.
 #[derive(Clone, Copy)]
@@ -52,7 +56,8 @@ impl Outgoing<'_> {
 
 /// Where packets go.
 pub trait Output {
-    fn send(&mut self, link: LinkId, packet: &Outgoing<'_>);
+    /// Offers a packet to a link, and gives its size there, with the outer headers.
+    fn send(&mut self, link: LinkId, packet: &Outgoing<'_>) -> usize;
     /// Hands a packet to this host.
     fn deliver(&mut self, packet: &IpPacket<'_>);
 }
@@ -77,34 +82,44 @@ pub enum Fate {
 }
 
 /// The little state that forwarding keeps. Each thread has its own.
-#[derive(Debug)]
 pub struct Switch {
+    recorder: Recorder,
     errors: RateLimit,
     error: Vec<u8>,
 }
 
-impl Default for Switch {
-    fn default() -> Self {
-        // Enough for many people's `mtr` at once, and no more than about 1 Mbit/s.
-        Self { errors: RateLimit::new(100, Span::millis(10)), error: Vec::new() }
-    }
-}
-
 impl Switch {
+    pub fn new(traffic: Arc<Traffic>) -> Self {
+        // Enough for many people's `mtr` at once, and no more than about 1 Mbit/s.
+        let errors = RateLimit::new(100, Span::millis(10));
+        Self { recorder: Recorder::new(traffic), errors, error: Vec::new() }
+    }
+
+    /// Ends a batch of packets, so that they all show in the [`Traffic`].
+    pub fn flush(&mut self) {
+        self.recorder.flush();
+    }
+
     /// Takes an IP packet from the host.
-    pub fn ingress(view: View<'_>, packet: &mut [u8], output: &mut impl Output) -> Fate {
+    pub fn ingress(
+        &mut self,
+        now: Time,
+        view: View<'_>,
+        packet: &mut [u8],
+        output: &mut impl Output,
+    ) -> Fate {
         let Ok(inner) = IpPacket::parse(packet) else { return Fate::Malformed };
         let address = inner.destination();
         let Some(dest) = view.prefixes.lookup(address) else {
             return if is_routable(address.into()) { Fate::NoRoute } else { Fate::Ignored };
         };
+        let placed = self.recorder.place(now, dest, &inner, view.table.detours(dest));
         let trail = Trail::default();
-        match next_hop(view, dest, inner.flow_hash() as u8, trail, Waypoints::default()) {
+        match self.next_hop(view, dest, placed.flow.0 as u8, trail, Waypoints::Chosen(placed.links)) {
             Ok(Some((link, header, waypoints))) => {
-                output.send(
-                    link,
-                    &Outgoing { header, inner: &inner, trail, sender: view.table.me(), waypoints },
-                );
+                let packet = Outgoing { header, inner: &inner, trail, sender: view.table.me(), waypoints };
+                let size = self.send(now, link, &packet, output);
+                self.recorder.count_flow(now, placed, &inner, size);
                 Fate::Originated
             }
             // The host has no better route to a part of our own prefix, and would only send it back.
@@ -130,16 +145,23 @@ impl Switch {
         let DataPacket { header, trail, waypoints, inner } = packet;
         let Ok(mut inner) = IpPacket::parse(inner) else { return Fate::Malformed };
         let me = view.table.me();
-        match next_hop(view, header.dest, header.hash, trail, waypoints) {
+        match self.next_hop(view, header.dest, header.hash, trail, waypoints) {
             Ok(Some(_)) if inner.ttl() <= 1 || trail.is_full() => {
                 if self.errors.allow(now) && icmp::time_exceeded(&inner, view.addresses, &mut self.error) {
-                    Self::ingress(view, &mut self.error, output);
+                    let mut error = std::mem::take(&mut self.error);
+                    self.ingress(now, view, &mut error, output);
+                    self.error = error;
                 }
                 Fate::Expired
             }
             Ok(Some((link, header, waypoints))) => {
                 inner.lower_ttl();
-                output.send(link, &Outgoing { header, inner: &inner, trail, sender: me, waypoints });
+                self.send(
+                    now,
+                    link,
+                    &Outgoing { header, inner: &inner, trail, sender: me, waypoints },
+                    output,
+                );
                 Fate::Relayed
             }
             // The kernel would send anything else back in, and its trail would start again.
@@ -151,24 +173,37 @@ impl Switch {
             Err(fate) => fate,
         }
     }
-}
 
-/// The link, header and waypoints to send with, or `None` at the destination.
-fn next_hop<'a>(
-    view: View<'_>,
-    dest: NodeId,
-    hash: u8,
-    trail: Trail<'_>,
-    waypoints: Waypoints<'a>,
-) -> Result<Option<(LinkId, Header, Waypoints<'a>)>, Fate> {
-    let (next, rest) = waypoints.split_first().unzip();
-    match view.table.forward(dest, next, trail.nodes()) {
-        Verdict::Send { link, tag, on_detour } => {
-            Ok(Some((link, Header { tag, dest, hash }, rest.filter(|_| on_detour).unwrap_or_default())))
+    /// The link, header and waypoints to send with, or `None` at the destination.
+    fn next_hop<'a>(
+        &mut self,
+        view: View<'_>,
+        dest: NodeId,
+        hash: u8,
+        trail: Trail<'_>,
+        waypoints: Waypoints<'a>,
+    ) -> Result<Option<(LinkId, Header, Waypoints<'a>)>, Fate> {
+        let (next, rest) = waypoints.split_first().filter(|(_, rest)| rest.len() <= Waypoints::MOST).unzip();
+        let verdict = view.table.forward(dest, next, trail.nodes());
+        if !waypoints.is_empty() && !matches!(verdict, Verdict::Deliver | Verdict::NoTransit) {
+            self.recorder.count_detour(matches!(verdict, Verdict::Send { on_detour: true, .. }));
         }
-        Verdict::Deliver => Ok(None),
-        Verdict::NoRoute => Err(Fate::NoRoute),
-        Verdict::Revisit => Err(Fate::Revisit),
-        Verdict::NoTransit => Err(Fate::NoTransit),
+        match verdict {
+            Verdict::Send { link, tag, on_detour } => {
+                let rest = rest.filter(|_| on_detour).unwrap_or(Waypoints::NONE);
+                Ok(Some((link, Header { tag, dest, hash }, rest)))
+            }
+            Verdict::Deliver => Ok(None),
+            Verdict::NoRoute => Err(Fate::NoRoute),
+            Verdict::Revisit => Err(Fate::Revisit),
+            Verdict::NoTransit => Err(Fate::NoTransit),
+        }
+    }
+
+    fn send(&mut self, now: Time, link: LinkId, packet: &Outgoing<'_>, output: &mut impl Output) -> usize {
+        let (size, ingress) =
+            (output.send(link, packet), packet.trail.nodes().next().unwrap_or(packet.sender));
+        self.recorder.count_sender(now, link, ingress, packet.header.dest, size);
+        size
     }
 }

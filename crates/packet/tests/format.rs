@@ -95,7 +95,7 @@ proptest! {
         for &node in &path {
             let mut before = std::mem::take(&mut datagram);
             let trail = DataPacket::parse(&mut before).map_or(Trail::default(), |packet| packet.trail);
-            header.encode(trail, NodeId(node), Waypoints::default(), &mut datagram);
+            header.encode(trail, NodeId(node), Waypoints::NONE, &mut datagram);
         }
         let packet = DataPacket::parse(&mut datagram).unwrap();
         prop_assert_eq!(packet.header, header);

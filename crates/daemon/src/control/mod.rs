@@ -122,6 +122,8 @@ pub struct Counters {
     #[serde(flatten)]
     pub data: DataCounters,
     #[serde(flatten)]
+    pub flows: FlowCounters,
+    #[serde(flatten)]
     pub protocol: neap_core::Counters,
 }
 
@@ -130,6 +132,19 @@ impl Counters {
     pub fn named(&self) -> BTreeMap<String, u64> {
         serde_json::to_value(self).and_then(serde_json::from_value).expect("counters are plain numbers")
     }
+}
+
+/// Packets, by what detours and the flow table meant for them.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct FlowCounters {
+    /// Sent along a detour, this node's or another's.
+    pub detoured: u64,
+    /// Taken off their detour, since its next tunnel was down or led back.
+    pub detour_fallbacks: u64,
+    /// Forwarded, but left out of the table of flows, or of senders, since it was full.
+    pub flow_overflows: u64,
+    pub sender_overflows: u64,
 }
 
 /// What became of packets in the forwarding plane.

@@ -157,13 +157,17 @@ impl Filler<'_> {
         })
     }
 
-    pub fn take_frame(&mut self, frame: &mut [u8]) {
+    pub fn take_frame(&mut self, frame: &mut [u8], switch: &mut Switch) {
         let split = offload::split(frame, |packet| {
             if self.is_our_tunnels(packet) {
                 return bump(&self.plane.totals.nested_drops, 1);
             }
             let stale = self.now > self.batch.good_until;
-            let fate = if stale { Fate::Stale } else { Switch::ingress(self.snapshot.view(), packet, self) };
+            let fate = if stale {
+                Fate::Stale
+            } else {
+                switch.ingress(self.now, self.snapshot.view(), packet, self)
+            };
             self.count(fate);
         });
         if split.is_err() {
@@ -273,9 +277,10 @@ struct Origin<'a> {
 }
 
 impl Output for Filler<'_> {
-    fn send(&mut self, link: LinkId, packet: &Outgoing<'_>) {
+    fn send(&mut self, link: LinkId, packet: &Outgoing<'_>) -> usize {
         let Some(tunnel) = self.snapshot.tunnels.get(link).filter(|tunnel| tunnel.far_end.is_some()) else {
-            return bump(&self.plane.totals.send_drops, 1);
+            bump(&self.plane.totals.send_drops, 1);
+            return packet.size();
         };
         let queued = self.is_queued(link, tunnel);
         let Batch { held, bytes, outbox, .. } = self.batch;
@@ -286,6 +291,7 @@ impl Output for Filler<'_> {
         } else {
             outbox.push(link, tunnel, packet.size(), |out| packet.encode(out));
         }
+        packet.size() + tunnel.overhead()
     }
 
     fn deliver(&mut self, packet: &IpPacket<'_>) {

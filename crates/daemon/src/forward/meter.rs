@@ -4,8 +4,8 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use neap_core::{Count, LinkId, Meter, Queued, Span, Time};
-use neap_packet::Fate;
+use neap_core::{Count, Flow, LinkId, Meter, Queued, Sender, Span, Time};
+use neap_packet::{Fate, Traffic};
 use parking_lot::Mutex;
 
 use super::pacer::Backlog;
@@ -58,7 +58,9 @@ impl LinkMeter {
 
 /// The counters as the core reads them.
 pub struct Meters<'a> {
+    pub now: Time,
     pub links: &'a [Arc<LinkMeter>],
+    pub traffic: &'a Traffic,
 }
 
 impl Meter for Meters<'_> {
@@ -72,6 +74,14 @@ impl Meter for Meters<'_> {
 
     fn received(&self, link: LinkId) -> Count {
         self.links[link.index()].received.get()
+    }
+
+    fn flows(&self) -> Vec<Flow> {
+        self.traffic.flows(self.now)
+    }
+
+    fn senders(&self, link: LinkId) -> Vec<Sender> {
+        self.traffic.senders(self.now, link)
     }
 }
 

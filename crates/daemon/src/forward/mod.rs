@@ -1,7 +1,7 @@
 //! The forwarding plane: what its threads share with the control thread.
 //!
 //! The control thread publishes [`Snapshot`]s and reads counters. A forwarding thread loads one snapshot per
-//! batch, and allocates nothing for a data packet. Only control packets and handshakes cross between them.
+//! batch, and allocates only for the first packet of a flow. Only control packets and handshakes cross between them.
 
 mod batch;
 mod crew;
@@ -23,7 +23,7 @@ use std::sync::{Arc, OnceLock};
 use anyhow::Context;
 use arc_swap::ArcSwap;
 use neap_core::{Span, Table, Time};
-use neap_packet::{PrefixTable, View};
+use neap_packet::{PrefixTable, Traffic, View};
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
 
 pub use self::device::Device;
@@ -61,6 +61,7 @@ pub struct Plane {
     good_until: AtomicU64,
     pub inbox: Arc<Inbox>,
     pub totals: Totals,
+    pub traffic: Arc<Traffic>,
     progress: [Progress; 2],
     epoll: Epoll,
 }
@@ -76,6 +77,7 @@ impl Plane {
             good_until: 0.into(),
             inbox,
             totals: Totals::default(),
+            traffic: Arc::default(),
             progress: Default::default(),
             epoll,
         })
@@ -104,12 +106,8 @@ impl Plane {
         (Time(self.good_until.load(Acquire)), self.snapshot.load_full())
     }
 
-    pub fn meters<'a>(&'a self, _now: Time, links: &'a [Arc<LinkMeter>]) -> Meters<'a> {
-        Meters { links }
-    }
-
-    pub fn has_traffic(&self, _now: Time, _dest: neap_core::NodeId) -> bool {
-        true
+    pub fn meters<'a>(&'a self, now: Time, links: &'a [Arc<LinkMeter>]) -> Meters<'a> {
+        Meters { now, links, traffic: &self.traffic }
     }
 
     pub fn sealed(&self) -> Option<&Socket> {

@@ -96,7 +96,13 @@ struct Worker<'a> {
 impl<'a> Worker<'a> {
     fn new(shared: &'a Arc<Shared>) -> Self {
         let (receiver, reader) = (Receiver::new(), Reader::new());
-        Self { shared, receiver, reader, opened: vec![0; SLOT], switch: Switch::default() }
+        Self {
+            shared,
+            receiver,
+            reader,
+            opened: vec![0; SLOT],
+            switch: Switch::new(shared.plane.traffic.clone()),
+        }
     }
 
     /// Takes a batch from each source that is ready. Only the first thread `waits`, when none polls.
@@ -139,6 +145,7 @@ impl<'a> Worker<'a> {
             Source::Sealed => self.read_socket(source, plane.sealed().expect("it is ready"), intake),
             Source::Host => self.read_host(intake)?,
         };
+        self.switch.flush();
         lines[source as usize].leave(ticket, batch, |batch, oldest| {
             let until = if oldest { batch.read_until } else { Time(0) };
             let counted = || plane.progress.get(source as usize).into_iter().for_each(|it| it.end(until));
@@ -169,7 +176,9 @@ impl<'a> Worker<'a> {
         }
         let flows = self.reader.flow_hashes().collect();
         let (ticket, mut batch) = self.enter(Source::Host, intake, flows, 0);
-        let packets = batch.fill(plane, |filler| self.reader.take_frames(|frame| filler.take_frame(frame)));
+        let packets = batch.fill(plane, |filler| {
+            self.reader.take_frames(|frame| filler.take_frame(frame, &mut self.switch))
+        });
         Ok(Filled { ticket, batch, packets })
     }
 

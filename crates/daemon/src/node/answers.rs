@@ -3,12 +3,12 @@
 use std::collections::BTreeSet;
 use std::sync::mpsc::SyncSender;
 
-use neap_core::{LinkId, Meter, Metric, NodeId, PathId, Time};
+use neap_core::{LinkId, Metric, NodeId, PathId, Time};
 
 use super::Node;
 use super::paths::FlowsByPath;
 use crate::config::MBIT;
-use crate::control::{Answer, Counters, NextHop, Peer, Request, Route, Status};
+use crate::control::{Answer, Counters, FlowCounters, NextHop, Peer, Request, Route, Status};
 use crate::sys;
 
 /// A metric as a time, which leaves out the penalty on a last resort.
@@ -60,7 +60,7 @@ impl Node {
         };
         let mut data = self.plane.totals.read();
         data.overload_drops += self.plane.socket_drops();
-        let flows = self.plane.meters(now, &self.peers.meters).flows();
+        let flows = self.plane.traffic.flows(now);
         let detours = self.routed.iter().filter_map(|&node| table.detours(node));
         Status {
             name: self.config.name.clone(),
@@ -80,7 +80,21 @@ impl Node {
             flows: flows.len(),
             detoured_flows: flows.iter().filter(|flow| flow.path != PathId::VECTOR).count(),
             detours: detours.map(|it| it.paths.len()).sum(),
-            counters: Counters { data, protocol: self.router.counters().clone() },
+            counters: Counters {
+                data,
+                flows: self.flow_counters(),
+                protocol: self.router.counters().clone(),
+            },
+        }
+    }
+
+    fn flow_counters(&self) -> FlowCounters {
+        let totals = self.plane.traffic.totals();
+        FlowCounters {
+            detoured: totals.detoured,
+            detour_fallbacks: totals.fallbacks,
+            flow_overflows: totals.flow_overflows,
+            sender_overflows: totals.sender_overflows,
         }
     }
 

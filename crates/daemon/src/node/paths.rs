@@ -2,7 +2,7 @@
 
 use std::collections::HashMap;
 
-use neap_core::{DetourView, Meter, NodeId, PathId, Rate, Time};
+use neap_core::{DetourView, NodeId, PathId, Rate, Time};
 
 use super::Node;
 use super::answers::millis;
@@ -15,7 +15,7 @@ pub struct FlowsByPath(HashMap<(NodeId, PathId), (usize, Rate)>);
 impl Node {
     pub(super) fn flows_by_path(&self, now: Time) -> FlowsByPath {
         let mut totals = HashMap::<_, (usize, Rate)>::new();
-        for flow in self.plane.meters(now, &self.peers.meters).flows() {
+        for flow in self.plane.traffic.flows(now) {
             // A flow may have been moved since its last packet.
             let detours = self.router.table().detours(flow.dest);
             let path = detours.map_or(PathId::VECTOR, |it| it.path_of(flow.id, Some(flow.path)).0);

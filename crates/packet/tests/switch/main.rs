@@ -6,13 +6,14 @@ mod common;
 mod queue;
 
 use std::net::IpAddr;
-use std::sync::LazyLock;
+use std::sync::{Arc, LazyLock};
 
 use common::{udp4, udp6};
 use neap_core::{Arrival, Count, LinkId, Metric, NoTraffic, NodeId, Record, Router, Table, Time};
 use neap_packet::{DataPacket, Directory, Fate, IpPacket, Outgoing, Output, PrefixTable, Switch, View};
 use proptest::prelude::*;
 
+const OUTER: usize = 48;
 const TO_1: LinkId = LinkId(0);
 const TO_3: LinkId = LinkId(1);
 
@@ -58,11 +59,12 @@ type Sent = (Option<LinkId>, Vec<u8>);
 struct Seen(Vec<Sent>);
 
 impl Output for Seen {
-    fn send(&mut self, link: LinkId, packet: &Outgoing<'_>) {
+    fn send(&mut self, link: LinkId, packet: &Outgoing<'_>) -> usize {
         let mut datagram = Vec::new();
         packet.encode(&mut datagram);
         assert_eq!(datagram.len(), packet.size());
         self.0.push((Some(link), datagram));
+        packet.size() + OUTER
     }
 
     fn deliver(&mut self, packet: &IpPacket<'_>) {
@@ -83,7 +85,7 @@ fn arrive_at(switch: &mut Switch, dest: u8, trail: &[u8], inner: &[u8]) -> (Fate
 }
 
 fn arrive(dest: u8, trail: &[u8], inner: &[u8]) -> (Fate, Vec<Sent>) {
-    arrive_at(&mut Switch::default(), dest, trail, inner)
+    arrive_at(&mut Switch::new(Arc::default()), dest, trail, inner)
 }
 
 /// The IP packet with which the node answers one whose TTL runs out.
@@ -96,7 +98,7 @@ fn answer_to(inner: &[u8]) -> Option<Vec<u8>> {
 }
 
 #[test]
-fn a_relay_lowers_the_ttl_joins_the_trail_and_keeps_the_bucket() {
+fn a_relay_lowers_the_ttl_joins_the_trail_and_keeps_the_hash() {
     let tag = view().table.port(TO_3).unwrap().outbound.0;
     for make in [udp4, udp6] {
         let expected = datagram(tag, 3, &[1, 2], &make(1, 3, 63, 9));
@@ -106,10 +108,10 @@ fn a_relay_lowers_the_ttl_joins_the_trail_and_keeps_the_bucket() {
 
 #[test]
 fn the_ingress_starts_the_trail_and_leaves_the_ttl() {
-    let mut seen = Seen::default();
-    assert_eq!(Switch::ingress(view(), &mut udp6(2, 3, 1, 9), &mut seen), Fate::Originated);
-    assert_eq!(Switch::ingress(view(), &mut udp6(2, 4, 1, 9), &mut seen), Fate::NoRoute);
-    assert_eq!(Switch::ingress(view(), &mut udp6(2, 2, 1, 9), &mut seen), Fate::NoRoute);
+    let (mut switch, mut seen) = (Switch::new(Arc::default()), Seen::default());
+    assert_eq!(switch.ingress(Time(0), view(), &mut udp6(2, 3, 1, 9), &mut seen), Fate::Originated);
+    assert_eq!(switch.ingress(Time(0), view(), &mut udp6(2, 4, 1, 9), &mut seen), Fate::NoRoute);
+    assert_eq!(switch.ingress(Time(0), view(), &mut udp6(2, 2, 1, 9), &mut seen), Fate::NoRoute);
     assert_eq!(seen.0.len(), 1);
     assert_eq!(seen.0[0].1[6..], [&[0, 3, 1, 0, 2][..], &udp6(2, 3, 1, 9)].concat());
 }
@@ -146,7 +148,7 @@ fn time_exceeded_has_these_bytes() {
 
 #[test]
 fn errors_are_rate_limited_and_never_answer_errors() {
-    let mut switch = Switch::default();
+    let mut switch = Switch::new(Arc::default());
     let answers = (0..500).map(|_| arrive_at(&mut switch, 3, &[1], &udp4(1, 3, 1, 9)).1.len());
     assert_eq!(answers.sum::<usize>(), 100);
 

@@ -43,8 +43,9 @@ struct Left {
 struct Paced(FlowQueue, Time);
 
 impl Output for Paced {
-    fn send(&mut self, _: LinkId, packet: &Outgoing<'_>) {
+    fn send(&mut self, _: LinkId, packet: &Outgoing<'_>) -> usize {
         self.0.push(self.1, RATE, packet);
+        packet.size() + OVERHEAD
     }
 
     fn deliver(&mut self, _: &IpPacket<'_>) {
@@ -61,6 +62,7 @@ fn play(seconds: u64, flows: &[Flow]) -> (FlowQueue, Vec<Left>) {
 fn play_on_host(turn: Span, seconds: u64, flows: &[Flow]) -> (FlowQueue, Vec<Left>) {
     let (mut paced, mut left, mut due) =
         (Paced(FlowQueue::new(Time(0), OVERHEAD), Time(0)), Vec::new(), None);
+    let mut switch = Switch::new(Default::default());
     for now in (1..seconds * 1_000_000 / TICK.0).map(|tick| Time(tick * TICK.0)) {
         paced.1 = now;
         for flow in flows {
@@ -71,7 +73,7 @@ fn play_on_host(turn: Span, seconds: u64, flows: &[Flow]) -> (FlowQueue, Vec<Lef
                 packet.resize(FULL, 0);
                 (packet[1], packet[6]) = (if flow.ecn { 0x20 } else { 0 }, flow.protocol);
                 packet[4..6].copy_from_slice(&(FULL as u16 - 40).to_be_bytes());
-                Switch::ingress(view(), &mut packet, &mut paced);
+                switch.ingress(now, view(), &mut packet, &mut paced);
                 due = Some(now);
             }
         }

@@ -1,0 +1,208 @@
+//! What the forwarding threads remember of traffic: the path and rate of each flow that enters the overlay here,
+//! and the rate that each ingress offers each link.
+//!
+//! Each thread writes through a [`Recorder`] of its own. Only a key's first packet allocates, and no packet waits for
+//! a reader. `journal/flow-table.md` has the measurements behind this.
+
+mod fragments;
+mod rate;
+mod table;
+
+use std::collections::BTreeSet;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use neap_core::{Count, Detours, Flow, FlowId, LinkId, NodeId, PathId, Sender, Span, Time};
+
+use self::fragments::Fragments;
+pub use self::table::FORGET_AFTER;
+use self::table::{RateTable, Run};
+use crate::IpPacket;
+
+type FlowKey = (NodeId, FlowId);
+/// The link, the ingress and the destination.
+type SenderKey = (LinkId, NodeId, NodeId);
+
+pub struct Traffic {
+    flows: RateTable<FlowKey>,
+    senders: RateTable<SenderKey>,
+    fragments: Fragments,
+    detoured: AtomicU64,
+    fallbacks: AtomicU64,
+}
+
+/// Counts of packets since the start.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct TrafficTotals {
+    /// Sent on the link that their detour names.
+    pub detoured: u64,
+    /// Taken off their detour, since it could not be followed.
+    pub fallbacks: u64,
+    /// Not recorded, since a table was full.
+    pub flow_overflows: u64,
+    pub sender_overflows: u64,
+}
+
+impl Default for Traffic {
+    fn default() -> Self {
+        Self::with_limit(Self::LIMIT)
+    }
+}
+
+impl Traffic {
+    /// The flows that are all remembered, and as many senders. An eighth more are, if they are heavy.
+    pub const LIMIT: usize = 1 << 16;
+    /// How often [`Self::sweep`] is due.
+    pub const SWEEP_EVERY: Span = Span::millis(200);
+
+    pub fn with_limit(limit: usize) -> Self {
+        Self {
+            flows: RateTable::new(limit),
+            senders: RateTable::new(limit),
+            fragments: Fragments::new(),
+            detoured: 0.into(),
+            fallbacks: 0.into(),
+        }
+    }
+
+    /// Keeps rates fresh and makes room. Gives the destinations that have had traffic within [`FORGET_AFTER`].
+    pub fn sweep(&self, now: Time) -> BTreeSet<NodeId> {
+        let mut dests = BTreeSet::new();
+        self.flows.sweep(now, |_| {});
+        self.senders.sweep(now, |(_, _, dest)| _ = dests.insert(dest));
+        dests
+    }
+
+    /// For [`Meter::flows`](neap_core::Meter::flows).
+    pub fn flows(&self, now: Time) -> Vec<Flow> {
+        let mut flows = Vec::new();
+        self.flows.running(
+            now,
+            |_| true,
+            |(dest, id), entry, rate| {
+                flows.push(Flow { dest, id, path: entry.path(), rate, elastic: entry.is_elastic() });
+            },
+        );
+        flows
+    }
+
+    /// For [`Meter::senders`](neap_core::Meter::senders).
+    pub fn senders(&self, now: Time, link: LinkId) -> Vec<Sender> {
+        let mut senders = Vec::new();
+        self.senders.running(
+            now,
+            |key| key.0 == link,
+            |(_, ingress, dest), _, rate| {
+                senders.push(Sender { ingress, dest, rate });
+            },
+        );
+        senders
+    }
+
+    /// How many flows and senders are remembered, running or not.
+    pub fn sizes(&self) -> (usize, usize) {
+        (self.flows.len(), self.senders.len())
+    }
+
+    pub fn totals(&self) -> TrafficTotals {
+        TrafficTotals {
+            detoured: self.detoured.load(Relaxed),
+            fallbacks: self.fallbacks.load(Relaxed),
+            flow_overflows: self.flows.overflows(),
+            sender_overflows: self.senders.overflows(),
+        }
+    }
+}
+
+/// One thread's way to write to [`Traffic`]. Others see its last packets only after [`Self::flush`].
+pub struct Recorder {
+    traffic: Arc<Traffic>,
+    flow: Option<Run<FlowKey>>,
+    sender: Option<Run<SenderKey>>,
+    detoured: u64,
+    fallbacks: u64,
+}
+
+/// A packet's flow, and the path that it is to take.
+#[derive(Clone, Copy, Debug)]
+pub struct Placement<'a> {
+    pub dest: NodeId,
+    pub flow: FlowId,
+    pub path: PathId,
+    pub links: &'a [LinkId],
+}
+
+impl Recorder {
+    pub fn new(traffic: Arc<Traffic>) -> Self {
+        Self { traffic, flow: None, sender: None, detoured: 0, fallbacks: 0 }
+    }
+
+    /// Chooses the path of a packet that enters the overlay here. Once it is sent, call [`Self::count_flow`].
+    pub fn place<'a>(
+        &self,
+        now: Time,
+        dest: NodeId,
+        packet: &IpPacket<'_>,
+        detours: Option<&'a Detours>,
+    ) -> Placement<'a> {
+        let flow = self.traffic.fragments.flow_of(packet);
+        let (path, links) = detours.map_or((PathId::VECTOR, &[][..]), |detours| {
+            let in_run = self.flow.filter(|run| run.key == (dest, flow)).map(|run| run.path);
+            detours.path_of(flow, in_run.or_else(|| self.traffic.flows.last_path(now, (dest, flow))))
+        });
+        Placement { dest, flow, path, links }
+    }
+
+    /// `bytes` is the packet's size on the tunnel, here and below.
+    pub fn count_flow(&mut self, now: Time, placed: Placement<'_>, packet: &IpPacket<'_>, bytes: usize) {
+        let run = Run { path: placed.path, ..one_packet(now, (placed.dest, placed.flow), bytes) };
+        extend(&mut self.flow, &self.traffic.flows, run, || packet.is_elastic());
+    }
+
+    pub fn count_sender(&mut self, now: Time, link: LinkId, ingress: NodeId, dest: NodeId, bytes: usize) {
+        let run = one_packet(now, (link, ingress, dest), bytes);
+        extend(&mut self.sender, &self.traffic.senders, run, || false);
+    }
+
+    /// Counts a packet that had a detour, and `followed` it or not.
+    pub fn count_detour(&mut self, followed: bool) {
+        *if followed { &mut self.detoured } else { &mut self.fallbacks } += 1;
+    }
+
+    /// Call it after each batch of packets.
+    pub fn flush(&mut self) {
+        let Traffic { flows, senders, detoured, fallbacks, .. } = &*self.traffic;
+        self.flow.take().into_iter().for_each(|run| flows.record(run));
+        self.sender.take().into_iter().for_each(|run| senders.record(run));
+        for (total, count) in [(detoured, &mut self.detoured), (fallbacks, &mut self.fallbacks)] {
+            if *count > 0 {
+                total.fetch_add(std::mem::take(count), Relaxed);
+            }
+        }
+    }
+}
+
+fn one_packet<K>(at: Time, key: K, bytes: usize) -> Run<K> {
+    Run { key, at, count: Count { packets: 1, bytes: bytes as u64 }, path: PathId::VECTOR, elastic: false }
+}
+
+/// Adds `next` to the present run, or records that and begins another.
+fn extend<K: Copy + std::hash::Hash + Eq>(
+    present: &mut Option<Run<K>>,
+    table: &RateTable<K>,
+    next: Run<K>,
+    is_elastic: impl FnOnce() -> bool,
+) {
+    match present {
+        Some(run) if (run.key, run.path) == (next.key, next.path) => {
+            run.at = next.at;
+            run.count.packets += next.count.packets;
+            run.count.bytes += next.count.bytes;
+        }
+        _ => present
+            .replace(Run { elastic: is_elastic(), ..next })
+            .into_iter()
+            .for_each(|run| table.record(run)),
+    }
+}
