@@ -141,7 +141,20 @@ pub struct Flow {
     pub arrivals: Arrivals,
 }
 
+/// What a tunnel's IPv6 and UDP headers and a daemon's own add to a packet, about.
+pub const TUNNEL_OVERHEAD: usize = 60;
+/// A full TCP segment on a tunnel with WireGuard's MTU.
+const BULK_BYTES: usize = 1420;
+
 impl Flow {
+    /// The size of the flow's packets on a tunnel, all headers included. `default` is the rig's choice of that.
+    pub fn tunnel_bytes(&self, default: usize) -> usize {
+        match self.kind {
+            FlowKind::Steady => self.packet_bytes.map_or(default, |bytes| bytes + TUNNEL_OVERHEAD),
+            FlowKind::Bulk => BULK_BYTES,
+        }
+    }
+
     pub fn runs_at(&self, time: Nanos) -> bool {
         (self.start..self.stop).contains(&time)
     }
@@ -252,6 +265,16 @@ impl Scenario {
     /// The number of tunnel directions.
     pub fn dirs(&self) -> usize {
         2 * self.tunnels.len()
+    }
+
+    /// Every state that each direction is ever in.
+    pub fn params_ever(&self) -> impl Iterator<Item = (DirIx, &Params)> {
+        let later = self.events.iter().filter_map(|event| match &event.action {
+            Action::Set { tunnel, params } => Some((*tunnel, params)),
+            _ => None,
+        });
+        let states = self.tunnels.iter().map(|tunnel| &tunnel.params).enumerate().chain(later);
+        states.flat_map(|(tunnel, params)| (2 * tunnel..).zip(params))
     }
 
     /// The number of queues: one for each direction, in use or not, and one for each uplink.
