@@ -3,12 +3,11 @@
 //! A count is a straight line in time, replaced whenever its rate changes, so reading one costs a
 //! multiplication. Readings are whole packets, so a thin flow shows as one packet now and then.
 
-use neap_core::{BUCKETS, Count, LinkId, Meter, NodeId, Queued};
-use neap_scenario::{Nanos, NodeIx};
+use neap_core::{Count, Flow, LinkId, Meter, Queued, Sender};
+use neap_scenario::{DirIx, Nanos, NodeIx};
 
+use crate::meters::Meters;
 use crate::node::Link;
-use crate::node_ix;
-use crate::routed::Routed;
 
 /// A number of bits that grows steadily from `since`.
 #[derive(Clone, Copy, Debug, Default)]
@@ -172,7 +171,7 @@ pub struct Readings<'a> {
     pub now: Nanos,
     pub node: NodeIx,
     pub links: &'a [Link],
-    pub routed: &'a Routed,
+    pub meters: &'a Meters,
 }
 
 impl Meter for Readings<'_> {
@@ -191,7 +190,11 @@ impl Meter for Readings<'_> {
         self.links[link.index()].counts.received.at(self.now)
     }
 
-    fn buckets(&self, dest: NodeId) -> [u32; BUCKETS] {
-        self.routed.read().bytes(self.now, self.node, node_ix(dest))
+    fn flows(&self) -> Vec<Flow> {
+        self.meters.flows(self.now, self.node)
+    }
+
+    fn senders(&self, link: LinkId) -> Vec<Sender> {
+        self.meters.senders(self.now, self.links[link.index()].dir as DirIx)
     }
 }

@@ -75,7 +75,6 @@ impl World<'_, '_> {
         // A process that is still leaving makes way for the new one.
         self.kill(at);
         self.judge.node_started(at, self.time());
-        self.crew.around.routed.write().forget(at, self.scenario.nodes.len());
         for dir in self.scenario.nodes[at].links.iter().flat_map(|&(_, dir)| [dir, dir ^ 1]) {
             let (sender, link) = self.fleet.sender(dir);
             sender.links[link].restarted = true;

@@ -3,15 +3,18 @@
 //! A flow's path is found again only when something on it changes, and its rates only when a tunnel on it
 //! passes a different share. A change takes effect along the whole path at once.
 
-use neap_core::{Bucket, Verdict};
+use std::collections::BTreeSet;
+
+use neap_core::{FlowId, LinkId, NodeId, PathId, Table, Verdict};
 use neap_packet::LONGEST_WAIT;
 use neap_scenario::{DirIx, FlowIx, FlowKind, Nanos, NodeIx, Scenario};
 use rand::{Rng, RngExt};
+use rustc_hash::FxHashMap;
 use smallvec::SmallVec;
 
 use crate::counts::{Ramp, Stream};
+use crate::meters::Meters;
 use crate::queue::Queue;
-use crate::routed::Routed;
 use crate::tables::Tables;
 use crate::wire::{Shares, Wire};
 use crate::{MAX_HOPS, PACKET_BYTES, node_id};
@@ -24,9 +27,11 @@ const LEVEL_TOLERANCE: f64 = 1e-4;
 pub struct Fluid<'a> {
     pub flows: Vec<Flow>,
     loads: Vec<Load>,
-    routed: &'a Routed,
-    /// For each node, the flows that start there.
-    sourced: Vec<Vec<u32>>,
+    meters: &'a Meters,
+    /// For each node, the running flows that start there, by destination.
+    sourced: Vec<BTreeSet<(u32, u32)>>,
+    /// For each node and destination, the flows that have a hop there.
+    passing: FxHashMap<(u32, u32), SmallVec<[u32; 4]>>,
     /// For each node, how long a packet waits on average for its daemon to run.
     pub host_waits: Vec<Nanos>,
     /// Flows whose path may have changed.
@@ -37,8 +42,13 @@ pub struct Fluid<'a> {
 }
 
 pub struct Flow {
-    pub bucket: Bucket,
+    id: FlowId,
+    source: u32,
     dest: u32,
+    /// The path that its ingress last gave it, as long as that process lives.
+    pub path_id: Option<PathId>,
+    /// What the ingress's meter has for it.
+    metered: (PathId, u64),
     tcp: bool,
     /// The size of its packets on a tunnel, and how many bits it puts there for each of its own.
     pub bytes: usize,
@@ -57,7 +67,8 @@ pub struct Hop {
     pub node: u32,
     /// Where the node sends them, unless it drops them.
     pub dir: Option<u32>,
-    crossing: u32,
+    /// Whether a waypoint chose `dir`, and not the vector.
+    pub on_detour: bool,
     pub bps: u64,
 }
 
@@ -136,16 +147,19 @@ impl WorkList {
 }
 
 impl<'a> Fluid<'a> {
-    pub fn new(scenario: &Scenario, routed: &'a Routed, rng: &mut impl Rng) -> Self {
-        let mut sourced = vec![Vec::new(); scenario.nodes.len()];
+    pub fn new(scenario: &Scenario, meters: &'a Meters, rng: &mut impl Rng) -> Self {
+        // Multiplying by an odd number scatters the ids, and keeps them apart.
+        let scatter = rng.random::<u32>() | 1;
         let mut flows = Vec::new();
         for (index, flow) in scenario.flows.iter().enumerate() {
-            sourced[flow.from].push(index as u32);
             let bytes = flow.tunnel_bytes(PACKET_BYTES);
             flows.push(Flow {
                 bytes,
                 inflation: bytes as f64 / flow.packet_bytes.unwrap_or(bytes) as f64,
-                bucket: Bucket::from_hash(rng.random()),
+                id: FlowId((index as u32).wrapping_mul(scatter)),
+                source: flow.from as u32,
+                path_id: None,
+                metered: (PathId::VECTOR, 0),
                 dest: flow.to as u32,
                 tcp: flow.kind == FlowKind::Bulk,
                 running: false,
@@ -170,8 +184,9 @@ impl<'a> Fluid<'a> {
             changed_dirs: WorkList::new(scenario.dirs()),
             flows,
             loads: (0..scenario.dirs()).map(|_| idle()).collect(),
-            routed,
-            sourced,
+            meters,
+            sourced: vec![BTreeSet::new(); scenario.nodes.len()],
+            passing: FxHashMap::default(),
             host_waits: vec![0; scenario.nodes.len()],
         }
     }
@@ -232,23 +247,24 @@ impl<'a> Fluid<'a> {
         &self.loads[dir].flows
     }
 
+    pub fn set_running(&mut self, index: FlowIx, running: bool) {
+        let flow = &mut self.flows[index];
+        flow.running = running;
+        let (sourced, key) = (&mut self.sourced[flow.source as usize], (flow.dest, index as u32));
+        _ = if running { sourced.insert(key) } else { sourced.remove(&key) };
+    }
+
     pub fn set_rate(&mut self, now: Nanos, flow: FlowIx, bps: f64) {
         self.flows[flow].sent.set_rate(now, bps);
         self.to_rate.add(flow as u32);
     }
 
-    /// The node now sends each bucket for `dest` over `dir_of(bucket)`. Returns whether any traffic moves.
-    pub fn route_changed(
-        &mut self,
-        node: NodeIx,
-        dest: NodeIx,
-        dir_of: impl Fn(Bucket) -> Option<u32>,
-    ) -> bool {
+    /// The node's vector for `dest` now leads over `dir`. Returns whether any traffic moves.
+    pub fn route_changed(&mut self, node: NodeIx, dest: NodeIx, dir: Option<u32>) -> bool {
         let mut moved = false;
-        for index in self.routed.read().at(node, dest).map(|crossing| crossing.flow) {
-            let flow = &self.flows[index as usize];
-            let Some(hop) = flow.hops.iter().find(|hop| hop.node as NodeIx == node) else { continue };
-            if hop.dir != dir_of(flow.bucket) {
+        for &index in self.passing.get(&(node as u32, dest as u32)).into_iter().flatten() {
+            let hop = self.flows[index as usize].hops.iter().find(|hop| hop.node as NodeIx == node);
+            if let Some(hop) = hop.filter(|hop| !hop.on_detour && hop.dir != dir) {
                 moved |= hop.bps > 0;
                 self.to_route.add(index);
             }
@@ -256,9 +272,35 @@ impl<'a> Fluid<'a> {
         moved
     }
 
+    /// The node's table goes from `old` to `new`. Returns the destinations of its running flows for which that is
+    /// a change, as it adds a path or moves a flow to another, and whether any flow moves.
+    pub fn detours_changed(&mut self, node: NodeIx, old: &Table, new: &Table) -> Vec<(NodeIx, bool)> {
+        let (mut changes, mut next_dest) = (Vec::new(), 0);
+        while let Some(&(dest, _)) = self.sourced[node].range((next_dest, 0)..).next() {
+            next_dest = dest + 1;
+            let [before, after] = [old, new].map(|table| table.detours(node_id(dest as NodeIx)));
+            if before.map(std::ptr::from_ref) == after.map(std::ptr::from_ref) {
+                continue;
+            }
+            let mut moved = false;
+            for &(_, index) in self.sourced[node].range((dest, 0)..(next_dest, 0)) {
+                let [from, to] = [old, new].map(|table| self.flows[index as usize].waypoints(table));
+                if from != to {
+                    moved |= from.1 != to.1;
+                    self.to_route.add(index);
+                }
+            }
+            let [before, after] = [before, after].map(|detours| detours.map_or(&[][..], |all| &all.paths));
+            if moved || after.iter().any(|path| before.iter().all(|known| known.1 != path.1)) {
+                changes.push((dest as NodeIx, moved));
+            }
+        }
+        changes
+    }
+
     /// The node has started or stopped forwarding, or its ports have changed.
     pub fn node_changed(&mut self, scenario: &Scenario, node: NodeIx) {
-        self.to_route.add_all(&self.sourced[node]);
+        self.sourced[node].iter().for_each(|&(_, flow)| self.to_route.add(flow));
         for &(_, dir) in &scenario.nodes[node].links {
             self.to_route.add_all(&self.loads[dir ^ 1].flows);
         }
@@ -291,11 +333,17 @@ impl<'a> Fluid<'a> {
 
     /// Follows the tables from the flow's source. Returns whether its path changed.
     pub fn route(&mut self, now: Nanos, index: FlowIx, scenario: &Scenario, tables: &Tables) -> bool {
-        let Flow { bucket, dest, running, bytes, .. } = self.flows[index];
-        let (mut at, mut length, mut changed, mut lit) = (scenario.flows[index].from, 0, false, false);
+        let Flow { source, dest, running, bytes, .. } = self.flows[index];
+        let (mut at, mut length, mut changed, mut lit) = (source as NodeIx, 0, false, false);
+        let chosen = tables.table(at).map(|table| self.flows[index].waypoints(table));
+        self.flows[index].path_id = chosen.map(|chosen| chosen.0);
+        let mut waypoints = chosen.map_or(&[][..], |chosen| chosen.1);
         while let Some(table) = tables.forwarding(at).filter(|_| running) {
             let trail = self.flows[index].hops[..length].iter().map(|hop| node_id(hop.node as NodeIx));
-            let next = match table.forward(node_id(dest as NodeIx), bucket, trail) {
+            let verdict = table.forward(node_id(dest as NodeIx), waypoints.first().copied(), trail);
+            let on_detour = matches!(verdict, Verdict::Send { on_detour: true, .. });
+            waypoints = if on_detour { &waypoints[1..] } else { &[] };
+            let next = match verdict {
                 Verdict::Deliver => {
                     lit = true;
                     break;
@@ -311,6 +359,7 @@ impl<'a> Fluid<'a> {
                 self.extend(index, at as u32, dir);
                 changed = true;
             }
+            self.flows[index].hops[length].on_detour = on_detour;
             length += 1;
             match next {
                 Some((far, dir)) if self.loads[dir].shares_for(bytes).kept > 0.0 => at = far,
@@ -327,6 +376,7 @@ impl<'a> Fluid<'a> {
     /// Brings the rate on every hop up to date.
     pub fn rate_flows(&mut self, now: Nanos) {
         while let Some(index) = self.to_rate.pop() {
+            self.meter_flow(now, index);
             let Flow { sent: Ramp { bps: sent_bps, .. }, inflation, bytes, lit, .. } = self.flows[index];
             let (mut onward_bps, mut kept) = (sent_bps * inflation, f64::from(lit));
             for hop in 0..self.flows[index].hops.len() {
@@ -341,14 +391,26 @@ impl<'a> Fluid<'a> {
         }
     }
 
+    /// Tells the ingress's meter of the flow's rate and path. It sees nothing while it does not forward.
+    fn meter_flow(&mut self, now: Nanos, index: FlowIx) {
+        let flow = &mut self.flows[index];
+        let bps = if flow.hops.is_empty() { 0 } else { (flow.sent.bps * flow.inflation).round() as u64 };
+        let new = (flow.path_id.unwrap_or(PathId::VECTOR), bps);
+        let old = std::mem::replace(&mut flow.metered, new);
+        if old != new {
+            let (key, label) = ((flow.ends().1, flow.id), (new.0, flow.tcp));
+            self.meters.write().flows.change(now, flow.source as usize, key, label, [old.1, bps], flow.bytes);
+        }
+    }
+
     fn set_hop_rate(&mut self, now: Nanos, flow: FlowIx, hop: usize, bps: u64) {
-        let Flow { hops, bytes, .. } = &mut self.flows[flow];
+        let (ends, Flow { hops, bytes, .. }) = (self.flows[flow].ends(), &mut self.flows[flow]);
         let hop = &mut hops[hop];
         if let Some(dir) = hop.dir.filter(|_| hop.bps != bps) {
             let load = &mut self.loads[dir as usize];
             load.sum_for(*bytes).replace(hop.bps, bps, *bytes);
+            self.meters.write().senders.change(now, dir as usize, ends, (), [hop.bps, bps], *bytes);
             (hop.bps, load.stale) = (bps, true);
-            self.routed.write().set_rate(now, hop.crossing, bps as f64);
             self.changed_dirs.add(dir);
         }
     }
@@ -356,8 +418,11 @@ impl<'a> Fluid<'a> {
     fn truncate(&mut self, now: Nanos, flow: FlowIx, length: usize) {
         for hop in length..self.flows[flow].hops.len() {
             self.set_hop_rate(now, flow, hop, 0);
-            let Hop { node, dir, crossing, .. } = self.flows[flow].hops[hop];
-            self.routed.write().leave(now, node, self.flows[flow].dest, crossing);
+            let Hop { node, dir, .. } = self.flows[flow].hops[hop];
+            self.passing
+                .entry((node, self.flows[flow].dest))
+                .or_default()
+                .retain(|other| *other != flow as u32);
             if let Some(dir) = dir {
                 let Load { flows, tcp_flows, .. } = &mut self.loads[dir as usize];
                 *tcp_flows -= u32::from(self.flows[flow].tcp);
@@ -370,17 +435,26 @@ impl<'a> Fluid<'a> {
 
     fn extend(&mut self, index: FlowIx, node: u32, dir: Option<u32>) {
         let flow = index as u32;
-        let Flow { dest, bucket, bytes, .. } = self.flows[index];
-        let crossing = self.routed.write().enter(node, dest, flow, bucket, bytes);
+        self.passing.entry((node, self.flows[index].dest)).or_default().push(flow);
         if let Some(dir) = dir {
             self.loads[dir as usize].flows.push(flow);
             self.loads[dir as usize].tcp_flows += u32::from(self.flows[index].tcp);
         }
-        self.flows[index].hops.push(Hop { node, dir, crossing, bps: 0 });
+        self.flows[index].hops.push(Hop { node, dir, on_detour: false, bps: 0 });
     }
 }
 
 impl Flow {
+    /// The path that an ingress with this table gives the flow's next packet.
+    pub fn waypoints<'t>(&self, table: &'t Table) -> (PathId, &'t [LinkId]) {
+        let detours = table.detours(self.ends().1);
+        detours.map_or((PathId::VECTOR, &[]), |detours| detours.path_of(self.id, self.path_id))
+    }
+
+    fn ends(&self) -> (NodeId, NodeId) {
+        (node_id(self.source as NodeIx), node_id(self.dest as NodeIx))
+    }
+
     fn bps_on(&self, dir: DirIx) -> u64 {
         self.hops.iter().find(|hop| hop.dir == Some(dir as u32)).map_or(0, |hop| hop.bps)
     }

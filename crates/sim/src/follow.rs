@@ -1,11 +1,11 @@
 //! Follows what the nodes did, in order of time: shows each new table to the flows, the tracers and the judge.
 
-use neap_core::{LinkId, NextHops, Table};
+use neap_core::{LinkId, Table};
 use neap_judge::Fate;
 use neap_scenario::{DirIx, FlowIx, Nanos, NodeIx};
 
 use crate::counts::{Stream, Tally};
-use crate::host::Note;
+use crate::host::{Note, Told};
 use crate::node::{Inbound, Link};
 use crate::node_id;
 use crate::world::World;
@@ -19,7 +19,7 @@ impl World<'_, '_> {
             self.catch_up(at);
             let time = self.time();
             match note {
-                Note::Published { node, table, routes } => self.publish(node, table, routes),
+                Note::Published { node, table, told } => self.publish(node, table, told),
                 Note::DeclaredDead(dir) => self.judge.link_down(dir, time),
                 Note::AnnouncedEarly(node) => self.judge.announced_early(node, time),
                 Note::MayRelay(node, may) => self.tracers.may_relay[node] = may,
@@ -41,7 +41,7 @@ impl World<'_, '_> {
         self.fly_tracers(limit);
     }
 
-    fn publish(&mut self, at: NodeIx, table: Option<Table>, routes: Vec<(NodeIx, Option<NextHops>)>) {
+    fn publish(&mut self, at: NodeIx, table: Option<Table>, told: Told) {
         if table.is_none() {
             self.tables.set_paused(at, false);
             self.release_tracers(at, |world, tracer| world.end_tracer(tracer, Fate::Lost));
@@ -53,26 +53,29 @@ impl World<'_, '_> {
                 self.fluid.set_pace(dir, new.map_or(f64::INFINITY, |bytes| 8.0 * bytes));
             }
         }
+        // The table shows a change whether or not the router tells of it. All in one table are one change.
+        let tables = self.tables.table(at).zip(table.as_ref());
+        let mut changes = tables.map_or(Vec::new(), |(old, new)| self.fluid.detours_changed(at, old, new));
+        changes.extend(told.detours.into_iter().map(|dest| (dest, false)));
         let links_changed = self.tables.publish(at, table);
-        let changed = routes.into_iter().filter(|(dest, hops)| self.copy_route(at, *dest, hops.as_ref()));
-        let dests = changed.map(|route| route.0).collect();
+        let mut dests = Vec::new();
+        for (dest, link) in told.routes {
+            if self.tables.set_route(at, dest, link) {
+                let dir = link.map(|link| self.scenario.nodes[at].links[link.index()].1 as u32);
+                changes.extend(self.started.then(|| (dest, self.fluid.route_changed(at, dest, dir))));
+                dests.push(dest);
+            }
+        }
+        changes.sort_unstable_by_key(|&(dest, moved)| (dest, !moved));
+        changes.dedup_by_key(|change| change.0);
+        for (dest, moved) in changes {
+            self.judge.route_change(self.time(), at, dest, moved);
+        }
         if links_changed {
             self.links_changed(at);
         }
         self.look_for_loops(at, dests);
         self.route_flows();
-    }
-
-    /// Returns whether the node's route differs from the one last seen.
-    fn copy_route(&mut self, at: NodeIx, dest: NodeIx, hops: Option<&NextHops>) -> bool {
-        let changed = self.tables.set_route(at, dest, hops);
-        if changed && self.started {
-            let links = &self.scenario.nodes[at].links;
-            let dir_of = |bucket| Some(links[hops?.link(bucket).index()].1 as u32);
-            let moved = self.fluid.route_changed(at, dest, dir_of);
-            self.judge.route_change(self.time(), at, dest, moved);
-        }
-        changed
     }
 
     /// The node's ports or transit have changed, or it has started, died, paused or resumed.
@@ -91,7 +94,7 @@ impl World<'_, '_> {
         for dir in admitted.into_iter().filter(|_| transit) {
             let (sender, link) = (self.scenario.ends(dir).0, self.fleet.far_link(dir ^ 1));
             let Some(table) = self.tables.table(sender) else { continue };
-            let uses = |&dest: &NodeIx| table.next_hops(node_id(dest)).is_some_and(|hops| hops.uses(link));
+            let uses = |&dest: &NodeIx| table.next_hop(node_id(dest)) == Some(link);
             self.look_for_loops(sender, dests.clone().filter(uses).collect());
         }
     }

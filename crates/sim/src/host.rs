@@ -6,8 +6,8 @@
 use std::net::{IpAddr, Ipv6Addr};
 
 use neap_core::{
-    Arrival, DownReason, Event, Law, LinkId, MAX_NAME, NextHops, Rate, Record, Router, Table, announced,
-    can_wait, is_control,
+    Arrival, DownReason, Event, Law, LinkId, MAX_NAME, Rate, Record, Router, Table, announced, can_wait,
+    is_control,
 };
 use neap_scenario::{Class, DirIx, Nanos, NodeIx, Scenario};
 use rand::RngExt;
@@ -16,8 +16,8 @@ use rand_chacha::ChaCha8Rng;
 use crate::agenda::Agenda;
 use crate::counts::Readings;
 use crate::gate::Gate;
+use crate::meters::Meters;
 use crate::node::{Arriving, Control, Inbound, Node};
-use crate::routed::Routed;
 use crate::totals::Totals;
 use crate::trace::Interests;
 use crate::wire::HEADER_BYTES;
@@ -31,18 +31,18 @@ pub struct Surroundings<'a> {
     pub scenario: &'a Scenario,
     pub law: Law,
     pub prepare: Option<Prepare<'a>>,
-    pub routed: &'a Routed,
+    pub meters: &'a Meters,
     /// The watched nodes, if there is a trace.
     pub watched: Option<Vec<NodeIx>>,
 }
 
 /// Something that a node did.
 pub enum Note {
-    /// A new table, or none for a process that has ended, with the routes that it says have changed.
+    /// A new table, or none for a process that has ended.
     Published {
         node: NodeIx,
         table: Option<Table>,
-        routes: Vec<(NodeIx, Option<NextHops>)>,
+        told: Told,
     },
     DeclaredDead(DirIx),
     AnnouncedEarly(NodeIx),
@@ -54,6 +54,15 @@ pub enum Note {
         arrives: Nanos,
     },
     Trace(String),
+}
+
+/// What a router says has changed in its table.
+#[derive(Default)]
+pub struct Told {
+    /// Destinations, with their new next hops.
+    pub routes: Vec<(NodeIx, Option<LinkId>)>,
+    /// Destinations to which flows have moved between paths.
+    pub detours: Vec<NodeIx>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -197,7 +206,7 @@ impl Group {
         let Some(router) = node.router.take() else { return };
         self.totals.add_counters(router.counters());
         (node.disk, node.table_version, node.paused, node.leaving) = (capacities, None, false, false);
-        self.notes.push((now, Note::Published { node: node.at, table: None, routes: Vec::new() }));
+        self.notes.push((now, Note::Published { node: node.at, table: None, told: Told::default() }));
     }
 
     /// One turn of a node's loop, if it is running.
@@ -211,7 +220,7 @@ impl Group {
         } else if node.router.is_some() && !node.paused {
             self.totals.wakes += 1;
             let could_relay = node.gate.is_none();
-            receive_and_advance(now, node, around.routed);
+            receive_and_advance(now, node, around.meters);
             if could_relay != node.gate.is_none() {
                 self.notes.push((now, Note::MayRelay(node.at, !could_relay)));
             }
@@ -225,12 +234,11 @@ impl Group {
     fn publish(&mut self, now: Nanos, index: u16, around: &Surroundings) {
         let node = &mut self.nodes[usize::from(index)];
         let Some(router) = &mut node.router else { return };
-        let mut routes = Vec::new();
+        let mut told = Told::default();
         while let Some(event) = router.poll_event() {
             match event {
-                Event::Route { dest, .. } => {
-                    routes.push((node_ix(dest), router.table().next_hops(dest).cloned()))
-                }
+                Event::Route { dest, .. } => told.routes.push((node_ix(dest), router.table().next_hop(dest))),
+                Event::Detour { dest, .. } => told.detours.push(node_ix(dest)),
                 Event::LinkDown { link, reason: DownReason::Silent | DownReason::Unacknowledged, .. } => {
                     self.notes.push((now, Note::DeclaredDead(node.links[link.index()].dir as DirIx)));
                 }
@@ -247,7 +255,7 @@ impl Group {
             for (link, id) in node.links.iter_mut().zip(0..) {
                 link.counts.received.set_counting(now, table.port(LinkId(id)).is_some());
             }
-            self.notes.push((now, Note::Published { node: node.at, table: Some(table), routes }));
+            self.notes.push((now, Note::Published { node: node.at, table: Some(table), told }));
         }
     }
 
@@ -256,7 +264,7 @@ impl Group {
         loop {
             let node = &mut self.nodes[usize::from(index)];
             let Some(router) = &mut node.router else { return };
-            let readings = Readings { now, node: node.at, links: &node.links, routed: around.routed };
+            let readings = Readings { now, node: node.at, links: &node.links, meters: around.meters };
             let Some(id) = router.poll_transmit(local, &readings, &mut self.datagram) else { return };
             let me = node_id(node.at);
             if node.gate.is_some() && announced(&self.datagram).routes.iter().any(|&dest| dest != me) {
@@ -300,7 +308,7 @@ impl Group {
     }
 }
 
-fn receive_and_advance(now: Nanos, node: &mut Node, routed: &Routed) {
+fn receive_and_advance(now: Nanos, node: &mut Node, meters: &Meters) {
     let local = node.clock.read(now);
     node.last_run = now;
     // The gate that applies if this turn shows that a pause has cost the node all its epochs. A handshake begun
@@ -319,7 +327,7 @@ fn receive_and_advance(now: Nanos, node: &mut Node, routed: &Routed) {
         }
     }
     let Some(router) = &mut node.router else { return };
-    router.advance(local, &Readings { now, node: node.at, links: &node.links, routed });
+    router.advance(local, &Readings { now, node: node.at, links: &node.links, meters });
 
     let port = |link: usize| router.table().port(LinkId(link as u16));
     if let Some((gate, before)) = resumed

@@ -10,14 +10,14 @@ pub const LAWS: [(&str, Law); 6] = [
         "rfc9616",
         Law {
             cost: Some(|| Box::new(Rfc9616::default())),
-            claims: false,
+            detours: false,
             hold: Span::ZERO,
             dwell: Span::secs(4),
             ..Law::NEAP
         },
     ),
-    ("arpanet", Law { cost: Some(|| Box::new(Arpanet::default())), claims: false, ..Law::NEAP }),
-    ("price", Law { claims: false, ..Law::NEAP }),
+    ("arpanet", Law { cost: Some(|| Box::new(Arpanet::default())), detours: false, ..Law::NEAP }),
+    ("vector", Law { detours: false, ..Law::NEAP }),
     ("lazy-seqno", Law { repair: Repair::LazySeqno, ..Law::NEAP }),
     ("eager-seqno", Law { repair: Repair::EagerSeqno, ..Law::NEAP }),
 ];

@@ -16,9 +16,9 @@ mod follow;
 mod gate;
 mod host;
 mod laws;
+mod meters;
 mod node;
 mod queue;
-mod routed;
 pub mod search;
 mod sessions;
 mod tables;
@@ -37,7 +37,7 @@ use rand_chacha::ChaCha8Rng;
 use crate::crew::Crew;
 use crate::fleet::Fleet;
 use crate::host::Surroundings;
-use crate::routed::Routed;
+use crate::meters::Meters;
 use crate::world::World;
 
 pub use laws::LAWS;
@@ -78,9 +78,9 @@ pub fn simulate(scenario: &Scenario, options: Options, mut progress: impl FnMut(
     let seed = options.seed.unwrap_or(scenario.seed);
     let (name, law) = LAWS[options.law];
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
-    let (fleet, routed) = (Fleet::new(scenario, &mut rng), Routed::default());
+    let (fleet, meters) = (Fleet::new(scenario, &mut rng), Meters::new(scenario));
     let watched = options.trace.as_ref().map(|trace| trace.watched().to_vec());
-    let around = Surroundings { scenario, law, prepare: options.prepare, routed: &routed, watched };
+    let around = Surroundings { scenario, law, prepare: options.prepare, meters: &meters, watched };
     let threads = options.threads.unwrap_or_else(rayon::current_num_threads);
     let setup =
         Setup { mode: Mode::Sim, subject: name.into(), seed, packet_bytes: PACKET_BYTES, sees_tables: true };

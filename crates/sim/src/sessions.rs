@@ -83,7 +83,7 @@ impl World<'_, '_> {
                 (Change::Start, FlowKind::Bulk) => flow.rate_bps.min(bulk::FIRST_BPS),
             };
             self.fluid.set_rate(self.front, index, bps);
-            self.fluid.flows[index].running = starts;
+            self.fluid.set_running(index, starts);
             self.fluid.route(self.front, index, self.scenario, &self.tables);
             if starts {
                 self.report_path(index);

@@ -1,23 +1,21 @@
 //! The table that each node has published, and a copy of all their routes laid out by destination.
 //!
 //! The loop check walks one destination's routes after every change. In the routers' own tables each step of
-//! that walk would miss the cache; here a destination's routes lie side by side.
+//! that walk would miss the cache; here a destination's routes lie side by side. Only the vector can close a
+//! loop, since every packet runs out of waypoints.
 
-use neap_core::{LinkId, NextHops, Table};
+use neap_core::{LinkId, Table};
 use neap_scenario::{DirIx, NodeIx, Scenario};
-use rustc_hash::FxHashMap;
 use smallvec::smallvec;
 
 const NO_ROUTE: u16 = u16::MAX;
-const SPLIT: u16 = u16::MAX - 1;
 
 pub struct Tables<'a> {
     scenario: &'a Scenario,
     published: Vec<Option<Table>>,
     paused: Vec<bool>,
-    /// For each destination and node, its one next hop.
+    /// For each destination and node, the vector's next hop.
     next: Vec<u16>,
-    splits: FxHashMap<(NodeIx, NodeIx), NextHops>,
     /// For each direction, whether the far node is alive and admits the sender's tag.
     admitted: Vec<bool>,
     transit: Vec<bool>,
@@ -31,7 +29,6 @@ impl<'a> Tables<'a> {
             published: vec![None; nodes],
             paused: vec![false; nodes],
             next: vec![NO_ROUTE; nodes * nodes],
-            splits: FxHashMap::default(),
             admitted: vec![false; scenario.dirs()],
             transit: vec![false; nodes],
         }
@@ -65,20 +62,9 @@ impl<'a> Tables<'a> {
     }
 
     /// Returns whether that is a change, as do the other setters.
-    pub fn set_route(&mut self, node: NodeIx, dest: NodeIx, hops: Option<&NextHops>) -> bool {
-        let new = match hops {
-            None => NO_ROUTE,
-            Some(NextHops::One(link)) => self.far(node, *link) as u16,
-            Some(NextHops::Split(_)) => SPLIT,
-        };
-        let old = std::mem::replace(&mut self.next[dest * self.transit.len() + node], new);
-        if new == SPLIT {
-            return hops.and_then(|hops| self.splits.insert((node, dest), hops.clone())).as_ref() != hops;
-        }
-        if old == SPLIT {
-            self.splits.remove(&(node, dest));
-        }
-        old != new
+    pub fn set_route(&mut self, node: NodeIx, dest: NodeIx, link: Option<LinkId>) -> bool {
+        let new = link.map_or(NO_ROUTE, |link| self.scenario.nodes[node].links[link.index()].0 as u16);
+        std::mem::replace(&mut self.next[dest * self.transit.len() + node], new) != new
     }
 
     pub fn set_admitted(&mut self, dir: DirIx, admitted: bool) -> bool {
@@ -102,10 +88,6 @@ impl<'a> Tables<'a> {
         };
         match self.next[dest * self.transit.len() + node] {
             NO_ROUTE => smallvec![],
-            SPLIT => self.splits[&(node, dest)]
-                .shares()
-                .filter_map(|(link, buckets)| Some((far_end(self.far(node, link))?, buckets)))
-                .collect(),
             far => far_end(far.into()).map_or(smallvec![], |far| smallvec![(far, u64::MAX)]),
         }
     }
@@ -119,7 +101,7 @@ impl<'a> Tables<'a> {
         for _ in 0..count {
             walks.iter_mut().for_each(|(dest, at)| *at = self.next[*dest * count + usize::from(*at)]);
             walks.retain(|&(dest, at)| {
-                let suspect = at == SPLIT || usize::from(at) == node;
+                let suspect = usize::from(at) == node;
                 dests.extend(suspect.then_some(dest));
                 !suspect && at != NO_ROUTE
             });
@@ -127,10 +109,6 @@ impl<'a> Tables<'a> {
                 break;
             }
         }
-    }
-
-    fn far(&self, node: NodeIx, link: LinkId) -> NodeIx {
-        self.scenario.nodes[node].links[link.index()].0
     }
 }
 
@@ -144,26 +122,21 @@ mod tests {
     #[test]
     fn every_destination_with_a_loop_through_the_node_stays_a_suspect() {
         let (mut rng, mut loops, mut cleared) = (ChaCha8Rng::seed_from_u64(1), 0, 0);
-        for seed in 0..50 {
+        for seed in 0..100 {
             let scenario = crate::search::scenario(seed).resolve().unwrap();
             let (mut tables, count) = (Tables::new(&scenario), scenario.nodes.len());
             (0..scenario.dirs()).for_each(|dir| _ = tables.set_admitted(dir, true));
             for (node, spec) in scenario.nodes.iter().enumerate() {
                 tables.set_transit(node, true);
                 for dest in (0..count).filter(|&dest| dest != node) {
-                    let links = [(); 2].map(|()| LinkId(rng.random_range(0..spec.links.len() as u16)));
-                    let ways = if rng.random_bool(0.1) { 2 } else { 1 };
-                    let hops = NextHops::from_buckets(std::array::from_fn(|bucket| links[bucket % ways]));
-                    tables.set_route(node, dest, Some(&hops));
+                    tables.set_route(node, dest, Some(LinkId(rng.random_range(0..spec.links.len() as u16))));
                 }
             }
             let mut suspects = (0..count).collect();
             tables.keep_suspects(0, &mut suspects);
             cleared += count - suspects.len();
-            for (dest, bucket) in (0..count).flat_map(|dest| [(dest, 1), (dest, 2)]) {
-                let next = |&at: &NodeIx| {
-                    Some(tables.next_hops(at, dest, |_| true).into_iter().find(|hop| hop.1 & bucket != 0)?.0)
-                };
+            for dest in 0..count {
+                let next = |&at: &NodeIx| Some(tables.next_hops(at, dest, |_| true).first()?.0);
                 if std::iter::successors(Some(0), next).skip(1).take(count).any(|at| at == 0) {
                     loops += 1;
                     assert!(suspects.contains(&dest), "seed {seed}, destination {dest}");

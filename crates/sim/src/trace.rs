@@ -3,7 +3,7 @@
 use std::fmt::{Arguments, Write as _};
 use std::io::{self, Write};
 
-use neap_core::{Event, LinkId, Metric, NodeId, Router, Time};
+use neap_core::{CandidateView, Event, LinkId, Metric, NodeId, Router, Time};
 use neap_scenario::{FlowIx, MILLISECOND, Nanos, Network, NodeIx, Scenario, to_seconds};
 
 use crate::fleet::Fleet;
@@ -47,13 +47,19 @@ impl Interests<'_> {
             Event::LinkDown { neighbour, reason, .. } => {
                 Some(format!("down {me} > {} {reason:?}", name(neighbour)))
             }
-            Event::Route { dest, cause, traffic } => {
+            Event::Route { dest, cause } => {
                 let watched = self.watched.contains(&node_ix(dest));
                 (watched || self.started).then(|| {
                     let route = describe_route(scenario, at, router, node_ix(dest), watched.then_some(local));
-                    let traffic = if traffic { "traffic" } else { "idle" };
-                    format!("route {me} to {} {cause:?} {traffic} {route}", name(dest))
+                    format!("route {me} to {} {cause:?} {route}", name(dest))
                 })
+            }
+            Event::Detour { dest, cause, left, joined } => {
+                let [left, joined] = [left, joined].map(|paths| {
+                    paths.iter().map(|nodes| describe_path(scenario, nodes)).collect::<Vec<_>>().join(" ")
+                });
+                let detours = describe_detours(scenario, router, local, dest);
+                Some(format!("detour {me} to {} {cause:?} left {left} joined {joined}{detours}", name(dest)))
             }
             Event::Transit(open) => Some(format!("transit {me} {open}")),
             Event::DuplicateId => Some(format!("duplicate-id {me}")),
@@ -102,7 +108,8 @@ impl<'a> Trace<'a> {
         };
         let mut path = String::new();
         for hop in &flow.hops {
-            _ = write!(path, " {}", scenario.nodes[hop.node as NodeIx].name);
+            let mark = if hop.on_detour { "*" } else { "" };
+            _ = write!(path, " {}{mark}", scenario.nodes[hop.node as NodeIx].name);
         }
         let (dest, mbit) = (&scenario.nodes[spec.to].name, flow.sent.bps / 1e6);
         self.line(Some(time), format_args!("flow {index} to {dest} {mbit:.2}M {state}{path}"));
@@ -116,7 +123,7 @@ impl<'a> Trace<'a> {
                 let (pipe, view) = (link.wire.pipe(), router.link_view(node.clock.read(now), LinkId(id)));
                 let (rate, queue) = (pipe.params().rate_bps, pipe.queue_delay(now));
                 let notable =
-                    pipe.fluid_bps() > SHOWN_LOAD * rate || queue > SHOWN_QUEUE || view.price > SHOWN_PRICE;
+                    pipe.queue_load() > SHOWN_LOAD || queue > SHOWN_QUEUE || view.price > SHOWN_PRICE;
                 if notable || self.watched.contains(&at) {
                     let [from, to] =
                         [at, scenario.ends(link.dir as usize).1].map(|node| &scenario.nodes[node].name);
@@ -163,22 +170,28 @@ impl<'a> Trace<'a> {
         excesses.sort_by(|a, b| b.0.total_cmp(&a.0));
         for (excess_ms, best, index) in excesses.into_iter().take(SLOWEST_FLOWS) {
             let (dest, flow) = (scenario.flows[index].to, &fluid.flows[index]);
-            let (name, best_ms, bucket) =
-                (&scenario.nodes[dest].name, best as f64 / 1e6, flow.bucket.index());
+            let (name, best_ms, mbit) = (&scenario.nodes[dest].name, best as f64 / 1e6, flow.sent.bps / 1e6);
+            let path = flow.path_id.unwrap_or_default().0;
             let text = format_args!(
-                "slow flow {index} to {name} bucket {bucket} excess {excess_ms:.2} best {best_ms:.2}"
+                "slow flow {index} to {name} {mbit:.2}M path {path} excess {excess_ms:.2} best {best_ms:.2}"
             );
             self.line(time, text);
-            for at in flow.hops.iter().map(|hop| hop.node as NodeIx) {
-                let Some(router) = &fleet[at].router else { continue };
-                let route = describe_route(scenario, at, router, dest, Some(fleet[at].clock.read(now)));
-                self.line(time, format_args!("slow   {} {route}", scenario.nodes[at].name));
+            for hop in &flow.hops {
+                let (at, node) = (hop.node as NodeIx, &fleet[hop.node as NodeIx]);
+                let Some(router) = &node.router else { continue };
+                let route = describe_route(scenario, at, router, dest, Some(node.clock.read(now)));
+                let onward = hop.dir.map_or("drops".into(), |dir| {
+                    let (far, pipe) = (scenario.ends(dir as usize).1, fleet.wire(dir as usize).pipe());
+                    let (percent, rate) = (100.0 * pipe.queue_load(), pipe.params().rate_bps / 1e6);
+                    format!("> {} {percent:.0}% of {rate:.0}M", scenario.nodes[far].name)
+                });
+                self.line(time, format_args!("slow   {} {onward} {route}", scenario.nodes[at].name));
             }
         }
     }
 }
 
-/// The next hops with their numbers of buckets, and the candidates too if given the node's time.
+/// The vector's next hop. Given the node's time, also the hold, the candidates and the detours.
 fn describe_route(
     scenario: &Scenario,
     at: NodeIx,
@@ -186,28 +199,36 @@ fn describe_route(
     dest: NodeIx,
     local: Option<Time>,
 ) -> String {
-    let far = |link: LinkId| &scenario.nodes[scenario.nodes[at].links[link.index()].0].name;
-    let mut text = String::from("via");
-    for (link, buckets) in router.table().next_hops(node_id(dest)).into_iter().flat_map(|hops| hops.shares())
-    {
-        _ = write!(text, " {}:{}", far(link), buckets.count_ones());
-    }
-    _ = write!(text, " metric {:.2}", millis(router.metric(node_id(dest))));
-    if let Some(view) = local.and_then(|local| router.route_view(local, node_id(dest))) {
+    let far = |link: LinkId| &*scenario.nodes[scenario.nodes[at].links[link.index()].0].name;
+    let (dest, via) = (node_id(dest), router.table().next_hop(node_id(dest)));
+    let mut text = format!("via {} metric {:.2}", via.map_or("-", far), millis(router.metric(dest)));
+    if let Some((local, view)) = local.and_then(|local| Some((local, router.route_view(local, dest)?))) {
         _ = write!(text, " held {:.0}", view.held_for.as_secs());
-        for (rank, candidate) in view.candidates.iter().enumerate() {
-            if rank < SHOWN_CANDIDATES || candidate.buckets != 0 {
-                _ = write!(
-                    text,
-                    " | {} {:.2} {:?}",
-                    far(candidate.link),
-                    millis(candidate.metric),
-                    candidate.standing
-                );
+        for (rank, CandidateView { link, metric, standing }) in view.candidates.into_iter().enumerate() {
+            if rank < SHOWN_CANDIDATES || Some(link) == via {
+                _ = write!(text, " | {} {:.2} {standing:?}", far(link), millis(metric));
             }
         }
+        text += &describe_detours(scenario, router, local, dest);
     }
     text
+}
+
+/// Each detour's number, nodes and metric, and which of them new flows take.
+fn describe_detours(scenario: &Scenario, router: &Router, local: Time, dest: NodeId) -> String {
+    let mut text = String::new();
+    let Some(view) = router.route_view(local, dest) else { return text };
+    for detour in &view.detours {
+        let (nodes, mark) =
+            (describe_path(scenario, &detour.nodes), if detour.id == view.newborn { " newborn" } else { "" });
+        _ = write!(text, " | path {} {nodes} {:.2}{mark}", detour.id.0, millis(detour.metric));
+    }
+    text
+}
+
+fn describe_path(scenario: &Scenario, nodes: &[NodeId]) -> String {
+    let names: Vec<_> = nodes.iter().map(|&node| &*scenario.nodes[node_ix(node)].name).collect();
+    format!("[{}]", names.join(" "))
 }
 
 fn millis(metric: Metric) -> f64 {

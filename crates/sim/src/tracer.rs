@@ -39,6 +39,8 @@ struct Tracer {
     nodes: Vec<NodeIx>,
     /// The link on which it reaches the last node, and the tag that it bears.
     entry: Option<(LinkId, EpochTag)>,
+    /// Those that are left of the waypoints with which it set out. The next is the last.
+    waypoints: Vec<LinkId>,
 }
 
 pub struct Tracers {
@@ -176,11 +178,18 @@ impl World<'_, '_> {
         let Some(table) = self.tables.forwarding(at).filter(admitted) else {
             return self.end_tracer(slot, Fate::Lost);
         };
-        let (dest, bucket) = (self.scenario.flows[tracer.flow].to, self.fluid.flows[tracer.flow].bucket);
+        if trail.is_empty() {
+            tracer.waypoints.clear();
+            tracer.waypoints.extend(self.fluid.flows[tracer.flow].waypoints(table).1.iter().rev());
+        }
+        let (dest, waypoint) = (self.scenario.flows[tracer.flow].to, tracer.waypoints.pop());
         let ((far, dir), tag) =
-            match table.forward(node_id(dest), bucket, trail.iter().map(|&node| node_id(node))) {
+            match table.forward(node_id(dest), waypoint, trail.iter().map(|&node| node_id(node))) {
                 Verdict::Deliver => return self.end_tracer(slot, Fate::Delivered),
-                Verdict::Send { link, tag } if trail.len() < MAX_HOPS => {
+                Verdict::Send { link, tag, on_detour } if trail.len() < MAX_HOPS => {
+                    if !on_detour {
+                        tracer.waypoints.clear();
+                    }
                     (self.scenario.nodes[at].links[link.index()], tag)
                 }
                 verdict => {

@@ -78,7 +78,7 @@ impl<'a, 'o> World<'a, 'o> {
             notes: Vec::new(),
             busy: WorkList::new(scenario.dirs()),
             tables: Tables::new(scenario),
-            fluid: Fluid::new(scenario, crew.around.routed, rng),
+            fluid: Fluid::new(scenario, crew.around.meters, rng),
             sessions: Sessions::new(side_stream(rng, 2)),
             tracers: Tracers::new(scenario, &fleet, ChaCha8Rng::from_rng(rng)),
             fleet,
@@ -292,8 +292,7 @@ impl<'a, 'o> World<'a, 'o> {
         for (at, node) in self.fleet.nodes().enumerate() {
             let Some(table) = node.router.as_ref().map(|router| router.table()) else { continue };
             for dest in 0..self.scenario.nodes.len() {
-                if self.tables.set_route(at, dest, table.next_hops(node_id(dest))) && self.invalid.is_empty()
-                {
+                if self.tables.set_route(at, dest, table.next_hop(node_id(dest))) && self.invalid.is_empty() {
                     let [at, dest] = [at, dest].map(|node| &self.scenario.nodes[node].name);
                     self.invalid.push(format!("{at} changed its route to {dest} without an event"));
                 }
