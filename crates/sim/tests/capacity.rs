@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use neap_core::{Arrival, BUCKETS, Count, LinkId, Meter, NodeId, Queued, Record, Router, Time};
+use neap_core::{Arrival, Count, LinkId, Meter, NodeId, Queued, Record, Router, Time};
 use neap_scenario::{MILLISECOND, Nanos, Params, Pipe, SECOND};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -32,10 +32,6 @@ impl Meter for Counts {
 
     fn received(&self, _: LinkId) -> Count {
         self.received
-    }
-
-    fn buckets(&self, _: NodeId) -> [u32; BUCKETS] {
-        [0; BUCKETS]
     }
 }
 

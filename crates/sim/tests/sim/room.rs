@@ -9,7 +9,7 @@ fn sized(a: &str, b: &str, delay_ms: u32, rate_mbit: u32) -> Value {
 }
 
 #[test]
-fn a_neighbour_is_steered_round_a_tunnel_too_small_for_the_spill() {
+fn a_spill_goes_round_a_tunnel_too_small_for_it() {
     // The best way from b is a tunnel that none of the flows would fit.
     let tunnels = json!([
         sized("a", "z", 10, 100),
@@ -57,8 +57,8 @@ fn a_lone_bulk_flow_finds_the_larger_tunnel() {
 }
 
 #[test]
-fn a_node_that_is_stopped_loses_nothing_of_a_route_that_is_busy_claiming() {
-    // Rounds over such distances take seconds, and the overload keeps one going.
+fn a_node_that_is_stopped_loses_nothing_of_a_route_that_is_overloaded() {
+    // Asking for room over such distances takes seconds, and the overload keeps it going.
     let tunnels = json!([
         sized("a", "m", 1, 1000),
         sized("m", "y", 300, 1000),
@@ -104,25 +104,25 @@ fn way_round() -> Value {
 }
 
 #[test]
-fn two_nodes_in_a_row_are_steered() {
+fn bulk_takes_a_way_round_whose_nodes_route_back_through_its_source() {
     let report = run(&scenario(150, way_round(), vec![bulk("a", "z", 20); 4].into(), json!([])));
     assert!(report.last_minute.bulk_mbit > 79.0, "{report}");
 }
 
 #[test]
-fn a_slight_flow_gives_way_to_bulk_if_it_loses_next_to_nothing() {
-    let bulk_mbit = |detour_ms| {
+fn bulk_takes_a_way_round_and_leaves_a_game_its_short_path() {
+    for detour_ms in [6, 15] {
         let tunnels =
             json!([sized("a", "z", 4, 20), sized("a", "b", 1, 1000), sized("b", "z", detour_ms, 1000)]);
         let mut flows = vec![bulk("a", "z", 20); 4];
         flows.push(flow("b", "z", 0.1));
-        run(&scenario(100, tunnels, flows.into(), json!([]))).last_minute.bulk_mbit
-    };
-    assert!(bulk_mbit(6) > 79.0 && bulk_mbit(15) < 20.0);
+        let report = run(&scenario(100, tunnels, flows.into(), json!([])));
+        assert!(report.last_minute.bulk_mbit > 79.0 && report.last_minute.excess_ms.p50 < 3.0, "{report}");
+    }
 }
 
 #[test]
-fn a_path_that_turns_up_later_is_sounded_too() {
+fn a_spill_finds_the_one_large_way_behind_two_small_ones() {
     // Both of b's ways are too small, and the second is seen only once the first has been measured.
     let tunnels = json!([
         sized("a", "z", 10, 100),
@@ -139,7 +139,7 @@ fn a_path_that_turns_up_later_is_sounded_too() {
 }
 
 #[test]
-fn a_light_flow_finds_room_behind_a_lasting_price() {
+fn a_light_flow_keeps_a_fast_path_beside_a_lasting_overload() {
     // The overload at m cannot be relieved, as the side road is too small for any of its flows.
     let tunnels = json!([
         sized("s", "m", 1, 1000),
@@ -189,8 +189,8 @@ fn a_flood_that_keeps_out_acknowledgements_ends_no_epoch() {
 }
 
 #[test]
-fn a_neighbour_that_routes_through_us_leaves_so_that_we_can_use_it() {
-    // The trunk is full. With flows of its own on it, n keeps the spill of a from its tunnel, and on one four times as long.
+fn a_spill_uses_a_neighbour_that_routes_through_its_source() {
+    // The trunk is full, and n routes over it. The spill of a must still leave the long way for n's own tunnel.
     for own_flows in [0, 3] {
         let tunnels = json!([
             sized("a", "z", 30, 100),
