@@ -50,7 +50,8 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     let metrics = metrics_listener(config.metrics)?;
     let node = Node::new(config, socket, inbox.clone(), keeper.shared.clone(), change_log)?;
     let daemon = Daemon { inbox: inbox.clone(), kernel: keeper.shared.clone() };
-    let plane = node.plane.clone();
+    let (plane, traffic) = (node.plane.clone(), node.plane.traffic.clone());
+    spawn("sweep", &inbox, move |_| forward::sweep(&traffic))?;
     spawn("forward", &inbox, move |_| forward::run(plane, device))?;
     spawn("kernel", &inbox, move |_| keeper.run())?;
     spawn("socket", &inbox, move |_| Ok(server::serve(listener, metrics, &daemon)?))?;

@@ -5,7 +5,7 @@ mod common;
 use std::collections::BTreeSet;
 
 use common::{udp4, udp6};
-use neap_core::{EpochTag, NodeId, Span, Time};
+use neap_core::{EpochTag, LinkId, NodeId, Span, Time};
 use neap_packet::{DataPacket, Header, IpPacket, Malformed, RateLimit, Trail, Waypoints};
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -31,10 +31,25 @@ fn header_has_these_bytes() {
 }
 
 #[test]
+fn a_header_with_waypoints_has_these_bytes() {
+    let (header, mut out) =
+        (Header { tag: EpochTag(0xdead_beef), dest: NodeId(258), hash: 0xc5 }, Vec::new());
+    header.encode(Trail::default(), NodeId(7), Waypoints::Chosen(&[LinkId(3), LinkId(256)]), &mut out);
+    assert_eq!(out, [0x82, 5, 0xde, 0xad, 0xbe, 0xef, 0x01, 0x02, 1, 0, 7, 0, 3, 1, 0]);
+
+    let (packet, mut relayed) = (DataPacket::parse(&mut out).unwrap(), Vec::new());
+    let (next, rest) = packet.waypoints.split_first().unwrap();
+    packet.header.encode(packet.trail, NodeId(900), rest, &mut relayed);
+    assert_eq!(next, LinkId(3));
+    assert_eq!(relayed, [0x81, 5, 0xde, 0xad, 0xbe, 0xef, 0x01, 0x02, 2, 0, 7, 0x03, 0x84, 1, 0]);
+}
+
+#[test]
 fn bad_headers_are_refused_by_reason() {
     let refusal = |bytes: &[u8]| DataPacket::parse(&mut bytes.to_vec()).unwrap_err();
     assert_eq!(refusal(&[0x80, 0, 0, 0, 0, 1, 0, 1]), Malformed::Truncated);
     assert_eq!(refusal(&[0x80, 0, 0, 0, 0, 1, 0, 1, 2, 0, 1, 0]), Malformed::Truncated);
+    assert_eq!(refusal(&[0x81, 0, 0, 0, 0, 1, 0, 1, 1, 0, 1, 0]), Malformed::Truncated);
     assert_eq!(refusal(&[0xc0, 0, 0, 0, 0, 1, 0, 1, 1, 0, 1]), Malformed::Version);
     assert_eq!(refusal(&[0x80, 0, 0, 0, 0, 1, 0, 1, 0, 0x45]), Malformed::NoTrail);
 }
@@ -103,7 +118,7 @@ proptest! {
     }
 
     #[test]
-    fn any_datagram_is_refused_or_accounted_for(first in 0x7f_u8..0x82, mut bytes in vec(0_u8..20, 0..60)) {
+    fn any_datagram_is_refused_or_accounted_for(first in 0x7f_u8..0x88, mut bytes in vec(0_u8..20, 0..60)) {
         bytes.insert(0, first);
         let size = bytes.len();
         if let Ok(packet) = DataPacket::parse(&mut bytes) {

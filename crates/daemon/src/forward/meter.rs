@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use neap_core::{Count, Flow, LinkId, Meter, Queued, Sender, Span, Time};
 use neap_packet::{Fate, Traffic};
@@ -53,6 +54,14 @@ impl LinkMeter {
             (*since, *before) = (now, sent);
         }
         *fast
+    }
+}
+
+/// Sweeps the tables of flows and senders for ever. With tens of thousands of flows that would hold up routing.
+pub fn sweep(traffic: &Traffic) -> ! {
+    loop {
+        std::thread::sleep(Duration::from_micros(Traffic::SWEEP_EVERY.0));
+        traffic.sweep(crate::sys::now());
     }
 }
 

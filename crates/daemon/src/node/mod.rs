@@ -16,7 +16,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use neap_core::{Cause, Event, NodeId, Router, Span, Time};
-use neap_packet::{Directory, Filter, Traffic};
+use neap_packet::{Directory, Filter};
 
 pub use self::change_log::ChangeLog;
 use self::diary::{Diary, node_name};
@@ -51,9 +51,6 @@ pub struct Node {
     filter: Filter,
     /// The nodes that have a route.
     routed: BTreeSet<NodeId>,
-    /// The nodes that traffic has lately been sent or relayed to.
-    busy: BTreeSet<NodeId>,
-    next_sweep: Time,
     pub plane: Arc<Plane>,
     kernel: Arc<Kernel>,
     diary: Diary,
@@ -95,8 +92,6 @@ impl Node {
             plane: Arc::new(Plane::new(socket, snapshot, inbox)?),
             filter: config.filter.clone(),
             routed: BTreeSet::new(),
-            busy: BTreeSet::new(),
-            next_sweep: now,
             diary: Diary::new(change_log),
             history: History::default(),
             inquiries: Vec::new(),
@@ -194,10 +189,6 @@ impl Node {
         self.transmit();
         self.take_events(now);
         self.diary.flush(now, self.plane.totals.guard_drops.load(Relaxed));
-        if now >= self.next_sweep {
-            self.next_sweep = now + Traffic::SWEEP_EVERY;
-            self.busy = self.plane.traffic.sweep(now);
-        }
         for (request, reply) in questions {
             self.answer(now, request, reply);
         }
@@ -241,7 +232,7 @@ impl Node {
 
     fn take_events(&mut self, now: Time) {
         while let Some(event) = self.router.poll_event() {
-            let traffic = matches!(event, Event::Route { dest, .. } if self.busy.contains(&dest));
+            let traffic = matches!(event, Event::Route { dest, .. } if self.plane.traffic.is_busy(dest));
             self.diary.event(now, &event, traffic, &self.router, &self.peers);
             match event {
                 Event::Record(node) => self.read_record(now, node),

@@ -13,11 +13,12 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use neap_core::{Count, Detours, Flow, FlowId, LinkId, NodeId, PathId, Sender, Span, Time};
+use neap_core::{Detours, Flow, FlowId, LinkId, NodeId, PathId, Sender, Span, Time};
+use parking_lot::Mutex;
 
 use self::fragments::Fragments;
 pub use self::table::FORGET_AFTER;
-use self::table::{RateTable, Run};
+use self::table::{RateTable, Writer, drain};
 use crate::IpPacket;
 
 type FlowKey = (NodeId, FlowId);
@@ -25,9 +26,10 @@ type FlowKey = (NodeId, FlowId);
 type SenderKey = (LinkId, NodeId, NodeId);
 
 pub struct Traffic {
-    flows: RateTable<FlowKey>,
-    senders: RateTable<SenderKey>,
+    flows: Arc<RateTable<FlowKey>>,
+    senders: Arc<RateTable<SenderKey>>,
     fragments: Fragments,
+    busy: Mutex<BTreeSet<NodeId>>,
     detoured: AtomicU64,
     fallbacks: AtomicU64,
 }
@@ -58,20 +60,26 @@ impl Traffic {
 
     pub fn with_limit(limit: usize) -> Self {
         Self {
-            flows: RateTable::new(limit),
-            senders: RateTable::new(limit),
+            flows: RateTable::new(limit).into(),
+            senders: RateTable::new(limit).into(),
             fragments: Fragments::new(),
+            busy: Mutex::default(),
             detoured: 0.into(),
             fallbacks: 0.into(),
         }
     }
 
-    /// Keeps rates fresh and makes room. Gives the destinations that have had traffic within [`FORGET_AFTER`].
-    pub fn sweep(&self, now: Time) -> BTreeSet<NodeId> {
+    /// Keeps rates fresh and makes room. It visits every entry, so it suits a thread of its own.
+    pub fn sweep(&self, now: Time) {
         let mut dests = BTreeSet::new();
         self.flows.sweep(now, |_| {});
         self.senders.sweep(now, |(_, _, dest)| _ = dests.insert(dest));
-        dests
+        *self.busy.lock() = dests;
+    }
+
+    /// Whether, at the last sweep, any traffic had been sent or relayed to `dest` within [`FORGET_AFTER`].
+    pub fn is_busy(&self, dest: NodeId) -> bool {
+        self.busy.lock().contains(&dest)
     }
 
     /// For [`Meter::flows`](neap_core::Meter::flows).
@@ -118,8 +126,8 @@ impl Traffic {
 /// One thread's way to write to [`Traffic`]. Others see its last packets only after [`Self::flush`].
 pub struct Recorder {
     traffic: Arc<Traffic>,
-    flow: Option<Run<FlowKey>>,
-    sender: Option<Run<SenderKey>>,
+    flows: Writer<FlowKey>,
+    senders: Writer<SenderKey>,
     detoured: u64,
     fallbacks: u64,
 }
@@ -135,7 +143,8 @@ pub struct Placement<'a> {
 
 impl Recorder {
     pub fn new(traffic: Arc<Traffic>) -> Self {
-        Self { traffic, flow: None, sender: None, detoured: 0, fallbacks: 0 }
+        let (flows, senders) = (Writer::new(traffic.flows.clone()), Writer::new(traffic.senders.clone()));
+        Self { traffic, flows, senders, detoured: 0, fallbacks: 0 }
     }
 
     /// Chooses the path of a packet that enters the overlay here. Once it is sent, call [`Self::count_flow`].
@@ -148,21 +157,18 @@ impl Recorder {
     ) -> Placement<'a> {
         let flow = self.traffic.fragments.flow_of(packet);
         let (path, links) = detours.map_or((PathId::VECTOR, &[][..]), |detours| {
-            let in_run = self.flow.filter(|run| run.key == (dest, flow)).map(|run| run.path);
-            detours.path_of(flow, in_run.or_else(|| self.traffic.flows.last_path(now, (dest, flow))))
+            detours.path_of(flow, self.flows.last_path(now, (dest, flow)))
         });
         Placement { dest, flow, path, links }
     }
 
     /// `bytes` is the packet's size on the tunnel, here and below.
     pub fn count_flow(&mut self, now: Time, placed: Placement<'_>, packet: &IpPacket<'_>, bytes: usize) {
-        let run = Run { path: placed.path, ..one_packet(now, (placed.dest, placed.flow), bytes) };
-        extend(&mut self.flow, &self.traffic.flows, run, || packet.is_elastic());
+        self.flows.count(now, (placed.dest, placed.flow), placed.path, bytes, || packet.is_elastic());
     }
 
     pub fn count_sender(&mut self, now: Time, link: LinkId, ingress: NodeId, dest: NodeId, bytes: usize) {
-        let run = one_packet(now, (link, ingress, dest), bytes);
-        extend(&mut self.sender, &self.traffic.senders, run, || false);
+        self.senders.count(now, (link, ingress, dest), PathId::VECTOR, bytes, || false);
     }
 
     /// Counts a packet that had a detour, and `followed` it or not.
@@ -172,37 +178,9 @@ impl Recorder {
 
     /// Call it after each batch of packets.
     pub fn flush(&mut self) {
-        let Traffic { flows, senders, detoured, fallbacks, .. } = &*self.traffic;
-        self.flow.take().into_iter().for_each(|run| flows.record(run));
-        self.sender.take().into_iter().for_each(|run| senders.record(run));
-        for (total, count) in [(detoured, &mut self.detoured), (fallbacks, &mut self.fallbacks)] {
-            if *count > 0 {
-                total.fetch_add(std::mem::take(count), Relaxed);
-            }
-        }
-    }
-}
-
-fn one_packet<K>(at: Time, key: K, bytes: usize) -> Run<K> {
-    Run { key, at, count: Count { packets: 1, bytes: bytes as u64 }, path: PathId::VECTOR, elastic: false }
-}
-
-/// Adds `next` to the present run, or records that and begins another.
-fn extend<K: Copy + std::hash::Hash + Eq>(
-    present: &mut Option<Run<K>>,
-    table: &RateTable<K>,
-    next: Run<K>,
-    is_elastic: impl FnOnce() -> bool,
-) {
-    match present {
-        Some(run) if (run.key, run.path) == (next.key, next.path) => {
-            run.at = next.at;
-            run.count.packets += next.count.packets;
-            run.count.bytes += next.count.bytes;
-        }
-        _ => present
-            .replace(Run { elastic: is_elastic(), ..next })
-            .into_iter()
-            .for_each(|run| table.record(run)),
+        self.flows.flush();
+        self.senders.flush();
+        drain(&mut self.detoured, &self.traffic.detoured);
+        drain(&mut self.fallbacks, &self.traffic.fallbacks);
     }
 }

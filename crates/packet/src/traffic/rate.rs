@@ -5,7 +5,6 @@
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Mutex, PoisonError};
 
 use neap_core::{Count, Rate, Span, Time};
 
@@ -26,48 +25,72 @@ struct Mark {
     count: Count,
 }
 
-pub struct RateMeter {
-    last_packet: AtomicU64,
+struct SharedMark {
+    at: AtomicU64,
     packets: AtomicU64,
     bytes: AtomicU64,
+}
+
+impl SharedMark {
+    fn new(Mark { at, count }: Mark) -> Self {
+        Self { at: at.0.into(), packets: count.packets.into(), bytes: count.bytes.into() }
+    }
+
+    fn get(&self) -> Mark {
+        let count = Count { packets: self.packets.load(Relaxed), bytes: self.bytes.load(Relaxed) };
+        Mark { at: Time(self.at.load(Relaxed)), count }
+    }
+
+    fn set(&self, Mark { at, count }: Mark) {
+        self.at.store(at.0, Relaxed);
+        self.packets.store(count.packets, Relaxed);
+        self.bytes.store(count.bytes, Relaxed);
+    }
+}
+
+/// The sole right to read a set of meters. A lock in each would keep a scan's cache misses from overlapping.
+pub struct Reader;
+
+pub struct RateMeter {
+    last: SharedMark,
     /// Where the window starts, and where it will start next.
-    marks: Mutex<[Mark; 2]>,
+    start: SharedMark,
+    next: SharedMark,
 }
 
 impl RateMeter {
-    /// `first` has at least one packet.
-    pub fn new(now: Time, first: Count) -> Self {
-        let mark = Mark { at: now, count: Count { packets: 1, bytes: first.bytes / first.packets } };
+    /// `count` has at least one packet.
+    pub fn new(at: Time, count: Count) -> Self {
+        let first = Mark { at, count: Count { packets: 1, bytes: count.bytes / count.packets } };
         Self {
-            last_packet: now.0.into(),
-            packets: first.packets.into(),
-            bytes: first.bytes.into(),
-            marks: Mutex::new([mark; 2]),
+            last: SharedMark::new(Mark { at, count }),
+            start: SharedMark::new(first),
+            next: SharedMark::new(first),
         }
     }
 
     pub fn add(&self, now: Time, count: Count) {
-        self.packets.fetch_add(count.packets, Relaxed);
-        self.bytes.fetch_add(count.bytes, Relaxed);
+        self.last.packets.fetch_add(count.packets, Relaxed);
+        self.last.bytes.fetch_add(count.bytes, Relaxed);
         if now > self.last_packet() {
-            self.last_packet.store(now.0, Relaxed);
+            self.last.at.store(now.0, Relaxed);
         }
     }
 
     pub fn last_packet(&self) -> Time {
-        Time(self.last_packet.load(Relaxed))
+        Time(self.last.at.load(Relaxed))
     }
 
     /// Nothing if it has stopped. This also moves the window on, so call it several times a second.
-    pub fn rate(&self, now: Time) -> Option<Rate> {
-        let mut marks = self.marks.lock().unwrap_or_else(PoisonError::into_inner);
-        let count = Count { packets: self.packets.load(Relaxed), bytes: self.bytes.load(Relaxed) };
-        let (last, [start, next]) = (Mark { at: self.last_packet(), count }, *marks);
+    pub fn rate(&self, now: Time, _: &mut Reader) -> Option<Rate> {
+        let (mut start, next, last) = (self.start.get(), self.next.get(), self.last.get());
+        let (count, silent) = (last.count, now - last.at);
         let resumed = next.at - start.at > WINDOW * 2 && count.packets - next.count.packets >= ENOUGH;
         if last.at - next.at >= if resumed { SHORTEST } else { WINDOW } {
-            *marks = [next, last];
+            start = next;
+            self.start.set(next);
+            self.next.set(last);
         }
-        let (start, silent) = (marks[0], now - last.at);
         let (span, packets) = (last.at - start.at, count.packets - start.count.packets);
         if packets == 0 {
             // All that it has sent in the last second is one packet.

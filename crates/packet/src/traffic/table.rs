@@ -9,11 +9,13 @@
 use std::hash::{BuildHasher, Hash};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64, AtomicUsize};
+use std::sync::Arc;
 
 use foldhash::fast::RandomState;
 use neap_core::{Count, PathId, Rate, Span, Time};
+use parking_lot::Mutex;
 
-use super::rate::RateMeter;
+use super::rate::{RateMeter, Reader};
 
 pub const FORGET_AFTER: Span = Span::secs(10);
 /// A full table takes one key for about this many bytes that overflow: a flow of 10 Mbit/s waits 50 ms.
@@ -22,13 +24,13 @@ const SAMPLE_BYTES: u64 = 1 << 16;
 const RESERVE: usize = 8;
 
 /// Successive packets with one key, which are recorded at once so that threads do not fight over an entry.
-#[derive(Clone, Copy, Debug)]
-pub struct Run<K> {
-    pub key: K,
-    pub at: Time,
-    pub count: Count,
-    pub path: PathId,
-    pub elastic: bool,
+#[derive(Clone, Copy)]
+struct Run<K> {
+    key: K,
+    at: Time,
+    count: Count,
+    path: PathId,
+    elastic: bool,
 }
 
 pub struct Entry {
@@ -57,6 +59,7 @@ pub struct RateTable<K> {
     /// Packets that were not recorded.
     overflows: AtomicU64,
     sampler: RandomState,
+    reader: Mutex<Reader>,
 }
 
 impl<K: Copy + Hash + Eq> RateTable<K> {
@@ -68,35 +71,36 @@ impl<K: Copy + Hash + Eq> RateTable<K> {
             incomplete_until: 0.into(),
             overflows: 0.into(),
             sampler: RandomState::default(),
+            reader: Mutex::new(Reader),
         }
     }
 
-    /// The path of the key's last packet, or nothing if it is new and can be remembered.
-    pub fn last_path(&self, now: Time, key: K) -> Option<PathId> {
+    fn last_path(&self, now: Time, key: K) -> Option<PathId> {
         self.entries.pin().get(&key).map(Entry::path).or_else(|| {
             let is_new = self.len() < self.limit && now.0 >= self.incomplete_until.load(Relaxed);
             (!is_new).then_some(PathId::VECTOR)
         })
     }
 
-    pub fn record(&self, run: Run<K>) {
+    /// Says whether there was room. `draw` differs from one call to the next.
+    fn record(&self, run: Run<K>, draw: u64) -> bool {
         let entries = self.entries.pin();
         let entry = match entries.get(&run.key) {
             Some(entry) => entry,
-            None if self.admits(&run) => {
+            None if self.admits(&run, draw) => {
                 let meter = RateMeter::new(run.at, run.count);
                 let entry = Entry { meter, path: run.path.0.into(), elastic: run.elastic.into() };
                 match entries.try_insert(run.key, entry) {
                     Ok(_) => {
                         self.len.fetch_add(1, Relaxed);
-                        return;
+                        return true;
                     }
                     Err(taken) => taken.current,
                 }
             }
             None => {
-                self.overflows.fetch_add(run.count.packets, Relaxed);
-                return self.mark_incomplete(run.at);
+                self.mark_incomplete(run.at);
+                return false;
             }
         };
         entry.meter.add(run.at, run.count);
@@ -104,24 +108,30 @@ impl<K: Copy + Hash + Eq> RateTable<K> {
         if run.elastic {
             entry.elastic.store(true, Relaxed);
         }
+        true
     }
 
-    fn admits(&self, run: &Run<K>) -> bool {
+    fn admits(&self, run: &Run<K>, draw: u64) -> bool {
         let sampled =
-            || self.sampler.hash_one((run.key, self.overflows(), run.at)) % SAMPLE_BYTES < run.count.bytes;
+            || self.sampler.hash_one((run.key, run.at, draw)) % SAMPLE_BYTES < run.count.bytes;
         let len = self.len();
-        len < self.limit
-            || len < self.limit + self.limit / RESERVE && (run.path != PathId::VECTOR || sampled())
+        // A flow is on a detour only if it was new while there was room, or the core saw it here and moved it.
+        len < self.limit || run.path != PathId::VECTOR || len < self.limit + self.limit / RESERVE && sampled()
     }
 
     fn mark_incomplete(&self, now: Time) {
-        self.incomplete_until.fetch_max((now + FORGET_AFTER).0, Relaxed);
+        let until = (now + FORGET_AFTER).0;
+        // In a flood every thread comes here with every packet, and most can leave without writing.
+        if until > self.incomplete_until.load(Relaxed) {
+            self.incomplete_until.fetch_max(until, Relaxed);
+        }
     }
 
     /// Gives `visit` each running key that is `wanted`.
     pub fn running(&self, now: Time, wanted: impl Fn(K) -> bool, mut visit: impl FnMut(K, &Entry, Rate)) {
+        let mut reader = self.reader.lock();
         for (&key, entry) in self.entries.pin().iter().filter(|&(&key, _)| wanted(key)) {
-            entry.meter.rate(now).into_iter().for_each(|rate| visit(key, entry, rate));
+            entry.meter.rate(now, &mut reader).into_iter().for_each(|rate| visit(key, entry, rate));
         }
     }
 
@@ -135,14 +145,14 @@ impl<K: Copy + Hash + Eq> RateTable<K> {
         };
         let is_silent = |entry: &Entry| now - entry.meter.last_packet() >= FORGET_AFTER;
         let is_on_vector = |entry: &Entry| entry.path() == PathId::VECTOR;
-        let mut evictable = Vec::new();
+        let (mut reader, mut evictable) = (self.reader.lock(), Vec::new());
         for (key, entry) in entries.iter() {
             if is_silent(entry) {
                 remove(key, &is_silent);
                 continue;
             }
             visit(*key);
-            let rate = entry.meter.rate(now).unwrap_or(0.0);
+            let rate = entry.meter.rate(now, &mut reader).unwrap_or(0.0);
             if crowded && is_on_vector(entry) {
                 evictable.push((rate, *key));
             }
@@ -163,5 +173,52 @@ impl<K: Copy + Hash + Eq> RateTable<K> {
 
     pub fn overflows(&self) -> u64 {
         self.overflows.load(Relaxed)
+    }
+}
+
+/// One thread's way to write to a table.
+pub struct Writer<K> {
+    table: Arc<RateTable<K>>,
+    run: Option<Run<K>>,
+    overflows: u64,
+}
+
+impl<K: Copy + Hash + Eq> Writer<K> {
+    pub fn new(table: Arc<RateTable<K>>) -> Self {
+        Self { table, run: None, overflows: 0 }
+    }
+
+    /// The path of the key's last packet, or nothing if it is new and can be remembered.
+    pub fn last_path(&self, now: Time, key: K) -> Option<PathId> {
+        self.run.filter(|run| run.key == key).map(|run| run.path).or_else(|| self.table.last_path(now, key))
+    }
+
+    pub fn count(&mut self, at: Time, key: K, path: PathId, bytes: usize, is_elastic: impl FnOnce() -> bool) {
+        if self.run.is_some_and(|run| (run.key, run.path) != (key, path)) {
+            self.end_run();
+        }
+        let begin = || Run { key, at, count: Count::default(), path, elastic: is_elastic() };
+        let run = self.run.get_or_insert_with(begin);
+        (run.at, run.count.packets, run.count.bytes) = (at, run.count.packets + 1, run.count.bytes + bytes as u64);
+    }
+
+    fn end_run(&mut self) {
+        if let Some(run) = self.run.take()
+            && !self.table.record(run, self.overflows)
+        {
+            self.overflows += run.count.packets;
+        }
+    }
+
+    pub fn flush(&mut self) {
+        self.end_run();
+        drain(&mut self.overflows, &self.table.overflows);
+    }
+}
+
+/// Moves a thread's own count to the shared one.
+pub fn drain(own: &mut u64, shared: &AtomicU64) {
+    if *own > 0 {
+        shared.fetch_add(std::mem::take(own), Relaxed);
     }
 }

@@ -3,73 +3,24 @@
 #[path = "../common/mod.rs"]
 mod common;
 
+mod detours;
+mod mesh;
 mod queue;
 
-use std::net::IpAddr;
 use std::sync::{Arc, LazyLock};
 
 use common::{udp4, udp6};
-use neap_core::{Arrival, Count, LinkId, Metric, NoTraffic, NodeId, Record, Router, Table, Time};
-use neap_packet::{DataPacket, Directory, Fate, IpPacket, Outgoing, Output, PrefixTable, Switch, View};
+use mesh::{Mesh, Seen, Sent};
+use neap_core::{LinkId, Time};
+use neap_packet::{DataPacket, Fate, IpPacket, Switch, View};
 use proptest::prelude::*;
 
-const OUTER: usize = 48;
 const TO_1: LinkId = LinkId(0);
 const TO_3: LinkId = LinkId(1);
 
-fn addresses(node: u16) -> [IpAddr; 2] {
-    [format!("10.0.0.{node}"), format!("fd00::{node}")].map(|address| address.parse().unwrap())
-}
-
-static MIDDLE: LazyLock<(Table, PrefixTable, [IpAddr; 2])> = LazyLock::new(|| {
-    let record = Record { name: "n".into(), ..Record::default() };
-    let mut routers = [1, 2, 3].map(|id| Router::new(NodeId(id), record.clone(), id.into(), Time(0)));
-    for node in [0, 1, 1, 2] {
-        routers[node].add_link(Time(0), None);
-    }
-    let mut datagram = Vec::new();
-    for now in (1..10_000).map(|ms| Time(ms * 1000)) {
-        for node in 0..3 {
-            routers[node].advance(now, &NoTraffic);
-            while let Some(link) = routers[node].poll_transmit(now, &NoTraffic, &mut datagram) {
-                let (far, link) = if node == 1 { (link.index() * 2, 0) } else { (1, node as u16 / 2) };
-                routers[far].receive(
-                    now,
-                    LinkId(link),
-                    Arrival { at: now, data: Count::default() },
-                    &datagram,
-                );
-            }
-        }
-    }
-    let mut directory = Directory::new(NodeId(2));
-    (1..=3).for_each(|id| directory.set_prefixes(NodeId(id), Some(addresses(id).map(Into::into).into())));
-    directory.refresh(Time(0), |_| Metric(1), |_, _| {});
-    (routers[1].table().clone(), directory.table().clone(), addresses(2))
-});
-
 fn view() -> View<'static> {
-    View { table: &MIDDLE.0, prefixes: &MIDDLE.1, addresses: &MIDDLE.2 }
-}
-
-/// What went out: on a link, or to the host.
-type Sent = (Option<LinkId>, Vec<u8>);
-
-#[derive(Default)]
-struct Seen(Vec<Sent>);
-
-impl Output for Seen {
-    fn send(&mut self, link: LinkId, packet: &Outgoing<'_>) -> usize {
-        let mut datagram = Vec::new();
-        packet.encode(&mut datagram);
-        assert_eq!(datagram.len(), packet.size());
-        self.0.push((Some(link), datagram));
-        packet.size() + OUTER
-    }
-
-    fn deliver(&mut self, packet: &IpPacket<'_>) {
-        self.0.push((None, packet.bytes().to_vec()));
-    }
+    static CHAIN: LazyLock<Mesh> = LazyLock::new(|| Mesh::new(3, &[(1, 2), (2, 3)]));
+    CHAIN.view(2)
 }
 
 fn datagram(tag: u32, dest: u8, trail: &[u8], inner: &[u8]) -> Vec<u8> {

@@ -1,0 +1,113 @@
+//! Small networks with tables that real routers made, and whole journeys of packets through them.
+//! Node `n` has 10.0.0.n and fd00::n, and numbers its links in the order of the tunnels.
+
+use std::net::IpAddr;
+use std::sync::{Arc, LazyLock};
+
+use neap_core::{Arrival, Count, LinkId, Metric, NoTraffic, NodeId, Record, Router, Table, Time};
+use neap_packet::{
+    DataPacket, Directory, Fate, IpPacket, Outgoing, Output, PrefixTable, Switch, Traffic, View,
+};
+
+pub const OUTER_HEADERS: usize = 48;
+
+/// What went out: on a link, or to the host.
+pub type Sent = (Option<LinkId>, Vec<u8>);
+
+#[derive(Default)]
+pub struct Seen(pub Vec<Sent>);
+
+impl Output for Seen {
+    fn send(&mut self, link: LinkId, packet: &Outgoing<'_>) -> usize {
+        let mut datagram = Vec::new();
+        packet.encode(&mut datagram);
+        assert_eq!(datagram.len(), packet.size());
+        self.0.push((Some(link), datagram));
+        packet.size() + OUTER_HEADERS
+    }
+
+    fn deliver(&mut self, packet: &IpPacket<'_>) {
+        self.0.push((None, packet.bytes().to_vec()));
+    }
+}
+
+pub struct Mesh {
+    nodes: Vec<(Table, PrefixTable, [IpAddr; 2])>,
+    /// For each node's links, the node at the far end and its number for the link.
+    far_ends: Vec<Vec<(usize, LinkId)>>,
+}
+
+/// The ring 1 - 2 - 3 - 4 - 5 - 1, with a chord from 2 to 4.
+pub static RING: LazyLock<Mesh> =
+    LazyLock::new(|| Mesh::new(5, &[(1, 2), (2, 3), (3, 4), (4, 5), (5, 1), (2, 4)]));
+
+fn addresses(node: u16) -> [IpAddr; 2] {
+    [format!("10.0.0.{node}"), format!("fd00::{node}")].map(|address| address.parse().unwrap())
+}
+
+impl Mesh {
+    pub fn new(nodes: u16, tunnels: &[(usize, usize)]) -> Self {
+        let record = Record { name: "n".into(), ..Record::default() };
+        let router = |id: u16| Router::new(NodeId(id), record.clone(), id.into(), Time(0));
+        let mut routers: Vec<_> = (1..=nodes).map(router).collect();
+        let mut far_ends = vec![Vec::new(); nodes.into()];
+        for (a, b) in tunnels.iter().map(|&(a, b)| (a - 1, b - 1)) {
+            let (at_a, at_b) = (routers[a].add_link(Time(0), None), routers[b].add_link(Time(0), None));
+            far_ends[a].push((b, at_b));
+            far_ends[b].push((a, at_a));
+        }
+        let mut datagram = Vec::new();
+        for now in (1..10_000).map(|ms| Time(ms * 1000)) {
+            for node in 0..routers.len() {
+                routers[node].advance(now, &NoTraffic);
+                while let Some(link) = routers[node].poll_transmit(now, &NoTraffic, &mut datagram) {
+                    let (far, link) = far_ends[node][link.index()];
+                    routers[far].receive(now, link, Arrival { at: now, data: Count::default() }, &datagram);
+                }
+            }
+        }
+        let node = |router: &Router| {
+            let mut directory = Directory::new(router.table().me());
+            (1..=nodes).for_each(|id| {
+                directory.set_prefixes(NodeId(id), Some(addresses(id).map(Into::into).into()))
+            });
+            directory.refresh(Time(0), |_| Metric(1), |_, _| {});
+            (router.table().clone(), directory.table().clone(), addresses(router.table().me().0))
+        };
+        Self { nodes: routers.iter().map(node).collect(), far_ends }
+    }
+
+    pub fn view(&self, node: usize) -> View<'_> {
+        let (table, prefixes, addresses) = &self.nodes[node - 1];
+        View { table, prefixes, addresses }
+    }
+
+    /// Has node 1 put any datagram on its first link, with the right tag, and follows it and any ICMP error.
+    /// Gives each node that it reached, with the datagram as it arrived and its fate. All nodes record in `traffic`.
+    ///
+    /// # Panics
+    /// If a node multiplies the packet, makes it grow by more than its own id, or sends it where it has been.
+    pub fn follow(&self, mut datagram: Vec<u8>, traffic: &Arc<Traffic>) -> Vec<(usize, Vec<u8>, Fate)> {
+        let tag = self.view(1).table.port(LinkId(0)).unwrap().outbound.0.to_be_bytes();
+        datagram.get_mut(2..6).into_iter().for_each(|bytes| bytes.copy_from_slice(&tag));
+        let (mut journey, mut visited, mut at) = (Vec::new(), Vec::new(), self.far_ends[0][0]);
+        loop {
+            let (node, arrived, mut seen) = (at.0 + 1, datagram.clone(), Seen::default());
+            assert!(!visited.contains(&node), "it came to {node} again: {journey:?}");
+            visited.push(node);
+            let (view, mut switch) = (self.view(node), Switch::new(traffic.clone()));
+            let fate = Switch::admit(view, at.1, &mut datagram)
+                .map_or_else(|fate| fate, |packet| switch.transit(Time(0), view, packet, &mut seen));
+            switch.flush();
+            assert!(seen.0.len() <= 1 && journey.len() < 2 * self.nodes.len());
+            journey.push((node, arrived, fate));
+            let Some((Some(link), mut sent)) = seen.0.pop() else { return journey };
+            assert!(IpPacket::parse(DataPacket::parse(&mut sent).unwrap().inner).is_ok());
+            match fate {
+                Fate::Expired => visited = vec![node],
+                _ => assert!(fate == Fate::Relayed && sent.len() <= datagram.len() + 2),
+            }
+            (datagram, at) = (sent, self.far_ends[at.0][link.index()]);
+        }
+    }
+}
