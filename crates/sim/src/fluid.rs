@@ -399,7 +399,7 @@ impl<'a> Fluid<'a> {
         let old = std::mem::replace(&mut flow.metered, new);
         if old != new {
             let (key, label) = ((flow.ends().1, flow.id), (new.0, flow.tcp));
-            self.meters.write().flows.change(now, flow.source as usize, key, label, [old.1, bps], flow.bytes);
+            self.meters.write().flows.change(now, flow.source as usize, key, label, [old.1, bps]);
         }
     }
 
@@ -409,7 +409,7 @@ impl<'a> Fluid<'a> {
         if let Some(dir) = hop.dir.filter(|_| hop.bps != bps) {
             let load = &mut self.loads[dir as usize];
             load.sum_for(*bytes).replace(hop.bps, bps, *bytes);
-            self.meters.write().senders.change(now, dir as usize, ends, (), [hop.bps, bps], *bytes);
+            self.meters.write().senders.change(now, dir as usize, ends, (), [hop.bps, bps]);
             (hop.bps, load.stale) = (bps, true);
             self.changed_dirs.add(dir);
         }

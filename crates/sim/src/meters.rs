@@ -1,7 +1,8 @@
 //! The rates that each node's forwarding plane would measure: of its own flows, and of each link's senders.
 //!
-//! A rate is the whole packets of about the last second, or since the first if that is less long ago. So it lags a
-//! change, and is coarse for a light flow. What has fallen silent is soon forgotten.
+//! A rate is the mean of about the last second, or since the first packet if that is less long ago, so it lags a
+//! change. The daemon measures from one packet to another, so a light flow's rate is as exact as a heavy one's. What
+//! has fallen silent is soon forgotten.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::{RwLock, RwLockReadGuard, RwLockWriteGuard};
@@ -14,6 +15,8 @@ use crate::counts::Ramp;
 /// A rate covers the present slot and the `SLOTS - 1` before it.
 const SLOT: Nanos = 250 * MILLISECOND;
 const SLOTS: Nanos = 4;
+/// The first packets are spread over this long at the least.
+const SHORTEST: Nanos = 100 * MILLISECOND;
 const FORGOTTEN_AFTER: Nanos = 300 * MILLISECOND;
 
 /// Nodes read it during a window and flows write it between windows, so nobody ever waits for the lock.
@@ -63,15 +66,15 @@ impl<Key: Copy + Ord, Label: Copy> Board<Key, Label> {
         Self { places: (0..places).map(|_| BTreeMap::new()).collect(), silent: VecDeque::new() }
     }
 
-    /// One of the flows under `key`, with packets of `bytes`, goes from the first rate to the second.
-    pub fn change(&mut self, now: Nanos, place: usize, key: Key, label: Label, bps: [u64; 2], bytes: usize) {
+    /// One of the flows under `key` goes from the first rate to the second.
+    pub fn change(&mut self, now: Nanos, place: usize, key: Key, label: Label, bps: [u64; 2]) {
         while let Some((_, place, key)) = self.silent.pop_front_if(|first| first.0 + FORGOTTEN_AFTER <= now) {
             if self.places[place].get(&key).is_some_and(|entry| entry.0.is_forgotten(now)) {
                 self.places[place].remove(&key);
             }
         }
         let entry = self.places[place].entry(key).or_insert_with(|| (Gauge::new(now), label));
-        entry.0.set_rate(now, entry.0.bps - bps[0] + bps[1], bytes);
+        entry.0.set_rate(now, entry.0.bps - bps[0] + bps[1]);
         entry.1 = label;
         if entry.0.bps == 0 {
             self.silent.push_back((now, place, key));
@@ -88,7 +91,6 @@ impl<Key: Copy + Ord, Label: Copy> Board<Key, Label> {
 struct Gauge {
     began: Nanos,
     bps: u64,
-    packet_bytes: f64,
     bits: Ramp,
     /// The bits at the start of each of the last slots that began by `bits.since`.
     marks: [f64; SLOTS as usize],
@@ -97,22 +99,22 @@ struct Gauge {
 impl Gauge {
     fn new(now: Nanos) -> Self {
         let bits = Ramp { since: now, ..Ramp::default() };
-        Self { began: now, bps: 0, packet_bytes: 0.0, bits, marks: [0.0; SLOTS as usize] }
+        Self { began: now, bps: 0, bits, marks: [0.0; SLOTS as usize] }
     }
 
-    fn set_rate(&mut self, now: Nanos, bps: u64, packet_bytes: usize) {
+    fn set_rate(&mut self, now: Nanos, bps: u64) {
         for slot in (self.bits.since / SLOT + 1..=now / SLOT).rev().take(SLOTS as usize) {
             self.marks[(slot % SLOTS) as usize] = self.bits.bits_at(slot * SLOT);
         }
         self.bits.set_rate(now, bps as f64);
-        (self.bps, self.packet_bytes) = (bps, packet_bytes as f64);
+        self.bps = bps;
     }
 
     fn is_forgotten(&self, now: Nanos) -> bool {
         self.bps == 0 && self.bits.since + FORGOTTEN_AFTER <= now
     }
 
-    /// `None` if there was no packet to count.
+    /// `None` if there was nothing to count.
     fn rate(&self, now: Nanos) -> Option<Rate> {
         let slot = (now / SLOT).saturating_sub(SLOTS - 1);
         let (from, bits_then) = match slot * SLOT {
@@ -120,10 +122,8 @@ impl Gauge {
             from if from <= self.bits.since => (from, self.marks[(slot % SLOTS) as usize]),
             from => (from, self.bits.bits_at(from)),
         };
-        let [then, until_now] =
-            [bits_then, self.bits.bits_at(now)].map(|bits| (bits / 8.0 / self.packet_bytes).floor());
-        (until_now > then && !self.is_forgotten(now))
-            .then(|| (until_now - then) * self.packet_bytes / to_seconds(now - from))
+        let bytes = (self.bits.bits_at(now) - bits_then) / 8.0;
+        (bytes > 0.0 && !self.is_forgotten(now)).then(|| bytes / to_seconds((now - from).max(SHORTEST)))
     }
 }
 
@@ -136,34 +136,32 @@ mod tests {
     use super::*;
 
     #[test]
-    fn a_rate_is_the_whole_packets_since_a_slot_began_as_a_list_of_every_millisecond_has_it() {
+    fn a_rate_is_the_mean_since_a_slot_began_as_a_list_of_every_millisecond_has_it() {
         let (mut rng, began) = (ChaCha8Rng::seed_from_u64(1), 1234);
-        let (mut gauge, mut bits) = (Gauge::new(began as Nanos * MILLISECOND), vec![1; began + 1]);
+        let (mut gauge, mut bits) = (Gauge::new(began as Nanos * MILLISECOND), vec![0; began + 1]);
         for ms in began..60_000 {
             if ms == began || rng.random_bool(0.002) {
-                gauge.set_rate(ms as Nanos * MILLISECOND, rng.random_range(1..500) * 1000, 500);
+                gauge.set_rate(ms as Nanos * MILLISECOND, rng.random_range(1..500) * 1000);
             }
             bits.push(bits[ms] + gauge.bps / 1000);
             let from = (ms / 250 * 250 - 750).max(began);
-            let packets = gauge.rate(ms as Nanos * MILLISECOND).unwrap_or(0.0) * (ms - from) as f64 / 500e3;
-            let expected = (bits[ms] / 4000 - bits[from] / 4000) as f64;
-            // Rounding may move a packet that ends exactly on a millisecond.
-            let exact = [ms, from].iter().all(|&at| bits[at] % 4000 > 1 || at == began);
-            assert!((packets - expected).abs() < if exact { 1e-6 } else { 1.1 }, "at {ms} ms");
+            let expected = (bits[ms] - bits[from]) as f64 * 125.0 / (ms - from).max(100) as f64;
+            let rate = gauge.rate(ms as Nanos * MILLISECOND).unwrap_or(0.0);
+            assert!((rate - expected).abs() < 1e-3, "at {ms} ms");
         }
     }
 
     #[test]
     fn flows_under_one_key_add_up_and_are_forgotten_soon_after_the_last_has_stopped() {
         let mut board = Board::new(1);
-        (0..2).for_each(|_| board.change(0, 0, 'a', (), [0, 4_000_000], 500));
+        (0..2).for_each(|_| board.change(0, 0, 'a', (), [0, 4_000_000]));
         let rate = |board: &Board<_, _>, ms| {
             board.rates(ms * MILLISECOND + 1, 0).next().map(|found| found.2.round())
         };
         assert_eq!(rate(&board, 1000), Some(1e6));
-        (0..2).for_each(|_| board.change(SECOND + 1, 0, 'a', (), [4_000_000, 0], 500));
+        (0..2).for_each(|_| board.change(SECOND + 1, 0, 'a', (), [4_000_000, 0]));
         assert_eq!([1250, 1300].map(|ms| rate(&board, ms)), [Some(666_667.0), None]);
-        board.change(2 * SECOND, 0, 'b', (), [0, 1], 500);
+        board.change(2 * SECOND, 0, 'b', (), [0, 1]);
         assert_eq!(board.places[0].len(), 1);
     }
 }
