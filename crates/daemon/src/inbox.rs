@@ -1,6 +1,5 @@
 //! The one queue into the control thread: control packets from the tunnels, and commands from other threads.
 
-use std::net::SocketAddrV6;
 use std::ops::Range;
 use std::sync::mpsc::SyncSender;
 use std::time::Duration;
@@ -10,6 +9,7 @@ use parking_lot::{Condvar, Mutex};
 
 use crate::control::{Answer, Request};
 use crate::secure::Handshake;
+use crate::sys::udp::Path;
 
 /// Past this many packets the control thread is woken even for hellos that could wait.
 const WAKE_AT: usize = 256;
@@ -34,7 +34,9 @@ pub struct Envelope {
     pub link: LinkId,
     /// Which of the peers that have had this link it was.
     pub serial: u64,
-    pub from: SocketAddrV6,
+    pub path: Path,
+    /// WireGuard's index of the keys that opened it, if it was sealed.
+    pub keys: u32,
     pub arrival: Arrival,
 }
 
@@ -143,7 +145,8 @@ mod tests {
     fn a_flood_on_one_link_leaves_room_for_the_others() {
         let inbox = Inbox::default();
         let arrival = Arrival { at: Time(0), data: Count::default() };
-        let on = |link| Envelope { link: LinkId(link), serial: 0, from: "[::1]:1".parse().unwrap(), arrival };
+        let path = Path::to("[::1]:1".parse().unwrap(), 0);
+        let on = |link| Envelope { link: LinkId(link), serial: 0, path, keys: 0, arrival };
         assert_eq!((0..5000).filter(|_| inbox.packet(on(0), b"flood", false)).count(), SHARED);
         assert!(inbox.packet(on(1), b"hello", true));
 

@@ -96,6 +96,10 @@ pub fn peers(peers: &[Peer]) -> String {
             Some(limit) => format!("{state}, drops large packets (cut at {limit} bytes)"),
             None => state,
         };
+        let state = match peer.encryption.as_ref().and_then(|it| it.duplicate) {
+            Some(address) => format!("{state}, a duplicate calls from {address}"),
+            None => state,
+        };
         let when_up = |value| Some(value).filter(|_| peer.state == PeerState::Up);
         [
             peer.interface.clone(),

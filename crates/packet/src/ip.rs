@@ -5,6 +5,7 @@ use std::net::IpAddr;
 use neap_core::Bucket;
 
 use crate::Malformed;
+use crate::ecn::{CE, ECN};
 
 pub(crate) const V4_HEADER: usize = 20;
 pub(crate) const V6_HEADER: usize = 40;
@@ -80,18 +81,26 @@ impl<'a> IpPacket<'a> {
         }
     }
 
+    /// DSCP and ECN.
+    pub(crate) fn class(&self) -> u8 {
+        if self.is_v4() { self.0[1] } else { self.0[0] << 4 | self.0[1] >> 4 }
+    }
+
+    pub(crate) fn set_ecn(&mut self, ecn: u8) {
+        if self.is_v4() {
+            self.set_v4_word(0, [self.0[0], self.0[1] & !ECN | ecn]);
+        } else {
+            self.0[1] = self.0[1] & !(ECN << 4) | ecn << 4;
+        }
+    }
+
     /// Sets ECN's "congestion experienced" if the sender understands it, and says so.
     pub fn mark_congested(&mut self) -> bool {
-        let ecn = if self.is_v4() { 0x03 } else { 0x30 };
-        if self.0[1] & ecn == 0 {
-            return false;
+        let capable = self.class() & ECN != 0;
+        if capable {
+            self.set_ecn(CE);
         }
-        if self.is_v4() {
-            self.set_v4_word(0, [self.0[0], self.0[1] | ecn]);
-        } else {
-            self.0[1] |= ecn;
-        }
-        true
+        capable
     }
 
     fn set_v4_word(&mut self, at: usize, word: [u8; 2]) {

@@ -4,6 +4,7 @@
 //! so any kind of tunnel, and any number of forwarding threads, can share it.
 
 mod directory;
+pub mod ecn;
 mod filter;
 mod header;
 mod icmp;

@@ -80,7 +80,7 @@ impl Layout {
         sum.checksum() == [0, 0] && (!self.v4 || checksum(&packet[..self.transport]) == [0, 0])
     }
 
-    /// Makes the headers agree with the packet's length. The transport checksum is left for [`finish_checksum`].
+    /// Makes the headers agree with the packet's length. The transport checksum is left alone.
     fn fit(self, packet: &mut [u8]) {
         let length = packet.len();
         if self.v4 {
@@ -94,8 +94,15 @@ impl Layout {
         if self.protocol == UDP {
             set_word(packet, self.transport + 4, length - self.transport);
         }
-        let sum = !u16::from_be_bytes(self.pseudo_header(packet).checksum());
-        set_word(packet, self.transport + self.checksum_offset(), sum.into());
+    }
+
+    /// Puts a pseudo-header's sum in the checksum's place, for [`finish_checksum`] or the kernel.
+    fn seed(self, packet: &mut [u8], sum: Checksum) {
+        set_word(
+            packet,
+            self.transport + self.checksum_offset(),
+            (!u16::from_be_bytes(sum.checksum())).into(),
+        );
     }
 
     /// Moves the headers on to the next segment, past `size` bytes of payload.
@@ -156,6 +163,9 @@ pub fn split(frame: &mut [u8], mut take: impl FnMut(&mut [u8])) -> Result<(), Ma
     let layout = Layout::new(packet, protocol, start).filter(|_| size > 0).ok_or(Malformed::Length)?;
     let (total, headers) = (packet.len(), &mut [0; LONGEST_HEADERS][..layout.payload]);
     headers.copy_from_slice(&packet[..layout.payload]);
+    // The host has summed the whole frame's pseudo-header, of which only the length differs for a segment. The addresses
+    // in it need not be the IP header's: with a routing header or a source route, the last stop counts.
+    let frames_sum = word(packet, start + layout.checksum_offset());
     for payload in (layout.payload..total).step_by(size) {
         let segment = &mut packet[payload - layout.payload..total.min(payload + size)];
         segment[..layout.payload].copy_from_slice(headers);
@@ -163,6 +173,10 @@ pub fn split(frame: &mut [u8], mut take: impl FnMut(&mut [u8])) -> Result<(), Ma
             segment[start + TCP_FLAGS] &= !(FIN | PSH);
         }
         layout.fit(segment);
+        let mut sum = Checksum::new();
+        let words = [frames_sum, !((total - start) as u16), (segment.len() - start) as u16];
+        sum.add_bytes(words.map(u16::to_be_bytes).as_flattened());
+        layout.seed(segment, sum);
         finish_checksum(&mut segment[start..], layout.checksum_offset());
         take(segment);
         layout.advance(headers, size);
@@ -263,6 +277,7 @@ impl Joiner {
         let fields = [layout.payload, size, layout.transport, layout.checksum_offset()];
         header[2..].copy_from_slice(fields.map(|field| (field as u16).to_ne_bytes()).as_flattened());
         layout.fit(packet);
+        layout.seed(packet, layout.pseudo_header(packet));
     }
 
     /// Hands over the frames, and starts afresh.

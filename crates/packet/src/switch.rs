@@ -73,6 +73,8 @@ pub enum Fate {
     Expired,
     /// For this node, but not for one of its prefixes.
     NotOurs,
+    /// The tunnel marked it as congested, and its sender knows no such mark.
+    Congested,
 }
 
 /// The little state that forwarding keeps. Each thread has its own.

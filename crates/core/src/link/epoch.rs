@@ -43,6 +43,7 @@ pub(crate) struct Epoch {
     pub control_sent: u64,
     pub control_received: u64,
     pub neighbour_drained: bool,
+    pub neighbour_reads_ecn: bool,
     neighbour_saturated: bool,
     /// Data arrived in the last load interval. A flood of it can keep out even the hellos that would say so.
     receiving: bool,
@@ -84,6 +85,7 @@ impl Epoch {
             control_sent: 0,
             control_received: 0,
             neighbour_drained: false,
+            neighbour_reads_ecn: false,
             neighbour_saturated: false,
             receiving: false,
             departures: VecDeque::new(),
@@ -138,6 +140,7 @@ impl Epoch {
     pub fn hear_hello(&mut self, hello: &Hello, arrived: Time, size: &mut Size, may_pace: bool) {
         self.liveness.hear_promise(hello.patience, hello.grace);
         (self.neighbour_saturated, self.neighbour_drained) = (hello.saturated, hello.drained);
+        self.neighbour_reads_ecn = hello.reads_ecn;
         let Some((echo, (rtt, outbound))) = hello.echo.zip(round_trip(hello, arrived)) else { return };
         // Only the first echo of a hello that we really sent in this epoch is a sample.
         let Some(index) = self.departures.iter().position(|sent| sent.at.0 as u32 == echo.stamp) else {

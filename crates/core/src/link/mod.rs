@@ -179,6 +179,7 @@ impl Link {
                 grace,
                 saturated: false,
                 drained: self.drained,
+                reads_ecn: true,
                 echo: self.echo,
             }
         });

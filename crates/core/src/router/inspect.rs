@@ -36,6 +36,12 @@ impl Router {
         self.links[link.index()].as_ref().expect("the link exists").view(now)
     }
 
+    /// Whether the neighbour has said that it passes ECN marks on.
+    pub fn reads_ecn(&self, link: LinkId) -> bool {
+        let epoch = self.links.get(link.index()).and_then(|link| link.as_ref()?.epoch.as_ref());
+        epoch.is_some_and(|epoch| epoch.neighbour_reads_ecn)
+    }
+
     /// Nothing if no neighbour announces the destination.
     pub fn route_view(&self, now: Time, dest: NodeId) -> Option<RouteView> {
         let mut candidates: Vec<_> = self.routes.candidates(dest).collect();

@@ -59,6 +59,8 @@ pub struct Hello {
     /// The sender's own traffic is queueing on the link.
     pub saturated: bool,
     pub drained: bool,
+    /// The sender passes a datagram's ECN marks on to the packet in it.
+    pub reads_ecn: bool,
     pub echo: Option<Echo>,
 }
 
@@ -175,7 +177,8 @@ impl<'a> Packet<'a> {
 
 impl Hello {
     fn encode(&self, out: &mut Vec<u8>) {
-        out.push(u8::from(self.echo.is_some()) | u8::from(self.saturated) << 1 | u8::from(self.drained) << 2);
+        let flags = [self.echo.is_some(), self.saturated, self.drained, self.reads_ecn];
+        out.push(flags.into_iter().rfold(0, |bits, flag| bits << 1 | u8::from(flag)));
         out.push(self.patience.0.div_ceil(PATIENCE_STEP.0).min(255) as u8);
         out.push((self.grace.0 / PATIENCE_STEP.0).min(255) as u8);
         out.u32(self.stamp);
@@ -194,6 +197,7 @@ impl Hello {
             stamp: body.u32()?,
             saturated: flags & 2 != 0,
             drained: flags & 4 != 0,
+            reads_ecn: flags & 8 != 0,
             echo: match flags & 1 {
                 0 => None,
                 _ => Some(Echo {

@@ -195,6 +195,7 @@ impl Dice {
                 grace: Span::millis(25) * it.up_to(255),
                 saturated: it.flag(),
                 drained: it.flag(),
+                reads_ecn: it.flag(),
                 echo,
             }),
             ack: self.maybe(|it| Ack { next: it.up_to(u64::MAX), later: it.u32() }),

@@ -82,7 +82,15 @@ impl Puppet {
 
     fn hello(&self, net: &Net) -> Option<Hello> {
         let (stamp, patience) = (net.now.0 as u32, Span::secs(2));
-        Some(Hello { stamp, patience, grace: Span::ZERO, saturated: false, drained: false, echo: self.echo })
+        Some(Hello {
+            stamp,
+            patience,
+            grace: Span::ZERO,
+            saturated: false,
+            drained: false,
+            reads_ecn: false,
+            echo: self.echo,
+        })
     }
 
     fn greet(&self, net: &mut Net) {

@@ -25,6 +25,7 @@ const HELLO: Hello = Hello {
     grace: Span::millis(50),
     saturated: false,
     drained: false,
+    reads_ecn: false,
     echo: None,
 };
 const ECHO: Echo = Echo { stamp: 1, arrived: 2, packets: 3, volume: 4 };

@@ -19,7 +19,7 @@ use serde::Deserialize;
 use toml::Spanned;
 
 use self::peer::RawPeer;
-pub use self::peer::{Encryption, Endpoint, PeerConfig, PeerKind};
+pub use self::peer::{Bind, Encryption, Endpoint, PeerConfig, PeerKind};
 use crate::secure::hide_keys;
 use crate::text::Plain;
 
@@ -48,6 +48,8 @@ pub struct Config {
     pub metrics: Metrics,
     pub device: String,
     pub mtu: u16,
+    /// Whether a tunnel's datagrams take the DSCP of the packets in them.
+    pub copy_dscp: bool,
     pub state_dir: Option<PathBuf>,
     pub control_socket: Option<PathBuf>,
     pub change_log: Option<PathBuf>,
@@ -91,6 +93,7 @@ struct RawConfig {
     protect: Vec<Text>,
     device: Option<Text>,
     mtu: Option<Spanned<i64>>,
+    copy_dscp: Option<bool>,
     state_dir: Option<PathBuf>,
     control_socket: Option<PathBuf>,
     change_log: Option<PathBuf>,
@@ -251,6 +254,7 @@ impl Source<'_> {
                 ..Filter::default()
             },
             mtu: raw.mtu.map_or(Ok(DEFAULT_MTU), |mtu| self.check("mtu", &mtu, within(1280..=9000)))?,
+            copy_dscp: raw.copy_dscp.unwrap_or(true),
             state_dir: path(raw.state_dir),
             control_socket: path(raw.control_socket),
             change_log: path(raw.change_log),

@@ -9,7 +9,7 @@ use neap_core::{Rate, Span};
 use serde::Deserialize;
 use toml::Spanned;
 
-use super::{Config, Error, MAX_PEERS, RawConfig, Source, Text, interface_name, node_name, within};
+use super::{Config, Error, MAX_PEERS, RawConfig, Source, Text, interface_name, node_name, routable, within};
 use crate::secure::{PrivateKey, PublicKey, hide_keys};
 use crate::text::Plain;
 
@@ -42,8 +42,18 @@ pub enum PeerKind {
     /// Without an endpoint, the peer must call us.
     Encrypted {
         key: PublicKey,
+        /// Accepted as well, while the peer's key is being rotated.
+        next_key: Option<PublicKey>,
         endpoint: Option<Endpoint>,
+        bind: Option<Bind>,
     },
+}
+
+/// The near end of an encrypted tunnel.
+#[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Bind {
+    Address(IpAddr),
+    Device(String),
 }
 
 #[derive(Clone, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -57,6 +67,55 @@ impl PeerConfig {
     pub fn interface(&self) -> Option<&String> {
         if let PeerKind::Interface(name) = &self.kind { Some(name) } else { None }
     }
+}
+
+impl PeerKind {
+    /// The keys that the peer may have.
+    pub fn keys(&self) -> Vec<PublicKey> {
+        let Self::Encrypted { key, next_key, .. } = *self else { return Vec::new() };
+        std::iter::once(key).chain(next_key).collect()
+    }
+
+    /// The same tunnel, to a peer that has only this key.
+    pub(crate) fn with_key(&self, only: Option<PublicKey>) -> Self {
+        let mut kind = self.clone();
+        if let (Self::Encrypted { key, next_key, .. }, Some(only)) = (&mut kind, only) {
+            (*key, *next_key) = (only, None);
+        }
+        kind
+    }
+}
+
+impl Bind {
+    fn parse(text: &str, endpoint: Option<&Endpoint>, device: &str) -> Result<Self, String> {
+        let text = text.trim();
+        let remote = endpoint.and_then(Endpoint::literal);
+        match text.parse::<IpAddr>().map(|address| address.to_canonical()) {
+            Ok(address) if remote.is_some_and(|remote| remote.is_ipv4() != address.is_ipv4()) => {
+                Err("is not of the endpoint's IP version; use an address that is".into())
+            }
+            Ok(address) => routable(address.into()).map(|_| Self::Address(address)),
+            Err(_) if text == device => {
+                Err("is the daemon's own device; name one outside the overlay".into())
+            }
+            Err(_) => {
+                let name = interface_name(text).ok().filter(|name| name.contains(char::is_alphabetic));
+                let forms = "one of this host's addresses, like \"192.0.2.1\", or a device, like \"eth1\"";
+                name.map(Self::Device).ok_or(format!("is nothing to send from; write {forms}"))
+            }
+        }
+    }
+}
+
+/// The tunnels so far to each key, as their far and near ends.
+pub(super) type Ends = BTreeMap<PublicKey, Vec<(Option<String>, Option<Bind>)>>;
+
+/// The fields of an encrypted peer.
+pub(super) struct RawEncrypted<'a> {
+    pub key: &'a Text,
+    pub next_key: Option<&'a Text>,
+    pub endpoint: Option<&'a Text>,
+    pub bind: Option<&'a Text>,
 }
 
 impl Endpoint {
@@ -107,7 +166,9 @@ pub(super) struct RawPeer {
     name: Option<Text>,
     interface: Option<Text>,
     public_key: Option<Text>,
+    next_public_key: Option<Text>,
     endpoint: Option<Text>,
+    bind: Option<Text>,
     bandwidth: Option<Spanned<toml::Value>>,
 }
 
@@ -121,7 +182,9 @@ impl Config {
         let key = PrivateKey::load(&path).map_err(|problem| {
             refuse(format!("private_key_file: {} {problem}", Plain(&path.to_string_lossy())))
         })?;
-        let ours = |peer: &PeerConfig| matches!(peer.kind, PeerKind::Encrypted { key: theirs, .. } if theirs == key.public || key.is_exposed_as(theirs));
+        let ours = |peer: &PeerConfig| {
+            peer.kind.keys().iter().any(|&theirs| theirs == key.public || key.is_exposed_as(theirs))
+        };
         if let Some(index) = self.peers.iter().position(ours) {
             let place = index + 1;
             return Err(refuse(format!(
@@ -165,20 +228,30 @@ impl Source<'_> {
         if raw.len() > MAX_PEERS {
             return Err(self.error(None, format!("peer: there are {}; keep at most {MAX_PEERS}", raw.len())));
         }
-        let (mut names, mut interfaces, mut hosts) = (BTreeSet::new(), BTreeSet::new(), BTreeMap::new());
+        let (mut names, mut interfaces, mut ends) = (BTreeSet::new(), BTreeSet::new(), BTreeMap::new());
         let peer = |raw: &Spanned<RawPeer>| {
             let refuse = |problem: &str| self.error(Some(raw.span().start), format!("peer: {problem}"));
             let (name, kind) = match raw.get_ref() {
-                RawPeer { interface: Some(name), public_key: None, endpoint: None, .. } => {
+                RawPeer {
+                    interface: Some(name),
+                    public_key: None,
+                    next_public_key: None,
+                    endpoint: None,
+                    bind: None,
+                    ..
+                } => {
                     let name = self.interface(name, device, &mut interfaces)?;
                     (name.clone(), PeerKind::Interface(name))
                 }
-                RawPeer { interface: None, public_key: Some(key), endpoint, .. } => {
-                    self.encrypted(key, endpoint.as_ref(), &mut hosts)?
+                RawPeer {
+                    interface: None, public_key: Some(key), next_public_key, endpoint, bind, ..
+                } => {
+                    let [next_key, endpoint, bind] = [next_public_key, endpoint, bind].map(Option::as_ref);
+                    self.encrypted(RawEncrypted { key, next_key, endpoint, bind }, device, &mut ends)?
                 }
                 RawPeer { interface: Some(_), .. } => {
                     return Err(refuse(
-                        "`interface` goes with no `endpoint` or `public_key`; remove one kind",
+                        "`interface` goes with no `endpoint`, `bind` or `public_key`; remove one kind",
                     ));
                 }
                 RawPeer { endpoint: Some(_), .. } => {
@@ -211,12 +284,12 @@ impl Source<'_> {
         })
     }
 
-    /// The peer's kind, and the name that it has unless it is given one. `hosts` are those so far, by key.
+    /// The peer's kind, and the name that it has unless it is given one.
     pub(super) fn encrypted(
         &self,
-        key: &Text,
-        endpoint: Option<&Text>,
-        hosts: &mut BTreeMap<PublicKey, BTreeSet<Option<String>>>,
+        RawEncrypted { key, next_key, endpoint, bind }: RawEncrypted<'_>,
+        device: &str,
+        ends: &mut Ends,
     ) -> Result<(String, PeerKind), Error> {
         let endpoint = endpoint.map(|endpoint| {
             self.check("peer.endpoint", endpoint, |text| {
@@ -225,22 +298,41 @@ impl Source<'_> {
             })
         });
         let endpoint = endpoint.transpose()?;
-        let key = self.check("peer.public_key", key, |text| {
+        let bind =
+            bind.map(|it| self.check("peer.bind", it, |it| Bind::parse(it, endpoint.as_ref(), device)));
+        let (host, bind) = (endpoint.as_ref().map(|endpoint| endpoint.host.clone()), bind.transpose()?);
+        let mut claim = |text: &str, besides: Option<PublicKey>| {
             let key = PublicKey::parse(text)
                 .ok_or("is no public key; use the line that `neap keygen` prints on the peer")?;
-            let others = hosts.entry(key).or_default();
-            let fresh = others.insert(endpoint.as_ref().map(|endpoint| endpoint.host.clone()));
-            if !fresh || others.len() > 1 && others.contains(&None) {
+            if besides == Some(key) {
+                return Err("is the same as `public_key`; remove it, or put the peer's new key here".into());
+            }
+            let others = ends.entry(key).or_default();
+            if !others.iter().all(|(far, near)| both_differ(far, &host) || both_differ(near, &bind)) {
                 return Err(
-                    "is already a peer's; remove one, or give each an endpoint on an address of its own"
+                    "is already a peer's; remove one, or give each an endpoint on an address of its own, \
+                    or a `bind` of its own"
                         .into(),
                 );
             }
+            others.push((host.clone(), bind.clone()));
             Ok(key)
-        })?;
+        };
+        let key = self.check("peer.public_key", key, |text| claim(text, None))?;
+        let next_key =
+            next_key.map(|it| self.check("peer.next_public_key", it, |text| claim(text, Some(key))));
         let name = endpoint.as_ref().map_or_else(|| key.to_string()[..8].into(), Endpoint::to_string);
-        Ok((name, PeerKind::Encrypted { key, endpoint }))
+        let name = match &bind {
+            Some(Bind::Address(address)) => format!("{name}@{address}"),
+            Some(Bind::Device(device)) => format!("{name}@{device}"),
+            None => name,
+        };
+        Ok((name, PeerKind::Encrypted { key, next_key: next_key.transpose()?, endpoint, bind }))
     }
+}
+
+fn both_differ<T: PartialEq>(a: &Option<T>, b: &Option<T>) -> bool {
+    a.is_some() && b.is_some() && a != b
 }
 
 pub(super) fn bandwidth(value: &toml::Value) -> Result<Rate, String> {

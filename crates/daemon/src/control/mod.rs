@@ -141,6 +141,8 @@ pub struct DataCounters<T = u64> {
     pub ttl_drops: T,
     /// Sent to this node, for an address that is not its own.
     pub not_ours_drops: T,
+    /// Marked as congested beneath the tunnel, though the packet inside takes no such mark.
+    pub congestion_drops: T,
     /// From outside the tunnel's present epoch.
     pub stale_drops: T,
     pub malformed_drops: T,
@@ -185,7 +187,7 @@ pub struct Peer {
     pub drained: bool,
     #[serde(default)]
     pub drained_here: bool,
-    /// The tunnel drops large datagrams, so those over this many bytes go in pieces.
+    /// The tunnel drops or fragments large datagrams, so those over this many bytes go in pieces.
     pub size_limit: Option<usize>,
     pub encryption: Option<Encryption>,
     pub sent_packets: u64,
@@ -199,6 +201,9 @@ pub struct Encryption {
     pub public_key: String,
     /// Where the peer was last heard from, or else where it is configured to be.
     pub endpoint: Option<SocketAddr>,
+    /// Where another machine with the same key is calling from, and being turned away.
+    #[serde(default)]
+    pub duplicate: Option<SocketAddr>,
     pub handshakes: u64,
     pub handshake_age_s: Option<f64>,
     /// The further WireGuard tunnels that carry this node's heavy traffic to the peer.

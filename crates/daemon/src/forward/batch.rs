@@ -3,7 +3,6 @@
 //! Filling a batch touches nothing whose order matters, so threads do that side by side. All the rest waits
 //! for [`Batch::finish`], which runs in the order of reading for each neighbour, and each of the host's flows.
 
-use std::net::SocketAddrV6;
 use std::ops::Range;
 use std::sync::Arc;
 
@@ -11,18 +10,18 @@ use neap_core::{
     Arrival, Bucket, LinkId, MAX_CONTROL_PACKET, NodeId, Time, UNHINDERED, can_wait, is_control,
 };
 use neap_packet::offload::{self, Joiner};
-use neap_packet::{Fate, IpPacket, Outgoing, Output, STALE_AFTER, Switch, kind, pieces, sizing};
+use neap_packet::{Fate, IpPacket, Outgoing, Output, STALE_AFTER, Switch, ecn, kind, pieces, sizing};
 
 use super::outbox::Outbox;
 use super::pacer::Pacer;
 use super::{Device, Plane, Snapshot, Tunnel, bump};
 use crate::inbox::Envelope;
 use crate::secure::{self, Handshake, Opener, Refused};
-use crate::sys::udp::Received;
+use crate::sys::udp::{Path, Received};
 
 enum Arrived {
     Data { packets: usize, bytes: usize },
-    Control { from: SocketAddrV6, at: Time, bytes: Range<usize> },
+    Control { path: Path, keys: u32, at: Time, bytes: Range<usize> },
 }
 
 pub struct Batch {
@@ -79,10 +78,10 @@ impl Batch {
             let tunnel = snapshot.tunnels.get(link).expect("it arrived by this snapshot");
             match arrived {
                 Arrived::Data { packets, bytes } => tunnel.meter.received.add(packets, bytes),
-                Arrived::Control { from, at, bytes } => {
+                Arrived::Control { path, keys, at, bytes } => {
                     let arrival = Arrival { at, data: tunnel.meter.received.get() };
                     let (envelope, datagram) =
-                        (Envelope { link, serial: tunnel.serial, from, arrival }, &self.bytes[bytes]);
+                        (Envelope { link, serial: tunnel.serial, path, keys, arrival }, &self.bytes[bytes]);
                     let lane = matches!(datagram.first(), Some(&(kind::LANE_OFFER | kind::LANE_ANSWER)));
                     if !plane.inbox.packet(envelope, datagram, can_wait(datagram) && !lane) {
                         bump(&plane.totals.overload_drops, 1);
@@ -184,29 +183,32 @@ impl Filler<'_> {
 
     /// Whether the host has routed one of our own sealed datagrams into the overlay.
     fn is_our_tunnels(&self, packet: &mut [u8]) -> bool {
-        let (Some(socket), Ok(packet)) = (self.plane.sealed(), IpPacket::parse(packet)) else { return false };
-        packet.udp_source_port() == Some(socket.port())
+        let Ok(packet) = IpPacket::parse(packet) else { return false };
+        packet.udp_source_port().is_some_and(|port| self.plane.sockets.seals_from(port))
             && (self.snapshot.addresses.contains(&packet.source())
                 || self.snapshot.tunnels.endpoints.contains(&packet.destination()))
     }
 
     pub fn take_plain(&mut self, message: Received<'_>, at: Time, switch: &mut Switch) {
-        let Some((link, tunnel)) = self.snapshot.tunnels.source(message.from) else {
+        let Some((link, tunnel)) = self.snapshot.tunnels.source(message.path.remote) else {
             return bump(&self.plane.totals.stranger_drops, 1);
         };
         if message.bytes.is_empty() {
             return self.count(Fate::Malformed);
         }
-        let origin = Origin { link, tunnel, from: message.from, at };
+        let origin = Origin { link, tunnel, path: message.path, class: message.class, keys: 0, at };
         message.bytes.chunks_mut(message.stride).for_each(|datagram| self.take(origin, datagram, switch));
     }
 
     /// `opened` has room for the longest message.
     pub fn take_sealed(&mut self, messages: Received<'_>, at: Time, switch: &mut Switch, opened: &mut [u8]) {
-        let (totals, from, mut opener) = (&self.plane.totals, messages.from, Opener::default());
+        let (totals, mut opener) = (&self.plane.totals, Opener::default());
+        let Received { path, class, .. } = messages;
         for message in messages.datagrams() {
-            if let Some(handshake) = Handshake::parse(from, message) {
-                if !self.plane.inbox.handshake(handshake) {
+            if let Some(handshake) = Handshake::parse(path, message) {
+                if !self.snapshot.tunnels.expects(&handshake) {
+                    totals.refuse(Refused::Unauthentic);
+                } else if !self.plane.inbox.handshake(handshake) {
                     bump(&totals.overload_drops, 1);
                 }
                 continue;
@@ -218,7 +220,9 @@ impl Filler<'_> {
                 continue;
             };
             match opener.open(session, message, opened) {
-                Ok(Some(datagram)) => self.take(Origin { link, tunnel, from, at }, datagram, switch),
+                Ok(Some((keys, datagram))) => {
+                    self.take(Origin { link, tunnel, path, class, keys, at }, datagram, switch);
+                }
                 Ok(None) => {}
                 Err(why) => {
                     self.packets += 1;
@@ -242,7 +246,7 @@ impl Filler<'_> {
 
     fn take_whole(
         &mut self,
-        Origin { link, tunnel, from, at }: Origin<'_>,
+        Origin { link, tunnel, path, class, keys, at }: Origin<'_>,
         datagram: &mut [u8],
         switch: &mut Switch,
     ) {
@@ -256,7 +260,7 @@ impl Filler<'_> {
             let start = self.batch.bytes.len();
             self.batch.bytes.extend_from_slice(datagram);
             let bytes = start..self.batch.bytes.len();
-            return self.batch.arrived.push((link, Arrived::Control { from, at, bytes }));
+            return self.batch.arrived.push((link, Arrived::Control { path, keys, at, bytes }));
         }
         if self.now - at > STALE_AFTER || self.now > self.batch.good_until {
             return self.count(Fate::Stale);
@@ -269,7 +273,11 @@ impl Filler<'_> {
                 }
                 _ => self.batch.arrived.push((link, Arrived::Data { packets: 1, bytes: size })),
             }
-            switch.transit(at, view, packet, self)
+            if ecn::decapsulate(class, packet.inner) {
+                switch.transit(at, view, packet, self)
+            } else {
+                Fate::Congested
+            }
         });
         self.count(fate.unwrap_or_else(|fate| fate));
     }
@@ -279,7 +287,9 @@ impl Filler<'_> {
 struct Origin<'a> {
     link: LinkId,
     tunnel: &'a Tunnel,
-    from: SocketAddrV6,
+    path: Path,
+    class: u8,
+    keys: u32,
     at: Time,
 }
 

@@ -127,6 +127,7 @@ impl Totals {
             Fate::Revisit => &self.guard_drops,
             Fate::Expired => &self.ttl_drops,
             Fate::NotOurs => &self.not_ours_drops,
+            Fate::Congested => &self.congestion_drops,
         };
         bump(counter, packets);
     }
@@ -141,6 +142,7 @@ impl Totals {
             no_transit_drops: self.no_transit_drops.load(Relaxed),
             ttl_drops: self.ttl_drops.load(Relaxed),
             not_ours_drops: self.not_ours_drops.load(Relaxed),
+            congestion_drops: self.congestion_drops.load(Relaxed),
             stale_drops: self.stale_drops.load(Relaxed),
             malformed_drops: self.malformed_drops.load(Relaxed),
             stranger_drops: self.stranger_drops.load(Relaxed),

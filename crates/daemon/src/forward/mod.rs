@@ -11,73 +11,61 @@ mod meter;
 mod outbox;
 mod pacer;
 mod progress;
+mod sockets;
 mod tunnel;
 mod worker;
 
 use std::io;
 use std::net::IpAddr;
+use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::{Acquire, Release};
-use std::sync::{Arc, OnceLock};
 
 use anyhow::Context;
 use arc_swap::ArcSwap;
 use neap_core::{Span, Table, Time};
 use neap_packet::{PrefixTable, View};
-use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags};
+use nix::sys::epoll::{Epoll, EpollCreateFlags};
 
 pub use self::device::Device;
 pub use self::meter::{LinkMeter, Meters, Totals, bump};
-use self::progress::Progress;
+use self::sockets::Sockets;
 pub use self::tunnel::{Cutter, Tunnel, Tunnels};
 pub use self::worker::run;
 use crate::config::Config;
 use crate::inbox::Inbox;
-use crate::sys::udp::Socket;
+use crate::sys::udp::{LISTENING, PLAIN, Socket};
 
 /// The UDP port at both ends of every tunnel that is an interface.
 pub const PORT: u16 = 6327;
 /// The IPv6 and UDP headers around every datagram.
-const OUTER_HEADERS: usize = 48;
+pub const OUTER_HEADERS: usize = 48;
 /// A core that has not run for this long may end every epoch as soon as it does.
 const TABLE_LIFE: Span = Span::secs(2);
 
-/// Where packets come from. Each has its own order, and its number is its token in `epoll`.
-#[derive(Clone, Copy, PartialEq, Eq)]
-enum Source {
-    Plain,
-    Sealed,
-    Host,
-}
-
 pub struct Plane {
-    /// For the peers that are interfaces.
-    pub socket: Socket,
-    /// For the encrypted ones, from when there is a private key.
-    sealed: OnceLock<Socket>,
+    pub sockets: Sockets,
     pub snapshot: ArcSwap<Snapshot>,
     /// The time until which the snapshot may be forwarded by.
     good_until: AtomicU64,
     pub inbox: Arc<Inbox>,
     pub totals: Totals,
     pub buckets: meter::BucketMeters,
-    progress: [Progress; 2],
     epoll: Epoll,
 }
 
 impl Plane {
     pub fn new(socket: Socket, snapshot: Snapshot, inbox: Arc<Inbox>) -> io::Result<Self> {
         let epoll = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
-        epoll.add(&socket, EpollEvent::new(EpollFlags::EPOLLIN, Source::Plain as u64))?;
+        let sockets = Sockets::default();
+        sockets.put(PLAIN, socket, &epoll)?;
         Ok(Self {
-            socket,
-            sealed: OnceLock::new(),
+            sockets,
             snapshot: ArcSwap::from_pointee(snapshot),
             good_until: 0.into(),
             inbox,
             totals: Totals::default(),
             buckets: meter::BucketMeters::new(),
-            progress: Default::default(),
             epoll,
         })
     }
@@ -85,14 +73,18 @@ impl Plane {
     /// Opens the port for encrypted peers, if there is a key and it is not yet open.
     pub fn listen(&self, config: &Config) -> anyhow::Result<()> {
         let port = config.encryption.port;
-        if config.encryption.key.is_some() && self.sealed.get().is_none() {
+        if config.encryption.key.is_some() && self.sockets.get(LISTENING).is_none() {
             let socket = Socket::bind(port).with_context(|| {
                 format!("listen_port: cannot listen on UDP port {port}; choose a free one")
             })?;
-            let socket = self.sealed.get_or_init(|| socket);
-            self.epoll.add(socket, EpollEvent::new(EpollFlags::EPOLLIN, Source::Sealed as u64))?;
+            self.sockets.put(LISTENING, socket, &self.epoll)?;
         }
         Ok(())
+    }
+
+    /// Gives one of the [`SPARES`] a new port.
+    pub fn renew_spare(&self, number: u8) -> io::Result<()> {
+        self.sockets.put(number, Socket::bind(0)?, &self.epoll)
     }
 
     /// Says that the core has run at `now`, and that the snapshot holds all that came of it.
@@ -105,23 +97,14 @@ impl Plane {
         (Time(self.good_until.load(Acquire)), self.snapshot.load_full())
     }
 
-    pub fn sealed(&self) -> Option<&Socket> {
-        self.sealed.get()
-    }
-
-    fn sockets(&self) -> impl Iterator<Item = &Socket> {
-        std::iter::once(&self.socket).chain(self.sealed())
-    }
-
     /// Datagrams that the kernel dropped before they could be read.
     pub fn socket_drops(&self) -> u64 {
-        self.sockets().map(|socket| u64::from(socket.backlog().drops)).sum()
+        self.sockets.drops()
     }
 
     /// Whether everything that arrived before `time`, which is past, is counted or queued.
     pub fn has_read(&self, time: Time) -> bool {
-        let mut all = self.sockets().zip(&self.progress);
-        all.all(|(socket, progress)| progress.has_reached(time, || socket.backlog().bytes == 0))
+        self.sockets.has_read(time)
     }
 }
 

@@ -4,10 +4,11 @@
 use std::sync::atomic::Ordering::Relaxed;
 
 use neap_core::LinkId;
+use neap_packet::ecn;
 
-use super::{OUTER_HEADERS, Plane, Tunnel, Tunnels, bump};
+use super::{Plane, Tunnel, Tunnels, bump};
 use crate::secure::{self, Lease, SEAL};
-use crate::sys::udp::{MAX_MESSAGE, MAX_SEGMENTS, Run, Sender, Socket};
+use crate::sys::udp::{MAX_MESSAGE, MAX_SEGMENTS, Run, Sender};
 
 /// A batch with this many bytes for one link is worth a lane.
 const BULK: usize = 4096;
@@ -48,18 +49,32 @@ impl Outbox {
             let mut whole = std::mem::take(&mut self.whole);
             whole.clear();
             write(&mut whole);
-            tunnel.cut(&whole).for_each(|piece| self.append(link, tunnel, |out| piece.encode(out)));
+            // A mark on one piece would not reach the whole, so pieces ask for none.
+            let class = ecn::class(&mut whole) & ecn::DSCP;
+            for piece in tunnel.cut(&whole) {
+                self.append(link, tunnel, |out| {
+                    piece.encode(out);
+                    class
+                });
+            }
             self.whole = whole;
         } else {
-            self.append(link, tunnel, write);
+            self.append(link, tunnel, |out| {
+                let start = out.len();
+                write(out);
+                ecn::class(&mut out[start..])
+            });
         }
         if let Some(tray) = self.trays.get_mut(link.index()).filter(|tray| !tray.bytes.is_empty()) {
             (tray.packets, tray.volume) = (tray.packets + 1, tray.volume + size + tunnel.overhead());
         }
     }
 
-    fn append(&mut self, link: LinkId, tunnel: &Tunnel, write: impl FnOnce(&mut Vec<u8>)) {
-        let Some(to) = tunnel.far_end else { return };
+    /// `write` gives the datagram's traffic class.
+    fn append(&mut self, link: LinkId, tunnel: &Tunnel, write: impl FnOnce(&mut Vec<u8>) -> u8) {
+        if tunnel.far_end.is_none() {
+            return;
+        }
         if self.trays.len() <= link.index() {
             self.trays.resize_with(link.index() + 1, Tray::default);
         }
@@ -68,21 +83,17 @@ impl Outbox {
             tray.bytes = self.spare.pop().unwrap_or_default();
         }
         let start = tray.bytes.len();
-        let runs = if tunnel.session.is_some() {
-            secure::frame(&mut tray.bytes, write);
-            &mut self.frames
-        } else {
-            write(&mut tray.bytes);
-            &mut self.plain
+        let (class, runs) = match tunnel.session {
+            Some(_) => (secure::frame(&mut tray.bytes, write), &mut self.frames),
+            None => (write(&mut tray.bytes), &mut self.plain),
         };
+        let class = class & tunnel.copied;
         let (size, end) = (tray.bytes.len() - start, tray.bytes.len());
         match tray.open.map(|index| &mut runs[index].1) {
-            Some(run) if can_extend(run, size) => run.bytes.end = end,
+            Some(run) if run.class == class && can_extend(run, size) => run.bytes.end = end,
             _ => {
-                // The kernel fragments a datagram that outgrows the tunnel, but only one sent by itself.
-                let fits = tunnel.mtu.is_none_or(|mtu| size + OUTER_HEADERS <= mtu);
-                tray.open = (fits && !tunnel.no_gso.load(Relaxed)).then_some(runs.len());
-                runs.push((link, Run { to, stride: size, bytes: start..end }));
+                tray.open = (!tunnel.no_gso.load(Relaxed)).then_some(runs.len());
+                runs.push((link, Run { class, stride: size, bytes: start..end }));
             }
         }
     }
@@ -112,15 +123,15 @@ impl Outbox {
     }
 
     /// Says how many datagrams were dropped.
-    fn send_sealed(&mut self, socket: &Socket, tunnels: &Tunnels) -> usize {
+    fn send_sealed(&mut self, plane: &Plane, tunnels: &Tunnels) -> usize {
         let Self { trays, frames, sealed, messages, sender, .. } = self;
-        let mut dropped = send(sender, socket, tunnels, sealed, |_| messages);
+        let mut dropped = send(sender, plane, tunnels, sealed, |_| messages);
         sealed.clear();
         for (link, run) in frames.iter().filter(|(link, _)| trays[link.index()].lease.is_none()) {
             let (frames, sealed) =
                 (&trays[link.index()].bytes[run.bytes.clone()], make_room(messages, 0, run));
             let out = &mut messages[sealed.bytes.clone()];
-            let send = |out: &[u8]| send(sender, socket, tunnels, &[(*link, sealed)], |_| out);
+            let send = |out: &[u8]| send(sender, plane, tunnels, &mut [(*link, sealed)], |_| out);
             let session = tunnels.get(*link).and_then(|tunnel| tunnel.session.as_ref());
             dropped += session
                 .and_then(|session| session.seal_and_send(frames, run.stride, out, send))
@@ -141,8 +152,8 @@ impl Outbox {
 
     pub fn send(&mut self, plane: &Plane, tunnels: &Tunnels) {
         let Self { trays, plain, sender, .. } = self;
-        let mut dropped = send(sender, &plane.socket, tunnels, plain, |link| &trays[link.index()].bytes);
-        dropped += plane.sealed().map_or(0, |socket| self.send_sealed(socket, tunnels));
+        let mut dropped = send(sender, plane, tunnels, plain, |link| &trays[link.index()].bytes);
+        dropped += self.send_sealed(plane, tunnels);
         if dropped > 0 {
             bump(&plane.totals.send_drops, dropped);
         }
@@ -162,36 +173,42 @@ impl Outbox {
 fn make_room(messages: &mut Vec<u8>, start: usize, frames: &Run) -> Run {
     let end = start + frames.bytes.len() + frames.datagrams() * SEAL;
     messages.resize(messages.len().max(end), 0);
-    Run { to: frames.to, stride: frames.stride + SEAL, bytes: start..end }
+    Run { class: frames.class, stride: frames.stride + SEAL, bytes: start..end }
 }
 
 /// Says how many datagrams the kernel would not take.
 fn send<'a>(
     sender: &mut Sender,
-    socket: &Socket,
+    plane: &Plane,
     tunnels: &Tunnels,
-    mut runs: &[(LinkId, Run)],
+    runs: &mut [(LinkId, Run)],
     buffer: impl Fn(LinkId) -> &'a [u8],
 ) -> usize {
+    runs.sort_unstable_by_key(|(link, run)| (*link, run.bytes.start));
     let mut dropped = 0;
-    while let Some((link, first)) = runs.first() {
-        let done = sender.send(socket, runs.iter().map(|(link, run)| (run, buffer(*link)))).unwrap_or_else(
-            |error| {
-                // Older kernels refuse GSO, with this error, on an interface that cannot offload checksums.
-                if let (Some(libc::EIO), Some(tunnel)) = (error.raw_os_error(), tunnels.get(*link)) {
-                    tunnel.no_gso.store(true, Relaxed);
-                }
-                let datagrams = buffer(*link)[first.bytes.clone()].chunks(first.stride);
-                dropped += match error.raw_os_error() {
-                    Some(libc::EIO | libc::EINVAL | libc::EMSGSIZE) => {
-                        datagrams.filter(|datagram| socket.send_to(datagram, first.to).is_err()).count()
-                    }
-                    _ => datagrams.len(),
-                };
-                1
-            },
-        );
-        runs = &runs[done..];
+    for mut runs in runs.chunk_by(|a, b| a.0 == b.0) {
+        let link = runs[0].0;
+        let tunnel = tunnels.get(link).expect("its runs were made by this snapshot");
+        let path = tunnel.far_end.as_ref().expect("it has runs");
+        let (socket, buffer) = (plane.sockets.get(path.socket), buffer(link));
+        let socket = socket.as_ref().expect("no socket's number falls vacant");
+        while let Some((_, first)) = runs.first() {
+            let done = sender.send(socket, link.index(), path, runs.iter().map(|(_, run)| run), buffer);
+            runs = &runs[*done.as_ref().unwrap_or(&1)..];
+            let Err(error) = done.map_err(|error| error.raw_os_error()) else { continue };
+            // Older kernels refuse GSO, with this error, on an interface that cannot offload checksums.
+            if error == Some(libc::EIO) {
+                tunnel.no_gso.store(true, Relaxed);
+            }
+            // Until the tunnel's limit has followed a smaller MTU, the kernel fragments what is sent by itself.
+            let singly = matches!(error, Some(libc::EIO | libc::EINVAL | libc::EMSGSIZE));
+            for start in first.bytes.clone().step_by(first.stride) {
+                let one = Run { bytes: start..first.bytes.end.min(start + first.stride), ..*first };
+                let sent =
+                    singly && sender.send(socket, link.index(), path, [&one].into_iter(), buffer).is_ok();
+                dropped += usize::from(!sent);
+            }
+        }
     }
     dropped
 }
@@ -210,8 +227,7 @@ mod tests {
 
     #[test]
     fn a_run_ends_at_a_change_of_size_or_the_kernels_limits() {
-        let run =
-            |stride, length: usize| Run { to: "[fe80::1]:1".parse().unwrap(), stride, bytes: 7..7 + length };
+        let run = |stride, length: usize| Run { class: 0, stride, bytes: 7..7 + length };
         assert!(can_extend(&run(100, 200), 100));
         assert!(can_extend(&run(100, 200), 60));
         assert!(!can_extend(&run(100, 200), 101));

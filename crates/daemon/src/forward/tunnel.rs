@@ -11,8 +11,8 @@ use neap_packet::pieces::{self, Piece, Reassembly};
 use parking_lot::Mutex;
 
 use super::{LinkMeter, OUTER_HEADERS, PORT, Plane, bump};
-use crate::secure::{self, MOST_OVERHEAD, SEAL, Session};
-use crate::sys::udp::Socket;
+use crate::secure::{self, Handshake, MOST_OVERHEAD, SEAL, Screen, Session};
+use crate::sys::udp::Path;
 
 /// What a link keeps about large datagrams, through every snapshot.
 #[derive(Default)]
@@ -27,13 +27,13 @@ pub struct Tunnel {
     /// Tells this peer from an earlier one that had its link.
     pub serial: u64,
     /// For an interface, the neighbour's address with that scope, or all nodes on the link until it is known.
-    pub far_end: Option<SocketAddrV6>,
+    pub far_end: Option<Path>,
     /// An encrypted peer's keys. With these, nothing leaves unsealed.
     pub session: Option<Arc<Session>>,
-    /// The interface's MTU, if there is one.
-    pub mtu: Option<usize>,
-    /// The path drops larger datagrams.
+    /// The path would drop or fragment larger datagrams.
     pub limit: Option<usize>,
+    /// The bits of a packet's traffic class that are copied to the outer header.
+    pub copied: u8,
     pub meter: Arc<LinkMeter>,
     pub cutter: Arc<Cutter>,
     /// Set once the interface has refused GSO.
@@ -73,15 +73,13 @@ impl Tunnel {
     pub fn send_whole(&self, plane: &Plane, datagram: &[u8]) {
         let Some(to) = self.far_end else { return };
         let sent = match &self.session {
-            None => plane.socket.send_to(datagram, to),
+            None => plane.sockets.send(datagram, &to),
             Some(session) => {
                 let mut frame = Vec::with_capacity(datagram.len() + MOST_OVERHEAD);
                 secure::frame(&mut frame, |out| out.extend_from_slice(datagram));
                 let mut message = vec![0; frame.len() + SEAL];
-                let send = |socket: &Socket| {
-                    session.seal_and_send(&frame, frame.len(), &mut message, |it| socket.send_to(it, to))
-                };
-                plane.sealed().and_then(send).unwrap_or(Ok(()))
+                let send = |message: &[u8]| plane.sockets.send(message, &to);
+                session.seal_and_send(&frame, frame.len(), &mut message, send).unwrap_or(Ok(()))
             }
         };
         if sent.is_err() {
@@ -97,24 +95,36 @@ pub struct Tunnels {
     by_interface: BTreeMap<u32, LinkId>,
     /// The addresses of encrypted peers.
     pub endpoints: BTreeSet<IpAddr>,
+    screen: Option<Screen>,
 }
 
 impl Tunnels {
-    pub fn new(by_link: Vec<Option<Tunnel>>, endpoints: BTreeSet<IpAddr>) -> Self {
+    pub fn new(by_link: Vec<Option<Tunnel>>, endpoints: BTreeSet<IpAddr>, screen: Option<Screen>) -> Self {
         let interface = |(tunnel, link): (&Option<Tunnel>, _)| {
             let plain = tunnel.as_ref().filter(|tunnel| tunnel.session.is_none())?;
-            Some((plain.far_end?.scope_id(), LinkId(link)))
+            Some((plain.far_end?.remote.scope_id(), LinkId(link)))
         };
-        Self { by_interface: by_link.iter().zip(0..).filter_map(interface).collect(), by_link, endpoints }
+        Self {
+            by_interface: by_link.iter().zip(0..).filter_map(interface).collect(),
+            by_link,
+            endpoints,
+            screen,
+        }
     }
 
     pub(super) fn get(&self, link: LinkId) -> Option<&Tunnel> {
         self.by_link.get(link.index())?.as_ref()
     }
 
+    /// Whether a handshake message is worth the control thread's time.
+    pub(super) fn expects(&self, message: &Handshake) -> bool {
+        let session = |link| self.get(link)?.session.as_deref();
+        self.screen.as_ref().is_some_and(|screen| screen.passes(message, session))
+    }
+
     /// Where each interface's datagrams go.
     pub fn plain_far_ends(&self) -> Vec<SocketAddrV6> {
-        self.by_interface.values().filter_map(|&link| self.get(link)?.far_end).collect()
+        self.by_interface.values().filter_map(|&link| Some(self.get(link)?.far_end?.remote)).collect()
     }
 
     /// The link that an unsealed datagram came over, if a neighbour's daemon sent it.

@@ -21,13 +21,17 @@ use super::crew::Crew;
 use super::device::Reader;
 use super::line::{Flows, Line, Ticket};
 use super::pacer::Pacer;
-use super::{Device, Plane, Source, bump};
+use super::sockets::SOCKETS;
+use super::{Device, Plane, bump};
 use crate::secure::Spread;
 use crate::sys;
-use crate::sys::udp::{BATCH, Data, Received, Receiver, SLOT, Socket};
+use crate::sys::udp::{BATCH, Data, PLAIN, Received, Receiver, SLOT, Socket};
 
-const SOURCES: [Source; 3] = [Source::Plain, Source::Sealed, Source::Host];
-const PACER: u64 = SOURCES.len() as u64;
+/// Packets come from the sockets, by their numbers, and from the host. Each source has its own order.
+const HOST: usize = SOCKETS;
+const SOURCES: usize = HOST + 1;
+/// A source's number is its token in `epoll`, and this is the pacer's.
+const PACER: usize = SOURCES;
 /// About how many datagrams to take from a socket at once. The kernel may have merged 64 into each message.
 const BATCH_DATAGRAMS: usize = 64;
 
@@ -35,8 +39,8 @@ struct Shared {
     plane: Arc<Plane>,
     device: Device,
     pacer: Pacer,
-    intakes: [Mutex<Intake>; 3],
-    lines: [Line<Batch>; 3],
+    intakes: [Mutex<Intake>; SOURCES],
+    lines: [Line<Batch>; SOURCES],
     crew: Crew,
 }
 
@@ -55,9 +59,9 @@ struct Intake {
 /// Forwards on this thread, and on others under load. Returns only if forwarding cannot go on.
 pub fn run(plane: Arc<Plane>, device: Device) -> anyhow::Result<()> {
     let pacer = Pacer::new()?;
-    plane.epoll.add(&device, EpollEvent::new(EpollFlags::EPOLLIN, Source::Host as u64))?;
-    plane.epoll.add(&pacer, EpollEvent::new(EpollFlags::EPOLLIN | EpollFlags::EPOLLET, PACER))?;
-    let lines = SOURCES.map(|_| Line::new());
+    plane.epoll.add(&device, EpollEvent::new(EpollFlags::EPOLLIN, HOST as u64))?;
+    plane.epoll.add(&pacer, EpollEvent::new(EpollFlags::EPOLLIN | EpollFlags::EPOLLET, PACER as u64))?;
+    let lines = std::array::from_fn(|_| Line::new());
     let crew = Crew::new(thread::available_parallelism().map_or(1, usize::from));
     let shared = Arc::new(Shared { plane, device, pacer, intakes: Default::default(), lines, crew });
     let mut worker = Worker::new(&shared);
@@ -102,7 +106,7 @@ impl<'a> Worker<'a> {
     /// Takes a batch from each source that is ready. Only the first thread `waits`, when none polls.
     fn turn(&mut self, waits: bool) -> io::Result<()> {
         let Shared { plane, pacer, intakes, lines, crew, .. } = &**self.shared;
-        let mut events = [EpollEvent::empty(); SOURCES.len() + 1];
+        let mut events = [EpollEvent::empty(); SOURCES + 1];
         let timeout = if waits { EpollTimeout::NONE } else { EpollTimeout::ZERO };
         let ready = match plane.epoll.wait(&mut events, timeout) {
             Err(Errno::EINTR) => 0,
@@ -110,11 +114,12 @@ impl<'a> Worker<'a> {
         };
         let (mut now, mut worked) = (sys::now(), false);
         for event in &events[..ready] {
-            let Some(&source) = SOURCES.get(event.data() as usize) else {
+            let source = event.data() as usize;
+            if source == PACER {
                 pacer.serve(plane, |_| {});
                 continue;
-            };
-            let (intake, line) = (&intakes[source as usize], &lines[source as usize]);
+            }
+            let (intake, line) = (&intakes[source], &lines[source]);
             let intake =
                 if waits { Some(intake.lock()) } else { intake.try_lock().filter(|_| line.has_room()) };
             if let Some(intake) = intake {
@@ -132,16 +137,19 @@ impl<'a> Worker<'a> {
     }
 
     /// Says how many packets there were.
-    fn serve(&mut self, source: Source, intake: MutexGuard<'_, Intake>) -> io::Result<usize> {
+    fn serve(&mut self, source: usize, intake: MutexGuard<'_, Intake>) -> io::Result<usize> {
         let Shared { plane, device, pacer, lines, .. } = &**self.shared;
         let Filled { ticket, batch, packets } = match source {
-            Source::Plain => self.read_socket(source, &plane.socket, intake),
-            Source::Sealed => self.read_socket(source, plane.sealed().expect("it is ready"), intake),
-            Source::Host => self.read_host(intake)?,
+            HOST => self.read_host(intake)?,
+            _ => self.read_socket(source as u8, intake),
         };
-        lines[source as usize].leave(ticket, batch, |batch, oldest| {
+        lines[source].leave(ticket, batch, |batch, oldest| {
             let until = if oldest { batch.read_until } else { Time(0) };
-            let counted = || plane.progress.get(source as usize).into_iter().for_each(|it| it.end(until));
+            let counted = || {
+                if source != HOST {
+                    plane.sockets.progress(source as u8).end(until);
+                }
+            };
             batch.finish(plane, device, pacer, counted);
         });
         Ok(packets)
@@ -150,12 +158,12 @@ impl<'a> Worker<'a> {
     /// Takes a place in the line for what was just read, and only then lets others read the source.
     fn enter(
         &self,
-        source: Source,
+        source: usize,
         intake: MutexGuard<'_, Intake>,
         flows: Flows,
         weight: u64,
     ) -> (Ticket, Box<Batch>) {
-        let (ticket, used) = self.shared.lines[source as usize].enter(flows, weight);
+        let (ticket, used) = self.shared.lines[source].enter(flows, weight);
         drop(intake);
         (ticket, used.unwrap_or_else(|| Batch::new(&self.shared.device).into()))
     }
@@ -168,16 +176,18 @@ impl<'a> Worker<'a> {
             Ok(()) => {}
         }
         let flows = self.reader.flow_hashes().collect();
-        let (ticket, mut batch) = self.enter(Source::Host, intake, flows, 0);
+        let (ticket, mut batch) = self.enter(HOST, intake, flows, 0);
         let packets = batch.fill(plane, |filler| self.reader.take_frames(|frame| filler.take_frame(frame)));
         Ok(Filled { ticket, batch, packets })
     }
 
-    fn read_socket(&mut self, source: Source, socket: &Socket, mut intake: MutexGuard<'_, Intake>) -> Filled {
+    fn read_socket(&mut self, source: u8, mut intake: MutexGuard<'_, Intake>) -> Filled {
         let plane = &self.shared.plane;
-        plane.progress[source as usize].begin();
+        let socket = plane.sockets.get(source);
+        let socket = socket.as_ref().expect("it is ready");
+        plane.sockets.progress(source).begin();
         let (before, appetite) = (sys::now(), intake.appetite.max(1));
-        let emptied = self.receiver.receive(socket, appetite);
+        let emptied = self.receiver.receive(socket, source, appetite);
         let clocks = Clocks::read(sys::unix_time, sys::now, intake.empty_at);
         let longest = self.receiver.messages().map(|message| message.datagrams().len()).fold(1, usize::max);
         intake.appetite = (BATCH_DATAGRAMS / longest).min(2 * appetite).min(BATCH);
@@ -185,23 +195,24 @@ impl<'a> Worker<'a> {
             intake.empty_at = before;
         }
         if !emptied || intake.shedding {
-            intake.shed_if_behind(socket, if source == Source::Plain { Data::Plain } else { Data::Sealed });
+            intake.shed_if_behind(socket, if source == PLAIN { Data::Plain } else { Data::Sealed });
         }
         let weight = match source {
-            Source::Sealed => intake.spread.measure(self.receiver.messages().flat_map(Received::datagrams)),
-            _ => 0,
+            PLAIN => 0,
+            _ => intake.spread.measure(self.receiver.messages().flat_map(Received::datagrams)),
         };
         // A neighbour's packets all stay in order: they may be sealed, and its hellos count those before them.
         let hasher = BuildHasherDefault::<DefaultHasher>::default();
-        let flows = self.receiver.messages().map(|message| Some(hasher.hash_one(message.from))).collect();
-        let (ticket, mut batch) = self.enter(source, intake, flows, weight);
+        let flows =
+            self.receiver.messages().map(|message| Some(hasher.hash_one(message.path.remote))).collect();
+        let (ticket, mut batch) = self.enter(source.into(), intake, flows, weight);
 
         let mut latest = Time(0);
         let packets = batch.fill(plane, |filler| {
             for message in self.receiver.messages() {
                 latest = clocks.arrival(message.stamp);
                 match source {
-                    Source::Plain => filler.take_plain(message, latest, &mut self.switch),
+                    PLAIN => filler.take_plain(message, latest, &mut self.switch),
                     _ => filler.take_sealed(message, latest, &mut self.switch, &mut self.opened),
                 }
             }

@@ -104,7 +104,7 @@ impl Node {
             shunned_for_s: view.shunned_for.as_secs(),
             drained: view.drained,
             drained_here: peer.drained,
-            size_limit: peer.sizing.limit(),
+            size_limit: peer.size_limit(),
             encryption: self.encryption(now, link),
             sent_packets: sent.packets,
             sent_bytes: sent.bytes,

@@ -1,46 +1,48 @@
-//! What the control thread does for the links beneath the routing protocol: it keeps them as configured, shakes
-//! hands with encrypted peers, and tests what size each carries.
+//! What the control thread does for the links beneath the routing protocol: it keeps them as configured, and tests
+//! what size each carries.
 
-use std::collections::BTreeMap;
-use std::net::{SocketAddr, SocketAddrV6};
+use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 
 use neap_core::{LinkId, Span, Time};
-use neap_packet::{kind, sizing};
+use neap_packet::{ecn, kind, sizing};
 
 use super::Node;
 use super::peers::Way;
-use crate::control;
-use crate::forward::bump;
 use crate::inbox::Envelope;
-use crate::secure::{Gate, Handshake, PublicKey, Refused, Vetted};
-use crate::sys::udp::Socket;
+use crate::secure::{Dialer, Gate, Verdict};
 use crate::text::Plain;
 
 /// A little less than between hellos, for which the thread wakes anyway.
 const TEND_EVERY: Span = Span::millis(150);
-
-/// An address as people write it.
-fn shown(address: SocketAddrV6) -> SocketAddr {
-    address.ip().to_ipv4_mapped().map_or(address.into(), |v4| (v4, address.port()).into())
-}
-
-/// A handshake message that cannot be sent is as good as lost, and is made up for in the same way.
-fn poster(socket: &Socket) -> impl FnMut(&[u8], SocketAddrV6) {
-    |message, to| drop(socket.send_to(message, to))
-}
+/// How often a tunnel with large datagrams asks the kernel for its path's MTU.
+const MTU_CHECK_EVERY: Span = Span::millis(500);
+/// No datagram is cut smaller.
+const SMALLEST_LIMIT: usize = 512;
 
 impl Node {
-    /// Makes the peers those of `self.config`. One whose interface, or whose keys and endpoint, are the same
+    /// Makes the peers those of `self.config`. One whose interface, or whose ends and key in use, are still there
     /// keeps its link. Any other is told goodbye, and its link's number may be used again.
     pub(super) fn set_peers(&mut self, now: Time) {
         let config = self.config.clone();
-        let new_key = self.gate.as_ref().map(|gate| &gate.key) != config.encryption.key.as_ref();
-        let mut wanted: BTreeMap<_, _> = config.peers.iter().map(|peer| (&peer.kind, peer)).collect();
+        if self.gate.as_ref().map(|gate| &gate.key) != config.encryption.key.as_ref() {
+            (self.gate, self.peers.changed) = (config.encryption.key.clone().map(Gate::new), true);
+        }
+        let mut wanted = BTreeMap::new();
+        for peer in &config.peers {
+            let keys = peer.kind.keys().into_iter().map(Some).chain([None]);
+            wanted.extend(keys.map(|key| (peer.kind.with_key(key), peer)));
+        }
+        let mut staying = BTreeSet::new();
         let mut leaving = Vec::new();
         for (link, peer) in self.peers.iter_mut() {
-            match (!new_key || peer.dialer().is_none()).then(|| wanted.remove(&peer.kind)).flatten() {
+            let kept = wanted.get(&peer.kind.with_key(peer.dialer().map(Dialer::key)));
+            match kept.filter(|kept| staying.insert(&kept.name)) {
                 Some(kept) => {
+                    peer.kind.clone_from(&kept.kind);
+                    if let Some((dialer, gate)) = peer.dialer_mut().zip(self.gate.as_ref()) {
+                        dialer.set_keys(now, gate, &kept.kind.keys());
+                    }
                     peer.name.clone_from(&kept.name);
                     if std::mem::replace(&mut peer.bandwidth, kept.bandwidth) != kept.bandwidth {
                         self.router.set_capacity(link, kept.bandwidth);
@@ -57,25 +59,33 @@ impl Node {
             leaving.iter().for_each(|&link| self.peers.remove(now, &mut self.router, link));
             self.take_events(now);
         }
-        if new_key {
-            self.gate = config.encryption.key.clone().map(Gate::new);
-        }
-        for peer in config.peers.iter().filter(|peer| wanted.contains_key(&peer.kind)) {
+        for peer in config.peers.iter().filter(|peer| !staying.contains(&peer.name)) {
             let gate = self.gate.as_ref();
             self.kernel.store.with(|state| self.peers.add(now, &mut self.router, peer, gate, state));
         }
+        self.group_parallels();
+        self.share_out_addresses();
         self.next_tend = now;
     }
 
     /// Takes a control packet. Those that are not the link's own go to the core.
     pub(super) fn receive(&mut self, now: Time, envelope: Envelope, datagram: &[u8]) {
-        let Envelope { link, serial, from, arrival } = envelope;
+        let Envelope { link, serial, path, keys, arrival } = envelope;
         let peer = self.peers.get_mut(link);
-        if peer.serial != serial || matches!(peer.way, Way::Removed) {
-            return;
+        match &mut peer.way {
+            _ if peer.serial != serial => return,
+            Way::Removed => return,
+            Way::Interface { far_end, .. } => {
+                self.peers.changed |= far_end.replace(*path.remote.ip()) != Some(*path.remote.ip());
+            }
+            Way::Encrypted(dialer) => {
+                match dialer.locator.hear(arrival.at, self.router.table().port(link).is_some(), &path, keys) {
+                    Verdict::Stay => {}
+                    Verdict::Follow => self.follow(now, link, &path, Some(keys)),
+                    Verdict::Ignore => return,
+                }
+            }
         }
-        peer.dialer_mut().into_iter().for_each(|dialer| dialer.hear(arrival.at));
-        self.locate(now, link, from);
         let peer = self.peers.get_mut(link);
         let answer = match (datagram.first(), peer.dialer_mut().zip(self.gate.as_ref())) {
             (Some(&kind::SIZE_PROBE), _) => sizing::answer(datagram).map(Vec::from),
@@ -108,66 +118,27 @@ impl Node {
         self.peers.changed = true;
     }
 
-    /// Follows a peer to the address of an authentic datagram, unless the way there is the overlay itself.
-    fn locate(&mut self, now: Time, link: LinkId, from: SocketAddrV6) {
-        let (peer, ip) = (self.peers.get(link), from.ip().to_canonical());
-        if peer.dialer().is_some_and(|dialer| dialer.address != Some(from))
-            && self.directory.table().lookup(ip).is_some_and(|node| node != self.config.id)
-            && !self.filter.is_attached(ip)
-        {
-            let name = Plain(&peer.name);
-            return self
-                .diary
-                .refusal(now, format_args!("{name}: not answering at {ip}, which is in the overlay"));
+    /// Has the tunnel cut what the kernel would fragment, which it does only for datagrams that are sent one by one.
+    fn check_mtu(&mut self, now: Time, link: LinkId, largest: usize) {
+        let peer = self.peers.get_mut(link);
+        if largest <= SMALLEST_LIMIT || now < peer.next_mtu_check {
+            return;
         }
-        self.peers.heard(link, from);
-    }
-
-    pub(super) fn shake(&mut self, now: Time, message: &Handshake) {
-        if let Err(why) = self.try_to_shake(now, message) {
-            self.plane.totals.refuse(why);
+        peer.next_mtu_check = now + MTU_CHECK_EVERY;
+        let Some(room) = peer.room().map(|room| room.max(SMALLEST_LIMIT)) else { return };
+        let limit = Some(room).filter(|_| largest > room || peer.mtu_limit == Some(room));
+        if std::mem::replace(&mut peer.mtu_limit, limit) == limit {
+            return;
         }
-    }
-
-    fn try_to_shake(&mut self, now: Time, message: &Handshake) -> Result<(), Refused> {
-        let (plane, from) = (self.plane.clone(), message.from);
-        let (gate, socket) = self.gate.as_mut().zip(plane.sealed()).ok_or(Refused::Unauthentic)?;
-        let post = &mut poster(socket);
-        let in_budget = || {
-            let mut dialers = self.peers.iter_mut().filter_map(|(_, peer)| peer.dialer_mut());
-            let sender = dialers.find(|dialer| dialer.addresses().any(|address| address == from))?;
-            Some(sender.budget.allow(now))
-        };
-        let link = match gate.vet(now, message, in_budget, |cookie| post(cookie, from))? {
-            Vetted::For(link) => Some(link),
-            Vetted::From(key) => self.caller(now, key, from),
-            Vetted::Busy => {
-                bump(&plane.totals.overload_drops, 1);
-                return Ok(());
-            }
-        };
-        let (link, peer) =
-            self.peers.iter_mut().find(|(it, _)| Some(*it) == link).ok_or(Refused::Unauthentic)?;
-        if peer.dialer_mut().ok_or(Refused::Unauthentic)?.shake(now, post, message)? {
-            self.locate(now, link, from);
-            self.router.set_carrier(now, link, true);
-        }
-        Ok(())
-    }
-
-    /// The peer that an initiation claims to be from. Parallel tunnels share a key, and go by the address.
-    fn caller(&mut self, now: Time, key: PublicKey, from: SocketAddrV6) -> Option<LinkId> {
-        let dialers = self.peers.iter().filter_map(|(link, peer)| Some((link, peer.dialer()?)));
-        let keyed: Vec<_> = dialers.filter(|(_, dialer)| dialer.key == key).collect();
-        let there = keyed.iter().find(|(_, dialer)| dialer.configured.iter().any(|it| it.ip() == from.ip()));
-        let link = there.or(keyed.first().filter(|_| keyed.len() == 1)).map(|(link, _)| *link);
-        if link.is_none() {
-            self.diary.refusal(
+        let name = Plain(&peer.name);
+        match limit {
+            None => self.diary.link(now, format_args!("{name}: its MTU is large enough again")),
+            Some(limit) => self.diary.link(
                 now,
-                format_args!("{} calls with the key {key}, and no peer there has it", shown(from)),
-            );
+                format_args!("{name}: its MTU is too small, so packets over {limit} bytes go in pieces, which is slower"),
+            ),
         }
-        link
+        self.peers.changed = true;
     }
 
     /// Runs the links' timers.
@@ -176,41 +147,29 @@ impl Node {
             return;
         }
         self.next_tend = now + TEND_EVERY;
+        self.tend_dialers(now);
         let (plane, life) = (&self.plane, self.config.encryption.rekey);
-        let mut moved = false;
+        let (mut changed, mut sizes) = (false, Vec::new());
         for (link, peer) in self.peers.iter_mut() {
             let (up, mut datagrams) = (self.router.table().port(link).is_some(), Vec::new());
             let sent = peer.meter.sent.get().packets;
-            if let (Way::Encrypted(dialer), Some(gate), Some(socket)) =
-                (&mut peer.way, &self.gate, plane.sealed())
-            {
-                let resolved = dialer.unresolved.is_none();
-                moved |= dialer.poll(now, &mut poster(socket), up, life);
-                if let Some(why) = dialer.unresolved.as_ref().filter(|_| resolved) {
-                    self.diary
-                        .link(now, format_args!("{}: no address for its endpoint: {why}", Plain(&peer.name)));
-                }
+            if let Some((dialer, gate)) = peer.dialer_mut().zip(self.gate.as_ref()) {
                 datagrams = dialer.offer_lanes(now, gate, life, sent);
             }
             if up {
                 let largest = peer.cutter.largest.swap(0, Relaxed);
                 peer.sizing.poll(now, largest, |probe| datagrams.push(probe.to_vec()));
+                sizes.push((link, largest));
             }
             if let Some(tunnel) = (!datagrams.is_empty()).then(|| peer.open_tunnel(up)).flatten() {
                 datagrams.iter().for_each(|datagram| tunnel.send_whole(plane, datagram));
             }
+            // A neighbour that would lose the marks is sent nothing that asks for them (RFC 6040, 4.3).
+            let copied = if self.config.copy_dscp { ecn::DSCP } else { 0 }
+                | if self.router.reads_ecn(link) { ecn::ECN } else { 0 };
+            changed |= std::mem::replace(&mut peer.copied, copied) != copied;
         }
-        self.peers.changed |= moved;
-    }
-
-    pub(super) fn encryption(&self, now: Time, link: LinkId) -> Option<control::Encryption> {
-        let dialer = self.peers.get(link).dialer()?;
-        Some(control::Encryption {
-            public_key: dialer.key.to_string(),
-            endpoint: dialer.addresses().next().map(shown),
-            handshakes: dialer.handshakes,
-            handshake_age_s: dialer.renewed_at().map(|at| (now - at).as_secs()),
-            lanes: dialer.session.lanes(),
-        })
+        self.peers.changed |= changed;
+        sizes.into_iter().for_each(|(link, largest)| self.check_mtu(now, link, largest));
     }
 }

@@ -1,6 +1,7 @@
 //! The control thread: the host's side of the contract in [`Router`].
 
 mod answers;
+mod calls;
 mod change_log;
 mod diary;
 mod drain;
@@ -16,6 +17,7 @@ use std::time::Duration;
 use neap_core::{Event, NodeId, Router, Span, Time};
 use neap_packet::{Directory, Filter};
 
+use self::calls::Spare;
 pub use self::change_log::ChangeLog;
 use self::diary::{Diary, node_name};
 use self::peers::Peers;
@@ -44,6 +46,7 @@ pub struct Node {
     peers: Peers,
     /// There is one if there is a private key.
     gate: Option<Gate>,
+    spare: Option<Spare>,
     directory: Directory,
     filter: Filter,
     /// The nodes that have a route.
@@ -105,6 +108,7 @@ impl Node {
             router,
             peers: Peers::default(),
             gate: None,
+            spare: None,
             next_tend: now,
             directory,
             kernel,
@@ -276,7 +280,7 @@ impl Node {
             self.next_nearest = now + NEAREST_EVERY;
             self.directory.touch_shared();
         }
-        let tunnels = self.peers.take_tunnels().map(Arc::new);
+        let tunnels = self.peers.take_tunnels(self.gate.as_ref()).map(Arc::new);
         if let Some(tunnels) = &tunnels {
             self.set_filter(now, Filter { endpoints: tunnels.endpoints.clone(), ..self.filter.clone() });
         }

@@ -2,17 +2,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv6Addr, SocketAddrV6};
+use std::num::NonZero;
 use std::sync::Arc;
 
 use neap_core::{LinkId, Rate, Router, Time};
 use neap_packet::sizing::Sizing;
 
-use crate::config::{MBIT, PeerConfig, PeerKind};
+use crate::config::{Bind, MBIT, PeerConfig, PeerKind};
 use crate::control::PeerState;
-use crate::forward::{Cutter, LinkMeter, PORT, Tunnel, Tunnels};
+use crate::forward::{Cutter, LinkMeter, OUTER_HEADERS, PORT, Tunnel, Tunnels};
 use crate::kernel::Interface;
-use crate::secure::{Dialer, Gate};
+use crate::secure::{self, Dialer, Gate, Locator};
 use crate::state::State;
+use crate::sys::udp::{PLAIN, Path};
 
 /// Every interface is in this group already, so there is nothing to join.
 const ALL_NODES: Ipv6Addr = Ipv6Addr::new(0xff02, 0, 0, 0, 0, 0, 0, 1);
@@ -35,7 +37,14 @@ pub struct Peer {
     pub drained: bool,
     pub serial: u64,
     pub way: Way,
+    /// The other tunnels to the same encrypted peer.
+    pub siblings: Vec<LinkId>,
     pub sizing: Sizing,
+    /// The largest datagram that the kernel sends whole, while the tunnel has larger ones, and when to ask it again.
+    pub mtu_limit: Option<usize>,
+    pub next_mtu_check: Time,
+    /// The bits of the traffic class that its data takes outward.
+    pub copied: u8,
     pub cutter: Arc<Cutter>,
     pub meter: Arc<LinkMeter>,
 }
@@ -55,26 +64,41 @@ impl Peer {
 
     /// Also for an interface that does not work yet: what arrives on it is early, but from no stranger.
     fn tunnel(&self, in_epoch: bool) -> Option<Tunnel> {
-        let (far_end, mtu, session) = match &self.way {
+        let (far_end, session) = match &self.way {
             Way::Interface { found, far_end } => {
                 // Outside an epoch the far end may be a new machine, so then everyone on the link is addressed.
                 let (found, ip) = ((*found)?, far_end.filter(|_| in_epoch).unwrap_or(ALL_NODES));
-                (Some(SocketAddrV6::new(ip, PORT, 0, found.index)), Some(found.mtu as usize), None)
+                let path = Path::to(SocketAddrV6::new(ip, PORT, 0, found.index), PLAIN);
+                (Some(path), None)
             }
-            Way::Encrypted(dialer) => (dialer.address, None, Some(dialer.session.clone())),
+            Way::Encrypted(dialer) => (dialer.locator.path(), Some(dialer.session.clone())),
             Way::Removed => return None,
         };
-        let (meter, cutter, limit) = (self.meter.clone(), self.cutter.clone(), self.sizing.limit());
+        let (meter, cutter, limit) = (self.meter.clone(), self.cutter.clone(), self.size_limit());
         Some(Tunnel {
             serial: self.serial,
             far_end,
             session,
-            mtu,
             limit,
+            copied: self.copied,
             meter,
             cutter,
             no_gso: false.into(),
         })
+    }
+
+    /// Larger datagrams go in pieces.
+    pub fn size_limit(&self) -> Option<usize> {
+        self.sizing.limit().into_iter().chain(self.mtu_limit).min()
+    }
+
+    /// The largest datagram that needs no fragments, for all that the kernel knows.
+    pub fn room(&self) -> Option<usize> {
+        match &self.way {
+            Way::Interface { found, .. } => Some(((*found)?.mtu as usize).saturating_sub(OUTER_HEADERS)),
+            Way::Encrypted(dialer) => Some(secure::room(dialer.locator.path()?.route().ok()?.payload)),
+            Way::Removed => None,
+        }
     }
 
     /// The way for control packets, if there is one.
@@ -89,7 +113,7 @@ impl Peer {
             Way::Interface { found: Some(Interface { running: false, .. }), .. } => PeerState::Down,
             Way::Interface { found: Some(Interface { addressed: false, .. }), .. } => PeerState::NoAddress,
             _ if in_epoch => PeerState::Up,
-            Way::Encrypted(dialer) if dialer.unresolved.is_some() => PeerState::Unresolved,
+            Way::Encrypted(dialer) if dialer.locator.unresolved.is_some() => PeerState::Unresolved,
             _ => PeerState::Searching,
         }
     }
@@ -124,9 +148,10 @@ impl Peers {
                 router.set_carrier(now, link, false);
                 Way::Interface { found: None, far_end: None }
             }
-            PeerKind::Encrypted { key, endpoint } => {
+            PeerKind::Encrypted { endpoint, bind, .. } => {
                 let gate = gate.expect("a configuration with encrypted peers has a key");
-                Way::Encrypted(Dialer::new(gate, link, *key, endpoint.clone()).into())
+                let locator = Locator::new(endpoint.clone(), bind.clone());
+                Way::Encrypted(Dialer::new(now, gate, link, &config.kind.keys(), locator).into())
             }
         };
         (self.serial, self.changed) = (self.serial + 1, true);
@@ -138,7 +163,11 @@ impl Peers {
             drained,
             serial: self.serial,
             way,
+            siblings: Vec::new(),
             sizing: Sizing::default(),
+            mtu_limit: None,
+            next_mtu_check: now,
+            copied: 0,
             cutter: Arc::default(),
             meter: meter.clone(),
         };
@@ -178,6 +207,12 @@ impl Peers {
         interfaces: &BTreeMap<String, Interface>,
     ) {
         for (peer, link) in self.peers.iter_mut().zip((0..).map(LinkId)) {
+            if let Some(Dialer { locator, .. }) = peer.dialer_mut()
+                && let Some(Bind::Device(name)) = &locator.bind
+            {
+                let index = interfaces.get(name).and_then(|found| NonZero::new(found.index));
+                self.changed |= std::mem::replace(&mut locator.device, index) != index;
+            }
             let (PeerKind::Interface(name), Way::Interface { found, far_end }) = (&peer.kind, &mut peer.way)
             else {
                 continue;
@@ -198,23 +233,16 @@ impl Peers {
         }
     }
 
-    /// Notes where the peer's datagrams come from, which is where ours go.
-    pub fn heard(&mut self, link: LinkId, from: SocketAddrV6) {
-        self.changed |= match &mut self.peers[link.index()].way {
-            Way::Interface { far_end, .. } => far_end.replace(*from.ip()) != Some(*from.ip()),
-            Way::Encrypted(dialer) => dialer.address.replace(from) != Some(from),
-            Way::Removed => false,
-        };
-    }
-
     /// The addresses of the encrypted peers.
     pub fn endpoints(&self) -> BTreeSet<IpAddr> {
-        self.peers.iter().filter_map(Peer::dialer).flat_map(Dialer::ips).collect()
+        self.peers.iter().filter_map(Peer::dialer).flat_map(|dialer| dialer.locator.ips()).collect()
     }
 
     /// The forwarding plane's view, if it changed since the last call.
-    pub fn take_tunnels(&mut self) -> Option<Tunnels> {
+    pub fn take_tunnels(&mut self, gate: Option<&Gate>) -> Option<Tunnels> {
         let tunnels = |peers: &[Peer]| peers.iter().map(|peer| peer.tunnel(true)).collect();
-        std::mem::take(&mut self.changed).then(|| Tunnels::new(tunnels(&self.peers), self.endpoints()))
+        let screen = || gate.map(|gate| gate.screen.clone());
+        std::mem::take(&mut self.changed)
+            .then(|| Tunnels::new(tunnels(&self.peers), self.endpoints(), screen()))
     }
 }

@@ -29,9 +29,11 @@ const OVERLAP: Span = Span::secs(5);
 const KEPT_FOR: Span = Span::secs(90);
 const MOST_INBOUND: usize = 16 * LANES;
 
+/// Our key and the peer's.
+type Ends<'a> = (&'a Gate, PublicKey);
+
 pub(super) struct Lanes {
     link: LinkId,
-    peer: PublicKey,
     serial: u32,
     offered: Vec<Lane>,
     /// When the link's count of packets was last read, and what it was.
@@ -51,15 +53,15 @@ fn add(lanes: &ArcSwap<Vec<Lane>>, lane: Lane, most: usize) {
 }
 
 impl Lanes {
-    pub fn new(link: LinkId, peer: PublicKey, serial: u32) -> Self {
+    pub fn new(link: LinkId, serial: u32) -> Self {
         let accepts = RateLimit::new(4 * LANES as u64, Span::millis(50));
-        Self { link, peer, serial, offered: Vec::new(), mark: (Time(0), 0), accepts }
+        Self { link, serial, offered: Vec::new(), mark: (Time(0), 0), accepts }
     }
 
-    fn lane(&mut self, now: Time, gate: &Gate) -> Lane {
+    fn lane(&mut self, now: Time, (gate, peer): Ends<'_>) -> Lane {
         self.serial = self.serial.wrapping_add(1);
         let index = Index::new(self.link, true, self.serial);
-        Lane { index, born: now, tunnel: Arc::new(gate.tunnel(self.peer, index).into()) }
+        Lane { index, born: now, tunnel: Arc::new(gate.tunnel(peer, index).into()) }
     }
 
     /// The far end may have restarted, and lost its half of our lanes.
@@ -68,8 +70,20 @@ impl Lanes {
         expire(&session.outbound, |_| false);
     }
 
+    /// Closes the far end's lanes from before the present keys took over, as the former ones are no longer trusted.
+    pub fn revoke(&mut self, session: &Session, before: Time) {
+        expire(&session.inbound, |lane| lane.born >= before);
+    }
+
     /// Gives the offers to send. `sent` counts the link's packets.
-    pub fn poll(&mut self, now: Time, gate: &Gate, session: &Session, life: Span, sent: u64) -> Vec<Vec<u8>> {
+    pub fn poll(
+        &mut self,
+        now: Time,
+        ends: Ends<'_>,
+        session: &Session,
+        life: Span,
+        sent: u64,
+    ) -> Vec<Vec<u8>> {
         let life = life.min(LONGEST_LIFE);
         self.offered.retain(|lane| now - lane.born < PATIENCE);
         expire(&session.outbound, |lane| now - lane.born < life + OVERLAP);
@@ -81,7 +95,7 @@ impl Lanes {
         let fresh = session.outbound.load().iter().filter(|lane| now - lane.born < life).count();
         let missing = LANES.saturating_sub(fresh + self.offered.len());
         let offer = |_| {
-            let lane = self.lane(now, gate);
+            let lane = self.lane(now, ends);
             self.offered.push(lane.clone());
             match lane.tunnel.lock().format_handshake_initiation(&mut [0; LONGEST], true) {
                 TunnResult::WriteToNetwork(initiation) => Some([&[LANE_OFFER], &*initiation].concat()),
@@ -92,10 +106,16 @@ impl Lanes {
     }
 
     /// Takes an offer or an answer, and gives the answer to an offer.
-    pub fn receive(&mut self, now: Time, gate: &Gate, session: &Session, datagram: &[u8]) -> Option<Vec<u8>> {
+    pub fn receive(
+        &mut self,
+        now: Time,
+        ends: Ends<'_>,
+        session: &Session,
+        datagram: &[u8],
+    ) -> Option<Vec<u8>> {
         let message = datagram.get(1..)?;
         let (lane, is_offer) = match Tunn::parse_incoming_packet(message).ok()? {
-            Packet::HandshakeInit(_) if self.accepts.allow(now) => (self.lane(now, gate), true),
+            Packet::HandshakeInit(_) if self.accepts.allow(now) => (self.lane(now, ends), true),
             Packet::HandshakeResponse(_) => {
                 let offer = self.offered.iter().position(|lane| Some(lane.index) == Index::of(message))?;
                 (self.offered.remove(offer), false)
@@ -123,27 +143,25 @@ mod tests {
     #[test]
     fn a_busy_link_deals_its_runs_over_lanes_and_replaces_them_in_time() {
         let gates = [1, 2].map(|byte| Gate::new(PrivateKey::new([byte; 32])));
-        let [(mut ours, near), (mut theirs, far)] = [0, 1].map(|end| {
-            let peer = gates[1 - end].key.public;
-            let main = gates[end].tunnel(peer, Index::new(LinkId(3), false, 0));
-            (Lanes::new(LinkId(3), peer, 2040), Session::new(main))
-        });
+        let ends = [0, 1].map(|end| (&gates[end], gates[1 - end].key.public));
+        let [(mut ours, near), (mut theirs, far)] =
+            [(); 2].map(|_| (Lanes::new(LinkId(3), 2040), Session::default()));
         let mut frames = Vec::new();
         (0..8).for_each(|_| frame(&mut frames, |out| out.extend([0x80; 1020])));
         let (mut sealed, mut used) = (vec![0; frames.len() + 8 * SEAL], std::collections::BTreeSet::new());
         assert!(near.seal_and_send(&frames, 1024, &mut sealed, |_| ()).is_none(), "there are no keys yet");
-        assert!(ours.poll(Time(1_000_000), &gates[0], &near, Span::secs(10), 1000).is_empty());
+        assert!(ours.poll(Time(1_000_000), ends[0], &near, Span::secs(10), 1000).is_empty());
 
         for second in 2..=201 {
             let now = Time(0) + Span::secs(second);
-            for offer in ours.poll(now, &gates[0], &near, Span::secs(10), second * 1_000_000_000) {
-                let answer = theirs.receive(now, &gates[1], &far, &offer).unwrap();
-                assert_eq!(ours.receive(now, &gates[0], &near, &answer), None);
+            for offer in ours.poll(now, ends[0], &near, Span::secs(10), second * 1_000_000_000) {
+                let answer = theirs.receive(now, ends[1], &far, &offer).unwrap();
+                assert_eq!(ours.receive(now, ends[0], &near, &answer), None);
             }
-            theirs.poll(now, &gates[1], &far, Span::secs(120), 0);
+            theirs.poll(now, ends[1], &far, Span::secs(120), 0);
             assert!(near.lease().unwrap().seal(&frames, 1024, &mut sealed));
             let (message, out, mut opener) = (&sealed[..1024 + SEAL], &mut [0; 2000], Opener::default());
-            assert_eq!(opener.open(&far, message, out), Ok(Some(&mut [0x80; 1020][..])));
+            assert_eq!(opener.open(&far, message, out).unwrap().unwrap().1, [0x80; 1020]);
             assert_eq!(opener.open(&far, message, out), Err(Refused::Replayed));
             used.insert(Index::of(message).unwrap().0);
         }

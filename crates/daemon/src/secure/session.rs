@@ -24,14 +24,19 @@ const BLOCK: usize = 16;
 /// The most that framing and sealing add to a data packet.
 pub const MOST_OVERHEAD: usize = SEAL + FRAME.len() + BLOCK - 1;
 
+/// The largest datagram whose message has at most `payload` bytes.
+pub fn room(payload: usize) -> usize {
+    (payload.saturating_sub(SEAL + 1) / BLOCK * BLOCK).saturating_sub(FRAME.len())
+}
+
 /// The 24 bits of a WireGuard index that are ours to choose: the link, whether it is a lane, and a serial number.
 #[derive(Clone, Copy, PartialEq, Eq)]
-pub(super) struct Index(pub u32);
+pub struct Index(pub(super) u32);
 
 impl Index {
     const LANE: u32 = 1 << 11;
 
-    pub fn new(link: LinkId, lane: bool, serial: u32) -> Self {
+    pub(super) fn new(link: LinkId, lane: bool, serial: u32) -> Self {
         Self(u32::from(link.0) << 12 | if lane { Self::LANE } else { 0 } | serial & (Self::LANE - 1))
     }
 
@@ -43,7 +48,12 @@ impl Index {
             Packet::PacketCookieReply(message) => message.receiver_idx,
             Packet::PacketData(message) => message.receiver_idx,
         };
-        Some(Self(index >> 8))
+        Some(Self::of_keys(index))
+    }
+
+    /// The library numbers a tunnel's sessions in the other 8 bits.
+    pub(super) fn of_keys(index: u32) -> Self {
+        Self(index >> 8)
     }
 
     pub fn link(self) -> LinkId {
@@ -80,8 +90,10 @@ pub(super) struct Lane {
     pub tunnel: Arc<Mutex<Tunn>>,
 }
 
+#[derive(Default)]
 pub struct Session {
-    pub(super) main: Arc<Mutex<Tunn>>,
+    /// One for each pair of keys that the two ends may have. The first seals.
+    pub(super) mains: ArcSwap<Vec<Lane>>,
     pub(super) outbound: ArcSwap<Vec<Lane>>,
     pub(super) inbound: ArcSwap<Vec<Lane>>,
     /// WireGuard's index of the keys that opened the main tunnel's latest message.
@@ -112,23 +124,18 @@ fn seal(tunnel: &mut Tunn, frames: &[u8], stride: usize, out: &mut [u8]) -> bool
 
 /// Appends a frame around the datagram that `write` appends. Data is padded to whole blocks and control to one
 /// byte more, by which an overloaded socket can tell them apart.
-pub fn frame(out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>)) {
+pub fn frame<T>(out: &mut Vec<u8>, write: impl FnOnce(&mut Vec<u8>) -> T) -> T {
     let start = out.len();
     out.extend_from_slice(&FRAME);
-    write(out);
+    let written = write(out);
     let length = out.len() - start;
     out[start + 2..start + 4].copy_from_slice(&(length as u16).to_be_bytes());
     let mark = usize::from(is_control(&out[start + FRAME.len()..]));
     out.resize(start + length.next_multiple_of(BLOCK).max(2 * BLOCK) + mark, 0);
+    written
 }
 
 impl Session {
-    pub(super) fn new(main: Tunn) -> Self {
-        let none = || ArcSwap::from_pointee(Vec::new());
-        let (main, sending) = (Arc::new(main.into()), Mutex::new(()));
-        Self { main, outbound: none(), inbound: none(), opened_with: 0.into(), turn: 0.into(), sending }
-    }
-
     /// How many lanes we send on.
     pub fn lanes(&self) -> usize {
         self.outbound.load().len()
@@ -151,7 +158,7 @@ impl Session {
         send: impl FnOnce(&[u8]) -> T,
     ) -> Option<T> {
         let _sending = self.sending.lock();
-        let sealed = seal(&mut self.main.lock(), frames, stride, out);
+        let sealed = seal(&mut self.mains.load().first()?.tunnel.lock(), frames, stride, out);
         sealed.then(|| send(out))
     }
 }
@@ -161,23 +168,22 @@ impl Session {
 pub struct Opener(Option<(Index, ArcMutexGuard<RawMutex, Tunn>)>);
 
 impl Opener {
-    /// The datagram in a transport message, or `None` for a keepalive. `out` is at least as long as the message.
+    /// The index of the keys that opened a transport message and the datagram in it, or `None` for a keepalive. `out` is at least as long as the message.
     pub fn open<'a>(
         &mut self,
         session: &Session,
         message: &[u8],
         out: &'a mut [u8],
-    ) -> Result<Option<&'a mut [u8]>, Refused> {
+    ) -> Result<Option<(u32, &'a mut [u8])>, Refused> {
         let Ok(Packet::PacketData(data)) = Tunn::parse_incoming_packet(message) else {
             return Err(Refused::Unauthentic);
         };
-        let index = Index(data.receiver_idx >> 8);
+        let index = Index::of_keys(data.receiver_idx);
         self.0.take_if(|(held, _)| *held != index);
         let (_, tunnel) = match &mut self.0 {
             Some(held) => held,
-            none if index.0 & Index::LANE == 0 => none.insert((index, session.main.lock_arc())),
             none => {
-                let lanes = session.inbound.load();
+                let lanes = if index.0 & Index::LANE == 0 { &session.mains } else { &session.inbound }.load();
                 let lane = lanes.iter().rfind(|lane| lane.index == index).ok_or(Refused::Unauthentic)?;
                 none.insert((index, lane.tunnel.lock_arc()))
             }
@@ -190,6 +196,6 @@ impl Opener {
         if index.0 & Index::LANE == 0 {
             session.opened_with.store(data.receiver_idx, Relaxed);
         }
-        Ok(datagram)
+        Ok(datagram.map(|datagram| (data.receiver_idx, datagram)))
     }
 }

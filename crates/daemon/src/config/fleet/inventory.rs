@@ -11,9 +11,8 @@ use toml::{Spanned, Table, Value};
 
 use super::MARK;
 use super::ids::Ids;
-use crate::config::{
-    Config, Error, PeerKind, Source, Text, interface_name, network, node_name, routable, within,
-};
+use crate::config::peer::RawEncrypted;
+use crate::config::{Config, Error, Source, Text, interface_name, network, node_name, routable, within};
 use crate::text::Plain;
 
 const DEFAULT_INTERFACE: &str = "wg-{name}";
@@ -54,6 +53,7 @@ struct Node {
     site: Option<Text>,
     id: Option<Spanned<i64>>,
     public_key: Option<Text>,
+    next_public_key: Option<Text>,
     endpoint: Option<Text>,
     #[serde(default)]
     config: Table,
@@ -151,15 +151,19 @@ impl Source<'_> {
                 node.endpoint
                     .iter()
                     .try_for_each(|endpoint| self.check("node.endpoint", endpoint, keyless))?;
+                let first = |_: &String| Err::<(), _>("follows no key; call it `public_key`".into());
+                node.next_public_key
+                    .iter()
+                    .try_for_each(|key| self.check("node.next_public_key", key, first))?;
                 continue;
             };
             // Checked here, an error names the node that is wrong instead of its first neighbour.
-            let key = self.encrypted(key, node.endpoint.as_ref(), &mut BTreeMap::new())?.1;
-            self.check("node", &node.name, |_| match key {
-                PeerKind::Encrypted { key, .. } if !keys.insert(key) => {
-                    Err("has another node's `public_key`; run `neap keygen` on each".into())
-                }
-                _ => Ok(()),
+            let (next_key, endpoint) = (node.next_public_key.as_ref(), node.endpoint.as_ref());
+            let raw = RawEncrypted { key, next_key, endpoint, bind: None };
+            let own = self.encrypted(raw, "", &mut BTreeMap::new())?.1.keys();
+            self.check("node", &node.name, |_| match own.into_iter().all(|key| keys.insert(key)) {
+                true => Ok(()),
+                false => Err("has another node's `public_key`; run `neap keygen` on each".into()),
             })?;
         }
         let wish = |node: &'a Node| {
@@ -274,9 +278,10 @@ impl Inventory {
                     Plain(far.name)
                 ));
             }
-            let endpoint =
-                far.node.endpoint.as_ref().map(|endpoint| ("endpoint", endpoint.get_ref().as_str()));
-            let fields = [("name", far.name), ("public_key", key.get_ref())].into_iter().chain(endpoint);
+            let optional = [("endpoint", &far.node.endpoint), ("next_public_key", &far.node.next_public_key)];
+            let optional =
+                optional.into_iter().filter_map(|(field, it)| Some((field, it.as_ref()?.get_ref().as_str())));
+            let fields = [("name", far.name), ("public_key", key.get_ref())].into_iter().chain(optional);
             return Ok(fields.map(|(field, value)| (field.into(), value.into())).collect());
         }
         let pattern = self.interface.as_deref().unwrap_or(DEFAULT_INTERFACE);

@@ -1,7 +1,5 @@
 //! When release 0.1.0 shakes hands. A peer may still run it.
 
-use std::net::SocketAddrV6;
-
 use boringtun::noise::TunnResult;
 use boringtun::noise::errors::WireGuardError;
 use neap_core::{Span, Time};
@@ -9,6 +7,7 @@ use neap_core::{Span, Time};
 use crate::secure::dialer::Post;
 use crate::secure::gate::LONGEST;
 use crate::secure::{Dialer, Handshake};
+use crate::sys::udp::Path;
 
 const RETRY: Span = Span::millis(750);
 
@@ -31,10 +30,10 @@ impl Former {
         now - self.heard >= Span::millis(500)
     }
 
-    fn dial_after(&mut self, rest: Span, now: Time, peer: &Dialer, to: Option<SocketAddrV6>, post: Post<'_>) {
+    fn dial_after(&mut self, rest: Span, now: Time, peer: &Dialer, to: Option<Path>, post: Post<'_>) {
         if self.dialled.is_none_or(|(at, _)| now - at >= rest) {
             let mut initiation = [0; LONGEST];
-            peer.session.main.lock().format_handshake_initiation(&mut initiation, true);
+            peer.session.mains.load()[0].tunnel.lock().format_handshake_initiation(&mut initiation, true);
             to.into_iter().for_each(|to| post(&initiation, to));
             (self.dialled, self.tries) = (Some((now, initiation)), self.tries + 1);
         }
@@ -42,22 +41,22 @@ impl Former {
 
     pub fn poll(&mut self, now: Time, peer: &Dialer, post: Post<'_>, up: bool, life: Span) {
         if let (TunnResult::WriteToNetwork(message), Some(to)) =
-            (peer.session.main.lock().update_timers(&mut [0; LONGEST]), peer.address)
+            (peer.session.mains.load()[0].tunnel.lock().update_timers(&mut [0; LONGEST]), peer.locator.path())
         {
             post(message, to);
         }
         let life = if self.leads { life } else { life + life / 4 };
         let due = !up && self.is_quiet(now) || self.shaken_at.is_some_and(|at| now - at >= life);
-        if let Some(to) = peer.addresses().next().filter(|_| due) {
+        if let Some(to) = peer.locator.attempt(0, false).filter(|_| due) {
             self.dial_after(if self.tries < 12 { RETRY } else { Span::secs(2) }, now, peer, Some(to), post);
         }
     }
 
     pub fn shake(&mut self, now: Time, peer: &Dialer, post: Post<'_>, message: &Handshake) -> bool {
         let out = &mut [0; LONGEST];
-        let result = peer.session.main.lock().decapsulate(None, message.bytes(), out);
+        let result = peer.session.mains.load()[0].tunnel.lock().decapsulate(None, message.bytes(), out);
         if let TunnResult::WriteToNetwork(reply) = result {
-            post(reply, message.from);
+            post(reply, message.path);
             (self.leads, self.shaken_at) = (message.bytes().len() < LONGEST, Some(now));
             return self.leads;
         }
@@ -67,10 +66,10 @@ impl Former {
                 if quiet { RETRY } else { Span::secs(10) },
                 now,
                 peer,
-                peer.addresses().next(),
+                peer.locator.attempt(0, false),
                 post,
             );
-            self.dialled.iter().filter(|_| quiet).for_each(|(_, initiation)| post(initiation, message.from));
+            self.dialled.iter().filter(|_| quiet).for_each(|(_, initiation)| post(initiation, message.path));
         }
         false
     }

@@ -10,7 +10,9 @@ use rand_chacha::ChaCha8Rng;
 use super::clock;
 use super::former::Former;
 use crate::config::Endpoint;
-use crate::secure::{Dialer, Gate, Handshake, Opener, PrivateKey, SEAL, frame};
+use crate::secure::session::Index;
+use crate::secure::{Dialer, Gate, Handshake, Locator, Opener, PrivateKey, SEAL, Verdict, Vetted, frame};
+use crate::sys::udp::{self, LISTENING};
 
 const HELLO_EVERY: Span = Span::millis(200);
 const DEAD_AFTER: Span = Span::millis(700);
@@ -69,7 +71,7 @@ impl Pair {
         let [longest, apart] =
             [[1, 150, 1000], [1, 200, 3000]].map(|millis| Span::millis(millis[rng.random_range(0..3)]));
         let mut ends = gates.map(|gate| End {
-            dialer: Dialer::new(&gate, LinkId(0), gate.key.public, None),
+            dialer: Dialer::new(now, &gate, LinkId(0), &[gate.key.public], Locator::new(None, None)),
             former: None,
             life: Span::secs(120),
             path: Path::default(),
@@ -103,7 +105,8 @@ impl Pair {
         let (key, end) = (self.ends[1 - at].gate.key.public, &mut self.ends[at]);
         clock::set(self.now, end.booted + Span(self.now.0));
         let endpoint = Endpoint { host: address(1 - at).ip().to_string(), port: 6328 };
-        end.dialer = Dialer::new(&end.gate, LinkId(0), key, end.has_endpoint.then_some(endpoint));
+        let locator = Locator::new(end.has_endpoint.then_some(endpoint), None);
+        end.dialer = Dialer::new(self.now, &end.gate, LinkId(0), &[key], locator);
         end.former.iter_mut().for_each(|former| *former = Former::default());
         (end.heard, end.is_heard) = (Time(0), false);
     }
@@ -142,26 +145,28 @@ impl Pair {
         frame(&mut hello, |out| out.extend([u8::from(hears); 20]));
         let out = &mut vec![0; hello.len() + SEAL];
         let send = |to| end.dialer.session.seal_and_send(&hello, hello.len(), out, |it| post(it, to));
-        if end.dialer.address.and_then(send).is_none() {
+        if end.dialer.locator.path().and_then(send).is_none() {
             self.lost_at = now;
         }
         sent.into_iter().for_each(|message| self.send(at, message));
     }
 
     fn receive(&mut self, at: usize, message: &[u8]) {
-        let (now, end, from, mut sent) = (self.now, &mut self.ends[at], address(1 - at), Vec::new());
+        let vetted = Index::of(message).map_or(Vetted::From(self.ends[1 - at].gate.key.public), Vetted::For);
+        let (now, end, mut sent, mut keys) = (self.now, &mut self.ends[at], Vec::new(), None);
+        let from = udp::Path::to(address(1 - at), LISTENING);
         let post = &mut |message: &[u8], _| sent.push(message.to_vec());
         let found = match (Handshake::parse(from, message), &mut end.former) {
             (Some(message), Some(former)) => former.shake(now, &end.dialer, post, &message),
-            (Some(message), None) => end.dialer.shake(now, post, &message) == Ok(true),
+            (Some(message), None) => end.dialer.shake(now, post, &message, vetted) == Ok(true),
             (None, former) => match Opener::default().open(&end.dialer.session, message, &mut [0; 100]) {
-                Ok(Some(hello)) => {
+                Ok(Some((index, hello))) => {
                     (end.heard, end.is_heard) = (now, hello[0] == 1);
-                    end.dialer.hear(now);
+                    keys = Some(index);
                     former.iter_mut().for_each(|former| former.hear(now));
                     let first = self.first_used.entry((at, message[4..8].into())).or_insert(now);
                     self.longest_use = self.longest_use.max(now - *first);
-                    true
+                    end.dialer.locator.hear(now, end.is_heard, &from, index) == Verdict::Follow
                 }
                 Ok(None) => false,
                 Err(_) => {
@@ -171,7 +176,7 @@ impl Pair {
             },
         };
         if found {
-            end.dialer.address = Some(from);
+            end.dialer.locator.follow(now, &from, keys);
         }
         sent.into_iter().for_each(|message| self.send(at, message));
     }

@@ -1,0 +1,201 @@
+//! What the control thread does for encrypted peers: it hands each handshake to its dialer, follows peers that move,
+//! and shares out what their tunnels must not have in common.
+
+use std::collections::BTreeMap;
+use std::net::Ipv6Addr;
+
+use neap_core::{LinkId, Span, Time};
+
+use super::Node;
+use crate::control;
+use crate::forward::{Plane, bump};
+use crate::secure::{Dialer, Handshake, Parallel, PublicKey, Refused, Vetted};
+use crate::sys::udp::{Path, SPARES, mapped, unmapped};
+use crate::text::Plain;
+
+/// While some peer stays lost, the spare port is changed this often.
+const SPARE_LIFE: Span = Span::secs(20);
+
+/// The socket from which lost peers are called afresh.
+#[derive(Clone, Copy)]
+pub struct Spare {
+    socket: u8,
+    opened: Time,
+}
+
+/// A handshake message that cannot be sent is as good as lost, and is made up for in the same way.
+fn poster(plane: &Plane) -> impl FnMut(&[u8], Path) {
+    |message, path| drop(plane.sockets.send(message, &path))
+}
+
+impl Node {
+    fn dialers(&self) -> impl Iterator<Item = (LinkId, &Dialer)> {
+        self.peers.iter().filter_map(|(link, peer)| Some((link, peer.dialer()?)))
+    }
+
+    fn is_up(&self, link: LinkId) -> bool {
+        self.router.table().port(link).is_some()
+    }
+
+    /// Follows a peer to the path of an authentic datagram, unless the way there is the overlay itself.
+    pub(super) fn follow(&mut self, now: Time, link: LinkId, path: &Path, keys: Option<u32>) {
+        let (peer, ip) = (self.peers.get_mut(link), path.remote.ip().to_canonical());
+        if self.directory.table().lookup(ip).is_some_and(|node| node != self.config.id)
+            && !self.filter.is_attached(ip)
+        {
+            let name = Plain(&peer.name);
+            return self
+                .diary
+                .refusal(now, format_args!("{name}: not answering at {ip}, which is in the overlay"));
+        }
+        if let Some(Dialer { locator, .. }) = peer.dialer_mut() {
+            let before = locator.path();
+            locator.follow(now, path, keys);
+            self.peers.changed |= before != locator.path();
+        }
+    }
+
+    pub(super) fn shake(&mut self, now: Time, message: &Handshake) {
+        if let Err(why) = self.try_to_shake(now, message) {
+            self.plane.totals.refuse(why);
+        }
+    }
+
+    fn try_to_shake(&mut self, now: Time, message: &Handshake) -> Result<(), Refused> {
+        let (plane, path) = (self.plane.clone(), message.path);
+        let (gate, post) = (self.gate.as_mut().ok_or(Refused::Unauthentic)?, &mut poster(&plane));
+        let in_budget = || {
+            let mut dialers = self.peers.iter_mut().filter_map(|(_, peer)| peer.dialer_mut());
+            let sender = dialers.find(|dialer| dialer.locator.addresses().any(|it| it == path.remote))?;
+            Some(sender.budget.allow(now))
+        };
+        let back = Path { device: None, ..path };
+        let Some(vetted) = gate.vet(now, message, in_budget, |cookie| post(cookie, back))? else {
+            bump(&plane.totals.overload_drops, 1);
+            return Ok(());
+        };
+        let link = match vetted {
+            Vetted::For(index) => Some(index.link()),
+            Vetted::From(key) => self.caller(now, key, &path),
+        };
+        let (link, peer) =
+            self.peers.iter_mut().find(|(it, _)| Some(*it) == link).ok_or(Refused::Unauthentic)?;
+        let dialer = peer.dialer_mut().ok_or(Refused::Unauthentic)?;
+        let was_named = dialer.duplicate(now).is_some();
+        let agreed = dialer.shake(now, post, message, vetted)?;
+        if let Some(address) = dialer.duplicate(now).filter(|_| !was_named).map(unmapped) {
+            let (name, remedy) =
+                (Plain(&peer.name), "if that machine is a clone, give it a key and an id of its own");
+            self.diary.refusal(
+                now,
+                format_args!("{name}: turning away a duplicate at {address} with the same key; {remedy}"),
+            );
+        }
+        if agreed {
+            self.follow(now, link, &path, None);
+            self.router.set_carrier(now, link, true);
+        }
+        Ok(())
+    }
+
+    /// The peer that an initiation claims to be from. Parallel tunnels share a key, and go by the addresses.
+    fn caller(&mut self, now: Time, key: PublicKey, path: &Path) -> Option<LinkId> {
+        let may_be =
+            |(_, dialer): &(_, &Dialer)| dialer.keys().any(|it| it == key) && dialer.locator.admits(path);
+        let keyed: Vec<_> = self.dialers().filter(may_be).collect();
+        let there = keyed.iter().find(|(_, dialer)| dialer.locator.lists(path.remote));
+        let link = there.or(keyed.first().filter(|_| keyed.len() == 1)).map(|(link, _)| *link);
+        if link.is_none() {
+            let from = unmapped(path.remote);
+            self.diary
+                .refusal(now, format_args!("{from} calls with the key {key}, and no peer there has it"));
+        }
+        link
+    }
+
+    /// Finds the tunnels that lead to the same peer.
+    pub(super) fn group_parallels(&mut self) {
+        let mut by_key = BTreeMap::<_, Vec<_>>::new();
+        for (link, peer) in self.peers.iter() {
+            peer.kind.keys().into_iter().for_each(|key| by_key.entry(key).or_default().push(link));
+        }
+        for (link, peer) in self.peers.iter_mut() {
+            let same = peer.kind.keys().into_iter().flat_map(|key| &by_key[&key]);
+            peer.siblings = same.copied().filter(|&other| other != link).collect();
+            peer.dialer_mut().into_iter().for_each(|dialer| dialer.locator.parallel = None);
+        }
+    }
+
+    /// What a tunnel's siblings leave for it.
+    fn parallel(&self, siblings: &[LinkId]) -> Parallel {
+        let locators =
+            siblings.iter().filter_map(|&link| Some((link, &self.peers.get(link).dialer()?.locator)));
+        let up = locators.clone().filter(|&(link, _)| self.is_up(link));
+        let taken: Vec<Ipv6Addr> = up.filter_map(|(_, locator)| locator.path()?.local).collect();
+        let own = self.filter.attached.iter().filter(|it| it.prefix_len() == it.max_prefix_len());
+        Parallel {
+            remotes: locators.flat_map(|(_, locator)| &locator.configured).map(|it| *it.ip()).collect(),
+            sources: own
+                .map(|it| *mapped((it.addr(), 0).into()).ip())
+                .filter(|it| !taken.contains(it))
+                .collect(),
+        }
+    }
+
+    pub(super) fn share_out_addresses(&mut self) {
+        let parallel = self.peers.iter().filter(|(_, peer)| !peer.siblings.is_empty());
+        let shares: Vec<_> = parallel.map(|(link, peer)| (link, self.parallel(&peer.siblings))).collect();
+        for (link, share) in shares {
+            self.peers.get_mut(link).dialer_mut().expect("it has keys").locator.parallel = Some(share);
+        }
+    }
+
+    /// Opens a new spare port in place of one that no tunnel is up on.
+    fn renew_spare(&mut self, now: Time) {
+        if self.spare.is_some_and(|spare| now - spare.opened < SPARE_LIFE)
+            || !self.dialers().any(|(_, dialer)| dialer.wants_spare())
+        {
+            return;
+        }
+        let up = self.dialers().filter(|&(link, _)| self.is_up(link));
+        let used: Vec<_> = up.filter_map(|(_, dialer)| Some(dialer.locator.path()?.socket)).collect();
+        // Answers may be on their way to the present one.
+        let last = self.spare.map(|spare| spare.socket);
+        let free = SPARES
+            .filter(|socket| !used.contains(socket))
+            .min_by_key(|&socket| (Some(socket) == last, socket));
+        let socket = free.filter(|&socket| self.plane.renew_spare(socket).is_ok()).or(last);
+        self.spare = socket.map(|socket| Spare { socket, opened: now });
+    }
+
+    /// Runs the dialers' timers.
+    pub(super) fn tend_dialers(&mut self, now: Time) {
+        self.share_out_addresses();
+        self.renew_spare(now);
+        let mut moved = false;
+        for (link, peer) in self.peers.iter_mut() {
+            let Some(dialer) = peer.dialer_mut() else { continue };
+            let (up, resolved) =
+                (self.router.table().port(link).is_some(), dialer.locator.unresolved.is_none());
+            dialer.locator.spare = self.spare.map(|spare| spare.socket);
+            moved |= dialer.poll(now, &mut poster(&self.plane), up, self.config.encryption.rekey);
+            if let Some(why) = dialer.locator.unresolved.as_ref().filter(|_| resolved).cloned() {
+                self.diary
+                    .link(now, format_args!("{}: no address for its endpoint: {why}", Plain(&peer.name)));
+            }
+        }
+        self.peers.changed |= moved;
+    }
+
+    pub(super) fn encryption(&self, now: Time, link: LinkId) -> Option<control::Encryption> {
+        let dialer = self.peers.get(link).dialer()?;
+        Some(control::Encryption {
+            public_key: dialer.key().to_string(),
+            endpoint: dialer.locator.addresses().next().map(unmapped),
+            duplicate: dialer.duplicate(now).map(unmapped),
+            handshakes: dialer.handshakes,
+            handshake_age_s: dialer.renewed_at().map(|at| (now - at).as_secs()),
+            lanes: dialer.session.lanes(),
+        })
+    }
+}

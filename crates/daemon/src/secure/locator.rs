@@ -1,0 +1,266 @@
+//! Where an encrypted peer is: the path that its datagrams take, and the ones to try when it is lost.
+//!
+//! A tunnel has one path at a time. While that works it is *held*: only whoever has the same session keys can move it,
+//! as a peer does that roams. So neither a clone of the peer nor a parallel tunnel's caller can take it over.
+
+use std::io;
+use std::net::{IpAddr, Ipv6Addr, SocketAddrV6, ToSocketAddrs};
+use std::num::NonZero;
+use std::thread::{self, JoinHandle};
+
+use neap_core::{Span, Time};
+
+use crate::config::{Bind, Endpoint};
+use crate::sys::udp::{LISTENING, Path, mapped};
+
+/// Hellos come five times a second, so a peer that is silent for this long may have lost its keys.
+pub(super) const QUIET: Span = Span::millis(500);
+/// A new path is held for this long before its link must be up.
+const PROBATION: Span = Span::secs(3);
+/// A handshake from a spare port may only have been the first since the path came back, so `listen_port` has this long
+/// to show that it works too.
+const HOMING: Span = Span::secs(1);
+const LOOK_UP_EVERY: Span = Span::secs(5);
+const MOST_ADDRESSES: usize = 8;
+
+/// What the other tunnels to the same peer leave for this one. The peer tells them apart by our address.
+#[derive(Clone, Default)]
+pub struct Parallel {
+    /// The peer's addresses that they are configured to call.
+    pub remotes: Vec<Ipv6Addr>,
+    /// The host's addresses from which none of them is up.
+    pub sources: Vec<Ipv6Addr>,
+}
+
+/// What to do with an authentic datagram, by the path that it came by.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Verdict {
+    Stay,
+    Follow,
+    Ignore,
+}
+
+#[derive(Clone, Copy)]
+struct Found {
+    /// As datagrams arrive, and as ours leave.
+    inward: Path,
+    outward: Path,
+    since: Time,
+    heard: Time,
+    /// The index of the keys that opened the last of them, if one has come since the handshake.
+    keys: Option<u32>,
+    /// The socket to use if nothing comes to this one.
+    fallback: Option<u8>,
+}
+
+pub struct Locator {
+    /// Where the configuration says that it is.
+    pub configured: Vec<SocketAddrV6>,
+    /// Why its host name gave no address, the last time.
+    pub unresolved: Option<String>,
+    pub bind: Option<Bind>,
+    /// The index of the device in `bind`, while it exists.
+    pub device: Option<NonZero<u32>>,
+    pub parallel: Option<Parallel>,
+    /// The socket from which to call when `listen_port` has long failed.
+    pub spare: Option<u8>,
+    found: Option<Found>,
+    endpoint: Option<Endpoint>,
+    lookup: Option<JoinHandle<io::Result<Vec<SocketAddrV6>>>>,
+    next_lookup: Time,
+}
+
+fn is_same_family(a: Ipv6Addr, b: Ipv6Addr) -> bool {
+    a.to_canonical().is_ipv4() == b.to_canonical().is_ipv4()
+}
+
+impl Locator {
+    pub fn new(endpoint: Option<Endpoint>, bind: Option<Bind>) -> Self {
+        Self {
+            configured: endpoint.iter().filter_map(Endpoint::literal).map(mapped).collect(),
+            unresolved: None,
+            bind,
+            device: None,
+            parallel: None,
+            spare: None,
+            found: None,
+            endpoint,
+            lookup: None,
+            next_lookup: Time(0),
+        }
+    }
+
+    /// How our datagrams leave.
+    pub fn path(&self) -> Option<Path> {
+        self.found.filter(|_| self.is_ready()).map(|found| Path { device: self.device, ..found.outward })
+    }
+
+    fn is_ready(&self) -> bool {
+        self.device.is_some() || !matches!(self.bind, Some(Bind::Device(_)))
+    }
+
+    fn bound_address(&self) -> Option<Ipv6Addr> {
+        if let Some(Bind::Address(address)) = self.bind {
+            Some(*mapped((address, 0).into()).ip())
+        } else {
+            None
+        }
+    }
+
+    /// Every address that we may send to, from the one that the peer was last heard from on.
+    pub fn addresses(&self) -> impl Iterator<Item = SocketAddrV6> {
+        let last = self.found.map(|found| found.inward.remote);
+        last.into_iter().chain(self.configured.iter().copied().filter(move |&address| Some(address) != last))
+    }
+
+    pub fn ips(&self) -> impl Iterator<Item = IpAddr> {
+        self.addresses().map(|address| address.ip().to_canonical())
+    }
+
+    pub fn lists(&self, remote: SocketAddrV6) -> bool {
+        self.configured.iter().any(|address| address.ip() == remote.ip())
+    }
+
+    /// Whether the configuration lets this tunnel take the path that a datagram came by.
+    pub fn admits(&self, path: &Path) -> bool {
+        let bound = match self.bind {
+            None => true,
+            Some(Bind::Address(_)) => path.local == self.bound_address(),
+            Some(Bind::Device(_)) => self.device.is_some() && path.device == self.device,
+        };
+        let anothers = self.parallel.as_ref().is_some_and(|it| it.remotes.contains(path.remote.ip()));
+        bound && (!anothers || self.lists(path.remote))
+    }
+
+    /// The way back for a datagram, from the address that it came to.
+    pub fn reply(&self, path: &Path) -> Path {
+        Path { device: self.device, ..*path }
+    }
+
+    pub fn is_quiet(&self, now: Time) -> bool {
+        self.found.is_none_or(|found| now - found.heard >= QUIET)
+    }
+
+    /// When the path last changed, or a handshake of ours proved it.
+    pub fn since(&self) -> Time {
+        self.found.map_or(Time(0), |found| found.since)
+    }
+
+    /// `up` says that the link is in an epoch.
+    fn held(&self, now: Time, up: bool) -> Option<Found> {
+        self.found.filter(|found| !self.is_quiet(now) && (up || now - found.since < PROBATION))
+    }
+
+    /// Whether an initiation that came by this path is not from the end that holds the tunnel.
+    pub fn is_held_against(&self, now: Time, up: bool, path: &Path) -> bool {
+        self.held(now, up).is_some_and(|Found { inward, .. }| {
+            inward.remote != path.remote || self.parallel.is_some() && inward.local != path.local
+        })
+    }
+
+    /// Takes an authentic control packet that arrived `at` that time, and was opened with `keys`.
+    pub fn hear(&mut self, at: Time, up: bool, path: &Path, keys: u32) -> Verdict {
+        if !self.admits(path) {
+            return Verdict::Ignore;
+        }
+        let (held, path) = (self.held(at, up), Path { device: None, ..*path });
+        if let Some(found) = self.found.as_mut().filter(|found| found.inward == path) {
+            (found.heard, found.keys, found.fallback) = (found.heard.max(at), Some(keys), None);
+            return Verdict::Stay;
+        }
+        match held {
+            None => Verdict::Follow,
+            Some(found) if found.keys.is_some_and(|known| known != keys) => Verdict::Ignore,
+            // It was sent before the peer learned of the path that our handshake took, or of our return from a spare.
+            Some(found) if found.keys.is_none() || path.socket != LISTENING => Verdict::Stay,
+            Some(_) => Verdict::Follow,
+        }
+    }
+
+    /// Takes the path of a control packet that was opened with `keys`, or else of the response to our handshake.
+    pub fn follow(&mut self, now: Time, path: &Path, keys: Option<u32>) {
+        let fallback = Some(path.socket).filter(|&socket| keys.is_none() && socket != LISTENING);
+        let socket = if fallback.is_some() { LISTENING } else { path.socket };
+        let inward = Path { device: None, socket, ..*path };
+        if let Some(found) = self.found.as_mut().filter(|found| found.inward == inward && fallback.is_none())
+        {
+            (found.since, found.heard) = (now, now);
+            return;
+        }
+        // A caller that leaves from where the routing table would have it goes on following that table.
+        let free = Path { local: None, ..inward };
+        let may_roam = self.endpoint.is_some() && self.bind.is_none() && self.parallel.is_none();
+        let roams =
+            may_roam && inward.local.is_some_and(|it| free.route().is_ok_and(|route| route.source == it));
+        let outward = if roams { free } else { inward };
+        self.found = Some(Found { inward, outward, since: now, heard: now, keys, fallback });
+    }
+
+    /// The addresses from which to call `remote`, the likeliest first.
+    fn sources(&self, remote: SocketAddrV6) -> Vec<Option<Ipv6Addr>> {
+        let Some(Parallel { sources, .. }) = self.parallel.as_ref().filter(|_| self.bind.is_none()) else {
+            let bound = self.bound_address();
+            return Vec::from_iter(bound.is_none_or(|it| is_same_family(it, *remote.ip())).then_some(bound));
+        };
+        let usual = Path::to(remote, LISTENING).route().ok().map(|route| route.source);
+        let mut sources: Vec<_> =
+            sources.iter().copied().filter(|&it| is_same_family(it, *remote.ip())).collect();
+        sources.sort_by_key(|&source| (Some(source) != usual, source.to_bits() ^ remote.ip().to_bits()));
+        sources.into_iter().map(Some).collect()
+    }
+
+    /// The path for a lost peer's `nth` try. Every other one takes the likeliest, and the rest go round.
+    ///
+    /// A NAT can keep a flow's broken entry for as long as the flow lasts. So `afresh`, they include a spare port.
+    pub fn attempt(&self, nth: usize, afresh: bool) -> Option<Path> {
+        let mut paths = Vec::from_iter(self.path());
+        for remote in self.addresses().filter(|_| self.is_ready()) {
+            let from = |local, socket| Path { remote, local, device: self.device, socket };
+            let sources = self.sources(remote);
+            let spare = self.spare.filter(|_| afresh && self.lists(remote)).zip(sources.first());
+            let usual = sources.iter().map(|&local| from(local, LISTENING));
+            for path in usual.chain(spare.map(|(socket, &local)| from(local, socket))) {
+                if !paths.contains(&path) {
+                    paths.push(path);
+                }
+            }
+        }
+        let (&likeliest, rest) = paths.split_first()?;
+        Some(if nth.is_multiple_of(2) || rest.is_empty() { likeliest } else { rest[nth / 2 % rest.len()] })
+    }
+
+    /// Runs the timers, and says whether the path or the peer's addresses changed.
+    pub fn poll(&mut self, now: Time, lost: bool) -> bool {
+        let mut moved = self.look_up(now, lost);
+        if let Some(found) = self.found.as_mut().filter(|found| now - found.since >= HOMING)
+            && let Some(socket) = found.fallback.take()
+        {
+            (found.inward.socket, found.outward.socket, found.since, moved) = (socket, socket, now, true);
+        }
+        moved
+    }
+
+    /// Looks a host name up, on a thread of its own, for as long as the peer is lost.
+    fn look_up(&mut self, now: Time, lost: bool) -> bool {
+        let mut moved = false;
+        if let Some(lookup) = self.lookup.take_if(|lookup| lookup.is_finished()) {
+            match lookup.join().expect("a panic ends the process") {
+                Ok(addresses) => {
+                    moved = addresses != self.configured;
+                    (self.configured, self.unresolved) = (addresses, None);
+                }
+                Err(error) => self.unresolved = Some(error.to_string()),
+            }
+        }
+        let named = self.endpoint.as_ref().filter(|endpoint| endpoint.literal().is_none());
+        if let Some(Endpoint { host, port }) =
+            named.filter(|_| lost && now >= self.next_lookup && self.lookup.is_none())
+        {
+            let name = (host.clone(), *port);
+            let resolve = move || Ok(name.to_socket_addrs()?.map(mapped).take(MOST_ADDRESSES).collect());
+            self.lookup = thread::Builder::new().name("lookup".into()).spawn(resolve).ok();
+            self.next_lookup = now + LOOK_UP_EVERY;
+        }
+        moved
+    }
+}

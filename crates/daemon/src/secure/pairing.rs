@@ -1,0 +1,72 @@
+//! The main WireGuard tunnel between one key of ours and one of the peer's. While a key is rotated, a peer has several.
+
+use std::net::SocketAddrV6;
+use std::sync::Arc;
+
+use boringtun::noise::TunnResult;
+use neap_core::Time;
+
+use super::PublicKey;
+use super::gate::{Gate, LONGEST};
+use super::ring::Ring;
+use super::session::{Index, Lane};
+
+pub(super) struct Pairing {
+    pub ours: PublicKey,
+    pub theirs: PublicKey,
+    pub main: Lane,
+    pub ring: Ring,
+    /// Our latest initiation, and where it was last sent.
+    pub dialled: Option<([u8; LONGEST], Option<SocketAddrV6>)>,
+}
+
+/// What the library's timers ask for.
+pub(super) enum Wish<'a> {
+    Nothing,
+    Handshake,
+    Keepalive(&'a [u8]),
+}
+
+impl Pairing {
+    pub fn new(now: Time, gate: &Gate, theirs: PublicKey, index: Index) -> Self {
+        let main = Lane { index, born: now, tunnel: Arc::new(gate.tunnel(theirs, index).into()) };
+        Self { ours: gate.key.public, theirs, main, ring: Ring::default(), dialled: None }
+    }
+
+    fn make_initiation(&mut self, now: Time) -> [u8; LONGEST] {
+        let mut initiation = [0; LONGEST];
+        self.main.tunnel.lock().format_handshake_initiation(&mut initiation, true);
+        self.ring.made(now, &initiation);
+        initiation
+    }
+
+    /// Uses up the indices whose keys would take the place of those in use.
+    pub fn spare_keys(&mut self, now: Time) {
+        while self.ring.next_is_taken() {
+            self.make_initiation(now);
+        }
+    }
+
+    /// A new initiation, which is about to be sent `to` there.
+    pub fn initiate(&mut self, now: Time, to: Option<SocketAddrV6>) -> &[u8] {
+        self.spare_keys(now);
+        let initiation = self.make_initiation(now);
+        &self.dialled.insert((initiation, to)).0
+    }
+
+    /// Sets the library's clock, by which it dates keys and expires them, and notes which ones the peer uses.
+    pub fn catch_up<'a>(&mut self, now: Time, opened_with: u32, out: &'a mut [u8; LONGEST]) -> Wish<'a> {
+        if Index::of_keys(opened_with) == self.main.index {
+            self.ring.opened_with(opened_with);
+        }
+        match self.main.tunnel.lock().update_timers(out) {
+            // As after a pause. Its own is not sent, as that could take the place of the keys in use.
+            TunnResult::WriteToNetwork(initiation) if initiation.len() == LONGEST => {
+                self.ring.made(now, initiation);
+                Wish::Handshake
+            }
+            TunnResult::WriteToNetwork(keepalive) => Wish::Keepalive(keepalive),
+            _ => Wish::Nothing,
+        }
+    }
+}
