@@ -32,7 +32,8 @@ struct Route {
 #[derive(Deserialize)]
 struct NextHop {
     neighbour_id: u16,
-    buckets: Vec<u8>,
+    /// The first release may split a route between next hops.
+    buckets: Option<Vec<u8>>,
 }
 
 fn ask<T: serde::de::DeserializeOwned>(node: NodeIx, request: Request) -> Result<T> {
@@ -91,7 +92,9 @@ impl Insight for Neap {
         let mut table = vec![NextHops::new(); lab.scenario.nodes.len()];
         for route in ask::<Vec<Route>>(node, Request::Routes)? {
             for hop in route.next_hops {
-                table[node_with_id(lab, route.id)?].push((node_with_id(lab, hop.neighbour_id)?, u64::MAX));
+                let buckets =
+                    hop.buckets.map_or(u64::MAX, |it| it.iter().fold(0, |mask, bucket| mask | 1 << bucket));
+                table[node_with_id(lab, route.id)?].push((node_with_id(lab, hop.neighbour_id)?, buckets));
             }
         }
         Ok(table)

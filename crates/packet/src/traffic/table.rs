@@ -7,9 +7,9 @@
 //! it is on the vector and the table knows that it is incomplete. So an entry on a detour is never evicted.
 
 use std::hash::{BuildHasher, Hash};
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU16, AtomicU64, AtomicUsize};
-use std::sync::Arc;
 
 use foldhash::fast::RandomState;
 use neap_core::{Count, PathId, Rate, Span, Time};
@@ -112,8 +112,7 @@ impl<K: Copy + Hash + Eq> RateTable<K> {
     }
 
     fn admits(&self, run: &Run<K>, draw: u64) -> bool {
-        let sampled =
-            || self.sampler.hash_one((run.key, run.at, draw)) % SAMPLE_BYTES < run.count.bytes;
+        let sampled = || self.sampler.hash_one((run.key, run.at, draw)) % SAMPLE_BYTES < run.count.bytes;
         let len = self.len();
         // A flow is on a detour only if it was new while there was room, or the core saw it here and moved it.
         len < self.limit || run.path != PathId::VECTOR || len < self.limit + self.limit / RESERVE && sampled()
@@ -199,7 +198,8 @@ impl<K: Copy + Hash + Eq> Writer<K> {
         }
         let begin = || Run { key, at, count: Count::default(), path, elastic: is_elastic() };
         let run = self.run.get_or_insert_with(begin);
-        (run.at, run.count.packets, run.count.bytes) = (at, run.count.packets + 1, run.count.bytes + bytes as u64);
+        (run.at, run.count.packets, run.count.bytes) =
+            (at, run.count.packets + 1, run.count.bytes + bytes as u64);
     }
 
     fn end_run(&mut self) {
