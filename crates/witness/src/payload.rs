@@ -23,7 +23,7 @@ pub const TRACER_SLOT: Micros = 400_000;
 pub const TRACER_BYTES: Range<usize> = 580..1280;
 const FIRST_SEALED_TRACER: usize = 688;
 
-/// With WireGuard's 32 bytes, Neap's 13 and a trail of 1 to 16 nodes, this pads to one of the node's two sizes.
+/// With WireGuard's 32 bytes, Neap's 13 and 1 to 16 nodes and waypoints, this pads to one of the node's two sizes.
 pub fn tracer_bytes(node: usize) -> usize {
     FIRST_SEALED_TRACER + 32 * node - 62
 }
