@@ -1,4 +1,4 @@
-//! Loss and excess delay of the steady flows, over time and in the last minute.
+//! Loss and excess delay of the steady flows, over time, overall and in the last minute.
 
 use std::ops::Range;
 
@@ -10,6 +10,8 @@ use crate::report::Excess;
 use crate::timeline::Timeline;
 use crate::{Mode, Sample};
 
+/// The overall figures leave out the start, when nothing is known of the tunnels.
+const OVERALL_FROM: Nanos = 30 * SECOND;
 /// The resolution of loss over time.
 const BIN: Nanos = 100 * MILLISECOND;
 /// Calm means little loss in every window of this many bins.
@@ -20,16 +22,35 @@ const MILLIBITS: f64 = 1e3;
 pub struct Delivery {
     mode: Mode,
     step: Nanos,
-    last_minute: Range<Nanos>,
     /// For each bin, how much more was sent, and avoidably lost, than in the one before. A sample that spans
     /// many bins thus costs two entries.
     slopes: Vec<[i64; 2]>,
     pub lost_bits: f64,
     /// Excess in microseconds, weighted by the microseconds of a flow's time that it lasted.
     by_step: Vec<Histogram<u64>>,
-    in_last_minute: Histogram<u64>,
+    pub overall: Period,
+    pub last_minute: Period,
+}
+
+/// The excess in one part of the run.
+pub struct Period {
+    pub during: Range<Nanos>,
+    histogram: Histogram<u64>,
     weighted_excess_ns: f64,
     max_excess: Nanos,
+}
+
+impl Period {
+    fn new(during: Range<Nanos>) -> Self {
+        Self { during, histogram: histogram(3), weighted_excess_ns: 0.0, max_excess: 0 }
+    }
+
+    pub fn excess(&self) -> Excess {
+        let max = self.max_excess as f64 / 1e6;
+        let mean = (self.weighted_excess_ns / self.histogram.len().max(1) as f64 / 1e6).max(0.0);
+        let [p50, p99] = [0.5, 0.99].map(|quantile| quantile_ms(&self.histogram, quantile).min(max));
+        Excess { mean, p50, p99, max }
+    }
 }
 
 fn histogram(significant_digits: u8) -> Histogram<u64> {
@@ -45,13 +66,11 @@ impl Delivery {
         Self {
             mode,
             step: timeline.step(),
-            last_minute: timeline.last_minute(),
             slopes: vec![[0; 2]; timeline.scenario.duration.div_ceil(BIN) as usize],
             lost_bits: 0.0,
             by_step: vec![histogram(2); timeline.steps()],
-            in_last_minute: histogram(3),
-            weighted_excess_ns: 0.0,
-            max_excess: 0,
+            overall: Period::new(OVERALL_FROM..timeline.scenario.duration),
+            last_minute: Period::new(timeline.last_minute()),
         }
     }
 
@@ -78,18 +97,13 @@ impl Delivery {
         let weight = (sample.span / 1000).max(1);
         let record = |into: &mut Histogram<u64>| into.record_n(excess / 1000, weight).expect("it grows");
         record(&mut self.by_step[(sample.at / self.step) as usize]);
-        if self.last_minute.contains(&sample.at) {
-            record(&mut self.in_last_minute);
-            self.weighted_excess_ns += (delay as f64 - best.delay() as f64) * weight as f64;
-            self.max_excess = self.max_excess.max(excess);
+        for period in [&mut self.overall, &mut self.last_minute] {
+            if period.during.contains(&sample.at) {
+                record(&mut period.histogram);
+                period.weighted_excess_ns += (delay as f64 - best.delay() as f64) * weight as f64;
+                period.max_excess = period.max_excess.max(excess);
+            }
         }
-    }
-
-    pub fn last_minute_excess(&self) -> Excess {
-        let max = self.max_excess as f64 / 1e6;
-        let mean = (self.weighted_excess_ns / self.in_last_minute.len().max(1) as f64 / 1e6).max(0.0);
-        let [p50, p99] = [0.5, 0.99].map(|quantile| quantile_ms(&self.in_last_minute, quantile).min(max));
-        Excess { mean, p50, p99, max }
     }
 
     pub fn p99_series(&self) -> Vec<Option<f32>> {

@@ -7,9 +7,11 @@
 use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 
-use neap_scenario::{DirIx, NodeIx, Scenario};
+use neap_scenario::{DirIx, Nanos, NodeIx, Scenario};
 use rayon::prelude::*;
 
+/// Distances are 32 bits, to keep 5,000 trees small. As a delay, this unit allows paths of up to seven minutes.
+pub const DELAY_UNIT: Nanos = 100;
 /// The weight of an unusable direction, and the distance of an unreachable node.
 pub const INFINITE: u32 = u32::MAX;
 
@@ -45,6 +47,10 @@ impl<'a> Distances<'a> {
                 graph.spread(tree, frontier);
             }
         });
+    }
+
+    pub fn weight(&self, dir: DirIx) -> u32 {
+        self.weights[dir]
     }
 
     /// `dest` must have been wanted.

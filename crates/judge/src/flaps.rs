@@ -1,131 +1,100 @@
-//! Bounded flapping: changes of next hop that come too soon after the last, in the tables and on the wire.
+//! Bounded flapping: changes of a route that come too soon after the last, with neither excused.
 
-use neap_scenario::{FlowIx, Nanos, NodeIx, SECOND, Scenario, to_seconds};
+use std::ops::Range;
 
-use crate::Packet;
+use neap_scenario::{DirIx, Nanos, NodeIx, to_seconds};
+use rayon::prelude::*;
+
+use crate::excuse::{Past, Record, Route};
+use crate::paths::Search;
+use crate::routes::Routes;
+use crate::sightings::{WireChange, distinct};
 use crate::tally::Tally;
-use crate::timeline::Timeline;
+use crate::terms::{HOLD, NOTICING};
 
-const HOLD: Nanos = 60 * SECOND;
-
-fn count(tally: &mut Tally, scenario: &Scenario, (node, dest): (u32, u32), at: Nanos, gap: Nanos) {
-    tally.add(at, || {
-        let [node, dest] = [node, dest].map(|node| &scenario.nodes[node as usize].name);
-        format!("{node} changed its next hop for {dest} twice within {:.3} s", to_seconds(gap))
-    });
-}
-
-/// The changes in the tables during steady periods.
 #[derive(Default)]
-pub struct TableChanges {
-    changes: Vec<((u32, u32), Nanos)>,
+pub struct Flaps {
+    pub flaps: Tally,
+    pub excused: u64,
 }
 
-impl TableChanges {
-    pub fn add(&mut self, timeline: &Timeline, at: Nanos, node: NodeIx, dest: NodeIx) {
-        if timeline.steady_period(at).is_some() {
-            self.changes.push(((node as u32, dest as u32), at));
-        }
-    }
-
-    pub fn flaps(mut self, timeline: &Timeline) -> Tally {
-        self.changes.sort_unstable();
-        let mut flaps = Tally::default();
-        for &[(route, before), (same, at)] in self.changes.array_windows() {
-            if route == same && at - before < HOLD && timeline.steady_throughout(before, at) {
-                count(&mut flaps, timeline.scenario, route, at, at - before);
+impl Flaps {
+    /// Judges the changes of one route in order. Each lies in a span of time, and is given to `left_and_taken` by
+    /// its number, with the span of the one before.
+    fn add_route(
+        &mut self,
+        route: Route,
+        search: &mut Search,
+        changes: impl Iterator<Item = Range<Nanos>>,
+        left_and_taken: impl Fn(usize, Option<Range<Nanos>>) -> [Vec<DirIx>; 2],
+    ) {
+        let (mut past, mut last_was_excused) = (Past::default(), true);
+        for (index, when) in changes.enumerate() {
+            let last = past.last.clone();
+            let gap = last.as_ref().map_or(HOLD, |last| (when.end - 1).saturating_sub(last.start));
+            let excused = route.excuses(search, &mut past, when.clone(), || left_and_taken(index, last));
+            self.excused += u64::from(excused);
+            if !std::mem::replace(&mut last_was_excused, excused) && !excused && gap < HOLD {
+                self.flaps.add(when.end - 1, || {
+                    let nodes = &route.record.timeline.scenario.nodes;
+                    let [node, dest] = [route.node, route.dest].map(|node| &nodes[node].name);
+                    format!("{node} changed its route to {dest} twice within {:.3} s", to_seconds(gap))
+                });
             }
         }
-        flaps
-    }
-}
-
-/// The latest packet of a flow that a node was seen to pass on. It did so between `sent` and `last_seen`.
-#[derive(Clone, Copy)]
-struct Sighting {
-    node: u32,
-    next: u32,
-    sent: Nanos,
-    last_seen: Nanos,
-}
-
-/// Two packets of one flow that a node sent different ways. It changed between `earliest` and `latest`.
-#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-struct WireChange {
-    route: (u32, u32),
-    latest: Nanos,
-    earliest: Nanos,
-    flow: FlowIx,
-    /// When the second packet was sent, if the first had arrived by then and so cannot have been overtaken.
-    second_sent: Option<Nanos>,
-}
-
-impl WireChange {
-    /// Two flows can show one and the same change, and so can packets that overtake each other.
-    fn is_certainly_after(&self, other: &Self) -> bool {
-        let in_turn =
-            self.second_sent.is_some() && other.second_sent.is_some_and(|sent| sent <= self.earliest);
-        other.latest < self.earliest || (self.flow == other.flow && in_turn)
-    }
-}
-
-/// The changes that packets reveal.
-pub struct WireChanges {
-    sightings: Vec<Vec<Sighting>>,
-    changes: Vec<WireChange>,
-}
-
-impl WireChanges {
-    pub fn new(scenario: &Scenario) -> Self {
-        Self { sightings: vec![Vec::new(); scenario.flows.len()], changes: Vec::new() }
     }
 
-    pub fn add(&mut self, scenario: &Scenario, packet: &Packet) {
-        let &Packet { flow, sent, last_seen, .. } = packet;
-        let sightings = &mut self.sightings[flow];
-        for &[node, next] in packet.nodes.array_windows() {
-            let now = Sighting { node: node as u32, next: next as u32, sent, last_seen };
-            let Some(known) = sightings.iter_mut().find(|known| known.node == now.node) else {
-                sightings.push(now);
-                continue;
-            };
-            if known.sent >= sent {
-                continue;
+    fn join(mut self, other: Self) -> Self {
+        self.flaps.join(other.flaps);
+        Self { flaps: self.flaps, excused: self.excused + other.excused }
+    }
+
+    /// Runs `judge` for each destination.
+    fn by_dest(record: &Record, judge: impl Fn(&mut Self, &mut Search, NodeIx) + Sync) -> Self {
+        let dests = (0..record.timeline.scenario.nodes.len()).into_par_iter().with_min_len(32);
+        let each = |search: &mut Search, dest| {
+            let mut flaps = Self::default();
+            judge(&mut flaps, search, dest);
+            flaps
+        };
+        dests.map_init(|| record.search(), each).reduce(Self::default, Self::join)
+    }
+
+    pub fn in_tables(record: &Record, tables: &Routes) -> Self {
+        Self::by_dest(record, |flaps, search, dest| {
+            for changes in tables.changes(dest).chunk_by(|x, y| x.0 == y.0) {
+                let node = changes[0].0;
+                // A node further on may have turned away from the path that failed before the news came here.
+                let left_and_taken = |index: usize, last: Option<Range<Nanos>>| {
+                    let at = changes[index].1;
+                    let since = at.saturating_sub(NOTICING).max(last.map_or(0, |last| last.start));
+                    tables.left_and_taken(node, dest, since..at)
+                };
+                let route = Route { record, tables: Some(tables), node, dest };
+                flaps.add_route(route, search, changes.iter().map(|&(_, at)| at..at + 1), left_and_taken);
             }
-            let before = std::mem::replace(known, now);
-            if before.next == now.next {
-                continue;
-            }
-            self.changes.push(WireChange {
-                route: (now.node, scenario.flows[flow].to as u32),
-                latest: last_seen.max(before.last_seen),
-                earliest: before.sent,
-                flow,
-                second_sent: (before.last_seen <= sent).then_some(sent),
-            });
-        }
+        })
     }
 
-    /// When each of the certainly distinct changes was first seen, and the certain flaps.
-    pub fn finish(mut self, timeline: &Timeline) -> (Vec<Nanos>, Tally) {
-        self.changes.sort_unstable();
-        let seen = distinct(self.changes.iter().copied()).iter().map(|change| change.latest).collect();
-        let steady = |from, until| timeline.steady_throughout(from, until);
-        let in_steady = self.changes.into_iter().filter(|change| steady(change.earliest, change.latest));
-        let mut flaps = Tally::default();
-        for [first, second] in distinct(in_steady).array_windows() {
-            let gap = second.latest.saturating_sub(first.earliest);
-            if first.route == second.route && gap < HOLD && steady(first.earliest, second.latest) {
-                count(&mut flaps, timeline.scenario, second.route, second.latest, gap);
+    /// Only the flaps that are certain. `by_dest` must be sorted.
+    pub fn on_the_wire(record: &Record, by_dest: &[Vec<WireChange>]) -> Tally {
+        let judge = |flaps: &mut Self, search: &mut Search, dest: NodeIx| {
+            for sightings in by_dest[dest].chunk_by(|x, y| x.node == y.node) {
+                let changes: Vec<_> = distinct(sightings).collect();
+                let left_and_taken = |index: usize, _| {
+                    let seen = changes[index].iter();
+                    [
+                        seen.clone().flat_map(|it| it.left.dirs()).collect(),
+                        seen.flat_map(|it| it.taken.dirs()).collect(),
+                    ]
+                };
+                if changes.len() > 1 {
+                    let route = Route { record, tables: None, node: sightings[0].node, dest };
+                    let spans = changes.iter().map(|seen| seen[0].earliest..seen[0].latest + 1);
+                    flaps.add_route(route, search, spans, left_and_taken);
+                }
             }
-        }
-        (seen, flaps)
+        };
+        Self::by_dest(record, judge).flaps
     }
-}
-
-/// Keeps, of each route's changes in order of `latest`, those that are certainly not the last one again.
-fn distinct(changes: impl Iterator<Item = WireChange>) -> Vec<WireChange> {
-    let mut changes: Vec<_> = changes.collect();
-    changes.dedup_by(|change, last| change.route == last.route && !change.is_certainly_after(last));
-    changes
 }

@@ -1,19 +1,18 @@
 //! The best that the empty network could do for each flow at any moment: the least delay and the least loss.
 
-use std::collections::VecDeque;
+use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use neap_scenario::{Flow, FlowIx, Nanos, Network, Params};
+use neap_scenario::{DirIx, FlowIx, Nanos, Network, SECOND};
 
-use crate::distances::{Distances, INFINITE};
+use crate::distances::{DELAY_UNIT, Distances, INFINITE};
+use crate::terms::drops_most;
 use crate::timeline::Timeline;
 
-/// Distances are 32 bits, to keep 5,000 trees small. This unit allows paths of up to seven minutes.
-const DELAY_UNIT: Nanos = 100;
 /// Loss adds up along a path as the negative logarithm of what passes.
 const LOSS_UNIT: f64 = 1e-8;
-/// Observations come only roughly in order, so the answers for the latest few phases are kept.
-const PHASES_KEPT: usize = 64;
+/// Observations come only roughly in order, so a phase's answers are kept for this long after its end.
+const KEPT: Nanos = 5 * SECOND;
 
 #[derive(Clone, Copy)]
 pub struct Best {
@@ -28,17 +27,32 @@ impl Best {
 }
 
 pub struct Ideal<'a> {
-    packet_bytes: usize,
-    delays: Distances<'a>,
-    losses: Distances<'a>,
+    sizes: Vec<SameSize<'a>>,
     /// The latest first.
     phases: VecDeque<(Range<Nanos>, Vec<Best>)>,
 }
 
+/// The flows whose packets have one size, and so the same best paths.
+struct SameSize<'a> {
+    bytes: usize,
+    flows: Vec<FlowIx>,
+    delays: Distances<'a>,
+    losses: Distances<'a>,
+}
+
 impl<'a> Ideal<'a> {
-    pub fn new(timeline: &Timeline<'a>, packet_bytes: usize) -> Self {
-        let (delays, losses) = (Distances::new(timeline.scenario), Distances::new(timeline.scenario));
-        Self { packet_bytes, delays, losses, phases: VecDeque::new() }
+    pub fn new(timeline: &Timeline<'a>) -> Self {
+        let scenario = timeline.scenario;
+        let mut by_size = BTreeMap::<_, Vec<_>>::new();
+        (0..scenario.flows.len())
+            .for_each(|flow| by_size.entry(timeline.bytes(flow)).or_default().push(flow));
+        let same_size = |(bytes, flows)| SameSize {
+            bytes,
+            flows,
+            delays: Distances::new(scenario),
+            losses: Distances::new(scenario),
+        };
+        Self { sizes: by_size.into_iter().map(same_size).collect(), phases: VecDeque::new() }
     }
 
     /// `None` if the flow's ends are not alive and connected.
@@ -47,40 +61,47 @@ impl<'a> Ideal<'a> {
             let phase = timeline.phase(at);
             let from = phase.checked_sub(1).map_or(0, |last| timeline.instants[last]);
             let until = timeline.instants.get(phase).copied().unwrap_or(Nanos::MAX);
-            let answers = self.solve(&Network::at(timeline.scenario, at));
-            self.phases.truncate(PHASES_KEPT - 1);
+            let network = Network::at(timeline.scenario, at);
+            let mut answers = vec![Best { delay_units: INFINITE, loss: 0.0 }; timeline.scenario.flows.len()];
+            self.sizes.iter_mut().for_each(|size| size.solve(&network, &mut answers));
+            self.phases.retain(|phase| phase.0.end > at.saturating_sub(KEPT));
             self.phases.push_front((from..until, answers));
             0
         });
         Some(self.phases[kept].1[flow]).filter(|best| best.delay_units != INFINITE)
     }
+}
 
-    fn solve(&mut self, network: &Network) -> Vec<Best> {
-        let scenario = network.scenario();
-        let weights = |weigh: &dyn Fn(&Params) -> f64| {
-            let weight = |dir| (weigh(network.params(dir)).round() as u32).max(1);
-            (0..scenario.dirs())
-                .map(|dir| if network.works(dir / 2) { weight(dir) } else { INFINITE })
-                .collect()
+impl SameSize<'_> {
+    fn solve(&mut self, network: &Network, answers: &mut [Best]) {
+        let (scenario, bytes) = (network.scenario(), self.bytes);
+        let flows = || self.flows.iter().map(|&index| (index, &scenario.flows[index]));
+        let weights = |weigh: &dyn Fn(DirIx) -> f64| {
+            let usable = |dir| network.works(dir / 2) && !drops_most(network.params(dir), bytes);
+            let weight = |dir| if usable(dir) { (weigh(dir).round() as u32).max(1) } else { INFINITE };
+            (0..scenario.dirs()).map(weight).collect()
         };
-        let delays = weights(&|params| params.empty_delay(self.packet_bytes) as f64 / DELAY_UNIT as f64);
-        self.delays.update(delays, scenario.flows.iter().map(|flow| flow.to));
+        let delay = |dir| network.params(dir).empty_delay(bytes);
+        self.delays.update(weights(&|dir| delay(dir) as f64 / DELAY_UNIT as f64), flows().map(|f| f.1.to));
 
         // Nearly always a path without loss exists, and no search is needed.
-        let clean = network.components_over(|tunnel| network.params(2 * tunnel).loss == 0.0);
-        let must_lose = |flow: &Flow| {
-            clean[flow.from] != clean[flow.to] && self.delays.between(flow.from, flow.to) != INFINITE
-        };
-        if scenario.flows.iter().any(must_lose) {
-            let losses = weights(&|params| -(1.0 - params.loss).ln() / LOSS_UNIT);
-            self.losses.update(losses, scenario.flows.iter().filter(|f| must_lose(f)).map(|flow| flow.to));
+        let loss = |dir| network.params(dir).loss_of_data(bytes);
+        let clean = network.components_over(|tunnel| loss(2 * tunnel) + loss(2 * tunnel + 1) == 0.0);
+        let mut must_lose = Vec::new();
+        for (index, flow) in flows() {
+            answers[index].delay_units = self.delays.between(flow.from, flow.to);
+            if answers[index].delay_units != INFINITE && clean[flow.from] != clean[flow.to] {
+                must_lose.push((index, flow));
+            }
         }
-        let best = |flow: &Flow| {
-            let units = if must_lose(flow) { self.losses.between(flow.from, flow.to) } else { 0 };
-            let loss = if units == 0 { 0.0 } else { -(-f64::from(units) * LOSS_UNIT).exp_m1() as f32 };
-            Best { delay_units: self.delays.between(flow.from, flow.to), loss }
-        };
-        scenario.flows.iter().map(best).collect()
+        if !must_lose.is_empty() {
+            let losses = weights(&|dir| -(1.0 - loss(dir)).ln() / LOSS_UNIT);
+            self.losses.update(losses, must_lose.iter().map(|(_, flow)| flow.to));
+        }
+        for (index, flow) in must_lose {
+            let units = self.losses.between(flow.from, flow.to);
+            answers[index].loss = -(-f64::from(units) * LOSS_UNIT).exp_m1() as f32;
+        }
     }
 }
 
@@ -125,8 +146,8 @@ mod tests {
         for seed in 0..5 {
             let mut rng = ChaCha8Rng::seed_from_u64(seed);
             let scenario = stormy(seed, &mut rng);
-            let timeline = Timeline::new(&scenario);
-            let mut ideal = Ideal::new(&timeline, 0);
+            let timeline = Timeline::new(&scenario, 0);
+            let mut ideal = Ideal::new(&timeline);
             let jumps: Vec<_> = (0..100).map(|_| rng.random_range(0..70 * SECOND)).collect();
             for &at in timeline.instants.iter().chain(&jumps) {
                 let network = Network::at(&scenario, at);
@@ -134,7 +155,7 @@ mod tests {
                     let (found, fresh) =
                         (ideal.best(&timeline, index, at), network.fastest_to(flow.to, 0)[flow.from]);
                     assert_eq!(found.is_some(), fresh.is_some(), "seed {seed} at {at}");
-                    assert_eq!(timeline.connected(flow.from, flow.to, at), fresh.is_some());
+                    assert_eq!(timeline.connected(index, at), fresh.is_some());
                     let (Some(found), Some((delay, _))) = (found, fresh) else {
                         cut_off += 1;
                         continue;

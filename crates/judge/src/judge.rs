@@ -1,20 +1,31 @@
 //! The judge's front: takes each observation to the checks that need it, and assembles the report.
 
-use neap_scenario::{Action, DirIx, FlowIx, FlowKind, Nanos, Network, NodeIx, SECOND, Scenario, to_seconds};
+use neap_scenario::{DirIx, FlowIx, FlowKind, Nanos, NodeIx, SECOND, Scenario, to_seconds};
+use rayon::prelude::*;
 
 use crate::delivery::Delivery;
-use crate::flaps::{TableChanges, WireChanges};
+use crate::excuse::Record;
+use crate::flaps::Flaps;
 use crate::ideal::Ideal;
 use crate::load::Loads;
 use crate::locality::Locality;
-use crate::report::{self, LastMinute, Series};
+use crate::paths::Bounds;
+use crate::report::{self, LastMinute, Overall, Series};
 use crate::restart::RoundTrips;
-use crate::tables::{LoopSearch, count_unrouted};
+use crate::room::{Fullness, Room};
+use crate::routes::{Routes, Steered};
+use crate::sightings::{Sightings, distinct};
+use crate::stuck::Drops;
+use crate::tables::{LoopSearch, Unrouted};
 use crate::tally::{Tally, flow_name, path_name};
-use crate::timeline::{NOTICING, Timeline};
+use crate::terms::NOTICING;
+use crate::timeline::Timeline;
 use crate::track::{REORDERING, Track};
 use crate::verdict::{self, Findings};
 use crate::*;
+
+/// A fluid that loses less than this share has lost nothing.
+const ROUNDING: f64 = 1e-6;
 
 pub struct Judge<'a> {
     scenario: &'a Scenario,
@@ -23,10 +34,14 @@ pub struct Judge<'a> {
     ideal: Ideal<'a>,
     delivery: Delivery,
     loads: Loads,
-    locality: Locality<'a>,
+    bounds: Bounds<'a>,
+    fullness: Fullness,
+    locality: Locality,
+    drops: Drops,
     tracks: Vec<Track>,
-    table_changes: TableChanges,
-    wire_changes: WireChanges,
+    routes: Routes<'a>,
+    sightings: Sightings,
+    unrouted: Unrouted,
     round_trips: RoundTrips,
     loop_search: LoopSearch,
 
@@ -36,7 +51,6 @@ pub struct Judge<'a> {
     guard_drops: u64,
     revisits: Tally,
     table_loops: Tally,
-    unrouted: Tally,
     early_transit: Tally,
     false_downs: Tally,
     control_by_second: Vec<u64>,
@@ -50,17 +64,22 @@ pub struct Judge<'a> {
 impl<'a> Judge<'a> {
     /// `scenario` must already have the run's scale and duration.
     pub fn new(scenario: &'a Scenario, setup: Setup) -> Self {
-        let timeline = Timeline::new(scenario);
+        let timeline = Timeline::new(scenario, setup.packet_bytes);
+        let bounds = Bounds::new(&timeline);
         let seconds = scenario.duration.div_ceil(SECOND) as usize;
         Self {
             scenario,
-            ideal: Ideal::new(&timeline, setup.packet_bytes),
+            ideal: Ideal::new(&timeline),
             delivery: Delivery::new(&timeline, setup.mode),
             loads: Loads::new(&timeline),
-            locality: Locality::new(&timeline, &setup),
+            locality: Locality::new(&timeline, &bounds, setup.mode),
+            bounds,
+            fullness: Fullness::new(&timeline),
+            drops: Drops::new(scenario, setup.mode),
             tracks: vec![Track::default(); scenario.flows.len()],
-            table_changes: TableChanges::default(),
-            wire_changes: WireChanges::new(scenario),
+            routes: Routes::new(scenario),
+            sightings: Sightings::new(scenario),
+            unrouted: Unrouted::new(setup.mode),
             round_trips: RoundTrips::new(scenario),
             loop_search: LoopSearch::new(scenario.nodes.len()),
             setup,
@@ -71,7 +90,6 @@ impl<'a> Judge<'a> {
             guard_drops: 0,
             revisits: Tally::default(),
             table_loops: Tally::default(),
-            unrouted: Tally::default(),
             early_transit: Tally::default(),
             false_downs: Tally::default(),
             control_by_second: vec![0; seconds],
@@ -93,15 +111,9 @@ impl<'a> Judge<'a> {
     pub fn packet(&mut self, packet: Packet) {
         self.packets += 1;
         self.check_revisit(packet.flow, packet.sent, packet.nodes);
-        self.wire_changes.add(self.scenario, &packet);
+        self.sightings.add(self.scenario, &packet);
         if self.setup.mode == Mode::Run && !self.tracks[packet.flow].add_packet(&self.timeline, &packet) {
             self.losses_reported_late += 1;
-        }
-        // Real TCP gives no samples, so the probes beside it stand for its delay.
-        if self.setup.mode == Mode::Run && self.scenario.flows[packet.flow].kind == FlowKind::Bulk {
-            let Packet { flow, sent: at, last_seen, fate, .. } = packet;
-            let delay = (fate == Fate::Delivered).then(|| last_seen.saturating_sub(at));
-            self.sample(Sample { flow, at, span: 1, sent_bits: 0.0, delivered_bits: 0.0, delay });
         }
     }
 
@@ -115,31 +127,42 @@ impl<'a> Judge<'a> {
         }
     }
 
-    /// In [`Mode::Sim`]: from `at` on, the flow takes this path, the source first, or is dark (`None`).
-    /// Call it when the flow starts and whenever that changes, in order of time for each flow.
-    pub fn flow_path(&mut self, flow: FlowIx, at: Nanos, path: Option<&[NodeIx]>) {
-        self.tracks[flow].set_path(&self.timeline, at, path);
+    /// In [`Mode::Sim`]: from `at` on, the flow is sent to these nodes, the source first. If it does not arrive, the
+    /// far end of any tunnel that swallows it comes last. Call it when the flow starts and whenever that changes, in
+    /// order of time for each flow.
+    pub fn flow_path(&mut self, flow: FlowIx, at: Nanos, nodes: &[NodeIx], arrives: bool) {
+        self.tracks[flow].set_path(&self.timeline, flow, at, nodes, arrives);
     }
 
-    /// A flow's loss and delay. Flows whose ends are dead or cut off are left out here.
+    /// A flow's loss and delay. Flows whose ends are dead or cut off are left out here. A flow's samples must come in
+    /// order of time, or in [`Mode::Run`] within 5 s of it. Real TCP's delay is that of probes with no bits.
     pub fn sample(&mut self, sample: Sample) {
-        let bulk = self.scenario.flows[sample.flow].kind == FlowKind::Bulk;
-        if bulk {
-            self.bulk_delivered(sample.flow, sample.at, sample.delivered_bits);
+        let Sample { flow, at, span, sent_bits, delivered_bits, .. } = sample;
+        let bulk = self.scenario.flows[flow].kind == FlowKind::Bulk;
+        if bulk && self.timeline.last_minute().contains(&at) {
+            self.bulk_bits += delivered_bits;
         }
-        if sample.at < self.scenario.duration
-            && let Some(best) = self.ideal.best(&self.timeline, sample.flow, sample.at)
+        if at < self.scenario.duration
+            && let Some(best) = self.ideal.best(&self.timeline, flow, at)
         {
+            self.locality.add(&self.timeline, &sample, self.tracks[flow].paths.latest());
             if !bulk {
                 self.delivery.add(&sample, best);
+                if self.setup.mode == Mode::Sim && delivered_bits < sent_bits * (1.0 - ROUNDING) {
+                    self.drops.add(flow, at, to_seconds(span) * (1.0 - delivered_bits / sent_bits));
+                }
             }
-            self.locality.add_sample(&sample, best, &self.tracks[sample.flow].path);
         }
     }
 
-    /// What a bulk flow delivered in the second or less from `at`.
+    /// In [`Mode::Run`]: the packet of a steady flow's [`Self::sample`] was lost, and not as [`Fate::Random`].
+    pub fn dropped(&mut self, sample: &Sample) {
+        self.drops.add(sample.flow, sample.at, to_seconds(sample.span));
+    }
+
+    /// What a bulk flow delivered in the second or less from `at`, if its samples do not say.
     pub fn bulk_delivered(&mut self, flow: FlowIx, at: Nanos, bits: f64) {
-        self.locality.add_bulk(flow, at, bits);
+        self.locality.add_bulk(&self.timeline, flow, at, bits);
         if self.timeline.last_minute().contains(&at) {
             self.bulk_bits += bits;
         }
@@ -148,7 +171,7 @@ impl<'a> Judge<'a> {
     pub fn tunnel_sample(&mut self, sample: TunnelSample) {
         if sample.at < self.scenario.duration {
             self.loads.add(&self.timeline, &sample);
-            self.locality.add_tunnel(&sample);
+            self.fullness.add(&self.timeline, &sample);
         }
     }
 
@@ -192,24 +215,58 @@ impl<'a> Judge<'a> {
         self.early_transit.add(at, || format!("{node} offered transit before it heard fresh announcements"));
     }
 
+    /// Before time 0, `node` gave `dest` this next hop. The last call counts.
+    pub fn initial_next_hop(&mut self, node: NodeIx, dest: NodeIx, next: Option<NodeIx>) {
+        self.routes.set_at_zero(node, dest, next);
+    }
+
     /// `node` changed its next hops for `dest`, which includes gaining and losing the route.
-    pub fn route_change(&mut self, at: Nanos, node: NodeIx, dest: NodeIx, moved_traffic: bool) {
-        if at < self.scenario.duration {
-            self.table_changes.add(&self.timeline, at, node, dest);
-            self.changes_by_second[(at / SECOND) as usize] += 1;
-            self.moves += u64::from(moved_traffic && self.timeline.last_minute().contains(&at));
+    pub fn next_hops_changed(
+        &mut self,
+        at: Nanos,
+        node: NodeIx,
+        dest: NodeIx,
+        hops: &[NodeIx],
+        moved_traffic: bool,
+    ) {
+        if self.count_change(at, moved_traffic) {
+            self.routes.set_next_hops(at, node, dest, hops);
         }
     }
 
+    /// `node` added paths for its own flows to `dest`, or moved running ones from the paths `left` to those `taken`.
+    ///
+    /// A path starts with `node`. Where it ends before `dest`, or skips nodes, the tables lead on. All that a node does
+    /// for one destination at one instant is one change.
+    pub fn paths_changed(
+        &mut self,
+        at: Nanos,
+        node: NodeIx,
+        dest: NodeIx,
+        left: &[&[NodeIx]],
+        taken: &[&[NodeIx]],
+        moved_traffic: bool,
+    ) {
+        if self.count_change(at, moved_traffic) {
+            let [left, taken] = [left, taken].map(|paths| paths.iter().map(|path| path.to_vec()).collect());
+            self.routes.add_steered(dest, Steered { at, node, left, taken });
+        }
+    }
+
+    /// Returns whether it lies before the end.
+    fn count_change(&mut self, at: Nanos, moved_traffic: bool) -> bool {
+        if at < self.scenario.duration {
+            self.changes_by_second[(at / SECOND) as usize] += 1;
+            self.moves += u64::from(moved_traffic && self.timeline.last_minute().contains(&at));
+        }
+        at < self.scenario.duration
+    }
+
     /// An operator drained or undrained `node`, or its tunnel `dir`: a change of topology that the scenario does not
-    /// list. Call it in order of time for each node.
+    /// list.
     pub fn drained(&mut self, at: Nanos, node: NodeIx, dir: Option<DirIx>, drained: bool) {
         if at < self.scenario.duration {
-            self.timeline.add_change(at);
-            let restarts = |action: &Action| matches!(*action, Action::Start { node: it, .. } if it == node);
-            if !self.timeline.actions(at, Nanos::MAX).any(restarts) {
-                self.locality.set_drained(node, dir, drained);
-            }
+            self.timeline.add_drain(at, node, dir, drained);
         }
     }
 
@@ -244,14 +301,14 @@ impl<'a> Judge<'a> {
         }
     }
 
-    /// When each steady period starts: the times at which to call [`Self::check_tables`].
-    pub fn steady_starts(&self) -> Vec<Nanos> {
-        self.timeline.steady_starts()
+    /// The times at which to call [`Self::check_tables`].
+    pub fn table_checks(&self) -> Vec<Nanos> {
+        self.unrouted.times(&self.timeline)
     }
 
-    /// Counts the live, connected pairs that have no working path. `route(node, dest)` reads the tables.
+    /// Finds the live, connected pairs that have no working path. `route(node, dest)` reads the tables.
     pub fn check_tables(&mut self, at: Nanos, route: impl FnMut(NodeIx, NodeIx) -> NextHops) {
-        count_unrouted(&Network::at(self.scenario, at), at, route, &mut self.unrouted);
+        self.unrouted.check(&self.timeline, at, route);
     }
 
     /// The caller may then add to the report's `invalid`, and fill in its `sim` or `run` section.
@@ -262,15 +319,33 @@ impl<'a> Judge<'a> {
         let sees_tables = self.setup.sees_tables;
         let seen = |count: u64| sees_tables.then_some(count);
 
-        self.tracks.iter_mut().for_each(|track| track.finish(timeline));
+        self.tracks.iter_mut().enumerate().for_each(|(flow, track)| track.finish(timeline, flow));
+        self.locality.close();
+        self.routes.close();
         let losses = self.delivery.losses();
         let repairs = outage::assess(timeline, &self.tracks, &losses);
-        let slow_flows = self.locality.finish(|flow| &self.tracks[flow].path);
-        let flaps = self.table_changes.flaps(timeline);
-        let (wire_changes, wire_flaps) = self.wire_changes.finish(timeline);
-        let wire_moves = wire_changes.iter().filter(|at| last_minute.contains(at)).count() as u64;
+
+        let beside_room = |room: &mut Room, (flow, track): (FlowIx, &Track)| {
+            (
+                self.locality.assess(timeline, room, flow, &track.paths),
+                self.drops.assess(timeline, room, flow, track),
+            )
+        };
+        let room = || Room::new(timeline, &self.fullness, self.bounds.search());
+        let (slow, stuck): (Vec<_>, Vec<_>) =
+            self.tracks.par_iter().enumerate().with_min_len(256).map_init(room, beside_room).unzip();
+        let (slow_flows, mut stuck_flows) = (self.locality.sum(slow), Tally::default());
+        stuck.into_iter().flatten().for_each(|(at, example)| stuck_flows.add(at, || example));
+
+        let record = Record::new(timeline, &self.bounds, &self.fullness, &self.tracks);
+        let Flaps { flaps, excused } = Flaps::in_tables(&record, &self.routes);
+        let unrouted = self.unrouted.finish(&record, &self.routes);
+        let sightings = self.sightings.finish();
+        let wire_flaps = Flaps::on_the_wire(&record, &sightings);
+        let wire_changes = sightings.iter().flat_map(|to_dest| distinct(to_dest)).map(|seen| seen[0].latest);
+        let wire_moves = wire_changes.clone().filter(|at| last_minute.contains(at)).count() as u64;
         if !sees_tables {
-            for at in wire_changes.into_iter().filter(|&at| at < scenario.duration) {
+            for at in wire_changes.filter(|&at| at < scenario.duration) {
                 self.changes_by_second[(at / SECOND) as usize] += 1;
             }
         }
@@ -293,6 +368,7 @@ impl<'a> Judge<'a> {
             tunnels: self.loads.busiest(timeline),
             events_s: timeline.instants.iter().copied().map(to_seconds).collect(),
         };
+        let overall = &self.delivery.overall;
         let mut report = Report {
             format: report::FORMAT,
             scenario: scenario.name.clone(),
@@ -311,11 +387,15 @@ impl<'a> Judge<'a> {
             table_loops: seen(self.table_loops.count).filter(|_| self.setup.mode == Mode::Sim),
             guard_drops: seen(self.guard_drops),
             flaps: seen(flaps.count),
+            excused_changes: seen(excused),
             wire_flaps: wire_flaps.count,
+            slow_flows: slow_flows.too_long.count,
+            slow_share: slow_flows.share,
+            stuck_flows: stuck_flows.count,
             outage_s: repairs.outages,
             rejoin_s: repairs.rejoins,
             stray_dark_s: repairs.strays,
-            unrouted_pairs: seen(self.unrouted.count),
+            unrouted_pairs: seen(unrouted.count),
             early_transit: self.early_transit.count,
             false_downs: seen(self.false_downs.count),
             converged_s: self.converged.map(to_seconds),
@@ -326,11 +406,16 @@ impl<'a> Judge<'a> {
                 .iter()
                 .max()
                 .map_or(0.0, |&bytes| bytes as f64 / nodes),
+            overall: (!overall.during.is_empty()).then(|| Overall {
+                loss: losses.share(overall.during.clone()).unwrap_or(0.0),
+                excess_ms: overall.excess(),
+            }),
             last_minute: LastMinute {
                 loss: losses.share(last_minute).unwrap_or(0.0),
-                excess_ms: self.delivery.last_minute_excess(),
-                over_2x: slow_flows.beside_room.count,
-                over_2x_any: slow_flows.beside_any,
+                excess_ms: self.delivery.last_minute.excess(),
+                ideal_p99_ms: placement::ideal_p99_ms(timeline, &self.bounds),
+                over_2x: slow_flows.over_2x,
+                over_2x_any: slow_flows.over_2x_any,
                 moves: self.moves.max(wire_moves),
                 control_bytes: self.control_bytes as f64 / nodes / minute_s,
                 bulk_mbit: self.bulk_bits / 1e6 / minute_s,
@@ -343,13 +428,13 @@ impl<'a> Judge<'a> {
         let findings = Findings {
             loops: [self.revisits, self.table_loops],
             flaps: [flaps, wire_flaps],
-            slow_repairs: [never_converged, repairs.too_slow, self.unrouted],
+            slow_repairs: [never_converged, repairs.too_slow, unrouted],
             early_transit: self.early_transit,
-            slow_flows: slow_flows.beside_room,
-            steady_periods: timeline.steady_starts().len(),
+            slow_flows: slow_flows.too_long,
+            stuck_flows,
             restarts: self.round_trips.restarts,
-            flows_judged: slow_flows.judged,
-            unchanged_for: scenario.duration - timeline.last_change(),
+            judged_for_delay: slow_flows.judged,
+            judged_for_loss: stuck::judged(scenario),
         };
         report.promises = verdict::promises(&report, findings);
         report

@@ -4,10 +4,12 @@
 //! scenario, and so what happened to the network and when, but nothing of the routing protocol.
 //!
 //! Times count from the scenario's time 0; what lies past its end is left out of rates and delays. Unless a
-//! method says otherwise, observations may come in any order, though roughly by time is fastest.
+//! method says otherwise, observations may come in any order, though roughly by time is fastest. The judge keeps a
+//! small record of them, and decides at the end, when it also knows the daemons' logs.
 
 mod delivery;
 mod distances;
+mod excuse;
 mod flaps;
 mod ideal;
 mod judge;
@@ -15,11 +17,18 @@ mod load;
 mod locality;
 mod observation;
 mod outage;
+mod paths;
+mod placement;
 pub mod report;
 mod restart;
+mod room;
+mod routes;
+mod sightings;
+mod stuck;
 mod summary;
 mod tables;
 mod tally;
+pub mod terms;
 mod timeline;
 mod track;
 mod verdict;

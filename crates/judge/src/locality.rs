@@ -1,176 +1,276 @@
-//! Locality: which flows are over twice as slow as a path that they could have taken.
+//! Locality: which flows were over twice as slow as a path with room, second by second and in the last minute.
 //!
-//! Flows' mean delays and tunnels' mean loads are taken over the last minute, or since the last event if that
-//! is later, and compared with the network as it ends.
+//! Only the seconds in which a flow was over twice as slow as its least possible delay are kept. They are compared
+//! with the paths that had room at the end of the run, when all loads and drains are known.
 
-use std::collections::HashSet;
+use std::ops::Range;
 
-use neap_scenario::{DirIx, FlowIx, FlowKind, MILLISECOND, Nanos, Network, NodeIx, Scenario, to_seconds};
-use rayon::prelude::*;
+use neap_scenario::{FlowIx, MILLISECOND, Nanos, SECOND, to_seconds};
+use smallvec::SmallVec;
 
-use crate::ideal::Best;
+use crate::paths::{Bounds, Path, PathLog};
+use crate::room::{Room, Stay, skew};
 use crate::tally::{Tally, flow_name};
+use crate::terms::{PATIENCE, SETTLING, twice_as_fast};
 use crate::timeline::Timeline;
-use crate::{Mode, Sample, Setup, TunnelSample};
+use crate::{Mode, Sample};
 
-const ROOM_BELOW_LOAD: f64 = 0.8;
-const ROOM_BELOW_LOSS: f64 = 0.01;
-/// A flow that lost this many samples and delivered none is slower than any path. Fewer may be chance.
+/// A flow that lost this many packets and delivered none is slower than any path. Fewer may be chance.
 const NOTHING_OF: u32 = 3;
+/// The loss of a real packet is known this many seconds after later ones have arrived, at most.
+const LATE_SECONDS: u64 = 5;
 
-#[derive(Clone, Copy, Default)]
+/// The sum of some samples of one flow.
+#[derive(Clone, Default)]
 struct Seen {
-    weight: f64,
+    during: Range<Nanos>,
+    /// The flow's time that the samples stand for, and the part of it with a known delay.
+    span_ns: f64,
+    timed_ns: f64,
     weighted_delay_ns: f64,
+    delivered_bits: f64,
     undelivered: u32,
-    /// What it delivered, if it is a bulk flow.
-    bulk_bits: f64,
-    /// The best path's delay, each direction counted as it is.
-    best: Nanos,
 }
 
-pub struct Locality<'a> {
-    since: Nanos,
-    network: Network<'a>,
+impl Seen {
+    fn of(sample: &Sample, delay_ns: Option<f64>) -> Self {
+        let span = sample.span.max(1);
+        Self {
+            during: sample.at..sample.at + span,
+            span_ns: span as f64,
+            timed_ns: delay_ns.map_or(0.0, |_| span as f64),
+            weighted_delay_ns: delay_ns.unwrap_or(0.0) * span as f64,
+            delivered_bits: sample.delivered_bits,
+            undelivered: u32::from(delay_ns.is_none()),
+        }
+    }
+
+    fn add(&mut self, more: &Self) {
+        let start =
+            if self.span_ns > 0.0 { self.during.start.min(more.during.start) } else { more.during.start };
+        self.during = start..self.during.end.max(more.during.end);
+        self.span_ns += more.span_ns;
+        self.timed_ns += more.timed_ns;
+        self.weighted_delay_ns += more.weighted_delay_ns;
+        self.delivered_bits += more.delivered_bits;
+        self.undelivered += more.undelivered;
+    }
+
+    fn second(&self) -> u64 {
+        self.during.start / SECOND
+    }
+
+    fn is_telling(&self, mode: Mode) -> bool {
+        self.timed_ns > 0.0 || self.undelivered >= if mode == Mode::Sim { 1 } else { NOTHING_OF }
+    }
+
+    fn mean(&self) -> Mean {
+        let millis = |time: Nanos| (time / MILLISECOND) as u32;
+        Mean {
+            from_ms: millis(self.during.start),
+            until_ms: millis(self.during.end).max(millis(self.during.start) + 1),
+            span_s: (self.span_ns / 1e9) as f32,
+            delay_ns: if self.timed_ns > 0.0 {
+                (self.weighted_delay_ns / self.timed_ns) as f32
+            } else {
+                f32::INFINITY
+            },
+            delivered_bps: (self.delivered_bits * 1e9 / self.span_ns) as f32,
+        }
+    }
+}
+
+/// A flow's mean delay over some time, in a form small enough to keep millions.
+#[derive(Clone, Copy)]
+struct Mean {
+    from_ms: u32,
+    until_ms: u32,
+    span_s: f32,
+    /// Infinite if nothing arrived.
+    delay_ns: f32,
+    delivered_bps: f32,
+}
+
+impl Mean {
+    fn stay(&self, flow: FlowIx) -> Stay {
+        let during = Nanos::from(self.from_ms) * MILLISECOND..Nanos::from(self.until_ms) * MILLISECOND;
+        Stay { flow, during, delivered_bps: self.delivered_bps.into() }
+    }
+
+    /// A path shows the flow to be slow if it takes less than this.
+    fn below(&self, mode: Mode) -> Nanos {
+        twice_as_fast(mode, self.delay_ns as Nanos)
+    }
+
+    fn beside(&self, other: Nanos) -> String {
+        let fate = match self.delay_ns.is_finite() {
+            true => format!("took {:.2} ms", self.delay_ns / 1e6),
+            false => "delivered nothing".into(),
+        };
+        format!("{fate} beside a path with room that takes {:.2} ms", other as f64 / 1e6)
+    }
+}
+
+#[derive(Clone, Default)]
+struct FlowRecord {
+    /// The least delay that any path ever has.
+    bound: Nanos,
+    /// The seconds for which samples may still come, in order.
+    open: SmallVec<[Seen; 1]>,
+    closed_before: u64,
+    /// Each second that may have been slow, and whether the one before may have been too.
+    suspects: Vec<(Mean, bool)>,
+    was_suspect: bool,
+    last_minute: Seen,
+    seen_s: f32,
+    settled_s: f32,
+}
+
+impl FlowRecord {
+    /// Closes the seconds before `second`. One that tells too little is joined to the next.
+    fn close_before(&mut self, second: u64, mode: Mode) {
+        while self.open.first().is_some_and(|first| first.second() < second) {
+            if !self.open[0].is_telling(mode) {
+                if self.open.get(1).is_none_or(|next| next.second() >= second) {
+                    return;
+                }
+                let next = self.open.remove(1);
+                self.open[0].add(&next);
+                continue;
+            }
+            let seen = self.open.remove(0);
+            let (mean, settled) = (seen.mean(), seen.during.start >= SETTLING);
+            let suspect = self.bound < mean.below(mode);
+            self.suspects.extend(suspect.then_some((mean, self.was_suspect)));
+            (self.was_suspect, self.closed_before) = (suspect, seen.second() + 1);
+            self.seen_s += mean.span_s;
+            self.settled_s += if settled { mean.span_s } else { 0.0 };
+        }
+    }
+}
+
+pub struct Locality {
+    mode: Mode,
     asymmetric: bool,
-    packet_bytes: usize,
-    /// Smaller gaps are below measurement.
-    resolution: Nanos,
-    flows: Vec<Seen>,
-    offered_bits: Vec<f64>,
-    /// What is drained at the end: a node, or one of its tunnels.
-    drained: HashSet<(NodeIx, Option<DirIx>)>,
+    flows: Vec<FlowRecord>,
+}
+
+/// What was found of one flow.
+#[derive(Default)]
+pub struct Slowness {
+    slow_s: f64,
+    /// When it had been slow for too long, and how.
+    too_long: Option<(Nanos, String)>,
+    over_2x: bool,
+    over_2x_any: bool,
 }
 
 #[derive(Default)]
 pub struct SlowFlows {
-    pub beside_room: Tally,
-    pub beside_any: u64,
-    /// How many flows were judged.
+    pub too_long: Tally,
+    pub share: f64,
+    pub over_2x: u64,
+    pub over_2x_any: u64,
+    /// How many flows were seen for long enough to break the promise.
     pub judged: usize,
 }
 
-impl<'a> Locality<'a> {
-    pub fn new(timeline: &Timeline<'a>, setup: &Setup) -> Self {
-        let scenario = timeline.scenario;
-        let network = Network::at(scenario, scenario.duration);
+impl Locality {
+    pub fn new(timeline: &Timeline, bounds: &Bounds, mode: Mode) -> Self {
+        let differ = |dir| {
+            let delays =
+                |dir| timeline.all_params(dir).map(|params| params.empty_delay(timeline.packet_bytes));
+            !delays(dir).eq(delays(dir ^ 1))
+        };
+        let flows = timeline.scenario.flows.iter();
         Self {
-            since: timeline.last_minute().start.max(timeline.instants.last().copied().unwrap_or(0)),
-            asymmetric: (0..scenario.dirs())
-                .any(|dir| network.params(dir).delay != network.params(dir ^ 1).delay),
-            network,
-            packet_bytes: setup.packet_bytes,
-            resolution: if setup.mode == Mode::Sim { MILLISECOND / 5 } else { MILLISECOND },
-            flows: vec![Seen::default(); scenario.flows.len()],
-            offered_bits: vec![0.0; scenario.dirs()],
-            drained: HashSet::new(),
+            mode,
+            asymmetric: (0..timeline.scenario.dirs()).any(differ),
+            flows: flows
+                .map(|flow| FlowRecord { bound: bounds.between(flow.from, flow.to), ..FlowRecord::default() })
+                .collect(),
         }
     }
 
-    /// A tunnel's own delay is the mean of its two directions, since round trips reveal no more.
-    fn own_delay(&self, dir: DirIx) -> Nanos {
-        let one_way = |dir| self.network.params(dir).empty_delay(self.packet_bytes);
-        one_way(dir).midpoint(one_way(dir ^ 1))
-    }
-
-    pub fn add_sample(&mut self, sample: &Sample, best: Best, path: &[DirIx]) {
-        if sample.at < self.since {
-            return;
+    /// A sample of a flow whose ends are connected, and which is now on `path`.
+    pub fn add(&mut self, timeline: &Timeline, sample: &Sample, path: Option<&Path>) {
+        let dirs = path.filter(|_| self.asymmetric).into_iter().flat_map(Path::dirs);
+        let skew: i64 = dirs.map(|dir| skew(timeline, dir, timeline.bytes(sample.flow), sample.at)).sum();
+        let seen = Seen::of(sample, sample.delay.map(|delay| delay as f64 + skew as f64));
+        let (record, second) = (&mut self.flows[sample.flow], seen.second());
+        if timeline.last_minute().contains(&sample.at) {
+            record.last_minute.add(&seen);
         }
-        self.flows[sample.flow].best = best.delay();
-        let Some(delay) = sample.delay else { return self.flows[sample.flow].undelivered += 1 };
-        let skew =
-            |&dir: &DirIx| self.network.params(dir ^ 1).delay as f64 - self.network.params(dir).delay as f64;
-        let correction = if self.asymmetric { path.iter().map(skew).sum::<f64>() / 2.0 } else { 0.0 };
-        let (seen, weight) = (&mut self.flows[sample.flow], sample.span.max(1) as f64);
-        seen.weight += weight;
-        seen.weighted_delay_ns += weight * (delay as f64 + correction);
-    }
-
-    pub fn add_bulk(&mut self, flow: FlowIx, at: Nanos, bits: f64) {
-        self.flows[flow].bulk_bits += if at >= self.since { bits } else { 0.0 };
-    }
-
-    pub fn set_drained(&mut self, node: NodeIx, dir: Option<DirIx>, drained: bool) {
-        _ = if drained { self.drained.insert((node, dir)) } else { self.drained.remove(&(node, dir)) };
-    }
-
-    /// Whether an operator has asked that traffic from `source` keep off `dir`.
-    fn is_drained(&self, source: NodeIx, dir: DirIx) -> bool {
-        let (near, far) = self.network.scenario().ends(dir);
-        let drained = |node, dir| self.drained.contains(&(node, dir));
-        drained(near, Some(dir)) || drained(far, Some(dir ^ 1)) || (near != source && drained(near, None))
-    }
-
-    pub fn add_tunnel(&mut self, sample: &TunnelSample) {
-        let span = sample.span.max(1);
-        let inside = (sample.at + span).saturating_sub(self.since.max(sample.at));
-        self.offered_bits[sample.dir] += sample.offered_bits * inside as f64 / span as f64;
-    }
-
-    /// `None` if nothing arrived.
-    fn delay(&self, flow: FlowIx) -> Option<Nanos> {
-        let seen = &self.flows[flow];
-        (seen.weight > 0.0).then(|| (seen.weighted_delay_ns / seen.weight) as Nanos)
-    }
-
-    fn over_2x(&self, flow: FlowIx, other: Nanos) -> bool {
-        self.delay(flow).is_none_or(|delay| delay > (2 * other).max(other + self.resolution))
-    }
-
-    /// The delay of the fastest path with room for a flow that is now on `path`.
-    fn fastest_with_room(&self, scenario: &Scenario, flow: FlowIx, path: &[DirIx]) -> Option<Nanos> {
-        let (seen, flow) = (&self.flows[flow], &scenario.flows[flow]);
-        let window_s = to_seconds(scenario.duration - self.since);
-        // A bulk flow with room would rise to its ceiling.
-        let unsent_bps = match flow.kind {
-            FlowKind::Bulk => (flow.rate_bps - seen.bulk_bits / window_s).max(0.0),
-            FlowKind::Steady => 0.0,
-        };
-        let paths = self.network.paths_to(flow.to, |dir| {
-            let params = self.network.params(dir);
-            let bps = self.offered_bits[dir] / window_s
-                + if path.contains(&dir) { unsent_bps } else { flow.rate_bps };
-            let room = bps < ROOM_BELOW_LOAD * params.rate_bps && params.loss < ROOM_BELOW_LOSS;
-            (room && !self.is_drained(flow.from, dir)).then(|| self.own_delay(dir))
-        });
-        paths[flow.from].map(|(delay, _)| delay)
-    }
-
-    pub fn finish<'p>(&self, path_of: impl Fn(FlowIx) -> &'p [DirIx] + Sync) -> SlowFlows {
-        let scenario = self.network.scenario();
-        let observed = |seen: &Seen| seen.weight > 0.0 || seen.undelivered >= NOTHING_OF;
-        let mut suspects: Vec<_> =
-            (0..self.flows.len()).filter(|&flow| observed(&self.flows[flow])).collect();
-        let judged = suspects.len();
-        if self.asymmetric {
-            suspects.sort_by_key(|&flow| scenario.flows[flow].to);
-            let by_dest = suspects.par_chunk_by(|&x, &y| scenario.flows[x].to == scenario.flows[y].to);
-            let slow = by_dest.flat_map_iter(|flows| {
-                let paths =
-                    self.network.paths_to(scenario.flows[flows[0]].to, |dir| Some(self.own_delay(dir)));
-                flows.iter().copied().filter(move |&flow| {
-                    paths[scenario.flows[flow].from].is_some_and(|(best, _)| self.over_2x(flow, best))
-                })
-            });
-            suspects = slow.collect();
-        } else {
-            suspects.retain(|&flow| self.over_2x(flow, self.flows[flow].best));
+        record.close_before(
+            second.saturating_sub(if self.mode == Mode::Sim { 0 } else { LATE_SECONDS }),
+            self.mode,
+        );
+        match record.open.binary_search_by_key(&second, Seen::second) {
+            Ok(place) => record.open[place].add(&seen),
+            Err(place) if second >= record.closed_before => record.open.insert(place, seen),
+            Err(_) => {}
         }
+    }
 
-        let with_room = |&flow: &FlowIx| {
-            let other = self.fastest_with_room(scenario, flow, path_of(flow))?;
-            self.over_2x(flow, other).then_some((flow, other))
-        };
-        let mut slow = SlowFlows { beside_any: suspects.len() as u64, judged, ..SlowFlows::default() };
-        for (flow, other) in suspects.par_iter().filter_map(with_room).collect::<Vec<_>>() {
-            slow.beside_room.add(scenario.duration, || {
-                let millis = |delay| format!("{:.2} ms", delay as f64 / 1e6);
-                let fate =
-                    self.delay(flow).map_or("delivered nothing".into(), |it| format!("took {}", millis(it)));
-                format!("{} {fate}, and a path with room takes {}", flow_name(scenario, flow), millis(other))
-            });
+    /// What a bulk flow delivered, apart from its samples.
+    pub fn add_bulk(&mut self, timeline: &Timeline, flow: FlowIx, at: Nanos, bits: f64) {
+        let record = &mut self.flows[flow];
+        let minute = timeline.last_minute().contains(&at).then_some(&mut record.last_minute);
+        let second = record.open.iter_mut().rfind(|seen| seen.during.start <= at);
+        second.into_iter().chain(minute).for_each(|seen| seen.delivered_bits += bits);
+    }
+
+    /// Ends the record. It must come before [`Self::assess`].
+    pub fn close(&mut self) {
+        self.flows.iter_mut().for_each(|record| record.close_before(u64::MAX, self.mode));
+    }
+
+    pub fn assess(&self, timeline: &Timeline, room: &mut Room, flow: FlowIx, paths: &PathLog) -> Slowness {
+        let (record, mut slowness, mut slow_since) = (&self.flows[flow], Slowness::default(), None);
+        for &(mean, follows) in &record.suspects {
+            let stay = mean.stay(flow);
+            let Some(other) = room.with_room(&stay, paths, mean.below(self.mode)) else {
+                slow_since = None;
+                continue;
+            };
+            slowness.slow_s += if stay.during.start >= SETTLING { mean.span_s.into() } else { 0.0 };
+            // Time in which the flow's ends were apart has no samples, and ends a spell.
+            let unbroken = |spell: &Range<Nanos>| {
+                follows
+                    && timeline
+                        .upsets(&(spell.end..stay.during.start))
+                        .iter()
+                        .all(|&at| timeline.connected(flow, at))
+            };
+            let since = slow_since.filter(unbroken).map_or(stay.during.start, |spell| spell.start);
+            slow_since = Some(since..stay.during.end);
+            if stay.during.end - since >= PATIENCE && slowness.too_long.is_none() {
+                let (name, since) = (flow_name(timeline.scenario, flow), to_seconds(since));
+                let example = format!("{name} had been slow since {since:.0} s, and {}", mean.beside(other));
+                slowness.too_long = Some((stay.during.end, example));
+            }
         }
-        slow
+        if record.last_minute.is_telling(self.mode) {
+            let mean = record.last_minute.mean();
+            let (stay, below) = (mean.stay(flow), mean.below(self.mode));
+            slowness.over_2x_any = record.bound < below && room.any_below(&stay, below);
+            slowness.over_2x = slowness.over_2x_any && room.with_room(&stay, paths, below).is_some();
+        }
+        slowness
+    }
+
+    pub fn sum(&self, each: impl IntoIterator<Item = Slowness>) -> SlowFlows {
+        let mut sum = SlowFlows::default();
+        for slowness in each {
+            sum.share += slowness.slow_s;
+            sum.over_2x += u64::from(slowness.over_2x);
+            sum.over_2x_any += u64::from(slowness.over_2x_any);
+            slowness.too_long.into_iter().for_each(|(at, example)| sum.too_long.add(at, || example));
+        }
+        sum.share /=
+            self.flows.iter().map(|record| f64::from(record.settled_s)).sum::<f64>().max(f64::MIN_POSITIVE);
+        sum.judged =
+            self.flows.iter().filter(|record| f64::from(record.seen_s) >= to_seconds(PATIENCE)).count();
+        sum
     }
 }

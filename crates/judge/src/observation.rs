@@ -20,7 +20,7 @@ pub struct Setup {
     /// What is being judged: the daemon, or the simulated law.
     pub subject: String,
     pub seed: u64,
-    /// The size on a tunnel of the packets whose delay is reported. The best path's delay includes the time
+    /// The size on a tunnel of the packets of a flow that names none. The best path's delay includes the time
     /// that it takes to send one on each hop.
     pub packet_bytes: usize,
     /// Whether tables and change logs can be seen. If not, the fields that need them are null.
@@ -34,19 +34,25 @@ pub struct Packet<'a> {
     pub sent: Nanos,
     /// When it reached the last of `nodes`.
     pub last_seen: Nanos,
-    /// Every node that it reached, in order, the source first.
+    /// Every node that it reached, in order, the source first. If a failed tunnel swallowed it, that tunnel's far
+    /// end comes last.
     pub nodes: &'a [NodeIx],
+    /// Whether its source gave it waypoints.
+    pub detour: bool,
     pub fate: Fate,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
 pub enum Fate {
     Delivered,
-    /// Dropped by a working tunnel's random loss, or by its full queue. It says nothing of whether the flow is dark.
+    /// Dropped by a working tunnel's random loss. It says nothing of whether the flow is dark.
+    Random,
+    /// Dropped by a working tunnel's full queue or policer. The same holds.
     Congested,
-    /// It vanished in a node whose own queue was dropping packets. The same holds, unless the flow delivers nothing for 10 s.
+    /// It vanished in a node whose own queue for the flow's tunnel was dropping packets. The same holds, unless the
+    /// flow delivers nothing for a second.
     Crowded,
-    /// Lost in any other way: in a cut, in a dead node, or dropped by a daemon for another reason.
+    /// Lost in any other way: in a failed tunnel, in a dead node, or dropped by a daemon for another reason.
     Lost,
 }
 
@@ -72,11 +78,11 @@ pub struct TunnelSample {
     pub dir: DirIx,
     pub at: Nanos,
     pub span: Nanos,
-    /// Data and control, dropped or not.
+    /// Data and control, dropped or not, but no cross traffic.
     pub offered_bits: f64,
     pub queue_delay: Nanos,
 }
 
-/// A node's route to one destination: each next hop, with a bit for each of the 64 buckets that use it.
-/// Empty if there is no route. The usual route is `smallvec![(next, u64::MAX)]`.
+/// A node's route to one destination: each next hop, with a bit for each of 64 shares of the traffic that use it.
+/// Empty if there is no route. A route with one next hop is `smallvec![(next, u64::MAX)]`.
 pub type NextHops = SmallVec<[(NodeIx, u64); 2]>;

@@ -3,12 +3,13 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
-use neap_scenario::{Action, Flow, FlowIx, Nanos, to_seconds};
+use neap_scenario::{Action, FlowIx, Nanos, to_seconds};
 
 use crate::delivery::Losses;
 use crate::report::{Fault, Outages, Waits};
 use crate::tally::{Tally, flow_name};
-use crate::timeline::{NOTICING, SETTLING, Timeline};
+use crate::terms::{NOTICING, SETTLING};
+use crate::timeline::Timeline;
 use crate::track::{AFTERMATH, Spell, Track};
 
 /// Why a flow had to wait.
@@ -45,34 +46,52 @@ fn trigger(timeline: &Timeline, track: &Track, spell: &Spell) -> Option<Nanos> {
     }
 }
 
-fn waits_of(timeline: &Timeline, flow: &Flow, track: &Track) -> FlowWaits {
-    let connected = |at| timeline.connected(flow.from, flow.to, at);
+/// Whether no event or drain has been on any path of the flow since one at `hit`. Mending what failed is such an event.
+fn stands(timeline: &Timeline, track: &Track, hit: Nanos, through: Nanos) -> bool {
+    let mut dirs = track.paths.during(hit.saturating_sub(1)..through + 1).flat_map(|(_, path)| path.dirs());
+    !dirs.any(|dir| timeline.dir_upset(dir, &(hit + 1..through + 1)))
+}
+
+fn waits_of(timeline: &Timeline, index: FlowIx, track: &Track) -> FlowWaits {
+    let flow = &timeline.scenario.flows[index];
+    let connected = |at| timeline.connected(index, at);
     let hits = track.crossed.iter().filter(|&&at| flow.runs_at(at) && connected(at));
     let mut waits: FlowWaits = hits.map(|&at| ((Cause::Fault, at), at)).collect();
+    // By the time of a failure, the wait that began when the flow first met it.
+    let mut met: BTreeMap<_, _> = waits.keys().map(|&key| (key.1, key)).collect();
     for spell in &track.spells {
         let trigger = trigger(timeline, track, spell).filter(|&at| at >= flow.start);
         let from = spell.from.max(trigger.unwrap_or(flow.start));
         let until = spell.until.min(flow.stop).min(timeline.scenario.duration);
         // Darkness that began before its event has no more time for that.
         let began = spell.from.max(flow.start);
-        let whole = timeline.connected_parts(flow.from, flow.to, began..until).into_iter().next();
+        let whole = timeline.connected_parts(index, began..until).into_iter().next();
         let late = |whole: &Range<Nanos>| whole.end - whole.start > SETTLING && whole.end <= from + SETTLING;
         if let Some(whole) = whole.filter(|whole| whole.start < from && late(whole)) {
             waits.insert((Cause::Unexplained, whole.start), whole.end);
         }
-        for part in timeline.connected_parts(flow.from, flow.to, from..until) {
-            let blamed = trigger
-                .map(|at| (if connected(at.saturating_sub(1)) { Cause::Fault } else { Cause::Rejoin }, at));
-            let explained = |key: &&(Cause, Nanos)| key.0 != Cause::Unexplained && key.1 <= from;
-            let last_hit = waits.keys().filter(explained).max_by_key(|key| key.1);
-            let key = match (blamed, last_hit) {
-                _ if part.start > from => (Cause::Rejoin, part.start),
-                (Some(key), _) if from - key.1 <= NOTICING => key,
-                // No event since has touched the flow, so its path was not for good.
-                (_, Some(&key)) => key,
-                (Some(key), _) if from - key.1 <= SETTLING => key,
-                _ => (Cause::Unexplained, from),
+        let fell_into = track.fell_into(spell).filter(|&failed| failed <= from);
+        for part in timeline.connected_parts(index, from..until) {
+            let event =
+                |at: Nanos| (if connected(at.saturating_sub(1)) { Cause::Fault } else { Cause::Rejoin }, at);
+            let event_within = |span| trigger.filter(|at| from - at <= span).map(event);
+            let on_its_path = |key: &(Cause, Nanos)| track.crossed.contains(&key.1) || key.0 == Cause::Rejoin;
+            // Each time that the ends are connected again, the daemons must find out afresh what has failed.
+            let unbroken =
+                |key: &(Cause, Nanos)| timeline.upsets(&(key.1..from)).iter().all(|&at| connected(at));
+            let same_failure = || met.get(&fell_into?).copied().filter(unbroken);
+            let relapse = || {
+                let earlier = waits.keys().filter(|key| key.0 != Cause::Unexplained && key.1 <= from);
+                earlier.max_by_key(|key| key.1).copied().filter(|key| stands(timeline, track, key.1, from))
             };
+            let key = (part.start > from)
+                .then_some((Cause::Rejoin, part.start))
+                .or_else(|| event_within(NOTICING).filter(on_its_path))
+                .or_else(same_failure)
+                .or_else(|| event_within(NOTICING))
+                .or_else(|| relapse().or_else(|| event_within(SETTLING)).filter(|_| !spell.starved))
+                .unwrap_or((Cause::Unexplained, from));
+            met.extend(fell_into.map(|failed| (failed, key)));
             let lit = waits.entry(key).or_default();
             *lit = part.end.max(*lit);
         }
@@ -116,7 +135,7 @@ fn fault(timeline: &Timeline, losses: &Losses, at: Nanos, waits: Vec<Nanos>) -> 
     if actions.len() > 1 {
         what += &format!(" and {} more", actions.len() - 1);
     }
-    let calm_after_s = losses.calm_after_s(at..timeline.next_change(at));
+    let calm_after_s = losses.calm_after_s(at..timeline.next_upset(at));
     Some(Fault { at_s: to_seconds(at), what, outage: summarise(waits), calm_after_s })
 }
 
@@ -124,8 +143,8 @@ pub fn assess(timeline: &Timeline, tracks: &[Track], losses: &Losses) -> Repairs
     let mut by_instant = vec![Vec::new(); timeline.instants.len()];
     let (mut rejoins, mut strays) = (Vec::new(), Vec::new());
     let (mut dark_at_end, mut too_slow) = (0, Tally::default());
-    for (index, (flow, track)) in timeline.scenario.flows.iter().zip(tracks).enumerate() {
-        let waits = waits_of(timeline, flow, track);
+    for (index, track) in tracks.iter().enumerate() {
+        let waits = waits_of(timeline, index, track);
         dark_at_end += usize::from(waits.values().any(|&lit| lit == timeline.scenario.duration));
         for ((cause, at), lit) in waits {
             let wait = lit - at;

@@ -29,7 +29,14 @@ pub struct Report {
     pub table_loops: Option<u64>,
     pub guard_drops: Option<u64>,
     pub flaps: Option<u64>,
+    pub excused_changes: Option<u64>,
     pub wire_flaps: u64,
+    #[serde(default)]
+    pub slow_flows: u64,
+    #[serde(default)]
+    pub slow_share: f64,
+    #[serde(default)]
+    pub stuck_flows: u64,
     pub outage_s: Outages,
     /// How long flows stayed dark once their ends were alive and connected again.
     pub rejoin_s: Waits,
@@ -42,6 +49,8 @@ pub struct Report {
     pub calm_after_s: Option<f64>,
     pub lost_gbit: f64,
     pub peak_control_bytes: f64,
+    /// From 30 s to the end. `None` for a shorter run.
+    pub overall: Option<Overall>,
     pub last_minute: LastMinute,
     /// The first few working tunnels that were declared dead.
     pub false_down_examples: Vec<String>,
@@ -103,10 +112,18 @@ pub struct Fault {
     pub calm_after_s: Option<f64>,
 }
 
+#[derive(Clone, Copy, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Overall {
+    pub loss: f64,
+    pub excess_ms: Excess,
+}
+
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct LastMinute {
     pub loss: f64,
     pub excess_ms: Excess,
+    /// `None` if no steady flow could be placed.
+    pub ideal_p99_ms: Option<f64>,
     pub over_2x: u64,
     pub over_2x_any: u64,
     pub moves: u64,

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crate::report::{Promise, Report, Waits};
+use crate::report::{Excess, Promise, Report, Waits};
 use crate::{Mode, Verdict};
 
 /// With more faults than this, only the worst are listed.
@@ -36,6 +36,12 @@ impl fmt::Display for Waits {
     }
 }
 
+impl fmt::Display for Excess {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        write!(f, "p50 {:.2} ms, p99 {:.2} ms, max {:.2} ms", self.p50, self.p99, self.max)
+    }
+}
+
 impl Report {
     /// What was run, in one line.
     pub fn title(&self) -> String {
@@ -48,7 +54,9 @@ impl Report {
     pub fn figures(&self) -> Vec<(&'static str, String)> {
         let after = |seconds: Option<f64>| seconds.map_or("never".into(), |s| format!("after {s:.1} s"));
         let seen = |count: Option<u64>| count.map_or("not visible".into(), |count| count.to_string());
-        let (last, excess) = (&self.last_minute, &self.last_minute.excess_ms);
+        let measured = |figure: Option<String>| figure.unwrap_or("not measured".into());
+        let percent = |share: f64| format!("{:.4}%", share * 100.0);
+        let last = &self.last_minute;
         let size = format!("{} nodes, {} tunnels, {} flows", self.nodes, self.tunnels, self.flows);
         let control = [last.control_bytes, self.peak_control_bytes].map(|bytes| bytes / 1e3);
         vec![
@@ -64,11 +72,11 @@ impl Report {
                 "control per node",
                 format!("{:.2} kB/s in the last minute, at most {:.1} kB/s", control[0], control[1]),
             ),
-            ("last minute: loss", format!("{:.4}%", last.loss * 100.0)),
-            (
-                "last minute: excess",
-                format!("p50 {:.2} ms, p99 {:.2} ms, max {:.2} ms", excess.p50, excess.p99, excess.max),
-            ),
+            ("from 30 s: loss", measured(self.overall.map(|overall| percent(overall.loss)))),
+            ("from 30 s: excess", measured(self.overall.map(|overall| overall.excess_ms.to_string()))),
+            ("last minute: loss", percent(last.loss)),
+            ("last minute: excess", last.excess_ms.to_string()),
+            ("last minute: ideal", measured(last.ideal_p99_ms.map(|p99| format!("p99 {p99:.2} ms")))),
             ("last minute: moves", last.moves.to_string()),
             ("last minute: bulk", format!("{:.1} Mbit/s", last.bulk_mbit)),
         ]

@@ -2,12 +2,22 @@
 //!
 //! A packet keeps its bucket from end to end, so both checks follow sets of buckets rather than nodes.
 
-use neap_scenario::{Nanos, Network, NodeIx};
+use std::ops::Range;
 
-use crate::NextHops;
+use neap_scenario::{Nanos, Network, NodeIx, SECOND};
+
+use crate::excuse::{Record, Route};
+use crate::routes::Routes;
 use crate::tally::Tally;
+use crate::terms::SETTLING;
+use crate::timeline::Timeline;
+use crate::{Mode, NextHops};
 
 const ALL_BUCKETS: u64 = u64::MAX;
+/// Checks of all tables lie at least this far apart for each pair of nodes: 8 s among 900 nodes.
+const GAP_PER_PAIR: Nanos = 10_000;
+/// How long it may take to read real daemons' tables, and so the least gap between two readings.
+const READING: Nanos = 2 * SECOND;
 
 /// Finds cycles without allocating, since it runs after every route change.
 pub struct LoopSearch {
@@ -47,43 +57,89 @@ impl LoopSearch {
     }
 }
 
-/// Counts each ordered pair of live, connected nodes for which some bucket does not arrive.
-pub fn count_unrouted(
-    network: &Network,
-    at: Nanos,
-    mut route: impl FnMut(NodeIx, NodeIx) -> NextHops,
-    unrouted: &mut Tally,
-) {
-    let scenario = network.scenario();
-    let components = network.components();
-    let mut senders: Vec<Vec<(NodeIx, u64)>> = vec![Vec::new(); components.len()];
-    let mut arriving = vec![0; components.len()];
-    for dest in 0..components.len() {
-        let sources =
-            (0..components.len()).filter(|&node| node != dest && components[node] == components[dest]);
-        senders.iter_mut().for_each(Vec::clear);
-        for node in sources.clone() {
-            for (next, buckets) in route(node, dest) {
-                if scenario.dir(node, next).is_some_and(|dir| network.carries(dir)) {
-                    senders[next].push((node, buckets));
+/// The pairs of nodes that had no working path at a check.
+pub struct Unrouted {
+    reading: Nanos,
+    found: Vec<(Nanos, Vec<[u16; 2]>)>,
+}
+
+impl Unrouted {
+    pub fn new(mode: Mode) -> Self {
+        Self { reading: if mode == Mode::Run { READING } else { 0 }, found: Vec::new() }
+    }
+
+    /// 10 s after time 0 and after each event, or as soon after that as the last check allows.
+    pub fn times(&self, timeline: &Timeline) -> Vec<Nanos> {
+        let gap = self.reading.max(GAP_PER_PAIR * timeline.scenario.nodes.len().pow(2) as Nanos);
+        let mut times = vec![SETTLING];
+        for due in timeline.instants.iter().map(|at| at + SETTLING) {
+            let last = times[times.len() - 1];
+            times.extend((last < due).then(|| due.max(last + gap)));
+        }
+        times.retain(|&at| at < timeline.scenario.duration);
+        times
+    }
+
+    /// An event at one of these times may still be unrepaired at a check.
+    fn recently(&self, at: Nanos) -> Range<Nanos> {
+        (at + 1).saturating_sub(SETTLING)..at + self.reading
+    }
+
+    /// Finds each ordered pair that has been joined for 10 s, and between which some traffic does not arrive.
+    pub fn check(
+        &mut self,
+        timeline: &Timeline,
+        at: Nanos,
+        mut route: impl FnMut(NodeIx, NodeIx) -> NextHops,
+    ) {
+        let (scenario, recently) = (timeline.scenario, self.recently(at));
+        // The tables cannot yet know of an event at this very moment.
+        let (network, nodes) = (Network::at(scenario, at.saturating_sub(1)), scenario.nodes.len());
+        let mut senders: Vec<Vec<(NodeIx, u64)>> = vec![Vec::new(); nodes];
+        let (mut arriving, mut pairs) = (vec![0; nodes], Vec::new());
+        let running: Vec<_> = (0..nodes).filter(|&node| network.is_running(node)).collect();
+        for &dest in running.iter().filter(|&&dest| !timeline.node_upset(dest, &recently)) {
+            senders.iter_mut().for_each(Vec::clear);
+            for &node in running.iter().filter(|&&node| node != dest) {
+                for (next, buckets) in route(node, dest) {
+                    if scenario.dir(node, next).is_some_and(|dir| network.carries(dir)) {
+                        senders[next].push((node, buckets));
+                    }
+                }
+            }
+            arriving.fill(0);
+            arriving[dest] = ALL_BUCKETS;
+            let mut open = vec![dest];
+            while let Some(next) = open.pop() {
+                for &(node, buckets) in &senders[next] {
+                    let fresh = buckets & arriving[next] & !arriving[node];
+                    if fresh != 0 {
+                        arriving[node] |= fresh;
+                        open.push(node);
+                    }
+                }
+            }
+            let times = || timeline.upsets(&recently).iter().chain([&recently.start]);
+            let joined = |node| times().all(|&time| timeline.joined(node, dest, time));
+            let unrouted = running.iter().filter(|&&node| arriving[node] != ALL_BUCKETS && joined(node));
+            pairs.extend(unrouted.map(|&node| [node as u16, dest as u16]));
+        }
+        self.found.push((at, pairs));
+    }
+
+    /// Counts those on which no event of the last 10 s bears.
+    pub fn finish(&self, record: &Record, tables: &Routes) -> Tally {
+        let (mut search, mut unrouted) = (record.search(), Tally::default());
+        for (at, pairs) in &self.found {
+            for [node, dest] in pairs.iter().map(|pair| pair.map(NodeIx::from)) {
+                if !(Route { record, tables: Some(tables), node, dest })
+                    .is_borne_on(&mut search, &self.recently(*at))
+                {
+                    let [node, dest] = [node, dest].map(|node| &record.timeline.scenario.nodes[node].name);
+                    unrouted.add(*at, || format!("{node} had no working path to {dest}"));
                 }
             }
         }
-        arriving.fill(0);
-        arriving[dest] = ALL_BUCKETS;
-        let mut open = vec![dest];
-        while let Some(next) = open.pop() {
-            for &(node, buckets) in &senders[next] {
-                let fresh = buckets & arriving[next] & !arriving[node];
-                if fresh != 0 {
-                    arriving[node] |= fresh;
-                    open.push(node);
-                }
-            }
-        }
-        for node in sources.filter(|&node| arriving[node] != ALL_BUCKETS) {
-            let [node, dest] = [node, dest].map(|node| &scenario.nodes[node].name);
-            unrouted.add(at, || format!("{node} had no working path to {dest}"));
-        }
+        unrouted
     }
 }

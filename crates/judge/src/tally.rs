@@ -17,6 +17,11 @@ impl Tally {
             self.examples.push(format!("at {:.3} s {}", to_seconds(at), example()));
         }
     }
+
+    pub fn join(&mut self, other: Self) {
+        self.count += other.count;
+        self.examples.extend(other.examples.into_iter().take(EXAMPLES - self.examples.len()));
+    }
 }
 
 pub fn flow_name(scenario: &Scenario, flow: FlowIx) -> String {

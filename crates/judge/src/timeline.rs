@@ -1,40 +1,86 @@
-//! What the scenario does to the network and when, arranged for look-up by time.
+//! What the scenario and the operators do to the network and when, arranged for look-up by time.
 
 use std::cmp::Reverse;
 use std::ops::Range;
 
-use neap_scenario::{Action, DirIx, Nanos, Network, NodeIx, Params, SECOND, Scenario};
+use neap_scenario::{
+    Action, DirIx, FlowIx, Nanos, Network, NodeIx, Params, QueueIx, SECOND, Scenario, Throttle, TunnelIx,
+};
 
-/// How long after a change the network counts as steady, and so how long Repair may take.
-pub const SETTLING: Nanos = 10 * SECOND;
-/// How long the news of an event may take to arrive.
-pub const NOTICING: Nanos = 3 * SECOND;
+use crate::terms::drops_most;
+
 /// The label of the largest component. Giving it a fixed one keeps most nodes' histories empty.
 const MAINLAND: u32 = u32::MAX;
 
 pub struct Timeline<'a> {
     pub scenario: &'a Scenario,
+    /// The size of a packet of no particular flow.
+    pub packet_bytes: usize,
     /// The distinct times of the events.
     pub instants: Vec<Nanos>,
+    /// The distinct times of the events and the drains.
+    upsets: Vec<Nanos>,
     /// The distinct times at which topology or load changes, time 0 included.
     changes: Vec<Nanos>,
+    nodes: Vec<NodeHistory>,
+    tunnels: Vec<TunnelHistory>,
+    /// Whether any tunnel ever fails for some flow's packets while others pass.
+    fails_in_part: bool,
+}
+
+#[derive(Clone, Default)]
+struct NodeHistory {
+    /// Each event and drain that names it.
+    upsets: Vec<Nanos>,
+    /// Its component, over the tunnels that work for every flow.
+    labels: Vec<(Nanos, u32)>,
+    running: Vec<(Nanos, bool)>,
+    throttles: Vec<(Nanos, Option<Throttle>)>,
+    drained: Vec<(Nanos, bool)>,
+}
+
+#[derive(Clone, Default)]
+struct TunnelHistory {
+    upsets: Vec<Nanos>,
     /// For each direction, when it stops and starts carrying packets, alternately.
-    toggles: Vec<Vec<Nanos>>,
-    /// For each node, each time that its component's label changes.
-    labels: Vec<Vec<(Nanos, u32)>>,
-    /// For each node, when it is killed, stopped or paused.
-    halts: Vec<Vec<Nanos>>,
-    /// For each tunnel, its `set` events.
-    underlays: Vec<Vec<(Nanos, [Params; 2])>>,
+    toggles: [Vec<Nanos>; 2],
+    underlays: Vec<(Nanos, [Params; 2])>,
+    /// By each of its ends.
+    drained: [Vec<(Nanos, bool)>; 2],
 }
 
 /// The entry of a history that is in force at `time`.
-fn in_force<T>(history: &[(Nanos, T)], time: Nanos) -> Option<&T> {
+pub fn in_force<T>(history: &[(Nanos, T)], time: Nanos) -> Option<&T> {
     history[..history.partition_point(|entry| entry.0 <= time)].last().map(|entry| &entry.1)
 }
 
+/// The part of some sorted times that lies in `during`.
+fn within<'t>(times: &'t [Nanos], during: &Range<Nanos>) -> &'t [Nanos] {
+    let later = &times[times.partition_point(|&at| at < during.start)..];
+    &later[..later.partition_point(|&at| at < during.end)]
+}
+
+fn insert_once(times: &mut Vec<Nanos>, at: Nanos) {
+    if let Err(place) = times.binary_search(&at) {
+        times.insert(place, at);
+    }
+}
+
+/// The parts of `during` in which something `holds` that changes only at the sorted `edges`.
+fn parts(edges: &[Nanos], during: Range<Nanos>, holds: impl Fn(Nanos) -> bool) -> Vec<Range<Nanos>> {
+    let (mut parts, mut from) = (Vec::<Range<Nanos>>::new(), during.start);
+    for &until in within(edges, &during).iter().chain([&during.end]) {
+        if from < until && holds(from) {
+            let start = parts.pop_if(|last| last.end == from).map_or(from, |last| last.start);
+            parts.push(start..until);
+        }
+        from = until;
+    }
+    parts
+}
+
 impl<'a> Timeline<'a> {
-    pub fn new(scenario: &'a Scenario) -> Self {
+    pub fn new(scenario: &'a Scenario, packet_bytes: usize) -> Self {
         let mut instants: Vec<_> = scenario.events.iter().map(|event| event.at).collect();
         instants.dedup();
         let load = scenario.flows.iter().flat_map(|flow| [flow.start, flow.stop]);
@@ -44,12 +90,13 @@ impl<'a> Timeline<'a> {
         changes.dedup();
         let mut timeline = Self {
             scenario,
+            packet_bytes,
+            upsets: instants.clone(),
             instants,
             changes,
-            toggles: vec![Vec::new(); scenario.dirs()],
-            labels: vec![Vec::new(); scenario.nodes.len()],
-            halts: vec![Vec::new(); scenario.nodes.len()],
-            underlays: vec![Vec::new(); scenario.tunnels.len()],
+            nodes: vec![NodeHistory::default(); scenario.nodes.len()],
+            tunnels: vec![TunnelHistory::default(); scenario.tunnels.len()],
+            fails_in_part: false,
         };
         timeline.replay();
         timeline
@@ -57,68 +104,102 @@ impl<'a> Timeline<'a> {
 
     fn replay(&mut self) {
         let scenario = self.scenario;
+        let largest =
+            (0..scenario.flows.len()).map(|flow| self.bytes(flow)).fold(self.packet_bytes, usize::max);
         let mut network = Network::new(scenario);
-        (0..scenario.tunnels.len()).for_each(|tunnel| _ = self.note_tunnel(&network, tunnel, 0));
-        self.note_components(&network, 0);
+        (0..scenario.tunnels.len()).for_each(|tunnel| self.note_tunnel(&network, tunnel, 0));
+        self.note_components(&network, largest, 0);
         for events in scenario.events.chunk_by(|x, y| x.at == y.at) {
-            let (at, mut toggled) = (events[0].at, false);
+            let at = events[0].at;
             for event in events {
                 network.apply(&event.action);
-                if let Action::Kill { node } | Action::Stop { node } | Action::Pause { node } = event.action {
-                    self.halts[node].push(at);
-                }
-                let tunnels = match event.action {
-                    Action::Cut { dir, .. } => vec![dir / 2],
-                    Action::Mend { tunnel } => vec![tunnel],
+                match event.action {
+                    Action::Cut { dir, .. } => self.note_tunnel_event(&network, dir / 2, at),
+                    Action::Mend { tunnel } => self.note_tunnel_event(&network, tunnel, at),
                     Action::Set { tunnel, params } => {
-                        self.underlays[tunnel].push((at, params));
-                        vec![tunnel]
+                        self.tunnels[tunnel].underlays.push((at, params));
+                        self.note_tunnel_event(&network, tunnel, at);
+                    }
+                    Action::Throttle { node, throttle } => {
+                        self.nodes[node].throttles.push((at, throttle));
+                        self.nodes[node].upsets.push(at);
                     }
                     Action::Kill { node }
                     | Action::Stop { node }
                     | Action::Start { node, .. }
                     | Action::Pause { node }
-                    | Action::Throttle { node, .. }
-                    | Action::Resume { node } => scenario.nodes[node].links.iter().map(|l| l.1 / 2).collect(),
-                };
-                tunnels.into_iter().for_each(|tunnel| toggled |= self.note_tunnel(&network, tunnel, at));
+                    | Action::Resume { node } => {
+                        self.nodes[node].running.push((at, network.is_running(node)));
+                        self.nodes[node].upsets.push(at);
+                        scenario.nodes[node]
+                            .links
+                            .iter()
+                            .for_each(|l| self.note_tunnel(&network, l.1 / 2, at));
+                    }
+                }
             }
-            if toggled {
-                self.note_components(&network, at);
+            self.note_components(&network, largest, at);
+        }
+        self.fails_in_part =
+            (0..scenario.dirs()).any(|dir| self.all_params(dir).any(|params| drops_most(params, largest)));
+    }
+
+    fn note_tunnel_event(&mut self, network: &Network, tunnel: TunnelIx, at: Nanos) {
+        self.tunnels[tunnel].upsets.push(at);
+        self.note_tunnel(network, tunnel, at);
+    }
+
+    fn note_tunnel(&mut self, network: &Network, tunnel: TunnelIx, at: Nanos) {
+        for (dir, toggles) in (2 * tunnel..).zip(&mut self.tunnels[tunnel].toggles) {
+            if network.carries(dir) != toggles.len().is_multiple_of(2) {
+                toggles.push(at);
             }
         }
     }
 
-    /// Returns whether either direction stopped or started carrying packets.
-    fn note_tunnel(&mut self, network: &Network, tunnel: usize, at: Nanos) -> bool {
-        let mut toggled = false;
-        for dir in [2 * tunnel, 2 * tunnel + 1] {
-            if network.carries(dir) != self.toggles[dir].len().is_multiple_of(2) {
-                self.toggles[dir].push(at);
-                toggled = true;
-            }
-        }
-        toggled
-    }
-
-    fn note_components(&mut self, network: &Network, at: Nanos) {
-        let labels = network.components();
+    fn note_components(&mut self, network: &Network, bytes: usize, at: Nanos) {
+        let passes = |dir| !drops_most(network.params(dir), bytes);
+        let labels = network.components_over(|tunnel| passes(2 * tunnel) && passes(2 * tunnel + 1));
         let mut sizes = vec![0u32; labels.len()];
         labels.iter().for_each(|&label| sizes[label as usize] += 1);
         let largest = (0..labels.len() as u32).min_by_key(|&label| Reverse(sizes[label as usize]));
-        for (history, label) in self.labels.iter_mut().zip(labels) {
+        for (node, label) in self.nodes.iter_mut().zip(labels) {
             let label = if Some(label) == largest { MAINLAND } else { label };
-            if label != history.last().map_or(MAINLAND, |last| last.1) {
-                history.push((at, label));
+            if label != node.labels.last().map_or(MAINLAND, |last| last.1) {
+                node.labels.push((at, label));
             }
         }
     }
 
-    /// Notes a change of topology that is no event of the scenario.
-    pub fn add_change(&mut self, at: Nanos) {
-        if let Err(place) = self.changes.binary_search(&at) {
-            self.changes.insert(place, at);
-        }
+    /// An operator drained or undrained `node`, or its tunnel `dir`. A drain ends with its daemon.
+    pub fn add_drain(&mut self, at: Nanos, node: NodeIx, dir: Option<DirIx>, drained: bool) {
+        let restart = self.scenario.events.iter().find(|event| {
+            event.at > at && matches!(event.action, Action::Start { node: it, .. } if it == node)
+        });
+        let (upsets, history) = match dir {
+            Some(dir) => {
+                let tunnel = &mut self.tunnels[dir / 2];
+                (&mut tunnel.upsets, &mut tunnel.drained[dir % 2])
+            }
+            None => {
+                let node = &mut self.nodes[node];
+                (&mut node.upsets, &mut node.drained)
+            }
+        };
+        history.extend([(at, drained)].into_iter().chain(restart.map(|restart| (restart.at, false))));
+        history.sort_by_key(|entry| entry.0);
+        [upsets, &mut self.upsets, &mut self.changes].into_iter().for_each(|times| insert_once(times, at));
+    }
+
+    /// The size of a flow's packets on a tunnel.
+    pub fn bytes(&self, flow: FlowIx) -> usize {
+        self.scenario.flows[flow].tunnel_bytes(self.packet_bytes)
+    }
+
+    /// The flow's rate on a tunnel, headers included.
+    pub fn load_bps(&self, flow: FlowIx) -> f64 {
+        let spec = &self.scenario.flows[flow];
+        spec.rate_bps * spec.packet_bytes.map_or(1.0, |inner| self.bytes(flow) as f64 / inner as f64)
     }
 
     /// How many of the instants have passed at `time`. The network does not change within a phase.
@@ -133,66 +214,132 @@ impl<'a> Timeline<'a> {
         events[first..].iter().take_while(move |event| event.at <= through).map(|event| &event.action)
     }
 
+    /// The times of the events and drains anywhere.
+    pub fn upsets(&self, during: &Range<Nanos>) -> &[Nanos] {
+        within(&self.upsets, during)
+    }
+
+    /// Whether an event or a drain names the node.
+    pub fn node_upset(&self, node: NodeIx, during: &Range<Nanos>) -> bool {
+        !within(&self.nodes[node].upsets, during).is_empty()
+    }
+
+    /// Whether an event or a drain names the direction's tunnel, or either of its ends.
+    pub fn dir_upset(&self, dir: DirIx, during: &Range<Nanos>) -> bool {
+        let (from, to) = self.scenario.ends(dir);
+        !within(&self.tunnels[dir / 2].upsets, during).is_empty()
+            || self.node_upset(from, during)
+            || self.node_upset(to, during)
+    }
+
     /// When `node` is first killed, stopped or paused, from one time up to and including another.
     pub fn halt(&self, node: NodeIx, from: Nanos, through: Nanos) -> Option<Nanos> {
-        let halts = &self.halts[node];
-        halts.get(halts.partition_point(|&at| at < from)).copied().filter(|&at| at <= through)
+        let mut halts = self.nodes[node].running.iter().filter(|entry| !entry.1).map(|entry| entry.0);
+        halts.find(|at| (from..=through).contains(at))
+    }
+
+    fn is_running(&self, node: NodeIx, time: Nanos) -> bool {
+        in_force(&self.nodes[node].running, time) != Some(&false)
+    }
+
+    pub fn throttle(&self, node: NodeIx, time: Nanos) -> Option<Throttle> {
+        *in_force(&self.nodes[node].throttles, time)?
+    }
+
+    /// Whether an operator has asked that traffic from `source` keep off `dir`.
+    pub fn is_drained(&self, source: NodeIx, dir: DirIx, time: Nanos) -> bool {
+        let drained = |history: &Vec<_>| in_force(history, time) == Some(&true);
+        let (sender, _) = self.scenario.ends(dir);
+        self.tunnels[dir / 2].drained.iter().any(drained)
+            || sender != source && drained(&self.nodes[sender].drained)
     }
 
     pub fn params(&self, dir: DirIx, time: Nanos) -> &Params {
-        &in_force(&self.underlays[dir / 2], time).unwrap_or(&self.scenario.tunnels[dir / 2].params)[dir % 2]
+        let first = &self.scenario.tunnels[dir / 2].params;
+        &in_force(&self.tunnels[dir / 2].underlays, time).unwrap_or(first)[dir % 2]
     }
 
-    /// The times after `after`, up to and including `through`, at which `dir` stopped carrying packets.
-    pub fn failures(&self, dir: DirIx, after: Nanos, through: Nanos) -> impl Iterator<Item = Nanos> {
-        self.toggles[dir].iter().step_by(2).copied().filter(move |&at| after < at && at <= through)
+    /// Every state that the direction's underlay has in the run.
+    pub fn all_params(&self, dir: DirIx) -> impl Iterator<Item = &Params> {
+        let later = self.tunnels[dir / 2].underlays.iter().map(|entry| &entry.1);
+        [&self.scenario.tunnels[dir / 2].params].into_iter().chain(later).map(move |both| &both[dir % 2])
     }
 
-    /// Whether the tunnel and both its ends worked without a break from one time through another.
-    pub fn worked_throughout(&self, tunnel: usize, from: Nanos, through: Nanos) -> bool {
-        self.toggles[2 * tunnel..][..2].iter().all(|toggles| {
+    pub fn queue(&self, dir: DirIx, time: Nanos) -> QueueIx {
+        self.scenario.queue(dir, self.params(dir, time))
+    }
+
+    /// Whether the direction has failed for packets of this size.
+    pub fn has_failed(&self, dir: DirIx, bytes: usize, time: Nanos) -> bool {
+        let toggled = self.tunnels[dir / 2].toggles[dir % 2].partition_point(|&at| at <= time);
+        !toggled.is_multiple_of(2) || drops_most(self.params(dir, time), bytes)
+    }
+
+    /// The times at which the direction goes from working to failed for packets of this size, in no order.
+    pub fn failures(&self, dir: DirIx, bytes: usize) -> impl Iterator<Item = Nanos> {
+        let TunnelHistory { toggles, underlays, .. } = &self.tunnels[dir / 2];
+        let times = toggles[dir % 2].iter().copied().chain(underlays.iter().map(|entry| entry.0));
+        times.filter(move |&at| {
+            at > 0 && self.has_failed(dir, bytes, at) && !self.has_failed(dir, bytes, at - 1)
+        })
+    }
+
+    /// When the direction failed for packets of this size, if it has not worked since.
+    pub fn failed_since(&self, dir: DirIx, bytes: usize, time: Nanos) -> Option<Nanos> {
+        let since = || self.failures(dir, bytes).filter(|&at| at <= time).max().unwrap_or(0);
+        self.has_failed(dir, bytes, time).then(since)
+    }
+
+    /// The parts of `during` in which the underlay of a direction drops most packets of this size.
+    pub fn lossy_parts(&self, dir: DirIx, bytes: usize, during: Range<Nanos>) -> Vec<Range<Nanos>> {
+        parts(&self.tunnels[dir / 2].upsets, during, |at| drops_most(self.params(dir, at), bytes))
+    }
+
+    /// Whether the tunnel and both its ends carried control packets without a break from one time through another.
+    pub fn worked_throughout(&self, tunnel: TunnelIx, from: Nanos, through: Nanos) -> bool {
+        self.tunnels[tunnel].toggles.iter().all(|toggles| {
             let passed = toggles.partition_point(|&at| at <= from);
             passed.is_multiple_of(2) && toggles.get(passed).is_none_or(|&next| next > through)
         })
     }
 
-    /// Whether two different nodes are alive and connected.
-    pub fn connected(&self, a: NodeIx, b: NodeIx, time: Nanos) -> bool {
-        let label = |node: NodeIx| in_force(&self.labels[node], time).copied().unwrap_or(MAINLAND);
+    /// The time that a packet takes to cross the empty direction, if it can be routed there.
+    pub fn empty_delay(&self, dir: DirIx, bytes: usize, time: Nanos) -> Option<Nanos> {
+        let params = self.params(dir, time);
+        let usable = self.worked_throughout(dir / 2, time, time) && !drops_most(params, bytes);
+        usable.then(|| params.empty_delay(bytes))
+    }
+
+    /// Whether two different nodes are alive, and connected by tunnels that work for every flow.
+    pub fn joined(&self, a: NodeIx, b: NodeIx, time: Nanos) -> bool {
+        let label = |node: NodeIx| in_force(&self.nodes[node].labels, time).copied().unwrap_or(MAINLAND);
         label(a) == label(b)
     }
 
-    /// The parts of `during` in which two nodes are alive and connected.
-    pub fn connected_parts(&self, a: NodeIx, b: NodeIx, during: Range<Nanos>) -> Vec<Range<Nanos>> {
-        let relabelled = self.labels[a].iter().chain(&self.labels[b]).map(|entry| entry.0);
-        let mut edges: Vec<_> =
-            relabelled.filter(|at| during.contains(at)).chain([during.start, during.end]).collect();
-        edges.sort_unstable();
-        edges.dedup();
-        let mut parts: Vec<Range<Nanos>> = Vec::new();
-        for edge in edges.windows(2).filter(|edge| !during.is_empty() && self.connected(a, b, edge[0])) {
-            match parts.last_mut() {
-                Some(last) if last.end == edge[0] => last.end = edge[1],
-                _ => parts.push(edge[0]..edge[1]),
+    /// Whether the flow's ends are alive, and connected by tunnels that have not failed for it.
+    pub fn connected(&self, flow: FlowIx, time: Nanos) -> bool {
+        let (from, to) = (self.scenario.flows[flow].from, self.scenario.flows[flow].to);
+        self.joined(from, to, time)
+            || self.fails_in_part
+                && self.is_running(to, time)
+                && self.reaches(from, to, self.bytes(flow), time)
+    }
+
+    fn reaches(&self, from: NodeIx, to: NodeIx, bytes: usize, time: Nanos) -> bool {
+        let (mut seen, mut open) = (vec![false; self.nodes.len()], vec![from]);
+        while let Some(node) = open.pop().filter(|_| !seen[to]) {
+            for &(next, dir) in &self.scenario.nodes[node].links {
+                if !seen[next] && self.empty_delay(dir, bytes, time).is_some() {
+                    seen[next] = true;
+                    open.push(next);
+                }
             }
         }
-        parts
+        seen[to]
     }
 
-    /// A number for the steady period that `time` lies in.
-    pub fn steady_period(&self, time: Nanos) -> Option<usize> {
-        let period = self.changes.partition_point(|&at| at <= time) - 1;
-        (time >= self.changes[period] + SETTLING && time <= self.scenario.duration).then_some(period)
-    }
-
-    pub fn steady_throughout(&self, from: Nanos, until: Nanos) -> bool {
-        self.steady_period(from).is_some_and(|period| self.steady_period(until) == Some(period))
-    }
-
-    pub fn steady_starts(&self) -> Vec<Nanos> {
-        let ends = self.changes[1..].iter().chain([&self.scenario.duration]);
-        let starts = self.changes.iter().map(|at| at + SETTLING);
-        starts.zip(ends).filter(|(start, end)| start < end).map(|(start, _)| start).collect()
+    pub fn connected_parts(&self, flow: FlowIx, during: Range<Nanos>) -> Vec<Range<Nanos>> {
+        parts(&self.instants, during, |at| self.connected(flow, at))
     }
 
     /// The last change of topology or load.
@@ -200,10 +347,9 @@ impl<'a> Timeline<'a> {
         self.changes[self.changes.len() - 1]
     }
 
-    /// The next change of topology or load after `time`, or else the end.
-    pub fn next_change(&self, time: Nanos) -> Nanos {
-        let next = self.changes.partition_point(|&at| at <= time);
-        self.changes.get(next).copied().unwrap_or(self.scenario.duration)
+    /// The next event or drain after `time`, or else the end.
+    pub fn next_upset(&self, time: Nanos) -> Nanos {
+        self.upsets(&(time + 1..Nanos::MAX)).first().copied().unwrap_or(self.scenario.duration)
     }
 
     pub fn last_minute(&self) -> Range<Nanos> {

@@ -4,9 +4,11 @@
 //! sending.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
-use neap_scenario::{Action, DirIx, MILLISECOND, Nanos, NodeIx, SECOND};
+use neap_scenario::{Action, DirIx, FlowIx, MILLISECOND, Nanos, NodeIx, SECOND};
 
+use crate::paths::{Path, PathLog};
 use crate::timeline::Timeline;
 use crate::{Fate, Packet};
 
@@ -24,7 +26,7 @@ const IN_HAND: Nanos = 10 * MILLISECOND;
 const IN_QUEUE: Nanos = 200 * MILLISECOND;
 
 /// A daemon's queue excuses a flow's losses for this long, if none of its packets gets through.
-const STARVING: Nanos = 10 * SECOND;
+const STARVING: Nanos = SECOND;
 const CROWDED: u32 = u32::MAX;
 
 #[derive(Clone, Copy)]
@@ -34,6 +36,21 @@ pub struct Spell {
     pub until: Nanos,
     /// The latest that its cause can have struck: the first lost packet, stray drops aside, was under way until then.
     pub struck_by: Nanos,
+    /// Whether it began in a daemon's own queue for a full tunnel, and so shows no fault of the path.
+    pub starved: bool,
+}
+
+impl Spell {
+    fn new(from: Nanos, until: Nanos) -> Self {
+        Self { from, until, struck_by: from, starved: false }
+    }
+}
+
+/// The flow was sent into a tunnel that had failed for it.
+#[derive(Clone, Copy)]
+struct Fall {
+    at: Nanos,
+    failed_since: Nanos,
 }
 
 #[derive(Clone, Copy)]
@@ -45,48 +62,56 @@ struct Probe {
 
 #[derive(Clone, Default)]
 pub struct Track {
-    /// The latest working path.
-    pub path: Vec<DirIx>,
-    /// Until when that path has been checked against failures.
+    pub paths: PathLog,
+    /// Until when the latest path has been checked against failures.
     checked: Nanos,
     /// The times at which something on the flow's path failed.
     pub crossed: Vec<Nanos>,
     pub spells: Vec<Spell>,
     open: Option<Spell>,
+    falls: Vec<Fall>,
 
     waiting: VecDeque<Probe>,
     sorted_until: Nanos,
     last_delay: Nanos,
     lost_in_a_row: u32,
     last_lost: Nanos,
-    crowded_since: Option<Nanos>,
+    /// The first packet that was crowded out since one arrived, and how many have been lost from it on.
+    crowded: Option<(Nanos, u32)>,
 }
 
 impl Track {
     /// Notes the failures of the path up to `at`, and returns those that are new.
-    fn check_path(&mut self, timeline: &Timeline, at: Nanos) -> &[Nanos] {
-        let known = self.crossed.len();
-        if timeline.phase(self.checked) != timeline.phase(at) {
-            self.crossed.extend(self.path.iter().flat_map(|&dir| timeline.failures(dir, self.checked, at)));
+    fn check_path(&mut self, timeline: &Timeline, flow: FlowIx, at: Nanos) -> &[Nanos] {
+        let (known, since) = (self.crossed.len(), std::mem::replace(&mut self.checked, at));
+        if timeline.phase(since) != timeline.phase(at) {
+            let dirs = self.paths.latest().into_iter().flat_map(Path::dirs);
+            let failures = dirs.flat_map(|dir| timeline.failures(dir, timeline.bytes(flow)));
+            self.crossed.extend(failures.filter(|&failed| since < failed && failed <= at));
         }
-        self.checked = at;
         &self.crossed[known..]
     }
 
-    fn take_path(&mut self, timeline: &Timeline, nodes: &[NodeIx]) {
-        let scenario = timeline.scenario;
-        let hops = nodes.array_windows().map(|&[from, to]| (from, to));
-        if !hops.clone().eq(self.path.iter().map(|&dir| scenario.ends(dir))) {
-            self.path.clear();
-            self.path.extend(hops.filter_map(|(from, to)| scenario.dir(from, to)));
-        }
+    /// Notes whether the last tunnel between `nodes` had failed for the flow, which took them `at` this time.
+    fn check_fall(&mut self, timeline: &Timeline, flow: FlowIx, at: Nanos, nodes: &[NodeIx]) {
+        let last = nodes.last_chunk().and_then(|&[from, to]| timeline.scenario.dir(from, to));
+        let failed_since = last.and_then(|dir| timeline.failed_since(dir, timeline.bytes(flow), at));
+        self.falls.extend(failed_since.map(|failed_since| Fall { at, failed_since }));
     }
 
-    pub fn set_path(&mut self, timeline: &Timeline, at: Nanos, nodes: Option<&[NodeIx]>) {
-        self.check_path(timeline, at);
-        self.take_path(timeline, nodes.unwrap_or_default());
-        if nodes.is_none() {
-            self.open.get_or_insert(Spell { from: at, until: Nanos::MAX, struck_by: at });
+    pub fn set_path(
+        &mut self,
+        timeline: &Timeline,
+        flow: FlowIx,
+        at: Nanos,
+        nodes: &[NodeIx],
+        arrives: bool,
+    ) {
+        self.check_path(timeline, flow, at);
+        self.paths.take(timeline.scenario, at, if arrives { nodes } else { &[] });
+        if !arrives {
+            self.check_fall(timeline, flow, at, nodes);
+            self.open.get_or_insert(Spell::new(at, Nanos::MAX));
         } else if let Some(spell) = self.open.take() {
             self.spells.push(Spell { until: at, ..spell });
         }
@@ -94,8 +119,8 @@ impl Track {
 
     /// Returns false if the packet was lost and is reported too late to be put in order.
     pub fn add_packet(&mut self, timeline: &Timeline, packet: &Packet) -> bool {
-        let &Packet { sent, last_seen, nodes, fate, .. } = packet;
-        if fate == Fate::Congested || sent < self.sorted_until {
+        let &Packet { flow, sent, last_seen, nodes, fate, .. } = packet;
+        if matches!(fate, Fate::Congested | Fate::Random) || sent < self.sorted_until {
             return fate != Fate::Lost;
         }
         // A packet that sat out a pause is delivered, but shows no working path at the time it was sent.
@@ -103,6 +128,7 @@ impl Track {
         let lost_by = if fate == Fate::Crowded {
             Nanos::from(CROWDED) * TICK
         } else if fate == Fate::Lost {
+            self.check_fall(timeline, flow, sent, nodes);
             let halted = nodes.last().and_then(|&node| timeline.halt(node, last_seen, last_seen + IN_QUEUE));
             last_seen.max(sent + self.last_delay).max(halted.unwrap_or(0)) + IN_HAND
         } else if timeline.actions(sent, last_seen).any(resumed) {
@@ -121,10 +147,10 @@ impl Track {
     fn delivered(&mut self, timeline: &Timeline, packet: &Packet) {
         if packet.sent >= self.checked {
             // After its path failed, a flow is not known to work until a packet gets through.
-            if let Some(&failed) = self.check_path(timeline, packet.sent).iter().min() {
-                self.spells.push(Spell { from: failed, until: packet.sent, struck_by: failed });
+            if let Some(&failed) = self.check_path(timeline, packet.flow, packet.sent).iter().min() {
+                self.spells.push(Spell::new(failed, packet.sent));
             }
-            self.take_path(timeline, packet.nodes);
+            self.paths.take(timeline.scenario, packet.sent, packet.nodes);
             self.last_delay = packet.last_seen.saturating_sub(packet.sent);
         }
     }
@@ -136,14 +162,15 @@ impl Track {
             let sent = Nanos::from(probe.sent_ticks) * TICK;
             self.sorted_until = sent;
             if probe.lost_by_ticks == 0 {
-                self.crowded_since = None;
                 self.end_losses(timeline, sent);
-            } else if probe.lost_by_ticks == CROWDED {
-                self.crowded_since.get_or_insert(sent);
+                continue;
+            }
+            if probe.lost_by_ticks == CROWDED {
+                self.crowded.get_or_insert((sent, 0));
             } else {
                 let struck_by = Nanos::from(probe.lost_by_ticks) * TICK;
                 let stray = !self.is_dark(timeline);
-                let spell = self.open.get_or_insert(Spell { from: sent, until: Nanos::MAX, struck_by });
+                let spell = self.open.get_or_insert(Spell { struck_by, ..Spell::new(sent, Nanos::MAX) });
                 // A stray drop just before an event must not shift the blame for what the event does.
                 if stray && timeline.phase(spell.struck_by) < timeline.phase(struck_by) {
                     spell.struck_by = struck_by;
@@ -151,11 +178,7 @@ impl Track {
                 self.lost_in_a_row += 1;
                 self.last_lost = sent;
             }
-            if let Some(from) = self.crowded_since.filter(|from| sent - from > STARVING) {
-                let spell = self.open.get_or_insert(Spell { from, until: Nanos::MAX, struck_by: from });
-                (spell.from, spell.struck_by) = (spell.from.min(from), spell.struck_by.min(from));
-                (self.lost_in_a_row, self.last_lost) = (self.lost_in_a_row.max(LASTING.0), sent);
-            }
+            self.crowded.iter_mut().for_each(|(_, count)| *count += 1);
         }
     }
 
@@ -164,6 +187,7 @@ impl Track {
         self.open.is_some_and(|spell| {
             self.lost_in_a_row >= LASTING.0 && self.last_lost - spell.from >= LASTING.1
                 || timeline.actions(spell.from.saturating_sub(AFTERMATH), spell.struck_by).next().is_some()
+                || self.fell_into(&Spell { until: self.last_lost + TICK, ..spell }).is_some()
         })
     }
 
@@ -171,16 +195,59 @@ impl Track {
         let dark = self.is_dark(timeline);
         self.spells.extend(self.open.take().filter(|_| dark).map(|spell| Spell { until, ..spell }));
         self.lost_in_a_row = 0;
+        let starved =
+            |&(from, count): &(Nanos, u32)| count >= LASTING.0 && self.sorted_until - from > STARVING;
+        let spell = |(from, _)| Spell { starved: true, ..Spell::new(from, until) };
+        self.spells.extend(self.crowded.take().filter(starved).map(spell));
     }
 
     /// Closes the record at the end of the run.
-    pub fn finish(&mut self, timeline: &Timeline) {
+    pub fn finish(&mut self, timeline: &Timeline, flow: FlowIx) {
         self.sort_until(timeline, Nanos::MAX);
-        if self.lost_in_a_row > 0 {
+        if self.lost_in_a_row > 0 || self.crowded.is_some() {
             self.end_losses(timeline, Nanos::MAX);
         }
         self.spells.extend(self.open.take());
+        self.check_path(timeline, flow, timeline.scenario.duration.max(self.checked));
+        // What little gets through a tunnel that has failed shows no working path.
+        let (spec, bytes) = (&timeline.scenario.flows[flow], timeline.bytes(flow));
+        for (stay, path) in self.paths.during(spec.start..spec.stop) {
+            for (dir, Range { start, end }) in path.dirs().flat_map(|dir| {
+                timeline.lossy_parts(dir, bytes, stay.clone()).into_iter().map(move |part| (dir, part))
+            }) {
+                self.spells.push(Spell::new(start, end));
+                self.falls.extend(
+                    timeline
+                        .failed_since(dir, bytes, start)
+                        .map(|failed_since| Fall { at: start, failed_since }),
+                );
+            }
+        }
         self.spells.sort_by_key(|spell| spell.from);
-        self.check_path(timeline, timeline.scenario.duration.max(self.checked));
+    }
+
+    /// When the tunnel had failed into which the flow was first sent during the spell.
+    pub fn fell_into(&self, spell: &Spell) -> Option<Nanos> {
+        let during = self.falls.iter().filter(|fall| (spell.from..spell.until).contains(&fall.at));
+        during.min_by_key(|fall| fall.at).map(|fall| fall.failed_since)
+    }
+
+    /// Whether the flow was without a working path for any of the time.
+    pub fn was_dark(&self, during: &Range<Nanos>) -> bool {
+        self.spells
+            .iter()
+            .any(|spell| !spell.starved && spell.from < during.end && during.start < spell.until)
+    }
+
+    /// The most that the tunnels on the flow's path lost by themselves.
+    pub fn worst_loss(&self, timeline: &Timeline, flow: FlowIx, during: &Range<Nanos>) -> f64 {
+        let loss = |(stay, path): (Range<Nanos>, &Path)| {
+            let passing = |dir: DirIx, at| 1.0 - timeline.params(dir, at).loss_of_data(timeline.bytes(flow));
+            1.0 - path
+                .dirs()
+                .map(|dir| passing(dir, stay.start).min(passing(dir, stay.end - 1)))
+                .product::<f64>()
+        };
+        self.paths.during(during.clone()).map(loss).fold(0.0, f64::max)
     }
 }

@@ -7,7 +7,6 @@ use neap_core::{Bucket, Verdict};
 use neap_packet::LONGEST_WAIT;
 use neap_scenario::{DirIx, FlowIx, FlowKind, Nanos, NodeIx, Scenario};
 use rand::{Rng, RngExt};
-use smallvec::SmallVec;
 
 use crate::counts::{Ramp, Stream};
 use crate::queue::Queue;
@@ -388,11 +387,5 @@ impl Flow {
     /// The directions that the flow enters.
     pub fn dirs(&self) -> impl Iterator<Item = DirIx> {
         self.hops.iter().filter_map(|hop| Some(hop.dir? as DirIx))
-    }
-
-    /// Its nodes from source to destination, unless it is dark.
-    pub fn path(&self) -> Option<SmallVec<[NodeIx; 16]>> {
-        let nodes = self.hops.iter().map(|hop| hop.node).chain([self.dest]);
-        self.lit.then(|| nodes.map(|node| node as NodeIx).collect())
     }
 }

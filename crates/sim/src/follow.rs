@@ -3,6 +3,7 @@
 use neap_core::{LinkId, NextHops, Table};
 use neap_judge::Fate;
 use neap_scenario::{DirIx, FlowIx, Nanos, NodeIx};
+use smallvec::SmallVec;
 
 use crate::counts::{Stream, Tally};
 use crate::host::Note;
@@ -66,11 +67,15 @@ impl World<'_, '_> {
     /// Returns whether the node's route differs from the one last seen.
     fn copy_route(&mut self, at: NodeIx, dest: NodeIx, hops: Option<&NextHops>) -> bool {
         let changed = self.tables.set_route(at, dest, hops);
+        let links = &self.scenario.nodes[at].links;
+        let shares = || hops.into_iter().flat_map(NextHops::shares);
+        let next = || shares().map(|(link, _)| links[link.index()].0).collect::<SmallVec<[_; 4]>>();
         if changed && self.started {
-            let links = &self.scenario.nodes[at].links;
             let dir_of = |bucket| Some(links[hops?.link(bucket).index()].1 as u32);
             let moved = self.fluid.route_changed(at, dest, dir_of);
-            self.judge.route_change(self.time(), at, dest, moved);
+            self.judge.next_hops_changed(self.time(), at, dest, &next(), moved);
+        } else if changed {
+            self.judge.initial_next_hop(at, dest, next().first().copied());
         }
         changed
     }
@@ -136,7 +141,9 @@ impl World<'_, '_> {
 
     pub fn report_path(&mut self, index: FlowIx) {
         let (time, flow) = (self.time(), &self.fluid.flows[index]);
-        self.judge.flow_path(index, time, flow.path().as_deref());
+        let onward = flow.dirs().map(|dir| self.scenario.ends(dir).1);
+        let nodes: SmallVec<[_; 16]> = [self.scenario.flows[index].from].into_iter().chain(onward).collect();
+        self.judge.flow_path(index, time, &nodes, flow.lit);
         flow.dirs().skip(1).for_each(|dir| self.judge.relayed(dir, time));
     }
 

@@ -210,6 +210,7 @@ impl World<'_, '_> {
             sent: sent - self.zero,
             last_seen: last_seen - self.zero,
             nodes,
+            detour: false,
             fate,
         });
         self.tracers.free.push(slot);

@@ -174,7 +174,7 @@ impl<'a, 'o> World<'a, 'o> {
 
     fn cues(&self) -> Vec<(Nanos, Cue)> {
         let mut cues: Vec<_> =
-            self.judge.steady_starts().into_iter().map(|at| (at, Cue::CheckTables)).collect();
+            self.judge.table_checks().into_iter().map(|at| (at, Cue::CheckTables)).collect();
         for (index, event) in self.scenario.events.iter().enumerate() {
             cues.push((event.at.saturating_sub(tracer::LEAD), Cue::Anticipate(index)));
             cues.extend([(event.at, Cue::Sample), (event.at, Cue::Event(index))]);
@@ -273,7 +273,11 @@ impl<'a, 'o> World<'a, 'o> {
             let (wait, flow) = (self.fluid.wait(index), &mut self.fluid.flows[index]);
             let (sent_bits, delivered_bits) = (flow.sent.take(now), flow.delivered.take(now));
             if sent_bits > 0.0 {
-                let delay = flow.lit.then(|| wait + flow.dirs().map(|dir| delays[dir]).sum::<Nanos>());
+                let hop = |dir: DirIx| match flow.bytes {
+                    PACKET_BYTES => delays[dir],
+                    bytes => self.fleet.wire(dir).pipe().mean_delay(now, bytes),
+                };
+                let delay = flow.lit.then(|| wait + flow.dirs().map(hop).sum::<Nanos>());
                 let (at, end) = (at.max(spec.start), spec.stop.min(at + span));
                 self.judge.sample(Sample {
                     flow: index,

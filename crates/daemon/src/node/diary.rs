@@ -111,7 +111,14 @@ impl Diary {
                     self.route(now, dest, cause, router, peers);
                 }
                 let cause = word(cause);
-                self.record(format_args!("route {dest} {cause} {}", u8::from(traffic)));
+                let table = router.table();
+                let ports = table
+                    .next_hops(dest)
+                    .into_iter()
+                    .flat_map(|hops| hops.shares())
+                    .filter_map(|hop| table.port(hop.0));
+                let hops: String = ports.map(|port| format!(" {}", port.neighbour)).collect();
+                self.record(format_args!("route {dest} {cause} {}{hops}", u8::from(traffic)));
                 *self.changes.entry(cause).or_default() += 1;
             }
             Event::Transit(true) => self.link(now, format_args!("relaying other nodes' traffic")),

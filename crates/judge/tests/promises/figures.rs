@@ -67,7 +67,7 @@ fn totals_are_per_node_and_second() {
             });
         }
         for (at, node, moved) in [(10, A, true), (150, B, true), (160, C, false)] {
-            judge.route_change(at * S, node, D, moved);
+            judge.next_hops_changed(at * S, node, D, &[D], moved);
         }
     });
     let last = &report.last_minute;
@@ -84,8 +84,61 @@ fn totals_are_per_node_and_second() {
 fn what_needs_tables_is_null_for_a_daemon_that_shows_none() {
     let report =
         json!(Judge::new(&diamond(json!([])), Setup { sees_tables: false, ..setup(Mode::Run) }).finish());
-    for field in ["table_loops", "guard_drops", "flaps", "unrouted_pairs", "false_downs"] {
+    for field in ["table_loops", "guard_drops", "flaps", "excused_changes", "unrouted_pairs", "false_downs"] {
         assert_eq!(report.get(field), Some(&Value::Null), "{field}");
     }
     assert_eq!(report["outage_s"]["p99"], 0.0);
+}
+
+#[test]
+fn the_overall_figures_run_from_thirty_seconds_to_the_end() {
+    let report = judged(Mode::Sim, json!([]), |judge| {
+        for at in 0..200 {
+            let (delay, loss) = match at {
+                0..30 => (19 * MS, 1.0),
+                30..47 => (15 * MS, 0.005),
+                _ => (10 * MS, 0.0),
+            };
+            judge.sample(second(at * S, delay, loss));
+        }
+    });
+    let overall = report.overall.unwrap();
+    assert_eq!((overall.loss, overall.excess_ms.mean, overall.excess_ms.max), (0.0005, 0.5, 5.0));
+    assert_eq!((report.last_minute.loss, report.last_minute.excess_ms.max), (0.0, 0.0));
+}
+
+#[test]
+fn the_best_path_avoids_a_black_hole_and_a_throttled_relays_wait_is_excess() {
+    let excess = |event| {
+        judged(Mode::Sim, json!([event]), |judge| judge.sample(second(150 * S, 16 * MS, 0.0)))
+            .last_minute
+            .excess_ms
+            .max
+    };
+    assert_eq!(excess(set(1, "B", "D", json!({"data_loss": 1}))), 1.0);
+    assert_eq!(excess(set(1, "D", "B", json!({"data_loss": 1}))), 6.0);
+    assert_eq!(
+        excess(json!({"at_s": 1, "do": "throttle", "node": "B", "run_ms": 80, "period_ms": 100})),
+        6.0
+    );
+}
+
+#[test]
+fn the_ideal_places_the_smallest_flow_first_and_fills_to_nine_tenths() {
+    let ideal = |events, mbit: [f64; 2]| {
+        let mut scenario = diamond(events);
+        scenario.flows.iter_mut().zip(mbit).for_each(|(flow, mbit)| flow.rate_bps = mbit * 1e6);
+        judged_on(&scenario, Mode::Sim, |_| {}).last_minute.ideal_p99_ms
+    };
+    assert_eq!([ideal(json!([]), [80.0, 10.0]), ideal(json!([]), [81.0, 10.0])], [Some(0.0), Some(5.0)]);
+    let crossed = json!([set(0, "A", "C", json!({"cross_mbit": 20}))]);
+    assert_eq!(ideal(crossed, [81.0, 10.0]), Some(30.0));
+    assert_eq!(ideal(json!([]), [95.0, 95.0]), None);
+}
+
+#[test]
+fn a_report_of_the_first_release_still_opens() {
+    let report: Report = serde_json::from_str(include_str!("first-release.json")).unwrap();
+    assert_eq!((report.promises.len(), report.outage_s.all.count, report.overall), (5, 4, None));
+    assert!(report.to_string().contains("not measured"));
 }

@@ -4,6 +4,7 @@
 
 mod figures;
 mod flapping;
+mod herding;
 mod locality;
 mod loops;
 mod repair;
@@ -23,6 +24,7 @@ const DIRECT: &[NodeIx] = &[A, D];
 const A_TO_B: DirIx = 0;
 const B_TO_D: DirIx = 2;
 const A_TO_C: DirIx = 4;
+const A_TO_D: DirIx = 8;
 
 /// It lasts 200 s, and has two flows of 10 Mbit/s from A to D.
 fn diamond(events: Value) -> Scenario {
@@ -41,20 +43,42 @@ fn setup(mode: Mode) -> Setup {
 }
 
 fn judged(mode: Mode, events: Value, record: impl FnOnce(&mut Judge)) -> Report {
-    let scenario = diamond(events);
-    let mut judge = Judge::new(&scenario, setup(mode));
+    judged_on(&diamond(events), mode, record)
+}
+
+fn judged_on(scenario: &Scenario, mode: Mode, record: impl FnOnce(&mut Judge)) -> Report {
+    let mut judge = Judge::new(scenario, setup(mode));
     judge.converged(S);
     record(&mut judge);
     judge.finish()
 }
 
 fn delivered(flow: usize, sent: Nanos, nodes: &[NodeIx]) -> Packet<'_> {
-    Packet { flow, sent, last_seen: sent + 10 * MS, nodes, fate: Fate::Delivered }
+    Packet { flow, sent, last_seen: sent + 10 * MS, nodes, detour: false, fate: Fate::Delivered }
 }
 
 /// One second of the first flow.
 fn second(at: Nanos, delay: Nanos, loss: f64) -> Sample {
     Sample { flow: 0, at, span: S, sent_bits: 1e7, delivered_bits: 1e7 * (1.0 - loss), delay: Some(delay) }
+}
+
+/// Each direction is offered `mbit(second)` through the run.
+fn offer(judge: &mut Judge, dirs: &[DirIx], mbit: impl Fn(u64) -> f64) {
+    for (second, &dir) in (0..200).flat_map(|second| dirs.iter().map(move |dir| (second, dir))) {
+        let offered_bits = mbit(second) * 1e6;
+        judge.tunnel_sample(TunnelSample { dir, at: second * S, span: S, offered_bits, queue_delay: 0 });
+    }
+}
+
+/// An event that gives a tunnel some fields.
+fn set(at_s: u64, a: &str, b: &str, mut fields: Value) -> Value {
+    (fields["at_s"], fields["do"], fields["a"], fields["b"]) =
+        (json!(at_s), json!("set"), json!(a), json!(b));
+    fields
+}
+
+fn verdict(report: &Report, promise: &str) -> Verdict {
+    report.promises.iter().find(|found| found.name == promise).unwrap().verdict
 }
 
 fn hop(next: NodeIx) -> NextHops {
@@ -70,5 +94,5 @@ fn assert_breaks_only(report: &Report, promise: &str) {
 #[track_caller]
 fn assert_keeps(report: &Report, promise: &str) {
     assert_eq!(report.exit_code(), 0, "{report}");
-    assert!(report.promises.iter().any(|found| found.name == promise && found.verdict == Verdict::Kept));
+    assert_eq!(verdict(report, promise), Verdict::Kept, "{report}");
 }

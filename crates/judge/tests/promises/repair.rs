@@ -7,9 +7,11 @@ fn cut() -> Value {
 /// The first flow takes each path from its time in ms. The second stays on the slower one.
 fn simulated(events: Value, paths: &[(Nanos, Option<&[NodeIx]>)]) -> Report {
     judged(Mode::Sim, events, |judge| {
-        judge.flow_path(0, 0, Some(FAST));
-        judge.flow_path(1, 0, Some(SLOWER));
-        paths.iter().for_each(|&(at, path)| judge.flow_path(0, at * MS, path));
+        judge.flow_path(0, 0, FAST, true);
+        judge.flow_path(1, 0, SLOWER, true);
+        paths
+            .iter()
+            .for_each(|&(at, path)| judge.flow_path(0, at * MS, path.unwrap_or(&[A]), path.is_some()));
     })
 }
 
@@ -49,8 +51,7 @@ fn a_flow_whose_end_died_is_not_hit_but_must_return_after_it() {
     let events = json!([{"at_s": 20, "do": "kill", "node": "D"}, {"at_s": 50, "do": "start", "node": "D"}]);
     let back_at = |ms| simulated(events.clone(), &[(20_000, None), (ms, Some(FAST))]);
     let report = back_at(52_000);
-    assert_keeps(&report, "repair");
-    assert_eq!((report.outage_s.all.count, report.rejoin_s.max), (0, 2.0));
+    assert_eq!((verdict(&report, "repair"), report.rejoin_s.max), (Verdict::Untested, 2.0));
     assert_breaks_only(&back_at(61_000), "repair");
 }
 
@@ -88,10 +89,13 @@ fn a_stray_drop_or_a_full_queue_is_not_darkness() {
 }
 
 #[test]
-fn a_daemons_queue_excuses_a_flow_that_delivers_nothing_for_ten_seconds_only() {
+fn a_flow_that_a_daemons_queue_starves_for_a_second_is_dark() {
     let crowded_until =
         |end| move |ms| if (30_000..end).contains(&ms) { Fate::Crowded } else { Fate::Delivered };
-    assert_keeps(&probed(cut(), crowded_until(39_000)), "repair");
+    let strays = |end| probed(cut(), crowded_until(end)).stray_dark_s.max;
+    assert_eq!([strays(30_900), strays(31_100)], [0.0, 1.1]);
+    let with_the_fault = |ms| if (20_500..23_000).contains(&ms) { Fate::Crowded } else { Fate::Delivered };
+    assert_eq!(probed(cut(), with_the_fault).outage_s.all.max, 3.015);
     assert_breaks_only(&probed(cut(), crowded_until(41_000)), "repair");
     let then_lost = |ms| match ms {
         30_000..39_000 => Fate::Crowded,
@@ -181,11 +185,11 @@ fn tables_that_send_even_one_bucket_into_a_cut_leave_a_pair_unrouted() {
             _ => hop(A),
         };
         judged(Mode::Sim, cut(), |judge| {
-            assert_eq!(judge.steady_starts(), [10 * S, 30 * S]);
+            assert_eq!(judge.table_checks(), [10 * S, 30 * S]);
             judge.check_tables(30 * S, route);
         })
     };
-    assert_keeps(&checked(0), "repair");
+    assert_eq!(checked(0).unrouted_pairs, Some(0));
     assert_breaks_only(&checked(1 << 63), "repair");
     assert_eq!(checked(1).unrouted_pairs, Some(1));
 }
@@ -207,4 +211,87 @@ fn a_later_event_takes_the_blame_only_for_darkness_that_comes_with_it() {
     assert_eq!(dark_again(42_000).outage_s.all.max, 2.1);
     assert_eq!(dark_again(44_000).outage_s.all.max, 24.1);
     assert_breaks_only(&dark_again(90_000), "repair");
+}
+
+#[test]
+fn darkness_long_after_a_fault_was_mended_is_no_relapse_of_it() {
+    let events = json!([cut()[0], {"at_s": 40, "do": "mend", "a": "B", "b": "D"}]);
+    let dark = |from, until| {
+        simulated(
+            events.clone(),
+            &[(20_000, None), (20_300, Some(SLOWER)), (from, None), (until, Some(FAST))],
+        )
+    };
+    assert_eq!(dark(35_000, 35_500).outage_s.all.max, 15.5);
+    assert_eq!(dark(45_000, 45_500).outage_s.all.max, 5.5);
+    let later = dark(90_000, 90_500);
+    assert_eq!((later.outage_s.all.max, later.stray_dark_s.max), (0.3, 0.5));
+    assert_breaks_only(&dark(90_000, 100_500), "repair");
+}
+
+#[test]
+fn a_return_into_a_black_hole_is_a_relapse_whatever_happens_elsewhere() {
+    let events =
+        json!([set(20, "B", "D", json!({"data_loss": 1})), {"at_s": 80, "do": "cut", "a": "A", "b": "D"}]);
+    let report = judged(Mode::Sim, events.clone(), |judge| {
+        judge.flow_path(0, 0, FAST, true);
+        for at in [20 * S, 81 * S] {
+            judge.flow_path(0, at, FAST, false);
+            judge.flow_path(0, at + S, SLOWER, true);
+        }
+    });
+    assert_eq!(report.outage_s.all.max, 62.0);
+    let report = judged(Mode::Run, events, |judge| {
+        for sent in (0..200).map(|second| second * S) {
+            let hole = sent <= 20 * S || sent == 81 * S;
+            let fate = if hole && sent >= 20 * S { Fate::Lost } else { Fate::Delivered };
+            judge.packet(Packet { fate, ..delivered(0, sent, if hole { FAST } else { SLOWER }) });
+        }
+    });
+    assert_eq!(report.outage_s.all.max, 62.0);
+}
+
+#[test]
+fn a_tunnel_that_drops_over_half_of_a_flows_packets_has_failed_for_it() {
+    let leaves = |fields, at| simulated(json!([set(20, "B", "D", fields)]), &[(at, Some(SLOWER))]);
+    assert_eq!(leaves(json!({"loss": 0.6}), 22_000).outage_s.all.max, 2.0);
+    assert_breaks_only(&leaves(json!({"data_loss": 0.6}), 31_000), "repair");
+    assert_eq!(verdict(&leaves(json!({"loss": 0.5}), 90_000), "repair"), Verdict::Untested);
+    let lossy = json!([set(20, "B", "D", json!({"loss": 0.6}))]);
+    let some_pass =
+        judged(Mode::Run, lossy, |judge| (0..200).for_each(|at| judge.packet(delivered(0, at * S, FAST))));
+    assert_breaks_only(&some_pass, "repair");
+}
+
+#[test]
+fn ends_are_connected_only_by_tunnels_that_pass_the_flows_own_packets() {
+    let dark_behind = |fields: Value, [a, b]: [&str; 2], packet_bytes| {
+        let cut = |b| json!({"at_s": 0, "do": "cut", "a": "A", "b": b});
+        let mut scenario = diamond(json!([cut("B"), cut("C"), set(20, a, b, fields)]));
+        (scenario.flows[0].packet_bytes, scenario.flows[1].packet_bytes) = (Some(packet_bytes), Some(1200));
+        let report = judged_on(&scenario, Mode::Sim, |judge| {
+            judge.flow_path(0, 0, DIRECT, true);
+            judge.flow_path(0, 20 * S, &[A], false);
+        });
+        verdict(&report, "repair")
+    };
+    assert_eq!(dark_behind(json!({"max_bytes": 400}), ["A", "D"], 1200), Verdict::Untested);
+    assert_eq!(dark_behind(json!({"max_bytes": 400}), ["A", "D"], 200), Verdict::Broken);
+    assert_eq!(dark_behind(json!({"data_loss": 1}), ["A", "D"], 200), Verdict::Untested);
+    assert_eq!(dark_behind(json!({"data_loss": 1}), ["D", "A"], 200), Verdict::Broken);
+}
+
+#[test]
+fn a_pair_is_unrouted_ten_seconds_after_the_last_event_that_bears_on_it() {
+    let then = |a, b| {
+        judged(Mode::Sim, json!([cut()[0], set(25, a, b, json!({"jitter_ms": 0.1}))]), |judge| {
+            let route = |node, dest| match (node, dest) {
+                (B, D) => NextHops::new(),
+                (A, _) => hop(dest),
+                _ => hop(A),
+            };
+            judge.check_tables(30 * S, route);
+        })
+    };
+    assert_eq!([then("A", "D").unrouted_pairs, then("C", "D").unrouted_pairs], [Some(1), Some(0)]);
 }

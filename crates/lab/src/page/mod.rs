@@ -104,7 +104,7 @@ fn page(reports: &[Report], plots: &str) -> Markup {
                 table {
                     tr { td {} @for report in reports { th scope="col" { (report.title()) } } }
                     (row("result", &|column| html! { strong { (reports[column].conclusion()) } }))
-                    @for (index, promise) in reports[0].promises.iter().enumerate() {
+                    @for (index, promise) in reports.iter().map(|it| &it.promises).max_by_key(|all| all.len()).into_iter().flatten().enumerate() {
                         (row(&promise.title(), &|column| {
                             reports[column].promises.get(index).map(verdict).unwrap_or_default()
                         }))

@@ -112,7 +112,7 @@ impl<'a> Clerk<'a> {
         let flow = flow as usize;
         self.nodes.clear();
         self.nodes.extend(nodes.iter().copied().map(NodeIx::from));
-        self.judge.packet(Packet { flow, sent, last_seen, nodes: &self.nodes, fate });
+        self.judge.packet(Packet { flow, sent, last_seen, nodes: &self.nodes, detour: false, fate });
         if straggler {
             return;
         }
@@ -120,11 +120,24 @@ impl<'a> Clerk<'a> {
         match fate {
             Fate::Delivered => self.watcher.delivered(flow, nodes),
             Fate::Lost => self.watcher.lost(flow, self.lab.clock.time()),
-            Fate::Congested | Fate::Crowded => {}
+            Fate::Random | Fate::Congested | Fate::Crowded => {}
         }
         let about = &self.lab.scenario.flows[flow];
         if !regular || about.kind == FlowKind::Bulk {
             self.carried.extra_probes += 1;
+            // Real TCP gives no samples, so the probes beside it stand for its delay.
+            if regular {
+                let delay = (fate == Fate::Delivered).then(|| last_seen.saturating_sub(sent));
+                let span = traffic::gap(about, self.lab.packet_bytes);
+                self.judge.sample(Sample {
+                    flow,
+                    at: sent,
+                    span,
+                    sent_bits: 0.0,
+                    delivered_bits: 0.0,
+                    delay,
+                });
+            }
             return;
         }
         let delivered = fate == Fate::Delivered;
@@ -137,20 +150,27 @@ impl<'a> Clerk<'a> {
         let dirs = hops.filter_map(|&[from, to]| scenario.dir(from, to));
         let spared: f64 =
             dirs.map(|dir| scenario.tunnels[dir / 2].params[dir % 2].sending_ns(missing.into())).sum();
-        self.judge.sample(Sample {
+        let sample = Sample {
             flow,
             at: sent,
             span: probes.gap,
             sent_bits,
             delivered_bits: if delivered { sent_bits } else { 0.0 },
             delay: delivered.then(|| last_seen.saturating_sub(sent) + spared as Nanos),
-        });
+        };
+        self.judge.sample(sample);
+        if !delivered && fate != Fate::Random {
+            self.judge.dropped(&sample);
+        }
     }
 
     pub fn logged(&mut self, time: Nanos, logged: &Logged) {
         match *logged {
-            Logged::Route { node, dest, moved_traffic } => {
-                self.judge.route_change(time, node.into(), dest.into(), moved_traffic)
+            Logged::Route { node, dest, ref hops, moved_traffic } => {
+                self.judge.next_hops_changed(time, node.into(), dest.into(), hops, moved_traffic)
+            }
+            Logged::Initial { node, dest, next } => {
+                self.judge.initial_next_hop(node.into(), dest.into(), next)
             }
             Logged::Down { dir } => self.judge.link_down(dir as usize, time),
             Logged::Drained { node, dir, drained } => {

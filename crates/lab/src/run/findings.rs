@@ -73,7 +73,14 @@ pub enum Logged {
     Route {
         node: u16,
         dest: u16,
+        hops: Vec<NodeIx>,
         moved_traffic: bool,
+    },
+    /// A next hop from before time 0.
+    Initial {
+        node: u16,
+        dest: u16,
+        next: Option<NodeIx>,
     },
     Down {
         dir: u32,

@@ -118,12 +118,17 @@ impl Insight for Neap {
         let mut replay = |line: &str| -> Result<()> {
             let words: Vec<&str> = line.split_whitespace().collect();
             let unix_us: u64 = words.first().context("it is empty")?.parse()?;
-            let at = lab.clock.time_of(unix_us * 1000).filter(|&at| at < lab.scenario.duration);
+            let at = lab.clock.time_of(unix_us * 1000);
             match (&words[1..], at) {
                 (["guard", total], _) => guard_drops = total.parse()?,
-                (["route", dest, _, moved], Some(at)) => {
+                (["route", dest, _, moved, hops @ ..], _) => {
                     let (node, dest) = (node as u16, node_with_id(lab, dest.parse()?)? as u16);
-                    logged.push((at, Logged::Route { node, dest, moved_traffic: *moved == "1" }));
+                    let hops: Vec<_> =
+                        hops.iter().map(|id| node_with_id(lab, id.parse()?)).collect::<Result<_>>()?;
+                    logged.push(match at {
+                        Some(at) => (at, Logged::Route { node, dest, hops, moved_traffic: *moved == "1" }),
+                        None => (0, Logged::Initial { node, dest, next: hops.first().copied() }),
+                    });
                 }
                 (["down", neighbour, _], Some(at)) => {
                     logged.push((at, Logged::Down { dir: dir_to(neighbour)? }))

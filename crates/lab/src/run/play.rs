@@ -86,7 +86,7 @@ pub fn play(
     let cpu_at_zero = own_cpu()?;
     let zero = conference.decide(&(), |_| Ok(clock.now() + NOTICE))?;
     clock.start_scenario(zero);
-    let starts = judge.steady_starts();
+    let starts = judge.table_checks();
     let clients: Vec<_> = clients.into_iter().map(|each| spawn("clients", move || each.run(zero))).collect();
     let (clerk, tables) = priority::start_on(&lab.seating.spare, || {
         spawn("recorder", move || Recorder::new(lab, zero).run());

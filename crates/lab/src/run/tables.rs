@@ -1,24 +1,19 @@
-//! Reads the table of each of this part's daemons as each steady period starts, for the judge's count of unrouted pairs.
+//! Reads the table of each of this part's daemons 10 s after events, for the judge's count of unrouted pairs.
 
 use anyhow::{Context, Result};
-use neap_scenario::{Nanos, Network, NodeIx, SECOND};
+use neap_scenario::{Nanos, Network, NodeIx};
 use rayon::prelude::*;
 
 use super::Lab;
 use super::daemon::Insight;
 use super::findings::Finding;
 
-/// Reading a thousand tables takes time. With an event this near, it starts early, which is only stricter.
-const READING: Nanos = 2 * SECOND;
-
-/// Returns when it has read the tables for the last of `starts`. A daemon that does not answer has no routes.
-pub fn read_at(lab: &Lab, insight: &dyn Insight, starts: Vec<Nanos>, zero: Nanos) -> Result<()> {
+/// Returns when it has read the tables for the last of `times`. A daemon that does not answer has no routes.
+pub fn read_at(lab: &Lab, insight: &dyn Insight, times: Vec<Nanos>, zero: Nanos) -> Result<()> {
     let scenario = &lab.scenario;
     // A few threads only, so that the daemons' answers are no burst of load.
     let threads = rayon::ThreadPoolBuilder::new().num_threads(lab.cores.div_ceil(8)).build()?;
-    for start in starts {
-        let next_event = scenario.events.iter().map(|event| event.at).find(|&at| at >= start);
-        let time = next_event.map_or(start, |at| start.min(at.saturating_sub(READING)));
+    for time in times {
         lab.clock.sleep_until(zero + time);
         let network = Network::at(scenario, time);
         let read = |node: NodeIx| {

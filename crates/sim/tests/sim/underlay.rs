@@ -32,7 +32,9 @@ fn data_loss_takes_its_share_in_one_direction_and_ends_no_epoch() {
 fn a_size_limit_takes_the_flows_that_pass_it_with_their_headers() {
     let sized = |mbit, bytes| with(flow("a", "b", mbit), json!({"packet_bytes": bytes}));
     let events = json!([{"at_s": 50, "do": "set", "a": "a", "b": "b", "max_bytes": 400}]);
-    let report = run(json!([tunnel("a", "b", 5)]), json!([sized(10.0, 340), sized(2.0, 341)]), events);
+    // Loss counts only while some path passes the flow. This law never takes it.
+    let tunnels = json!([tunnel("a", "b", 5), tunnel("a", "c", 50), tunnel("c", "b", 50)]);
+    let report = run(tunnels, json!([sized(10.0, 340), sized(2.0, 341)]), events);
     assert!(near(report.lost_gbit, 0.1), "{report}");
 }
 

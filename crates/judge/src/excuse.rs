@@ -1,0 +1,224 @@
+//! Which changes of a route are excused: by an event that bears on it, by new load at a full queue, or by a failure.
+
+use std::ops::Range;
+
+use neap_scenario::{DirIx, FlowIx, Nanos, NodeIx, QueueIx, SECOND};
+
+use crate::paths::{Bounds, Search};
+use crate::room::Fullness;
+use crate::routes::{Routes, Use};
+use crate::terms::{FULL, GROWTH, SETTLING};
+use crate::timeline::Timeline;
+use crate::track::Track;
+
+/// A queue that was full this long before a change was full when the change was decided.
+const DECIDING: Nanos = 2 * SECOND;
+
+/// All that excuses are drawn from, once the run is over.
+pub struct Record<'a> {
+    pub timeline: &'a Timeline<'a>,
+    bounds: &'a Bounds<'a>,
+    fullness: &'a Fullness,
+    tracks: &'a [Track],
+    /// For each destination, its flows in order of their sources.
+    flows_to: Vec<Vec<FlowIx>>,
+    /// For each queue that was ever full: what the flows that began and ended on it had added by each time, as a
+    /// share of its rate.
+    growth: Vec<Vec<(Nanos, f64)>>,
+    has_policers: bool,
+}
+
+impl<'a> Record<'a> {
+    pub fn new(
+        timeline: &'a Timeline,
+        bounds: &'a Bounds,
+        fullness: &'a Fullness,
+        tracks: &'a [Track],
+    ) -> Self {
+        let scenario = timeline.scenario;
+        let ever_full: Vec<_> = (0..scenario.queues())
+            .map(|queue| fullness.peak(queue, &(0..scenario.duration)) > FULL)
+            .collect();
+        let (mut flows_to, mut growth) =
+            (vec![Vec::new(); scenario.nodes.len()], vec![Vec::new(); scenario.queues()]);
+        for (index, (flow, track)) in scenario.flows.iter().zip(tracks).enumerate() {
+            flows_to[flow.to].push(index);
+            let life = || track.paths.during(flow.start..flow.stop);
+            for (at, sign, stay) in [(flow.start, 1.0, life().next()), (flow.stop, -1.0, life().next_back())]
+            {
+                for dir in stay.into_iter().flat_map(|(_, path)| path.dirs()) {
+                    let queue = timeline.queue(dir, at);
+                    let share = sign * timeline.load_bps(index) / timeline.params(dir, at).rate_bps;
+                    growth[queue].extend((ever_full[queue] && at < scenario.duration).then_some((at, share)));
+                }
+            }
+        }
+        flows_to.iter_mut().for_each(|flows| flows.sort_by_key(|&flow| scenario.flows[flow].from));
+        for steps in &mut growth {
+            steps.sort_by_key(|step| step.0);
+            (1..steps.len()).for_each(|index| steps[index].1 += steps[index - 1].1);
+            // Flows that begin and end at one instant leave one total.
+            steps.dedup_by(|later, kept| (later.0 == kept.0).then(|| kept.1 = later.1).is_some());
+        }
+        let has_policers =
+            (0..scenario.dirs()).any(|dir| timeline.all_params(dir).any(|params| params.policed));
+        Self { timeline, bounds, fullness, tracks, flows_to, growth, has_policers }
+    }
+
+    pub fn search(&self) -> Search<'a> {
+        self.bounds.search()
+    }
+
+    /// Each total that the queue's growth had at some moment of `during`.
+    fn growth(&self, queue: QueueIx, during: &Range<Nanos>) -> impl Iterator<Item = f64> {
+        let steps = &self.growth[queue];
+        let (passed, coming) = steps.split_at(steps.partition_point(|step| step.0 <= during.start));
+        let later = coming.iter().take_while(|step| step.0 < during.end).map(|step| step.1);
+        [passed.last().map_or(0.0, |step| step.1)].into_iter().chain(later)
+    }
+}
+
+/// One node's route to one destination, as the tables show it, or else the wire.
+#[derive(Clone, Copy)]
+pub struct Route<'a> {
+    pub record: &'a Record<'a>,
+    pub tables: Option<&'a Routes<'a>>,
+    pub node: NodeIx,
+    pub dest: NodeIx,
+}
+
+/// What the changes of one route leave for the next to be judged by.
+#[derive(Default)]
+pub struct Past {
+    /// When the last one was made.
+    pub last: Option<Range<Nanos>>,
+    policers_met: Vec<QueueIx>,
+}
+
+impl Route<'_> {
+    /// Whether the route's next change is excused, which was made at some moment of `when`.
+    ///
+    /// `left_and_taken` gives the directions of the paths that it left and took.
+    pub fn excuses(
+        &self,
+        search: &mut Search,
+        past: &mut Past,
+        when: Range<Nanos>,
+        left_and_taken: impl FnOnce() -> [Vec<DirIx>; 2],
+    ) -> bool {
+        let (timeline, last) = (self.record.timeline, past.last.replace(when.clone()));
+        let recently = (when.start + 1).saturating_sub(SETTLING)..when.end;
+        let plainly = when.start < SETTLING || self.is_upset(&recently);
+        if plainly && !self.record.has_policers {
+            return true;
+        }
+        let [left, taken] = left_and_taken();
+        let mut given_up = left.iter().copied().filter(|dir| !taken.contains(dir));
+        let deciding = when.start.saturating_sub(DECIDING)..when.end;
+        let retreats = self.retreats(past, given_up.clone(), &deciding);
+        let has_failed = |dir| [when.start, when.end - 1].iter().any(|&at| self.has_failed(dir, at));
+        plainly
+            || retreats
+            || left.iter().chain(&taken).any(|&dir| timeline.dir_upset(dir, &recently))
+            || self.has_grown(&left, last, &when, &deciding)
+            || given_up.any(has_failed)
+            || self.best_path_is_upset(search, &recently)
+    }
+
+    /// Whether an event or a drain in `during` bears on the route.
+    pub fn is_borne_on(&self, search: &mut Search, during: &Range<Nanos>) -> bool {
+        self.is_upset(during) || self.best_path_is_upset(search, during)
+    }
+
+    /// Whether one was on the route's ends, or on a path that it used then or came to use.
+    fn is_upset(&self, during: &Range<Nanos>) -> bool {
+        let timeline = self.record.timeline;
+        let Some(first) = timeline.upsets(during).first() else { return false };
+        let while_in_use =
+            |&(dir, until): &Use| timeline.dir_upset(dir, &(during.start..during.end.min(until + 1)));
+        timeline.node_upset(self.node, during)
+            || timeline.node_upset(self.dest, during)
+            || self.used(&(first.saturating_sub(1)..during.end)).iter().any(while_in_use)
+    }
+
+    /// Whether one was on what was the best path just before it, or just after.
+    fn best_path_is_upset(&self, search: &mut Search, during: &Range<Nanos>) -> bool {
+        let timeline = self.record.timeline;
+        timeline.upsets(during).iter().any(|&at| {
+            [at.saturating_sub(1), at].into_iter().any(|time| {
+                let delay = |dir| timeline.empty_delay(dir, timeline.packet_bytes, time);
+                let best = search.fastest((self.node, self.dest), Nanos::MAX, delay);
+                best.is_some_and(|(_, path)| path.dirs().any(|dir| timeline.dir_upset(dir, &(at..at + 1))))
+            })
+        })
+    }
+
+    /// The flows to the destination that the route may have carried. A relay's table has no say in a detour.
+    fn flows(&self) -> &[FlowIx] {
+        let (all, flows) = (&self.record.timeline.scenario.flows, &self.record.flows_to[self.dest]);
+        let place = |node| flows.partition_point(|&flow| all[flow].from < node);
+        if self.tables.is_some() { &flows[place(self.node)..place(self.node + 1)] } else { flows }
+    }
+
+    fn used(&self, during: &Range<Nanos>) -> Vec<Use> {
+        let (scenario, mut uses) = (self.record.timeline.scenario, Vec::new());
+        self.tables.inspect(|tables| tables.used(self.node, self.dest, during, &mut uses));
+        for &index in self.flows() {
+            let flow = &scenario.flows[index];
+            let running = during.start.max(flow.start)..during.end.min(flow.stop);
+            if !running.is_empty() {
+                for (stay, path) in self.record.tracks[index].paths.during(running) {
+                    uses.extend(path.beyond(scenario, self.node).map(|dir| (dir, stay.end)));
+                }
+            }
+        }
+        uses
+    }
+
+    /// Whether a queue on the route's paths was full, and flows had added enough to it since the `last` change.
+    fn has_grown(
+        &self,
+        left: &[DirIx],
+        last: Option<Range<Nanos>>,
+        when: &Range<Nanos>,
+        deciding: &Range<Nanos>,
+    ) -> bool {
+        let record = self.record;
+        let grown = |dir: DirIx| {
+            let queue = record.timeline.queue(dir, when.start);
+            let then =
+                || last.as_ref().map_or(0.0, |last| record.growth(queue, last).fold(f64::MAX, f64::min));
+            // The margin is for rounding, where equal flows make up exactly enough.
+            record.fullness.peak(queue, deciding) > FULL
+                && record.growth(queue, when).fold(f64::MIN, f64::max) - then() > GROWTH - 1e-9
+        };
+        left.iter().copied().any(grown)
+            || self.used(&(when.start.saturating_sub(1)..when.start)).iter().any(|it| grown(it.0))
+    }
+
+    /// Whether the direction has failed for a packet of no particular flow, or for a flow to the destination.
+    fn has_failed(&self, dir: DirIx, at: Nanos) -> bool {
+        let timeline = self.record.timeline;
+        let running =
+            self.record.flows_to[self.dest].iter().filter(|&&flow| timeline.scenario.flows[flow].runs_at(at));
+        let largest = || running.map(|&flow| timeline.bytes(flow)).max().unwrap_or(timeline.packet_bytes);
+        timeline.has_failed(dir, usize::MAX, at) && timeline.has_failed(dir, largest(), at)
+    }
+
+    /// Whether the route leaves, for the first time, a policer that was dropping.
+    fn retreats(
+        &self,
+        past: &mut Past,
+        given_up: impl Iterator<Item = DirIx>,
+        deciding: &Range<Nanos>,
+    ) -> bool {
+        let (timeline, known) = (self.record.timeline, past.policers_met.len());
+        for dir in given_up.filter(|&dir| timeline.params(dir, deciding.end).policed) {
+            let queue = timeline.queue(dir, deciding.end);
+            if self.record.fullness.peak(queue, deciding) > 1.0 && !past.policers_met.contains(&queue) {
+                past.policers_met.push(queue);
+            }
+        }
+        past.policers_met.len() > known
+    }
+}

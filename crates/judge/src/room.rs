@@ -1,0 +1,159 @@
+//! How full each queue was through the run, and so which paths had room for a flow.
+
+use std::ops::Range;
+
+use neap_scenario::{DirIx, FlowIx, Nanos, QueueIx, SECOND};
+
+use crate::TunnelSample;
+use crate::paths::{Path, PathLog, Search};
+use crate::terms::{ROOM_BELOW_LOAD, ROOM_BELOW_LOSS};
+use crate::timeline::Timeline;
+
+/// Load is a mean over this long.
+const BIN: Nanos = SECOND / 2;
+/// The count in a bin of a queue that is offered just its rate.
+const WHOLE: f64 = 10_000.0;
+/// A queue counts as empty, and takes no memory, until one bin has this much.
+const TRACE: f64 = 0.001;
+
+/// For each queue and bin, what was offered as a share of the rate, cross traffic included.
+pub struct Fullness {
+    bins: usize,
+    queues: Vec<Vec<u16>>,
+}
+
+impl Fullness {
+    pub fn new(timeline: &Timeline) -> Self {
+        let scenario = timeline.scenario;
+        let bins = scenario.duration.div_ceil(BIN) as usize;
+        let mut fullness = Self { bins, queues: vec![Vec::new(); scenario.queues()] };
+        for dir in (0..scenario.dirs()).filter(|&dir| timeline.all_params(dir).any(|it| it.cross_bps > 0.0)) {
+            for bin in 0..bins {
+                let middle = bin as Nanos * BIN + BIN / 2;
+                let params = timeline.params(dir, middle);
+                fullness.raise(scenario.queue(dir, params), bin, params.cross_bps / params.rate_bps);
+            }
+        }
+        fullness
+    }
+
+    pub fn add(&mut self, timeline: &Timeline, sample: &TunnelSample) {
+        let (params, end) = (timeline.params(sample.dir, sample.at), sample.at + sample.span.max(1));
+        let share = sample.offered_bits / params.rate_bps * 1e9 / (end - sample.at) as f64;
+        for bin in self.bins_of(&(sample.at..end)) {
+            let overlap = end.min((bin as Nanos + 1) * BIN) - sample.at.max(bin as Nanos * BIN);
+            self.raise(timeline.scenario.queue(sample.dir, params), bin, share * overlap as f64 / BIN as f64);
+        }
+    }
+
+    fn raise(&mut self, queue: QueueIx, bin: usize, share: f64) {
+        let bins = &mut self.queues[queue];
+        if share >= TRACE || !bins.is_empty() {
+            bins.resize(self.bins, 0);
+            bins[bin] = bins[bin].saturating_add((share * WHOLE).round() as u16);
+        }
+    }
+
+    fn bins_of(&self, during: &Range<Nanos>) -> Range<usize> {
+        (during.start / BIN) as usize..(during.end.div_ceil(BIN) as usize).min(self.bins)
+    }
+
+    fn counts(&self, queue: QueueIx, during: &Range<Nanos>) -> &[u16] {
+        self.queues[queue].get(self.bins_of(during)).unwrap_or_default()
+    }
+
+    pub fn mean(&self, queue: QueueIx, during: &Range<Nanos>) -> f64 {
+        let counts = self.counts(queue, during);
+        counts.iter().map(|&count| f64::from(count)).sum::<f64>() / WHOLE / counts.len().max(1) as f64
+    }
+
+    pub fn peak(&self, queue: QueueIx, during: &Range<Nanos>) -> f64 {
+        self.counts(queue, during).iter().max().map_or(0.0, |&count| f64::from(count) / WHOLE)
+    }
+}
+
+/// One flow for a while, as one that might have taken another path.
+pub struct Stay {
+    pub flow: FlowIx,
+    pub during: Range<Nanos>,
+    /// What it got through its own path, and so need not add to those queues.
+    pub delivered_bps: f64,
+}
+
+/// Finds paths with room for one flow after another.
+pub struct Room<'a> {
+    timeline: &'a Timeline<'a>,
+    fullness: &'a Fullness,
+    search: Search<'a>,
+    /// The last one found. It usually serves the same flow a second later.
+    found: Option<(FlowIx, Path)>,
+}
+
+impl<'a> Room<'a> {
+    pub fn new(timeline: &'a Timeline, fullness: &'a Fullness, search: Search<'a>) -> Self {
+        Self { timeline, fullness, search, found: None }
+    }
+
+    /// The delay of a path that had room throughout the stay, and takes less than `below`.
+    pub fn with_room(&mut self, stay: &Stay, paths: &PathLog, below: Nanos) -> Option<Nanos> {
+        let (timeline, fullness) = (self.timeline, self.fullness);
+        let (flow, bytes) = (&timeline.scenario.flows[stay.flow], timeline.bytes(stay.flow));
+        let own = paths.at(stay.during.start.midpoint(stay.during.end));
+        let has_room = |dir: DirIx, time: Nanos| {
+            let (params, queue) = (timeline.params(dir, time), timeline.queue(dir, time));
+            let is_own = own.is_some_and(|own| own.dirs().any(|dir| timeline.queue(dir, time) == queue));
+            // A bulk flow with room would rise to its ceiling.
+            let carried = if is_own { (stay.delivered_bps / flow.rate_bps).min(1.0) } else { 0.0 };
+            let more_bps = timeline.load_bps(stay.flow) * (1.0 - carried);
+            let (sender, receiver) = timeline.scenario.ends(dir);
+            fullness.mean(queue, &stay.during) + more_bps / params.rate_bps < ROOM_BELOW_LOAD
+                && params.loss_of_data(bytes) < ROOM_BELOW_LOSS
+                && !timeline.is_drained(flow.from, dir, time)
+                && timeline.throttle(sender, time).or(timeline.throttle(receiver, time)).is_none()
+        };
+        let delay = |dir| lasting_delay(timeline, stay, dir, has_room);
+        let known = self.found.as_ref().filter(|found| found.0 == stay.flow);
+        let again = known.and_then(|(_, path)| path.dirs().map(delay).sum::<Option<Nanos>>());
+        again.filter(|&total| total < below).or_else(|| {
+            let (total, path) = self.search.fastest((flow.from, flow.to), below, delay)?;
+            self.found = Some((stay.flow, path));
+            Some(total)
+        })
+    }
+
+    /// Whether any path that worked throughout the stay, full or not, takes less than `below`.
+    pub fn any_below(&mut self, stay: &Stay, below: Nanos) -> bool {
+        let (timeline, flow) = (self.timeline, &self.timeline.scenario.flows[stay.flow]);
+        let delay = |dir| lasting_delay(timeline, stay, dir, |_, _| true);
+        self.search.fastest((flow.from, flow.to), below, delay).is_some()
+    }
+}
+
+/// The mean of the tunnel's two directions, since round trips reveal no more. `None` unless the tunnel works
+/// throughout the stay, and `suits` at its start and its end.
+fn lasting_delay(
+    timeline: &Timeline,
+    stay: &Stay,
+    dir: DirIx,
+    suits: impl Fn(DirIx, Nanos) -> bool,
+) -> Option<Nanos> {
+    let (bytes, first, last) = (timeline.bytes(stay.flow), stay.during.start, stay.during.end - 1);
+    let delay_at = |time| {
+        let there = timeline.empty_delay(dir, bytes, time).filter(|_| suits(dir, time))?;
+        there.checked_add_signed(skew(timeline, dir, bytes, time))
+    };
+    if timeline.dir_upset(dir, &(first + 1..last + 1)) {
+        delay_at(first)
+            .zip(delay_at(last))
+            .filter(|_| timeline.worked_throughout(dir / 2, first, last))
+            .map(|(a, b)| a.max(b))
+    } else {
+        delay_at(first)
+    }
+}
+
+/// What to add to a direction's own delay to get the mean of both.
+pub fn skew(timeline: &Timeline, dir: DirIx, bytes: usize, time: Nanos) -> i64 {
+    let [there, back] = [dir, dir ^ 1].map(|dir| timeline.params(dir, time).empty_delay(bytes) as i64);
+    (back - there) / 2
+}

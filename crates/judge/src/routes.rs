@@ -1,0 +1,176 @@
+//! The judge's copy of the tables through the run, and the changes that the nodes have told of.
+
+use std::ops::Range;
+
+use neap_scenario::{DirIx, Nanos, NodeIx, Scenario};
+use rayon::prelude::*;
+use smallvec::SmallVec;
+
+const NO_ROUTE: u16 = u16::MAX;
+
+/// A direction that a route used, and until when.
+pub type Use = (DirIx, Nanos);
+
+/// The next hops that one node gave one destination from some time on.
+#[derive(Clone)]
+struct Entry {
+    at: Nanos,
+    node: u16,
+    /// The only next hop, unless `several` is an index.
+    next: u16,
+    several: u32,
+}
+
+/// Traffic that an ingress put on other paths. Each path is its nodes, or some of them.
+#[derive(Clone)]
+pub struct Steered {
+    pub at: Nanos,
+    pub node: NodeIx,
+    pub left: Vec<Vec<NodeIx>>,
+    pub taken: Vec<Vec<NodeIx>>,
+}
+
+/// All nodes' routes to one destination.
+#[derive(Clone, Default)]
+struct Column {
+    at_zero: Vec<u16>,
+    entries: Vec<Entry>,
+    several: Vec<Box<[u16]>>,
+    steered: Vec<Steered>,
+}
+
+pub struct Routes<'a> {
+    scenario: &'a Scenario,
+    columns: Vec<Column>,
+}
+
+impl Column {
+    fn entries(&self, node: NodeIx) -> &[Entry] {
+        let later = &self.entries[self.entries.partition_point(|entry| usize::from(entry.node) < node)..];
+        &later[..later.partition_point(|entry| usize::from(entry.node) == node)]
+    }
+
+    /// The next hops after some of a node's entries.
+    fn hops<'c>(&'c self, node: NodeIx, entries: &'c [Entry]) -> impl Iterator<Item = NodeIx> {
+        let hops = match entries.last() {
+            Some(last) => {
+                self.several.get(last.several as usize).map_or(std::slice::from_ref(&last.next), |all| all)
+            }
+            None => self.at_zero.get(node..=node).unwrap_or_default(),
+        };
+        hops.iter().filter(|&&next| next != NO_ROUTE).map(|&next| next.into())
+    }
+}
+
+impl<'a> Routes<'a> {
+    pub fn new(scenario: &'a Scenario) -> Self {
+        Self { scenario, columns: vec![Column::default(); scenario.nodes.len()] }
+    }
+
+    pub fn set_at_zero(&mut self, node: NodeIx, dest: NodeIx, next: Option<NodeIx>) {
+        let at_zero = &mut self.columns[dest].at_zero;
+        at_zero.resize(self.scenario.nodes.len(), NO_ROUTE);
+        at_zero[node] = next.map_or(NO_ROUTE, |next| next as u16);
+    }
+
+    pub fn set_next_hops(&mut self, at: Nanos, node: NodeIx, dest: NodeIx, hops: &[NodeIx]) {
+        let column = &mut self.columns[dest];
+        let several = if hops.len() > 1 { column.several.len() as u32 } else { u32::MAX };
+        column.several.extend((hops.len() > 1).then(|| hops.iter().map(|&next| next as u16).collect()));
+        let next = hops.first().map_or(NO_ROUTE, |&next| next as u16);
+        column.entries.push(Entry { at, node: node as u16, next, several });
+    }
+
+    pub fn add_steered(&mut self, dest: NodeIx, steered: Steered) {
+        self.columns[dest].steered.push(steered);
+    }
+
+    /// Ends the record. Everything below needs it.
+    pub fn close(&mut self) {
+        self.columns.par_iter_mut().with_min_len(64).for_each(|column| {
+            column.entries.sort_by_key(|entry| (entry.node, entry.at));
+            column.steered.sort_by_key(|steered| (steered.node, steered.at));
+        });
+    }
+
+    /// Each node and time at which the route to `dest` changed, in that order.
+    pub fn changes(&self, dest: NodeIx) -> Vec<(NodeIx, Nanos)> {
+        let Column { entries, steered, .. } = &self.columns[dest];
+        let of_tables = entries.iter().map(|entry| (entry.node.into(), entry.at));
+        let mut changes: Vec<_> = of_tables.chain(steered.iter().map(|it| (it.node, it.at))).collect();
+        changes.sort();
+        changes.dedup();
+        changes
+    }
+
+    fn steered(&self, node: NodeIx, dest: NodeIx, during: &Range<Nanos>) -> &[Steered] {
+        let steered = &self.columns[dest].steered;
+        let place = |at| steered.partition_point(|it| (it.node, it.at) < (node, at));
+        &steered[place(during.start)..place(during.end)]
+    }
+
+    /// Adds all that the route used or was given in `during`.
+    pub fn used(&self, node: NodeIx, dest: NodeIx, during: &Range<Nanos>, uses: &mut Vec<Use>) {
+        self.follow(node, dest, during.clone(), uses);
+        for Steered { at, left, taken, .. } in self.steered(node, dest, during) {
+            left.iter().for_each(|path| self.spell_out(path, dest, *at..at + 1, uses));
+            taken.iter().for_each(|path| self.spell_out(path, dest, *at..during.end, uses));
+        }
+    }
+
+    /// The directions that the change at the end of `before` left and those that it took.
+    pub fn left_and_taken(&self, node: NodeIx, dest: NodeIx, before: Range<Nanos>) -> [Vec<DirIx>; 2] {
+        let (mut left, mut taken, after) = (Vec::new(), Vec::new(), before.end..before.end + 1);
+        let (column, entries) = (&self.columns[dest], self.columns[dest].entries(node));
+        let [old, new] =
+            [after.start, after.end].map(|at| &entries[..entries.partition_point(|entry| entry.at < at)]);
+        if old.len() < new.len() {
+            self.follow(node, dest, before.clone(), &mut left);
+            for next in column.hops(node, new).filter(|&next| column.hops(node, old).all(|old| old != next)) {
+                self.spell_out(&[node, next], dest, after.clone(), &mut taken);
+            }
+        }
+        for steered in self.steered(node, dest, &after) {
+            steered.left.iter().for_each(|path| self.spell_out(path, dest, before.clone(), &mut left));
+            steered.taken.iter().for_each(|path| self.spell_out(path, dest, after.clone(), &mut taken));
+        }
+        [left, taken].map(|uses| uses.into_iter().map(|(dir, _)| dir).collect())
+    }
+
+    /// Goes from each of `nodes` to the next and then to `dest`, by the tables wherever no tunnel is named.
+    fn spell_out(&self, nodes: &[NodeIx], dest: NodeIx, during: Range<Nanos>, uses: &mut Vec<Use>) {
+        for &[from, to] in nodes.array_windows() {
+            match self.scenario.dir(from, to) {
+                Some(dir) => uses.push((dir, during.end)),
+                None => self.follow(from, to, during.clone(), uses),
+            }
+        }
+        nodes.last().into_iter().for_each(|&last| self.follow(last, dest, during.clone(), uses));
+    }
+
+    /// Adds every direction on which the tables led from `from` to `dest` at some moment of `during`.
+    fn follow(&self, from: NodeIx, dest: NodeIx, during: Range<Nanos>, uses: &mut Vec<Use>) {
+        let column = &self.columns[dest];
+        let mut visits: SmallVec<[(NodeIx, Range<Nanos>); 16]> = [(from, during)].into_iter().collect();
+        let mut visited = 0;
+        while let Some((node, Range { mut start, end })) = visits.get(visited).cloned() {
+            visited += 1;
+            let entries = column.entries(node);
+            while start < end && node != dest {
+                let (passed, coming) = entries.split_at(entries.partition_point(|entry| entry.at <= start));
+                let until = coming.first().map_or(end, |entry| entry.at.min(end));
+                for next in column.hops(node, passed) {
+                    uses.extend(self.scenario.dir(node, next).map(|dir| (dir, until)));
+                    // This also ends the walk round a loop.
+                    if !visits
+                        .iter()
+                        .any(|(it, when)| *it == next && when.start <= start && until <= when.end)
+                    {
+                        visits.push((next, start..until));
+                    }
+                }
+                start = until;
+            }
+        }
+    }
+}

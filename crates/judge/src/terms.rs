@@ -1,0 +1,40 @@
+//! The numbers and tests that define the promises. Every check, in the judge and in the witness, takes them from here.
+
+use neap_scenario::{MILLISECOND, Nanos, Params, SECOND};
+
+use crate::Mode;
+
+/// How long Repair may take, and how long an event excuses the changes of a route that it bears on.
+pub const SETTLING: Nanos = 10 * SECOND;
+/// How long the news of an event may take to arrive.
+pub const NOTICING: Nanos = 3 * SECOND;
+/// The least time between two changes of a route, unless one of them is excused.
+pub const HOLD: Nanos = 60 * SECOND;
+/// A flow may be slow for less than this on end. No shorter run can test flapping or Locality.
+pub const PATIENCE: Nanos = SETTLING + HOLD;
+
+/// A queue has room below this share of its rate.
+pub const ROOM_BELOW_LOAD: f64 = 0.8;
+/// A tunnel has room only while it loses less than this by itself.
+pub const ROOM_BELOW_LOSS: f64 = 0.01;
+/// A queue is full above this share of its rate.
+pub const FULL: f64 = 0.9;
+/// New flows excuse a change at a full queue once they have added this share of its rate.
+pub const GROWTH: f64 = 0.05;
+
+/// A flow is stuck if queues drop over [`STUCK_LOSS`] of it in [`STUCK_IN`] of [`STUCK_OF`] successive windows.
+pub const STUCK_WINDOW: Nanos = 10 * SECOND;
+pub const STUCK_LOSS: f64 = 0.01;
+pub const STUCK_IN: usize = 3;
+pub const STUCK_OF: u64 = 6;
+
+/// Whether a tunnel has failed for packets of this size: it drops over half of them by itself.
+pub fn drops_most(params: &Params, bytes: usize) -> bool {
+    params.loss_of_data(bytes) > 0.5
+}
+
+/// A flow with this delay is over twice as slow as any path that takes less than the result.
+pub fn twice_as_fast(mode: Mode, delay: Nanos) -> Nanos {
+    let resolution = if mode == Mode::Sim { MILLISECOND / 5 } else { MILLISECOND };
+    delay.div_ceil(2).min(delay.saturating_sub(resolution))
+}
