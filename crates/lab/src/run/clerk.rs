@@ -128,7 +128,7 @@ impl<'a> Clerk<'a> {
             // Real TCP gives no samples, so the probes beside it stand for its delay.
             if regular {
                 let delay = (fate == Fate::Delivered).then(|| last_seen.saturating_sub(sent));
-                let span = traffic::gap(about, self.lab.packet_bytes);
+                let span = self.lab.probing[flow].gap;
                 self.judge.sample(Sample {
                     flow,
                     at: sent,

@@ -88,7 +88,8 @@ impl<'a> Recorder<'a> {
         for Journey { marker, last_seen } in overdue {
             let node = self.lab.paths.backwards(marker.path).next();
             let place = self.dest(marker).zip(node);
-            let crowded = place.is_some_and(|(dest, node)| self.crowding.explains(dest, node, last_seen));
+            let crowded = place
+                .is_some_and(|(dest, node)| self.crowding.explains((marker.flow, dest), node, last_seen));
             self.conclude(settled, marker, last_seen, if crowded { Fate::Crowded } else { Fate::Lost });
         }
     }
@@ -105,16 +106,16 @@ impl<'a> Recorder<'a> {
                 let (from, to) = self.lab.scenario.ends(dir as usize);
                 let reached = self.reappeared(marker, at).unwrap_or(at);
                 if let Some(dest) = self.dest(marker) {
-                    self.crowding.left(dest, from, dir as usize, reached..at);
+                    self.crowding.left((marker.flow, dest), from, dir as usize, reached..at);
                 }
                 if self.lab.division.is_here(to) {
                     self.follow(marker, arrives);
                 }
                 self.busy_until = self.busy_until.max(arrives);
             }
-            Seen::Dropped { marker, congested } => {
+            Seen::Dropped { marker, fate } => {
                 let last_seen = self.reappeared(marker, at).unwrap_or(marker.sent);
-                self.conclude(at, marker, last_seen, if congested { Fate::Congested } else { Fate::Lost });
+                self.conclude(at, marker, last_seen, fate);
             }
             Seen::Delivered { marker, arrived } => {
                 self.reappeared(marker, at);

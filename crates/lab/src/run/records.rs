@@ -2,6 +2,7 @@
 
 use std::sync::Mutex;
 
+use neap_judge::Fate;
 use neap_scenario::{MILLISECOND, Nanos};
 
 use super::findings::Finding;
@@ -29,10 +30,10 @@ pub enum Seen {
         marker: Marker,
         arrives: Nanos,
     },
-    /// A tunnel dropped a probe. `congested` is false if the tunnel has failed for it.
+    /// A tunnel dropped a probe. If the tunnel has failed for it, the marker's path includes the far end.
     Dropped {
         marker: Marker,
-        congested: bool,
+        fate: Fate,
     },
     Delivered {
         marker: Marker,

@@ -15,6 +15,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::Receiver;
 
 use anyhow::Result;
+use neap_judge::Fate;
+use neap_judge::terms::drops_most;
 use neap_scenario::{Action, Class, DirIx, Dropped, MILLISECOND, Nanos, Network, NodeIx, Pipe, SECOND};
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
 use rand::SeedableRng;
@@ -28,7 +30,7 @@ use super::paths::Known;
 use super::records::{Outbox, Seen};
 use super::sys::priority;
 use super::wiretap::Entered;
-use super::{Lab, crowding, watch};
+use super::{Lab, crowding};
 
 /// A packet waits half of this on average to be read, and as long again to be written, unless the shaper is seated.
 pub const TICK: Nanos = 100_000;
@@ -243,10 +245,14 @@ impl<'a> Shaper<'a> {
                 None
             }
             Kind::Probe(marker) => {
-                let fails =
-                    lane.pipe.is_cut() || lane.pipe.params().loss_of_data(packet.len()) > watch::FAILED;
+                let failed = lane.pipe.is_cut() || drops_most(lane.pipe.params(), packet.len());
+                let fate = |why| match why {
+                    _ if failed => Fate::Lost,
+                    Dropped::QueueFull => Fate::Congested,
+                    _ => Fate::Random,
+                };
                 let end = unpadded(&packet[..end]).len();
-                self.follow_probe(now, index, marker, &mut packet[..end], outcome.map_err(|_| !fails))
+                self.follow_probe(now, index, marker, &mut packet[..end], outcome.map_err(fate))
             }
             Kind::Other if outcome.is_ok() => self.follow_segment(now, index, &mut packet[..end]),
             _ => None,
@@ -260,20 +266,25 @@ impl<'a> Shaper<'a> {
         }
     }
 
-    /// `outcome` is when it arrives, or else whether the tunnel that dropped it still works for its flow.
+    /// `outcome` is when it arrives, or else how the tunnel dropped it.
     fn follow_probe(
         &mut self,
         now: Nanos,
         index: usize,
         mut marker: Marker,
         packet: &mut [u8],
-        outcome: Result<Nanos, bool>,
+        outcome: Result<Nanos, Fate>,
     ) -> Option<Trail> {
         self.note_relaying(now, index, marker.flow as usize);
         let lane = &self.lanes[index];
-        let arrives =
-            outcome.map_err(|congested| self.outbox.push(now, Seen::Dropped { marker, congested })).ok()?;
-        marker.path = self.lab.paths.extend(&mut self.known_paths, marker.path, lane.to);
+        let paths = &self.lab.paths;
+        // The judge must know which failed tunnel swallowed it, but it has revisited no node by that.
+        let swallowed =
+            outcome == Err(Fate::Lost) && paths.backwards(marker.path).all(|node| node != lane.to);
+        if outcome.is_ok() || swallowed {
+            marker.path = paths.extend(&mut self.known_paths, marker.path, lane.to);
+        }
+        let arrives = outcome.map_err(|fate| self.outbox.push(now, Seen::Dropped { marker, fate })).ok()?;
         marker.write(packet);
         self.outbox.push(now, Seen::Hop { marker, dir: lane.dir as u32, arrives });
         Some(Trail::of_probe(packet.len()))

@@ -11,6 +11,7 @@ use std::ops::Range;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
+use neap_judge::terms::drops_most;
 use neap_scenario::{Action, FlowIx, MILLISECOND, Nanos, SECOND, Scenario};
 use serde::{Deserialize, Serialize};
 
@@ -32,8 +33,6 @@ const BUDGET_PPS: f64 = 25_000.0;
 const FAST_PPS: f64 = 50_000.0;
 /// No tunnel of the lab takes more.
 const LARGEST_PACKET: usize = 1500;
-/// A tunnel that loses over this share of a flow's packets has failed for that flow.
-pub const FAILED: f64 = 0.5;
 
 /// Flows that a fault has hit, or is about to.
 #[derive(Clone, Serialize, Deserialize)]
@@ -182,7 +181,7 @@ impl<'a> Watcher<'a> {
             match event.action {
                 Action::Cut { dir, .. } => failing_tunnels[dir / 2] = true,
                 Action::Set { tunnel, params } => {
-                    failing_tunnels[tunnel] |= params.iter().any(|p| p.loss_of_data(LARGEST_PACKET) > FAILED)
+                    failing_tunnels[tunnel] |= params.iter().any(|p| drops_most(p, LARGEST_PACKET))
                 }
                 Action::Kill { node } | Action::Stop { node } | Action::Pause { node } => {
                     failing_nodes[node] = true
