@@ -1,6 +1,6 @@
 //! `neap-lab search`: the command line of the seeded search.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io::{self, Write};
 use std::ops::Range;
 use std::path::PathBuf;
@@ -8,8 +8,11 @@ use std::process::ExitCode;
 use std::sync::Mutex;
 
 use anyhow::Result;
+use neap_judge::Verdict;
 use neap_sim::Options;
 use neap_sim::search::{self, Trial};
+use serde::Serialize;
+use serde_json::json;
 
 use crate::sim::{Tracing, simulate};
 use crate::trial::{Progress, write_file};
@@ -20,6 +23,9 @@ pub struct Args {
     /// Try each seed from A up to, but not including, B
     #[arg(long, value_name = "A..B", default_value = "0..1000", value_parser = seed_range)]
     seeds: Range<u64>,
+    /// Print a JSON object on one line for each seed that fails, and a last one with the totals
+    #[arg(long, conflicts_with = "replay")]
+    json: bool,
     /// Run this one seed, and print its full summary
     #[arg(long, value_name = "SEED", conflicts_with = "seeds")]
     replay: Option<u64>,
@@ -35,18 +41,24 @@ fn seed_range(text: &str) -> Result<Range<u64>, &'static str> {
     range.filter(|range| !range.is_empty()).ok_or("use two rising whole numbers, such as 0..10000")
 }
 
-#[derive(Default)]
+/// Of a long list of seeds, the summary names this many.
+const NAMED_SEEDS: usize = 10;
+
+#[derive(Default, Serialize)]
 struct Totals {
     tried: u64,
     failed: u64,
-    /// How many seeds failed in each way.
-    failures: BTreeMap<String, u64>,
+    /// For each verdict, and for panics and invalid runs, the seeds that failed so.
+    failures: BTreeMap<String, BTreeSet<u64>>,
+    /// For each verdict, how many seeds could have broken it and did not.
+    kept: BTreeMap<String, u64>,
     packets: u64,
     guard_drops: u64,
     /// Seeds in which a working tunnel was declared dead. That breaks no promise.
-    false_downs: Vec<u64>,
+    false_downs: BTreeSet<u64>,
     /// The longest that a flow waited for a path, and in which seed.
-    longest_wait: (f64, u64),
+    longest_wait_s: f64,
+    longest_wait_seed: u64,
 }
 
 impl Totals {
@@ -54,36 +66,57 @@ impl Totals {
         let failures = trial.failures();
         self.tried += 1;
         self.failed += u64::from(!failures.is_empty());
-        for (what, evidence) in failures {
-            *self.failures.entry(what.into()).or_default() += 1;
-            _ = writeln!(io::stdout(), "{}  # {what}: {evidence} ({})", trial.replay_command(), trial.about);
+        for (what, _) in failures {
+            self.failures.entry(what.into()).or_default().insert(trial.seed);
         }
-        let Some(report) = &trial.report else { return };
+        let Ok(report) = &trial.report else { return };
+        for promise in &report.promises {
+            *self.kept.entry(promise.name.clone()).or_default() +=
+                u64::from(promise.verdict == Verdict::Kept);
+        }
         self.packets += report.packets;
         self.guard_drops += report.guard_drops.unwrap_or(0);
         self.false_downs.extend((report.false_downs > Some(0)).then_some(trial.seed));
-        let wait =
-            (report.outage_s.all.max.max(report.rejoin_s.max).max(report.stray_dark_s.max), trial.seed);
-        if wait > self.longest_wait {
-            self.longest_wait = wait;
+        let wait_s = report.outage_s.all.max.max(report.rejoin_s.max).max(report.stray_dark_s.max);
+        if (wait_s, trial.seed) > (self.longest_wait_s, self.longest_wait_seed) {
+            (self.longest_wait_s, self.longest_wait_seed) = (wait_s, trial.seed);
         }
     }
 
-    fn summary(mut self) -> String {
-        let Self { tried, failed, packets, guard_drops, longest_wait: (wait_s, seed), .. } = self;
+    fn summary(&self) -> String {
+        let Self { tried, failed, packets, guard_drops, longest_wait_s, longest_wait_seed, .. } = self;
+        let count = |seeds: &BTreeSet<u64>| {
+            let first: Vec<_> = seeds.iter().take(NAMED_SEEDS).collect();
+            format!("{}, first in seeds {first:?}", seeds.len())
+        };
         let mut lines = vec![format!("{failed} of {tried} schedules failed.")];
-        lines.extend(self.failures.iter().map(|(what, count)| format!("  {what}: {count}")));
+        lines.extend(self.failures.iter().map(|(what, seeds)| format!("  {what}: {}", count(seeds))));
+        let kept: Vec<_> = self.kept.iter().map(|(name, seeds)| format!("{name} in {seeds}")).collect();
+        lines.push(format!("Tested and kept: {}.", kept.join(", ")));
         lines.push(format!("{packets} tracer packets, {guard_drops} of them dropped to prevent a revisit."));
-        lines.push(format!("The longest wait for a path was {wait_s:.3} s, in seed {seed}."));
-        self.false_downs.sort_unstable();
-        if let count @ 1.. = self.false_downs.len() {
-            let first = &self.false_downs[..count.min(10)];
+        lines.push(format!(
+            "The longest wait for a path was {longest_wait_s:.3} s, in seed {longest_wait_seed}."
+        ));
+        if !self.false_downs.is_empty() {
             lines.push(format!(
-                "A working tunnel was declared dead in {count} schedules, first in seeds {first:?}."
+                "Schedules with a working tunnel declared dead: {}.",
+                count(&self.false_downs)
             ));
         }
         lines.join("\n")
     }
+}
+
+/// What there is to say of one seed: nothing if it passed.
+fn failure_lines(trial: &Trial, as_json: bool) -> Vec<String> {
+    let (failures, Trial { seed, about, .. }, replay) = (trial.failures(), trial, trial.replay_command());
+    if as_json && !failures.is_empty() {
+        let failures = BTreeMap::from_iter(failures);
+        return vec![
+            json!({"seed": seed, "about": about, "replay": replay, "failures": failures}).to_string(),
+        ];
+    }
+    failures.iter().map(|(what, evidence)| format!("{replay}  # {what}: {evidence} ({about})")).collect()
 }
 
 pub fn search(args: Args) -> Result<ExitCode> {
@@ -101,10 +134,12 @@ pub fn search(args: Args) -> Result<ExitCode> {
     search::search(args.seeds, |trial| {
         let (totals, progress) = &mut *shared.lock().expect("no panic under the lock");
         totals.add(&trial);
+        failure_lines(&trial, args.json).iter().for_each(|line| _ = writeln!(io::stdout(), "{line}"));
         progress.show(|| format!("{} of {count} tried, {} failed", totals.tried, totals.failed));
     });
     let (totals, _) = shared.into_inner().expect("no panic under the lock");
     let status = ExitCode::from(u8::from(totals.failed > 0));
-    _ = writeln!(io::stdout(), "{}", totals.summary());
+    let summary = if args.json { json!({"totals": totals}).to_string() } else { totals.summary() };
+    _ = writeln!(io::stdout(), "{summary}");
     Ok(status)
 }

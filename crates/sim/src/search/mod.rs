@@ -1,10 +1,11 @@
 //! A seeded search for broken promises.
 //!
 //! Each seed stands for one scenario: a small random network, its traffic, a spell of overlapping faults, and
-//! then enough quiet time for every promise to be judged.
+//! then enough time for every promise to be judged.
 
 mod network;
 mod schedule;
+mod traffic;
 
 use std::ops::Range;
 use std::panic::catch_unwind;
@@ -18,15 +19,18 @@ use rayon::prelude::*;
 
 use crate::{Options, simulate};
 
-/// The quiet time after the last fault. Locality is a promise only after 120 s of it.
-const QUIET_S: f64 = 125.0;
+/// The time after the last fault. Flapping and Locality need 70 s of it, after the 10 s that a fault excuses. Some
+/// seeds get enough for a route to be held twice and for a slow cycle to show.
+const QUIET_S: [f64; 5] = [82.0, 82.0, 82.0, 82.0, 200.0];
 
 /// The scenario that a seed stands for.
 pub fn scenario(seed: u64) -> ScenarioFile {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let mut file = ScenarioFile { name: format!("search-{seed}"), seed, ..network::draw(&mut rng) };
     file.events = schedule::draw(&file, &mut rng);
-    file.duration_s = file.events.last().map_or(0.0, |event| event.at_s.ceil()) + QUIET_S;
+    file.duration_s = file.events.last().map_or(0.0, |event| event.at_s.ceil()) + pick(&mut rng, &QUIET_S);
+    let (flows, about) = traffic::draw(&file, &mut rng);
+    (file.flows, file.about) = (flows, format!("{}, {about}", file.about));
     file
 }
 
@@ -35,21 +39,27 @@ pub struct Trial {
     pub seed: u64,
     /// The network and the faults, in a few words.
     pub about: String,
-    /// `None` if the run panicked.
-    pub report: Option<Report>,
+    /// Or the message of a panic.
+    pub report: Result<Report, String>,
 }
 
 impl Trial {
     pub fn run(seed: u64) -> Self {
         let file = scenario(seed);
         let scenario = file.resolve().expect("a drawn scenario is valid");
-        let report = catch_unwind(|| simulate(&scenario, Options::default(), |_| {})).ok();
+        let report = catch_unwind(|| simulate(&scenario, Options::default(), |_| {})).map_err(|panic| {
+            let text = panic.downcast_ref::<String>().map(String::as_str);
+            text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("the run panicked").to_owned()
+        });
         Self { seed, about: format!("{}, {} events", file.about, file.events.len()), report }
     }
 
     /// What went wrong: for each thing, a short name and the evidence. Empty if the seed passed.
     pub fn failures(&self) -> Vec<(&str, &str)> {
-        let Some(report) = &self.report else { return vec![("panic", "the run panicked")] };
+        let report = match &self.report {
+            Ok(report) => report,
+            Err(message) => return vec![("panic", message)],
+        };
         let broken = report.promises.iter().filter(|promise| promise.verdict == Verdict::Broken);
         let broken =
             broken.map(|promise| (&*promise.name, &**promise.examples.first().unwrap_or(&promise.evidence)));

@@ -1,8 +1,8 @@
-//! Draws a small network and its traffic.
+//! Draws a small network.
 
 use std::collections::BTreeSet;
 
-use neap_scenario::file::{FlowEntry, FlowKind, NodeEntry, ScenarioFile, TunnelEntry};
+use neap_scenario::file::{NodeEntry, ScenarioFile, TunnelEntry};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
@@ -23,17 +23,16 @@ pub fn draw(rng: &mut ChaCha8Rng) -> ScenarioFile {
         ..NodeEntry::default()
     };
     let nodes = (0..count).map(node).collect();
-    let tunnels = tunnels(rng, count, &edges);
-    let (load, flows) = flows(rng, count, &tunnels);
-    let about = format!("{shape} of {count} nodes, {load}");
-    ScenarioFile { about, nodes, tunnels, flows, ..ScenarioFile::default() }
+    let mut tunnels = tunnels(rng, count, &edges);
+    let about = format!("{shape} of {count} nodes{}", bottleneck(rng, &mut tunnels));
+    ScenarioFile { about, nodes, tunnels, ..ScenarioFile::default() }
 }
 
 fn name(node: usize) -> String {
     format!("n{node}")
 }
 
-fn two_nodes(rng: &mut ChaCha8Rng, count: usize) -> (usize, usize) {
+pub fn two_nodes(rng: &mut ChaCha8Rng, count: usize) -> (usize, usize) {
     let first = rng.random_range(0..count);
     (first, (first + rng.random_range(1..count)) % count)
 }
@@ -83,21 +82,29 @@ fn tunnels(rng: &mut ChaCha8Rng, count: usize, edges: &Edges) -> Vec<TunnelEntry
     edges.iter().zip(delays).map(tunnel).collect()
 }
 
-fn flows(rng: &mut ChaCha8Rng, count: usize, tunnels: &[TunnelEntry]) -> (&'static str, Vec<FlowEntry>) {
-    let flow = |from, to, rate_mbit| FlowEntry { from, to, rate_mbit, ..FlowEntry::default() };
-    let light = |_| {
-        let (from, to) = two_nodes(rng, count);
-        flow(name(from), name(to), spread(rng, 0.01, 0.5))
-    };
-    let mut flows: Vec<_> = (0..(3 * count).min(40)).map(light).collect();
-
-    let load = pick(rng, &["light load", "light load", "light load", "light load", "overload", "bulk"]);
-    let target = &tunnels[rng.random_range(0..tunnels.len())];
-    let heavy = |rate_mbit| flow(target.a.clone(), target.b.clone(), round(rate_mbit));
-    match load {
-        "overload" => flows.extend(vec![heavy(target.rate_mbit * rng.random_range(1.05..2.0) / 32.0); 32]),
-        "bulk" => flows.extend(vec![FlowEntry { kind: Some(FlowKind::Bulk), ..heavy(target.rate_mbit) }; 4]),
-        _ => {}
+/// In some networks one tunnel is not the plain queue of its own that it seems. Returns a few words on it.
+fn bottleneck(rng: &mut ChaCha8Rng, tunnels: &mut [TunnelEntry]) -> &'static str {
+    let chosen = rng.random_range(0..tunnels.len());
+    let tunnel = &mut tunnels[chosen];
+    match rng.random_range(0..12) {
+        0 => {
+            tunnel.policed = Some(true);
+            " with a policer"
+        }
+        1 => {
+            tunnel.cross_mbit = Some(round(tunnel.rate_mbit * rng.random_range(0.3..0.95)));
+            " with cross traffic"
+        }
+        2 => {
+            let TunnelEntry { a: node, rate_mbit, buffer_ms, .. } = tunnel.clone();
+            let others = tunnels.iter_mut().filter(|other| other.a == node || other.b == node);
+            for other in others.take(rng.random_range(2..=4)) {
+                *if other.a == node { &mut other.uplink } else { &mut other.uplink_back } =
+                    Some(node.clone());
+                (other.rate_mbit, other.buffer_ms) = (rate_mbit, buffer_ms);
+            }
+            " with an uplink"
+        }
+        _ => "",
     }
-    (load, flows)
 }

@@ -10,6 +10,8 @@ use super::{pick, round, spread};
 const YEAR_S: f64 = 365.0 * 86_400.0;
 /// The chance that a single fault is never undone.
 const LASTING: f64 = 0.1;
+/// The first kinds of fault are those that silence a node or a tunnel. The rest leave it working in part.
+const HARD_KINDS: usize = 8;
 
 struct Schedule<'a> {
     file: &'a ScenarioFile,
@@ -23,7 +25,7 @@ struct Schedule<'a> {
 
 pub fn draw(file: &ScenarioFile, rng: &mut ChaCha8Rng) -> Vec<EventEntry> {
     // Each schedule has only some kinds of fault, which finds more than every schedule having all of them.
-    let all: [fn(&mut Schedule, f64); 9] = [
+    let all: [fn(&mut Schedule, f64); 14] = [
         |schedule, at| schedule.crash(at),
         |schedule, at| schedule.crash_loop(at),
         |schedule, at| schedule.stop(at),
@@ -33,7 +35,13 @@ pub fn draw(file: &ScenarioFile, rng: &mut ChaCha8Rng) -> Vec<EventEntry> {
         |schedule, at| schedule.flapping_tunnel(at),
         |schedule, at| schedule.partition(at),
         |schedule, at| schedule.underlay(at),
+        |schedule, at| schedule.hole(at),
+        |schedule, at| schedule.heavy_loss(at),
+        |schedule, at| schedule.delay_spike(at),
+        |schedule, at| schedule.squeeze(at),
+        |schedule, at| schedule.throttle(at),
     ];
+    let all = pick(rng, &[&all[..HARD_KINDS], &all[HARD_KINDS..], &all, &all]);
     let count = rng.random_range(1..=all.len());
     let kinds: Vec<_> = all.sample(rng, count).copied().collect();
     let (first, spell) = (rng.random_range(0.0..15.0), spread(rng, 0.5, 40.0));
@@ -113,23 +121,99 @@ impl<'a> Schedule<'a> {
     /// One property of a tunnel changes, and perhaps changes back.
     fn underlay(&mut self, at: f64) {
         let (tunnel, until) = (self.any_tunnel(), self.perhaps_until(at));
-        let [mut set, mut back] =
-            [at, until.unwrap_or(at)].map(|at| on_tunnel(at, Verb::Set, &tunnel.a, &tunnel.b));
         let rng = &mut *self.rng;
         match rng.random_range(0..5) {
             0 | 1 => {
                 let delay_ms = round((tunnel.delay_ms * spread(rng, 0.1, 20.0)).clamp(0.1, 330.0));
-                (set.delay_ms, back.delay_ms) = (Some(delay_ms), Some(tunnel.delay_ms));
+                self.set(tunnel, at, until, |event| &mut event.delay_ms, [delay_ms, tunnel.delay_ms]);
             }
-            2 => (set.loss, back.loss) = (Some(spread(rng, 0.001, 0.1)), tunnel.loss.or(Some(0.0))),
+            2 => {
+                let loss = [spread(rng, 0.001, 0.1), tunnel.loss.unwrap_or(0.0)];
+                self.set(tunnel, at, until, |event| &mut event.loss, loss);
+            }
             3 => {
-                (set.jitter_ms, back.jitter_ms) =
-                    (Some(spread(rng, 0.1, 20.0)), tunnel.jitter_ms.or(Some(0.0)))
+                let jitter_ms = [spread(rng, 0.1, 20.0), tunnel.jitter_ms.unwrap_or(0.0)];
+                self.set(tunnel, at, until, |event| &mut event.jitter_ms, jitter_ms);
             }
-            _ => (set.rate_mbit, back.rate_mbit) = (Some(spread(rng, 5.0, 1_000.0)), Some(tunnel.rate_mbit)),
+            _ => {
+                let rate_mbit = [spread(rng, 5.0, 1_000.0), tunnel.rate_mbit];
+                for tunnel in self.on_same_queue(tunnel) {
+                    self.set(tunnel, at, until, |event| &mut event.rate_mbit, rate_mbit);
+                }
+            }
         }
-        self.events.push(set);
-        self.events.extend(until.map(|_| back));
+    }
+
+    /// Hellos pass, while all data is dropped in one direction, or all large packets in both.
+    fn hole(&mut self, at: f64) {
+        let (tunnel, until) = (self.any_tunnel(), self.perhaps_until(at));
+        if self.rng.random_bool(0.6) {
+            let tunnel = self.either_way(tunnel);
+            self.set(&tunnel, at, until, |event| &mut event.data_loss, [1.0, 0.0]);
+        } else {
+            let max_bytes = Some(pick(self.rng, &[400, 576, 1_000, 1_280]));
+            self.set(tunnel, at, until, |event| &mut event.max_bytes, [max_bytes, None]);
+        }
+    }
+
+    fn heavy_loss(&mut self, at: f64) {
+        let (tunnel, until, loss) = (self.any_tunnel(), self.perhaps_until(at), spread(self.rng, 0.1, 0.9));
+        if self.rng.random() {
+            self.set(tunnel, at, until, |event| &mut event.loss, [loss, tunnel.loss.unwrap_or(0.0)]);
+        } else {
+            let tunnel = self.either_way(tunnel);
+            self.set(&tunnel, at, until, |event| &mut event.data_loss, [loss, 0.0]);
+        }
+    }
+
+    fn delay_spike(&mut self, at: f64) {
+        let (tunnel, until) = (self.any_tunnel(), at + spread(self.rng, 0.05, 1.0));
+        let delay_ms = [round(tunnel.delay_ms + spread(self.rng, 50.0, 400.0)), tunnel.delay_ms];
+        self.set(tunnel, at, Some(until), |event| &mut event.delay_ms, delay_ms);
+    }
+
+    /// Other people's traffic takes most or all of a tunnel, or a policer replaces its queue.
+    fn squeeze(&mut self, at: f64) {
+        let (tunnel, until) = (self.any_tunnel(), self.perhaps_until(at));
+        if self.rng.random_bool(0.7) {
+            let cross_mbit = round(tunnel.rate_mbit * self.rng.random_range(0.7..1.3));
+            let before_mbit = tunnel.cross_mbit.unwrap_or(0.0);
+            self.set(tunnel, at, until, |event| &mut event.cross_mbit, [cross_mbit, before_mbit]);
+        } else {
+            for tunnel in self.on_same_queue(tunnel) {
+                self.set(tunnel, at, until, |event| &mut event.policed, [true, tunnel.policed.is_some()]);
+            }
+        }
+    }
+
+    fn throttle(&mut self, at: f64) {
+        let (node, until) = (self.any_node(), self.perhaps_until(at));
+        let period_ms = pick(self.rng, &[10.0, 50.0, 100.0, 100.0]);
+        let run_ms = round(period_ms * self.rng.random_range(0.05..0.9));
+        for (at, run_ms) in [(at, run_ms)].into_iter().chain(until.map(|until| (until, period_ms))) {
+            let event = self.on_node(round(at), Verb::Throttle, node);
+            self.events.push(EventEntry { run_ms: Some(run_ms), period_ms: Some(period_ms), ..event });
+        }
+    }
+
+    /// Gives a tunnel's field the first value, and then the second if there is an end.
+    fn set<T>(
+        &mut self,
+        tunnel: &TunnelEntry,
+        at: f64,
+        until: Option<f64>,
+        field: fn(&mut EventEntry) -> &mut Option<T>,
+        values: [T; 2],
+    ) {
+        for (at, value) in [at].into_iter().chain(until).zip(values) {
+            let mut event = on_tunnel(at, Verb::Set, &tunnel.a, &tunnel.b);
+            *field(&mut event) = Some(value);
+            self.events.push(event);
+        }
+    }
+
+    fn on_node(&self, at_s: f64, verb: Verb, node: usize) -> EventEntry {
+        EventEntry { at_s, verb, node: Some(self.file.nodes[node].name.clone()), ..<_>::default() }
     }
 
     fn fail_node(&mut self, node: usize, verb: Verb, at: f64, until: Option<f64>) {
@@ -138,28 +222,23 @@ impl<'a> Schedule<'a> {
             return;
         }
         self.free_at[node] = until.unwrap_or(f64::INFINITY);
-        let event = |at_s, verb| EventEntry {
-            at_s,
-            verb,
-            node: Some(self.file.nodes[node].name.clone()),
-            ..<_>::default()
-        };
-        self.events.push(event(at, verb));
-        self.events.extend(until.map(|until| match verb {
-            Verb::Pause => event(until, Verb::Resume),
+        self.events.push(self.on_node(at, verb, node));
+        let Some(until) = until else { return };
+        self.events.push(match verb {
+            Verb::Pause => self.on_node(until, Verb::Resume, node),
             _ => EventEntry {
                 disk: Some(pick(self.rng, &[Disk::Kept, Disk::Empty, Disk::Old])),
                 clock_offset_s: Some(pick(
                     self.rng,
                     &[0.0, 0.0, -3_600.0, 61.0, -10.0 * YEAR_S, 10.0 * YEAR_S],
                 )),
-                ..event(until, Verb::Start)
+                ..self.on_node(until, Verb::Start, node)
             },
-        }));
+        });
     }
 
     fn fail_tunnel(&mut self, tunnel: &TunnelEntry, at: f64, until: Option<f64>, one_way: f64) {
-        let (a, b) = pick(self.rng, &[(&tunnel.a, &tunnel.b), (&tunnel.b, &tunnel.a)]);
+        let TunnelEntry { a, b, .. } = &self.either_way(tunnel);
         let one_way = self.rng.random_bool(one_way).then_some(true);
         self.events.push(EventEntry { one_way, ..on_tunnel(at, Verb::Cut, a, b) });
         self.events.extend(until.map(|until| on_tunnel(until, Verb::Mend, a, b)));
@@ -189,6 +268,18 @@ impl<'a> Schedule<'a> {
 
     fn any_tunnel(&mut self) -> &'a TunnelEntry {
         &self.file.tunnels[self.rng.random_range(0..self.file.tunnels.len())]
+    }
+
+    /// Just the tunnel's ends, in either order.
+    fn either_way(&mut self, tunnel: &TunnelEntry) -> TunnelEntry {
+        let (a, b) = pick(self.rng, &[(&tunnel.a, &tunnel.b), (&tunnel.b, &tunnel.a)]);
+        TunnelEntry { a: a.clone(), b: b.clone(), ..<_>::default() }
+    }
+
+    /// The tunnel, and those that must change their rate or policer with it. A network has one uplink at most.
+    fn on_same_queue(&self, tunnel: &'a TunnelEntry) -> Vec<&'a TunnelEntry> {
+        let shares = |tunnel: &&TunnelEntry| tunnel.uplink.is_some() || tunnel.uplink_back.is_some();
+        if shares(&tunnel) { self.file.tunnels.iter().filter(shares).collect() } else { vec![tunnel] }
     }
 
     fn until(&mut self, at: f64) -> f64 {

@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::sync::Mutex;
 
+use neap_scenario::Scenario;
 use neap_sim::search::{scenario, search};
 
 /// Known faults of the core. Flows stay in full queues that buckets cannot leave, and any event at a node lifts the
@@ -24,19 +25,30 @@ fn the_first_seeds_break_no_promise() {
 }
 
 #[test]
-fn drawn_scenarios_are_valid_survive_a_file_and_use_every_verb() {
-    let mut verbs = BTreeSet::new();
+fn drawn_scenarios_are_valid_survive_a_file_and_use_every_verb_and_field() {
+    let (mut verbs, mut fields) = (BTreeSet::new(), BTreeSet::new());
     for seed in 0..1_000 {
         let file = scenario(seed);
-        let reread = neap_scenario::Scenario::from_json(&file.to_json()).unwrap();
+        let reread = Scenario::from_json(&file.to_json()).unwrap();
         assert_eq!(reread, file.resolve().unwrap(), "seed {seed}");
         verbs.extend(file.events.iter().map(|event| event.verb as u8));
+        let file = serde_json::to_value(file).unwrap();
+        for list in ["tunnels", "flows", "events"] {
+            let keys =
+                file[list].as_array().unwrap().iter().flat_map(|entry| entry.as_object().unwrap().keys());
+            fields.extend(keys.map(|key| format!("{list}.{key}")));
+        }
     }
-    assert_eq!(verbs.len(), 8);
+    assert_eq!(verbs.len(), 9);
+    for field in "tunnels.policed tunnels.cross_mbit tunnels.uplink tunnels.uplink_back flows.packet_bytes \
+                  flows.arrivals flows.stop_s events.data_loss events.max_bytes events.cross_mbit events.policed"
+        .split_whitespace()
+    {
+        assert!(fields.contains(field), "{field}");
+    }
 }
 
 #[test]
 fn a_ring_of_ocean_tunnels_turns_round_in_time() {
-    let report = neap_sim::search::Trial::run(20_025).report.unwrap();
-    assert_eq!(report.exit_code(), 0, "{report}");
+    crate::run(&Scenario::from_json(include_str!("ocean-ring.json")).unwrap());
 }
