@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::Result;
-use neap_scenario::generate::{Herd, Provider};
+use neap_scenario::generate::{Herd, Provider, Sessions};
 
 use crate::trial::write_file;
 
@@ -59,6 +59,9 @@ pub struct Output {
     duration: f64,
     #[arg(long, default_value_t = 1)]
     seed: u64,
+    /// Turn each flow into sessions that come and go, and last this many seconds on average
+    #[arg(long, value_name = "S")]
+    sessions: Option<f64>,
     /// Write the scenario here instead of to standard output
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
@@ -67,7 +70,7 @@ pub struct Output {
 pub fn generate(args: Args) -> Result<()> {
     let (Args::Provider { output, .. } | Args::Herd { output, .. }) = &args;
     let (seed, duration_s) = (output.seed, output.duration);
-    let file = match args {
+    let mut file = match args {
         Args::Provider { nodes, sites, tunnels, flows, load, faults, churn, .. } => {
             Provider { seed, duration_s, nodes, sites, tunnels, flows, load, faults, churn }.generate()?
         }
@@ -75,6 +78,9 @@ pub fn generate(args: Args) -> Result<()> {
             Herd { seed, duration_s, senders, roads, flows, load }.generate()?
         }
     };
+    if let Some(mean_s) = output.sessions {
+        file.flows = Sessions { seed, duration_s, mean_s }.of(&file.flows)?;
+    }
     // Options that are each in range can still add up to a scenario that is past a limit.
     file.resolve()?;
     match &output.out {

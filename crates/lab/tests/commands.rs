@@ -1,4 +1,4 @@
-//! `generate` and `page`, as a user runs them.
+//! `generate`, `search` and `page`, as a user runs them.
 
 use std::fs;
 use std::path::Path;
@@ -23,6 +23,17 @@ fn generate_writes_a_scenario_or_names_the_bad_option() {
     let refused = lab(folder.path(), "generate herd --roads 0");
     assert_eq!(refused.status.code(), Some(2));
     assert!(String::from_utf8_lossy(&refused.stderr).contains("--roads: 0 is out of range"));
+}
+
+#[test]
+fn the_search_gives_a_json_line_for_each_failed_seed_and_one_of_totals() {
+    let output = lab(Path::new("."), "search --seeds 0..12 --json");
+    let lines = String::from_utf8(output.stdout).unwrap();
+    let mut lines: Vec<serde_json::Value> = lines.lines().map(|line| line.parse().unwrap()).collect();
+    let totals = &lines.pop().unwrap()["totals"];
+    assert_eq!((&totals["tried"], &totals["kept"]["loop_freedom"]), (&12.into(), &12.into()));
+    assert_eq!(totals["failed"], lines.len());
+    assert_eq!(output.status.success(), lines.is_empty());
 }
 
 #[test]

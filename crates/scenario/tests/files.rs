@@ -4,7 +4,7 @@ use std::io::Write;
 
 use flate2::{Compression, write::GzEncoder};
 use neap_scenario::file::ScenarioFile;
-use neap_scenario::generate::{Herd, Provider};
+use neap_scenario::generate::{Herd, Provider, Sessions};
 use neap_scenario::*;
 use serde_json::{Value, json};
 
@@ -214,4 +214,20 @@ fn a_herd_starts_on_the_tunnel_that_is_cut() {
     let delay = |at, flow: &Flow| Network::at(&scenario, at).fastest_to(flow.to, 0)[flow.from].unwrap().0;
     assert!(scenario.flows.iter().all(|flow| delay(0, flow) < delay(scenario.duration, flow)));
     assert_eq!(scenario.flows.iter().map(|flow| flow.rate_bps).sum::<f64>(), 2.4e9);
+}
+
+#[test]
+fn sessions_keep_the_load_from_the_start_and_too_many_are_refused() {
+    let mut file = Herd { seed: 1, duration_s: 100.0, senders: 20, roads: 4, flows: 2000, load: 0.6 }
+        .generate()
+        .unwrap();
+    let sessions = |mean_s| Sessions { seed: 1, duration_s: 100.0, mean_s }.of(&file.flows);
+    assert_eq!(sessions(0.1).unwrap_err().field, "--sessions");
+    file.flows = sessions(10.0).unwrap();
+    let flows = file.resolve().unwrap().flows;
+    assert!((16_000..19_000).contains(&flows.len()), "{}", flows.len());
+    for at in [0, 3, 50, 99].map(|s| s * SECOND) {
+        let bps: f64 = flows.iter().filter(|flow| flow.runs_at(at)).map(|flow| flow.rate_bps).sum();
+        assert!((bps / 2.4e9 - 1.0).abs() < 0.04, "{bps} at {at}");
+    }
 }

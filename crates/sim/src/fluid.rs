@@ -4,7 +4,6 @@
 //! passes a different share. A change takes effect along the whole path at once.
 
 use neap_core::{Bucket, Verdict};
-use neap_packet::LONGEST_WAIT;
 use neap_scenario::{DirIx, FlowIx, FlowKind, Nanos, NodeIx, Scenario};
 use rand::{Rng, RngExt};
 
@@ -219,11 +218,10 @@ impl<'a> Fluid<'a> {
 
     /// How long the flow waits inside daemons: in front of paced tunnels, and for throttled hosts.
     pub fn wait(&self, flow: FlowIx) -> Nanos {
-        let held =
-            |hop: &&Hop| hop.dir.is_some_and(|dir| hop.bps as f64 > self.queue(dir as DirIx).level_bps);
+        let paced = |hop: &Hop| Some(self.queue(hop.dir? as DirIx).wait(hop.bps as f64));
         let Flow { hops, dest, .. } = &self.flows[flow];
         let nodes = hops.iter().map(|hop| hop.node).chain([*dest]);
-        hops.iter().filter(held).count() as Nanos * LONGEST_WAIT.0 * 1000
+        hops.iter().filter_map(paced).sum::<Nanos>()
             + nodes.map(|node| self.host_waits[node as usize]).sum::<Nanos>()
     }
 

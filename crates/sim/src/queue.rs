@@ -1,9 +1,18 @@
 //! The daemon's flow queue in front of a paced tunnel, for fluid.
 //!
 //! Flows share the pace max-min fairly: those under the fair level pass at once and whole, and the rest are cut
-//! to it, after the longest wait that the real queue allows. It has no buffer, so it forgives no burst.
+//! to it, after about the wait that the real queue imposes. It has no buffer, so it forgives no burst, and
+//! no two flows ever share a line.
 
 use neap_core::BULK_SHARE;
+use neap_packet::LONGEST_WAIT;
+use neap_scenario::Nanos;
+
+/// The real queue allows a burst a longer wait than a line that stands. The line of a flow lighter than this runs
+/// dry now and then, and so keeps passing for a burst: its packets wait 25 to 95 ms.
+const STANDS_FROM_BPS: f64 = 750e3;
+const STANDING_WAIT: Nanos = LONGEST_WAIT.0 * 1000;
+const BURSTY_WAIT: Nanos = 2 * STANDING_WAIT;
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Queue {
@@ -45,11 +54,95 @@ impl Queue {
     pub fn passing(&self, bps: f64) -> f64 {
         if bps > self.level_bps { self.level_bps / bps } else { 1.0 }
     }
+
+    /// The mean wait of a flow's packets that pass.
+    pub fn wait(&self, bps: f64) -> Nanos {
+        match (bps > self.level_bps, bps >= STANDS_FROM_BPS) {
+            (false, _) => 0,
+            (true, true) => STANDING_WAIT,
+            (true, false) => BURSTY_WAIT,
+        }
+    }
 }
 
 #[cfg(test)]
 mod tests {
+    use neap_core::{Span, Time};
+    use neap_packet::{FlowQueue, Outgoing};
+
     use super::*;
+
+    const PACE_PPS: u64 = 2_000;
+    const BYTES: usize = 500;
+    const OVERHEAD: usize = 48;
+    /// The real queue hashes flows to lines, and two that collide share one. These ports do not.
+    const FIRST_PORT: u16 = 5_000;
+    /// Where the IP packet starts in a datagram with one node on its trail, and its payload.
+    const INNER: usize = 11;
+    const PAYLOAD: usize = INNER + 60;
+
+    /// A flow's ingress, its packets a second, and whether it is TCP.
+    type Offer = (u8, u64, bool);
+
+    fn datagram(port: u16, (ingress, _, tcp): Offer, now: Time) -> Vec<u8> {
+        let mut bytes = vec![0; BYTES - OVERHEAD];
+        bytes[..INNER].copy_from_slice(&[0x80, 0, 0, 0, 0, 1, 0, 9, 1, 0, ingress]);
+        let ([high, low], protocol) =
+            (((bytes.len() - INNER - 40) as u16).to_be_bytes(), if tcp { 6 } else { 17 });
+        bytes[INNER..][..8].copy_from_slice(&[0x60, 0, 0, 0, high, low, protocol, 64]);
+        (bytes[INNER + 8], bytes[INNER + 23]) = (0xfd, ingress);
+        bytes[INNER + 40..][..2].copy_from_slice(&(FIRST_PORT + port).to_be_bytes());
+        bytes[PAYLOAD..][..8].copy_from_slice(&now.0.to_be_bytes());
+        bytes
+    }
+
+    /// Plays the flows through the daemon's queue. Returns it, and each packet's wait in the last 4 s of 6.
+    fn real(flows: &[Offer]) -> (FlowQueue, Vec<Vec<Span>>) {
+        let (mut queue, mut waits) = (FlowQueue::new(Time(0), OVERHEAD), vec![Vec::new(); flows.len()]);
+        let pace = (PACE_PPS * BYTES as u64) as f64;
+        for now in (100..6_000_000).step_by(100).map(Time) {
+            for (&flow, port) in flows.iter().zip(0..) {
+                let count = |at: u64| (at + 7919 * u64::from(port)) * flow.1 / 1_000_000;
+                for _ in count(now.0 - 100)..count(now.0) {
+                    Outgoing::reread(&mut datagram(port, flow, now), |packet| queue.push(now, pace, packet));
+                }
+            }
+            queue.release(now, pace, |left| {
+                let port = u16::from_be_bytes(*left[INNER + 40..].first_chunk().unwrap()) - FIRST_PORT;
+                let sent = Time(u64::from_be_bytes(*left[PAYLOAD..].first_chunk().unwrap()));
+                waits[usize::from(port)].extend((now.0 >= 2_000_000).then(|| now - sent));
+            });
+        }
+        (queue, waits)
+    }
+
+    #[test]
+    fn each_flow_gets_and_waits_what_it_does_in_the_daemon_s_queue() {
+        let udp = |pps| (1, pps, false);
+        let cases: [Vec<Offer>; 5] = [
+            vec![udp(900), udp(900), udp(100)],
+            vec![udp(3000), udp(1500), udp(300), udp(50), udp(20)],
+            vec![udp(130); 20],
+            vec![(1, 990, true), (1, 990, true), udp(50), (1, 10, true)],
+            [vec![udp(300); 10], vec![(2, 400, false), (2, 30, false)]].concat(),
+        ];
+        for flows in cases {
+            let bps = |pps: u64| (8 * BYTES as u64 * pps) as f64;
+            let model = Queue::new(bps(PACE_PPS), flows.iter().map(|flow| (bps(flow.1), flow.2)).collect());
+            let (queue, waits) = real(&flows);
+            assert!((queue.totals().bulk_flows - model.bulk_flows).abs() < 0.1, "{flows:?}");
+            for (&(_, pps, tcp), waits) in flows.iter().zip(waits) {
+                let passing = model.passing(bps(pps));
+                let passed = waits.len() as f64 / (4 * pps) as f64;
+                assert!((passed / passing - 1.0).abs() < 0.04, "{pps} of {flows:?}: {passed} for {passing}");
+                // How long TCP waits depends on how it slows down, which these senders do not.
+                let wait_s = waits.iter().map(|wait| wait.as_secs()).sum::<f64>() / waits.len() as f64;
+                let modelled_s = model.wait(bps(pps)) as f64 / 1e9;
+                let within_s = if model.wait(bps(pps)) == BURSTY_WAIT { 0.035 } else { 0.008 };
+                assert!(tcp || (wait_s - modelled_s).abs() < within_s, "{pps} of {flows:?}: {wait_s} s");
+            }
+        }
+    }
 
     #[test]
     fn light_flows_pass_whole_and_the_rest_share_what_is_left() {

@@ -3,9 +3,11 @@
 mod faults;
 mod herd;
 mod provider;
+mod sessions;
 
 pub use herd::Herd;
 pub use provider::Provider;
+pub use sessions::Sessions;
 
 use crate::Error;
 use crate::file::{EventEntry, FlowEntry, NodeEntry, TunnelEntry, Verb};

@@ -1,6 +1,7 @@
 //! Draws a network's traffic: light flows all over it, and perhaps a heavy load in one place.
 
 use neap_scenario::file::{Arrivals, FlowEntry, FlowKind, ScenarioFile, TunnelEntry};
+use neap_scenario::generate::Sessions;
 use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
@@ -94,16 +95,7 @@ fn heavy(load: &str, ways: &[Way], duration_s: f64, rng: &mut ChaCha8Rng) -> Vec
     }
 }
 
-/// Turns each flow into one session after another, with short gaps between them.
 fn come_and_go(flows: Vec<FlowEntry>, duration_s: f64, rng: &mut ChaCha8Rng) -> Vec<FlowEntry> {
-    let (typical_s, mut sessions) = (spread(rng, 4.0, 60.0), Vec::new());
-    for flow in flows {
-        let mut start_s = 0.0;
-        while start_s < duration_s {
-            let stop_s = round(start_s + spread(rng, typical_s / 4.0, 4.0 * typical_s));
-            sessions.push(FlowEntry { start_s: Some(start_s), stop_s: Some(stop_s), ..flow.clone() });
-            start_s = round(stop_s + typical_s * rng.random_range(0.0..0.5));
-        }
-    }
-    sessions
+    let sessions = Sessions { seed: rng.random(), duration_s, mean_s: spread(rng, 4.0, 90.0) };
+    sessions.of(&flows).expect("they are few")
 }
