@@ -269,15 +269,16 @@ impl<'a, 'o> World<'a, 'o> {
             self.judge.tunnel_sample(TunnelSample { dir, at, span, offered_bits, queue_delay });
             delays.push(wire.pipe().mean_delay(now, PACKET_BYTES));
         }
-        for (index, spec) in self.scenario.flows.iter().enumerate() {
-            let (wait, flow) = (self.fluid.wait(index), &mut self.fluid.flows[index]);
+        for index in 0..self.scenario.flows.len() {
+            let flow = &mut self.fluid.flows[index];
             let (sent_bits, delivered_bits) = (flow.sent.take(now), flow.delivered.take(now));
             if sent_bits > 0.0 {
+                let (spec, flow) = (&self.scenario.flows[index], &self.fluid.flows[index]);
                 let hop = |dir: DirIx| match flow.bytes {
                     PACKET_BYTES => delays[dir],
                     bytes => self.fleet.wire(dir).pipe().mean_delay(now, bytes),
                 };
-                let delay = flow.lit.then(|| wait + flow.dirs().map(hop).sum::<Nanos>());
+                let delay = flow.lit.then(|| self.fluid.wait(index) + flow.dirs().map(hop).sum::<Nanos>());
                 let (at, end) = (at.max(spec.start), spec.stop.min(at + span));
                 self.judge.sample(Sample {
                     flow: index,
