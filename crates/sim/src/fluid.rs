@@ -6,7 +6,6 @@
 use std::collections::BTreeSet;
 
 use neap_core::{FlowId, LinkId, NodeId, PathId, Table, Verdict};
-use neap_packet::LONGEST_WAIT;
 use neap_scenario::{DirIx, FlowIx, FlowKind, Nanos, NodeIx, Scenario};
 use rand::{Rng, RngExt};
 use rustc_hash::FxHashMap;
@@ -70,6 +69,13 @@ pub struct Hop {
     /// Whether a waypoint chose `dir`, and not the vector.
     pub on_detour: bool,
     pub bps: u64,
+}
+
+/// An ingress adds paths to a destination, or moves running flows. Paths are waypoints, and the vector's has none.
+pub struct PathChange<'t> {
+    pub dest: NodeIx,
+    pub left: BTreeSet<&'t [LinkId]>,
+    pub taken: BTreeSet<&'t [LinkId]>,
 }
 
 /// The rates of some flows together. They are whole numbers, so that adding and removing them leaves no residue.
@@ -235,11 +241,10 @@ impl<'a> Fluid<'a> {
 
     /// How long the flow waits inside daemons: in front of paced tunnels, and for throttled hosts.
     pub fn wait(&self, flow: FlowIx) -> Nanos {
-        let held =
-            |hop: &&Hop| hop.dir.is_some_and(|dir| hop.bps as f64 > self.queue(dir as DirIx).level_bps);
+        let paced = |hop: &Hop| Some(self.queue(hop.dir? as DirIx).wait(hop.bps as f64));
         let Flow { hops, dest, .. } = &self.flows[flow];
         let nodes = hops.iter().map(|hop| hop.node).chain([*dest]);
-        hops.iter().filter(held).count() as Nanos * LONGEST_WAIT.0 * 1000
+        hops.iter().filter_map(paced).sum::<Nanos>()
             + nodes.map(|node| self.host_waits[node as usize]).sum::<Nanos>()
     }
 
@@ -272,9 +277,13 @@ impl<'a> Fluid<'a> {
         moved
     }
 
-    /// The node's table goes from `old` to `new`. Returns the destinations of its running flows for which that is
-    /// a change, as it adds a path or moves a flow to another, and whether any flow moves.
-    pub fn detours_changed(&mut self, node: NodeIx, old: &Table, new: &Table) -> Vec<(NodeIx, bool)> {
+    /// The node's table goes from `old` to `new`. Returns what that changes for the destinations of its running flows.
+    pub fn detours_changed<'t>(
+        &mut self,
+        node: NodeIx,
+        old: &'t Table,
+        new: &'t Table,
+    ) -> Vec<PathChange<'t>> {
         let (mut changes, mut next_dest) = (Vec::new(), 0);
         while let Some(&(dest, _)) = self.sourced[node].range((next_dest, 0)..).next() {
             next_dest = dest + 1;
@@ -282,18 +291,22 @@ impl<'a> Fluid<'a> {
             if before.map(std::ptr::from_ref) == after.map(std::ptr::from_ref) {
                 continue;
             }
-            let mut moved = false;
+            let mut change =
+                PathChange { dest: dest as NodeIx, left: BTreeSet::new(), taken: BTreeSet::new() };
             for &(_, index) in self.sourced[node].range((dest, 0)..(next_dest, 0)) {
                 let [from, to] = [old, new].map(|table| self.flows[index as usize].waypoints(table));
                 if from != to {
-                    moved |= from.1 != to.1;
                     self.to_route.add(index);
+                }
+                if from.1 != to.1 {
+                    change.left.insert(from.1);
+                    change.taken.insert(to.1);
                 }
             }
             let [before, after] = [before, after].map(|detours| detours.map_or(&[][..], |all| &all.paths));
-            if moved || after.iter().any(|path| before.iter().all(|known| known.1 != path.1)) {
-                changes.push((dest as NodeIx, moved));
-            }
+            let added = after.iter().filter(|path| before.iter().all(|known| known.1 != path.1));
+            change.taken.extend(added.map(|path| &path.1[..]));
+            changes.extend((!change.taken.is_empty()).then_some(change));
         }
         changes
     }
@@ -462,11 +475,5 @@ impl Flow {
     /// The directions that the flow enters.
     pub fn dirs(&self) -> impl Iterator<Item = DirIx> {
         self.hops.iter().filter_map(|hop| Some(hop.dir? as DirIx))
-    }
-
-    /// Its nodes from source to destination, unless it is dark.
-    pub fn path(&self) -> Option<SmallVec<[NodeIx; 16]>> {
-        let nodes = self.hops.iter().map(|hop| hop.node).chain([self.dest]);
-        self.lit.then(|| nodes.map(|node| node as NodeIx).collect())
     }
 }

@@ -1,14 +1,16 @@
 //! Follows what the nodes did, in order of time: shows each new table to the flows, the tracers and the judge.
 
-use neap_core::{LinkId, Table};
+use neap_core::{LinkId, NodeId, Table};
 use neap_judge::Fate;
 use neap_scenario::{DirIx, FlowIx, Nanos, NodeIx};
+use smallvec::SmallVec;
 
 use crate::counts::{Stream, Tally};
+use crate::fluid::PathChange;
 use crate::host::{Note, Told};
 use crate::node::{Inbound, Link};
-use crate::node_id;
 use crate::world::World;
+use crate::{node_id, node_ix};
 
 impl World<'_, '_> {
     /// Catches up with the nodes, which have run as far as `front`.
@@ -53,29 +55,58 @@ impl World<'_, '_> {
                 self.fluid.set_pace(dir, new.map_or(f64::INFINITY, |bytes| 8.0 * bytes));
             }
         }
-        // The table shows a change whether or not the router tells of it. All in one table are one change.
-        let tables = self.tables.table(at).zip(table.as_ref());
-        let mut changes = tables.map_or(Vec::new(), |(old, new)| self.fluid.detours_changed(at, old, new));
-        changes.extend(told.detours.into_iter().map(|dest| (dest, false)));
+        self.follow_detours(at, table.as_ref(), told.detours);
         let links_changed = self.tables.publish(at, table);
-        let mut dests = Vec::new();
-        for (dest, link) in told.routes {
-            if self.tables.set_route(at, dest, link) {
-                let dir = link.map(|link| self.scenario.nodes[at].links[link.index()].1 as u32);
-                changes.extend(self.started.then(|| (dest, self.fluid.route_changed(at, dest, dir))));
-                dests.push(dest);
-            }
-        }
-        changes.sort_unstable_by_key(|&(dest, moved)| (dest, !moved));
-        changes.dedup_by_key(|change| change.0);
-        for (dest, moved) in changes {
-            self.judge.route_change(self.time(), at, dest, moved);
-        }
+        let changed = told.routes.into_iter().filter(|&(dest, link)| self.copy_route(at, dest, link));
+        let dests = changed.map(|route| route.0).collect();
         if links_changed {
             self.links_changed(at);
         }
         self.look_for_loops(at, dests);
         self.route_flows();
+    }
+
+    /// Returns whether the node's next hop differs from the one last seen.
+    fn copy_route(&mut self, at: NodeIx, dest: NodeIx, link: Option<LinkId>) -> bool {
+        let changed = self.tables.set_route(at, dest, link);
+        let (next, dir) = link.map(|link| self.scenario.nodes[at].links[link.index()]).unzip();
+        if changed && self.started {
+            let moved = self.fluid.route_changed(at, dest, dir.map(|dir| dir as u32));
+            self.judge.next_hops_changed(self.time(), at, dest, next.as_slice(), moved);
+        } else if changed {
+            self.judge.initial_next_hop(at, dest, next);
+        }
+        changed
+    }
+
+    /// Tells the judge of each change of paths that the node's new table shows, and of any other that the router
+    /// told of, as it does when the flows that it moved have just stopped.
+    fn follow_detours(
+        &mut self,
+        at: NodeIx,
+        table: Option<&Table>,
+        mut told: Vec<(NodeIx, [Vec<Vec<NodeId>>; 2])>,
+    ) {
+        let (time, Some((old, new))) = (self.time(), self.tables.table(at).zip(table)) else { return };
+        let mut report = |dest, paths: [Vec<Vec<NodeIx>>; 2], moved| {
+            let [left, taken] =
+                paths.each_ref().map(|paths| paths.iter().map(Vec::as_slice).collect::<Vec<_>>());
+            self.judge.paths_changed(time, at, dest, &left, &taken, moved);
+        };
+        for PathChange { dest, left, taken } in self.fluid.detours_changed(at, old, new) {
+            told.retain(|told| told.0 != dest);
+            let nodes = |waypoints: &&[LinkId]| {
+                let mut waypoints = waypoints.iter();
+                let next =
+                    |&node: &NodeIx| Some(self.scenario.nodes[node].links.get(waypoints.next()?.index())?.0);
+                std::iter::successors(Some(at), next).collect()
+            };
+            report(dest, [&left, &taken].map(|paths| paths.iter().map(nodes).collect()), !left.is_empty());
+        }
+        for (dest, paths) in told {
+            let nodes = |after: Vec<NodeId>| [at].into_iter().chain(after.into_iter().map(node_ix)).collect();
+            report(dest, paths.map(|paths| paths.into_iter().map(nodes).collect()), false);
+        }
     }
 
     /// The node's ports or transit have changed, or it has started, died, paused or resumed.
@@ -139,7 +170,9 @@ impl World<'_, '_> {
 
     pub fn report_path(&mut self, index: FlowIx) {
         let (time, flow) = (self.time(), &self.fluid.flows[index]);
-        self.judge.flow_path(index, time, flow.path().as_deref());
+        let onward = flow.dirs().map(|dir| self.scenario.ends(dir).1);
+        let nodes: SmallVec<[_; 16]> = [self.scenario.flows[index].from].into_iter().chain(onward).collect();
+        self.judge.flow_path(index, time, &nodes, flow.lit);
         flow.dirs().skip(1).for_each(|dir| self.judge.relayed(dir, time));
     }
 

@@ -6,8 +6,8 @@
 use std::net::{IpAddr, Ipv6Addr};
 
 use neap_core::{
-    Arrival, DownReason, Event, Law, LinkId, MAX_NAME, Rate, Record, Router, Table, announced, can_wait,
-    is_control,
+    Arrival, DownReason, Event, Law, LinkId, MAX_NAME, NodeId, Rate, Record, Router, Table, announced,
+    can_wait, is_control,
 };
 use neap_scenario::{Class, DirIx, Nanos, NodeIx, Scenario};
 use rand::RngExt;
@@ -61,8 +61,8 @@ pub enum Note {
 pub struct Told {
     /// Destinations, with their new next hops.
     pub routes: Vec<(NodeIx, Option<LinkId>)>,
-    /// Destinations to which flows have moved between paths.
-    pub detours: Vec<NodeIx>,
+    /// Destinations to which flows have moved, with the paths that they left and joined as the nodes after this one.
+    pub detours: Vec<(NodeIx, [Vec<Vec<NodeId>>; 2])>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -238,7 +238,9 @@ impl Group {
         while let Some(event) = router.poll_event() {
             match event {
                 Event::Route { dest, .. } => told.routes.push((node_ix(dest), router.table().next_hop(dest))),
-                Event::Detour { dest, .. } => told.detours.push(node_ix(dest)),
+                Event::Detour { dest, ref left, ref joined, .. } => {
+                    told.detours.push((node_ix(dest), [left.clone(), joined.clone()]))
+                }
                 Event::LinkDown { link, reason: DownReason::Silent | DownReason::Unacknowledged, .. } => {
                     self.notes.push((now, Note::DeclaredDead(node.links[link.index()].dir as DirIx)));
                 }

@@ -41,6 +41,7 @@ struct Tracer {
     entry: Option<(LinkId, EpochTag)>,
     /// Those that are left of the waypoints with which it set out. The next is the last.
     waypoints: Vec<LinkId>,
+    had_waypoints: bool,
 }
 
 pub struct Tracers {
@@ -140,7 +141,7 @@ impl World<'_, '_> {
             self.tracers.slots.len() as u32 - 1
         });
         let tracer = &mut self.tracers.slots[slot as usize];
-        (tracer.flow, tracer.sent, tracer.entry) = (flow, sent, None);
+        (tracer.flow, tracer.sent, tracer.entry, tracer.had_waypoints) = (flow, sent, None, false);
         tracer.nodes.clear();
         tracer.nodes.push(source);
         self.tracers.agenda.add(sent, slot);
@@ -181,6 +182,7 @@ impl World<'_, '_> {
         if trail.is_empty() {
             tracer.waypoints.clear();
             tracer.waypoints.extend(self.fluid.flows[tracer.flow].waypoints(table).1.iter().rev());
+            tracer.had_waypoints = !tracer.waypoints.is_empty();
         }
         let (dest, waypoint) = (self.scenario.flows[tracer.flow].to, tracer.waypoints.pop());
         let ((far, dir), tag) =
@@ -213,12 +215,14 @@ impl World<'_, '_> {
     }
 
     pub fn end_tracer(&mut self, slot: u32, fate: Fate) {
-        let Tracer { flow, sent, last_seen, ref nodes, .. } = self.tracers.slots[slot as usize];
+        let Tracer { flow, sent, last_seen, ref nodes, had_waypoints, .. } =
+            self.tracers.slots[slot as usize];
         self.judge.packet(Packet {
             flow,
             sent: sent - self.zero,
             last_seen: last_seen - self.zero,
             nodes,
+            detour: had_waypoints,
             fate,
         });
         self.tracers.free.push(slot);
