@@ -4,13 +4,18 @@
 //! is the distance vector, `map` lists the network's tunnels, `admission` shares out the room on our own, `ingress`
 //! puts our own flows on detours, and [`Table`] forwards packets.
 
+mod admission;
 mod event;
 mod gate;
+mod ingress;
 mod label;
 mod law;
 mod link;
+mod map;
 mod meter;
+mod node;
 mod record;
+mod reroute;
 mod router;
 mod routes;
 mod table;

@@ -30,8 +30,7 @@ use self::channel::{Sender, Timing};
 use self::cost::Shun;
 use crate::wire::{Echo, Greeting, Hello, Packet};
 use crate::{
-    Arrival, CostRule, Count, DownReason, EpochTag, LinkId, LinkView, Metric, NodeId, Port, Rate, Reading,
-    Span, Time,
+    Arrival, CostRule, Count, DownReason, EpochTag, LinkView, Metric, NodeId, Port, Rate, Reading, Span, Time,
 };
 
 /// Greetings are answered at once, but no more often than this.

@@ -54,7 +54,7 @@ impl Router {
             CandidateView { link: candidate.link, metric: candidate.metric, standing }
         });
         let newborn = self.table().detours(dest).map_or(PathId::VECTOR, |detours| detours.newborn);
-        let detours = Vec::new();
+        let detours = self.traffic.ingress.views(dest);
         (!candidates.is_empty()).then(|| RouteView {
             held_for,
             candidates: views.collect(),

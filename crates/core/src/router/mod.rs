@@ -1,17 +1,19 @@
 //! One node's protocol state, and the contract with the host that runs it.
 
 mod capacity;
+mod detours;
 #[cfg(feature = "sabotage")]
 mod exposed;
 mod inspect;
 mod receive;
 mod timers;
-mod trace;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
+use self::detours::Traffic;
 use crate::link::{Epoch, Grace, Link, MOST_PATIENCE, TICK};
+use crate::node::Desk;
 use crate::routes::Routes;
 use crate::{
     DownReason, Edition, Event, Law, LinkId, MAX_NAME, MAX_PREFIXES, Meter, NodeId, Rate, Record, Span, Time,
@@ -27,6 +29,8 @@ pub struct Router {
     links: Vec<Option<Link>>,
     links_in_use: usize,
     routes: Routes,
+    traffic: Traffic,
+    desk: Desk,
     rng: ChaCha8Rng,
     next_tick: Time,
     next_hello: Time,
@@ -70,6 +74,8 @@ impl Router {
             links: Vec::new(),
             links_in_use: 0,
             routes: Routes::new(id, law),
+            traffic: Traffic::default(),
+            desk: Desk::default(),
             rng,
             next_tick: first_hello,
             next_hello: first_hello,
@@ -212,6 +218,7 @@ impl Router {
             DownReason::Paused | DownReason::Closed => now,
         };
         self.routes.link_down(id, since);
+        self.traffic.ingress.cx.map.link_down(id);
         self.routes.counters.link_downs += 1;
         self.routes.events.push_back(Event::LinkDown { link: id, neighbour: epoch.port.neighbour, reason });
         // After a stall, greetings that waited in the socket may begin an epoch before the old ones are seen to end.
@@ -261,7 +268,11 @@ impl Router {
 
     /// When `advance` is next needed. It may lie in the past.
     pub fn deadline(&self) -> Time {
-        if self.routes.is_unsettled() { Time(0) } else { self.next_tick.min(self.send_due) }
+        if self.routes.is_unsettled() || !self.desk.inbox.is_empty() {
+            Time(0)
+        } else {
+            self.next_tick.min(self.send_due).min(self.traffic.deadline())
+        }
     }
 
     #[cfg(feature = "sabotage")]

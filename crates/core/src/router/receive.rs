@@ -100,13 +100,16 @@ impl Router {
     }
 
     fn act(&mut self, now: Time, id: LinkId, written: Time, message: Message) {
-        let Self { routes, links, .. } = self;
+        let Self { routes, links, traffic, desk, .. } = self;
         match message {
             Message::Update(update) => routes.hear(now, id, written, update),
             Message::Request(request) => routes.hear_request(now, id, request),
             Message::WantRecord(node) => routes.hear_want(now, id, node),
             Message::Record(part) => routes.hear_record(now, id, part),
             Message::Clash { dest, hops } => routes.hear_clash(now, dest, hops),
+            Message::Subscribe { node, digest } => traffic.ingress.cx.map.hear_subscription(id, node, digest),
+            Message::Map(part) => traffic.ingress.cx.map.hear_part(now, routes, id, part),
+            Message::Probe(_) | Message::Notice(_) => desk.inbox.push_back((Some(id), message)),
             Message::EndOfTable | Message::TrainReport(_) => {
                 let Some(link) = &mut links[id.index()] else { return };
                 let Some(epoch) = &mut link.epoch else { return };

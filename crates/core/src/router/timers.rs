@@ -21,17 +21,16 @@ impl Router {
     /// Runs timers and chooses routes. Cheap when nothing is due.
     pub fn advance(&mut self, now: Time, meter: &impl Meter) {
         self.notice_stall(now);
-        if now >= self.next_tick {
+        let ticking = now >= self.next_tick;
+        if ticking {
             self.tick(now, meter);
         }
-        if self.routes.is_unsettled() || !self.routes.restless.is_empty() {
+        let stirred =
+            self.routes.is_unsettled() || !self.routes.restless.is_empty() || !self.desk.inbox.is_empty();
+        if ticking || stirred || now >= self.traffic.deadline() {
             self.routes.choose(now);
-            while let Some(dest) = self.routes.restless.pop() {
-                if let Some((best, _)) = self.routes.better(dest) {
-                    self.routes.ask_to_use(now, dest, best.link, crate::routes::Haste::Answer);
-                    self.routes.switch(now, dest, best.link);
-                }
-            }
+            let (traffic, mut node) = self.traffic(now, meter);
+            traffic.advance(&mut node);
             self.stir();
         }
         if !self.routes.table.transit && self.gate_may_open(now) {
@@ -94,6 +93,9 @@ impl Router {
                 .min();
             self.routes.sweep(now, oldest.unwrap_or(now).min(now));
         }
+        let (traffic, mut node) = self.traffic(now, meter);
+        traffic.tick(&mut node, hello);
+        watchful |= traffic.admission.is_watchful();
         self.tick_leaving(now, meter);
         self.next_tick = self.next_hello.min(now + if watchful { TICK } else { HELLO_INTERVAL / 2 });
         self.stir();

@@ -119,7 +119,7 @@ impl RoutingLayer {
 
     /// Whether the neighbour on the link announces the destination.
     pub fn offers(&self, link: LinkId) -> bool {
-        self.routes.candidate(self.dest, link).is_some()
+        self.routes.candidates(self.dest).any(|candidate| candidate.link == link)
     }
 }
 

@@ -16,13 +16,15 @@ mod sweep;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-pub(crate) use outbox::Haste;
-pub(crate) use select::{Candidate, margin, spans_last_resort};
+pub(crate) use outbox::{Haste, SlotSet};
+pub(crate) use select::{margin, spans_last_resort};
 
 use self::outbox::Outbox;
 use self::request::Pending;
-use crate::wire::{RecordPart, Update};
-use crate::{Counters, Edition, Event, Label, Law, LinkId, Metric, NodeId, Port, Record, Span, Table, Time};
+use crate::wire::{Adjacency, RecordPart, Update};
+use crate::{
+    Counters, Detours, Edition, Event, Label, Law, LinkId, Metric, NodeId, Port, Record, Span, Table, Time,
+};
 
 /// How long after a change of topology routes may change freely. Noticing the change may itself take two
 /// seconds, and the network must be steady after ten.
@@ -114,6 +116,8 @@ pub(crate) struct Routes {
     pub counters: Counters,
     /// Destinations for which a better route than one in use has been seen.
     pub restless: Vec<NodeId>,
+    /// The ids of destinations whose next hop has changed, for the map.
+    pub rerouted: SlotSet,
     /// By node id; zero for a node that is not known.
     slots: Vec<u16>,
     dests: Vec<Dest>,
@@ -141,6 +145,7 @@ impl Routes {
             events: VecDeque::new(),
             counters: Counters::default(),
             restless: Vec::new(),
+            rerouted: SlotSet::default(),
             slots: Vec::new(),
             dests: vec![own],
             peers: Vec::new(),
@@ -317,8 +322,31 @@ impl Routes {
         }
     }
 
-    pub fn dests(&self) -> impl Iterator<Item = NodeId> {
-        self.dests[1..].iter().map(|dest| dest.id)
+    /// Infinite unless the link is up.
+    pub fn cost(&self, link: LinkId) -> Metric {
+        self.peers.get(link.index()).map_or(Metric::INFINITE, |peer| peer.cost)
+    }
+
+    /// What is left of the window that the link's own latest change opened.
+    pub fn link_window(&self, now: Time, link: LinkId) -> Span {
+        self.peers.get(link.index()).map_or(Span::ZERO, |peer| peer.settle_until - now)
+    }
+
+    pub fn adjacencies(&self) -> impl Iterator<Item = Adjacency> {
+        let links = (0..self.peers.len()).map(|index| LinkId(index as u16));
+        links.filter_map(|link| {
+            Some(Adjacency { link, to: self.table.port(link)?.neighbour, cost: self.cost(link) })
+        })
+    }
+
+    pub fn set_detours(&mut self, dest: NodeId, detours: Option<Detours>) {
+        self.table.set_detours(dest, detours);
+        self.table_version += 1;
+    }
+
+    pub fn record_change(&mut self, change: Event) {
+        self.counters.route_changes += 1;
+        self.events.push_back(change);
     }
 
     pub fn metric(&self, dest: NodeId) -> Metric {

@@ -11,6 +11,8 @@ use crate::{LinkId, Metric, NodeId, Span, Time};
 
 /// The most probes and notices that may wait. Whoever sent one that does not fit tries again.
 const MOST_LOOSE: usize = 4096;
+/// More of the map than this waits in the map, where a newer list replaces the older.
+const ENOUGH_HINTS: usize = 512;
 /// The longest encoding of a request, which is longer than that of a wish for a record.
 const REQUEST_LEN: usize = 15;
 
@@ -32,7 +34,7 @@ pub(crate) enum Haste {
 
 /// A set of slots that yields them in rotation, so that none starves.
 #[derive(Clone, Debug, Default, Hash)]
-pub(super) struct SlotSet {
+pub(crate) struct SlotSet {
     words: Vec<u64>,
     len: usize,
     cursor: usize,
@@ -104,6 +106,8 @@ pub(super) struct Outbox {
     /// The rest of a record that did not fit one segment.
     record_parts: VecDeque<Message>,
     loose: VecDeque<Message>,
+    /// The map's messages, which go last.
+    hints: VecDeque<Message>,
     pub owes_end_of_table: bool,
 }
 
@@ -123,6 +127,7 @@ impl Outbox {
             owed_records: SlotSet::default(),
             record_parts: VecDeque::new(),
             loose: VecDeque::new(),
+            hints: VecDeque::new(),
             owes_end_of_table: false,
         }
     }
@@ -179,7 +184,12 @@ fn take_fitting(queue: &mut VecDeque<Message>, out: &mut Vec<u8>, limit: usize) 
         let before = out.len();
         message.encode(out);
         if out.len() > limit {
-            return out.truncate(before);
+            // A probe of very many hops, each with much to report, fits no segment. It is lost like any other.
+            let hopeless = out.len() - before > MAX_SEGMENT;
+            out.truncate(before);
+            if !hopeless {
+                return;
+            }
         }
         queue.pop_front();
     }
@@ -206,6 +216,19 @@ impl Routes {
         } else {
             self.counters.overflows += 1;
         }
+    }
+
+    pub fn takes_hints(&self, link: LinkId) -> bool {
+        self.peers
+            .get(link.index())
+            .is_some_and(|peer| peer.is_up() && peer.outbox.hints.len() < ENOUGH_HINTS)
+    }
+
+    /// Queues a message of the map's, for a link that [takes hints](Self::takes_hints).
+    pub fn post_hint(&mut self, now: Time, link: LinkId, message: Message) {
+        let outbox = &mut self.peers[link.index()].outbox;
+        outbox.hints.push_back(message);
+        outbox.due = outbox.due.min(now);
     }
 
     /// One segment's worth of what is waiting, repairs first.
@@ -253,8 +276,9 @@ impl Routes {
             let Some(slot) = outbox.owed_records.pop() else { break };
             outbox.record_parts.extend(dests[slot].record_parts());
         }
-        let queues_empty =
-            outbox.requests.is_empty() && outbox.loose.is_empty() && outbox.record_parts.is_empty();
+        take_fitting(&mut outbox.hints, &mut out, MAX_SEGMENT);
+        let queues = [&outbox.loose, &outbox.record_parts, &outbox.hints];
+        let queues_empty = outbox.requests.is_empty() && queues.iter().all(|queue| queue.is_empty());
         if table_sent && queues_empty && outbox.wanted_records.is_empty() && !outbox.owes_end_of_table {
             outbox.due = Time::NEVER;
         }

@@ -46,10 +46,6 @@ impl Routes {
         (0..self.peers.len()).filter_map(move |index| self.candidate_at(slot, LinkId(index as u16)))
     }
 
-    pub fn candidate(&self, dest: NodeId, link: LinkId) -> Option<Candidate> {
-        self.candidate_at(self.slot(dest)?, link)
-    }
-
     pub fn candidates(&self, dest: NodeId) -> impl Iterator<Item = Candidate> {
         self.slot(dest).into_iter().flat_map(|slot| self.candidates_at(slot))
     }
@@ -62,14 +58,23 @@ impl Routes {
             .then_some((best, present - best.metric))
     }
 
+    /// What is left of the destination's settling window.
+    pub fn window(&self, now: Time, dest: NodeId) -> Span {
+        self.slot(dest).map_or(Span::ZERO, |slot| self.dests[slot].settle_until - now)
+    }
+
     pub fn is_settling(&self, now: Time, dest: NodeId) -> bool {
-        self.slot(dest).is_some_and(|slot| now < self.dests[slot].settle_until)
+        self.window(now, dest) > Span::ZERO
+    }
+
+    /// What is left of the hold, whether or not a window suspends it.
+    pub fn hold_left(&self, now: Time, dest: NodeId) -> Span {
+        self.slot(dest).map_or(Span::ZERO, |slot| self.dests[slot].hold_until - now)
     }
 
     /// How long the hold forbids an optional change.
     pub fn held_for(&self, now: Time, dest: NodeId) -> Span {
-        let slot = self.slot(dest).filter(|_| !self.is_settling(now, dest));
-        slot.map_or(Span::ZERO, |slot| self.dests[slot].hold_until - now)
+        if self.is_settling(now, dest) { Span::ZERO } else { self.hold_left(now, dest) }
     }
 
     /// Takes the route's one optional change, unless the hold forbids it.
@@ -101,8 +106,8 @@ impl Routes {
         let dest = self.dests[slot].id;
         self.table.set_next_hop(dest, link);
         self.table_version += 1;
-        self.counters.route_changes += 1;
-        self.events.push_back(Event::Route { dest, cause });
+        self.rerouted.insert(dest.0.into());
+        self.record_change(Event::Route { dest, cause });
     }
 
     pub(super) fn select(&mut self, now: Time, slot: Slot) {

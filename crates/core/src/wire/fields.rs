@@ -1,9 +1,9 @@
-//! The encodings that sights and claims share.
+//! The encodings that probes, notices and the map share.
 
-use super::codec::{Decoded, Malformed, Reader, Writer};
-use crate::Rate;
+use super::codec::{Decoded, Malformed, Reader};
+use crate::{LinkId, Rate};
 
-/// The longest path that can be surveyed or claimed, which is the longest that a TTL of 64 allows.
+/// The longest path that can be probed, which is the longest that a TTL of 64 allows.
 pub const MAX_HOPS: usize = 64;
 
 /// Rates travel as the upper 16 bits of an `f32` less its sign, rounded up, which keeps them to 0.4%.
@@ -15,6 +15,16 @@ pub(super) fn put_rate(out: &mut Vec<u8>, rate: Rate) {
 pub(super) fn rate(body: &mut Reader<'_>) -> Decoded<Rate> {
     let rate = f32::from_bits(u32::from(u16::from_be_bytes(body.array()?)) << 15);
     if rate.is_finite() { Ok(rate.into()) } else { Err(Malformed::Range) }
+}
+
+pub(super) fn link(body: &mut Reader<'_>) -> Decoded<LinkId> {
+    body.varint().map(LinkId)
+}
+
+pub(super) fn put_list<T>(out: &mut Vec<u8>, items: &[T], put: impl Fn(&T, &mut Vec<u8>)) {
+    debug_assert!(items.len() <= MAX_HOPS);
+    out.push(items.len() as u8);
+    items.iter().for_each(|item| put(item, out));
 }
 
 pub(super) fn list<T>(

@@ -5,6 +5,9 @@ use std::net::IpAddr;
 use ipnet::IpNet;
 
 use super::codec::{Decoded, Malformed, Reader, Writer};
+use super::map::MapPart;
+use super::notice::Notice;
+use super::probe::Probe;
 use crate::{Edition, Label, MAX_NAME, Metric, NodeId, Rate, Span};
 
 const UPDATES: u8 = 1;
@@ -14,6 +17,11 @@ const WANT_RECORD: u8 = 4;
 const RECORD: u8 = 5;
 const CLASH: u8 = 6;
 const TRAIN_REPORT: u8 = 8;
+// Types 7 and 9 to 11 had other meanings in the first releases, and are skipped.
+const SUBSCRIBE: u8 = 16;
+const MAP: u8 = 17;
+const PROBE: u8 = 18;
+const NOTICE: u8 = 19;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Message {
@@ -29,6 +37,14 @@ pub enum Message {
         hops: u8,
     },
     TrainReport(Reach),
+    /// Asks for a node's list of tunnels whenever that differs from the one with this digest, or with none, no more.
+    Subscribe {
+        node: NodeId,
+        digest: Option<u32>,
+    },
+    Map(MapPart),
+    Probe(Box<Probe>),
+    Notice(Box<Notice>),
 }
 
 /// The least and the most that a link can carry, by how a train and the data among it arrived.
@@ -178,6 +194,14 @@ impl Message {
                 out.node(*dest);
                 out.push(*hops);
             }),
+            Self::Subscribe { node, digest } => out.item(SUBSCRIBE, |out| {
+                out.node(*node);
+                out.push(u8::from(digest.is_some()));
+                digest.iter().for_each(|&digest| out.u32(digest));
+            }),
+            Self::Map(part) => out.item(MAP, |out| part.encode(out)),
+            Self::Probe(probe) => out.item(PROBE, |out| probe.encode(out)),
+            Self::Notice(notice) => out.item(NOTICE, |out| notice.encode(out)),
             Self::TrainReport(Reach { least, most }) => out.item(TRAIN_REPORT, |out| {
                 out.varint(*least as u64);
                 out.varint(if most.is_finite() { (*most as u64).saturating_add(1) } else { 0 });
@@ -209,6 +233,13 @@ impl Message {
                 WANT_RECORD => into.push(Self::WantRecord(body.node()?)),
                 RECORD => into.push(Self::Record(RecordPart::decode(&mut body)?)),
                 CLASH => into.push(Self::Clash { dest: body.node()?, hops: body.u8()? }),
+                SUBSCRIBE => {
+                    let (node, wanted) = (body.node()?, body.u8()? & 1 != 0);
+                    into.push(Self::Subscribe { node, digest: wanted.then(|| body.u32()).transpose()? });
+                }
+                MAP => into.push(Self::Map(MapPart::decode(&mut body)?)),
+                PROBE => into.extend(Probe::decode(&mut body)?.map(|probe| Self::Probe(probe.into()))),
+                NOTICE => into.extend(Notice::decode(&mut body)?.map(|notice| Self::Notice(notice.into()))),
                 TRAIN_REPORT => {
                     let least = body.varint::<u64>()? as Rate;
                     let most = if body.is_empty() { 0 } else { body.varint::<u64>()? };

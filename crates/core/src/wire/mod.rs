@@ -2,15 +2,19 @@
 
 mod codec;
 mod fields;
+mod map;
 mod message;
+mod notice;
 mod packet;
 mod probe;
 
 pub use codec::Malformed;
 pub use fields::MAX_HOPS;
+pub use map::{Adjacency, MapPart};
 pub use message::{Message, Reach, RecordPart, Request, Update};
+pub use notice::{Body, Lot, Notice, Offer, Release};
 pub use packet::{Ack, Car, Echo, Greeting, Hello, Packet, Segment, can_wait, is_control};
-pub use probe::{Detail, Hop};
+pub use probe::{Claim, Class, Detail, Hop, Probe, Purpose};
 
 use crate::NodeId;
 

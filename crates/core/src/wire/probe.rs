@@ -1,6 +1,63 @@
 //! The probe, which travels along a path and back, reports on each tunnel, and can reserve room.
 
+use super::codec::{Decoded, Malformed, Reader, Writer};
+use super::fields::{link, list, put_list, put_rate, rate};
 use crate::{LinkId, Metric, NodeId, Rate, Span};
+
+const QUEUE_STEP: Span = Span(10);
+const WINDOW_STEP: Span = Span::millis(32);
+
+#[derive(Clone, Debug, PartialEq)]
+pub struct Probe {
+    pub ingress: NodeId,
+    pub dest: NodeId,
+    /// The ingress's number for this probe.
+    pub ticket: u16,
+    pub purpose: Purpose,
+    pub homeward: bool,
+    /// The links still to take, the next one last. After them the probe follows the vector.
+    pub ahead: Vec<LinkId>,
+    /// The way home: for each node after the ingress, the link on which the probe arrived.
+    pub back: Vec<LinkId>,
+    /// The tunnels so far. The path is whole if the last one leads to `dest` at a finite cost.
+    pub hops: Vec<Hop>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub enum Purpose {
+    /// Asks about room. A tunnel that may be too small for this much more is measured.
+    Query(Rate),
+    /// Confirms a path in use. Each tunnel then tells the ingress if it fails.
+    Refresh,
+    /// A query for an operator, with details.
+    Trace,
+    Reserve(Claim),
+}
+
+/// A request for room.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Claim {
+    pub class: Class,
+    /// The traffic is being lost where it is.
+    pub pressing: bool,
+    /// What is asked for, which each tunnel lowers to its room. Zero is a refusal.
+    pub rate: Rate,
+    /// The smallest grant that is of any use. For a bulk flow, the least worth.
+    pub least: Rate,
+    /// A bit for each hop that the traffic does not cross already.
+    pub fresh: u64,
+}
+
+/// What kind of traffic wants room.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Class {
+    /// It passes bulk in a paced tunnel's queue, so only firm load is in its way.
+    Steady,
+    /// It would compete with bulk, and must fit beside it.
+    Elastic,
+    /// One flow that takes whatever it is given.
+    Bulk,
+}
 
 /// One direction of a tunnel, as its owner sees it.
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -8,7 +65,7 @@ pub struct Hop {
     /// The owner's number for the link.
     pub link: LinkId,
     pub to: NodeId,
-    /// The link's cost in the vector.
+    /// The link's cost in the vector. If that is infinite, the path ends here and the rest means nothing.
     pub cost: Metric,
     /// The capacity of the tunnel, or of its uplink if that has less room.
     pub capacity: Rate,
@@ -16,10 +73,15 @@ pub struct Hop {
     pub measured: bool,
     /// The load that will not slow down, with what has been granted.
     pub firm: Rate,
-    /// The rest of the load.
+    /// The rest of the load, and the number of flows that make it up.
     pub bulk: Rate,
-    /// The tunnel wants some of its traffic to leave.
+    pub bulk_flows: u16,
+    /// The tunnel wants some of its firm load to leave.
     pub full: bool,
+    /// The harm of the offers that the tunnel last had to take. See [`Lot::value`](super::Lot::value).
+    pub price: f64,
+    /// For how much longer a change of topology here excuses changes.
+    pub window: Span,
     /// Only in a trace.
     pub detail: Option<Detail>,
 }
@@ -29,4 +91,128 @@ pub struct Hop {
 pub struct Detail {
     pub distance: Metric,
     pub queue: Span,
+}
+
+impl Hop {
+    /// A link that leads nowhere. `owner` stands in for its far end.
+    pub fn dead(owner: NodeId, link: LinkId) -> Self {
+        Self {
+            link,
+            to: owner,
+            cost: Metric::INFINITE,
+            capacity: 0.0,
+            measured: false,
+            firm: 0.0,
+            bulk: 0.0,
+            bulk_flows: 0,
+            full: false,
+            price: 0.0,
+            window: Span::ZERO,
+            detail: None,
+        }
+    }
+
+    pub(super) fn encode(&self, out: &mut Vec<u8>) {
+        let window = (self.window.0 / WINDOW_STEP.0).min(255) as u8;
+        let flags = [
+            self.measured,
+            self.full,
+            self.bulk_flows != 0,
+            self.price > 0.0,
+            window != 0,
+            self.detail.is_some(),
+        ];
+        out.push(flags.iter().rev().fold(0, |bits, &flag| bits << 1 | u8::from(flag)));
+        out.varint(self.link.0);
+        out.node(self.to);
+        out.varint(self.cost.0);
+        put_rate(out, self.capacity);
+        put_rate(out, self.firm);
+        if self.bulk_flows != 0 {
+            put_rate(out, self.bulk);
+            out.varint(self.bulk_flows);
+        }
+        if self.price > 0.0 {
+            put_rate(out, self.price);
+        }
+        if window != 0 {
+            out.push(window);
+        }
+        if let Some(Detail { distance, queue }) = self.detail {
+            out.varint((self.cost - distance).0);
+            out.varint(Metric::from(queue / QUEUE_STEP.0).0);
+        }
+    }
+
+    pub(super) fn decode(body: &mut Reader<'_>) -> Decoded<Self> {
+        let bits = body.u8()?;
+        let [measured, full, has_bulk, priced, settling, detailed] =
+            [0, 1, 2, 3, 4, 5].map(|i| bits >> i & 1 == 1);
+        let (link, to, cost) = (link(body)?, body.node()?, Metric(body.varint()?));
+        let (capacity, firm) = (rate(body)?, rate(body)?);
+        let (bulk, bulk_flows) = if has_bulk { (rate(body)?, body.varint()?) } else { (0.0, 0) };
+        let price = if priced { rate(body)? } else { 0.0 };
+        let window = if settling { WINDOW_STEP * body.u8()?.into() } else { Span::ZERO };
+        let mut detail = None;
+        if detailed {
+            let distance = cost - Metric(body.varint()?);
+            detail = Some(Detail { distance, queue: QUEUE_STEP * body.varint::<u32>()?.into() });
+        }
+        Ok(Self { link, to, cost, capacity, measured, firm, bulk, bulk_flows, full, price, window, detail })
+    }
+}
+
+impl Probe {
+    /// Whether the hops reach the destination.
+    pub fn is_whole(&self) -> bool {
+        self.hops.last().is_some_and(|hop| hop.to == self.dest && hop.cost.is_finite())
+    }
+
+    pub(super) fn encode(&self, out: &mut Vec<u8>) {
+        let kind = match self.purpose {
+            Purpose::Query(_) => 0,
+            Purpose::Refresh => 1,
+            Purpose::Trace => 2,
+            Purpose::Reserve(claim) => 4 + 2 * claim.class as u8 + u8::from(claim.pressing),
+        };
+        out.push(kind << 1 | u8::from(self.homeward));
+        out.node(self.ingress);
+        out.node(self.dest);
+        out.varint(self.ticket);
+        match self.purpose {
+            Purpose::Query(rate) => put_rate(out, rate),
+            Purpose::Refresh | Purpose::Trace => {}
+            Purpose::Reserve(claim) => {
+                put_rate(out, claim.rate);
+                put_rate(out, claim.least);
+                out.varint(claim.fresh);
+            }
+        }
+        put_list(out, &self.ahead, |link, out| out.varint(link.0));
+        put_list(out, &self.back, |link, out| out.varint(link.0));
+        put_list(out, &self.hops, Hop::encode);
+    }
+
+    /// Nothing if the purpose is unknown.
+    pub(super) fn decode(body: &mut Reader<'_>) -> Decoded<Option<Self>> {
+        let (kind, ingress, dest, ticket) = (body.u8()?, body.node()?, body.node()?, body.varint()?);
+        let purpose = match kind >> 1 {
+            0 => Purpose::Query(rate(body)?),
+            1 => Purpose::Refresh,
+            2 => Purpose::Trace,
+            claim @ 4..10 => Purpose::Reserve(Claim {
+                class: [Class::Steady, Class::Elastic, Class::Bulk][usize::from(claim / 2 - 2)],
+                pressing: claim % 2 == 1,
+                rate: rate(body)?,
+                least: rate(body)?,
+                fresh: body.varint()?,
+            }),
+            _ => return Ok(None),
+        };
+        let (ahead, back, hops) = (list(body, link)?, list(body, link)?, list(body, Hop::decode)?);
+        if back.len() >= hops.len() {
+            return Err(Malformed::Range);
+        }
+        Ok(Some(Self { ingress, dest, ticket, purpose, homeward: kind & 1 == 1, ahead, back, hops }))
+    }
 }

@@ -1,0 +1,113 @@
+//! Which of the flows that are offered must leave a tunnel: just its excess, least harm first.
+
+use super::room::BULK_GAIN;
+use crate::Rate;
+use crate::wire::{Hop, Lot, Offer};
+
+/// The hold yields to new flows that have added a twentieth of the capacity. This leaves a margin for error.
+const GROWTH_THAT_EXCUSES: f64 = 0.07;
+
+#[derive(Debug, PartialEq)]
+pub(super) struct Outcome {
+    /// For each offer, the rate and the number of flows that are to leave.
+    pub released: Vec<(Rate, u16)>,
+    /// The harm of the last lot taken, and whether that was enough.
+    pub price: f64,
+    pub cleared: bool,
+}
+
+/// The lots of the offers that `admit` lets in, each with the number of its offer.
+fn lots(offers: &[Offer], admit: impl Fn(&Offer) -> bool) -> Vec<(usize, Lot)> {
+    let admitted = offers.iter().enumerate().filter(|(_, offer)| admit(offer));
+    admitted
+        .flat_map(|(at, offer)| offer.lots.iter().filter(|lot| lot.flows > 0).map(move |&lot| (at, lot)))
+        .collect()
+}
+
+/// Sheds `excess` of the firm load. Routes that are on hold come last, and only if new flows caused an overflow.
+pub(super) fn shed(hop: &Hop, mut excess: Rate, offers: &[Offer]) -> Outcome {
+    let growth: Rate = offers.iter().filter_map(|offer| offer.growth).sum();
+    let excused = hop.is_overflowing() && growth >= GROWTH_THAT_EXCUSES * hop.capacity;
+    let mut lots = lots(offers, |offer| !offer.bulk && (excused || offer.growth.is_none()));
+    let held = |at: usize| offers[at].growth.is_some();
+    lots.sort_by(|a, b| held(a.0).cmp(&held(b.0)).then(a.1.value.total_cmp(&b.1.value)));
+    if excess > 0.0 {
+        excess += offers.iter().map(|offer| offer.hidden).sum::<Rate>();
+    }
+    let mut outcome = Outcome { released: vec![(0.0, 0); offers.len()], price: 0.0, cleared: false };
+    for (at, lot) in lots {
+        if excess > 0.0 {
+            let each = lot.rate / f64::from(lot.flows);
+            let flows = (excess / each).ceil().min(lot.flows.into());
+            outcome.released[at].0 += flows * each;
+            (excess, outcome.price) = (excess - flows * each, outcome.price.max(lot.value));
+        }
+    }
+    Outcome { cleared: excess <= 0.0, ..outcome }
+}
+
+/// Lets bulk flows go to where they are worth more, the best first.
+///
+/// Half of them go at most, since the rest may be limited by something else and then have all that they want.
+pub(super) fn spread(hop: &Hop, offers: &[Offer], outcome: &mut Outcome) {
+    let mut lots = lots(offers, |offer| offer.bulk && offer.growth.is_none());
+    lots.sort_by(|a, b| b.1.value.total_cmp(&a.1.value));
+    let staying = (hop.bulk_flows / 2 + 1..=hop.bulk_flows).rev();
+    for ((at, lot), flows) in lots.into_iter().zip(staying) {
+        if lot.value >= BULK_GAIN * hop.worth(flows) {
+            outcome.released[at] = (outcome.released[at].0 + lot.rate, outcome.released[at].1 + 1);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{LinkId, NodeId};
+
+    fn hop(firm: Rate, bulk_flows: u16) -> Hop {
+        Hop { capacity: 100.0, measured: true, firm, bulk_flows, ..Hop::dead(NodeId(1), LinkId(0)) }
+    }
+
+    fn offer(rate: Rate, flows: u16, value: f64) -> Offer {
+        let lots = vec![Lot { rate, flows, value }];
+        Offer { link: LinkId(0), dest: NodeId(2), bulk: false, hidden: 0.0, growth: None, lots }
+    }
+
+    fn rates(outcome: &Outcome) -> Vec<Rate> {
+        outcome.released.iter().map(|released| released.0).collect()
+    }
+
+    #[test]
+    fn just_the_excess_leaves_in_whole_flows_and_least_harm_first() {
+        let outcome =
+            shed(&hop(100.0, 0), 13.0, &[offer(20.0, 10, 5.0), offer(8.0, 1, 1.0), offer(30.0, 1, 9.0)]);
+        assert_eq!((rates(&outcome), outcome.price, outcome.cleared), (vec![6.0, 8.0, 0.0], 5.0, true));
+    }
+
+    #[test]
+    fn what_is_dropped_on_the_way_must_leave_too() {
+        let outcome = shed(&hop(100.0, 0), 13.0, &[Offer { hidden: 50.0, ..offer(150.0, 150, 1.0) }]);
+        assert_eq!(rates(&outcome), [63.0]);
+    }
+
+    #[test]
+    fn a_route_on_hold_leaves_only_an_overflow_that_new_flows_made() {
+        let leaves = |firm, growth| {
+            shed(&hop(firm, 0), 8.0, &[Offer { growth: Some(growth), ..offer(9.0, 1, 1.0) }]).cleared
+        };
+        assert_eq!([leaves(105.0, 10.0), leaves(105.0, 4.0), leaves(95.0, 10.0)], [true, false, false]);
+    }
+
+    #[test]
+    fn bulk_leaves_for_a_clearly_better_tunnel_and_half_of_it_stays() {
+        let leave = |flows, worths: &[f64]| {
+            let offers: Vec<_> = worths.iter().map(|&it| Offer { bulk: true, ..offer(1.0, 1, it) }).collect();
+            let mut outcome = shed(&hop(0.0, flows), 0.0, &offers);
+            spread(&hop(0.0, flows), &offers, &mut outcome);
+            rates(&outcome)
+        };
+        assert_eq!(leave(4, &[50.0, 900.0, 800.0, 700.0]), [0.0, 1.0, 1.0, 0.0]);
+        assert_eq!([leave(1, &[110.0]), leave(1, &[200.0])], [[0.0], [1.0]]);
+    }
+}

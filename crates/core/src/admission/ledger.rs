@@ -1,0 +1,89 @@
+//! Changes of load that have been agreed, and may or may not show in the measured load yet.
+//!
+//! Each entry keeps the load at the time of its agreement. That load plus this entry and all later ones is what to
+//! expect however many of them have been carried out since, so nothing is counted twice or missed.
+
+use std::collections::VecDeque;
+
+use crate::{NodeId, Rate, Span, Time};
+
+/// Long enough for the ingress to finish, and for its traffic to show in the load.
+const LIFETIME: Span = Span::millis(2500);
+const MOST_ENTRIES: usize = 8192;
+
+/// An ingress, and its own name for the agreement.
+pub(super) type Key = (NodeId, u16);
+
+#[derive(Clone, Copy, Debug)]
+struct Entry {
+    key: Key,
+    change: f64,
+    before: f64,
+    until: Time,
+}
+
+/// Its changes are all of one sign. They may be rates, or numbers of flows.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Ledger(VecDeque<Entry>);
+
+impl Ledger {
+    fn outcomes(&self) -> impl Iterator<Item = f64> {
+        self.0.iter().rev().scan(0.0, |sum, entry| {
+            *sum += entry.change;
+            Some(entry.before + *sum)
+        })
+    }
+
+    /// The load once all the rises have happened, given that it is `load` now.
+    pub fn highest(&self, load: Rate) -> Rate {
+        self.outcomes().fold(load, f64::max)
+    }
+
+    /// The same for falls.
+    pub fn lowest(&self, load: Rate) -> Rate {
+        self.outcomes().fold(load, f64::min)
+    }
+
+    pub fn is_full(&self) -> bool {
+        self.0.len() >= MOST_ENTRIES
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.0.is_empty()
+    }
+
+    pub fn enter(&mut self, now: Time, key: Key, before: f64, change: f64) {
+        self.0.push_back(Entry { key, change, before, until: now + LIFETIME });
+    }
+
+    /// Shrinks the latest agreement of that name to this size.
+    pub fn amend(&mut self, key: Key, size: f64) {
+        if let Some(at) = self.0.iter().rposition(|entry| entry.key == key) {
+            self.0[at].change = self.0[at].change.clamp(-size, size);
+            if size == 0.0 {
+                self.0.remove(at);
+            }
+        }
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        while self.0.pop_front_if(|entry| entry.until <= now).is_some() {}
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_grant_is_counted_once_whether_or_not_it_has_been_taken_up() {
+        let mut ledger = Ledger::default();
+        ledger.enter(Time(0), (NodeId(1), 0), 50.0, 10.0);
+        ledger.enter(Time(1), (NodeId(2), 0), 50.0, 20.0);
+        assert_eq!([50.0, 60.0, 80.0, 90.0].map(|load| ledger.highest(load)), [80.0, 80.0, 80.0, 90.0]);
+        ledger.amend((NodeId(2), 0), 5.0);
+        assert_eq!(ledger.highest(50.0), 65.0);
+        ledger.expire(Time(1) + LIFETIME);
+        assert_eq!(ledger.highest(50.0), 50.0);
+    }
+}

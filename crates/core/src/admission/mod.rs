@@ -1,0 +1,148 @@
+//! Who may come onto this node's tunnels, and who must leave them.
+//!
+//! Every detour onto a tunnel asks its owner first, and every flow that leaves a full one waits for its word. So
+//! however many ingresses hear the same news, the owner hands out only the room that it has and lets go of only its
+//! excess. That is why no herd can form. Repairs and new flows ask nobody, and are shed afterwards.
+//!
+//! Nothing here is needed for safety. Every agreement expires by itself, and a lost message costs only time.
+
+mod account;
+mod auction;
+mod ledger;
+mod relay;
+pub(crate) mod room;
+mod shedding;
+
+use std::collections::BTreeMap;
+
+use smallvec::SmallVec;
+
+use self::account::Account;
+use self::relay::Watchers;
+pub(crate) use self::relay::has_jumped;
+use self::shedding::Shedding;
+use crate::link::uplink_usage;
+use crate::node::Node;
+use crate::wire::{Class, Hop, Offer, Probe};
+use crate::{LinkId, NodeId, Rate, Time, UplinkId, Usage};
+
+/// Where traffic can pile up.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Queue {
+    Link(LinkId),
+    Uplink(UplinkId),
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Admission {
+    accounts: BTreeMap<Queue, Account>,
+    rounds: BTreeMap<Queue, Shedding>,
+    watchers: BTreeMap<LinkId, Watchers>,
+    /// Claims that wait for their link to be measured, each until then at most.
+    waiting: Vec<(Time, LinkId, Probe)>,
+}
+
+/// The queues that the link's traffic passes. There are none if it is down.
+fn queues(node: &Node<'_>, link: LinkId) -> SmallVec<[(Queue, Usage); 2]> {
+    let Some(usage) = node.usage(link) else { return SmallVec::new() };
+    let uplink =
+        usage.uplink.and_then(|id| Some((Queue::Uplink(id), uplink_usage(node.links, node.now, id)?)));
+    uplink.into_iter().chain([(Queue::Link(link), usage)]).collect()
+}
+
+impl Admission {
+    pub fn deadline(&self) -> Time {
+        self.rounds.values().map(Shedding::deadline).min().unwrap_or(Time::NEVER)
+    }
+
+    /// Whether every tick is needed.
+    pub fn is_watchful(&self) -> bool {
+        !self.waiting.is_empty()
+    }
+
+    /// The link as a probe reports it, and which of its queues that describes: one that is full, or else the tightest.
+    fn describe(&self, node: &Node<'_>, link: LinkId) -> (Option<Queue>, Hop) {
+        let mut hop = Hop { window: node.window(link), ..Hop::dead(node.me(), link) };
+        if let Some(port) = node.routes.table.port(link) {
+            (hop.to, hop.cost) = (port.neighbour, node.routes.cost(link));
+        }
+        let views = queues(node, link).into_iter().map(|(queue, usage)| match self.accounts.get(&queue) {
+            Some(account) => (Some(queue), account.describe(hop)),
+            None => (Some(queue), Account::new(node.now, usage).describe(hop)),
+        });
+        let tightness = |hop: &Hop| (hop.full, hop.measured, -hop.room(Class::Elastic, false) as i64);
+        views.max_by_key(|view| tightness(&view.1)).unwrap_or((None, hop))
+    }
+
+    /// Follows each queue's load, and has those that are full ask for offers.
+    pub fn tick(&mut self, node: &mut Node<'_>) {
+        let now = node.now;
+        let mut busy: BTreeMap<Queue, SmallVec<[LinkId; 4]>> = BTreeMap::new();
+        for link in node.link_ids() {
+            for (queue, usage) in queues(node, link) {
+                if Account::is_needed_for(&usage) || self.accounts.contains_key(&queue) {
+                    self.accounts
+                        .entry(queue)
+                        .or_insert_with(|| Account::new(now, usage))
+                        .observe(now, usage);
+                    busy.entry(queue).or_default().push(link);
+                }
+            }
+        }
+        self.accounts.retain(|queue, account| busy.contains_key(queue) && account.is_needed());
+        self.rounds.retain(|queue, _| self.accounts.contains_key(queue));
+        let sheds = node.routes.law.detours;
+        for (&queue, account) in self.accounts.iter().filter(|_| sheds) {
+            let state = account.describe_staying(Hop::dead(node.me(), LinkId(0)));
+            if self.rounds.entry(queue).or_default().is_due(now, &state) {
+                let mut senders = Vec::new();
+                for &link in &busy[&queue] {
+                    let hop = self.describe(node, link).1;
+                    senders.extend(node.senders(link).iter().map(|&sender| (sender, hop)));
+                }
+                self.rounds.entry(queue).or_default().solicit(node, &state, account.excess(), senders);
+            }
+        }
+        self.resume_claims(node);
+    }
+
+    /// Ends the rounds that are due.
+    pub fn close_rounds(&mut self, node: &mut Node<'_>) {
+        for (queue, round) in &mut self.rounds {
+            if let Some(account) = self.accounts.get_mut(queue).filter(|_| round.deadline() <= node.now) {
+                let state = account.describe_staying(Hop::dead(node.me(), LinkId(0)));
+                round.close(node, account, &state);
+            }
+        }
+    }
+
+    pub fn hear_offer(&mut self, node: &mut Node<'_>, ingress: NodeId, offer: Offer) {
+        // The round that asked for it, if one is open.
+        let open = queues(node, offer.link)
+            .into_iter()
+            .map(|it| it.0)
+            .find(|queue| self.rounds.get(queue).is_some_and(|round| round.deadline() != Time::NEVER));
+        let (tightest, hop) = self.describe(node, offer.link);
+        match open.or(tightest).filter(|queue| self.accounts.contains_key(queue)) {
+            Some(queue) => {
+                let taken = self.rounds.entry(queue).or_default().hear(node.now, &hop, ingress, offer);
+                node.routes.counters.overflows += u64::from(!taken);
+            }
+            None => shedding::refuse(node, ingress, &offer),
+        }
+    }
+
+    pub fn amend_release(
+        &mut self,
+        node: &Node<'_>,
+        link: LinkId,
+        (ingress, dest): (NodeId, NodeId),
+        rate: Rate,
+    ) {
+        for (queue, _) in queues(node, link) {
+            if let Some(account) = self.accounts.get_mut(&queue) {
+                account.amend_release((ingress, dest.0), rate);
+            }
+        }
+    }
+}

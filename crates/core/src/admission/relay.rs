@@ -1,0 +1,183 @@
+//! Passes probes on, grants the room that they claim, and tells their ingresses when a tunnel fails.
+//!
+//! A probe in makes one probe out, and none goes further than [`MAX_HOPS`] and back.
+
+use std::collections::BTreeMap;
+
+use super::account::Account;
+use super::room::FILL;
+use super::{Admission, queues};
+use crate::node::Node;
+use crate::wire::{Body, Claim, Class, Detail, Hop, MAX_HOPS, Message, Probe, Purpose};
+use crate::{LinkId, Metric, NodeId, Rate, Span, Time};
+
+/// How long a claim waits for a measurement.
+const MEASURED_WITHIN: Span = Span::millis(1500);
+const MOST_WAITING: usize = 4096;
+/// How long an ingress is remembered after its last probe.
+const WATCHED_FOR: Span = Span::secs(8);
+const MOST_WATCHERS: usize = 4096;
+
+/// The ingresses whose paths cross a link, and the cost that they know it by.
+#[derive(Clone, Debug)]
+pub(super) struct Watchers {
+    cost: Metric,
+    until: BTreeMap<NodeId, Time>,
+}
+
+/// Whether a link has become far worse than it was.
+pub(crate) fn has_jumped(old: Metric, new: Metric) -> bool {
+    new > old + old + Metric(2_000)
+}
+
+impl Admission {
+    /// Takes a probe on its way out, which has come to this node or starts here.
+    pub fn pass(&mut self, node: &mut Node<'_>, mut probe: Probe) {
+        let relaying = !probe.hops.is_empty();
+        let by_vector = probe.ahead.is_empty();
+        let link = probe.ahead.pop().or_else(|| node.routes.table.next_hop(probe.dest));
+        let Some(link) = link.filter(|_| node.routes.table.transit || !relaying) else {
+            probe.hops.push(Hop::dead(node.me(), link.unwrap_or(LinkId(u16::MAX))));
+            return node.send_home(probe);
+        };
+        let mut hop = self.describe(node, link).1;
+        if by_vector {
+            hop.window = hop.window.max(node.routes.window(node.now, probe.dest));
+        }
+        match probe.purpose {
+            Purpose::Query(rate) => self.measure(node, link, rate),
+            Purpose::Refresh => self.watch(node, &hop, probe.ingress),
+            Purpose::Trace => {
+                let view = node.links.get(link.index()).and_then(|it| Some(it.as_ref()?.view(node.now)));
+                hop.detail =
+                    view.map(|view| Detail { distance: view.distance.min(hop.cost), queue: view.queue });
+            }
+            Purpose::Reserve(claim) => {
+                self.watch(node, &hop, probe.ingress);
+                if claim.fresh >> probe.hops.len() & 1 == 1 {
+                    return self.claim(node, node.now + MEASURED_WITHIN, link, probe);
+                }
+            }
+        }
+        send_on(node, probe, hop);
+    }
+
+    /// Takes a probe on its way home. A grant shrinks to what the whole path gave.
+    pub fn pass_back(&mut self, node: &mut Node<'_>, mut probe: Probe) {
+        let (key, at) = ((probe.ingress, probe.ticket), probe.back.len());
+        if let (Purpose::Reserve(claim), Some(hop)) = (probe.purpose, probe.hops.get_mut(at)) {
+            for (queue, _) in queues(node, hop.link) {
+                self.accounts.entry(queue).and_modify(|account| account.amend_grant(key, claim.rate));
+            }
+            *hop = self.describe(node, hop.link).1;
+        }
+        node.send_home(probe);
+    }
+
+    /// Has the link measured, unless it is known to have room for so much more.
+    fn measure(&self, node: &mut Node<'_>, link: LinkId, rate: Rate) {
+        let hop = self.describe(node, link).1;
+        if let Some(link) = node.links.get_mut(link.index()).and_then(Option::as_mut)
+            && hop.room(Class::Elastic, false) < rate
+        {
+            link.measure(node.now, (hop.firm + hop.bulk + rate) / FILL);
+        }
+    }
+
+    /// Lowers the probe's claim to the link's room and holds that much, or waits until `latest` to know the room.
+    fn claim(&mut self, node: &mut Node<'_>, latest: Time, link: LinkId, mut probe: Probe) {
+        let Purpose::Reserve(claim) = &mut probe.purpose else { return };
+        self.measure(node, link, claim.rate);
+        let (now, queues) = (node.now, queues(node, link));
+        let mut hop = self.describe(node, link).1;
+        if !hop.measured && granted(&hop, claim) < claim.rate {
+            if now < latest && self.waiting.len() < MOST_WAITING && queues.iter().any(|it| it.1.measuring) {
+                return self.waiting.push((latest, link, probe));
+            }
+            // A lower bound is no reason to go on losing traffic elsewhere.
+            hop.capacity = if claim.pressing { Rate::INFINITY } else { hop.capacity * 2.0 };
+        }
+        claim.rate = granted(&hop, claim);
+        for &(queue, usage) in &queues {
+            if !self.accounts.entry(queue).or_insert_with(|| Account::new(now, usage)).can_agree() {
+                node.routes.counters.overflows += 1;
+                claim.rate = 0.0;
+            }
+        }
+        if claim.rate == 0.0 {
+            // The ingress is to take the capacity that refused it at its word.
+            probe.hops.push(Hop { measured: true, capacity: hop.capacity.min(1e15), ..hop });
+            return node.send_home(probe);
+        }
+        for (queue, _) in queues {
+            let key = (probe.ingress, probe.ticket);
+            self.accounts.entry(queue).and_modify(|account| account.grant(now, key, claim.class, claim.rate));
+        }
+        send_on(node, probe, self.describe(node, link).1);
+    }
+
+    pub(super) fn resume_claims(&mut self, node: &mut Node<'_>) {
+        for (latest, link, probe) in std::mem::take(&mut self.waiting) {
+            if node.now < latest && node.usage(link).is_some_and(|usage| usage.measuring) {
+                self.waiting.push((latest, link, probe));
+            } else {
+                self.claim(node, latest, link, probe);
+            }
+        }
+    }
+
+    fn watch(&mut self, node: &mut Node<'_>, hop: &Hop, ingress: NodeId) {
+        if hop.cost.is_finite() {
+            let new = || Watchers { cost: hop.cost, until: BTreeMap::new() };
+            let watchers = &mut self.watchers.entry(hop.link).or_insert_with(new).until;
+            if watchers.len() < MOST_WATCHERS {
+                watchers.insert(ingress, node.now + WATCHED_FOR);
+            } else {
+                node.routes.counters.overflows += 1;
+            }
+        }
+    }
+
+    /// Tells the ingresses that use a link if it has gone down or become far worse.
+    pub fn report_failures(&mut self, node: &mut Node<'_>) {
+        let mut failed = Vec::new();
+        self.watchers.retain(|&link, watchers| {
+            let cost = node.routes.cost(link);
+            let jumped = has_jumped(watchers.cost, cost);
+            watchers.cost = watchers.cost.min(cost);
+            failed.extend(watchers.until.keys().filter(|_| jumped).map(|&ingress| (link, ingress)));
+            !jumped
+        });
+        for (link, ingress) in failed {
+            let hop = self.describe(node, link).1;
+            node.notify(ingress, Body::Report(hop));
+        }
+    }
+
+    pub fn forget_watchers(&mut self, now: Time) {
+        self.watchers.retain(|_, watchers| {
+            watchers.until.retain(|_, until| now < *until);
+            !watchers.until.is_empty()
+        });
+    }
+}
+
+/// What the tunnel gives the claim.
+fn granted(hop: &Hop, claim: &Claim) -> Rate {
+    let most = match claim.class {
+        Class::Bulk if hop.worth(hop.bulk_flows.saturating_add(1)) >= claim.least => return claim.rate,
+        Class::Bulk => return 0.0,
+        class => hop.room(class, claim.pressing),
+    };
+    if most >= claim.least.min(claim.rate) && hop.cost.is_finite() { most.min(claim.rate) } else { 0.0 }
+}
+
+/// Adds this node's hop. The destination has nothing to add, so the probe turns back just short of it.
+fn send_on(node: &mut Node<'_>, mut probe: Probe, hop: Hop) {
+    probe.hops.push(hop);
+    if probe.is_whole() || !hop.cost.is_finite() || probe.hops.len() >= MAX_HOPS {
+        node.send_home(probe);
+    } else {
+        node.routes.post(node.now, hop.link, Message::Probe(probe.into()));
+    }
+}

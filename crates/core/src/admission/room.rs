@@ -1,0 +1,52 @@
+//! How full a tunnel may be. Its owner grants by these rules, and an ingress plans by them.
+//!
+//! The marks lie in this order, and the gaps between them are the hysteresis:
+//! Locality's 80% < [`FILL`] < [`FULL`] < [`BRIM`] < [`OVERFLOWING`].
+//! So a path that Locality says has room is granted, a grant makes no tunnel full, and traffic that is being lost
+//! only ever moves to where it will not be.
+
+use crate::Rate;
+use crate::wire::{Class, Hop};
+
+/// Grants fill a tunnel to this share of its capacity, and releases empty it to the same.
+pub(crate) const FILL: f64 = 0.87;
+/// Above this, the owner asks for offers.
+pub(crate) const FULL: f64 = 0.92;
+/// Traffic that has nowhere else to go may fill a tunnel this far, whose own flows then make way.
+pub(crate) const BRIM: f64 = 0.96;
+/// Above this, traffic is lost or about to be.
+pub(crate) const OVERFLOWING: f64 = 0.975;
+/// A bulk flow moves only to this many times the worth, so that TCP's own swings move nothing.
+pub(crate) const BULK_GAIN: f64 = 1.25;
+
+impl Hop {
+    /// The firm load as a share of the capacity, or zero if that is not known.
+    pub(crate) fn fullness(&self) -> f64 {
+        if self.measured { self.firm / self.capacity.max(1.0) } else { 0.0 }
+    }
+
+    pub(crate) fn is_overflowing(&self) -> bool {
+        self.fullness() > OVERFLOWING
+    }
+
+    /// Whether bulk flows take all that is left. A lone TCP flow swings between three quarters of that and all of it.
+    pub(crate) fn is_crowded(&self) -> bool {
+        self.measured && self.bulk_flows > 0 && self.firm + self.bulk > 0.75 * self.capacity
+    }
+
+    /// How much more of such traffic fits.
+    pub(crate) fn room(&self, class: Class, pressing: bool) -> Rate {
+        let load = if class == Class::Steady { self.firm } else { self.firm + self.bulk };
+        self.capacity * if pressing { BRIM } else { FILL } - load
+    }
+
+    /// What the tunnel is worth to the last of so many bulk flows.
+    ///
+    /// A lone flow is credited with all that it gets, and one of several with a quarter of its share, as it mostly
+    /// takes that from the others. So an idle tunnel draws a flow even from a larger one. The worth falls with the
+    /// number of flows, so every move raises the sum of these terms over all tunnels, and the moves come to an end.
+    pub(crate) fn worth(&self, flows: u16) -> Rate {
+        let left = (self.capacity - self.firm).max(0.0);
+        if flows <= 1 { left } else { left / (4.0 * f64::from(flows)) }
+    }
+}

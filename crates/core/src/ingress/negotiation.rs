@@ -1,0 +1,345 @@
+//! How a route comes to its one change: survey, offer, claim, and then move everything at once.
+//!
+//! 1. **Survey.** Probe the paths in use, and the likely ways round any tunnel on them that is full.
+//! 2. **Offer.** Tell each such tunnel what it would cost to leave, and wait for its release.
+//! 3. **Claim.** Reserve room for what was released, and for any flow that a shorter path can take. A refusal
+//!    teaches the planner, which tries the next best path.
+//!
+//! Any step may time out. Then whatever has been secured moves, and the owners ask again for the rest.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::Context;
+use super::offer::offer;
+use super::plan::{Move, Planner, crosses, flow_ids};
+use super::probes::{is_same, links, steps};
+use super::route::{MOST_DETOURS, Route};
+use crate::admission::room::FILL;
+use crate::map::{Step, Tunnel};
+use crate::node::Node;
+use crate::wire::{Body, Claim, Class, Hop, Probe, Purpose, Release};
+use crate::{Flow, LinkId, Metric, PathId, Rate, Span, Time};
+
+/// How long each step waits for its answers, and how long after the first claim no more are sent.
+const ANSWERED_WITHIN: Span = Span::secs(3);
+const CLAIMS_FOR: Span = Span::millis(1800);
+/// A path that was probed this recently is not probed again.
+const FRESH: Span = Span::millis(500);
+/// Rounds of queries before an offer. While traffic is being lost there is only the one beside the survey.
+const MOST_QUERIES: u8 = 3;
+/// A flow that finds its detour taken may accept this many times the harm at which the auction cleared.
+const TOLERANCE: f64 = 3.0;
+/// Rates are rounded up on the wire, which must not cost another flow its path.
+const ROUNDING: f64 = 0.99;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
+    Surveying,
+    /// Claiming room for all that the vector carries, on the way by a better next hop.
+    Rerouting,
+    Querying(u8),
+    Offering,
+    Claiming {
+        until: Time,
+    },
+}
+
+/// A better next hop for the vector, the path by it once that is known, and whether that has granted room.
+#[derive(Clone, Debug)]
+struct Reroute {
+    link: LinkId,
+    ticket: u16,
+    hops: Option<Vec<Hop>>,
+    granted: bool,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Negotiation {
+    stage: Stage,
+    deadline: Time,
+    /// The tickets of the probes that this stage waits for, each with the moves that it claims room for.
+    awaited: BTreeMap<u16, Vec<Move>>,
+    reroute: Option<Reroute>,
+    /// The flows and their paths, as they were when the survey ended.
+    flows: Vec<Flow>,
+    paths: BTreeMap<PathId, Vec<Step>>,
+    solicitors: BTreeSet<Tunnel>,
+    /// Whether each offer was of bulk, and its answer.
+    offers: BTreeMap<Tunnel, (bool, Option<Release>)>,
+    /// The offers said that the route is on hold, so a release is an excuse.
+    held: bool,
+    secured: Vec<(Move, Vec<Hop>)>,
+}
+
+impl Negotiation {
+    /// `reroute` is a feasible next hop that the vector would rather use.
+    pub fn begin(node: &mut Node<'_>, cx: &mut Context, route: &Route, reroute: Option<LinkId>) -> Self {
+        let mut tickets = route.refresh(node, &mut cx.probes, Time(node.now.0.saturating_sub(FRESH.0)));
+        let reroute = reroute.map(|link| {
+            let ticket = cx.probes.send(node, (route.dest, None), vec![link], Purpose::Query(0.0));
+            tickets.insert(ticket);
+            Reroute { link, ticket, hops: None, granted: false }
+        });
+        Self {
+            stage: Stage::Surveying,
+            deadline: node.now + ANSWERED_WITHIN,
+            awaited: tickets.into_iter().map(|ticket| (ticket, Vec::new())).collect(),
+            reroute,
+            flows: Vec::new(),
+            paths: BTreeMap::new(),
+            solicitors: BTreeSet::new(),
+            offers: BTreeMap::new(),
+            held: false,
+            secured: Vec::new(),
+        }
+    }
+
+    /// When [`Self::step`] is due.
+    pub fn deadline(&self) -> Time {
+        let answered = self.awaited.is_empty() && self.offers.values().all(|offer| offer.1.is_some());
+        if answered || matches!(self.stage, Stage::Claiming { .. }) && self.awaited.is_empty() {
+            Time(0)
+        } else {
+            self.deadline
+        }
+    }
+
+    /// Takes a tunnel's request for an offer. False if it is too late for one.
+    pub fn solicited(
+        &mut self,
+        node: &mut Node<'_>,
+        cx: &mut Context,
+        route: &Route,
+        tunnel: Tunnel,
+    ) -> bool {
+        if matches!(self.stage, Stage::Offering | Stage::Claiming { .. }) {
+            return self.offers.get(&tunnel).is_some_and(|offer| offer.1.is_none());
+        }
+        // The likeliest detour is queried beside the survey, which saves a round trip.
+        let has_room =
+            |step: &Step| cx.probes.reports.get(step.tunnel).is_none_or(|hop| hop.fullness() < FILL);
+        if self.solicitors.insert(tunnel)
+            && self.stage == Stage::Surveying
+            && let Some(flow) = node.flows(route.dest).first()
+            && let Some(way) = cx.map.graph(node.me()).shortest(route.dest, Metric::INFINITE, |step| {
+                (step.tunnel != tunnel && has_room(step)).then_some(step.cost)
+            })
+        {
+            self.query(node, cx, route, &way, flow.rate);
+        }
+        true
+    }
+
+    pub fn released(&mut self, tunnel: Tunnel, release: Release) -> bool {
+        let offer = self.offers.get_mut(&tunnel).filter(|_| self.stage == Stage::Offering);
+        offer.map(|offer| offer.1 = Some(release)).is_some()
+    }
+
+    pub fn answered(&mut self, probe: &Probe) {
+        let Some(moves) = self.awaited.remove(&probe.ticket) else { return };
+        let mut granted = match probe.purpose {
+            Purpose::Reserve(claim) if probe.is_whole() => claim.rate,
+            _ => 0.0,
+        };
+        if let Some(reroute) = self.reroute.as_mut().filter(|it| it.ticket == probe.ticket) {
+            (reroute.hops, reroute.granted) = (Some(probe.hops.clone()), granted > 0.0);
+        }
+        let seen = steps(probe.ingress, &probe.hops);
+        for it in moves.into_iter().filter(|it| is_same(&it.to, &seen)) {
+            if granted > 0.0 && (it.class == Class::Bulk || granted >= ROUNDING * it.flow.rate) {
+                granted -= it.flow.rate;
+                self.secured.push((it, probe.hops.clone()));
+            }
+        }
+    }
+
+    /// Goes on to the next stage. False once the negotiation is over.
+    pub fn step(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &mut Route) -> bool {
+        let timed_out = !std::mem::take(&mut self.awaited).is_empty();
+        self.deadline = node.now + ANSWERED_WITHIN;
+        match self.stage {
+            Stage::Surveying => {
+                let known = route.paths.iter().filter(|(_, path)| !path.steps.is_empty());
+                self.paths = known.map(|(&id, path)| (id, path.steps.clone())).collect();
+                self.flows = node.flows(route.dest);
+                self.stage = Stage::Rerouting;
+                self.claim_for_vector(node, cx, route);
+            }
+            Stage::Rerouting => {
+                self.reroute = self.reroute.take().filter(|reroute| reroute.granted);
+                if let Some(hops) = self.reroute.as_ref().and_then(|reroute| reroute.hops.as_ref()) {
+                    self.paths.insert(PathId::VECTOR, steps(node.me(), hops));
+                }
+                self.stage = Stage::Querying(0);
+            }
+            Stage::Querying(rounds) => {
+                self.query_or_offer(node, cx, route, if timed_out { u8::MAX } else { rounds })
+            }
+            Stage::Offering => self.stage = Stage::Claiming { until: node.now + CLAIMS_FOR },
+            Stage::Claiming { until } => {
+                // A route that has secured nothing has no grant that could expire.
+                let until = if self.secured.is_empty() { until + ANSWERED_WITHIN } else { until };
+                if node.now >= until || !self.claim(node, cx, route) {
+                    self.finish(node, cx, route);
+                    return false;
+                }
+            }
+        }
+        true
+    }
+
+    fn claim_for_vector(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &Route) {
+        let Some(reroute) = &mut self.reroute else { return };
+        let Some(hops) = &reroute.hops else {
+            // A node of an older release answers no probe, and that must not keep the vector off a better path.
+            return reroute.granted = true;
+        };
+        let (to, rate) = (steps(node.me(), hops), node.vector_rate(route.dest));
+        let fresh = fresh(self.paths.get(&PathId::VECTOR).map_or(&[], Vec::as_slice), &to);
+        let claim = Claim { class: Class::Steady, pressing: false, rate: rate.max(1.0), least: rate, fresh };
+        reroute.ticket = cx.probes.send(node, (route.dest, None), links(&to), Purpose::Reserve(claim));
+        self.awaited.insert(reroute.ticket, Vec::new());
+    }
+
+    fn query(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &Route, way: &[Step], rate: Rate) {
+        if way.iter().any(|step| cx.probes.reports.get(step.tunnel).is_none()) {
+            let ticket = cx.probes.send(node, (route.dest, None), links(way), Purpose::Query(rate));
+            self.awaited.insert(ticket, Vec::new());
+        }
+    }
+
+    fn query_or_offer(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &Route, rounds: u8) {
+        let (graph, reports) = (cx.map.graph(node.me()), &cx.probes.reports);
+        let in_use = self.paths.iter().filter(|(id, _)| self.flows.iter().any(|flow| flow.path == **id));
+        let hops =
+            in_use.flat_map(|(_, path)| path).filter_map(|it| Some((it.tunnel, *reports.get(it.tunnel)?)));
+        let busy: BTreeMap<_, _> = hops.filter(|(_, hop)| hop.full || hop.is_crowded()).collect();
+        let pressed = busy.values().any(|hop| hop.full && hop.is_overflowing());
+        self.held = route.held_for(node) > Span::ZERO;
+
+        let mut planner =
+            Planner::new((&graph, reports), route.dest, &self.paths, self.flows.iter().copied());
+        let hidden = |tunnel| super::offer::hidden(reports, &self.paths, &self.flows, tunnel);
+        let full = busy.iter().filter(|(_, hop)| hop.full && (!self.held || hop.is_overflowing()));
+        let excess = |tunnel, hop: &Hop| hop.firm + hidden(tunnel) - FILL * hop.capacity;
+        planner.shed(full.map(|(&tunnel, hop)| (tunnel, (excess(tunnel, hop), f64::INFINITY))).collect());
+        let crowded = busy.iter().filter(|(_, hop)| !hop.full && !self.held);
+        planner.spread(crowded.map(|(&tunnel, hop)| (tunnel, hop.bulk)).collect());
+        let moves = planner.moves;
+        let tunnels: BTreeSet<_> = busy.keys().chain(&self.solicitors).copied().collect();
+        let offers: Vec<_> = tunnels.into_iter().map(|it| (it, hidden(it))).collect();
+
+        if !pressed && rounds < MOST_QUERIES {
+            for batch in batches(&moves) {
+                self.query(node, cx, route, &batch[0].to, claim_for(batch, 0).rate);
+            }
+            if !self.awaited.is_empty() {
+                return self.stage = Stage::Querying(rounds + 1);
+            }
+        }
+        for (tunnel, hidden) in offers {
+            let growth = self.held.then(|| route.growth(&self.flows, tunnel));
+            let offer = offer(route.dest, tunnel, &moves, (hidden, growth));
+            if !offer.lots.is_empty() {
+                self.offers.insert(tunnel, (offer.bulk, None));
+            }
+            if !offer.lots.is_empty() || self.solicitors.contains(&tunnel) {
+                node.notify(tunnel.0, Body::Offer(offer));
+            }
+        }
+        self.stage = Stage::Offering;
+    }
+
+    /// What the secured moves take off a tunnel.
+    fn relief(&self, tunnel: Tunnel) -> Rate {
+        let relieves = |it: &&Move| crosses(&self.paths[&it.flow.path], tunnel) && !crosses(&it.to, tunnel);
+        self.secured.iter().map(|it| &it.0).filter(relieves).map(|it| it.flow.rate).sum()
+    }
+
+    /// Claims room for the flows that should move and have none yet. False if there are none.
+    fn claim(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &Route) -> bool {
+        let (graph, reports) = (cx.map.graph(node.me()), &cx.probes.reports);
+        let secured: Vec<_> = self.secured.iter().map(|it| it.0.clone()).collect();
+        let placed = flow_ids(&secured);
+        let flows = self.flows.iter().copied().filter(|flow| !placed.contains(&flow.id));
+        let mut planner = Planner::new((&graph, reports), route.dest, &self.paths, flows);
+        let released = |of_bulk| {
+            let answers = self.offers.iter().filter(move |(_, offer)| offer.0 == of_bulk);
+            answers.filter_map(|(&tunnel, offer)| {
+                offer.1.map(|it| (tunnel, ROUNDING * it.rate - self.relief(tunnel), it))
+            })
+        };
+        let most_harm = |tunnel, release: Release| {
+            let urgent = release.price == 0.0 || reports.get(tunnel).is_some_and(Hop::is_overflowing);
+            if urgent { f64::INFINITY } else { TOLERANCE * release.price }
+        };
+        planner.shed(
+            released(false).map(|(tunnel, rate, it)| (tunnel, (rate, most_harm(tunnel, it)))).collect(),
+        );
+        planner.spread(released(true).map(|(tunnel, rate, _)| (tunnel, rate)).collect());
+        if !self.held {
+            planner.shorten();
+        }
+        let mut moves = planner.moves;
+        let mut ways: Vec<&[Step]> = self.paths.values().map(Vec::as_slice).collect();
+        let (planned, mut unplaced) = (moves.clone(), 0);
+        for it in secured.iter().chain(&planned) {
+            if ways.len() <= MOST_DETOURS && !ways.iter().any(|way| is_same(way, &it.to)) {
+                ways.push(&it.to);
+            }
+        }
+        moves.retain(|it| ways.iter().any(|way| is_same(way, &it.to)) || (unplaced += 1) != ());
+        node.routes.counters.overflows += unplaced;
+        for batch in batches(&moves) {
+            let claim = claim_for(batch, fresh(&self.paths[&batch[0].flow.path], &batch[0].to));
+            let ticket =
+                cx.probes.send(node, (route.dest, None), links(&batch[0].to), Purpose::Reserve(claim));
+            self.awaited.insert(ticket, batch.to_vec());
+        }
+        !moves.is_empty()
+    }
+
+    fn finish(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &mut Route) {
+        // A flow whose detour has failed meanwhile was not granted the tunnels that it has left since.
+        self.secured.retain(|(it, _)| route.paths.contains_key(&it.flow.path));
+        let changed = match &self.reroute {
+            Some(reroute) => node.routes.switch(node.now, route.dest, reroute.link),
+            None => !self.secured.is_empty() && (self.held || route.spend_hold(node)),
+        };
+        if let Some(reroute) = self.reroute.as_ref().filter(|_| changed) {
+            route.confirm(node, PathId::VECTOR, node.now, reroute.hops.as_deref().unwrap_or_default());
+        }
+        if changed {
+            route.change(node, &self.secured, &mut cx.next_path);
+        } else {
+            self.secured.clear();
+        }
+        for (&tunnel, (_, release)) in &self.offers {
+            let rate = self.relief(tunnel);
+            if release.is_some_and(|release| rate < FILL * release.rate) {
+                node.notify(tunnel.0, Body::Amend { link: tunnel.1, dest: route.dest, rate });
+            }
+        }
+    }
+}
+
+/// A bit for each step of `to` that `from` does not have.
+fn fresh(from: &[Step], to: &[Step]) -> u64 {
+    to.iter().rev().fold(0, |bits, step| bits << 1 | u64::from(!crosses(from, step.tunnel)))
+}
+
+/// Runs of moves that one claim can serve.
+fn batches(moves: &[Move]) -> impl Iterator<Item = &[Move]> {
+    let kind = |it: &Move| (it.flow.path, it.class, it.pressing);
+    moves.chunk_by(move |a, b| kind(a) == kind(b) && a.class != Class::Bulk && is_same(&a.to, &b.to))
+}
+
+fn claim_for(batch: &[Move], fresh: u64) -> Claim {
+    let Move { class, pressing, least_worth, .. } = batch[0];
+    let rates = batch.iter().map(|it| it.flow.rate);
+    let (rate, least) = match class {
+        Class::Bulk => (least_worth.max(1.0), least_worth),
+        _ => (rates.clone().sum(), rates.fold(Rate::INFINITY, Rate::min)),
+    };
+    Claim { class, pressing, rate, least, fresh }
+}

@@ -1,0 +1,239 @@
+//! Where a route's flows should go, by the map and by what is known of each tunnel's room. Nothing here sends.
+//!
+//! A tunnel of which nothing is known is taken to have room. The claim that follows finds out, and the next plan
+//! is the wiser for it.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use super::probes::Reports;
+use crate::admission::room::BULK_GAIN;
+use crate::link::{BULK_SHARE, LAST_RESORT};
+use crate::map::{Graph, Step, Tunnel, length};
+use crate::wire::{Class, Hop};
+use crate::{Flow, FlowId, Metric, NodeId, PathId, Rate};
+
+/// A search for one flow serves those that are no lighter than this share of it.
+const ALIKE: f64 = 0.9;
+/// Bulk takes a detour of up to its own delay, or this much on a shorter path.
+const BULK_DETOUR: Metric = Metric(15_000);
+/// Bulk looks first for a path that is worth this many times its own, since it can move only once a minute.
+const FAR_BETTER: f64 = 8.0;
+const MOST_BULK_MOVES: usize = 16;
+
+/// The longest path that is worth leaving one of this length for. The rest of the difference may be noise.
+pub(super) fn worth_taking(present: Metric) -> Metric {
+    present - Metric(150 + present.plain().0 / 50)
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Move {
+    pub flow: Flow,
+    pub to: Arc<[Step]>,
+    pub class: Class,
+    /// It may fill tunnels to the brim.
+    pub pressing: bool,
+    /// The tunnels that wanted it to leave. A shortcut has none.
+    pub relieves: Vec<Tunnel>,
+    /// As in [`Lot::value`](crate::wire::Lot::value).
+    pub value: f64,
+    /// For bulk, the least that each tunnel must be worth.
+    pub least_worth: Rate,
+}
+
+pub(super) struct Planner<'a> {
+    graph: &'a Graph,
+    reports: &'a Reports,
+    dest: NodeId,
+    paths: &'a BTreeMap<PathId, Vec<Step>>,
+    /// The flows that are yet to be placed, the heaviest first.
+    flows: Vec<Flow>,
+    /// The rate and the bulk flows that the moves so far add to each tunnel.
+    added: BTreeMap<Tunnel, (Rate, u16)>,
+    pub moves: Vec<Move>,
+}
+
+pub(super) fn crosses(path: &[Step], tunnel: Tunnel) -> bool {
+    path.iter().any(|step| step.tunnel == tunnel)
+}
+
+fn class(flow: &Flow) -> Class {
+    if flow.elastic { Class::Elastic } else { Class::Steady }
+}
+
+/// Whether the tunnel counts the flow among its bulk, and not in its firm load.
+pub(super) fn is_bulk(flow: &Flow, hop: &Hop) -> bool {
+    flow.elastic && hop.bulk_flows > 0 && flow.rate >= BULK_SHARE * (hop.firm + hop.bulk)
+}
+
+impl<'a> Planner<'a> {
+    pub fn new(
+        (graph, reports): (&'a Graph, &'a Reports),
+        dest: NodeId,
+        paths: &'a BTreeMap<PathId, Vec<Step>>,
+        flows: impl Iterator<Item = Flow>,
+    ) -> Self {
+        let flows = flows.filter(|flow| paths.contains_key(&flow.path)).collect();
+        Self { graph, reports, dest, paths, flows, added: BTreeMap::new(), moves: Vec::new() }
+    }
+
+    /// The tunnel as it would be after the moves so far, if it has been measured.
+    fn hop(&self, tunnel: Tunnel) -> Option<Hop> {
+        let (hop, added) = (self.reports.get(tunnel)?, self.added.get(&tunnel).unwrap_or(&(0.0, 0)));
+        let bulk_flows = hop.bulk_flows.saturating_add(added.1);
+        hop.measured.then_some(Hop { firm: hop.firm + added.0, bulk_flows, ..*hop })
+    }
+
+    fn search(&self, limit: Metric, admits: impl Fn(Tunnel) -> bool) -> Option<Arc<[Step]>> {
+        let cost = |step: &Step| {
+            let (to, cost) =
+                self.reports.get(step.tunnel).map_or((step.to, step.cost), |hop| (hop.to, hop.cost));
+            (to == step.to && cost < LAST_RESORT && admits(step.tunnel)).then_some(cost)
+        };
+        self.graph.shortest(self.dest, limit, cost).map(Into::into)
+    }
+
+    fn has_room(&self, flow: &Flow, pressing: bool, tunnel: Tunnel) -> bool {
+        crosses(&self.paths[&flow.path], tunnel)
+            || self.hop(tunnel).is_none_or(|hop| hop.room(class(flow), pressing) >= flow.rate)
+    }
+
+    /// The move made last, if the flow could follow it.
+    fn last_move_for(&self, flow: &Flow) -> Option<&Move> {
+        let last =
+            self.moves.last().filter(|last| (last.flow.path, last.class) == (flow.path, class(flow)))?;
+        last.to.iter().all(|step| self.has_room(flow, last.pressing, step.tunnel)).then_some(last)
+    }
+
+    fn add(&mut self, it: Move) {
+        for step in it.to.iter().filter(|step| !crosses(&self.paths[&it.flow.path], step.tunnel)) {
+            let added = self.added.entry(step.tunnel).or_default();
+            if it.class == Class::Bulk { added.1 += 1 } else { added.0 += it.flow.rate }
+        }
+        self.moves.push(it);
+    }
+
+    /// Offers each unplaced flow to `place`, in the order of `flows`.
+    fn place_each(&mut self, mut place: impl FnMut(&Self, Flow) -> Option<Move>) {
+        let mut flows = std::mem::take(&mut self.flows);
+        flows.retain(|&flow| place(self, flow).map(|it| self.add(it)).is_none());
+        self.flows = flows;
+    }
+
+    /// Takes this much off each tunnel, in as few flows as will do. No move's harm passes its tunnels' limits.
+    pub fn shed(&mut self, mut wanted: BTreeMap<Tunnel, (Rate, f64)>) {
+        // For each path and class, the lightest flow that found nowhere to go, and the last that was searched for.
+        let mut stuck: BTreeMap<(PathId, Class), Rate> = BTreeMap::new();
+        let mut searched = 0.0;
+        self.place_each(|this, flow| {
+            let from = &this.paths[&flow.path];
+            let wants_rid = |tunnel: &Tunnel| {
+                wanted.get(tunnel).is_some_and(|it| it.0 > 0.0)
+                    && this.reports.get(*tunnel).is_none_or(|hop| !is_bulk(&flow, hop))
+            };
+            let full: Vec<_> = from.iter().map(|step| step.tunnel).filter(wants_rid).collect();
+            if full.is_empty()
+                || stuck.get(&(flow.path, class(&flow))).is_some_and(|&it| flow.rate > ALIKE * it)
+            {
+                return None;
+            }
+            let same =
+                this.last_move_for(&flow).filter(|it| it.relieves == full && flow.rate > ALIKE * searched);
+            let found = same.map(|last| (Arc::clone(&last.to), last.pressing)).or_else(|| {
+                searched = flow.rate;
+                this.way_round(&flow, &full)
+            });
+            let Some((to, pressing)) = found else {
+                stuck.insert((flow.path, class(&flow)), flow.rate);
+                return None;
+            };
+            let value = f64::from((length(&to) - length(from)).0.max(1)) * 1e6 / flow.rate;
+            let relieves: Vec<_> = full.into_iter().filter(|&tunnel| !crosses(&to, tunnel)).collect();
+            if relieves.iter().all(|tunnel| value > wanted[tunnel].1) {
+                return None;
+            }
+            relieves.iter().for_each(|&tunnel| _ = wanted.entry(tunnel).and_modify(|it| it.0 -= flow.rate));
+            Some(Move { flow, to, class: class(&flow), pressing, relieves, value, least_worth: 0.0 })
+        });
+    }
+
+    /// The shortest way with room round all these tunnels, or else round any one. Failing that, a flow that is being
+    /// lost may fill others to the brim.
+    fn way_round(&self, flow: &Flow, full: &[Tunnel]) -> Option<(Arc<[Step]>, bool)> {
+        let round = |avoided: &[Tunnel], pressing| {
+            let admits = |tunnel| !avoided.contains(&tunnel) && self.has_room(flow, pressing, tunnel);
+            Some((self.search(Metric::INFINITE, admits)?, pressing))
+        };
+        let overflows = |one: &&[Tunnel]| self.reports.get(one[0]).is_some_and(Hop::is_overflowing);
+        round(full, false)
+            .or_else(|| full.chunks(1).filter(|_| full.len() > 1).find_map(|one| round(one, false)))
+            .or_else(|| full.chunks(1).filter(overflows).find_map(|one| round(one, true)))
+    }
+
+    /// Takes up to this much bulk off each tunnel, to paths where it is worth clearly more.
+    pub fn spread(&mut self, mut wanted: BTreeMap<Tunnel, Rate>) {
+        let mut left: BTreeMap<Tunnel, u16> = BTreeMap::new();
+        let mut tries = 0;
+        self.place_each(|this, flow| {
+            let from = &this.paths[&flow.path];
+            let worth_now = |tunnel| {
+                let hop = this.hop(tunnel).filter(|hop| hop.is_crowded() && is_bulk(&flow, hop))?;
+                Some(hop.worth(hop.bulk_flows.saturating_sub(*left.get(&tunnel).unwrap_or(&0))))
+            };
+            let worths = from.iter().filter_map(|step| Some((step.tunnel, worth_now(step.tunnel)?)));
+            let (bottleneck, present) = worths.min_by(|a, b| a.1.total_cmp(&b.1))?;
+            let wanted =
+                wanted.get_mut(&bottleneck).filter(|rate| **rate > 0.0 && tries < MOST_BULK_MOVES)?;
+            tries += 1;
+            let worth = |tunnel| match crosses(from, tunnel) {
+                true => worth_now(tunnel),
+                false => this.hop(tunnel).map(|hop| hop.worth(hop.bulk_flows.saturating_add(1))),
+            };
+            let limit = length(from) + length(from).max(BULK_DETOUR);
+            let (to, least_worth) =
+                [FAR_BETTER * present, BULK_GAIN * present].into_iter().find_map(|least| {
+                    let admits = |tunnel| tunnel != bottleneck && worth(tunnel).is_none_or(|it| it >= least);
+                    Some((this.search(limit, admits)?, least))
+                })?;
+            let value = to.iter().filter_map(|step| worth(step.tunnel)).fold(1e15, f64::min);
+            *wanted -= flow.rate;
+            *left.entry(bottleneck).or_default() += 1;
+            Some(Move {
+                flow,
+                to,
+                class: Class::Bulk,
+                pressing: false,
+                relieves: vec![bottleneck],
+                value,
+                least_worth,
+            })
+        });
+    }
+
+    /// Moves flows to shorter paths with room, the lightest first, so that as many as possible fit.
+    pub fn shorten(&mut self) {
+        let mut stuck = BTreeSet::new();
+        self.flows.reverse();
+        self.place_each(|this, flow| {
+            if stuck.contains(&(flow.path, class(&flow))) {
+                return None;
+            }
+            let limit = worth_taking(length(&this.paths[&flow.path]));
+            let same = this.last_move_for(&flow).filter(|last| last.relieves.is_empty());
+            let found = same.map(|last| Arc::clone(&last.to));
+            let Some(to) = found.or_else(|| this.search(limit, |tunnel| this.has_room(&flow, false, tunnel)))
+            else {
+                stuck.insert((flow.path, class(&flow)));
+                return None;
+            };
+            let (class, relieves) = (class(&flow), Vec::new());
+            Some(Move { flow, to, class, pressing: false, relieves, value: 0.0, least_worth: 0.0 })
+        });
+        self.flows.reverse();
+    }
+}
+
+/// The ids of the flows that these moves are for.
+pub(super) fn flow_ids(moves: &[Move]) -> BTreeSet<FlowId> {
+    moves.iter().map(|it| it.flow.id).collect()
+}

@@ -1,0 +1,96 @@
+//! The probes that this node has sent, and what recent ones said of each tunnel.
+
+use std::collections::BTreeMap;
+
+use crate::map::{Step, Tunnel};
+use crate::node::Node;
+use crate::wire::{Hop, Message, Probe, Purpose};
+use crate::{LinkId, NodeId, PathId, Span, Time};
+
+/// After this a tunnel is taken to have room again, until a probe finds otherwise.
+const REPORT_KEEPS: Span = Span::secs(4);
+const ANSWERED_WITHIN: Span = Span::secs(8);
+const MOST_REPORTS: usize = 1 << 16;
+
+/// The steps of a path that starts at `ingress`.
+pub(super) fn steps(ingress: NodeId, hops: &[Hop]) -> Vec<Step> {
+    let owners = std::iter::once(ingress).chain(hops.iter().map(|hop| hop.to));
+    owners
+        .zip(hops)
+        .map(|(owner, hop)| Step { tunnel: (owner, hop.link), to: hop.to, cost: hop.cost })
+        .collect()
+}
+
+pub(super) fn links(path: &[Step]) -> Vec<LinkId> {
+    path.iter().map(|step| step.tunnel.1).collect()
+}
+
+/// Whether the two cross the same tunnels.
+pub(super) fn is_same(a: &[Step], b: &[Step]) -> bool {
+    a.iter().map(|step| (step.tunnel, step.to)).eq(b.iter().map(|step| (step.tunnel, step.to)))
+}
+
+/// The latest word on each tunnel that has been heard of lately.
+#[derive(Clone, Default)]
+pub(super) struct Reports(BTreeMap<Tunnel, (Hop, Time)>);
+
+impl Reports {
+    pub fn get(&self, tunnel: Tunnel) -> Option<&Hop> {
+        self.0.get(&tunnel).map(|report| &report.0)
+    }
+
+    pub fn learn(&mut self, now: Time, owner: NodeId, hop: Hop) {
+        if self.0.len() < MOST_REPORTS {
+            self.0.insert((owner, hop.link), (hop, now));
+        }
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Sent {
+    pub dest: NodeId,
+    pub at: Time,
+    /// The path that it is a probe of, if that is in use.
+    pub path: Option<PathId>,
+}
+
+#[derive(Clone, Default)]
+pub(super) struct Probes {
+    pub reports: Reports,
+    out: BTreeMap<u16, Sent>,
+    ticket: u16,
+}
+
+impl Probes {
+    /// Sends a probe along `links`, and on by the vector. Gives its ticket.
+    pub fn send(
+        &mut self,
+        node: &mut Node<'_>,
+        (dest, path): (NodeId, Option<PathId>),
+        mut links: Vec<LinkId>,
+        purpose: Purpose,
+    ) -> u16 {
+        self.ticket = self.ticket.wrapping_add(1);
+        self.out.insert(self.ticket, Sent { dest, at: node.now, path });
+        node.routes.counters.claims_sent += u64::from(matches!(purpose, Purpose::Reserve(_)));
+        links.reverse();
+        let (ingress, ticket, back, hops) = (node.me(), self.ticket, Vec::new(), Vec::new());
+        let probe = Probe { ingress, dest, ticket, purpose, homeward: false, ahead: links, back, hops };
+        node.desk.inbox.push_back((None, Message::Probe(probe.into())));
+        ticket
+    }
+
+    /// Learns from a probe that has come home, if it is one of ours.
+    pub fn answered(&mut self, now: Time, probe: &Probe) -> Option<Sent> {
+        let sent = self.out.remove(&probe.ticket).filter(|sent| sent.dest == probe.dest)?;
+        for (step, &hop) in steps(probe.ingress, &probe.hops).iter().zip(&probe.hops) {
+            self.reports.learn(now, step.tunnel.0, hop);
+        }
+        Some(sent)
+    }
+
+    pub fn expire(&mut self, now: Time) {
+        self.out.retain(|_, sent| now - sent.at < ANSWERED_WITHIN);
+        self.reports.0.retain(|_, report| now - report.1 < REPORT_KEEPS);
+    }
+}

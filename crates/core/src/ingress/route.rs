@@ -1,0 +1,244 @@
+//! An ingress's paths to one destination, and the assignment of its flows to them.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::plan::{Move, crosses};
+use super::probes::{Probes, is_same, links, steps};
+use crate::admission::has_jumped;
+use crate::link::LAST_RESORT;
+use crate::map::{Step, Tunnel, length};
+use crate::node::Node;
+use crate::routes::SETTLING;
+use crate::wire::{Hop, Purpose};
+use crate::{Cause, DetourView, Detours, Event, Flow, FlowId, Metric, NodeId, PathId, Rate, Span, Time};
+
+/// Besides the vector's.
+pub(super) const MOST_DETOURS: usize = 15;
+/// A detour is dropped if no probe sent this recently has come back. Repair rests on this alone.
+const CONFIRMED_WITHIN: Span = Span::secs(7);
+/// A detour without flows is kept this long for new ones.
+const KEPT_UNUSED: Span = Span::secs(30);
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Path {
+    /// The vector's are empty until it has been probed.
+    pub steps: Vec<Step>,
+    /// What the last probe to come back saw, and when that had left.
+    pub hops: Vec<Hop>,
+    pub confirmed: Time,
+    used: Time,
+    /// What it carried just after the route's last change.
+    baseline: Rate,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Route {
+    pub dest: NodeId,
+    pub paths: BTreeMap<PathId, Path>,
+    moved: BTreeMap<FlowId, PathId>,
+    newborn: PathId,
+    /// Until then, a change of topology on one of the paths excuses changes.
+    excused_until: Time,
+}
+
+/// The delay that a new flow of this rate would meet on a tunnel, or cause to others, in microseconds.
+///
+/// The price begins to count where Locality's room ends, and counts in full just under where grants stop. So flows
+/// that come and go keep a full tunnel at about that level. Above it even a tunnel without a price repels them.
+fn toll(hop: &Hop, rate: Rate) -> f64 {
+    let over = |mark: f64| (hop.fullness() - mark).max(0.0);
+    hop.price * rate / 1e6 * over(0.82) / 0.04 + 1_000.0 * (over(0.88) / 0.02).powi(2)
+}
+
+fn nodes(steps: &[Step]) -> Vec<NodeId> {
+    steps.iter().map(|step| step.to).collect()
+}
+
+impl Route {
+    pub fn new(dest: NodeId) -> Self {
+        let paths = BTreeMap::from([(PathId::VECTOR, Path::default())]);
+        Self { dest, paths, moved: BTreeMap::new(), newborn: PathId::VECTOR, excused_until: Time(0) }
+    }
+
+    fn detours(&self) -> impl Iterator<Item = (PathId, &Path)> {
+        self.paths.iter().skip(1).map(|(&id, path)| (id, path))
+    }
+
+    pub fn has_detours(&self) -> bool {
+        self.paths.len() > 1
+    }
+
+    pub fn views(&self) -> Vec<DetourView> {
+        let view = |(id, path): (PathId, &Path)| DetourView {
+            id,
+            link: path.steps[0].tunnel.1,
+            nodes: nodes(&path.steps),
+            metric: length(&path.steps),
+        };
+        self.detours().map(view).collect()
+    }
+
+    pub fn excuse(&mut self, until: Time) {
+        self.excused_until = self.excused_until.max(until);
+    }
+
+    /// How long the hold forbids a change.
+    pub fn held_for(&self, node: &Node<'_>) -> Span {
+        if node.now < self.excused_until { Span::ZERO } else { node.routes.held_for(node.now, self.dest) }
+    }
+
+    /// Takes the route's one optional change, unless the hold forbids it.
+    pub fn spend_hold(&self, node: &mut Node<'_>) -> bool {
+        node.now < self.excused_until || node.routes.spend_hold(node.now, self.dest)
+    }
+
+    /// How much more these flows send into the tunnel than the route did at its last change.
+    pub fn growth(&self, flows: &[Flow], tunnel: Tunnel) -> Rate {
+        let crossing = self.paths.iter().filter(|(_, path)| crosses(&path.steps, tunnel));
+        crossing.map(|(&id, path)| carried(flows, id) - path.baseline).sum()
+    }
+
+    /// Probes each path that has not been probed since then. Gives the tickets.
+    pub fn refresh(&self, node: &mut Node<'_>, probes: &mut Probes, since: Time) -> BTreeSet<u16> {
+        let stale = self.paths.iter().filter(|(_, path)| path.steps.is_empty() || path.confirmed < since);
+        stale.map(|(&id, _)| self.probe(node, probes, id, Purpose::Refresh)).collect()
+    }
+
+    pub fn probe(&self, node: &mut Node<'_>, probes: &mut Probes, id: PathId, purpose: Purpose) -> u16 {
+        let path = self.paths.get(&id).filter(|_| id != PathId::VECTOR);
+        probes.send(node, (self.dest, Some(id)), path.map_or(Vec::new(), |path| links(&path.steps)), purpose)
+    }
+
+    /// Takes what a probe that left at `sent` saw of one of the paths.
+    pub fn confirm(&mut self, node: &mut Node<'_>, id: PathId, sent: Time, hops: &[Hop]) {
+        let Some(path) = self.paths.get_mut(&id).filter(|path| sent >= path.confirmed) else { return };
+        let seen = steps(node.me(), hops);
+        let whole = length(&seen).is_finite() && seen.last().is_some_and(|last| last.to == self.dest);
+        if id == PathId::VECTOR {
+            (path.steps, path.hops) = if whole { (seen.clone(), hops.to_vec()) } else { Default::default() };
+            path.confirmed = sent;
+            // The vector has come to where a detour was. No packet goes another way for dropping that.
+            self.retain(node, |_, path| !is_same(&path.steps, &seen));
+        } else if !whole || !is_same(&path.steps, &seen) {
+            return self.abandon(node, |failed, _| failed == id);
+        } else {
+            seen.iter().zip(hops).for_each(|(step, hop)| self.hear_report(node, step.tunnel.0, hop));
+            let Some(path) = self.paths.get_mut(&id) else { return };
+            (path.steps, path.hops, path.confirmed) = (seen, hops.to_vec(), sent);
+        }
+        self.excuse(sent + hops.iter().map(|hop| hop.window).max().unwrap_or_default());
+        self.choose_newborn(node);
+    }
+
+    /// Leaves the detours across a tunnel if it has failed, and the vector has something better.
+    pub fn hear_report(&mut self, node: &mut Node<'_>, owner: NodeId, hop: &Hop) {
+        let vector = node.routes.metric(self.dest);
+        let failed = |step: &Step, path: &Path| {
+            let worse = hop.cost >= LAST_RESORT || hop.window > Span::ZERO && has_jumped(step.cost, hop.cost);
+            !hop.cost.is_finite() || worse && length(&path.steps) - step.cost + hop.cost > vector
+        };
+        self.abandon(node, |_, path| {
+            path.steps.iter().any(|it| it.tunnel == (owner, hop.link) && failed(it, path))
+        });
+    }
+
+    /// Drops the detours that go unconfirmed or unused.
+    pub fn expire(&mut self, node: &mut Node<'_>) {
+        let now = node.now;
+        self.abandon(node, |_, path| now - path.confirmed > CONFIRMED_WITHIN);
+        let flows = node.flows(self.dest);
+        for flow in &flows {
+            self.paths.entry(flow.path).and_modify(|path| path.used = now);
+        }
+        self.retain(node, |_, path| now - path.used < KEPT_UNUSED);
+    }
+
+    /// Puts the flows of failed detours back on the vector. Like any repair, this waits for nobody.
+    fn abandon(&mut self, node: &mut Node<'_>, failed: impl Fn(PathId, &Path) -> bool) {
+        let lost: Vec<_> = self.detours().filter(|&(id, path)| failed(id, path)).collect();
+        let Some(working) = lost.iter().map(|(_, path)| path.confirmed).max() else { return };
+        let flows = node.flows(self.dest);
+        let left: Vec<_> =
+            lost.iter().filter(|it| carried(&flows, it.0) > 0.0).map(|it| nodes(&it.1.steps)).collect();
+        if !left.is_empty() {
+            let joined = vec![nodes(&self.paths[&PathId::VECTOR].steps)];
+            node.routes.record_change(Event::Detour { dest: self.dest, cause: Cause::Repair, left, joined });
+            self.excuse(working + SETTLING);
+        }
+        self.retain(node, |id, path| !failed(id, path));
+    }
+
+    fn retain(&mut self, node: &mut Node<'_>, keep: impl Fn(PathId, &Path) -> bool) {
+        let before = self.paths.len();
+        self.paths.retain(|&id, path| id == PathId::VECTOR || keep(id, path));
+        if self.paths.len() != before {
+            self.newborn = self.cheapest(node);
+            self.publish(node);
+        }
+    }
+
+    fn cheapest(&self, node: &mut Node<'_>) -> PathId {
+        let (typical, vector) = (node.typical_rate(), node.routes.metric(self.dest));
+        let cost = |(id, path): (&PathId, &Path)| {
+            let delay = if path.steps.is_empty() { vector } else { length(&path.steps) };
+            (delay + Metric(path.hops.iter().map(|hop| toll(hop, typical)).sum::<f64>() as u32), *id)
+        };
+        self.paths.iter().map(cost).min().map_or(PathId::VECTOR, |cheapest| cheapest.1)
+    }
+
+    fn choose_newborn(&mut self, node: &mut Node<'_>) {
+        if self.has_detours() {
+            let cheapest = self.cheapest(node);
+            if std::mem::replace(&mut self.newborn, cheapest) != cheapest {
+                self.publish(node);
+            }
+        }
+    }
+
+    fn publish(&mut self, node: &mut Node<'_>) {
+        if !self.has_detours() {
+            self.moved.clear();
+        }
+        let detours = self.has_detours().then(|| Detours {
+            paths: self.detours().map(|(id, path)| (id, links(&path.steps))).collect(),
+            moved: self.moved.iter().map(|(&flow, &path)| (flow, path)).collect(),
+            newborn: self.newborn,
+        });
+        node.routes.set_detours(self.dest, detours);
+    }
+
+    /// Makes one change of all these moves, each with what the probe that claimed its room saw.
+    pub fn change(&mut self, node: &mut Node<'_>, moves: &[(Move, Vec<Hop>)], next_id: &mut u16) {
+        let (now, before) = (node.now, node.flows(self.dest));
+        let running: BTreeSet<_> = before.iter().map(|flow| flow.id).collect();
+        self.moved.retain(|flow, _| running.contains(flow));
+        let (mut left, mut joined) = (BTreeSet::new(), BTreeSet::new());
+        for (it, hops) in moves {
+            let known = self.paths.iter().find(|(_, path)| is_same(&path.steps, &it.to)).map(|(&id, _)| id);
+            let id = known.unwrap_or_else(|| {
+                *next_id = next_id.checked_add(1).unwrap_or(1);
+                let (steps, hops) = (it.to.to_vec(), hops.clone());
+                self.paths
+                    .insert(PathId(*next_id), Path { steps, hops, confirmed: now, used: now, baseline: 0.0 });
+                PathId(*next_id)
+            });
+            self.moved.insert(it.flow.id, id);
+            left.insert(self.paths.get(&it.flow.path).map_or(Vec::new(), |path| nodes(&path.steps)));
+            joined.insert(nodes(&it.to));
+        }
+        if !moves.is_empty() {
+            let spilled = moves.iter().any(|it| !it.0.relieves.is_empty());
+            let (left, joined) = (left.into_iter().collect(), joined.into_iter().collect());
+            let cause = if spilled { Cause::Spill } else { Cause::Better };
+            node.routes.record_change(Event::Detour { dest: self.dest, cause, left, joined });
+            self.newborn = self.cheapest(node);
+            self.publish(node);
+        }
+        let after = node.flows(self.dest);
+        self.paths.iter_mut().for_each(|(&id, path)| path.baseline = carried(&after, id));
+    }
+}
+
+pub(super) fn carried(flows: &[Flow], path: PathId) -> Rate {
+    flows.iter().filter(|flow| flow.path == path).map(|flow| flow.rate).sum()
+}

@@ -1,0 +1,167 @@
+//! The map laid out for searching, from one node's point of view.
+
+use std::cmp::Reverse;
+use std::collections::BinaryHeap;
+
+use crate::link::LAST_RESORT;
+use crate::wire::{Adjacency, MAX_HOPS};
+use crate::{LinkId, Metric, NodeId};
+
+/// One direction of a tunnel: its owner, and the owner's number for it.
+pub(crate) type Tunnel = (NodeId, LinkId);
+
+/// One hop of a path.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) struct Step {
+    pub tunnel: Tunnel,
+    pub to: NodeId,
+    pub cost: Metric,
+}
+
+pub(crate) fn length(path: &[Step]) -> Metric {
+    path.iter().fold(Metric::ZERO, |sum, step| sum + step.cost)
+}
+
+/// Nodes are indexed by their ids. Last resorts are left out.
+pub(crate) struct Graph {
+    me: NodeId,
+    /// Ordered by where they lead, and where each node's run of them begins.
+    steps: Vec<Step>,
+    starts: Vec<u32>,
+    /// From `me` to each node.
+    distances: Vec<Metric>,
+}
+
+fn index(node: NodeId) -> usize {
+    node.0.into()
+}
+
+impl Graph {
+    pub fn new<'a>(me: NodeId, lists: impl Iterator<Item = (NodeId, &'a [Adjacency])>) -> Self {
+        let lists: Vec<_> = lists.collect();
+        let usable = |list: &'a [Adjacency]| list.iter().filter(|it| it.cost < LAST_RESORT);
+        let ids = lists.iter().flat_map(|&(node, list)| list.iter().map(|it| it.to).chain([node]));
+        let count = index(ids.fold(me, NodeId::max)) + 1;
+
+        let (mut starts, mut from) = (vec![0; count + 1], vec![&[][..]; count]);
+        for &(node, list) in &lists {
+            from[index(node)] = list;
+            usable(list).for_each(|it| starts[index(it.to)] += 1);
+        }
+        (1..=count).for_each(|at| starts[at] += starts[at - 1]);
+        let blank = Step { tunnel: (me, LinkId(0)), to: me, cost: Metric::INFINITE };
+        let mut steps = vec![blank; starts[count] as usize];
+        for &(node, list) in &lists {
+            for &Adjacency { link, to, cost } in usable(list) {
+                starts[index(to)] -= 1;
+                steps[starts[index(to)] as usize] = Step { tunnel: (node, link), to, cost };
+            }
+        }
+
+        let mut distances = vec![Metric::INFINITE; count];
+        distances[index(me)] = Metric::ZERO;
+        let mut heap = BinaryHeap::from([Reverse((Metric::ZERO, me))]);
+        while let Some(Reverse((distance, node))) = heap.pop() {
+            if distance > distances[index(node)] {
+                continue;
+            }
+            for it in usable(from[index(node)]) {
+                if distance + it.cost < distances[index(it.to)] {
+                    distances[index(it.to)] = distance + it.cost;
+                    heap.push(Reverse((distance + it.cost, it.to)));
+                }
+            }
+        }
+        Self { me, steps, starts, distances }
+    }
+
+    /// The length of the shortest path, whatever its load.
+    pub fn distance(&self, dest: NodeId) -> Metric {
+        self.distances.get(index(dest)).copied().unwrap_or(Metric::INFINITE)
+    }
+
+    /// The shortest path under `limit` whose every step `cost` admits. That may also correct the step's cost.
+    ///
+    /// This is A* backwards from `dest`, with the distance from this node as its estimate.
+    pub fn shortest(
+        &self,
+        dest: NodeId,
+        limit: Metric,
+        cost: impl Fn(&Step) -> Option<Metric>,
+    ) -> Option<Vec<Step>> {
+        if self.distance(dest) >= limit {
+            return None;
+        }
+        // For each node reached: the cost from there, and the step to take.
+        let mut onward: Vec<(Metric, Option<Step>)> = vec![(Metric::INFINITE, None); self.distances.len()];
+        onward[index(dest)].0 = Metric::ZERO;
+        let mut heap = BinaryHeap::from([Reverse((self.distance(dest), dest))]);
+        while let Some(Reverse((estimate, node))) = heap.pop() {
+            if node == self.me {
+                let path = std::iter::successors(onward[index(node)].1, |step| onward[index(step.to)].1);
+                return Some(path.take(MAX_HOPS + 1).collect::<Vec<_>>())
+                    .filter(|path| path.len() <= MAX_HOPS);
+            }
+            let rest = onward[index(node)].0;
+            if estimate > rest + self.distance(node) {
+                continue;
+            }
+            for step in &self.steps[self.starts[index(node)] as usize..self.starts[index(node) + 1] as usize]
+            {
+                let (from, before) = (step.tunnel.0, self.distance(step.tunnel.0));
+                let helps =
+                    |cost: &Metric| rest + *cost < onward[index(from)].0 && before + *cost + rest < limit;
+                if let Some(cost) = Some(step.cost).filter(helps).and_then(|_| cost(step)).filter(helps) {
+                    onward[index(from)] = (rest + cost, Some(Step { cost, ..*step }));
+                    heap.push(Reverse((before + cost + rest, from)));
+                }
+            }
+        }
+        None
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+
+    #[test]
+    fn the_search_agrees_with_bellman_ford_on_the_tunnels_that_are_admitted() {
+        let (mut rng, mut found) = (ChaCha8Rng::seed_from_u64(1), 0);
+        for _ in 0..300 {
+            let count = rng.random_range(2..20);
+            let mut draw = |link| Adjacency {
+                link: LinkId(link),
+                to: NodeId(rng.random_range(1..=count)),
+                cost: Metric(rng.random_range(1..1000)),
+            };
+            let lists: Vec<(_, Vec<_>)> =
+                (1..=count).map(|id| (NodeId(id), (0..4).map(&mut draw).collect())).collect();
+            let graph = Graph::new(NodeId(1), lists.iter().map(|(node, list)| (*node, &list[..])));
+            let open = |cost: Metric| !cost.0.is_multiple_of(3);
+
+            let mut best = vec![Metric::INFINITE; usize::from(count) + 1];
+            best[1] = Metric::ZERO;
+            for (node, list) in lists.iter().cycle().take(lists.len().pow(2)) {
+                for it in list.iter().filter(|it| open(it.cost)) {
+                    best[index(it.to)] = best[index(it.to)].min(best[index(*node)] + it.cost);
+                }
+            }
+            for dest in (2..=count).map(NodeId) {
+                let path =
+                    graph.shortest(dest, Metric::INFINITE, |step| open(step.cost).then_some(step.cost));
+                assert_eq!(path.as_deref().map_or(Metric::INFINITE, length), best[index(dest)]);
+                let end = path
+                    .iter()
+                    .flatten()
+                    .try_fold(NodeId(1), |at, step| (step.tunnel.0 == at).then_some(step.to));
+                found += usize::from(end == Some(dest));
+                assert!(path.is_none() || end == Some(dest));
+            }
+        }
+        assert!(found > 1000);
+    }
+}

@@ -1,0 +1,185 @@
+//! Every node's list of tunnels: a hint for finding detours, on which no promise but Locality rests.
+//!
+//! A node subscribes to each origin's list at its next hop for that origin. Next hops form a tree, so a change
+//! crosses one link for each node, and what the origin says wins in the end without any sequence number. Lists hold
+//! the vector's costs and never load. A node of an older release has no list, so no detour passes through it.
+
+mod graph;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+pub(crate) use self::graph::{Graph, Step, Tunnel, length};
+use crate::routes::{Routes, SlotSet};
+use crate::wire::{Adjacency, MAX_HOPS, MapPart, Message};
+use crate::{LinkId, NodeId, Span, Time};
+
+/// The least time between two editions of our own list, and between two looks at which next hops have changed.
+const REST: Span = Span::secs(1);
+/// The most adjacencies kept for one node, and for all together.
+const MOST_EACH: usize = 4096;
+const MOST_IN_ALL: usize = 1 << 20;
+
+#[derive(Clone, Default)]
+struct Origin {
+    list: Option<Arc<[Adjacency]>>,
+    /// Where we have subscribed.
+    source: Option<LinkId>,
+}
+
+#[derive(Clone, Default)]
+struct Neighbour {
+    /// By the origins' ids: the lists that it has subscribed to, and those of them that it has yet to be sent.
+    subscribed: SlotSet,
+    owed: SlotSet,
+    /// A list of which some parts have arrived.
+    partial: Option<(NodeId, Vec<Adjacency>)>,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Map {
+    origins: BTreeMap<NodeId, Origin>,
+    neighbours: BTreeMap<LinkId, Neighbour>,
+    /// Origins whose subscription may be at the wrong neighbour.
+    unsure: BTreeSet<NodeId>,
+    adjacencies: usize,
+    next_edition: Time,
+    next_look: Time,
+    /// Built when it is asked for.
+    graph: Option<Arc<Graph>>,
+}
+
+/// FNV-1a, never zero. It spares a subscriber a list that it has.
+fn digest(list: Option<&[Adjacency]>) -> u32 {
+    let Some(list) = list else { return 0 };
+    let words = list.iter().flat_map(|it| [it.link.0.into(), it.to.0.into(), it.cost.0]);
+    words.fold(0x811c_9dc5_u32, |hash, word| (hash ^ word).wrapping_mul(0x0100_0193)).max(1)
+}
+
+/// Whether the two lists are too alike to tell the whole network.
+fn is_alike(old: &[Adjacency], new: &[Adjacency]) -> bool {
+    let alike = |(a, b): (&Adjacency, &Adjacency)| {
+        (a.link, a.to) == (b.link, b.to) && a.cost.0.abs_diff(b.cost.0) <= 50 + a.cost.plain().0 / 32
+    };
+    old.len() == new.len() && old.iter().zip(new).all(alike)
+}
+
+impl Map {
+    fn list(&self, node: NodeId) -> Option<&[Adjacency]> {
+        self.origins.get(&node)?.list.as_deref()
+    }
+
+    pub fn graph(&mut self, me: NodeId) -> Arc<Graph> {
+        let lists = self.origins.iter().filter_map(|(&node, origin)| Some((node, origin.list.as_deref()?)));
+        Arc::clone(self.graph.get_or_insert_with(|| Arc::new(Graph::new(me, lists))))
+    }
+
+    fn set_list(&mut self, node: NodeId, list: Option<Arc<[Adjacency]>>) {
+        let origin = self.origins.entry(node).or_default();
+        if origin.list != list {
+            self.adjacencies += list.as_ref().map_or(0, |it| it.len());
+            self.adjacencies -= std::mem::replace(&mut origin.list, list).map_or(0, |it| it.len());
+            self.graph = None;
+            for neighbour in self.neighbours.values_mut().filter(|it| it.subscribed.contains(node.0.into())) {
+                neighbour.owed.insert(node.0.into());
+            }
+        }
+    }
+
+    /// Subscriptions last only as long as their epoch.
+    pub fn link_down(&mut self, link: LinkId) {
+        self.neighbours.remove(&link);
+        for (&node, origin) in &mut self.origins {
+            if origin.source.take_if(|source| *source == link).is_some() {
+                self.unsure.insert(node);
+            }
+        }
+    }
+
+    /// Called just before hellos leave, so that what it sends shares their packets.
+    pub fn tend(&mut self, now: Time, routes: &mut Routes) {
+        let own: Vec<_> = routes.adjacencies().filter(|_| routes.table.transit).take(MOST_EACH).collect();
+        if now >= self.next_edition && !is_alike(self.list(routes.me()).unwrap_or_default(), &own) {
+            self.next_edition = now + REST;
+            self.set_list(routes.me(), Some(own.into()));
+        }
+        // A first subscription is sent at once. Others wait, as a next hop often changes again.
+        let looking = now >= self.next_look;
+        if looking {
+            self.next_look = now + REST;
+        }
+        self.unsure.extend(std::iter::from_fn(|| routes.rerouted.pop()).map(|id| NodeId(id as u16)));
+        for node in std::mem::take(&mut self.unsure) {
+            if !(looking || self.list(node).is_none()) || !self.subscribe(now, routes, node) {
+                self.unsure.insert(node);
+            }
+        }
+        for (&link, neighbour) in &mut self.neighbours {
+            while routes.takes_hints(link)
+                && let Some(id) = neighbour.owed.pop()
+            {
+                let node = NodeId(id as u16);
+                let Some(list) = self.origins.get(&node).and_then(|it| it.list.as_ref()) else { continue };
+                for start in (0..list.len().max(1)).step_by(MAX_HOPS) {
+                    let adjacencies = list[start..list.len().min(start + MAX_HOPS)].to_vec();
+                    let part = MapPart {
+                        node,
+                        first: start == 0,
+                        last: start + MAX_HOPS >= list.len(),
+                        adjacencies,
+                    };
+                    routes.post_hint(now, link, Message::Map(part));
+                }
+            }
+        }
+    }
+
+    /// Moves the subscription to the next hop, or forgets an origin that has none. False if it must be tried again.
+    fn subscribe(&mut self, now: Time, routes: &mut Routes, node: NodeId) -> bool {
+        let Some(link) = routes.table.next_hop(node) else {
+            self.set_list(node, None);
+            self.origins.remove(&node);
+            return true;
+        };
+        let digest = digest(self.list(node));
+        let source = &mut self.origins.entry(node).or_default().source;
+        if *source != Some(link) && routes.takes_hints(link) {
+            *source = Some(link);
+            routes.post_hint(now, link, Message::Subscribe { node, digest: Some(digest) });
+        }
+        *source == Some(link)
+    }
+
+    /// `held` is the digest of the list that the neighbour has, or nothing if it wants no more.
+    pub fn hear_subscription(&mut self, link: LinkId, node: NodeId, held: Option<u32>) {
+        let (ours, id) = (digest(self.list(node)), node.0.into());
+        let neighbour = self.neighbours.entry(link).or_default();
+        neighbour.subscribed.remove(id);
+        neighbour.owed.remove(id);
+        if let Some(held) = held {
+            neighbour.subscribed.insert(id);
+            if held != ours {
+                neighbour.owed.insert(id);
+            }
+        }
+    }
+
+    pub fn hear_part(&mut self, now: Time, routes: &mut Routes, link: LinkId, part: MapPart) {
+        let MapPart { node, first, last, adjacencies } = part;
+        let partial = &mut self.neighbours.entry(link).or_default().partial;
+        let start = if first { Some((node, Vec::new())) } else { partial.take() };
+        let Some((_, mut list)) = start.filter(|start| start.0 == node) else {
+            return routes.counters.nonsense += 1;
+        };
+        list.extend(adjacencies);
+        if list.len() > MOST_EACH || self.adjacencies + list.len() > MOST_IN_ALL {
+            routes.counters.overflows += 1;
+        } else if !last {
+            *partial = Some((node, list));
+        } else if self.origins.get(&node).is_some_and(|origin| origin.source == Some(link)) {
+            self.set_list(node, Some(list.into()));
+        } else if routes.takes_hints(link) {
+            routes.post_hint(now, link, Message::Subscribe { node, digest: None });
+        }
+    }
+}

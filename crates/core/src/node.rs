@@ -1,0 +1,116 @@
+//! The rest of a router, as admission and the ingress need it for one turn.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use crate::link::Link;
+use crate::routes::Routes;
+use crate::wire::{Body, MAX_HOPS, Message, Notice, Probe};
+use crate::{Flow, LinkId, Meter, NodeId, PathId, Rate, Sender, Span, Time, Usage};
+
+/// Reading the flows or a link's senders scans a table, so a reading serves for this long.
+const READING_KEEPS: Span = Span::millis(100);
+
+/// What outlasts a turn.
+#[derive(Clone, Default)]
+pub(crate) struct Desk {
+    /// Probes and notices to act on, each with the link that it came by unless it began here.
+    pub inbox: VecDeque<(Option<LinkId>, Message)>,
+    read: Time,
+    /// By destination, the heaviest first.
+    flows: Option<Arc<[Flow]>>,
+    typical: Rate,
+    senders: BTreeMap<LinkId, Arc<[Sender]>>,
+}
+
+pub(crate) struct Node<'a> {
+    pub now: Time,
+    pub routes: &'a mut Routes,
+    pub links: &'a mut [Option<Link>],
+    pub desk: &'a mut Desk,
+    pub meter: &'a dyn Meter,
+}
+
+impl Node<'_> {
+    pub fn me(&self) -> NodeId {
+        self.routes.me()
+    }
+
+    pub fn link_ids(&self) -> impl Iterator<Item = LinkId> + use<> {
+        (0..self.links.len()).map(|index| LinkId(index as u16))
+    }
+
+    pub fn usage(&self, link: LinkId) -> Option<Usage> {
+        self.links.get(link.index())?.as_ref()?.usage(self.now)
+    }
+
+    /// For how much longer a change in the link excuses the routes that cross it.
+    pub fn window(&self, link: LinkId) -> Span {
+        self.routes.link_window(self.now, link)
+    }
+
+    fn age_readings(&mut self) {
+        if self.now - self.desk.read > READING_KEEPS {
+            (self.desk.read, self.desk.flows) = (self.now, None);
+            self.desk.senders.clear();
+        }
+    }
+
+    pub fn senders(&mut self, link: LinkId) -> Arc<[Sender]> {
+        self.age_readings();
+        Arc::clone(self.desk.senders.entry(link).or_insert_with(|| self.meter.senders(link).into()))
+    }
+
+    /// All our running flows, in order of destination.
+    pub fn all_flows(&mut self) -> Arc<[Flow]> {
+        self.age_readings();
+        Arc::clone(self.desk.flows.get_or_insert_with(|| {
+            let mut flows = self.meter.flows();
+            flows.retain(|flow| flow.rate > 0.0);
+            flows.sort_by(|a, b| a.dest.cmp(&b.dest).then(b.rate.total_cmp(&a.rate)).then(a.id.cmp(&b.id)));
+            let mean = |elastic: bool| {
+                let rates = flows.iter().filter(|flow| elastic || !flow.elastic).map(|flow| flow.rate);
+                Some(rates.clone().sum::<Rate>() / rates.count() as f64).filter(|mean| mean.is_finite())
+            };
+            self.desk.typical = mean(false).or(mean(true)).unwrap_or(0.0);
+            flows.into()
+        }))
+    }
+
+    /// What a new flow is expected to send: the mean of ours that cannot be bulk, if there are any.
+    pub fn typical_rate(&mut self) -> Rate {
+        self.all_flows();
+        self.desk.typical
+    }
+
+    /// What the vector's next hop carries for `dest`, ours and others'.
+    pub fn vector_rate(&mut self, dest: NodeId) -> Rate {
+        let Some(link) = self.routes.table.next_hop(dest) else { return 0.0 };
+        self.senders(link).iter().filter(|sender| sender.dest == dest).map(|sender| sender.rate).sum()
+    }
+
+    /// Our flows to `dest`, the heaviest first, each with the path that its next packet will take.
+    pub fn flows(&mut self, dest: NodeId) -> Vec<Flow> {
+        let (all, detours) = (self.all_flows(), self.routes.table.detours(dest));
+        let path = |flow: &Flow| detours.map_or(PathId::VECTOR, |it| it.path_of(flow.id, Some(flow.path)).0);
+        let own =
+            all[all.partition_point(|flow| flow.dest < dest)..].iter().take_while(|flow| flow.dest == dest);
+        own.map(|flow| Flow { path: path(flow), ..*flow }).collect()
+    }
+
+    /// Sends a notice from this node, which may be to itself.
+    pub fn notify(&mut self, to: NodeId, body: Body) {
+        let notice = Notice { from: self.me(), to, hops_left: MAX_HOPS as u8, body };
+        self.desk.inbox.push_back((None, Message::Notice(notice.into())));
+    }
+
+    /// Sends a probe one hop back the way that it came.
+    pub fn send_home(&mut self, mut probe: Probe) {
+        probe.homeward = true;
+        probe.ahead.clear();
+        match probe.back.pop() {
+            Some(link) => self.routes.post(self.now, link, Message::Probe(probe.into())),
+            None => self.desk.inbox.push_back((None, Message::Probe(probe.into()))),
+        }
+    }
+}

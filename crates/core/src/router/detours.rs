@@ -1,0 +1,99 @@
+//! Runs admission, the ingress and the vector's optional changes, and carries probes and notices between them.
+
+use super::Router;
+use crate::admission::Admission;
+use crate::ingress::Ingress;
+use crate::node::Node;
+use crate::reroute::Rerouter;
+use crate::wire::{Body, Hop, MAX_HOPS, Message, Notice, Probe};
+use crate::{LinkId, Meter, NoTraffic, NodeId, PathId, Time};
+
+#[derive(Clone, Default)]
+pub(super) struct Traffic {
+    pub admission: Admission,
+    pub ingress: Ingress,
+    rerouter: Rerouter,
+}
+
+impl Traffic {
+    pub fn deadline(&self) -> Time {
+        self.admission.deadline().min(self.ingress.deadline()).min(self.rerouter.deadline())
+    }
+
+    pub fn tick(&mut self, node: &mut Node<'_>, hello: bool) {
+        self.admission.tick(node);
+        if hello {
+            self.admission.forget_watchers(node.now);
+            self.ingress.cx.map.tend(node.now, node.routes);
+            self.ingress.tick(node);
+        }
+    }
+
+    /// Does all that is due.
+    pub fn advance(&mut self, node: &mut Node<'_>) {
+        self.admission.report_failures(node);
+        loop {
+            if let Some((from, message)) = node.desk.inbox.pop_front() {
+                match message {
+                    Message::Probe(probe) => self.hear_probe(node, from, *probe),
+                    Message::Notice(notice) => self.hear_notice(node, from, *notice),
+                    _ => {}
+                }
+            } else if self.admission.deadline() <= node.now {
+                self.admission.close_rounds(node);
+            } else if !self.rerouter.tend_next(node, &mut self.ingress) && !self.ingress.tend_next(node) {
+                return;
+            }
+        }
+    }
+
+    fn hear_probe(&mut self, node: &mut Node<'_>, from: Option<LinkId>, mut probe: Probe) {
+        match (from, probe.homeward) {
+            (None, true) if probe.ingress == node.me() => self.ingress.hear_probe(node, &probe),
+            (Some(_), true) => self.admission.pass_back(node, probe),
+            (_, false)
+                if probe.back.len() + usize::from(from.is_some()) == probe.hops.len()
+                    && probe.hops.len() < MAX_HOPS =>
+            {
+                probe.back.extend(from);
+                self.admission.pass(node, probe);
+            }
+            _ => node.routes.counters.nonsense += 1,
+        }
+    }
+
+    fn hear_notice(&mut self, node: &mut Node<'_>, arrived_by: Option<LinkId>, notice: Notice) {
+        let Notice { from, to, hops_left, .. } = notice;
+        if to != node.me() {
+            let may_send = hops_left > 0 && (node.routes.table.transit || arrived_by.is_none());
+            if let Some(link) = node.routes.table.next_hop(to).filter(|_| may_send) {
+                let hops_left = hops_left.min(MAX_HOPS as u8) - 1;
+                node.routes.post(node.now, link, Message::Notice(Notice { hops_left, ..notice }.into()));
+            }
+            return;
+        }
+        match notice.body {
+            Body::Report(hop) => self.ingress.hear_report(node, from, hop),
+            Body::Solicit { dest, hop } => self.ingress.hear_solicit(node, from, dest, hop),
+            Body::Release(release) => self.ingress.hear_release(node, from, release),
+            Body::Offer(offer) => self.admission.hear_offer(node, from, offer),
+            Body::Amend { link, dest, rate } => self.admission.amend_release(node, link, (from, dest), rate),
+        }
+    }
+}
+
+impl Router {
+    pub(super) fn traffic<'a>(&'a mut self, now: Time, meter: &'a dyn Meter) -> (&'a mut Traffic, Node<'a>) {
+        let Self { traffic, routes, links, desk, .. } = self;
+        (traffic, Node { now, routes, links, desk, meter })
+    }
+
+    /// The tunnels of one of this node's paths to `dest`. They stop short of it if the path is broken.
+    ///
+    /// Gives nothing while the probe is out, and a node of an older release never answers. An answer keeps only
+    /// briefly, so call this again after every `advance`, and before `poll_transmit`.
+    pub fn trace(&mut self, now: Time, dest: NodeId, path: PathId) -> Option<Vec<Hop>> {
+        let (traffic, mut node) = self.traffic(now, &NoTraffic);
+        traffic.ingress.trace(&mut node, dest, path)
+    }
+}
