@@ -1,12 +1,12 @@
 //! Follows what the nodes did, in order of time: shows each new table to the flows, the tracers and the judge.
 
-use neap_core::{LinkId, NextHops, Table};
+use neap_core::{LinkId, Table};
 use neap_judge::Fate;
-use neap_scenario::{DirIx, FlowIx, NodeIx};
+use neap_scenario::{DirIx, FlowIx, Nanos, NodeIx};
 
-use crate::counts::Ramp;
-use crate::host::Note;
-use crate::node::Inbound;
+use crate::counts::{Stream, Tally};
+use crate::host::{Note, Told};
+use crate::node::{Inbound, Link};
 use crate::node_id;
 use crate::world::World;
 
@@ -16,10 +16,10 @@ impl World<'_, '_> {
         let mut notes = std::mem::take(&mut self.notes);
         self.fleet.collect(&mut notes);
         for (at, note) in notes.drain(..) {
-            self.fly_tracers(at);
+            self.catch_up(at);
             let time = self.time();
             match note {
-                Note::Published { node, table, routes } => self.publish(node, table, routes),
+                Note::Published { node, table, told } => self.publish(node, table, told),
                 Note::DeclaredDead(dir) => self.judge.link_down(dir, time),
                 Note::AnnouncedEarly(node) => self.judge.announced_early(node, time),
                 Note::MayRelay(node, may) => self.tracers.may_relay[node] = may,
@@ -28,11 +28,20 @@ impl World<'_, '_> {
             }
         }
         self.notes = notes;
-        self.fly_tracers(self.front);
+        self.catch_up(self.front);
         self.settle_flows();
     }
 
-    fn publish(&mut self, at: NodeIx, table: Option<Table>, routes: Vec<(NodeIx, Option<NextHops>)>) {
+    /// Moves the present to `limit`. On the way, tracers fly and flows start and stop.
+    fn catch_up(&mut self, limit: Nanos) {
+        while self.sessions.next_due() < limit {
+            self.fly_tracers(self.sessions.next_due());
+            self.start_and_stop_flows();
+        }
+        self.fly_tracers(limit);
+    }
+
+    fn publish(&mut self, at: NodeIx, table: Option<Table>, told: Told) {
         if table.is_none() {
             self.tables.set_paused(at, false);
             self.release_tracers(at, |world, tracer| world.end_tracer(tracer, Fate::Lost));
@@ -44,26 +53,29 @@ impl World<'_, '_> {
                 self.fluid.set_pace(dir, new.map_or(f64::INFINITY, |bytes| 8.0 * bytes));
             }
         }
+        // The table shows a change whether or not the router tells of it. All in one table are one change.
+        let tables = self.tables.table(at).zip(table.as_ref());
+        let mut changes = tables.map_or(Vec::new(), |(old, new)| self.fluid.detours_changed(at, old, new));
+        changes.extend(told.detours.into_iter().map(|dest| (dest, false)));
         let links_changed = self.tables.publish(at, table);
-        let changed = routes.into_iter().filter(|(dest, hops)| self.copy_route(at, *dest, hops.as_ref()));
-        let dests = changed.map(|route| route.0).collect();
+        let mut dests = Vec::new();
+        for (dest, link) in told.routes {
+            if self.tables.set_route(at, dest, link) {
+                let dir = link.map(|link| self.scenario.nodes[at].links[link.index()].1 as u32);
+                changes.extend(self.started.then(|| (dest, self.fluid.route_changed(at, dest, dir))));
+                dests.push(dest);
+            }
+        }
+        changes.sort_unstable_by_key(|&(dest, moved)| (dest, !moved));
+        changes.dedup_by_key(|change| change.0);
+        for (dest, moved) in changes {
+            self.judge.route_change(self.time(), at, dest, moved);
+        }
         if links_changed {
             self.links_changed(at);
         }
         self.look_for_loops(at, dests);
         self.route_flows();
-    }
-
-    /// Returns whether the node's route differs from the one last seen.
-    fn copy_route(&mut self, at: NodeIx, dest: NodeIx, hops: Option<&NextHops>) -> bool {
-        let changed = self.tables.set_route(at, dest, hops);
-        if changed && self.started {
-            let links = &self.scenario.nodes[at].links;
-            let dir_of = |bucket| Some(links[hops?.link(bucket).index()].1 as u32);
-            let moved = self.fluid.route_changed(at, dest, dir_of);
-            self.judge.route_change(self.time(), at, dest, moved);
-        }
-        changed
     }
 
     /// The node's ports or transit have changed, or it has started, died, paused or resumed.
@@ -82,7 +94,7 @@ impl World<'_, '_> {
         for dir in admitted.into_iter().filter(|_| transit) {
             let (sender, link) = (self.scenario.ends(dir).0, self.fleet.far_link(dir ^ 1));
             let Some(table) = self.tables.table(sender) else { continue };
-            let uses = |&dest: &NodeIx| table.next_hops(node_id(dest)).is_some_and(|hops| hops.uses(link));
+            let uses = |&dest: &NodeIx| table.next_hop(node_id(dest)) == Some(link);
             self.look_for_loops(sender, dests.clone().filter(uses).collect());
         }
     }
@@ -138,18 +150,24 @@ impl World<'_, '_> {
         self.fluid.rate_flows(now);
         while let Some(dir) = self.fluid.changed_dirs.pop() {
             let (offered_bps, queue) = (self.fluid.load_bps(dir), self.fluid.queue(dir));
-            let (bps, (sender, link)) = (offered_bps.min(queue.pace_bps), self.fleet.sender(dir));
-            let counts = &mut sender.counts[link];
-            counts.sent.set_rate(now, bps);
-            counts.dropped.set_rate(now, offered_bps - bps);
+            let passing = if offered_bps > queue.pace_bps { queue.pace_bps / offered_bps } else { 1.0 };
+            let [fitting, too_big] = self.fluid.streams(dir);
+            let offered = Stream::new(offered_bps, offered_bps / 8.0 / (fitting.pps + too_big.pps));
+            let (sender, link) = self.fleet.sender(dir);
+            let Link { counts, wire, .. } = &mut sender.links[link];
+            counts.dropped.set_stream(now, offered.thinned(1.0 - passing));
             counts.bulk.set_rate(now, queue.bulk_bps);
             counts.bulk_flows = queue.bulk_flows;
-            let wire = &mut sender.links[link].wire;
-            wire.edit(now, |pipe| pipe.set_fluid(now, bps));
-            let ramp = wire.next_ramp(now);
-            self.post_ramp(dir, ramp);
-            self.busy.add(dir as u32);
+            wire.set_data(now, fitting.thinned(passing), too_big.thinned(passing));
+            let tally = wire.next_tally(now);
+            self.post_tally(dir, tally);
+            self.stir_queue(dir);
         }
+    }
+
+    /// Has all the directions that share this one's queue follow it.
+    pub fn stir_queue(&mut self, dir: DirIx) {
+        self.fleet.on_same_queue(dir).for_each(|dir| self.busy.add(dir as u32));
     }
 
     /// Lets flows and counters follow the queues that are filling, overflowing or draining.
@@ -161,23 +179,23 @@ impl World<'_, '_> {
             self.fluid.follow_shares(dir, wire.shares(now));
             self.fluid.follow_pace(dir);
             self.tracers.note_delay(now, dir, wire);
-            if wire.is_busy(now) {
+            if wire.pipe().is_busy(now) {
                 self.busy.add(dir as u32);
             }
-            let ramp = wire.next_ramp(now);
-            self.post_ramp(dir, ramp);
+            let tally = wire.next_tally(now);
+            self.post_tally(dir, tally);
         }
         self.settle_flows();
     }
 
     /// Tells the far end of a direction how its data will arrive.
-    pub fn post_ramp(&mut self, dir: DirIx, ramp: Option<Ramp>) {
-        if let Some(ramp) = ramp {
+    pub fn post_tally(&mut self, dir: DirIx, tally: Option<Tally>) {
+        if let Some(tally) = tally {
             let (group, _) = self.fleet.group_of(self.scenario.ends(dir).1);
-            // Earlier ramps may still be among the group's letters.
+            // Earlier tallies may still be among the group's letters.
             group.file_incoming();
             let (receiver, link) = self.fleet.sender(dir ^ 1);
-            receiver.post(Inbound::data(LinkId(link as u16), ramp));
+            receiver.post(Inbound::data(LinkId(link as u16), tally));
         }
     }
 }

@@ -6,18 +6,18 @@
 use std::net::{IpAddr, Ipv6Addr};
 
 use neap_core::{
-    Arrival, DownReason, Event, Law, LinkId, MAX_NAME, NextHops, Rate, Record, Router, Table, announced,
-    can_wait,
+    Arrival, DownReason, Event, Law, LinkId, MAX_NAME, Rate, Record, Router, Table, announced, can_wait,
+    is_control,
 };
-use neap_scenario::{DirIx, Nanos, NodeIx, Scenario};
+use neap_scenario::{Class, DirIx, Nanos, NodeIx, Scenario};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
 use crate::agenda::Agenda;
 use crate::counts::Readings;
 use crate::gate::Gate;
+use crate::meters::Meters;
 use crate::node::{Arriving, Control, Inbound, Node};
-use crate::routed::Routed;
 use crate::totals::Totals;
 use crate::trace::Interests;
 use crate::wire::HEADER_BYTES;
@@ -31,18 +31,18 @@ pub struct Surroundings<'a> {
     pub scenario: &'a Scenario,
     pub law: Law,
     pub prepare: Option<Prepare<'a>>,
-    pub routed: &'a Routed,
+    pub meters: &'a Meters,
     /// The watched nodes, if there is a trace.
     pub watched: Option<Vec<NodeIx>>,
 }
 
 /// Something that a node did.
 pub enum Note {
-    /// A new table, or none for a process that has ended, with the routes that it says have changed.
+    /// A new table, or none for a process that has ended.
     Published {
         node: NodeIx,
         table: Option<Table>,
-        routes: Vec<(NodeIx, Option<NextHops>)>,
+        told: Told,
     },
     DeclaredDead(DirIx),
     AnnouncedEarly(NodeIx),
@@ -54,6 +54,15 @@ pub enum Note {
         arrives: Nanos,
     },
     Trace(String),
+}
+
+/// What a router says has changed in its table.
+#[derive(Default)]
+pub struct Told {
+    /// Destinations, with their new next hops.
+    pub routes: Vec<(NodeIx, Option<LinkId>)>,
+    /// Destinations to which flows have moved between paths.
+    pub detours: Vec<NodeIx>,
 }
 
 #[derive(Clone, Copy, Default)]
@@ -76,6 +85,8 @@ enum Wake {
     Timer,
     /// A control packet that cannot wait has arrived.
     Packet,
+    /// A throttled node may take the turn that it had to put off.
+    Slice,
 }
 
 /// Aligned so that two threads never write to one cache line.
@@ -167,6 +178,7 @@ impl Group {
         let (id, name, local) =
             (node_id(node.at), &around.scenario.nodes[node.at].name, node.clock.read(now));
         let record = Record {
+            roles: None,
             name: name[..name.floor_char_boundary(MAX_NAME)].to_owned(),
             prefixes: vec![IpAddr::from(Ipv6Addr::new(0xfd00, 0x7e, 0, 0, 0, 0, 0, id.0)).into()],
         };
@@ -174,12 +186,11 @@ impl Group {
         if let Some(prepare) = around.prepare {
             prepare(&mut router);
         }
-        for (number, (link, counts)) in node.links.iter_mut().zip(&mut node.counts).enumerate() {
+        for (number, link) in node.links.iter_mut().enumerate() {
             let id = router.add_link(local, capacities.get(number).copied().flatten());
             assert_eq!(id.index(), number, "links are numbered from zero");
             link.heard_life = 0;
-            counts.sent = Default::default();
-            counts.received.reset();
+            link.counts.restart(link.wire.sent(now));
         }
         node.router = Some(router);
         node.life += 1;
@@ -195,16 +206,21 @@ impl Group {
         let Some(router) = node.router.take() else { return };
         self.totals.add_counters(router.counters());
         (node.disk, node.table_version, node.paused, node.leaving) = (capacities, None, false, false);
-        self.notes.push((now, Note::Published { node: node.at, table: None, routes: Vec::new() }));
+        self.notes.push((now, Note::Published { node: node.at, table: None, told: Told::default() }));
     }
 
     /// One turn of a node's loop, if it is running.
     pub fn run_node(&mut self, now: Nanos, index: u16, around: &Surroundings) {
         let node = &mut self.nodes[usize::from(index)];
-        if node.router.is_some() && !node.paused {
+        let next_run = node.slices.next_run(now);
+        if next_run > now {
+            if std::mem::replace(&mut node.put_off_to, next_run) != next_run {
+                self.agenda.add(next_run, (index, Wake::Slice));
+            }
+        } else if node.router.is_some() && !node.paused {
             self.totals.wakes += 1;
             let could_relay = node.gate.is_none();
-            receive_and_advance(now, node, around.routed);
+            receive_and_advance(now, node, around.meters);
             if could_relay != node.gate.is_none() {
                 self.notes.push((now, Note::MayRelay(node.at, !could_relay)));
             }
@@ -218,12 +234,11 @@ impl Group {
     fn publish(&mut self, now: Nanos, index: u16, around: &Surroundings) {
         let node = &mut self.nodes[usize::from(index)];
         let Some(router) = &mut node.router else { return };
-        let mut routes = Vec::new();
+        let mut told = Told::default();
         while let Some(event) = router.poll_event() {
             match event {
-                Event::Route { dest, .. } => {
-                    routes.push((node_ix(dest), router.table().next_hops(dest).cloned()))
-                }
+                Event::Route { dest, .. } => told.routes.push((node_ix(dest), router.table().next_hop(dest))),
+                Event::Detour { dest, .. } => told.detours.push(node_ix(dest)),
                 Event::LinkDown { link, reason: DownReason::Silent | DownReason::Unacknowledged, .. } => {
                     self.notes.push((now, Note::DeclaredDead(node.links[link.index()].dir as DirIx)));
                 }
@@ -237,10 +252,10 @@ impl Group {
         }
         if node.table_version.replace(router.table_version()) != Some(router.table_version()) {
             let table = router.table().clone();
-            for (counts, link) in node.counts.iter_mut().zip(0..) {
-                counts.received.set_counting(now, table.port(LinkId(link)).is_some());
+            for (link, id) in node.links.iter_mut().zip(0..) {
+                link.counts.received.set_counting(now, table.port(LinkId(id)).is_some());
             }
-            self.notes.push((now, Note::Published { node: node.at, table: Some(table), routes }));
+            self.notes.push((now, Note::Published { node: node.at, table: Some(table), told }));
         }
     }
 
@@ -249,7 +264,7 @@ impl Group {
         loop {
             let node = &mut self.nodes[usize::from(index)];
             let Some(router) = &mut node.router else { return };
-            let readings = Readings { now, node: node.at, links: &node.counts, routed: around.routed };
+            let readings = Readings { now, node: node.at, links: &node.links, meters: around.meters };
             let Some(id) = router.poll_transmit(local, &readings, &mut self.datagram) else { return };
             let me = node_id(node.at);
             if node.gate.is_some() && announced(&self.datagram).routes.iter().any(|&dest| dest != me) {
@@ -257,21 +272,21 @@ impl Group {
             }
             let (link, size) = (&mut node.links[id.index()], self.datagram.len() + HEADER_BYTES);
             self.control_bytes += size as u64;
-            let Some((arrives, data_ahead)) = link.wire.send(now, size, &mut self.rng) else { continue };
-            if link.restarted {
+            let class = if is_control(&self.datagram) { Class::Control } else { Class::Data };
+            let Some((arrives, data_ahead)) = link.wire.send(now, size, class) else { continue };
+            if link.restarted && class == Class::Control {
                 self.notes.push((now, Note::Control { dir: link.dir as DirIx, arrives }));
             }
 
             let bytes = self.datagram[..].into();
             let control =
                 Control { bytes, data_ahead, sender_life: node.life, receiver_life: link.heard_life };
-            // On a lossy wire the packet has settled how much data was lost ahead of it.
-            let ramp = if link.wire.pipe().params().loss > 0.0 { link.wire.next_ramp(now) } else { None };
+            let tally = if link.wire.is_noisy() { link.wire.next_tally(now) } else { None };
             let (to, link) = (link.far, LinkId(link.far_link));
             let inbound = Inbound { at: arrives, link, what: Arriving::Control(control) };
             self.send(Letter { to, can_wait: can_wait(&self.datagram), inbound });
-            if let Some(ramp) = ramp {
-                self.send(Letter { to, can_wait: true, inbound: Inbound::data(link, ramp) });
+            if let Some(tally) = tally {
+                self.send(Letter { to, can_wait: true, inbound: Inbound::data(link, tally) });
             }
         }
     }
@@ -293,7 +308,7 @@ impl Group {
     }
 }
 
-fn receive_and_advance(now: Nanos, node: &mut Node, routed: &Routed) {
+fn receive_and_advance(now: Nanos, node: &mut Node, meters: &Meters) {
     let local = node.clock.read(now);
     node.last_run = now;
     // The gate that applies if this turn shows that a pause has cost the node all its epochs. A handshake begun
@@ -306,13 +321,13 @@ fn receive_and_advance(now: Nanos, node: &mut Node, routed: &Routed) {
                 gate.table_arrived(link.index());
             }
         }
-        let data = node.counts[link.index()].received.behind(control.data_ahead);
+        let data = node.links[link.index()].counts.received.behind(control.data_ahead);
         if let Some(router) = &mut node.router {
             router.receive(local, link, Arrival { at: node.clock.read(arrived), data }, &control.bytes);
         }
     }
     let Some(router) = &mut node.router else { return };
-    router.advance(local, &Readings { now, node: node.at, links: &node.counts, routed });
+    router.advance(local, &Readings { now, node: node.at, links: &node.links, meters });
 
     let port = |link: usize| router.table().port(LinkId(link as u16));
     if let Some((gate, before)) = resumed

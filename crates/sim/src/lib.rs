@@ -16,10 +16,11 @@ mod follow;
 mod gate;
 mod host;
 mod laws;
+mod meters;
 mod node;
 mod queue;
-mod routed;
 pub mod search;
+mod sessions;
 mod tables;
 mod totals;
 mod trace;
@@ -36,13 +37,13 @@ use rand_chacha::ChaCha8Rng;
 use crate::crew::Crew;
 use crate::fleet::Fleet;
 use crate::host::Surroundings;
-use crate::routed::Routed;
+use crate::meters::Meters;
 use crate::world::World;
 
 pub use laws::LAWS;
 pub use trace::Trace;
 
-/// The size of every data packet on a tunnel, all headers included.
+/// The size of a steady flow's packets on a tunnel, all headers included, unless the scenario gives one.
 pub const PACKET_BYTES: usize = 500;
 
 /// The most tunnels that a packet may cross, as with a TTL of 64.
@@ -77,15 +78,22 @@ pub fn simulate(scenario: &Scenario, options: Options, mut progress: impl FnMut(
     let seed = options.seed.unwrap_or(scenario.seed);
     let (name, law) = LAWS[options.law];
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
-    let (fleet, routed) = (Fleet::new(scenario, &mut rng), Routed::default());
+    let (fleet, meters) = (Fleet::new(scenario, &mut rng), Meters::new(scenario));
     let watched = options.trace.as_ref().map(|trace| trace.watched().to_vec());
-    let around = Surroundings { scenario, law, prepare: options.prepare, routed: &routed, watched };
+    let around = Surroundings { scenario, law, prepare: options.prepare, meters: &meters, watched };
     let threads = options.threads.unwrap_or_else(rayon::current_num_threads);
     let setup =
         Setup { mode: Mode::Sim, subject: name.into(), seed, packet_bytes: PACKET_BYTES, sees_tables: true };
     Crew::hire(around, fleet.groups.len(), threads, |crew| {
         World::new(crew, fleet, Judge::new(scenario, setup), options.trace, &mut rng).run(&mut progress)
     })
+}
+
+/// Draws from this leave a seed's clocks and flows as they are, so that runs of different versions compare.
+fn side_stream(rng: &ChaCha8Rng, number: u64) -> ChaCha8Rng {
+    let mut side = ChaCha8Rng::from_seed(rng.get_seed());
+    side.set_stream(number);
+    side
 }
 
 fn node_id(node: NodeIx) -> NodeId {

@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use neap_core::{Arrival, BUCKETS, Count, LinkId, Meter, NodeId, Queued, Record, Router, Time};
+use neap_core::{Arrival, Count, LinkId, Meter, NodeId, Queued, Record, Router, Time};
 use neap_scenario::{MILLISECOND, Nanos, Params, Pipe, SECOND};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
@@ -32,10 +32,6 @@ impl Meter for Counts {
 
     fn received(&self, _: LinkId) -> Count {
         self.received
-    }
-
-    fn buckets(&self, _: NodeId) -> [u32; BUCKETS] {
-        [0; BUCKETS]
     }
 }
 
@@ -89,7 +85,7 @@ fn police(tokens: &mut f64, bytes: usize) -> Option<()> {
 impl Pair {
     fn new(seed: u64, load: Load) -> Self {
         let end = |id: u16| {
-            let record = Record { name: id.to_string(), prefixes: Vec::new() };
+            let record = Record { name: id.to_string(), ..Record::default() };
             let mut router = Router::new(NodeId(id), record, seed << 8 | u64::from(id), Time(1_000_000));
             router.add_link(Time(1_000_000), None);
             let (rate_bps, buffer) = (TUNNEL_MBIT * 1e6, 150 * MILLISECOND);

@@ -5,10 +5,9 @@
 
 mod explanation;
 pub mod metrics;
-pub(crate) mod server;
-mod supervisor;
 
 use std::collections::BTreeMap;
+use std::fmt::Display;
 use std::io::{self, BufRead, BufReader, Write};
 use std::net::SocketAddr;
 use std::os::unix::net::UnixStream;
@@ -51,6 +50,20 @@ pub enum Request {
 }
 
 impl Request {
+    /// An unknown key is an error: without its `peer`, a drain would be of the whole node.
+    pub(crate) fn parse(line: &[u8]) -> serde_json::Result<Self> {
+        let given: serde_json::Map<_, _> = serde_json::from_slice(line)?;
+        let request: Self = serde_json::from_slice(line)?;
+        // `deny_unknown_fields` would overlook the commands that have no fields.
+        let known = serde_json::to_value(&request)?;
+        match given.keys().find(|key| known.get(key).is_none()) {
+            Some(key) => {
+                Err(serde::de::Error::custom(format_args!("unknown key `{key}`; the form is {known}")))
+            }
+            None => Ok(request),
+        }
+    }
+
     pub(crate) fn only_reads(&self) -> bool {
         matches!(self, Self::Status | Self::Peers | Self::Routes | Self::Why { local: true, .. })
     }
@@ -92,6 +105,14 @@ pub struct Status {
     pub reachable: usize,
     /// Other nodes whose record is known, reachable or not.
     pub known: usize,
+    /// The running flows that enter the overlay here, and those of them that are on a detour.
+    #[serde(default)]
+    pub flows: usize,
+    #[serde(default)]
+    pub detoured_flows: usize,
+    /// The detours that this node has for its own flows.
+    #[serde(default)]
+    pub detours: usize,
     pub counters: Counters,
 }
 
@@ -101,6 +122,8 @@ pub struct Counters {
     #[serde(flatten)]
     pub data: DataCounters,
     #[serde(flatten)]
+    pub flows: FlowCounters,
+    #[serde(flatten)]
     pub protocol: neap_core::Counters,
 }
 
@@ -109,6 +132,19 @@ impl Counters {
     pub fn named(&self) -> BTreeMap<String, u64> {
         serde_json::to_value(self).and_then(serde_json::from_value).expect("counters are plain numbers")
     }
+}
+
+/// Packets, by what detours and the flow table meant for them.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct FlowCounters {
+    /// Sent along a detour, this node's or another's.
+    pub detoured: u64,
+    /// Taken off their detour, since its next tunnel was down or led back.
+    pub detour_fallbacks: u64,
+    /// Forwarded, but left out of the table of flows, or of senders, since it was full.
+    pub flow_overflows: u64,
+    pub sender_overflows: u64,
 }
 
 /// What became of packets in the forwarding plane.
@@ -155,6 +191,11 @@ pub struct Peer {
     pub neighbour_id: Option<u16>,
     pub neighbour_name: Option<String>,
     pub up_for_s: Option<f64>,
+    /// The nodes that it is the next hop to, and this node's detours that start on it.
+    #[serde(default)]
+    pub routes: usize,
+    #[serde(default)]
+    pub detours: usize,
     pub distance_ms: Option<f64>,
     pub price_ms: Option<f64>,
     pub queue_ms: f64,
@@ -222,16 +263,60 @@ pub struct Route {
     /// The path crosses something that is drained or shunned.
     #[serde(default)]
     pub last_resort: bool,
-    /// Empty if the node is unreachable.
+    /// One, or none if the node is unreachable.
     pub next_hops: Vec<NextHop>,
+    /// The other paths that this node's own flows take.
+    #[serde(default)]
+    pub detours: Vec<Detour>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct NextHop {
     pub interface: String,
     pub neighbour_id: u16,
-    /// Which of the 64 buckets go this way.
-    pub buckets: Vec<u8>,
+    #[serde(flatten)]
+    pub traffic: OwnTraffic,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Detour {
+    /// The peer that it leaves by.
+    pub interface: String,
+    /// The nodes after this one, by id and by name.
+    pub ids: Vec<u16>,
+    pub names: Vec<String>,
+    pub metric_ms: Option<f64>,
+    #[serde(flatten)]
+    pub traffic: OwnTraffic,
+}
+
+/// The running flows that enter the overlay at this node and take one path.
+#[derive(Clone, Copy, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct OwnTraffic {
+    pub flows: usize,
+    pub rate_mbit: f64,
+    /// Whether flows that begin now start on it.
+    pub takes_new_flows: bool,
+}
+
+/// What the daemon may say to a [`Request`].
+#[derive(Serialize)]
+#[serde(untagged)]
+pub(crate) enum Answer {
+    Status(Box<Status>),
+    Peers(Vec<Peer>),
+    Routes(Vec<Route>),
+    Explained(Box<Explanation>),
+    Reloaded(Reloaded),
+    Drained(Drained),
+    Refused(Refusal),
+}
+
+impl Answer {
+    pub fn refused(why: impl Display) -> Self {
+        Self::Refused(Refusal { error: why.to_string() })
+    }
 }
 
 /// The answer to a request that the daemon will not serve.

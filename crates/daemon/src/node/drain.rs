@@ -3,8 +3,7 @@
 use neap_core::{LinkId, Time};
 
 use super::Node;
-use crate::control::Drained;
-use crate::control::server::Answer;
+use crate::control::{Answer, Drained};
 use crate::text::Plain;
 
 fn done(drained: bool) -> &'static str {
@@ -66,8 +65,8 @@ impl Node {
                 self.diary.drain(drained, Some(port.neighbour));
             }
         }
-        let peer = self.peer(now, link);
-        peer.sent_packets + peer.received_packets
+        let meter = &self.peers.get(link).meter;
+        meter.sent.get().packets + meter.received.get().packets
     }
 
     /// The peer of that name, or else every tunnel to the neighbour of that name.

@@ -1,0 +1,127 @@
+//! The daemon's end of the control socket, and the metrics' listener. Slow clients and JSON cost the control thread nothing.
+
+mod clients;
+mod socket;
+mod supervisor;
+
+use std::io::{self, BufWriter, Write};
+use std::net::{SocketAddr, TcpListener};
+use std::os::fd::AsFd;
+use std::sync::{Arc, mpsc};
+use std::time::Duration;
+
+use nix::errno::Errno;
+use nix::poll::{PollFd, PollFlags, poll};
+use nix::sys::socket::{getsockopt, sockopt};
+use nix::unistd::Uid;
+use socket2::Socket;
+
+use self::clients::{Clients, Protocol};
+pub use self::socket::{Claim, Listener, bind};
+use self::supervisor::Supervisor;
+use crate::control::{Answer, Drained, Reloaded, Request, metrics};
+use crate::inbox::{Command, Inbox};
+use crate::kernel::Kernel;
+
+/// How often the socket's file is looked for.
+const CHECK_EVERY: Duration = Duration::from_secs(1);
+
+/// What clients' threads need of the daemon.
+#[derive(Clone)]
+pub struct Daemon {
+    pub inbox: Arc<Inbox>,
+    pub kernel: Arc<Kernel>,
+}
+
+impl Daemon {
+    /// Puts a request to the control thread, without waiting for the answer.
+    pub fn post(&self, request: Request) -> mpsc::Receiver<Answer> {
+        let (reply, answer) = mpsc::sync_channel(1);
+        self.inbox.command(Command::Ask(request, reply));
+        answer
+    }
+
+    fn ask(&self, request: Request) -> Answer {
+        self.post(request).recv().unwrap_or_else(|_| Answer::refused("the daemon is exiting"))
+    }
+
+    fn answer(&self, client: Uid, line: &[u8]) -> Answer {
+        if !client.is_root() && client != Uid::effective() {
+            return Answer::refused("only root and the user that runs the daemon may use its socket");
+        }
+        match Request::parse(line) {
+            Err(error) => Answer::refused(format_args!("bad request: {error}")),
+            Ok(Request::Reload) => match self.kernel.reload() {
+                // The control thread takes its mail in order, so once it answers it has the new configuration.
+                Ok(changes) => match self.ask(Request::Status) {
+                    Answer::Status(_) => Answer::Reloaded(Reloaded { changes }),
+                    refusal => refusal,
+                },
+                Err(error) => Answer::refused(format_args!("the running configuration stays: {error}")),
+            },
+            Ok(request) => match self.ask(request) {
+                Answer::Drained(drained) => {
+                    let unsaved = self.kernel.store.save_drains().err().map(|error| format!("{error:#}"));
+                    Answer::Drained(Drained { unsaved, ..drained })
+                }
+                answer => answer,
+            },
+        }
+    }
+}
+
+pub fn listen_for_scrapers(address: SocketAddr) -> io::Result<Socket> {
+    let socket = Socket::from(TcpListener::bind(address)?);
+    socket.listen(libc::SOMAXCONN)?;
+    socket.set_nonblocking(true)?;
+    Ok(socket)
+}
+
+/// Serves the control socket, the metrics and the service manager. Returns only if it cannot wait for them.
+pub fn serve(mut socket: Option<Listener>, metrics: Option<Socket>, daemon: &Daemon) -> io::Result<()> {
+    // Each listener has its own clients, so that scrapers cannot shut the operator out.
+    let mut clients = [
+        Protocol { is_whole: |request| request.contains(&b'\n'), answer: converse },
+        Protocol { is_whole: |head| head.ends_with(b"\r\n\r\n") || head.ends_with(b"\n\n"), answer: scrape },
+    ]
+    .map(Clients::new);
+    let mut supervisor = Supervisor::greet();
+    loop {
+        socket.iter_mut().for_each(Listener::restore);
+        let next_report = supervisor.as_mut().map(|supervisor| supervisor.report(daemon));
+        let sleep = next_report.unwrap_or(CHECK_EVERY).min(CHECK_EVERY);
+        let listeners = [socket.as_ref().map(|it| &it.socket), metrics.as_ref()];
+        let sockets = listeners.into_iter().flatten().chain(clients.iter().flat_map(Clients::sockets));
+        let mut fds: Vec<_> = sockets.map(|socket| PollFd::new(socket.as_fd(), PollFlags::POLLIN)).collect();
+        match poll(&mut fds, sleep.as_millis() as u16 + 1) {
+            Err(Errno::EINTR) => continue,
+            result => result?,
+        };
+        for (listener, clients) in listeners.into_iter().zip(&mut clients) {
+            listener.into_iter().for_each(|listener| clients.serve(listener, daemon));
+        }
+    }
+}
+
+fn converse(stream: &Socket, request: &[u8], daemon: &Daemon) -> io::Result<()> {
+    let line = request.split(|&byte| byte == b'\n').next().unwrap_or_default();
+    let client = Uid::from_raw(getsockopt(stream, sockopt::PeerCredentials)?.uid());
+    let mut out = BufWriter::new(stream);
+    serde_json::to_writer(&mut out, &daemon.answer(client, line))?;
+    out.write_all(b"\n")?;
+    out.flush()
+}
+
+/// Answers one HTTP request.
+fn scrape(mut stream: &Socket, head: &[u8], daemon: &Daemon) -> io::Result<()> {
+    let wanted = head.starts_with(b"GET /metrics ") || head.starts_with(b"GET /metrics?");
+    let (code, body) = match wanted.then(|| (daemon.ask(Request::Status), daemon.ask(Request::Peers))) {
+        Some((Answer::Status(status), Answer::Peers(peers))) => ("200 OK", metrics::render(&status, &peers)),
+        Some(_) => ("503 Service Unavailable", "The daemon is exiting.\n".into()),
+        None => ("404 Not Found", "Try GET /metrics.\n".into()),
+    };
+    let headers = "Content-Type: text/plain; version=0.0.4; charset=utf-8\r\nConnection: close";
+    stream.write_all(
+        format!("HTTP/1.1 {code}\r\n{headers}\r\nContent-Length: {}\r\n\r\n{body}", body.len()).as_bytes(),
+    )
+}
