@@ -3,6 +3,7 @@
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::time::Duration;
 
 use neap_core::{Count, Flow, LinkId, Meter, Queued, Sender, Span, Time};
 use neap_packet::{Fate, Traffic};
@@ -56,6 +57,14 @@ impl LinkMeter {
     }
 }
 
+/// Sweeps the tables of flows and senders for ever. With tens of thousands of flows that would hold up routing.
+pub fn sweep(traffic: &Traffic) -> ! {
+    loop {
+        std::thread::sleep(Duration::from_micros(Traffic::SWEEP_EVERY.0));
+        traffic.sweep(crate::sys::now());
+    }
+}
+
 /// The counters as the core reads them.
 pub struct Meters<'a> {
     pub now: Time,
@@ -105,6 +114,7 @@ impl Totals {
             Fate::Revisit => &self.guard_drops,
             Fate::Expired => &self.ttl_drops,
             Fate::NotOurs => &self.not_ours_drops,
+            Fate::Congested => &self.congestion_drops,
         };
         bump(counter, packets);
     }
@@ -119,6 +129,7 @@ impl Totals {
             no_transit_drops: self.no_transit_drops.load(Relaxed),
             ttl_drops: self.ttl_drops.load(Relaxed),
             not_ours_drops: self.not_ours_drops.load(Relaxed),
+            congestion_drops: self.congestion_drops.load(Relaxed),
             stale_drops: self.stale_drops.load(Relaxed),
             malformed_drops: self.malformed_drops.load(Relaxed),
             stranger_drops: self.stranger_drops.load(Relaxed),

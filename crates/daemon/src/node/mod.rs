@@ -1,6 +1,7 @@
 //! The control thread: the host's side of the contract in [`Router`].
 
 mod answers;
+mod calls;
 mod change_log;
 mod diary;
 mod drain;
@@ -16,8 +17,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
 use neap_core::{Cause, Event, NodeId, Router, Span, Time};
-use neap_packet::{Directory, Filter, Traffic};
+use neap_packet::{Directory, Filter};
 
+use self::calls::Spare;
 pub use self::change_log::ChangeLog;
 use self::diary::{Diary, node_name};
 use self::history::History;
@@ -47,13 +49,11 @@ pub struct Node {
     peers: Peers,
     /// There is one if there is a private key.
     gate: Option<Gate>,
+    spare: Option<Spare>,
     directory: Directory,
     filter: Filter,
     /// The nodes that have a route.
     routed: BTreeSet<NodeId>,
-    /// The nodes that traffic has lately been sent or relayed to.
-    busy: BTreeSet<NodeId>,
-    next_sweep: Time,
     pub plane: Arc<Plane>,
     kernel: Arc<Kernel>,
     diary: Diary,
@@ -95,8 +95,6 @@ impl Node {
             plane: Arc::new(Plane::new(socket, snapshot, inbox)?),
             filter: config.filter.clone(),
             routed: BTreeSet::new(),
-            busy: BTreeSet::new(),
-            next_sweep: now,
             diary: Diary::new(change_log),
             history: History::default(),
             inquiries: Vec::new(),
@@ -113,6 +111,7 @@ impl Node {
             router,
             peers: Peers::default(),
             gate: None,
+            spare: None,
             next_tend: now,
             directory,
             kernel,
@@ -194,10 +193,6 @@ impl Node {
         self.transmit();
         self.take_events(now);
         self.diary.flush(now, self.plane.totals.guard_drops.load(Relaxed));
-        if now >= self.next_sweep {
-            self.next_sweep = now + Traffic::SWEEP_EVERY;
-            self.busy = self.plane.traffic.sweep(now);
-        }
         for (request, reply) in questions {
             self.answer(now, request, reply);
         }
@@ -241,7 +236,7 @@ impl Node {
 
     fn take_events(&mut self, now: Time) {
         while let Some(event) = self.router.poll_event() {
-            let traffic = matches!(event, Event::Route { dest, .. } if self.busy.contains(&dest));
+            let traffic = matches!(event, Event::Route { dest, .. } if self.plane.traffic.is_busy(dest));
             self.diary.event(now, &event, traffic, &self.router, &self.peers);
             match event {
                 Event::Record(node) => self.read_record(now, node),
@@ -301,7 +296,7 @@ impl Node {
             self.next_nearest = now + NEAREST_EVERY;
             self.directory.touch_shared();
         }
-        let tunnels = self.peers.take_tunnels().map(Arc::new);
+        let tunnels = self.peers.take_tunnels(self.gate.as_ref()).map(Arc::new);
         if let Some(tunnels) = &tunnels {
             self.set_filter(now, Filter { endpoints: tunnels.endpoints.clone(), ..self.filter.clone() });
         }
