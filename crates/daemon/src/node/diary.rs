@@ -130,13 +130,9 @@ impl Diary {
                 }
                 let cause = word(cause);
                 let table = router.table();
-                let ports = table
-                    .next_hops(dest)
-                    .into_iter()
-                    .flat_map(|hops| hops.shares())
-                    .filter_map(|hop| table.port(hop.0));
-                let hops: String = ports.map(|port| format!(" {}", port.neighbour)).collect();
-                self.record(format_args!("route {dest} {cause} {}{hops}", u8::from(traffic)));
+                let port = table.next_hop(dest).and_then(|link| table.port(link));
+                let next = port.map_or(String::new(), |port| format!(" {}", port.neighbour));
+                self.record(format_args!("route {dest} {cause} {}{next}", u8::from(traffic)));
                 *self.changes.entry(cause).or_default() += 1;
             }
             Event::Transit(true) => self.link(now, format_args!("relaying other nodes' traffic")),

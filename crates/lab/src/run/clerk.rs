@@ -169,6 +169,11 @@ impl<'a> Clerk<'a> {
             Logged::Route { node, dest, ref hops, moved_traffic } => {
                 self.judge.next_hops_changed(time, node.into(), dest.into(), hops, moved_traffic)
             }
+            Logged::Detour { node, dest, ref paths } => {
+                let [left, taken] =
+                    paths.each_ref().map(|paths| paths.iter().map(Vec::as_slice).collect::<Vec<_>>());
+                self.judge.paths_changed(time, node.into(), dest.into(), &left, &taken, true)
+            }
             Logged::Initial { node, dest, next } => {
                 self.judge.initial_next_hop(node.into(), dest.into(), next)
             }

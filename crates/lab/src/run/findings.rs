@@ -76,6 +76,12 @@ pub enum Logged {
         hops: Vec<NodeIx>,
         moved_traffic: bool,
     },
+    /// The paths that flows left, and those that they joined. Each starts with `node`.
+    Detour {
+        node: u16,
+        dest: u16,
+        paths: [Vec<Vec<NodeIx>>; 2],
+    },
     /// A next hop from before time 0.
     Initial {
         node: u16,

@@ -132,9 +132,15 @@ impl Insight for Neap {
                         None => (0, Logged::Initial { node, dest, next: hops.first().copied() }),
                     });
                 }
-                (["detour", dest, _, _, _], Some(at)) => {
+                (["detour", dest, _, left, taken], Some(at)) => {
+                    let path = |ids: &str| {
+                        let after =
+                            ids.split(',').filter(|&id| id != "-").map(|id| node_with_id(lab, id.parse()?));
+                        [Ok(node)].into_iter().chain(after).collect()
+                    };
+                    let paths = |list: &str| list.split('/').map(path).collect::<Result<_>>();
                     let (node, dest) = (node as u16, node_with_id(lab, dest.parse()?)? as u16);
-                    logged.push((at, Logged::Route { node, dest, moved_traffic: true }));
+                    logged.push((at, Logged::Detour { node, dest, paths: [paths(left)?, paths(taken)?] }));
                 }
                 (["down", neighbour, _], Some(at)) => {
                     logged.push((at, Logged::Down { dir: dir_to(neighbour)? }))
