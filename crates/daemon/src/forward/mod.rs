@@ -8,6 +8,7 @@ mod crew;
 mod device;
 mod line;
 mod meter;
+mod migration;
 mod outbox;
 mod pacer;
 mod progress;

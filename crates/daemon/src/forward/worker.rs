@@ -20,6 +20,7 @@ use super::batch::Batch;
 use super::crew::Crew;
 use super::device::Reader;
 use super::line::{Flows, Line, Ticket};
+use super::migration::Migration;
 use super::pacer::Pacer;
 use super::sockets::SOCKETS;
 use super::{Device, Plane, bump};
@@ -95,12 +96,20 @@ struct Worker<'a> {
     reader: Reader,
     opened: Vec<u8>,
     switch: Switch,
+    migration: Migration,
 }
 
 impl<'a> Worker<'a> {
     fn new(shared: &'a Arc<Shared>) -> Self {
         let (receiver, reader) = (Receiver::new(), Reader::new());
-        Self { shared, receiver, reader, opened: vec![0; SLOT], switch: Switch::default() }
+        Self {
+            shared,
+            receiver,
+            reader,
+            opened: vec![0; SLOT],
+            switch: Switch::default(),
+            migration: Migration::new(sys::now()),
+        }
     }
 
     /// Takes a batch from each source that is ready. Only the first thread `waits`, when none polls.
@@ -129,6 +138,7 @@ impl<'a> Worker<'a> {
             }
         }
         crew.review(now, |rank| hire(self.shared, rank));
+        self.migration.review(now);
         if !waits && !worked {
             // Any program that wants this core has more use for it.
             thread::yield_now();
