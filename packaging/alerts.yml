@@ -19,6 +19,24 @@ groups:
         labels: {severity: critical}
         annotations:
           summary: "Another node uses the id of {{ $labels.instance }}"
+      - alert: NeapPrefixRefused
+        expr: neap_contested_prefixes{kind="refused"} > 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} refuses a prefix that is not its announcer's; see neap status"
+      - alert: NeapNetworkLost
+        expr: neap_suspended_prefixes > 0
+        for: 1m
+        labels: {severity: warning}
+        annotations:
+          summary: "{{ $labels.instance }} has lost its way to a network that it announces"
+      - alert: NeapRuleMissing
+        expr: neap_table_in_use == 0
+        for: 5m
+        labels: {severity: warning}
+        annotations:
+          summary: "No rule on {{ $labels.instance }} looks in Neap's table"
       - alert: NeapPartitioned
         expr: neap_reachable_nodes > 0 and neap_reachable_nodes < scalar(max(neap_reachable_nodes))
         for: 5m

@@ -9,7 +9,7 @@ use std::time::{Duration, Instant};
 use anyhow::bail;
 use clap::{Args, CommandFactory, Parser};
 use neap::config::{Config, fleet};
-use neap::control::{self, Drained, Explanation, Reloaded, Request, metrics};
+use neap::control::{self, Drained, Explanation, Forgotten, Reloaded, Request, metrics};
 use neap::tables;
 use serde::de::DeserializeOwned;
 use tracing::Level;
@@ -60,6 +60,13 @@ enum Command {
     },
     /// Let traffic back onto this node, or onto one tunnel
     Undrain(Target),
+    /// Stop refusing traffic for the prefixes of a node that is gone, on this host
+    Forget {
+        /// An unreachable node's name or id, or a prefix that is still guarded
+        node: String,
+        #[command(flatten)]
+        query: Query,
+    },
     /// Write every node's configuration from one inventory
     Fleet {
         /// The nodes, sites and tunnels; the ids that they get are kept in INVENTORY.ids
@@ -210,6 +217,11 @@ fn execute(command: Command) -> anyhow::Result<()> {
         }),
         Command::Drain { target, wait } => drain(target, Duration::from_secs(wait.into())),
         Command::Undrain(target) => undrain(target),
+        Command::Forget { node, query } => query.show(&Request::Forget { node }, |Forgotten { prefixes }| {
+            let lines =
+                prefixes.iter().map(|prefix| format!("\n{prefix} now follows the host's other routes"));
+            lines.fold("forgotten".into(), |all, line| all + &line)
+        }),
         Command::Fleet { inventory, out } => {
             let mut doubts = Vec::new();
             let fleet::Written { new, changed, unchanged, removed } =

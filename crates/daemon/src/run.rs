@@ -48,7 +48,8 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     let keeper = Keeper::new(file, config.clone(), device.index()?, inbox.clone())?;
     // Only now does the host have the node's own addresses.
     let metrics = metrics_listener(config.metrics)?;
-    let node = Node::new(config, socket, inbox.clone(), keeper.shared.clone(), change_log)?;
+    let node = Node::new(config.clone(), socket, inbox.clone(), keeper.shared.clone(), change_log)?;
+    device.persist().with_context(|| format!("cannot make {} persistent", config.device))?;
     let daemon = Daemon { inbox: inbox.clone(), kernel: keeper.shared.clone() };
     let plane = node.plane.clone();
     spawn("forward", &inbox, move |_| forward::run(plane, device))?;

@@ -15,8 +15,8 @@ use serde::{Deserialize, Serialize};
 
 const FILE: &str = "state.json";
 const VERSION: u32 = 1;
-const MAX_SIZE: u64 = 16 << 20;
-/// So many always fit the file.
+const MAX_SIZE: u64 = 128 << 20;
+/// So many always fit the file, beside all the prefixes that a node may learn.
 pub const MAX_GUARDS: usize = 200_000;
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -28,6 +28,25 @@ pub struct State {
     pub drained_peers: BTreeSet<String>,
     /// The prefixes that must not take the host's default route, which the kernel forgets when it restarts.
     pub guards: Vec<IpNet>,
+    /// Whose they are, by id, for `neap forget`.
+    pub nodes: BTreeMap<String, KnownNode>,
+    /// The best way that the host has had to each network in `announce`.
+    pub ways: BTreeMap<IpNet, Way>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct KnownNode {
+    pub name: String,
+    pub prefixes: Vec<IpNet>,
+}
+
+/// How the host reaches a network, other than by its default route.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Way {
+    /// By a wider route, to the gateway that the default route leads to.
+    Upstream,
+    Direct,
 }
 
 impl State {
@@ -152,6 +171,14 @@ mod tests {
     }
 
     #[test]
+    fn the_last_releases_file_opens_whole() {
+        let state = loaded(include_str!("../tests/released/1788d2f/state.json"));
+        assert!((state.capacity_mbit["t0"] - 19.826_182).abs() < 1e-6);
+        assert_eq!((state.drained, state.drained_peers), (false, ["t1".to_owned()].into()));
+        assert_eq!(state.guards, ["10.126.0.2/32", "192.168.7.0/24"].map(|it| it.parse().unwrap()));
+    }
+
+    #[test]
     fn it_comes_back_whole_to_its_own_node_and_no_other_daemon_overwrites_it() {
         let scratch = tempfile::tempdir().unwrap();
         let dir = scratch.path().join("new");
@@ -160,6 +187,8 @@ mod tests {
             drained: true,
             drained_peers: ["wg1".to_owned()].into(),
             guards: vec!["10.1.0.0/24".parse().unwrap()],
+            nodes: [("7".into(), KnownNode { name: "lon".into(), prefixes: Vec::new() })].into(),
+            ways: [("10.2.0.0/24".parse().unwrap(), Way::Direct)].into(),
         };
         let [first, second] = [1, 2].map(|id| Store::open(Some(&dir), NodeId(id)));
         [&first, &second].iter().for_each(|store| store.with(|latest| *latest = state.clone()));

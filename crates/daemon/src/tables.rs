@@ -69,9 +69,21 @@ pub fn status(status: &Status) -> String {
     let facts = table(["node", &node], facts.map(|(name, value)| [name.into(), value]));
     let counters = status.counters.named().into_iter().filter(|&(_, total)| total != 0);
     let counters = table(["COUNTER", ">TOTAL"], counters.map(|(name, total)| [name, total.to_string()]));
-    let refusal =
-        status.reload_error.as_ref().map(|error| format!("\n\nThe last reload was refused: {error}"));
-    format!("{facts}{}\n\n{counters}", refusal.unwrap_or_default())
+    let notes = [
+        status.reload_error.as_ref().map(|error| format!("The last reload was refused: {error}")),
+        status.unused_table.map(|table| {
+            format!("A rule that looks in table {table} is missing; see `ip rule` and `ip -6 rule`.")
+        }),
+        (!status.suspended.is_empty()).then(|| {
+            format!(
+                "Withdrawn, as the host has lost its way there: {}",
+                joined(status.suspended.iter().map(IpNet::to_string))
+            )
+        }),
+    ];
+    let conflicts = status.conflicts.listed.iter().map(|line| format!("Conflict: {line}"));
+    let notes = notes.into_iter().flatten().chain(conflicts).collect::<Vec<_>>().join("\n");
+    [facts, notes, counters].into_iter().filter(|part| !part.is_empty()).collect::<Vec<_>>().join("\n\n")
 }
 
 pub fn peers(peers: &[Peer]) -> String {
@@ -154,6 +166,7 @@ pub fn routes(routes: &[Route]) -> String {
     };
     let row = |route: &Route| {
         let refused = route.refused.iter().map(|prefix| format!("{prefix} (refused)"));
+        let refused = refused.chain(route.suspended.iter().map(|prefix| format!("{prefix} (suspended)")));
         [
             or_dash(Some(route.name.clone())),
             route.id.to_string(),

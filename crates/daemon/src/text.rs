@@ -2,7 +2,8 @@
 
 use std::fmt;
 
-use neap_core::{Cause, DownReason};
+use neap_core::{Cause, DownReason, NodeId};
+use neap_packet::{Conflict, ConflictKind};
 
 pub fn cause(cause: Cause) -> &'static str {
     match cause {
@@ -23,6 +24,20 @@ pub fn down_reason(reason: DownReason) -> &'static str {
         DownReason::Ended => "it stopped, restarted or gave up on us",
         DownReason::Paused => "this node was paused for too long",
         DownReason::Closed => "the tunnel was closed at this end",
+    }
+}
+
+pub fn conflict(conflict: &Conflict, name: impl Fn(NodeId) -> String) -> String {
+    let Conflict { kind, node, prefix, other: (other, inner) } = *conflict;
+    let (node, other) = (name(node), name(other));
+    match kind {
+        ConflictKind::Address => {
+            format!("{node} announces {prefix}, which is refused, as it is the own address of {other}")
+        }
+        ConflictKind::Overlap => format!("{node} announces {prefix}, which lies around {inner} of {other}"),
+        ConflictKind::Shared => {
+            format!("{node} and {other} both announce {prefix}; each sender uses the nearest")
+        }
     }
 }
 

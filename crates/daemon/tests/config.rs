@@ -42,7 +42,7 @@ fn everyday_spellings_read_like_the_clean_file() {
 fn an_address_is_announced_as_one_host() {
     let config = parse(&format!("announce = [\"10.9.0.0/16\"]\n{}", CLEAN.replace("/32", "/24"))).unwrap();
     let announced: Vec<_> = config.record().prefixes.iter().map(ToString::to_string).collect();
-    assert_eq!(announced, ["10.0.0.1/32", "10.9.0.0/16", "fd00:7e::a/128"]);
+    assert_eq!(announced, ["10.0.0.1/32", "fd00:7e::a/128", "10.9.0.0/16"]);
 }
 
 #[test]

@@ -55,6 +55,10 @@ interface = "wg-fra-02"
 [[peer]]
 bandwidth = "1 Gbit/s"
 interface = "wg-lon-01"
+
+[may_announce]
+by_id = ["fd00:7e::/64", "10.126.0.0/16"]
+1 = ["192.168.7.0/24"]
 "#;
     assert_eq!(fs::read_to_string(desk.path("out/fra-01.toml")).unwrap(), expected);
     assert_eq!(desk.config("lon-01").filter.protect.len(), 1);
@@ -116,6 +120,7 @@ fn a_bad_inventory_is_refused_by_name_and_writes_nothing() {
         ("1 Gbit/s", "fast", "tunnel.bandwidth: `\"fast\"` is no bit rate"),
         ("0.0/16", "0.0/31", "`fra-02` has the id 2, which is past the end of 10.126.0.0/31"),
         ("7.0/24", "7.1/24", "`fra-01` would get a bad configuration: announce: `192.168.7.1/24`"),
+        ("192.168.7.0/24", "10.126.0.3", "fleet.toml:15: fra-01 announces 10.126.0.3/32, which is refused"),
         ("state_dir", "id", "has `id` in a config table"),
     ];
     for (good, bad, expected) in cases {
@@ -160,4 +165,52 @@ fn a_public_or_full_network_works_and_slips_are_pointed_out() {
     let lonely = format!("{}[[node]]\nname = 'x'\nconfig.announce = ['8.1.2.0/24']", example());
     desk.write_doubting(&lonely, &mut doubts).unwrap();
     assert!(doubts[0] == "x has no tunnel" && doubts[1].contains("refuse its 8.1.2.0/24"), "{doubts:?}");
+}
+
+#[test]
+fn the_inventory_says_who_may_announce_what_and_duplicates_are_named() {
+    let (desk, mut doubts) = (Desk::new(), Vec::new());
+    let nodes = "[[node]]\nname = 'standby'\nconfig.announce = ['192.168.7.0/24', '10.0.0.0/8']
+        [[node]]\nname = 'open'\nconfig.announce_table = 100
+        [[node]]\nname = 'bound'\nconfig.announce_table = 100\nmay_announce = ['172.16.0.0/16']";
+    desk.write_doubting(&format!("{}{nodes}", example()), &mut doubts).unwrap();
+    assert_eq!(
+        doubts[1..],
+        [
+            "standby announces 10.0.0.0/8, which lies around 10.126.0.1/32 of fra-01",
+            "fra-01 and standby both announce 192.168.7.0/24; each sender uses the nearest"
+        ]
+    );
+    let filter = desk.config("lon-01").filter;
+    let allowed = |prefix: &str| -> Vec<_> {
+        (1..=7)
+            .filter(|&id| filter.check_from(neap_core::NodeId(id), prefix.parse().unwrap()).is_ok())
+            .collect()
+    };
+    assert_eq!(allowed("192.168.7.0/24"), [1, 4, 5]);
+    assert_eq!(allowed("172.16.3.0/24"), [5, 6]);
+    assert_eq!(allowed("fd00:7e::7/128"), [5, 7]);
+}
+
+#[test]
+fn the_files_of_the_last_release_open_whole() {
+    let (desk, released) = (Desk::new(), PathBuf::from("tests/released/1788d2f"));
+    let read = |name: &str| fs::read_to_string(released.join(name)).unwrap();
+    let nodes = ["fra-01", "fra-02", "lon-01"];
+    fs::create_dir(desk.path("out")).unwrap();
+    fs::write(desk.path("fleet.toml.ids"), read("fleet.toml.ids")).unwrap();
+    for node in nodes {
+        fs::write(desk.path(&format!("out/{node}.toml")), read(&format!("configs/{node}.toml"))).unwrap();
+    }
+    let before = nodes.map(|node| desk.config(node));
+    assert_eq!(desk.write(&read("fleet.toml")), Ok(Written { changed: 3, ..Written::default() }));
+    assert_eq!(fs::read_to_string(desk.path("fleet.toml.ids")).unwrap(), read("fleet.toml.ids"));
+    for (node, old) in nodes.iter().zip(&before) {
+        let new = desk.config(node);
+        assert_eq!(new.changes_from(old).unwrap(), ["changed may_announce"]);
+        let accepts = |other: &Config| {
+            other.record().prefixes.iter().all(|&it| new.filter.check_from(other.id, it).is_ok())
+        };
+        assert!(before.iter().all(accepts));
+    }
 }

@@ -6,6 +6,7 @@ use std::process::{Command, Output};
 
 use neap_judge::{Judge, Mode, Setup, TunnelSample};
 use neap_scenario::{SECOND, Scenario};
+use serde_json::Value;
 
 fn lab(folder: &Path, arguments: &str) -> Output {
     Command::new(env!("CARGO_BIN_EXE_neap-lab"))
@@ -55,4 +56,32 @@ fn hostile_names_stay_text_in_pages_and_pictures() {
         assert!(written.contains("&lt;img src=y&gt;") && !written.contains("<img"), "{out}");
     }
     assert_eq!(lab(folder.path(), "page r.json --out ./r.json").status.code(), Some(2));
+}
+
+/// Whether all that `old` says is still in `new`.
+fn is_kept(old: &Value, new: &Value) -> bool {
+    match (old, new) {
+        (Value::Object(old), _) => old.iter().all(|(key, value)| is_kept(value, &new[key])),
+        (Value::Array(old), Value::Array(new)) => {
+            old.len() == new.len() && old.iter().zip(new).all(|(a, b)| is_kept(a, b))
+        }
+        // `serde_json` may read the last bit of a number otherwise than it was written.
+        (Value::Number(_), _) => {
+            old.as_f64().zip(new.as_f64()).is_some_and(|(a, b)| (a - b).abs() <= a.abs() * 1e-12)
+        }
+        _ => old == new,
+    }
+}
+
+#[test]
+fn the_last_releases_scenario_plays_and_its_report_opens_whole() {
+    let (folder, released) = (tempfile::tempdir().unwrap(), Path::new("tests/released/1788d2f"));
+    for name in ["scenario.json", "report.json"] {
+        fs::copy(released.join(name), folder.path().join(name)).unwrap();
+    }
+    assert!(lab(folder.path(), "sim scenario.json --report new.json").status.success());
+    assert!(lab(folder.path(), "page report.json new.json --out page.html").status.success());
+    let stored = fs::read_to_string(released.join("report.json")).unwrap();
+    let report: neap_judge::Report = serde_json::from_str(&stored).unwrap();
+    assert!(is_kept(&serde_json::from_str(&stored).unwrap(), &serde_json::to_value(report).unwrap()));
 }

@@ -3,25 +3,40 @@
 //! Of several nodes that announce a prefix the nearest serves it. Changing that choice breaks connections, so
 //! it follows the routes' own rule: at once when the node is lost, freely for a few seconds after one appears,
 //! and otherwise only for a clear gain, at most once a minute.
+//!
+//! While a node has a prefix as its own address, nodes that announce it as a network do not count.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
+use std::ops::Bound::{Excluded, Included};
 
 use ipnet::IpNet;
-use neap_core::{Metric, NodeId, Span, Time};
-use prefix_trie::joint::JointPrefixMap;
+use neap_core::{MAX_PREFIXES, Metric, NodeId, Record, Span, Time};
+use prefix_trie::joint::{JointPrefixMap, JointPrefixSet};
+use serde::{Deserialize, Serialize};
 use smallvec::SmallVec;
+
+use crate::is_default;
 
 const SETTLING: Span = Span::secs(8);
 const HOLD: Span = Span::secs(60);
 
 /// The longest-prefix table of the prefixes that have a reachable node, this node's own among them.
 #[derive(Clone, Debug, Default)]
-pub struct PrefixTable(JointPrefixMap<IpNet, NodeId>);
+pub struct PrefixTable {
+    served: JointPrefixMap<IpNet, NodeId>,
+    /// The overlay's other prefixes.
+    unserved: JointPrefixSet<IpNet>,
+}
 
 impl PrefixTable {
     pub fn lookup(&self, address: IpAddr) -> Option<NodeId> {
-        self.0.get_lpm(&address.into()).map(|(_, &node)| node)
+        self.served.get_lpm(&address.into()).map(|(_, &node)| node)
+    }
+
+    /// Whether the address is in a prefix that a repair may bring back.
+    pub fn awaits(&self, address: IpAddr) -> bool {
+        self.unserved.get_lpm(&address.into()).is_some()
     }
 }
 
@@ -32,13 +47,47 @@ pub enum Change {
     Remote,
     /// It belongs to the overlay, but no node that announces it is reachable or remembered.
     Unreachable,
+    /// It belongs to the overlay, but its node has lost the way to it.
+    Suspended,
     /// It was withdrawn, or is now this node's own.
     Gone,
 }
 
+/// Two nodes whose prefixes are equal or overlap.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct Conflict {
+    pub kind: ConflictKind,
+    pub node: NodeId,
+    pub prefix: IpNet,
+    /// The first of the other nodes, and its prefix.
+    pub other: (NodeId, IpNet),
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum ConflictKind {
+    /// The prefix is the other's own address, and is refused.
+    Address,
+    /// The prefix lies around the other's, which wins while it is reachable.
+    Overlap,
+    /// Both announce it. That is how anycast and standby gateways are made.
+    Shared,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+enum Role {
+    Address,
+    Network,
+    /// The record does not say, so it neither excludes others nor is excluded.
+    Unknown,
+}
+
 #[derive(Debug, Default)]
 struct Entry {
-    announcers: SmallVec<[NodeId; 4]>,
+    announcers: SmallVec<[(NodeId, Role); 3]>,
+    /// How many nodes have suspended it.
+    suspensions: usize,
+    reported: Option<Change>,
     /// How many of them were reachable at the last choice.
     reachable: usize,
     chosen: Option<NodeId>,
@@ -49,16 +98,36 @@ struct Entry {
 }
 
 impl Entry {
+    fn owner(&self) -> Option<NodeId> {
+        self.announcers.iter().find(|it| it.1 == Role::Address).map(|it| it.0)
+    }
+
+    /// The announcers that may serve it.
+    fn eligible(&self) -> impl Iterator<Item = NodeId> + Clone + use<'_> {
+        let owned = self.owner().is_some();
+        self.announcers.iter().filter(move |it| !owned || it.1 != Role::Network).map(|it| it.0)
+    }
+
+    fn state(&self, me: NodeId) -> Change {
+        match self.chosen {
+            Some(node) if node != me => Change::Remote,
+            None if self.suspensions > 0 && self.announcers.is_empty() => Change::Suspended,
+            None if self.orphaned || !self.announcers.is_empty() => Change::Unreachable,
+            _ => Change::Gone,
+        }
+    }
+
     fn choose(&mut self, now: Time, me: NodeId, metric: impl Fn(NodeId) -> Metric) -> Option<NodeId> {
-        if self.announcers.contains(&me) {
+        if self.eligible().any(|node| node == me) {
             return Some(me);
         }
-        let offers = self.announcers.iter().map(|&node| (metric(node), node)).filter(|(m, _)| m.is_finite());
-        let reachable = offers.clone().count();
+        let offers: SmallVec<[_; 4]> =
+            self.eligible().map(|node| (metric(node), node)).filter(|(m, _)| m.is_finite()).collect();
+        let reachable = offers.len();
         if reachable > std::mem::replace(&mut self.reachable, reachable) {
             self.settling_until = now + SETTLING;
         }
-        let (least, nearest) = offers.clone().min()?;
+        let (least, nearest) = *offers.iter().min()?;
         let Some((present, chosen)) = offers.into_iter().find(|&(_, node)| Some(node) == self.chosen) else {
             return Some(nearest);
         };
@@ -81,6 +150,8 @@ impl Entry {
 pub struct Directory {
     me: NodeId,
     nodes: BTreeMap<NodeId, Vec<IpNet>>,
+    /// What nodes have left out since their records began to say that something is suspended.
+    suspended: BTreeMap<NodeId, Vec<IpNet>>,
     entries: BTreeMap<IpNet, Entry>,
     /// The prefixes with more than one announcer.
     shared: BTreeSet<IpNet>,
@@ -93,6 +164,7 @@ impl Directory {
         Self {
             me,
             nodes: BTreeMap::new(),
+            suspended: BTreeMap::new(),
             entries: BTreeMap::new(),
             shared: BTreeSet::new(),
             dirty: BTreeSet::new(),
@@ -108,23 +180,99 @@ impl Directory {
         self.nodes.get(&node).map_or(&[], Vec::as_slice)
     }
 
-    /// Replaces what `node` announces. `None` says that the node is forgotten.
+    pub fn suspended(&self, node: NodeId) -> &[IpNet] {
+        self.suspended.get(&node).map_or(&[], Vec::as_slice)
+    }
+
+    /// Whether the node announces the prefix, and no other has it as its own address.
+    pub fn may_serve(&self, node: NodeId, prefix: IpNet) -> bool {
+        self.entries.get(&prefix).is_some_and(|entry| entry.eligible().any(|it| it == node))
+    }
+
+    /// Whether any node announces the prefix, or has suspended it.
+    pub fn knows(&self, prefix: IpNet) -> bool {
+        self.entries.get(&prefix).is_some_and(|entry| !entry.announcers.is_empty() || entry.suspensions > 0)
+    }
+
+    /// Whether more than one node may serve the prefix.
+    pub fn is_shared(&self, prefix: IpNet) -> bool {
+        self.entries.get(&prefix).is_some_and(|entry| entry.eligible().count() > 1)
+    }
+
+    /// Like [`Self::set_record`], for a record without roles, all of which is accepted.
     pub fn set_prefixes(&mut self, node: NodeId, prefixes: Option<Vec<IpNet>>) {
-        for prefix in self.nodes.remove(&node).unwrap_or_default() {
+        let record = prefixes.map(|prefixes| Record { prefixes, ..Record::default() });
+        self.set_record(node, record.as_ref(), |_| true);
+    }
+
+    /// Replaces what `node` announces. `None` says that the node is forgotten.
+    pub fn set_record(
+        &mut self,
+        node: NodeId,
+        record: Option<&Record>,
+        mut accept: impl FnMut(IpNet) -> bool,
+    ) {
+        let mut before = self.suspended.remove(&node).unwrap_or_default();
+        let suspensions = before.len();
+        before.extend(self.nodes.remove(&node).unwrap_or_default());
+        for (position, &prefix) in before.iter().enumerate() {
             let entry = self.entries.entry(prefix).or_default();
-            entry.announcers.retain(|announcer| *announcer != node);
-            entry.orphaned = prefixes.is_none();
+            entry.announcers.retain(|announcer| announcer.0 != node);
+            entry.suspensions -= usize::from(position < suspensions);
+            entry.orphaned = record.is_none();
             self.dirty.insert(prefix);
         }
-        let Some(mut prefixes) = prefixes else { return };
-        prefixes.iter_mut().for_each(|prefix| *prefix = prefix.trunc());
+        let Some(record) = record else { return };
+        let role = |position: usize, prefix: IpNet| match record.roles {
+            None => Role::Unknown,
+            Some(roles) if position < roles.addresses.into() && prefix == prefix.addr().into() => {
+                Role::Address
+            }
+            Some(_) => Role::Network,
+        };
+        let prefixes = record.prefixes.iter().map(IpNet::trunc).enumerate().filter(|it| accept(it.1));
+        let mut prefixes: Vec<_> =
+            prefixes.map(|(position, prefix)| (prefix, role(position, prefix))).collect();
         prefixes.sort_unstable();
-        prefixes.dedup();
-        for &prefix in &prefixes {
-            self.entries.entry(prefix).or_default().announcers.push(node);
+        prefixes.dedup_by_key(|it| it.0);
+        for &(prefix, role) in &prefixes {
+            self.entries.entry(prefix).or_default().announcers.push((node, role));
             self.dirty.insert(prefix);
+        }
+        let prefixes: Vec<_> = prefixes.into_iter().map(|it| it.0).collect();
+        if node != self.me && record.roles.is_some_and(|roles| roles.suspended) {
+            before.retain(|&prefix| prefixes.binary_search(&prefix).is_err() && accept(prefix));
+            before.truncate(MAX_PREFIXES);
+            before.iter().for_each(|&prefix| self.entries.entry(prefix).or_default().suspensions += 1);
+            self.suspended.insert(node, before);
         }
         self.nodes.insert(node, prefixes);
+    }
+
+    /// Looks at every prefix. A default route lies around everything by design, and is no conflict.
+    pub fn conflicts(&self) -> Vec<Conflict> {
+        let mut found = Vec::new();
+        for (&prefix, entry) in &self.entries {
+            let mut note = |kind, node, other| found.push(Conflict { kind, node, prefix, other });
+            if let Some(owner) = entry.owner() {
+                let takers = entry.announcers.iter().filter(|it| it.1 == Role::Network);
+                takers.for_each(|it| note(ConflictKind::Address, it.0, (owner, prefix)));
+            }
+            let Some(node) = entry.eligible().min() else { continue };
+            if let Some(other) = entry.eligible().filter(|&other| other != node).min() {
+                note(ConflictKind::Shared, node, (other, prefix));
+            }
+            if prefix.prefix_len() < prefix.max_prefix_len() && !is_default(prefix) {
+                let inside =
+                    self.entries.range((Excluded(prefix), Included(IpNet::from(prefix.broadcast()))));
+                let mut inside =
+                    inside.flat_map(|(&inner, it)| it.eligible().map(move |other| (other, inner)));
+                if let Some(other) = inside.find(|&(other, _)| entry.eligible().all(|it| it != other)) {
+                    note(ConflictKind::Overlap, node, other);
+                }
+            }
+        }
+        found
     }
 
     /// Notes that `node` became reachable or unreachable.
@@ -152,26 +300,29 @@ impl Directory {
         for prefix in std::mem::take(&mut self.dirty) {
             let Some(entry) = self.entries.get_mut(&prefix) else { continue };
             let chosen = entry.choose(now, self.me, &metric);
-            let withdrawn = entry.announcers.is_empty() && !entry.orphaned;
-            if withdrawn || chosen != entry.chosen {
+            let moved = std::mem::replace(&mut entry.chosen, chosen) != chosen;
+            let state = entry.state(self.me);
+            let is_news = entry.reported.replace(state) != Some(state);
+            if moved || is_news {
+                report(prefix, state);
+            }
+            let is_over = entry.announcers.is_empty() && entry.suspensions == 0;
+            if moved || is_news || is_over {
                 changed = true;
-                entry.chosen = chosen;
                 match chosen {
-                    Some(node) => self.table.0.insert(prefix, node),
-                    None => self.table.0.remove(&prefix),
+                    Some(node) => self.table.served.insert(prefix, node),
+                    None => self.table.served.remove(&prefix),
                 };
-                let change = match chosen {
-                    Some(node) if node != self.me => Change::Remote,
-                    None if !withdrawn => Change::Unreachable,
-                    _ => Change::Gone,
+                match chosen.is_none() && !is_over {
+                    true => self.table.unserved.insert(prefix),
+                    false => self.table.unserved.remove(&prefix),
                 };
-                report(prefix, change);
             }
             match entry.announcers.len() {
                 0 | 1 => self.shared.remove(&prefix),
                 _ => self.shared.insert(prefix),
             };
-            if entry.announcers.is_empty() {
+            if is_over {
                 self.entries.remove(&prefix);
             }
         }

@@ -4,10 +4,12 @@
 //! addresses. So without a list from the operator only private space is accepted: no announcement can then
 //! draw the Internet, or a tunnel across it, into the overlay.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::sync::Arc;
 
-use ipnet::IpNet;
+use ipnet::{IpAdd, IpNet};
+use neap_core::NodeId;
 
 const fn v4(a: u8, b: u8, c: u8, length: u8) -> IpNet {
     IpNet::new_assert(IpAddr::V4(Ipv4Addr::new(a, b, c, 0)), length)
@@ -48,6 +50,41 @@ pub fn is_routable(prefix: IpNet) -> bool {
     !inside(prefix, &UNROUTABLE)
 }
 
+/// The longest prefix that stands for "everywhere else". VPNs write that as two /1, or as 2000::/3.
+pub const fn longest_default(ipv4: bool) -> u8 {
+    if ipv4 { 1 } else { 3 }
+}
+
+/// Whether a route to the prefix is a default route.
+pub fn is_default(prefix: IpNet) -> bool {
+    prefix.prefix_len() <= longest_default(prefix.addr().is_ipv4())
+}
+
+/// The network's first address plus the id, if it reaches that far.
+pub fn numbered(network: IpNet, node: NodeId) -> Option<IpAddr> {
+    let address: IpAddr = match network.network() {
+        IpAddr::V4(first) => first.saturating_add(u32::from(node.0)).into(),
+        IpAddr::V6(first) => first.saturating_add(u128::from(node.0)).into(),
+    };
+    network.contains(&address).then_some(address)
+}
+
+/// Who may announce what.
+#[derive(Clone, Debug, Default, PartialEq, Eq)]
+pub struct Origins {
+    /// Every node may announce its [`numbered`] address in each of these.
+    pub by_id: Vec<IpNet>,
+    /// And all that lies inside its own.
+    pub nodes: BTreeMap<NodeId, Vec<IpNet>>,
+}
+
+impl Origins {
+    pub fn allow(&self, node: NodeId, prefix: IpNet) -> bool {
+        self.by_id.iter().any(|&network| numbered(network, node).map(IpNet::from) == Some(prefix))
+            || self.nodes.get(&node).is_some_and(|own| inside(prefix, own))
+    }
+}
+
 fn inside(prefix: IpNet, networks: &[IpNet]) -> bool {
     networks.iter().any(|network| network.contains(&prefix))
 }
@@ -58,6 +95,8 @@ pub struct Filter {
     pub accept: Option<Vec<IpNet>>,
     /// A prefix may not overlap any of these.
     pub protect: Vec<IpNet>,
+    /// `None` lets any node announce anything.
+    pub origins: Option<Arc<Origins>>,
     /// The networks on the host's other interfaces. A prefix around one is harmless, as the longer match wins.
     pub attached: Vec<IpNet>,
     /// The addresses of encrypted peers.
@@ -76,9 +115,17 @@ pub enum Refusal {
     Attached,
     #[error("it would draw an encrypted peer's endpoint into the overlay")]
     Endpoint,
+    #[error("`may_announce` does not give it to that node")]
+    Origin,
 }
 
 impl Filter {
+    /// Like [`Self::check`], and also whether it is this node's to announce.
+    pub fn check_from(&self, node: NodeId, prefix: IpNet) -> Result<(), Refusal> {
+        self.check(prefix)?;
+        self.origins.as_ref().is_none_or(|it| it.allow(node, prefix)).then_some(()).ok_or(Refusal::Origin)
+    }
+
     pub fn check(&self, prefix: IpNet) -> Result<(), Refusal> {
         if !is_routable(prefix) {
             Err(Refusal::Unroutable)

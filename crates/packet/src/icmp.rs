@@ -1,4 +1,4 @@
-//! ICMP and ICMPv6 "time exceeded" (RFC 792, RFC 4443), with which `traceroute` lists the overlay's nodes.
+//! ICMP and ICMPv6 errors (RFC 792, RFC 4443).
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
@@ -14,17 +14,28 @@ const TTL: u8 = 64;
 /// The source of errors from a node that has no IPv4 address (RFC 7600, section 4.8).
 const V4_DUMMY: Ipv4Addr = Ipv4Addr::new(192, 0, 0, 8);
 
-/// Writes the answer to `expired` over `out`, from one of `own`. Returns false if none may be sent.
-pub(crate) fn time_exceeded(expired: &IpPacket<'_>, own: &[IpAddr], out: &mut Vec<u8>) -> bool {
-    if !may_answer(expired) {
+/// An error's type and code in each IP version.
+#[derive(Clone, Copy)]
+pub(crate) struct Error {
+    v4: [u8; 2],
+    v6: [u8; 2],
+}
+
+/// With this `traceroute` lists the overlay's nodes.
+pub(crate) const TIME_EXCEEDED: Error = Error { v4: [11, 0], v6: [3, 0] };
+pub(crate) const HOST_UNREACHABLE: Error = Error { v4: [3, 1], v6: [1, 3] };
+
+/// Writes the answer to `dropped` over `out`, from one of `own`. Returns false if none may be sent.
+pub(crate) fn answer(error: Error, dropped: &IpPacket<'_>, own: &[IpAddr], out: &mut Vec<u8>) -> bool {
+    if !may_answer(dropped) {
         return false;
     }
     out.clear();
-    let to = expired.source();
+    let to = dropped.source();
     match (own.iter().find(|from| from.is_ipv4() == to.is_ipv4()), to) {
-        (Some(&IpAddr::V4(from)), IpAddr::V4(to)) => write_v4(from, to, expired.bytes(), out),
-        (Some(&IpAddr::V6(from)), IpAddr::V6(to)) => write_v6(from, to, expired.bytes(), out),
-        (_, IpAddr::V4(to)) => write_v4(V4_DUMMY, to, expired.bytes(), out),
+        (Some(&IpAddr::V4(from)), IpAddr::V4(to)) => write_v4(error, from, to, dropped.bytes(), out),
+        (Some(&IpAddr::V6(from)), IpAddr::V6(to)) => write_v6(error, from, to, dropped.bytes(), out),
+        (_, IpAddr::V4(to)) => write_v4(error, V4_DUMMY, to, dropped.bytes(), out),
         (_, IpAddr::V6(_)) => return false,
     }
     true
@@ -42,30 +53,30 @@ fn may_answer(packet: &IpPacket<'_>) -> bool {
     answerable && is_routable(packet.source().into())
 }
 
-fn write_v4(from: Ipv4Addr, to: Ipv4Addr, expired: &[u8], out: &mut Vec<u8>) {
-    let quote = &expired[..expired.len().min(576 - V4_HEADER - ICMP_HEADER)];
+fn write_v4(error: Error, from: Ipv4Addr, to: Ipv4Addr, dropped: &[u8], out: &mut Vec<u8>) {
+    let quote = &dropped[..dropped.len().min(576 - V4_HEADER - ICMP_HEADER)];
     let [high, low] = ((V4_HEADER + ICMP_HEADER + quote.len()) as u16).to_be_bytes();
     out.extend([0x45, 0xc0, high, low, 0, 0, 0x40, 0, TTL, ICMP, 0, 0]);
     out.extend(from.octets().into_iter().chain(to.octets()));
     let sum = checksum(out);
     out[10..12].copy_from_slice(&sum);
-    append_message(11, quote, Checksum::new(), out);
+    append_message(error.v4, quote, Checksum::new(), out);
 }
 
-fn write_v6(from: Ipv6Addr, to: Ipv6Addr, expired: &[u8], out: &mut Vec<u8>) {
-    let quote = &expired[..expired.len().min(1280 - V6_HEADER - ICMP_HEADER)];
+fn write_v6(error: Error, from: Ipv6Addr, to: Ipv6Addr, dropped: &[u8], out: &mut Vec<u8>) {
+    let quote = &dropped[..dropped.len().min(1280 - V6_HEADER - ICMP_HEADER)];
     let [high, low] = ((ICMP_HEADER + quote.len()) as u16).to_be_bytes();
     out.extend([0x60, 0, 0, 0, high, low, ICMP_V6, TTL]);
     out.extend(from.octets().into_iter().chain(to.octets()));
     let mut pseudo_header = Checksum::new();
     pseudo_header.add_bytes(&out[8..]);
     pseudo_header.add_bytes(&[high, low, 0, ICMP_V6]);
-    append_message(3, quote, pseudo_header, out);
+    append_message(error.v6, quote, pseudo_header, out);
 }
 
-fn append_message(kind: u8, quote: &[u8], mut sum: Checksum, out: &mut Vec<u8>) {
+fn append_message([kind, code]: [u8; 2], quote: &[u8], mut sum: Checksum, out: &mut Vec<u8>) {
     let start = out.len();
-    out.extend([kind, 0, 0, 0, 0, 0, 0, 0]);
+    out.extend([kind, code, 0, 0, 0, 0, 0, 0]);
     out.extend_from_slice(quote);
     sum.add_bytes(&out[start..]);
     out[start + 2..start + 4].copy_from_slice(&sum.checksum());

@@ -17,8 +17,8 @@ mod queue;
 pub mod sizing;
 mod switch;
 
-pub use directory::{Change, Directory, PrefixTable};
-pub use filter::{Filter, PRIVATE, Refusal, is_routable};
+pub use directory::{Change, Conflict, ConflictKind, Directory, PrefixTable};
+pub use filter::{Filter, Origins, PRIVATE, Refusal, is_default, is_routable, longest_default, numbered};
 pub use header::{DataPacket, Header, Trail};
 pub use ip::IpPacket;
 pub use limit::RateLimit;

@@ -111,6 +111,23 @@ impl Switch {
         }
     }
 
+    /// Takes a packet from the host that found no route, and tells its sender if nobody has that address.
+    /// During a repair senders only lose packets.
+    pub fn refuse(&mut self, now: Time, view: View<'_>, packet: &mut [u8], output: &mut impl Output) {
+        let Ok(inner) = IpPacket::parse(packet) else { return };
+        let address = inner.destination();
+        let unused = view.prefixes.lookup(address).is_none_or(|node| node == view.table.me());
+        // The error comes from that address, as the host would drop one that claimed to be from itself.
+        if unused
+            && !view.prefixes.awaits(address)
+            && self.errors.allow(now)
+            && icmp::answer(icmp::HOST_UNREACHABLE, &inner, &[address], &mut self.error)
+            && let Ok(error) = IpPacket::parse(&mut self.error)
+        {
+            output.deliver(&error);
+        }
+    }
+
     /// Reads a datagram from a tunnel. If it is let in, count it as received and pass it to [`Self::transit`].
     pub fn admit<'a>(view: View<'_>, link: LinkId, datagram: &'a mut [u8]) -> Result<DataPacket<'a>, Fate> {
         let packet = DataPacket::parse(datagram).map_err(|_| Fate::Malformed)?;
@@ -130,7 +147,9 @@ impl Switch {
         let me = view.table.me();
         match next_hop(view, header.dest, header.bucket, trail) {
             Ok(Some(_)) if inner.ttl() <= 1 || trail.is_full() => {
-                if self.errors.allow(now) && icmp::time_exceeded(&inner, view.addresses, &mut self.error) {
+                if self.errors.allow(now)
+                    && icmp::answer(icmp::TIME_EXCEEDED, &inner, view.addresses, &mut self.error)
+                {
                     Self::ingress(view, &mut self.error, output);
                 }
                 Fate::Expired

@@ -14,6 +14,7 @@ impl Config {
             id,
             addresses,
             announce,
+            announce_via_default,
             announce_table,
             filter,
             table,
@@ -47,11 +48,13 @@ impl Config {
             ("name", *name != old.name),
             ("addresses", *addresses != old.addresses),
             ("announce", *announce != old.announce),
+            ("announce_via_default", *announce_via_default != old.announce_via_default),
             ("announce_table", *announce_table != old.announce_table),
             ("the private key", encryption.key != old.encryption.key),
             ("copy_dscp", *copy_dscp != old.copy_dscp),
             ("rekey_seconds", encryption.rekey != old.encryption.rekey),
             ("accept", filter.accept != old.filter.accept),
+            ("may_announce", filter.origins != old.filter.origins),
             ("protect", filter.protect != old.filter.protect),
         ];
         let mut changes: Vec<_> =

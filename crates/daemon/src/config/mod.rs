@@ -4,17 +4,18 @@ mod changes;
 pub mod fleet;
 mod peer;
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Display;
 use std::fs::File;
 use std::io::Read;
 use std::net::{IpAddr, Ipv4Addr, SocketAddr};
 use std::ops::RangeInclusive;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 
 use ipnet::IpNet;
-use neap_core::{MAX_NAME, MAX_PREFIXES, NodeId, Rate, Record};
-use neap_packet::{Filter, Refusal, is_routable};
+use neap_core::{MAX_NAME, MAX_PREFIXES, NodeId, Rate, Record, Roles};
+use neap_packet::{Filter, Origins, Refusal, is_routable};
 use serde::Deserialize;
 use toml::Spanned;
 
@@ -40,6 +41,8 @@ pub struct Config {
     pub addresses: Vec<IpNet>,
     /// Networks behind this node.
     pub announce: Vec<IpNet>,
+    /// More such networks, which lie behind the host's default route.
+    pub announce_via_default: Vec<IpNet>,
     /// A kernel table whose routes are more such networks.
     pub announce_table: Option<u32>,
     pub filter: Filter,
@@ -85,12 +88,15 @@ struct RawConfig {
     addresses: Vec<Text>,
     #[serde(default)]
     announce: Vec<Text>,
+    #[serde(default)]
+    announce_via_default: Vec<Text>,
     announce_table: Option<Spanned<toml::Value>>,
     table: Option<Spanned<toml::Value>>,
     metrics: Option<Text>,
     accept: Option<Vec<Text>>,
     #[serde(default)]
     protect: Vec<Text>,
+    may_announce: Option<BTreeMap<Text, Vec<Text>>>,
     device: Option<Text>,
     mtu: Option<Spanned<i64>>,
     copy_dscp: Option<bool>,
@@ -126,6 +132,11 @@ impl Config {
                 "nodes with this one's `accept` will refuse its {prefix}; list the overlay's ranges in theirs"
             )
         });
+        let foreign =
+            prefixes.iter().find(|&&it| self.filter.check_from(self.id, it) == Err(Refusal::Origin));
+        let foreign = foreign.map(|prefix| {
+            format!("nodes with this one's `may_announce` will refuse its {prefix}; put it in the inventory")
+        });
         let calls_itself = |peer: &&PeerConfig| {
             let PeerKind::Encrypted { endpoint: Some(endpoint), .. } = &peer.kind else { return false };
             endpoint.literal().is_some_and(|it| self.addresses.iter().any(|own| own.addr() == it.ip()))
@@ -136,14 +147,23 @@ impl Config {
                 Plain(&peer.name)
             )
         });
-        unaccepted.into_iter().chain(looped).collect()
+        unaccepted.into_iter().chain(foreign).chain(looped).collect()
     }
 
-    /// What this node says about itself.
+    /// What this node says about itself while it has a way to all its networks.
     pub fn record(&self) -> Record {
-        let hosts = self.addresses.iter().map(|address| IpNet::from(address.addr()));
-        let prefixes: BTreeSet<_> = hosts.chain(self.announce.iter().copied()).collect();
-        Record { name: self.name.clone(), prefixes: prefixes.into_iter().collect(), roles: None }
+        self.record_with(self.announce.iter().copied(), false)
+    }
+
+    /// The same, with `networks` in the place of `announce`.
+    pub(crate) fn record_with(&self, networks: impl Iterator<Item = IpNet>, suspended: bool) -> Record {
+        let hosts: BTreeSet<_> = self.addresses.iter().map(|address| IpNet::from(address.addr())).collect();
+        let networks: BTreeSet<_> = networks.chain(self.announce_via_default.iter().copied()).collect();
+        Record {
+            name: self.name.clone(),
+            prefixes: hosts.iter().chain(networks.difference(&hosts)).copied().collect(),
+            roles: Some(Roles { addresses: hosts.len() as u16, suspended }),
+        }
     }
 }
 
@@ -212,6 +232,27 @@ impl Source<'_> {
         values.iter().map(|value| self.check(field, value, |text| check(text))).collect()
     }
 
+    fn origins(&self, raw: &BTreeMap<Text, Vec<Text>>) -> Result<Origins, Error> {
+        let mut origins = Origins::default();
+        for (key, values) in raw {
+            let list = match key.get_ref().as_str() {
+                "by_id" => &mut origins.by_id,
+                _ => {
+                    let problem =
+                        "is no node's id, nor `by_id`; a key for the whole file goes above every [table]";
+                    let id = self.check("may_announce", key, |id| {
+                        within(1..=u16::MAX)(&id.parse().or(Err(problem))?)
+                    })?;
+                    origins.nodes.entry(NodeId(id)).or_default()
+                }
+            };
+            for value in values {
+                list.push(self.check("may_announce", value, |text| network(text))?);
+            }
+        }
+        Ok(origins)
+    }
+
     fn config(&self, raw: RawConfig) -> Result<Config, Error> {
         let missing = |field, example| {
             self.error(
@@ -240,6 +281,8 @@ impl Source<'_> {
                 }
             })?,
             announce: self.list("announce", &raw.announce, |text| routable(network(text)?))?,
+            announce_via_default: self
+                .list("announce_via_default", &raw.announce_via_default, |text| routable(network(text)?))?,
             announce_table: raw
                 .announce_table
                 .map(|it| self.check("announce_table", &it, table))
@@ -251,6 +294,7 @@ impl Source<'_> {
             filter: Filter {
                 accept: raw.accept.map(|accept| self.list("accept", &accept, network)).transpose()?,
                 protect: self.list("protect", &raw.protect, network)?,
+                origins: raw.may_announce.map(|it| self.origins(&it).map(Arc::new)).transpose()?,
                 ..Filter::default()
             },
             mtu: raw.mtu.map_or(Ok(DEFAULT_MTU), |mtu| self.check("mtu", &mtu, within(1280..=9000)))?,

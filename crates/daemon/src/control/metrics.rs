@@ -2,7 +2,7 @@
 
 use std::fmt::Write;
 
-use super::{Peer, PeerState, Status};
+use super::{Conflicts, Peer, PeerState, Status};
 use crate::config::MBIT;
 
 type Reading = fn(&Peer) -> Option<f64>;
@@ -66,6 +66,20 @@ pub fn render(status: &Status, peers: &[Peer]) -> String {
     page.single("drained", "Whether this node is drained.", status.drained);
     page.single("last_reload_successful", "0 if the last reload was refused.", status.reload_error.is_none());
     page.single("announced_prefixes", "The prefixes that this node announces.", status.prefixes.len() as f64);
+    page.single(
+        "suspended_prefixes",
+        "Those that the host has lost its way to.",
+        status.suspended.len() as f64,
+    );
+    page.single(
+        "table_in_use",
+        "0 if a rule for the configured table is missing.",
+        status.unused_table.is_none(),
+    );
+    let Conflicts { refused, overlaps, shared, .. } = status.conflicts;
+    let kinds = [("refused", refused), ("overlap", overlaps), ("shared", shared)];
+    let kinds = kinds.map(|(kind, count)| (label("kind", kind), count as f64));
+    page.family("contested_prefixes", "Prefixes that more than one node lays claim to.", kinds);
     page.single("known_nodes", "Other nodes that are known, reachable or not.", status.known as f64);
     page.single("reachable_nodes", "Other nodes that have a route.", status.reachable as f64);
 

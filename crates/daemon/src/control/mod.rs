@@ -47,6 +47,8 @@ pub enum Request {
     Drain { peer: Option<String> },
     /// Ends that. Answered with a [`Drained`].
     Undrain { peer: Option<String> },
+    /// Lifts the guards of a node that is gone, by its name or id, or of one prefix. Answered with a [`Forgotten`].
+    Forget { node: String },
 }
 
 impl Request {
@@ -84,6 +86,25 @@ pub struct Drained {
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Forgotten {
+    /// Those that now follow the host's other routes.
+    pub prefixes: Vec<IpNet>,
+}
+
+/// Prefixes that more than one node lays claim to.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Conflicts {
+    /// Another node's own address, or against `may_announce`.
+    pub refused: usize,
+    /// Around another node's prefix.
+    pub overlaps: usize,
+    /// Announced by several nodes, as for anycast.
+    pub shared: usize,
+    /// The first hundred of the first two kinds, in words.
+    pub listed: Vec<String>,
+}
+
+#[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct Status {
     pub name: String,
     pub id: u16,
@@ -93,6 +114,13 @@ pub struct Status {
     pub public_key: Option<String>,
     /// What this node announces.
     pub prefixes: Vec<IpNet>,
+    /// What it has withdrawn, because the host has lost its way there.
+    #[serde(default)]
+    pub suspended: Vec<IpNet>,
+    /// The configured `table`, if a rule that looks in it is missing.
+    pub unused_table: Option<u32>,
+    #[serde(default)]
+    pub conflicts: Conflicts,
     /// Whether this node relays other nodes' packets.
     pub transit: bool,
     #[serde(default)]
@@ -113,6 +141,9 @@ pub struct Status {
 pub struct Counters {
     #[serde(flatten)]
     pub data: DataCounters,
+    /// How often a prefix came to be refused or to overlap, as in [`Conflicts`].
+    #[serde(default)]
+    pub prefix_conflicts: u64,
     #[serde(flatten)]
     pub protocol: neap_core::Counters,
 }
@@ -236,6 +267,9 @@ pub struct Route {
     pub prefixes: Vec<IpNet>,
     /// The node's prefixes that this node refuses.
     pub refused: Vec<IpNet>,
+    /// Those that the node has lost its way to. They stay guarded.
+    #[serde(default)]
+    pub suspended: Vec<IpNet>,
     pub metric_ms: Option<f64>,
     /// The path crosses something that is drained or shunned.
     #[serde(default)]
@@ -262,6 +296,7 @@ pub(crate) enum Answer {
     Explained(Box<Explanation>),
     Reloaded(Reloaded),
     Drained(Drained),
+    Forgotten(Forgotten),
     Refused(Refusal),
 }
 

@@ -167,13 +167,16 @@ impl Filler<'_> {
         })
     }
 
-    pub fn take_frame(&mut self, frame: &mut [u8]) {
+    pub fn take_frame(&mut self, frame: &mut [u8], switch: &mut Switch) {
         let split = offload::split(frame, |packet| {
             if self.is_our_tunnels(packet) {
                 return bump(&self.plane.totals.nested_drops, 1);
             }
             let stale = self.now > self.batch.good_until;
             let fate = if stale { Fate::Stale } else { Switch::ingress(self.snapshot.view(), packet, self) };
+            if fate == Fate::NoRoute {
+                switch.refuse(self.now, self.snapshot.view(), packet, self);
+            }
             self.count(fate);
         });
         if split.is_err() {

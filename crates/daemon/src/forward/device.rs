@@ -18,7 +18,7 @@ impl Device {
     /// The most packets that one frame may stand for. The kernel is told, and splits anything longer itself.
     pub const MAX_SEGMENTS: usize = 64;
 
-    /// Makes the device, and leaves it down. It goes away with the process.
+    /// Makes the device and leaves it down, or takes up the one that an earlier run left.
     pub fn create(name: &str) -> io::Result<Self> {
         let tun = DeviceBuilder::new().name(name).offload(true).inherit_enable_state().build_sync()?;
         if !tun.tcp_gso() {
@@ -26,6 +26,11 @@ impl Device {
         }
         tun.set_nonblocking(true)?;
         Ok(Self(tun))
+    }
+
+    /// Lets the device outlive the process, so that firewall rules that hold its index go on matching.
+    pub fn persist(&self) -> io::Result<()> {
+        crate::sys::tun::persist(self.as_fd())
     }
 
     pub fn index(&self) -> io::Result<u32> {

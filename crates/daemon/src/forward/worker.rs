@@ -187,7 +187,9 @@ impl<'a> Worker<'a> {
         }
         let flows = self.reader.flow_hashes().collect();
         let (ticket, mut batch) = self.enter(HOST, intake, flows, 0);
-        let packets = batch.fill(plane, |filler| self.reader.take_frames(|frame| filler.take_frame(frame)));
+        let packets = batch.fill(plane, |filler| {
+            self.reader.take_frames(|frame| filler.take_frame(frame, &mut self.switch))
+        });
         Ok(Filled { ticket, batch, packets })
     }
 

@@ -8,13 +8,15 @@ use anyhow::Context;
 use ipnet::IpNet;
 use neap_core::NodeId;
 use netlink_packet_route::address::{AddressAttribute, AddressHeaderFlags, AddressMessage};
-use netlink_packet_route::link::{LinkAttribute, LinkFlags, LinkMessage};
+use netlink_packet_route::link::{LinkAttribute, LinkFlags, LinkLayerType, LinkMessage};
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
 
 use super::netlink::Netlink;
 use crate::config::Config;
 use crate::forward::Device;
 
+/// The interface group of our TUN device, by which a later run knows it under any name.
+const DEVICE_GROUP: u32 = 6327;
 /// Packets that the host may queue for the forwarding thread.
 const DEVICE_QUEUE: u32 = 2048;
 
@@ -32,6 +34,8 @@ pub struct Interface {
 #[derive(Default)]
 struct Entry {
     name: String,
+    group: u32,
+    is_tun: bool,
     mtu: u32,
     running: bool,
     /// Each address with its network, and whether it has passed duplicate detection.
@@ -42,11 +46,47 @@ struct Entry {
 pub struct Interfaces(BTreeMap<u32, Entry>);
 
 impl Interfaces {
-    pub fn load(netlink: &mut Netlink) -> io::Result<Self> {
-        let mut all = Self::default();
-        netlink.dump(Message::GetLink(LinkMessage::default()), |message| _ = all.apply(message))?;
-        netlink.dump(Message::GetAddress(AddressMessage::default()), |message| _ = all.apply(message))?;
-        Ok(all)
+    /// Reads them all again. Returns false if that was interrupted, and then forgets none.
+    pub fn reload(&mut self, netlink: &mut Netlink) -> io::Result<bool> {
+        let mut messages = Vec::new();
+        let whole = netlink.dump(Message::GetLink(LinkMessage::default()), |it| messages.push(it))?
+            & netlink.dump(Message::GetAddress(AddressMessage::default()), |it| messages.push(it))?;
+        if whole {
+            self.0.clear();
+        }
+        messages.into_iter().for_each(|message| _ = self.apply(message));
+        Ok(whole)
+    }
+
+    /// Deletes the device that an earlier run left under another name, with the addresses on it.
+    pub fn delete_former_device(&self, netlink: &mut Netlink, device: u32) -> io::Result<()> {
+        let former = self
+            .0
+            .iter()
+            .filter(|&(&index, it)| index != device && it.group == DEVICE_GROUP && it.is_tun && !it.running);
+        let deletion = |(&index, entry): (&u32, &Entry)| {
+            tracing::info!("deleting {}, which an earlier run used", entry.name);
+            let mut link = LinkMessage::default();
+            link.header.index = index;
+            Message::DelLink(link)
+        };
+        netlink.change_all(former.map(deletion)).map(drop)
+    }
+
+    pub fn is_running(&self, index: u32) -> bool {
+        self.0.get(&index).is_some_and(|entry| entry.running)
+    }
+
+    /// An interface's routable addresses, each with its length.
+    pub fn addresses(&self, index: u32) -> Vec<IpNet> {
+        let all = self.0.get(&index).into_iter().flat_map(|entry| entry.addresses.keys());
+        let all = all.map(|&(own, network)| IpNet::new_assert(own, network.prefix_len()));
+        all.filter(|address| neap_packet::is_routable(address.addr().into())).collect()
+    }
+
+    /// The networks on the interfaces that are down.
+    pub fn dead_networks(&self) -> impl Iterator<Item = IpNet> {
+        self.0.values().filter(|entry| !entry.running).flat_map(|entry| entry.addresses.keys().map(|it| it.1))
     }
 
     /// Returns whether the message was about an interface.
@@ -57,9 +97,11 @@ impl Interfaces {
             Message::NewLink(link) if is_link(&link) => {
                 let entry = self.0.entry(link.header.index).or_default();
                 entry.running = link.header.flags.contains(LinkFlags::Up | LinkFlags::LowerUp);
+                entry.is_tun = link.header.link_layer_type == LinkLayerType::None;
                 for attribute in link.attributes {
                     match attribute {
                         LinkAttribute::IfName(name) => entry.name = name,
+                        LinkAttribute::Group(group) => entry.group = group,
                         LinkAttribute::Mtu(mtu) => entry.mtu = mtu,
                         _ => {}
                     }
@@ -139,11 +181,11 @@ fn add_address(netlink: &mut Netlink, index: u32, address: IpNet) -> io::Result<
     netlink.change_one(Message::NewAddress(address_message(index, address)))
 }
 
-/// Takes the TUN device from the addresses of `old` to those of `new`.
-pub fn readdress(netlink: &mut Netlink, index: u32, old: &Config, new: &Config) -> anyhow::Result<()> {
+/// Takes the TUN device from the addresses `old` to those of `new`.
+pub fn readdress(netlink: &mut Netlink, index: u32, old: &[IpNet], new: &Config) -> anyhow::Result<()> {
     // New ones come first, as the device would lose its IPv4 routes with its last IPv4 address.
     set_up_device(netlink, index, new)?;
-    for &address in old.addresses.iter().filter(|address| !new.addresses.contains(address)) {
+    for &address in old.iter().filter(|address| !new.addresses.contains(address)) {
         // One that someone else has removed is as good as gone.
         let _ = netlink.change_one(Message::DelAddress(address_message(index, address)));
     }
@@ -158,6 +200,20 @@ pub fn add_link_local(netlink: &mut Netlink, index: u32, id: NodeId, many: bool)
     add_address(netlink, index, IpNet::new_assert(address.into(), 64))
 }
 
+/// The device has no carrier while no daemon holds it. This makes the kernel, and other routing daemons, pass its
+/// routes by then, so that the guards behind them apply.
+pub fn tie_routes_to_carrier(device: &str) -> anyhow::Result<()> {
+    for version in ["ipv4", "ipv6"] {
+        let file = format!("/proc/sys/net/{version}/conf/{device}/ignore_routes_with_linkdown");
+        match std::fs::read_to_string(&file) {
+            Ok(value) if value.trim() == "1" => {}
+            Err(error) if error.kind() == io::ErrorKind::NotFound && version == "ipv6" => {}
+            _ => std::fs::write(&file, "1").with_context(|| format!("cannot set {file} to 1"))?,
+        }
+    }
+    Ok(())
+}
+
 /// Brings the TUN device up, with its addresses.
 pub fn set_up_device(netlink: &mut Netlink, index: u32, config: &Config) -> anyhow::Result<()> {
     let mut link = LinkMessage::default();
@@ -166,6 +222,7 @@ pub fn set_up_device(netlink: &mut Netlink, index: u32, config: &Config) -> anyh
     link.header.change_mask = LinkFlags::Up;
     link.attributes = vec![
         LinkAttribute::Mtu(config.mtu.into()),
+        LinkAttribute::Group(DEVICE_GROUP),
         LinkAttribute::TxQueueLen(DEVICE_QUEUE),
         LinkAttribute::GsoMaxSegs(Device::MAX_SEGMENTS as u32),
     ];

@@ -2,14 +2,18 @@
 //!
 //! It and the control thread leave each other the latest state, never a history, so nothing piles up between them.
 
+mod fence;
 mod interfaces;
+mod mirror;
 mod neighbours;
 mod netlink;
 mod reload;
 mod routes;
+mod rules;
 mod subnets;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::atomic::AtomicBool;
@@ -28,13 +32,15 @@ use nix::sys::signal::{SigSet, Signal};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
 use parking_lot::Mutex;
 
+use self::fence::Fence;
 pub use self::interfaces::Interface;
 use self::interfaces::Interfaces;
 use self::neighbours::Neighbours;
 use self::netlink::Netlink;
 use self::routes::Routes;
+use self::rules::Rules;
 use self::subnets::Subnets;
-use crate::config::Config;
+use crate::config::{Config, MAIN_TABLE};
 use crate::forward::Plane;
 use crate::inbox::{Command, Inbox};
 use crate::state::{MAX_GUARDS, Store};
@@ -44,6 +50,8 @@ const SWEEP_EVERY: Span = Span::secs(5);
 const AUDIT_EVERY: Span = Span::secs(60);
 /// `ip route flush` goes on until it finds nothing, so routes that someone removes are put back after a moment.
 const MEND_AFTER: Span = Span::millis(200);
+/// By then every node has a route to a new address.
+const KNOWN_AFTER: Span = Span::secs(3);
 /// How often the host is looked at during a backlog of routes.
 const LOOK_EVERY: Span = Span::secs(1);
 
@@ -59,12 +67,24 @@ pub struct Host {
     pub filter: Filter,
 }
 
+/// What is amiss with the host's routing, for `neap status`.
+#[derive(Clone, Default)]
+pub struct Faults {
+    /// The node's networks that the host has lost its way to.
+    pub suspended: Vec<IpNet>,
+    /// The configured table, if a rule for it is missing.
+    pub unused_table: Option<u32>,
+}
+
 /// Where the two threads meet. The control thread takes no lock that is held across a system call.
 pub struct Kernel {
     wake: EventFd,
     /// Set before the kernel thread starts.
     pub plane: OnceLock<Arc<Plane>>,
     routes: Mutex<BTreeMap<IpNet, Change>>,
+    /// The node's addresses that others have too, if that has changed.
+    shared_addresses: Mutex<Option<BTreeSet<IpAddr>>>,
+    pub faults: Mutex<Faults>,
     pub store: Store,
     unsaved: AtomicBool,
     host: Mutex<Option<Host>>,
@@ -79,6 +99,11 @@ pub struct Kernel {
 impl Kernel {
     pub fn change_routes(&self, changes: Vec<(IpNet, Change)>) {
         self.routes.lock().extend(changes);
+        let _ = self.wake.write(1);
+    }
+
+    pub fn set_shared_addresses(&self, addresses: BTreeSet<IpAddr>) {
+        *self.shared_addresses.lock() = Some(addresses);
         let _ = self.wake.write(1);
     }
 
@@ -100,8 +125,8 @@ pub fn signals() -> SigSet {
 }
 
 fn listen() -> std::io::Result<Netlink> {
-    let routes = libc::RTMGRP_IPV4_ROUTE | libc::RTMGRP_IPV6_ROUTE;
-    Netlink::open(libc::RTMGRP_LINK | libc::RTMGRP_IPV4_IFADDR | libc::RTMGRP_IPV6_IFADDR | routes)
+    let interfaces = libc::RTMGRP_LINK | libc::RTMGRP_IPV4_IFADDR | libc::RTMGRP_IPV6_IFADDR;
+    Netlink::open(interfaces | mirror::GROUPS | rules::GROUPS)
 }
 
 pub struct Keeper {
@@ -114,11 +139,17 @@ pub struct Keeper {
     requests: Netlink,
     /// `None` during a backlog of routes: see [`Self::follow_host`].
     notices: Option<Netlink>,
+    /// When to read the interfaces, since notices were missed or the last reading was interrupted.
     next_look: Time,
     interfaces: Interfaces,
     host: Host,
     routes: Routes,
+    shared_addresses: BTreeSet<IpAddr>,
+    /// Those that a reload added, and when.
+    new_addresses: BTreeMap<IpAddr, Time>,
     subnets: Subnets,
+    fence: Fence,
+    rules: Rules,
     neighbours: Neighbours,
     /// Peers' interfaces that refused an address, and have been complained of.
     unaddressable: BTreeSet<u32>,
@@ -132,18 +163,31 @@ impl Keeper {
     /// Sets the TUN device up, and takes a first look at the host.
     pub fn new(file: &Path, config: Arc<Config>, device: u32, inbox: Arc<Inbox>) -> anyhow::Result<Self> {
         let mut requests = Netlink::open(0)?;
-        interfaces::set_up_device(&mut requests, device, &config)?;
+        if let Err(error) = interfaces::tie_routes_to_carrier(&config.device) {
+            tracing::warn!(
+                "while the daemon is down, overlay traffic will be dropped and not refused: {error:#}"
+            );
+        }
         let notices = Some(listen()?);
+        let mut interfaces = Interfaces::default();
+        interfaces.reload(&mut requests)?;
+        interfaces.delete_former_device(&mut requests, device)?;
+        interfaces::readdress(&mut requests, device, &interfaces.addresses(device), &config)?;
         let now = sys::now();
+        let next_look = if interfaces.reload(&mut requests)? { Time::NEVER } else { now };
         let mut routes = Routes::new(device, config.table);
+        routes.set_addresses(&config.addresses, &BTreeSet::new());
         routes.audit(now, &mut requests, true)?;
         let store = Store::open(config.state_dir.as_deref(), config.id);
         store.with(|state| routes.recall(now, &state.guards));
-        routes.set_addresses(&config.addresses);
+        store.with(|state| state.guards = routes.guards().take(MAX_GUARDS).collect());
+        let subnets = Subnets::new(store.with(|state| state.ways.clone()));
         let shared = Kernel {
             wake: EventFd::from_flags(EfdFlags::EFD_NONBLOCK | EfdFlags::EFD_CLOEXEC)?,
             plane: OnceLock::new(),
             routes: Mutex::default(),
+            shared_addresses: Mutex::default(),
+            faults: Mutex::default(),
             store,
             unsaved: false.into(),
             host: Mutex::default(),
@@ -154,19 +198,23 @@ impl Keeper {
         let mut keeper = Self {
             shared: Arc::new(shared),
             signals: SignalFd::with_flags(&signals(), SfdFlags::SFD_NONBLOCK | SfdFlags::SFD_CLOEXEC)?,
-            interfaces: Interfaces::load(&mut requests)?,
+            interfaces,
             host: Host {
                 config: config.clone(),
                 record: config.record(),
                 interfaces: BTreeMap::new(),
                 filter: Filter::default(),
             },
-            subnets: Subnets::default(),
+            subnets,
+            shared_addresses: BTreeSet::new(),
+            new_addresses: BTreeMap::new(),
+            fence: Fence::default(),
+            rules: Rules::default(),
             neighbours: Neighbours::default(),
             file: file.to_owned(),
             unaddressable: BTreeSet::new(),
             next_audit: now + AUDIT_EVERY,
-            next_look: now,
+            next_look,
             bare: false,
             told_to_leave: false,
             config,
@@ -176,8 +224,14 @@ impl Keeper {
             notices,
             routes,
         };
-        keeper.subnets.refresh(now, &mut keeper.requests, &keeper.config, device)?;
-        keeper.review_host();
+        keeper.fence.audit(&mut keeper.requests)?;
+        keeper.review_subnets(now)?;
+        keeper.mend_rules(now)?;
+        if let Some(table) = keeper.shared.faults.lock().unused_table {
+            tracing::warn!(
+                "no rule looks in table {table}, so this host does not use the overlay's routes yet"
+            );
+        }
         Ok(keeper)
     }
 
@@ -185,13 +239,10 @@ impl Keeper {
     pub fn run(mut self) -> anyhow::Result<()> {
         let mut next_sweep = Time(0);
         loop {
-            let look = match self.notices {
-                Some(_) => Time::NEVER,
-                None if self.routes.backlog() == 0 => Time(0),
-                None => self.next_look,
-            };
+            let look =
+                if self.notices.is_none() && self.routes.backlog() == 0 { Time(0) } else { self.next_look };
             let sleep = next_sweep.min(look).min(self.routes.due()).min(self.subnets.due());
-            let sleep = sleep.min(self.next_audit) - sys::now();
+            let sleep = sleep.min(self.rules.due()).min(self.next_audit) - sys::now();
             let notices = self.notices.as_ref().map_or(self.signals.as_fd(), Netlink::as_fd);
             let mut fds = [self.signals.as_fd(), notices, self.shared.wake.as_fd()]
                 .map(|fd| PollFd::new(fd, PollFlags::POLLIN));
@@ -209,6 +260,10 @@ impl Keeper {
                 self.shared.wake.read()?;
                 let changes = std::mem::take(&mut *self.shared.routes.lock());
                 changes.into_iter().for_each(|(prefix, change)| self.routes.set(now, prefix, change));
+                if let Some(shared) = { self.shared.shared_addresses.lock().take() } {
+                    self.shared_addresses = shared;
+                    self.choose_sources(now, &self.config.clone());
+                }
                 if self.routes.backlog() > routes::MANY && self.notices.take().is_some() {
                     self.next_look = now + LOOK_EVERY;
                 }
@@ -218,14 +273,17 @@ impl Keeper {
                     clients.iter().for_each(|client| drop(client.send(outcome.clone())));
                 }
             }
+            if now >= self.rules.due() {
+                self.mend_rules(now)?;
+            }
             if now >= self.subnets.due() {
-                self.subnets.refresh(now, &mut self.requests, &self.config, self.device)?;
-                self.review_host();
+                self.review_subnets(now)?;
             }
             if now >= next_sweep {
                 next_sweep = now + SWEEP_EVERY;
-                let endpoints = self.shared.plane.wait().snapshot.load().tunnels.endpoints.clone();
-                self.routes.sweep(now, &Filter { endpoints, ..self.host.filter.clone() });
+                self.sweep_routes(now);
+                self.choose_sources(now, &self.config.clone());
+                self.raise_fence(now)?;
                 self.remember_guards();
                 self.route_neighbours(false)?;
                 // Enabling IPv6 on an interface may bring no notice.
@@ -236,21 +294,68 @@ impl Keeper {
             if now >= self.next_audit {
                 self.next_audit = now + AUDIT_EVERY;
                 self.routes.audit(now, &mut self.requests, false)?;
+                self.fence.audit(&mut self.requests)?;
+                self.raise_fence(now)?;
+                self.rules.doubt();
                 self.route_neighbours(true)?;
             }
-            for (prefix, routed) in self.routes.install(now, &mut self.requests)? {
-                let mut installed = self.shared.installed.lock();
-                if routed {
-                    installed.insert(prefix)
-                } else {
-                    installed.remove(&prefix)
-                };
-            }
+            self.install_routes(now)?;
             if self.shared.unsaved.swap(false, Relaxed) {
                 // A failure has been logged.
                 let _ = self.shared.store.flush();
             }
         }
+    }
+
+    fn install_routes(&mut self, now: Time) -> std::io::Result<()> {
+        for (prefix, routed) in self.routes.install(now, &mut self.requests)? {
+            let mut installed = self.shared.installed.lock();
+            if routed {
+                installed.insert(prefix)
+            } else {
+                installed.remove(&prefix)
+            };
+        }
+        Ok(())
+    }
+
+    /// An answer to a shared address may go to another node, and one to a new address may take a default route.
+    fn choose_sources(&mut self, now: Time, config: &Config) {
+        self.new_addresses.retain(|_, added| now - *added < KNOWN_AFTER);
+        let unfit = self.shared_addresses.iter().chain(self.new_addresses.keys()).copied().collect();
+        self.routes.set_addresses(&config.addresses, &unfit);
+    }
+
+    fn sweep_routes(&mut self, now: Time) {
+        let endpoints = self.shared.plane.wait().snapshot.load().tunnels.endpoints.clone();
+        self.routes.sweep(now, &Filter { endpoints, ..self.host.filter.clone() });
+    }
+
+    /// Finds out what to announce, and fences it before the control thread hears of it.
+    fn review_subnets(&mut self, now: Time) -> std::io::Result<()> {
+        // What is about to be withdrawn was needed until now.
+        self.fence.add(now, self.subnets.networks());
+        self.subnets.refresh(now, &mut self.requests, &self.config, &self.interfaces, self.device)?;
+        self.raise_fence(now)?;
+        self.routes.set_served(&self.subnets.served);
+        self.shared.faults.lock().suspended = self.subnets.suspended();
+        self.shared.store.with(|state| state.ways.clone_from(&self.subnets.ways));
+        self.shared.unsaved.store(true, Relaxed);
+        self.review_host();
+        Ok(())
+    }
+
+    fn raise_fence(&mut self, now: Time) -> std::io::Result<()> {
+        self.fence.want(now, &self.config, self.subnets.networks());
+        self.fence.install(&mut self.requests)?;
+        if self.fence.is_in_use() == self.rules.is_fenced() { Ok(()) } else { self.mend_rules(now) }
+    }
+
+    fn mend_rules(&mut self, now: Time) -> std::io::Result<()> {
+        self.rules.mend(now, &mut self.requests, &self.config, self.fence.is_in_use())?;
+        let unused = self.config.table != MAIN_TABLE && !self.rules.consult_table();
+        self.shared.faults.lock().unused_table = unused.then_some(self.config.table);
+        Ok(())
     }
 
     /// For every route that is added, the kernel walks the list of all listeners on the machine, in every
@@ -260,8 +365,11 @@ impl Keeper {
         let mut host_changed = false;
         let complete = match &mut self.notices {
             Some(notices) if noticed => notices.notices(|notice| {
-                self.subnets.notice(&notice, &self.config);
-                if self.routes.is_robbed_by(&notice) {
+                self.subnets.notice(&notice);
+                if matches!(notice, Message::NewRule(_) | Message::DelRule(_)) {
+                    self.rules.doubt();
+                }
+                if self.routes.is_robbed_by(&notice) || self.fence.is_robbed_by(&notice) {
                     self.next_audit = self.next_audit.min(now + MEND_AFTER);
                 }
                 // One that was put back may have gone again already.
@@ -272,16 +380,17 @@ impl Keeper {
                 self.notices = Some(listen()?);
                 false
             }
-            None if now >= self.next_look => false,
-            _ => return Ok(()),
+            _ => true,
         };
+        if noticed && !complete {
+            self.next_audit = self.next_audit.min(now + LOOK_EVERY);
+        }
+        let complete = complete && now < self.next_look;
         if !complete {
-            if noticed {
-                self.next_audit = self.next_audit.min(now + LOOK_EVERY);
-            }
             self.subnets.doubt();
-            self.interfaces = Interfaces::load(&mut self.requests)?;
-            self.next_look = sys::now() + LOOK_EVERY;
+            self.rules.doubt();
+            let settled = self.interfaces.reload(&mut self.requests)? && self.notices.is_some();
+            self.next_look = if settled { Time::NEVER } else { sys::now() + LOOK_EVERY };
         }
         if host_changed || !complete {
             self.review_host();
@@ -359,7 +468,7 @@ impl Keeper {
     }
 
     fn remember_guards(&self) {
-        if self.routes.backlog() == 0 && self.config.state_dir.is_some() {
+        if self.routes.backlog() == 0 {
             let guards = self.routes.guards().take(MAX_GUARDS).collect();
             self.shared.store.with(|state| state.guards = guards);
             self.shared.unsaved.store(true, Relaxed);

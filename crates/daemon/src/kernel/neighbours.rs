@@ -10,7 +10,7 @@ use std::net::{IpAddr, Ipv6Addr, SocketAddrV6};
 use netlink_packet_route::route::{RouteAttribute, RouteType};
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
 
-use super::netlink::{MAX_REQUESTS, Netlink};
+use super::netlink::Netlink;
 use super::routes::ours;
 
 /// Up to this many interfaces, the walk costs little.
@@ -34,10 +34,8 @@ impl Neighbours {
         let old = std::mem::replace(&mut self.0, wanted.map(|end| (*end.ip(), end.scope_id())).collect());
         let gone = old.iter().filter(|&(address, index)| self.0.get(address) != Some(index));
         let new = self.0.iter().filter(|&(address, index)| afresh || old.get(address) != Some(index));
-        let steps: Vec<_> = gone.map(|route| (route, false)).chain(new.map(|route| (route, true))).collect();
-        for batch in steps.chunks(MAX_REQUESTS) {
-            netlink.change(batch.iter().map(|&((&address, &index), add)| request(address, index, add)))?;
-        }
+        let steps = gone.map(|route| (route, false)).chain(new.map(|route| (route, true)));
+        netlink.change_all(steps.map(|((&address, &index), add)| request(address, index, add)))?;
         Ok(())
     }
 }

@@ -4,8 +4,8 @@ use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 
 use netlink_packet_core::{
-    Emitable, NLM_F_ACK, NLM_F_CREATE, NLM_F_DUMP, NLM_F_REPLACE, NLM_F_REQUEST, NetlinkBuffer,
-    NetlinkMessage, NetlinkPayload,
+    Emitable, NLM_F_ACK, NLM_F_CREATE, NLM_F_DUMP, NLM_F_DUMP_INTR, NLM_F_REPLACE, NLM_F_REQUEST,
+    NetlinkBuffer, NetlinkMessage, NetlinkPayload, NlasIterator,
 };
 use netlink_packet_route::RouteNetlinkMessage as Message;
 use netlink_sys::{Socket, SocketAddr};
@@ -68,16 +68,40 @@ impl Netlink {
         self.change([request])?.pop().map_or(Ok(()), |(_, error)| Err(error))
     }
 
-    pub fn dump(&mut self, request: Message, mut each: impl FnMut(Message)) -> io::Result<()> {
-        let mut bytes = Vec::new();
+    /// Like [`Self::change`], for any number of requests. Returns the first failure.
+    pub fn change_all(
+        &mut self,
+        requests: impl IntoIterator<Item = Message>,
+    ) -> io::Result<Option<io::Error>> {
+        let (mut requests, mut first) = (requests.into_iter().peekable(), None);
+        while requests.peek().is_some() {
+            let failures = self.change(requests.by_ref().take(MAX_REQUESTS))?;
+            first = first.or(failures.into_iter().next().map(|(_, error)| error));
+        }
+        Ok(first)
+    }
+
+    /// Returns false if the kernel says that it may have left something out. Of routes it never says so.
+    pub fn dump(&mut self, request: Message, mut each: impl FnMut(Message)) -> io::Result<bool> {
+        let (mut bytes, mut whole) = (Vec::new(), true);
         encode(request, NLM_F_DUMP, 0, &mut bytes)?;
         self.socket.send(&bytes, 0)?;
         loop {
             for answer in self.read(0)? {
+                whole &= answer.header.flags & NLM_F_DUMP_INTR == 0;
                 match answer.payload {
                     NetlinkPayload::InnerMessage(message) => each(message),
-                    NetlinkPayload::Error(error) => return Err(error.to_io()),
-                    _ => return Ok(()),
+                    // A family that the kernel lacks has nothing, and nor has a table that was never used.
+                    NetlinkPayload::Error(error) => {
+                        let error = error.to_io();
+                        let lacking =
+                            matches!(error.raw_os_error(), Some(libc::EAFNOSUPPORT | libc::EOPNOTSUPP));
+                        return if lacking { Ok(true) } else { Err(error) };
+                    }
+                    NetlinkPayload::Done(done) => {
+                        return Ok(whole && matches!(-done.code.unwrap_or(0), 0 | libc::ENOENT));
+                    }
+                    _ => {}
                 }
             }
         }
@@ -109,7 +133,7 @@ impl Netlink {
             rest = rest.get((frame.length() as usize).next_multiple_of(4)..).unwrap_or_default();
             Some(frame)
         });
-        Ok(frames.filter_map(|frame| NetlinkMessage::parse_buffer(&frame).ok()))
+        Ok(frames.filter_map(|frame| NetlinkMessage::parse_buffer(&frame).ok().or_else(|| salvage(&frame))))
     }
 }
 
@@ -117,6 +141,30 @@ impl AsFd for Netlink {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.socket.as_fd()
     }
+}
+
+/// Decodes a message without the attributes that cannot be, such as a name or an alias that is not UTF-8.
+fn salvage(frame: &NetlinkBuffer<&[u8]>) -> Option<NetlinkMessage<Message>> {
+    let fixed = match frame.message_type() {
+        libc::RTM_NEWLINK | libc::RTM_DELLINK => 16,
+        libc::RTM_NEWADDR | libc::RTM_DELADDR => 8,
+        libc::RTM_NEWROUTE | libc::RTM_DELROUTE | libc::RTM_NEWRULE | libc::RTM_DELRULE => 12,
+        _ => return None,
+    };
+    let whole = frame.inner().get(..frame.length() as usize)?;
+    let (head, mut rest) = whole.split_at_checked(size_of::<libc::nlmsghdr>() + fixed)?;
+    let decode = |attributes: &[u8]| {
+        let mut bytes = [head, attributes].concat();
+        let length = bytes.len() as u32;
+        bytes[..4].copy_from_slice(&length.to_ne_bytes());
+        NetlinkMessage::deserialize(bytes).ok()
+    };
+    let mut kept = Vec::new();
+    for attribute in NlasIterator::new(&{ rest }).ok()? {
+        let bytes = rest.split_off(..usize::from(attribute.length()).next_multiple_of(4))?;
+        kept.extend(decode(bytes).map_or(&[][..], |_| bytes));
+    }
+    decode(&kept)
 }
 
 fn encode(request: Message, flags: u16, sequence: u32, out: &mut Vec<u8>) -> io::Result<()> {

@@ -5,6 +5,7 @@ use std::io;
 use std::sync::{Arc, mpsc};
 
 use anyhow::anyhow;
+use ipnet::IpNet;
 use neap_core::Time;
 
 use super::{Keeper, Kernel, interfaces};
@@ -26,35 +27,57 @@ impl Kernel {
 impl Keeper {
     /// Fails only if the kernel cannot be reached.
     pub(super) fn reload(&mut self, now: Time) -> io::Result<Outcome> {
-        let outcome = self.adopt_file().map_err(|error| format!("{error:#}"));
+        let outcome = self.adopt_file(now).map_err(|error| format!("{error:#}"));
         match &outcome {
             Ok(changes) if changes.is_empty() => tracing::info!("reloaded: nothing changed"),
             Ok(changes) => tracing::info!("reloaded: {}", changes.join(", ")),
             Err(error) => tracing::error!("not reloaded, so the running configuration stays: {error}"),
         }
         *self.shared.reload_error.lock() = outcome.clone().err();
-        self.subnets.refresh(now, &mut self.requests, &self.config, self.device)?;
-        self.review_host();
+        self.mend_rules(now)?;
+        self.review_subnets(now)?;
+        self.sweep_routes(now);
         Ok(outcome)
     }
 
-    fn adopt_file(&mut self) -> anyhow::Result<Vec<String>> {
+    fn adopt_file(&mut self, now: Time) -> anyhow::Result<Vec<String>> {
         let new = Config::load(&self.file)?;
         let changes =
             new.changes_from(&self.config).map_err(|why| anyhow!("{}: {why}", self.file.display()))?;
         self.shared.plane.wait().listen(&new)?;
         if new.addresses != self.config.addresses {
             self.next_audit = Time(0);
-            if let Err(error) = interfaces::readdress(&mut self.requests, self.device, &self.config, &new) {
-                let _ = interfaces::readdress(&mut self.requests, self.device, &new, &self.config);
+            let old = self.config.clone();
+            if let Err(error) = self.readdress(now, &old, &new) {
+                let _ = self.readdress(now, &new, &old);
                 return Err(error.context(self.file.display().to_string()));
             }
         }
         // The notices of new addresses are still to come.
         self.bare |= new.addresses != self.config.addresses;
-        self.routes.set_addresses(&new.addresses);
         new.doubts().iter().for_each(|doubt| tracing::warn!("{doubt}"));
         self.config = Arc::new(new);
         Ok(changes)
+    }
+
+    /// An address that goes takes the routes that have it as their source, and leaves its packets to be forwarded.
+    fn readdress(&mut self, now: Time, old: &Config, new: &Config) -> anyhow::Result<()> {
+        interfaces::set_up_device(&mut self.requests, self.device, new)?;
+        let added = new
+            .addresses
+            .iter()
+            .map(IpNet::addr)
+            .filter(|&it| old.addresses.iter().all(|old| old.addr() != it));
+        self.new_addresses.extend(added.map(|address| (address, now)));
+        self.choose_sources(now, new);
+        while self.routes.backlog() > 0 {
+            self.install_routes(now.max(self.routes.due()))?;
+        }
+        self.fence.add(
+            now,
+            old.addresses.iter().filter(|it| !new.addresses.contains(it)).map(|it| it.addr().into()),
+        );
+        self.raise_fence(now)?;
+        interfaces::readdress(&mut self.requests, self.device, &old.addresses, new)
     }
 }

@@ -1,7 +1,7 @@
 //! The kernel routes that lead other nodes' prefixes into the TUN device.
 //!
-//! Each prefix has two. The route into the device vanishes with the process. Behind it stands a guard, an
-//! `unreachable` route that stays, so that the prefix never falls through to the host's default route.
+//! Each prefix has two. The route into the device works only while the daemon holds that. Behind it stands a guard,
+//! an `unreachable` route, so that the prefix never falls through to the host's default route.
 //!
 //! Adding a route takes a lock that all namespaces share, so hundreds of daemons on one machine cannot each add
 //! thousands. In a large network, a whole block of hosts' addresses therefore shares one pair of routes.
@@ -52,6 +52,8 @@ enum Want {
     Lingering(Time),
     /// Unreachable since then, and refused.
     Guarded(Time),
+    /// Refused for as long as its node has no way to it.
+    Suspended,
 }
 
 /// A route, and whether to add or remove it.
@@ -63,7 +65,13 @@ pub struct Routes {
     wanted: BTreeMap<IpNet, Want>,
     /// The networks of the device's addresses. The kernel routes them into it, and they need only a guard.
     own: BTreeSet<IpNet>,
+    /// The device's addresses, in the order of their fitness to be a route's source.
+    sources: Vec<IpNet>,
+    /// The networks behind this node. Nothing that is unreachable may hide them.
+    served: BTreeSet<IpNet>,
     present: BTreeSet<(IpNet, Kind)>,
+    /// Routes into the device that have the wrong source.
+    outdated: BTreeSet<IpNet>,
     /// Where the two may differ.
     dirty: BTreeSet<IpNet>,
     /// Blocks that are routed as one. A member may have routes of its own too, and those win.
@@ -82,6 +90,9 @@ impl Routes {
             table,
             wanted: BTreeMap::new(),
             own: BTreeSet::new(),
+            sources: Vec::new(),
+            served: BTreeSet::new(),
+            outdated: BTreeSet::new(),
             present: BTreeSet::new(),
             dirty: BTreeSet::new(),
             blocks: BTreeSet::new(),
@@ -128,35 +139,53 @@ impl Routes {
             (Change::Unreachable, None | Some(Want::Routed)) => {
                 self.wanted.insert(prefix, Want::Lingering(now))
             }
+            (Change::Unreachable, Some(Want::Suspended)) => self.wanted.insert(prefix, Want::Guarded(now)),
             (Change::Unreachable, _) => return,
+            (Change::Suspended, _) => self.wanted.insert(prefix, Want::Suspended),
             (Change::Gone, _) => self.wanted.remove(&prefix),
         };
-        self.dirty.insert(prefix);
+        self.touch(prefix);
         let is_new = change == Change::Remote && !self.is_routed(prefix);
         if is_new && self.may_merge() && self.dirty.len() > MANY {
             self.gathering = Some((self.gathering.map_or(now, |(began, _)| began), now));
         }
     }
 
-    pub fn set_addresses(&mut self, addresses: &[IpNet]) {
-        let networks = addresses.iter().filter(|it| it.prefix_len() < it.max_prefix_len()).map(IpNet::trunc);
-        let before = std::mem::replace(&mut self.own, networks.collect());
-        self.dirty.extend(before.symmetric_difference(&self.own));
+    /// Marks the prefix, and those inside it whose routes depend on it.
+    fn touch(&mut self, prefix: IpNet) {
+        let inside = self.members(prefix).filter(|inner| self.wanted[inner] != Want::Routed);
+        self.dirty.extend(inside.chain([prefix]).collect::<Vec<_>>());
     }
 
-    /// Ages the prefixes that are unreachable.
+    /// Those that are `unfit` are the last choice for a source.
+    pub fn set_addresses(&mut self, addresses: &[IpNet], unfit: &BTreeSet<IpAddr>) {
+        let before = std::mem::replace(&mut self.own, networks_of(addresses).collect());
+        self.dirty.extend(before.symmetric_difference(&self.own));
+        let mut sources = addresses.to_vec();
+        sources.sort_by_key(|address| unfit.contains(&address.addr()));
+        if sources == self.sources {
+            return;
+        }
+        let before = std::mem::replace(&mut self.sources, sources);
+        let routed = self.present.iter().filter(|it| it.1 == Kind::Device).map(|it| it.0);
+        self.outdated.extend(routed.filter(|&it| source(&before, it) != source(&self.sources, it)));
+        self.dirty.extend(&self.outdated);
+    }
+
+    pub fn set_served(&mut self, served: &BTreeSet<IpNet>) {
+        let before = std::mem::replace(&mut self.served, served.clone());
+        before.symmetric_difference(served).for_each(|&prefix| self.touch(prefix));
+    }
+
+    /// Ages the prefixes that are unreachable, and drops those that are no longer accepted.
     pub fn sweep(&mut self, now: Time, filter: &Filter) {
-        let is_routed = |prefix| self.wanted.get(&prefix) == Some(&Want::Routed);
         // A node that is cut off cannot tell which prefixes have left the overlay.
         let connected = self.wanted.values().any(|want| *want == Want::Routed);
         let aged = |(&prefix, &want): (&IpNet, &Want)| match want {
+            Want::Routed => None,
+            _ if filter.check(prefix).is_err() => Some((prefix, None)),
             Want::Lingering(since) if now - since >= LINGER => Some((prefix, Some(Want::Guarded(since)))),
-            Want::Guarded(since) => {
-                // A guard would keep traffic from the node that serves a shorter prefix around it.
-                let covered = std::iter::successors(prefix.supernet(), IpNet::supernet).any(is_routed);
-                let expired = connected && now - since >= GUARD_LIFE;
-                (covered || expired || filter.check(prefix).is_err()).then_some((prefix, None))
-            }
+            Want::Guarded(since) if connected && now - since >= GUARD_LIFE => Some((prefix, None)),
             _ => None,
         };
         for (prefix, want) in self.wanted.iter().filter_map(aged).collect::<Vec<_>>() {
@@ -164,7 +193,7 @@ impl Routes {
                 Some(want) => self.wanted.insert(prefix, want),
                 None => self.wanted.remove(&prefix),
             };
-            self.dirty.insert(prefix);
+            self.touch(prefix);
         }
     }
 
@@ -175,16 +204,22 @@ impl Routes {
         let mut strays = Vec::new();
         for family in FAMILIES {
             netlink.dump(Message::GetRoute(ours(family)), |message| {
-                match route_in(message).as_ref().and_then(recognise) {
-                    Some((table, route)) if table == self.table => drop(self.present.insert(route)),
+                let Message::NewRoute(message) = message else { return };
+                match recognise(&message) {
+                    Some((table, route @ (prefix, kind))) if table == self.table => {
+                        self.present.insert(route);
+                        if kind == Kind::Device && !self.is_current(prefix, &message) {
+                            self.outdated.insert(prefix);
+                        }
+                    }
                     other => strays.extend(other),
                 }
             })?;
         }
         // Guards in a table that an earlier run used would otherwise refuse their prefixes for ever.
-        for batch in strays.chunks(MAX_REQUESTS).filter(|_| adopt) {
-            netlink.change(batch.iter().map(|&(table, route)| self.request(table, route, false)))?;
-        }
+        netlink.change_all(
+            strays.into_iter().filter(|_| adopt).map(|(table, route)| self.request(table, route, false)),
+        )?;
         if adopt {
             self.wanted.extend(self.present.iter().map(|&(prefix, _)| (prefix, Want::Guarded(now))));
         }
@@ -195,14 +230,23 @@ impl Routes {
         Ok(())
     }
 
+    fn is_current(&self, prefix: IpNet, route: &RouteMessage) -> bool {
+        let found = route
+            .attributes
+            .iter()
+            .find_map(|it| if let RouteAttribute::PrefSource(it) = it { address(it) } else { None });
+        found == source(&self.sources, prefix) && route.attributes.contains(&RouteAttribute::Oif(self.device))
+    }
+
     /// Whether the notice says that someone else removed a route of ours.
     pub fn is_robbed_by(&self, notice: &Message) -> bool {
         let Message::DelRoute(route) = notice else { return false };
         recognise(route).is_some_and(|(table, route)| table == self.table && self.present.contains(&route))
     }
 
+    /// The overlay's prefixes, in order.
     pub fn guards(&self) -> impl Iterator<Item = IpNet> {
-        self.present.iter().filter(|(_, kind)| *kind == Kind::Guard).map(|&(prefix, _)| prefix)
+        self.wanted.keys().copied()
     }
 
     /// Puts back the guards of an earlier run, unless the kernel still has that run's own.
@@ -248,10 +292,16 @@ impl Routes {
     fn wants(&self, prefix: IpNet) -> (bool, bool) {
         match self.wanted.get(&prefix) {
             _ if self.blocks.contains(&prefix) || self.broken.contains(&prefix) => (true, true),
-            want => (
-                want.is_some() || self.own.contains(&prefix),
-                matches!(want, Some(Want::Routed | Want::Lingering(_))),
-            ),
+            None => (self.own.contains(&prefix), false),
+            Some(Want::Routed) => (true, true),
+            // A guard must not keep traffic from whoever serves a prefix around it, but must be there when that goes.
+            Some(want) => std::iter::successors(Some(prefix), IpNet::supernet)
+                .find_map(|around| match self.wanted.get(&around) {
+                    _ if self.served.contains(&around) => Some((self.own.contains(&prefix), false)),
+                    Some(Want::Routed) => Some((true, true)),
+                    _ => None,
+                })
+                .unwrap_or((true, matches!(want, Want::Lingering(_)))),
         }
     }
 
@@ -268,7 +318,8 @@ impl Routes {
             let (guarded, routed) = self.wants(carrier);
             // A guard that came first would hide the block's route for a moment.
             for (route, add) in [((carrier, Kind::Device), routed), ((carrier, Kind::Guard), guarded)] {
-                if if add { self.present.insert(route) } else { self.present.remove(&route) } {
+                let outdated = route.1 == Kind::Device && self.outdated.remove(&carrier);
+                if if add { self.present.insert(route) || outdated } else { self.present.remove(&route) } {
                     changes.push((route, add));
                 }
             }
@@ -300,23 +351,39 @@ impl Routes {
     }
 
     fn request(&self, table: u32, (prefix, kind): (IpNet, Kind), add: bool) -> Message {
-        let mut route = ours(family(prefix));
-        route.header.destination_prefix_length = prefix.prefix_len();
-        route
-            .attributes
-            .extend([RouteAttribute::Table(table), RouteAttribute::Destination(prefix.addr().into())]);
-        if kind == Kind::Guard {
-            route.header.kind = RouteType::Unreachable;
-            route.attributes.push(RouteAttribute::Priority(GUARD_METRIC));
-        } else {
-            route.header.kind = RouteType::Unicast;
+        let mut route = match kind {
+            Kind::Guard => route_to(table, prefix, RouteType::Unreachable, GUARD_METRIC),
+            Kind::Device => route_to(table, prefix, RouteType::Unicast, DEVICE_METRIC),
+        };
+        if kind == Kind::Device {
             route.header.scope = RouteScope::Link;
+            let source = source(&self.sources, prefix).map(|it| RouteAttribute::PrefSource(it.into()));
+            // A deletion names neither, so that it also takes the route of an earlier run.
             route
                 .attributes
-                .extend([RouteAttribute::Priority(DEVICE_METRIC), RouteAttribute::Oif(self.device)]);
+                .extend([RouteAttribute::Oif(self.device)].into_iter().chain(source).filter(|_| add));
         }
         if add { Message::NewRoute(route) } else { Message::DelRoute(route) }
     }
+}
+
+/// The address whose network has the prefix, or else the first of its IP version.
+fn source(addresses: &[IpNet], prefix: IpNet) -> Option<IpAddr> {
+    let alike = addresses.iter().filter(|address| family(**address) == family(prefix));
+    alike.min_by_key(|address| !address.contains(&prefix)).map(IpNet::addr)
+}
+
+/// The networks of those addresses that have a length.
+pub fn networks_of(addresses: &[IpNet]) -> impl Iterator<Item = IpNet> {
+    addresses.iter().filter(|it| it.prefix_len() < it.max_prefix_len()).map(IpNet::trunc)
+}
+
+pub fn route_to(table: u32, prefix: IpNet, kind: RouteType, metric: u32) -> RouteMessage {
+    let mut route = ours(family(prefix));
+    (route.header.destination_prefix_length, route.header.kind) = (prefix.prefix_len(), kind);
+    let destination = RouteAttribute::Destination(prefix.addr().into());
+    route.attributes = vec![RouteAttribute::Table(table), destination, RouteAttribute::Priority(metric)];
+    route
 }
 
 fn block_around(prefix: IpNet) -> Option<IpNet> {
@@ -349,16 +416,27 @@ pub fn place(route: &RouteMessage) -> Option<(u32, IpNet)> {
     Some((table, IpNet::new(address, route.header.destination_prefix_length).ok()?))
 }
 
-fn route_in(message: Message) -> Option<RouteMessage> {
-    if let Message::NewRoute(route) = message { Some(route) } else { None }
+pub fn address(address: &RouteAddress) -> Option<IpAddr> {
+    match *address {
+        RouteAddress::Inet(v4) => Some(v4.into()),
+        RouteAddress::Inet6(v6) => Some(v6.into()),
+        _ => None,
+    }
+}
+
+pub fn metric(route: &RouteMessage) -> Option<u32> {
+    route
+        .attributes
+        .iter()
+        .find_map(|it| if let RouteAttribute::Priority(metric) = *it { Some(metric) } else { None })
 }
 
 fn recognise(route: &RouteMessage) -> Option<(u32, (IpNet, Kind))> {
-    let kind = route.attributes.iter().find_map(|attribute| match attribute {
-        RouteAttribute::Priority(GUARD_METRIC) => Some(Kind::Guard),
-        RouteAttribute::Priority(DEVICE_METRIC) => Some(Kind::Device),
-        _ => None,
-    })?;
+    let kind = match metric(route)? {
+        GUARD_METRIC => Kind::Guard,
+        DEVICE_METRIC => Kind::Device,
+        _ => return None,
+    };
     place(route).map(|(table, prefix)| (table, (prefix, kind)))
 }
 
@@ -389,12 +467,18 @@ mod tests {
     }
 
     #[test]
-    fn a_guard_gives_way_to_a_reachable_shorter_prefix() {
+    fn a_guard_gives_way_to_a_shorter_prefix_for_as_long_as_that_is_reachable() {
         let (mut routes, prefix) = (Routes::new(1, MAIN_TABLE), "10.1.0.0/24".parse().unwrap());
         routes.set(at(0), "10.0.0.0/8".parse().unwrap(), Change::Remote);
         routes.set(at(0), prefix, Change::Unreachable);
-        after(&mut routes, 10, prefix);
-        assert_eq!(after(&mut routes, 11, prefix), None);
+        for second in [9, 10, 11] {
+            after(&mut routes, second, prefix);
+            routes.plan();
+            assert_eq!(fate(&routes.present, prefix), Some(Kind::Device));
+        }
+        routes.set(at(12), "10.0.0.0/8".parse().unwrap(), Change::Gone);
+        routes.plan();
+        assert_eq!(fate(&routes.present, prefix), Some(Kind::Guard));
     }
 
     fn host(number: u8) -> IpNet {
@@ -449,8 +533,9 @@ mod tests {
                 while routes.backlog() > 0 {
                     routes.plan();
                 }
-                let kind = |want: &Want| if matches!(want, Want::Guarded(_)) { Kind::Guard } else { Kind::Device };
-                let separate = routes.wanted.iter().map(|(&prefix, want)| (prefix, kind(want))).collect();
+                let served = |prefix: &IpNet| routes.wanted.iter().any(|(it, want)| *want == Want::Routed && it.contains(prefix));
+                let kind = |prefix, want: &Want| if matches!(want, Want::Guarded(_)) && !served(prefix) { Kind::Guard } else { Kind::Device };
+                let separate = routes.wanted.iter().map(|(prefix, want)| (*prefix, kind(prefix, want))).collect();
                 for address in (0..64).map(host) {
                     prop_assert_eq!(fate(&routes.present, address), fate(&separate, address), "{}", address);
                 }

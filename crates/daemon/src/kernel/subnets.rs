@@ -1,48 +1,111 @@
-//! The networks behind this node, as `announce_table` lists them.
+//! The networks behind this node, and whether the host still has a way to each.
 //!
-//! The table is read again after any notice that may concern it, because the kernel removes IPv4 routes with
-//! their interface or address and tells nobody.
+//! One in `announce` is suspended while the host's way to it is worse than it has been. One that never had a way
+//! is announced all the same, as the host may translate its addresses. `announce_table` lists more.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use ipnet::IpNet;
 use neap_core::{MAX_PREFIXES, Record, Span, Time};
+use neap_packet::is_default;
 use netlink_packet_route::RouteNetlinkMessage as Message;
-use netlink_packet_route::route::{RouteAttribute, RouteFlags, RouteMessage, RouteType};
 
+use super::interfaces::Interfaces;
+use super::mirror::{Mirror, Route};
 use super::netlink::Netlink;
-use super::routes::{FAMILIES, PROTOCOL, place};
-use crate::config::Config;
+use crate::config::{Config, MAIN_TABLE};
+use crate::state::Way;
 
+const LOCAL_TABLE: u32 = libc::RT_TABLE_LOCAL as u32;
 /// Every change goes to every node, so a table that churns is read no more often than this.
 const READ_EVERY: Span = Span::secs(1);
+/// A network from `announce_table` whose interface has been down or gone for this long has left the overlay.
+const LAPSE: Span = Span::secs(24 * 3600);
+
+/// Which of the host's routes matter.
+#[derive(Default)]
+struct Scope {
+    /// Those of `announce` that need a way.
+    announce: BTreeSet<IpNet>,
+    announce_table: Option<u32>,
+}
+
+impl Scope {
+    fn tables(&self) -> BTreeSet<u32> {
+        let usual = [MAIN_TABLE, LOCAL_TABLE].into_iter().filter(|_| !self.announce.is_empty());
+        usual.chain(self.announce_table).collect()
+    }
+
+    fn inside(&self, prefix: IpNet) -> impl Iterator<Item = IpNet> {
+        self.announce.range(prefix..=prefix.broadcast().into()).copied()
+    }
+
+    fn overlapping(&self, prefix: IpNet) -> impl Iterator<Item = IpNet> {
+        let around = std::iter::successors(prefix.supernet(), IpNet::supernet);
+        self.inside(prefix).chain(around.filter(|it| self.announce.contains(it)))
+    }
+
+    /// The networks that the route leads to, or to a part of. The host's own address is no way to its LAN.
+    fn reached_by(&self, route: &Route) -> Vec<IpNet> {
+        match route.table {
+            MAIN_TABLE => self.overlapping(route.prefix).collect(),
+            LOCAL_TABLE => self.inside(route.prefix).collect(),
+            _ => Vec::new(),
+        }
+    }
+
+    fn has(&self, route: &Route) -> bool {
+        Some(route.table) == self.announce_table || !self.reached_by(route).is_empty()
+    }
+}
 
 #[derive(Default)]
 pub struct Subnets {
-    found: BTreeSet<IpNet>,
-    doubtful: bool,
+    scope: Scope,
+    mirror: Mirror,
+    /// The best way that the host has had to each network in `announce`.
+    pub ways: BTreeMap<IpNet, Way>,
+    suspended: BTreeSet<IpNet>,
+    wayless: BTreeSet<IpNet>,
+    /// What is announced from the table, and the interface that leads there.
+    listed: BTreeMap<IpNet, Option<u32>>,
+    /// What has left the table with its interface, and when.
+    lapsed: BTreeMap<IpNet, (u32, Time)>,
+    /// The parts of the announced networks that the host has a way to.
+    pub served: BTreeSet<IpNet>,
+    reads_due: u8,
     next_read: Time,
     overfull: bool,
 }
 
 impl Subnets {
-    pub fn notice(&mut self, notice: &Message, config: &Config) {
-        self.doubtful |= match notice {
-            Message::NewRoute(route) | Message::DelRoute(route) => {
-                !is_ours(route) && place(route).is_some_and(|(table, _)| Some(table) == config.announce_table)
-            }
-            _ => config.announce_table.is_some(),
-        };
+    pub fn new(ways: BTreeMap<IpNet, Way>) -> Self {
+        Self { ways, ..Self::default() }
     }
 
-    /// Says that notices were missed.
+    pub fn notice(&mut self, notice: &Message) {
+        match notice {
+            Message::NewRoute(_) | Message::DelRoute(_) => {
+                let matters = self.mirror.notice(notice, |route| self.scope.has(route));
+                self.reads_due = self.reads_due.max(matters.into());
+            }
+            Message::NewRule(_) | Message::DelRule(_) => {}
+            _ => self.doubt(),
+        }
+    }
+
+    /// Says that routes may have gone without notice. The kernel tells of an interface first and removes its routes
+    /// afterwards, so that takes two reads.
     pub fn doubt(&mut self) {
-        self.doubtful = true;
+        self.reads_due = if self.scope.tables().is_empty() { 0 } else { 2 };
     }
 
     pub fn due(&self) -> Time {
-        if self.doubtful { self.next_read } else { Time::NEVER }
+        match self.reads_due {
+            0 => self.lapsed.values().map(|&(_, since)| since + LAPSE).min().unwrap_or(Time::NEVER),
+            _ => self.next_read,
+        }
     }
 
     pub fn refresh(
@@ -50,28 +113,104 @@ impl Subnets {
         now: Time,
         netlink: &mut Netlink,
         config: &Config,
+        interfaces: &Interfaces,
         device: u32,
     ) -> io::Result<()> {
-        (self.doubtful, self.next_read) = (false, now + READ_EVERY);
-        let before = std::mem::take(&mut self.found);
-        let Some(table) = config.announce_table else { return Ok(()) };
-        // What this node would refuse from others, the default route above all, it does not offer them.
-        let configured = config.record().prefixes;
+        let exempt = |it: &IpNet| {
+            let is_own = config.addresses.iter().any(|own| *it == own.addr().into());
+            is_default(*it) || is_own || config.announce_via_default.contains(it)
+        };
+        let announce = config.announce.iter().copied().filter(|it| !exempt(it)).collect();
+        self.scope = Scope { announce, announce_table: config.announce_table };
+        let settled = self.mirror.read(netlink, &self.scope.tables(), |route| self.scope.has(route))?;
+        (self.reads_due, self.next_read) =
+            (self.reads_due.saturating_sub(1).max((!settled).into()), now + READ_EVERY);
+
+        // Another daemon may copy our routes into a table, and announcing those would draw traffic into a hole.
+        let place = |route: &Route| (route.table, route.prefix);
+        let copies = self.mirror.routes().filter(|it| it.0.interface == Some(device));
+        let copies: BTreeSet<_> = copies.map(|it| place(it.0)).collect();
+        let routes = self.mirror.routes().filter(|it| !copies.contains(&place(it.0)));
+        let works = |route: &Route| route.interface.is_none_or(|index| interfaces.is_running(index));
+        let routes: Vec<_> = routes.map(|(route, alive)| (*route, alive && works(route))).collect();
+        self.served = config.announce_via_default.iter().copied().filter(|&it| !is_default(it)).collect();
+        self.review_announce(&routes, interfaces);
+        self.review_table(now, &routes, config, interfaces);
+        Ok(())
+    }
+
+    fn review_announce(&mut self, routes: &[(Route, bool)], interfaces: &Interfaces) {
+        let (defaults, routes): (Vec<_>, Vec<_>) = routes.iter().partition(|it| is_default(it.0.prefix));
+        let is_upstream = |route: &Route| {
+            let same =
+                |it: &&(Route, bool)| (it.0.interface, it.0.gateway) == (route.interface, route.gateway);
+            route.gateway.is_some() && defaults.iter().any(same)
+        };
+        let raise = |ways: &mut BTreeMap<_, Way>, network, way: Way| {
+            ways.entry(network).and_modify(|best| *best = way.max(*best)).or_insert(way);
+        };
+        self.ways.retain(|network, _| self.scope.announce.contains(network));
+        for network in interfaces.dead_networks().flat_map(|it| self.scope.overlapping(it)) {
+            raise(&mut self.ways, network, Way::Direct);
+        }
+        let mut present = BTreeMap::new();
+        for (route, alive) in routes {
+            for network in self.scope.reached_by(route) {
+                let is_wider = route.prefix.prefix_len() < network.prefix_len();
+                let way = if is_wider && is_upstream(route) { Way::Upstream } else { Way::Direct };
+                raise(&mut self.ways, network, way);
+                if *alive {
+                    raise(&mut present, network, way);
+                    self.served.extend((way == Way::Direct).then_some(if is_wider {
+                        network
+                    } else {
+                        route.prefix
+                    }));
+                }
+            }
+        }
+
+        let announce = self.scope.announce.iter().copied();
+        let suspended: BTreeSet<_> =
+            announce.clone().filter(|it| present.get(it) < self.ways.get(it)).collect();
+        let wayless: BTreeSet<_> = announce.filter(|it| !self.ways.contains_key(it)).collect();
+        let remedy = "if that is where it lies, add a route to it, or move it to `announce_via_default`";
+        if let Some(lost) = some(suspended.difference(&self.suspended)) {
+            tracing::warn!(
+                "announce: withdrawing {lost}, as the host has lost its way there. The default route does not count; {remedy}"
+            );
+        }
+        if let Some(found) =
+            some(self.suspended.iter().filter(|it| present.contains_key(it) && !suspended.contains(it)))
+        {
+            tracing::info!("announce: the host has a way to {found} again");
+        }
+        if let Some(new) = some(wayless.difference(&self.wayless)) {
+            tracing::warn!(
+                "announce: the host has no route to {new}, and traffic from the overlay never takes the default route; {remedy}"
+            );
+        }
+        (self.suspended, self.wayless) = (suspended, wayless);
+    }
+
+    fn review_table(
+        &mut self,
+        now: Time,
+        routes: &[(Route, bool)],
+        config: &Config,
+        interfaces: &Interfaces,
+    ) {
+        let before = std::mem::take(&mut self.listed);
+        let Some(table) = config.announce_table else { return self.lapsed.clear() };
+        let configured: BTreeSet<_> = config.record().prefixes.into_iter().collect();
         let room = MAX_PREFIXES - configured.len();
         let mut overfull = false;
-        for family in FAMILIES {
-            let mut request = RouteMessage::default();
-            request.header.address_family = family;
-            request.header.kind = RouteType::Unicast;
-            request.attributes.push(RouteAttribute::Table(table));
-            netlink.dump(Message::GetRoute(request), |message| {
-                let Message::NewRoute(route) = message else { return };
-                let Some((_, prefix)) = place(&route).filter(|_| leads_out(&route, device)) else { return };
-                if config.filter.check(prefix).is_ok() && configured.binary_search(&prefix).is_err() {
-                    self.found.insert(prefix);
-                    overfull |= self.found.len() > room && self.found.pop_last().is_some();
-                }
-            })?;
+        for (route, _) in routes.iter().filter(|(route, alive)| route.table == table && *alive) {
+            // What this node would refuse from others, the default route above all, it does not offer them.
+            if config.filter.check(route.prefix).is_ok() && !configured.contains(&route.prefix) {
+                self.listed.insert(route.prefix, route.interface);
+                overfull |= self.listed.len() > room && self.listed.pop_last().is_some();
+            }
         }
         if overfull && !self.overfull {
             tracing::warn!(
@@ -80,34 +219,41 @@ impl Subnets {
             );
         }
         self.overfull = overfull;
-        if self.found != before {
-            let (new, gone) =
-                (self.found.difference(&before).count(), before.difference(&self.found).count());
-            tracing::info!("announce_table {table}: announcing {new} more, withdrawing {gone}");
+        self.served.extend(self.listed.keys().filter(|&&it| !is_default(it)));
+
+        let gone: Vec<_> = before.iter().filter(|it| !self.listed.contains_key(it.0)).collect();
+        let new = self.listed.len() + gone.len() - before.len();
+        if new + gone.len() > 0 {
+            tracing::info!("announce_table {table}: announcing {new} more, withdrawing {}", gone.len());
         }
-        Ok(())
+        let with_interface = gone.into_iter().filter_map(|(&prefix, &index)| Some((prefix, (index?, now))));
+        let with_interface = with_interface.filter(|(_, (index, _))| !interfaces.is_running(*index));
+        self.lapsed.extend(with_interface.take(MAX_PREFIXES - self.lapsed.len()));
+        self.lapsed.retain(|prefix, (_, since)| !self.listed.contains_key(prefix) && now - *since < LAPSE);
+    }
+
+    /// Every network that the node announces or has suspended, but for those behind the default route.
+    pub fn networks(&self) -> impl Iterator<Item = IpNet> {
+        self.scope.announce.iter().chain(self.listed.keys()).copied().filter(|&it| !is_default(it))
+    }
+
+    pub fn suspended(&self) -> Vec<IpNet> {
+        self.suspended.iter().chain(self.lapsed.keys()).copied().collect()
     }
 
     /// What the node announces. `config` is that of the last refresh.
     pub fn record(&self, config: &Config) -> Record {
-        let mut record = config.record();
-        record.prefixes.extend(&self.found);
-        record.prefixes.sort_unstable();
-        record
+        let networks =
+            config.announce.iter().filter(|it| !self.suspended.contains(it)).chain(self.listed.keys());
+        config.record_with(networks.copied(), !self.suspended().is_empty())
     }
 }
 
-fn is_ours(route: &RouteMessage) -> bool {
-    u8::from(route.header.protocol) == PROTOCOL
-}
-
-/// Another daemon may copy our routes into the table, and announcing those would draw traffic into a hole.
-fn leads_out(route: &RouteMessage, device: u32) -> bool {
-    let into_overlay = |attribute: &RouteAttribute| match attribute {
-        RouteAttribute::Oif(index) => *index == device,
-        RouteAttribute::MultiPath(hops) => hops.iter().any(|hop| hop.interface_index == device),
-        _ => false,
-    };
-    !route.header.flags.intersects(RouteFlags::LinkDown | RouteFlags::Dead)
-        && !route.attributes.iter().any(into_overlay)
+/// The first of some networks and the number of the rest, for the log.
+fn some<'a>(mut networks: impl Iterator<Item = &'a IpNet>) -> Option<String> {
+    let first = networks.next()?;
+    Some(match networks.count() {
+        0 => first.to_string(),
+        rest => format!("{first} and {rest} more"),
+    })
 }

@@ -32,6 +32,7 @@ impl Node {
             Request::Why { destination, local: false } => return self.inquire(now, &destination, reply),
             Request::Drain { peer } => self.drain(now, peer.as_deref(), true),
             Request::Undrain { peer } => self.drain(now, peer.as_deref(), false),
+            Request::Forget { node } => self.forget(now, node.trim()),
             question => self.read(now, &question),
         };
         let _ = reply.send(answer);
@@ -45,11 +46,16 @@ impl Node {
             }
             Request::Routes => {
                 let recorded = self.router.records().map(|(node, _)| node);
-                let nodes: BTreeSet<_> = recorded.chain(self.routed.iter().copied()).collect();
+                let nodes: BTreeSet<_> = recorded
+                    .chain(self.routed.iter().copied())
+                    .filter(|it| !self.forgotten.contains(it))
+                    .collect();
                 Answer::Routes(nodes.into_iter().map(|node| self.route(node)).collect())
             }
             Request::Why { destination, .. } => self.explain_locally(now, destination),
-            Request::Reload | Request::Drain { .. } | Request::Undrain { .. } => unreachable!("no question"),
+            Request::Reload | Request::Forget { .. } | Request::Drain { .. } | Request::Undrain { .. } => {
+                unreachable!("no question")
+            }
         }
     }
 
@@ -57,13 +63,16 @@ impl Node {
         let table = self.router.table();
         let reachable = {
             let installed = self.kernel.installed.lock();
-            let own = self.directory.prefixes(table.me());
-            let ready = |prefix| installed.contains(prefix) || own.binary_search(prefix).is_ok();
+            let serves = |node, prefix: &_| self.directory.may_serve(node, *prefix);
+            let ready = |node, prefix| {
+                installed.contains(prefix) || serves(table.me(), prefix) || !serves(node, prefix)
+            };
             let recorded = self.routed.iter().filter(|&&node| self.router.record(node).is_some());
-            recorded.filter(|&&node| self.directory.prefixes(node).iter().all(ready)).count()
+            recorded.filter(|&&node| self.directory.prefixes(node).iter().all(|it| ready(node, it))).count()
         };
         let mut data = self.plane.totals.read();
         data.overload_drops += self.plane.socket_drops();
+        let faults = self.kernel.faults.lock().clone();
         Status {
             name: self.config.name.clone(),
             id: self.config.id.0,
@@ -72,14 +81,21 @@ impl Node {
             device: self.config.device.clone(),
             public_key: self.config.encryption.key.as_ref().map(|key| key.public.to_string()),
             prefixes: self.directory.prefixes(table.me()).to_vec(),
+            suspended: faults.suspended,
+            unused_table: faults.unused_table,
+            conflicts: self.conflicts(),
             transit: table.transit(),
             drained: self.drained,
             reload_error: self.kernel.reload_error.lock().clone(),
             peers: self.peers.iter().count(),
             peers_up: self.peers.iter().filter(|&(link, _)| table.port(link).is_some()).count(),
             reachable,
-            known: self.router.records().count(),
-            counters: Counters { data, protocol: self.router.counters().clone() },
+            known: self.router.records().filter(|it| !self.forgotten.contains(&it.0)).count(),
+            counters: Counters {
+                data,
+                prefix_conflicts: self.conflicts.total,
+                protocol: self.router.counters().clone(),
+            },
         }
     }
 
@@ -122,13 +138,15 @@ impl Node {
                 buckets: bucket_list(mask),
             })
         };
-        let accepted = self.directory.prefixes(node);
+        let accepted = self.directory.prefixes(node).iter().copied();
+        let accepted: Vec<_> = accepted.filter(|&prefix| self.directory.may_serve(node, prefix)).collect();
         let announced = record.into_iter().flat_map(|record| &record.prefixes).map(|prefix| prefix.trunc());
         Route {
             id: node.0,
             name: record.map(|record| record.name.clone()).unwrap_or_default(),
             prefixes: accepted.to_vec(),
             refused: announced.filter(|prefix| accepted.binary_search(prefix).is_err()).collect(),
+            suspended: self.directory.suspended(node).to_vec(),
             metric_ms: millis(self.router.metric(node)),
             last_resort: self.router.metric(node).without_last_resorts().1,
             next_hops: table

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::fmt::Arguments;
 
 use neap_core::{Cause, Event, NodeId, Router, Span, Time};
-use neap_packet::RateLimit;
+use neap_packet::{ConflictKind, RateLimit};
 use serde::Serialize;
 
 use super::ChangeLog;
@@ -32,6 +32,7 @@ pub struct Diary {
     link_lines: RateLimit,
     route_lines: RateLimit,
     refusal_lines: RateLimit,
+    conflict_lines: [RateLimit; 3],
     left_out: u64,
     /// Route changes since the last summary, by cause.
     changes: BTreeMap<String, u64>,
@@ -46,6 +47,7 @@ impl Diary {
             link_lines: RateLimit::new(60, Span::secs(2)),
             route_lines: RateLimit::new(20, Span::secs(5)),
             refusal_lines: RateLimit::new(10, Span::secs(60)),
+            conflict_lines: [const { RateLimit::new(20, Span::secs(5)) }; 3],
             left_out: 0,
             changes: BTreeMap::new(),
             next_summary: Time(0),
@@ -71,6 +73,14 @@ impl Diary {
 
     pub fn refusal(&mut self, now: Time, line: Arguments<'_>) {
         if self.refusal_lines.allow(now) { tracing::warn!("{line}") } else { self.left_out += 1 }
+    }
+
+    pub fn conflict(&mut self, now: Time, kind: ConflictKind, line: &str) {
+        match kind {
+            _ if !self.conflict_lines[kind as usize].allow(now) => self.left_out += 1,
+            ConflictKind::Shared => tracing::info!("{line}"),
+            _ => tracing::warn!("conflict: {line}"),
+        }
     }
 
     fn route(&mut self, now: Time, dest: NodeId, cause: Cause, router: &Router, peers: &Peers) {
@@ -152,7 +162,10 @@ impl Diary {
             self.changes.clear();
         }
         if self.left_out > 0 {
-            tracing::info!("{} lines were left out; see `neap peers`, `routes` and `why`", self.left_out);
+            tracing::info!(
+                "{} lines were left out; see `neap status`, `peers`, `routes` and `why`",
+                self.left_out
+            );
             self.left_out = 0;
         }
     }

@@ -7,6 +7,7 @@ mod diary;
 mod drain;
 mod links;
 mod peers;
+mod prefixes;
 mod why;
 
 use std::collections::BTreeSet;
@@ -19,8 +20,9 @@ use neap_packet::{Directory, Filter};
 
 use self::calls::Spare;
 pub use self::change_log::ChangeLog;
-use self::diary::{Diary, node_name};
+use self::diary::Diary;
 use self::peers::Peers;
+use self::prefixes::Conflicts;
 use self::why::{History, Inquiry};
 use crate::config::{Config, MBIT};
 use crate::control::PeerState;
@@ -49,6 +51,9 @@ pub struct Node {
     spare: Option<Spare>,
     directory: Directory,
     filter: Filter,
+    conflicts: Conflicts,
+    /// Unreachable nodes whose records an operator has set aside.
+    forgotten: BTreeSet<NodeId>,
     /// The nodes that have a route.
     routed: BTreeSet<NodeId>,
     pub plane: Arc<Plane>,
@@ -81,7 +86,7 @@ impl Node {
         let now = sys::now();
         let router = Router::new(config.id, config.record(), getrandom::u64()?, now);
         let mut directory = Directory::new(config.id);
-        directory.set_prefixes(config.id, Some(config.record().prefixes));
+        directory.set_record(config.id, Some(&config.record()), |_| true);
         let snapshot = Snapshot {
             table: router.table().clone(),
             prefixes: Arc::default(),
@@ -91,6 +96,8 @@ impl Node {
         let mut node = Self {
             plane: Arc::new(Plane::new(socket, snapshot, inbox)?),
             filter: config.filter.clone(),
+            conflicts: Conflicts::default(),
+            forgotten: BTreeSet::new(),
             routed: BTreeSet::new(),
             diary: Diary::new(change_log),
             history: History::default(),
@@ -196,6 +203,7 @@ impl Node {
         if now >= self.next_save {
             self.next_save = now + SAVE_EVERY;
             self.remember(now);
+            self.prune_known_nodes();
             self.kernel.save();
         }
         Ok(())
@@ -206,7 +214,8 @@ impl Node {
             self.reconfigure(now, host.config);
         }
         if self.router.record(self.config.id) != Some(&host.record) {
-            self.directory.set_prefixes(self.config.id, Some(host.record.prefixes.clone()));
+            self.directory.set_record(self.config.id, Some(&host.record), |_| true);
+            self.conflicts.doubt();
             self.router.set_record(now, host.record);
         }
         self.peers.set_interfaces(now, &mut self.router, &host.interfaces);
@@ -243,6 +252,9 @@ impl Node {
                     self.history.note(now, dest, cause, traffic, self.router.table());
                     let routed = self.router.table().next_hops(dest).is_some();
                     if if routed { self.routed.insert(dest) } else { self.routed.remove(&dest) } {
+                        if self.forgotten.remove(&dest) {
+                            self.read_record(now, dest);
+                        }
                         self.directory.touch(dest);
                         self.prefixes_urgent |= !self.directory.prefixes(dest).is_empty();
                     }
@@ -250,20 +262,6 @@ impl Node {
                 _ => {}
             }
         }
-    }
-
-    fn read_record(&mut self, now: Time, node: NodeId) {
-        let mut accept = |prefix: &_| {
-            let refusal = self.filter.check(*prefix).err();
-            if let Some(why) = refusal {
-                let name = node_name(&self.router, node);
-                self.diary.refusal(now, format_args!("refusing {prefix} from {name}: {why}"));
-            }
-            refusal.is_none()
-        };
-        let record = self.router.record(node);
-        let accepted = record.map(|record| record.prefixes.iter().copied().filter(&mut accept).collect());
-        self.directory.set_prefixes(node, accepted);
     }
 
     fn prefixes_due(&self) -> Time {
@@ -279,6 +277,7 @@ impl Node {
         if now >= self.next_nearest {
             self.next_nearest = now + NEAREST_EVERY;
             self.directory.touch_shared();
+            self.review_conflicts(now);
         }
         let tunnels = self.peers.take_tunnels(self.gate.as_ref()).map(Arc::new);
         if let Some(tunnels) = &tunnels {

@@ -91,6 +91,7 @@ fn a_killed_daemon_leaks_nothing_to_the_default_route_and_starts_again() {
     world.reap(1);
     for (overlay, elsewhere) in [("10.9.0.2", "10.9.0.3"), ("fd00:9::2", "fd00:9::3")] {
         assert!(world.run(1, &format!("ip route get {elsewhere}")).contains("uplink"));
+        assert_eq!(world.way_once_dead(1, overlay), "refused");
         assert!(
             world.attempt(1, &format!("ip route get {overlay}")).unwrap_err().contains("No route to host")
         );

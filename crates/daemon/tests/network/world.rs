@@ -1,7 +1,7 @@
 //! Real daemons in anonymous namespaces, joined by veth pairs. Node `n` has 10.9.0.n and fd00:9::n, and its
 //! tunnel to node `m` is called `to<m>`.
 //!
-//! It needs user namespaces, a usable /dev/net/tun, and util-linux, iproute2, ping, traceroute, iperf3, socat and libfaketime.
+//! It needs user namespaces, a usable /dev/net/tun, and util-linux, iproute2, ping, traceroute, iperf3, nftables, socat and libfaketime.
 //! Every process dies with the test, and the namespaces with them.
 
 use std::fs;
@@ -165,6 +165,22 @@ impl World {
     /// One ping over each IP version must be answered.
     pub fn ping(&self, from: usize, to: usize) {
         self.run(from, &format!("ping -c1 -W10 10.9.0.{to} && ping -c1 -W10 fd00:9::{to}"));
+    }
+
+    /// What the host does with a packet of its own for the address.
+    pub fn way(&self, node: usize, address: &str) -> &'static str {
+        let route = self.attempt(node, &format!("ip route get {address}"));
+        route.map_or("refused", |route| if route.contains("neap0") { "overlay" } else { "default" })
+    }
+
+    /// The same, once the kernel has seen that the daemon is dead. That takes it up to a second.
+    pub fn way_once_dead(&self, node: usize, address: &str) -> &'static str {
+        let mut way = "overlay";
+        self.until("the device's routes are dead", || {
+            way = self.way(node, address);
+            way != "overlay"
+        });
+        way
     }
 
     pub fn status(&self, node: usize) -> Option<Status> {

@@ -96,18 +96,16 @@ fn many_hosts_share_routes_that_are_guarded_and_come_apart() {
     };
     let mut world = World::pair("", &hosts(255));
     world.run(1, &format!("{LAN} && ip route add default dev lan && ip -6 route add default dev lan"));
-    let way = |world: &World, address: &str| {
-        let route = world.attempt(1, &format!("ip route get {address}"));
-        route.map_or("refused", |route| if route.contains("neap0") { "overlay" } else { "default" })
-    };
     let ways =
-        |world: &World| ["10.70.0.7", "10.70.0.8", "fd70::7", "fd70::8"].map(|address| way(world, address));
+        |world: &World| ["10.70.0.7", "10.70.0.8", "fd70::7", "fd70::8"].map(|address| world.way(1, address));
     assert!(world.routes_to(1, "10.70.0.0/28"));
-    assert_eq!((ways(&world), way(&world, "10.70.0.255")), (["overlay"; 4], "default"));
+    assert_eq!((ways(&world), world.way(1, "10.70.0.255")), (["overlay"; 4], "default"));
 
     world.signal(1, Signal::SIGKILL);
     world.reap(1);
-    assert_eq!(ways(&world), ["refused"; 4]);
+    for address in ["10.70.0.7", "10.70.0.8", "fd70::7", "fd70::8"] {
+        assert_eq!(world.way_once_dead(1, address), "refused");
+    }
     world.start(1);
     world.converge();
     assert_eq!(ways(&world), ["overlay"; 4]);
@@ -205,5 +203,5 @@ fn the_network_of_an_address_never_takes_the_default_route() {
     world.ping(1, 2);
     assert!(world.run(1, "ip route get 10.9.7.7").contains("neap0"));
     world.crash(1);
-    assert!(world.attempt(1, "ip route get 10.9.7.7").is_err());
+    assert_eq!(world.way_once_dead(1, "10.9.7.7"), "refused");
 }

@@ -1,7 +1,9 @@
 //! What an operator does to running daemons: asks, reloads, drains, and fits them in with other programs.
 
 mod changing;
+mod claims;
 mod fitting_in;
+mod leaks;
 mod seeing;
 mod serving;
 #[allow(dead_code)]

@@ -2,17 +2,19 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fmt::Write;
-use std::net::IpAddr;
 
-use ipnet::{IpAdd, IpNet};
-use neap_packet::{Filter, PRIVATE};
+use ipnet::IpNet;
+use neap_core::NodeId;
+use neap_packet::{Filter, PRIVATE, numbered};
 use serde::Deserialize;
 use toml::{Spanned, Table, Value};
 
-use super::MARK;
 use super::ids::Ids;
+use super::{MARK, claims};
 use crate::config::peer::RawEncrypted;
-use crate::config::{Config, Error, Source, Text, interface_name, network, node_name, routable, within};
+use crate::config::{
+    Config, Error, MAX_FILE_MIB, Source, Text, interface_name, network, node_name, routable, within,
+};
 use crate::text::Plain;
 
 const DEFAULT_INTERFACE: &str = "wg-{name}";
@@ -42,6 +44,7 @@ struct Site {
     name: Text,
     #[serde(default)]
     mesh: bool,
+    may_announce: Option<Vec<Text>>,
     #[serde(default)]
     config: Table,
 }
@@ -55,6 +58,7 @@ struct Node {
     public_key: Option<Text>,
     next_public_key: Option<Text>,
     endpoint: Option<Text>,
+    may_announce: Option<Vec<Text>>,
     #[serde(default)]
     config: Table,
 }
@@ -105,23 +109,42 @@ impl Source<'_> {
         let mut members = self.members(&inventory, ids)?;
         self.connect(&inventory, &mut members)?;
         doubts.extend(oddities(&members));
-        let networks: Vec<_> = networks.into_iter().map(|network| Network::new(network, &members)).collect();
-        let mut first_doubt = None;
-        let configure = |member: &Member<'_>| {
-            let text = self.check("node", &member.node.name, |_| {
-                let text = inventory.configuration(member, &members, &networks)?;
+        let numbering: Vec<_> = networks.iter().map(|&network| Network::new(network, &members)).collect();
+        let (mut texts, mut claims) = (Vec::new(), Vec::new());
+        for member in &members {
+            let (text, config) = self.check("node", &member.node.name, |_| {
+                let text = inventory.configuration(member, &members, &numbering)?;
                 let config = Config::parse(self.file, &text)
                     .map_err(|error| format!("would get a bad configuration: {}", error.message))?;
-                first_doubt = first_doubt
-                    .take()
-                    .or_else(|| Some(format!("{}: {}", Plain(member.name), config.doubts().pop()?)));
-                Ok(text)
+                Ok((text, config))
             })?;
-            Ok((member.name.to_owned(), text))
-        };
-        let configs = members.iter().map(configure).collect();
-        doubts.extend(first_doubt);
-        configs
+            let of_site = member.site.and_then(|site| inventory.site[site].may_announce.as_ref());
+            let granted = member
+                .node
+                .may_announce
+                .as_ref()
+                .or(of_site)
+                .map(|it| self.list("may_announce", it, network));
+            texts.push(text);
+            claims.push((config, granted.transpose()?));
+        }
+        doubts.extend(
+            claims
+                .iter()
+                .find_map(|(config, _)| Some(format!("{}: {}", Plain(&config.name), config.doubts().pop()?))),
+        );
+        doubts.extend(claims::conflicts(&claims).map_err(|(id, problem)| {
+            let member = members.iter().find(|member| member.id == id.0);
+            self.error(member.map(|member| member.node.name.span().start), problem)
+        })?);
+        let table = claims::table(&networks, &claims);
+        if texts.iter().any(|text| (text.len() + table.len()) as u64 > MAX_FILE_MIB << 20) {
+            return Err(self.error(
+                None,
+                format!("the configurations would be over {MAX_FILE_MIB} MiB; announce shorter prefixes"),
+            ));
+        }
+        Ok(members.iter().zip(texts).map(|(member, text)| (member.name.to_owned(), text + &table)).collect())
     }
 
     fn index<'a>(&self, kind: &'static str, names: impl Iterator<Item = &'a Text>) -> Result<Index, Error> {
@@ -231,7 +254,9 @@ impl Inventory {
         let mut settings = self.config.clone();
         settings.extend(member.site.into_iter().flat_map(|site| self.site[site].config.clone()));
         settings.extend(member.node.config.clone());
-        if let Some(key) = ["name", "id", "peer"].iter().find(|key| settings.contains_key(**key)) {
+        if let Some(key) =
+            ["name", "id", "peer", "may_announce"].iter().find(|key| settings.contains_key(**key))
+        {
             return Err(format!(
                 "has `{key}` in a config table, and the inventory itself sets that; remove it"
             ));
@@ -319,20 +344,14 @@ struct Network {
 
 impl Network {
     fn new(prefix: IpNet, members: &[Member<'_>]) -> Self {
-        let full = members.iter().any(|member| nth(prefix, member.id) == prefix.broadcast());
+        let full =
+            members.iter().any(|member| numbered(prefix, NodeId(member.id)) == Some(prefix.broadcast()));
         Self { prefix, length: if full { prefix.max_prefix_len() } else { prefix.prefix_len() } }
     }
 
     fn host(&self, id: u16) -> Result<IpNet, String> {
-        let address = Some(nth(self.prefix, id)).filter(|address| self.prefix.contains(address));
+        let address = numbered(self.prefix, NodeId(id));
         let host = address.map(|address| IpNet::new_assert(address, self.length));
         host.ok_or_else(|| format!("has the id {id}, which is past the end of {}; widen it", self.prefix))
-    }
-}
-
-fn nth(network: IpNet, id: u16) -> IpAddr {
-    match network.addr() {
-        IpAddr::V4(first) => first.saturating_add(u32::from(id)).into(),
-        IpAddr::V6(first) => first.saturating_add(u128::from(id)).into(),
     }
 }

@@ -2,6 +2,7 @@
 //!
 //! Everything is made and checked in memory first, so a bad inventory changes no file.
 
+mod claims;
 mod ids;
 mod inventory;
 

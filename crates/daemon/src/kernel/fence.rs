@@ -1,0 +1,102 @@
+//! The routes that keep what comes out of the overlay off the host's default route.
+//!
+//! [`super::rules`] send such a packet to [`TABLE`] if the host has nothing better for it. There each of the node's
+//! networks is `unreachable` from before it is announced until after it is withdrawn, so the kernel refuses the
+//! very first packet after a failure. The host's own traffic never looks there.
+
+use std::collections::BTreeMap;
+use std::io;
+
+use ipnet::IpNet;
+use neap_core::{Span, Time};
+use neap_packet::is_default;
+use netlink_packet_route::RouteNetlinkMessage as Message;
+use netlink_packet_route::route::{RouteMessage, RouteType};
+
+use super::netlink::Netlink;
+use super::routes::{FAMILIES, metric, networks_of, ours, place, route_to};
+use crate::config::{Config, MAIN_TABLE};
+
+/// The number of our UDP port.
+pub const TABLE: u32 = 6327;
+/// No other route of ours has it, so their audit passes these by.
+const METRIC: u32 = 2_000_000_001;
+/// The forwarding threads stop delivering to a prefix well within this.
+const LINGER: Span = Span::secs(10);
+
+type Place = (u32, IpNet);
+
+#[derive(Default)]
+pub struct Fence {
+    /// Each with the time when it was last needed.
+    wanted: BTreeMap<Place, (RouteType, Time)>,
+    present: BTreeMap<Place, RouteType>,
+    failing: bool,
+}
+
+impl Fence {
+    pub fn is_in_use(&self) -> bool {
+        self.wanted.keys().any(|&(table, _)| table == TABLE)
+    }
+
+    /// Fences the prefixes for a while.
+    pub fn add(&mut self, now: Time, prefixes: impl IntoIterator<Item = IpNet>) {
+        self.wanted
+            .extend(prefixes.into_iter().map(|prefix| ((TABLE, prefix), (RouteType::Unreachable, now))));
+    }
+
+    /// Says what is needed now. Call it more often than [`LINGER`].
+    pub fn want(&mut self, now: Time, config: &Config, networks: impl Iterator<Item = IpNet>) {
+        self.add(now, networks);
+        if !config.announce.is_empty()
+            || !config.announce_via_default.is_empty()
+            || config.announce_table.is_some()
+        {
+            // A gateway forwards, and would do so with an address that someone took off the device.
+            self.add(now, config.addresses.iter().map(|it| it.addr().into()));
+            let gaps = config.announce_via_default.iter().filter(|&&it| !is_default(it));
+            self.wanted.extend(gaps.map(|&prefix| ((TABLE, prefix), (RouteType::Throw, now))));
+        }
+        // The kernel puts the route to an address's network in the main table, whichever has ours.
+        let own = networks_of(&config.addresses).filter(|_| config.table != MAIN_TABLE);
+        self.wanted.extend(own.map(|prefix| ((MAIN_TABLE, prefix), (RouteType::Unreachable, now))));
+        self.wanted.retain(|_, (_, needed)| now - *needed < LINGER);
+    }
+
+    /// Whether the notice says that someone else removed one of these routes.
+    pub fn is_robbed_by(&self, notice: &Message) -> bool {
+        matches!(notice, Message::DelRoute(route) if recognise(route).is_some_and(|it| self.present.contains_key(&it)))
+    }
+
+    /// Reads back what the kernel really has.
+    pub fn audit(&mut self, netlink: &mut Netlink) -> io::Result<()> {
+        self.present.clear();
+        for family in FAMILIES {
+            netlink.dump(Message::GetRoute(ours(family)), |message| {
+                if let Message::NewRoute(route) = message {
+                    self.present.extend(recognise(&route).map(|place| (place, route.header.kind)));
+                }
+            })?;
+        }
+        Ok(())
+    }
+
+    pub fn install(&mut self, netlink: &mut Netlink) -> io::Result<()> {
+        let wanted = self.wanted.iter().map(|(&place, &(kind, _))| (place, kind)).collect();
+        let before = std::mem::replace(&mut self.present, wanted);
+        let request = |(&(table, prefix), &kind): (&Place, &RouteType)| route_to(table, prefix, kind, METRIC);
+        let new = self.present.iter().filter(|&(place, kind)| before.get(place) != Some(kind));
+        let failure = netlink.change_all(new.map(request).map(Message::NewRoute))?;
+        if let Some(error) = failure.filter(|_| !std::mem::replace(&mut self.failing, true)) {
+            tracing::error!(
+                "traffic from the overlay may take the default route: cannot add to table {TABLE}: {error}"
+            );
+        }
+        let gone = before.iter().filter(|(place, _)| !self.present.contains_key(place));
+        netlink.change_all(gone.map(request).map(Message::DelRoute)).map(drop)
+    }
+}
+
+fn recognise(route: &RouteMessage) -> Option<Place> {
+    place(route).filter(|_| metric(route) == Some(METRIC))
+}

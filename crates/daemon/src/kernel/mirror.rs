@@ -1,0 +1,112 @@
+//! A mirror of some of the host's own routes.
+//!
+//! Notices alone will not do: the kernel removes IPv4 routes with their interface or address, and tells nobody. Nor
+//! will dumps: one of a table that changes meanwhile starts again, and silently skips routes. So a route leaves the
+//! mirror on a notice, or by its absence from a dump during which its table stood still.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::net::IpAddr;
+
+use ipnet::IpNet;
+use netlink_packet_route::RouteNetlinkMessage as Message;
+use netlink_packet_route::route::{
+    RouteAttribute, RouteFlags, RouteMessage, RouteNextHopAttribute, RouteType,
+};
+
+use super::netlink::Netlink;
+use super::routes::{FAMILIES, PROTOCOL, address, metric, place};
+
+pub const GROUPS: i32 = libc::RTMGRP_IPV4_ROUTE | libc::RTMGRP_IPV6_ROUTE;
+
+/// One next hop of a unicast or local route.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub struct Route {
+    pub table: u32,
+    pub prefix: IpNet,
+    metric: Option<u32>,
+    pub interface: Option<u32>,
+    pub gateway: Option<IpAddr>,
+}
+
+/// The routes, and whether the kernel takes each to be alive.
+#[derive(Default)]
+pub struct Mirror(BTreeMap<Route, bool>);
+
+impl Mirror {
+    pub fn routes(&self) -> impl Iterator<Item = (&Route, bool)> {
+        self.0.iter().map(|(route, &alive)| (route, alive))
+    }
+
+    /// Returns whether the notice was about a route that is `wanted`.
+    pub fn notice(&mut self, notice: &Message, wanted: impl Fn(&Route) -> bool) -> bool {
+        let (Message::NewRoute(message) | Message::DelRoute(message)) = notice else { return false };
+        let hops: Vec<_> = hops(message).into_iter().filter(wanted).collect();
+        for &route in &hops {
+            match notice {
+                Message::NewRoute(_) => self.0.insert(route, is_alive(message)),
+                _ => self.0.remove(&route),
+            };
+        }
+        !hops.is_empty()
+    }
+
+    /// Reads the tables again. Returns false if one changed meanwhile.
+    pub fn read(
+        &mut self,
+        netlink: &mut Netlink,
+        tables: &BTreeSet<u32>,
+        wanted: impl Fn(&Route) -> bool,
+    ) -> io::Result<bool> {
+        let (mut fresh, mut doubtful) = (Self::default(), Vec::new());
+        for (&table, family) in tables.iter().flat_map(|table| FAMILIES.map(|family| (table, family))) {
+            let mut request = RouteMessage::default();
+            request.header.address_family = family;
+            request.attributes.push(RouteAttribute::Table(table));
+            let (mut meanwhile, mut changed) = (Netlink::open(GROUPS)?, false);
+            let whole =
+                netlink.dump(Message::GetRoute(request), |message| _ = fresh.notice(&message, &wanted))?;
+            let heard_all = meanwhile.notices(|notice| {
+                if let Message::NewRoute(it) | Message::DelRoute(it) = &notice {
+                    changed |=
+                        it.header.address_family == family && place(it).is_some_and(|it| it.0 == table);
+                }
+            })?;
+            doubtful.extend((changed || !whole || !heard_all).then_some((table, family)));
+        }
+        for (route, alive) in std::mem::replace(&mut self.0, fresh.0) {
+            if doubtful.contains(&(route.table, super::interfaces::family(route.prefix))) && wanted(&route) {
+                self.0.entry(route).or_insert(alive);
+            }
+        }
+        Ok(doubtful.is_empty())
+    }
+}
+
+fn is_alive(route: &RouteMessage) -> bool {
+    !route.header.flags.intersects(RouteFlags::LinkDown | RouteFlags::Dead)
+}
+
+fn hops(message: &RouteMessage) -> Vec<Route> {
+    let leads_on = matches!(message.header.kind, RouteType::Unicast | RouteType::Local);
+    let foreign = u8::from(message.header.protocol) != PROTOCOL;
+    let Some((table, prefix)) = place(message).filter(|_| leads_on && foreign) else { return Vec::new() };
+    let hop = |interface, gateway| Route { table, prefix, metric: metric(message), interface, gateway };
+    let mut single = hop(None, None);
+    for attribute in &message.attributes {
+        match attribute {
+            RouteAttribute::Oif(index) => single.interface = Some(*index),
+            RouteAttribute::Gateway(gateway) => single.gateway = address(gateway),
+            RouteAttribute::MultiPath(hops) => {
+                let gateway =
+                    |it: &_| if let RouteNextHopAttribute::Gateway(it) = it { address(it) } else { None };
+                return hops
+                    .iter()
+                    .map(|it| hop(Some(it.interface_index), it.attributes.iter().find_map(gateway)))
+                    .collect();
+            }
+            _ => {}
+        }
+    }
+    vec![single]
+}

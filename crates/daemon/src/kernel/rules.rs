@@ -1,0 +1,202 @@
+//! Our policy rules. They stand last before the main table's own, and so only decide what would otherwise take the
+//! default route.
+//!
+//! Some lead what comes out of the overlay to the [`fence`]. The others stand in for an operator's rule that looks
+//! in `table`, in case it is deleted. That rule itself is never put back, as deleting it is how a host goes back to
+//! another daemon's routes.
+
+use std::collections::BTreeSet;
+use std::io;
+
+use ipnet::IpNet;
+use neap_core::{Span, Time};
+use neap_packet::longest_default;
+use netlink_packet_route::rule::{RuleAction, RuleAttribute, RuleFlags, RuleMessage};
+use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
+
+use super::fence;
+use super::netlink::Netlink;
+use super::routes::{FAMILIES, PROTOCOL};
+use crate::config::{Config, MAIN_TABLE};
+
+pub const GROUPS: i32 = libc::RTMGRP_IPV4_RULE | 1 << (libc::RTNLGRP_IPV6_RULE - 1);
+/// Just before the main table's. Rules of one priority apply in the order of their making.
+const PRIORITY: u32 = 32765;
+/// A script that deletes rules until none is left must come to an end.
+const MEND_EVERY: Span = Span::millis(200);
+const MAX_STAND_INS: usize = 256;
+
+#[derive(Clone, Debug, Default, PartialEq)]
+struct Rule {
+    table: u32,
+    from_device: Option<String>,
+    to: Option<IpNet>,
+    /// The table's default routes do not count.
+    specific: bool,
+}
+
+/// A rule as the kernel has it.
+#[derive(Default)]
+struct Found {
+    rule: Rule,
+    priority: u32,
+    ours: bool,
+    /// It looks at more than the destination.
+    selective: bool,
+}
+
+#[derive(Default)]
+struct Family {
+    /// The destinations of the operator's rules for `table`, present and past. `None` is all.
+    stand_ins: BTreeSet<Option<IpNet>>,
+    /// Whether an operator's rule looks in `table`, once one has.
+    consulted: Option<bool>,
+    /// How many rules of ours there should be.
+    installed: usize,
+}
+
+#[derive(Default)]
+pub struct Rules {
+    families: [Family; 2],
+    fenced: bool,
+    doubtful: bool,
+    next_mend: Time,
+    failing: bool,
+}
+
+impl Rules {
+    pub fn doubt(&mut self) {
+        self.doubtful = true;
+    }
+
+    pub fn due(&self) -> Time {
+        if self.doubtful { self.next_mend } else { Time::NEVER }
+    }
+
+    pub fn is_fenced(&self) -> bool {
+        self.fenced
+    }
+
+    /// Whether a rule looks in the configured table, and none of a family has been lost.
+    pub fn consult_table(&self) -> bool {
+        self.families.iter().filter_map(|family| family.consulted).min() == Some(true)
+    }
+
+    /// Makes the rules right, with those for the fence if it is `fenced`.
+    pub fn mend(
+        &mut self,
+        now: Time,
+        netlink: &mut Netlink,
+        config: &Config,
+        fenced: bool,
+    ) -> io::Result<()> {
+        (self.doubtful, self.fenced) = (false, fenced);
+        for (family, state) in FAMILIES.into_iter().zip(&mut self.families) {
+            let mut request = RuleMessage::default();
+            request.header.family = family;
+            let mut found = Vec::new();
+            netlink.dump(Message::GetRule(request), |message| {
+                if let Message::NewRule(rule) = message {
+                    found.extend((rule.header.family == family).then(|| read(&rule)));
+                }
+            })?;
+            if config.table != MAIN_TABLE {
+                state.follow(family, config.table, &found);
+            }
+            let wanted = state.wanted(config, fenced);
+            let ours: Vec<_> = found.iter().filter(|it| it.ours).map(|it| &it.rule).collect();
+            if ours.len() < std::mem::replace(&mut state.installed, wanted.len()) {
+                self.next_mend = now + MEND_EVERY;
+            }
+            let last = found.iter().filter(|it| it.priority == PRIORITY).skip_while(|it| !it.ours);
+            if last.map(|it| it.ours.then_some(&it.rule)).eq(wanted.iter().map(Some)) {
+                continue;
+            }
+            // The new ones go behind the old, and a deletion takes the first that fits, so there is no gap.
+            let failure =
+                netlink.change_all(wanted.iter().map(|rule| Message::NewRule(write(family, rule))))?;
+            netlink.change_all(ours.into_iter().map(|rule| Message::DelRule(write(family, rule))))?;
+            let failure = failure.filter(|error| error.raw_os_error() != Some(libc::EAFNOSUPPORT));
+            if let Some(error) = failure.filter(|_| !std::mem::replace(&mut self.failing, true)) {
+                tracing::error!("overlay traffic may take the default route: cannot add a rule: {error}");
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Family {
+    fn follow(&mut self, family: AddressFamily, table: u32, found: &[Found]) {
+        let looking = || found.iter().filter(|it| it.rule.table == table);
+        let plain = looking().filter(|it| it.priority <= PRIORITY && !it.selective).map(|it| it.rule.to);
+        self.stand_ins.extend(plain.take(MAX_STAND_INS - self.stand_ins.len()));
+        let consulted = looking().any(|it| !it.ours);
+        if !consulted && self.consulted == Some(true) {
+            let version = if family == AddressFamily::Inet { 4 } else { 6 };
+            let outcome = match self.stand_ins.is_empty() {
+                true => "overlay traffic now follows the host's other routes",
+                false => "overlay traffic now follows the host's other routes, but for its default route",
+            };
+            tracing::warn!(
+                "the rule that looked in table {table} is gone, and {outcome}; `ip -{version} rule add lookup {table}` puts it back"
+            );
+        }
+        if consulted || self.consulted.is_some() || !self.stand_ins.is_empty() {
+            self.consulted = Some(consulted);
+        }
+    }
+
+    fn wanted(&self, config: &Config, fenced: bool) -> Vec<Rule> {
+        let mut rules = Vec::new();
+        let specific = |table| Rule { table, specific: true, ..Rule::default() };
+        if fenced {
+            let listed = config.announce_table.filter(|&table| table != MAIN_TABLE);
+            rules.extend(std::iter::once(MAIN_TABLE).chain(listed).map(specific));
+            rules.push(Rule { table: fence::TABLE, ..Rule::default() });
+            rules.iter_mut().for_each(|rule| rule.from_device = Some(config.device.clone()));
+        }
+        if !self.stand_ins.is_empty() {
+            rules.push(specific(MAIN_TABLE));
+            rules.extend(self.stand_ins.iter().map(|&to| Rule { to, ..specific(config.table) }));
+        }
+        rules
+    }
+}
+
+fn read(message: &RuleMessage) -> Found {
+    let header = &message.header;
+    let selective = header.tos != 0 || header.flags.contains(RuleFlags::Invert);
+    let mut found = Found { selective, ..Found::default() };
+    for attribute in &message.attributes {
+        match *attribute {
+            RuleAttribute::Table(table) if header.action == RuleAction::ToTable => found.rule.table = table,
+            RuleAttribute::Destination(address) => found.rule.to = IpNet::new(address, header.dst_len).ok(),
+            RuleAttribute::SuppressPrefixLen(length) => found.rule.specific = length != u32::MAX,
+            RuleAttribute::IifName(ref name) => {
+                (found.rule.from_device, found.selective) = (Some(name.clone()), true)
+            }
+            RuleAttribute::Priority(priority) => found.priority = priority,
+            RuleAttribute::Protocol(protocol) => found.ours = u8::from(protocol) == PROTOCOL,
+            _ => found.selective = true,
+        }
+    }
+    found.ours &= found.priority == PRIORITY;
+    found
+}
+
+fn write(family: AddressFamily, rule: &Rule) -> RuleMessage {
+    let mut message = RuleMessage::default();
+    (message.header.family, message.header.action) = (family, RuleAction::ToTable);
+    message.header.dst_len = rule.to.map_or(0, |to| to.prefix_len());
+    let default = longest_default(family == AddressFamily::Inet).into();
+    let attributes = [
+        Some(RuleAttribute::Priority(PRIORITY)),
+        Some(RuleAttribute::Protocol(PROTOCOL.into())),
+        Some(RuleAttribute::Table(rule.table)),
+        rule.from_device.clone().map(RuleAttribute::IifName),
+        rule.to.map(|to| RuleAttribute::Destination(to.addr())),
+        rule.specific.then_some(RuleAttribute::SuppressPrefixLen(default)),
+    ];
+    message.attributes.extend(attributes.into_iter().flatten());
+    message
+}

@@ -1,0 +1,179 @@
+//! Other nodes' prefixes: which are accepted, which of them conflict, and forgetting those of a node that is gone.
+
+use std::collections::BTreeSet;
+use std::net::IpAddr;
+
+use ipnet::IpNet;
+use neap_core::{NodeId, Record, Time};
+use neap_packet::{Change, Conflict, ConflictKind, Refusal};
+
+use super::Node;
+use super::diary::node_name;
+use crate::config;
+use crate::control::{self, Answer, Forgotten};
+use crate::state::KnownNode;
+use crate::text::{self, Plain};
+
+/// So many conflicts are listed, the gravest first. All are counted.
+const LISTED: usize = 100;
+
+#[derive(Default)]
+pub struct Conflicts {
+    /// A record has changed since they were looked for.
+    doubtful: bool,
+    present: Vec<Conflict>,
+    /// What nodes announce against `may_announce`.
+    forbidden: BTreeSet<(NodeId, IpNet)>,
+    /// Since the start. A shared prefix does not count.
+    pub total: u64,
+    shared_addresses: BTreeSet<IpAddr>,
+}
+
+impl Conflicts {
+    pub fn doubt(&mut self) {
+        self.doubtful = true;
+    }
+}
+
+fn key(conflict: &Conflict) -> (ConflictKind, NodeId, IpNet) {
+    (conflict.kind, conflict.node, conflict.prefix)
+}
+
+impl Node {
+    pub(super) fn read_record(&mut self, now: Time, node: NodeId) {
+        let forbidden = &mut self.conflicts.forbidden;
+        let of_node = (node, IpNet::default())..=(node, IpNet::from(IpAddr::from([0xff; 16])));
+        let before: BTreeSet<_> = forbidden.extract_if(of_node, |_| true).collect();
+        let accept = |prefix| {
+            let refusal = self.filter.check_from(node, prefix).err();
+            if let Some(why) = refusal {
+                let name = node_name(&self.router, node);
+                self.diary.refusal(now, format_args!("refusing {prefix} from {name}: {why}"));
+            }
+            if refusal == Some(Refusal::Origin) && forbidden.insert((node, prefix)) {
+                self.conflicts.total += u64::from(!before.contains(&(node, prefix)));
+            }
+            refusal.is_none()
+        };
+        let record = self.router.record(node).filter(|_| !self.forgotten.contains(&node));
+        self.directory.set_record(node, record, accept);
+        self.conflicts.doubtful = true;
+        if let Some(record) = record {
+            let prefixes = [self.directory.prefixes(node), self.directory.suspended(node)].concat();
+            let known = KnownNode { name: record.name.clone(), prefixes };
+            self.kernel.store.with(|state| state.nodes.insert(node.to_string(), known));
+        }
+    }
+
+    /// Drops the nodes of which neither a record nor a guard is left.
+    pub(super) fn prune_known_nodes(&self) {
+        let has_record = |id: &str| id.parse().is_ok_and(|id| self.router.record(NodeId(id)).is_some());
+        self.kernel.store.with(|state| {
+            let guarded = |prefix| state.guards.binary_search(&prefix).is_ok();
+            state.nodes.retain(|id, node| has_record(id) || node.prefixes.iter().copied().any(guarded));
+        });
+    }
+
+    pub(super) fn review_conflicts(&mut self, now: Time) {
+        if !std::mem::take(&mut self.conflicts.doubtful) {
+            return;
+        }
+        let mut found = self.directory.conflicts();
+        found.sort_unstable_by_key(key);
+        let before = std::mem::replace(&mut self.conflicts.present, found);
+        let mut is_ours = false;
+        for conflict in
+            self.conflicts.present.iter().filter(|it| before.binary_search_by_key(&key(it), key).is_err())
+        {
+            let line = text::conflict(conflict, |node| node_name(&self.router, node));
+            self.diary.conflict(now, conflict.kind, &line);
+            self.conflicts.total += u64::from(conflict.kind != ConflictKind::Shared);
+            is_ours |= conflict.kind == ConflictKind::Address && conflict.other.0 == self.config.id;
+        }
+        if is_ours {
+            // Some nodes may have our record from a relay that dropped its roles.
+            self.router.reissue_record(now);
+        }
+        let own = self.config.addresses.iter().map(IpNet::addr);
+        let shared: BTreeSet<_> = own.filter(|&address| self.directory.is_shared(address.into())).collect();
+        if shared != self.conflicts.shared_addresses {
+            self.conflicts.shared_addresses.clone_from(&shared);
+            self.kernel.set_shared_addresses(shared);
+        }
+    }
+
+    pub(super) fn conflicts(&self) -> control::Conflicts {
+        let Conflicts { present, forbidden, .. } = &self.conflicts;
+        let (grave, shared) = present.split_at(present.partition_point(|it| it.kind != ConflictKind::Shared));
+        let name = |node| node_name(&self.router, node);
+        let refused = forbidden
+            .iter()
+            .map(|&(node, prefix)| format!("{} announces {prefix}, but {}", name(node), Refusal::Origin));
+        let listed = refused.chain(grave.iter().map(|it| text::conflict(it, name))).take(LISTED).collect();
+        let overlaps = grave.iter().filter(|it| it.kind == ConflictKind::Overlap).count();
+        control::Conflicts {
+            refused: forbidden.len() + grave.len() - overlaps,
+            overlaps,
+            shared: shared.len(),
+            listed,
+        }
+    }
+
+    /// Lifts the guards of a node, or of one prefix, on this host.
+    pub(super) fn forget(&mut self, now: Time, what: &str) -> Answer {
+        let nodes: Vec<_> = self.kernel.store.with(|state| {
+            let named = |same: fn(&str, &str) -> bool| -> Vec<_> {
+                let found = state.nodes.iter().filter(|(id, node)| *id == what || same(&node.name, what));
+                found
+                    .filter_map(|(id, node)| Some((NodeId(id.parse().ok()?), node.prefixes.clone())))
+                    .collect()
+            };
+            Some(named(|a, b| a == b))
+                .filter(|exact| !exact.is_empty())
+                .unwrap_or_else(|| named(str::eq_ignore_ascii_case))
+        });
+        let result = match (&nodes[..], config::prefix(what)) {
+            ([(node, prefixes)], _) => self.forget_node(now, *node, prefixes),
+            ([(a, _), (b, _), ..], _) => Err(format!("may be node {a} or node {b}; give an id or a prefix")),
+            ([], Ok(prefix)) if self.directory.knows(prefix.trunc()) => {
+                Err("still belongs to a node; see `neap routes`, and forget that".into())
+            }
+            ([], Ok(prefix)) if self.kernel.store.with(|state| state.guards.contains(&prefix.trunc())) => {
+                Ok(vec![prefix.trunc()])
+            }
+            ([], _) => Err("is no other node that this one remembers, nor a guarded prefix; give one that \
+                            `ip route show proto 78 type unreachable` lists"
+                .into()),
+        };
+        match result {
+            Ok(mut prefixes) => {
+                // The directory's last word on them must not come after ours.
+                self.prefixes_published = Time(0);
+                self.publish(now);
+                prefixes.retain(|&prefix| !self.directory.knows(prefix));
+                tracing::info!(
+                    "forgetting {}, with {} prefixes, at the operator's request",
+                    Plain(what),
+                    prefixes.len()
+                );
+                self.kernel.store.with(|state| state.guards.retain(|guard| !prefixes.contains(guard)));
+                self.kernel.change_routes(prefixes.iter().map(|&prefix| (prefix, Change::Gone)).collect());
+                self.kernel.save();
+                Answer::Forgotten(Forgotten { prefixes })
+            }
+            Err(problem) => Answer::refused(format_args!("`{}` {problem}", Plain(what))),
+        }
+    }
+
+    fn forget_node(&mut self, now: Time, node: NodeId, prefixes: &[IpNet]) -> Result<Vec<IpNet>, String> {
+        if !self.routed.contains(&node) {
+            self.forgotten.insert(node);
+            self.kernel.store.with(|state| state.nodes.remove(&node.to_string()));
+        } else if self.directory.suspended(node).is_empty() {
+            return Err("is reachable; change its configuration, or refuse a prefix with `protect`".into());
+        }
+        self.directory.set_record(node, Some(&Record::default()), |_| true);
+        self.read_record(now, node);
+        Ok(prefixes.to_vec())
+    }
+}
