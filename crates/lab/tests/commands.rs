@@ -65,10 +65,6 @@ fn is_kept(old: &Value, new: &Value) -> bool {
         (Value::Array(old), Value::Array(new)) => {
             old.len() == new.len() && old.iter().zip(new).all(|(a, b)| is_kept(a, b))
         }
-        // `serde_json` may read the last bit of a number otherwise than it was written.
-        (Value::Number(_), _) => {
-            old.as_f64().zip(new.as_f64()).is_some_and(|(a, b)| (a - b).abs() <= a.abs() * 1e-12)
-        }
         _ => old == new,
     }
 }
@@ -83,5 +79,7 @@ fn the_last_releases_scenario_plays_and_its_report_opens_whole() {
     assert!(lab(folder.path(), "page report.json new.json --out page.html").status.success());
     let stored = fs::read_to_string(released.join("report.json")).unwrap();
     let report: neap_judge::Report = serde_json::from_str(&stored).unwrap();
-    assert!(is_kept(&serde_json::from_str(&stored).unwrap(), &serde_json::to_value(report).unwrap()));
+    let [old, new] =
+        [stored, serde_json::to_string(&report).unwrap()].map(|text| serde_json::from_str(&text).unwrap());
+    assert!(is_kept(&old, &new));
 }

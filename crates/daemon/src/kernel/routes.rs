@@ -340,14 +340,22 @@ impl Routes {
         let (prefixes, changes) = self.plan();
         let failures =
             netlink.change(changes.iter().map(|&(route, add)| self.request(self.table, route, add)))?;
+        // A host without IPv6 has no use for such routes, and lacks nothing.
+        let mut needless = Vec::new();
         for (position, error) in failures {
             let (route, add) = changes[position];
             self.present.remove(&route);
-            if add && self.complaints.allow(now) {
+            let is_off =
+                matches!(error.raw_os_error(), Some(libc::EACCES | libc::EAFNOSUPPORT | libc::EOPNOTSUPP));
+            if is_off && route.0.addr().is_ipv6() {
+                needless.push(route.0);
+            } else if add && self.complaints.allow(now) {
                 tracing::warn!("cannot install a kernel route to {}: {error}", route.0);
             }
         }
-        Ok(prefixes.into_iter().map(|prefix| (prefix, self.is_routed(prefix))).collect())
+        let is_settled =
+            |prefix| self.is_routed(prefix) || needless.iter().any(|it: &IpNet| it.contains(&prefix));
+        Ok(prefixes.into_iter().map(|prefix| (prefix, is_settled(prefix))).collect())
     }
 
     fn request(&self, table: u32, (prefix, kind): (IpNet, Kind), add: bool) -> Message {

@@ -116,7 +116,9 @@ impl Rules {
             let failure =
                 netlink.change_all(wanted.iter().map(|rule| Message::NewRule(write(family, rule))))?;
             netlink.change_all(ours.into_iter().map(|rule| Message::DelRule(write(family, rule))))?;
-            let failure = failure.filter(|error| error.raw_os_error() != Some(libc::EAFNOSUPPORT));
+            let failure = failure.filter(|error| {
+                family == AddressFamily::Inet || error.raw_os_error() != Some(libc::EAFNOSUPPORT)
+            });
             if let Some(error) = failure.filter(|_| !std::mem::replace(&mut self.failing, true)) {
                 tracing::error!("overlay traffic may take the default route: cannot add a rule: {error}");
             }
