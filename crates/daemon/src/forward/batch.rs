@@ -167,6 +167,9 @@ impl Filler<'_> {
             } else {
                 switch.ingress(self.now, self.snapshot.view(), packet, self)
             };
+            if fate == Fate::NoRoute {
+                switch.refuse(self.now, self.snapshot.view(), packet, self);
+            }
             self.count(fate);
         });
         if split.is_err() {

@@ -20,6 +20,7 @@ use super::batch::Batch;
 use super::crew::Crew;
 use super::device::Reader;
 use super::line::{Flows, Line, Ticket};
+use super::migration::Migration;
 use super::pacer::Pacer;
 use super::sockets::SOCKETS;
 use super::{Device, Plane, bump};
@@ -95,6 +96,7 @@ struct Worker<'a> {
     reader: Reader,
     opened: Vec<u8>,
     switch: Switch,
+    migration: Migration,
 }
 
 impl<'a> Worker<'a> {
@@ -106,6 +108,7 @@ impl<'a> Worker<'a> {
             reader,
             opened: vec![0; SLOT],
             switch: Switch::new(shared.plane.traffic.clone()),
+            migration: Migration::new(sys::now()),
         }
     }
 
@@ -135,6 +138,7 @@ impl<'a> Worker<'a> {
             }
         }
         crew.review(now, |rank| hire(self.shared, rank));
+        self.migration.review(now);
         if !waits && !worked {
             // Any program that wants this core has more use for it.
             thread::yield_now();
