@@ -4,8 +4,8 @@ use std::net::IpAddr;
 
 use ipnet::IpNet;
 use neap_core::wire::{
-    Ack, Basis, Car, Claim, Deal, Demand, Echo, Hello, Hop, Invitation, Look, MAX_HOPS, Message, Need,
-    Packet, Reach, RecordPart, Request, Scope, Sight, Update,
+    Ack, Adjacency, Body, Car, Claim, Class, Detail, Echo, Hello, Hop, Lot, MAX_HOPS, MapPart, Message,
+    Notice, Offer, Packet, Probe, Purpose, Reach, RecordPart, Release, Request, Update,
 };
 use neap_core::{Edition, Label, LinkId, MAX_NAME, Metric, NodeId, Rate, Roles, Span};
 use rand::{RngExt, SeedableRng};
@@ -49,7 +49,7 @@ impl Dice {
         NodeId(1 + if self.below(8) > 0 { self.below(8) } else { self.up_to(65_534) } as u16)
     }
 
-    fn link(&mut self) -> LinkId {
+    pub fn link(&mut self) -> LinkId {
         LinkId(if self.flag() { self.below(4) } else { self.up_to(65_535) } as u16)
     }
 
@@ -66,60 +66,95 @@ impl Dice {
         (0..self.up_to(most as u64)).map(|_| item(self)).collect()
     }
 
+    fn u16(&mut self) -> u16 {
+        self.up_to(u16::MAX.into()) as u16
+    }
+
+    /// Mostly a path that a small network could have, and sometimes the longest.
+    fn path_length(&mut self) -> usize {
+        (if self.below(4) > 0 { self.below(3) } else { self.up_to(MAX_HOPS as u64 - 1) }) as usize
+    }
+
     pub fn hop(&mut self) -> Hop {
+        let cost = Metric(self.u32());
+        let (bulk, bulk_flows) = self.maybe(|it| (it.rate(), it.u16().max(1))).unwrap_or_default();
         Hop {
             link: self.link(),
             to: self.node(),
-            delay: Metric(self.u32()),
-            basis: [Basis::Proven, Basis::Assumed, Basis::Learned][self.below(3) as usize],
-            size: self.rate(),
-            load: self.rate(),
-            excess: self.rate(),
-            detail: None,
+            cost,
+            capacity: self.rate(),
+            measured: self.flag(),
+            firm: self.rate(),
+            bulk,
+            bulk_flows,
+            full: self.flag(),
+            price: self.rate(),
+            window: Span::millis(32) * self.up_to(255),
+            detail: self.maybe(|it| Detail {
+                distance: cost - Metric(it.up_to(1 << 20) as u32),
+                queue: Span(10) * it.up_to(1 << 30),
+            }),
         }
     }
 
-    fn claim(&mut self) -> Claim {
-        let deal = match [Need::Wish, Need::Spill, Need::LastChance].get(self.below(5) as usize) {
-            Some(&need) => Deal::Grant {
-                need,
-                assumed: self.rate(),
-                step: self.rate(),
-                steered: self.flag(),
-                gain: Metric(self.u32()),
-            },
-            None if self.flag() => Deal::Release { harm: self.up_to(u64::MAX) },
-            None => {
-                let detour = Metric(self.u32());
-                [Deal::Amend, Deal::Sound, Deal::Steer { gain: detour }, Deal::MakeWay { detour }]
-                    [self.below(4) as usize]
-            }
-        };
+    pub fn claim(&mut self) -> Claim {
         Claim {
-            claimant: self.node(),
-            ticket: self.u32(),
-            dest: self.node(),
-            buckets: self.up_to(u64::MAX),
-            homeward: self.flag(),
-            back: self.list(MAX_HOPS, Self::link),
-            ahead: self.list(MAX_HOPS, Self::link),
+            class: [Class::Steady, Class::Elastic, Class::Bulk][self.below(3) as usize],
+            pressing: self.flag(),
             rate: self.rate(),
             least: self.rate(),
-            deal,
+            fresh: self.up_to(u64::MAX),
         }
     }
 
-    fn look(&mut self) -> Look {
-        let mut demand = Demand::new(self.rate(), self.flag());
-        demand.deep = self.flag();
-        Look {
+    fn probe(&mut self) -> Probe {
+        let purposes = [Purpose::Query(self.rate()), Purpose::Refresh, Purpose::Trace];
+        let purpose = purposes.get(self.below(5) as usize).copied();
+        let (ahead, behind) = (self.path_length(), self.path_length());
+        // A probe on its way out has one hop more than it has links home.
+        let home = if self.below(4) > 0 { behind } else { self.up_to(behind as u64) as usize };
+        Probe {
+            ingress: self.node(),
             dest: self.node(),
-            scope: [Scope::InUse, Scope::Whole, Scope::Room(demand)][self.below(3) as usize],
+            ticket: self.u16(),
+            purpose: purpose.unwrap_or_else(|| Purpose::Reserve(self.claim())),
+            homeward: self.flag(),
+            ahead: (0..ahead).map(|_| self.link()).collect(),
+            back: (0..home).map(|_| self.link()).collect(),
+            hops: (0..=behind).map(|_| self.hop()).collect(),
         }
     }
 
-    pub fn sight(&mut self, look: Look) -> Sight {
-        Sight { look, buckets: self.up_to(u64::MAX), hops: self.list(MAX_HOPS, Self::hop) }
+    pub fn offer(&mut self) -> Offer {
+        Offer {
+            link: self.link(),
+            dest: self.node(),
+            bulk: self.flag(),
+            hidden: self.rate(),
+            growth: self.maybe(|it| if it.flag() { it.rate() } else { -it.rate() }),
+            lots: self.list(MAX_HOPS, |it| Lot { rate: it.rate(), flows: it.u16(), value: it.rate() }),
+        }
+    }
+
+    pub fn release(&mut self) -> Release {
+        Release { link: self.link(), dest: self.node(), rate: self.rate(), price: self.rate() }
+    }
+
+    fn notice(&mut self) -> Notice {
+        let body = match self.below(5) {
+            0 => Body::Report(self.hop()),
+            1 => Body::Solicit { dest: self.node(), hop: self.hop() },
+            2 => Body::Offer(self.offer()),
+            3 => Body::Release(self.release()),
+            _ => Body::Amend { link: self.link(), dest: self.node(), rate: self.rate() },
+        };
+        Notice { from: self.node(), to: self.node(), hops_left: self.up_to(255) as u8, body }
+    }
+
+    pub fn map_part(&mut self) -> MapPart {
+        let adjacency = |it: &mut Self| Adjacency { link: it.link(), to: it.node(), cost: Metric(it.u32()) };
+        let adjacencies = self.list(MAX_HOPS, adjacency);
+        MapPart { node: self.node(), first: self.flag(), last: self.flag(), adjacencies }
     }
 
     fn prefix(&mut self) -> IpNet {
@@ -142,7 +177,7 @@ impl Dice {
     }
 
     pub fn message(&mut self) -> Message {
-        match self.below(15) {
+        match self.below(18) {
             0..=2 => {
                 let metric = Metric(self.u32());
                 Message::Update(Update {
@@ -164,17 +199,10 @@ impl Dice {
             7 => Message::Record(self.record_part()),
             8 => Message::Clash { dest: self.node(), hops: self.up_to(255) as u8 },
             9 => Message::TrainReport(Reach { least: self.u32().into(), most: self.u32().into() }),
-            10 => Message::Look(self.look()),
-            11 => {
-                let look = self.look();
-                Message::Sight(self.sight(look))
-            }
-            12 => Message::Invitation(Invitation {
-                dest: self.node(),
-                buckets: self.up_to(u64::MAX),
-                leave: self.maybe(|it| (it.node(), Metric(it.u32()))),
-            }),
-            _ => Message::Claim(self.claim().into()),
+            10 => Message::Subscribe { node: self.node(), digest: self.maybe(Self::u32) },
+            11 => Message::Map(self.map_part()),
+            12..=14 => Message::Notice(self.notice().into()),
+            _ => Message::Probe(self.probe().into()),
         }
     }
 

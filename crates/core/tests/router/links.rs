@@ -94,7 +94,7 @@ fn a_removed_links_number_carries_nothing_over_to_its_next_use() {
     net.set_cut(old, true);
     net.nodes[0].router.remove_link(net.now, old.1);
     assert_eq!(net.join(0, 3, 2), old);
-    assert_eq!(net.nodes[0].router.table().next_hops(id(2)), None);
+    assert_eq!(net.nodes[0].router.table().next_hop(id(2)), None);
     net.run(2_000);
     assert_eq!(net.view(old).neighbour, Some(id(3)));
     assert_eq!(net.path(0, 4), Some(vec![0, 3, 4]));

@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use neap_core::wire::{OUTER_HEADERS, Packet};
 use neap_core::{
-    Arrival, BUCKETS, Bucket, Count, Event, LinkId, LinkView, MAX_CONTROL_PACKET, Meter, NodeId, Record,
-    Router, Span, Time, Verdict,
+    Arrival, Count, Event, Flow, FlowId, LinkId, LinkView, MAX_CONTROL_PACKET, Meter, NodeId, PathId, Record,
+    Router, Sender, Span, Time, Verdict,
 };
 
 /// No honest burst comes near this, so more packets at one instant mean an endless loop.
@@ -48,7 +48,9 @@ impl Tunnel {
 #[derive(Default)]
 pub struct Plane {
     pub tunnels: Vec<Tunnel>,
-    pub bucket_bytes: u32,
+    /// What a busy node says that it sends, and relays on every link.
+    flows: Vec<Flow>,
+    senders: Vec<Sender>,
 }
 
 impl Meter for Plane {
@@ -60,8 +62,12 @@ impl Meter for Plane {
         self.tunnels[link.index()].data_received
     }
 
-    fn buckets(&self, _: NodeId) -> [u32; BUCKETS] {
-        [self.bucket_bytes; BUCKETS]
+    fn flows(&self) -> Vec<Flow> {
+        self.flows.clone()
+    }
+
+    fn senders(&self, _: LinkId) -> Vec<Sender> {
+        self.senders.clone()
     }
 }
 
@@ -191,11 +197,23 @@ impl Net {
         }
     }
 
+    /// Makes the network busy, and has every node's meter show some flows to each other node.
+    pub fn start_flows(&mut self) {
+        self.busy = true;
+        let (count, rate) = (self.nodes.len(), 1e5);
+        for (at, Node { plane, .. }) in self.nodes.iter_mut().enumerate() {
+            for dest in (0..count).filter(|&dest| dest != at).map(id) {
+                let flow = |n| Flow { dest, id: FlowId(n), path: PathId::VECTOR, rate, elastic: n == 0 };
+                plane.flows.extend((0..3).map(flow));
+                plane.senders.push(Sender { ingress: id(at), dest, rate: 3.0 * rate });
+            }
+        }
+    }
+
     pub fn step(&mut self) {
         self.now += Span::millis(1);
         let (now, new_second) = (self.now, self.now.0 % 1_000_000 < 1_000);
         for Node { plane, .. } in self.nodes.iter_mut().filter(|_| self.busy || new_second) {
-            plane.bucket_bytes = plane.bucket_bytes.wrapping_add(u32::from(self.busy));
             for tunnel in &mut plane.tunnels {
                 if new_second {
                     (tunnel.bytes_this_second, tunnel.cars_this_second) = (0, 0);
@@ -250,10 +268,9 @@ impl Net {
         let (mut trail, mut at) = (Vec::new(), from);
         loop {
             let node = &self.nodes[at];
-            let verdict =
-                node.router.table().forward(id(to), Bucket::from_hash(0), trail.iter().copied().map(id));
+            let verdict = node.router.table().forward(id(to), None, trail.iter().copied().map(id));
             trail.push(at);
-            let Verdict::Send { link, tag } = verdict else {
+            let Verdict::Send { link, tag, .. } = verdict else {
                 return (verdict == Verdict::Deliver).then_some(trail);
             };
             let tunnel = &node.plane.tunnels[link.index()];

@@ -2,14 +2,15 @@
 //! unbounded memory, and leaves no lasting harm.
 
 use neap_core::wire::{
-    Claim, Deal, Demand, Greeting, Hop, Invitation, Look, Message, Need, Packet, Reach, RecordPart, Request,
-    Scope, Segment, Sight,
+    Adjacency, Body, Claim, Class, Greeting, Hop, Lot, MAX_HOPS, MAX_SEGMENT, MapPart, Message, Notice,
+    Offer, Packet, Probe, Purpose, Reach, RecordPart, Release, Request, Segment,
 };
 use neap_core::{Edition, Label, LinkId, MAX_PREFIXES, Metric, NodeId, Span};
 
 use crate::dice::Dice;
 use crate::net::{MOST_BYTES_A_SECOND, Net, id, record};
 use crate::puppet::{PUPPET, Puppet, update};
+use crate::reparse::segment_bytes;
 
 /// A triangle with a tail, and the puppet beside node 0.
 fn victim() -> (Net, Puppet) {
@@ -41,16 +42,26 @@ fn assert_recovers(mut net: Net, puppet: &Puppet, ms: u64) {
 /// Answers that match what the router asked, so that it acts on what they say.
 fn false_answers(dice: &mut Dice, question: Message) -> Vec<Message> {
     match question {
-        Message::Look(look) => {
-            let rest = Sight {
-                look,
-                buckets: u64::MAX,
-                hops: vec![dice.hop(), Hop { to: look.dest, ..dice.hop() }],
-            };
-            vec![Message::Sight(dice.sight(look)), Message::Sight(rest)]
+        Message::Subscribe { node, .. } => {
+            vec![Message::Map(MapPart { node, first: true, last: true, ..dice.map_part() })]
         }
-        Message::Claim(claim) => {
-            vec![Message::Claim(Claim { homeward: true, rate: dice.rate(), ..*claim }.into())]
+        Message::Probe(mut probe) if probe.hops.len() < MAX_HOPS => {
+            probe.hops.push(Hop { to: probe.dest, ..dice.hop() });
+            if let Purpose::Reserve(claim) = &mut probe.purpose {
+                claim.rate = dice.rate();
+            }
+            vec![Message::Probe(Probe { homeward: true, ..*probe }.into())]
+        }
+        Message::Notice(heard) => {
+            let body = match heard.body {
+                Body::Solicit { dest, hop } => Body::Offer(Offer { link: hop.link, dest, ..dice.offer() }),
+                Body::Offer(Offer { link, dest, .. }) => {
+                    Body::Release(Release { link, dest, ..dice.release() })
+                }
+                Body::Release(Release { link, dest, .. }) => Body::Amend { link, dest, rate: dice.rate() },
+                _ => return Vec::new(),
+            };
+            vec![notice(heard.to, heard.from, body)]
         }
         _ => Vec::new(),
     }
@@ -58,13 +69,16 @@ fn false_answers(dice: &mut Dice, question: Message) -> Vec<Message> {
 
 fn talk_nonsense(seed: u64) {
     let ((mut net, mut puppet), mut dice) = (victim(), Dice::new(seed));
-    net.busy = dice.flag();
+    if dice.flag() {
+        net.start_flows();
+    }
     let gap = 1 + dice.below(40);
     for _ in 0..8_000 / gap {
         let mut messages = vec![dice.message()];
         for heard in std::mem::take(&mut puppet.heard) {
             messages.extend(false_answers(&mut dice, heard));
         }
+        messages.retain(|message| segment_bytes(std::slice::from_ref(message)).len() <= MAX_SEGMENT);
         puppet.say(&mut net, messages);
         if dice.below(8) == 0 {
             let segment =
@@ -159,59 +173,116 @@ fn a_flood_of_wishes_for_a_large_record_is_absorbed() {
     });
 }
 
-fn claim(ticket: u32, link: LinkId, deal: Deal) -> Message {
-    let (claimant, dest, back, ahead) = (PUPPET, id(3), Vec::new(), vec![link]);
-    let claim = Claim {
-        claimant,
-        ticket,
-        dest,
-        buckets: 1,
-        homeward: false,
-        back,
-        ahead,
-        rate: 1.0,
-        least: 0.0,
-        deal,
-    };
-    Message::Claim(claim.into())
+fn notice(from: NodeId, to: NodeId, body: Body) -> Message {
+    Message::Notice(Notice { from, to, hops_left: u8::MAX, body }.into())
 }
 
+/// A probe that has crossed one tunnel, the puppet's.
+fn probe(ingress: NodeId, ticket: u16, purpose: Purpose, ahead: Vec<LinkId>) -> Probe {
+    let hops = vec![Hop { cost: Metric(1), ..Hop::dead(id(0), LinkId(0)) }];
+    Probe { ingress, dest: id(3), ticket, purpose, homeward: false, ahead, back: Vec::new(), hops }
+}
+
+/// It is so small that no tunnel has to be measured for it.
+const SLIGHT: Claim = Claim { class: Class::Bulk, pressing: true, rate: 0.0, least: 0.0, fresh: u64::MAX };
+
 #[test]
-fn a_flood_of_claims_and_looks_is_absorbed() {
+fn a_flood_of_probes_from_ever_new_ingresses_is_absorbed() {
     flood(|net, puppet, count| {
-        let deals = [
-            Deal::Grant {
-                need: Need::LastChance,
-                assumed: 0.0,
-                step: 1e9,
-                steered: false,
-                gain: Metric::ZERO,
-            },
-            Deal::Release { harm: 0 },
-        ];
-        for _ in 0..5 {
-            puppet.say(net, deals.map(|deal| claim(count, LinkId(0), deal)));
-            puppet.say(
-                net,
-                [id(3), id(count as usize)].map(|dest| Message::Look(Look { dest, scope: Scope::InUse })),
-            );
+        for step in 0..5 {
+            let number = (count * 5 + step) as u16;
+            let purposes = [Purpose::Refresh, Purpose::Trace, Purpose::Query(0.0), Purpose::Reserve(SLIGHT)];
+            let probes = purposes.map(|purpose| probe(NodeId(5 + number), number, purpose, Vec::new()));
+            puppet.say(net, probes.map(|probe| Message::Probe(probe.into())));
         }
     });
 }
 
 #[test]
-fn a_flood_of_looks_for_room_and_invitations_is_absorbed() {
+fn a_flood_of_claims_that_each_want_a_measurement_is_absorbed() {
+    let (mut net, mut puppet) = victim();
+    for count in 0..4_000_u16 {
+        let claim = |step: u16| {
+            let (number, rate) = (count * 5 + step, f64::from(count % 160).exp2().sqrt().sqrt());
+            let claim = Claim { class: Class::Steady, pressing: step % 2 == 0, rate, ..SLIGHT };
+            Message::Probe(probe(NodeId(5 + number), number, Purpose::Reserve(claim), Vec::new()).into())
+        };
+        puppet.say(&mut net, (0..5).map(claim));
+        puppet.run(&mut net, 1);
+        puppet.heard.clear();
+    }
+    assert!(net.memory(0) < 4 << 20, "{} bytes", net.memory(0));
+    assert_recovers(net, &puppet, 10_000);
+}
+
+#[test]
+fn a_flood_of_probes_that_circle_is_absorbed() {
+    flood(|net, puppet, count| {
+        // Nodes 0 and 1 each know the other by their first link.
+        let circling = probe(PUPPET, count as u16, Purpose::Refresh, vec![LinkId(0); MAX_HOPS]);
+        puppet.say(net, [Message::Probe(circling.into())]);
+    });
+}
+
+#[test]
+fn a_probe_that_outgrows_a_segment_blocks_nothing() {
+    let (mut net, mut puppet) = victim();
+    let wide = Hop {
+        cost: Metric(1 << 30),
+        bulk: 1.0,
+        bulk_flows: u16::MAX,
+        price: 1.0,
+        ..Hop::dead(id(0), LinkId(999))
+    };
+    let mut long = probe(PUPPET, 0, Purpose::Trace, Vec::new());
+    let fits = |probe: &Probe| segment_bytes(&[Message::Probe(probe.clone().into())]).len() <= MAX_SEGMENT;
+    while fits(&long) {
+        puppet.say(&mut net, [Message::Probe(long.clone().into())]);
+        long.hops.push(wide);
+        long.back.push(LinkId(999));
+    }
+    assert!(long.hops.len() < MAX_HOPS);
+    puppet.say(&mut net, [update(99, 1)]);
+    puppet.run(&mut net, 1_000);
+    assert!(net.nodes[3].router.metric(NodeId(99)).is_finite());
+    puppet.heard.clear();
+    puppet.say(&mut net, [Message::Probe(probe(PUPPET, 1, Purpose::Trace, Vec::new()).into())]);
+    puppet.run(&mut net, 1_000);
+    assert!(puppet.heard.iter().any(|it| matches!(it, Message::Probe(probe) if probe.is_whole())));
+    assert_recovers(net, &puppet, 10_000);
+}
+
+#[test]
+fn a_flood_of_notices_is_absorbed() {
     flood(|net, puppet, count| {
         for step in 0..5 {
-            let scope = Scope::Room(Demand::new(
-                f64::from((count * 5 + step) % 160).exp2().sqrt().sqrt(),
-                count % 2 == 0,
-            ));
-            let invitation =
-                Invitation { dest: id(3), buckets: u64::MAX, leave: Some((PUPPET, Metric(1_000_000))) };
-            puppet.say(net, [Message::Look(Look { dest: id(3), scope }), Message::Invitation(invitation)]);
-            puppet.say(net, [claim(count, LinkId(0), Deal::Steer { gain: Metric(1_000_000) })]);
+            let (from, to) = (NodeId(5 + (count * 5 + step) as u16), id(step as usize % 4));
+            let (link, dest) = (LinkId(count as u16 % 4), from);
+            let lots = vec![Lot { rate: 1e6, flows: 1, value: 1.0 }; 8];
+            let hop = Hop { cost: Metric(1), full: true, ..Hop::dead(id(1), link) };
+            let bodies = [
+                Body::Report(hop),
+                Body::Solicit { dest, hop },
+                Body::Offer(Offer { link, dest, bulk: false, hidden: 1e9, growth: None, lots }),
+                Body::Release(Release { link, dest, rate: 1e9, price: 0.0 }),
+                Body::Amend { link, dest, rate: 0.0 },
+            ];
+            puppet.say(net, bodies.map(|body| notice(from, to, body)));
         }
+    });
+}
+
+#[test]
+fn a_flood_of_subscriptions_and_endless_lists_is_absorbed() {
+    flood(|net, puppet, count| {
+        let subscribe = |n| Message::Subscribe { node: NodeId(1 + (n % 65_535) as u16), digest: Some(count) };
+        puppet.say(net, (0..4).chain(count * 20..count * 20 + 20).map(subscribe));
+        let adjacencies = vec![Adjacency { link: LinkId(0), to: id(1), cost: Metric(count) }; MAX_HOPS];
+        let (first, last) = (count % 100 == 0, count % 300 == 50);
+        puppet.say(
+            net,
+            [update(PUPPET.0, 0), Message::Map(MapPart { node: PUPPET, first, last, adjacencies })],
+        );
     });
 }
 
@@ -219,13 +290,8 @@ fn a_flood_of_looks_for_room_and_invitations_is_absorbed() {
 fn a_flood_of_train_reports_buys_no_trains() {
     flood(|net, puppet, count| {
         if count % 700 == 0 {
-            let grant = claim(
-                count,
-                puppet.end.1,
-                Deal::Grant { need: Need::Wish, assumed: 1e9, step: 0.0, steered: false, gain: Metric::ZERO },
-            );
             let report = |rate| Message::TrainReport(Reach { least: rate, most: rate });
-            puppet.say(net, [grant, report(1e12), report(0.0)]);
+            puppet.say(net, [report(1e12), report(0.0)]);
         }
         assert_eq!(net.tunnel(puppet.end).cars, 0);
     });

@@ -1,8 +1,9 @@
 //! Pins the wire format with literal bytes, round trips and random input.
 
 use neap_core::wire::{
-    Ack, Basis, Car, Claim, Deal, Demand, Detail, Echo, Greeting, Hello, Hop, Invitation, Look, MAX_HOPS,
-    MAX_SEGMENT, Malformed, Message, Need, Packet, Reach, RecordPart, Request, Scope, Segment, Sight, Update,
+    Ack, Adjacency, Body, Car, Claim, Class, Detail, Echo, Greeting, Hello, Hop, Lot, MAX_HOPS, MAX_SEGMENT,
+    Malformed, MapPart, Message, Notice, Offer, Packet, Probe, Purpose, Reach, RecordPart, Release, Request,
+    Segment, Update,
 };
 use neap_core::{
     Edition, EpochTag, Label, LinkId, MAX_CONTROL_PACKET, MAX_NAME, Metric, NodeId, Roles, Span, can_wait,
@@ -34,32 +35,35 @@ const UPDATE: Update =
 const HOP: Hop = Hop {
     link: LinkId(3),
     to: NODE,
-    delay: Metric(9),
-    basis: Basis::Learned,
-    size: 2.0,
-    load: 1.0,
-    excess: 0.0,
+    cost: Metric(9),
+    capacity: 2.0,
+    measured: true,
+    firm: 1.0,
+    bulk: 0.0,
+    bulk_flows: 0,
+    full: false,
+    price: 0.0,
+    window: Span::ZERO,
     detail: None,
 };
+const FULL_HOP: Hop = Hop {
+    measured: false,
+    bulk: 0.5,
+    bulk_flows: 2,
+    full: true,
+    price: 4.0,
+    window: Span::millis(64),
+    detail: Some(Detail { distance: Metric(7), queue: Span(50) }),
+    ..HOP
+};
 
-fn claim(deal: Deal) -> Claim {
-    let (claimant, back, ahead) = (NodeId(9), vec![LinkId(300)], vec![LinkId(1), LinkId(2)]);
-    Claim {
-        claimant,
-        ticket: 7,
-        dest: NODE,
-        buckets: 1 << 5,
-        homeward: false,
-        back,
-        ahead,
-        rate: 2.0,
-        least: 1.0,
-        deal,
-    }
+fn probe(purpose: Purpose) -> Probe {
+    let (ahead, back, hops) = (vec![LinkId(1), LinkId(2)], Vec::new(), vec![HOP]);
+    Probe { ingress: NodeId(9), dest: NODE, ticket: 7, purpose, homeward: false, ahead, back, hops }
 }
 
-fn sight(buckets: u64, hops: Vec<Hop>) -> Message {
-    Message::Sight(Sight { look: Look { dest: NODE, scope: Scope::InUse }, buckets, hops })
+fn notice(body: Body) -> Message {
+    Message::Notice(Notice { from: NodeId(9), to: NODE, hops_left: 64, body }.into())
 }
 
 fn packets() -> Vec<(Packet<'static>, &'static str)> {
@@ -98,17 +102,16 @@ fn messages() -> Vec<(Message, &'static str)> {
         prefixes,
         roles: None,
     };
-    let hops =
-        vec![HOP, Hop { basis: Basis::Assumed, ..HOP }, Hop { basis: Basis::Proven, excess: 0.5, ..HOP }];
-    let grant = |need| {
-        Message::Claim(
-            claim(Deal::Grant { need, assumed: 4.0, step: 0.5, steered: false, gain: Metric::ZERO }).into(),
-        )
+    let outward = |purpose| Message::Probe(probe(purpose).into());
+    let claim = |class, pressing| {
+        outward(Purpose::Reserve(Claim { class, pressing, rate: 2.0, least: 1.0, fresh: 5 }))
     };
-    let steered = Deal::Grant { need: Need::Wish, assumed: 4.0, step: 0.5, steered: true, gain: Metric(5) };
-    let invitation = |leave| Message::Invitation(Invitation { dest: NODE, buckets: 1 << 5, leave });
-    let (look, room) = (|scope| Look { dest: NODE, scope }, Scope::Room(Demand::new(1000.0, true)));
-    let release = Message::Claim(Claim { homeward: true, ..claim(Deal::Release { harm: 300 }) }.into());
+    let (back, hops) = (vec![LinkId(300)], vec![HOP, FULL_HOP]);
+    let homeward = Probe { homeward: true, ahead: Vec::new(), back, hops, ..probe(Purpose::Trace) };
+    let (link, dest, lots) = (LinkId(3), NODE, vec![Lot { rate: 2.0, flows: 2, value: 4.0 }]);
+    let refusal = Offer { link, dest, bulk: false, hidden: 0.0, growth: None, lots: Vec::new() };
+    let offer = Offer { bulk: true, hidden: 0.5, growth: Some(-1.0), lots, ..refusal };
+    let map = |first, last, adjacencies| Message::Map(MapPart { node: NODE, first, last, adjacencies });
     vec![
         (Message::Update(UPDATE), "01 05 0102 9403 0a"),
         (Message::Update(full), "01 0b 0102 9703 0b 03 02 00000009"),
@@ -127,47 +130,40 @@ fn messages() -> Vec<(Message, &'static str)> {
             "05 22 0102 00000009 02 6162 30 32 02 89 0a000000 10 fd000000000000000000000000000000",
         ),
         (Message::Clash { dest: NODE, hops: 64 }, "06 03 0102 40"),
-        (grant(Need::Wish), "07 16 00 0009 07 0102 05 01 ac02 02 01 02 8000 7f00 8100 7e00 00"),
-        (grant(Need::Spill), "07 16 02 0009 07 0102 05 01 ac02 02 01 02 8000 7f00 8100 7e00 00"),
-        (grant(Need::Shortcut), "07 16 0a 0009 07 0102 05 01 ac02 02 01 02 8000 7f00 8100 7e00 00"),
-        (grant(Need::LastChance), "07 16 04 0009 07 0102 05 01 ac02 02 01 02 8000 7f00 8100 7e00 00"),
-        (release, "07 13 07 0009 07 0102 05 01 ac02 02 01 02 8000 7f00 ac02"),
-        (Message::Claim(claim(Deal::Amend).into()), "07 11 08 0009 07 0102 05 01 ac02 02 01 02 8000 7f00"),
-        (Message::Claim(claim(Deal::Sound).into()), "07 11 0c 0009 07 0102 05 01 ac02 02 01 02 8000 7f00"),
+        (Message::Subscribe { node: NODE, digest: Some(9) }, "10 07 0102 01 00000009"),
+        (Message::Subscribe { node: NODE, digest: None }, "10 03 0102 00"),
         (
-            Message::Claim(claim(Deal::Steer { gain: Metric(5) }).into()),
-            "07 12 0e 0009 07 0102 05 01 ac02 02 01 02 8000 7f00 05",
+            map(true, false, vec![Adjacency { link, to: NodeId(9), cost: Metric(300) }]),
+            "11 09 0102 01 01 03 0009 ac02",
+        ),
+        (map(false, true, Vec::new()), "11 04 0102 02 00"),
+        (outward(Purpose::Query(2.0)), "12 16 00 0009 0102 07 8000 02 01 02 00 01 01 03 0102 09 8000 7f00"),
+        (outward(Purpose::Refresh), "12 14 02 0009 0102 07 02 01 02 00 01 01 03 0102 09 8000 7f00"),
+        (
+            claim(Class::Steady, false),
+            "12 19 08 0009 0102 07 8000 7f00 05 02 01 02 00 01 01 03 0102 09 8000 7f00",
         ),
         (
-            Message::Claim(claim(Deal::MakeWay { detour: Metric(300) }).into()),
-            "07 13 10 0009 07 0102 05 01 ac02 02 01 02 8000 7f00 ac02",
+            claim(Class::Elastic, true),
+            "12 19 0e 0009 0102 07 8000 7f00 05 02 01 02 00 01 01 03 0102 09 8000 7f00",
         ),
         (
-            Message::Claim(claim(steered).into()),
-            "07 16 00 0009 07 0102 05 01 ac02 02 01 02 8000 7f00 8100 7e00 0b",
-        ),
-        (invitation(None), "0b 04 0102 05 00"),
-        (invitation(Some((NodeId(9), Metric(300)))), "0b 08 0102 05 01 0009 ac02"),
-        (Message::Look(look(Scope::InUse)), "09 03 0102 00"),
-        (Message::Look(look(Scope::Whole)), "09 03 0102 01"),
-        (Message::Look(look(Scope::Room(Demand::new(1000.0, false).deepened()))), "09 04 0102 04 28"),
-        (Message::Look(look(room)), "09 04 0102 03 28"),
-        (
-            Message::Sight(Sight { look: look(room), buckets: u64::MAX, hops: Vec::new() }),
-            "0a 07 0102 40 00 00 03 28",
-        ),
-        (sight(u64::MAX, Vec::new()), "0a 06 0102 40 00 00 00"),
-        (
-            sight(
-                u64::MAX,
-                vec![Hop { detail: Some(Detail { distance: Metric(7), queue: Span(50) }), ..HOP }],
-            ),
-            "0a 10 0102 40 01 1a 0102 09 8000 7f00 01 02 05 00",
+            claim(Class::Bulk, false),
+            "12 19 10 0009 0102 07 8000 7f00 05 02 01 02 00 01 01 03 0102 09 8000 7f00",
         ),
         (
-            sight(3, hops),
-            "0a 28 0102 41 0000000000000003 03 1a 0102 09 8000 7f00 19 0102 09 8000 7f00 1c 0102 09 8000 7f00 7e00 00 00",
+            Message::Probe(homeward.into()),
+            "12 25 05 0009 0102 07 00 01 ac02 02 01 03 0102 09 8000 7f00 3e 03 0102 09 8000 7f00 7e00 02 8100 02 02 05",
         ),
+        (notice(Body::Report(HOP)), "13 0f 0009 0102 40 00 01 03 0102 09 8000 7f00"),
+        (notice(Body::Solicit { dest, hop: HOP }), "13 11 0009 0102 40 01 0102 01 03 0102 09 8000 7f00"),
+        (notice(Body::Offer(offer)), "13 14 0009 0102 40 02 0102 03 7e00 07 7f00 01 8000 02 8100"),
+        (notice(Body::Offer(refusal)), "13 0d 0009 0102 40 02 0102 03 0000 00 00"),
+        (
+            notice(Body::Release(Release { link, dest, rate: 2.0, price: 4.0 })),
+            "13 0d 0009 0102 40 03 0102 03 8000 8100",
+        ),
+        (notice(Body::Amend { link, dest, rate: 1.0 }), "13 0b 0009 0102 40 04 0102 03 7f00"),
         (Message::TrainReport(Reach { least: 300.0, most: f64::INFINITY }), "08 03 ac02 00"),
         (Message::TrainReport(Reach { least: 300.0, most: 301.0 }), "08 04 ac02 ae02"),
     ]
@@ -215,9 +211,9 @@ fn what_a_later_version_adds_is_skipped() {
             assert_eq!(Packet::decode(&with_new_field(bytes, 6)), Ok(packet));
         }
     }
-    let unknown_claim = hex("07 02 7e ff");
+    let unknown_kinds = hex("12 07 7e 0009 0102 07 ff 13 07 0009 0102 40 7e ff");
     for (message, text) in messages() {
-        assert_eq!(decode(&[&unknown[..], &unknown_claim, &hex(text)].concat()), Ok(vec![message.clone()]));
+        assert_eq!(decode(&[&unknown[..], &unknown_kinds, &hex(text)].concat()), Ok(vec![message.clone()]));
         if !matches!(message, Message::Update(_)) {
             assert_eq!(decode(&with_new_field(hex(text), 1)), Ok(vec![message]));
         }
@@ -231,21 +227,10 @@ fn a_train_report_of_the_first_release_is_a_lower_bound() {
 }
 
 #[test]
-fn a_steer_without_a_gain_asks_no_traffic_to_leave() {
-    let steer = Message::Claim(claim(Deal::Steer { gain: Metric::ZERO }).into());
-    assert_eq!(decode(&hex("07 11 0e 0009 07 0102 05 01 ac02 02 01 02 8000 7f00")), Ok(vec![steer]));
-}
-
-#[test]
-fn looks_sights_and_grants_of_the_first_release_end_a_field_early() {
-    let grant = Deal::Grant { need: Need::Wish, assumed: 4.0, step: 0.5, steered: false, gain: Metric::ZERO };
-    let look = Message::Look(Look { dest: NODE, scope: Scope::InUse });
-    let bytes =
-        hex("09 02 0102 0a 05 0102 40 00 00 07 15 00 0009 07 0102 05 01 ac02 02 01 02 8000 7f00 8100 7e00");
-    assert_eq!(
-        decode(&bytes),
-        Ok(vec![look, sight(u64::MAX, Vec::new()), Message::Claim(claim(grant).into())])
-    );
+fn the_claims_looks_sights_and_invitations_of_earlier_releases_are_skipped() {
+    let claim = "07 16 00 0009 07 0102 05 01 ac02 02 01 02 8000 7f00 8100 7e00 00";
+    let bytes = hex(&format!("{claim} 09 03 0102 00 0a 06 0102 40 00 00 00 0b 04 0102 05 00 02 00"));
+    assert_eq!(decode(&bytes), Ok(vec![Message::EndOfTable]));
 }
 
 #[test]
@@ -259,8 +244,9 @@ fn bad_input_is_refused_with_its_reason() {
         ("a rank over 32 bits", "03 08 0102 8080808020 00"),
         ("a name that is not UTF-8", "05 0b 0102 00000009 01 ff 00 00 00"),
         ("an IPv4 prefix of 33 bits", "05 0f 0102 00000009 00 00 01 01 a2 0a000000"),
-        ("a path of 65 hops", "0a 05 0102 40 41 00"),
-        ("an infinite rate", "07 0d 08 0009 07 0102 05 00 00 ff00 0000"),
+        ("a path of 65 hops", "12 07 02 0009 0102 07 41"),
+        ("a way home as long as the path", "12 09 02 0009 0102 07 00 00 00"),
+        ("an infinite rate", "13 0b 0009 0102 40 04 0102 03 ff00"),
     ] {
         assert_eq!(decode(&hex(text)), Err(Malformed::Range), "{what}");
     }
@@ -298,12 +284,13 @@ fn the_longest_messages_fit_a_segment() {
         roles: Some(Roles { addresses: u16::MAX, suspended: true }),
     };
     // These are relayed, so whatever a neighbour can send must fit, or it would block the outbox for ever.
-    let detail = Some(Detail { distance: Metric::ZERO, queue: Span(u64::MAX) });
-    let hop = Hop { link: LinkId(u16::MAX), delay: Metric::INFINITE, excess: 1.0, detail, ..HOP };
-    let (back, deal) = (vec![LinkId(u16::MAX); MAX_HOPS], Deal::Release { harm: u64::MAX });
-    let claim = Claim { ticket: u32::MAX, buckets: 3, ahead: back.clone(), back, ..claim(deal) };
-    let sights = (0..=MAX_HOPS).map(|hops| sight(3, vec![hop; hops]));
-    for message in [Message::Record(part), Message::Claim(claim.into())].into_iter().chain(sights) {
+    // A probe grows on its way, and `a_probe_that_outgrows_a_segment_blocks_nothing` covers that.
+    let (link, cost) = (LinkId(u16::MAX), Metric::INFINITE);
+    let adjacencies = vec![Adjacency { link, to: NODE, cost }; MAX_HOPS];
+    let map = Message::Map(MapPart { node: NODE, first: true, last: true, adjacencies });
+    let lots = vec![Lot { rate: 1.0, flows: u16::MAX, value: 1.0 }; MAX_HOPS];
+    let offer = Offer { link, dest: NODE, bulk: true, hidden: 1.0, growth: Some(1.0), lots };
+    for message in [Message::Record(part), map, notice(Body::Offer(offer))] {
         assert!(segment_bytes(&[message]).len() <= MAX_SEGMENT);
     }
 }
@@ -339,13 +326,14 @@ proptest! {
 
     #[test]
     fn rates_are_kept_to_four_parts_in_a_thousand(rate in 1.0..1e13) {
-        let received = decode(&segment_bytes(&[sight(1, vec![Hop { size: rate, ..HOP }])])).unwrap();
-        let [Message::Sight(Sight { hops, .. })] = &received[..] else { panic!("{received:?}") };
-        prop_assert!((hops[0].size / rate - 1.0).abs() < 0.004);
+        let sent = Message::Probe(Probe { hops: vec![Hop { capacity: rate, ..HOP }], ..probe(Purpose::Refresh) }.into());
+        let received = decode(&segment_bytes(&[sent])).unwrap();
+        let [Message::Probe(probe)] = &received[..] else { panic!("{received:?}") };
+        prop_assert!((probe.hops[0].capacity / rate - 1.0).abs() < 0.004);
     }
 
     #[test]
-    fn random_bytes_never_panic_a_parser(kind in 0..10u8, body in prop::collection::vec(any::<u8>(), 0..128)) {
+    fn random_bytes_never_panic_a_parser(kind in 0..20u8, body in prop::collection::vec(any::<u8>(), 0..128)) {
         let item = [vec![kind, body.len() as u8], body.clone()].concat();
         for bytes in [[hex("10 aabbccdd"), item.clone()].concat(), item, body] {
             parse_every_way(&bytes);

@@ -1,11 +1,11 @@
 //! The real routing layer on small graphs, in every order of sending, delivery, faults and optional moves.
 //!
-//! Node 0 is the destination. In every state no bucket's next hops form a cycle. In every state at rest, exactly
+//! Node 0 is the destination. In every state the next hops form no cycle. In every state at rest, exactly
 //! the nodes that are connected to the destination have a route, if need be after their requests have expired.
 
 use neap_core::exposed::{Input, RoutingLayer};
 use neap_core::wire::Message;
-use neap_core::{Bucket, Law, LinkId, Metric, NextHops, NodeId, Repair, Verdict};
+use neap_core::{Law, LinkId, Metric, NodeId, Repair, Verdict};
 use rustc_hash::FxHashMap;
 
 use crate::search::{Model, Numbering, Violation, explore};
@@ -43,7 +43,7 @@ struct Bounds {
     graph: Graph,
     /// Ends of an epoch, restarts and changes of cost.
     faults: u8,
-    /// Optional switches, splits and requests, and lapses of time.
+    /// Optional switches and requests, and lapses of time.
     moves: u8,
     /// Segments on their way in each direction of a link. Further news waits in the outbox, and is merged there.
     in_flight: usize,
@@ -108,9 +108,7 @@ impl Network {
             let (law, careless) =
                 (Law { repair: bounds.repair, ..Law::NEAP }, bounds.flaw == Some(Flaw::NoFeasibility));
             fresh.push(layers.number(RoutingLayer::new(id(node), id(0), links.len(), law, careless)));
-            let pairs = links.iter().flat_map(|&even| links.iter().map(move |&odd| [even, odd]));
-            let switches =
-                pairs.map(|pair| Input::Switch(NextHops::from_buckets(std::array::from_fn(|b| pair[b % 2]))));
+            let switches = links.iter().map(|&link| Input::Switch(link));
             options.push(
                 switches.chain(links.iter().map(|&link| Input::Ask(link))).chain([Input::Expire]).collect(),
             );
@@ -252,9 +250,9 @@ impl Network {
     }
 
     /// A hop counts only if the far end admits the packet.
-    fn next_node(&self, state: &State, node: usize, bucket: u64) -> Option<usize> {
-        let Verdict::Send { link, tag } =
-            self.layer(state, node).table().forward(id(0), Bucket::from_hash(bucket), [])
+    fn next_node(&self, state: &State, node: usize) -> Option<usize> {
+        let Verdict::Send { link, tag, .. } =
+            self.layer(state, node).table().forward(id(0), None, std::iter::empty())
         else {
             return None;
         };
@@ -262,19 +260,13 @@ impl Network {
         self.layer(state, far.node).table().admits(far.link, tag).then_some(far.node)
     }
 
-    /// Where each node's packets of each bucket end up, or nothing if they circle.
+    /// Where each node's packets end up, or nothing if they circle.
     fn last_nodes(&self, state: &State) -> impl Iterator<Item = (usize, Option<usize>)> {
-        [0, 1].into_iter().flat_map(move |bucket| {
-            let next: [_; MOST_NODES] =
-                std::array::from_fn(|node| self.next_node(state, node.min(self.fresh.len() - 1), bucket));
-            (0..self.fresh.len()).map(move |node| {
-                (
-                    node,
-                    std::iter::successors(Some(node), |&at| next[at])
-                        .take(MOST_NODES)
-                        .find(|&at| next[at].is_none()),
-                )
-            })
+        let next: [_; MOST_NODES] =
+            std::array::from_fn(|node| self.next_node(state, node.min(self.fresh.len() - 1)));
+        (0..self.fresh.len()).map(move |node| {
+            let mut path = std::iter::successors(Some(node), |&at| next[at]).take(MOST_NODES);
+            (node, path.find(|&at| next[at].is_none()))
         })
     }
 
