@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LinkId, NodeId};
+use crate::{LinkId, NodeId, Span};
 
 #[derive(Clone, Debug, PartialEq, Eq)]
 pub enum Event {
@@ -15,6 +15,13 @@ pub enum Event {
         neighbour: NodeId,
         reason: DownReason,
     },
+    /// A link's condition changed inside an epoch.
+    Link {
+        link: LinkId,
+        condition: Condition,
+    },
+    /// The time that packets lie in this node before they are forwarded has changed.
+    HostDelay(Span),
     /// The vector's next hop for the destination changed.
     Route {
         dest: NodeId,
@@ -36,6 +43,18 @@ pub enum Event {
     Transit(bool),
     /// Another node uses this node's id. Raised at most once a minute.
     DuplicateId,
+}
+
+/// How fit a link is for data.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Condition {
+    #[default]
+    Sound,
+    /// It loses over 1% of some shape of packet, whatever its load.
+    Lossy,
+    /// One end has stopped hearing the other. The link carries no routes, and its epoch ends unless that passes.
+    Suspended,
 }
 
 /// Why a link's epoch ended.

@@ -23,13 +23,13 @@ mod units;
 mod view;
 pub mod wire;
 
-pub use event::{Cause, DownReason, Event};
+pub use event::{Cause, Condition, DownReason, Event};
 pub use label::Label;
 #[cfg(feature = "sabotage")]
 pub use law::Sabotage;
 pub use law::{CostRule, Law, Reading, Repair};
 pub use link::{BULK_SHARE, UNHINDERED, UplinkId, Usage};
-pub use meter::{Arrival, Count, Flow, Meter, NoTraffic, Queued, Sender};
+pub use meter::{Arrival, Count, Flow, Meter, NoTraffic, Queued, Sender, Waited};
 pub use record::{Edition, MAX_NAME, MAX_PREFIXES, Record, Roles};
 pub use router::Router;
 #[cfg(feature = "sabotage")]

@@ -1,5 +1,6 @@
 //! What the forwarding plane counts for the core. All counts only grow, wrap freely and leave out control packets.
 
+use crate::wire::OUTER_HEADERS;
 use crate::{FlowId, LinkId, NodeId, PathId, Rate, Time};
 
 /// Data packets, and their size on the tunnel with the outer IP and UDP headers.
@@ -42,6 +43,14 @@ pub struct Sender {
     pub rate: Rate,
 }
 
+/// Packets from tunnels, control included, and how long they lay in all before a forwarding thread ran.
+/// Time behind other packets is left out, since our own load causes it.
+#[derive(Clone, Copy, Debug, Default)]
+pub struct Waited {
+    pub packets: u64,
+    pub micros: u64,
+}
+
 /// Read access to the forwarding plane's counters.
 pub trait Meter {
     /// Data that has gone into the link, including any that the socket or the tunnel then dropped.
@@ -54,6 +63,15 @@ pub trait Meter {
 
     /// Data received from the link that [`Table::admits`](crate::Table::admits) let in.
     fn received(&self, link: LinkId) -> Count;
+
+    /// The length of a datagram that counts as so many bytes on the link, or of the longest sent if that is less.
+    fn datagram_length(&self, _: LinkId, counted: usize) -> usize {
+        counted.saturating_sub(OUTER_HEADERS)
+    }
+
+    fn waited(&self) -> Waited {
+        Waited::default()
+    }
 
     /// The running flows, in any order. Some light ones may be missing, and they stay on the vector.
     fn flows(&self) -> Vec<Flow> {

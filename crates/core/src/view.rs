@@ -2,7 +2,7 @@
 
 use serde::{Deserialize, Serialize};
 
-use crate::{LinkId, Metric, NodeId, PathId, Rate, Span};
+use crate::{Condition, LinkId, Metric, NodeId, PathId, Rate, Span};
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct LinkView {
@@ -16,8 +16,11 @@ pub struct LinkView {
     pub price: Metric,
     /// The smoothed queueing delay towards the neighbour.
     pub queue: Span,
-    /// The share of our packets that do not arrive, 0 to 1.
+    pub condition: Condition,
+    /// The share of our packets that the tunnel loses by itself, 0 to 1, for the shape that fares worst.
     pub loss: f64,
+    /// How long packets lie in the neighbour before it forwards them. It is zero on an ordinary host.
+    pub neighbour_delay: Span,
     /// All that is offered to the link.
     pub load: Rate,
     /// The most that is let into the link, while it is paced.
@@ -87,6 +90,11 @@ pub struct Counters {
     pub nonsense: u64,
     pub retransmissions: u64,
     pub link_downs: u64,
+    #[serde(default)]
+    pub link_suspensions: u64,
+    /// Packets shaped like data that tested a link. They count as control packets too.
+    #[serde(default)]
+    pub padding_sent: u64,
     pub route_changes: u64,
     pub requests_sent: u64,
     pub seqno_rises: u64,

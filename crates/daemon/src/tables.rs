@@ -2,7 +2,7 @@
 
 use comfy_table::{CellAlignment, Table, presets};
 use ipnet::IpNet;
-use neap_core::Standing;
+use neap_core::{Condition, Standing};
 
 use crate::control::{
     Alternative, Change, Detour, Explanation, Hop, NextHop, OwnTraffic, Peer, PeerState, Route, Status,
@@ -50,6 +50,10 @@ fn age(seconds: f64) -> String {
     }
 }
 
+fn host_delay(ms: f64) -> Option<String> {
+    (ms > 0.0).then(|| format!("packets wait {} for a processor", millis(Some(ms))))
+}
+
 pub fn status(status: &Status) -> String {
     let transit = match (status.transit, status.drained) {
         (false, false) => "not until a neighbour has sent its table",
@@ -68,8 +72,10 @@ pub fn status(status: &Status) -> String {
         ("own flows", format!("{}, of which {} on detours", status.flows, status.detoured_flows)),
         ("detours", status.detours.to_string()),
     ];
+    let slow = host_delay(status.host_delay_ms).map(|wait| ("slow host", wait));
     let node = format!("{} (id {})", Plain(&status.name), status.id);
-    let facts = table(["node", &node], facts.map(|(name, value)| [name.into(), value]));
+    let facts =
+        table(["node", &node], facts.into_iter().chain(slow).map(|(name, value)| [name.into(), value]));
     let counters = status.counters.named().into_iter().filter(|&(_, total)| total != 0);
     let counters = table(["COUNTER", ">TOTAL"], counters.map(|(name, total)| [name, total.to_string()]));
     let refusal =
@@ -85,6 +91,8 @@ pub fn peers(peers: &[Peer]) -> String {
             PeerState::NoAddress => "no link-local address".into(),
             PeerState::Unresolved => "unknown host name".into(),
             PeerState::Searching => "no answer".into(),
+            PeerState::Up if peer.condition == Condition::Suspended => "up, suspended".into(),
+            PeerState::Up if peer.condition == Condition::Lossy => "up, lossy".into(),
             PeerState::Up if peer.shunned_for_s > 0.0 => {
                 format!("up, shunned for {}", age(peer.shunned_for_s))
             }
@@ -103,6 +111,9 @@ pub fn peers(peers: &[Peer]) -> String {
             Some(address) => format!("{state}, a duplicate calls from {address}"),
             None => state,
         };
+        let state = host_delay(peer.relay_delay_ms)
+            .into_iter()
+            .fold(state, |state, wait| format!("{state}, {wait} there"));
         let when_up = |value| Some(value).filter(|_| peer.state == PeerState::Up);
         [
             peer.interface.clone(),
@@ -214,6 +225,10 @@ pub fn why(why: &Explanation) -> String {
         let away = other.metric_ms.map_or("unreachable".into(), |ms| format!("{} away", millis(Some(ms))));
         opening += &format!("\nSo does {} (id {}), which is {away}.", Plain(&other.name), other.id);
     }
+    let relays = why.alternatives.iter().map(|it| (Plain(&it.neighbour_name), it.relay_delay_ms));
+    for (name, ms) in [(Plain("this node"), why.host_delay_ms)].into_iter().chain(relays) {
+        opening.extend(host_delay(ms).map(|wait| format!("\nSlow relay: in {name}, {wait}.")));
+    }
     if why.held_for_s > 0.0 {
         opening +=
             &format!("\nThe route is on hold: for {} only a failure moves it.", age(why.held_for_s.ceil()));
@@ -284,7 +299,9 @@ fn standing(alternative: &Alternative, why: &Explanation) -> String {
     match alternative.standing {
         Standing::InUse if alternative.last_resort => "in use, as a last resort".into(),
         Standing::InUse => "in use".into(),
-        Standing::Slower if alternative.last_resort => "a last resort: drained or shunned on the way".into(),
+        Standing::Slower if alternative.last_resort => {
+            "a last resort: drained, shunned or very lossy on the way".into()
+        }
         Standing::Slower if gap.is_some_and(|gap| gap >= 0.005) => format!("slower by {}", millis(gap)),
         Standing::Slower => "not faster by enough to move".into(),
         Standing::Unfeasible => "faster, but unfeasible: not yet known to be free of loops".into(),

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use neap_core::{Cause, DownReason};
+use neap_core::{Cause, Condition, DownReason};
 
 pub fn cause(cause: Cause) -> &'static str {
     match cause {
@@ -32,6 +32,16 @@ pub fn down_reason(reason: DownReason) -> &'static str {
         DownReason::Ended => "it stopped, restarted or gave up on us",
         DownReason::Paused => "this node was paused for too long",
         DownReason::Closed => "the tunnel was closed at this end",
+    }
+}
+
+pub fn condition(condition: Condition, loss: f64) -> String {
+    match condition {
+        Condition::Sound => "carries data again".into(),
+        Condition::Lossy => {
+            format!("loses {:.0}% of some packets, so other paths are preferred", loss * 100.0)
+        }
+        Condition::Suspended => "suspended: one end has stopped hearing the other".into(),
     }
 }
 

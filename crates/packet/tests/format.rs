@@ -137,3 +137,16 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn padding_reads_as_a_data_packet_for_no_node_with_one_whole_ip_packet() {
+    for (asked, length) in [(0, 47), (452, 452), (1331, 1331)] {
+        let mut datagram = Vec::new();
+        neap_core::wire::Padding { tag: EpochTag(9), sender: NodeId(7), number: 1, length: asked }
+            .encode(&mut datagram);
+        let packet = DataPacket::parse(&mut datagram).unwrap();
+        assert_eq!((packet.header.tag, packet.header.dest), (EpochTag(9), NodeId(0)));
+        assert_eq!(packet.trail.nodes().collect::<Vec<_>>(), [NodeId(7)]);
+        assert_eq!(IpPacket::parse(packet.inner).unwrap().bytes().len(), length - Header::size(1));
+    }
+}

@@ -3,7 +3,7 @@
 //! A count is a straight line in time, replaced whenever its rate changes, so reading one costs a
 //! multiplication. Readings are whole packets, so a thin flow shows as one packet now and then.
 
-use neap_core::{Count, Flow, LinkId, Meter, Queued, Sender};
+use neap_core::{Count, Flow, LinkId, Meter, Queued, Sender, Waited};
 use neap_scenario::{DirIx, Nanos, NodeIx};
 
 use crate::meters::Meters;
@@ -172,6 +172,7 @@ pub struct Readings<'a> {
     pub node: NodeIx,
     pub links: &'a [Link],
     pub meters: &'a Meters,
+    pub waited: Waited,
 }
 
 impl Meter for Readings<'_> {
@@ -188,6 +189,10 @@ impl Meter for Readings<'_> {
 
     fn received(&self, link: LinkId) -> Count {
         self.links[link.index()].counts.received.at(self.now)
+    }
+
+    fn waited(&self) -> Waited {
+        self.waited
     }
 
     fn flows(&self) -> Vec<Flow> {

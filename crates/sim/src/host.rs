@@ -266,7 +266,13 @@ impl Group {
         loop {
             let node = &mut self.nodes[usize::from(index)];
             let Some(router) = &mut node.router else { return };
-            let readings = Readings { now, node: node.at, links: &node.links, meters: around.meters };
+            let readings = Readings {
+                now,
+                node: node.at,
+                links: &node.links,
+                waited: node.waited,
+                meters: around.meters,
+            };
             let Some(id) = router.poll_transmit(local, &readings, &mut self.datagram) else { return };
             let me = node_id(node.at);
             if node.gate.is_some() && announced(&self.datagram).routes.iter().any(|&dest| dest != me) {
@@ -318,6 +324,8 @@ fn receive_and_advance(now: Nanos, node: &mut Node, meters: &Meters) {
     let mut resumed = node.ports_before_pause.take().map(|ports| (Gate::new(local, ports.len()), ports));
     while let Some((arrived, link, control)) = node.next_control(now) {
         node.links[link.index()].heard_life = control.sender_life;
+        node.waited.packets += 1;
+        node.waited.micros += (node.slices.next_run(arrived) - arrived) / 1000;
         for gate in node.gate.iter_mut().chain(resumed.as_mut().map(|resumed| &mut resumed.0)) {
             if control.receiver_life == node.life && announced(&control.bytes).end_of_table {
                 gate.table_arrived(link.index());
@@ -329,7 +337,7 @@ fn receive_and_advance(now: Nanos, node: &mut Node, meters: &Meters) {
         }
     }
     let Some(router) = &mut node.router else { return };
-    router.advance(local, &Readings { now, node: node.at, links: &node.links, meters });
+    router.advance(local, &Readings { now, node: node.at, links: &node.links, waited: node.waited, meters });
 
     let port = |link: usize| router.table().port(LinkId(link as u16));
     if let Some((gate, before)) = resumed

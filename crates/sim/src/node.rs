@@ -2,7 +2,7 @@
 
 use std::collections::VecDeque;
 
-use neap_core::{Count, LinkId, Port, Rate, Router};
+use neap_core::{Count, LinkId, Port, Rate, Router, Waited};
 use neap_scenario::{DirIx, Nanos, NodeIx, Throttle};
 
 use crate::clock::Clock;
@@ -32,6 +32,8 @@ pub struct Node {
     /// The version of the table that the rest of the simulator has seen.
     pub table_version: Option<u64>,
     pub gate: Option<Gate>,
+    /// What control packets have waited for a slice.
+    pub waited: Waited,
     pub links: Vec<Link>,
     /// By time of arrival.
     inbox: VecDeque<Inbound>,

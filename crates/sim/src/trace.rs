@@ -61,6 +61,15 @@ impl Interests<'_> {
                 let detours = describe_detours(scenario, router, local, dest);
                 Some(format!("detour {me} to {} {cause:?} left {left} joined {joined}{detours}", name(dest)))
             }
+            Event::Link { link, condition } => {
+                let view = router.link_view(local, link);
+                Some(format!(
+                    "condition {me} > {} {condition:?} loss {:.3}",
+                    name(view.neighbour?),
+                    view.loss
+                ))
+            }
+            Event::HostDelay(delay) => Some(format!("host {me} delay {:.2}", delay.as_secs() * 1e3)),
             Event::Transit(open) => Some(format!("transit {me} {open}")),
             Event::DuplicateId => Some(format!("duplicate-id {me}")),
             Event::Record(_) => None,

@@ -1,6 +1,11 @@
-//! The parts of a link's cost that our own traffic does not move: distance, other people's queues and jitter,
-//! lasting loss, and the penalty on a link that keeps failing. Each has a dead band, so that noise is not news.
+//! The delay in a link's cost: distance, and other people's queues and jitter. Also the penalty on a link that
+//! keeps failing.
+//!
+//! Every change of a cost is news to the whole network, and may make equal paths swap. So the cost follows a large
+//! change at once, is corrected a few times in the seconds after it, and then stands until the next one.
 
+use super::delay::RECENT;
+use super::foreign::{ForeignDelay, Met};
 use crate::{Metric, Span, Time};
 
 /// Forwarding takes time too, and of two equal paths the one with fewer hops is the safer.
@@ -8,18 +13,15 @@ const PER_HOP: Span = Span(20);
 /// Longer than any real path, so a link that carries it is used only if there is no other way.
 pub(crate) const LAST_RESORT: Metric = Metric(30_000_000);
 /// Above any sane buffer, so that a slow link cannot hide under the ceiling from a long detour.
-const MOST_QUEUE: Span = Span::secs(4);
-/// Under 1% a path still has room, and Locality applies.
-const LOSS_BEGINS: f64 = 0.012;
-pub(super) const LOSS_ENDS: f64 = 0.008;
-/// The penalty for total loss; 8% costs 80 ms.
-const LOSS_PENALTY: f64 = 1e6;
+const MOST_DELAY: Span = Span::secs(4);
 
-/// Small corrections of distance are made when the epoch is this old, then at four times each earlier age.
+/// Small corrections are made this long after a large change, then at three times each earlier age.
 const FIRST_CORRECTION: Span = Span::millis(700);
 const RAREST_CORRECTION: Span = Span::secs(120);
-/// Samples in the slow mean of the queue: about eight seconds.
-const SLOW: u32 = 40;
+/// The queue is corrected only while the routes that a change has stirred may still move freely.
+const YOUNG: Span = Span::secs(7);
+/// Samples in the slow mean of the delay: about eight seconds.
+const SLOW: u64 = 40;
 
 impl Metric {
     /// The metric without its penalties for drained and shunned links, and whether it had any.
@@ -35,93 +37,89 @@ impl Metric {
 
 #[derive(Clone, Debug)]
 pub(crate) struct Cost {
-    distance: Metric,
-    began: Time,
+    /// The delay that is announced, and the part of it that is distance.
+    total: Span,
+    distance: Span,
+    foreign: ForeignDelay,
+    /// The mean of the delay's samples since the last large change, or of the last [`SLOW`], and their number.
+    mean: Span,
+    samples: u64,
+    changed: Time,
     next_correction: Time,
-    queue: Metric,
-    slow_queue: u32,
-    loss: Metric,
 }
 
-fn distance(rtt: Span) -> Metric {
-    Metric::from(rtt.min(MOST_QUEUE * 2) / 2 + PER_HOP)
+fn apart(a: Span, b: Span) -> Span {
+    Span(a.0.abs_diff(b.0))
 }
 
 impl Cost {
     pub fn new(now: Time, rtt: Span) -> Self {
-        let (queue, loss) = (Metric::ZERO, Metric::ZERO);
-        Self {
-            distance: distance(rtt),
-            began: now,
-            next_correction: now + FIRST_CORRECTION,
-            queue,
-            slow_queue: 0,
-            loss,
+        let (total, next_correction) = (rtt / 2, now + FIRST_CORRECTION);
+        let foreign = ForeignDelay::new(total);
+        Self { total, distance: total, foreign, mean: total, samples: 0, changed: now, next_correction }
+    }
+
+    pub fn sample(&mut self, now: Time, met: Met) {
+        let Met { least, jitter, .. } = met;
+        // Under jitter a minimum creeps down for ever, and the delay is no shorter for that.
+        if apart(least, self.distance) > Span(150) + self.distance / 32 + jitter * 2 {
+            if least < self.distance {
+                self.total = least + self.queue().min(jitter);
+                (self.foreign, self.mean) = (self.foreign.limited(self.total), self.total);
+            }
+            (self.distance, self.total) = (least, self.total.max(least));
+        }
+        let Some(delay) = self.foreign.sample(met).map(|delay| delay.max(least)) else { return };
+        if met.full {
+            self.mean = self.mean.min(least + jitter);
+        }
+        if apart(delay, self.mean) > Span::millis(3) + least / 8 + (delay.min(self.mean) - least) {
+            self.samples = 0;
+        }
+        self.samples = (self.samples + 1).min(SLOW);
+        self.mean = (self.mean * (self.samples - 1) + delay) / self.samples;
+
+        let (band, young) = (Span(300) + least / 32, now - self.changed <= YOUNG);
+        if self.mean - least < (band / 3).min(self.queue() / 2) {
+            (self.distance, self.total) = (least, least);
+        } else if apart(self.mean, self.total) > band + self.queue().max(jitter) / 2 {
+            (self.distance, self.total) = (least, delay);
+            if !young {
+                (self.mean, self.samples) = (delay, RECENT as u64);
+                (self.changed, self.next_correction) = (now, now + FIRST_CORRECTION);
+            }
+        } else if now >= self.next_correction {
+            self.next_correction += ((self.next_correction - self.changed) * 2).min(RAREST_CORRECTION);
+            self.correct(least, band, young);
         }
     }
 
-    /// A minimum creeps down for ever, and every step would be news to the whole network.
-    pub fn set_base_rtt(&mut self, now: Time, rtt: Span) {
-        let change = distance(rtt).0.abs_diff(self.distance.0);
-        let correcting = now >= self.next_correction;
-        if correcting {
-            self.next_correction = now + ((now - self.began) * 3).min(RAREST_CORRECTION);
-        }
+    fn correct(&mut self, least: Span, band: Span, young: bool) {
+        let excess = self.mean - least;
         // The further the samples lie above their minimum, the more of it is luck.
-        let noise = 40 + self.slow_queue.min(100);
-        if change > 150 + self.distance.0 / 32 || (correcting && change > noise + self.distance.0 / 128) {
-            self.distance = distance(rtt);
-        }
-        // On a very short link, jitter that lies inside the queue's band can still double the delay.
-        if correcting
-            && self.slow_queue.abs_diff(self.queue.0) > (self.distance + self.queue).0.max(100) * 7 / 8
-        {
-            self.queue = Metric(self.slow_queue);
-        }
-    }
-
-    /// Follows a large change of the queue at once, and a small one only if it lasts.
-    pub fn set_queue(&mut self, queue: Span) {
-        let queue = Metric::from(queue.min(MOST_QUEUE)).0;
-        if queue.abs_diff(self.slow_queue) > 3_000 + self.distance.0 / 8 + queue.min(self.slow_queue) {
-            self.slow_queue = queue;
-        }
-        self.slow_queue = (self.slow_queue * (SLOW - 1) + queue) / SLOW;
-        let band = 300 + self.distance.0 / 32;
-        if self.slow_queue < (band / 3).min(self.queue.0 / 2) {
-            self.queue = Metric::ZERO;
-        } else if self.slow_queue.abs_diff(self.queue.0) > band + self.queue.0 / 2 {
-            self.queue = Metric(self.slow_queue);
+        let noise = Span(40) + least / 128 + excess.min(Span(100));
+        // On a very short link, jitter that lies inside the band can still double the delay.
+        let doubled = apart(self.mean, self.total) > (self.total + PER_HOP).max(Span(100)) * 7 / 8;
+        if doubled || excess > band || self.queue() > Span::ZERO {
+            if doubled || young && apart(self.mean, self.total) > noise {
+                self.total = self.mean;
+            }
+            (self.distance, self.total) = (least, self.total.max(least));
+        } else if apart(least, self.distance) > noise {
+            (self.distance, self.total) = (least, least);
         }
     }
 
-    /// The queue has turned out to be distance, or our own traffic.
-    pub fn forget_queue(&mut self) {
-        self.slow_queue = 0;
-    }
-
-    /// `sure` is a lower bound on `loss`, which starts a penalty only once it cannot be chance.
-    pub fn set_loss(&mut self, loss: f64, sure: f64) {
-        let penalty = Metric((loss * LOSS_PENALTY) as u32);
-        if loss < LOSS_ENDS {
-            self.loss = Metric::ZERO;
-        } else if (self.is_lossy() || sure > LOSS_BEGINS)
-            && !(self.loss.0 / 2..self.loss.0 * 2).contains(&penalty.0)
-        {
-            self.loss = penalty;
-        }
-    }
-
-    pub fn is_lossy(&self) -> bool {
-        self.loss != Metric::ZERO
+    fn queue(&self) -> Span {
+        self.total - self.distance
     }
 
     pub fn distance(&self) -> Metric {
-        self.distance
+        (self.distance.min(MOST_DELAY) + PER_HOP).into()
     }
 
     pub fn total(&self) -> Metric {
-        self.distance + self.queue + self.loss
+        self.distance() + self.queue().min(MOST_DELAY).into()
     }
 }
 
@@ -160,5 +158,48 @@ impl Shun {
 
     pub fn remaining(&self, now: Time) -> Span {
         self.until - now
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use rand::{RngExt, SeedableRng};
+    use rand_chacha::ChaCha8Rng;
+
+    use super::*;
+    use crate::link::delay::Delay;
+
+    /// Each change of the cost, as its second and the new cost, given each direction's delay at each second.
+    fn changes(seconds: u64, mut delay: impl FnMut(u64) -> u64) -> Vec<(u64, u32)> {
+        let first = Span(delay(0) + delay(0));
+        let (mut split, mut cost) =
+            (Delay::new(Time(0), first, first.0 as u32 / 2), Cost::new(Time(0), first));
+        let mut costs: Vec<_> = (1..seconds * 5)
+            .map(|step| {
+                let (now, out, back) = (Time(step * 200_000), delay(step / 5), delay(step / 5));
+                let queue = split.sample(now, Span(out + back), out as u32, false);
+                let (least, delay, jitter) = (split.base() / 2, split.one_way(queue), split.jitter());
+                cost.sample(now, Met { left: now, packets: 0, least, delay, jitter, full: false });
+                (step / 5, cost.total().0)
+            })
+            .collect();
+        costs.dedup_by_key(|(_, cost)| *cost);
+        costs
+    }
+
+    #[test]
+    fn a_jittery_link_costs_about_its_mean_delay_and_then_stands_for_an_hour() {
+        for seed in 0..60 {
+            let mut rng = ChaCha8Rng::seed_from_u64(seed);
+            let changes = changes(3600, |_| 10_000 + rng.random_range(0..2500));
+            let &(at, cost) = changes.last().unwrap();
+            assert!(at < 7 && cost.abs_diff(11_270) < 500, "seed {seed}: {changes:?}");
+        }
+    }
+
+    #[test]
+    fn a_longer_path_is_one_change_within_a_second_and_a_shorter_one_at_once() {
+        let changes = changes(60, |second| if (20..40).contains(&second) { 40_000 } else { 5_000 });
+        assert_eq!(changes, [(0, 5_020), (20, 40_020), (40, 5_020)]);
     }
 }

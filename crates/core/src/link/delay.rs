@@ -5,14 +5,16 @@
 //!
 //! The outbound delay is known only up to the clocks' offset. Its queueing part, though, must lie between zero
 //! and the whole round trip's excess. Keeping it there pins the offset whenever the link is calm, and between
-//! calm moments the offset moves at the drift measured so far.
+//! calm moments the offset moves at the drift measured so far. Jitter blurs that offset, so the cost takes the
+//! two directions to be alike unless they differ by more than the jitter.
 
-use crate::{Span, Time};
+use crate::{Metric, Span, Time};
 
 /// How long a longer round trip must last to count as distance.
 const RISE_AFTER: Span = Span::secs(3);
 /// Samples in the running median: about two seconds of hellos.
-const RECENT: usize = 9;
+pub(super) const RECENT: usize = 9;
+const JITTER_SAMPLES: f64 = 64.0;
 /// Two cheap oscillators at opposite ends of their range.
 const MOST_DRIFT: f64 = 500e-6;
 const DRIFT_BASELINE: Span = Span::secs(5);
@@ -28,9 +30,10 @@ pub(crate) struct Delay {
     drift: f64,
     /// An earlier calm moment's offset, to measure drift from.
     anchor: (Time, u32),
-    queues: [u32; RECENT],
-    foreign: [u32; RECENT],
-    samples: usize,
+    queues: Recent,
+    /// The usual change of the round trip between two samples, in microseconds, while neither end fills the link.
+    jitter: f64,
+    jitter_samples: f64,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -58,15 +61,20 @@ impl Delay {
             offset_at: now,
             drift: 0.0,
             anchor: (now, outbound),
-            queues: [0; RECENT],
-            foreign: [0; RECENT],
-            samples: 0,
+            queues: Recent::default(),
+            jitter: 0.0,
+            jitter_samples: 4.0,
         }
     }
 
     /// Takes a sample and gives its outbound queueing delay. `loaded` says that either end fills the link.
     pub fn sample(&mut self, now: Time, rtt: Span, outbound: u32, loaded: bool) -> Span {
-        self.latest = rtt;
+        let step = std::mem::replace(&mut self.latest, rtt).0.abs_diff(rtt.0) as f64;
+        if !loaded {
+            // Neither a spike nor a change of path is jitter.
+            self.jitter_samples = (self.jitter_samples + 1.0).min(JITTER_SAMPLES);
+            self.jitter += (step.min(4.0 * self.jitter + 1000.0) - self.jitter) / self.jitter_samples;
+        }
         self.base = self.base.min(rtt);
         self.follow_rise(now, rtt, loaded);
 
@@ -78,9 +86,7 @@ impl Delay {
         if excess <= self.base / 64 + Span(200) {
             self.learn_drift(now);
         }
-        self.queues[self.samples % RECENT] = queue;
-        self.foreign[self.samples % RECENT] = queue;
-        self.samples += 1;
+        self.queues.push(Span(queue.into()));
         Span(queue.into())
     }
 
@@ -89,15 +95,15 @@ impl Delay {
             self.window = Window::new(now);
             return;
         }
-        let window = &mut self.window;
+        let (jitter, window) = (self.jitter(), &mut self.window);
         (window.least, window.sum, window.count) =
             (window.least.min(rtt), window.sum + rtt, window.count + 1);
         if now - window.since >= RISE_AFTER && window.count >= 5 {
             // Jitter also lifts a short window's minimum, but by less than it spreads the samples.
             let spread = window.sum / window.count - window.least;
-            if window.least - self.base > spread * 2 {
+            if window.least - self.base > (spread * 2).max(jitter * 3) {
                 self.base = window.least;
-                (self.queues, self.foreign) = ([0; RECENT], [0; RECENT]);
+                self.queues = Recent::default();
             }
             self.window = Window::new(now);
         }
@@ -126,20 +132,40 @@ impl Delay {
 
     /// The median of recent outbound queueing delays, which one late packet does not move.
     pub fn queue(&self) -> Span {
-        median(self.queues)
+        self.queues.median()
     }
 
-    /// The same, without the queueing that our own traffic caused.
-    pub fn foreign_queue(&self) -> Span {
-        median(self.foreign)
+    /// The latest sample's outbound delay, given its queue. That counts as half the round trip's, unless it differs
+    /// by more than the jitter.
+    pub fn one_way(&self, queue: Span) -> Span {
+        self.base / 2 + ((self.latest - self.base) / 2).clamp(queue - self.jitter(), queue + self.jitter())
     }
 
-    /// Notes that the recent queueing was our own traffic's.
-    pub fn own_queue(&mut self) {
-        self.foreign = [0; RECENT];
+    /// Also about the mean delay that jitter adds in one direction.
+    pub fn jitter(&self) -> Span {
+        Span(self.jitter as u64)
     }
 }
 
-fn median(mut samples: [u32; RECENT]) -> Span {
-    Span((*samples.select_nth_unstable(RECENT / 2).1).into())
+/// The last few delays.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Recent([u32; RECENT]);
+
+impl Recent {
+    pub fn all(delay: Span) -> Self {
+        Self([Metric::from(delay).0; RECENT])
+    }
+
+    pub fn push(&mut self, delay: Span) {
+        self.0.rotate_right(1);
+        self.0[0] = Metric::from(delay).0;
+    }
+
+    pub fn limit(&mut self, most: Span) {
+        self.0 = self.0.map(|delay| delay.min(Metric::from(most).0));
+    }
+
+    pub fn median(mut self) -> Span {
+        Span((*self.0.select_nth_unstable(RECENT / 2).1).into())
+    }
 }

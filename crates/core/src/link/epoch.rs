@@ -5,9 +5,11 @@ use std::collections::VecDeque;
 use super::bulk::Bulk;
 use super::capacity::Size;
 use super::channel::{Receiver, Sender};
-use super::cost::{Cost, LOSS_ENDS};
+use super::cost::Cost;
 use super::delay::Delay;
+use super::foreign::Met;
 use super::gauge::{Departure, Gauge, Interval};
+use super::health::{Mark, Sample, Sent};
 use super::liveness::{HELLO_INTERVAL, Liveness};
 use super::pace::Pace;
 use super::train::Trains;
@@ -44,12 +46,17 @@ pub(crate) struct Epoch {
     pub receiver: Receiver,
     pub control_sent: u64,
     pub control_received: u64,
+    /// The padding among those.
+    pub padding_sent: u32,
+    pub padding_received: u32,
     pub neighbour_drained: bool,
     pub neighbour_reads_ecn: bool,
+    pub neighbour_delay: Span,
     neighbour_saturated: bool,
     /// Data arrived in the last load interval. A flood of it can keep out even the hellos that would say so.
     receiving: bool,
-    departures: VecDeque<Departure>,
+    departures: VecDeque<Sent>,
+    mark: Option<Mark>,
     /// The meter at the last tick.
     counted: Option<(Count, Count)>,
     /// The meter at the start of the present load interval and of the one before.
@@ -87,11 +94,15 @@ impl Epoch {
             receiver: Receiver::default(),
             control_sent: 0,
             control_received: 0,
+            padding_sent: 0,
+            padding_received: 0,
             neighbour_drained: false,
             neighbour_reads_ecn: false,
+            neighbour_delay: Span::ZERO,
             neighbour_saturated: false,
             receiving: false,
             departures: VecDeque::new(),
+            mark: None,
             counted: None,
             load_marks: Default::default(),
         }
@@ -119,6 +130,7 @@ impl Epoch {
             arrived: arrival.at.0 as u32,
             packets: arrival.data.packets.wrapping_add(self.control_received) as u32,
             volume: (arrival.data.bytes / Echo::UNIT) as u32,
+            padding: Some(self.padding_received),
         }
     }
 
@@ -138,36 +150,69 @@ impl Epoch {
         if self.departures.len() == DEPARTURES {
             self.departures.pop_front();
         }
-        let packets = data.packets.wrapping_add(self.control_sent);
-        self.departures.push_back(Departure { at: now, packets, bytes: data.bytes });
+        self.departures.push_back(Sent {
+            at: now,
+            data,
+            control: self.control_sent,
+            padding: self.padding_sent,
+        });
     }
 
-    pub fn hear_hello(&mut self, hello: &Hello, arrived: Time, size: &mut Size, may_pace: bool) {
+    /// Gives what was lost since an earlier hello, if this one tells.
+    pub fn hear_hello(
+        &mut self,
+        hello: &Hello,
+        arrived: Time,
+        size: &mut Size,
+        may_pace: bool,
+    ) -> Option<Sample> {
         self.liveness.hear_promise(hello.patience, hello.grace);
         (self.neighbour_saturated, self.neighbour_drained) = (hello.saturated, hello.drained);
         self.neighbour_reads_ecn = hello.reads_ecn;
-        let Some((echo, (rtt, outbound))) = hello.echo.zip(round_trip(hello, arrived)) else { return };
+        self.neighbour_delay = hello.host_delay;
         // Only the first echo of a hello that we really sent in this epoch is a sample.
-        let Some(index) = self.departures.iter().position(|sent| sent.at.0 as u32 == echo.stamp) else {
-            return;
-        };
-        let departure = self.departures[index];
-        self.departures.drain(..=index);
+        let mark = hello.echo.and_then(|echo| {
+            let index = self.departures.iter().position(|sent| sent.at.0 as u32 == echo.stamp)?;
+            Some(Mark(self.departures.drain(..=index).next_back()?, echo))
+        });
+        // The outage that suspended the link says nothing of its usual delay or loss.
+        let outage = self.liveness.suspended_at();
+        self.liveness.hear_verdict(arrived, hello.deaf, mark.map(|Mark(sent, _)| sent.at));
+        let mark = mark?;
+        if let Some(trip) = round_trip(hello, arrived).filter(|_| outage.is_none()) {
+            self.time_hello(arrived, mark, trip, size, may_pace);
+        }
+        self.mark.get_or_insert(mark).advance(mark).filter(|sample| Some(sample.since) >= outage)
+    }
 
-        let (was_saturated, base) = (self.is_saturated(arrived, size), self.delay.base());
-        let queue = self.delay.sample(arrived, rtt, outbound, was_saturated || self.neighbour_saturated);
-        let interval = self.gauge.echoed(arrived, (departure, echo, queue), self.pace.limit(), size);
+    fn time_hello(
+        &mut self,
+        now: Time,
+        Mark(sent, echo): Mark,
+        (rtt, outbound): (Span, u32),
+        size: &mut Size,
+        may_pace: bool,
+    ) {
+        let departure = Departure {
+            at: sent.at,
+            packets: sent.data.packets.wrapping_add(sent.control),
+            bytes: sent.data.bytes,
+        };
+        let queue =
+            self.delay.sample(now, rtt, outbound, self.is_saturated(now, size) || self.neighbour_saturated);
+        let interval = self.gauge.echoed(now, (departure, echo, queue), self.pace.limit(), size);
         if let Some(interval) = interval.filter(|_| may_pace) {
-            self.judge_pace(arrived, interval, size);
+            self.judge_pace(now, interval, size);
         }
-        self.cost.set_base_rtt(arrived, self.delay.base());
-        self.cost.set_loss(self.gauge.loss(), self.gauge.sure_loss());
-        // Our own queue is no part of the cost.
-        if self.is_saturated(arrived, size) || self.pace.is_draining() || self.delay.base() > base {
-            self.delay.own_queue();
-            self.cost.forget_queue();
-        }
-        self.cost.set_queue(self.delay.foreign_queue());
+        let met = Met {
+            left: sent.at,
+            packets: sent.data.packets,
+            least: self.delay.base() / 2,
+            delay: self.delay.one_way(queue),
+            jitter: self.delay.jitter(),
+            full: self.is_saturated(now, size) || self.pace.is_draining(),
+        };
+        self.cost.sample(now, met);
     }
 
     fn judge_pace(&mut self, now: Time, mut interval: Interval, size: &mut Size) {
@@ -238,7 +283,7 @@ impl Epoch {
                 .packets
                 .wrapping_sub(older.1.packets)
                 .max(received.packets.wrapping_sub(older.2.packets));
-            self.liveness.weigh(now, packets as f64 / seconds, self.gauge.loss() > LOSS_ENDS);
+            self.liveness.weigh(now, packets as f64 / seconds);
             self.receiving = received.packets != older.2.packets;
             self.load_marks = [newer, (now, sent, received)];
         }

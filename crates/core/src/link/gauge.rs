@@ -281,11 +281,6 @@ impl Gauge {
         (self.lost / self.packets.max(20.0)).clamp(0.0, 1.0)
     }
 
-    /// The least that [`Self::loss`] can plausibly be, given how few packets it rests on.
-    pub fn sure_loss(&self) -> f64 {
-        ((self.lost - 2.0 * self.lost.max(0.0).sqrt() - 1.0) / self.packets.max(20.0)).max(0.0)
-    }
-
     pub fn jitter(&self) -> Span {
         Span(self.jitter as u64)
     }

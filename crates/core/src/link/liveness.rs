@@ -4,6 +4,10 @@
 //! on a link that carries traffic, it sends a beat in every tick in which it sent nothing else. An idle link
 //! has only hellos, so a missed one is followed by a burst of probes. Either way a neighbour is given up only
 //! after so many packets have gone missing that chance cannot explain it.
+//!
+//! Until its packets arrive, though, a spike of delay looks just like a cut. So silence first *suspends* the link,
+//! at both ends, and routes leave it as if it were gone. The epoch ends only if the silence goes on. Otherwise the
+//! link resumes, with all that it had learned, once a hello sent since has been echoed.
 
 use super::grace::MOST_GRACE;
 use crate::{Span, Time};
@@ -19,6 +23,8 @@ pub(crate) const MOST_PATIENCE: Span = Span::secs(2);
 const BUSY_PACKETS: f64 = 50.0;
 /// Beats go on for this long after the last promise of them, so that the retraction has surely been heard.
 const BEAT_LINGER: Span = Span::secs(2);
+/// How long an epoch outlasts the silence that suspended its link.
+const REPRIEVE: Span = Span::millis(400);
 const PROBES_PER_TICK: u8 = 2;
 /// The natural logarithm of the accepted chance of a false alarm.
 const LOG_DOUBT: f64 = -20.0;
@@ -30,6 +36,9 @@ pub(crate) struct Liveness {
     patience: Span,
     pub grace: Span,
     probing_since: Option<Time>,
+    /// When the present silence was found too long, and when either end last found that.
+    deaf_since: Option<Time>,
+    suspended_at: Option<Time>,
     promising_until: Time,
     sent_since_tick: bool,
     pub beats_owed: u8,
@@ -48,6 +57,8 @@ impl Liveness {
             patience: MOST_PATIENCE,
             grace: MOST_GRACE,
             probing_since: None,
+            deaf_since: None,
+            suspended_at: None,
             promising_until: Time(0),
             sent_since_tick: false,
             beats_owed: 0,
@@ -61,7 +72,7 @@ impl Liveness {
 
     pub fn hear(&mut self, at: Time) {
         self.heard = self.heard.max(at);
-        self.probing_since = None;
+        (self.probing_since, self.deaf_since) = (None, None);
         self.probes_owed = 0;
     }
 
@@ -70,16 +81,49 @@ impl Liveness {
         self.patience = patience.clamp(LEAST_PATIENCE, MOST_PATIENCE);
     }
 
+    /// Takes a hello's word on whether we are heard, and when the hello that it echoes left.
+    pub fn hear_verdict(&mut self, now: Time, deaf: bool, echoed: Option<Time>) {
+        if deaf {
+            self.suspended_at.get_or_insert(now);
+        } else {
+            self.suspended_at.take_if(|since| echoed >= Some(*since));
+        }
+    }
+
+    /// Whether to send a hello at this tick, given when the last one left. The neighbour must learn at once that it
+    /// is not heard, and once it is heard again the link waits only for an echo.
+    pub fn hurries_hello(&self, now: Time, last: Time) -> bool {
+        self.is_suspended()
+            && self.deaf_since.is_none_or(|since| last < since || now - last >= HELLO_INTERVAL / 2)
+    }
+
+    pub fn is_deaf(&self) -> bool {
+        self.deaf_since.is_some()
+    }
+
+    pub fn suspended_at(&self) -> Option<Time> {
+        self.suspended_at
+    }
+
+    pub fn is_suspended(&self) -> bool {
+        self.suspended_at.is_some()
+    }
+
     /// Data went out, which serves as a beat.
     pub fn sent_data(&mut self) {
         self.sent_since_tick = true;
     }
 
-    /// Notes the link's traffic. A link that seems lossy gets beats too, as they measure its loss far sooner.
-    pub fn weigh(&mut self, now: Time, packets_per_second: f64, lossy: bool) {
-        if packets_per_second >= BUSY_PACKETS || lossy {
-            self.promising_until = now + Span::secs(1);
+    /// Notes the link's traffic.
+    pub fn weigh(&mut self, now: Time, packets_per_second: f64) {
+        if packets_per_second >= BUSY_PACKETS {
+            self.beat(now);
         }
+    }
+
+    /// Sends beats for the next few seconds.
+    pub fn beat(&mut self, now: Time) {
+        self.promising_until = now + Span::secs(1);
     }
 
     /// The patience to ask of the neighbour, given the share of our packets that it misses.
@@ -97,7 +141,10 @@ impl Liveness {
 
     /// Whether the link needs every tick.
     pub fn is_watchful(&self, now: Time) -> bool {
-        self.beating(now) || self.patience < MOST_PATIENCE || self.probing_since.is_some()
+        self.beating(now)
+            || self.patience < MOST_PATIENCE
+            || self.probing_since.is_some()
+            || self.is_suspended()
     }
 
     /// Queues beats and probes. False if the neighbour is gone.
@@ -115,6 +162,46 @@ impl Liveness {
         let failure = 1.0 - (1.0 - loss.max(0.1)).powi(2);
         let answers_overdue =
             probing_for > rtt + rtt / 4 + TICK * tries(failure).div_ceil(PROBES_PER_TICK.into());
-        silence < self.patience && !answers_overdue
+        if silence >= self.patience || answers_overdue {
+            self.deaf_since.get_or_insert(now);
+            self.suspended_at.get_or_insert(now);
+            self.probes_owed = 0;
+        }
+        self.deaf_since.is_none_or(|since| now - since < REPRIEVE)
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A busy link that was last heard at time 0, after so many milliseconds of ticks, and whether it lives.
+    fn silent_for(ms: u64) -> (Liveness, bool) {
+        let mut liveness = Liveness::new(Time(0));
+        liveness.hear_promise(LEAST_PATIENCE, Span::ZERO);
+        let mut ticks = (0..=ms / 25).map(|tick| Time(0) + TICK * tick);
+        let alive = ticks.all(|now| liveness.tick(now, Span::millis(20), 0.0, Span::ZERO));
+        (liveness, alive)
+    }
+
+    #[test]
+    fn silence_suspends_a_link_long_before_it_ends_the_epoch() {
+        let state = |ms| (silent_for(ms).0.is_suspended(), silent_for(ms).1);
+        assert_eq!(
+            [175, 200, 575, 600].map(state),
+            [(false, true), (true, true), (true, true), (true, false)]
+        );
+    }
+
+    #[test]
+    fn a_link_resumes_only_on_the_echo_of_a_hello_that_left_while_it_was_suspended() {
+        let (mut liveness, at) = (silent_for(300).0, |ms| Time(0) + Span::millis(ms));
+        liveness.hear(at(310));
+        for (deaf, echoed) in [(false, None), (false, Some(at(100))), (true, Some(at(250)))] {
+            liveness.hear_verdict(at(600), deaf, echoed);
+            assert!(liveness.is_suspended() && !liveness.is_deaf());
+        }
+        liveness.hear_verdict(at(610), false, Some(at(250)));
+        assert!(!liveness.is_suspended());
     }
 }

@@ -10,8 +10,11 @@ mod channel;
 mod cost;
 mod delay;
 mod epoch;
+mod foreign;
 mod gauge;
 mod grace;
+mod health;
+mod host_delay;
 mod liveness;
 mod pace;
 mod train;
@@ -22,19 +25,24 @@ pub use capacity::{UplinkId, Usage};
 pub(crate) use cost::LAST_RESORT;
 pub(crate) use epoch::Epoch;
 pub(crate) use grace::Grace;
+pub(crate) use host_delay::HostDelay;
 pub(crate) use liveness::{HELLO_INTERVAL, MOST_PATIENCE, TICK};
 pub use pace::UNHINDERED;
 
 use self::capacity::Size;
 use self::channel::{Sender, Timing};
 use self::cost::Shun;
-use crate::wire::{Echo, Greeting, Hello, Packet};
+use self::health::Health;
+use crate::wire::{Echo, Greeting, Hello, Packet, Padding};
 use crate::{
-    Arrival, CostRule, Count, DownReason, EpochTag, LinkView, Metric, NodeId, Port, Rate, Reading, Span, Time,
+    Arrival, Condition, CostRule, DownReason, EpochTag, LinkId, LinkView, Meter, Metric, NodeId, Port, Rate,
+    Reading, Span, Time,
 };
 
 /// Greetings are answered at once, but no more often than this.
 const GREETING_GAP: Span = Span::millis(10);
+/// A link whose delay more than doubles in one step, and by this much, has failed.
+const FAR_SLOWER: Metric = Metric(10_000);
 
 #[derive(Clone)]
 pub(crate) struct Link {
@@ -48,8 +56,31 @@ pub(crate) struct Link {
     hello_due: Time,
     hello_sent: Time,
     shun: Shun,
+    health: Health,
+    host_delay: Span,
+    /// When a failure began that the vector has yet to be told of.
+    failed_at: Option<Time>,
+    /// The condition and the delay at the last review.
+    reviewed: (Condition, Metric),
     next_sender: Sender,
     rival: Option<Box<dyn CostRule>>,
+}
+
+const UNREVIEWED: (Condition, Metric) = (Condition::Sound, Metric::INFINITE);
+
+/// What has happened to a link since its last review.
+pub(crate) struct Review {
+    /// The link failed or resumed, at this time, which is a change of topology.
+    pub changed_at: Option<Time>,
+    pub new_condition: Option<Condition>,
+}
+
+/// What kind of packet a link has written.
+#[derive(Clone, Copy, PartialEq, Eq)]
+pub(crate) enum Written {
+    Control,
+    Retransmission,
+    Padding,
 }
 
 /// What a greeting means for the link.
@@ -86,6 +117,10 @@ impl Link {
             hello_due: now,
             hello_sent: Time(0),
             shun: Shun::default(),
+            health: Health::default(),
+            host_delay: Span::ZERO,
+            failed_at: None,
+            reviewed: UNREVIEWED,
             next_sender: Sender::default(),
             rival,
         }
@@ -100,7 +135,8 @@ impl Link {
     pub fn greeted(&mut self, now: Time, greeting: &Greeting, hello: &Hello, arrived: Time) -> Greeted {
         // A neighbour that has yet to enter our epoch needs a fresh echo to do so.
         if !self.epoch.as_ref().is_some_and(|epoch| epoch.confirmed) {
-            self.echo = Some(Echo { stamp: hello.stamp, arrived: arrived.0 as u32, packets: 0, volume: 0 });
+            let (stamp, arrived) = (hello.stamp, arrived.0 as u32);
+            self.echo = Some(Echo { stamp, arrived, packets: 0, volume: 0, padding: Some(0) });
         }
         if self.epoch.is_some() {
             return Greeted::Nothing;
@@ -125,7 +161,13 @@ impl Link {
         if let Some(epoch) = &mut self.epoch {
             self.echo = Some(epoch.echo(hello, arrival));
             // The rivals' costs read the tunnel's queue, which a pace would hide.
-            epoch.hear_hello(hello, arrival.at, &mut self.size, self.rival.is_none());
+            if let Some(sample) = epoch.hear_hello(hello, arrival.at, &mut self.size, self.rival.is_none()) {
+                let loaded = epoch.is_saturated(arrival.at, &self.size);
+                self.failed_at = self.failed_at.max(self.health.sample(arrival.at, &sample, loaded));
+                if self.health.wants_samples() {
+                    epoch.liveness.beat(arrival.at);
+                }
+            }
         }
     }
 
@@ -134,7 +176,9 @@ impl Link {
         let epoch = self.epoch.take()?;
         (self.nonce, self.neighbour_nonce, self.echo, self.hello_due) = (nonce, 0, None, now);
         self.next_sender = epoch.sender.successor();
-        if epoch.confirmed && reason != DownReason::Paused {
+        let (condition, _) = std::mem::replace(&mut self.reviewed, UNREVIEWED);
+        // A suspension has been counted already.
+        if epoch.confirmed && reason != DownReason::Paused && condition != Condition::Suspended {
             self.shun.failed(now);
         }
         Some(epoch)
@@ -153,19 +197,25 @@ impl Link {
             return Time(0);
         }
         let stream = mail_due.max(epoch.sender.opens()).min(epoch.sender.retry_due());
-        self.hello_due.min(epoch.receiver.ack_due()).min(stream)
+        self.hello_due.min(epoch.receiver.ack_due()).min(stream).min(self.health.padding_due())
     }
 
     /// Writes the next packet. Call it only when one is due. `mail` gives the messages that are waiting.
-    /// Says whether the packet is a retransmission.
     pub fn transmit(
         &mut self,
         now: Time,
         (me, grace): (NodeId, Span),
-        sent: impl FnOnce() -> Count,
+        (id, meter): (LinkId, &impl Meter),
         mail: impl FnOnce() -> Vec<u8>,
         out: &mut Vec<u8>,
-    ) -> bool {
+    ) -> Written {
+        if let Some(epoch) = self.epoch.as_mut().filter(|_| self.health.padding_due() <= now) {
+            let length = meter.datagram_length(id, self.health.send_padding(now));
+            Padding { tag: epoch.port.outbound, sender: me, number: epoch.padding_sent, length }.encode(out);
+            epoch.padding_sent = epoch.padding_sent.wrapping_add(1);
+            epoch.control_sent += 1;
+            return Written::Padding;
+        }
         let greeting = Some(Greeting { node: me, nonce: self.nonce, echo: self.neighbour_nonce });
         let mut hello = (now >= self.hello_due).then(|| {
             (self.hello_due, self.hello_sent) = (Time::NEVER, now);
@@ -176,27 +226,30 @@ impl Link {
                 saturated: false,
                 drained: self.drained,
                 reads_ecn: true,
+                deaf: false,
+                host_delay: self.host_delay,
                 echo: self.echo,
             }
         });
         let Some(epoch) = &mut self.epoch else {
             Packet { greeting, hello, ..Packet::default() }.encode(out);
-            return false;
+            return Written::Control;
         };
         let mut packet = Packet { tag: Some(epoch.port.outbound), ..Packet::default() };
         if let Some(hello) = &mut hello {
-            hello.patience = epoch.liveness.promise(now, epoch.gauge.loss());
+            hello.patience = epoch.liveness.promise(now, self.health.feared_loss());
+            hello.deaf = epoch.liveness.is_deaf();
             hello.saturated = epoch.is_saturated(now, &self.size);
-            epoch.hello_leaves(now, sent());
+            epoch.hello_leaves(now, meter.sent(id));
             packet.greeting = greeting.filter(|_| !epoch.confirmed);
         } else {
             packet.train = epoch.trains.next_car(now);
         }
         packet.hello = hello;
         epoch.control_sent += 1;
-        let mut retransmission = false;
+        let mut written = Written::Control;
         if packet.train.is_none() {
-            let lossy = epoch.cost.is_lossy() || epoch.is_crowded(now, &self.size);
+            let lossy = self.health.is_lossy() || epoch.is_crowded(now, &self.size);
             let liveness = &mut epoch.liveness;
             packet.probe = liveness.probes_owed > 0;
             liveness.probes_owed = liveness.probes_owed.saturating_sub(1);
@@ -205,7 +258,7 @@ impl Link {
             let timing = Timing { rtt: epoch.delay.rtt(), grace: grace.max(epoch.liveness.grace), lossy };
             if epoch.sender.retry_due() <= now {
                 packet.segment = epoch.sender.retry(now, timing);
-                retransmission = true;
+                written = Written::Retransmission;
             } else if epoch.sender.opens() <= now {
                 packet.segment = Some(mail())
                     .filter(|mail| !mail.is_empty())
@@ -213,17 +266,67 @@ impl Link {
             }
         }
         packet.encode(out);
-        retransmission
+        written
+    }
+
+    pub fn condition(&self) -> Condition {
+        match &self.epoch {
+            Some(epoch) if epoch.liveness.is_suspended() => Condition::Suspended,
+            _ if self.health.is_lossy() => Condition::Lossy,
+            _ => Condition::Sound,
+        }
+    }
+
+    /// Queues beats and probes. False if the neighbour is gone.
+    pub fn check_liveness(&mut self, now: Time, own_grace: Span) -> bool {
+        let Some(epoch) = &mut self.epoch else { return false };
+        let alive = epoch.liveness.tick(now, epoch.delay.rtt(), self.health.feared_loss(), own_grace);
+        if epoch.liveness.hurries_hello(now, self.hello_sent) {
+            self.want_hello(now);
+        }
+        alive
+    }
+
+    /// Call this before reading the cost. Nothing outside an epoch.
+    pub fn review(&mut self, now: Time, host_delay: Span) -> Option<Review> {
+        self.host_delay = host_delay;
+        let (epoch, condition) = (self.epoch.as_ref()?, self.condition());
+        let delay = self.delay(epoch);
+        let (was, old_delay) = std::mem::replace(&mut self.reviewed, (condition, delay));
+        let ago = |span: Span| Some(Time(now.0.saturating_sub(span.0)));
+        let changed_at = match (was == Condition::Suspended, condition == Condition::Suspended) {
+            (false, true) => {
+                self.shun.failed(now);
+                // If it was the neighbour that noticed, it may have waited for its grace.
+                ago((now - epoch.liveness.last_heard()).max(epoch.liveness.grace))
+            }
+            (true, false) => {
+                self.shun.returned(now);
+                Some(now)
+            }
+            _ if delay > old_delay + old_delay.max(FAR_SLOWER) => ago(host_delay::NOTICED_AFTER),
+            _ => None,
+        };
+        Some(Review {
+            changed_at: changed_at.max(self.failed_at.take()),
+            new_condition: (condition != was).then_some(condition),
+        })
+    }
+
+    fn delay(&self, epoch: &Epoch) -> Metric {
+        epoch.cost.total() + self.host_delay.into()
     }
 
     /// What the link would cost whatever we sent.
     fn steady_cost(&self, epoch: &Epoch, now: Time) -> Metric {
         let avoided = self.drained || epoch.neighbour_drained || self.shun.remaining(now) > Span::ZERO;
-        epoch.cost.total() + if avoided { LAST_RESORT } else { Metric::ZERO }
+        self.delay(epoch) + self.health.penalty() + if avoided { LAST_RESORT } else { Metric::ZERO }
     }
 
     pub fn cost(&mut self, now: Time) -> Metric {
-        let Some(epoch) = &self.epoch else { return Metric::INFINITE };
+        let Some(epoch) = self.epoch.as_ref().filter(|epoch| !epoch.liveness.is_suspended()) else {
+            return Metric::INFINITE;
+        };
         let (base_rtt, rtt) = (epoch.delay.base(), epoch.delay.rtt());
         match &mut self.rival {
             Some(rule) => {
@@ -265,7 +368,9 @@ impl Link {
             distance,
             price: epoch.map_or(Metric::ZERO, |epoch| self.steady_cost(epoch, now) - distance),
             queue: epoch.map_or(Span::ZERO, |epoch| epoch.delay.queue()),
-            loss: epoch.map_or(0.0, |epoch| epoch.gauge.loss()),
+            condition: self.condition(),
+            loss: self.health.measured_loss(),
+            neighbour_delay: epoch.map_or(Span::ZERO, |epoch| epoch.neighbour_delay),
             load: epoch.map_or(0.0, |epoch| epoch.bulk.offered),
             pace: epoch.and_then(|epoch| epoch.pace.limit()),
             capacity: self.size.capacity,

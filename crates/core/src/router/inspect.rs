@@ -69,6 +69,11 @@ impl Router {
         })
     }
 
+    /// How long packets lie in this node before they are forwarded. It is zero on an ordinary host.
+    pub fn host_delay(&self) -> Span {
+        self.host_delay.get()
+    }
+
     pub fn counters(&self) -> &Counters {
         &self.routes.counters
     }

@@ -12,7 +12,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use self::detours::Traffic;
-use crate::link::{Epoch, Grace, Link, MOST_PATIENCE, TICK};
+use crate::link::{Epoch, Grace, HostDelay, Link, MOST_PATIENCE, TICK, Written};
 use crate::node::Desk;
 use crate::routes::Routes;
 use crate::{
@@ -35,6 +35,7 @@ pub struct Router {
     next_tick: Time,
     next_hello: Time,
     grace: Grace,
+    host_delay: HostDelay,
     gate_closed_at: Time,
     /// When this node last found that it had not been running.
     stalled_at: Time,
@@ -80,6 +81,7 @@ impl Router {
             next_tick: first_hello,
             next_hello: first_hello,
             grace: Grace::new(now),
+            host_delay: HostDelay::default(),
             gate_closed_at: now,
             stalled_at: Time(0),
             drained: false,
@@ -247,6 +249,7 @@ impl Router {
     }
 
     /// Writes the next control packet over `out`. It is stamped `now`, so read the clock afresh and send it promptly.
+    /// It may be [`Padding`](crate::wire::Padding), which looks like data, and may be as long.
     pub fn poll_transmit(&mut self, now: Time, meter: &impl Meter, out: &mut Vec<u8>) -> Option<LinkId> {
         if now < self.send_due {
             return None;
@@ -258,8 +261,9 @@ impl Router {
             if let Some(link) = link {
                 let due = link.due(routes.mail_due(id));
                 if due <= now {
-                    let retry = link.transmit(now, me, || meter.sent(id), || routes.take_mail(now, id), out);
-                    routes.counters.retransmissions += u64::from(retry);
+                    let written = link.transmit(now, me, (id, meter), || routes.take_mail(now, id), out);
+                    routes.counters.retransmissions += u64::from(written == Written::Retransmission);
+                    routes.counters.padding_sent += u64::from(written == Written::Padding);
                     routes.counters.control_packets_sent += 1;
                     routes.counters.control_bytes_sent += out.len() as u64;
                     return Some(id);

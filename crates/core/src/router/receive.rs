@@ -3,18 +3,20 @@
 use super::Router;
 use crate::link::Greeted;
 
-use crate::wire::{Greeting, Hello, Message, Packet};
+use crate::wire::{Greeting, Hello, Message, Packet, Padding};
 use crate::{Arrival, DownReason, Event, LinkId, Time};
 
 /// Probes come two to a tick. Answering more would only amplify a flood.
 const MOST_BEATS_OWED: u8 = 2;
 
 impl Router {
-    /// Takes one control packet. A bad one is counted and dropped.
+    /// Takes one control packet, or padding. A bad one is counted and dropped.
     pub fn receive(&mut self, now: Time, id: LinkId, arrival: Arrival, datagram: &[u8]) {
         self.notice_stall(now);
         self.routes.counters.control_packets_received += 1;
-        let Ok(packet) = Packet::decode(datagram) else {
+        let padding = Padding::tag_of(datagram).map(|tag| Packet { tag: Some(tag), ..Packet::default() });
+        let is_padding = padding.is_some();
+        let Ok(packet) = padding.map_or_else(|| Packet::decode(datagram), Ok) else {
             self.routes.counters.malformed += 1;
             return;
         };
@@ -35,6 +37,7 @@ impl Router {
         }
         let Some(epoch) = &mut link.epoch else { return };
         epoch.control_received += 1;
+        epoch.padding_received = epoch.padding_received.wrapping_add(is_padding.into());
         if epoch.neighbour_drained != was_drained {
             self.routes.open_window(now, id);
         }
@@ -57,6 +60,9 @@ impl Router {
             self.read_stream(now, id);
         }
         self.routes.counters.nonsense += u64::from(!sane);
+        if packet.hello.is_some_and(|hello| hello.deaf) {
+            self.refresh_cost(now, id);
+        }
         if packet.probe || packet.ack.is_some() || packet.segment.is_some() {
             self.stir();
         }

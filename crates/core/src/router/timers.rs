@@ -6,7 +6,7 @@ use super::Router;
 use crate::gate::{self, Progress};
 use crate::link::{Grace, HELLO_INTERVAL, LAST_RESORT, MOST_PATIENCE, TICK};
 use crate::wire::Message;
-use crate::{DownReason, LinkId, Meter, Metric, Span, Time};
+use crate::{Condition, DownReason, Event, LinkId, Meter, Metric, Span, Time};
 
 /// A tick this late means that this node was not running, so its neighbours' silence proves nothing.
 const STALL: Span = Span::millis(60);
@@ -78,7 +78,11 @@ impl Router {
     fn tick(&mut self, now: Time, meter: &impl Meter) {
         let hello = now >= self.next_hello;
         if hello {
-            self.next_hello = now + HELLO_INTERVAL;
+            // In step with a neighbour's CPU quota, hellos would always find it running, or never.
+            self.next_hello = now + (HELLO_INTERVAL - TICK) + Span(self.rng.random_range(0..TICK.0 * 2));
+            if self.host_delay.sample(now, meter.waited()) {
+                self.routes.events.push_back(Event::HostDelay(self.host_delay.get()));
+            }
         }
         let mut watchful = !self.routes.table.transit || self.leaving.is_some();
         for id in self.link_ids() {
@@ -97,7 +101,7 @@ impl Router {
         traffic.tick(&mut node, hello);
         watchful |= traffic.admission.is_watchful();
         self.tick_leaving(now, meter);
-        self.next_tick = self.next_hello.min(now + if watchful { TICK } else { HELLO_INTERVAL / 2 });
+        self.next_tick = self.next_hello.min(now + if watchful { TICK } else { (HELLO_INTERVAL + TICK) / 2 });
         self.stir();
     }
 
@@ -112,7 +116,8 @@ impl Router {
         self.routes.table_version += u64::from(self.routes.table.set_pace(id, epoch.pace.rate()));
         let rtt = epoch.delay.rtt();
         let grace = self.grace.at(now);
-        let alive = epoch.liveness.tick(now, rtt, epoch.gauge.loss(), grace);
+        let alive = link.check_liveness(now, grace);
+        let Some(epoch) = &mut link.epoch else { return false };
         let slack =
             if epoch.is_crowded(now, &link.size) { CROWDED_SLACK } else { grace.max(epoch.liveness.grace) };
         if !alive || epoch.sender.is_stuck(now, rtt + slack) {
@@ -134,6 +139,15 @@ impl Router {
     }
 
     pub(super) fn refresh_cost(&mut self, now: Time, id: LinkId) {
+        let host = self.host_delay.get();
+        let Some(review) = self.link_mut(id).and_then(|link| link.review(now, host)) else { return };
+        if let Some(since) = review.changed_at {
+            self.routes.open_window(since, id);
+        }
+        if let Some(condition) = review.new_condition {
+            self.routes.counters.link_suspensions += u64::from(condition == Condition::Suspended);
+            self.routes.events.push_back(Event::Link { link: id, condition });
+        }
         if let Some(distance) = self.link_mut(id).and_then(|link| Some(link.epoch.as_ref()?.cost.distance()))
         {
             let cost = self.cost(now, id);

@@ -133,7 +133,7 @@ impl Hash for RoutingLayer {
         (routes.me(), routes.table.next_hop(self.dest), routes.row(slot), &routes.starved).hash(state);
         (dest.metric, dest.announced, dest.label, dest.retracted_by == Time::NEVER).hash(state);
         for peer in &routes.peers {
-            (peer.cost, peer.outbox.is_marked(slot), &peer.outbox.requests).hash(state);
+            (peer.in_epoch, peer.cost, peer.outbox.is_marked(slot), &peer.outbox.requests).hash(state);
         }
         routes.pending.get(&slot).map(|it| (it.bound, it.haste, it.relays, &it.links)).hash(state);
         routes.asked.iter().map(|(key, (bound, _))| (key, bound)).collect::<Vec<_>>().hash(state);

@@ -88,7 +88,8 @@ impl Dest {
 
 #[derive(Clone, Debug)]
 struct Peer {
-    /// Infinite outside an epoch.
+    in_epoch: bool,
+    /// Infinite outside an epoch, and while the link is suspended.
     cost: Metric,
     /// The window that the link's own latest change opened.
     settle_until: Time,
@@ -99,11 +100,17 @@ struct Peer {
 
 impl Peer {
     fn down() -> Self {
-        Self { cost: Metric::INFINITE, settle_until: Time(0), outbox: Outbox::new(), partial: None }
+        Self {
+            in_epoch: false,
+            cost: Metric::INFINITE,
+            settle_until: Time(0),
+            outbox: Outbox::new(),
+            partial: None,
+        }
     }
 
     fn is_up(&self) -> bool {
-        self.cost.is_finite()
+        self.in_epoch
     }
 }
 
@@ -204,7 +211,7 @@ impl Routes {
         self.table.ports[link.index()] = Some(port);
         self.table_version += 1;
         let peer = &mut self.peers[link.index()];
-        (peer.cost, peer.settle_until) = (cost, now + SETTLING);
+        (peer.in_epoch, peer.cost, peer.settle_until) = (true, cost, now + SETTLING);
         peer.outbox.distance = Span(distance.0.into());
         peer.outbox.owes_end_of_table = true;
         self.send_table(now, link);
@@ -240,9 +247,10 @@ impl Routes {
         }
     }
 
-    /// Treats changes that come from this link, for the next few seconds, as changes of topology.
-    pub fn open_window(&mut self, now: Time, link: LinkId) {
-        self.peers[link.index()].settle_until = now + SETTLING;
+    /// Treats changes that come from this link, in the few seconds after `since`, as changes of topology.
+    pub fn open_window(&mut self, since: Time, link: LinkId) {
+        let peer = &mut self.peers[link.index()];
+        peer.settle_until = peer.settle_until.max(since + SETTLING);
     }
 
     pub fn set_cost(&mut self, link: LinkId, distance: Metric, cost: Metric) {
@@ -334,7 +342,7 @@ impl Routes {
 
     pub fn adjacencies(&self) -> impl Iterator<Item = Adjacency> {
         let links = (0..self.peers.len()).map(|index| LinkId(index as u16));
-        links.filter_map(|link| {
+        links.filter(|&link| self.cost(link).is_finite()).filter_map(|link| {
             Some(Adjacency { link, to: self.table.port(link)?.neighbour, cost: self.cost(link) })
         })
     }

@@ -6,6 +6,7 @@ mod map;
 mod message;
 mod notice;
 mod packet;
+mod padding;
 mod probe;
 
 pub use codec::Malformed;
@@ -14,6 +15,7 @@ pub use map::{Adjacency, MapPart};
 pub use message::{Message, Reach, RecordPart, Request, Update};
 pub use notice::{Body, Lot, Notice, Offer, Release};
 pub use packet::{Ack, Car, Echo, Greeting, Hello, Packet, Segment, can_wait, is_control};
+pub use padding::Padding;
 pub use probe::{Claim, Class, Detail, Hop, Probe, Purpose};
 
 use crate::NodeId;

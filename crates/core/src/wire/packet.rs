@@ -61,6 +61,10 @@ pub struct Hello {
     pub drained: bool,
     /// The sender passes a datagram's ECN marks on to the packet in it.
     pub reads_ecn: bool,
+    /// The sender has stopped hearing the receiver.
+    pub deaf: bool,
+    /// How long packets lie in the sender before they are forwarded. Its metrics include that already.
+    pub host_delay: Span,
     pub echo: Option<Echo>,
 }
 
@@ -73,6 +77,8 @@ pub struct Echo {
     pub packets: u32,
     /// Data received before it, in wrapping units of [`Echo::UNIT`] bytes.
     pub volume: u32,
+    /// The [`Padding`](super::Padding) among those packets, wrapping, if the sender counts it.
+    pub padding: Option<u32>,
 }
 
 impl Echo {
@@ -107,7 +113,8 @@ const PATIENCE_STEP: Span = Span::millis(25);
 
 impl<'a> Packet<'a> {
     pub fn encode(&self, out: &mut Vec<u8>) {
-        let prompt = self.probe || self.greeting.is_some() || self.segment.is_some();
+        let deaf = self.hello.is_some_and(|hello| hello.deaf);
+        let prompt = self.probe || deaf || self.greeting.is_some() || self.segment.is_some();
         out.clear();
         out.push(VERSION | if prompt { PROMPT } else { 0 } | if self.probe { PROBE } else { 0 });
         out.u32(self.tag.map_or(0, |tag| tag.0));
@@ -177,7 +184,17 @@ impl<'a> Packet<'a> {
 
 impl Hello {
     fn encode(&self, out: &mut Vec<u8>) {
-        let flags = [self.echo.is_some(), self.saturated, self.drained, self.reads_ecn];
+        let padding = self.echo.and_then(|echo| echo.padding);
+        let slow = self.host_delay > Span::ZERO;
+        let flags = [
+            self.echo.is_some(),
+            self.saturated,
+            self.drained,
+            self.reads_ecn,
+            self.deaf,
+            padding.is_some(),
+            slow,
+        ];
         out.push(flags.into_iter().rfold(0, |bits, flag| bits << 1 | u8::from(flag)));
         out.push(self.patience.0.div_ceil(PATIENCE_STEP.0).min(255) as u8);
         out.push((self.grace.0 / PATIENCE_STEP.0).min(255) as u8);
@@ -186,6 +203,12 @@ impl Hello {
             [echo.stamp, echo.arrived, echo.packets, echo.volume]
                 .into_iter()
                 .for_each(|field| out.u32(field));
+        }
+        if let Some(count) = padding {
+            out.varint(count);
+        }
+        if slow {
+            out.varint(self.host_delay.0);
         }
     }
 
@@ -198,6 +221,7 @@ impl Hello {
             saturated: flags & 2 != 0,
             drained: flags & 4 != 0,
             reads_ecn: flags & 8 != 0,
+            deaf: flags & 16 != 0,
             echo: match flags & 1 {
                 0 => None,
                 _ => Some(Echo {
@@ -205,8 +229,10 @@ impl Hello {
                     arrived: body.u32()?,
                     packets: body.u32()?,
                     volume: body.u32()?,
+                    padding: if flags & 32 != 0 { Some(body.varint()?) } else { None },
                 }),
             },
+            host_delay: Span(if flags & 64 != 0 { body.varint()? } else { 0 }),
         })
     }
 }

@@ -185,6 +185,7 @@ impl Dice {
             arrived: it.u32(),
             packets: it.u32(),
             volume: it.u32(),
+            padding: it.maybe(Self::u32),
         });
         let held = self.up_to(500_000) as u32;
         Packet {
@@ -196,6 +197,8 @@ impl Dice {
                 saturated: it.flag(),
                 drained: it.flag(),
                 reads_ecn: it.flag(),
+                deaf: it.below(8) == 0,
+                host_delay: Span(it.up_to(u64::MAX)),
                 echo,
             }),
             ack: self.maybe(|it| Ack { next: it.up_to(u64::MAX), later: it.u32() }),

@@ -137,13 +137,16 @@ fn wrapping_stamps_and_counts_disturb_no_measurement() {
 fn a_hub_may_stall_for_longer_than_a_small_node_and_its_death_is_still_found_within_a_second() {
     for (spokes, forgiven) in [(20, false), (270, true)] {
         let mut net = Net::settled(&(1..=spokes).map(|spoke| (0, spoke, 1)).collect::<Vec<_>>());
-        let waiting =
-            |net: &Net| (1..=spokes).filter(|&at| net.view(net.end(at, 0)).neighbour.is_some()).count();
+        let routed = |net: &Net| {
+            (1..=spokes).filter(|&at| net.nodes[at].router.table().next_hops(id(0)).is_some()).count()
+        };
         net.nodes[0].stopped = true;
         net.run(550);
-        assert_eq!(waiting(&net), if forgiven { spokes } else { 0 });
+        assert_eq!(routed(&net), if forgiven { spokes } else { 0 });
         net.run(400);
-        assert_eq!(waiting(&net), 0);
+        assert_eq!(routed(&net), 0);
+        net.run(400);
+        assert!((1..=spokes).all(|at| net.view(net.end(at, 0)).neighbour.is_none()));
     }
 }
 

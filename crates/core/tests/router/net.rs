@@ -2,10 +2,10 @@
 
 use std::collections::BTreeMap;
 
-use neap_core::wire::{OUTER_HEADERS, Packet};
+use neap_core::wire::{OUTER_HEADERS, Packet, Padding};
 use neap_core::{
     Arrival, BUCKETS, Bucket, Count, Event, LinkId, LinkView, MAX_CONTROL_PACKET, Meter, NodeId, Record,
-    Router, Span, Time, Verdict,
+    Router, Span, Time, Verdict, is_control,
 };
 
 /// No honest burst comes near this, so more packets at one instant mean an endless loop.
@@ -35,7 +35,9 @@ pub struct Tunnel {
 
 impl Tunnel {
     fn count_control(&mut self, datagram: &[u8]) {
-        if Packet::decode(datagram).expect("routers send well-formed packets").train.is_some() {
+        if is_control(datagram)
+            && Packet::decode(datagram).expect("routers send well-formed packets").train.is_some()
+        {
             (self.cars, self.cars_this_second) = (self.cars + 1, self.cars_this_second + 1);
             assert!(self.cars_this_second <= MOST_CARS_A_SECOND, "too many trains");
         } else {
@@ -218,7 +220,7 @@ impl Net {
                 let mut datagram = Vec::new();
                 let Some(link) = node.router.poll_transmit(now, &node.plane, &mut datagram) else { break };
                 assert!(sent < MOST_PACKETS_AT_ONCE, "poll_transmit does not end");
-                assert!(datagram.len() <= MAX_CONTROL_PACKET);
+                assert!(datagram.len() <= MAX_CONTROL_PACKET || Padding::tag_of(&datagram).is_some());
                 let tunnel = &mut node.plane.tunnels[link.index()];
                 tunnel.count_control(&datagram);
                 match tunnel.far {

@@ -1,6 +1,6 @@
 //! A neighbour that keeps an epoch alive by hand, and says whatever a test wants.
 
-use neap_core::wire::{Ack, Echo, Greeting, Hello, MAX_SEGMENT, Message, Packet, Segment, Update};
+use neap_core::wire::{Ack, Echo, Greeting, Hello, MAX_SEGMENT, Message, Packet, Padding, Segment, Update};
 use neap_core::{EpochTag, Label, Metric, NodeId, Span};
 
 use crate::net::{End, Net};
@@ -89,6 +89,8 @@ impl Puppet {
             saturated: false,
             drained: false,
             reads_ecn: false,
+            deaf: false,
+            host_delay: Span::ZERO,
             echo: self.echo,
         })
     }
@@ -108,7 +110,9 @@ impl Puppet {
 
     pub fn catch_up(&mut self, net: &mut Net) {
         for datagram in std::mem::take(&mut net.tunnel(self.end).tap) {
-            self.answer(net, &Packet::decode(&datagram).expect("routers send well-formed packets"));
+            if Padding::tag_of(&datagram).is_none() {
+                self.answer(net, &Packet::decode(&datagram).expect("routers send well-formed packets"));
+            }
         }
     }
 
@@ -116,7 +120,8 @@ impl Puppet {
         if let Some(hello) = packet.hello {
             let data = net.tunnel(self.end).data_sent;
             let (packets, volume) = (self.received + data.packets as u32, (data.bytes / Echo::UNIT) as u32);
-            self.echo = Some(Echo { stamp: hello.stamp, arrived: net.now.0 as u32, packets, volume });
+            self.echo =
+                Some(Echo { stamp: hello.stamp, arrived: net.now.0 as u32, packets, volume, padding: None });
         }
         self.received += 1;
         if let Some(greeting) = packet.greeting.filter(|_| packet.tag.is_none()) {

@@ -2,7 +2,8 @@
 
 use neap_core::wire::{
     Ack, Basis, Car, Claim, Deal, Demand, Detail, Echo, Greeting, Hello, Hop, Invitation, Look, MAX_HOPS,
-    MAX_SEGMENT, Malformed, Message, Need, Packet, Reach, RecordPart, Request, Scope, Segment, Sight, Update,
+    MAX_SEGMENT, Malformed, Message, Need, Packet, Padding, Reach, RecordPart, Request, Scope, Segment,
+    Sight, Update,
 };
 use neap_core::{
     Edition, EpochTag, Label, LinkId, MAX_CONTROL_PACKET, MAX_NAME, Metric, NodeId, Roles, Span, can_wait,
@@ -26,9 +27,11 @@ const HELLO: Hello = Hello {
     saturated: false,
     drained: false,
     reads_ecn: false,
+    deaf: false,
+    host_delay: Span::ZERO,
     echo: None,
 };
-const ECHO: Echo = Echo { stamp: 1, arrived: 2, packets: 3, volume: 4 };
+const ECHO: Echo = Echo { stamp: 1, arrived: 2, packets: 3, volume: 4, padding: None };
 const UPDATE: Update =
     Update { dest: NODE, metric: Metric(100), label: Label::new(0, 5), settle: Span::ZERO, edition: None };
 const HOP: Hop = Hop {
@@ -66,6 +69,8 @@ fn packets() -> Vec<(Packet<'static>, &'static str)> {
     let beat = || Packet { tag: Some(EpochTag(0xaabb_ccdd)), ..Packet::default() };
     let greeting = Some(Greeting { node: NODE, nonce: 5, echo: 6 });
     let full = Hello { saturated: true, drained: true, echo: Some(ECHO), ..HELLO };
+    let counted = Some(Echo { padding: Some(5), ..ECHO });
+    let troubled = Hello { deaf: true, host_delay: Span(300), echo: counted, ..HELLO };
     let segment = Some(Segment { number: 128, age: Span::millis(3), messages: &[2, 0] });
     vec![
         (beat(), "10 aabbccdd"),
@@ -78,6 +83,10 @@ fn packets() -> Vec<(Packet<'static>, &'static str)> {
         (
             Packet { hello: Some(full), ..beat() },
             "10 aabbccdd 02 17 07 08 02 0a0b0c0d 00000001 00000002 00000003 00000004",
+        ),
+        (
+            Packet { hello: Some(troubled), ..beat() },
+            "11 aabbccdd 02 1a 71 08 02 0a0b0c0d 00000001 00000002 00000003 00000004 05 ac02",
         ),
         (Packet { ack: Some(Ack { next: 300, later: 6 }), ..beat() }, "10 aabbccdd 03 03 ac02 06"),
         (Packet { segment, ..beat() }, "11 aabbccdd 04 05 8001 03 0200"),
@@ -371,4 +380,15 @@ fn a_records_roles_follow_its_prefixes_and_other_items_there_are_skipped() {
     assert_eq!(segment_bytes(&expected), [5, 13, 1, 2, 0, 0, 0, 9, 0, 0, 0, 0, 1, 1, 5]);
     Message::decode_all(&[5, 16, 1, 2, 0, 0, 0, 9, 0, 0, 0, 0, 99, 1, 7, 1, 1, 5], &mut found).unwrap();
     assert_eq!(found, expected);
+}
+
+#[test]
+fn padding_has_these_bytes_and_is_no_control_packet() {
+    let (tag, mut datagram) = (EpochTag(0xaabb_ccdd), Vec::new());
+    Padding { tag, sender: NODE, number: 5, length: 50 }.encode(&mut datagram);
+    let (header, ip) = ("80 00 aabbccdd 0000 01 0102", "4500 0027 0000 4000 4011 bab5 c0000008 c0000008");
+    assert_eq!(datagram, hex(&format!("{header} {ip} 0009 0009 0013 0000 aabbccdd 00000005 000000")));
+    assert!(!is_control(&datagram) && can_wait(&datagram));
+    assert_eq!(Padding::tag_of(&datagram[..Padding::PREFIX]), Some(tag));
+    assert_eq!(Padding::tag_of(&hex("80 00 aabbccdd 0001 01 0102")), None);
 }

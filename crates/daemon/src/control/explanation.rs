@@ -18,6 +18,9 @@ pub struct Explanation {
     pub other_announcers: Vec<Announcer>,
     /// Nothing if the node is unreachable.
     pub metric_ms: Option<f64>,
+    /// The part of every metric that packets spend inside this node, waiting for a processor.
+    #[serde(default)]
+    pub host_delay_ms: f64,
     /// How much longer the hold forbids an optional change.
     pub held_for_s: f64,
     /// The next hop's path, and then each detour's.
@@ -75,7 +78,10 @@ pub struct Alternative {
     pub neighbour_id: u16,
     pub neighbour_name: String,
     pub metric_ms: Option<f64>,
-    /// The path crosses something that is drained or shunned.
+    /// The part of that which packets spend inside the neighbour, waiting for a processor.
+    #[serde(default)]
+    pub relay_delay_ms: f64,
+    /// The path crosses something that is drained, shunned or very lossy.
     pub last_resort: bool,
     pub standing: Standing,
 }

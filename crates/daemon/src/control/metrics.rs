@@ -7,7 +7,7 @@ use crate::config::MBIT;
 
 type Reading = fn(&Peer) -> Option<f64>;
 
-const PER_PEER: [(&str, &str, Reading); 18] = [
+const PER_PEER: [(&str, &str, Reading); 19] = [
     ("up", "Whether the neighbour answers.", |peer| Some((peer.state == PeerState::Up).into())),
     ("drained", "Whether either end has drained the tunnel.", |peer| Some(peer.drained.into())),
     ("shunned", "Whether the tunnel is a last resort because it kept failing.", |peer| {
@@ -15,6 +15,9 @@ const PER_PEER: [(&str, &str, Reading); 18] = [
     }),
     ("routes", "The nodes that the neighbour is the next hop to.", |peer| Some(peer.routes as f64)),
     ("detours", "This node's detours that start on the tunnel.", |peer| Some(peer.detours as f64)),
+    ("lossy", "Whether the tunnel loses over 1% of some packets, whatever its load.", |peer| {
+        Some((peer.condition == neap_core::Condition::Lossy).into())
+    }),
     ("size_limit_bytes", "The size that datagrams are cut at, if the tunnel drops large ones.", |peer| {
         Some(peer.size_limit? as f64)
     }),
@@ -66,6 +69,7 @@ pub fn render(status: &Status, peers: &[Peer]) -> String {
     page.single("uptime_seconds", "How long the daemon has run.", status.uptime_s);
     page.single("transit", "Whether this node relays other nodes' packets.", status.transit);
     page.single("drained", "Whether this node is drained.", status.drained);
+    page.single("host_delay_seconds", "How long packets wait for a processor.", status.host_delay_ms / 1e3);
     page.single("last_reload_successful", "0 if the last reload was refused.", status.reload_error.is_none());
     page.single("announced_prefixes", "The prefixes that this node announces.", status.prefixes.len() as f64);
     page.single("known_nodes", "Other nodes that are known, reachable or not.", status.known as f64);

@@ -97,6 +97,9 @@ pub struct Status {
     pub transit: bool,
     #[serde(default)]
     pub drained: bool,
+    /// How long packets lie here before a processor forwards them. It is zero on an ordinary host.
+    #[serde(default)]
+    pub host_delay_ms: f64,
     /// Why the last reload was refused, if it was.
     pub reload_error: Option<String>,
     pub peers: usize,
@@ -201,8 +204,13 @@ pub struct Peer {
     pub distance_ms: Option<f64>,
     pub price_ms: Option<f64>,
     pub queue_ms: f64,
+    #[serde(default)]
+    pub condition: neap_core::Condition,
     /// 0 to 1.
     pub loss: f64,
+    /// The neighbour's [`Status::host_delay_ms`].
+    #[serde(default)]
+    pub relay_delay_ms: f64,
     pub load_mbit: f64,
     pub capacity_mbit: Option<f64>,
     /// The most that is let into the tunnel, while it is paced, and the packets dropped for that.

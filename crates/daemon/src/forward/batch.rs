@@ -6,6 +6,7 @@
 use std::ops::Range;
 use std::sync::Arc;
 
+use neap_core::wire::Padding;
 use neap_core::{Arrival, LinkId, MAX_CONTROL_PACKET, Time, UNHINDERED, can_wait, is_control};
 use neap_packet::offload::{self, Joiner};
 use neap_packet::{Fate, IpPacket, Outgoing, Output, STALE_AFTER, Switch, ecn, kind, pieces, sizing};
@@ -243,10 +244,11 @@ impl Filler<'_> {
         datagram: &mut [u8],
         switch: &mut Switch,
     ) {
-        if is_control(datagram) {
-            // A size probe has done its work by arriving.
+        // Padding and size probes have done their work by arriving.
+        let padding = Padding::tag_of(datagram).map(|_| &datagram[..Padding::PREFIX]);
+        if is_control(datagram) || padding.is_some() {
             let probe = datagram.get(..sizing::HEADER).filter(|header| header[0] == kind::SIZE_PROBE);
-            let datagram = probe.unwrap_or(datagram);
+            let datagram = padding.or(probe).unwrap_or(datagram);
             if datagram.len() > MAX_CONTROL_PACKET {
                 return self.count(Fate::Malformed);
             }

@@ -1,11 +1,11 @@
 //! The counters that forwarding writes and the control thread reads.
 
 use std::sync::Arc;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
-use neap_core::{Count, Flow, LinkId, Meter, Queued, Sender, Span, Time};
+use neap_core::{Count, Flow, LinkId, Meter, Queued, Sender, Span, Time, Waited};
 use neap_packet::{Fate, Traffic};
 use parking_lot::Mutex;
 
@@ -34,16 +34,39 @@ impl Tally {
     }
 }
 
+/// The sums of [`Waited`]. A reading may fall between the two, and is then off by one batch.
+#[derive(Default)]
+pub struct Waits(Tally);
+
+impl Waits {
+    pub fn add(&self, waited: Waited) {
+        self.0.add(waited.packets as usize, waited.micros as usize);
+    }
+
+    fn get(&self) -> Waited {
+        let Count { packets, bytes: micros } = self.0.get();
+        Waited { packets, micros }
+    }
+}
+
 #[derive(Default)]
 pub struct LinkMeter {
     pub sent: Tally,
     pub received: Tally,
     pub backlog: Backlog,
+    /// The longest datagram sent, and what each counts as beyond its length.
+    longest: AtomicUsize,
+    overhead: AtomicUsize,
     /// When the bytes sent were last looked at, how many they were, and whether that was fast.
     speed: Mutex<(Time, u64, bool)>,
 }
 
 impl LinkMeter {
+    pub fn note_datagram(&self, length: usize, overhead: usize) {
+        self.longest.fetch_max(length, Relaxed);
+        self.overhead.store(overhead, Relaxed);
+    }
+
     /// Whether the link sends nearly as fast as its queue can be served, which one thread does at a time.
     pub fn outruns_its_queue(&self, now: Time) -> bool {
         const BYTES_A_SECOND: f64 = 2.5e9 / 8.0;
@@ -70,6 +93,7 @@ pub struct Meters<'a> {
     pub now: Time,
     pub links: &'a [Arc<LinkMeter>],
     pub traffic: &'a Traffic,
+    pub waits: &'a Waits,
 }
 
 impl Meter for Meters<'_> {
@@ -83,6 +107,15 @@ impl Meter for Meters<'_> {
 
     fn received(&self, link: LinkId) -> Count {
         self.links[link.index()].received.get()
+    }
+
+    fn datagram_length(&self, link: LinkId, counted: usize) -> usize {
+        let LinkMeter { longest, overhead, .. } = &*self.links[link.index()];
+        counted.saturating_sub(overhead.load(Relaxed)).min(longest.load(Relaxed))
+    }
+
+    fn waited(&self) -> Waited {
+        self.waits.get()
     }
 
     fn flows(&self) -> Vec<Flow> {

@@ -52,6 +52,7 @@ pub struct Plane {
     pub inbox: Arc<Inbox>,
     pub totals: Totals,
     pub traffic: Arc<Traffic>,
+    pub waits: meter::Waits,
     epoll: Epoll,
 }
 
@@ -67,6 +68,7 @@ impl Plane {
             inbox,
             totals: Totals::default(),
             traffic: Arc::default(),
+            waits: meter::Waits::default(),
             epoll,
         })
     }
@@ -99,7 +101,7 @@ impl Plane {
     }
 
     pub fn meters<'a>(&'a self, now: Time, links: &'a [Arc<LinkMeter>]) -> Meters<'a> {
-        Meters { now, links, traffic: &self.traffic }
+        Meters { now, links, traffic: &self.traffic, waits: &self.waits }
     }
 
     /// Datagrams that the kernel dropped before they could be read.

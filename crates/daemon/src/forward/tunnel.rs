@@ -42,7 +42,7 @@ pub struct Tunnel {
 
 impl Tunnel {
     /// What each datagram is taken to grow by on the wire.
-    pub(super) fn overhead(&self) -> usize {
+    pub fn overhead(&self) -> usize {
         OUTER_HEADERS + if self.session.is_some() { MOST_OVERHEAD } else { 0 }
     }
 

@@ -10,7 +10,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Context;
-use neap_core::{Span, Time};
+use neap_core::{Span, Time, Waited};
 use neap_packet::Switch;
 use nix::errno::Errno;
 use nix::sys::epoll::{EpollEvent, EpollFlags, EpollTimeout};
@@ -51,6 +51,8 @@ struct Intake {
     appetite: usize,
     /// When the socket was last seen empty. Nothing in it is older.
     empty_at: Time,
+    /// The first read since then, unless that is still to come. What waited any longer was behind other packets.
+    resumed_at: Option<Time>,
     /// The socket is letting in only control packets.
     shedding: bool,
     spread: Spread,
@@ -200,8 +202,9 @@ impl<'a> Worker<'a> {
         let clocks = Clocks::read(sys::unix_time, sys::now, intake.empty_at);
         let longest = self.receiver.messages().map(|message| message.datagrams().len()).fold(1, usize::max);
         intake.appetite = (BATCH_DATAGRAMS / longest).min(2 * appetite).min(BATCH);
+        let resumed = *intake.resumed_at.get_or_insert(before);
         if emptied {
-            intake.empty_at = before;
+            (intake.empty_at, intake.resumed_at) = (before, None);
         }
         if !emptied || intake.shedding {
             intake.shed_if_behind(socket, if source == PLAIN { Data::Plain } else { Data::Sealed });
@@ -216,16 +219,18 @@ impl<'a> Worker<'a> {
             self.receiver.messages().map(|message| Some(hasher.hash_one(message.path.remote))).collect();
         let (ticket, mut batch) = self.enter(source.into(), intake, flows, weight);
 
-        let mut latest = Time(0);
+        let (mut latest, mut waited) = (Time(0), Waited::default());
         let packets = batch.fill(plane, |filler| {
             for message in self.receiver.messages() {
                 latest = clocks.arrival(message.stamp);
+                waited = Waited { packets: waited.packets + 1, micros: waited.micros + (resumed - latest).0 };
                 match source {
                     PLAIN => filler.take_plain(message, latest, &mut self.switch),
                     _ => filler.take_sealed(message, latest, &mut self.switch, &mut self.opened),
                 }
             }
         });
+        plane.waits.add(waited);
         batch.read_until = if emptied { before } else { latest };
         Filled { ticket, batch, packets }
     }

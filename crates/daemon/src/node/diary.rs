@@ -102,6 +102,25 @@ impl Diary {
                 let (name, why) = (node_name(router, neighbour), text::down_reason(reason));
                 self.link(now, format_args!("{}: {name} is down: {why}", peers.get(link).name));
             }
+            Event::Link { link, condition } => {
+                let view = router.link_view(now, link);
+                self.link(
+                    now,
+                    format_args!("{}: {}", peers.get(link).name, text::condition(condition, view.loss)),
+                );
+            }
+            Event::HostDelay(Span::ZERO) => {
+                self.link(now, format_args!("packets no longer wait for a processor here"))
+            }
+            Event::HostDelay(delay) => {
+                let ms = delay.as_secs() * 1e3;
+                self.link(
+                    now,
+                    format_args!(
+                        "packets wait {ms:.1} ms for a processor here; check the CPU quota and load"
+                    ),
+                );
+            }
             Event::Detour { dest, cause, ref left, ref joined } => {
                 let name = |node| router.record(node).map_or(format!("node {node}"), |it| it.name.clone());
                 let [from, to] = [left, joined].map(|paths| {

@@ -158,6 +158,9 @@ impl Node {
             }
             if up {
                 let largest = peer.cutter.largest.swap(0, Relaxed);
+                if let Some(tunnel) = peer.open_tunnel(up).filter(|_| largest > 0) {
+                    peer.meter.note_datagram(largest, tunnel.overhead());
+                }
                 peer.sizing.poll(now, largest, |probe| datagrams.push(probe.to_vec()));
                 sizes.push((link, largest));
             }

@@ -139,13 +139,14 @@ impl Node {
             prefix,
             other_announcers: rivals.map(announcer).collect(),
             metric_ms: millis(self.router.metric(dest)),
+            host_delay_ms: self.router.host_delay().as_secs() * 1e3,
             held_for_s: view.as_ref().map_or(0.0, |view| view.held_for.as_secs()),
             paths: vector.into_iter().chain(others).map(path).collect(),
             detours: detours.iter().map(|it| self.detour(&flows, dest, it)).collect(),
             alternatives: view
                 .iter()
                 .flat_map(|view| &view.candidates)
-                .filter_map(|it| self.alternative(it))
+                .filter_map(|it| self.alternative(now, dest, it))
                 .collect(),
             changes: self.history.of(dest).map(|entry| self.change(now, entry)).collect(),
         }))
@@ -182,13 +183,15 @@ impl Node {
         }
     }
 
-    fn alternative(&self, candidate: &CandidateView) -> Option<Alternative> {
+    fn alternative(&self, now: Time, dest: NodeId, candidate: &CandidateView) -> Option<Alternative> {
         let neighbour = self.router.table().port(candidate.link)?.neighbour;
+        let relay_delay = self.router.link_view(now, candidate.link).neighbour_delay;
         Some(Alternative {
             interface: self.peers.get(candidate.link).name.clone(),
             neighbour_id: neighbour.0,
             neighbour_name: self.name(neighbour),
             metric_ms: millis(candidate.metric),
+            relay_delay_ms: if neighbour == dest { 0.0 } else { relay_delay.as_secs() * 1e3 },
             last_resort: candidate.metric.without_last_resorts().1,
             standing: candidate.standing,
         })

@@ -11,7 +11,7 @@ use crate::world::{NEAP, Process, World};
 
 impl World {
     /// Joins two nodes by an ordinary network, on which node `n` has 192.168.ab.n and fd00:ab::n.
-    fn wire(&self, a: usize, b: usize) {
+    pub fn wire(&self, a: usize, b: usize) {
         self.plug(a, b);
         for (near, far) in [(a, b), (b, a)] {
             self.run(
@@ -28,7 +28,7 @@ impl World {
         self.run(node, &format!("{NEAP} keygen {:?}", self.path(node, "key"))).trim().into()
     }
 
-    fn befriend(&self, node: usize, peer: usize, endpoint: Option<&str>) {
+    pub fn befriend(&self, node: usize, peer: usize, endpoint: Option<&str>) {
         self.key(node);
         if !self.read(node, "toml").contains("private_key_file") {
             self.configure(node, &format!("private_key_file = '{node}.key'"));

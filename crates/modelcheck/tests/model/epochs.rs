@@ -163,7 +163,7 @@ impl Side {
             packet.hello = packet.hello.filter(|_| packet.greeting.is_some()).map(|hello| Hello {
                 stamp: 0,
                 grace: Span::ZERO,
-                echo: hello.echo.map(|_| Echo { stamp: 0, arrived: 0, packets: 0, volume: 0 }),
+                echo: hello.echo.map(|_| Echo { stamp: 0, arrived: 0, packets: 0, volume: 0, padding: None }),
                 ..hello
             });
             packet.segment.iter_mut().for_each(|segment| segment.age = Span::ZERO);

@@ -59,14 +59,17 @@ fn without_the_restart_gate_a_node_offers_transit_early() {
     assert_eq!(broken.broken(), ["safe_restart"], "{broken}");
 }
 
-/// Jitter far wider than the gaps between the roads keeps changing which one looks best.
+/// Two roads lose a little of their data, which shows only when traffic has been on each for a while.
 #[test]
 fn without_the_hold_routes_flap() {
-    let roads = [("x", 4), ("y", 5), ("z", 7)];
-    let mut tunnels: Vec<_> =
-        roads.iter().flat_map(|&(via, ms)| [tunnel("a", via, ms), tunnel(via, "b", ms)]).collect();
-    tunnels.iter_mut().for_each(|tunnel| tunnel["jitter_ms"] = json!(20));
-    let scenario = scenario(100, json!(tunnels), json!(vec![flow("a", "b", 0.1); 5]), json!([]));
+    let roads = [("x", 4, 0.02), ("y", 5, 0.02), ("z", 7, 0.0)];
+    let road = |&(via, ms, data_loss)| {
+        let mut last = tunnel(via, "b", ms);
+        last["data_loss"] = json!(data_loss);
+        [tunnel("a", via, ms), last]
+    };
+    let scenario =
+        scenario(100, roads.iter().flat_map(road).collect(), json!(vec![flow("a", "b", 0.1); 5]), json!([]));
 
     assert_eq!(run(&scenario).flaps, Some(0));
     let broken = run_without(Sabotage::Hold, &scenario);

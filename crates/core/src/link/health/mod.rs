@@ -1,0 +1,164 @@
+//! A link's own loss: that which would be there whatever we sent. It outlives epochs.
+//!
+//! The model. A tunnel drops each packet with a chance that depends on the packet's shape, which is its size and
+//! whether it is data, and that changes now and then in a step. Between two hellos the far end's counts give a
+//! [`Sample`] of three series: all packets, users' data, and [`Padding`](crate::wire::Padding) that we shaped like data.
+//!
+//! - A link is *sound* until one series shows lasting loss of over 1% ([`Onset`]). Lost data, however little, calls
+//!   for a packet of padding of its size, and lost padding for more. So a hole is found that only a thin flow meets.
+//! - It is then *lossy* until it has made up for its losses with packets like the lost ones ([`Recovery`]).
+//!
+//! Invariants:
+//! 1. A sample that our own load may explain changes nothing, and cancels the suspicion that led up to it.
+//! 2. Neither time, nor hellos, nor a new epoch make a lossy link sound.
+//! 3. Padding is sent only after data or padding was lost, or on a lossy link, and never faster than [`BUDGET`].
+
+mod onset;
+mod recovery;
+mod sample;
+
+pub(crate) use self::sample::{Mark, Sample, Sent};
+
+use self::onset::{Finding, Onset};
+use self::recovery::Recovery;
+use self::sample::Tally;
+use super::cost::LAST_RESORT;
+use crate::{Metric, Span, Time};
+
+/// Under this share a path still has room, and Locality applies.
+const TOLERATED: f64 = 0.01;
+/// A link that has just begun to lose the first share has failed, and the hold yields. So has one that loses the
+/// second, whenever that began. Finding lesser loss that is old is no change of topology.
+const FAILURE: f64 = 0.05;
+const BLACK: f64 = 1.0 / 3.0;
+/// The penalty for total loss; 8% costs 80 ms. Each whole quarter costs a last resort besides.
+const PENALTY: f64 = 1e6;
+/// The most padding, in bytes a second, and the least gap between two packets of it.
+const BUDGET: u64 = 32_000;
+const LEAST_GAP: Span = Span::millis(12);
+/// Between tests of a link that loses data and passes the padding. A thin flow must still be repaired in 10 s.
+const BETWEEN_TESTS: Span = Span::secs(3);
+/// Loss that comes back this soon came back with the traffic, which may have waited a minute for its hold.
+const RELAPSE: Span = Span::secs(90);
+/// How long padding is disbelieved after it has misled. This doubles with each relapse.
+const FIRST_TERM: Span = Span::secs(30);
+const MOST_DOUBLINGS: u32 = 4;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Health {
+    /// All packets of about the last ten seconds, for people to see.
+    recent: Tally,
+    all: Onset,
+    data: Onset,
+    padding: Onset,
+    recovery: Option<Recovery>,
+    /// The size of the data that was lost, as the meter counts it.
+    shape: usize,
+    /// Data has been lost since padding last left.
+    untested: bool,
+    padding_sent: Time,
+    neighbour_counts_padding: bool,
+    /// When the link was last cleared of loss that padding never showed, and how often in a row it has been.
+    misled: Option<(Time, u32)>,
+}
+
+impl Health {
+    /// Takes a sample. `loaded` says that our own traffic may be what is lost.
+    /// If the link has just failed, gives the time of that.
+    pub fn sample(&mut self, now: Time, sample: &Sample, loaded: bool) -> Option<Time> {
+        self.neighbour_counts_padding = sample.padding.is_some();
+        // A full tunnel delivers something.
+        if loaded && !sample.data.is_all_lost() {
+            self.forget_suspicion();
+            return None;
+        }
+        self.recent = self.recent.scaled(0.98) + sample.all;
+        if let Some(size) = sample.lost_size {
+            let pursuing = self.untested || self.padding.is_suspect() || self.is_lossy();
+            self.shape = if pursuing { self.shape.max(size) } else { size };
+            self.untested = true;
+        }
+        if let Some(recovery) = self.recovery.take_if(|recovery| recovery.sample(now, sample)) {
+            let before = self.misled.map_or(0, |(_, times)| times + 1);
+            self.misled = recovery.was_unwitnessed().then_some((now, before));
+            self.forget_suspicion();
+        }
+        let finding = self.look_for_onset(sample)?;
+        self.forget_suspicion();
+        if !self.is_lossy() {
+            self.misled.take_if(|(cleared, _)| now - *cleared > RELAPSE);
+        }
+        let term = self.misled.map_or(Span::ZERO, |(_, times)| FIRST_TERM * (1 << times.min(MOST_DOUBLINGS)));
+        self.recovery = Some(Recovery::new(finding.seen, now + term));
+        match finding.seen.share() {
+            BLACK.. => Some(now),
+            FAILURE.. => finding.changed_at,
+            _ => None,
+        }
+    }
+
+    /// The worst of the series that show more loss than the cost allows for.
+    fn look_for_onset(&mut self, sample: &Sample) -> Option<Finding> {
+        let allowed = TOLERATED.max(2.0 * self.loss());
+        // Padding on a lossy link is the recovery's evidence, and moves its estimate both ways.
+        let padding = sample.padding.filter(|_| !self.is_lossy()).unwrap_or_default();
+        [(&mut self.all, sample.all), (&mut self.data, sample.data), (&mut self.padding, padding)]
+            .into_iter()
+            .filter_map(|(onset, tally)| onset.sample(sample.since, tally, allowed))
+            .max_by(|a, b| a.seen.share().total_cmp(&b.seen.share()))
+    }
+
+    fn forget_suspicion(&mut self) {
+        [&mut self.all, &mut self.data, &mut self.padding].into_iter().for_each(Onset::forget_suspicion);
+        self.untested = false;
+    }
+
+    /// When the next packet of padding should leave.
+    pub fn padding_due(&self) -> Time {
+        let gap = match &self.recovery {
+            _ if !self.neighbour_counts_padding => return Time::NEVER,
+            Some(recovery) => recovery.padding_gap(),
+            None if self.padding.is_suspect() => Span::ZERO,
+            None if self.untested => BETWEEN_TESTS,
+            None => return Time::NEVER,
+        };
+        self.padding_sent + gap.max(LEAST_GAP).max(Span::secs(self.shape as u64) / BUDGET)
+    }
+
+    /// Notes that padding leaves, and gives its size.
+    pub fn send_padding(&mut self, now: Time) -> usize {
+        (self.padding_sent, self.untested) = (now, false);
+        self.shape
+    }
+
+    pub fn is_lossy(&self) -> bool {
+        self.recovery.is_some()
+    }
+
+    /// Whether more packets would help to tell how much the link loses.
+    pub fn wants_samples(&self) -> bool {
+        self.is_lossy() || self.all.is_suspect()
+    }
+
+    /// The share that is lost of the packets that fare worst. It is zero until that is sure, and has a dead band.
+    pub fn loss(&self) -> f64 {
+        self.recovery.as_ref().map_or(0.0, Recovery::loss)
+    }
+
+    /// The same, or the share of all packets that was lately lost, however slight, if that is more.
+    pub fn measured_loss(&self) -> f64 {
+        self.loss().max(self.recent.share())
+    }
+
+    /// The loss that a silence must not be taken for death at. It follows a rise before that is sure.
+    pub fn feared_loss(&self) -> f64 {
+        self.loss().max(self.all.suspected_share())
+    }
+
+    pub fn penalty(&self) -> Metric {
+        Metric((self.loss() * PENALTY) as u32 + (self.loss() * 4.0) as u32 * LAST_RESORT.0)
+    }
+}
+
+#[cfg(test)]
+mod tests;

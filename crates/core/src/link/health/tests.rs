@@ -1,0 +1,160 @@
+//! [`Health`] on a tunnel that drops packets by their shape.
+
+use rand::{RngExt, SeedableRng};
+use rand_chacha::ChaCha8Rng;
+
+use super::*;
+
+const STEP: Span = Span::millis(200);
+
+#[derive(Clone, Copy, PartialEq)]
+enum Shape {
+    Control,
+    Data(usize),
+    Padding(usize),
+}
+
+struct Tunnel {
+    health: Health,
+    now: Time,
+    rng: ChaCha8Rng,
+    /// Each flow's size, and its packets a second. They leave a lossy link.
+    flows: Vec<(usize, f64)>,
+    loaded: bool,
+    padding_bytes: usize,
+    failures: Vec<Time>,
+}
+
+fn hole(shape: Shape) -> f64 {
+    f64::from(shape != Shape::Control)
+}
+
+impl Tunnel {
+    fn new(flows: &[(usize, f64)]) -> Self {
+        let (health, rng) = (Health::default(), ChaCha8Rng::seed_from_u64(1));
+        let (now, flows) = (Time(0) + Span::secs(100), flows.to_vec());
+        Self { health, now, rng, flows, loaded: false, padding_bytes: 0, failures: Vec::new() }
+    }
+
+    fn step(&mut self, loss: impl Fn(Shape) -> f64) {
+        let (since, until) = (self.now, self.now + STEP);
+        let mut shapes = vec![Shape::Control; if self.health.wants_samples() { 9 } else { 1 }];
+        for &(size, rate) in self.flows.iter().filter(|_| !self.health.is_lossy()) {
+            let count = |at: Time| (at.0 as f64 / 1e6 * rate) as usize;
+            shapes.extend((count(since)..count(until)).map(|_| Shape::Data(size)));
+        }
+        while self.health.padding_due() < until {
+            let size = self.health.send_padding(self.health.padding_due().max(since));
+            self.padding_bytes += size;
+            shapes.push(Shape::Padding(size));
+        }
+        let (mut sample, mut padding) = (Sample { since, ..Sample::default() }, Tally::default());
+        for shape in shapes {
+            let one = Tally { packets: 1.0, lost: self.rng.random_bool(loss(shape)).into() };
+            sample.all = sample.all + one;
+            match shape {
+                Shape::Control => {}
+                Shape::Padding(_) => padding = padding + one,
+                Shape::Data(size) => {
+                    sample.data = sample.data + one;
+                    sample.lost_size = sample.lost_size.max((one.lost > 0.0).then_some(size));
+                }
+            }
+        }
+        self.now = until;
+        let sample = Sample { padding: Some(padding), ..sample };
+        self.failures.extend(self.health.sample(until, &sample, self.loaded));
+    }
+
+    /// The seconds until the link is lossy, or sound, if that is within `most`.
+    fn until(&mut self, lossy: bool, most: u64, loss: impl Fn(Shape) -> f64) -> Option<f64> {
+        let began = self.now;
+        while self.health.is_lossy() != lossy {
+            if self.now - began >= Span::secs(most) {
+                return None;
+            }
+            self.step(&loss);
+        }
+        Some((self.now - began).as_secs())
+    }
+}
+
+#[test]
+fn a_black_hole_fails_the_link_for_as_long_as_it_lasts_at_the_cost_of_little_padding() {
+    let mut tunnel = Tunnel::new(&[(500, 1000.0)]);
+    let began = tunnel.now;
+    assert_eq!(tunnel.until(true, 1, hole), Some(0.4));
+    assert_eq!(tunnel.until(false, 1000, hole), None);
+    assert!(tunnel.health.penalty() > LAST_RESORT + LAST_RESORT && tunnel.failures == [began + STEP * 2]);
+    assert!(tunnel.padding_bytes < 260 * 1000);
+    assert!(tunnel.until(false, 10, |_| 0.0).is_some());
+    assert_eq!(tunnel.health.penalty(), Metric::ZERO);
+}
+
+#[test]
+fn a_size_hole_that_only_a_thin_flow_meets_is_found_and_only_large_padding_clears_it() {
+    let narrow = |shape| f64::from(matches!(shape, Shape::Data(401..) | Shape::Padding(401..)));
+    let mut tunnel = Tunnel::new(&[(100, 5000.0), (900, 0.5)]);
+    assert!(tunnel.until(true, 4, narrow).is_some());
+    assert_eq!((tunnel.health.loss(), tunnel.until(false, 300, narrow)), (1.0, None));
+    assert!(tunnel.until(false, 15, |_| 0.0).is_some());
+}
+
+#[test]
+fn the_penalty_falls_in_steps_as_padding_passes() {
+    let (mut tunnel, mut penalties) = (Tunnel::new(&[(500, 1000.0)]), Vec::new());
+    tunnel.until(true, 1, hole);
+    for _ in 0..50 {
+        tunnel.step(|_| 0.0);
+        penalties.push(tunnel.health.penalty());
+    }
+    penalties.dedup();
+    assert!((4..=6).contains(&penalties.len()) && penalties.is_sorted_by(|a, b| a > b), "{penalties:?}");
+}
+
+#[test]
+fn padding_that_misleads_is_believed_later_each_time() {
+    let users_only = |shape| f64::from(matches!(shape, Shape::Data(_)));
+    let mut tunnel = Tunnel::new(&[(500, 1000.0)]);
+    for term in [0.0, 30.0, 60.0, 120.0, 240.0, 480.0, 480.0] {
+        assert_eq!(tunnel.until(true, 1, users_only), Some(0.4));
+        let away = tunnel.until(false, 1000, users_only).unwrap();
+        assert!((term..term + 10.0).contains(&away), "{away} s");
+    }
+}
+
+#[test]
+fn a_hole_that_comes_back_and_shows_in_the_padding_earns_no_such_term() {
+    let mut tunnel = Tunnel::new(&[(500, 1000.0)]);
+    for _ in 0..5 {
+        tunnel.until(true, 1, hole).unwrap();
+        tunnel.until(false, 5, hole);
+        assert!(tunnel.until(false, 10, |_| 0.0).is_some());
+    }
+}
+
+#[test]
+fn slight_loss_costs_but_is_no_failure() {
+    let mut tunnel = Tunnel::new(&[(500, 1000.0)]);
+    assert!(tunnel.until(true, 6, |_| 0.02).is_some());
+    assert_eq!(tunnel.until(false, 120, |_| 0.02), None);
+    assert!(tunnel.failures.is_empty() && (0.01..0.05).contains(&tunnel.health.loss()));
+}
+
+#[test]
+fn loss_under_one_in_a_hundred_costs_nothing_and_little_padding() {
+    for (loss, rate) in [(0.001, 1000.0), (0.008, 1000.0), (0.008, 10.0)] {
+        let mut tunnel = Tunnel::new(&[(500, rate)]);
+        assert_eq!(tunnel.until(true, 1800, |_| loss), None);
+        assert!(tunnel.padding_bytes < 1800 * 500, "{} bytes", tunnel.padding_bytes);
+    }
+}
+
+#[test]
+fn loss_that_our_load_explains_is_not_the_tunnels_unless_nothing_arrives() {
+    let mut tunnel = Tunnel::new(&[(500, 1000.0)]);
+    (0..3).for_each(|_| tunnel.step(|_| 0.4));
+    tunnel.loaded = true;
+    assert_eq!(tunnel.until(true, 60, |_| 0.4), None);
+    assert_eq!(tunnel.until(true, 1, hole), Some(0.4));
+}

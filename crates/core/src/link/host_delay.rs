@@ -1,0 +1,75 @@
+//! How long packets lie in this node before a forwarding thread runs, as under a CPU quota. Every path through the
+//! node is that much slower, so it is part of the cost of all its links.
+//!
+//! Control packets wait as data does, so the measurement goes on after the traffic has left. It is the median of
+//! the last few seconds' means: a single stall, however long, does not move it.
+
+use crate::{Span, Time, Waited};
+
+const SECONDS: usize = 7;
+/// How long a change takes to show.
+pub(crate) const NOTICED_AFTER: Span = Span::millis(3500);
+/// What an ordinary host takes to wake a thread. Twice this is the least change that is news.
+const ORDINARY: Span = Span(500);
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct HostDelay {
+    mark: Option<(Time, Waited)>,
+    means: [Span; SECONDS],
+    delay: Span,
+}
+
+impl HostDelay {
+    /// Says whether the delay has changed.
+    pub fn sample(&mut self, now: Time, waited: Waited) -> bool {
+        let (since, before) = *self.mark.get_or_insert((now, waited));
+        let packets = waited.packets.wrapping_sub(before.packets);
+        if now - since < Span::millis(900) || packets == 0 {
+            return false;
+        }
+        self.mark = Some((now, waited));
+        self.means.rotate_left(1);
+        self.means[SECONDS - 1] = Span(waited.micros.wrapping_sub(before.micros)) / packets;
+        let median = *self.means.clone().select_nth_unstable(SECONDS / 2).1;
+        let old = self.delay;
+        if median < ORDINARY {
+            self.delay = Span::ZERO;
+        } else if Span(median.0.abs_diff(self.delay.0)) > ORDINARY * 2 + median.max(self.delay) * 2 / 5 {
+            self.delay = median;
+        }
+        self.delay != old
+    }
+
+    pub fn get(&self) -> Span {
+        self.delay
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The delay in milliseconds after each second, given each second's mean in microseconds.
+    fn delays(means: &[u64]) -> Vec<u64> {
+        let (mut host, mut waited, mut now) = (HostDelay::default(), Waited::default(), Time(0));
+        host.sample(now, waited);
+        let second = |mean| {
+            now += Span::secs(1);
+            waited = Waited { packets: waited.packets + 10, micros: waited.micros + 10 * mean };
+            host.sample(now, waited);
+            host.get().0 / 1000
+        };
+        means.iter().map(second).collect()
+    }
+
+    #[test]
+    fn a_quota_shows_in_four_seconds_holds_steady_and_ends_in_four() {
+        let noisy = [28_000, 30_000, 27_000, 33_000, 21_000, 38_000, 25_000, 40, 40, 40, 40];
+        assert_eq!(delays(&noisy), [0, 0, 0, 27, 27, 27, 27, 27, 27, 27, 0]);
+    }
+
+    #[test]
+    fn neither_one_stall_nor_an_ordinary_busy_host_counts() {
+        assert_eq!(delays(&[80, 900, 750_000, 300_000, 1200, 700, 1100, 60, 900]), [0; 9]);
+    }
+}

@@ -1,0 +1,101 @@
+//! Tunnels and hosts that fail in part: real firewall rules, and a relay that is kept from running.
+
+use std::process::Stdio;
+use std::time::{Duration, Instant};
+
+use neap::control::Peer;
+use neap_core::Condition;
+use nix::sys::signal::Signal;
+
+use crate::world::{NEAP, Process, World};
+
+const TRIANGLE: [(usize, usize); 3] = [(1, 2), (1, 3), (3, 2)];
+
+impl World {
+    fn neap(&self, node: usize, arguments: &str) -> String {
+        self.run(node, &format!("{NEAP} {arguments} --socket {:?}", self.path(node, "sock")))
+    }
+
+    fn peer(&self, node: usize, neighbour: u16) -> Option<Peer> {
+        self.peers(node).into_iter().find(|peer| peer.neighbour_id == Some(neighbour))
+    }
+
+    fn until_data_goes_by(&self, neighbour: u16) {
+        let sent = || self.peer(1, neighbour).map(|peer| peer.sent_packets);
+        let before = sent();
+        self.until(&format!("data goes by node {neighbour}"), || sent() > before);
+    }
+}
+
+/// Node 2 drops what `rule` matches on its tunnel from node 1, which pings it with `ping`'s options.
+fn leaves_and_returns(world: &World, rule: &str, ping: &str) {
+    // However noisy the host, the direct tunnel is then the better one for as long as it works.
+    world.neap(3, "drain");
+    let mut pinger = world.shell(1, &format!("exec ping -q {ping} 10.9.0.2"));
+    let _pinger = Process(pinger.stdout(Stdio::null()).spawn().unwrap());
+    world.until_data_goes_by(2);
+
+    let chain = format!("type filter hook input priority 0; iifname to1 {rule} drop;");
+    world.run(2, &format!("nft 'table inet hole {{ chain input {{ {chain} }}; }}'"));
+    let began = Instant::now();
+    let is = |condition| world.peer(1, 2).is_some_and(|peer| peer.condition == condition);
+    world.until("the tunnel is lossy", || is(Condition::Lossy));
+    world
+        .until("a ping is answered", || world.attempt(1, &format!("ping {ping} -c1 -W0.1 10.9.0.2")).is_ok());
+    eprintln!("repaired after {:?}", began.elapsed());
+
+    let padding = || world.status(1).unwrap().counters.protocol.padding_sent;
+    let before = padding();
+    world.until("more padding has been lost", || padding() >= before + 3);
+    world.until_data_goes_by(3);
+    assert!(world.peer(1, 2).is_some_and(|peer| peer.loss > 0.5) && world.neap(1, "peers").contains("up, "));
+
+    world.run(2, "nft delete table inet hole");
+    let ended = Instant::now();
+    world.until("the tunnel is sound", || is(Condition::Sound));
+    world.until_data_goes_by(2);
+    eprintln!("back after {:?}", ended.elapsed());
+    let far = world.status(2).unwrap().counters;
+    assert_eq!((far.data.not_ours_drops, far.data.malformed_drops, far.protocol.malformed), (0, 0, 0));
+}
+
+#[test]
+fn traffic_leaves_a_tunnel_whose_firewall_drops_only_data_until_the_rule_goes() {
+    leaves_and_returns(&World::running(3, &TRIANGLE), "udp dport 6327 @th,64,8 >= 0x80", "-i0.01");
+}
+
+#[test]
+fn a_thin_flow_leaves_a_tunnel_that_drops_packets_of_over_400_bytes() {
+    leaves_and_returns(&World::running(3, &TRIANGLE), "meta length > 400", "-i2 -s400");
+}
+
+#[test]
+fn traffic_leaves_an_encrypted_tunnel_that_drops_packets_of_over_400_bytes() {
+    let mut world = World::new(3, &[]);
+    for (a, b) in TRIANGLE {
+        world.wire(a, b);
+        world.befriend(a, b, Some(&format!("192.168.{a}{b}.{b}")));
+        world.befriend(b, a, Some(&format!("192.168.{a}{b}.{a}")));
+    }
+    (1..=3).for_each(|node| world.start(node));
+    world.converge();
+    leaves_and_returns(&world, "meta length > 400", "-i0.01 -s1000");
+}
+
+#[test]
+fn a_relay_that_is_mostly_stopped_is_named_with_its_delay_though_no_data_crosses_it() {
+    let world = World::chain(3);
+    let throttle = || {
+        for (signal, ms) in [(Signal::SIGSTOP, 75), (Signal::SIGCONT, 25)] {
+            world.signal(2, signal);
+            std::thread::sleep(Duration::from_millis(ms));
+        }
+    };
+    world.until("node 1 knows that the relay is slow", || {
+        (0..5).for_each(|_| throttle());
+        world.peer(1, 2).is_some_and(|peer| peer.relay_delay_ms > 10.0)
+    });
+    assert!(world.neap(1, "why node3").contains("Slow relay: in node2, packets wait"));
+    assert!(world.neap(2, "status").contains("slow host"));
+    world.until("the relay is quick again", || world.status(2).unwrap().host_delay_ms < 10.0);
+}

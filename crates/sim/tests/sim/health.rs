@@ -1,0 +1,183 @@
+//! Tunnels and hosts that fail in part, each beside a longer path that works.
+
+use neap_judge::Report;
+use neap_sim::{Options, Trace, simulate};
+use serde_json::{Value, json};
+
+use crate::{flow, scenario, tunnel};
+
+struct Run {
+    report: Report,
+    trace: String,
+}
+
+impl Run {
+    /// From `a` to `z`, the way by `f` takes 10 ms and that by `s` 30, unless `tunnels` are given.
+    fn new(seed: u64, duration_s: u32, tunnels: Option<Value>, flows: Value, events: Value) -> Self {
+        let roads =
+            || json!([tunnel("a", "f", 5), tunnel("f", "z", 5), tunnel("a", "s", 15), tunnel("s", "z", 15)]);
+        let (scenario, mut trace) =
+            (scenario(duration_s, tunnels.unwrap_or_else(roads), flows, events), Vec::new());
+        let options = Options {
+            seed: Some(seed),
+            trace: Some(Trace::new(&mut trace, Vec::new())),
+            ..Options::default()
+        };
+        let report = simulate(&scenario, options, |_| {});
+        assert_eq!(report.exit_code(), 0, "{report}");
+        Self { report, trace: String::from_utf8(trace).unwrap() }
+    }
+
+    /// The times, from `since` on, of the lines that hold all the words.
+    fn times(&self, since: f64, words: &[&str]) -> Vec<f64> {
+        let lines = self.trace.lines().filter(|line| words.iter().all(|word| line.contains(word)));
+        lines.filter_map(|line| line.split(' ').next()?.parse().ok()).filter(|&at| at >= since).collect()
+    }
+
+    /// When the first flow took the road by `via`.
+    fn takes(&self, since: f64, via: &str) -> Vec<f64> {
+        let mut times = [" moved", " lit"]
+            .map(|how| self.times(since, &[" flow 0 ", &format!("{how} a {via}")]))
+            .concat();
+        times.sort_by(f64::total_cmp);
+        times
+    }
+
+    /// It leaves `f` once, within `within` of `from`, and comes back once, within a minute of `until`.
+    #[track_caller]
+    fn assert_away(&self, from: f64, within: f64, until: f64) {
+        let (left, back) = (self.takes(from, "s"), self.takes(from, "f"));
+        let in_time = matches!((&left[..], &back[..]), (&[left], &[back])
+            if left < from + within && (until..until + 60.0).contains(&back));
+        assert!(in_time, "left at {left:?}, back at {back:?}\n{}", self.report);
+    }
+}
+
+fn set(at_s: f64, field: &str, value: Value) -> Value {
+    let mut event = json!({"at_s": at_s, "do": "set", "a": "f", "b": "z", field: value});
+    if field == "delay_ms" {
+        event["delay_back_ms"] = value;
+    }
+    event
+}
+
+/// The way by `s` takes only 13 ms.
+fn close_roads() -> Option<Value> {
+    Some(json!([tunnel("a", "f", 5), tunnel("f", "z", 5), tunnel("a", "s", 6), tunnel("s", "z", 7)]))
+}
+
+fn sized(rate_mbit: f64, packet_bytes: u32) -> Value {
+    json!({"from": "a", "to": "z", "rate_mbit": rate_mbit, "packet_bytes": packet_bytes})
+}
+
+#[test]
+fn traffic_stays_out_of_a_black_hole_for_as_long_as_it_lasts_however_thin_it_is() {
+    let bulk = json!({"from": "a", "to": "z", "rate_mbit": 500, "kind": "bulk"});
+    let thin = flow("a", "z", 0.002);
+    for (flows, within) in
+        [(json!([flow("a", "z", 5.0)]), 1.5), (json!([thin]), 5.0), (json!([thin, bulk]), 3.0)]
+    {
+        let events = json!([set(20.0, "data_loss", json!(1)), set(200.0, "data_loss", json!(0))]);
+        Run::new(1, 270, None, flows, events).assert_away(20.0, within, 200.0);
+    }
+}
+
+#[test]
+fn a_size_hole_is_left_even_for_one_thin_flow_among_many_small_packets() {
+    let alone = json!([sized(5.0, 1200)]);
+    for (flows, within) in [(alone, 1.5), (json!([sized(0.005, 1200), sized(5.0, 100)]), 5.0)] {
+        let events = json!([set(20.0, "max_bytes", json!(400)), set(200.0, "max_bytes", Value::Null)]);
+        Run::new(1, 270, close_roads(), flows, events).assert_away(20.0, within, 200.0);
+    }
+}
+
+#[test]
+fn a_new_epoch_does_not_clear_a_black_hole() {
+    let [cut, mend] =
+        [(50, "cut"), (55, "mend")].map(|(at_s, verb)| json!({"at_s": at_s, "do": verb, "a": "f", "b": "z"}));
+    let events = json!([set(20.0, "data_loss", json!(1)), cut, mend, set(100.0, "data_loss", json!(0))]);
+    let run = Run::new(1, 170, None, json!([flow("a", "z", 5.0)]), events);
+    assert_eq!(run.times(50.0, &[" up f > z"]).len(), 1);
+    run.assert_away(20.0, 1.5, 100.0);
+}
+
+#[test]
+fn the_hold_yields_to_a_tunnel_that_turns_lossy_or_far_slower() {
+    let faults = [
+        ("loss", 0.1, 0.0),
+        ("loss", 0.2, 0.0),
+        ("loss", 0.6, 0.0),
+        ("data_loss", 0.2, 0.0),
+        ("delay_ms", 60.0, 5.0),
+    ];
+    for (field, bad, good) in faults {
+        // The move back to the shorter road at 20 s starts the hold.
+        let [long, short] = [(0.0, 40), (20.0, 5)].map(|(at_s, ms)| set(at_s, "delay_ms", json!(ms)));
+        let events = json!([long, short, set(40.0, field, json!(bad)), set(110.0, field, json!(good))]);
+        let run = Run::new(1, 180, None, json!([flow("a", "z", 5.0)]), events);
+        assert!(matches!(run.takes(20.0, "f")[..], [at, ..] if at < 40.0), "{field}");
+        run.assert_away(40.0, 3.0, 110.0);
+    }
+}
+
+#[test]
+fn a_very_lossy_tunnel_draws_no_traffic_when_it_comes_back_up() {
+    for seed in 0..20 {
+        let flows = json!([flow("a", "z", 1.0), flow("z", "a", 1.0)]);
+        let run = Run::new(seed, 150, None, flows, json!([set(15.0, "loss", json!(0.7))]));
+        assert!(run.takes(20.0, "f").is_empty() && run.report.last_minute.loss == 0.0, "seed {seed}");
+    }
+}
+
+#[test]
+fn loss_of_two_in_a_hundred_is_left_in_seconds_and_half_of_one_is_not() {
+    let leaves = |loss| {
+        let run = Run::new(
+            1,
+            200,
+            close_roads(),
+            json!([flow("a", "z", 5.0)]),
+            json!([set(20.0, "loss", json!(loss))]),
+        );
+        assert!(run.takes(20.0, "f").is_empty());
+        run.takes(20.0, "s").first().map(|at| at - 20.0)
+    };
+    assert!(leaves(0.02).is_some_and(|after| after < 10.0) && leaves(0.005).is_none());
+}
+
+#[test]
+fn traffic_goes_round_a_throttled_relay_until_the_throttle_ends() {
+    let throttle = |at_s, run_ms| json!({"at_s": at_s, "do": "throttle", "node": "f", "run_ms": run_ms, "period_ms": 100});
+    for seed in 0..5 {
+        let events = json!([throttle(10, 25), throttle(300, 100)]);
+        let run = Run::new(seed, 370, close_roads(), json!([flow("a", "z", 2.0)]), events);
+        run.assert_away(10.0, 10.0, 300.0);
+    }
+}
+
+#[test]
+fn a_spike_of_delay_ends_no_epoch_and_a_cut_is_repaired_as_soon_as_ever() {
+    let spikes = [20.0, 57.1, 94.2]
+        .into_iter()
+        .flat_map(|at_s| [set(at_s, "delay_ms", json!(305)), set(at_s + 0.3, "delay_ms", json!(5))]);
+    let events: Value = spikes.collect();
+    for flows in [json!([]), json!([flow("a", "z", 1.0)])] {
+        assert!(Run::new(1, 110, None, flows, events.clone()).times(0.0, &[" down "]).is_empty());
+    }
+    for one_way in [false, true] {
+        let cut = json!([{"at_s": 20, "do": "cut", "a": "f", "b": "z", "one_way": one_way}]);
+        let left = Run::new(1, 30, None, json!([flow("a", "z", 1.0)]), cut).takes(20.0, "s");
+        assert!(matches!(left[..], [at] if at < 20.3), "{left:?}");
+    }
+}
+
+#[test]
+fn equal_jittery_paths_do_not_swap() {
+    let jittery = |(a, b)| json!({"a": a, "b": b, "delay_ms": 10, "rate_mbit": 100, "jitter_ms": 2.5});
+    let tunnels = Value::from([("a", "f"), ("f", "z"), ("a", "s"), ("s", "z")].map(jittery));
+    for seed in 0..4 {
+        let flows = json!([flow("a", "z", 1.0), flow("z", "a", 1.0)]);
+        let moves = Run::new(seed, 3600, Some(tunnels.clone()), flows, json!([])).times(10.0, &[" moved"]);
+        assert!(moves.len() <= 1, "seed {seed}: {moves:?}");
+    }
+}
