@@ -18,6 +18,8 @@ const MOST_BYTES: usize = 1 << 20;
 
 pub struct ChangeLog {
     lines: String,
+    /// The time of the first line since the last flush. What changes in one turn of routing is one change.
+    stamp: Option<Duration>,
     lost: u64,
     writer: Option<(SyncSender<String>, JoinHandle<()>)>,
 }
@@ -42,12 +44,13 @@ impl ChangeLog {
             }
         };
         let thread = thread::Builder::new().name("changes".into()).spawn(write)?;
-        Ok(Self { lines: String::new(), lost: 0, writer: Some((sender, thread)) })
+        Ok(Self { lines: String::new(), stamp: None, lost: 0, writer: Some((sender, thread)) })
     }
 
     pub fn add(&mut self, line: Arguments<'_>) {
         if self.lines.len() < MOST_BYTES {
-            let _ = writeln!(self.lines, "{} {line}", sys::unix_time().as_micros());
+            let _ =
+                writeln!(self.lines, "{} {line}", self.stamp.get_or_insert_with(sys::unix_time).as_micros());
         } else {
             self.lost += 1;
         }
@@ -55,6 +58,7 @@ impl ChangeLog {
 
     /// Hands over the lines so far, if the writer has room. Otherwise they wait for the next call.
     pub fn flush(&mut self) {
+        self.stamp = None;
         let Some((sender, _)) = self.writer.as_ref().filter(|_| !self.lines.is_empty()) else { return };
         match sender.try_send(std::mem::take(&mut self.lines)) {
             Err(TrySendError::Full(lines)) => self.lines = lines,
@@ -85,6 +89,23 @@ impl Drop for ChangeLog {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn the_lines_of_one_turn_have_one_time() {
+        let (reader, writer) = io::pipe().unwrap();
+        let mut log = ChangeLog::to(writer).unwrap();
+        for line in 1..=3 {
+            log.add(format_args!("up {line}"));
+            thread::sleep(Duration::from_millis(1));
+            if line == 2 {
+                log.flush();
+            }
+        }
+        drop(log);
+        let text = io::read_to_string(reader).unwrap();
+        let times: Vec<_> = text.lines().map(|line| line.split(' ').next()).collect();
+        assert!(times[0] == times[1] && times[1] != times[2], "{text}");
+    }
 
     #[test]
     fn a_stuck_disk_holds_nobody_up_and_every_line_is_written_or_counted() {

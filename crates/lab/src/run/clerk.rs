@@ -106,13 +106,13 @@ impl<'a> Clerk<'a> {
         }
     }
 
-    fn probe(&mut self, Outcome { flow, sent, last_seen, nodes, fate, regular, bytes }: Outcome) {
+    fn probe(&mut self, Outcome { flow, sent, last_seen, nodes, detour, fate, regular, bytes }: Outcome) {
         let straggler = self.stragglers.remove(&(flow, sent));
         let fate = if straggler { Fate::Congested } else { fate };
         let flow = flow as usize;
         self.nodes.clear();
         self.nodes.extend(nodes.iter().copied().map(NodeIx::from));
-        self.judge.packet(Packet { flow, sent, last_seen, nodes: &self.nodes, detour: false, fate });
+        self.judge.packet(Packet { flow, sent, last_seen, nodes: &self.nodes, detour, fate });
         if straggler {
             return;
         }

@@ -62,6 +62,7 @@ pub struct Outcome {
     pub sent: Nanos,
     pub last_seen: Nanos,
     pub nodes: Nodes,
+    pub detour: bool,
     pub fate: Fate,
     pub regular: bool,
     pub bytes: u16,

@@ -37,6 +37,8 @@ impl Trail {
     const BYTES: usize = 8;
     /// Where it lies in a marker.
     const IN_MARKER: usize = 12;
+    /// The top bit of the number is [`Marker::detour`].
+    const DETOUR: u32 = 1 << 31;
 
     /// Of a probe that ends at `end`.
     pub fn of_probe(end: usize) -> Self {
@@ -48,14 +50,22 @@ impl Trail {
         Self(end - Self::BYTES)
     }
 
-    pub fn read(self, packet: &[u8]) -> Option<u32> {
+    fn word(self, packet: &[u8]) -> Option<u32> {
         let both = u64::from_be_bytes(*packet.get(self.0..)?.first_chunk()?);
-        Some((both >> 32) as u32).filter(|&path| path == !both as u32)
+        Some((both >> 32) as u32).filter(|&word| word == !both as u32)
+    }
+
+    fn set_word(self, packet: &mut [u8], word: u32) {
+        let both = u64::from(word) << 32 | u64::from(!word);
+        packet[self.0..][..Self::BYTES].copy_from_slice(&both.to_be_bytes());
+    }
+
+    pub fn read(self, packet: &[u8]) -> Option<u32> {
+        Some(self.word(packet)? & !Self::DETOUR)
     }
 
     pub fn write(self, packet: &mut [u8], path: u32) {
-        let both = u64::from(path) << 32 | u64::from(!path);
-        packet[self.0..][..Self::BYTES].copy_from_slice(&both.to_be_bytes());
+        self.set_word(packet, path | self.word(packet).unwrap_or(0) & Self::DETOUR);
     }
 }
 
@@ -67,6 +77,8 @@ pub struct Marker {
     pub sent: Nanos,
     /// The nodes visited so far: see [`super::paths`].
     pub path: u32,
+    /// It has been seen with waypoints in its header.
+    pub detour: bool,
     /// The size of the whole probe.
     pub bytes: u16,
     /// It is one of its flow's regular probes, and no extra one.
@@ -83,6 +95,7 @@ impl Marker {
             flow: word(0),
             sent: u64::from(word(4)) << 32 | u64::from(word(8)),
             path: Trail(Trail::IN_MARKER).read(tail).filter(|_| tail[22..] == MAGIC)?,
+            detour: word(Trail::IN_MARKER) & Trail::DETOUR != 0,
             bytes: size & !1,
             regular: size & 1 == 1,
         })
@@ -93,12 +106,17 @@ impl Marker {
         Self::read(packet.get(..trail.0 + MARKER_BYTES - Trail::IN_MARKER)?)
     }
 
+    /// Notes whether the daemon's datagram around the probe has waypoints, which its first byte counts.
+    fn carried_in(self, datagram: &[u8]) -> Self {
+        Self { detour: self.detour || matches!(datagram, [0x81..0xc0, ..]), ..self }
+    }
+
     /// Writes the marker over the end of `bytes`.
     pub fn write(&self, bytes: &mut [u8]) {
         let tail: &mut [u8; MARKER_BYTES] = bytes.last_chunk_mut().expect("a probe has room for its marker");
         tail[..4].copy_from_slice(&self.flow.to_be_bytes());
         tail[4..12].copy_from_slice(&self.sent.to_be_bytes());
-        Trail(Trail::IN_MARKER).write(tail, self.path);
+        Trail(Trail::IN_MARKER).set_word(tail, self.path | if self.detour { Trail::DETOUR } else { 0 });
         tail[20..22].copy_from_slice(&(self.bytes | u16::from(self.regular)).to_be_bytes());
         tail[22..].copy_from_slice(&MAGIC);
     }
@@ -156,6 +174,7 @@ pub fn classify(packet: &[u8]) -> Kind {
     }
     match find_probe(packet) {
         Kind::Other if is_own => find_last_piece(&packet[HEADERS..]),
+        Kind::Probe(marker) if is_own => Kind::Probe(marker.carried_in(&packet[HEADERS..])),
         kind => kind,
     }
 }
@@ -165,6 +184,7 @@ pub fn classify_opened(datagram: &[u8]) -> Kind {
     match find_probe(datagram) {
         _ if datagram.first().is_some_and(|&first| first < 0x80) => Kind::Control,
         Kind::Other => find_last_piece(datagram),
+        Kind::Probe(marker) => Kind::Probe(marker.carried_in(datagram)),
         kind => kind,
     }
 }
@@ -220,7 +240,8 @@ pub fn starts_ipv6(bytes: &[u8], protocol: u8) -> bool {
 mod tests {
     use super::*;
 
-    const MARKER: Marker = Marker { flow: 7, sent: 5_000_000_000, path: 3, bytes: 100, regular: true };
+    const MARKER: Marker =
+        Marker { flow: 7, sent: 5_000_000_000, path: 3, detour: false, bytes: 100, regular: true };
 
     fn probe() -> Vec<u8> {
         let mut packet = Vec::new();
@@ -251,6 +272,21 @@ mod tests {
         let (first, last) = ([&[0xf4], &probe()[..52]].concat(), [&[0xf4], &probe()[52..], &[0; 4]].concat());
         assert_eq!([&first, &last].map(|it| classify_opened(it)), [Kind::Other, Kind::Probe(MARKER)]);
         assert_eq!([&first, &last].map(|it| classify(&wrap(UDP, &[it]))), [Kind::Other, Kind::Probe(MARKER)]);
+    }
+
+    #[test]
+    fn a_probe_that_has_had_waypoints_says_so_to_the_end() {
+        let detoured = Marker { detour: true, ..MARKER };
+        let mut packet = wrap(UDP, &[&[0x82, 1, 2], &probe()]);
+        assert_eq!([classify(&packet), classify_opened(&packet[HEADERS..])], [Kind::Probe(detoured); 2]);
+        packet[HEADERS] = 0x80;
+        let (sum, trail) = (fold(sum_words(&packet)), Trail::of_probe(packet.len()));
+        detoured.write(&mut packet);
+        trail.write(&mut packet, 9);
+        assert_eq!(
+            (classify(&packet), fold(sum_words(&packet))),
+            (Kind::Probe(Marker { path: 9, ..detoured }), sum)
+        );
     }
 
     #[test]

@@ -140,12 +140,15 @@ impl<'a> Recorder<'a> {
     }
 
     fn conclude(&mut self, at: Nanos, marker: Marker, last_seen: Nanos, fate: Fate) {
-        let Marker { flow, sent, path, regular, bytes } = marker;
+        let Marker { flow, sent, path, detour, regular, bytes } = marker;
         // A user's command can send anything, even something that looks like a probe.
         if sent >= self.zero && (flow as usize) < self.lab.scenario.flows.len() {
             let (sent, last_seen, nodes) =
                 (self.time(sent), self.time(last_seen), self.lab.paths.nodes(path));
-            self.find(at, Finding::Probe(Outcome { flow, sent, last_seen, nodes, fate, regular, bytes }));
+            self.find(
+                at,
+                Finding::Probe(Outcome { flow, sent, last_seen, nodes, detour, fate, regular, bytes }),
+            );
             self.busy_until = self.busy_until.max(at);
         }
     }
