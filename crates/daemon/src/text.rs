@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use neap_core::{Cause, DownReason, NodeId};
+use neap_core::{Cause, Condition, DownReason, NodeId};
 use neap_packet::{Conflict, ConflictKind};
 
 pub fn cause(cause: Cause) -> &'static str {
@@ -47,6 +47,16 @@ pub fn conflict(conflict: &Conflict, name: impl Fn(NodeId) -> String) -> String 
         ConflictKind::Shared => {
             format!("{node} and {other} both announce {prefix}; each sender uses the nearest")
         }
+    }
+}
+
+pub fn condition(condition: Condition, loss: f64) -> String {
+    match condition {
+        Condition::Sound => "carries data again".into(),
+        Condition::Lossy => {
+            format!("loses {:.0}% of some packets, so other paths are preferred", loss * 100.0)
+        }
+        Condition::Suspended => "suspended: one end has stopped hearing the other".into(),
     }
 }
 

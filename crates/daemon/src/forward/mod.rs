@@ -53,6 +53,7 @@ pub struct Plane {
     pub inbox: Arc<Inbox>,
     pub totals: Totals,
     pub traffic: Arc<Traffic>,
+    pub waits: meter::Waits,
     epoll: Epoll,
 }
 
@@ -68,6 +69,7 @@ impl Plane {
             inbox,
             totals: Totals::default(),
             traffic: Arc::default(),
+            waits: meter::Waits::default(),
             epoll,
         })
     }
@@ -100,7 +102,7 @@ impl Plane {
     }
 
     pub fn meters<'a>(&'a self, now: Time, links: &'a [Arc<LinkMeter>]) -> Meters<'a> {
-        Meters { now, links, traffic: &self.traffic }
+        Meters { now, links, traffic: &self.traffic, waits: &self.waits }
     }
 
     /// Datagrams that the kernel dropped before they could be read.
