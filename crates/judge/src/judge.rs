@@ -11,7 +11,7 @@ use crate::load::Loads;
 use crate::locality::Locality;
 use crate::paths::Bounds;
 use crate::report::{self, LastMinute, Overall, Series};
-use crate::restart::RoundTrips;
+use crate::restart::Restarts;
 use crate::room::{Fullness, Room};
 use crate::routes::{Routes, Steered};
 use crate::sightings::{Sightings, distinct};
@@ -42,7 +42,7 @@ pub struct Judge<'a> {
     routes: Routes<'a>,
     sightings: Sightings,
     unrouted: Unrouted,
-    round_trips: RoundTrips,
+    restarts: Restarts<'a>,
     loop_search: LoopSearch,
 
     converged: Option<Nanos>,
@@ -80,7 +80,7 @@ impl<'a> Judge<'a> {
             routes: Routes::new(scenario),
             sightings: Sightings::new(scenario),
             unrouted: Unrouted::new(setup.mode),
-            round_trips: RoundTrips::new(scenario),
+            restarts: Restarts::new(scenario, setup.mode),
             loop_search: LoopSearch::new(scenario.nodes.len()),
             setup,
             timeline,
@@ -186,33 +186,37 @@ impl<'a> Judge<'a> {
     /// A daemon was started again. This, [`Self::control_packet`] and [`Self::relayed`] must come in order of
     /// time for each tunnel. The other two matter only on tunnels of a node that was restarted.
     pub fn node_started(&mut self, node: NodeIx, at: Nanos) {
-        self.round_trips.node_started(self.scenario, node, at);
+        self.restarts.add(node, at, None);
+    }
+
+    /// In [`Mode::Sim`]: a daemon is back from a pause, and must hear its neighbours afresh as if it had restarted.
+    pub fn node_returned(&mut self, node: NodeIx, at: Nanos) {
+        self.restarts.add(node, at, Some(at));
+    }
+
+    /// In [`Mode::Sim`]: the sender of `dir`, which has restarted, has heard this from its far end.
+    pub fn heard(&mut self, dir: DirIx, at: Nanos, heard: Heard) {
+        self.restarts.heard(dir, at, heard);
     }
 
     /// A control packet that entered `dir` at `sent` and comes out at `arrives`. Call it at either time.
     pub fn control_packet(&mut self, dir: DirIx, sent: Nanos, arrives: Nanos) {
-        self.round_trips.control_packet(dir, sent, arrives);
+        self.restarts.control_packet(dir, sent, arrives);
     }
 
     /// The sender of `dir` put another node's data packet on it.
     pub fn relayed(&mut self, dir: DirIx, at: Nanos) {
-        if self.awaits_round_trip(dir, at) {
-            let (node, next) = self.scenario.ends(dir);
+        let (node, next) = self.scenario.ends(dir);
+        self.restarts.open(node, at);
+        if let Some(lacking) = self.restarts.lacks(dir, at) {
             let [node, next] = [node, next].map(|node| &self.scenario.nodes[node].name);
-            self.early_transit.add(at, || format!("{node} relayed to {next} before a round trip with it"));
+            self.early_transit.add(at, || format!("{node} relayed to {next} before {lacking}"));
         }
     }
 
-    /// Whether the sender of `dir` was restarted and has had no control round trip over it by `at`. Anything
-    /// that it relays there is early, so callers may skip [`Self::relayed`] while this is false.
-    pub fn awaits_round_trip(&self, dir: DirIx, at: Nanos) -> bool {
-        self.round_trips.awaited(dir, at)
-    }
-
-    /// A restarted node announced a route to another node before it had heard fresh announcements.
-    pub fn announced_early(&mut self, node: NodeIx, at: Nanos) {
-        let node = &self.scenario.nodes[node].name;
-        self.early_transit.add(at, || format!("{node} offered transit before it heard fresh announcements"));
+    /// In [`Mode::Sim`]: a node that has restarted announced a route to another node.
+    pub fn offered_transit(&mut self, node: NodeIx, at: Nanos) {
+        self.restarts.open(node, at);
     }
 
     /// Before time 0, `node` gave `dest` this next hop. The last call counts.
@@ -322,6 +326,7 @@ impl<'a> Judge<'a> {
         self.tracks.iter_mut().enumerate().for_each(|(flow, track)| track.finish(timeline, flow));
         self.locality.close();
         self.routes.close();
+        self.restarts.count_early(timeline, &self.fullness, &mut self.early_transit);
         let losses = self.delivery.losses();
         let repairs = outage::assess(timeline, &self.tracks, &losses);
 
@@ -432,7 +437,7 @@ impl<'a> Judge<'a> {
             early_transit: self.early_transit,
             slow_flows: slow_flows.too_long,
             stuck_flows,
-            restarts: self.round_trips.restarts,
+            restarts: self.restarts.count,
             judged_for_delay: slow_flows.judged,
             judged_for_loss: stuck::judged(scenario),
         };

@@ -56,6 +56,14 @@ pub enum Fate {
     Lost,
 }
 
+/// How much a restarted node has heard from a neighbour, in packets made after that neighbour heard from it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Heard {
+    Routes,
+    /// The whole table.
+    Table,
+}
+
 /// What became of a flow's traffic for a short while: one packet, or a tick of fluid.
 #[derive(Clone, Copy, Debug)]
 pub struct Sample {

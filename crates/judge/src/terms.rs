@@ -8,6 +8,8 @@ use crate::Mode;
 pub const SETTLING: Nanos = 10 * SECOND;
 /// How long the news of an event may take to arrive.
 pub const NOTICING: Nanos = 3 * SECOND;
+/// After a pause this long the news has spread and been acted on, and what the node knew is no better than a disk.
+pub const ABSENCE: Nanos = 2 * NOTICING;
 /// The least time between two changes of a route, unless one of them is excused.
 pub const HOLD: Nanos = 60 * SECOND;
 /// A flow may be slow for less than this on end. No shorter run can test flapping or Locality.

@@ -47,7 +47,8 @@ fn hostile_names_stay_text_in_pages_and_pictures() {
         Setup { mode: Mode::Sim, subject: "<img>".into(), seed: 0, packet_bytes: 0, sees_tables: true };
     let mut judge = Judge::new(&scenario, setup);
     judge.tunnel_sample(TunnelSample { dir: 0, at: 0, span: SECOND, offered_bits: 1e5, queue_delay: 0 });
-    judge.announced_early(0, 0);
+    judge.node_started(0, 0);
+    judge.offered_transit(0, 0);
     let folder = tempfile::tempdir().unwrap();
     fs::write(folder.path().join("r.json"), serde_json::to_string(&judge.finish()).unwrap()).unwrap();
     for out in ["page.html", "plots.svg"] {

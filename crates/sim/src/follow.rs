@@ -22,8 +22,9 @@ impl World<'_, '_> {
             match note {
                 Note::Published { node, table, routes } => self.publish(node, table, routes),
                 Note::DeclaredDead(dir) => self.judge.link_down(dir, time),
-                Note::AnnouncedEarly(node) => self.judge.announced_early(node, time),
-                Note::MayRelay(node, may) => self.tracers.may_relay[node] = may,
+                Note::Returned(node) => self.judge.node_returned(node, time),
+                Note::Heard(dir, heard) => self.judge.heard(dir, time, heard),
+                Note::Offered(node) => self.judge.offered_transit(node, time),
                 Note::Control { dir, arrives } => self.judge.control_packet(dir, time, arrives - self.zero),
                 Note::Trace(line) => self.trace_line(&line),
             }

@@ -1,33 +1,35 @@
-//! The simulator's own reckoning of when a started node may begin to relay, for the Safe restart promise.
+//! What a node has heard and said since it restarted, read off its control packets for the Safe restart promise.
 //!
-//! It may once every neighbour with which it has an epoch has delivered a whole table, made after hearing from
-//! this life of the node. It must wait a second for neighbours that have not answered, and need not wait more
-//! than three in all. The same holds for a node that has lost all its epochs in a pause.
+//! The judge decides whether that was enough, from the scenario and with no timeout.
 
-use neap_core::{Span, Time};
+use neap_core::{NodeId, announced};
+use neap_judge::Heard;
 
-const WAIT_FOR_ANSWERS: Span = Span::secs(1);
-const WAIT_FOR_TABLES: Span = Span::secs(3);
-
-/// Exists while the node must not relay.
 pub struct Gate {
-    closed_at: Time,
-    has_table: Vec<bool>,
+    /// For each link, the most that has come over it.
+    heard: Vec<Option<Heard>>,
+    has_offered: bool,
 }
 
 impl Gate {
-    pub fn new(now: Time, links: usize) -> Self {
-        Self { closed_at: now, has_table: vec![false; links] }
+    pub fn new(links: usize) -> Self {
+        Self { heard: vec![None; links], has_offered: false }
     }
 
-    pub fn table_arrived(&mut self, link: usize) {
-        self.has_table[link] = true;
+    /// Takes a packet that was made after its sender had heard from this life of the node. Returns any news.
+    pub fn hear(&mut self, link: usize, datagram: &[u8]) -> Option<Heard> {
+        let said = (self.heard[link] < Some(Heard::Table)).then(|| announced(datagram))?;
+        let some = (!said.routes.is_empty()).then_some(Heard::Routes);
+        let news =
+            said.end_of_table.then_some(Heard::Table).or(some).filter(|&it| Some(it) > self.heard[link])?;
+        self.heard[link] = Some(news);
+        Some(news)
     }
 
-    pub fn may_open(&self, now: Time, has_epoch: impl Fn(usize) -> bool) -> bool {
-        let waited = now - self.closed_at;
-        let excused = |link| waited >= WAIT_FOR_ANSWERS && !has_epoch(link);
-        waited >= WAIT_FOR_TABLES
-            || self.has_table.iter().enumerate().all(|(link, &has)| has || excused(link))
+    /// Whether this is the first packet in which `me` offers a route to another node.
+    pub fn first_offer(&mut self, me: NodeId, datagram: &[u8]) -> bool {
+        let first = !self.has_offered && announced(datagram).routes.iter().any(|&dest| dest != me);
+        self.has_offered |= first;
+        first
     }
 }

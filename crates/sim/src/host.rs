@@ -6,9 +6,11 @@
 use std::net::{IpAddr, Ipv6Addr};
 
 use neap_core::{
-    Arrival, DownReason, Event, Law, LinkId, MAX_NAME, NextHops, Rate, Record, Router, Table, announced,
-    can_wait, is_control,
+    Arrival, DownReason, Event, Law, LinkId, MAX_NAME, NextHops, Rate, Record, Router, Table, can_wait,
+    is_control,
 };
+use neap_judge::Heard;
+use neap_judge::terms::ABSENCE;
 use neap_scenario::{Class, DirIx, Nanos, NodeIx, Scenario};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
@@ -45,9 +47,12 @@ pub enum Note {
         routes: Vec<(NodeIx, Option<NextHops>)>,
     },
     DeclaredDead(DirIx),
-    AnnouncedEarly(NodeIx),
-    /// By the simulator's own reckoning the node may relay from now on, or may not.
-    MayRelay(NodeIx, bool),
+    /// A pause has left the node with nothing that it may trust.
+    Returned(NodeIx),
+    /// A node that has restarted or returned has fresh announcements from the far end of its direction.
+    Heard(DirIx, Heard),
+    /// Such a node has offered transit for the first time.
+    Offered(NodeIx),
     /// A control packet from or to a restarted node was sent, and will arrive.
     Control {
         dir: DirIx,
@@ -186,8 +191,7 @@ impl Group {
         node.router = Some(router);
         node.life += 1;
         node.ports_before_pause = None;
-        node.gate = Some(Gate::new(local, node.links.len()));
-        self.notes.push((now, Note::MayRelay(node.at, false)));
+        node.gate = (node.life > 1).then(|| Gate::new(node.links.len()));
         self.run_node(now, index, around);
     }
 
@@ -210,11 +214,7 @@ impl Group {
             }
         } else if node.router.is_some() && !node.paused {
             self.totals.wakes += 1;
-            let could_relay = node.gate.is_none();
-            receive_and_advance(now, node, around.routed);
-            if could_relay != node.gate.is_none() {
-                self.notes.push((now, Note::MayRelay(node.at, !could_relay)));
-            }
+            receive_and_advance(now, node, around.routed, &mut self.notes);
             self.publish(now, index, around);
             self.transmit(now, index, around);
             self.sleep(now, index);
@@ -259,8 +259,8 @@ impl Group {
             let readings = Readings { now, node: node.at, links: &node.links, routed: around.routed };
             let Some(id) = router.poll_transmit(local, &readings, &mut self.datagram) else { return };
             let me = node_id(node.at);
-            if node.gate.is_some() && announced(&self.datagram).routes.iter().any(|&dest| dest != me) {
-                self.notes.push((now, Note::AnnouncedEarly(node.at)));
+            if node.gate.as_mut().is_some_and(|gate| gate.first_offer(me, &self.datagram)) {
+                self.notes.push((now, Note::Offered(node.at)));
             }
             let (link, size) = (&mut node.links[id.index()], self.datagram.len() + HEADER_BYTES);
             self.control_bytes += size as u64;
@@ -300,18 +300,20 @@ impl Group {
     }
 }
 
-fn receive_and_advance(now: Nanos, node: &mut Node, routed: &Routed) {
+fn receive_and_advance(now: Nanos, node: &mut Node, routed: &Routed, notes: &mut Vec<(Nanos, Note)>) {
     let local = node.clock.read(now);
-    node.last_run = now;
-    // The gate that applies if this turn shows that a pause has cost the node all its epochs. A handshake begun
-    // before the pause may be completed, table and all, by the packets that have waited.
-    let mut resumed = node.ports_before_pause.take().map(|ports| (Gate::new(local, ports.len()), ports));
+    let absent = now - std::mem::replace(&mut node.last_run, now) >= ABSENCE;
+    // The gate that applies if the pause was long, or this turn shows that it has cost the node all its epochs. A
+    // handshake begun before the pause may be completed, table and all, by the packets that have waited.
+    let mut resumed = node.ports_before_pause.take().map(|ports| (Gate::new(ports.len()), ports));
+    let first_note = notes.len();
     while let Some((arrived, link, control)) = node.next_control(now) {
         node.links[link.index()].heard_life = control.sender_life;
         for gate in node.gate.iter_mut().chain(resumed.as_mut().map(|resumed| &mut resumed.0)) {
-            if control.receiver_life == node.life && announced(&control.bytes).end_of_table {
-                gate.table_arrived(link.index());
-            }
+            let news = (control.receiver_life == node.life).then(|| gate.hear(link.index(), &control.bytes));
+            notes.extend(
+                news.flatten().map(|news| (now, Note::Heard(node.links[link.index()].dir as DirIx, news))),
+            );
         }
         let data = node.links[link.index()].counts.received.behind(control.data_ahead);
         if let Some(router) = &mut node.router {
@@ -323,10 +325,11 @@ fn receive_and_advance(now: Nanos, node: &mut Node, routed: &Routed) {
 
     let port = |link: usize| router.table().port(LinkId(link as u16));
     if let Some((gate, before)) = resumed
-        && before.iter().enumerate().all(|(link, &old)| old.is_none() || old != port(link))
-        && before.iter().any(Option::is_some)
+        && (absent
+            || before.iter().enumerate().all(|(link, &old)| old.is_none() || old != port(link))
+                && before.iter().any(Option::is_some))
     {
         node.gate = Some(gate);
+        notes.insert(first_note, (now, Note::Returned(node.at)));
     }
-    node.gate.take_if(|gate| gate.may_open(local, |link| port(link).is_some()));
 }

@@ -54,8 +54,6 @@ pub struct Tracers {
     /// all data. The wires themselves are in other threads' caches, and so are the nodes with their slices.
     delays: Vec<Option<(Nanos, usize)>>,
     pub slices: Vec<Slices>,
-    /// For each node, whether the simulator's own restart gate is open.
-    pub may_relay: Vec<bool>,
     next_routine: usize,
     routine_credit: f64,
     interesting: VecDeque<u32>,
@@ -73,7 +71,6 @@ impl Tracers {
             rng,
             delays: (0..scenario.dirs()).map(|dir| delay(0, fleet.wire(dir))).collect(),
             slices: vec![Slices::default(); scenario.nodes.len()],
-            may_relay: vec![false; scenario.nodes.len()],
             next_routine: 0,
             routine_credit: 0.0,
             interesting: VecDeque::new(),
@@ -190,9 +187,6 @@ impl World<'_, '_> {
             };
         if !trail.is_empty() {
             self.judge.relayed(dir, time);
-            if !self.tracers.may_relay[at] {
-                self.judge.announced_early(at, time);
-            }
         }
         let fits = |way: &(Nanos, usize)| self.fluid.flows[tracer.flow].bytes <= way.1;
         let Some((delay, _)) = self.tracers.delays[dir].filter(fits) else {

@@ -1,9 +1,7 @@
 //! Which events are restarts, after which a node must hear from a neighbour before it relays to it.
 
-use neap_scenario::{Action, Nanos, NodeIx, SECOND, Scenario};
-
-/// After a pause this long every neighbour has given the node up, and what it knew is no better than a disk.
-const LONG_PAUSE: Nanos = 6 * SECOND;
+use neap_judge::terms::ABSENCE;
+use neap_scenario::{Action, Nanos, NodeIx, Scenario};
 
 /// By node: when it is started, or resumed after a long pause.
 pub struct Restarts(Vec<Vec<Nanos>>);
@@ -15,7 +13,7 @@ impl Restarts {
         for event in &scenario.events {
             match event.action {
                 Action::Pause { node } => paused_at[node] = event.at,
-                Action::Resume { node } if event.at < paused_at[node] + LONG_PAUSE => {}
+                Action::Resume { node } if event.at < paused_at[node] + ABSENCE => {}
                 Action::Start { node, .. } | Action::Resume { node } => restarts[node].push(event.at),
                 _ => {}
             }
