@@ -67,4 +67,24 @@ pub enum Sabotage {
     Feasibility,
     RestartGate,
     Hold,
+    /// The requests that make an unfeasible route feasible.
+    Requests,
+    /// Costs that follow delay. Every link costs the same instead, and traffic takes no other way.
+    Delay,
+    /// Taking part of the traffic off a full link.
+    Shedding,
+}
+
+#[cfg(feature = "sabotage")]
+pub(crate) struct HopCount;
+
+#[cfg(feature = "sabotage")]
+impl CostRule for HopCount {
+    fn cost(&mut self, _: Time, _: Reading) -> Metric {
+        Metric(10_000)
+    }
+
+    fn duplicate(&self) -> Box<dyn CostRule> {
+        Box::new(Self)
+    }
 }

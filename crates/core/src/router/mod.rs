@@ -288,6 +288,12 @@ impl Router {
             crate::Sabotage::Feasibility => self.routes.ignore_feasibility = true,
             crate::Sabotage::RestartGate => self.ignore_gate = true,
             crate::Sabotage::Hold => self.routes.law.hold = Span::ZERO,
+            crate::Sabotage::Requests => self.routes.never_ask = true,
+            crate::Sabotage::Delay => {
+                self.routes.law.cost = Some(|| Box::new(crate::law::HopCount));
+                self.sabotage(crate::Sabotage::Shedding);
+            }
+            crate::Sabotage::Shedding => self.routes.law.claims = false,
         }
     }
 }

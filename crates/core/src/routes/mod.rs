@@ -140,6 +140,8 @@ pub(crate) struct Routes {
     foreign_prefixes: usize,
     #[cfg(feature = "sabotage")]
     pub ignore_feasibility: bool,
+    #[cfg(feature = "sabotage")]
+    pub never_ask: bool,
 }
 
 impl Routes {
@@ -165,6 +167,8 @@ impl Routes {
             foreign_prefixes: 0,
             #[cfg(feature = "sabotage")]
             ignore_feasibility: false,
+            #[cfg(feature = "sabotage")]
+            never_ask: false,
         }
     }
 

@@ -47,6 +47,10 @@ impl Routes {
     }
 
     fn ask(&mut self, now: Time, slot: Slot, link: LinkId, (bound, relays): (Label, u8), haste: Haste) {
+        #[cfg(feature = "sabotage")]
+        if self.never_ask {
+            return;
+        }
         if self
             .asked
             .get(&(slot, link))

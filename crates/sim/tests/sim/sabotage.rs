@@ -1,9 +1,9 @@
 //! Each check is shown failing when the protection behind it is taken out, and passing when it is not.
 
 use neap_core::{Router, Sabotage};
-use neap_judge::Report;
+use neap_judge::{Report, Verdict};
 use neap_scenario::Scenario;
-use neap_sim::{Options, simulate};
+use neap_sim::{LAWS, Options, simulate};
 use serde_json::json;
 
 use crate::{flow, lopsided, run, scenario, tunnel};
@@ -11,6 +11,16 @@ use crate::{flow, lopsided, run, scenario, tunnel};
 fn run_without(protection: Sabotage, scenario: &Scenario) -> Report {
     let prepare = |router: &mut Router| router.sabotage(protection);
     simulate(scenario, Options { prepare: Some(&prepare), ..Options::default() }, |_| {})
+}
+
+/// The run keeps `promise` as it is, and breaks it without the protection.
+#[track_caller]
+fn assert_rests_on(protection: Sabotage, promise: &str, scenario: &Scenario) -> Report {
+    let whole = run(scenario);
+    assert!(whole.promises.iter().any(|it| it.name == promise && it.verdict == Verdict::Kept), "{whole}");
+    let broken = run_without(protection, scenario);
+    assert!(broken.broken().contains(&promise), "{broken}");
+    broken
 }
 
 /// `a` finds a short cut. The news overtakes its packets on their way to `b`, which then sends them back.
@@ -71,4 +81,49 @@ fn without_the_hold_routes_flap() {
     assert_eq!(run(&scenario).flaps, Some(0));
     let broken = run_without(Sabotage::Hold, &scenario);
     assert!(broken.flaps > Some(0) && broken.wire_flaps > 0, "{broken}");
+}
+
+/// After the cut, the only way left is through a neighbour that was further from the destination.
+#[test]
+fn without_requests_a_flow_stays_dark_beside_an_unfeasible_route() {
+    let tunnels = json!([tunnel("a", "d", 5), tunnel("a", "b", 5), tunnel("b", "d", 30)]);
+    let cut = json!([{"at_s": 12, "do": "cut", "a": "a", "b": "d"}]);
+    let scenario = scenario(30, tunnels, json!([flow("a", "d", 1.0)]), cut);
+
+    let broken = assert_rests_on(Sabotage::Requests, "repair", &scenario);
+    assert!(broken.outage_s.all.max > 10.0 && broken.unrouted_pairs > Some(0), "{broken}");
+}
+
+#[test]
+fn without_costs_that_follow_delay_a_flow_stays_on_one_long_tunnel() {
+    let tunnels = json!([tunnel("a", "d", 25), tunnel("a", "b", 5), tunnel("b", "d", 5)]);
+    let scenario = scenario(75, tunnels, json!([flow("a", "d", 1.0)]), json!([]));
+
+    let broken = assert_rests_on(Sabotage::Delay, "locality", &scenario);
+    assert_eq!((broken.slow_flows, broken.slow_share, broken.last_minute.over_2x), (1, 1.0, 1));
+}
+
+/// Four roads of 1 Gbit/s, and a crowd of flows that needs three of them. A trickle of new flows keeps the load
+/// from ever being still.
+fn crowd() -> Scenario {
+    let roads = [("w", 4), ("x", 5), ("y", 7), ("z", 9)];
+    let mut tunnels: Vec<_> =
+        roads.iter().flat_map(|&(via, ms)| [tunnel("a", via, ms), tunnel(via, "b", ms)]).collect();
+    tunnels.iter_mut().for_each(|tunnel| tunnel["rate_mbit"] = json!(1000));
+    let from =
+        |start_s, rate_mbit| json!({"from": "a", "to": "b", "rate_mbit": rate_mbit, "start_s": start_s});
+    let trickle = (0..200).step_by(12).map(|start_s| from(start_s, 0.001));
+    scenario(200, json!(tunnels), vec![from(20, 5.5); 400].into_iter().chain(trickle).collect(), json!([]))
+}
+
+#[test]
+fn without_shedding_a_crowd_stays_in_a_full_queue() {
+    assert!(assert_rests_on(Sabotage::Shedding, "no_herding", &crowd()).stuck_flows >= 400);
+}
+
+#[test]
+fn a_trickle_of_new_flows_does_not_hide_a_herd_that_follows_its_own_queues() {
+    let law = LAWS.iter().position(|law| law.0 == "rfc9616").unwrap();
+    let report = simulate(&crowd(), Options { law, ..Options::default() }, |_| {});
+    assert!(report.broken().contains(&"bounded_flapping") && report.stuck_flows >= 400, "{report}");
 }
