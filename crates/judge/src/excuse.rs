@@ -4,7 +4,7 @@ use std::ops::Range;
 
 use neap_scenario::{DirIx, FlowIx, Nanos, NodeIx, QueueIx, SECOND};
 
-use crate::paths::{Bounds, Search};
+use crate::paths::{Bounds, Path, Search};
 use crate::room::Fullness;
 use crate::routes::{Routes, Use};
 use crate::terms::{FULL, GROWTH, SETTLING};
@@ -144,13 +144,18 @@ impl Route<'_> {
     /// Whether one was on what was the best path just before it, or just after.
     fn best_path_is_upset(&self, search: &mut Search, during: &Range<Nanos>) -> bool {
         let timeline = self.record.timeline;
-        timeline.upsets(during).iter().any(|&at| {
-            [at.saturating_sub(1), at].into_iter().any(|time| {
-                let delay = |dir| timeline.empty_delay(dir, timeline.packet_bytes, time);
-                let best = search.fastest((self.node, self.dest), Nanos::MAX, delay);
-                best.is_some_and(|(_, path)| path.dirs().any(|dir| timeline.dir_upset(dir, &(at..at + 1))))
+        let upsets = timeline.upsets(during);
+        let mut fastest = |below, time| {
+            search.fastest((self.node, self.dest), below, |dir| {
+                timeline.empty_delay(dir, timeline.packet_bytes, time)
             })
-        })
+        };
+        let Some(first) = upsets.first() else { return false };
+        let (delay, best) =
+            fastest(Nanos::MAX, first.saturating_sub(1)).unwrap_or((Nanos::MAX, Path::default()));
+        // While nothing happens to the best path, only an event on another can make that one faster.
+        best.dirs().any(|dir| timeline.dir_upset(dir, during))
+            || upsets.iter().any(|&at| fastest(delay, at).is_some())
     }
 
     /// The flows to the destination that the route may have carried. A relay's table has no say in a detour.
