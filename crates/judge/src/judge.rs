@@ -1,5 +1,7 @@
 //! The judge's front: takes each observation to the checks that need it, and assembles the report.
 
+use std::ops::Range;
+
 use neap_scenario::{DirIx, FlowIx, FlowKind, Nanos, NodeIx, SECOND, Scenario, to_seconds};
 use rayon::prelude::*;
 
@@ -111,10 +113,19 @@ impl<'a> Judge<'a> {
     pub fn packet(&mut self, packet: Packet) {
         self.packets += 1;
         self.check_revisit(packet.flow, packet.sent, packet.nodes);
-        self.sightings.add(self.scenario, &packet);
+        self.sightings.add(self.scenario, &packet, true);
         if self.setup.mode == Mode::Run && !self.tracks[packet.flow].add_packet(&self.timeline, &packet) {
             self.losses_reported_late += 1;
         }
+    }
+
+    /// In [`Mode::Run`]: the path of a flow whose packets show none, as probes found it at some time `during`. They
+    /// do not show whether it is a detour. It must come in order of time with the flow's packets.
+    pub fn traced(&mut self, flow: FlowIx, during: Range<Nanos>, nodes: &[NodeIx]) {
+        let Range { start: sent, end: last_seen } = during;
+        let probe = Packet { flow, sent, last_seen, nodes, detour: false, fate: Fate::Delivered };
+        self.sightings.add(self.scenario, &probe, false);
+        self.tracks[flow].trace(&self.timeline, flow, sent, nodes);
     }
 
     /// The path of a packet of which nothing else is known. It feeds only `revisits`.

@@ -35,7 +35,7 @@ pub struct Packet<'a> {
     /// When it reached the last of `nodes`.
     pub last_seen: Nanos,
     /// Every node that it reached, in order, the source first. If a failed tunnel swallowed it, that tunnel's far
-    /// end comes last.
+    /// end comes last. Empty if its path is unknown.
     pub nodes: &'a [NodeIx],
     /// Whether its source gave it waypoints.
     pub detour: bool,

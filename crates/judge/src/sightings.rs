@@ -51,7 +51,8 @@ impl Sightings {
         Self { flows, by_dest: vec![Vec::new(); scenario.nodes.len()] }
     }
 
-    pub fn add(&mut self, scenario: &Scenario, packet: &Packet) {
+    /// Unless the packet `shows_detours`, paths that part at a relay may be the work of either route, and count for none.
+    pub fn add(&mut self, scenario: &Scenario, packet: &Packet, shows_detours: bool) {
         let &Packet { flow, sent, last_seen, nodes, detour, .. } = packet;
         let known = &mut self.flows[flow];
         let (shared, known_hops) = (known.path.shared_hops(scenario, nodes), known.path.dirs().len());
@@ -62,7 +63,7 @@ impl Sightings {
         let path =
             if goes_further { Path::through(scenario, nodes) } else { std::mem::take(&mut known.path) };
         let before = std::mem::replace(known, Sighting { path, detour, sent, last_seen });
-        if shared < known_hops {
+        if shared < known_hops && (shows_detours || shared == 0) {
             let hop = if detour || before.detour { 0 } else { shared };
             self.by_dest[scenario.flows[flow].to].push(WireChange {
                 node: nodes[hop],

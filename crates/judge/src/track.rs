@@ -117,6 +117,12 @@ impl Track {
         }
     }
 
+    /// The flow is known to take this path, but not whether its packets arrive.
+    pub fn trace(&mut self, timeline: &Timeline, flow: FlowIx, at: Nanos, nodes: &[NodeIx]) {
+        self.check_path(timeline, flow, at);
+        self.paths.take(timeline.scenario, at, nodes);
+    }
+
     /// Returns false if the packet was lost and is reported too late to be put in order.
     pub fn add_packet(&mut self, timeline: &Timeline, packet: &Packet) -> bool {
         let &Packet { flow, sent, last_seen, nodes, fate, .. } = packet;
@@ -150,7 +156,9 @@ impl Track {
             if let Some(&failed) = self.check_path(timeline, packet.flow, packet.sent).iter().min() {
                 self.spells.push(Spell::new(failed, packet.sent));
             }
-            self.paths.take(timeline.scenario, packet.sent, packet.nodes);
+            if !packet.nodes.is_empty() {
+                self.paths.take(timeline.scenario, packet.sent, packet.nodes);
+            }
             self.last_delay = packet.last_seen.saturating_sub(packet.sent);
         }
     }

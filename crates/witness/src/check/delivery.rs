@@ -2,11 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use super::history::{History, Span, seconds};
-use super::{Finding, percentile};
+use super::Finding;
+use super::history::{History, seconds};
 use crate::record::{Event, Micros, SECOND};
 
-const REPAIR: Micros = 10 * SECOND;
 /// No queue holds a packet this long; only a relay that was stopped does.
 const STALE: Micros = 2 * SECOND;
 
@@ -47,69 +46,6 @@ pub fn safe_restart(history: &History) -> Finding {
     let note =
         format!("{returns} tunnels came back with a node; the oldest packet took {:.2} s", seconds(oldest));
     Finding { promise: "safe restart", judged: returns > 0, notes: vec![note], breaches }
-}
-
-/// Each span from a packet that was lost until the next that arrived, or until the ends were no longer joined.
-fn dark_spells(history: &History, flow: usize) -> Vec<Span> {
-    let (spec, record) = (history.plan.flows[flow], &history.flows[flow]);
-    let arrived: BTreeSet<_> =
-        record.got.iter().filter(|got| got.node == spec.to).map(|got| got.sent).collect();
-    let (mut spells, mut dark) = (vec![], None::<Span>);
-    for &sent in &record.sent {
-        let joined = history.era(sent).is_some_and(|era| era.joins(spec.from, spec.to));
-        // A sender that was itself stopped saw nothing meanwhile.
-        if !joined || dark.as_ref().is_some_and(|dark| history.was_down(spec.from, dark.end..sent)) {
-            spells.extend(dark.take());
-        }
-        if arrived.contains(&sent) {
-            spells.extend(dark.take().map(|dark| dark.start..sent));
-        } else if joined {
-            dark.get_or_insert(sent..sent).end = sent;
-        }
-    }
-    spells.extend(dark);
-    spells
-}
-
-pub fn repair(history: &History) -> Finding {
-    let spells: Vec<_> = (0..history.flows.len())
-        .flat_map(|flow| dark_spells(history, flow).into_iter().map(move |spell| (flow, spell)))
-        .collect();
-    let breach = |(flow, spell): &(usize, Span)| {
-        let (name, when) = (history.flow_name(*flow), history.when(spell.start));
-        format!("{name} {when}: dark for {:.1} s", seconds(spell.end - spell.start))
-    };
-    let breaches = spells.iter().filter(|(_, spell)| spell.end - spell.start > REPAIR).map(breach).collect();
-    let figures = |within: &dyn Fn(Micros) -> bool| {
-        let mut worst = vec![0; history.flows.len()];
-        for (flow, spell) in spells.iter().filter(|(_, spell)| within(spell.start)) {
-            worst[*flow] = worst[*flow].max(spell.end - spell.start);
-        }
-        worst.retain(|&length| length > 0);
-        let [median, most] = [50, 100].map(|p| seconds(percentile(&mut worst, p).unwrap_or(0)));
-        format!("{} flows dark, median {median:.2} s, worst {most:.2} s", worst.len())
-    };
-    let mut notes = vec![format!("while steady: {}", figures(&|at| history.is_steady(at)))];
-    for fault in history.faults {
-        let Span { start, end } = fault.during;
-        notes.push(format!(
-            "{} {}: {}; once undone: {}",
-            fault.what,
-            history.when(start),
-            figures(&|at| (start - SECOND..end).contains(&at)),
-            figures(&|at| (end..end + REPAIR).contains(&at))
-        ));
-    }
-    let unwatched =
-        (0..history.plan.nodes.len()).filter(|&node| history.watched.iter().all(|(n, _)| *n != node));
-    let missing: Vec<_> =
-        unwatched.map(|node| format!("{} left no record", history.plan.names(&[node]))).collect();
-    let judged = missing.is_empty()
-        && history
-            .faults
-            .iter()
-            .any(|fault| history.watched.iter().any(|(_, span)| span.contains(&fault.during.start)));
-    Finding { promise: "repair", judged, notes: [notes, missing].concat(), breaches }
 }
 
 /// What arrives was sent, to that node, and arrives once and unchanged.

@@ -3,13 +3,15 @@
 use std::collections::BTreeMap;
 use std::ops::Range;
 
+use neap_judge::terms;
+
 use crate::plan::{Fault, Plan};
 use crate::record::{Event, Micros, Record, SECOND};
 
 pub type Span = Range<Micros>;
 
 /// The network is steady this long after a change of topology or load.
-const SETTLING: Micros = 10 * SECOND;
+pub const SETTLING: Micros = (terms::SETTLING / 1000) as Micros;
 /// What was sent this near the end of a record may have arrived, or been noted, too late for it.
 const TAIL: Micros = SECOND;
 
@@ -42,6 +44,10 @@ pub struct Era {
 impl Era {
     pub fn joins(&self, a: usize, b: usize) -> bool {
         self.island[a].is_some() && self.island[a] == self.island[b]
+    }
+
+    pub fn is_watched(&self, node: usize) -> bool {
+        self.island[node].is_some()
     }
 
     pub fn steady(&self) -> Span {

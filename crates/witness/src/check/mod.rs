@@ -2,9 +2,11 @@
 
 mod delivery;
 mod history;
-mod routes;
+mod loops;
+mod model;
 #[cfg(test)]
 pub mod tests;
+mod verdicts;
 
 use std::fmt;
 
@@ -27,26 +29,22 @@ impl fmt::Display for Finding {
         match (self.breaches.len(), self.judged) {
             (0, true) => writeln!(f, "{}: held", self.promise)?,
             (0, false) => writeln!(f, "{}: NOT SHOWN", self.promise)?,
-            (count, _) => writeln!(f, "{}: BROKEN, {count} times", self.promise)?,
+            _ => writeln!(f, "{}: BROKEN", self.promise)?,
         }
         self.notes.iter().try_for_each(|note| writeln!(f, "    {note}"))?;
-        self.breaches.iter().take(EXAMPLES).try_for_each(|breach| writeln!(f, "  ! {breach}"))
+        self.breaches.iter().take(EXAMPLES).try_for_each(|breach| writeln!(f, "  ! {breach}"))?;
+        match self.breaches.len().saturating_sub(EXAMPLES) {
+            0 => Ok(()),
+            more => writeln!(f, "  ! and {more} more"),
+        }
     }
 }
 
 pub fn all(plan: &Plan, faults: &[Fault], records: &[Record]) -> Vec<Finding> {
     let history = History::new(plan, faults, records);
-    let checks = [
-        routes::loop_freedom,
-        delivery::safe_restart,
-        delivery::repair,
-        routes::bounded_flapping,
-        routes::locality,
-        delivery::integrity,
-        delivery::order,
-        delivery::secrecy,
-    ];
-    checks.iter().map(|check| check(&history)).collect()
+    let first = [loops::loop_freedom(&history), delivery::safe_restart(&history)];
+    let last = [delivery::integrity, delivery::order, delivery::secrecy].map(|check| check(&history));
+    first.into_iter().chain(verdicts::of_the_judge(&history)).chain(last).collect()
 }
 
 pub fn exit_code(findings: &[Finding]) -> u8 {
@@ -57,10 +55,4 @@ pub fn exit_code(findings: &[Finding]) -> u8 {
     } else {
         3
     }
-}
-
-/// The value that `percent` of them do not exceed.
-fn percentile(values: &mut [i64], percent: usize) -> Option<i64> {
-    let place = (values.len() * percent).div_ceil(100).checked_sub(1)?;
-    Some(*values.select_nth_unstable(place).1)
 }

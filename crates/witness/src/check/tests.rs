@@ -5,6 +5,7 @@
 use std::ops::Range;
 
 use super::*;
+use crate::plan::{Node, Tunnel};
 use crate::record::{Event, Micros, SECOND};
 
 const A: usize = 0;
@@ -134,7 +135,7 @@ fn a_slow_repair_is_caught_unless_the_ends_were_cut_apart() {
     let mut run = Run::new(0..0, 20..31);
     run.breaks(&["repair"]);
     run.faults = run.faults.replace("down", r#"sides = [["a"], ["c"]], down"#);
-    run.breaks(&[]);
+    assert_eq!(exit_code(&run.findings()), 3, "nothing broke, but no flow was hit");
 }
 
 #[test]
@@ -160,6 +161,47 @@ fn a_slow_path_is_caught_whatever_the_clocks_say_unless_the_fast_one_is_tight() 
             run.breaks(&[]);
         }
     }
+}
+
+#[test]
+fn a_flow_that_delivers_nothing_is_slower_than_any_path() {
+    Run::new(0..0, 100..200).breaks(&["repair", "locality"]);
+}
+
+#[test]
+fn a_fault_excuses_only_the_routes_that_it_bears_on() {
+    let with_fault = |fields: &str| {
+        let mut run = Run::new(60..115, 0..0);
+        run.plan.nodes.push(Node { name: "e".into(), ..run.plan.nodes[D] });
+        run.plan.tunnels.push(Tunnel { ends: [D, D + 1], tight: false });
+        run.records.push(Record {
+            node: D + 1,
+            events: [0, 200 * SECOND].map(|at| (at, Event::Sealed { packets: 1 })).into(),
+        });
+        run.faults =
+            run.faults.replace("}]", &format!("}}, {{ what = 'more', from = 110, until = 112{fields} }}]"));
+        run
+    };
+    with_fault(", down = ['e']").breaks(&["bounded flapping"]);
+    with_fault(", sides = [['c'], ['d']]").breaks(&[]);
+    with_fault("").breaks(&[]);
+}
+
+#[test]
+fn a_tunnel_that_the_beacons_show_to_have_slowed_is_no_faster_path() {
+    let mut run = Run::new(50..200, 0..0);
+    run.breaks(&["locality"]);
+    for (at, event) in &mut run.records[B].events {
+        if matches!(event, Event::Beacon { sent, .. } if *sent >= 50 * SECOND) {
+            *at += 60 * MS;
+        }
+    }
+    for (at, event) in run.records.iter_mut().flat_map(|record| &mut record.events) {
+        if matches!(event, Event::Beacon { from: B, sent } if *sent >= 50 * SECOND) {
+            *at += 60 * MS;
+        }
+    }
+    run.breaks(&[]);
 }
 
 #[test]
