@@ -35,7 +35,7 @@ pub struct Packet<'a> {
     /// When it reached the last of `nodes`.
     pub last_seen: Nanos,
     /// Every node that it reached, in order, the source first. If a failed tunnel swallowed it, that tunnel's far
-    /// end comes last.
+    /// end comes last. Empty if its path is unknown.
     pub nodes: &'a [NodeIx],
     /// Whether its source gave it waypoints.
     pub detour: bool,
@@ -54,6 +54,14 @@ pub enum Fate {
     Crowded,
     /// Lost in any other way: in a failed tunnel, in a dead node, or dropped by a daemon for another reason.
     Lost,
+}
+
+/// How much a restarted node has heard from a neighbour, in packets made after that neighbour heard from it.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Heard {
+    Routes,
+    /// The whole table.
+    Table,
 }
 
 /// What became of a flow's traffic for a short while: one packet, or a tick of fluid.

@@ -138,7 +138,7 @@ fn a_hub_may_stall_for_longer_than_a_small_node_and_its_death_is_still_found_wit
     for (spokes, forgiven) in [(20, false), (270, true)] {
         let mut net = Net::settled(&(1..=spokes).map(|spoke| (0, spoke, 1)).collect::<Vec<_>>());
         let routed = |net: &Net| {
-            (1..=spokes).filter(|&at| net.nodes[at].router.table().next_hops(id(0)).is_some()).count()
+            (1..=spokes).filter(|&at| net.nodes[at].router.table().next_hop(id(0)).is_some()).count()
         };
         net.nodes[0].stopped = true;
         net.run(550);
