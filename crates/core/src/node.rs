@@ -5,7 +5,7 @@ use std::sync::Arc;
 
 use crate::link::Link;
 use crate::routes::Routes;
-use crate::wire::{Body, MAX_HOPS, Message, Notice, Probe};
+use crate::wire::{Body, MAX_HOPS, Message, Notice, Probe, Purpose};
 use crate::{Flow, LinkId, Meter, NodeId, PathId, Rate, Sender, Span, Time, Usage};
 
 /// Reading the flows or a link's senders scans a table, so a reading serves for this long.
@@ -104,12 +104,19 @@ impl Node<'_> {
         self.desk.inbox.push_back((None, Message::Notice(notice.into())));
     }
 
+    pub fn send_probe(&mut self, link: LinkId, probe: Probe) {
+        match probe.purpose {
+            Purpose::Refresh => self.routes.post_with_hello(link, Message::Probe(probe.into())),
+            _ => self.routes.post(self.now, link, Message::Probe(probe.into())),
+        }
+    }
+
     /// Sends a probe one hop back the way that it came.
     pub fn send_home(&mut self, mut probe: Probe) {
         probe.homeward = true;
         probe.ahead.clear();
         match probe.back.pop() {
-            Some(link) => self.routes.post(self.now, link, Message::Probe(probe.into())),
+            Some(link) => self.send_probe(link, probe),
             None => self.desk.inbox.push_back((None, Message::Probe(probe.into()))),
         }
     }

@@ -8,6 +8,8 @@ use crate::{Rate, Span, Time, Usage};
 /// The firm load is smoothed over this long, unless it jumps by this share of the capacity.
 const SMOOTHING: Span = Span::millis(600);
 const JUMP: f64 = 0.08;
+/// Noise widens the gap between granting and shedding at both ends, by no more than leaves Locality its room.
+const MOST_NOISE: f64 = 0.04;
 /// Bulk counts as it was at its last peak for this long. BBR's flows all but pause together every 10 s.
 const LULL: Span = Span::millis(1500);
 
@@ -15,6 +17,8 @@ const LULL: Span = Span::millis(1500);
 pub(super) struct Account {
     usage: Usage,
     firm: Rate,
+    /// How far the firm load strays from that, as packets that come at random make it.
+    noise: Rate,
     observed: Time,
     /// The bulk load and its number of flows, and when they were last seen.
     bulk: (Rate, f64, Time),
@@ -36,7 +40,13 @@ impl Account {
     pub fn observe(&mut self, now: Time, usage: Usage) {
         let change = (usage.offered - usage.bulk).max(0.0) - self.firm;
         let weight = (now - self.observed).as_secs() / SMOOTHING.as_secs();
-        self.firm += change * if change.abs() > JUMP * usage.capacity { 1.0 } else { weight.min(1.0) };
+        if change.abs() > JUMP * usage.capacity + 3.0 * self.noise {
+            self.firm += change;
+        } else {
+            self.firm += change * weight.min(1.0);
+            self.noise +=
+                (change.abs().min(MOST_NOISE * usage.capacity) - self.noise) * (weight / 8.0).min(1.0);
+        }
         if usage.bulk >= FILL * self.bulk.0 || now - self.bulk.2 > LULL {
             self.bulk = (usage.bulk, usage.bulk_flows.round(), now);
         }
@@ -61,7 +71,7 @@ impl Account {
     /// The firm load that has yet to be released.
     pub fn excess(&self) -> Rate {
         let staying = self.releases.lowest(self.firm);
-        let full = self.usage.measured && staying > FULL * self.usage.capacity;
+        let full = self.usage.measured && staying - self.noise > FULL * self.usage.capacity;
         if full { staying - FILL * self.usage.capacity } else { 0.0 }
     }
 
@@ -70,7 +80,7 @@ impl Account {
         Hop {
             capacity: self.usage.capacity,
             measured: self.usage.measured,
-            firm: self.grants.highest(self.firm),
+            firm: self.grants.highest(self.firm) + self.noise,
             bulk: self.bulk.0,
             bulk_flows: self.bulk_grants.highest(self.bulk.1) as u16,
             full: self.excess() > 0.0,

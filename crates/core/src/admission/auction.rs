@@ -25,14 +25,17 @@ fn lots(offers: &[Offer], admit: impl Fn(&Offer) -> bool) -> Vec<(usize, Lot)> {
 }
 
 /// Sheds `excess` of the firm load. Routes that are on hold come last, and only if new flows caused an overflow.
-pub(super) fn shed(hop: &Hop, mut excess: Rate, offers: &[Offer]) -> Outcome {
+pub(super) fn shed(hop: &Hop, mut excess: Rate, share: f64, offers: &[Offer]) -> Outcome {
     let growth: Rate = offers.iter().filter_map(|offer| offer.growth).sum();
     let excused = hop.is_overflowing() && growth >= GROWTH_THAT_EXCUSES * hop.capacity;
     let mut lots = lots(offers, |offer| !offer.bulk && (excused || offer.growth.is_none()));
     let held = |at: usize| offers[at].growth.is_some();
     lots.sort_by(|a, b| held(a.0).cmp(&held(b.0)).then(a.1.value.total_cmp(&b.1.value)));
     if excess > 0.0 {
-        excess += offers.iter().map(|offer| offer.hidden).sum::<Rate>();
+        excess *= share;
+        // The measured load lacks what is dropped on the way, and lags behind flows that have just begun.
+        let sum = |part: fn(&Offer) -> Rate| offers.iter().map(part).sum::<Rate>();
+        excess += sum(|offer| offer.hidden).max(sum(|offer| offer.sending) - hop.firm);
     }
     let mut outcome = Outcome { released: vec![(0.0, 0); offers.len()], price: 0.0, cleared: false };
     for (at, lot) in lots {
@@ -71,7 +74,7 @@ mod tests {
 
     fn offer(rate: Rate, flows: u16, value: f64) -> Offer {
         let lots = vec![Lot { rate, flows, value }];
-        Offer { link: LinkId(0), dest: NodeId(2), bulk: false, hidden: 0.0, growth: None, lots }
+        Offer { lots, ..Offer::none(LinkId(0), NodeId(2)) }
     }
 
     fn rates(outcome: &Outcome) -> Vec<Rate> {
@@ -81,20 +84,20 @@ mod tests {
     #[test]
     fn just_the_excess_leaves_in_whole_flows_and_least_harm_first() {
         let outcome =
-            shed(&hop(100.0, 0), 13.0, &[offer(20.0, 10, 5.0), offer(8.0, 1, 1.0), offer(30.0, 1, 9.0)]);
+            shed(&hop(100.0, 0), 13.0, 1.0, &[offer(20.0, 10, 5.0), offer(8.0, 1, 1.0), offer(30.0, 1, 9.0)]);
         assert_eq!((rates(&outcome), outcome.price, outcome.cleared), (vec![6.0, 8.0, 0.0], 5.0, true));
     }
 
     #[test]
     fn what_is_dropped_on_the_way_must_leave_too() {
-        let outcome = shed(&hop(100.0, 0), 13.0, &[Offer { hidden: 50.0, ..offer(150.0, 150, 1.0) }]);
+        let outcome = shed(&hop(100.0, 0), 13.0, 1.0, &[Offer { hidden: 50.0, ..offer(150.0, 150, 1.0) }]);
         assert_eq!(rates(&outcome), [63.0]);
     }
 
     #[test]
     fn a_route_on_hold_leaves_only_an_overflow_that_new_flows_made() {
         let leaves = |firm, growth| {
-            shed(&hop(firm, 0), 8.0, &[Offer { growth: Some(growth), ..offer(9.0, 1, 1.0) }]).cleared
+            shed(&hop(firm, 0), 8.0, 1.0, &[Offer { growth: Some(growth), ..offer(9.0, 1, 1.0) }]).cleared
         };
         assert_eq!([leaves(105.0, 10.0), leaves(105.0, 4.0), leaves(95.0, 10.0)], [true, false, false]);
     }
@@ -103,7 +106,7 @@ mod tests {
     fn bulk_leaves_for_a_clearly_better_tunnel_and_half_of_it_stays() {
         let leave = |flows, worths: &[f64]| {
             let offers: Vec<_> = worths.iter().map(|&it| Offer { bulk: true, ..offer(1.0, 1, it) }).collect();
-            let mut outcome = shed(&hop(0.0, flows), 0.0, &offers);
+            let mut outcome = shed(&hop(0.0, flows), 0.0, 1.0, &offers);
             spread(&hop(0.0, flows), &offers, &mut outcome);
             rates(&outcome)
         };

@@ -70,7 +70,7 @@ impl Admission {
             Some(account) => (Some(queue), account.describe(hop)),
             None => (Some(queue), Account::new(node.now, usage).describe(hop)),
         });
-        let tightness = |hop: &Hop| (hop.full, hop.measured, -hop.room(Class::Elastic, false) as i64);
+        let tightness = |hop: &Hop| (hop.full, hop.measured, -hop.room(Class::Elastic, room::FILL) as i64);
         views.max_by_key(|view| tightness(&view.1)).unwrap_or((None, hop))
     }
 

@@ -8,7 +8,7 @@ use super::account::Account;
 use super::room::FILL;
 use super::{Admission, queues};
 use crate::node::Node;
-use crate::wire::{Body, Claim, Class, Detail, Hop, MAX_HOPS, Message, Probe, Purpose};
+use crate::wire::{Body, Claim, Class, Detail, Hop, MAX_HOPS, Probe, Purpose};
 use crate::{LinkId, Metric, NodeId, Rate, Span, Time};
 
 /// How long a claim waits for a measurement.
@@ -46,7 +46,7 @@ impl Admission {
         }
         match probe.purpose {
             Purpose::Query(rate) => self.measure(node, link, rate),
-            Purpose::Refresh => self.watch(node, &hop, probe.ingress),
+            Purpose::Survey | Purpose::Refresh => self.watch(node, &hop, probe.ingress),
             Purpose::Trace => {
                 let view = node.links.get(link.index()).and_then(|it| Some(it.as_ref()?.view(node.now)));
                 hop.detail =
@@ -78,7 +78,7 @@ impl Admission {
     fn measure(&self, node: &mut Node<'_>, link: LinkId, rate: Rate) {
         let hop = self.describe(node, link).1;
         if let Some(link) = node.links.get_mut(link.index()).and_then(Option::as_mut)
-            && hop.room(Class::Elastic, false) < rate
+            && hop.room(Class::Elastic, FILL) < rate
         {
             link.measure(node.now, (hop.firm + hop.bulk + rate) / FILL);
         }
@@ -167,7 +167,7 @@ fn granted(hop: &Hop, claim: &Claim) -> Rate {
     let most = match claim.class {
         Class::Bulk if hop.worth(hop.bulk_flows.saturating_add(1)) >= claim.least => return claim.rate,
         Class::Bulk => return 0.0,
-        class => hop.room(class, claim.pressing),
+        class => hop.room(class, hop.ceiling(claim.pressing, claim.gain)),
     };
     if most >= claim.least.min(claim.rate) && hop.cost.is_finite() { most.min(claim.rate) } else { 0.0 }
 }
@@ -178,6 +178,6 @@ fn send_on(node: &mut Node<'_>, mut probe: Probe, hop: Hop) {
     if probe.is_whole() || !hop.cost.is_finite() || probe.hops.len() >= MAX_HOPS {
         node.send_home(probe);
     } else {
-        node.routes.post(node.now, hop.link, Message::Probe(probe.into()));
+        node.send_probe(hop.link, probe);
     }
 }

@@ -12,6 +12,11 @@ use crate::wire::{Class, Hop};
 pub(crate) const FILL: f64 = 0.87;
 /// Above this, the owner asks for offers.
 pub(crate) const FULL: f64 = 0.92;
+/// A shortcut that gains this many times the price may fill a tunnel this far.
+const OUTBID: f64 = 1.5;
+const PREEMPT: f64 = 0.935;
+/// In microseconds for each percent of the capacity, on a tunnel that has never shed.
+const UNTRIED_PRICE: f64 = 1_000.0;
 /// Traffic that has nowhere else to go may fill a tunnel this far, whose own flows then make way.
 pub(crate) const BRIM: f64 = 0.96;
 /// Above this, traffic is lost or about to be.
@@ -34,10 +39,23 @@ impl Hop {
         self.measured && self.bulk_flows > 0 && self.firm + self.bulk > 0.75 * self.capacity
     }
 
-    /// How much more of such traffic fits.
-    pub(crate) fn room(&self, class: Class, pressing: bool) -> Rate {
+    /// How full a claim may make the tunnel.
+    ///
+    /// Whoever comes first fills a tunnel, so a large flow with a short detour could keep out dozens of small ones with
+    /// long detours. Those may overfill it a little. It then sheds again, least harm first, and its price rises to that harm.
+    pub(crate) fn ceiling(&self, pressing: bool, gain: f64) -> f64 {
+        let price = if self.price > 0.0 { self.price } else { UNTRIED_PRICE * 1e8 / self.capacity };
+        match () {
+            () if pressing => BRIM,
+            () if gain > OUTBID * price => PREEMPT,
+            () => FILL,
+        }
+    }
+
+    /// How much more of such traffic fits under that ceiling.
+    pub(crate) fn room(&self, class: Class, ceiling: f64) -> Rate {
         let load = if class == Class::Steady { self.firm } else { self.firm + self.bulk };
-        self.capacity * if pressing { BRIM } else { FILL } - load
+        self.capacity * ceiling - load
     }
 
     /// What the tunnel is worth to the last of so many bulk flows.

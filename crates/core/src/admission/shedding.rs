@@ -1,6 +1,6 @@
 //! The rounds in which a full queue asks its heaviest senders for offers, and answers them.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use super::account::Account;
 use super::auction;
@@ -12,7 +12,7 @@ use crate::{NodeId, Rate, Sender, Span, Time};
 const CHOICE: f64 = 12.0;
 const MOST_ASKED: usize = 4096;
 /// How long offers are gathered, unless all have come: while traffic is being lost, and while it is not.
-const HASTY_ROUND: Span = Span::millis(450);
+const HASTY_ROUND: Span = Span::millis(800);
 const CAREFUL_ROUND: Span = Span::millis(1200);
 /// A sender that had nothing to offer is passed over for this long, so that the next round reaches lighter ones.
 const PASS_OVER: Span = Span::secs(2);
@@ -28,7 +28,9 @@ type Route = (NodeId, NodeId);
 pub(super) struct Shedding {
     /// When the present round closes, if there is one.
     closes: Option<Time>,
-    awaited: BTreeSet<Route>,
+    /// What each sender carries that has yet to answer, and what all that were asked do.
+    awaited: BTreeMap<Route, Rate>,
+    asked: Rate,
     offers: BTreeMap<Route, Offer>,
     passed_over: BTreeMap<Route, Time>,
     closed: Time,
@@ -58,8 +60,8 @@ impl Shedding {
         senders.sort_by(|a, b| b.0.rate.total_cmp(&a.0.rate));
         let mut wanted = CHOICE * excess + hop.bulk;
         for (Sender { ingress, dest, rate }, hop) in senders.into_iter().take(MOST_ASKED) {
-            if wanted > 0.0 && self.awaited.insert((ingress, dest)) {
-                wanted -= rate;
+            if wanted > 0.0 && self.awaited.insert((ingress, dest), rate).is_none() {
+                (wanted, self.asked) = (wanted - rate, self.asked + rate);
                 self.passed_over.insert((ingress, dest), node.now + PASS_OVER);
                 node.notify(ingress, Body::Solicit { dest, hop });
             }
@@ -80,7 +82,10 @@ impl Shedding {
     /// Ends the round. `hop` describes the queue as it will be for the flows that stay.
     pub fn close(&mut self, node: &mut Node<'_>, account: &mut Account, hop: &Hop) {
         let (routes, offers): (Vec<_>, Vec<_>) = std::mem::take(&mut self.offers).into_iter().unzip();
-        let mut outcome = auction::shed(hop, account.excess(), &offers);
+        // Those who answer first are the nearest, not the least harmed. So they give only their share of the excess.
+        let unanswered = std::mem::take(&mut self.awaited).into_values().sum::<Rate>();
+        let share = 1.0 - unanswered / std::mem::take(&mut self.asked).max(1.0);
+        let mut outcome = auction::shed(hop, account.excess(), share, &offers);
         auction::spread(hop, &offers, &mut outcome);
         if outcome.price > 0.0 {
             account.price = outcome.price;
@@ -103,7 +108,6 @@ impl Shedding {
         }
         self.rest = if relieved { FIRST_REST } else { (self.rest * 2).clamp(FIRST_REST, LONGEST_BULK_REST) };
         (self.closes, self.closed) = (None, node.now);
-        self.awaited.clear();
     }
 }
 

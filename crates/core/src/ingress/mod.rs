@@ -74,7 +74,8 @@ impl Entry {
         if now >= self.next_refresh {
             route.expire(node);
             let flows = node.flows(route.dest);
-            self.next_refresh = now + (SLOWEST_REFRESH / flows.len().max(1) as u64).max(FASTEST_REFRESH);
+            let period = (SLOWEST_REFRESH * 2 / flows.len().max(2) as u64).max(FASTEST_REFRESH);
+            self.next_refresh = now + period;
 
             let present = |id| {
                 if id == PathId::VECTOR {
@@ -90,9 +91,10 @@ impl Entry {
                 shortest < worth_taking(slowest) && slowest.is_finite() && self.negotiation.is_none();
             let rested = now - self.reviewed >= if urgent { SLOWEST_REFRESH / 2 } else { REVIEW_EVERY };
             if review && held == Span::ZERO && rested {
-                (self.negotiation, self.reviewed) = (Some(Negotiation::begin(node, cx, route, None)), now);
-            } else if route.has_detours() {
-                route.refresh(node, &mut cx.probes, now);
+                (self.negotiation, self.reviewed) = (Some(Negotiation::review(node, cx, route)), now);
+            }
+            if route.has_detours() {
+                route.refresh(node, &mut cx.probes, period);
             } else if self.negotiation.is_none() && node.routes.hold_left(now, route.dest) == Span::ZERO {
                 return None;
             }
@@ -209,9 +211,7 @@ impl Ingress {
             });
         }
         if !taken {
-            let none =
-                Offer { link: hop.link, dest, bulk: false, hidden: 0.0, growth: None, lots: Vec::new() };
-            node.notify(owner, Body::Offer(none));
+            node.notify(owner, Body::Offer(Offer::none(hop.link, dest)));
         }
     }
 

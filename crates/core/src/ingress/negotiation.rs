@@ -10,14 +10,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Context;
-use super::offer::offer;
 use super::plan::{Move, Planner, crosses, flow_ids};
 use super::probes::{is_same, links, steps};
 use super::route::{MOST_DETOURS, Route};
 use crate::admission::room::FILL;
 use crate::map::{Step, Tunnel};
 use crate::node::Node;
-use crate::wire::{Body, Claim, Class, Hop, Probe, Purpose, Release};
+use crate::wire::{Body, Claim, Class, Hop, Offer, Probe, Purpose, Release};
 use crate::{Flow, LinkId, Metric, PathId, Rate, Span, Time};
 
 /// How long each step waits for its answers, and how long after the first claim no more are sent.
@@ -74,12 +73,24 @@ pub(super) struct Negotiation {
 impl Negotiation {
     /// `reroute` is a feasible next hop that the vector would rather use.
     pub fn begin(node: &mut Node<'_>, cx: &mut Context, route: &Route, reroute: Option<LinkId>) -> Self {
-        let mut tickets = route.refresh(node, &mut cx.probes, Time(node.now.0.saturating_sub(FRESH.0)));
+        let mut tickets = route.survey(node, &mut cx.probes, |_, age| age > FRESH);
         let reroute = reroute.map(|link| {
             let ticket = cx.probes.send(node, (route.dest, None), vec![link], Purpose::Query(0.0));
             tickets.insert(ticket);
             Reroute { link, ticket, hops: None, granted: false }
         });
+        Self::new(node, tickets, reroute)
+    }
+
+    /// Looks for shortcuts. A detour's tunnels are known, so only the vector's may need a survey.
+    pub fn review(node: &mut Node<'_>, cx: &mut Context, route: &Route) -> Self {
+        let on_vector = node.flows(route.dest).iter().any(|flow| flow.path == PathId::VECTOR);
+        let tickets =
+            route.survey(node, &mut cx.probes, |id, age| id == PathId::VECTOR && on_vector && age > FRESH);
+        Self::new(node, tickets, None)
+    }
+
+    fn new(node: &Node<'_>, tickets: BTreeSet<u16>, reroute: Option<Reroute>) -> Self {
         Self {
             stage: Stage::Surveying,
             deadline: node.now + ANSWERED_WITHIN,
@@ -196,7 +207,14 @@ impl Negotiation {
         };
         let (to, rate) = (steps(node.me(), hops), node.vector_rate(route.dest));
         let fresh = fresh(self.paths.get(&PathId::VECTOR).map_or(&[], Vec::as_slice), &to);
-        let claim = Claim { class: Class::Steady, pressing: false, rate: rate.max(1.0), least: rate, fresh };
+        let claim = Claim {
+            class: Class::Steady,
+            pressing: false,
+            rate: rate.max(1.0),
+            least: rate,
+            gain: 0.0,
+            fresh,
+        };
         reroute.ticket = cx.probes.send(node, (route.dest, None), links(&to), Purpose::Reserve(claim));
         self.awaited.insert(reroute.ticket, Vec::new());
     }
@@ -217,17 +235,24 @@ impl Negotiation {
         let pressed = busy.values().any(|hop| hop.full && hop.is_overflowing());
         self.held = route.held_for(node) > Span::ZERO;
 
+        let tunnels = busy.keys().chain(&self.solicitors);
+        let describe =
+            |&tunnel| (tunnel, Offer::describing((route.dest, tunnel), reports, &self.paths, &self.flows));
+        let offers: BTreeMap<_, _> = tunnels.map(describe).collect();
+
         let mut planner =
             Planner::new((&graph, reports), route.dest, &self.paths, self.flows.iter().copied());
-        let hidden = |tunnel| super::offer::hidden(reports, &self.paths, &self.flows, tunnel);
         let full = busy.iter().filter(|(_, hop)| hop.full && (!self.held || hop.is_overflowing()));
-        let excess = |tunnel, hop: &Hop| hop.firm + hidden(tunnel) - FILL * hop.capacity;
-        planner.shed(full.map(|(&tunnel, hop)| (tunnel, (excess(tunnel, hop), f64::INFINITY))).collect());
+        // The load may still be rising, so more is offered than seems to be needed.
+        let ample = |offer: &Offer, hop: &Hop| {
+            2.0 * ((hop.firm + offer.hidden).max(offer.sending) - FILL * hop.capacity)
+        };
+        planner.shed(
+            full.map(|(&tunnel, hop)| (tunnel, (ample(&offers[&tunnel], hop), f64::INFINITY))).collect(),
+        );
         let crowded = busy.iter().filter(|(_, hop)| !hop.full && !self.held);
         planner.spread(crowded.map(|(&tunnel, hop)| (tunnel, hop.bulk)).collect());
         let moves = planner.moves;
-        let tunnels: BTreeSet<_> = busy.keys().chain(&self.solicitors).copied().collect();
-        let offers: Vec<_> = tunnels.into_iter().map(|it| (it, hidden(it))).collect();
 
         if !pressed && rounds < MOST_QUERIES {
             for batch in batches(&moves) {
@@ -237,9 +262,9 @@ impl Negotiation {
                 return self.stage = Stage::Querying(rounds + 1);
             }
         }
-        for (tunnel, hidden) in offers {
-            let growth = self.held.then(|| route.growth(&self.flows, tunnel));
-            let offer = offer(route.dest, tunnel, &moves, (hidden, growth));
+        for (tunnel, mut offer) in offers {
+            offer.growth = self.held.then(|| route.growth(&self.flows, tunnel));
+            offer.add_lots(tunnel, &moves);
             if !offer.lots.is_empty() {
                 self.offers.insert(tunnel, (offer.bulk, None));
             }
@@ -331,7 +356,12 @@ fn fresh(from: &[Step], to: &[Step]) -> u64 {
 /// Runs of moves that one claim can serve.
 fn batches(moves: &[Move]) -> impl Iterator<Item = &[Move]> {
     let kind = |it: &Move| (it.flow.path, it.class, it.pressing);
-    moves.chunk_by(move |a, b| kind(a) == kind(b) && a.class != Class::Bulk && is_same(&a.to, &b.to))
+    moves.chunk_by(move |a, b| {
+        kind(a) == kind(b)
+            && (a.gain() > 0.0) == (b.gain() > 0.0)
+            && a.class != Class::Bulk
+            && is_same(&a.to, &b.to)
+    })
 }
 
 fn claim_for(batch: &[Move], fresh: u64) -> Claim {
@@ -341,5 +371,6 @@ fn claim_for(batch: &[Move], fresh: u64) -> Claim {
         Class::Bulk => (least_worth.max(1.0), least_worth),
         _ => (rates.clone().sum(), rates.fold(Rate::INFINITY, Rate::min)),
     };
-    Claim { class, pressing, rate, least, fresh }
+    let gain = batch.iter().map(Move::gain).fold(f64::INFINITY, f64::min);
+    Claim { class, pressing, rate, least, gain, fresh }
 }

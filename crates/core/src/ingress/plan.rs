@@ -41,6 +41,13 @@ pub(super) struct Move {
     pub least_worth: Rate,
 }
 
+impl Move {
+    /// What a shortcut bids for room.
+    pub fn gain(&self) -> f64 {
+        if self.relieves.is_empty() { self.value } else { 0.0 }
+    }
+}
+
 pub(super) struct Planner<'a> {
     graph: &'a Graph,
     reports: &'a Reports,
@@ -93,16 +100,19 @@ impl<'a> Planner<'a> {
         self.graph.shortest(self.dest, limit, cost).map(Into::into)
     }
 
-    fn has_room(&self, flow: &Flow, pressing: bool, tunnel: Tunnel) -> bool {
+    fn has_room(&self, flow: &Flow, (pressing, gain): (bool, f64), tunnel: Tunnel) -> bool {
         crosses(&self.paths[&flow.path], tunnel)
-            || self.hop(tunnel).is_none_or(|hop| hop.room(class(flow), pressing) >= flow.rate)
+            || self
+                .hop(tunnel)
+                .is_none_or(|hop| hop.room(class(flow), hop.ceiling(pressing, gain)) >= flow.rate)
     }
 
     /// The move made last, if the flow could follow it.
     fn last_move_for(&self, flow: &Flow) -> Option<&Move> {
         let last =
             self.moves.last().filter(|last| (last.flow.path, last.class) == (flow.path, class(flow)))?;
-        last.to.iter().all(|step| self.has_room(flow, last.pressing, step.tunnel)).then_some(last)
+        let gain = last.gain() * last.flow.rate / flow.rate;
+        last.to.iter().all(|step| self.has_room(flow, (last.pressing, gain), step.tunnel)).then_some(last)
     }
 
     fn add(&mut self, it: Move) {
@@ -161,7 +171,7 @@ impl<'a> Planner<'a> {
     /// lost may fill others to the brim.
     fn way_round(&self, flow: &Flow, full: &[Tunnel]) -> Option<(Arc<[Step]>, bool)> {
         let round = |avoided: &[Tunnel], pressing| {
-            let admits = |tunnel| !avoided.contains(&tunnel) && self.has_room(flow, pressing, tunnel);
+            let admits = |tunnel| !avoided.contains(&tunnel) && self.has_room(flow, (pressing, 0.0), tunnel);
             Some((self.search(Metric::INFINITE, admits)?, pressing))
         };
         let overflows = |one: &&[Tunnel]| self.reports.get(one[0]).is_some_and(Hop::is_overflowing);
@@ -218,16 +228,27 @@ impl<'a> Planner<'a> {
             if stuck.contains(&(flow.path, class(&flow))) {
                 return None;
             }
-            let limit = worth_taking(length(&this.paths[&flow.path]));
+            let present = length(&this.paths[&flow.path]);
+            let gain = |shorter: Metric| f64::from((present - shorter).0) * 1e6 / flow.rate;
+            let within_bid = |bid: f64| {
+                let to =
+                    this.search(worth_taking(present), |tunnel| this.has_room(&flow, (false, bid), tunnel))?;
+                to.iter()
+                    .all(|step| this.has_room(&flow, (false, gain(length(&to))), step.tunnel))
+                    .then_some(to)
+            };
             let same = this.last_move_for(&flow).filter(|last| last.relieves.is_empty());
+            // The most that it could gain is tried as its bid first, but only the path that is found can pay.
             let found = same.map(|last| Arc::clone(&last.to));
-            let Some(to) = found.or_else(|| this.search(limit, |tunnel| this.has_room(&flow, false, tunnel)))
+            let Some(to) = found
+                .or_else(|| within_bid(gain(this.graph.distance(this.dest))))
+                .or_else(|| within_bid(0.0))
             else {
                 stuck.insert((flow.path, class(&flow)));
                 return None;
             };
-            let (class, relieves) = (class(&flow), Vec::new());
-            Some(Move { flow, to, class, pressing: false, relieves, value: 0.0, least_worth: 0.0 })
+            let (class, relieves, value) = (class(&flow), Vec::new(), gain(length(&to)));
+            Some(Move { flow, to, class, pressing: false, relieves, value, least_worth: 0.0 })
         });
         self.flows.reverse();
     }

@@ -16,6 +16,8 @@ use crate::{Cause, DetourView, Detours, Event, Flow, FlowId, Metric, NodeId, Pat
 pub(super) const MOST_DETOURS: usize = 15;
 /// A detour is dropped if no probe sent this recently has come back. Repair rests on this alone.
 const CONFIRMED_WITHIN: Span = Span::secs(7);
+/// Probes travel with hellos if they are at least this far apart, and the path has at most so many hops.
+const LEISURELY: (Span, usize) = (Span::secs(1), 10);
 /// A detour without flows is kept this long for new ones.
 const KEPT_UNUSED: Span = Span::secs(30);
 
@@ -98,10 +100,29 @@ impl Route {
         crossing.map(|(&id, path)| carried(flows, id) - path.baseline).sum()
     }
 
-    /// Probes each path that has not been probed since then. Gives the tickets.
-    pub fn refresh(&self, node: &mut Node<'_>, probes: &mut Probes, since: Time) -> BTreeSet<u16> {
-        let stale = self.paths.iter().filter(|(_, path)| path.steps.is_empty() || path.confirmed < since);
-        stale.map(|(&id, _)| self.probe(node, probes, id, Purpose::Refresh)).collect()
+    /// Probes each path that `is_stale` by when it was last confirmed. Gives the tickets.
+    pub fn survey(
+        &self,
+        node: &mut Node<'_>,
+        probes: &mut Probes,
+        is_stale: impl Fn(PathId, Span) -> bool,
+    ) -> BTreeSet<u16> {
+        let age =
+            |path: &Path| if path.steps.is_empty() { Span(u64::MAX) } else { node.now - path.confirmed };
+        let stale: Vec<_> = self.paths.iter().filter(|&(&id, path)| is_stale(id, age(path))).collect();
+        stale.into_iter().map(|(&id, _)| self.probe(node, probes, id, Purpose::Survey)).collect()
+    }
+
+    /// Probes the paths, as is done once in each `period`.
+    pub fn refresh(&self, node: &mut Node<'_>, probes: &mut Probes, period: Span) {
+        for (&id, path) in &self.paths {
+            // At a hello for each hop, out and back, the answer must come well before the detour is given up.
+            let hurried = period < LEISURELY.0 || path.steps.len() > LEISURELY.1;
+            // The vector's path needs no confirming. It is probed only for its prices.
+            if id != PathId::VECTOR || hurried || node.now - path.confirmed > period * 3 / 2 {
+                self.probe(node, probes, id, if hurried { Purpose::Survey } else { Purpose::Refresh });
+            }
+        }
     }
 
     pub fn probe(&self, node: &mut Node<'_>, probes: &mut Probes, id: PathId, purpose: Purpose) -> u16 {

@@ -110,12 +110,12 @@ impl Map {
         }
         self.unsure.extend(std::iter::from_fn(|| routes.rerouted.pop()).map(|id| NodeId(id as u16)));
         for node in std::mem::take(&mut self.unsure) {
-            if !(looking || self.list(node).is_none()) || !self.subscribe(now, routes, node) {
+            if !(looking || self.list(node).is_none()) || !self.subscribe(routes, node) {
                 self.unsure.insert(node);
             }
         }
         for (&link, neighbour) in &mut self.neighbours {
-            while routes.takes_hints(link)
+            while routes.has_leisure(link)
                 && let Some(id) = neighbour.owed.pop()
             {
                 let node = NodeId(id as u16);
@@ -128,14 +128,14 @@ impl Map {
                         last: start + MAX_HOPS >= list.len(),
                         adjacencies,
                     };
-                    routes.post_hint(now, link, Message::Map(part));
+                    routes.post_with_hello(link, Message::Map(part));
                 }
             }
         }
     }
 
     /// Moves the subscription to the next hop, or forgets an origin that has none. False if it must be tried again.
-    fn subscribe(&mut self, now: Time, routes: &mut Routes, node: NodeId) -> bool {
+    fn subscribe(&mut self, routes: &mut Routes, node: NodeId) -> bool {
         let Some(link) = routes.table.next_hop(node) else {
             self.set_list(node, None);
             self.origins.remove(&node);
@@ -143,9 +143,9 @@ impl Map {
         };
         let digest = digest(self.list(node));
         let source = &mut self.origins.entry(node).or_default().source;
-        if *source != Some(link) && routes.takes_hints(link) {
+        if *source != Some(link) && routes.has_leisure(link) {
             *source = Some(link);
-            routes.post_hint(now, link, Message::Subscribe { node, digest: Some(digest) });
+            routes.post_with_hello(link, Message::Subscribe { node, digest: Some(digest) });
         }
         *source == Some(link)
     }
@@ -164,7 +164,7 @@ impl Map {
         }
     }
 
-    pub fn hear_part(&mut self, now: Time, routes: &mut Routes, link: LinkId, part: MapPart) {
+    pub fn hear_part(&mut self, routes: &mut Routes, link: LinkId, part: MapPart) {
         let MapPart { node, first, last, adjacencies } = part;
         let partial = &mut self.neighbours.entry(link).or_default().partial;
         let start = if first { Some((node, Vec::new())) } else { partial.take() };
@@ -178,8 +178,8 @@ impl Map {
             *partial = Some((node, list));
         } else if self.origins.get(&node).is_some_and(|origin| origin.source == Some(link)) {
             self.set_list(node, Some(list.into()));
-        } else if routes.takes_hints(link) {
-            routes.post_hint(now, link, Message::Subscribe { node, digest: None });
+        } else if routes.has_leisure(link) {
+            routes.post_with_hello(link, Message::Subscribe { node, digest: None });
         }
     }
 }

@@ -26,6 +26,7 @@ impl Traffic {
             self.admission.forget_watchers(node.now);
             self.ingress.cx.map.tend(node.now, node.routes);
             self.ingress.tick(node);
+            node.routes.flush(node.now);
         }
     }
 

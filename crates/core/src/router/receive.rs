@@ -114,7 +114,7 @@ impl Router {
             Message::Record(part) => routes.hear_record(now, id, part),
             Message::Clash { dest, hops } => routes.hear_clash(now, dest, hops),
             Message::Subscribe { node, digest } => traffic.ingress.cx.map.hear_subscription(id, node, digest),
-            Message::Map(part) => traffic.ingress.cx.map.hear_part(now, routes, id, part),
+            Message::Map(part) => traffic.ingress.cx.map.hear_part(routes, id, part),
             Message::Probe(_) | Message::Notice(_) => desk.inbox.push_back((Some(id), message)),
             Message::EndOfTable | Message::TrainReport(_) => {
                 let Some(link) = &mut links[id.index()] else { return };

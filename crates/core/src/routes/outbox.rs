@@ -12,7 +12,7 @@ use crate::{LinkId, Metric, NodeId, Span, Time};
 /// The most probes and notices that may wait. Whoever sent one that does not fit tries again.
 const MOST_LOOSE: usize = 4096;
 /// More of the map than this waits in the map, where a newer list replaces the older.
-const ENOUGH_HINTS: usize = 512;
+const BUSY: usize = 512;
 /// The longest encoding of a request, which is longer than that of a wish for a record.
 const REQUEST_LEN: usize = 15;
 
@@ -106,8 +106,7 @@ pub(super) struct Outbox {
     /// The rest of a record that did not fit one segment.
     record_parts: VecDeque<Message>,
     loose: VecDeque<Message>,
-    /// The map's messages, which go last.
-    hints: VecDeque<Message>,
+    leisurely: VecDeque<Message>,
     pub owes_end_of_table: bool,
 }
 
@@ -127,7 +126,7 @@ impl Outbox {
             owed_records: SlotSet::default(),
             record_parts: VecDeque::new(),
             loose: VecDeque::new(),
-            hints: VecDeque::new(),
+            leisurely: VecDeque::new(),
             owes_end_of_table: false,
         }
     }
@@ -207,28 +206,45 @@ impl Routes {
         outbox.due.min(outbox.asides_due)
     }
 
-    /// Queues a probe or a notice, if the link is up and its queue has room.
-    pub fn post(&mut self, now: Time, link: LinkId, message: Message) {
-        let Some(peer) = self.peers.get_mut(link.index()).filter(|peer| peer.is_up()) else { return };
-        if peer.outbox.loose.len() < MOST_LOOSE {
-            peer.outbox.loose.push_back(message);
-            peer.outbox.hasten(now, Haste::Answer);
+    /// The outbox of a link that is up, with this message in it unless there was no room.
+    fn enqueue(
+        &mut self,
+        link: LinkId,
+        message: Message,
+        queue: fn(&mut Outbox) -> &mut VecDeque<Message>,
+    ) -> Option<&mut Outbox> {
+        let outbox = &mut self.peers.get_mut(link.index()).filter(|peer| peer.is_up())?.outbox;
+        if queue(outbox).len() < MOST_LOOSE {
+            queue(outbox).push_back(message);
         } else {
             self.counters.overflows += 1;
         }
+        Some(outbox)
     }
 
-    pub fn takes_hints(&self, link: LinkId) -> bool {
-        self.peers
-            .get(link.index())
-            .is_some_and(|peer| peer.is_up() && peer.outbox.hints.len() < ENOUGH_HINTS)
+    /// Queues a message that somebody is waiting for.
+    pub fn post(&mut self, now: Time, link: LinkId, message: Message) {
+        if let Some(outbox) = self.enqueue(link, message, |outbox| &mut outbox.loose) {
+            outbox.hasten(now, Haste::Answer);
+        }
     }
 
-    /// Queues a message of the map's, for a link that [takes hints](Self::takes_hints).
-    pub fn post_hint(&mut self, now: Time, link: LinkId, message: Message) {
-        let outbox = &mut self.peers[link.index()].outbox;
-        outbox.hints.push_back(message);
-        outbox.due = outbox.due.min(now);
+    /// Queues a message to go last, in a packet that is leaving anyway: with the next hello at the latest.
+    pub fn post_with_hello(&mut self, link: LinkId, message: Message) {
+        self.enqueue(link, message, |outbox| &mut outbox.leisurely);
+    }
+
+    /// Whether the link is up, and few enough of those are waiting.
+    pub fn has_leisure(&self, link: LinkId) -> bool {
+        self.peers.get(link.index()).is_some_and(|peer| peer.is_up() && peer.outbox.leisurely.len() < BUSY)
+    }
+
+    /// Hellos are about to leave.
+    pub fn flush(&mut self, now: Time) {
+        for outbox in self.peers.iter_mut().map(|peer| &mut peer.outbox).filter(|it| !it.leisurely.is_empty())
+        {
+            outbox.due = outbox.due.min(now);
+        }
     }
 
     /// One segment's worth of what is waiting, repairs first.
@@ -239,7 +255,7 @@ impl Routes {
         if now >= outbox.asides_due {
             outbox.release_asides(now);
         }
-        if outbox.due == Time::NEVER {
+        if outbox.due == Time::NEVER && outbox.leisurely.is_empty() {
             return out;
         }
         let updates = |out: &mut Vec<u8>, limit, slots: &mut SlotSet, editions: &mut SlotSet| {
@@ -276,8 +292,8 @@ impl Routes {
             let Some(slot) = outbox.owed_records.pop() else { break };
             outbox.record_parts.extend(dests[slot].record_parts());
         }
-        take_fitting(&mut outbox.hints, &mut out, MAX_SEGMENT);
-        let queues = [&outbox.loose, &outbox.record_parts, &outbox.hints];
+        take_fitting(&mut outbox.leisurely, &mut out, MAX_SEGMENT);
+        let queues = [&outbox.loose, &outbox.record_parts, &outbox.leisurely];
         let queues_empty = outbox.requests.is_empty() && queues.iter().all(|queue| queue.is_empty());
         if table_sent && queues_empty && outbox.wanted_records.is_empty() && !outbox.owes_end_of_table {
             outbox.due = Time::NEVER;

@@ -34,11 +34,19 @@ pub struct Offer {
     pub dest: NodeId,
     /// The lots are bulk flows.
     pub bulk: bool,
-    /// What full tunnels on the way drop of the route's traffic, so that the owner does not see it.
+    /// The route's firm load on the tunnel, as its ingress knows it.
+    pub sending: Rate,
+    /// What full tunnels on the way drop of that, so that the owner does not see it.
     pub hidden: Rate,
     /// For a route that is on hold, how much more it sends into the tunnel than at its last change. It may be negative.
     pub growth: Option<Rate>,
     pub lots: Vec<Lot>,
+}
+
+impl Offer {
+    pub fn none(link: LinkId, dest: NodeId) -> Self {
+        Self { link, dest, bulk: false, sending: 0.0, hidden: 0.0, growth: None, lots: Vec::new() }
+    }
 }
 
 /// Flows of about one size, with one detour.
@@ -84,6 +92,7 @@ impl Notice {
             }
             Body::Offer(offer) => {
                 begin(2, offer.dest, offer.link, offer.hidden);
+                put_rate(out, offer.sending);
                 let shrunk = offer.growth.is_some_and(|growth| growth < 0.0);
                 out.push(
                     u8::from(offer.bulk) | u8::from(offer.growth.is_some()) << 1 | u8::from(shrunk) << 2,
@@ -112,13 +121,14 @@ impl Notice {
             0 => Body::Report(Hop::decode(reader)?),
             1 => Body::Solicit { dest: reader.node()?, hop: Hop::decode(reader)? },
             2 => {
-                let (dest, link, hidden, flags) =
-                    (reader.node()?, link(reader)?, rate(reader)?, reader.u8()?);
+                let (dest, link, hidden, sending) =
+                    (reader.node()?, link(reader)?, rate(reader)?, rate(reader)?);
+                let flags = reader.u8()?;
                 let sign = if flags & 4 != 0 { -1.0 } else { 1.0 };
                 let growth = if flags & 2 != 0 { Some(sign * rate(reader)?) } else { None };
                 let lots =
                     list(reader, |it| Ok(Lot { rate: rate(it)?, flows: it.varint()?, value: rate(it)? }))?;
-                Body::Offer(Offer { link, dest, bulk: flags & 1 != 0, hidden, growth, lots })
+                Body::Offer(Offer { link, dest, bulk: flags & 1 != 0, sending, hidden, growth, lots })
             }
             3 => Body::Release(Release {
                 dest: reader.node()?,

@@ -28,6 +28,8 @@ pub enum Purpose {
     /// Asks about room. A tunnel that may be too small for this much more is measured.
     Query(Rate),
     /// Confirms a path in use. Each tunnel then tells the ingress if it fails.
+    Survey,
+    /// A survey that nobody waits for, and that travels with hellos.
     Refresh,
     /// A query for an operator, with details.
     Trace,
@@ -44,6 +46,8 @@ pub struct Claim {
     pub rate: Rate,
     /// The smallest grant that is of any use. For a bulk flow, the least worth.
     pub least: Rate,
+    /// For a shortcut, what it gains, in the units of a price.
+    pub gain: f64,
     /// A bit for each hop that the traffic does not cross already.
     pub fresh: u64,
 }
@@ -171,7 +175,8 @@ impl Probe {
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
         let kind = match self.purpose {
             Purpose::Query(_) => 0,
-            Purpose::Refresh => 1,
+            Purpose::Survey => 1,
+            Purpose::Refresh => 3,
             Purpose::Trace => 2,
             Purpose::Reserve(claim) => 4 + 2 * claim.class as u8 + u8::from(claim.pressing),
         };
@@ -181,10 +186,11 @@ impl Probe {
         out.varint(self.ticket);
         match self.purpose {
             Purpose::Query(rate) => put_rate(out, rate),
-            Purpose::Refresh | Purpose::Trace => {}
+            Purpose::Survey | Purpose::Refresh | Purpose::Trace => {}
             Purpose::Reserve(claim) => {
                 put_rate(out, claim.rate);
                 put_rate(out, claim.least);
+                put_rate(out, claim.gain);
                 out.varint(claim.fresh);
             }
         }
@@ -198,13 +204,15 @@ impl Probe {
         let (kind, ingress, dest, ticket) = (body.u8()?, body.node()?, body.node()?, body.varint()?);
         let purpose = match kind >> 1 {
             0 => Purpose::Query(rate(body)?),
-            1 => Purpose::Refresh,
+            1 => Purpose::Survey,
+            3 => Purpose::Refresh,
             2 => Purpose::Trace,
             claim @ 4..10 => Purpose::Reserve(Claim {
                 class: [Class::Steady, Class::Elastic, Class::Bulk][usize::from(claim / 2 - 2)],
                 pressing: claim % 2 == 1,
                 rate: rate(body)?,
                 least: rate(body)?,
+                gain: rate(body)?,
                 fresh: body.varint()?,
             }),
             _ => return Ok(None),
