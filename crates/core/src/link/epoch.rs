@@ -2,20 +2,15 @@
 
 use std::collections::VecDeque;
 
-use super::bulk::Bulk;
-use super::capacity::Size;
+use super::capacity::{self, Arrivals, Capacity, Departure};
 use super::channel::{Receiver, Sender};
 use super::cost::Cost;
 use super::delay::Delay;
 use super::foreign::Met;
-use super::gauge::{Departure, Gauge, Interval};
 use super::health::{Mark, Sample, Sent};
 use super::liveness::{HELLO_INTERVAL, Liveness};
-use super::pace::Pace;
-use super::train::Trains;
-use super::trial::{Setting, Trial};
-use crate::wire::{Echo, Hello, Reach};
-use crate::{Arrival, Count, Port, Queued, Rate, Span, Time};
+use crate::wire::{Echo, Hello};
+use crate::{Arrival, Count, Port, Span, Time};
 
 /// Hellos remembered until their echo: enough for a round trip of six seconds at one a tick.
 const DEPARTURES: usize = 256;
@@ -32,16 +27,8 @@ pub(crate) struct Epoch {
     pub synced: bool,
     pub liveness: Liveness,
     pub delay: Delay,
-    pub gauge: Gauge,
     pub cost: Cost,
-    /// The data sent, in bytes a second.
-    pub load: Rate,
-    /// It would help to know if the link has grown.
-    pub wanted: bool,
-    pub pace: Pace,
-    pub bulk: Bulk,
-    trial: Trial,
-    pub trains: Trains,
+    pub arriving_train: Arrivals,
     pub sender: Sender,
     pub receiver: Receiver,
     pub control_sent: u64,
@@ -53,9 +40,10 @@ pub(crate) struct Epoch {
     pub neighbour_reads_ecn: bool,
     pub neighbour_delay: Span,
     neighbour_saturated: bool,
-    /// Data arrived in the last load interval. A flood of it can keep out even the hellos that would say so.
+    /// Data left, and arrived, in the last load interval. A flood of it can keep out even the hellos that would say so.
+    sending: bool,
     receiving: bool,
-    departures: VecDeque<Sent>,
+    departures: VecDeque<(Sent, Departure)>,
     mark: Option<Mark>,
     /// The meter at the last tick.
     counted: Option<(Count, Count)>,
@@ -82,14 +70,8 @@ impl Epoch {
             synced: false,
             liveness: Liveness::new(now),
             delay: Delay::new(now, rtt, outbound),
-            gauge: Gauge::default(),
             cost: Cost::new(now, rtt),
-            load: 0.0,
-            wanted: false,
-            pace: Pace::default(),
-            bulk: Bulk::default(),
-            trial: Trial::default(),
-            trains: Trains::default(),
+            arriving_train: Arrivals::default(),
             sender: Sender::default(),
             receiver: Receiver::default(),
             control_sent: 0,
@@ -100,6 +82,7 @@ impl Epoch {
             neighbour_reads_ecn: false,
             neighbour_delay: Span::ZERO,
             neighbour_saturated: false,
+            sending: false,
             receiving: false,
             departures: VecDeque::new(),
             mark: None,
@@ -108,19 +91,12 @@ impl Epoch {
         }
     }
 
-    /// Whether our traffic fills the tunnel itself, and not only the queue in front of it.
-    pub fn is_saturated(&self, now: Time, size: &Size) -> bool {
-        self.gauge.is_backed_up(now)
-            || size.capacity.is_some_and(|capacity| self.load > 0.95 * capacity)
-                && self.pace.limit().is_none()
-    }
-
     /// Whether traffic fills the link in either direction.
-    pub fn is_crowded(&self, now: Time, size: &Size) -> bool {
-        self.is_saturated(now, size)
-            || self.pace.is_holding(now)
+    pub fn is_crowded(&self, now: Time, capacity: &Capacity) -> bool {
+        capacity.is_congested(now)
+            || capacity.is_holding()
             || self.neighbour_saturated
-            || self.echoes_are_overdue(now) && (self.load > 0.0 || self.receiving)
+            || self.echoes_are_overdue(now) && (self.sending || self.receiving)
     }
 
     /// What to tell the neighbour about a hello of its own.
@@ -137,50 +113,41 @@ impl Epoch {
     /// Whether the neighbour is alive but has missed several hellos in a row, as it does behind a badly overloaded
     /// queue. That is just when measurements are needed.
     pub fn hellos_are_lost(&self, now: Time) -> bool {
-        self.load > 0.0 && self.echoes_are_overdue(now)
+        self.sending && self.echoes_are_overdue(now)
     }
 
     fn echoes_are_overdue(&self, now: Time) -> bool {
         let patience = self.delay.rtt() + HELLO_INTERVAL * 2 + self.liveness.grace;
-        let overdue = self.departures.front().is_some_and(|oldest| now - oldest.at > patience);
+        let overdue = self.departures.front().is_some_and(|(oldest, _)| now - oldest.at > patience);
         overdue && now - self.liveness.last_heard() < HELLO_INTERVAL
     }
 
-    pub fn hello_leaves(&mut self, now: Time, data: Count) {
+    pub fn hello_leaves(&mut self, now: Time, data: Count, capacity: &Capacity) {
         if self.departures.len() == DEPARTURES {
             self.departures.pop_front();
         }
-        self.departures.push_back(Sent {
-            at: now,
-            data,
-            control: self.control_sent,
-            padding: self.padding_sent,
-        });
+        let sent = Sent { at: now, data, control: self.control_sent, padding: self.padding_sent };
+        self.departures.push_back((sent, capacity.departure(now, data, self.control_sent)));
     }
 
     /// Gives what was lost since an earlier hello, if this one tells.
-    pub fn hear_hello(
-        &mut self,
-        hello: &Hello,
-        arrived: Time,
-        size: &mut Size,
-        may_pace: bool,
-    ) -> Option<Sample> {
+    pub fn hear_hello(&mut self, hello: &Hello, arrived: Time, capacity: &mut Capacity) -> Option<Sample> {
         self.liveness.hear_promise(hello.patience, hello.grace);
         (self.neighbour_saturated, self.neighbour_drained) = (hello.saturated, hello.drained);
         self.neighbour_reads_ecn = hello.reads_ecn;
         self.neighbour_delay = hello.host_delay;
         // Only the first echo of a hello that we really sent in this epoch is a sample.
         let mark = hello.echo.and_then(|echo| {
-            let index = self.departures.iter().position(|sent| sent.at.0 as u32 == echo.stamp)?;
-            Some(Mark(self.departures.drain(..=index).next_back()?, echo))
+            let index = self.departures.iter().position(|(sent, _)| sent.at.0 as u32 == echo.stamp)?;
+            let (sent, departure) = self.departures.drain(..=index).next_back()?;
+            Some((Mark(sent, echo), departure))
         });
         // The outage that suspended the link says nothing of its usual delay or loss.
         let outage = self.liveness.suspended_at();
-        self.liveness.hear_verdict(arrived, hello.deaf, mark.map(|Mark(sent, _)| sent.at));
-        let mark = mark?;
+        self.liveness.hear_verdict(arrived, hello.deaf, mark.map(|(_, departure)| departure.at));
+        let (mark, departure) = mark?;
         if let Some(trip) = round_trip(hello, arrived).filter(|_| outage.is_none()) {
-            self.time_hello(arrived, mark, trip, size, may_pace);
+            self.time_hello(arrived, (departure, mark.1), trip, capacity);
         }
         self.mark.get_or_insert(mark).advance(mark).filter(|sample| Some(sample.since) >= outage)
     }
@@ -188,82 +155,26 @@ impl Epoch {
     fn time_hello(
         &mut self,
         now: Time,
-        Mark(sent, echo): Mark,
+        (departure, echo): (Departure, Echo),
         (rtt, outbound): (Span, u32),
-        size: &mut Size,
-        may_pace: bool,
+        capacity: &mut Capacity,
     ) {
-        let departure = Departure {
-            at: sent.at,
-            packets: sent.data.packets.wrapping_add(sent.control),
-            bytes: sent.data.bytes,
-        };
         let queue =
-            self.delay.sample(now, rtt, outbound, self.is_saturated(now, size) || self.neighbour_saturated);
-        let interval = self.gauge.echoed(now, (departure, echo, queue), self.pace.limit(), size);
-        if let Some(interval) = interval.filter(|_| may_pace) {
-            self.judge_pace(now, interval, size);
-        }
+            self.delay.sample(now, rtt, outbound, capacity.is_congested(now) || self.neighbour_saturated);
+        capacity.hear_echo(now, capacity::Sample { departure, echo, queue }, rtt);
         let met = Met {
-            left: sent.at,
-            packets: sent.data.packets,
+            left: departure.at,
+            packets: departure.data.packets,
             least: self.delay.base() / 2,
             delay: self.delay.one_way(queue),
             jitter: self.delay.jitter(),
-            full: self.is_saturated(now, size) || self.pace.is_draining(),
+            full: capacity.is_congested(now),
         };
         self.cost.sample(now, met);
     }
 
-    fn judge_pace(&mut self, now: Time, mut interval: Interval, size: &mut Size) {
-        let explained = self.gauge.is_backed_up(now) || self.pace.is_holding(now);
-        let setting = Setting { base: self.delay.base(), bulk: self.bulk.rate, explained };
-        if let Some(sign) = self.trial.judge(now, &interval, &setting) {
-            self.gauge.overlooked(now, sign, &mut interval, self.pace.limit(), size);
-        }
-        self.pace.judge(now, &interval, self.delay.rtt(), size);
-    }
-
-    /// Sends a train if the link's size is in doubt. `scatter` gives a number from 0 to 1.
-    pub fn tend_trains(&mut self, now: Time, size: &mut Size, scatter: impl FnOnce() -> f64) {
-        let saturated = self.is_saturated(now, size);
-        // A train's queue would come on top of a probe's.
-        if self.wanted && !saturated && !self.pace.is_probing(now) && size.limit().is_some() {
-            self.wanted = !self.gauge.doubt.chafes(now, size, scatter);
-        }
-        if let Some(rate) = self.gauge.doubt.train_due(now, size, saturated) {
-            let swing = (self.delay.rtt() - self.delay.base()).max(self.gauge.jitter() * 6);
-            self.trains.depart(now, rate, swing, false);
-        }
-    }
-
-    pub fn hear_train_report(&mut self, now: Time, reported: Reach, size: &mut Size) {
-        let saturated = self.gauge.is_backed_up(now);
-        match self.trains.reported() {
-            Some(sent) if sent.sounding => size.sounded(sent.reach(reported)),
-            Some(_) => self.gauge.doubt.reported(now, reported, saturated, size),
-            None => {}
-        }
-    }
-
-    /// Reads the forwarding plane's counts, and sets the pace by them.
-    pub fn count(&mut self, now: Time, data: (Count, Count), queued: impl Fn() -> Queued, size: &Size) {
-        let was_paced = self.pace.rate().is_some();
-        if was_paced {
-            self.bulk.read(queued());
-        }
-        self.count_data(now, data);
-        if was_paced && self.hellos_are_lost(now) {
-            self.pace.end_probe(now, size);
-        }
-        self.pace.set(size, &self.bulk, self.trial.is_watching());
-        if !was_paced && self.pace.rate().is_some() {
-            self.bulk.start(queued());
-        }
-        self.wanted |= self.pace.is_holding(now);
-    }
-
-    fn count_data(&mut self, now: Time, (sent, received): (Count, Count)) {
+    /// Reads the forwarding plane's counts.
+    pub fn count(&mut self, now: Time, sent: Count, received: Count) {
         let Some((sent_before, received_before)) = self.counted.replace((sent, received)) else {
             self.load_marks = [(now, sent, received); 2];
             return;
@@ -277,13 +188,12 @@ impl Epoch {
         let [older, newer] = self.load_marks;
         if now - newer.0 >= HELLO_INTERVAL {
             let seconds = (now - older.0).as_secs();
-            self.load = sent.bytes.wrapping_sub(older.1.bytes) as f64 / seconds;
-            self.bulk.weigh(seconds, self.load);
             let packets = sent
                 .packets
                 .wrapping_sub(older.1.packets)
                 .max(received.packets.wrapping_sub(older.2.packets));
             self.liveness.weigh(now, packets as f64 / seconds);
+            self.sending = sent.packets != older.1.packets;
             self.receiving = received.packets != older.2.packets;
             self.load_marks = [newer, (now, sent, received)];
         }

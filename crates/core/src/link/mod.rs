@@ -4,32 +4,26 @@
 //! nonces, so nothing sent in an earlier epoch, or by an earlier run of either node, counts in this one. An end
 //! that leaves an epoch draws a new nonce, and the other end leaves as soon as it hears that.
 
-mod bulk;
 mod capacity;
 mod channel;
 mod cost;
 mod delay;
 mod epoch;
 mod foreign;
-mod gauge;
 mod grace;
 mod health;
 mod host_delay;
 mod liveness;
-mod pace;
-mod train;
-mod trial;
 
-pub use bulk::BULK_SHARE;
-pub use capacity::{UplinkId, Usage};
+pub(crate) use capacity::Uplinks;
+pub use capacity::{BULK_SHARE, UNHINDERED, UplinkId, Usage};
 pub(crate) use cost::LAST_RESORT;
 pub(crate) use epoch::Epoch;
 pub(crate) use grace::Grace;
 pub(crate) use host_delay::HostDelay;
 pub(crate) use liveness::{HELLO_INTERVAL, MOST_PATIENCE, TICK};
-pub use pace::UNHINDERED;
 
-use self::capacity::Size;
+use self::capacity::Capacity;
 use self::channel::{Sender, Timing};
 use self::cost::Shun;
 use self::health::Health;
@@ -49,7 +43,7 @@ pub(crate) struct Link {
     pub epoch: Option<Epoch>,
     pub carrier: bool,
     pub drained: bool,
-    pub size: Size,
+    pub capacity: Capacity,
     nonce: u64,
     neighbour_nonce: u64,
     echo: Option<Echo>,
@@ -104,13 +98,20 @@ pub(crate) fn uplink_usage(links: &[Option<Link>], now: Time, uplink: UplinkId) 
     })
 }
 
+impl AsMut<Capacity> for Link {
+    fn as_mut(&mut self) -> &mut Capacity {
+        &mut self.capacity
+    }
+}
+
 impl Link {
     pub fn new(now: Time, nonce: u64, capacity: Option<Rate>, rival: Option<Box<dyn CostRule>>) -> Self {
         Self {
             epoch: None,
             carrier: true,
             drained: false,
-            size: Size::default().with_head_start(capacity),
+            // The rivals' costs read the tunnel's queue, which a pace would hide.
+            capacity: Capacity::new(capacity, rival.is_some()),
             nonce,
             neighbour_nonce: 0,
             echo: None,
@@ -160,9 +161,8 @@ impl Link {
     pub fn hear_hello(&mut self, hello: &Hello, arrival: Arrival) {
         if let Some(epoch) = &mut self.epoch {
             self.echo = Some(epoch.echo(hello, arrival));
-            // The rivals' costs read the tunnel's queue, which a pace would hide.
-            if let Some(sample) = epoch.hear_hello(hello, arrival.at, &mut self.size, self.rival.is_none()) {
-                let loaded = epoch.is_saturated(arrival.at, &self.size);
+            if let Some(sample) = epoch.hear_hello(hello, arrival.at, &mut self.capacity) {
+                let loaded = self.capacity.is_congested(arrival.at);
                 self.failed_at = self.failed_at.max(self.health.sample(arrival.at, &sample, loaded));
                 if self.health.wants_samples() {
                     epoch.liveness.beat(arrival.at);
@@ -176,6 +176,7 @@ impl Link {
         let epoch = self.epoch.take()?;
         (self.nonce, self.neighbour_nonce, self.echo, self.hello_due) = (nonce, 0, None, now);
         self.next_sender = epoch.sender.successor();
+        self.capacity.end_epoch();
         let (condition, _) = std::mem::replace(&mut self.reviewed, UNREVIEWED);
         // A suspension has been counted already.
         if epoch.confirmed && reason != DownReason::Paused && condition != Condition::Suspended {
@@ -193,11 +194,15 @@ impl Link {
     /// When the link next has something to send, given that messages wait from `mail_due` on.
     pub fn due(&self, mail_due: Time) -> Time {
         let Some(epoch) = &self.epoch else { return self.hello_due };
-        if epoch.liveness.beats_owed > 0 || epoch.liveness.probes_owed > 0 || epoch.trains.is_leaving() {
+        if epoch.liveness.beats_owed > 0 || epoch.liveness.probes_owed > 0 {
             return Time(0);
         }
         let stream = mail_due.max(epoch.sender.opens()).min(epoch.sender.retry_due());
-        self.hello_due.min(epoch.receiver.ack_due()).min(stream).min(self.health.padding_due())
+        self.hello_due
+            .min(epoch.receiver.ack_due())
+            .min(stream)
+            .min(self.health.padding_due())
+            .min(self.capacity.due())
     }
 
     /// Writes the next packet. Call it only when one is due. `mail` gives the messages that are waiting.
@@ -217,7 +222,8 @@ impl Link {
             return Written::Padding;
         }
         let greeting = Some(Greeting { node: me, nonce: self.nonce, echo: self.neighbour_nonce });
-        let mut hello = (now >= self.hello_due).then(|| {
+        let urgent = self.capacity.wants_hello(now);
+        let mut hello = (urgent || now >= self.hello_due).then(|| {
             (self.hello_due, self.hello_sent) = (Time::NEVER, now);
             Hello {
                 stamp: now.0 as u32,
@@ -239,19 +245,19 @@ impl Link {
         if let Some(hello) = &mut hello {
             hello.patience = epoch.liveness.promise(now, self.health.feared_loss());
             hello.deaf = epoch.liveness.is_deaf();
-            hello.saturated = epoch.is_saturated(now, &self.size);
-            epoch.hello_leaves(now, meter.sent(id));
+            hello.saturated = self.capacity.is_congested(now);
+            epoch.hello_leaves(now, meter.sent(id), &self.capacity);
             packet.greeting = greeting.filter(|_| !epoch.confirmed);
         } else {
-            packet.train = epoch.trains.next_car(now);
+            self.capacity.add_padding(now, &mut packet);
         }
         packet.hello = hello;
         epoch.control_sent += 1;
         let mut written = Written::Control;
-        if packet.train.is_none() {
-            let lossy = self.health.is_lossy() || epoch.is_crowded(now, &self.size);
+        if !packet.is_padding() {
+            let lossy = self.health.is_lossy() || epoch.is_crowded(now, &self.capacity);
             let liveness = &mut epoch.liveness;
-            packet.probe = liveness.probes_owed > 0;
+            packet.probe = urgent || liveness.probes_owed > 0;
             liveness.probes_owed = liveness.probes_owed.saturating_sub(1);
             liveness.beats_owed = liveness.beats_owed.saturating_sub(1);
             packet.ack = epoch.receiver.take_ack();
@@ -330,7 +336,8 @@ impl Link {
         let (base_rtt, rtt) = (epoch.delay.base(), epoch.delay.rtt());
         match &mut self.rival {
             Some(rule) => {
-                rule.cost(now, Reading { base_rtt, rtt, load: epoch.load, capacity: self.size.capacity })
+                let (load, capacity) = (self.capacity.usage(now).offered, self.capacity.limit());
+                rule.cost(now, Reading { base_rtt, rtt, load, capacity })
             }
             None => self.steady_cost(epoch, now),
         }
@@ -338,25 +345,12 @@ impl Link {
 
     /// Nothing outside an epoch.
     pub fn usage(&self, now: Time) -> Option<Usage> {
-        let (epoch, size) = (self.epoch.as_ref()?, &self.size);
-        let sounded = size.assumed.filter(|_| size.sounded);
-        Some(Usage {
-            capacity: size.capacity.or(sounded).unwrap_or(size.proven),
-            measured: size.capacity.or(sounded).is_some(),
-            measuring: epoch.trains.is_awaited(now),
-            offered: epoch.bulk.offered,
-            bulk: epoch.bulk.rate,
-            bulk_flows: epoch.bulk.flows(),
-            uplink: None,
-        })
+        self.epoch.as_ref().map(|_| self.capacity.usage(now))
     }
 
     /// Asks whether the link could carry `rate` in all. Cheap to repeat: a measurement starts only if one is due.
     pub fn measure(&mut self, now: Time, rate: Rate) {
-        if let Some(epoch) = &mut self.epoch {
-            epoch.trains.sound(now, rate, &mut self.size);
-            epoch.wanted |= self.size.limit().is_some_and(|limit| rate > limit);
-        }
+        self.capacity.measure(now, rate);
     }
 
     pub fn view(&self, now: Time) -> LinkView {
@@ -371,9 +365,9 @@ impl Link {
             condition: self.condition(),
             loss: self.health.measured_loss(),
             neighbour_delay: epoch.map_or(Span::ZERO, |epoch| epoch.neighbour_delay),
-            load: epoch.map_or(0.0, |epoch| epoch.bulk.offered),
-            pace: epoch.and_then(|epoch| epoch.pace.limit()),
-            capacity: self.size.capacity,
+            load: self.capacity.usage(now).offered,
+            pace: self.capacity.paced_at(),
+            capacity: self.capacity.limit(),
             shunned_for: self.shun.remaining(now),
             drained: self.drained || epoch.is_some_and(|epoch| epoch.neighbour_drained),
         }

@@ -1,8 +1,9 @@
-//! What the router knows of its links' capacities.
+//! Measures the links' capacities, and tells what is known of them.
 
 use super::Router;
-use crate::link::uplink_usage;
-use crate::{LinkId, Rate, Time, UplinkId, Usage};
+use crate::link::{Link, uplink_usage};
+use crate::wire::Message;
+use crate::{LinkId, Meter, Rate, Time, UplinkId, Usage};
 
 impl Router {
     /// Nothing unless the link is up.
@@ -19,6 +20,34 @@ impl Router {
         if let Some(link) = self.link_mut(link) {
             link.measure(now, rate);
             self.stir();
+        }
+    }
+
+    /// Sends trains, reports on the neighbours', and sets the paces. Says whether the next tick is needed too.
+    pub(super) fn tick_capacities(&mut self, now: Time, meter: &impl Meter) -> bool {
+        self.uplinks.tick(now, &mut self.links);
+        let mut active = false;
+        for id in self.link_ids() {
+            let Some(link) = &mut self.links[id.index()] else { continue };
+            let pace = link.capacity.pace(now, || meter.queued(id));
+            active |= link.capacity.is_active(now);
+            self.routes.table_version += u64::from(self.routes.table.set_pace(id, pace));
+            self.report_train(now, id, now);
+        }
+        active
+    }
+
+    /// A hello that asks for an answer also marks the end of a train.
+    pub(super) fn answer_hello(&mut self, now: Time, id: LinkId) {
+        self.link_mut(id).into_iter().for_each(|link| link.want_hello(now));
+        self.report_train(now, id, Time::NEVER);
+    }
+
+    fn report_train(&mut self, now: Time, id: LinkId, passed_by: Time) {
+        if let Some(Link { epoch: Some(epoch), capacity, .. }) = self.link_mut(id)
+            && let Some(reach) = epoch.arriving_train.report(passed_by, capacity.jitter())
+        {
+            self.routes.post(now, id, Message::TrainReport(reach));
         }
     }
 }

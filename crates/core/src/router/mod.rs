@@ -12,7 +12,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use self::detours::Traffic;
-use crate::link::{Epoch, Grace, HostDelay, Link, MOST_PATIENCE, TICK, Written};
+use crate::link::{Epoch, Grace, HostDelay, Link, MOST_PATIENCE, TICK, Uplinks, Written};
 use crate::node::Desk;
 use crate::routes::Routes;
 use crate::{
@@ -28,6 +28,7 @@ use crate::{
 pub struct Router {
     links: Vec<Option<Link>>,
     links_in_use: usize,
+    uplinks: Uplinks,
     routes: Routes,
     traffic: Traffic,
     desk: Desk,
@@ -74,6 +75,7 @@ impl Router {
         let mut router = Self {
             links: Vec::new(),
             links_in_use: 0,
+            uplinks: Uplinks::default(),
             routes: Routes::new(id, law),
             traffic: Traffic::default(),
             desk: Desk::default(),
@@ -133,13 +135,14 @@ impl Router {
     /// Replaces what is known of a link's capacity with a new head start, or with nothing.
     pub fn set_capacity(&mut self, id: LinkId, capacity: Option<Rate>) {
         if let Some(link) = self.link_mut(id) {
-            link.size = link.size.with_head_start(capacity);
+            link.capacity.set_head_start(capacity);
         }
     }
 
     /// To tell the neighbour at once, take the carrier away and poll the goodbye first.
     pub fn remove_link(&mut self, now: Time, link: LinkId) {
         self.end_epoch(now, link, DownReason::Closed);
+        self.uplinks.forget(link, &mut self.links);
         self.links_in_use -= usize::from(self.links.get_mut(link.index()).and_then(Option::take).is_some());
         // No route may name the link by the time that its number is used again.
         self.routes.choose(now);

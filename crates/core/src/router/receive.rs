@@ -45,7 +45,7 @@ impl Router {
             epoch.liveness.beats_owed = (epoch.liveness.beats_owed + 1).min(MOST_BEATS_OWED);
         }
         if let Some(car) = packet.train {
-            epoch.trains.arrived(car, arrival.at, arrival.data.bytes);
+            epoch.arriving_train.car(car, arrival.at, arrival.data.bytes);
         }
         let mut sane = packet.ack.is_none_or(|ack| epoch.sender.acknowledge(ack));
         if let Some(segment) = packet.segment {
@@ -62,6 +62,9 @@ impl Router {
         self.routes.counters.nonsense += u64::from(!sane);
         if packet.hello.is_some_and(|hello| hello.deaf) {
             self.refresh_cost(now, id);
+        }
+        if packet.probe && packet.hello.is_some() {
+            self.answer_hello(now, id);
         }
         if packet.probe || packet.ack.is_some() || packet.segment.is_some() {
             self.stir();
@@ -120,7 +123,7 @@ impl Router {
                 let Some(link) = &mut links[id.index()] else { return };
                 let Some(epoch) = &mut link.epoch else { return };
                 match message {
-                    Message::TrainReport(reach) => epoch.hear_train_report(now, reach, &mut link.size),
+                    Message::TrainReport(reach) => link.capacity.hear_report(now, reach),
                     _ => epoch.synced = true,
                 }
             }

@@ -5,7 +5,6 @@ use rand::RngExt;
 use super::Router;
 use crate::gate::{self, Progress};
 use crate::link::{Grace, HELLO_INTERVAL, LAST_RESORT, MOST_PATIENCE, TICK};
-use crate::wire::Message;
 use crate::{Condition, DownReason, Event, LinkId, Meter, Metric, Span, Time};
 
 /// A tick this late means that this node was not running, so its neighbours' silence proves nothing.
@@ -88,6 +87,7 @@ impl Router {
         for id in self.link_ids() {
             watchful |= self.tick_link(now, id, hello, meter);
         }
+        watchful |= self.tick_capacities(now, meter);
         if hello {
             let oldest = self
                 .links
@@ -112,23 +112,23 @@ impl Router {
             link.want_hello(now);
         }
         let Some(epoch) = &mut link.epoch else { return false };
-        epoch.count(now, (meter.sent(id), meter.received(id)), || meter.queued(id), &link.size);
-        self.routes.table_version += u64::from(self.routes.table.set_pace(id, epoch.pace.rate()));
+        let sent = meter.sent(id);
+        epoch.count(now, sent, meter.received(id));
+        link.capacity.count(now, sent, || meter.queued(id));
         let rtt = epoch.delay.rtt();
         let grace = self.grace.at(now);
         let alive = link.check_liveness(now, grace);
         let Some(epoch) = &mut link.epoch else { return false };
-        let slack =
-            if epoch.is_crowded(now, &link.size) { CROWDED_SLACK } else { grace.max(epoch.liveness.grace) };
+        let slack = if epoch.is_crowded(now, &link.capacity) {
+            CROWDED_SLACK
+        } else {
+            grace.max(epoch.liveness.grace)
+        };
         if !alive || epoch.sender.is_stuck(now, rtt + slack) {
             self.end_epoch(now, id, if alive { DownReason::Unacknowledged } else { DownReason::Silent });
             return true;
         }
         let watchful = epoch.liveness.is_watchful(now);
-        if let Some(reach) = epoch.trains.passed(now, epoch.gauge.jitter()) {
-            self.routes.post(now, id, Message::TrainReport(reach));
-        }
-        epoch.tend_trains(now, &mut link.size, || self.rng.random());
         self.refresh_cost(now, id);
         watchful
     }

@@ -7,7 +7,7 @@ const VERSION: u8 = 0x10;
 const VERSION_MASK: u8 = 0xf0;
 /// The packet needs an answer or changes routes, so it should not wait for the next tick.
 const PROMPT: u8 = 0x01;
-/// The sender has missed us, and wants an answer now.
+/// The sender wants an answer now: a hello if this is one, and else anything.
 const PROBE: u8 = 0x02;
 
 const GREETING: u8 = 1;
@@ -15,6 +15,7 @@ const HELLO: u8 = 2;
 const ACK: u8 = 3;
 const SEGMENT: u8 = 4;
 const TRAIN: u8 = 5;
+const FILLER: u8 = 6;
 
 /// Whether a datagram is a control packet. Those start with a byte under 0x80; the rest are data.
 pub fn is_control(datagram: &[u8]) -> bool {
@@ -37,6 +38,8 @@ pub struct Packet<'a> {
     pub ack: Option<Ack>,
     pub segment: Option<Segment<'a>>,
     pub train: Option<Car>,
+    /// Bytes that are sent only to load the link.
+    pub filler: Option<usize>,
 }
 
 /// Half of the exchange that starts an epoch.
@@ -112,6 +115,10 @@ pub struct Car {
 const PATIENCE_STEP: Span = Span::millis(25);
 
 impl<'a> Packet<'a> {
+    pub fn is_padding(&self) -> bool {
+        self.train.is_some() || self.filler.is_some()
+    }
+
     pub fn encode(&self, out: &mut Vec<u8>) {
         let deaf = self.hello.is_some_and(|hello| hello.deaf);
         let prompt = self.probe || deaf || self.greeting.is_some() || self.segment.is_some();
@@ -147,6 +154,9 @@ impl<'a> Packet<'a> {
                 out.resize(out.len() + car.padding, 0);
             });
         }
+        if let Some(bytes) = self.filler {
+            out.item(FILLER, |out| out.resize(out.len() + bytes, 0));
+        }
     }
 
     /// Unknown frames, and bytes after the known fields of a frame, are skipped: later versions may add both.
@@ -175,6 +185,7 @@ impl<'a> Packet<'a> {
                     packet.segment = Some(Segment { number, age, messages: body.0 });
                 }
                 TRAIN => packet.train = Some(Car { train: body.u8()?, padding: body.0.len() }),
+                FILLER => packet.filler = Some(body.0.len()),
                 _ => {}
             }
         }

@@ -1,203 +1,345 @@
-//! What a link's capacity is believed to be, and the one rule for doubting it: a capacity is the most that the far
-//! end can be made to receive.
+//! How much a link can carry for us, and how fast traffic is let into it.
 //!
-//! A queue alone is only a hint, since a stalled host, a longer path and other people's traffic all look the same.
-//! It calls a train, and is believed if the train arrives no faster than our traffic did. Loss or a long queue is
-//! proof enough to act on at once, and the train follows. Whenever the far end receives clearly more than the
-//! capacity, from traffic or from two trains in a row, the capacity gives way.
+//! # The model
+//! Somewhere along a tunnel is a **bottleneck**: a queue or a policer with a rate. Other people's traffic may share
+//! it, and so may other tunnels of this node (an **uplink**). The **capacity** is what is left for us. Beside that, a
+//! tunnel may lose packets, change its delay or stall, whatever we send.
+//!
+//! There are three experiments:
+//! - a **train** is a burst of padding, and shows the *line rate*. That is the capacity until something shows less;
+//! - a **trial** follows a sign of congestion, and sends less. It shows whose congestion it is, and sets a **limit**;
+//! - a **probe** sends more than the limit for a while, with padding if need be. It gives room back.
+//!
+//! # Invariants
+//! 1. A train never raises a limit and never sets one. Policers and other people's traffic let it through.
+//! 2. A limit rests on a time in which the bottleneck was never idle, and on congestion that answered to our load.
+//! 3. A limit that anyone finds too low is tested within seconds of being set, and then every half minute.
+//! 4. Nothing is paced until it has been seen to be congested, and firm traffic is never paced to suit other people.
+//! 5. Padding is bounded, and a link that is asked for no more than it is known to carry gets none.
 
+mod bottleneck;
+mod detector;
+mod estimate;
+mod interval;
+mod load;
+mod pace;
+mod probe;
+mod schedule;
+mod train;
+mod trial;
+mod uplink;
 mod usage;
 
+pub(crate) use interval::{Departure, Sample};
+pub use pace::UNHINDERED;
+pub(crate) use train::Arrivals;
+pub(crate) use uplink::Uplinks;
 pub use usage::{UplinkId, Usage};
 
-use super::pace::HELD;
-use crate::wire::Reach;
-use crate::{Rate, Span, Time};
+use self::bottleneck::Bottleneck;
+use self::detector::{Detector, ENOUGH_PACKETS};
+use self::estimate::{GAIN, Limit};
+use self::interval::Interval;
+use self::load::{Load, LoadMeter};
+use self::schedule::{Order, Schedule};
+use self::train::{CAR_BYTES, Depot, PADDING, Train};
+use self::uplink::Membership;
+use crate::wire::{Packet, Reach};
+use crate::{Count, Queued, Rate, Span, Time};
 
-/// Rates closer than this may be two measurements of one thing.
-const ALIKE: f64 = 1.12;
-/// Trains overrule a capacity only by a gain that their error cannot explain: a smaller one if they were even.
-const EXACT_GAIN: f64 = 1.04;
-const CLEAR_GAIN: f64 = 1.2;
-/// How long a train speaks for the link.
-const FRESH: Span = Span::secs(2);
-/// The rest between trains. It doubles while they settle nothing, until there is a quiet spell.
-const FIRST_REST: Span = Span::secs(1);
-const LONGEST_REST: Span = Span::secs(8);
-/// How often a limit that holds traffic back is tested.
-const EVERY: Span = Span::secs(28);
-/// A policer lets a burst through at line rate. A link whose trains mislead is tested less and less often.
-const MOST_DOUBLINGS: u32 = 6;
+/// A flow is bulk while it takes this share of a link's traffic.
+pub const BULK_SHARE: f64 = 0.01;
+/// An interval lasts for the first of these, or for the second if it has few packets.
+const INTERVALS: (Span, Span) = (Span::millis(20), Span::millis(150));
+/// How long hellos are hurried after a surge of load.
+const SURGE: Span = Span::millis(600);
+/// Traffic goes through the flow queue for this long after it last filled this share of the capacity.
+const QUEUED: (Span, f64) = (Span::secs(30), 0.8);
+/// In packets a second. Less traffic is no reason to measure a link.
+const BUSY: f64 = 100.0;
+/// Padding leaves in clumps this far apart.
+const CLUMP: Span = Span::millis(1);
 
-/// What is known of a link's size. It outlives epochs.
-#[derive(Clone, Copy, Debug, Default)]
-pub(crate) struct Size {
-    pub capacity: Option<Rate>,
-    /// For a link that never filled, the capacity of others that did.
-    pub assumed: Option<Rate>,
-    /// Whether `assumed` was measured by a train, and when the link may be sounded again.
-    pub sounded: bool,
-    pub next_sounding: Time,
-    /// The limit waits for a train. What taught it may have been the failure that ended an epoch.
-    pub untested: bool,
-    /// The most that the link has carried without distress.
-    pub proven: Rate,
-}
-
-impl Size {
-    /// Takes a capacity from the configuration or the state file, or none, in place of what was learned.
-    pub fn with_head_start(self, capacity: Option<Rate>) -> Self {
-        let capacity = capacity.filter(|rate| rate.is_normal() && *rate > 0.0);
-        Self { capacity, proven: self.proven.min(capacity.unwrap_or(Rate::INFINITY)), ..self }
-    }
-
-    /// What grants are measured against.
-    pub fn limit(&self) -> Option<Rate> {
-        self.capacity.or(self.assumed)
-    }
-
-    /// The link was full, and passed this much.
-    pub fn filled(&mut self, passed: Rate) {
-        self.capacity = Some(match self.capacity {
-            Some(known) if (passed / known - 1.0).abs() < 0.1 => known + (passed - known) / 3.0,
-            _ => passed.max(1.0),
-        });
-        self.proven = self.proven.min(passed);
-    }
-
-    /// The link carried this much with ease.
-    pub fn carried(&mut self, rate: Rate) {
-        self.assumed = self.assumed.filter(|&assumed| rate < 1.02 * assumed);
-        self.capacity = self.capacity.filter(|&known| rate < ALIKE * known).map(|known| known.max(rate));
-    }
-
-    /// A train found the size of a link that never filled, or at least a lower bound.
-    pub fn sounded(&mut self, reach: Reach) {
-        self.sounded = reach.most > self.proven && is_exact(reach);
-        self.assumed = if self.sounded {
-            Some(reach.least.max(self.proven))
-        } else {
-            self.assumed
-                .map(|it| it.max(reach.least))
-                .or(Some(reach.least).filter(|&least| least > 2.0 * self.proven))
-        };
-    }
-}
-
-fn is_exact(reach: Reach) -> bool {
-    reach.most < CLEAR_GAIN * reach.least
-}
-
-/// A sign that the link is full, with the rate that it passes.
-#[derive(Clone, Copy, Debug)]
-pub(crate) enum Sign {
-    Hint(Rate),
-    Proof(Rate),
-}
-
-/// Decides when a train is needed, and what its report means.
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Doubt {
-    /// The rate of a hint that waits for a train.
-    hint: Option<Rate>,
-    /// When the last train left and for what rate, and the rest after it.
-    asked: (Time, Rate),
-    rest: Span,
-    /// The most that the last train allows the capacity to be, and until when.
-    ceiling: (Rate, Time),
-    /// The last train showed a clear gain.
-    promising: Option<Rate>,
-    /// The capacity that trains last overruled, and how often that has proved a mistake.
-    overruled: Option<Rate>,
-    doublings: u32,
-    /// When a limit that holds traffic back is next tested.
-    next: Option<Time>,
+pub(crate) struct Capacity {
+    /// Only watches: no pace, padding or extra hellos.
+    passive: bool,
+    bottleneck: Bottleneck,
+    schedule: Schedule,
+    detector: Detector,
+    meter: LoadMeter,
+    /// The sample that the present interval began with, and the latest queue but for a witness's.
+    mark: Option<Sample>,
+    queue: Span,
+    rtt: Span,
+    /// When an interval was last calm, and last not.
+    calm_at: Time,
+    troubled_at: Time,
+    train: Option<Train>,
+    depot: Depot,
+    /// Packets of padding sent, cars included, and when a probe's next is due.
+    padding_sent: u64,
+    padding_at: Time,
+    /// When a hello is to leave that asks for an answer at once.
+    hello_at: Option<Time>,
+    surge_until: Time,
+    queued_until: Time,
+    pace: Option<Rate>,
+    /// When a hello leaves to feel for a train, and how much longer a queue it met than the one before.
+    witness: Option<Time>,
+    rise: Option<Span>,
+    /// This link has felt another's train, at this line rate, and is to send one of its own.
+    owed_train: Option<Rate>,
+    membership: Option<Membership>,
+    /// Bytes of data: sent so far and in the last tick, and by the rest of the uplink.
+    sent: Option<u64>,
+    sent_in_tick: u64,
+    siblings_sent: u64,
 }
 
-impl Doubt {
-    /// Gives the rate at which the link is believed to be full, if it is.
-    pub fn weigh(&mut self, now: Time, sign: Sign, paced: bool, size: &mut Size) -> Option<Rate> {
-        let (passed, untested) = match sign {
-            // A train that found no room has measured nothing.
-            Sign::Hint(passed) => (self.hinted(now, passed, paced, size)?, self.ceiling.0 == 0.0),
-            Sign::Proof(passed) => (passed, true),
+impl Capacity {
+    pub fn new(head_start: Option<Rate>, passive: bool) -> Self {
+        let mut capacity = Self { passive, ..Self::default() };
+        capacity.set_head_start(head_start);
+        capacity
+    }
+
+    /// Takes a capacity from the configuration or the state file, or none, in place of what was learned.
+    pub fn set_head_start(&mut self, capacity: Option<Rate>) {
+        self.bottleneck.set_head_start(capacity.filter(|rate| rate.is_normal() && *rate > 0.0));
+    }
+
+    /// Forgets all but what is known of the bottleneck.
+    pub fn end_epoch(&mut self) {
+        self.bottleneck.interrupt();
+        let Self { passive, bottleneck, schedule, depot, membership, .. } = *self;
+        *self = Self { passive, bottleneck, schedule, depot, membership, ..Self::default() };
+    }
+
+    fn is_up(&self) -> bool {
+        self.sent.is_some()
+    }
+
+    fn leads(&self) -> bool {
+        self.membership.is_none_or(|membership| membership.leads)
+    }
+
+    /// All that the bottleneck is offered.
+    fn load(&self) -> Load {
+        self.membership.map_or(self.meter.load, |membership| membership.load)
+    }
+
+    pub fn usage(&self, now: Time) -> Usage {
+        let Load { bulk, bulk_flows, .. } = self.meter.load;
+        Usage {
+            capacity: self.bottleneck.capacity(),
+            measured: self.bottleneck.is_measured(),
+            measuring: self.train.is_some()
+                || !self.bottleneck.is_steady()
+                || self.membership.is_some_and(|membership| membership.measuring)
+                || self.order(now).is_some(),
+            revealed: now < self.bottleneck.revealed_until,
+            offered: self.meter.load.offered(),
+            bulk,
+            bulk_flows,
+            uplink: self.membership.map(|membership| membership.id),
+        }
+    }
+
+    /// Asks whether the link could carry `rate` in all.
+    pub fn measure(&mut self, now: Time, rate: Rate) {
+        self.schedule.ask(now, rate + self.load().offered() - self.meter.load.offered());
+    }
+
+    /// The capacity, if sustained traffic or a head start has set it.
+    pub fn limit(&self) -> Option<Rate> {
+        self.bottleneck.limit.map(Limit::capacity)
+    }
+
+    pub fn jitter(&self) -> Span {
+        self.detector.jitter()
+    }
+
+    /// Whether our own load may be what makes the tunnel queue or lose just now.
+    pub fn is_congested(&self, now: Time) -> bool {
+        self.bottleneck.is_congested(now)
+    }
+
+    /// The most that is let into the link, if it is paced.
+    pub fn paced_at(&self) -> Option<Rate> {
+        self.pace.filter(|&pace| pace < UNHINDERED)
+    }
+
+    /// Whether traffic wants as much as the pace gives it.
+    pub fn is_holding(&self) -> bool {
+        self.paced_at().is_some_and(|pace| GAIN * self.meter.load.offered() > pace)
+    }
+
+    /// Whether the link needs every tick.
+    pub fn is_active(&self, now: Time) -> bool {
+        self.is_hurried(now) || self.train.is_some() || self.order(now).is_some()
+    }
+
+    fn is_hurried(&self, now: Time) -> bool {
+        now < self.surge_until
+            || self.leads() && (!self.bottleneck.is_steady() || self.bottleneck.is_draining())
+    }
+
+    /// Reads the forwarding plane's counts. Call it at every tick.
+    pub fn count(&mut self, now: Time, sent: Count, queued: impl FnOnce() -> Queued) {
+        self.sent_in_tick = self.sent.replace(sent.bytes).map_or(0, |before| sent.bytes.wrapping_sub(before));
+        let before = self.meter.load.offered();
+        self.meter.read(now, sent, self.pace.map(|_| queued()));
+        let (offered, capacity) = (self.meter.load.offered(), self.bottleneck.capacity());
+        if offered > (1.25 * before).max(capacity) && self.meter.packets > BUSY && self.paced_at().is_none() {
+            self.surge_until = now + SURGE;
+        }
+        self.bottleneck.expire(now, self.rtt);
+        self.schedule.follow(now, &self.bottleneck, self.load().offered());
+        if self.train.is_some_and(|train| now - train.left.1 > self.rtt + SURGE) {
+            self.hear_report(now, Reach { least: 0.0, most: Rate::INFINITY });
+        }
+        if self.is_hurried(now) && !self.passive {
+            self.hello_at.get_or_insert(now);
+        }
+    }
+
+    /// Works out the pace for the forwarding plane. Call it at every tick.
+    pub fn pace(&mut self, now: Time, queued: impl FnOnce() -> Queued) -> Option<Rate> {
+        let (load, bottleneck) = (self.load(), &self.bottleneck);
+        if bottleneck.is_measured() && load.offered() > QUEUED.1 * bottleneck.capacity()
+            || self.is_congested(now)
+        {
+            self.queued_until = now + QUEUED.0;
+        }
+        let share = |pace| self.membership.map_or(pace, |_| pace::share(pace, self.meter.load, load));
+        let pace = (now < self.queued_until && self.is_up() && !self.passive)
+            .then(|| bottleneck.pace(load).map_or(UNHINDERED, share));
+        if self.pace.is_none() && pace.is_some() {
+            self.meter.start_queue(queued());
+        }
+        self.pace = pace;
+        pace
+    }
+
+    /// The load that is a reason to measure.
+    fn busy_load(&self) -> Rate {
+        if self.meter.packets > BUSY || self.membership.is_some() { self.load().offered() } else { 0.0 }
+    }
+
+    fn order(&self, now: Time) -> Option<Order> {
+        let (offered, jitter) = (self.busy_load(), self.jitter());
+        let in_use = offered > 0.0 || self.schedule.asked(now, SURGE) > 0.0;
+        match self.owed_train.filter(|_| in_use && !self.is_congested(now)) {
+            _ if self.passive => None,
+            Some(rate) => Some(Order::measuring(rate, jitter, 1)),
+            None => self.schedule.due(now, &self.bottleneck, offered, jitter).filter(|_| self.leads()),
+        }
+    }
+
+    /// The train that could leave now.
+    fn next_train(&self, now: Time) -> Option<Train> {
+        let order = self.order(now).filter(|_| self.is_up() && self.train.is_none())?;
+        self.depot.assemble(now, order, self.load().offered().max(self.owed_train.unwrap_or(0.0)))
+    }
+
+    /// Starts a train if one is due. One that measures must be `alone`, and gives the time for hellos to feel for it.
+    fn start_train(&mut self, now: Time, alone: bool) -> Option<Time> {
+        let train = *self.train.insert(self.next_train(now).filter(|train| alone || train.lasts.is_none())?);
+        self.depot.dispatch(&train);
+        self.schedule.departed(now, &self.bottleneck, self.busy_load());
+        self.owed_train = None;
+        let hello = *self.hello_at.insert(now + train.lasts.unwrap_or_default() / 2);
+        train.lasts.map(|_| hello)
+    }
+
+    fn witness(&mut self, at: Time) {
+        if self.witness.replace(at) != Some(at) {
+            (self.hello_at, self.rise) = (Some(at).filter(|_| self.is_up()), None);
+        }
+    }
+
+    /// When [`Self::add_padding`] or [`Self::wants_hello`] next has something.
+    pub fn due(&self) -> Time {
+        let padding = if self.padding() > 0.0 { self.padding_at + CLUMP } else { Time::NEVER };
+        if self.is_leaving() { Time(0) } else { self.hello_at.unwrap_or(Time::NEVER).min(padding) }
+    }
+
+    fn is_leaving(&self) -> bool {
+        self.train.is_some_and(|train| train.is_leaving())
+    }
+
+    fn padding(&self) -> Rate {
+        if self.leads() { self.bottleneck.padding(self.load()) } else { 0.0 }
+    }
+
+    /// Whether a hello is to leave now, and ask for an answer at once. It tells the far end that a train has passed.
+    pub fn wants_hello(&mut self, now: Time) -> bool {
+        !self.is_leaving() && self.hello_at.take_if(|at| *at <= now).is_some()
+    }
+
+    pub fn add_padding(&mut self, now: Time, packet: &mut Packet<'_>) {
+        packet.train = self.train.as_mut().and_then(|train| train.next_car(now));
+        if packet.train.is_none() && self.padding() > 0.0 && self.padding_at + CLUMP <= now {
+            // A late host makes up a few clumps, and no more.
+            let from = self.padding_at.max(Time(now.0.saturating_sub(5 * CLUMP.0)));
+            self.padding_at = from + Span((1e6 * CAR_BYTES as f64 / self.padding()) as u64).min(INTERVALS.1);
+            packet.filler = Some(PADDING + 1);
+        }
+        self.padding_sent += u64::from(packet.is_padding());
+    }
+
+    pub fn departure(&self, at: Time, data: Count, control: u64) -> Departure {
+        Departure { at, data, control, padding: self.padding_sent, siblings: self.siblings_sent }
+    }
+
+    pub fn hear_echo(&mut self, now: Time, sample: Sample, rtt: Span) {
+        let (left, before) = (sample.departure.at, std::mem::replace(&mut self.queue, sample.queue));
+        if self.witness.is_some_and(|at| at <= left && left - at < INTERVALS.0) && self.rise.is_none() {
+            (self.witness, self.rise, self.queue) = (Some(left), Some(sample.queue - before), before);
+        }
+        self.rtt = rtt;
+        let it = Interval::between(self.mark.get_or_insert(sample), &sample);
+        if it.length < if it.packets < ENOUGH_PACKETS { INTERVALS.1 } else { INTERVALS.0 } {
+            return;
+        }
+        self.mark = Some(sample);
+        self.detector.observe(it, self.is_congested(now) || self.witness == Some(left));
+        *if self.detector.is_calm(&it) { &mut self.calm_at } else { &mut self.troubled_at } = now;
+        if self.leads() {
+            let load = self.load();
+            self.schedule.doubt = self.bottleneck.observe(now, it, &mut self.detector, load, rtt);
+        }
+    }
+
+    pub fn hear_report(&mut self, now: Time, reported: Reach) {
+        let Some(train) = self.train.take() else { return };
+        let (offered, reach) = (self.load().offered(), train.reach(reported, self.meter.load.offered()));
+        self.bottleneck.reported(reach);
+        self.schedule.reported(&self.bottleneck);
+        if train.lasts.is_none() || !self.bottleneck.is_measured() || self.is_congested(now) {
+            return;
+        }
+        let doubted = match self.bottleneck.limit {
+            Some(limit) => {
+                let explained = reach.least < GAIN * limit.available && reach.most < 1.5 * limit.available;
+                (!explained).then_some(limit)
+            }
+            None => {
+                let (rate, needed) =
+                    (self.bottleneck.line.rate, self.schedule.wanted(now).max(1.2 * offered));
+                let noise = self.detector.noise();
+                let met = self.witness.zip(self.rise).filter(|_| self.queue <= noise);
+                let beside = met.map_or(0.0, |(at, rise)| train.traffic_beside(rate, at, rise - noise));
+                let left = Limit::left((rate + offered - beside).clamp(offered, rate.max(offered)), rate);
+                self.schedule.checked =
+                    if left.is_shared() { needed.max(left.capacity() / 1.2) } else { Rate::INFINITY };
+                Some(left).filter(|left| left.is_shared() && needed > left.capacity())
+            }
         };
-        if self.overruled.take_if(|old| passed < CLEAR_GAIN * *old && *old < CLEAR_GAIN * passed).is_some() {
-            self.doublings = (self.doublings + 2).min(MOST_DOUBLINGS);
-            (size.untested, self.promising, self.next) = (false, None, None);
-        } else if untested && size.capacity.is_none_or(|known| known > ALIKE * passed) {
-            (size.untested, self.promising) = (true, None);
+        match doubted {
+            Some(limit) => self.bottleneck.start_probe(now, limit, self.schedule.wanted(now)),
+            None => self.schedule.confirmed(&self.bottleneck, train.bytes()),
         }
-        Some(passed)
-    }
-
-    fn hinted(&mut self, now: Time, passed: Rate, paced: bool, size: &Size) -> Option<Rate> {
-        // A pace that runs into the capacity again is no news.
-        if paced && size.capacity.is_some_and(|known| passed > HELD * known) {
-            return Some(passed);
-        }
-        let (most, until) = self.ceiling;
-        if now < until && most < ALIKE * passed {
-            self.rest = Span::ZERO;
-            return Some(passed.max(size.capacity.filter(|&known| known <= most).unwrap_or(0.0)));
-        }
-        if self.is_rested(now) || passed > CLEAR_GAIN * self.asked.1 {
-            self.hint = Some(passed);
-        }
-        None
-    }
-
-    fn is_rested(&self, now: Time) -> bool {
-        now - self.asked.0 >= self.rest
-    }
-
-    /// The limit is holding traffic back. Says whether it will be tested. `scatter` keeps links out of step.
-    pub fn chafes(&mut self, now: Time, size: &mut Size, scatter: impl FnOnce() -> f64) -> bool {
-        if self.next.is_some_and(|next| now < next) {
-            return false;
-        }
-        let pause = Span((EVERY.0 as f64 * (0.5 + scatter())) as u64) * (1 << self.doublings);
-        let due = self.next.is_some();
-        self.next = Some(now + if due { pause } else { pause / 8 });
-        size.untested |= due;
-        due
-    }
-
-    /// The rate to size a train for, if one should leave now. A full buffer would drop it.
-    pub fn train_due(&mut self, now: Time, size: &Size, saturated: bool) -> Option<Rate> {
-        if now - self.asked.0 < FIRST_REST {
-            return None;
-        }
-        let test = size.limit().filter(|_| size.untested && !saturated && self.is_rested(now));
-        let rate = self.hint.take().or(test)?;
-        let recent = now - self.asked.0 < LONGEST_REST * 2;
-        self.rest = if recent { (self.rest * 2).clamp(FIRST_REST, LONGEST_REST) } else { FIRST_REST };
-        self.asked = (now, rate);
-        Some(rate)
-    }
-
-    /// Takes a train's report.
-    pub fn reported(&mut self, now: Time, reach: Reach, saturated: bool, size: &mut Size) {
-        self.ceiling = (reach.most, now + FRESH);
-        let earlier = self.promising.take();
-        let enough = if is_exact(reach) { EXACT_GAIN } else { CLEAR_GAIN };
-        let gain = size.limit().is_some_and(|limit| reach.least > enough * limit);
-        if saturated || !size.untested && size.capacity.is_none() {
-            return;
-        }
-        if !gain {
-            // A train that was held up says nothing either way, and is tried again a few times.
-            let unsure = size.capacity.is_some_and(|known| reach.most > 2.0 * known);
-            size.untested &= unsure && self.rest < LONGEST_REST;
-            self.doublings = if is_exact(reach) { 0 } else { self.doublings };
-            return;
-        }
-        (size.untested, self.rest) = (true, Span::ZERO);
-        let Some(earlier) = earlier else { return self.promising = Some(reach.least) };
-        let rate = reach.least.min(earlier);
-        self.overruled = size.capacity.filter(|known| rate > CLEAR_GAIN * known).or(self.overruled);
-        // Without an upper bound, the link is as good as one that never filled.
-        size.capacity = size.capacity.filter(|_| reach.most < 2.0 * rate).and(Some(rate));
-        (size.assumed, size.sounded, size.untested) = (Some(rate), false, !is_exact(reach));
     }
 }

@@ -15,6 +15,8 @@ pub struct Usage {
     pub measured: bool,
     /// A measurement is under way, so `capacity` may be better known in a moment.
     pub measuring: bool,
+    /// Sustained traffic has just shown clearly less capacity than was believed: a change of the underlay.
+    pub revealed: bool,
     /// All that is offered, with what our own queue then drops.
     pub offered: Rate,
     /// The part of `offered` that is bulk, which takes whatever it is given.

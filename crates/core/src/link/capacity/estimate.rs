@@ -1,0 +1,124 @@
+//! What is known of a bottleneck's size. It outlives epochs.
+
+use crate::Rate;
+use crate::wire::Reach;
+
+/// Rates closer than this may be two measurements of one thing.
+pub(super) const ALIKE: f64 = 1.12;
+/// The least gain that is not the error of a good measurement.
+pub(super) const GAIN: f64 = 1.04;
+/// Other people's traffic needs headroom as ours does. With it counted so, admission fills the whole to what it
+/// would fill a link of our own to.
+const OTHERS_HEADROOM: f64 = 1.1;
+
+/// What sustained traffic showed.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Limit {
+    /// The most that we can send without congestion.
+    pub available: Rate,
+    /// The bottleneck's rate. It is more than `available` by other people's traffic.
+    pub rate: Rate,
+}
+
+impl Limit {
+    pub fn exclusive(rate: Rate) -> Self {
+        Self { available: rate.max(1.0), rate: rate.max(1.0) }
+    }
+
+    /// A queue of `rate` passed `passed` of `offered`, and so the same share of other people's traffic.
+    pub fn shared(rate: Rate, offered: Rate, passed: Rate) -> Self {
+        if rate < ALIKE * passed {
+            return Self::exclusive(passed);
+        }
+        Self::left(offered - rate * (offered / passed - 1.0), rate)
+    }
+
+    /// So much is left of `rate`. A little of other people's traffic cannot be told from error.
+    pub fn left(available: Rate, rate: Rate) -> Self {
+        if rate < ALIKE * available {
+            Self::exclusive(available)
+        } else {
+            Self { available: available.max(0.0), rate }
+        }
+    }
+
+    pub fn raised(self, available: Rate) -> Self {
+        Self { available, rate: self.rate.max(available) }
+    }
+
+    pub fn is_shared(self) -> bool {
+        self.available < self.rate
+    }
+
+    pub fn capacity(self) -> Rate {
+        (self.rate - OTHERS_HEADROOM * (self.rate - self.available)).max(0.0)
+    }
+}
+
+/// What trains showed.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(super) struct Line {
+    pub rate: Rate,
+    /// If not, the line is at least that fast.
+    pub exact: bool,
+}
+
+impl Line {
+    pub fn exactly(self) -> Option<Rate> {
+        self.exact.then_some(self.rate)
+    }
+
+    /// Corrects a rough measure of a queue's rate. One far under the line's is a shaper's, which a train passes.
+    pub fn refine(self, rate: Rate) -> Rate {
+        if rate < self.rate / 2.0 || rate > self.rate && !self.exact { rate } else { self.rate }
+    }
+
+    /// A train or traffic has passed at this rate.
+    pub fn passed(&mut self, rate: Rate) {
+        *self = Self { rate: self.rate.max(rate), exact: self.exact && rate < GAIN * self.rate };
+    }
+
+    pub fn reported(&mut self, Reach { least, most }: Reach) {
+        if most < ALIKE * least {
+            *self = Self { rate: (least + most) / 2.0, exact: true };
+        } else if most < self.rate / ALIKE {
+            *self = Self { rate: least, exact: false };
+        } else {
+            self.passed(least);
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn what_a_shared_queue_passes_is_more_than_is_left() {
+        let limit = Limit::shared(200.0, 48.0, 48.0 * 200.0 / 228.0);
+        assert!((limit.available - 20.0).abs() < 1e-9 && (limit.capacity() - 2.0).abs() < 1e-9);
+        assert_eq!(Limit::shared(200.0, 48.0, 30.0).capacity(), 0.0);
+        assert_eq!(Limit::shared(205.0, 400.0, 200.0), Limit::exclusive(200.0));
+    }
+
+    #[test]
+    fn admission_can_fill_a_shared_queue_to_four_fifths() {
+        for others in 0..80 {
+            let limit = Limit { available: 100.0 - f64::from(others), rate: 100.0 };
+            assert!((80.0..=87.0).contains(&(0.87 * limit.capacity() + f64::from(others))));
+        }
+    }
+
+    #[test]
+    fn a_rough_train_overrules_an_exact_one_only_where_it_contradicts_it() {
+        let after = |least, most| {
+            let mut line = Line { rate: 100.0, exact: true };
+            line.reported(Reach { least, most });
+            (line.rate, line.exact)
+        };
+        assert_eq!(after(60.0, Rate::INFINITY), (100.0, true));
+        assert_eq!(after(150.0, Rate::INFINITY), (150.0, false));
+        assert_eq!(after(30.0, 60.0), (30.0, false));
+        assert_eq!(after(49.0, 51.0), (50.0, true));
+    }
+}

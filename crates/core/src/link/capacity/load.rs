@@ -1,0 +1,109 @@
+//! What a link is offered, from the forwarding plane's counts.
+//!
+//! A rate is a mean over about half a second, so that packets which come at random do not pass for an overload.
+//! A change that chance cannot explain is taken at once.
+
+use crate::{Count, Queued, Rate, Span, Time};
+
+/// A little under four ticks.
+const PERIOD: Span = Span::millis(95);
+const SMOOTHING: f64 = 0.2;
+/// In standard deviations of a count of packets.
+const SIGNIFICANT: f64 = 4.0;
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(super) struct Load {
+    /// Traffic that will not slow down, and traffic that will.
+    pub firm: Rate,
+    pub bulk: Rate,
+    pub bulk_flows: f64,
+}
+
+impl Load {
+    pub fn offered(&self) -> Rate {
+        self.firm + self.bulk
+    }
+}
+
+impl std::iter::Sum for Load {
+    fn sum<I: Iterator<Item = Self>>(loads: I) -> Self {
+        loads.fold(Self::default(), |sum, load| Self {
+            firm: sum.firm + load.firm,
+            bulk: sum.bulk + load.bulk,
+            bulk_flows: sum.bulk_flows + load.bulk_flows,
+        })
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct LoadMeter {
+    pub load: Load,
+    /// Packets a second.
+    pub packets: f64,
+    last: Option<(Time, Count, Queued)>,
+}
+
+impl LoadMeter {
+    /// `queued` is absent while traffic does not go through the flow queue, whose counts then stand still.
+    pub fn read(&mut self, now: Time, sent: Count, queued: Option<Queued>) {
+        let (then, sent_before, before) = *self.last.get_or_insert((now, sent, queued.unwrap_or_default()));
+        if now - then < PERIOD {
+            return;
+        }
+        let queued = queued.unwrap_or(before);
+        self.last = Some((now, sent, queued));
+        let rate = |count: u64, before: u64| count.wrapping_sub(before) as f64 / (now - then).as_secs();
+        let offered = rate(sent.bytes, sent_before.bytes) + rate(queued.dropped.bytes, before.dropped.bytes);
+        let bulk = rate(queued.bulk_bytes, before.bulk_bytes).min(offered);
+        self.packets = rate(sent.packets, sent_before.packets);
+
+        let deviation = offered.max(self.load.offered()) / (self.packets * PERIOD.as_secs()).max(1.0).sqrt();
+        let follow = |mean: &mut Rate, latest: Rate| {
+            let jumped = (latest - *mean).abs() > SIGNIFICANT * deviation || latest == 0.0;
+            *mean += (latest - *mean) * if jumped { 1.0 } else { SMOOTHING };
+        };
+        follow(&mut self.load.firm, offered - bulk);
+        follow(&mut self.load.bulk, bulk);
+        self.load.bulk_flows = if self.load.bulk > 0.0 { queued.bulk_flows.max(1.0) } else { 0.0 };
+    }
+
+    /// Traffic begins to go through the flow queue, which has counted this much in earlier spells.
+    pub fn start_queue(&mut self, queued: Queued) {
+        self.last = self.last.map(|(then, sent, _)| (then, sent, queued));
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The load after each 100 ms, given the packets of 1,000 bytes that were firm, bulk, and dropped of those.
+    fn loads(periods: &[[u64; 3]]) -> Vec<Load> {
+        let (mut meter, mut sent, mut queued) = (LoadMeter::default(), Count::default(), Queued::default());
+        meter.read(Time(0), sent, Some(queued));
+        let read = |(index, &[firm, bulk, dropped]): (u64, &[u64; 3])| {
+            sent.packets += firm + bulk - dropped;
+            sent.bytes = 1000 * sent.packets;
+            queued.dropped.bytes += 1000 * dropped;
+            queued.bulk_bytes += 1000 * bulk;
+            meter.read(Time(index * 100_000), sent, Some(queued));
+            meter.load
+        };
+        (1..).zip(periods).map(read).collect()
+    }
+
+    #[test]
+    fn a_surge_shows_at_once_with_its_drops_and_chance_does_not() {
+        let loads = loads(&[[100, 0, 0], [120, 0, 0], [300, 0, 150]]);
+        assert_eq!(loads.iter().map(|load| load.firm.round()).collect::<Vec<_>>(), [1e6, 1.04e6, 3e6]);
+    }
+
+    #[test]
+    fn bulk_is_counted_apart_until_it_ends() {
+        let loads = loads(&[[100, 400, 0], [100, 0, 0]]);
+        assert_eq!(
+            loads.iter().map(|it| (it.firm.round(), it.bulk.round(), it.bulk_flows)).collect::<Vec<_>>(),
+            [(1e6, 4e6, 1.0), (1e6, 0.0, 0.0)]
+        );
+    }
+}

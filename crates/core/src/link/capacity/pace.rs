@@ -1,0 +1,84 @@
+//! How fast traffic is let into a bottleneck, so that the queue forms in this node, where light flows can pass it.
+
+use super::estimate::Limit;
+use super::load::Load;
+use crate::{Rate, Span};
+
+/// A pace that is faster than any tunnel. Traffic goes through the flow queue only to have its bulk flows counted.
+pub const UNHINDERED: Rate = 1e12;
+/// The share of a limit that is let in. The rest is for control packets and for error.
+const USABLE: f64 = 0.98;
+/// Traffic that will not slow down gets this much slack while it fits. Near the limit a pace would drop what the
+/// tunnel might have carried.
+const SLACK: f64 = 1.05;
+/// The most of the pace that is given up to empty the tunnel's queue.
+const MOST_DRAIN: f64 = 0.25;
+/// How old the news of a queue is, beyond the round trip.
+const LAG: Span = Span::millis(100);
+
+/// The share of the pace to give up, so that a queue of ours goes in two rounds of news.
+pub(super) fn drain(queue: Span, rtt: Span) -> f64 {
+    (queue.as_secs() / (2.0 * (rtt + LAG).as_secs())).min(MOST_DRAIN)
+}
+
+pub(super) fn pace(limit: Limit, load: Load, drain: f64) -> Rate {
+    // Other people's TCP would take whatever we left, so bulk yields half of the bottleneck at most.
+    let usable = USABLE * limit.available.max(limit.rate / 2.0);
+    // Firm traffic never yields to others: their queue would drop far less of it than the pace.
+    let least = if drain == 0.0 && load.bulk == 0.0 && load.firm < 1.005 * limit.rate {
+        SLACK * limit.rate
+    } else if load.firm < USABLE * limit.rate {
+        (SLACK * load.firm).min(USABLE * limit.rate)
+    } else {
+        0.0
+    };
+    least.max(usable * (1.0 - drain))
+}
+
+/// One link's part of the pace of an uplink. Firm traffic goes first, and bulk flows share the rest equally.
+pub(super) fn share(pace: Rate, own: Load, all: Load) -> Rate {
+    let spare = pace - all.firm;
+    if spare < 0.0 {
+        // An idle link must be able to start.
+        (pace * own.firm / all.firm).max((1.0 - USABLE) * pace)
+    } else if own.bulk_flows > 0.0 {
+        own.firm + spare * own.bulk_flows / all.bulk_flows
+    } else {
+        own.firm + spare
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    fn load(firm: Rate, bulk_flows: f64) -> Load {
+        Load { firm, bulk: 50.0 * bulk_flows, bulk_flows }
+    }
+
+    #[test]
+    fn only_bulk_and_an_overload_are_held_under_the_limit() {
+        let paces = [load(99.0, 0.0), load(104.0, 0.0), load(10.0, 2.0)];
+        assert_eq!(paces.map(|load| pace(Limit::exclusive(100.0), load, 0.0)), [105.0, 98.0, 98.0]);
+    }
+
+    #[test]
+    fn draining_a_queue_costs_firm_traffic_that_fits_nothing() {
+        let paces = [load(80.0, 0.0), load(200.0, 0.0), load(10.0, 2.0)];
+        assert_eq!(paces.map(|load| pace(Limit::exclusive(100.0), load, 0.25)), [84.0, 73.5, 73.5]);
+    }
+
+    #[test]
+    fn bulk_yields_to_other_people_up_to_half_and_firm_traffic_not_at_all() {
+        let beside = |others: Rate, load| pace(Limit { available: 100.0 - others, rate: 100.0 }, load, 0.0);
+        assert_eq!([25.0, 90.0].map(|others| beside(others, load(1.0, 2.0))), [73.5, 49.0]);
+        assert_eq!(beside(90.0, load(60.0, 0.0)), 105.0);
+    }
+
+    #[test]
+    fn an_uplink_goes_to_firm_traffic_first_and_then_flow_by_flow() {
+        let shares = |loads: [Load; 3]| loads.map(|own| share(100.0, own, loads.into_iter().sum()).round());
+        assert_eq!(shares([load(0.0, 3.0), load(10.0, 1.0), load(10.0, 0.0)]), [60.0, 30.0, 90.0]);
+        assert_eq!(shares([load(150.0, 0.0), load(50.0, 1.0), load(0.0, 0.0)]), [75.0, 25.0, 2.0]);
+    }
+}

@@ -1,0 +1,165 @@
+//! When a link gets a train, and how long a one.
+//!
+//! A train needs a reason: more is asked of the link than it is known to carry. It also needs a rest since the last
+//! one, unless that has brought news. The rest grows to half a minute, and that bounds both the cost of trains and
+//! the time for which a gain of capacity goes unnoticed.
+
+use super::bottleneck::Bottleneck;
+use super::estimate::ALIKE;
+use crate::{Rate, Span, Time};
+
+/// The rest after news, its growth while nothing changes, and its most.
+const RESTS: (Span, u64, Span) = (Span::secs(1), 4, Span::secs(30));
+/// A queue that only a train can explain waits no longer than this for one.
+const LONGEST_DOUBT: Span = Span::secs(4);
+/// In bytes a second: the most that trains cost a link on which nothing changes.
+const BUDGET: Rate = 20e3;
+/// A limit is tested for this long after anyone last wanted more.
+const WANTED_FOR: Span = Span::secs(300);
+/// The least lengths of a train that only looks for a lower bound, and of one that measures. Both grow with jitter,
+/// up to the last, which nearly any buffer holds.
+const LENGTHS: (Span, Span, Span) = (Span(1200), Span::millis(6), Span::millis(32));
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Schedule {
+    /// The most that admission has lately asked for, and when.
+    asked: (Rate, Time),
+    wanted_until: Time,
+    /// A queue is unexplained.
+    pub doubt: bool,
+    /// Other people's traffic has been looked for, and leaves at least this much.
+    pub checked: Rate,
+    last: Time,
+    rest: Span,
+    /// What was believed when the last train left, and what was needed.
+    believed: Option<(Rate, bool)>,
+    needed: Rate,
+    /// Trains in a row that have left the link unmeasured, and short of the need.
+    misses: u64,
+}
+
+/// A train to send.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Order {
+    pub bytes: f64,
+    /// For a train that measures: how long it is expected to fill the bottleneck.
+    pub lasts: Option<Span>,
+}
+
+impl Order {
+    pub fn measuring(rate: Rate, jitter: Span, misses: u64) -> Self {
+        let lasts = (LENGTHS.1.max(jitter * 20) * misses.max(1)).min(LENGTHS.2);
+        Self { bytes: rate * lasts.as_secs(), lasts: Some(lasts) }
+    }
+}
+
+fn belief(bottleneck: &Bottleneck) -> (Rate, bool) {
+    (bottleneck.limit.map_or(bottleneck.line.rate, |limit| limit.available), bottleneck.limit.is_some())
+}
+
+impl Schedule {
+    pub fn ask(&mut self, now: Time, rate: Rate) {
+        if rate >= self.asked.0 || now - self.asked.1 > RESTS.0 {
+            self.asked = (rate, now);
+        }
+    }
+
+    /// Takes over what was asked of another link of the uplink.
+    pub fn merge(&mut self, other: &Self) {
+        if other.asked.1 > self.asked.1 {
+            self.ask(other.asked.1, other.asked.0);
+        }
+    }
+
+    /// What was last asked for, if that is no longer ago than `span`.
+    pub fn asked(&self, now: Time, span: Span) -> Rate {
+        if now - self.asked.1 <= span { self.asked.0 } else { 0.0 }
+    }
+
+    /// How far it is worth probing.
+    pub fn wanted(&self, now: Time) -> Rate {
+        1.2 * self.asked(now, WANTED_FOR)
+    }
+
+    /// Call it at every tick.
+    pub fn follow(&mut self, now: Time, bottleneck: &Bottleneck, offered: Rate) {
+        let wanted = self.asked(now, RESTS.0).max(offered / 0.95) > bottleneck.capacity();
+        if bottleneck.is_measured() && wanted || !bottleneck.is_steady() && bottleneck.is_draining() {
+            self.wanted_until = now + WANTED_FOR;
+        }
+        if !bottleneck.is_steady() {
+            self.last = now;
+        }
+    }
+
+    /// The room to look for. Other people's traffic may hide in a line that is several times what a newcomer needs.
+    fn need(&self, now: Time, offered: Rate) -> Rate {
+        let asked = self.asked(now, RESTS.0);
+        (1.5 * offered).max(asked + 3.0 * (asked - 1.25 * offered).max(0.0))
+    }
+
+    fn has_news(&self, bottleneck: &Bottleneck) -> bool {
+        let ((rate, limited), scale) = (belief(bottleneck), bottleneck.limit.map_or(0.0, |limit| limit.rate));
+        self.believed.is_none_or(|(before, was_limited)| {
+            limited != was_limited || (rate - before).abs() > (ALIKE - 1.0) * rate.min(before).max(scale)
+        })
+    }
+
+    pub fn due(&self, now: Time, bottleneck: &Bottleneck, offered: Rate, jitter: Span) -> Option<Order> {
+        let (need, line, since) = (self.need(now, offered), bottleneck.line.rate, now - self.last);
+        let rested = since >= self.rest || self.has_news(bottleneck);
+        let due = if self.doubt && since >= self.rest.min(LONGEST_DOUBT) {
+            true
+        } else if !bottleneck.is_measured() {
+            need > line && (rested || (1..=3).contains(&self.misses) || need > 2.0 * self.needed)
+        } else {
+            let asked = self.asked(now, RESTS.0);
+            let unchecked =
+                bottleneck.limit.is_none() && need > line / 2.0 && asked.max(offered) > self.checked;
+            let newcomer = asked > 1.25 * offered && need > line;
+            unchecked && since > RESTS.0 / 4 || rested && (newcomer || now < self.wanted_until)
+        };
+        if !due || bottleneck.is_congested(now) {
+            return None;
+        }
+        let jitter = if bottleneck.line.exact && !self.doubt { Span::ZERO } else { jitter };
+        Some(match bottleneck.limit {
+            // The link may have become far slower than was believed.
+            _ if self.doubt => Order::measuring(line.clamp(offered, 2.0 * offered), jitter, 1),
+            // A policer's line may be a thousand times its limit.
+            Some(limit) => Order::measuring(line.clamp(limit.rate, 2.0 * limit.rate), jitter, 1),
+            None if bottleneck.line.exact || self.misses > 0 => {
+                Order::measuring(line.max(offered), jitter, self.misses)
+            }
+            None => {
+                Order { bytes: 1.5 * need * LENGTHS.0.max(jitter * 6).min(LENGTHS.2).as_secs(), lasts: None }
+            }
+        })
+    }
+
+    pub fn departed(&mut self, now: Time, bottleneck: &Bottleneck, offered: Rate) {
+        self.rest = if self.has_news(bottleneck) {
+            RESTS.0
+        } else {
+            (self.rest * RESTS.1).max(RESTS.0).min(RESTS.2.max(self.rest))
+        };
+        (self.last, self.believed) = (now, Some(belief(bottleneck)));
+        self.needed = if self.doubt { 0.0 } else { self.need(now, offered) };
+        self.doubt = false;
+    }
+
+    pub fn reported(&mut self, bottleneck: &Bottleneck) {
+        let missed = !bottleneck.is_measured() && bottleneck.line.rate < self.needed;
+        self.misses = if missed { self.misses + 1 } else { 0 };
+        if !bottleneck.is_measured() {
+            (self.believed, self.rest) =
+                (Some(belief(bottleneck)), if missed || self.needed == 0.0 { self.rest } else { Span::ZERO });
+        }
+    }
+
+    /// A train of this size has confirmed what was believed.
+    pub fn confirmed(&mut self, bottleneck: &Bottleneck, bytes: f64) {
+        self.rest = RESTS.2.max(Span((1e6 * bytes / BUDGET) as u64));
+        (self.wanted_until, self.believed) = (Time(0), Some(belief(bottleneck)));
+    }
+}

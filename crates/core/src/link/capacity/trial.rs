@@ -1,0 +1,126 @@
+//! Finds out whose congestion it is, by sending less for a moment.
+//!
+//! A queue of rate `L` that is offered `R` by us and `X` by others is overloaded by `(R + X) / L`, and that is also
+//! what we offer over what we get through. Two loads give two points on that straight line, and so both `L` and
+//! `X`. If the line is flat, our load has nothing to do with it.
+
+use super::detector::{Detector, ENOUGH_PACKETS, Sign};
+use super::estimate::{ALIKE, Limit, Line};
+use super::interval::Interval;
+use crate::{Rate, Span, Time};
+
+/// How long the lower load is watched: at least, and at most while too few packets were at stake.
+const LENGTH: std::ops::Range<Span> = Span::millis(200)..Span::millis(800);
+
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Trial {
+    pub sign: Sign,
+    /// What passed during the sign.
+    pub passed: Rate,
+    /// The limit to go back to.
+    pub before: Option<Limit>,
+    pub first: Interval,
+    pub since: Time,
+    /// The time since then, and the part of it with a queue.
+    after: Option<Interval>,
+    busy: Option<Interval>,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) enum Verdict {
+    Ours(Limit),
+    /// With the share of packets that is lost whatever we send.
+    NotOurs(f64),
+}
+
+impl Trial {
+    pub fn new(now: Time, (sign, first): (Sign, Interval), passed: Rate, before: Option<Limit>) -> Self {
+        Self { sign, passed, before, first, since: now, after: None, busy: None }
+    }
+
+    pub fn observe(&mut self, it: Interval, detector: &Detector, line: Line) -> Option<Verdict> {
+        if it.began <= self.since {
+            return None;
+        }
+        if detector.is_busy(&it) {
+            it.add_to(&mut self.busy);
+        }
+        let after = it.add_to(&mut self.after);
+        let at_stake = (self.first.loss() - detector.own_loss) * after.packets;
+        let enough = self.sign != Sign::Losing || at_stake >= ENOUGH_PACKETS;
+        if after.length < if enough { LENGTH.start } else { LENGTH.end } {
+            return None;
+        }
+        let not_ours = Verdict::NotOurs(after.loss().max(self.first.join(after).loss()));
+        let lost = after.lost - detector.own_loss * after.packets;
+        Some(match self.busy.filter(|busy| busy.length * 2 >= after.length) {
+            Some(busy) => self.solve(&busy, detector.passed(&busy), line).map_or(not_ours, Verdict::Ours),
+            None if self.sign == Sign::Losing && lost > at_stake / 4.0 => not_ours,
+            // A stall's queue goes away too, so one that only stood is no reason to believe in less.
+            None if self.sign == Sign::Standing => {
+                Verdict::Ours(self.before.unwrap_or(Limit::exclusive(line.rate.max(self.passed))))
+            }
+            None => Verdict::Ours(Limit::exclusive(self.passed)),
+        })
+    }
+
+    /// The limit, given that the bottleneck was still busy under the lower load.
+    fn solve(&self, busy: &Interval, passed: Rate, line: Line) -> Option<Limit> {
+        let (high, low) = (self.first.offered(), busy.offered());
+        if passed > self.passed / ALIKE.sqrt() {
+            // As much passed as before, so nobody took up what we left.
+            return Some(Limit::exclusive((self.passed + passed) / 2.0));
+        }
+        let rate = (high - low) / (high / self.passed - low / passed);
+        let most = line.exactly().unwrap_or(10.0 * self.passed);
+        (0.0..3.0 * most).contains(&rate).then(|| Limit::shared(line.refine(rate), low, passed))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// Plays a sign at a load of 48 and a trial at 30, given the loss and the queues that each load meets.
+    fn verdict(sign: Sign, line: Line, link: impl Fn(f64) -> (f64, [u64; 2])) -> Verdict {
+        let [first, second] = [(0, 48.0), (400, 30.0)]
+            .map(|(began, load)| Interval::example(began, load, link(load).0, link(load).1));
+        let mut trial = Trial::new(Time(300_000), (sign, first), first.delivered(), None);
+        assert_eq!(trial.observe(first, &Detector::default(), line), None, "it was sent before the trial");
+        trial.observe(second, &Detector::default(), line).unwrap()
+    }
+
+    fn assert_limit(verdict: Verdict, available: f64, rate: f64) {
+        let Verdict::Ours(limit) = verdict else { panic!("{verdict:?}") };
+        assert!(
+            (limit.available / 1e6 - available).abs() + (limit.rate / 1e6 - rate).abs() < 0.01,
+            "{limit:?}"
+        );
+    }
+
+    #[test]
+    fn loss_that_ends_is_a_policer_and_loss_that_stays_is_the_line() {
+        let policer = |load: f64| ((1.0 - 36.0 / load).max(0.0), [0, 0]);
+        assert_limit(verdict(Sign::Losing, Line::default(), policer), 36.0, 36.0);
+        assert_eq!(verdict(Sign::Losing, Line::default(), |_| (0.25, [0, 0])), Verdict::NotOurs(0.25));
+    }
+
+    #[test]
+    fn other_peoples_traffic_is_found_with_or_without_a_train() {
+        for line in [Line::default(), Line { rate: 200e6, exact: true }] {
+            let full = |load| (1.0 - 200.0 / (load + 180.0), [100, 100]);
+            assert_limit(verdict(Sign::Overflowing, line, full), 20.0, 200.0);
+        }
+    }
+
+    #[test]
+    fn a_shaper_that_lets_a_train_through_is_not_taken_for_other_people() {
+        let shaper = |load| if load > 40.0 { (1.0 - 40.0 / load, [100, 100]) } else { (0.0, [100, 50]) };
+        assert_limit(verdict(Sign::Overflowing, Line { rate: 1e9, exact: true }, shaper), 40.0, 40.0);
+    }
+
+    #[test]
+    fn a_queue_that_does_not_answer_is_not_ours() {
+        assert_eq!(verdict(Sign::Standing, Line::default(), |_| (0.0, [30, 30])), Verdict::NotOurs(0.0));
+    }
+}

@@ -1,0 +1,5 @@
+//! Two routers, packet by packet: what do they take their tunnels' capacities to be?
+
+mod noise;
+mod rig;
+mod underlay;
