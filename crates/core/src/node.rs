@@ -5,11 +5,15 @@ use std::sync::Arc;
 
 use crate::link::Link;
 use crate::routes::Routes;
-use crate::wire::{Body, MAX_HOPS, Message, Notice, Probe};
+use crate::wire::{Body, MAX_HOPS, Message, Notice, Probe, Purpose};
 use crate::{Flow, LinkId, Meter, NodeId, PathId, Rate, Sender, Span, Time, Usage};
 
 /// Reading the flows or a link's senders scans a table, so a reading serves for this long.
 const READING_KEEPS: Span = Span::millis(100);
+
+/// A capacity that traffic has just shown to have fallen is a change of topology: for as long as that is news, and
+/// for this long after.
+const REVEALED_WINDOW: Span = Span::secs(2);
 
 /// What outlasts a turn.
 #[derive(Clone, Default)]
@@ -46,7 +50,8 @@ impl Node<'_> {
 
     /// For how much longer a change in the link excuses the routes that cross it.
     pub fn window(&self, link: LinkId) -> Span {
-        self.routes.link_window(self.now, link)
+        let revealed = self.usage(link).is_some_and(|usage| usage.revealed);
+        self.routes.link_window(self.now, link).max(if revealed { REVEALED_WINDOW } else { Span::ZERO })
     }
 
     fn age_readings(&mut self) {
@@ -104,12 +109,19 @@ impl Node<'_> {
         self.desk.inbox.push_back((None, Message::Notice(notice.into())));
     }
 
+    pub fn send_probe(&mut self, link: LinkId, probe: Probe) {
+        match probe.purpose {
+            Purpose::Refresh => self.routes.post_with_hello(link, Message::Probe(probe.into())),
+            _ => self.routes.post(self.now, link, Message::Probe(probe.into())),
+        }
+    }
+
     /// Sends a probe one hop back the way that it came.
     pub fn send_home(&mut self, mut probe: Probe) {
         probe.homeward = true;
         probe.ahead.clear();
         match probe.back.pop() {
-            Some(link) => self.routes.post(self.now, link, Message::Probe(probe.into())),
+            Some(link) => self.send_probe(link, probe),
             None => self.desk.inbox.push_back((None, Message::Probe(probe.into()))),
         }
     }
