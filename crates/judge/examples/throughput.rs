@@ -1,6 +1,6 @@
 //! Measures the judge's own cost on a scenario: `cargo run --release --example throughput SCENARIO`.
 //!
-//! It feeds four samples a second for every flow and one for every tunnel direction. Every hundredth flow is
+//! It feeds four samples a second for every running flow and one for every tunnel direction. Every hundredth flow is
 //! reported as slow, so that the search for a path with room is measured too.
 
 use std::time::Instant;
@@ -17,7 +17,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
     let mut judge = Judge::new(&scenario, setup);
     let (span, mut samples) = (SECOND / 4, 0u64);
     for at in (0..scenario.duration).step_by(span as usize) {
-        for flow in 0..scenario.flows.len() {
+        for flow in (0..scenario.flows.len()).filter(|&flow| scenario.flows[flow].runs_at(at)) {
             let delay = Some(if flow % 100 == 0 { SECOND } else { 0 });
             judge.sample(Sample { flow, at, span, sent_bits: 1e5, delivered_bits: 1e5, delay });
             samples += 1;
@@ -27,7 +27,7 @@ fn main() -> Result<(), Box<dyn std::error::Error>> {
         }
     }
     let report = judge.finish();
-    let (events, slow) = (scenario.events.len(), report.last_minute.over_2x);
+    let (events, slow) = (scenario.events.len(), report.slow_flows);
     println!("{samples} samples, {events} events, {slow} slow flows: {:.2?}", started.elapsed());
     Ok(())
 }

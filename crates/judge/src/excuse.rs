@@ -88,7 +88,7 @@ pub struct Route<'a> {
 }
 
 /// What the changes of one route leave for the next to be judged by.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Past {
     /// When the last one was made.
     pub last: Option<Range<Nanos>>,

@@ -30,11 +30,16 @@ impl Flaps {
     ) {
         let (mut past, mut last_was_excused) = (Past::default(), true);
         for (index, when) in changes.enumerate() {
-            let last = past.last.clone();
-            let gap = last.as_ref().map_or(HOLD, |last| (when.end - 1).saturating_sub(last.start));
-            let excused = route.excuses(search, &mut past, when.clone(), || left_and_taken(index, last));
+            let before = past.clone();
+            let paths = || left_and_taken(index, before.last.clone());
+            let excused = route.excuses(search, &mut past, when.clone(), paths);
             self.excused += u64::from(excused);
-            if !std::mem::replace(&mut last_was_excused, excused) && !excused && gap < HOLD {
+            let neither_excused = !std::mem::replace(&mut last_was_excused, excused) && !excused;
+            let Some(last) = before.last.as_ref().filter(|_| neither_excused) else { continue };
+            let gap = (when.end - 1).saturating_sub(last.start);
+            // Packets need not show every change, so the last one may have been another, which was excused.
+            let mut uncertain = || route.excuses(search, &mut before.clone(), last.start..when.end, paths);
+            if gap < HOLD && (route.tables.is_some() || !uncertain()) {
                 self.flaps.add(when.end - 1, || {
                     let nodes = &route.record.timeline.scenario.nodes;
                     let [node, dest] = [route.node, route.dest].map(|node| &nodes[node].name);

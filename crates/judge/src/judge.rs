@@ -1,5 +1,6 @@
 //! The judge's front: takes each observation to the checks that need it, and assembles the report.
 
+use std::collections::HashSet;
 use std::ops::Range;
 
 use neap_scenario::{DirIx, FlowIx, FlowKind, Nanos, NodeIx, SECOND, Scenario, to_seconds};
@@ -56,9 +57,8 @@ pub struct Judge<'a> {
     early_transit: Tally,
     false_downs: Tally,
     control_by_second: Vec<u64>,
-    changes_by_second: Vec<u64>,
     /// The last minute's totals.
-    moves: u64,
+    moves: HashSet<(Nanos, NodeIx, NodeIx)>,
     control_bytes: u64,
     bulk_bits: f64,
 }
@@ -95,8 +95,7 @@ impl<'a> Judge<'a> {
             early_transit: Tally::default(),
             false_downs: Tally::default(),
             control_by_second: vec![0; seconds],
-            changes_by_second: vec![0; seconds],
-            moves: 0,
+            moves: HashSet::new(),
             control_bytes: 0,
             bulk_bits: 0.0,
         }
@@ -244,7 +243,7 @@ impl<'a> Judge<'a> {
         hops: &[NodeIx],
         moved_traffic: bool,
     ) {
-        if self.count_change(at, moved_traffic) {
+        if self.note_change((at, node, dest), moved_traffic) {
             self.routes.set_next_hops(at, node, dest, hops);
         }
     }
@@ -262,19 +261,18 @@ impl<'a> Judge<'a> {
         taken: &[&[NodeIx]],
         moved_traffic: bool,
     ) {
-        if self.count_change(at, moved_traffic) {
+        if self.note_change((at, node, dest), moved_traffic) {
             let [left, taken] = [left, taken].map(|paths| paths.iter().map(|path| path.to_vec()).collect());
             self.routes.add_steered(dest, Steered { at, node, left, taken });
         }
     }
 
     /// Returns whether it lies before the end.
-    fn count_change(&mut self, at: Nanos, moved_traffic: bool) -> bool {
-        if at < self.scenario.duration {
-            self.changes_by_second[(at / SECOND) as usize] += 1;
-            self.moves += u64::from(moved_traffic && self.timeline.last_minute().contains(&at));
+    fn note_change(&mut self, change: (Nanos, NodeIx, NodeIx), moved_traffic: bool) -> bool {
+        if moved_traffic && self.timeline.last_minute().contains(&change.0) {
+            self.moves.insert(change);
         }
-        at < self.scenario.duration
+        change.0 < self.scenario.duration
     }
 
     /// An operator drained or undrained `node`, or its tunnel `dir`: a change of topology that the scenario does not
@@ -289,7 +287,11 @@ impl<'a> Judge<'a> {
     pub fn link_down(&mut self, dir: DirIx, at: Nanos) {
         let round_trip = self.timeline.params(dir, at).delay + self.timeline.params(dir ^ 1, at).delay;
         let since = at.saturating_sub(NOTICING + round_trip);
-        if at < self.scenario.duration && self.timeline.worked_throughout(dir / 2, since, at) {
+        let passed_data =
+            |dir| self.timeline.lossy_parts(dir, self.timeline.largest_packet, since..at).is_empty();
+        let worked =
+            self.timeline.worked_throughout(dir / 2, since, at) && passed_data(dir) && passed_data(dir ^ 1);
+        if at < self.scenario.duration && worked {
             let (node, far) = self.scenario.ends(dir);
             let [node, far] = [node, far].map(|node| &self.scenario.nodes[node].name);
             self.false_downs.add(at, || format!("{node} gave up on its working tunnel to {far}"));
@@ -360,10 +362,11 @@ impl<'a> Judge<'a> {
         let wire_flaps = Flaps::on_the_wire(&record, &sightings);
         let wire_changes = sightings.iter().flat_map(|to_dest| distinct(to_dest)).map(|seen| seen[0].latest);
         let wire_moves = wire_changes.clone().filter(|at| last_minute.contains(at)).count() as u64;
-        if !sees_tables {
-            for at in wire_changes.filter(|&at| at < scenario.duration) {
-                self.changes_by_second[(at / SECOND) as usize] += 1;
-            }
+        let mut changes_by_second = vec![0; self.control_by_second.len()];
+        let table_changes =
+            (0..scenario.nodes.len()).flat_map(|dest| self.routes.changes(dest)).map(|it| it.1);
+        for at in table_changes.chain(wire_changes.filter(|&at| !sees_tables && at < scenario.duration)) {
+            changes_by_second[(at / SECOND) as usize] += 1;
         }
         let mut never_converged = Tally::default();
         if self.converged.is_none() {
@@ -379,7 +382,7 @@ impl<'a> Judge<'a> {
             step_s: step / SECOND,
             loss: steps.map(|step| losses.share(step).map(|share| share as f32)).collect(),
             excess_p99_ms: self.delivery.p99_series(),
-            route_changes: rates(timeline, &self.changes_by_second, 1.0),
+            route_changes: rates(timeline, &changes_by_second, 1.0),
             control_bytes: rates(timeline, &self.control_by_second, nodes),
             tunnels: self.loads.busiest(timeline),
             events_s: timeline.instants.iter().copied().map(to_seconds).collect(),
@@ -432,7 +435,7 @@ impl<'a> Judge<'a> {
                 ideal_p99_ms: placement::ideal_p99_ms(timeline, &self.bounds),
                 over_2x: slow_flows.over_2x,
                 over_2x_any: slow_flows.over_2x_any,
-                moves: self.moves.max(wire_moves),
+                moves: (self.moves.len() as u64).max(wire_moves),
                 control_bytes: self.control_bytes as f64 / nodes / minute_s,
                 bulk_mbit: self.bulk_bits / 1e6 / minute_s,
             },

@@ -16,6 +16,7 @@ pub struct Timeline<'a> {
     pub scenario: &'a Scenario,
     /// The size of a packet of no particular flow.
     pub packet_bytes: usize,
+    pub largest_packet: usize,
     /// The distinct times of the events.
     pub instants: Vec<Nanos>,
     /// The distinct times of the events and the drains.
@@ -91,6 +92,11 @@ impl<'a> Timeline<'a> {
         let mut timeline = Self {
             scenario,
             packet_bytes,
+            largest_packet: scenario
+                .flows
+                .iter()
+                .map(|flow| flow.tunnel_bytes(packet_bytes))
+                .fold(packet_bytes, usize::max),
             upsets: instants.clone(),
             instants,
             changes,
@@ -103,9 +109,7 @@ impl<'a> Timeline<'a> {
     }
 
     fn replay(&mut self) {
-        let scenario = self.scenario;
-        let largest =
-            (0..scenario.flows.len()).map(|flow| self.bytes(flow)).fold(self.packet_bytes, usize::max);
+        let (scenario, largest) = (self.scenario, self.largest_packet);
         let mut network = Network::new(scenario);
         (0..scenario.tunnels.len()).for_each(|tunnel| self.note_tunnel(&network, tunnel, 0));
         self.note_components(&network, largest, 0);

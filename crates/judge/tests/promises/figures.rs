@@ -66,7 +66,7 @@ fn totals_are_per_node_and_second() {
                 queue_delay: MS,
             });
         }
-        for (at, node, moved) in [(10, A, true), (150, B, true), (160, C, false)] {
+        for (at, node, moved) in [(10, A, true), (150, B, true), (150, B, true), (160, C, false)] {
             judge.next_hops_changed(at * S, node, D, &[D], moved);
         }
     });

@@ -175,8 +175,8 @@ fn a_standing_split_and_uncertain_gaps_are_no_flap() {
 
 #[test]
 fn the_wire_has_the_same_excuses() {
-    let away_after = |a, b| {
-        let report = judged(Mode::Run, json!([set(45, a, b, json!({"jitter_ms": 0.1}))]), |judge| {
+    let away_after = |at_s, a, b| {
+        let report = judged(Mode::Run, json!([set(at_s, a, b, json!({"jitter_ms": 0.1}))]), |judge| {
             for sent in (0..200).map(|second| second * S) {
                 judge.packet(delivered(
                     0,
@@ -187,7 +187,8 @@ fn the_wire_has_the_same_excuses() {
         });
         report.wire_flaps
     };
-    assert_eq!([away_after("C", "D"), away_after("A", "D")], [0, 1]);
+    assert_eq!([away_after(45, "C", "D"), away_after(45, "A", "D")], [0, 1]);
+    assert_eq!(away_after(30, "C", "D"), 0, "an excused change that moved no flow may lie between");
 }
 
 /// A flow from B and one from C reach D by way of A. Each leaves A another way from its own time on.

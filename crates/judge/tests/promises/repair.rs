@@ -256,6 +256,7 @@ fn a_tunnel_that_drops_over_half_of_a_flows_packets_has_failed_for_it() {
     let leaves = |fields, at| simulated(json!([set(20, "B", "D", fields)]), &[(at, Some(SLOWER))]);
     assert_eq!(leaves(json!({"loss": 0.6}), 22_000).outage_s.all.max, 2.0);
     assert_breaks_only(&leaves(json!({"data_loss": 0.6}), 31_000), "repair");
+    assert_breaks_only(&leaves(json!({"cross_mbit": 201}), 31_000), "repair");
     assert_eq!(verdict(&leaves(json!({"loss": 0.5}), 90_000), "repair"), Verdict::Untested);
     let lossy = json!([set(20, "B", "D", json!({"loss": 0.6}))]);
     let some_pass =
