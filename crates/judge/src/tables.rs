@@ -98,18 +98,25 @@ impl Unrouted {
         let mut senders: Vec<Vec<(NodeIx, u64)>> = vec![Vec::new(); nodes];
         let (mut arriving, mut pairs) = (vec![0; nodes], Vec::new());
         let running: Vec<_> = (0..nodes).filter(|&node| network.is_running(node)).collect();
+        let upset: Vec<_> = (0..scenario.dirs()).map(|dir| timeline.dir_upset(dir, &recently)).collect();
         for &dest in running.iter().filter(|&&dest| !timeline.node_upset(dest, &recently)) {
             senders.iter_mut().for_each(Vec::clear);
-            for &node in running.iter().filter(|&&node| node != dest) {
-                for (next, buckets) in route(node, dest) {
-                    if scenario.dir(node, next).is_some_and(|dir| network.carries(dir)) {
-                        senders[next].push((node, buckets));
-                    }
-                }
-            }
             arriving.fill(0);
             arriving[dest] = ALL_BUCKETS;
             let mut open = vec![dest];
+            for &node in running.iter().filter(|&&node| node != dest) {
+                for (next, buckets) in route(node, dest) {
+                    match scenario.dir(node, next) {
+                        // A recent event bears on every route that leads there, so it is as good as arrived.
+                        Some(dir) if upset[dir] => {
+                            arriving[node] |= buckets;
+                            open.push(node);
+                        }
+                        Some(dir) if network.carries(dir) => senders[next].push((node, buckets)),
+                        _ => {}
+                    }
+                }
+            }
             while let Some(next) = open.pop() {
                 for &(node, buckets) in &senders[next] {
                     let fresh = buckets & arriving[next] & !arriving[node];

@@ -296,3 +296,17 @@ fn a_pair_is_unrouted_ten_seconds_after_the_last_event_that_bears_on_it() {
     };
     assert_eq!([then("A", "D").unrouted_pairs, then("C", "D").unrouted_pairs], [Some(1), Some(0)]);
 }
+
+#[test]
+fn a_daemon_that_stops_while_the_tables_are_read_leaves_no_pair_unrouted() {
+    let report = judged(Mode::Run, json!([{"at_s": 11, "do": "stop", "node": "C"}]), |judge| {
+        let route = |node, dest| match (node, dest) {
+            (C, _) => NextHops::new(),
+            (A, D) => hop(C),
+            (A, _) | (_, D) => hop(dest),
+            _ => hop(A),
+        };
+        judge.check_tables(10 * S, route);
+    });
+    assert_eq!(report.unrouted_pairs, Some(0));
+}

@@ -15,13 +15,15 @@ pub fn read_at(lab: &Lab, insight: &dyn Insight, times: Vec<Nanos>, zero: Nanos)
     let threads = rayon::ThreadPoolBuilder::new().num_threads(lab.cores.div_ceil(8)).build()?;
     for time in times {
         lab.clock.sleep_until(zero + time);
-        let network = Network::at(scenario, time);
+        // A daemon that starts or stops at this very moment may not answer, and the judge asks nothing of it.
+        let networks = [time - 1, time].map(|time| Network::at(scenario, time));
         let read = |node: NodeIx| {
             let name = &scenario.nodes[node].name;
             let table = insight.table(lab, node).with_context(|| format!("cannot read the routes of {name}"));
             table.inspect_err(|error| super::tell(format!("{error:#}"))).unwrap_or_default()
         };
-        let running = lab.division.nodes.par_iter().filter(|&&node| network.is_running(node));
+        let running =
+            lab.division.nodes.par_iter().filter(|&&node| networks.iter().all(|it| it.is_running(node)));
         let tables = running.map(|&node| (node, read(node)));
         lab.inbox.post(zero + time, Finding::Tables(threads.install(|| tables.collect())));
     }
