@@ -83,3 +83,80 @@ real runs of 70 s on a busy machine; the daemon also changed a little between th
 |---|---|---|---|
 | `overfull.json` with a cut and a mend, `--scale 0.02` | 35.0 | 44.4, 35.0 | 1.07 |
 | a herd of 20 nodes, `--scale 0.01` | 0.31 | 4.8, 5.0 | 0.30 |
+
+## A network that is never still
+
+The judge of 1788d2f called the network steady from 10 s after the last event or flow start *anywhere*. A flow of 1 kbit/s every 12 s
+thus hid everything: `elephant --law rfc9616` exited 0 at 54% loss. Sessions would never have been judged at all. Each promise
+is now judged for one route or one flow, against only what bears on it. `baseline-1788d2f.md` has what that shows of the old core.
+
+### Record first, decide at the end
+
+Real daemons' change logs, and so their drains, reach the judge after the run. Deciding as observations come would have needed a second path for
+them. The judge instead keeps a small record and decides in `finish`, by look-up in time:
+
+| kept | size |
+|---|---|
+| each queue's load by half second, once it has passed 0.1% | 2 bytes each |
+| each change of a table | 16 bytes |
+| each flow's paths, one entry for each move | about 48 bytes |
+| the seconds in which a flow was over twice its least possible delay | 24 bytes each; under 1% of all seconds |
+| the seconds in which a flow lost anything | 8 bytes each |
+
+Whether a faster path has room is one A* search, bounded by half the flow's delay. Its estimate is each tunnel's least delay at any time
+in the run, which is computed once and is never too high. The last path found is tried first, and usually serves the next second too.
+The same search gives a route's best path and the all-knowing placement.
+
+The first version searched for the best path before and after each recent event. On `tidewell-day` the old core makes 12.6 million changes, of which 9 million have no
+excuse and so reach that last test. Now there is one search, and a bounded one for each event: while the best path is untouched, an event can matter only by making a faster one.
+
+### What "bears on" needs
+
+"A path that it used" cannot be read off the tables at the time of the change. When X dies on A > B > X > D, B turns to Y first, and A then leaves
+A > B > Y > D, on which nothing happened. So the judge keeps the tables' history, and follows them through the whole 10 s with an interval at each hop.
+The daemon's change log had to gain the next hops for that.
+
+A flap is read literally: two *successive* changes, neither excused. An excused change between two others clears them.
+
+### Flaps on the wire, with detours
+
+The node at which a flow's old and new paths part is not always the one that changed: an ingress can move a flow to a detour that shares its first hops.
+Charging the ingress always would turn one change each at two relays into a flap, and charging the relay always would do the same for two ingresses. The packet
+must say whether it has waypoints. The witness cannot see that through encryption, so it counts only paths that part at the source. With flows between all pairs, that covers every table.
+
+Wrong guess: that the changes seen on the wire could be taken as all changes. With sessions, 1 of 1,500 schedules had a flap on the wire and none in the
+tables. A node had restarted between the two, and no flow lived across that. A pair now counts only if nothing could have excused a change between them.
+
+### Relapses
+
+Any dark spell over 3 s from an event used to be charged to the flow's last fault, however old. That made the false 83 s outage above, long after the fault
+had been mended. It was also too kind: where something fails every 3 s, a return into a black hole would be charged to whatever had just happened elsewhere. A
+dark flow now tells which tunnel swallowed it, and a second fall into one failure extends the first wait. Otherwise an old fault is charged only while nothing has happened since on the flow's paths, its mending included.
+
+We considered dropping that last rule, so that any short late spell is a stray. But "for good" is the promise, and a daemon that repairs and then forgets would pass.
+
+### A daemon's own queue drops
+
+They could hide one flow's outage for 10 s while others reached its destination. Detours make that the usual kind of outage. Two changes close it:
+
+- The evidence must be about the tunnel by which *this flow* leaves the node, and not any tunnel towards its destination.
+- A flow that is crowded out for over 1 s is dark, and shows in the outages or the strays. It is not charged as a relapse, because overload can starve a flow for 3 s (above), and loss in overload breaks no promise.
+
+### Safe restart without the core's timeouts
+
+The simulator's gate opened after the router's own 1 s and 3 s, so it could not have caught those being too short. Two rules replace it. A node relays only to a
+neighbour whose fresh announcements it has heard. And it offers transit only with the whole table of each neighbour that nothing hindered, however far away: no loss, size limit,
+full queue, throttle or event. The first alone would pass with the gate taken out, since routes are only ever learned from announcements. The old core breaks neither in 3,000 schedules.
+It would break the second beside a clean tunnel whose handshake takes over 1 s. The very first start of a network is no longer checked, as it is no restart.
+
+### Choices where the definitions leave room
+
+- A throttled relay's wait is excess, and no part of the best path. We first had it the other way, which scored a flow behind the only relay as perfect.
+- A queue is "full" if any half second of the last two was. One window would miss the second of two ingresses that shed together.
+- `unrouted_pairs` ignores tunnels that drop only data. No daemon can know of a hole that no packet has entered.
+- Checks of all tables are spaced by the square of the node count. Otherwise `tidewell-churn` would need 586 checks of 810,000 pairs.
+
+### The witness
+
+It had its own definitions, and they had drifted: a flow that delivered nothing had no median and was skipped. Sharing constants would have left two algorithms. It now writes
+its plan, faults and beacons as a scenario, and feeds the judge. Loop freedom and safe restart stay with it, because its evidence for them is of another kind.
