@@ -256,6 +256,7 @@ fn a_tunnel_that_drops_over_half_of_a_flows_packets_has_failed_for_it() {
     let leaves = |fields, at| simulated(json!([set(20, "B", "D", fields)]), &[(at, Some(SLOWER))]);
     assert_eq!(leaves(json!({"loss": 0.6}), 22_000).outage_s.all.max, 2.0);
     assert_breaks_only(&leaves(json!({"data_loss": 0.6}), 31_000), "repair");
+    assert_breaks_only(&leaves(json!({"cross_mbit": 201}), 31_000), "repair");
     assert_eq!(verdict(&leaves(json!({"loss": 0.5}), 90_000), "repair"), Verdict::Untested);
     let lossy = json!([set(20, "B", "D", json!({"loss": 0.6}))]);
     let some_pass =
@@ -294,4 +295,18 @@ fn a_pair_is_unrouted_ten_seconds_after_the_last_event_that_bears_on_it() {
         })
     };
     assert_eq!([then("A", "D").unrouted_pairs, then("C", "D").unrouted_pairs], [Some(1), Some(0)]);
+}
+
+#[test]
+fn a_daemon_that_stops_while_the_tables_are_read_leaves_no_pair_unrouted() {
+    let report = judged(Mode::Run, json!([{"at_s": 11, "do": "stop", "node": "C"}]), |judge| {
+        let route = |node, dest| match (node, dest) {
+            (C, _) => NextHops::new(),
+            (A, D) => hop(C),
+            (A, _) | (_, D) => hop(dest),
+            _ => hop(A),
+        };
+        judge.check_tables(10 * S, route);
+    });
+    assert_eq!(report.unrouted_pairs, Some(0));
 }
