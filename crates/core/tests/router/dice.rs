@@ -103,13 +103,14 @@ impl Dice {
             pressing: self.flag(),
             rate: self.rate(),
             least: self.rate(),
+            gain: self.rate(),
             fresh: self.up_to(u64::MAX),
         }
     }
 
     fn probe(&mut self) -> Probe {
-        let purposes = [Purpose::Query(self.rate()), Purpose::Refresh, Purpose::Trace];
-        let purpose = purposes.get(self.below(5) as usize).copied();
+        let purposes = [Purpose::Query(self.rate()), Purpose::Survey, Purpose::Refresh, Purpose::Trace];
+        let purpose = purposes.get(self.below(7) as usize).copied();
         let (ahead, behind) = (self.path_length(), self.path_length());
         // A probe on its way out has one hop more than it has links home.
         let home = if self.below(4) > 0 { behind } else { self.up_to(behind as u64) as usize };
@@ -130,6 +131,7 @@ impl Dice {
             link: self.link(),
             dest: self.node(),
             bulk: self.flag(),
+            sending: self.rate(),
             hidden: self.rate(),
             growth: self.maybe(|it| if it.flag() { it.rate() } else { -it.rate() }),
             lots: self.list(MAX_HOPS, |it| Lot { rate: it.rate(), flows: it.u16(), value: it.rate() }),

@@ -184,14 +184,21 @@ fn probe(ingress: NodeId, ticket: u16, purpose: Purpose, ahead: Vec<LinkId>) -> 
 }
 
 /// It is so small that no tunnel has to be measured for it.
-const SLIGHT: Claim = Claim { class: Class::Bulk, pressing: true, rate: 0.0, least: 0.0, fresh: u64::MAX };
+const SLIGHT: Claim =
+    Claim { class: Class::Bulk, pressing: true, rate: 0.0, least: 0.0, gain: 0.0, fresh: u64::MAX };
 
 #[test]
 fn a_flood_of_probes_from_ever_new_ingresses_is_absorbed() {
     flood(|net, puppet, count| {
         for step in 0..5 {
             let number = (count * 5 + step) as u16;
-            let purposes = [Purpose::Refresh, Purpose::Trace, Purpose::Query(0.0), Purpose::Reserve(SLIGHT)];
+            let purposes = [
+                Purpose::Survey,
+                Purpose::Refresh,
+                Purpose::Trace,
+                Purpose::Query(0.0),
+                Purpose::Reserve(SLIGHT),
+            ];
             let probes = purposes.map(|purpose| probe(NodeId(5 + number), number, purpose, Vec::new()));
             puppet.say(net, probes.map(|probe| Message::Probe(probe.into())));
         }
@@ -263,7 +270,7 @@ fn a_flood_of_notices_is_absorbed() {
             let bodies = [
                 Body::Report(hop),
                 Body::Solicit { dest, hop },
-                Body::Offer(Offer { link, dest, bulk: false, hidden: 1e9, growth: None, lots }),
+                Body::Offer(Offer { sending: 1e9, hidden: 1e9, lots, ..Offer::none(link, dest) }),
                 Body::Release(Release { link, dest, rate: 1e9, price: 0.0 }),
                 Body::Amend { link, dest, rate: 0.0 },
             ];

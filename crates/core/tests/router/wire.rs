@@ -112,13 +112,13 @@ fn messages() -> Vec<(Message, &'static str)> {
     };
     let outward = |purpose| Message::Probe(probe(purpose).into());
     let claim = |class, pressing| {
-        outward(Purpose::Reserve(Claim { class, pressing, rate: 2.0, least: 1.0, fresh: 5 }))
+        outward(Purpose::Reserve(Claim { class, pressing, rate: 2.0, least: 1.0, gain: 0.5, fresh: 5 }))
     };
     let (back, hops) = (vec![LinkId(300)], vec![HOP, FULL_HOP]);
     let homeward = Probe { homeward: true, ahead: Vec::new(), back, hops, ..probe(Purpose::Trace) };
     let (link, dest, lots) = (LinkId(3), NODE, vec![Lot { rate: 2.0, flows: 2, value: 4.0 }]);
-    let refusal = Offer { link, dest, bulk: false, hidden: 0.0, growth: None, lots: Vec::new() };
-    let offer = Offer { bulk: true, hidden: 0.5, growth: Some(-1.0), lots, ..refusal };
+    let refusal = Offer::none(link, dest);
+    let offer = Offer { bulk: true, sending: 4.0, hidden: 0.5, growth: Some(-1.0), lots, ..refusal };
     let map = |first, last, adjacencies| Message::Map(MapPart { node: NODE, first, last, adjacencies });
     vec![
         (Message::Update(UPDATE), "01 05 0102 9403 0a"),
@@ -146,18 +146,19 @@ fn messages() -> Vec<(Message, &'static str)> {
         ),
         (map(false, true, Vec::new()), "11 04 0102 02 00"),
         (outward(Purpose::Query(2.0)), "12 16 00 0009 0102 07 8000 02 01 02 00 01 01 03 0102 09 8000 7f00"),
-        (outward(Purpose::Refresh), "12 14 02 0009 0102 07 02 01 02 00 01 01 03 0102 09 8000 7f00"),
+        (outward(Purpose::Survey), "12 14 02 0009 0102 07 02 01 02 00 01 01 03 0102 09 8000 7f00"),
+        (outward(Purpose::Refresh), "12 14 06 0009 0102 07 02 01 02 00 01 01 03 0102 09 8000 7f00"),
         (
             claim(Class::Steady, false),
-            "12 19 08 0009 0102 07 8000 7f00 05 02 01 02 00 01 01 03 0102 09 8000 7f00",
+            "12 1b 08 0009 0102 07 8000 7f00 7e00 05 02 01 02 00 01 01 03 0102 09 8000 7f00",
         ),
         (
             claim(Class::Elastic, true),
-            "12 19 0e 0009 0102 07 8000 7f00 05 02 01 02 00 01 01 03 0102 09 8000 7f00",
+            "12 1b 0e 0009 0102 07 8000 7f00 7e00 05 02 01 02 00 01 01 03 0102 09 8000 7f00",
         ),
         (
             claim(Class::Bulk, false),
-            "12 19 10 0009 0102 07 8000 7f00 05 02 01 02 00 01 01 03 0102 09 8000 7f00",
+            "12 1b 10 0009 0102 07 8000 7f00 7e00 05 02 01 02 00 01 01 03 0102 09 8000 7f00",
         ),
         (
             Message::Probe(homeward.into()),
@@ -165,8 +166,8 @@ fn messages() -> Vec<(Message, &'static str)> {
         ),
         (notice(Body::Report(HOP)), "13 0f 0009 0102 40 00 01 03 0102 09 8000 7f00"),
         (notice(Body::Solicit { dest, hop: HOP }), "13 11 0009 0102 40 01 0102 01 03 0102 09 8000 7f00"),
-        (notice(Body::Offer(offer)), "13 14 0009 0102 40 02 0102 03 7e00 07 7f00 01 8000 02 8100"),
-        (notice(Body::Offer(refusal)), "13 0d 0009 0102 40 02 0102 03 0000 00 00"),
+        (notice(Body::Offer(offer)), "13 16 0009 0102 40 02 0102 03 7e00 8100 07 7f00 01 8000 02 8100"),
+        (notice(Body::Offer(refusal)), "13 0f 0009 0102 40 02 0102 03 0000 0000 00 00"),
         (
             notice(Body::Release(Release { link, dest, rate: 2.0, price: 4.0 })),
             "13 0d 0009 0102 40 03 0102 03 8000 8100",
@@ -297,7 +298,7 @@ fn the_longest_messages_fit_a_segment() {
     let adjacencies = vec![Adjacency { link, to: NODE, cost }; MAX_HOPS];
     let map = Message::Map(MapPart { node: NODE, first: true, last: true, adjacencies });
     let lots = vec![Lot { rate: 1.0, flows: u16::MAX, value: 1.0 }; MAX_HOPS];
-    let offer = Offer { link, dest: NODE, bulk: true, hidden: 1.0, growth: Some(1.0), lots };
+    let offer = Offer { link, dest: NODE, bulk: true, sending: 1.0, hidden: 1.0, growth: Some(1.0), lots };
     for message in [Message::Record(part), map, notice(Body::Offer(offer))] {
         assert!(segment_bytes(&[message]).len() <= MAX_SEGMENT);
     }
