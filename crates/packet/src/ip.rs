@@ -8,6 +8,9 @@ use crate::ecn::{CE, ECN};
 pub(crate) const V4_HEADER: usize = 20;
 pub(crate) const V6_HEADER: usize = 40;
 
+/// QUIC pads its handshake to this many bytes, and a full datagram has no fewer (RFC 9000, 14).
+pub(crate) const QUIC_DATAGRAM: usize = 1200;
+
 const HOP_BY_HOP: u8 = 0;
 pub(crate) const TCP: u8 = 6;
 pub(crate) const UDP: u8 = 17;
@@ -124,9 +127,25 @@ impl<'a> IpPacket<'a> {
         self.transport().protocol == TCP
     }
 
-    /// Whether its flow slows down when it is held back.
+    /// Whether this packet shows that its flow slows down when it is held back: TCP, or QUIC by its usual port or by
+    /// the long header of a handshake (RFC 9000, 17.2; RFC 9369).
     pub fn is_elastic(&self) -> bool {
-        self.is_tcp()
+        const HTTPS: [u8; 2] = 443_u16.to_be_bytes();
+        match self.transport() {
+            Transport {
+                protocol: UDP, bytes: &[a, b, c, d, _, _, _, _, first, v0, v1, v2, v3, ..], ..
+            } => {
+                let handshake =
+                    first >= 0x80 && matches!(u32::from_be_bytes([v0, v1, v2, v3]), 1 | 0x6b33_43cf);
+                handshake && self.0.len() > QUIC_DATAGRAM || [[a, b], [c, d]].contains(&HTTPS)
+            }
+            transport => transport.protocol == TCP,
+        }
+    }
+
+    pub(crate) fn udp_payload(&self) -> Option<&[u8]> {
+        let Transport { protocol: UDP, bytes, .. } = self.transport() else { return None };
+        bytes.get(8..)
     }
 
     pub fn udp_source_port(&self) -> Option<u16> {

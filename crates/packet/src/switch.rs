@@ -42,6 +42,11 @@ impl Outgoing<'_> {
         }
     }
 
+    /// The node at which the packet came into the network.
+    pub fn ingress(&self) -> NodeId {
+        self.trail.nodes().next().unwrap_or(self.sender)
+    }
+
     /// The length of the datagram.
     pub fn size(&self) -> usize {
         Header::size(self.trail.len() + 1 + self.waypoints.len()) + self.inner.bytes().len()

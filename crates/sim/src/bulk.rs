@@ -9,8 +9,7 @@ use neap_scenario::{DirIx, FlowIx, FlowKind, MILLISECOND, Nanos, QueueIx, Scenar
 use rustc_hash::FxHashMap;
 
 use crate::fleet::Fleet;
-use crate::fluid::Fluid;
-use crate::queue::Queue;
+use crate::fluid::{Flow, Fluid};
 
 pub const STEP: Nanos = 100 * MILLISECOND;
 /// The rate of a flow that has just started, or been dark: about ten segments in a step.
@@ -57,12 +56,14 @@ impl Bulk {
                 }
             }
         }
-        let fair_bps = |fluid: &Fluid, dir: DirIx| {
-            let (pipe, Queue { pace_bps, level_bps, .. }) = (fleet.wire(dir).pipe(), *fluid.queue(dir));
-            let at_pace = if level_bps.is_finite() {
-                FULL * level_bps
+        let fair_bps = |fluid: &Fluid, flow: &Flow, dir: DirIx| {
+            let (pipe, queue) = (fleet.wire(dir).pipe(), fluid.queue(dir));
+            // Where only other senders are held back, the flow grows until it is too.
+            let at_pace = if queue.holds_back() {
+                let level_bps = Some(queue.level_bps(flow.hops[0].node)).filter(|bps| bps.is_finite());
+                level_bps.map_or(FILLING * flow.sent.bps, |bps| FULL * bps)
             } else {
-                at_paces[&dir].fair_bps(fluid.load_bps(dir), FULL * pace_bps)
+                at_paces[&dir].fair_bps(fluid.load_bps(dir), FULL * queue.pace_bps)
             };
             let (rate_bps, aim) = (pipe.params().rate_bps, if pipe.overflows(now) { FULL } else { FILLING });
             at_pace.min(at_queues[&queue_of(dir)].fair_bps(pipe.queue_load() * rate_bps, aim * rate_bps))
@@ -73,7 +74,7 @@ impl Bulk {
                 *dark_for = if flow.lit { 0 } else { *dark_for + STEP };
                 let bps = if flow.lit {
                     flow.dirs()
-                        .map(|dir| fair_bps(fluid, dir))
+                        .map(|dir| fair_bps(fluid, flow, dir))
                         .fold(FIRST_BPS.max(2.0 * flow.sent.bps), f64::min)
                 } else {
                     (8 * flow.bytes) as f64 / to_seconds(*dark_for + STEP)

@@ -13,15 +13,13 @@ use smallvec::SmallVec;
 
 use crate::counts::{Ramp, Stream};
 use crate::meters::Meters;
-use crate::queue::Queue;
+use crate::queue::{Offer, Queue};
 use crate::tables::Tables;
 use crate::wire::{Shares, Wire};
 use crate::{MAX_HOPS, PACKET_BYTES, node_id};
 
 /// A tunnel's flows follow its shares when the part that it loses has moved by this much of itself.
 const SHARE_TOLERANCE: f64 = 0.002;
-/// A paced tunnel's flows follow its fair level when that has moved by this much of itself.
-const LEVEL_TOLERANCE: f64 = 1e-4;
 
 pub struct Fluid<'a> {
     pub flows: Vec<Flow>,
@@ -221,19 +219,21 @@ impl<'a> Fluid<'a> {
         if !std::mem::take(&mut load.stale) {
             return;
         }
-        let old = load.queue;
+        let old = &load.queue;
         let mut new = Queue::unfilled(old.pace_bps);
         if load.bps() > old.pace_bps || load.tcp_flows > 0 && old.pace_bps.is_finite() {
             let flows = load.flows.iter().map(|&flow| &self.flows[flow as usize]);
-            let flows = flows.map(|flow| (flow.bps_on(dir) as f64, flow.tcp));
+            let flows = flows.map(|flow| Offer {
+                ingress: flow.hops[0].node,
+                bps: flow.bps_on(dir) as f64,
+                tcp: flow.tcp,
+            });
             new = Queue::new(old.pace_bps, flows.collect());
         }
-        if (new.level_bps - old.level_bps).abs() > LEVEL_TOLERANCE * old.level_bps.min(new.level_bps) {
+        if new.supersedes(old) {
             self.to_rate.add_all(&load.flows);
-        } else {
-            new.level_bps = old.level_bps;
         }
-        if new != old {
+        if new != *old {
             load.queue = new;
             self.changed_dirs.add(dir as u32);
         }
@@ -241,8 +241,8 @@ impl<'a> Fluid<'a> {
 
     /// How long the flow waits inside daemons: in front of paced tunnels, and for throttled hosts.
     pub fn wait(&self, flow: FlowIx) -> Nanos {
-        let paced = |hop: &Hop| Some(self.queue(hop.dir? as DirIx).wait(hop.bps as f64));
         let Flow { hops, dest, .. } = &self.flows[flow];
+        let paced = |hop: &Hop| Some(self.queue(hop.dir? as DirIx).wait(hops[0].node, hop.bps as f64));
         let nodes = hops.iter().map(|hop| hop.node).chain([*dest]);
         hops.iter().filter_map(paced).sum::<Nanos>()
             + nodes.map(|node| self.host_waits[node as usize]).sum::<Nanos>()
@@ -396,7 +396,8 @@ impl<'a> Fluid<'a> {
                 let Some(dir) = self.flows[index].hops[hop].dir else { break };
                 self.set_hop_rate(now, index, hop, onward_bps.round() as u64);
                 let load = &self.loads[dir as usize];
-                let (passing, shares) = (load.queue.passing(onward_bps), load.shares_for(bytes));
+                let (passing, shares) =
+                    (load.queue.passing(self.flows[index].hops[0].node, onward_bps), load.shares_for(bytes));
                 onward_bps *= passing * shares.onward;
                 kept *= passing * shares.kept;
             }

@@ -1,8 +1,8 @@
 //! The daemon's flow queue in front of a paced tunnel, for fluid.
 //!
-//! Flows share the pace max-min fairly: those under the fair level pass at once and whole, and the rest are cut
-//! to it, after about the wait that the real queue imposes. It has no buffer, so it forgives no burst, and
-//! no two flows ever share a line.
+//! Senders share the pace max-min fairly, and then each sender's flows share its part. While all but bulk fits, light
+//! flows go first. A flow under its sender's level passes at once and whole, and the rest are cut to it, after about
+//! the wait that the real queue imposes. It has no buffer, so it forgives no burst, and no two flows share a line.
 
 use neap_core::BULK_SHARE;
 use neap_packet::LONGEST_WAIT;
@@ -14,50 +14,105 @@ const STANDS_FROM_BPS: f64 = 750e3;
 const STANDING_WAIT: Nanos = LONGEST_WAIT.0 * 1000;
 const BURSTY_WAIT: Nanos = 2 * STANDING_WAIT;
 
-#[derive(Clone, Copy, Debug, PartialEq)]
+/// The share of the pace beyond which traffic that is not bulk ceases to go first.
+const OVERFILLS: f64 = 0.97;
+/// Flows follow a level when that has moved by this much of itself.
+const LEVEL_TOLERANCE: f64 = 1e-4;
+
+#[derive(Clone, Copy, Debug)]
+pub struct Offer {
+    pub ingress: u32,
+    pub bps: f64,
+    pub tcp: bool,
+}
+
+#[derive(Clone, Debug, PartialEq)]
 pub struct Queue {
     /// Infinite on a tunnel that is not paced.
     pub pace_bps: f64,
-    /// The most that one flow gets. Infinite while all flows fit.
-    pub level_bps: f64,
+    /// The most that one flow gets, for each sender that is held back, in order.
+    levels: Vec<(u32, f64)>,
     /// What the real queue's census would find.
     pub bulk_bps: f64,
     pub bulk_flows: f64,
+}
+
+/// The most that any of the demands gets of `total`. Infinite if all fit.
+fn fair_level(mut total: f64, demands: impl Iterator<Item = f64>) -> f64 {
+    let mut demands: Vec<_> = demands.collect();
+    demands.sort_unstable_by(f64::total_cmp);
+    for (index, &demand) in demands.iter().enumerate() {
+        let equal = total / (demands.len() - index) as f64;
+        if demand > equal {
+            return equal;
+        }
+        total -= demand;
+    }
+    f64::INFINITY
+}
+
+fn rates(flows: &[Offer]) -> impl Iterator<Item = f64> {
+    flows.iter().map(|flow| flow.bps)
 }
 
 impl Queue {
     pub const UNPACED: Self = Self::unfilled(f64::INFINITY);
 
     pub const fn unfilled(pace_bps: f64) -> Self {
-        Self { pace_bps, level_bps: f64::INFINITY, bulk_bps: 0.0, bulk_flows: 0.0 }
+        Self { pace_bps, levels: Vec::new(), bulk_bps: 0.0, bulk_flows: 0.0 }
     }
 
-    /// `flows` has each flow's rate, and whether it is TCP.
-    pub fn new(pace_bps: f64, mut flows: Vec<(f64, bool)>) -> Self {
-        flows.sort_unstable_by(|a, b| a.0.total_cmp(&b.0));
-        let all_bps: f64 = flows.iter().map(|flow| flow.0).sum();
-        let (mut queue, mut left_bps, mut squares) = (Self::unfilled(pace_bps), pace_bps, 0.0);
-        for (index, &(bps, tcp)) in flows.iter().enumerate() {
-            let equal_bps = left_bps / (flows.len() - index) as f64;
-            if bps > equal_bps {
-                queue.level_bps = queue.level_bps.min(equal_bps);
-            }
-            left_bps -= bps.min(equal_bps);
-            if tcp && bps > BULK_SHARE * all_bps {
-                (queue.bulk_bps, squares) = (queue.bulk_bps + bps, squares + bps * bps);
-            }
+    pub fn new(pace_bps: f64, mut flows: Vec<Offer>) -> Self {
+        let all_bps: f64 = rates(&flows).sum();
+        let bulk = flows.iter().filter(|flow| flow.tcp && flow.bps > BULK_SHARE * all_bps);
+        let (bulk_bps, squares) =
+            bulk.fold((0.0, 0.0), |(sum, squares), it| (sum + it.bps, squares + it.bps * it.bps));
+
+        // A flow is light if it is under half of what it would get were there no senders.
+        let fits = all_bps - bulk_bps < OVERFILLS * pace_bps;
+        let light_bps = if fits { fair_level(pace_bps, rates(&flows)) / 2.0 } else { 0.0 };
+        let left_bps = pace_bps - rates(&flows).filter(|&bps| bps <= light_bps).sum::<f64>();
+        flows.retain(|flow| flow.bps > light_bps);
+        flows.sort_by_key(|flow| flow.ingress);
+        let senders = || flows.chunk_by(|a, b| a.ingress == b.ingress);
+        let share_bps = fair_level(left_bps, senders().map(|flows| rates(flows).sum()));
+        let levels =
+            senders().map(|flows| (flows[0].ingress, fair_level(share_bps, rates(flows)).max(light_bps)));
+        let levels = levels.filter(|level| level.1.is_finite()).collect();
+        Self { pace_bps, levels, bulk_bps, bulk_flows: bulk_bps * bulk_bps / f64::max(squares, 1.0) }
+    }
+
+    /// Keeps the levels of `old` unless they have moved, and says whether they have.
+    pub fn supersedes(&mut self, old: &Self) -> bool {
+        let alike = |(new, old): (&(u32, f64), &(u32, f64))| {
+            new.0 == old.0 && (new.1 - old.1).abs() <= LEVEL_TOLERANCE * old.1
+        };
+        let moved = self.levels.len() != old.levels.len() || !self.levels.iter().zip(&old.levels).all(alike);
+        if !moved {
+            self.levels.clone_from(&old.levels);
         }
-        Self { bulk_flows: queue.bulk_bps.powi(2) / f64::max(squares, 1.0), ..queue }
+        moved
+    }
+
+    /// The most that a flow of this sender gets. Infinite while all its flows fit.
+    pub fn level_bps(&self, ingress: u32) -> f64 {
+        let found = self.levels.binary_search_by_key(&ingress, |level| level.0);
+        found.map_or(f64::INFINITY, |index| self.levels[index].1)
+    }
+
+    pub fn holds_back(&self) -> bool {
+        !self.levels.is_empty()
     }
 
     /// The share of a flow that passes.
-    pub fn passing(&self, bps: f64) -> f64 {
-        if bps > self.level_bps { self.level_bps / bps } else { 1.0 }
+    pub fn passing(&self, ingress: u32, bps: f64) -> f64 {
+        let level_bps = self.level_bps(ingress);
+        if bps > level_bps { level_bps / bps } else { 1.0 }
     }
 
     /// The mean wait of a flow's packets that pass.
-    pub fn wait(&self, bps: f64) -> Nanos {
-        match (bps > self.level_bps, bps >= STANDS_FROM_BPS) {
+    pub fn wait(&self, ingress: u32, bps: f64) -> Nanos {
+        match (bps > self.level_bps(ingress), bps >= STANDS_FROM_BPS) {
             (false, _) => 0,
             (true, true) => STANDING_WAIT,
             (true, false) => BURSTY_WAIT,
@@ -82,9 +137,9 @@ mod tests {
     const PAYLOAD: usize = INNER + 60;
 
     /// A flow's ingress, its packets a second, and whether it is TCP.
-    type Offer = (u8, u64, bool);
+    type Stream = (u8, u64, bool);
 
-    fn datagram(port: u16, (ingress, _, tcp): Offer, now: Time) -> Vec<u8> {
+    fn datagram(port: u16, (ingress, _, tcp): Stream, now: Time) -> Vec<u8> {
         let mut bytes = vec![0; BYTES - OVERHEAD];
         bytes[..INNER].copy_from_slice(&[0x80, 0, 0, 0, 0, 1, 0, 9, 1, 0, ingress]);
         let ([high, low], protocol) =
@@ -97,7 +152,7 @@ mod tests {
     }
 
     /// Plays the flows through the daemon's queue. Returns it, and each packet's wait in the last 4 s of 6.
-    fn real(flows: &[Offer]) -> (FlowQueue, Vec<Vec<Span>>) {
+    fn real(flows: &[Stream]) -> (FlowQueue, Vec<Vec<Span>>) {
         let (mut queue, mut waits) = (FlowQueue::new(Time(0), OVERHEAD), vec![Vec::new(); flows.len()]);
         let pace = (PACE_PPS * BYTES as u64) as f64;
         for now in (100..6_000_000).step_by(100).map(Time) {
@@ -119,26 +174,35 @@ mod tests {
     #[test]
     fn each_flow_gets_and_waits_what_it_does_in_the_daemon_s_queue() {
         let udp = |pps| (1, pps, false);
-        let cases: [Vec<Offer>; 5] = [
+        let cases: [Vec<Stream>; 7] = [
             vec![udp(900), udp(900), udp(100)],
             vec![udp(3000), udp(1500), udp(300), udp(50), udp(20)],
             vec![udp(130); 20],
             vec![(1, 990, true), (1, 990, true), udp(50), (1, 10, true)],
             [vec![udp(300); 10], vec![(2, 400, false), (2, 30, false)]].concat(),
+            [vec![(1, 260, true); 4], vec![(2, 1010, true)]].concat(),
+            [vec![udp(30); 50], (2..6).map(|ingress| (ingress, 130, true)).collect()].concat(),
         ];
         for flows in cases {
             let bps = |pps: u64| (8 * BYTES as u64 * pps) as f64;
-            let model = Queue::new(bps(PACE_PPS), flows.iter().map(|flow| (bps(flow.1), flow.2)).collect());
+            let model = Queue::new(
+                bps(PACE_PPS),
+                flows
+                    .iter()
+                    .map(|&(ingress, pps, tcp)| Offer { ingress: ingress.into(), bps: bps(pps), tcp })
+                    .collect(),
+            );
             let (queue, waits) = real(&flows);
             assert!((queue.totals().bulk_flows - model.bulk_flows).abs() < 0.1, "{flows:?}");
-            for (&(_, pps, tcp), waits) in flows.iter().zip(waits) {
-                let passing = model.passing(bps(pps));
+            for (&(ingress, pps, tcp), waits) in flows.iter().zip(waits) {
+                let passing = model.passing(ingress.into(), bps(pps));
                 let passed = waits.len() as f64 / (4 * pps) as f64;
                 assert!((passed / passing - 1.0).abs() < 0.04, "{pps} of {flows:?}: {passed} for {passing}");
                 // How long TCP waits depends on how it slows down, which these senders do not.
                 let wait_s = waits.iter().map(|wait| wait.as_secs()).sum::<f64>() / waits.len() as f64;
-                let modelled_s = model.wait(bps(pps)) as f64 / 1e9;
-                let within_s = if model.wait(bps(pps)) == BURSTY_WAIT { 0.035 } else { 0.008 };
+                let modelled_s = model.wait(ingress.into(), bps(pps)) as f64 / 1e9;
+                let within_s =
+                    if model.wait(ingress.into(), bps(pps)) == BURSTY_WAIT { 0.035 } else { 0.008 };
                 assert!(tcp || (wait_s - modelled_s).abs() < within_s, "{pps} of {flows:?}: {wait_s} s");
             }
         }
@@ -146,9 +210,12 @@ mod tests {
 
     #[test]
     fn light_flows_pass_whole_and_the_rest_share_what_is_left() {
-        let queue = Queue::new(100.0, vec![(80.0, true), (10.0, false), (0.5, true), (80.0, true)]);
-        assert_eq!((queue.level_bps, queue.bulk_bps, queue.bulk_flows), (44.75, 160.0, 2.0));
-        assert_eq!((queue.passing(10.0), queue.passing(89.5)), (1.0, 0.5));
-        assert_eq!(Queue::new(100.0, vec![(80.0, false), (20.0, false)]), Queue::unfilled(100.0));
+        let queue = |flows: &[(f64, bool)]| {
+            Queue::new(100.0, flows.iter().map(|&(bps, tcp)| Offer { ingress: 1, bps, tcp }).collect())
+        };
+        let full = queue(&[(80.0, true), (10.0, false), (0.5, true), (80.0, true)]);
+        assert_eq!((full.level_bps(1), full.bulk_bps, full.bulk_flows), (44.75, 160.0, 2.0));
+        assert_eq!((full.passing(1, 10.0), full.passing(1, 89.5)), (1.0, 0.5));
+        assert_eq!(queue(&[(80.0, false), (20.0, false)]), Queue::unfilled(100.0));
     }
 }

@@ -21,10 +21,14 @@ struct Flow {
     per_second: u64,
     ecn: bool,
     phase: Span,
+    ingress: u8,
+    /// The size of its IP packets, and the first byte of the nth one's payload.
+    bytes: usize,
+    first: fn(u64) -> u8,
 }
 
 fn flow(protocol: u8, port: u16, per_second: u64) -> Flow {
-    Flow { protocol, port, per_second, ecn: false, phase: Span::ZERO }
+    Flow { protocol, port, per_second, ecn: false, phase: Span::ZERO, ingress: 1, bytes: FULL, first: |_| 0 }
 }
 
 /// Sparse flows on the ports from 1 up, at scattered times.
@@ -40,11 +44,15 @@ struct Left {
     marked: bool,
 }
 
-struct Paced(FlowQueue, Time);
+/// The queue, the time, and the ingress of the packet in hand.
+struct Paced(FlowQueue, Time, u8);
 
 impl Output for Paced {
     fn send(&mut self, _: LinkId, packet: &Outgoing<'_>) -> usize {
-        self.0.push(self.1, RATE, packet);
+        let mut datagram = Vec::new();
+        packet.encode(&mut datagram);
+        datagram[packet.size() - packet.inner.bytes().len() - 1] = self.2;
+        Outgoing::reread(&mut datagram, |packet| self.0.push(self.1, RATE, packet));
         packet.size() + OVERHEAD
     }
 
@@ -61,18 +69,20 @@ fn play(seconds: u64, flows: &[Flow]) -> (FlowQueue, Vec<Left>) {
 /// The same on a host that lets the queue be served only once in each `turn`.
 fn play_on_host(turn: Span, seconds: u64, flows: &[Flow]) -> (FlowQueue, Vec<Left>) {
     let (mut paced, mut left, mut due) =
-        (Paced(FlowQueue::new(Time(0), OVERHEAD), Time(0)), Vec::new(), None);
+        (Paced(FlowQueue::new(Time(0), OVERHEAD), Time(0), 0), Vec::new(), None);
     let mut switch = Switch::new(Default::default());
     for now in (1..seconds * 1_000_000 / TICK.0).map(|tick| Time(tick * TICK.0)) {
         paced.1 = now;
         for flow in flows {
             let count = |at: u64| (at + flow.phase.0) * flow.per_second / 1_000_000;
-            for _ in count(now.0 - TICK.0)..count(now.0) {
+            for nth in count(now.0 - TICK.0)..count(now.0) {
                 let mut packet = udp6(2, 3, 64, flow.port);
+                packet.push((flow.first)(nth));
                 packet.extend(now.0.to_be_bytes());
-                packet.resize(FULL, 0);
+                packet.resize(flow.bytes, 0);
+                paced.2 = flow.ingress;
                 (packet[1], packet[6]) = (if flow.ecn { 0x20 } else { 0 }, flow.protocol);
-                packet[4..6].copy_from_slice(&(FULL as u16 - 40).to_be_bytes());
+                packet[4..6].copy_from_slice(&(flow.bytes as u16 - 40).to_be_bytes());
                 switch.ingress(now, view(), &mut packet, &mut paced);
                 due = Some(now);
             }
@@ -81,7 +91,7 @@ fn play_on_host(turn: Span, seconds: u64, flows: &[Flow]) -> (FlowQueue, Vec<Lef
             due = paced.0.release(now, RATE, |datagram| {
                 let mut datagram = datagram.to_vec();
                 let inner = DataPacket::parse(&mut datagram).unwrap().inner;
-                let sent = Time(u64::from_be_bytes(inner[48..56].try_into().unwrap()));
+                let sent = Time(u64::from_be_bytes(inner[49..57].try_into().unwrap()));
                 let port = u16::from_be_bytes([inner[40], inner[41]]);
                 left.push(Left { port, sent, waited: now - sent, marked: inner[1] & 0x30 == 0x30 });
             });
@@ -224,4 +234,69 @@ fn a_crowd_that_fits_loses_nothing_to_bulk_flows_and_hardly_waits_for_them() {
             });
         assert!(beside.0 == alone.0 && beside.1 <= alone.1 + Span::millis(millis), "{alone:?}, {beside:?}");
     }
+}
+
+fn from(ingress: u8, flows: impl IntoIterator<Item = Flow>) -> Vec<Flow> {
+    flows.into_iter().map(|flow| Flow { ingress, ..flow }).collect()
+}
+
+fn many(protocol: u8, ports: std::ops::Range<u16>, per_second: u64) -> impl Iterator<Item = Flow> {
+    ports.map(move |port| Flow { phase: Span(u64::from(port) * 7919), ..flow(protocol, port, per_second) })
+}
+
+#[test]
+fn a_flood_of_ports_costs_another_sender_nothing() {
+    for flood in [crowd(2000, 1), crowd(9000, 5), many(TCP, 1..2000, 1).collect()] {
+        let others = [from(2, many(UDP, 10_000..10_020, 10)), from(3, [flow(TCP, 20_000, 600)])];
+        let (_, mut left) = play(4, &[flood, others.concat()].concat());
+        left.retain(|it| (Time(1_000_000)..Time(3_000_000)).contains(&it.sent));
+        let games = left.iter().filter(|it| (10_000..20_000).contains(&it.port));
+        assert_eq!(games.filter(|it| it.waited < Span::millis(15)).count(), 400);
+        assert!(of(&left, 20_000).count().abs_diff(800) < 80, "{}", of(&left, 20_000).count());
+    }
+}
+
+#[test]
+fn senders_share_equally_however_many_heavy_flows_they_have() {
+    let (_, left) = play(4, &[from(1, many(TCP, 1..10, 110)), from(2, [flow(TCP, 10, 990)])].concat());
+    assert!(of(&left, 10).count().abs_diff(2000) < 30, "{}", of(&left, 10).count());
+}
+
+#[test]
+fn games_that_fit_pass_other_senders_bulk_even_beyond_their_senders_share() {
+    let bulk = (2..7).flat_map(|ingress| from(ingress, [flow(TCP, 10_000 + u16::from(ingress), 200)]));
+    let (_, mut left) = play(4, &many(UDP, 1..161, 5).chain(bulk).collect::<Vec<_>>());
+    left.retain(|it| it.port < 10_000 && (Time(1_000_000)..Time(3_000_000)).contains(&it.sent));
+    assert_eq!(left.iter().filter(|it| it.waited < Span::millis(10)).count(), 1600);
+}
+
+#[test]
+fn quic_is_bulk_on_any_port_and_other_udp_is_not() {
+    fn scrambled(nth: u64) -> u8 {
+        (nth.wrapping_mul(nth).wrapping_mul(0x9e37_79b9_7f4a_7c15) >> 56) as u8
+    }
+    let is_bulk = |port, bytes, first| {
+        play(2, &[Flow { bytes, first, ..flow(UDP, port, 300) }]).0.totals().bulk_flows > 0.0
+    };
+    assert!(is_bulk(443, 1300, |_| 0x40));
+    assert!(is_bulk(1, 1300, |nth| 0x40 | scrambled(nth) & 0x1f));
+    assert!(is_bulk(1, 1300, |nth| scrambled(nth) & 0x5f), "the fixed bit may be greased");
+    assert!(
+        !is_bulk(1, 1300, scrambled)
+            && !is_bulk(1, 1300, |_| 0x45)
+            && !is_bulk(1, 1300, |nth| nth as u8 & 0x7f)
+    );
+    assert!(!is_bulk(1, 300, |nth| scrambled(nth) & 0x5f));
+}
+
+#[test]
+fn a_quic_handshake_shows_its_flow_to_be_elastic() {
+    let is_elastic = |start: [u8; 5], bytes: u16| {
+        let mut packet = [udp6(2, 3, 64, 1), start.to_vec()].concat();
+        packet.resize(bytes.into(), 0);
+        packet[4..6].copy_from_slice(&(bytes - 40).to_be_bytes());
+        IpPacket::parse(&mut packet).unwrap().is_elastic()
+    };
+    assert!(is_elastic([0xc3, 0, 0, 0, 1], 1248) && is_elastic([0xd0, 0x6b, 0x33, 0x43, 0xcf], 1248));
+    assert!(!is_elastic([0xc3, 0, 0, 0, 1], 200) && !is_elastic([0x80, 0x60, 0, 1, 1], 1248));
 }

@@ -84,7 +84,8 @@ impl Detector {
         let step = it.queue.0.abs_diff(it.queue_before.0) as f64;
         let before = self.window.back().copied().unwrap_or(it);
         // A queue that rises twice in a row is no jitter.
-        if !ours && !(self.is_busy(&it) && it.queue > it.queue_before && before.queue > before.queue_before) {
+        let rising = self.is_busy(&it) && it.queue > it.queue_before && before.queue > before.queue_before;
+        if !ours && !rising {
             let weight = (it.length.as_secs() / 1.6).min(0.125);
             self.jitter += (step.min(4.0 * self.jitter + 200.0) - self.jitter) * weight;
         }

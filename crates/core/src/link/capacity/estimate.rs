@@ -7,8 +7,8 @@ use crate::wire::Reach;
 pub(super) const ALIKE: f64 = 1.12;
 /// The least gain that is not the error of a good measurement.
 pub(super) const GAIN: f64 = 1.04;
-/// Other people's traffic needs headroom as ours does. With it counted so, admission fills the whole to what it
-/// would fill a link of our own to.
+/// Other people's traffic needs headroom as ours does. With it counted so, admission fills the whole about as far as
+/// a link of our own.
 const OTHERS_HEADROOM: f64 = 1.1;
 
 /// What sustained traffic showed.
@@ -102,10 +102,10 @@ mod tests {
     }
 
     #[test]
-    fn admission_can_fill_a_shared_queue_to_four_fifths() {
+    fn admission_fills_a_shared_queue_about_as_far_as_one_of_our_own() {
         for others in 0..80 {
             let limit = Limit { available: 100.0 - f64::from(others), rate: 100.0 };
-            assert!((80.0..=87.0).contains(&(0.87 * limit.capacity() + f64::from(others))));
+            assert!((86.9..90.5).contains(&(0.87 * limit.capacity() + f64::from(others))));
         }
     }
 

@@ -1,0 +1,131 @@
+//! One flow's packets, and what is done about those that wait too long.
+//!
+//! TCP and heavy QUIC flows are *elastic*, and are held back by CoDel (RFC 8289), with a mark if they ask for one. Other traffic
+//! is not expected to slow down, so what waits too long is simply dropped.
+
+use neap_core::{BULK_SHARE, Rate, Span, Time};
+
+use super::store::{Ends, Store};
+use crate::IpPacket;
+use crate::ip::QUIC_DATAGRAM;
+
+/// A sender's lines for TCP, and as many for the rest, so that a game never shares one with a TCP download.
+const LINES: u16 = 1024;
+/// What may be sent in one turn: a full packet.
+pub(super) const QUANTUM: i32 = 1500;
+pub(super) const FEW_PACKETS: u64 = 8 * QUANTUM as u64;
+/// Three times CoDel's usual target and twice its interval. Tunnels cross oceans, and only bulk waits this long.
+const TARGET: Span = Span::millis(15);
+const INTERVAL: Span = Span::millis(200);
+/// How long a packet that is not elastic may wait in a burst, and once its line has stood for [`BURST_LASTS`].
+pub(super) const BURST_WAIT: Span = Span::millis(100);
+pub const LONGEST_WAIT: Span = Span::millis(30);
+const BURST_LASTS: Span = Span::secs(1);
+/// Data that waited this long sat out a pause, and the epoch that it came in is probably over.
+pub const STALE_AFTER: Span = Span::secs(1);
+/// A line is QUIC's once this many full packets have looked like it, and none has not.
+const QUIC_SCORE: u8 = 24;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) struct LineId(u16);
+
+impl LineId {
+    pub fn of(packet: &IpPacket<'_>) -> Self {
+        // The low bits chose the path, so the flows on one tunnel may all have the same.
+        Self((packet.flow_hash() >> 32) as u16 % LINES + if packet.is_tcp() { 0 } else { LINES })
+    }
+
+    pub fn is_tcp(self) -> bool {
+        self.0 < LINES
+    }
+}
+
+#[derive(Default)]
+pub(super) struct Line {
+    pub ends: Ends,
+    pub packets: usize,
+    pub deficit: i32,
+    pub listed: bool,
+    /// When it joined the end of the old lines.
+    pub queued: Time,
+    pub elastic: bool,
+    /// How many full packets have looked like QUIC, and the first byte of the last.
+    quic: (u8, u8),
+    /// Since when every packet has waited longer than [`TARGET`].
+    standing: Option<Time>,
+    signals: u32,
+    next_signal: Time,
+    /// Bytes since the last census, and whether that found the flow to be bulk.
+    pub recent: u64,
+    bulk: bool,
+}
+
+impl Line {
+    /// Counts a packet, and says whether it is bulk, given `all` the bytes that the queue was lately offered.
+    pub fn offered(&mut self, packet: &IpPacket<'_>, size: usize, all: u64) -> bool {
+        self.recent += size as u64;
+        self.elastic =
+            packet.is_tcp() || self.looks_like_quic(packet) && (self.bulk || self.recent > FEW_PACKETS);
+        self.elastic && self.bulk || self.takes_much_of(all)
+    }
+
+    /// The queue may have missed the handshake. After that, all that shows is a first byte whose top bit is clear and
+    /// whose low bits are scrambled (RFC 9001, 5.4): neither a constant nor a counter.
+    fn looks_like_quic(&mut self, packet: &IpPacket<'_>) -> bool {
+        let (score, before) = &mut self.quic;
+        if let Some(&[first, ..]) = packet.udp_payload().filter(|payload| payload.len() >= QUIC_DATAGRAM) {
+            let scrambled = first.wrapping_sub(std::mem::replace(before, first)) % 32 > 1;
+            *score = if first < 0x80 { (*score + u8::from(scrambled)).min(QUIC_SCORE) } else { 0 };
+        }
+        *score >= QUIC_SCORE || packet.is_elastic()
+    }
+
+    fn takes_much_of(&self, all: u64) -> bool {
+        self.elastic && self.recent > FEW_PACKETS && self.recent as f64 > BULK_SHARE * all as f64
+    }
+
+    /// Gives the bytes since the last census, if the flow is bulk.
+    pub fn take_census(&mut self, all: u64) -> Option<u64> {
+        self.bulk = self.takes_much_of(all);
+        Some(std::mem::take(&mut self.recent)).filter(|_| self.bulk)
+    }
+
+    /// Takes the first packet that is not to be dropped.
+    pub fn take(&mut self, now: Time, rate: Rate, store: &mut Store) -> Option<usize> {
+        loop {
+            let (slot, since) = store.pop(&mut self.ends)?;
+            self.packets -= 1;
+            if self.keeps(now, now - since, rate, || store.mark_congested(slot)) {
+                return Some(slot);
+            }
+            store.count_drop(store.size(slot));
+        }
+    }
+
+    fn keeps(&mut self, now: Time, waited: Span, rate: Rate, mark: impl FnOnce() -> bool) -> bool {
+        // Among many sparse flows each packet is alone in its line, and yet waits behind all the others.
+        let crowded = !self.elastic && waited > BURST_WAIT && waited.as_secs() * rate > FEW_PACKETS as f64;
+        if waited > STALE_AFTER || crowded {
+            return false;
+        }
+        // On a slow tunnel even a lone packet waits long, and dropping it would shorten nothing.
+        self.standing = (waited > TARGET && self.packets > 0).then(|| self.standing.unwrap_or(now));
+        match self.standing.map(|since| now - since) {
+            None => true,
+            Some(stood) if self.elastic => !self.signal_is_due(now, stood) || mark(),
+            Some(stood) => waited <= if stood < BURST_LASTS { BURST_WAIT } else { LONGEST_WAIT },
+        }
+    }
+
+    /// CoDel's control law: the longer the line stands, the closer the signals.
+    fn signal_is_due(&mut self, now: Time, stood: Span) -> bool {
+        if stood < INTERVAL || now < self.next_signal {
+            return false;
+        }
+        // Each interval that has passed without a signal halves the count.
+        let rested = ((now - self.next_signal).0 / INTERVAL.0).min(31);
+        self.signals = (self.signals >> rested).saturating_add(1);
+        self.next_signal = now + Span((INTERVAL.0 as f64 / f64::from(self.signals).sqrt()) as u64);
+        true
+    }
+}

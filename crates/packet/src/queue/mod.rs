@@ -1,0 +1,185 @@
+//! The queue in front of a paced tunnel, served at a set rate. Control packets never come here.
+//!
+//! Turns are deficit round robin on two levels: between *senders*, the nodes at which packets came in, and then
+//! between the *lines* of a sender, one for each flow. So more ports buy a sender no larger share.
+//!
+//! One thing comes before a sender's turn. While all the traffic that cannot slow down fits the pace, light flows go
+//! first whoever sent them, since bulk flows will make way. Otherwise a host with many games would get only as much as
+//! one with a single download.
+
+mod line;
+mod sender;
+mod store;
+
+use std::collections::VecDeque;
+
+use foldhash::HashMap;
+use neap_core::{NodeId, Queued, Rate, Span, Time};
+
+pub use self::line::{LONGEST_WAIT, STALE_AFTER};
+use self::line::{LineId, QUANTUM};
+use self::sender::Sender;
+use self::store::Store;
+use crate::Outgoing;
+
+/// What the queue holds before any sender is kept to its share of that. It never holds three times as much.
+const DEPTH: Span = Span::millis(200);
+const DEPTH_BYTES: (f64, f64) = (64e3, 16e6);
+/// Beyond this many lines, new ones all belong to one sender.
+const MOST_LINES: usize = 1 << 16;
+/// Traffic that cannot slow down overfills the pace once it has been over this share of it by this long a stretch.
+const OVERFILLS: (f64, Span) = (0.97, Span::millis(20));
+/// Packets leave this far apart at the least, which bounds wake-ups. A late one may catch up to [`CREDIT`].
+const SLICE: Span = Span(400);
+const CREDIT: Span = Span(1500);
+/// A host that keeps us waiting for longer would lower the pace. Bulk flows slow down to suit, and spare the tunnel a
+/// burst. Other traffic would be lost, so without bulk this much lateness is made up.
+const CATCH_UP: Span = Span::millis(20);
+/// How often bulk flows are counted, and idle lines forgotten.
+const CENSUS: Span = Span::millis(500);
+
+pub struct FlowQueue {
+    store: Store,
+    senders: HashMap<NodeId, Sender>,
+    lines: usize,
+    /// The senders that wait for a turn, and those that have fresh lines.
+    turns: VecDeque<NodeId>,
+    eager: VecDeque<NodeId>,
+    /// The bytes by which traffic that is not bulk is ahead of the pace, as of a time.
+    surplus: (f64, Time),
+    /// Bytes that may be sent, as of `credited`. The last packet may overdraw it.
+    credit: f64,
+    credited: Time,
+    /// When the packets that wait were to be served next.
+    due: Time,
+    /// When the last census was, and all the bytes offered since then and between the last two.
+    census: Time,
+    recent: u64,
+    earlier: u64,
+    bulk_bytes: u64,
+    bulk_flows: f64,
+}
+
+impl FlowQueue {
+    /// `overhead` is what the tunnel adds to each datagram.
+    pub fn new(now: Time, overhead: usize) -> Self {
+        Self {
+            store: Store::new(overhead),
+            senders: HashMap::default(),
+            lines: 0,
+            turns: VecDeque::new(),
+            eager: VecDeque::new(),
+            surplus: (0.0, now),
+            credit: 0.0,
+            credited: Time(0),
+            due: Time::NEVER,
+            census: now,
+            recent: 0,
+            earlier: 0,
+            bulk_bytes: 0,
+            bulk_flows: 0.0,
+        }
+    }
+
+    pub fn totals(&self) -> Queued {
+        Queued { dropped: self.store.dropped, bulk_bytes: self.bulk_bytes, bulk_flows: self.bulk_flows }
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.store.held.packets == 0
+    }
+
+    pub fn push(&mut self, now: Time, rate: Rate, packet: &Outgoing<'_>) {
+        if now - self.census >= CENSUS {
+            self.take_census(now);
+        }
+        let (mut ingress, id, size) =
+            (packet.ingress(), LineId::of(packet.inner), self.store.size_of(packet));
+        if self.lines >= MOST_LINES && !self.senders.get(&ingress).is_some_and(|sender| sender.has(id)) {
+            ingress = NodeId(0);
+        }
+        let sender = self.senders.entry(ingress).or_default();
+        let line = sender.line(id, || self.lines += 1);
+        self.recent += size as u64;
+        let bulk = line.offered(packet.inner, size, self.recent.max(self.earlier));
+        self.bulk_bytes += if bulk { size as u64 } else { 0 };
+        let surplus = self.surplus.0 - OVERFILLS.0 * rate * (now - self.surplus.1).as_secs();
+        let surplus = surplus.max(0.0) + if bulk { 0.0 } else { size as f64 };
+        self.surplus = (surplus.min(2.0 * rate * OVERFILLS.1.as_secs()), now);
+
+        let (used, depth) =
+            (self.store.held.memory(), (rate * DEPTH.as_secs()).clamp(DEPTH_BYTES.0, DEPTH_BYTES.1) as usize);
+        if used > 3 * depth || used > depth && !sender.has_room(id, depth / self.turns.len().max(1)) {
+            return self.store.count_drop(size);
+        }
+        sender.push(now, id, packet, &mut self.store);
+        if !std::mem::replace(&mut sender.in_turns, true) {
+            sender.deficit = QUANTUM;
+            self.turns.push_back(ingress);
+        }
+        if sender.has_fresh_lines() && !std::mem::replace(&mut sender.eager, true) {
+            self.eager.push_back(ingress);
+        }
+    }
+
+    /// Hands `send` the datagrams that may leave now. Returns when more may, if any are left.
+    pub fn release(&mut self, now: Time, rate: Rate, mut send: impl FnMut(&[u8])) -> Option<Time> {
+        let earned = rate * (now - self.credited).as_secs();
+        let late = now - std::mem::replace(&mut self.due, Time::NEVER);
+        let made_up = if self.bulk_flows > 0.0 { Span::ZERO } else { late.min(CATCH_UP) };
+        self.credit = (self.credit + earned).min(rate * (CREDIT + made_up).as_secs());
+        self.credited = self.credited.max(now);
+        while self.credit >= 0.0 {
+            let slot = self.next_light(now, rate).or_else(|| self.next_in_turn(now, rate))?;
+            self.credit -= self.store.size(slot) as f64;
+            send(self.store.datagram(slot));
+        }
+        (!self.is_empty()).then(|| {
+            self.due = now + Span((-1e6 * self.credit / rate).ceil() as u64).max(SLICE);
+            self.due
+        })
+    }
+
+    fn next_light(&mut self, now: Time, rate: Rate) -> Option<usize> {
+        while self.surplus.0 < rate * OVERFILLS.1.as_secs() {
+            let ingress = self.eager.pop_front()?;
+            let sender = self.senders.get_mut(&ingress).expect("a listed sender is kept");
+            let slot = sender.next(now, rate, true, &mut self.store);
+            sender.eager = sender.has_fresh_lines();
+            self.eager.extend(sender.eager.then_some(ingress));
+            if slot.is_some() {
+                return slot;
+            }
+        }
+        None
+    }
+
+    fn next_in_turn(&mut self, now: Time, rate: Rate) -> Option<usize> {
+        loop {
+            let sender = self.senders.get_mut(self.turns.front()?).expect("a listed sender is kept");
+            if sender.deficit <= 0 {
+                sender.deficit += QUANTUM;
+                self.turns.rotate_left(1);
+            } else if let Some(slot) = sender.next(now, rate, false, &mut self.store) {
+                sender.deficit -= self.store.size(slot) as i32;
+                return Some(slot);
+            } else {
+                sender.in_turns = false;
+                self.turns.pop_front();
+            }
+        }
+    }
+
+    /// Counts the bulk flows, each by its weight: one large flow and one tiny one are little more than one.
+    fn take_census(&mut self, now: Time) {
+        (self.census, self.earlier, self.lines) = (now, std::mem::take(&mut self.recent), 0);
+        let (mut sum, mut squares) = (0.0, 0.0);
+        self.senders.retain(|_, sender| {
+            let lines = sender
+                .take_census(self.earlier, |bytes| (sum, squares) = (sum + bytes, squares + bytes * bytes));
+            self.lines += lines;
+            lines > 0 || sender.in_turns || sender.eager
+        });
+        self.bulk_flows = sum * sum / f64::max(squares, 1.0);
+    }
+}

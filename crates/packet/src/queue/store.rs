@@ -1,0 +1,102 @@
+//! The packets that wait, in buffers that are used again.
+
+use neap_core::{Count, Time};
+
+use crate::{IpPacket, Outgoing};
+
+/// What a waiting packet is taken to cost in memory at the least.
+const BUFFER_BYTES: usize = 500;
+
+#[derive(Clone, Copy, Default)]
+pub(super) struct Held {
+    pub packets: usize,
+    bytes: usize,
+}
+
+impl Held {
+    pub fn memory(self) -> usize {
+        self.bytes.max(self.packets * BUFFER_BYTES)
+    }
+
+    /// Follows what the whole store has gained or lost.
+    pub fn follow(&mut self, before: Self, after: Self) {
+        self.packets = self.packets + after.packets - before.packets;
+        self.bytes = self.bytes + after.bytes - before.bytes;
+    }
+}
+
+#[derive(Default)]
+struct Slot {
+    datagram: Vec<u8>,
+    /// Where the IP packet starts.
+    inner: usize,
+    since: Time,
+    next: Option<usize>,
+}
+
+/// The first and the last slot of a line's packets.
+pub(super) type Ends = Option<(usize, usize)>;
+
+#[derive(Default)]
+pub(super) struct Store {
+    overhead: usize,
+    slots: Vec<Slot>,
+    free: Vec<usize>,
+    pub held: Held,
+    pub dropped: Count,
+}
+
+impl Store {
+    pub fn new(overhead: usize) -> Self {
+        Self { overhead, ..Self::default() }
+    }
+
+    pub fn size_of(&self, packet: &Outgoing<'_>) -> usize {
+        packet.size() + self.overhead
+    }
+
+    pub fn push(&mut self, now: Time, packet: &Outgoing<'_>, ends: &mut Ends) {
+        let number = self.free.pop().unwrap_or_else(|| {
+            self.slots.push(Slot::default());
+            self.slots.len() - 1
+        });
+        let slot = &mut self.slots[number];
+        slot.datagram.clear();
+        packet.encode(&mut slot.datagram);
+        (slot.inner, slot.since, slot.next) = (packet.size() - packet.inner.bytes().len(), now, None);
+        if let Some((_, last)) = *ends {
+            self.slots[last].next = Some(number);
+        }
+        *ends = Some((ends.map_or(number, |ends| ends.0), number));
+        self.held = Held { packets: self.held.packets + 1, bytes: self.held.bytes + self.size(number) };
+    }
+
+    /// The first slot, and when its packet came. It is free again, and valid until the next push.
+    pub fn pop(&mut self, ends: &mut Ends) -> Option<(usize, Time)> {
+        let (first, last) = (*ends)?;
+        *ends = self.slots[first].next.map(|next| (next, last));
+        self.free.push(first);
+        self.held = Held { packets: self.held.packets - 1, bytes: self.held.bytes - self.size(first) };
+        Some((first, self.slots[first].since))
+    }
+
+    pub fn datagram(&self, slot: usize) -> &[u8] {
+        &self.slots[slot].datagram
+    }
+
+    /// On the tunnel.
+    pub fn size(&self, slot: usize) -> usize {
+        self.datagram(slot).len() + self.overhead
+    }
+
+    /// Says whether the packet's sender understands the mark.
+    pub fn mark_congested(&mut self, slot: usize) -> bool {
+        let Slot { datagram, inner, .. } = &mut self.slots[slot];
+        IpPacket::parse(&mut datagram[*inner..]).is_ok_and(|mut ip| ip.mark_congested())
+    }
+
+    pub fn count_drop(&mut self, size: usize) {
+        self.dropped.packets += 1;
+        self.dropped.bytes += size as u64;
+    }
+}
