@@ -40,6 +40,7 @@ pub(crate) struct Admission {
     watchers: BTreeMap<LinkId, Watchers>,
     /// Claims that wait for their link to be measured, each until then at most.
     waiting: Vec<(Time, LinkId, Probe)>,
+    waiting_bytes: usize,
 }
 
 /// The queues that the link's traffic passes. There are none if it is down.

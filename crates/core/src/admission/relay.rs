@@ -13,7 +13,8 @@ use crate::{LinkId, Metric, NodeId, Rate, Span, Time};
 
 /// How long a claim waits for a measurement.
 const MEASURED_WITHIN: Span = Span::millis(1500);
-const MOST_WAITING: usize = 4096;
+/// What the waiting claims may hold in all: some 4,000 of a few hops, or 300 of the longest.
+const MOST_WAITING_BYTES: usize = 2 << 20;
 /// How long an ingress is remembered after its last probe.
 const WATCHED_FOR: Span = Span::secs(8);
 const MOST_WATCHERS: usize = 4096;
@@ -91,8 +92,11 @@ impl Admission {
         let (now, queues) = (node.now, queues(node, link));
         let mut hop = self.describe(node, link).1;
         if !hop.measured && granted(&hop, claim) < claim.rate {
-            if now < latest && self.waiting.len() < MOST_WAITING && queues.iter().any(|it| it.1.measuring) {
-                return self.waiting.push((latest, link, probe));
+            if now < latest
+                && self.waiting_bytes < MOST_WAITING_BYTES
+                && queues.iter().any(|it| it.1.measuring)
+            {
+                return self.wait(latest, link, probe);
             }
             // A lower bound is no reason to go on losing traffic elsewhere.
             hop.capacity = if claim.pressing { Rate::INFINITY } else { hop.capacity * 2.0 };
@@ -116,10 +120,16 @@ impl Admission {
         send_on(node, probe, self.describe(node, link).1);
     }
 
+    fn wait(&mut self, latest: Time, link: LinkId, probe: Probe) {
+        self.waiting_bytes += size_of::<Probe>() + probe.hops.capacity() * size_of::<Hop>();
+        self.waiting.push((latest, link, probe));
+    }
+
     pub(super) fn resume_claims(&mut self, node: &mut Node<'_>) {
+        self.waiting_bytes = 0;
         for (latest, link, probe) in std::mem::take(&mut self.waiting) {
             if node.now < latest && node.usage(link).is_some_and(|usage| usage.measuring) {
-                self.waiting.push((latest, link, probe));
+                self.wait(latest, link, probe);
             } else {
                 self.claim(node, latest, link, probe);
             }

@@ -7,6 +7,7 @@
 
 #[cfg(feature = "sabotage")]
 pub mod exposed;
+mod mailbag;
 mod outbox;
 mod records;
 mod request;

@@ -3,14 +3,13 @@
 //! The outbox holds which destinations changed, never what they changed to. However fast routes change and
 //! however slow the neighbour is, it gets each destination's latest state once, and memory stays bounded.
 
-use std::collections::{BTreeMap, VecDeque};
+use std::collections::BTreeMap;
 
+use super::mailbag::Mailbag;
 use super::{Routes, Slot};
 use crate::wire::{MAX_SEGMENT, Message, Request, Update};
 use crate::{LinkId, Metric, NodeId, Span, Time};
 
-/// The most probes and notices that may wait. Whoever sent one that does not fit tries again.
-const MOST_LOOSE: usize = 4096;
 /// More of the map than this waits in the map, where a newer list replaces the older.
 const BUSY: usize = 512;
 /// The longest encoding of a request, which is longer than that of a wish for a record.
@@ -104,9 +103,9 @@ pub(super) struct Outbox {
     pub promised_records: SlotSet,
     pub owed_records: SlotSet,
     /// The rest of a record that did not fit one segment.
-    record_parts: VecDeque<Message>,
-    loose: VecDeque<Message>,
-    leisurely: VecDeque<Message>,
+    record_parts: Mailbag,
+    loose: Mailbag,
+    leisurely: Mailbag,
     pub owes_end_of_table: bool,
 }
 
@@ -124,9 +123,9 @@ impl Outbox {
             wanted_records: SlotSet::default(),
             promised_records: SlotSet::default(),
             owed_records: SlotSet::default(),
-            record_parts: VecDeque::new(),
-            loose: VecDeque::new(),
-            leisurely: VecDeque::new(),
+            record_parts: Mailbag::default(),
+            loose: Mailbag::default(),
+            leisurely: Mailbag::default(),
             owes_end_of_table: false,
         }
     }
@@ -177,23 +176,6 @@ impl Outbox {
     }
 }
 
-/// Moves messages from the front of `queue` for as long as they fit under `limit`.
-fn take_fitting(queue: &mut VecDeque<Message>, out: &mut Vec<u8>, limit: usize) {
-    while let Some(message) = queue.front() {
-        let before = out.len();
-        message.encode(out);
-        if out.len() > limit {
-            // A probe of very many hops, each with much to report, fits no segment. It is lost like any other.
-            let hopeless = out.len() - before > MAX_SEGMENT;
-            out.truncate(before);
-            if !hopeless {
-                return;
-            }
-        }
-        queue.pop_front();
-    }
-}
-
 impl Routes {
     /// How long news takes to reach the neighbour by way of one other node, and to come back.
     pub fn echo_time(&self, link: LinkId) -> Span {
@@ -211,14 +193,10 @@ impl Routes {
         &mut self,
         link: LinkId,
         message: Message,
-        queue: fn(&mut Outbox) -> &mut VecDeque<Message>,
+        queue: fn(&mut Outbox) -> &mut Mailbag,
     ) -> Option<&mut Outbox> {
         let outbox = &mut self.peers.get_mut(link.index()).filter(|peer| peer.is_up())?.outbox;
-        if queue(outbox).len() < MOST_LOOSE {
-            queue(outbox).push_back(message);
-        } else {
-            self.counters.overflows += 1;
-        }
+        self.counters.overflows += u64::from(!queue(outbox).push(&message));
         Some(outbox)
     }
 
@@ -274,7 +252,7 @@ impl Routes {
             let Some((_, request)) = outbox.requests.pop_first() else { break };
             Message::Request(request).encode(&mut out);
         }
-        take_fitting(&mut outbox.loose, &mut out, MAX_SEGMENT);
+        outbox.loose.fill(&mut out);
         updates(&mut out, MAX_SEGMENT, &mut outbox.news, &mut outbox.editions);
         let table_sent = outbox.repairs.is_empty() && outbox.news.is_empty();
         if table_sent && out.len() + 2 <= MAX_SEGMENT && std::mem::take(&mut outbox.owes_end_of_table) {
@@ -285,14 +263,14 @@ impl Routes {
             Message::WantRecord(dests[slot].id).encode(&mut out);
         }
         loop {
-            take_fitting(&mut outbox.record_parts, &mut out, MAX_SEGMENT);
+            outbox.record_parts.fill(&mut out);
             if !outbox.record_parts.is_empty() {
                 break;
             }
             let Some(slot) = outbox.owed_records.pop() else { break };
-            outbox.record_parts.extend(dests[slot].record_parts());
+            dests[slot].record_parts().for_each(|part| _ = outbox.record_parts.push(&part));
         }
-        take_fitting(&mut outbox.leisurely, &mut out, MAX_SEGMENT);
+        outbox.leisurely.fill(&mut out);
         let queues = [&outbox.loose, &outbox.record_parts, &outbox.leisurely];
         let queues_empty = outbox.requests.is_empty() && queues.iter().all(|queue| queue.is_empty());
         if table_sent && queues_empty && outbox.wanted_records.is_empty() && !outbox.owes_end_of_table {

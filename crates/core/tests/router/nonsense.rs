@@ -207,18 +207,24 @@ fn a_flood_of_probes_from_ever_new_ingresses_is_absorbed() {
 
 #[test]
 fn a_flood_of_claims_that_each_want_a_measurement_is_absorbed() {
+    [1, MAX_HOPS - 2].into_iter().for_each(flood_with_claims);
+}
+
+fn flood_with_claims(hops: usize) {
     let (mut net, mut puppet) = victim();
     for count in 0..4_000_u16 {
         let claim = |step: u16| {
             let (number, rate) = (count * 5 + step, f64::from(count % 160).exp2().sqrt().sqrt());
             let claim = Claim { class: Class::Steady, pressing: step % 2 == 0, rate, ..SLIGHT };
-            Message::Probe(probe(NodeId(5 + number), number, Purpose::Reserve(claim), Vec::new()).into())
+            let mut probe = probe(NodeId(5 + number), number, Purpose::Reserve(claim), Vec::new());
+            (probe.hops, probe.back) = (probe.hops.repeat(hops), vec![LinkId(0); hops - 1]);
+            Message::Probe(probe.into())
         };
         puppet.say(&mut net, (0..5).map(claim));
         puppet.run(&mut net, 1);
         puppet.heard.clear();
+        assert!(count % 100 != 0 || net.memory(0) < 4 << 20, "{} bytes, with {hops} hops", net.memory(0));
     }
-    assert!(net.memory(0) < 4 << 20, "{} bytes", net.memory(0));
     assert_recovers(net, &puppet, 10_000);
 }
 

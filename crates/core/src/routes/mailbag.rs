@@ -1,0 +1,48 @@
+//! Messages that wait for a link, in order.
+//!
+//! They wait encoded, and the bound is on their bytes. A decoded probe of many hops takes ten times its size on the
+//! wire, so a bound on their number would let one neighbour tie up tens of megabytes on each link.
+
+use std::collections::VecDeque;
+
+use crate::wire::{MAX_SEGMENT, Message};
+
+/// About what a link may send in a second. Whoever sent a message that does not fit tries again.
+const MOST_BYTES: usize = 256 << 10;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Mailbag {
+    bytes: VecDeque<u8>,
+    lengths: VecDeque<u16>,
+}
+
+impl Mailbag {
+    pub fn len(&self) -> usize {
+        self.lengths.len()
+    }
+
+    pub fn is_empty(&self) -> bool {
+        self.lengths.is_empty()
+    }
+
+    /// Says whether it was taken. A probe of very many hops, each with much to report, fits no segment and never is.
+    pub fn push(&mut self, message: &Message) -> bool {
+        let mut encoded = Vec::new();
+        message.encode(&mut encoded);
+        let fits = encoded.len() <= MAX_SEGMENT && self.bytes.len() + encoded.len() <= MOST_BYTES;
+        if fits {
+            self.lengths.push_back(encoded.len() as u16);
+            self.bytes.extend(encoded);
+        }
+        fits
+    }
+
+    /// Moves messages from the front for as long as they fit the segment.
+    pub fn fill(&mut self, segment: &mut Vec<u8>) {
+        while let Some(length) =
+            self.lengths.pop_front_if(|it| segment.len() + usize::from(*it) <= MAX_SEGMENT)
+        {
+            segment.extend(self.bytes.drain(..usize::from(length)));
+        }
+    }
+}
