@@ -27,8 +27,8 @@ end at one end.
 | 3 | 0, 0 | 4,336,875 | deep |
 
 **Routing.** The real routing layer over ordered streams, for one destination, starting from a converged network. A fault is a restart,
-an epoch's end seen by one end first, or a change of cost. A move is an optional switch, a split, a request, the expiry of requests, or
-a wait long enough to forget labels. Links may return at any time. No bucket may have a cycle, and at rest exactly the connected nodes
+an epoch's end seen by one end first, or a change of cost. A move is an optional switch, a request, the expiry of requests, or
+a wait long enough to forget labels. Links may return at any time. The next hops may have no cycle, and at rest exactly the connected nodes
 must have a route.
 
 | graph | faults | moves | states | |
@@ -109,3 +109,12 @@ Coverage-guided fuzzing (`crates/core/tests/fuzz`) found nothing more: 64 millio
 conversations with a router, in 180 s each.
 
 A hub with 500 peers holds 4.9 MB, without records. 9,000 destinations cross three hops in 0.27 s of virtual time, and are retracted in 0.39 s.
+
+## Detours
+Adding a travelling packet to the routing model would multiply its states, and would prove less: a packet that is slow enough can meet
+any mix of old and new tables. So the packet is checked apart, against an adversary who picks, at each node, any table that the routing layer gave that
+node at a start or after a fault, the gate, and any waypoint. That is 10 to 27 paths through 32 to 66 tables on four graphs. Shown only the last node of the
+trail, a relay lets a packet revisit; shown none, it relays behind a closed gate.
+
+Flooding a node with probes found two bounds that counted messages and not bytes. With 4,096 allowed in each outbox, short probes held 4.5 MB, and
+claims of 62 hops that waited for a measurement held 5.6 MB, against the tests' 4 MiB for a whole router. Both bounds are now in bytes, and an outbox holds its messages encoded.

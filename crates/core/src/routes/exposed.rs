@@ -112,6 +112,13 @@ impl RoutingLayer {
         &self.routes.table
     }
 
+    /// The same table in a node whose restart gate is still closed.
+    pub fn closed_table(&self) -> Table {
+        let mut table = self.routes.table.clone();
+        table.transit = false;
+        table
+    }
+
     pub fn has_mail(&self, link: LinkId) -> bool {
         let outbox = &self.routes.peers[link.index()].outbox;
         !outbox.requests.is_empty() || self.routes.slot(self.dest).is_some_and(|slot| outbox.is_marked(slot))

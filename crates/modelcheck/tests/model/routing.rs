@@ -5,7 +5,7 @@
 
 use neap_core::exposed::{Input, RoutingLayer};
 use neap_core::wire::Message;
-use neap_core::{Law, LinkId, Metric, NodeId, Repair, Verdict};
+use neap_core::{Law, LinkId, Metric, NodeId, Repair, Table, Verdict};
 use rustc_hash::FxHashMap;
 
 use crate::search::{Model, Numbering, Violation, explore};
@@ -19,15 +19,15 @@ const NONE: u32 = 0;
 const COSTS: [u32; 2] = [1, 5_000];
 
 /// Two nodes and a cost for each link.
-type Graph = &'static [(usize, usize, u32)];
+pub type Graph = &'static [(usize, usize, u32)];
 
-const TRIANGLE: Graph = &[(0, 1, 100), (0, 2, 300), (1, 2, 100)];
+pub const TRIANGLE: Graph = &[(0, 1, 100), (0, 2, 300), (1, 2, 100)];
 /// The cycle does not contain the destination, so one failure starts a count to infinity.
-const LOLLIPOP: Graph = &[(0, 1, 100), (1, 2, 100), (1, 3, 300), (2, 3, 100)];
+pub const LOLLIPOP: Graph = &[(0, 1, 100), (1, 2, 100), (1, 3, 300), (2, 3, 100)];
 /// Ranks run out at once, so that repairs need a new seqno.
 const TIGHT_SQUARE: Graph = &[(0, 1, 1), (1, 2, 1), (2, 3, 1), (0, 3, 1)];
-const DIAMOND: Graph = &[(0, 1, 100), (0, 2, 400), (1, 2, 100), (1, 3, 100), (2, 3, 100)];
-const RING: Graph = &[(0, 1, 100), (1, 2, 100), (2, 3, 100), (3, 4, 100), (0, 4, 600)];
+pub const DIAMOND: Graph = &[(0, 1, 100), (0, 2, 400), (1, 2, 100), (1, 3, 100), (2, 3, 100)];
+pub const RING: Graph = &[(0, 1, 100), (1, 2, 100), (2, 3, 100), (3, 4, 100), (0, 4, 600)];
 /// Long enough for a request to be relayed until it goes on to the origin.
 const LONG_RING: Graph = &[(0, 1, 100), (1, 2, 100), (2, 3, 100), (3, 4, 100), (4, 5, 100), (0, 5, 600)];
 
@@ -89,7 +89,7 @@ struct Network {
     at_rest_starved: usize,
 }
 
-fn id(node: usize) -> NodeId {
+pub fn id(node: usize) -> NodeId {
     NodeId(node as u16 + 1)
 }
 
@@ -289,6 +289,22 @@ impl Network {
         panic!("the messages never stop");
     }
 
+    /// The network that results when the links come up one at a time.
+    fn converged(&mut self) -> State {
+        let mut start = State {
+            nodes: [0; MOST_NODES],
+            inbound: Default::default(),
+            faults: self.bounds.faults,
+            moves: self.bounds.moves,
+        };
+        start.nodes[..self.fresh.len()].copy_from_slice(&self.fresh);
+        for end in (0..self.ends.len()).step_by(2) {
+            let (_, state) = self.bring_up(start, end);
+            start = self.settle(state);
+        }
+        start
+    }
+
     fn check_rest(&mut self, mut state: State) -> Result<(), &'static str> {
         self.at_rest += 1;
         if !self.routes_match_connections(&state) {
@@ -345,26 +361,31 @@ impl Model for Network {
     }
 }
 
-/// Starts from the network that results when the links come up one at a time.
 fn check(bounds: Bounds) -> Result<(), Violation> {
     let mut network = Network::new(bounds);
-    let mut start = State {
-        nodes: [0; MOST_NODES],
-        inbound: Default::default(),
-        faults: bounds.faults,
-        moves: bounds.moves,
-    };
-    start.nodes[..network.fresh.len()].copy_from_slice(&network.fresh);
-    for end in (0..network.ends.len()).step_by(2) {
-        let (_, state) = network.bring_up(start, end);
-        start = network.settle(state);
-    }
+    let start = network.converged();
     let states = explore(&mut network, start)?;
     println!(
         "{bounds:?}: {states} states, {} at rest, {} of them starved",
         network.at_rest, network.at_rest_starved
     );
     Ok(())
+}
+
+/// For each node, every table that it can have as the links come up and after one fault, with its gate open or closed.
+pub fn reachable_tables(graph: Graph) -> Vec<Vec<Table>> {
+    // The larger graphs have too many orders of events, so those that follow a fault are taken in one fixed order.
+    let mut network = Network::new(bounds(graph, 0, 0));
+    let mut steps = Vec::new();
+    let start = network.converged();
+    network.faults(start, &mut steps);
+    steps.into_iter().for_each(|(_, state)| _ = network.settle(state));
+    let mut tables = vec![Vec::new(); network.fresh.len()];
+    for table in network.layers.all().iter().flat_map(|layer| [layer.table().clone(), layer.closed_table()]) {
+        let known = &mut tables[usize::from(table.me().0) - 1];
+        known.extend((!known.contains(&table)).then_some(table));
+    }
+    tables
 }
 
 fn bounds(graph: Graph, faults: u8, moves: u8) -> Bounds {

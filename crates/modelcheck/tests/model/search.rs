@@ -81,6 +81,12 @@ impl<T: Hash> Numbering<T> {
     }
 }
 
+impl<T> Numbering<T> {
+    pub fn all(&self) -> &[T] {
+        &self.values
+    }
+}
+
 impl<T> std::ops::Index<u32> for Numbering<T> {
     type Output = T;
     fn index(&self, number: u32) -> &T {
