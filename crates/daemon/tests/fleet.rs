@@ -146,6 +146,15 @@ fn nodes_with_keys_become_encrypted_peers() {
     assert!(keyed(&called, "endpoint = '192.0.2.2'").unwrap_err().contains("add the node's `public_key`"));
     assert!(keyed(&called, "public_key = 'abc'").unwrap_err().contains("public_key: `abc` is no public key"));
 
+    let next = neap::keygen(&desk.path("next.key")).unwrap();
+    let rotating = |next: &str| format!("{lon}\nnext_{next}");
+    assert!(
+        keyed(&called, &rotating(&fra)).unwrap_err().contains("`lon-01` has another node's `public_key`")
+    );
+    assert!(keyed(&called, &format!("next_{lon}")).unwrap_err().contains("follows no key"));
+    keyed(&called, &rotating(&format!("public_key = '{next}'"))).unwrap();
+    assert_eq!(desk.config("fra-01").peers[1].kind.keys()[1..], [next]);
+
     keyed(&called, &lon).unwrap();
     let names = |node| desk.config(node).peers.into_iter().map(|peer| peer.name).collect::<Vec<_>>();
     assert_eq!(names("fra-01"), ["wg-fra-02", "lon-01"]);

@@ -5,7 +5,8 @@
 
 use std::collections::VecDeque;
 
-use crate::wire::{Ack, MAX_SEGMENT, OUTER_HEADERS, Segment};
+use super::budget::Budget;
+use crate::wire::{Ack, MAX_SEGMENT, Segment};
 use crate::{Span, Time};
 
 const WINDOW: usize = 32;
@@ -18,9 +19,6 @@ const REPEAT: Span = Span::millis(100);
 const QUICKEST_REPEAT: Span = Span::millis(10);
 /// A segment that is unacknowledged for this long, beyond two round trips, ends the epoch.
 const GIVE_UP: Span = Span::secs(5);
-/// The byte budget: 1.6 Mbit/s, after a burst of one window.
-const BUDGET_PER_SECOND: u64 = 200_000;
-const BUDGET_BURST: Span = Span::millis(180);
 
 /// Packets cost more processor time than their contents do. After a burst of this many part-filled segments,
 /// messages gather for the span between them.
@@ -56,9 +54,10 @@ struct Unacked {
 pub(crate) struct Sender {
     first: u64,
     unacked: VecDeque<Unacked>,
-    /// When everything sent so far will have been paid for.
-    paid: Time,
-    /// The same for part-filled segments, and when the next may go.
+    /// When the oldest segment became that.
+    advanced: Time,
+    budget: Budget,
+    /// When the part-filled segments so far will have been paid for, and when the next may go.
     small_paid: Time,
     small_opens: Time,
 }
@@ -66,20 +65,14 @@ pub(crate) struct Sender {
 impl Sender {
     /// A sender for the link's next epoch, which inherits what has been spent.
     pub fn successor(&self) -> Self {
-        Self { paid: self.paid, ..Self::default() }
+        let mut budget = self.budget.clone();
+        budget.rest();
+        Self { budget, ..Self::default() }
     }
 
     /// When a new segment may be sent.
     pub fn opens(&self) -> Time {
-        if self.unacked.len() < WINDOW { self.affordable().max(self.small_opens) } else { Time::NEVER }
-    }
-
-    fn affordable(&self) -> Time {
-        Time(self.paid.0.saturating_sub(BUDGET_BURST.0))
-    }
-
-    fn spend(&mut self, now: Time, len: usize) {
-        self.paid = self.paid.max(now) + Span::secs((len + OUTER_HEADERS) as u64) / BUDGET_PER_SECOND;
+        if self.unacked.len() < WINDOW { self.budget.opens().max(self.small_opens) } else { Time::NEVER }
     }
 
     pub fn retry_due(&self) -> Time {
@@ -87,35 +80,33 @@ impl Sender {
             .iter()
             .map(|segment| segment.retry)
             .min()
-            .map_or(Time::NEVER, |at| at.max(self.affordable()))
+            .map_or(Time::NEVER, |at| at.max(self.budget.opens()))
     }
 
     pub fn send(&mut self, now: Time, timing: Timing, messages: Vec<u8>) -> Segment<'_> {
         debug_assert!(!messages.is_empty() && messages.len() <= MAX_SEGMENT);
-        self.spend(now, messages.len());
+        self.budget.spend(now, messages.len());
         if messages.len() < MAX_SEGMENT * 3 / 4 {
             let gap = SMALL_GAP + timing.grace / 6;
             self.small_paid = self.small_paid.max(now).min(now + gap * SMALL_BURST) + gap;
             self.small_opens = Time(self.small_paid.0.saturating_sub((gap * SMALL_BURST).0));
         }
-        self.unacked.push_back(Unacked {
-            messages,
-            written: now,
-            retry: now + timing.retry_after(),
-            retries: 0,
-        });
+        let retry = now + timing.retry_after() + self.budget.slowness(now, messages.len());
+        self.unacked.push_back(Unacked { messages, written: now, retry, retries: 0 });
         self.segment(now, self.unacked.len() - 1)
     }
 
     /// The oldest segment whose acknowledgement is overdue.
     pub fn retry(&mut self, now: Time, timing: Timing) -> Option<Segment<'_>> {
         let index = self.unacked.iter().position(|segment| segment.retry <= now)?;
+        self.budget.judge(now, timing.rtt);
         let segment = &mut self.unacked[index];
         let quick = (REPEAT / segment.retries.max(1).into()).max(QUICKEST_REPEAT);
         segment.retry =
             now + if timing.lossy && segment.retries > 0 && index < 4 { quick } else { timing.retry_after() };
+        segment.retry += self.budget.slowness(now, segment.messages.len());
         segment.retries = segment.retries.saturating_add(1);
-        self.spend(now, self.unacked[index].messages.len());
+        self.budget.spend(now, segment.messages.len());
         Some(self.segment(now, index))
     }
 
@@ -125,18 +116,23 @@ impl Sender {
     }
 
     /// False if it acknowledges what was never sent.
-    pub fn acknowledge(&mut self, ack: Ack) -> bool {
+    pub fn acknowledge(&mut self, now: Time, ack: Ack) -> bool {
         let Some(done) = ack.next.checked_sub(self.first) else { return true };
         if done > self.unacked.len() as u64 {
             return false;
         }
+        for (index, segment) in (0..).zip(&mut self.unacked).filter(|(_, it)| !it.messages.is_empty()) {
+            if index < done || index > done && ack.later >> (index - done) & 1 == 1 {
+                self.budget.arrived(now, std::mem::take(&mut segment.messages).len());
+                segment.retry = Time::NEVER;
+            }
+        }
         self.unacked.drain(..done as usize);
-        self.first = ack.next;
-        for (_, segment) in
-            self.unacked.iter_mut().enumerate().skip(1).filter(|(i, _)| ack.later >> i & 1 == 1)
-        {
-            segment.messages = Vec::new();
-            segment.retry = Time::NEVER;
+        if std::mem::replace(&mut self.first, ack.next) != ack.next {
+            self.advanced = now;
+        }
+        if self.unacked.is_empty() {
+            self.budget.rest();
         }
         true
     }
@@ -146,8 +142,10 @@ impl Sender {
         self.unacked.front().map_or(Time::NEVER, |segment| segment.written)
     }
 
+    /// A slow tunnel may take long over what was written before it was known to be slow, so long as it gets on.
     pub fn is_stuck(&self, now: Time, rtt: Span) -> bool {
-        now - self.oldest() > GIVE_UP + rtt * 2
+        let since = if self.budget.is_cut(now) { self.oldest().max(self.advanced) } else { self.oldest() };
+        now - since > GIVE_UP + rtt * 2
     }
 }
 

@@ -4,6 +4,7 @@
 //! nonces, so nothing sent in an earlier epoch, or by an earlier run of either node, counts in this one. An end
 //! that leaves an epoch draws a new nonce, and the other end leaves as soon as it hears that.
 
+mod budget;
 mod capacity;
 mod channel;
 mod cost;

@@ -47,7 +47,7 @@ impl Router {
         if let Some(car) = packet.train {
             epoch.arriving_train.car(car, arrival.at, arrival.data.bytes);
         }
-        let mut sane = packet.ack.is_none_or(|ack| epoch.sender.acknowledge(ack));
+        let mut sane = packet.ack.is_none_or(|ack| epoch.sender.acknowledge(now, ack));
         if let Some(segment) = packet.segment {
             // The way here took no longer than the whole round trip, less the way back at its fastest.
             let travelled = segment.age + (epoch.delay.rtt() - epoch.delay.base() / 2);

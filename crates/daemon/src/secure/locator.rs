@@ -198,11 +198,17 @@ impl Locator {
 
     /// The addresses from which to call `remote`, the likeliest first.
     fn sources(&self, remote: SocketAddrV6) -> Vec<Option<Ipv6Addr>> {
-        let Some(Parallel { sources, .. }) = self.parallel.as_ref().filter(|_| self.bind.is_none()) else {
+        let Some(Parallel { remotes, sources }) = self.parallel.as_ref().filter(|_| self.bind.is_none())
+        else {
             let bound = self.bound_address();
             return Vec::from_iter(bound.is_none_or(|it| is_same_family(it, *remote.ip())).then_some(bound));
         };
-        let usual = Path::to(remote, LISTENING).route().ok().map(|route| route.source);
+        // Where the routing table has one source for several tunnels, the likest address is the best guess at a provider.
+        let pick = |ip| {
+            Path::to(SocketAddrV6::new(ip, remote.port(), 0, 0), LISTENING).route().ok().map(|it| it.source)
+        };
+        let usual =
+            pick(*remote.ip()).filter(|&usual| remotes.iter().all(|&other| pick(other) != Some(usual)));
         let mut sources: Vec<_> =
             sources.iter().copied().filter(|&it| is_same_family(it, *remote.ip())).collect();
         sources.sort_by_key(|&source| (Some(source) != usual, source.to_bits() ^ remote.ip().to_bits()));

@@ -24,7 +24,7 @@ impl World {
         }
     }
 
-    fn key(&self, node: usize) -> String {
+    pub fn key(&self, node: usize) -> String {
         self.run(node, &format!("{NEAP} keygen {:?}", self.path(node, "key"))).trim().into()
     }
 
@@ -38,7 +38,7 @@ impl World {
         fs::write(self.path(node, "toml"), self.read(node, "toml") + &table).unwrap();
     }
 
-    fn pair(settings: &str) -> Self {
+    pub fn pair(settings: &str) -> Self {
         let mut world = Self::new(2, &[]);
         world.wire(1, 2);
         for (node, peer) in [(1, 2), (2, 1)] {
@@ -63,24 +63,24 @@ impl World {
         (world, middlebox)
     }
 
-    fn counters(&self, node: usize) -> DataCounters {
+    pub fn counters(&self, node: usize) -> DataCounters {
         self.status(node).unwrap().counters.data
     }
 
-    fn encryption(&self, node: usize) -> Encryption {
+    pub fn encryption(&self, node: usize) -> Encryption {
         self.peers(node).remove(0).encryption.unwrap()
     }
 
-    fn reload(&self, node: usize) -> String {
+    pub fn reload(&self, node: usize) -> String {
         self.run(node, &format!("{NEAP} reload --socket {:?}", self.path(node, "sock")))
     }
 
-    fn kill(&mut self, node: usize) {
+    pub fn kill(&mut self, node: usize) {
         self.signal(node, Signal::SIGKILL);
         self.reap(node);
     }
 
-    fn until_pinged(&self, from: usize, to: usize) {
+    pub fn until_pinged(&self, from: usize, to: usize) {
         self.until("a ping is answered", || {
             self.attempt(from, &format!("ping -c1 -W0.1 10.9.0.{to}")).is_ok()
         });

@@ -4,6 +4,9 @@ mod encrypted;
 mod holes;
 mod middlebox;
 mod pacing;
+mod paths;
+mod rotation;
+mod underlay;
 mod world;
 
 use std::io::{Read, Write};

@@ -7,9 +7,11 @@ use std::process::Stdio;
 use std::sync::OnceLock;
 use std::{env, fs, thread};
 
+use nix::sys::socket::{setsockopt, sockopt};
+
 use crate::world::{Process, World};
 
-/// Starts it on node 2, in front of node 3. Write `meddle` or `narrow` to node 2's file `mode` to have it do
+/// Starts it on node 2, in front of node 3. Write `meddle`, `narrow` or `congest` to node 2's file `mode` to have it do
 /// that. It keeps the large datagrams that it has seen in `seen`.
 pub fn start(world: &World) -> Process {
     let program = env::current_exe().unwrap();
@@ -32,6 +34,9 @@ fn serve() {
             if size > 1000 {
                 fs::write(file.with_extension("seen"), &datagram).unwrap();
             }
+            // "Congestion experienced", and a DSCP that is not to reach the packet inside.
+            let class = if mode == "congest" && size > 500 && source != server { 0x23 } else { 0 };
+            setsockopt(to, sockopt::Ipv4Tos, &class).unwrap();
             if mode == "meddle" {
                 datagram[size / 2] ^= 1;
                 to.send_to(datagram, target).unwrap();

@@ -1,0 +1,98 @@
+//! The bytes that a link's segments may take, first sendings and repeats alike.
+//!
+//! A tunnel that is slower than the budget turns a storm of news into a storm of repeats, and then delivers little but
+//! duplicates. So when most of what was sent brought no progress, the rate falls to below what did arrive, and then
+//! doubles its way back. Light traffic is never judged, nor is a time for half of which nothing arrived:
+//! that is a pause or a cut.
+
+use crate::wire::{MAX_SEGMENT, OUTER_HEADERS};
+use crate::{Span, Time};
+
+/// Bytes a second: 1.6 Mbit/s, after a burst of one window.
+const MOST: u64 = 200_000;
+const BURST: Span = Span::millis(180);
+/// A full segment can still be tried several times before its epoch is given up.
+const LEAST: u64 = 1_500;
+const DOUBLES_IN: Span = Span::secs(6);
+/// A trial lasts for this long beyond two round trips, and for this many bytes.
+const SHORTEST_TRIAL: Span = Span::secs(1);
+const TRIAL_BYTES: u64 = 6 * MAX_SEGMENT as u64;
+
+#[derive(Clone, Debug, Default, Hash)]
+pub(super) struct Budget {
+    /// When everything sent so far will have been paid for.
+    paid: Time,
+    /// When the rate last fell, and to what.
+    cut: Option<(Time, u64)>,
+    trial: Option<Trial>,
+}
+
+#[derive(Clone, Copy, Debug, Hash)]
+struct Trial {
+    began: Time,
+    sent: u64,
+    arrived: u64,
+    /// When the last of that did, and the longest wait for any.
+    heard: Time,
+    longest_gap: Span,
+}
+
+fn on_the_wire(len: usize) -> u64 {
+    (len + OUTER_HEADERS) as u64
+}
+
+impl Budget {
+    fn rate(&self, now: Time) -> u64 {
+        let grown =
+            |(at, rate): (Time, u64)| rate as f64 * ((now - at).as_secs() / DOUBLES_IN.as_secs()).exp2();
+        self.cut.map_or(MOST, |cut| (grown(cut) as u64).min(MOST))
+    }
+
+    pub fn is_cut(&self, now: Time) -> bool {
+        self.rate(now) < MOST
+    }
+
+    /// When the next segment may go.
+    pub fn opens(&self) -> Time {
+        Time(self.paid.0.saturating_sub(BURST.0))
+    }
+
+    /// How much longer than usual the slow tunnel may take over a segment, and over the one before it.
+    pub fn slowness(&self, now: Time, len: usize) -> Span {
+        let bytes = Span::secs(2 * on_the_wire(len));
+        bytes / self.rate(now) - bytes / MOST
+    }
+
+    pub fn spend(&mut self, now: Time, len: usize) {
+        self.paid = self.paid.max(now) + Span::secs(on_the_wire(len)) / self.rate(now);
+        self.trial
+            .get_or_insert(Trial { began: now, sent: 0, arrived: 0, heard: now, longest_gap: Span::ZERO })
+            .sent += on_the_wire(len);
+    }
+
+    /// A segment was acknowledged for the first time.
+    pub fn arrived(&mut self, now: Time, len: usize) {
+        if let Some(trial) = &mut self.trial {
+            trial.arrived += on_the_wire(len);
+            trial.longest_gap = trial.longest_gap.max(now - std::mem::replace(&mut trial.heard, now));
+        }
+    }
+
+    /// Nothing is left to acknowledge, so the time from here on says nothing of the tunnel.
+    pub fn rest(&mut self) {
+        self.trial = None;
+    }
+
+    /// Call this before each repeat.
+    pub fn judge(&mut self, now: Time, rtt: Span) {
+        let is_over =
+            |trial: &mut Trial| now - trial.began >= SHORTEST_TRIAL + rtt * 2 && trial.sent >= TRIAL_BYTES;
+        if let Some(Trial { began, sent, arrived, heard, longest_gap }) = self.trial.take_if(is_over)
+            && arrived < sent / 2
+            && longest_gap.max(now - heard) < (now - began) / 2
+        {
+            let delivered = (arrived as f64 / (now - began).as_secs()) as u64;
+            self.cut = Some((now, (delivered * 3 / 4).max(LEAST)));
+        }
+    }
+}

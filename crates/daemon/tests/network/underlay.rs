@@ -1,0 +1,184 @@
+//! What the network beneath a tunnel does to its datagrams: queues, small MTUs and marks.
+
+use std::fs;
+use std::time::{Duration, Instant};
+
+use crate::middlebox;
+use crate::world::{Process, World};
+
+impl World {
+    /// Nodes 1 and 3, which call each other at these addresses through the router 2.
+    fn through_router(net: impl Fn(usize) -> String) -> Self {
+        let mut world = Self::routed();
+        for (node, peer) in [(1, 3), (3, 1)] {
+            world.befriend(node, peer, Some(&net(peer)));
+            world.start(node);
+        }
+        world.converge();
+        world
+    }
+
+    /// Sends a file from node 1 over TCP with these options of socat's, and checks that it arrived whole.
+    fn transfer(&self, to: usize, options: &str) {
+        let [sent, got] = ["sent", "got"].map(|kind| self.path(1, kind).display().to_string());
+        self.run(1, &format!("head -c 5M /dev/urandom >{sent}"));
+        let listen = format!("exec socat -u TCP6-LISTEN:5000,reuseaddr CREATE:{got}");
+        let mut server = Process(self.shell(to, &listen).spawn().unwrap());
+        self.until("socat listens", || self.run(to, "ss -ltn").contains(":5000"));
+        self.run(1, &format!("timeout 30 socat -u -b65536 OPEN:{sent} TCP6:[fd00:9::{to}]:5000{options}"));
+        self.until("all has arrived", || server.0.try_wait().unwrap().is_some());
+        self.run(1, &format!("cmp {sent} {got}"));
+    }
+
+    /// The sum of some of the kernel's counters.
+    fn statistic(&self, node: usize, names: &str) -> u64 {
+        let lines = self.run(node, &format!("nstat -asz {names}"));
+        let values: Vec<u64> =
+            lines.lines().filter_map(|it| it.split_whitespace().nth(1)?.parse().ok()).collect();
+        assert_eq!(values.len(), names.split(' ').count(), "{lines}");
+        values.iter().sum()
+    }
+}
+
+fn v4(node: usize) -> String {
+    format!("192.168.{}.{node}", if node == 1 { 12 } else { 23 })
+}
+
+fn v6(node: usize) -> String {
+    format!("fd00:{}::{node}", if node == 1 { 12 } else { 23 })
+}
+
+#[test]
+fn tunnels_that_are_backed_up_leave_a_healthy_one_alone() {
+    let world = World::running(4, &[(1, 2), (1, 3), (1, 4)]);
+    for far in [2, 3] {
+        world.run(1, &format!("tc qdisc add dev to{far} root tbf rate 8kbit burst 3000 limit 1g"));
+    }
+    // With `UDP_SEGMENT`, each write is 50 packets.
+    let flood = |far| {
+        format!(
+            "socat -u -b60000 /dev/zero,readbytes=100000000 UDP4-SENDTO:10.9.0.{far}:9,setsockopt-int=17:103:1200"
+        )
+    };
+    let _ = world.attempt(1, &format!("{} & {}; wait", flood(2), flood(3)));
+    world.until("a send buffer has been full", || world.counters(1).send_drops > 0);
+    world.loses_no_ping(1, 4);
+    assert!(!world.downs(1).iter().any(|line| line.contains(" down 4")), "{:?}", world.downs(1));
+}
+
+#[test]
+fn a_slow_tunnel_stays_up_under_a_storm_of_records() {
+    let mut world = World::new(3, &[(1, 2), (2, 3)]);
+    world.plug(1, 2);
+    world.plug(2, 3);
+    world.configure(1, "announce_table = 100");
+    world.run(2, "tc qdisc add dev to3 root tbf rate 64kbit burst 3000 latency 200ms");
+    (1..=3).for_each(|node| world.start(node));
+    world.converge();
+    let announce = |round: usize| {
+        let route = |nth| format!("route add fd01:{round}:{nth}::/64 dev to2 table 100\n");
+        fs::write(world.path(1, "routes"), (1..=900).map(route).collect::<String>()).unwrap();
+        world.run(1, &format!("ip -6 route flush table 100; ip -batch {:?}", world.path(1, "routes")));
+    };
+    let (start, mut round) = (Instant::now(), 0);
+    while start.elapsed() < Duration::from_secs(15) {
+        round += 1;
+        announce(round);
+        std::thread::sleep(Duration::from_secs(1));
+    }
+    let last = format!("ip route get fd01:{round}:900::1");
+    world.until("the last is learned", || world.attempt(3, &last).is_ok_and(|route| route.contains("neap0")));
+    assert_eq!(world.downs(2), [""; 0]);
+}
+
+#[test]
+fn a_path_mtu_that_icmp_reports_is_named_and_crossed_without_fragments() {
+    for net in [v4, v6] {
+        let world = World::through_router(net);
+        world.run(2, "ip link set to3 mtu 1380");
+        world.until("the tunnel is named", || {
+            let _ = world.attempt(1, "ping -c1 -W0.2 -s1292 10.9.0.3");
+            world.read(1, "log").contains("its MTU is too small")
+        });
+        assert!(matches!(world.peers(1)[0].size_limit, Some(1270..1320)), "{:?}", world.peers(1));
+        let fragments = || world.statistic(1, "IpFragCreates Ip6FragCreates");
+        let before = fragments();
+        world.transfer(3, "");
+        // The tests of the tunnel's size are still sent whole.
+        assert!(fragments() - before < 200, "{} fragments", fragments() - before);
+
+        world.run(2, "ip link set to3 mtu 1500");
+        world.run(1, "ip route flush cache; ip -6 route flush cache");
+        world.until("the limit is lifted", || {
+            let _ = world.attempt(1, "ping -c1 -W0.2 -s1292 10.9.0.3");
+            world.peers(1)[0].size_limit.is_none()
+        });
+    }
+}
+
+/// Whether node 1's ping of 500 bytes with this traffic class is answered.
+fn pings(world: &World, address: &str, class: u8) -> bool {
+    world.attempt(1, &format!("ping -c1 -W1 -s500 -Q{class} {address}")).is_ok()
+}
+
+#[test]
+fn ecn_is_copied_outward_and_so_is_dscp_unless_turned_off() {
+    for (net, outer) in [(v4 as fn(_) -> _, "ip"), (v6, "ip6")] {
+        let world = World::through_router(net);
+        let leaves_with = |marks: &str| {
+            for address in ["10.9.0.3", "fd00:9::3"] {
+                world.firewall(2, "forward", &format!("iifname to1 {marks} counter"));
+                // Expedited forwarding, and ECT(0).
+                world.until(marks, || pings(&world, address, 0xba) && world.counted(2)[0] > 0);
+            }
+        };
+        leaves_with(&format!("{outer} dscp ef {outer} ecn ect0"));
+        world.configure(1, "copy_dscp = false");
+        assert!(world.reload(1).contains("changed copy_dscp"));
+        leaves_with(&format!("{outer} dscp cs0 {outer} ecn ect0"));
+    }
+}
+
+#[test]
+fn a_mark_of_congestion_reaches_the_packet_inside_or_else_drops_it() {
+    let mut world = World::new(4, &[(3, 4)]);
+    world.wire(1, 2);
+    world.wire(2, 3);
+    world.plug(3, 4);
+    let _middlebox = middlebox::start(&world);
+    world.befriend(1, 3, Some("192.168.12.2:7000"));
+    world.befriend(3, 1, None);
+    [1, 3, 4].into_iter().for_each(|node| world.start(node));
+    world.converge();
+    fs::write(world.path(2, "mode"), "congest").unwrap();
+    for (address, inner) in [("10.9.0.4", "ip"), ("fd00:9::4", "ip6")] {
+        let inside = format!("iifname neap0 {inner} dscp ef {inner} ecn ce counter");
+        world.firewall(4, "input", &format!("iifname to3 ip6 ecn ce counter; {inside}"));
+        world.until("the relay passes the mark on", || {
+            pings(&world, address, 0xba) && world.counted(4).iter().all(|&packets| packets > 0)
+        });
+    }
+    assert_eq!(world.counters(3).congestion_drops, 0);
+    assert!(!pings(&world, "10.9.0.4", 0));
+    world.until("the drop is counted", || world.counters(3).congestion_drops == 1);
+}
+
+#[test]
+fn tcp_with_a_routing_header_gets_right_checksums() {
+    let mut world = World::new(2, &[(1, 2)]);
+    world.plug(1, 2);
+    fs::write(
+        world.path(2, "toml"),
+        world.read(2, "toml").replace("'fd00:9::2'", "'fd00:9::2', 'fd00:9::22'"),
+    )
+    .unwrap();
+    (1..=2).for_each(|node| world.start(node));
+    world.converge();
+    world.run(2, "for on in all lo neap0; do echo 1 >/proc/sys/net/ipv6/conf/$on/seg6_enabled; done");
+    // `IPV6_RTHDR`, with a segment routing header that goes by way of the second address.
+    let header = format!("0004040101000000{:032x}fd000009{:024x}", 0, 0x22);
+    world.firewall(2, "prerouting", "iifname neap0 ip6 daddr fd00:9::22 counter");
+    world.transfer(2, &format!(",setsockopt-listen=41:57:x{header}"));
+    assert!(world.counted(2)[0] > 0);
+    assert_eq!(world.statistic(2, "TcpInCsumErrors"), 0);
+}
