@@ -84,8 +84,8 @@ impl Bottleneck {
     }
 
     /// Takes what a train showed.
-    pub fn reported(&mut self, reach: Reach) {
-        self.line.reported(reach);
+    pub fn reported(&mut self, reach: Reach, large: bool) {
+        self.line.reported(reach, large);
         if let Some(limit) = self.limit.filter(|limit| limit.is_shared()) {
             let rate = self.line.refine(limit.rate);
             self.limit = Some(Limit::left(limit.available.min(rate), rate));

@@ -61,6 +61,8 @@ pub(super) struct Line {
     pub rate: Rate,
     /// If not, the line is at least that fast.
     pub exact: bool,
+    /// It is exact only to a fifth or so, and wants a longer train.
+    pub rough: bool,
 }
 
 impl Line {
@@ -75,14 +77,16 @@ impl Line {
 
     /// A train or traffic has passed at this rate.
     pub fn passed(&mut self, rate: Rate) {
-        *self = Self { rate: self.rate.max(rate), exact: self.exact && rate < GAIN * self.rate };
+        (self.rate, self.exact) = (self.rate.max(rate), self.exact && rate < GAIN * self.rate);
     }
 
-    pub fn reported(&mut self, Reach { least, most }: Reach) {
-        if most < ALIKE * least {
-            *self = Self { rate: (least + most) / 2.0, exact: true };
+    /// A `large` train is all that an idle link can send, so a rough answer from it must do.
+    pub fn reported(&mut self, Reach { least, most }: Reach, large: bool) {
+        let rough = most >= ALIKE * least;
+        if !rough || large && most < 1.5 * least && (self.rough || !self.exact) {
+            *self = Self { rate: (least + 2.0 * most) / 3.0, exact: true, rough };
         } else if most < self.rate / ALIKE {
-            *self = Self { rate: least, exact: false };
+            *self = Self { rate: least, ..Self::default() };
         } else {
             self.passed(least);
         }
@@ -112,13 +116,13 @@ mod tests {
     #[test]
     fn a_rough_train_overrules_an_exact_one_only_where_it_contradicts_it() {
         let after = |least, most| {
-            let mut line = Line { rate: 100.0, exact: true };
-            line.reported(Reach { least, most });
+            let mut line = Line { rate: 100.0, exact: true, rough: false };
+            line.reported(Reach { least, most }, false);
             (line.rate, line.exact)
         };
         assert_eq!(after(60.0, Rate::INFINITY), (100.0, true));
         assert_eq!(after(150.0, Rate::INFINITY), (150.0, false));
         assert_eq!(after(30.0, 60.0), (30.0, false));
-        assert_eq!(after(49.0, 51.0), (50.0, true));
+        assert_eq!(after(48.0, 51.0), (50.0, true));
     }
 }

@@ -249,7 +249,7 @@ impl Capacity {
         self.depot.dispatch(&train);
         self.schedule.departed(now, &self.bottleneck, self.busy_load());
         self.owed_train = None;
-        let hello = *self.hello_at.insert(now + train.lasts.unwrap_or_default() / 2);
+        let hello = *self.hello_at.insert(now + train.lasts.unwrap_or(CLUMP / 4) / 2);
         train.lasts.map(|_| hello)
     }
 
@@ -315,7 +315,7 @@ impl Capacity {
     pub fn hear_report(&mut self, now: Time, reported: Reach) {
         let Some(train) = self.train.take() else { return };
         let (offered, reach) = (self.load().offered(), train.reach(reported, self.meter.load.offered()));
-        self.bottleneck.reported(reach);
+        self.bottleneck.reported(reach, train.is_large());
         self.schedule.reported(&self.bottleneck);
         if train.lasts.is_none() || !self.bottleneck.is_measured() || self.is_congested(now) {
             return;
@@ -339,6 +339,7 @@ impl Capacity {
         };
         match doubted {
             Some(limit) => self.bottleneck.start_probe(now, limit, self.schedule.wanted(now)),
+            None if self.bottleneck.line.rough && self.bottleneck.limit.is_none() => {}
             None => self.schedule.confirmed(&self.bottleneck, train.bytes()),
         }
     }

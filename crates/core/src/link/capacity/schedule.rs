@@ -116,13 +116,15 @@ impl Schedule {
             let asked = self.asked(now, RESTS.0);
             let unchecked =
                 bottleneck.limit.is_none() && need > line / 2.0 && asked.max(offered) > self.checked;
+            let rough = bottleneck.line.rough && bottleneck.limit.is_none() && offered > line / 2.0;
             let newcomer = asked > 1.25 * offered && need > line;
-            unchecked && since > RESTS.0 / 4 || rested && (newcomer || now < self.wanted_until)
+            unchecked && since > RESTS.0 / 4 || rested && (newcomer || rough || now < self.wanted_until)
         };
         if !due || bottleneck.is_congested(now) {
             return None;
         }
-        let jitter = if bottleneck.line.exact && !self.doubt { Span::ZERO } else { jitter };
+        let jitter =
+            if bottleneck.line.exact && !bottleneck.line.rough && !self.doubt { Span::ZERO } else { jitter };
         Some(match bottleneck.limit {
             // The link may have become far slower than was believed.
             _ if self.doubt => Order::measuring(line.clamp(offered, 2.0 * offered), jitter, 1),

@@ -12,7 +12,7 @@ pub(super) const PADDING: usize = 1150;
 pub(super) const CAR_BYTES: usize = PADDING + OUTER_HEADERS + 9;
 const CARS: std::ops::RangeInclusive<usize> = 8..=1000;
 /// Hosts deliver packets in batches, so a train says nothing of rates at which it would be shorter than the first of
-/// these. It gives an upper bound only if it lasted for the second.
+/// these. It gives an upper bound only if it lasted for the second, or has so many cars that chance cannot space them.
 const SHORTEST: (Span, Span) = (Span(500), Span::millis(3));
 /// No car for this long means that the train has passed, unless a hello has said so sooner.
 const PASSED: Span = Span::millis(100);
@@ -68,6 +68,10 @@ impl Train {
         (self.cars * CAR_BYTES) as f64
     }
 
+    pub fn is_large(&self) -> bool {
+        2 * self.cars > ALLOWANCE.0
+    }
+
     pub fn is_leaving(&self) -> bool {
         self.cars_left > 0
     }
@@ -94,7 +98,8 @@ impl Train {
         let took = (self.left.1 - self.left.0).as_secs();
         // A train that arrived about as fast as this host could send it has not found the link's limit.
         let outran = self.bytes() + data * took > 1.25 * least * took;
-        let long = least > 0.0 && self.bytes() > least * SHORTEST.1.as_secs();
+        let shortest = if self.is_large() { SHORTEST.0 * 2 } else { SHORTEST.1 };
+        let long = least > 0.0 && self.bytes() > least * shortest.as_secs();
         let least = least.min(data + self.bytes() / SHORTEST.0.as_secs());
         Reach { least, most: if outran && long { most } else { Rate::INFINITY } }
     }

@@ -107,7 +107,7 @@ mod tests {
 
     #[test]
     fn other_peoples_traffic_is_found_with_or_without_a_train() {
-        for line in [Line::default(), Line { rate: 200e6, exact: true }] {
+        for line in [Line::default(), Line { rate: 200e6, exact: true, rough: false }] {
             let full = |load| (1.0 - 200.0 / (load + 180.0), [100, 100]);
             assert_limit(verdict(Sign::Overflowing, line, full), 20.0, 200.0);
         }
@@ -116,7 +116,11 @@ mod tests {
     #[test]
     fn a_shaper_that_lets_a_train_through_is_not_taken_for_other_people() {
         let shaper = |load| if load > 40.0 { (1.0 - 40.0 / load, [100, 100]) } else { (0.0, [100, 50]) };
-        assert_limit(verdict(Sign::Overflowing, Line { rate: 1e9, exact: true }, shaper), 40.0, 40.0);
+        assert_limit(
+            verdict(Sign::Overflowing, Line { rate: 1e9, exact: true, rough: false }, shaper),
+            40.0,
+            40.0,
+        );
     }
 
     #[test]
