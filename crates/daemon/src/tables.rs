@@ -276,10 +276,12 @@ pub fn paths(why: &Explanation) -> String {
 
 fn path(path: &TracedPath, why: &Explanation) -> String {
     let row = |(hop, number): (&Hop, u32)| {
+        let slow = host_delay(hop.relay_delay_ms).map(|wait| format!("slow host: {wait}"));
         let bulk = format!("{} is bulk", mbit(Some(hop.bulk_mbit)));
         let notes =
             [(hop.overloaded, "overloaded"), (hop.bulk_mbit > 0.0, &bulk), (hop.last_resort, "last resort")];
-        let notes: Vec<_> = notes.iter().filter(|note| note.0).map(|note| note.1).collect();
+        let notes: Vec<_> =
+            notes.iter().filter(|note| note.0).map(|note| note.1).chain(slow.as_deref()).collect();
         [
             number.to_string(),
             hop.name.clone(),

@@ -50,8 +50,11 @@ impl Admission {
             Purpose::Survey | Purpose::Refresh => self.watch(node, &hop, probe.ingress),
             Purpose::Trace => {
                 let view = node.links.get(link.index()).and_then(|it| Some(it.as_ref()?.view(node.now)));
-                hop.detail =
-                    view.map(|view| Detail { distance: view.distance.min(hop.cost), queue: view.queue });
+                hop.detail = view.map(|view| Detail {
+                    distance: view.distance.min(hop.cost),
+                    queue: view.queue,
+                    relay_delay: view.neighbour_delay,
+                });
             }
             Purpose::Reserve(claim) => {
                 self.watch(node, &hop, probe.ingress);

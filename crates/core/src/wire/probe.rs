@@ -95,6 +95,8 @@ pub struct Hop {
 pub struct Detail {
     pub distance: Metric,
     pub queue: Span,
+    /// How long packets lie in the node at the far end before it forwards them.
+    pub relay_delay: Span,
 }
 
 impl Hop {
@@ -142,9 +144,9 @@ impl Hop {
         if window != 0 {
             out.push(window);
         }
-        if let Some(Detail { distance, queue }) = self.detail {
+        if let Some(Detail { distance, queue, relay_delay }) = self.detail {
             out.varint((self.cost - distance).0);
-            out.varint(Metric::from(queue / QUEUE_STEP.0).0);
+            [queue, relay_delay].into_iter().for_each(|span| out.varint(Metric::from(span / QUEUE_STEP.0).0));
         }
     }
 
@@ -160,7 +162,8 @@ impl Hop {
         let mut detail = None;
         if detailed {
             let distance = cost - Metric(body.varint()?);
-            detail = Some(Detail { distance, queue: QUEUE_STEP * body.varint::<u32>()?.into() });
+            let mut span = || body.varint::<u32>().map(|steps| QUEUE_STEP * steps.into());
+            detail = Some(Detail { distance, queue: span()?, relay_delay: span()? });
         }
         Ok(Self { link, to, cost, capacity, measured, firm, bulk, bulk_flows, full, price, window, detail })
     }

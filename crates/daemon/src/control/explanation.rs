@@ -61,6 +61,9 @@ pub struct Hop {
     /// Half the smallest recent round trip.
     pub distance_ms: Option<f64>,
     pub queue_ms: Option<f64>,
+    /// How long packets then wait for a processor in that node. It is zero on an ordinary host.
+    #[serde(default)]
+    pub relay_delay_ms: f64,
     /// All of the load, and the part that is bulk TCP or QUIC, which fills whatever room there is.
     pub load_mbit: f64,
     #[serde(default)]

@@ -175,6 +175,7 @@ impl Node {
             name: self.name(hop.to),
             distance_ms: hop.detail.and_then(|detail| millis(detail.distance)),
             queue_ms: hop.detail.map(|detail| detail.queue.as_secs() * 1e3),
+            relay_delay_ms: hop.detail.map_or(0.0, |detail| detail.relay_delay.as_secs() * 1e3),
             load_mbit: (hop.firm + hop.bulk) / MBIT,
             bulk_mbit: hop.bulk / MBIT,
             capacity_mbit: hop.measured.then_some(hop.capacity / MBIT),

@@ -95,7 +95,11 @@ fn a_relay_that_is_mostly_stopped_is_named_with_its_delay_though_no_data_crosses
         (0..5).for_each(|_| throttle());
         world.peer(1, 2).is_some_and(|peer| peer.relay_delay_ms > 10.0)
     });
-    assert!(world.neap(1, "why node3").contains("Slow relay: in node2, packets wait"));
+    let why = world.neap(1, "why node3");
+    assert!(
+        why.contains("Slow relay: in node2, packets wait") && why.contains("slow host: packets wait"),
+        "{why}"
+    );
     assert!(world.neap(2, "status").contains("slow host"));
     world.until("the relay is quick again", || world.status(2).unwrap().host_delay_ms < 10.0);
 }
