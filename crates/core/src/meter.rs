@@ -49,6 +49,8 @@ pub struct Sender {
 pub struct Waited {
     pub packets: u64,
     pub micros: u64,
+    /// How often the node was found so far behind that it was dropping data unread.
+    pub overruns: u64,
 }
 
 /// Read access to the forwarding plane's counters.

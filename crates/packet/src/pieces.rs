@@ -28,6 +28,10 @@ pub struct Piece<'a> {
 }
 
 impl Piece<'_> {
+    pub fn size(&self) -> usize {
+        HEADER + self.bytes.len() + self.padding
+    }
+
     pub fn encode(&self, out: &mut Vec<u8>) {
         out.extend_from_slice(&self.header);
         out.extend_from_slice(self.bytes);
@@ -35,7 +39,7 @@ impl Piece<'_> {
     }
 }
 
-/// Cuts a datagram into pieces of at most `limit` bytes, which is at least 512. Number a tunnel's datagrams in turn.
+/// Cuts a datagram into pieces of at most `limit` bytes, which is at least 256. Number a tunnel's datagrams in turn.
 pub fn cut(datagram: &[u8], number: u32, limit: usize) -> impl Iterator<Item = Piece<'_>> {
     let count = datagram.len().div_ceil(limit - HEADER);
     let size = datagram.len().div_ceil(count);

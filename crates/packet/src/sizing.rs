@@ -10,10 +10,12 @@ use crate::kind::{SIZE_ANSWER, SIZE_PROBE};
 
 /// The kind, the test's number and the probe's size. It is also the whole of a tiny probe, and of an answer.
 pub const HEADER: usize = 4;
-/// Every IP path carries this much.
-const SAFE: usize = 512;
+/// Every IP path should carry this much. One that does not is broken, and good only as a last resort.
+pub const SAFE: usize = 512;
+/// Routes can still be exchanged over such a path if it carries this much.
+const LEAST: usize = 256;
 /// The sizes to fall back to. Few are needed, as a datagram just over the limit is cut in halves anyway.
-const RUNGS: [usize; 3] = [1340, 1200, 900];
+const RUNGS: [usize; 4] = [1340, 1200, 900, SAFE];
 /// Chance explains this many misses in a row once in 4,000 tests even if half of all packets are lost.
 const MISSES: u8 = 12;
 const TRIES_AT_ONCE: u8 = 4;
@@ -56,11 +58,13 @@ impl Sizing {
     /// Call this every few hundred milliseconds, with the largest datagram, uncut, since the last call.
     pub fn poll(&mut self, now: Time, largest: usize, mut send: impl FnMut(&[u8])) {
         self.largest = self.largest.max(largest);
-        if self.test.is_none() && self.largest > SAFE && (now >= self.next_test || self.largest > self.tested)
+        if self.test.is_none()
+            && self.largest > LEAST
+            && (now >= self.next_test || self.largest > self.tested)
         {
             self.tested = std::mem::take(&mut self.largest).max(self.narrow.map_or(0, |(_, failed)| failed));
             (self.number, self.next_test) = (self.number.wrapping_add(1), now + EVERY);
-            self.test = Some(Test { tries: 0, last_try: now, misses: 0, passed: SAFE });
+            self.test = Some(Test { tries: 0, last_try: now, misses: 0, passed: LEAST });
         }
         let Some(test) = &mut self.test else { return };
         let overdue = now - test.last_try >= PATIENCE;

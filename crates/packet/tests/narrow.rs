@@ -36,6 +36,8 @@ fn a_limit_is_found_followed_and_lifted() {
     assert_eq!(sizing.limit(), Some(1200), "a smaller datagram that passes lifts nothing");
     probe(sizing, now, 6000, 1331, |size| size <= 600);
     assert_eq!(sizing.limit(), Some(512));
+    probe(sizing, now, 6000, 1331, |size| size <= 352);
+    assert_eq!(sizing.limit(), Some(256));
     probe(sizing, now, 6000, 1331, |_| true);
     assert_eq!(sizing.limit(), None);
     assert_eq!(probe(sizing, now, 50_000, 1331, |_| true), 10 * 1335);

@@ -22,7 +22,6 @@ use crate::meters::Meters;
 use crate::node::{Arriving, Control, Inbound, Node};
 use crate::totals::Totals;
 use crate::trace::Interests;
-use crate::wire::HEADER_BYTES;
 use crate::{Prepare, node_id, node_ix};
 
 /// How long a sleeping process takes to wake. Packets that arrive meanwhile are handled in one batch.
@@ -278,10 +277,12 @@ impl Group {
             if node.gate.as_mut().is_some_and(|gate| gate.first_offer(me, &self.datagram)) {
                 self.notes.push((now, Note::Offered(node.at)));
             }
-            let (link, size) = (&mut node.links[id.index()], self.datagram.len() + HEADER_BYTES);
-            self.control_bytes += size as u64;
+            let link = &mut node.links[id.index()];
+            let sizes = link.narrow.sizes(local, &self.datagram, link.wire.pipe().params().max_bytes);
+            self.control_bytes += sizes.iter().sum::<usize>() as u64;
             let class = if is_control(&self.datagram) { Class::Control } else { Class::Data };
-            let Some((arrives, data_ahead)) = link.wire.send(now, size, class) else { continue };
+            let sent = sizes.into_iter().map(|size| link.wire.send(now, size, class));
+            let Some((arrives, data_ahead)) = sent.reduce(Option::and).flatten() else { continue };
             if link.restarted && class == Class::Control {
                 self.notes.push((now, Note::Control { dir: link.dir as DirIx, arrives }));
             }

@@ -17,6 +17,7 @@ mod gate;
 mod host;
 mod laws;
 mod meters;
+mod narrow;
 mod node;
 mod queue;
 pub mod search;

@@ -9,6 +9,7 @@ use crate::clock::Clock;
 use crate::counts::{LinkCounts, Tally};
 use crate::gate::Gate;
 use crate::host::Place;
+use crate::narrow::Narrow;
 use crate::wire::Wire;
 
 /// How many control packets one link's socket holds for a paused process.
@@ -59,6 +60,7 @@ pub struct Link {
     /// The direction that leaves this node.
     pub dir: u32,
     pub wire: Wire,
+    pub narrow: Narrow,
     pub counts: LinkCounts,
     pub far: Place,
     pub far_link: u16,
@@ -74,6 +76,7 @@ impl Link {
     pub fn new(dir: DirIx, (far, far_link): (Place, u16), wire: Wire) -> Self {
         Self {
             dir: dir as u32,
+            narrow: Narrow::default(),
             wire,
             counts: LinkCounts::default(),
             far,

@@ -69,9 +69,9 @@ impl Cost {
             }
             (self.distance, self.total) = (least, self.total.max(least));
         }
-        let Some(delay) = self.foreign.sample(met).map(|delay| delay.max(least)) else { return };
+        let Some(delay) = self.foreign.sample(met, self.total).map(|delay| delay.max(least)) else { return };
         if met.full {
-            self.mean = self.mean.min(least + jitter);
+            self.mean = self.mean.min(self.total);
         }
         if apart(delay, self.mean) > Span::millis(3) + least / 8 + (delay.min(self.mean) - least) {
             self.samples = 0;

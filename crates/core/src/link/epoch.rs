@@ -111,12 +111,8 @@ impl Epoch {
     }
 
     /// Whether the neighbour is alive but has missed several hellos in a row, as it does behind a badly overloaded
-    /// queue. That is just when measurements are needed.
-    pub fn hellos_are_lost(&self, now: Time) -> bool {
-        self.sending && self.echoes_are_overdue(now)
-    }
-
-    fn echoes_are_overdue(&self, now: Time) -> bool {
+    /// queue or a very lossy line. That is just when measurements are needed.
+    pub fn echoes_are_overdue(&self, now: Time) -> bool {
         let patience = self.delay.rtt() + HELLO_INTERVAL * 2 + self.liveness.grace;
         let overdue = self.departures.front().is_some_and(|(oldest, _)| now - oldest.at > patience);
         overdue && now - self.liveness.last_heard() < HELLO_INTERVAL

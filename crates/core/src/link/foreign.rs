@@ -22,7 +22,7 @@ pub(crate) struct Met {
     pub least: Span,
     pub delay: Span,
     pub jitter: Span,
-    /// Our traffic is known to fill the link. All of the queue but the jitter is then ours.
+    /// Our traffic may fill the link, so any new queue is ours.
     pub full: bool,
 }
 
@@ -41,8 +41,8 @@ impl ForeignDelay {
         Self { recent: Recent::all(delay), ..Self::default() }
     }
 
-    /// Gives the delay, unless the last sample was only just taken.
-    pub fn sample(&mut self, met: Met) -> Option<Span> {
+    /// Gives the delay, unless the last sample was only just taken. `known` is what it has been taken to be.
+    pub fn sample(&mut self, met: Met, known: Span) -> Option<Span> {
         let last = *self.last.get_or_insert(met);
         let seconds = Some(met.left - last.left).filter(|&gap| gap >= EVERY)?.as_secs();
         self.last = Some(met);
@@ -56,7 +56,7 @@ impl ForeignDelay {
         }
         self.recent.push(met.delay);
         if met.full {
-            self.recent.limit(met.least + met.jitter);
+            self.recent.limit(known);
         }
         let ceiling = self.before_surge.map_or(Span(u64::MAX), |(delay, _)| delay);
         Some(self.recent.median().min(ceiling))
@@ -81,14 +81,10 @@ mod tests {
             packets += if step < 100 { 200 } else { load / 5 };
             let delay = Span::millis(if step < 100 { 0 } else { 20 });
             let (jitter, full) = (Span::millis(1), step >= 100 + 5 * full_after);
-            foreign.sample(Met {
-                left: Time(step * 200_000),
-                packets,
-                least: Span::ZERO,
-                delay,
-                jitter,
-                full,
-            })
+            foreign.sample(
+                Met { left: Time(step * 200_000), packets, least: Span::ZERO, delay, jitter, full },
+                Span::millis(1),
+            )
         };
         (0..150).map(&mut step).skip(104).step_by(5).map(|queue| queue.unwrap().0 / 1000).collect()
     }

@@ -17,11 +17,24 @@ pub(crate) struct HostDelay {
     mark: Option<(Time, Waited)>,
     means: [Span; SECONDS],
     delay: Span,
+    overruns: u64,
+    overrun_until: Time,
+}
+
+/// What a node's neighbours must know of its host.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Host {
+    pub delay: Span,
+    /// It has lately dropped data for want of time, which is no fault of the tunnel that brought it.
+    pub overrun: bool,
 }
 
 impl HostDelay {
     /// Says whether the delay has changed.
     pub fn sample(&mut self, now: Time, waited: Waited) -> bool {
+        if std::mem::replace(&mut self.overruns, waited.overruns) != waited.overruns {
+            self.overrun_until = now + Span::secs(1);
+        }
         let (since, before) = *self.mark.get_or_insert((now, waited));
         let packets = waited.packets.wrapping_sub(before.packets);
         if now - since < Span::millis(900) || packets == 0 {
@@ -40,6 +53,10 @@ impl HostDelay {
         self.delay != old
     }
 
+    pub fn host(&self, now: Time) -> Host {
+        Host { delay: self.delay, overrun: now < self.overrun_until }
+    }
+
     pub fn get(&self) -> Span {
         self.delay
     }
@@ -55,7 +72,7 @@ mod tests {
         host.sample(now, waited);
         let second = |mean| {
             now += Span::secs(1);
-            waited = Waited { packets: waited.packets + 10, micros: waited.micros + 10 * mean };
+            waited = Waited { packets: waited.packets + 10, micros: waited.micros + 10 * mean, overruns: 0 };
             host.sample(now, waited);
             host.get().0 / 1000
         };

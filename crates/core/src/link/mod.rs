@@ -27,7 +27,8 @@ pub(crate) use liveness::{HELLO_INTERVAL, MOST_PATIENCE, TICK};
 use self::capacity::Capacity;
 use self::channel::{Sender, Timing};
 use self::cost::Shun;
-use self::health::Health;
+use self::health::{Blame, Health};
+use self::host_delay::Host;
 use crate::wire::{Echo, Greeting, Hello, Packet, Padding};
 use crate::{
     Arrival, Condition, CostRule, DownReason, EpochTag, LinkId, LinkView, Meter, Metric, NodeId, Port, Rate,
@@ -52,7 +53,7 @@ pub(crate) struct Link {
     hello_sent: Time,
     shun: Shun,
     health: Health,
-    host_delay: Span,
+    host: Host,
     /// When a failure began that the vector has yet to be told of.
     failed_at: Option<Time>,
     /// The condition and the delay at the last review.
@@ -120,7 +121,7 @@ impl Link {
             hello_sent: Time(0),
             shun: Shun::default(),
             health: Health::default(),
-            host_delay: Span::ZERO,
+            host: Host::default(),
             failed_at: None,
             reviewed: UNREVIEWED,
             next_sender: Sender::default(),
@@ -163,8 +164,12 @@ impl Link {
         if let Some(epoch) = &mut self.epoch {
             self.echo = Some(epoch.echo(hello, arrival));
             if let Some(sample) = epoch.hear_hello(hello, arrival.at, &mut self.capacity) {
-                let loaded = self.capacity.is_congested(arrival.at);
-                self.failed_at = self.failed_at.max(self.health.sample(arrival.at, &sample, loaded));
+                let blame = match self.capacity.is_congested(arrival.at) {
+                    _ if hello.overrun => Blame::FarHost,
+                    true => Blame::Load,
+                    false => Blame::Tunnel,
+                };
+                self.failed_at = self.failed_at.max(self.health.sample(arrival.at, &sample, blame));
                 if self.health.wants_samples() {
                     epoch.liveness.beat(arrival.at);
                 }
@@ -234,7 +239,8 @@ impl Link {
                 drained: self.drained,
                 reads_ecn: true,
                 deaf: false,
-                host_delay: self.host_delay,
+                host_delay: self.host.delay,
+                overrun: self.host.overrun,
                 echo: self.echo,
             }
         });
@@ -288,15 +294,15 @@ impl Link {
     pub fn check_liveness(&mut self, now: Time, own_grace: Span) -> bool {
         let Some(epoch) = &mut self.epoch else { return false };
         let alive = epoch.liveness.tick(now, epoch.delay.rtt(), self.health.feared_loss(), own_grace);
-        if epoch.liveness.hurries_hello(now, self.hello_sent) {
+        if epoch.liveness.hurries_hello(now, self.hello_sent) || epoch.echoes_are_overdue(now) {
             self.want_hello(now);
         }
         alive
     }
 
     /// Call this before reading the cost. Nothing outside an epoch.
-    pub fn review(&mut self, now: Time, host_delay: Span) -> Option<Review> {
-        self.host_delay = host_delay;
+    pub fn review(&mut self, now: Time, host: Host) -> Option<Review> {
+        self.host = host;
         let (epoch, condition) = (self.epoch.as_ref()?, self.condition());
         let delay = self.delay(epoch);
         let (was, old_delay) = std::mem::replace(&mut self.reviewed, (condition, delay));
@@ -321,7 +327,7 @@ impl Link {
     }
 
     fn delay(&self, epoch: &Epoch) -> Metric {
-        epoch.cost.total() + self.host_delay.into()
+        epoch.cost.total() + self.host.delay.into()
     }
 
     /// What the link would cost whatever we sent.

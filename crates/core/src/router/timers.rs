@@ -108,7 +108,7 @@ impl Router {
     /// Says whether the link needs the next tick too.
     fn tick_link(&mut self, now: Time, id: LinkId, hello: bool, meter: &impl Meter) -> bool {
         let Some(link) = &mut self.links[id.index()] else { return false };
-        if hello || link.epoch.as_ref().is_some_and(|epoch| epoch.hellos_are_lost(now)) {
+        if hello {
             link.want_hello(now);
         }
         let Some(epoch) = &mut link.epoch else { return false };
@@ -139,7 +139,7 @@ impl Router {
     }
 
     pub(super) fn refresh_cost(&mut self, now: Time, id: LinkId) {
-        let host = self.host_delay.get();
+        let host = self.host_delay.host(now);
         let Some(review) = self.link_mut(id).and_then(|link| link.review(now, host)) else { return };
         if let Some(since) = review.changed_at {
             self.routes.open_window(since, id);

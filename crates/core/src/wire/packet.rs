@@ -68,6 +68,8 @@ pub struct Hello {
     pub deaf: bool,
     /// How long packets lie in the sender before they are forwarded. Its metrics include that already.
     pub host_delay: Span,
+    /// The sender has lately dropped data that it had no time to read.
+    pub overrun: bool,
     pub echo: Option<Echo>,
 }
 
@@ -205,6 +207,7 @@ impl Hello {
             self.deaf,
             padding.is_some(),
             slow,
+            self.overrun,
         ];
         out.push(flags.into_iter().rfold(0, |bits, flag| bits << 1 | u8::from(flag)));
         out.push(self.patience.0.div_ceil(PATIENCE_STEP.0).min(255) as u8);
@@ -233,6 +236,7 @@ impl Hello {
             drained: flags & 4 != 0,
             reads_ecn: flags & 8 != 0,
             deaf: flags & 16 != 0,
+            overrun: flags & 128 != 0,
             echo: match flags & 1 {
                 0 => None,
                 _ => Some(Echo {

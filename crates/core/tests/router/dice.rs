@@ -227,6 +227,7 @@ impl Dice {
                 saturated: it.flag(),
                 drained: it.flag(),
                 reads_ecn: it.flag(),
+                overrun: it.flag(),
                 deaf: it.below(8) == 0,
                 host_delay: Span(it.up_to(u64::MAX)),
                 echo,

@@ -90,6 +90,7 @@ impl Puppet {
             drained: false,
             reads_ecn: false,
             deaf: false,
+            overrun: false,
             host_delay: Span::ZERO,
             echo: self.echo,
         })

@@ -28,6 +28,7 @@ const HELLO: Hello = Hello {
     drained: false,
     reads_ecn: false,
     deaf: false,
+    overrun: false,
     host_delay: Span::ZERO,
     echo: None,
 };
@@ -73,7 +74,7 @@ fn packets() -> Vec<(Packet<'static>, &'static str)> {
     let greeting = Some(Greeting { node: NODE, nonce: 5, echo: 6 });
     let full = Hello { saturated: true, drained: true, echo: Some(ECHO), ..HELLO };
     let counted = Some(Echo { padding: Some(5), ..ECHO });
-    let troubled = Hello { deaf: true, host_delay: Span(300), echo: counted, ..HELLO };
+    let troubled = Hello { deaf: true, overrun: true, host_delay: Span(300), echo: counted, ..HELLO };
     let segment = Some(Segment { number: 128, age: Span::millis(3), messages: &[2, 0] });
     vec![
         (beat(), "10 aabbccdd"),
@@ -89,7 +90,7 @@ fn packets() -> Vec<(Packet<'static>, &'static str)> {
         ),
         (
             Packet { hello: Some(troubled), ..beat() },
-            "11 aabbccdd 02 1a 71 08 02 0a0b0c0d 00000001 00000002 00000003 00000004 05 ac02",
+            "11 aabbccdd 02 1a f1 08 02 0a0b0c0d 00000001 00000002 00000003 00000004 05 ac02",
         ),
         (Packet { ack: Some(Ack { next: 300, later: 6 }), ..beat() }, "10 aabbccdd 03 03 ac02 06"),
         (Packet { segment, ..beat() }, "11 aabbccdd 04 05 8001 03 0200"),

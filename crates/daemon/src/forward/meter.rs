@@ -34,18 +34,18 @@ impl Tally {
     }
 }
 
-/// The sums of [`Waited`]. A reading may fall between the two, and is then off by one batch.
+/// The sums of [`Waited`]. A reading may fall between them, and is then off by one batch.
 #[derive(Default)]
-pub struct Waits(Tally);
+pub struct Waits([AtomicU64; 3]);
 
 impl Waits {
-    pub fn add(&self, waited: Waited) {
-        self.0.add(waited.packets as usize, waited.micros as usize);
+    pub fn add(&self, Waited { packets, micros, overruns }: Waited) {
+        self.0.iter().zip([packets, micros, overruns]).for_each(|(sum, more)| bump(sum, more as usize));
     }
 
     fn get(&self) -> Waited {
-        let Count { packets, bytes: micros } = self.0.get();
-        Waited { packets, micros }
+        let [packets, micros, overruns] = self.0.each_ref().map(|sum| sum.load(Relaxed));
+        Waited { packets, micros, overruns }
     }
 }
 

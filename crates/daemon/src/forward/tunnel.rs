@@ -7,7 +7,9 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
 
 use neap_core::LinkId;
+use neap_core::wire::Padding;
 use neap_packet::pieces::{self, Piece, Reassembly};
+use neap_packet::sizing;
 use parking_lot::Mutex;
 
 use super::{LinkMeter, OUTER_HEADERS, PORT, Plane, bump};
@@ -60,7 +62,10 @@ impl Tunnel {
 
     /// Sends a control packet, at once.
     pub fn send(&self, plane: &Plane, datagram: &[u8]) {
-        if !self.is_too_large(datagram.len()) {
+        // Padding that crossed a broken path in pieces would draw traffic back to it.
+        let broken =
+            Padding::tag_of(datagram).is_some() && self.limit.is_some_and(|limit| limit < sizing::SAFE);
+        if !self.is_too_large(datagram.len()) || broken {
             return self.send_whole(plane, datagram);
         }
         for piece in self.cut(datagram) {

@@ -221,13 +221,15 @@ impl<'a> Worker<'a> {
         let hasher = BuildHasherDefault::<DefaultHasher>::default();
         let flows =
             self.receiver.messages().map(|message| Some(hasher.hash_one(message.path.remote))).collect();
+        let mut waited = Waited { overruns: intake.shedding.into(), ..Waited::default() };
         let (ticket, mut batch) = self.enter(source.into(), intake, flows, weight);
 
-        let (mut latest, mut waited) = (Time(0), Waited::default());
+        let mut latest = Time(0);
         let packets = batch.fill(plane, |filler| {
             for message in self.receiver.messages() {
                 latest = clocks.arrival(message.stamp);
-                waited = Waited { packets: waited.packets + 1, micros: waited.micros + (resumed - latest).0 };
+                waited.packets += 1;
+                waited.micros += (resumed - latest).0;
                 match source {
                     PLAIN => filler.take_plain(message, latest, &mut self.switch),
                     _ => filler.take_sealed(message, latest, &mut self.switch, &mut self.opened),

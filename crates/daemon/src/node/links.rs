@@ -17,8 +17,8 @@ use crate::text::Plain;
 const TEND_EVERY: Span = Span::millis(150);
 /// How often a tunnel with large datagrams asks the kernel for its path's MTU.
 const MTU_CHECK_EVERY: Span = Span::millis(500);
-/// No datagram is cut smaller.
-const SMALLEST_LIMIT: usize = 512;
+/// No datagram is cut smaller on the word of the kernel.
+const SMALLEST_LIMIT: usize = sizing::SAFE;
 
 impl Node {
     /// Makes the peers those of `self.config`. One whose interface, or whose ends and key in use, are still there

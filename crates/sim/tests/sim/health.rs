@@ -25,7 +25,7 @@ impl Run {
         };
         let report = simulate(&scenario, options, |_| {});
         assert_eq!(report.exit_code(), 0, "{report}");
-        Self { report, trace: String::from_utf8(trace).unwrap() }
+        Self { report, trace: String::from_utf8(trace).unwrap().replace('*', "") }
     }
 
     /// The times, from `since` on, of the lines that hold all the words.
@@ -180,4 +180,15 @@ fn equal_jittery_paths_do_not_swap() {
         let moves = Run::new(seed, 3600, Some(tunnels.clone()), flows, json!([])).times(10.0, &[" moved"]);
         assert!(moves.len() <= 1, "seed {seed}: {moves:?}");
     }
+}
+
+#[test]
+fn a_size_hole_that_is_the_only_way_still_carries_routes_and_small_packets() {
+    let chain = (0..60).map(|at| tunnel(&format!("n{at}"), &format!("n{}", at + 1), 1));
+    let tunnels = chain.chain([tunnel("a", "f", 5), tunnel("f", "z", 5), tunnel("z", "n0", 1)]).collect();
+    let [cut, mend] =
+        [(20, "cut"), (25, "mend")].map(|(at_s, verb)| json!({"at_s": at_s, "do": verb, "a": "f", "b": "z"}));
+    let flows = json!([{"from": "a", "to": "n60", "rate_mbit": 0.1, "packet_bytes": 100}]);
+    let run = Run::new(1, 100, Some(tunnels), flows, json!([set(10.0, "max_bytes", json!(400)), cut, mend]));
+    assert!(run.times(25.0, &[" down "]).is_empty() && run.report.last_minute.loss == 0.0, "{}", run.report);
 }

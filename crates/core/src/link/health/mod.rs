@@ -44,6 +44,15 @@ const RELAPSE: Span = Span::secs(90);
 const FIRST_TERM: Span = Span::secs(30);
 const MOST_DOUBLINGS: u32 = 4;
 
+/// What may explain a sample's loss.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Blame {
+    Tunnel,
+    /// Our traffic may be more than the tunnel carries, or than the host at its end can read.
+    Load,
+    FarHost,
+}
+
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Health {
     /// All packets of about the last ten seconds, for people to see.
@@ -63,12 +72,11 @@ pub(crate) struct Health {
 }
 
 impl Health {
-    /// Takes a sample. `loaded` says that our own traffic may be what is lost.
     /// If the link has just failed, gives the time of that.
-    pub fn sample(&mut self, now: Time, sample: &Sample, loaded: bool) -> Option<Time> {
+    pub fn sample(&mut self, now: Time, sample: &Sample, blame: Blame) -> Option<Time> {
         self.neighbour_counts_padding = sample.padding.is_some();
         // A full tunnel delivers something.
-        if loaded && !sample.data.is_all_lost() {
+        if blame == Blame::FarHost || blame == Blame::Load && !sample.data.is_all_lost() {
             self.forget_suspicion();
             return None;
         }
@@ -83,7 +91,7 @@ impl Health {
             self.misled = recovery.was_unwitnessed().then_some((now, before));
             self.forget_suspicion();
         }
-        let finding = self.look_for_onset(sample)?;
+        let finding = sample.parts().find_map(|part| self.look_for_onset(&part))?;
         self.forget_suspicion();
         if !self.is_lossy() {
             self.misled.take_if(|(cleared, _)| now - *cleared > RELAPSE);

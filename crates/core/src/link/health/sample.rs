@@ -7,6 +7,9 @@ use crate::{Count, Span, Time};
 
 /// Hellos that are closer are taken together, so that a number of samples is also a length of time.
 const SHORTEST: Span = Span::millis(150);
+/// Where few hellos get through, a sample counts as one for each such span, or heavy loss would pass for a burst.
+const PART: Span = Span::millis(400);
+const MOST_PARTS: u64 = 8;
 
 /// Packets, and how many of them were lost. Threads race a little in counting, so that may be under zero.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
@@ -64,12 +67,30 @@ pub(crate) struct Mark(pub Sent, pub Echo);
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Sample {
     pub since: Time,
+    pub length: Span,
     pub all: Tally,
     pub data: Tally,
     /// Nothing if the neighbour does not count it.
     pub padding: Option<Tally>,
     /// The mean size of the data that was lost, if any was.
     pub lost_size: Option<usize>,
+}
+
+impl Sample {
+    /// Itself, or equal parts of it if it is long.
+    pub fn parts(self) -> impl Iterator<Item = Self> {
+        let count = (self.length.0 / PART.0).clamp(1, MOST_PARTS);
+        let (length, part) = (self.length / count, move |tally: Tally| tally.scaled(1.0 / count as f64));
+        let (all, data, padding) = (part(self.all), part(self.data), self.padding.map(part));
+        (0..count).map(move |index| Self {
+            since: self.since + length * index,
+            length,
+            all,
+            data,
+            padding,
+            ..self
+        })
+    }
 }
 
 impl Mark {
@@ -91,8 +112,14 @@ impl Mark {
         // The echo counts packets of all kinds together, but only data's bytes.
         let bytes = sent.data.bytes.wrapping_sub(earlier.data.bytes) as f64;
         let missing = bytes - f64::from(echo.volume.wrapping_sub(echoed.volume)) * Echo::UNIT as f64;
-        let mut sample =
-            Sample { since: earlier.at, all, data: Tally::new(data, 0.0), padding, lost_size: None };
+        let mut sample = Sample {
+            since: earlier.at,
+            length: sent.at - earlier.at,
+            all,
+            data: Tally::new(data, 0.0),
+            padding,
+            lost_size: None,
+        };
         if missing.abs() > OUTER_HEADERS as f64 && bytes > 0.0 {
             let besides_padding = all.lost - padding.map_or(0.0, |padding| padding.lost);
             let by_bytes = (missing.abs() / bytes * data).round().max(1.0).copysign(missing);

@@ -20,7 +20,7 @@ struct Tunnel {
     rng: ChaCha8Rng,
     /// Each flow's size, and its packets a second. They leave a lossy link.
     flows: Vec<(usize, f64)>,
-    loaded: bool,
+    blame: Blame,
     padding_bytes: usize,
     failures: Vec<Time>,
 }
@@ -33,7 +33,7 @@ impl Tunnel {
     fn new(flows: &[(usize, f64)]) -> Self {
         let (health, rng) = (Health::default(), ChaCha8Rng::seed_from_u64(1));
         let (now, flows) = (Time(0) + Span::secs(100), flows.to_vec());
-        Self { health, now, rng, flows, loaded: false, padding_bytes: 0, failures: Vec::new() }
+        Self { health, now, rng, flows, blame: Blame::Tunnel, padding_bytes: 0, failures: Vec::new() }
     }
 
     fn step(&mut self, loss: impl Fn(Shape) -> f64) {
@@ -63,7 +63,7 @@ impl Tunnel {
         }
         self.now = until;
         let sample = Sample { padding: Some(padding), ..sample };
-        self.failures.extend(self.health.sample(until, &sample, self.loaded));
+        self.failures.extend(self.health.sample(until, &sample, self.blame));
     }
 
     /// The seconds until the link is lossy, or sound, if that is within `most`.
@@ -154,7 +154,23 @@ fn loss_under_one_in_a_hundred_costs_nothing_and_little_padding() {
 fn loss_that_our_load_explains_is_not_the_tunnels_unless_nothing_arrives() {
     let mut tunnel = Tunnel::new(&[(500, 1000.0)]);
     (0..3).for_each(|_| tunnel.step(|_| 0.4));
-    tunnel.loaded = true;
+    tunnel.blame = Blame::Load;
     assert_eq!(tunnel.until(true, 60, |_| 0.4), None);
     assert_eq!(tunnel.until(true, 1, hole), Some(0.4));
+}
+
+#[test]
+fn what_the_far_host_drops_unread_is_not_the_tunnels_loss() {
+    let mut tunnel = Tunnel { blame: Blame::FarHost, ..Tunnel::new(&[(500, 1000.0)]) };
+    assert_eq!(tunnel.until(true, 60, hole), None);
+}
+
+#[test]
+fn heavy_loss_is_found_from_one_long_sample_and_a_short_outage_is_not() {
+    let is_lossy = |ms| {
+        let (mut health, all) = (Health::default(), Tally { packets: 80.0, lost: 70.0 });
+        health.sample(Time(0), &Sample { length: Span::millis(ms), all, ..Sample::default() }, Blame::Tunnel);
+        health.is_lossy()
+    };
+    assert!(is_lossy(2000) && !is_lossy(1200));
 }
