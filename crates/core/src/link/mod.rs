@@ -166,6 +166,7 @@ impl Link {
             if let Some(sample) = epoch.hear_hello(hello, arrival.at, &mut self.capacity) {
                 let blame = match self.capacity.is_congested(arrival.at) {
                     _ if hello.overrun => Blame::FarHost,
+                    true if self.capacity.is_on_trial() => Blame::Undecided,
                     true => Blame::Load,
                     false => Blame::Tunnel,
                 };

@@ -63,6 +63,10 @@ impl Bottleneck {
         matches!(self.phase, Phase::Steady)
     }
 
+    pub fn is_on_trial(&self) -> bool {
+        matches!(self.phase, Phase::Trial(_))
+    }
+
     /// Whether the pace is emptying a queue that is ours alone.
     pub fn is_draining(&self) -> bool {
         self.drain > 0.0 && self.limit.is_none_or(|limit| !limit.is_shared())

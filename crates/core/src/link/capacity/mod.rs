@@ -165,6 +165,11 @@ impl Capacity {
         self.bottleneck.is_congested(now)
     }
 
+    /// Whether that is being found out, by sending less.
+    pub fn is_on_trial(&self) -> bool {
+        self.bottleneck.is_on_trial()
+    }
+
     /// The most that is let into the link, if it is paced.
     pub fn paced_at(&self) -> Option<Rate> {
         self.pace.filter(|&pace| pace < UNHINDERED)

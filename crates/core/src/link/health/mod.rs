@@ -9,7 +9,7 @@
 //! - It is then *lossy* until it has made up for its losses with packets like the lost ones ([`Recovery`]).
 //!
 //! Invariants:
-//! 1. A sample that our own load may explain changes nothing, and cancels the suspicion that led up to it.
+//! 1. A sample that our own load explains changes nothing, and cancels the suspicion that led up to it.
 //! 2. Neither time, nor hellos, nor a new epoch make a lossy link sound.
 //! 3. Padding is sent only after data or padding was lost, or on a lossy link, and never faster than [`BUDGET`].
 
@@ -48,8 +48,11 @@ const MOST_DOUBLINGS: u32 = 4;
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Blame {
     Tunnel,
-    /// Our traffic may be more than the tunnel carries, or than the host at its end can read.
+    /// Our traffic is more than the tunnel carries.
     Load,
+    /// That is being found out. The sample counts once the answer is no.
+    Undecided,
+    /// The host at the far end cannot keep up.
     FarHost,
 }
 
@@ -92,6 +95,9 @@ impl Health {
             self.forget_suspicion();
         }
         let finding = sample.parts().find_map(|part| self.look_for_onset(&part))?;
+        if blame == Blame::Undecided && !sample.data.is_all_lost() {
+            return None;
+        }
         self.forget_suspicion();
         if !self.is_lossy() {
             self.misled.take_if(|(cleared, _)| now - *cleared > RELAPSE);

@@ -16,6 +16,8 @@ const ENOUGH_AFTER_FAILURE: f64 = 300.0;
 const ENOUGH_AFTER_SLIGHT_LOSS: f64 = 500.0;
 /// The gap between packets of padding while there is no credit.
 const LONGEST_GAP: Span = Span::secs(2);
+/// Small control packets must be this far ahead before it shortens, as they show most lasting loss more cheaply.
+const HEAD_START: f64 = 100.0;
 /// The estimate rests on the packets since so many were lost, which makes its error a fifth.
 const LOSSES_KEPT: f64 = 32.0;
 
@@ -71,7 +73,7 @@ impl Recovery {
     }
 
     pub fn padding_gap(&self) -> Span {
-        LONGEST_GAP / (1 + self.credit[0].min(self.credit[1]) as u64).pow(2)
+        LONGEST_GAP / (1 + (self.credit[0] - HEAD_START).min(self.credit[1]) as u64).pow(2)
     }
 
     pub fn loss(&self) -> f64 {

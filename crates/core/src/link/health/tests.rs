@@ -87,7 +87,7 @@ fn a_black_hole_fails_the_link_for_as_long_as_it_lasts_at_the_cost_of_little_pad
     assert_eq!(tunnel.until(false, 1000, hole), None);
     assert!(tunnel.health.penalty() > LAST_RESORT + LAST_RESORT && tunnel.failures == [began + STEP * 2]);
     assert!(tunnel.padding_bytes < 260 * 1000);
-    assert!(tunnel.until(false, 10, |_| 0.0).is_some());
+    assert!(tunnel.until(false, 12, |_| 0.0).is_some());
     assert_eq!(tunnel.health.penalty(), Metric::ZERO);
 }
 
@@ -97,7 +97,7 @@ fn a_size_hole_that_only_a_thin_flow_meets_is_found_and_only_large_padding_clear
     let mut tunnel = Tunnel::new(&[(100, 5000.0), (900, 0.5)]);
     assert!(tunnel.until(true, 4, narrow).is_some());
     assert_eq!((tunnel.health.loss(), tunnel.until(false, 300, narrow)), (1.0, None));
-    assert!(tunnel.until(false, 15, |_| 0.0).is_some());
+    assert!(tunnel.until(false, 17, |_| 0.0).is_some());
 }
 
 #[test]
@@ -119,7 +119,7 @@ fn padding_that_misleads_is_believed_later_each_time() {
     for term in [0.0, 30.0, 60.0, 120.0, 240.0, 480.0, 480.0] {
         assert_eq!(tunnel.until(true, 1, users_only), Some(0.4));
         let away = tunnel.until(false, 1000, users_only).unwrap();
-        assert!((term..term + 10.0).contains(&away), "{away} s");
+        assert!((term..term + 12.0).contains(&away), "{away} s");
     }
 }
 
@@ -129,7 +129,7 @@ fn a_hole_that_comes_back_and_shows_in_the_padding_earns_no_such_term() {
     for _ in 0..5 {
         tunnel.until(true, 1, hole).unwrap();
         tunnel.until(false, 5, hole);
-        assert!(tunnel.until(false, 10, |_| 0.0).is_some());
+        assert!(tunnel.until(false, 12, |_| 0.0).is_some());
     }
 }
 
@@ -173,4 +173,12 @@ fn heavy_loss_is_found_from_one_long_sample_and_a_short_outage_is_not() {
         health.is_lossy()
     };
     assert!(is_lossy(2000) && !is_lossy(1200));
+}
+
+#[test]
+fn loss_that_outlasts_a_trial_of_our_load_counts_from_its_start() {
+    let mut tunnel = Tunnel { blame: Blame::Undecided, ..Tunnel::new(&[(500, 1000.0)]) };
+    assert_eq!(tunnel.until(true, 2, |_| 0.4), None);
+    tunnel.blame = Blame::Tunnel;
+    assert_eq!(tunnel.until(true, 1, |_| 0.4), Some(0.2));
 }
