@@ -171,7 +171,7 @@ impl Link {
                     false => Blame::Tunnel,
                 };
                 self.failed_at = self.failed_at.max(self.health.sample(arrival.at, &sample, blame));
-                if self.health.wants_samples() {
+                if self.health.beats_wanted() > 0 {
                     epoch.liveness.beat(arrival.at);
                 }
             }
@@ -295,7 +295,12 @@ impl Link {
     pub fn check_liveness(&mut self, now: Time, own_grace: Span) -> bool {
         let Some(epoch) = &mut self.epoch else { return false };
         let alive = epoch.liveness.tick(now, epoch.delay.rtt(), self.health.feared_loss(), own_grace);
-        if epoch.liveness.hurries_hello(now, self.hello_sent) || epoch.echoes_are_overdue(now) {
+        if epoch.liveness.beats_owed > 0 && !epoch.liveness.is_suspended() {
+            epoch.liveness.beats_owed = epoch.liveness.beats_owed.max(self.health.beats_wanted());
+        }
+        let alarmed = self.health.is_alarmed() && !epoch.liveness.is_deaf();
+        epoch.liveness.probes_owed = epoch.liveness.probes_owed.max(alarmed.into());
+        if alarmed || epoch.liveness.hurries_hello(now, self.hello_sent) || epoch.echoes_are_overdue(now) {
             self.want_hello(now);
         }
         alive

@@ -36,6 +36,8 @@ const PENALTY: f64 = 1e6;
 /// The most padding, in bytes a second, and the least gap between two packets of it.
 const BUDGET: u64 = 32_000;
 const LEAST_GAP: Span = Span::millis(12);
+/// Each tick, while loss is likely but not yet sure: 11 kB/s.
+const MOST_BEATS: u8 = 5;
 /// Between tests of a link that loses data and passes the padding. A thin flow must still be repaired in 10 s.
 const BETWEEN_TESTS: Span = Span::secs(3);
 /// Loss that comes back this soon came back with the traffic, which may have waited a minute for its hold.
@@ -68,6 +70,8 @@ pub(crate) struct Health {
     shape: usize,
     /// Data has been lost since padding last left.
     untested: bool,
+    /// The last sample lost so much that few hellos will be echoed, and there is no verdict yet.
+    alarmed: bool,
     padding_sent: Time,
     neighbour_counts_padding: bool,
     /// When the link was last cleared of loss that padding never showed, and how often in a row it has been.
@@ -84,6 +88,7 @@ impl Health {
             return None;
         }
         self.recent = self.recent.scaled(0.98) + sample.all;
+        self.alarmed = !self.is_lossy() && sample.all.lost > 2.0 && sample.all.share() > BLACK / 2.0;
         if let Some(size) = sample.lost_size {
             let pursuing = self.untested || self.padding.is_suspect() || self.is_lossy();
             self.shape = if pursuing { self.shape.max(size) } else { size };
@@ -124,7 +129,7 @@ impl Health {
 
     fn forget_suspicion(&mut self) {
         [&mut self.all, &mut self.data, &mut self.padding].into_iter().for_each(Onset::forget_suspicion);
-        self.untested = false;
+        (self.untested, self.alarmed) = (false, false);
     }
 
     /// When the next packet of padding should leave.
@@ -149,9 +154,18 @@ impl Health {
         self.recovery.is_some()
     }
 
-    /// Whether more packets would help to tell how much the link loses.
-    pub fn wants_samples(&self) -> bool {
-        self.is_lossy() || self.all.is_suspect()
+    /// Whether hellos should be hurried, and answered at once.
+    pub fn is_alarmed(&self) -> bool {
+        self.alarmed
+    }
+
+    /// How many small packets to send in each tick without data, to tell how much the link loses.
+    pub fn beats_wanted(&self) -> u8 {
+        if !self.is_lossy() && self.all.is_likely(TOLERATED) {
+            MOST_BEATS
+        } else {
+            (self.is_lossy() || self.all.is_suspect()).into()
+        }
     }
 
     /// The share that is lost of the packets that fare worst. It is zero until that is sure, and has a dead band.

@@ -106,6 +106,11 @@ impl Onset {
         !self.samples.is_empty()
     }
 
+    /// Whether chance is already a poor explanation, so that it is worth many more packets to be sure.
+    pub fn is_likely(&self, allowed: f64) -> bool {
+        self.total.lost >= BURST as f64 && weight(self.total, allowed) >= SURE / 5.0
+    }
+
     /// The share lost so far, without the worst sample.
     pub fn suspected_share(&self) -> f64 {
         let worst = self.samples.iter().map(|it| it.1).max_by(|a, b| a.lost.total_cmp(&b.lost));

@@ -38,7 +38,7 @@ impl Tunnel {
 
     fn step(&mut self, loss: impl Fn(Shape) -> f64) {
         let (since, until) = (self.now, self.now + STEP);
-        let mut shapes = vec![Shape::Control; if self.health.wants_samples() { 9 } else { 1 }];
+        let mut shapes = vec![Shape::Control; 1 + 8 * usize::from(self.health.beats_wanted())];
         for &(size, rate) in self.flows.iter().filter(|_| !self.health.is_lossy()) {
             let count = |at: Time| (at.0 as f64 / 1e6 * rate) as usize;
             shapes.extend((count(since)..count(until)).map(|_| Shape::Data(size)));
