@@ -122,8 +122,10 @@ impl Epoch {
         if self.departures.len() == DEPARTURES {
             self.departures.pop_front();
         }
-        let sent = Sent { at: now, data, control: self.control_sent, padding: self.padding_sent };
-        self.departures.push_back((sent, capacity.departure(now, data, self.control_sent)));
+        let departure = capacity.departure(now, data, self.control_sent);
+        let (control, padding) = (self.control_sent, self.padding_sent);
+        self.departures
+            .push_back((Sent { at: now, data, control, padding, surplus: departure.padding }, departure));
     }
 
     /// Gives what was lost since an earlier hello, if this one tells.

@@ -33,7 +33,7 @@ impl HostDelay {
     /// Says whether the delay has changed.
     pub fn sample(&mut self, now: Time, waited: Waited) -> bool {
         if std::mem::replace(&mut self.overruns, waited.overruns) != waited.overruns {
-            self.overrun_until = now + Span::secs(1);
+            self.overran(now);
         }
         let (since, before) = *self.mark.get_or_insert((now, waited));
         let packets = waited.packets.wrapping_sub(before.packets);
@@ -51,6 +51,10 @@ impl HostDelay {
             self.delay = median;
         }
         self.delay != old
+    }
+
+    pub fn overran(&mut self, now: Time) {
+        self.overrun_until = now + Span::secs(1);
     }
 
     pub fn host(&self, now: Time) -> Host {

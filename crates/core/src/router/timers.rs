@@ -9,6 +9,8 @@ use crate::{Condition, DownReason, Event, LinkId, Meter, Metric, Span, Time};
 
 /// A tick this late means that this node was not running, so its neighbours' silence proves nothing.
 const STALL: Span = Span::millis(60);
+/// After a stall this long, the data that waited is too old to forward.
+const DROPS_DATA: Span = Span::secs(1);
 /// A leaving node goes once no data has passed for this long, or at the latest after the second span.
 const LEAVE_WHEN_QUIET: Span = Span::millis(600);
 const LEAVE_BY: Span = Span::millis(2500);
@@ -60,6 +62,9 @@ impl Router {
             return;
         }
         (self.next_tick, self.stalled_at) = (now, now);
+        if late >= DROPS_DATA {
+            self.host_delay.overran(now);
+        }
         for id in self.link_ids() {
             if paused {
                 // Every neighbour has given up on us by now.

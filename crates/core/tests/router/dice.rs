@@ -93,6 +93,7 @@ impl Dice {
             detail: self.maybe(|it| Detail {
                 distance: cost - Metric(it.up_to(1 << 20) as u32),
                 queue: Span(10) * it.up_to(1 << 30),
+                relay_delay: Span(10) * it.up_to(1 << 30),
             }),
         }
     }

@@ -56,7 +56,7 @@ const FULL_HOP: Hop = Hop {
     full: true,
     price: 4.0,
     window: Span::millis(64),
-    detail: Some(Detail { distance: Metric(7), queue: Span(50) }),
+    detail: Some(Detail { distance: Metric(7), queue: Span(50), relay_delay: Span(60) }),
     ..HOP
 };
 
@@ -163,7 +163,7 @@ fn messages() -> Vec<(Message, &'static str)> {
         ),
         (
             Message::Probe(homeward.into()),
-            "12 25 05 0009 0102 07 00 01 ac02 02 01 03 0102 09 8000 7f00 3e 03 0102 09 8000 7f00 7e00 02 8100 02 02 05",
+            "12 26 05 0009 0102 07 00 01 ac02 02 01 03 0102 09 8000 7f00 3e 03 0102 09 8000 7f00 7e00 02 8100 02 02 05 06",
         ),
         (notice(Body::Report(HOP)), "13 0f 0009 0102 40 00 01 03 0102 09 8000 7f00"),
         (notice(Body::Solicit { dest, hop: HOP }), "13 11 0009 0102 40 01 0102 01 03 0102 09 8000 7f00"),

@@ -121,9 +121,12 @@ impl Health {
         let allowed = TOLERATED.max(2.0 * self.loss());
         // Padding on a lossy link is the recovery's evidence, and moves its estimate both ways.
         let padding = sample.padding.filter(|_| !self.is_lossy()).unwrap_or_default();
-        [(&mut self.all, sample.all), (&mut self.data, sample.data), (&mut self.padding, padding)]
+        // It is sent to find holes, and slight loss of it is not worth more.
+        let by_padding = self.padding.sample(sample.since, padding, FAILURE);
+        [(&mut self.all, sample.all), (&mut self.data, sample.data)]
             .into_iter()
             .filter_map(|(onset, tally)| onset.sample(sample.since, tally, allowed))
+            .chain(by_padding)
             .max_by(|a, b| a.seen.share().total_cmp(&b.seen.share()))
     }
 

@@ -58,6 +58,8 @@ pub(crate) struct Sent {
     /// All but data.
     pub control: u64,
     pub padding: u32,
+    /// Trains and filler, which overload the tunnel on purpose.
+    pub surplus: u64,
 }
 
 /// A hello of ours, with its echo.
@@ -94,13 +96,17 @@ impl Sample {
 }
 
 impl Mark {
-    /// Gives the sample from here to `next`, and moves there, unless that is too near.
+    /// Gives the sample from here to `next`, and moves there, unless that is too near. A time in which we
+    /// overloaded the tunnel on purpose gives none.
     pub fn advance(&mut self, next: Mark) -> Option<Sample> {
         let (Mark(earlier, echoed), Mark(sent, echo)) = (*self, next);
         if sent.at - earlier.at < SHORTEST {
             return None;
         }
         *self = next;
+        if sent.surplus != earlier.surplus {
+            return None;
+        }
         let tally = |sent: f64, before: u32, after: u32| {
             Tally::new(sent, sent - f64::from(after.wrapping_sub(before)))
         };
@@ -137,11 +143,11 @@ mod tests {
     /// Each argument is what was sent and what arrived. Data is given as the sizes of its packets.
     fn sample(data: [&[u64]; 2], control: [u32; 2], padding: [u32; 2]) -> Sample {
         let [sent, arrived] = data.map(|it| Count { packets: it.len() as u64, bytes: it.iter().sum() });
-        let start = Sent { at: Time(0), data: Count::default(), control: 0, padding: 0 };
+        let start = Sent { at: Time(0), data: Count::default(), control: 0, padding: 0, surplus: 0 };
         let echo = Echo { stamp: 0, arrived: 0, packets: u32::MAX, volume: u32::MAX, padding: Some(0) };
         let control_sent = u64::from(control[0] + padding[0]);
         let next = Mark(
-            Sent { at: Time(200_000), data: sent, control: control_sent, padding: padding[0] },
+            Sent { at: Time(200_000), data: sent, control: control_sent, padding: padding[0], surplus: 0 },
             Echo {
                 packets: (arrived.packets as u32 + control[1] + padding[1]).wrapping_sub(1),
                 volume: ((arrived.bytes / Echo::UNIT) as u32).wrapping_sub(1),
