@@ -6,6 +6,7 @@ mod pacing;
 mod room;
 mod sabotage;
 mod search;
+mod shipped;
 mod underlay;
 
 use neap_judge::Report;
