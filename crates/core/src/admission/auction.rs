@@ -11,7 +11,7 @@ const GROWTH_THAT_EXCUSES: f64 = 0.07;
 pub(super) struct Outcome {
     /// For each offer, the rate and the number of flows that are to leave.
     pub released: Vec<(Rate, u16)>,
-    /// The harm of the last lot taken, and whether that was enough.
+    /// The mean harm of what was taken, and whether that was enough.
     pub price: f64,
     pub cleared: bool,
 }
@@ -38,15 +38,17 @@ pub(super) fn shed(hop: &Hop, mut excess: Rate, share: f64, offers: &[Offer]) ->
         excess += sum(|offer| offer.hidden).max(sum(|offer| offer.sending) - hop.firm);
     }
     let mut outcome = Outcome { released: vec![(0.0, 0); offers.len()], price: 0.0, cleared: false };
+    let (mut sum, mut weight) = (0.0, 0.0);
     for (at, lot) in lots {
         if excess > 0.0 {
             let each = lot.rate / f64::from(lot.flows);
             let flows = (excess / each).ceil().min(lot.flows.into());
             outcome.released[at].0 += flows * each;
-            (excess, outcome.price) = (excess - flows * each, outcome.price.max(lot.value));
+            (sum, weight) = (sum + flows * each * lot.value, weight + flows * each);
+            excess -= flows * each;
         }
     }
-    Outcome { cleared: excess <= 0.0, ..outcome }
+    Outcome { price: sum / weight.max(1e-9), cleared: excess <= 0.0, ..outcome }
 }
 
 /// Lets bulk flows go to where they are worth more, the best first.
@@ -85,7 +87,10 @@ mod tests {
     fn just_the_excess_leaves_in_whole_flows_and_least_harm_first() {
         let outcome =
             shed(&hop(100.0, 0), 13.0, 1.0, &[offer(20.0, 10, 5.0), offer(8.0, 1, 1.0), offer(30.0, 1, 9.0)]);
-        assert_eq!((rates(&outcome), outcome.price, outcome.cleared), (vec![6.0, 8.0, 0.0], 5.0, true));
+        assert_eq!(
+            (rates(&outcome), outcome.price, outcome.cleared),
+            (vec![6.0, 8.0, 0.0], 38.0 / 14.0, true)
+        );
     }
 
     #[test]

@@ -7,8 +7,10 @@ use std::collections::VecDeque;
 
 use crate::{NodeId, Rate, Span, Time};
 
-/// Long enough for the ingress to finish, and for its traffic to show in the load.
-const LIFETIME: Span = Span::millis(2500);
+/// Long enough for the ingress to finish, and for its traffic to show in the load. A release that is not taken up
+/// prolongs an overload, so it is trusted for less.
+const RISE_LASTS: Span = Span::millis(2500);
+const FALL_LASTS: Span = Span::millis(1500);
 const MOST_ENTRIES: usize = 8192;
 
 /// An ingress, and its own name for the agreement.
@@ -53,7 +55,12 @@ impl Ledger {
     }
 
     pub fn enter(&mut self, now: Time, key: Key, before: f64, change: f64) {
-        self.0.push_back(Entry { key, change, before, until: now + LIFETIME });
+        self.0.push_back(Entry {
+            key,
+            change,
+            before,
+            until: now + if change < 0.0 { FALL_LASTS } else { RISE_LASTS },
+        });
     }
 
     /// Shrinks the latest agreement of that name to this size.
@@ -83,7 +90,7 @@ mod tests {
         assert_eq!([50.0, 60.0, 80.0, 90.0].map(|load| ledger.highest(load)), [80.0, 80.0, 80.0, 90.0]);
         ledger.amend((NodeId(2), 0), 5.0);
         assert_eq!(ledger.highest(50.0), 65.0);
-        ledger.expire(Time(1) + LIFETIME);
+        ledger.expire(Time(1) + RISE_LASTS);
         assert_eq!(ledger.highest(50.0), 50.0);
     }
 }

@@ -13,7 +13,7 @@ mod relay;
 pub(crate) mod room;
 mod shedding;
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use smallvec::SmallVec;
 
@@ -77,60 +77,58 @@ impl Admission {
 
     /// Follows each queue's load, and has those that are full ask for offers.
     pub fn tick(&mut self, node: &mut Node<'_>) {
-        let now = node.now;
-        let mut busy: BTreeMap<Queue, SmallVec<[LinkId; 4]>> = BTreeMap::new();
-        for link in node.link_ids() {
-            for (queue, usage) in queues(node, link) {
-                if Account::is_needed_for(&usage) || self.accounts.contains_key(&queue) {
-                    self.accounts
-                        .entry(queue)
-                        .or_insert_with(|| Account::new(now, usage))
-                        .observe(now, usage);
-                    busy.entry(queue).or_default().push(link);
-                }
+        let (now, mut busy) = (node.now, BTreeSet::new());
+        for (queue, usage) in node.link_ids().flat_map(|link| queues(node, link)) {
+            if (Account::is_needed_for(&usage) || self.accounts.contains_key(&queue)) && busy.insert(queue) {
+                self.accounts.entry(queue).or_insert_with(|| Account::new(now, usage)).observe(now, usage);
             }
         }
-        self.accounts.retain(|queue, account| busy.contains_key(queue) && account.is_needed());
+        self.accounts.retain(|queue, account| busy.contains(queue) && account.is_needed());
         self.rounds.retain(|queue, _| self.accounts.contains_key(queue));
-        let sheds = node.routes.law.detours;
-        for (&queue, account) in self.accounts.iter().filter(|_| sheds) {
-            let state = account.describe_staying(Hop::dead(node.me(), LinkId(0)));
-            if self.rounds.entry(queue).or_default().is_due(now, &state) {
-                let mut senders = Vec::new();
-                for &link in &busy[&queue] {
-                    let hop = self.describe(node, link).1;
-                    senders.extend(node.senders(link).iter().map(|&sender| (sender, hop)));
-                }
-                self.rounds.entry(queue).or_default().solicit(node, &state, account.excess(), senders);
-            }
+        for queue in busy {
+            self.begin_round(node, queue, false);
         }
         self.resume_claims(node);
     }
 
-    /// Ends the rounds that are due.
-    pub fn close_rounds(&mut self, node: &mut Node<'_>) {
+    /// Asks for offers if the queue needs them, and has rested or is being `prompted` by one.
+    fn begin_round(&mut self, node: &mut Node<'_>, queue: Queue, prompted: bool) {
+        let Some(account) = self.accounts.get(&queue).filter(|_| node.routes.law.detours) else { return };
+        let (state, excess) = (account.describe_staying(Hop::dead(node.me(), LinkId(0))), account.excess());
+        if !self.rounds.entry(queue).or_default().is_due(node.now, &state, prompted) {
+            return;
+        }
+        let mut senders = Vec::new();
+        for link in node.link_ids() {
+            if queues(node, link).iter().any(|it| it.0 == queue) {
+                let hop = self.describe(node, link).1;
+                senders.extend(node.senders(link).iter().map(|&sender| (sender, hop)));
+            }
+        }
+        self.rounds.entry(queue).or_default().solicit(node, &state, excess, senders);
+    }
+
+    pub fn hold_auctions(&mut self, node: &mut Node<'_>) {
         for (queue, round) in &mut self.rounds {
             if let Some(account) = self.accounts.get_mut(queue).filter(|_| round.deadline() <= node.now) {
                 let state = account.describe_staying(Hop::dead(node.me(), LinkId(0)));
-                round.close(node, account, &state);
+                round.hold_auction(node, account, &state);
             }
         }
     }
 
-    pub fn hear_offer(&mut self, node: &mut Node<'_>, ingress: NodeId, offer: Offer) {
-        // The round that asked for it, if one is open.
-        let open = queues(node, offer.link)
-            .into_iter()
-            .map(|it| it.0)
-            .find(|queue| self.rounds.get(queue).is_some_and(|round| round.deadline() != Time::NEVER));
-        let (tightest, hop) = self.describe(node, offer.link);
-        match open.or(tightest).filter(|queue| self.accounts.contains_key(queue)) {
-            Some(queue) => {
-                let taken = self.rounds.entry(queue).or_default().hear(node.now, &hop, ingress, offer);
-                node.routes.counters.overflows += u64::from(!taken);
-            }
-            None => shedding::refuse(node, ingress, &offer),
+    pub fn hear_offer(&mut self, node: &mut Node<'_>, ingress: NodeId, mut offer: Offer) {
+        // A route that is about to spend its hold on another tunnel's account offers this one its flows unasked.
+        if let Some(queue) = self.describe(node, offer.link).0.filter(|_| !offer.lots.is_empty()) {
+            self.begin_round(node, queue, true);
         }
+        for (queue, _) in queues(node, offer.link) {
+            if let Some(round) = self.rounds.get_mut(&queue) {
+                let Err(unheard) = round.hear(ingress, offer) else { return };
+                offer = unheard;
+            }
+        }
+        shedding::refuse(node, ingress, &offer);
     }
 
     pub fn amend_release(

@@ -12,7 +12,9 @@ use crate::wire::{Body, Claim, Class, Detail, Hop, MAX_HOPS, Probe, Purpose};
 use crate::{LinkId, Metric, NodeId, Rate, Span, Time};
 
 /// How long a claim waits for a measurement.
-const MEASURED_WITHIN: Span = Span::millis(1500);
+const MEASURED_WITHIN: Span = Span::millis(1200);
+/// After this much of that wait, part of what it asks for will do.
+const WHOLE_WITHIN: Span = Span::millis(250);
 /// What the waiting claims may hold in all: some 4,000 of a few hops, or 300 of the longest.
 const MOST_WAITING_BYTES: usize = 2 << 20;
 /// How long an ingress is remembered after its last probe.
@@ -38,7 +40,8 @@ impl Admission {
         let by_vector = probe.ahead.is_empty();
         let link = probe.ahead.pop().or_else(|| node.routes.table.next_hop(probe.dest));
         let Some(link) = link.filter(|_| node.routes.table.transit || !relaying) else {
-            probe.hops.push(Hop::dead(node.me(), link.unwrap_or(LinkId(u16::MAX))));
+            let link = link.unwrap_or(LinkId(u16::MAX));
+            probe.hops.push(Hop { window: node.window(link), ..Hop::dead(node.me(), link) });
             return node.send_home(probe);
         };
         let mut hop = self.describe(node, link).1;
@@ -95,14 +98,15 @@ impl Admission {
         let (now, queues) = (node.now, queues(node, link));
         let mut hop = self.describe(node, link).1;
         if !hop.measured && granted(&hop, claim) < claim.rate {
-            if now < latest
-                && self.waiting_bytes < MOST_WAITING_BYTES
-                && queues.iter().any(|it| it.1.measuring)
-            {
+            let will_do = granted(&hop, claim) > 0.0 && latest - now < MEASURED_WITHIN - WHOLE_WITHIN;
+            let may_wait = now < latest && self.waiting_bytes < MOST_WAITING_BYTES;
+            if may_wait && !will_do && queues.iter().any(|it| it.1.measuring) {
                 return self.wait(latest, link, probe);
             }
             // A lower bound is no reason to go on losing traffic elsewhere.
-            hop.capacity = if claim.pressing { Rate::INFINITY } else { hop.capacity * 2.0 };
+            if claim.pressing && !will_do {
+                hop.capacity = 2.0 * hop.capacity.max(hop.firm + claim.least);
+            }
         }
         claim.rate = granted(&hop, claim);
         for &(queue, usage) in &queues {
@@ -113,7 +117,7 @@ impl Admission {
         }
         if claim.rate == 0.0 {
             // The ingress is to take the capacity that refused it at its word.
-            probe.hops.push(Hop { measured: true, capacity: hop.capacity.min(1e15), ..hop });
+            probe.hops.push(Hop { measured: true, ..hop });
             return node.send_home(probe);
         }
         for (queue, _) in queues {
@@ -131,11 +135,7 @@ impl Admission {
     pub(super) fn resume_claims(&mut self, node: &mut Node<'_>) {
         self.waiting_bytes = 0;
         for (latest, link, probe) in std::mem::take(&mut self.waiting) {
-            if node.now < latest && node.usage(link).is_some_and(|usage| usage.measuring) {
-                self.wait(latest, link, probe);
-            } else {
-                self.claim(node, latest, link, probe);
-            }
+            self.claim(node, latest, link, probe);
         }
     }
 

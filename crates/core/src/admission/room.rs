@@ -15,8 +15,8 @@ pub(crate) const FULL: f64 = 0.92;
 /// A shortcut that gains this many times the price may fill a tunnel this far.
 const OUTBID: f64 = 1.5;
 const PREEMPT: f64 = 0.935;
-/// In microseconds for each percent of the capacity, on a tunnel that has never shed.
-const UNTRIED_PRICE: f64 = 1_000.0;
+/// In microseconds for each percent of the capacity. A smaller gain is not worth another flow's move.
+const LEAST_PRICE: f64 = 1_000.0;
 /// Traffic that has nowhere else to go may fill a tunnel this far, whose own flows then make way.
 pub(crate) const BRIM: f64 = 0.96;
 /// Above this, traffic is lost or about to be.
@@ -44,7 +44,7 @@ impl Hop {
     /// Whoever comes first fills a tunnel, so a large flow with a short detour could keep out dozens of small ones with
     /// long detours. Those may overfill it a little. It then sheds again, least harm first, and its price rises to that harm.
     pub(crate) fn ceiling(&self, pressing: bool, gain: f64) -> f64 {
-        let price = if self.price > 0.0 { self.price } else { UNTRIED_PRICE * 1e8 / self.capacity };
+        let price = self.price.max(LEAST_PRICE * 1e8 / self.capacity);
         match () {
             () if pressing => BRIM,
             () if gain > OUTBID * price => PREEMPT,

@@ -1,4 +1,7 @@
 //! The rounds in which a full queue asks its heaviest senders for offers, and answers them.
+//!
+//! Those who answer first are the nearest, not the least harmed. So a round waits for all. While traffic is being lost
+//! it also holds early auctions, which release only as much of the excess as the answers so far stand for.
 
 use std::collections::BTreeMap;
 
@@ -11,11 +14,11 @@ use crate::{NodeId, Rate, Sender, Span, Time};
 /// Senders are asked until they carry this many times the excess, so that there is a choice.
 const CHOICE: f64 = 12.0;
 const MOST_ASKED: usize = 4096;
-/// How long offers are gathered, unless all have come: while traffic is being lost, and while it is not.
-const HASTY_ROUND: Span = Span::millis(800);
-const CAREFUL_ROUND: Span = Span::millis(1200);
+/// How long a round waits for answers, and how long between its early auctions.
+const ROUND: Span = Span::millis(1500);
+const EARLY_EVERY: Span = Span::millis(250);
 /// A sender that had nothing to offer is passed over for this long, so that the next round reaches lighter ones.
-const PASS_OVER: Span = Span::secs(2);
+const PASS_OVER: Span = Span::millis(1200);
 /// The rest after a round. It doubles while rounds release nothing, up to the limit for firm load or that for bulk.
 const FIRST_REST: Span = Span::millis(100);
 const LONGEST_REST: Span = Span::secs(2);
@@ -24,94 +27,122 @@ const LONGEST_BULK_REST: Span = Span::secs(12);
 /// An ingress and a destination.
 type Route = (NodeId, NodeId);
 
+#[derive(Clone, Debug)]
+struct Round {
+    next_auction: Time,
+    closes: Time,
+    /// What each sender carries that has yet to answer, and what those do that have since the last auction.
+    awaited: BTreeMap<Route, Rate>,
+    answered: Rate,
+    offers: BTreeMap<Route, Offer>,
+    relieved: bool,
+}
+
 #[derive(Clone, Debug, Default)]
 pub(super) struct Shedding {
-    /// When the present round closes, if there is one.
-    closes: Option<Time>,
-    /// What each sender carries that has yet to answer, and what all that were asked do.
-    awaited: BTreeMap<Route, Rate>,
-    asked: Rate,
-    offers: BTreeMap<Route, Offer>,
+    round: Option<Round>,
     passed_over: BTreeMap<Route, Time>,
     closed: Time,
     rest: Span,
 }
 
 impl Shedding {
+    /// When [`Self::hold_auction`] is due.
     pub fn deadline(&self) -> Time {
-        self.closes.map_or(Time::NEVER, |closes| if self.awaited.is_empty() { Time(0) } else { closes })
+        let due = |round: &Round| if round.awaited.is_empty() { Time(0) } else { round.next_auction };
+        self.round.as_ref().map_or(Time::NEVER, due)
     }
 
     /// Whether a round should begin on a queue in this state.
-    pub fn is_due(&self, now: Time, hop: &Hop) -> bool {
+    pub fn is_due(&self, now: Time, hop: &Hop, prompted: bool) -> bool {
         let rest = if hop.full { self.rest.min(LONGEST_REST) } else { self.rest.max(LONGEST_REST) };
-        self.closes.is_none() && (hop.full || hop.is_crowded()) && now - self.closed >= rest
-    }
-
-    fn open(&mut self, now: Time, hop: &Hop) {
-        self.closes.get_or_insert(now + if hop.is_overflowing() { HASTY_ROUND } else { CAREFUL_ROUND });
+        self.round.is_none()
+            && (hop.full || hop.is_crowded())
+            && (now - self.closed >= rest || prompted && hop.full && now - self.closed >= FIRST_REST)
     }
 
     /// Begins a round. Each sender comes with the link that it uses, as that is now.
     pub fn solicit(&mut self, node: &mut Node<'_>, hop: &Hop, excess: Rate, mut senders: Vec<(Sender, Hop)>) {
-        self.open(node.now, hop);
-        self.passed_over.retain(|_, until| node.now < *until);
+        let now = node.now;
+        self.passed_over.retain(|_, until| now < *until);
+        if senders.iter().all(|(sender, _)| self.passed_over.contains_key(&(sender.ingress, sender.dest))) {
+            self.passed_over.clear();
+        }
         senders.retain(|(sender, _)| !self.passed_over.contains_key(&(sender.ingress, sender.dest)));
         senders.sort_by(|a, b| b.0.rate.total_cmp(&a.0.rate));
-        let mut wanted = CHOICE * excess + hop.bulk;
+        let (mut wanted, mut awaited) = (CHOICE * excess + hop.bulk, BTreeMap::new());
         for (Sender { ingress, dest, rate }, hop) in senders.into_iter().take(MOST_ASKED) {
-            if wanted > 0.0 && self.awaited.insert((ingress, dest), rate).is_none() {
-                (wanted, self.asked) = (wanted - rate, self.asked + rate);
-                self.passed_over.insert((ingress, dest), node.now + PASS_OVER);
+            if wanted > 0.0 && awaited.insert((ingress, dest), rate).is_none() {
+                wanted -= rate;
                 node.notify(ingress, Body::Solicit { dest, hop });
             }
         }
+        let (next_auction, closes) = (now + EARLY_EVERY, now + ROUND);
+        self.round = Some(Round {
+            next_auction,
+            closes,
+            awaited,
+            answered: 0.0,
+            offers: BTreeMap::new(),
+            relieved: false,
+        });
     }
 
-    /// Takes an offer, asked for or not. False if there is no room for it.
-    pub fn hear(&mut self, now: Time, hop: &Hop, ingress: NodeId, offer: Offer) -> bool {
-        self.open(now, hop);
-        self.awaited.remove(&(ingress, offer.dest));
-        let fits = self.offers.len() < MOST_ASKED;
-        if fits {
-            self.offers.insert((ingress, offer.dest), offer);
+    /// Takes an offer, asked for or not. It is given back if there is no round, or no room in it.
+    pub fn hear(&mut self, ingress: NodeId, offer: Offer) -> Result<(), Offer> {
+        let Some(round) = self.round.as_mut().filter(|round| round.offers.len() < 2 * MOST_ASKED) else {
+            return Err(offer);
+        };
+        round.answered += round.awaited.remove(&(ingress, offer.dest)).unwrap_or(0.0);
+        round.offers.insert((ingress, offer.dest), offer);
+        Ok(())
+    }
+
+    /// `hop` describes the queue as it will be for the flows that stay.
+    pub fn hold_auction(&mut self, node: &mut Node<'_>, account: &mut Account, hop: &Hop) {
+        let (now, Some(round)) = (node.now, &mut self.round) else { return };
+        let last = round.awaited.is_empty() || now >= round.closes;
+        round.next_auction = round.closes.min(now + EARLY_EVERY);
+        if !last && !hop.is_overflowing() {
+            return;
         }
-        fits
-    }
-
-    /// Ends the round. `hop` describes the queue as it will be for the flows that stay.
-    pub fn close(&mut self, node: &mut Node<'_>, account: &mut Account, hop: &Hop) {
-        let (routes, offers): (Vec<_>, Vec<_>) = std::mem::take(&mut self.offers).into_iter().unzip();
-        // Those who answer first are the nearest, not the least harmed. So they give only their share of the excess.
-        let unanswered = std::mem::take(&mut self.awaited).into_values().sum::<Rate>();
-        let share = 1.0 - unanswered / std::mem::take(&mut self.asked).max(1.0);
+        let answered = std::mem::take(&mut round.answered);
+        let share =
+            if last { 1.0 } else { answered / (answered + round.awaited.values().sum::<Rate>()).max(1.0) };
+        let (routes, offers): (Vec<_>, Vec<_>) = std::mem::take(&mut round.offers).into_iter().unzip();
         let mut outcome = auction::shed(hop, account.excess(), share, &offers);
-        auction::spread(hop, &offers, &mut outcome);
+        if last {
+            auction::spread(hop, &offers, &mut outcome);
+        }
         if outcome.price > 0.0 {
             account.price = outcome.price;
         }
         let price = if outcome.cleared { outcome.price } else { 0.0 };
-        let mut relieved = false;
         for ((route, offer), released) in routes.into_iter().zip(offers).zip(outcome.released) {
-            if offer.lots.is_empty() {
-                continue;
+            if released.0 > 0.0 && account.can_agree() {
+                account.release(now, (route.0, route.1.0), released);
+                round.relieved = true;
+                let release = Release { link: offer.link, dest: offer.dest, rate: released.0, price };
+                node.notify(route.0, Body::Release(release));
+            } else if !last {
+                round.offers.insert(route, offer);
+            } else {
+                if offer.lots.is_empty() || offer.growth.is_some() {
+                    self.passed_over.insert(route, now + PASS_OVER);
+                }
+                refuse(node, route.0, &offer);
             }
-            let rate = if account.can_agree() { released.0 } else { 0.0 };
-            if rate > 0.0 {
-                account.release(node.now, (route.0, route.1.0), released);
-                relieved = true;
-            }
-            if rate > 0.0 || offer.growth.is_none() {
-                self.passed_over.remove(&route);
-            }
-            node.notify(route.0, Body::Release(Release { link: offer.link, dest: offer.dest, rate, price }));
         }
-        self.rest = if relieved { FIRST_REST } else { (self.rest * 2).clamp(FIRST_REST, LONGEST_BULK_REST) };
-        (self.closes, self.closed) = (None, node.now);
+        if let Some(Round { awaited, relieved, .. }) = self.round.take_if(|_| last) {
+            self.passed_over.extend(awaited.into_keys().map(|route| (route, now + ROUND + PASS_OVER)));
+            self.rest =
+                if relieved { FIRST_REST } else { (self.rest * 2).clamp(FIRST_REST, LONGEST_BULK_REST) };
+            self.closed = now;
+        }
     }
 }
 
-/// Answers an offer for a tunnel that wants nothing to leave.
+/// Answers an offer of which nothing is to leave.
 pub(super) fn refuse(node: &mut Node<'_>, ingress: NodeId, offer: &Offer) {
     if !offer.lots.is_empty() {
         node.notify(

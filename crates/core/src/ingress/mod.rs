@@ -86,7 +86,7 @@ impl Entry {
             };
             let slowest = flows.iter().map(|flow| present(flow.path)).max().unwrap_or_default();
             let shortest = cx.map.graph(node.me()).distance(route.dest);
-            let (held, urgent) = (route.held_for(node), slowest.0 / 9 > shortest.0 / 5);
+            let (held, urgent) = (node.routes.hold_left(now, route.dest), slowest.0 / 9 > shortest.0 / 5);
             let review =
                 shortest < worth_taking(slowest) && slowest.is_finite() && self.negotiation.is_none();
             let rested = now - self.reviewed >= if urgent { SLOWEST_REFRESH / 2 } else { REVIEW_EVERY };
@@ -179,7 +179,7 @@ impl Ingress {
     }
 
     pub fn hear_probe(&mut self, node: &mut Node<'_>, probe: &Probe) {
-        let Some(sent) = self.cx.probes.answered(node.now, probe) else { return };
+        let Some(sent) = self.cx.probes.answered(probe) else { return };
         if probe.purpose == Purpose::Trace {
             let hops = probe.hops.iter().copied().filter(|hop| hop.cost.is_finite()).collect();
             self.traces.extend(sent.path.map(|path| ((sent.dest, path), (node.now, Some(hops)))));
@@ -193,7 +193,8 @@ impl Ingress {
 
     pub fn hear_report(&mut self, node: &mut Node<'_>, owner: NodeId, hop: Hop) {
         self.cx.probes.reports.learn(node.now, owner, hop);
-        self.entries.values_mut().for_each(|entry| entry.route.hear_report(node, owner, &hop));
+        let since = Time(node.now.0.saturating_sub(NOTICE_TAKES.0));
+        self.entries.values_mut().for_each(|entry| entry.route.hear_report(node, since, owner, &hop));
     }
 
     pub fn hear_solicit(&mut self, node: &mut Node<'_>, owner: NodeId, dest: NodeId, hop: Hop) {
@@ -204,8 +205,9 @@ impl Ingress {
                 route.excuse(node.now + (hop.window - NOTICE_TAKES));
                 // A route on hold may yet be excused from an overflow, which only the survey and the owner can tell.
                 if route.held_for(node) == Span::ZERO || hop.is_overflowing() {
-                    let negotiation =
-                        negotiation.get_or_insert_with(|| Negotiation::begin(node, cx, route, None));
+                    let negotiation = negotiation.get_or_insert_with(|| {
+                        Negotiation::solicited_by(node, cx, route, (owner, hop.link), &hop)
+                    });
                     taken = negotiation.solicited(node, cx, route, (owner, hop.link));
                 }
             });
@@ -218,7 +220,7 @@ impl Ingress {
     pub fn hear_release(&mut self, node: &mut Node<'_>, owner: NodeId, release: Release) {
         let Release { link, dest, rate, .. } = release;
         let negotiation = self.entries.get_mut(&dest).and_then(|entry| entry.negotiation.as_mut());
-        if negotiation.is_some_and(|it| it.released((owner, link), release)) {
+        if negotiation.is_some_and(|it| it.released(node.now, (owner, link), release)) {
             self.with(node, dest, |_, _, _| {});
         } else if rate > 0.0 {
             node.notify(owner, Body::Amend { link, dest, rate: 0.0 });

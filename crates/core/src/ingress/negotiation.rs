@@ -24,6 +24,9 @@ const ANSWERED_WITHIN: Span = Span::secs(3);
 const CLAIMS_FOR: Span = Span::millis(1800);
 /// A path that was probed this recently is not probed again.
 const FRESH: Span = Span::millis(500);
+/// How long a second negotiation takes, and how long a hasty one waits for more releases after the first.
+const CORRECTED_WITHIN: Span = Span::secs(3);
+const OTHER_RELEASES_WITHIN: Span = Span::millis(50);
 /// Rounds of queries before an offer. While traffic is being lost there is only the one beside the survey.
 const MOST_QUERIES: u8 = 3;
 /// A flow that finds its detour taken may accept this many times the harm at which the auction cleared.
@@ -67,6 +70,8 @@ pub(super) struct Negotiation {
     offers: BTreeMap<Tunnel, (bool, Option<Release>)>,
     /// The offers said that the route is on hold, so a release is an excuse.
     held: bool,
+    /// Traffic is being lost, and the route is excused for long enough to put a mistake right.
+    hasty: bool,
     secured: Vec<(Move, Vec<Hop>)>,
 }
 
@@ -80,6 +85,23 @@ impl Negotiation {
             Reroute { link, ticket, hops: None, granted: false }
         });
         Self::new(node, tickets, reroute)
+    }
+
+    /// Answers a tunnel that is in this state.
+    pub fn solicited_by(
+        node: &mut Node<'_>,
+        cx: &mut Context,
+        route: &mut Route,
+        tunnel: Tunnel,
+        hop: &Hop,
+    ) -> Self {
+        // A survey would have to cross the overflowing tunnel. While a mistake can be put right, the map will do.
+        let hasty = hop.is_overflowing() && route.excused_for(node) > CORRECTED_WITHIN;
+        if hasty && route.guess_vector(&cx.map.graph(node.me()), tunnel) {
+            Self { hasty, solicitors: [tunnel].into(), ..Self::new(node, BTreeSet::new(), None) }
+        } else {
+            Self { hasty, ..Self::begin(node, cx, route, None) }
+        }
     }
 
     /// Looks for shortcuts. A detour's tunnels are known, so only the vector's may need a survey.
@@ -101,6 +123,7 @@ impl Negotiation {
             solicitors: BTreeSet::new(),
             offers: BTreeMap::new(),
             held: false,
+            hasty: false,
             secured: Vec::new(),
         }
     }
@@ -141,7 +164,10 @@ impl Negotiation {
         true
     }
 
-    pub fn released(&mut self, tunnel: Tunnel, release: Release) -> bool {
+    pub fn released(&mut self, now: Time, tunnel: Tunnel, release: Release) -> bool {
+        if self.hasty && release.rate > 0.0 && self.stage == Stage::Offering {
+            self.deadline = self.deadline.min(now + OTHER_RELEASES_WITHIN);
+        }
         let offer = self.offers.get_mut(&tunnel).filter(|_| self.stage == Stage::Offering);
         offer.map(|offer| offer.1 = Some(release)).is_some()
     }
@@ -302,7 +328,11 @@ impl Negotiation {
             released(false).map(|(tunnel, rate, it)| (tunnel, (rate, most_harm(tunnel, it)))).collect(),
         );
         planner.spread(released(true).map(|(tunnel, rate, _)| (tunnel, rate)).collect());
-        if !self.held {
+        if !self.held
+            && (!planner.moves.is_empty()
+                || !secured.is_empty()
+                || node.routes.hold_left(node.now, route.dest) == Span::ZERO)
+        {
             planner.shorten();
         }
         let mut moves = planner.moves;
@@ -329,7 +359,11 @@ impl Negotiation {
         self.secured.retain(|(it, _)| route.paths.contains_key(&it.flow.path));
         let changed = match &self.reroute {
             Some(reroute) => node.routes.switch(node.now, route.dest, reroute.link),
-            None => !self.secured.is_empty() && (self.held || route.spend_hold(node)),
+            None if self.secured.iter().any(|it| !it.0.relieves.is_empty()) => {
+                self.held || route.spend_hold(node)
+            }
+            // Shortcuts can wait, so they ask for no excuse, which may rest on a wrong guess at a change of topology.
+            None => !self.secured.is_empty() && node.routes.begin_hold(node.now, route.dest),
         };
         if let Some(reroute) = self.reroute.as_ref().filter(|_| changed) {
             route.confirm(node, PathId::VECTOR, node.now, reroute.hops.as_deref().unwrap_or_default());

@@ -39,9 +39,11 @@ impl Reports {
         self.0.get(&tunnel).map(|report| &report.0)
     }
 
-    pub fn learn(&mut self, now: Time, owner: NodeId, hop: Hop) {
-        if self.0.len() < MOST_REPORTS {
-            self.0.insert((owner, hop.link), (hop, now));
+    /// Takes a report that was made no earlier than `since`, unless a later one has overtaken it.
+    pub fn learn(&mut self, since: Time, owner: NodeId, hop: Hop) {
+        if self.0.len() < MOST_REPORTS && self.0.get(&(owner, hop.link)).is_none_or(|known| known.1 <= since)
+        {
+            self.0.insert((owner, hop.link), (hop, since));
         }
     }
 }
@@ -81,10 +83,10 @@ impl Probes {
     }
 
     /// Learns from a probe that has come home, if it is one of ours.
-    pub fn answered(&mut self, now: Time, probe: &Probe) -> Option<Sent> {
+    pub fn answered(&mut self, probe: &Probe) -> Option<Sent> {
         let sent = self.out.remove(&probe.ticket).filter(|sent| sent.dest == probe.dest)?;
         for (step, &hop) in steps(probe.ingress, &probe.hops).iter().zip(&probe.hops) {
-            self.reports.learn(now, step.tunnel.0, hop);
+            self.reports.learn(sent.at, step.tunnel.0, hop);
         }
         Some(sent)
     }

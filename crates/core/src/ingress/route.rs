@@ -6,9 +6,8 @@ use super::plan::{Move, crosses};
 use super::probes::{Probes, is_same, links, steps};
 use crate::admission::has_jumped;
 use crate::link::LAST_RESORT;
-use crate::map::{Step, Tunnel, length};
+use crate::map::{Graph, Step, Tunnel, length};
 use crate::node::Node;
-use crate::routes::SETTLING;
 use crate::wire::{Hop, Purpose};
 use crate::{Cause, DetourView, Detours, Event, Flow, FlowId, Metric, NodeId, PathId, Rate, Span, Time};
 
@@ -84,9 +83,29 @@ impl Route {
         self.excused_until = self.excused_until.max(until);
     }
 
+    pub fn excused_for(&self, node: &Node<'_>) -> Span {
+        (self.excused_until - node.now).max(node.routes.window(node.now, self.dest))
+    }
+
+    /// Takes the map's shortest path for the vector's, if that is needed to explain why the route crosses the tunnel.
+    /// False if the tunnel is on none of the paths even so.
+    pub fn guess_vector(&mut self, graph: &Graph, tunnel: Tunnel) -> bool {
+        if self.paths.values().any(|path| crosses(&path.steps, tunnel)) {
+            return true;
+        }
+        let guess = graph.shortest(self.dest, Metric::INFINITE, |step| Some(step.cost));
+        let Some(steps) = guess.filter(|path| crosses(path, tunnel)) else { return false };
+        self.paths.entry(PathId::VECTOR).and_modify(|path| (path.steps, path.hops) = (steps, Vec::new()));
+        true
+    }
+
     /// How long the hold forbids a change.
     pub fn held_for(&self, node: &Node<'_>) -> Span {
-        if node.now < self.excused_until { Span::ZERO } else { node.routes.held_for(node.now, self.dest) }
+        if self.excused_for(node) > Span::ZERO {
+            Span::ZERO
+        } else {
+            node.routes.hold_left(node.now, self.dest)
+        }
     }
 
     /// Takes the route's one optional change, unless the hold forbids it.
@@ -136,31 +155,33 @@ impl Route {
         let seen = steps(node.me(), hops);
         let whole = length(&seen).is_finite() && seen.last().is_some_and(|last| last.to == self.dest);
         if id == PathId::VECTOR {
-            (path.steps, path.hops) = if whole { (seen.clone(), hops.to_vec()) } else { Default::default() };
+            (path.steps, path.hops) = if whole { (seen, hops.to_vec()) } else { Default::default() };
             path.confirmed = sent;
-            // The vector has come to where a detour was. No packet goes another way for dropping that.
-            self.retain(node, |_, path| !is_same(&path.steps, &seen));
-        } else if !whole || !is_same(&path.steps, &seen) {
-            return self.abandon(node, |failed, _| failed == id);
+        } else if whole && is_same(&path.steps, &seen) {
+            seen.iter().zip(hops).for_each(|(step, hop)| self.hear_report(node, sent, step.tunnel.0, hop));
+            if let Some(path) = self.paths.get_mut(&id) {
+                (path.steps, path.hops, path.confirmed) = (seen, hops.to_vec(), sent);
+            }
         } else {
-            seen.iter().zip(hops).for_each(|(step, hop)| self.hear_report(node, step.tunnel.0, hop));
-            let Some(path) = self.paths.get_mut(&id) else { return };
-            (path.steps, path.hops, path.confirmed) = (seen, hops.to_vec(), sent);
+            self.abandon(node, |failed, _| failed == id);
         }
         self.excuse(sent + hops.iter().map(|hop| hop.window).max().unwrap_or_default());
         self.choose_newborn(node);
     }
 
-    /// Leaves the detours across a tunnel if it has failed, and the vector has something better.
-    pub fn hear_report(&mut self, node: &mut Node<'_>, owner: NodeId, hop: &Hop) {
+    /// Leaves the detours across a tunnel if it has failed, and the vector has something better. The tunnel was as
+    /// `hop` says at some time after `since`.
+    pub fn hear_report(&mut self, node: &mut Node<'_>, since: Time, owner: NodeId, hop: &Hop) {
         let vector = node.routes.metric(self.dest);
         let failed = |step: &Step, path: &Path| {
             let worse = hop.cost >= LAST_RESORT || hop.window > Span::ZERO && has_jumped(step.cost, hop.cost);
             !hop.cost.is_finite() || worse && length(&path.steps) - step.cost + hop.cost > vector
         };
-        self.abandon(node, |_, path| {
-            path.steps.iter().any(|it| it.tunnel == (owner, hop.link) && failed(it, path))
-        });
+        let crosses =
+            |path: &Path| path.steps.iter().any(|it| it.tunnel == (owner, hop.link) && failed(it, path));
+        if self.abandon(node, |_, path| crosses(path)) {
+            self.excuse(since + hop.window);
+        }
     }
 
     /// Drops the detours that go unconfirmed or unused.
@@ -174,19 +195,22 @@ impl Route {
         self.retain(node, |_, path| now - path.used < KEPT_UNUSED);
     }
 
-    /// Puts the flows of failed detours back on the vector. Like any repair, this waits for nobody.
-    fn abandon(&mut self, node: &mut Node<'_>, failed: impl Fn(PathId, &Path) -> bool) {
+    /// Puts the flows of failed detours back on the vector. Like any repair, this waits for nobody. False if
+    /// there were none.
+    fn abandon(&mut self, node: &mut Node<'_>, failed: impl Fn(PathId, &Path) -> bool) -> bool {
         let lost: Vec<_> = self.detours().filter(|&(id, path)| failed(id, path)).collect();
-        let Some(working) = lost.iter().map(|(_, path)| path.confirmed).max() else { return };
+        if lost.is_empty() {
+            return false;
+        }
         let flows = node.flows(self.dest);
         let left: Vec<_> =
             lost.iter().filter(|it| carried(&flows, it.0) > 0.0).map(|it| nodes(&it.1.steps)).collect();
         if !left.is_empty() {
             let joined = vec![nodes(&self.paths[&PathId::VECTOR].steps)];
             node.routes.record_change(Event::Detour { dest: self.dest, cause: Cause::Repair, left, joined });
-            self.excuse(working + SETTLING);
         }
         self.retain(node, |id, path| !failed(id, path));
+        true
     }
 
     fn retain(&mut self, node: &mut Node<'_>, keep: impl Fn(PathId, &Path) -> bool) {
@@ -255,6 +279,9 @@ impl Route {
             self.newborn = self.cheapest(node);
             self.publish(node);
         }
+        // The vector may have come to where a detour is.
+        let vector = self.paths[&PathId::VECTOR].steps.clone();
+        self.retain(node, |_, path| !is_same(&path.steps, &vector));
         let after = node.flows(self.dest);
         self.paths.iter_mut().for_each(|(&id, path)| path.baseline = carried(&after, id));
     }

@@ -24,6 +24,8 @@ const GIVE_UP: Span = Span::secs(5);
 /// messages gather for the span between them.
 const SMALL_BURST: u64 = 6;
 const SMALL_GAP: Span = Span::millis(30);
+/// Probes and notices gather only for this long. An overload waits for them, hop after hop.
+const AWAITED_GAP: Span = Span::millis(12);
 
 /// What the link's condition says about timing.
 #[derive(Clone, Copy, Debug)]
@@ -33,11 +35,13 @@ pub(crate) struct Timing {
     pub grace: Span,
     /// Packets are known to be getting lost, so silence is not mere lateness.
     pub lossy: bool,
+    /// Data may be filling the tunnel, one way or the other. That passes, and says nothing of how slow it is.
+    pub flooded: bool,
 }
 
 impl Timing {
     fn retry_after(self) -> Span {
-        self.rtt + RETRY_SLACK + self.grace / 2
+        self.rtt + RETRY_SLACK + if self.flooded { Span::ZERO } else { self.grace / 2 }
     }
 }
 
@@ -60,6 +64,7 @@ pub(crate) struct Sender {
     /// When the part-filled segments so far will have been paid for, and when the next may go.
     small_paid: Time,
     small_opens: Time,
+    awaited_opens: Time,
 }
 
 impl Sender {
@@ -70,9 +75,10 @@ impl Sender {
         Self { budget, ..Self::default() }
     }
 
-    /// When a new segment may be sent.
-    pub fn opens(&self) -> Time {
-        if self.unacked.len() < WINDOW { self.budget.opens().max(self.small_opens) } else { Time::NEVER }
+    /// When a new segment may be sent, which is sooner if it would hold a message that is `awaited`.
+    pub fn opens(&self, awaited: bool) -> Time {
+        let gathered = if awaited { self.awaited_opens.min(self.small_opens) } else { self.small_opens };
+        if self.unacked.len() < WINDOW { self.budget.opens().max(gathered) } else { Time::NEVER }
     }
 
     pub fn retry_due(&self) -> Time {
@@ -89,6 +95,7 @@ impl Sender {
         if messages.len() < MAX_SEGMENT * 3 / 4 {
             let gap = SMALL_GAP + timing.grace / 6;
             self.small_paid = self.small_paid.max(now).min(now + gap * SMALL_BURST) + gap;
+            self.awaited_opens = now + AWAITED_GAP;
             self.small_opens = Time(self.small_paid.0.saturating_sub((gap * SMALL_BURST).0));
         }
         let retry = now + timing.retry_after() + self.budget.slowness(now, messages.len());
@@ -99,6 +106,9 @@ impl Sender {
     /// The oldest segment whose acknowledgement is overdue.
     pub fn retry(&mut self, now: Time, timing: Timing) -> Option<Segment<'_>> {
         let index = self.unacked.iter().position(|segment| segment.retry <= now)?;
+        if timing.flooded {
+            self.budget.rest();
+        }
         self.budget.judge(now, timing.rtt);
         let segment = &mut self.unacked[index];
         let quick = (REPEAT / segment.retries.max(1).into()).max(QUICKEST_REPEAT);

@@ -39,7 +39,7 @@ pub(crate) struct Epoch {
     pub neighbour_drained: bool,
     pub neighbour_reads_ecn: bool,
     pub neighbour_delay: Span,
-    neighbour_saturated: bool,
+    pub neighbour_saturated: bool,
     /// Data left, and arrived, in the last load interval. A flood of it can keep out even the hellos that would say so.
     sending: bool,
     receiving: bool,

@@ -199,12 +199,12 @@ impl Link {
     }
 
     /// When the link next has something to send, given that messages wait from `mail_due` on.
-    pub fn due(&self, mail_due: Time) -> Time {
+    pub fn due(&self, mail_due: Time, awaited: bool) -> Time {
         let Some(epoch) = &self.epoch else { return self.hello_due };
         if epoch.liveness.beats_owed > 0 || epoch.liveness.probes_owed > 0 {
             return Time(0);
         }
-        let stream = mail_due.max(epoch.sender.opens()).min(epoch.sender.retry_due());
+        let stream = mail_due.max(epoch.sender.opens(awaited)).min(epoch.sender.retry_due());
         self.hello_due
             .min(epoch.receiver.ack_due())
             .min(stream)
@@ -218,7 +218,7 @@ impl Link {
         now: Time,
         (me, grace): (NodeId, Span),
         (id, meter): (LinkId, &impl Meter),
-        mail: impl FnOnce() -> Vec<u8>,
+        (awaited, mail): (bool, impl FnOnce() -> Vec<u8>),
         out: &mut Vec<u8>,
     ) -> Written {
         if let Some(epoch) = self.epoch.as_mut().filter(|_| self.health.padding_due() <= now) {
@@ -264,16 +264,18 @@ impl Link {
         let mut written = Written::Control;
         if !packet.is_padding() {
             let lossy = self.health.is_lossy() || epoch.is_crowded(now, &self.capacity);
+            let flooded = epoch.neighbour_saturated || self.capacity.is_congested(now);
             let liveness = &mut epoch.liveness;
             packet.probe = urgent || liveness.probes_owed > 0;
             liveness.probes_owed = liveness.probes_owed.saturating_sub(1);
             liveness.beats_owed = liveness.beats_owed.saturating_sub(1);
             packet.ack = epoch.receiver.take_ack();
-            let timing = Timing { rtt: epoch.delay.rtt(), grace: grace.max(epoch.liveness.grace), lossy };
+            let timing =
+                Timing { rtt: epoch.delay.rtt(), grace: grace.max(epoch.liveness.grace), lossy, flooded };
             if epoch.sender.retry_due() <= now {
                 packet.segment = epoch.sender.retry(now, timing);
                 written = Written::Retransmission;
-            } else if epoch.sender.opens() <= now {
+            } else if epoch.sender.opens(awaited) <= now {
                 packet.segment = Some(mail())
                     .filter(|mail| !mail.is_empty())
                     .map(|mail| epoch.sender.send(now, timing, mail));

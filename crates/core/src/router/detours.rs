@@ -41,7 +41,7 @@ impl Traffic {
                     _ => {}
                 }
             } else if self.admission.deadline() <= node.now {
-                self.admission.close_rounds(node);
+                self.admission.hold_auctions(node);
             } else if !self.rerouter.tend_next(node, &mut self.ingress) && !self.ingress.tend_next(node) {
                 return;
             }

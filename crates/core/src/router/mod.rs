@@ -262,9 +262,11 @@ impl Router {
         while let Some(link) = links.get_mut(*index) {
             let id = LinkId(*index as u16);
             if let Some(link) = link {
-                let due = link.due(routes.mail_due(id));
+                let awaited = routes.is_mail_awaited(id);
+                let due = link.due(routes.mail_due(id), awaited);
                 if due <= now {
-                    let written = link.transmit(now, me, (id, meter), || routes.take_mail(now, id), out);
+                    let written =
+                        link.transmit(now, me, (id, meter), (awaited, || routes.take_mail(now, id)), out);
                     routes.counters.retransmissions += u64::from(written == Written::Retransmission);
                     routes.counters.padding_sent += u64::from(written == Written::Padding);
                     routes.counters.control_packets_sent += 1;

@@ -33,6 +33,8 @@ pub(crate) const SETTLING: Span = Span::millis(7500);
 
 /// A destination's place in this node's arrays. This node is slot 0.
 type Slot = usize;
+/// The id in a free slot.
+const VACANT: NodeId = NodeId(0);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Heard {
@@ -129,6 +131,7 @@ pub(crate) struct Routes {
     /// By node id; zero for a node that is not known.
     slots: Vec<u16>,
     dests: Vec<Dest>,
+    free_slots: Vec<Slot>,
     peers: Vec<Peer>,
     /// A row for each destination, with a column for each link.
     heard: Vec<Heard>,
@@ -158,6 +161,7 @@ impl Routes {
             rerouted: SlotSet::default(),
             slots: Vec::new(),
             dests: vec![own],
+            free_slots: Vec::new(),
             peers: Vec::new(),
             heard: Vec::new(),
             touched: Vec::new(),
@@ -185,14 +189,35 @@ impl Routes {
     }
 
     fn add_dest(&mut self, id: NodeId) -> Slot {
-        let (index, slot) = (usize::from(id.0), self.dests.len());
+        let (index, slot) = (usize::from(id.0), self.free_slots.pop().unwrap_or(self.dests.len()));
         if self.slots.len() <= index {
             self.slots.resize(index + 1, 0);
         }
         self.slots[index] = slot as u16;
-        self.dests.push(Dest::new(id));
+        self.dests.resize(self.dests.len().max(slot + 1), Dest::new(id));
+        self.dests[slot] = Dest { touched: self.dests[slot].touched, ..Dest::new(id) };
         self.heard.resize(self.dests.len() * self.peers.len(), Heard::NOTHING);
         slot
+    }
+
+    /// Frees the slot of a destination that has no route, label or record, unless something still names it.
+    fn remove_dest(&mut self, slot: Slot) {
+        let offered = self.row(slot).iter().any(|heard| heard.metric.is_finite());
+        let asked = self.pending.contains_key(&slot) || self.asked.keys().any(|key| key.0 == slot);
+        if offered
+            || asked
+            || self.dests[slot].touched
+            || self.peers.iter().any(|peer| peer.outbox.is_marked(slot))
+        {
+            return;
+        }
+        for link in (0..self.peers.len()).map(|index| LinkId(index as u16)) {
+            *self.heard_mut(slot, link) = Heard::NOTHING;
+            self.peers[link.index()].outbox.forget(slot);
+        }
+        self.slots[usize::from(self.dests[slot].id.0)] = 0;
+        self.dests[slot] = Dest::new(VACANT);
+        self.free_slots.push(slot);
     }
 
     fn row(&self, slot: Slot) -> &[Heard] {

@@ -18,6 +18,9 @@ const REQUEST_LEN: usize = 15;
 /// Gathers the changes that one event causes into one packet.
 const NEWS_WAIT: Span = Span::millis(100);
 
+/// The same for probes and notices.
+const LOOSE_WAIT: Span = Span::millis(3);
+
 /// The wait for changes that cannot yet affect the neighbour's choice. Many are overtaken in that time.
 const ASIDE_WAIT: Span = Span::secs(2);
 
@@ -171,6 +174,15 @@ impl Outbox {
         self.asides_due = Time::NEVER;
     }
 
+    /// Drops what is waiting about a destination's record.
+    pub fn forget(&mut self, slot: Slot) {
+        for set in
+            [&mut self.editions, &mut self.wanted_records, &mut self.promised_records, &mut self.owed_records]
+        {
+            set.remove(slot);
+        }
+    }
+
     pub fn is_marked(&self, slot: Slot) -> bool {
         self.is_aside(slot) || self.repairs.contains(slot) || self.news.contains(slot)
     }
@@ -188,6 +200,10 @@ impl Routes {
         outbox.due.min(outbox.asides_due)
     }
 
+    pub fn is_mail_awaited(&self, link: LinkId) -> bool {
+        !self.peers[link.index()].outbox.loose.is_empty()
+    }
+
     /// The outbox of a link that is up, with this message in it unless there was no room.
     fn enqueue(
         &mut self,
@@ -203,7 +219,7 @@ impl Routes {
     /// Queues a message that somebody is waiting for.
     pub fn post(&mut self, now: Time, link: LinkId, message: Message) {
         if let Some(outbox) = self.enqueue(link, message, |outbox| &mut outbox.loose) {
-            outbox.hasten(now, Haste::Answer);
+            outbox.due = outbox.due.min(now + LOOSE_WAIT);
         }
     }
 

@@ -77,13 +77,18 @@ impl Routes {
         if self.is_settling(now, dest) { Span::ZERO } else { self.hold_left(now, dest) }
     }
 
-    /// Takes the route's one optional change, unless the hold forbids it.
-    pub fn spend_hold(&mut self, now: Time, dest: NodeId) -> bool {
-        let free = self.held_for(now, dest) == Span::ZERO;
-        if let Some(slot) = self.slot(dest).filter(|_| free && !self.is_settling(now, dest)) {
+    /// Takes the route's one optional change, unless it has been taken.
+    pub fn begin_hold(&mut self, now: Time, dest: NodeId) -> bool {
+        let free = self.hold_left(now, dest) == Span::ZERO;
+        if let Some(slot) = self.slot(dest).filter(|_| free) {
             self.dests[slot].hold_until = now + self.law.hold;
         }
         free
+    }
+
+    /// The same, except that a change in a settling window is free.
+    pub fn spend_hold(&mut self, now: Time, dest: NodeId) -> bool {
+        self.is_settling(now, dest) || self.begin_hold(now, dest)
     }
 
     /// Changes a next hop that still works. This is the only way to, so the hold and feasibility always apply.

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::{Routes, Slot};
+use super::{Routes, Slot, VACANT};
 use crate::wire::{MAX_HOPS, Message};
 use crate::{Edition, Event, Label, LinkId, NodeId, Span, Time};
 
@@ -41,7 +41,7 @@ impl Routes {
                 if self.dests[slot].fetching.take().is_some() {
                     self.touch(slot);
                 }
-            } else {
+            } else if self.dests[slot].id != VACANT {
                 self.forget(now, slot, acknowledged);
             }
         }
@@ -66,6 +66,9 @@ impl Routes {
         } else if dest.sweeps_lost > FORGET_LABEL && retracted && dest.label != Label::UNSET {
             dest.label = Label::UNSET;
             self.touch(slot);
+        } else if dest.sweeps_lost > FORGET_RECORD && dest.label == Label::UNSET {
+            self.sweep.disputes.remove(&slot);
+            self.remove_dest(slot);
         }
     }
 
@@ -100,5 +103,37 @@ impl Routes {
             self.counters.duplicate_id_alarms += 1;
             self.events.push_back(Event::DuplicateId);
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire::Update;
+    use crate::{EpochTag, Law, Metric, Port};
+
+    #[test]
+    fn the_slot_of_a_node_that_is_long_gone_serves_the_next() {
+        let (mut routes, mut now, link) = (Routes::new(NodeId(1), Law::NEAP), Time(1), LinkId(0));
+        routes.widen();
+        let port = Port { neighbour: NodeId(2), inbound: EpochTag(1), outbound: EpochTag(1) };
+        routes.link_up(now, link, port, Metric(10), Metric(10));
+        for dest in (3..10).map(NodeId) {
+            for (metric, steps) in
+                [(Metric(5), 1), (Metric::INFINITE, STEPS * usize::from(FORGET_RECORD + 2))]
+            {
+                let update =
+                    Update { dest, metric, label: Label::new(0, 5), settle: Span::ZERO, edition: None };
+                routes.hear(now, link, now, update);
+                for _ in 0..steps {
+                    routes.choose(now);
+                    routes.take_mail(now, link);
+                    now += Span::millis(200);
+                    routes.sweep(now, now);
+                }
+                assert_eq!(routes.metric(dest), metric + Metric(10));
+            }
+        }
+        assert_eq!(routes.dests.len(), 2);
     }
 }

@@ -65,7 +65,7 @@ pub struct Release {
     pub dest: NodeId,
     /// How much of the offer is to leave.
     pub rate: Rate,
-    /// The harm of the worst lot that was taken, or zero if all were and that was not enough.
+    /// The mean harm of the lots that were taken, or zero if all were and that was not enough.
     pub price: f64,
 }
 
