@@ -53,6 +53,8 @@ pub struct Flow {
     pub running: bool,
     /// Whether the path reaches the destination.
     pub lit: bool,
+    /// Its delay when it stopped, unless it was dark. A flow that has stopped has no path.
+    pub last_delay: Option<Nanos>,
     pub hops: Vec<Hop>,
     pub sent: Ramp,
     pub delivered: Ramp,
@@ -168,6 +170,7 @@ impl<'a> Fluid<'a> {
                 tcp: flow.kind == FlowKind::Bulk,
                 running: false,
                 lit: false,
+                last_delay: None,
                 hops: Vec::new(),
                 sent: Ramp::default(),
                 delivered: Ramp::default(),

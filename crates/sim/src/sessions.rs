@@ -77,6 +77,7 @@ impl World<'_, '_> {
     pub fn start_and_stop_flows(&mut self) {
         while let Some((_, change, index)) = self.sessions.to_come.pop_if(|change| change.0 <= self.now) {
             let (flow, starts) = (&self.scenario.flows[index], change == Change::Start);
+            self.fluid.flows[index].last_delay = self.delay(index, |_| None);
             let bps = match (change, flow.kind) {
                 (Change::Stop, _) => 0.0,
                 (Change::Start, FlowKind::Steady) => flow.rate_bps,

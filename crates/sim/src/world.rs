@@ -5,7 +5,7 @@
 //! that queues and counters see wait for the window's end.
 
 use neap_judge::{Judge, Report, Sample, TunnelSample};
-use neap_scenario::{DirIx, MILLISECOND, Nanos, Network, NodeIx, SECOND, Scenario};
+use neap_scenario::{DirIx, FlowIx, MILLISECOND, Nanos, Network, NodeIx, SECOND, Scenario};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
@@ -251,6 +251,15 @@ impl<'a, 'o> World<'a, 'o> {
         }
     }
 
+    /// The flow's delay now, unless it is dark. `known` spares working out a direction's.
+    pub fn delay(&self, index: FlowIx, known: impl Fn(DirIx) -> Option<Nanos>) -> Option<Nanos> {
+        let flow = &self.fluid.flows[index];
+        let hop = |dir| {
+            known(dir).unwrap_or_else(|| self.fleet.wire(dir).pipe().mean_delay(self.front, flow.bytes))
+        };
+        flow.lit.then(|| self.fluid.wait(index) + flow.dirs().map(hop).sum::<Nanos>())
+    }
+
     /// Tells the judge what every tunnel and flow has carried since the last time.
     fn sample(&mut self) {
         let (now, at, span) = (self.now, self.sampled - self.zero, self.now - self.sampled);
@@ -274,11 +283,8 @@ impl<'a, 'o> World<'a, 'o> {
             let (sent_bits, delivered_bits) = (flow.sent.take(now), flow.delivered.take(now));
             if sent_bits > 0.0 {
                 let (spec, flow) = (&self.scenario.flows[index], &self.fluid.flows[index]);
-                let hop = |dir: DirIx| match flow.bytes {
-                    PACKET_BYTES => delays[dir],
-                    bytes => self.fleet.wire(dir).pipe().mean_delay(now, bytes),
-                };
-                let delay = flow.lit.then(|| self.fluid.wait(index) + flow.dirs().map(hop).sum::<Nanos>());
+                let known = |dir: DirIx| (flow.bytes == PACKET_BYTES).then(|| delays[dir]);
+                let delay = if flow.running { self.delay(index, known) } else { flow.last_delay };
                 let (at, end) = (at.max(spec.start), spec.stop.min(at + span));
                 self.judge.sample(Sample {
                     flow: index,

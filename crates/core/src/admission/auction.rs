@@ -2,7 +2,7 @@
 
 use super::room::BULK_GAIN;
 use crate::Rate;
-use crate::wire::{Hop, Lot, Offer};
+use crate::wire::{Growth, Hop, Lot, Offer};
 
 /// The hold yields to new flows that have added a twentieth of the capacity. This leaves a margin for error.
 const GROWTH_THAT_EXCUSES: f64 = 0.07;
@@ -26,9 +26,14 @@ fn lots(offers: &[Offer], admit: impl Fn(&Offer) -> bool) -> Vec<(usize, Lot)> {
 
 /// Sheds `excess` of the firm load. Routes that are on hold come last, and only if new flows caused an overflow.
 pub(super) fn shed(hop: &Hop, mut excess: Rate, share: f64, offers: &[Offer]) -> Outcome {
-    let growth: Rate = offers.iter().filter_map(|offer| offer.growth).sum();
-    let excused = hop.is_overflowing() && growth >= GROWTH_THAT_EXCUSES * hop.capacity;
-    let mut lots = lots(offers, |offer| !offer.bulk && (excused || offer.growth.is_none()));
+    // What has grown since a route's last change includes what other routes have since their later ones.
+    let mut grown = [0.0; 256];
+    offers.iter().filter_map(|offer| offer.growth).for_each(|it| grown[usize::from(it.seconds)] += it.rate);
+    (1..grown.len()).for_each(|seconds| grown[seconds] += grown[seconds - 1]);
+    let excused = |it: Growth| {
+        hop.is_overflowing() && grown[usize::from(it.seconds)] >= GROWTH_THAT_EXCUSES * hop.capacity
+    };
+    let mut lots = lots(offers, |offer| !offer.bulk && offer.growth.is_none_or(excused));
     let held = |at: usize| offers[at].growth.is_some();
     lots.sort_by(|a, b| held(a.0).cmp(&held(b.0)).then(a.1.value.total_cmp(&b.1.value)));
     if excess > 0.0 {
@@ -102,7 +107,13 @@ mod tests {
     #[test]
     fn a_route_on_hold_leaves_only_an_overflow_that_new_flows_made() {
         let leaves = |firm, growth| {
-            shed(&hop(firm, 0), 8.0, 1.0, &[Offer { growth: Some(growth), ..offer(9.0, 1, 1.0) }]).cleared
+            shed(
+                &hop(firm, 0),
+                8.0,
+                1.0,
+                &[Offer { growth: Some(Growth { rate: growth, seconds: 9 }), ..offer(9.0, 1, 1.0) }],
+            )
+            .cleared
         };
         assert_eq!([leaves(105.0, 10.0), leaves(105.0, 4.0), leaves(95.0, 10.0)], [true, false, false]);
     }

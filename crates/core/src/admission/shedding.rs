@@ -58,7 +58,7 @@ impl Shedding {
         let rest = if hop.full { self.rest.min(LONGEST_REST) } else { self.rest.max(LONGEST_REST) };
         self.round.is_none()
             && (hop.full || hop.is_crowded())
-            && (now - self.closed >= rest || prompted && hop.full && now - self.closed >= FIRST_REST)
+            && (now - self.closed >= rest || prompted && now - self.closed >= FIRST_REST)
     }
 
     /// Begins a round. Each sender comes with the link that it uses, as that is now.

@@ -26,7 +26,7 @@ use self::route::Route;
 use crate::map::{Map, length};
 use crate::node::Node;
 use crate::wire::{Body, Hop, Offer, Probe, Purpose, Release};
-use crate::{DetourView, LinkId, Metric, NodeId, PathId, Span, Time};
+use crate::{DetourView, Flow, LinkId, Metric, NodeId, PathId, Span, Time};
 
 /// Paths are probed this often for a route of one flow. More flows mean more new ones, which need fresher prices.
 const SLOWEST_REFRESH: Span = Span::secs(3);
@@ -67,6 +67,15 @@ pub(crate) struct Ingress {
     traces: BTreeMap<(NodeId, PathId), (Time, Option<Vec<Hop>>)>,
 }
 
+/// The length of the flow's path.
+fn present(node: &Node<'_>, route: &Route, flow: &Flow) -> Metric {
+    if flow.path == PathId::VECTOR {
+        node.routes.metric(route.dest)
+    } else {
+        length(&route.paths[&flow.path].steps)
+    }
+}
+
 impl Entry {
     /// Does what is due. Gives the time at which there is more to do, unless the entry is no longer needed.
     fn tend(&mut self, node: &mut Node<'_>, cx: &mut Context) -> Option<Time> {
@@ -77,25 +86,26 @@ impl Entry {
             let period = (SLOWEST_REFRESH * 2 / flows.len().max(2) as u64).max(FASTEST_REFRESH);
             self.next_refresh = now + period;
 
-            let present = |id| {
-                if id == PathId::VECTOR {
-                    node.routes.metric(route.dest)
-                } else {
-                    length(&route.paths[&id].steps)
-                }
-            };
-            let slowest = flows.iter().map(|flow| present(flow.path)).max().unwrap_or_default();
+            let slowest = flows.iter().map(|flow| present(node, route, flow)).max().unwrap_or_default();
             let shortest = cx.map.graph(node.me()).distance(route.dest);
-            let (held, urgent) = (node.routes.hold_left(now, route.dest), slowest.0 / 9 > shortest.0 / 5);
+            let (held, urgent) = (route.resting_for(node), slowest.0 / 9 > shortest.0 / 5);
             let review =
                 shortest < worth_taking(slowest) && slowest.is_finite() && self.negotiation.is_none();
             let rested = now - self.reviewed >= if urgent { SLOWEST_REFRESH / 2 } else { REVIEW_EVERY };
             if review && held == Span::ZERO && rested {
                 (self.negotiation, self.reviewed) = (Some(Negotiation::review(node, cx, route)), now);
             }
+            // Whatever kept a slow flow off the shortest path may have passed. Asking has its tunnels measured again.
+            if urgent
+                && let Some(flow) = flows.iter().rfind(|flow| present(node, route, flow) == slowest)
+                && let Some(way) =
+                    cx.map.graph(node.me()).shortest(route.dest, slowest, |step| Some(step.cost))
+            {
+                cx.probes.send(node, (route.dest, None), probes::links(&way), Purpose::Query(flow.rate));
+            }
             if route.has_detours() {
                 route.refresh(node, &mut cx.probes, period);
-            } else if self.negotiation.is_none() && node.routes.hold_left(now, route.dest) == Span::ZERO {
+            } else if self.negotiation.is_none() && held == Span::ZERO {
                 return None;
             }
             if review && urgent && held > Span::ZERO {
@@ -170,7 +180,9 @@ impl Ingress {
     /// Has the vector take a better next hop, if the path by it grants room for the traffic.
     pub fn reroute(&mut self, node: &mut Node<'_>, dest: NodeId, link: LinkId) {
         self.with(node, dest, |entry, node, cx| {
-            entry.negotiation.get_or_insert_with(|| Negotiation::begin(node, cx, &entry.route, Some(link)));
+            if entry.negotiation.is_none() && entry.route.resting_for(node) == Span::ZERO {
+                entry.negotiation = Some(Negotiation::begin(node, cx, &entry.route, Some(link)));
+            }
         });
     }
 
@@ -204,7 +216,7 @@ impl Ingress {
             self.with(node, dest, |Entry { route, negotiation, .. }, node, cx| {
                 route.excuse(node.now + (hop.window - NOTICE_TAKES));
                 // A route on hold may yet be excused from an overflow, which only the survey and the owner can tell.
-                if route.held_for(node) == Span::ZERO || hop.is_overflowing() {
+                if hop.is_overflowing() || !route.is_held_on(node, &hop) {
                     let negotiation = negotiation.get_or_insert_with(|| {
                         Negotiation::solicited_by(node, cx, route, (owner, hop.link), &hop)
                     });

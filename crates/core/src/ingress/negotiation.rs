@@ -259,7 +259,11 @@ impl Negotiation {
             in_use.flat_map(|(_, path)| path).filter_map(|it| Some((it.tunnel, *reports.get(it.tunnel)?)));
         let busy: BTreeMap<_, _> = hops.filter(|(_, hop)| hop.full || hop.is_crowded()).collect();
         let pressed = busy.values().any(|hop| hop.full && hop.is_overflowing());
-        self.held = route.held_for(node) > Span::ZERO;
+        let busy: BTreeMap<_, _> = busy
+            .into_iter()
+            .filter(|(_, hop)| hop.is_overflowing() || !route.is_held_on(node, hop))
+            .collect();
+        self.held = busy.values().any(|hop| route.is_held_on(node, hop));
 
         let tunnels = busy.keys().chain(&self.solicitors);
         let describe =
@@ -268,7 +272,7 @@ impl Negotiation {
 
         let mut planner =
             Planner::new((&graph, reports), route.dest, &self.paths, self.flows.iter().copied());
-        let full = busy.iter().filter(|(_, hop)| hop.full && (!self.held || hop.is_overflowing()));
+        let full = busy.iter().filter(|(_, hop)| hop.full);
         // The load may still be rising, so more is offered than seems to be needed.
         let ample = |offer: &Offer, hop: &Hop| {
             2.0 * ((hop.firm + offer.hidden).max(offer.sending) - FILL * hop.capacity)
@@ -289,7 +293,7 @@ impl Negotiation {
             }
         }
         for (tunnel, mut offer) in offers {
-            offer.growth = self.held.then(|| route.growth(&self.flows, tunnel));
+            offer.growth = self.held.then(|| route.growth(&self.flows, (node.now, tunnel)));
             offer.add_lots(tunnel, &moves);
             if !offer.lots.is_empty() {
                 self.offers.insert(tunnel, (offer.bulk, None));
@@ -329,9 +333,7 @@ impl Negotiation {
         );
         planner.spread(released(true).map(|(tunnel, rate, _)| (tunnel, rate)).collect());
         if !self.held
-            && (!planner.moves.is_empty()
-                || !secured.is_empty()
-                || node.routes.hold_left(node.now, route.dest) == Span::ZERO)
+            && (!planner.moves.is_empty() || !secured.is_empty() || route.resting_for(node) == Span::ZERO)
         {
             planner.shorten();
         }
@@ -360,10 +362,14 @@ impl Negotiation {
         let changed = match &self.reroute {
             Some(reroute) => node.routes.switch(node.now, route.dest, reroute.link),
             None if self.secured.iter().any(|it| !it.0.relieves.is_empty()) => {
-                self.held || route.spend_hold(node)
+                route.permit_spill(node, self.held)
             }
             // Shortcuts can wait, so they ask for no excuse, which may rest on a wrong guess at a change of topology.
-            None => !self.secured.is_empty() && node.routes.begin_hold(node.now, route.dest),
+            None => {
+                !self.secured.is_empty()
+                    && route.resting_for(node) == Span::ZERO
+                    && node.routes.begin_hold(node.now, route.dest)
+            }
         };
         if let Some(reroute) = self.reroute.as_ref().filter(|_| changed) {
             route.confirm(node, PathId::VECTOR, node.now, reroute.hops.as_deref().unwrap_or_default());

@@ -8,7 +8,7 @@ use crate::wire::{Hop, Message, Probe, Purpose};
 use crate::{LinkId, NodeId, PathId, Span, Time};
 
 /// After this a tunnel is taken to have room again, until a probe finds otherwise.
-const REPORT_KEEPS: Span = Span::secs(4);
+const REPORT_KEEPS: Span = Span::secs(5);
 const ANSWERED_WITHIN: Span = Span::secs(8);
 const MOST_REPORTS: usize = 1 << 16;
 

@@ -8,7 +8,7 @@ use crate::admission::has_jumped;
 use crate::link::LAST_RESORT;
 use crate::map::{Graph, Step, Tunnel, length};
 use crate::node::Node;
-use crate::wire::{Hop, Purpose};
+use crate::wire::{Growth, Hop, Purpose};
 use crate::{Cause, DetourView, Detours, Event, Flow, FlowId, Metric, NodeId, PathId, Rate, Span, Time};
 
 /// Besides the vector's.
@@ -40,6 +40,8 @@ pub(super) struct Route {
     newborn: PathId,
     /// Until then, a change of topology on one of the paths excuses changes.
     excused_until: Time,
+    rests_until: Time,
+    changed: Time,
 }
 
 /// The delay that a new flow of this rate would meet on a tunnel, or cause to others, in microseconds.
@@ -47,7 +49,7 @@ pub(super) struct Route {
 /// The price begins to count where Locality's room ends, and counts in full just under where grants stop. So flows
 /// that come and go keep a full tunnel at about that level. Above it even a tunnel without a price repels them.
 fn toll(hop: &Hop, rate: Rate) -> f64 {
-    let over = |mark: f64| (hop.fullness() - mark).max(0.0);
+    let over = |mark: f64| (Hop { firm: hop.firm + rate, ..*hop }.fullness() - mark).max(0.0);
     hop.price * rate / 1e6 * over(0.82) / 0.04 + 1_000.0 * (over(0.88) / 0.02).powi(2)
 }
 
@@ -58,7 +60,15 @@ fn nodes(steps: &[Step]) -> Vec<NodeId> {
 impl Route {
     pub fn new(dest: NodeId) -> Self {
         let paths = BTreeMap::from([(PathId::VECTOR, Path::default())]);
-        Self { dest, paths, moved: BTreeMap::new(), newborn: PathId::VECTOR, excused_until: Time(0) }
+        Self {
+            dest,
+            paths,
+            moved: BTreeMap::new(),
+            newborn: PathId::VECTOR,
+            excused_until: Time(0),
+            rests_until: Time(0),
+            changed: Time(0),
+        }
     }
 
     fn detours(&self) -> impl Iterator<Item = (PathId, &Path)> {
@@ -99,24 +109,40 @@ impl Route {
         true
     }
 
-    /// How long the hold forbids a change.
-    pub fn held_for(&self, node: &Node<'_>) -> Span {
-        if self.excused_for(node) > Span::ZERO {
-            Span::ZERO
-        } else {
-            node.routes.hold_left(node.now, self.dest)
+    /// Whether the hold forbids leaving a tunnel that is in this state.
+    pub fn is_held_on(&self, node: &Node<'_>, hop: &Hop) -> bool {
+        match hop.is_overflowing() {
+            _ if node.routes.is_settling(node.now, self.dest) => false,
+            true => node.now >= self.excused_until && node.routes.hold_left(node.now, self.dest) > Span::ZERO,
+            false => self.resting_for(node) > Span::ZERO,
         }
     }
 
-    /// Takes the route's one optional change, unless the hold forbids it.
-    pub fn spend_hold(&self, node: &mut Node<'_>) -> bool {
-        node.now < self.excused_until || node.routes.spend_hold(node.now, self.dest)
+    /// How long a change that could wait must do so.
+    ///
+    /// A tunnel's owner can only guess that its capacity has fallen, or that new flows have filled it. In case it
+    /// guessed wrong, a change that it has excused is followed by a whole hold without any but forced ones.
+    pub fn resting_for(&self, node: &Node<'_>) -> Span {
+        node.routes.hold_left(node.now, self.dest).max(self.rests_until - node.now)
+    }
+
+    /// Takes leave for a change that a full tunnel forces. `grown` says that its owner has excused it.
+    pub fn permit_spill(&mut self, node: &mut Node<'_>, grown: bool) -> bool {
+        if node.routes.is_settling(node.now, self.dest) {
+            return true;
+        }
+        let excused = grown || node.now < self.excused_until;
+        if excused {
+            self.rests_until = node.now + node.routes.law.hold;
+        }
+        excused || node.routes.begin_hold(node.now, self.dest)
     }
 
     /// How much more these flows send into the tunnel than the route did at its last change.
-    pub fn growth(&self, flows: &[Flow], tunnel: Tunnel) -> Rate {
+    pub fn growth(&self, flows: &[Flow], (now, tunnel): (Time, Tunnel)) -> Growth {
         let crossing = self.paths.iter().filter(|(_, path)| crosses(&path.steps, tunnel));
-        crossing.map(|(&id, path)| carried(flows, id) - path.baseline).sum()
+        let rate = crossing.map(|(&id, path)| carried(flows, id) - path.baseline).sum();
+        Growth { rate, seconds: (now - self.changed).as_secs().round() as u8 }
     }
 
     /// Probes each path that `is_stale` by when it was last confirmed. Gives the tickets.
@@ -205,11 +231,15 @@ impl Route {
         let flows = node.flows(self.dest);
         let left: Vec<_> =
             lost.iter().filter(|it| carried(&flows, it.0) > 0.0).map(|it| nodes(&it.1.steps)).collect();
-        if !left.is_empty() {
+        let moved = !left.is_empty();
+        if moved {
             let joined = vec![nodes(&self.paths[&PathId::VECTOR].steps)];
             node.routes.record_change(Event::Detour { dest: self.dest, cause: Cause::Repair, left, joined });
         }
         self.retain(node, |id, path| !failed(id, path));
+        if moved {
+            self.note_change(node);
+        }
         true
     }
 
@@ -282,8 +312,13 @@ impl Route {
         // The vector may have come to where a detour is.
         let vector = self.paths[&PathId::VECTOR].steps.clone();
         self.retain(node, |_, path| !is_same(&path.steps, &vector));
-        let after = node.flows(self.dest);
-        self.paths.iter_mut().for_each(|(&id, path)| path.baseline = carried(&after, id));
+        self.note_change(node);
+    }
+
+    fn note_change(&mut self, node: &mut Node<'_>) {
+        let flows = node.flows(self.dest);
+        self.paths.iter_mut().for_each(|(&id, path)| path.baseline = carried(&flows, id));
+        self.changed = node.now;
     }
 }
 

@@ -13,7 +13,7 @@ pub use codec::Malformed;
 pub use fields::MAX_HOPS;
 pub use map::{Adjacency, MapPart};
 pub use message::{Message, Reach, RecordPart, Request, Update};
-pub use notice::{Body, Lot, Notice, Offer, Release};
+pub use notice::{Body, Growth, Lot, Notice, Offer, Release};
 pub use packet::{Ack, Car, Echo, Greeting, Hello, Packet, Segment, can_wait, is_control};
 pub use padding::Padding;
 pub use probe::{Claim, Class, Detail, Hop, Probe, Purpose};

@@ -38,8 +38,8 @@ pub struct Offer {
     pub sending: Rate,
     /// What full tunnels on the way drop of that, so that the owner does not see it.
     pub hidden: Rate,
-    /// For a route that is on hold, how much more it sends into the tunnel than at its last change. It may be negative.
-    pub growth: Option<Rate>,
+    /// Only for a route that is on hold.
+    pub growth: Option<Growth>,
     pub lots: Vec<Lot>,
 }
 
@@ -47,6 +47,13 @@ impl Offer {
     pub fn none(link: LinkId, dest: NodeId) -> Self {
         Self { link, dest, bulk: false, sending: 0.0, hidden: 0.0, growth: None, lots: Vec::new() }
     }
+}
+
+/// How much more a route sends into a tunnel than at its last change, which may be negative, and how long ago that was.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Growth {
+    pub rate: Rate,
+    pub seconds: u8,
 }
 
 /// Flows of about one size, with one detour.
@@ -93,12 +100,13 @@ impl Notice {
             Body::Offer(offer) => {
                 begin(2, offer.dest, offer.link, offer.hidden);
                 put_rate(out, offer.sending);
-                let shrunk = offer.growth.is_some_and(|growth| growth < 0.0);
+                let shrunk = offer.growth.is_some_and(|growth| growth.rate < 0.0);
                 out.push(
                     u8::from(offer.bulk) | u8::from(offer.growth.is_some()) << 1 | u8::from(shrunk) << 2,
                 );
                 if let Some(growth) = offer.growth {
-                    put_rate(out, growth.abs());
+                    put_rate(out, growth.rate.abs());
+                    out.push(growth.seconds);
                 }
                 put_list(out, &offer.lots, |lot, out| {
                     put_rate(out, lot.rate);
@@ -125,7 +133,11 @@ impl Notice {
                     (reader.node()?, link(reader)?, rate(reader)?, rate(reader)?);
                 let flags = reader.u8()?;
                 let sign = if flags & 4 != 0 { -1.0 } else { 1.0 };
-                let growth = if flags & 2 != 0 { Some(sign * rate(reader)?) } else { None };
+                let growth = if flags & 2 != 0 {
+                    Some(Growth { rate: sign * rate(reader)?, seconds: reader.u8()? })
+                } else {
+                    None
+                };
                 let lots =
                     list(reader, |it| Ok(Lot { rate: rate(it)?, flows: it.varint()?, value: rate(it)? }))?;
                 Body::Offer(Offer { link, dest, bulk: flags & 1 != 0, sending, hidden, growth, lots })

@@ -4,8 +4,8 @@ use std::net::IpAddr;
 
 use ipnet::IpNet;
 use neap_core::wire::{
-    Ack, Adjacency, Body, Car, Claim, Class, Detail, Echo, Hello, Hop, Lot, MAX_HOPS, MapPart, Message,
-    Notice, Offer, Packet, Probe, Purpose, Reach, RecordPart, Release, Request, Update,
+    Ack, Adjacency, Body, Car, Claim, Class, Detail, Echo, Growth, Hello, Hop, Lot, MAX_HOPS, MapPart,
+    Message, Notice, Offer, Packet, Probe, Purpose, Reach, RecordPart, Release, Request, Update,
 };
 use neap_core::{Edition, Label, LinkId, MAX_NAME, Metric, NodeId, Rate, Roles, Span};
 use rand::{RngExt, SeedableRng};
@@ -134,7 +134,10 @@ impl Dice {
             bulk: self.flag(),
             sending: self.rate(),
             hidden: self.rate(),
-            growth: self.maybe(|it| if it.flag() { it.rate() } else { -it.rate() }),
+            growth: self.maybe(|it| Growth {
+                rate: if it.flag() { it.rate() } else { -it.rate() },
+                seconds: it.rate() as u8,
+            }),
             lots: self.list(MAX_HOPS, |it| Lot { rate: it.rate(), flows: it.u16(), value: it.rate() }),
         }
     }

@@ -1,9 +1,9 @@
 //! Pins the wire format with literal bytes, round trips and random input.
 
 use neap_core::wire::{
-    Ack, Adjacency, Body, Car, Claim, Class, Detail, Echo, Greeting, Hello, Hop, Lot, MAX_HOPS, MAX_SEGMENT,
-    Malformed, MapPart, Message, Notice, Offer, Packet, Padding, Probe, Purpose, Reach, RecordPart, Release,
-    Request, Segment, Update,
+    Ack, Adjacency, Body, Car, Claim, Class, Detail, Echo, Greeting, Growth, Hello, Hop, Lot, MAX_HOPS,
+    MAX_SEGMENT, Malformed, MapPart, Message, Notice, Offer, Packet, Padding, Probe, Purpose, Reach,
+    RecordPart, Release, Request, Segment, Update,
 };
 use neap_core::{
     Edition, EpochTag, Label, LinkId, MAX_CONTROL_PACKET, MAX_NAME, Metric, NodeId, Roles, Span, can_wait,
@@ -119,7 +119,14 @@ fn messages() -> Vec<(Message, &'static str)> {
     let homeward = Probe { homeward: true, ahead: Vec::new(), back, hops, ..probe(Purpose::Trace) };
     let (link, dest, lots) = (LinkId(3), NODE, vec![Lot { rate: 2.0, flows: 2, value: 4.0 }]);
     let refusal = Offer::none(link, dest);
-    let offer = Offer { bulk: true, sending: 4.0, hidden: 0.5, growth: Some(-1.0), lots, ..refusal };
+    let offer = Offer {
+        bulk: true,
+        sending: 4.0,
+        hidden: 0.5,
+        growth: Some(Growth { rate: -1.0, seconds: 9 }),
+        lots,
+        ..refusal
+    };
     let map = |first, last, adjacencies| Message::Map(MapPart { node: NODE, first, last, adjacencies });
     vec![
         (Message::Update(UPDATE), "01 05 0102 9403 0a"),
@@ -299,7 +306,15 @@ fn the_longest_messages_fit_a_segment() {
     let adjacencies = vec![Adjacency { link, to: NODE, cost }; MAX_HOPS];
     let map = Message::Map(MapPart { node: NODE, first: true, last: true, adjacencies });
     let lots = vec![Lot { rate: 1.0, flows: u16::MAX, value: 1.0 }; MAX_HOPS];
-    let offer = Offer { link, dest: NODE, bulk: true, sending: 1.0, hidden: 1.0, growth: Some(1.0), lots };
+    let offer = Offer {
+        link,
+        dest: NODE,
+        bulk: true,
+        sending: 1.0,
+        hidden: 1.0,
+        growth: Some(Growth { rate: 1.0, seconds: 9 }),
+        lots,
+    };
     for message in [Message::Record(part), map, notice(Body::Offer(offer))] {
         assert!(segment_bytes(&[message]).len() <= MAX_SEGMENT);
     }
