@@ -241,7 +241,7 @@ impl Keeper {
         loop {
             let look =
                 if self.notices.is_none() && self.routes.backlog() == 0 { Time(0) } else { self.next_look };
-            let sleep = next_sweep.min(look).min(self.routes.due()).min(self.subnets.due());
+            let sleep = next_sweep.min(look).min(self.routes.due()).min(self.subnets.due(&self.interfaces));
             let sleep = sleep.min(self.rules.due()).min(self.next_audit) - sys::now();
             let notices = self.notices.as_ref().map_or(self.signals.as_fd(), Netlink::as_fd);
             let mut fds = [self.signals.as_fd(), notices, self.shared.wake.as_fd()]
@@ -276,7 +276,7 @@ impl Keeper {
             if now >= self.rules.due() {
                 self.mend_rules(now)?;
             }
-            if now >= self.subnets.due() {
+            if now >= self.subnets.due(&self.interfaces) {
                 self.review_subnets(now)?;
             }
             if now >= next_sweep {

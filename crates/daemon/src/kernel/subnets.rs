@@ -74,6 +74,8 @@ pub struct Subnets {
     lapsed: BTreeMap<IpNet, (u32, Time)>,
     /// The parts of the announced networks that the host has a way to.
     pub served: BTreeSet<IpNet>,
+    /// The interfaces that the working routes lead to.
+    relied_on: BTreeSet<u32>,
     reads_due: u8,
     next_read: Time,
     overfull: bool,
@@ -101,8 +103,10 @@ impl Subnets {
         self.reads_due = if self.scope.tables().is_empty() { 0 } else { 2 };
     }
 
-    pub fn due(&self) -> Time {
+    /// The failure of an interface does not wait its turn, as a standby may be waiting.
+    pub fn due(&self, interfaces: &Interfaces) -> Time {
         match self.reads_due {
+            _ if !self.relied_on.iter().all(|&index| interfaces.is_running(index)) => Time(0),
             0 => self.lapsed.values().map(|&(_, since)| since + LAPSE).min().unwrap_or(Time::NEVER),
             _ => self.next_read,
         }
@@ -133,6 +137,7 @@ impl Subnets {
         let routes = self.mirror.routes().filter(|it| !copies.contains(&place(it.0)));
         let works = |route: &Route| route.interface.is_none_or(|index| interfaces.is_running(index));
         let routes: Vec<_> = routes.map(|(route, alive)| (*route, alive && works(route))).collect();
+        self.relied_on = routes.iter().filter(|it| it.1).filter_map(|it| it.0.interface).collect();
         self.served = config.announce_via_default.iter().copied().filter(|&it| !is_default(it)).collect();
         self.review_announce(&routes, interfaces);
         self.review_table(now, &routes, config, interfaces);

@@ -166,10 +166,8 @@ fn a_standby_gateway_takes_over_even_past_a_wider_route_and_a_restart() {
     });
     world.raise_lan(3);
     world.until("the standby is known", || world.neap(1, "why --local 10.60.1.9").contains("So does node3"));
-    let failed = Instant::now();
     world.run(2, "ip link delete lan");
     world.until("the standby serves", || world.is_served_by(1, "node3"));
-    println!("the standby took over after {:?}", failed.elapsed());
     assert!(world.neap(2, "status").contains("lost its way there: 10.60.1.0/24"));
 
     world.until("it is saved", || world.read(2, "state/state.json").contains("direct"));
