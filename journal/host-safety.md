@@ -5,7 +5,7 @@
 Routes into a TUN device vanish with it, and the default route then takes the overlay's traffic, in the clear.
 
 - A persistent device would keep its routes, and halve their number. But a host with `ignore_routes_with_linkdown`
-  skips them, and otherwise senders get silence instead of an error. Not built.
+  skips them, and otherwise senders get silence instead of an error. Not built then; see [leaks.md](leaks.md) for why the device now persists, with the guards behind it.
 - One `unreachable` route for the whole overlay needs a range from the operator, and the smallest configuration has none.
 - An `unreachable` route behind each prefix needs neither. Chosen.
 

@@ -76,6 +76,8 @@ pub struct Subnets {
     pub served: BTreeSet<IpNet>,
     /// The interfaces that the working routes lead to.
     relied_on: BTreeSet<u32>,
+    /// The interfaces that have lately lost an address, and perhaps their routes with it.
+    stripped: BTreeSet<u32>,
     reads_due: u8,
     next_read: Time,
     overfull: bool,
@@ -93,6 +95,10 @@ impl Subnets {
                 self.reads_due = self.reads_due.max(matters.into());
             }
             Message::NewRule(_) | Message::DelRule(_) => {}
+            Message::DelAddress(address) if self.scope.announce_table.is_some() => {
+                self.stripped.insert(address.header.index);
+                self.doubt();
+            }
             _ => self.doubt(),
         }
     }
@@ -141,6 +147,9 @@ impl Subnets {
         self.served = config.announce_via_default.iter().copied().filter(|&it| !is_default(it)).collect();
         self.review_announce(&routes, interfaces);
         self.review_table(now, &routes, config, interfaces);
+        if self.reads_due == 0 {
+            self.stripped.clear();
+        }
         Ok(())
     }
 
@@ -232,7 +241,8 @@ impl Subnets {
             tracing::info!("announce_table {table}: announcing {new} more, withdrawing {}", gone.len());
         }
         let with_interface = gone.into_iter().filter_map(|(&prefix, &index)| Some((prefix, (index?, now))));
-        let with_interface = with_interface.filter(|(_, (index, _))| !interfaces.is_running(*index));
+        let with_interface = with_interface
+            .filter(|(_, (index, _))| !interfaces.is_running(*index) || self.stripped.contains(index));
         self.lapsed.extend(with_interface.take(MAX_PREFIXES - self.lapsed.len()));
         self.lapsed.retain(|prefix, (_, since)| !self.listed.contains_key(prefix) && now - *since < LAPSE);
     }

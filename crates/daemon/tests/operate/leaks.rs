@@ -188,6 +188,8 @@ fn a_listed_network_stays_guarded_when_it_goes_with_its_interface() {
     world.until("the gateway serves the LAN", || world.is_served_by(1, "node2"));
     let _flood = world.flood(1, LAN_HOSTS);
     world.until_delivered(2);
+    world.run(2, "ip -4 address flush dev lan");
+    world.until_refused(1, &LAN_HOSTS[..1]);
     world.run(2, "ip link set lan down");
     world.until_refused(1, &LAN_HOSTS);
     assert_eq!([world.leaked(1), world.leaked(2)], [0, 0]);
