@@ -25,13 +25,17 @@ const BUSY_PACKETS: f64 = 50.0;
 const BEAT_LINGER: Span = Span::secs(2);
 /// How long an epoch outlasts the silence that suspended its link.
 const REPRIEVE: Span = Span::millis(400);
+/// Our own stall excuses no silence that was already this long, or a node that keeps stalling would never find a cut.
+const EXCUSABLE: Span = Span::secs(1);
 const PROBES_PER_TICK: u8 = 2;
 /// The natural logarithm of the accepted chance of a false alarm.
 const LOG_DOUBT: f64 = -20.0;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Liveness {
+    /// When a packet last came, or a stall of ours ended; and the first alone.
     heard: Time,
+    last_packet: Time,
     /// What the neighbour promised.
     patience: Span,
     pub grace: Span,
@@ -54,6 +58,7 @@ impl Liveness {
     pub fn new(now: Time) -> Self {
         Self {
             heard: now,
+            last_packet: now,
             patience: MOST_PATIENCE,
             grace: MOST_GRACE,
             probing_since: None,
@@ -71,6 +76,18 @@ impl Liveness {
     }
 
     pub fn hear(&mut self, at: Time) {
+        self.last_packet = self.last_packet.max(at);
+        self.end_silence(at);
+    }
+
+    /// This node did not run from `began` until `now`, and may have missed packets.
+    pub fn stalled(&mut self, began: Time, now: Time) {
+        if began - self.last_packet < EXCUSABLE {
+            self.end_silence(now);
+        }
+    }
+
+    fn end_silence(&mut self, at: Time) {
         self.heard = self.heard.max(at);
         (self.probing_since, self.deaf_since) = (None, None);
         self.probes_owed = 0;
@@ -191,6 +208,18 @@ mod tests {
             [175, 200, 575, 600].map(state),
             [(false, true), (true, true), (true, true), (true, false)]
         );
+    }
+
+    #[test]
+    fn one_stall_excuses_any_silence_and_a_spell_of_them_hides_no_cut() {
+        let (mut liveness, at) = (silent_for(100).0, |ms| Time(0) + Span::millis(ms));
+        let mut stall = |from, to| {
+            liveness.stalled(at(from), at(to));
+            liveness.tick(at(to), Span::millis(20), 0.0, MOST_GRACE);
+            liveness.is_suspended()
+        };
+        assert!(!stall(125, 4000));
+        assert_eq!((4000..20_000).step_by(100).find(|&ms| stall(ms + 25, ms + 100)), Some(7100));
     }
 
     #[test]

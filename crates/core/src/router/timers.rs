@@ -61,6 +61,7 @@ impl Router {
         if late <= STALL {
             return;
         }
+        let began = self.next_tick;
         (self.next_tick, self.stalled_at) = (now, now);
         if late >= DROPS_DATA {
             self.host_delay.overran(now);
@@ -70,7 +71,7 @@ impl Router {
                 // Every neighbour has given up on us by now.
                 self.end_epoch(now, id, DownReason::Paused);
             } else if let Some(epoch) = self.link_mut(id).and_then(|link| link.epoch.as_mut()) {
-                epoch.liveness.hear(now);
+                epoch.liveness.stalled(began, now);
             }
         }
         if paused {

@@ -156,6 +156,19 @@ fn traffic_goes_round_a_throttled_relay_until_the_throttle_ends() {
 }
 
 #[test]
+fn a_node_that_keeps_stalling_still_finds_a_cut() {
+    for (seed, period_ms) in [100, 200, 500, 900].into_iter().enumerate() {
+        let events = json!([
+            {"at_s": 1, "do": "throttle", "node": "a", "run_ms": 10, "period_ms": period_ms},
+            {"at_s": 15, "do": "cut", "a": "a", "b": "f"},
+        ]);
+        let run = Run::new(seed as u64, 40, None, json!([flow("a", "z", 1.0)]), events);
+        let left = run.takes(15.0, "s");
+        assert!(left.first().is_some_and(|&at| at < 23.0), "{period_ms} ms: {left:?}");
+    }
+}
+
+#[test]
 fn a_spike_of_delay_ends_no_epoch_and_a_cut_is_repaired_as_soon_as_ever() {
     let spikes = [20.0, 57.1, 94.2]
         .into_iter()
