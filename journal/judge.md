@@ -100,7 +100,7 @@ them. The judge instead keeps a small record and decides in `finish`, by look-up
 | each queue's load by half second, once it has passed 0.1% | 2 bytes each |
 | each change of a table | 16 bytes |
 | each flow's paths, one entry for each move | about 48 bytes |
-| the seconds in which a flow was over twice its least possible delay | 24 bytes each; under 1% of all seconds |
+| the seconds in which a flow was over twice its least possible delay | 24 bytes each |
 | the seconds in which a flow lost anything | 8 bytes each |
 
 Whether a faster path has room is one A* search, bounded by half the flow's delay. Its estimate is each tunnel's least delay at any time
