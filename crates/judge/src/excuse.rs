@@ -166,8 +166,13 @@ impl Route<'_> {
     }
 
     fn used(&self, during: &Range<Nanos>) -> Vec<Use> {
-        let (scenario, mut uses) = (self.record.timeline.scenario, Vec::new());
+        let mut uses = self.used_by_flows(during);
         self.tables.inspect(|tables| tables.used(self.node, self.dest, during, &mut uses));
+        uses
+    }
+
+    fn used_by_flows(&self, during: &Range<Nanos>) -> Vec<Use> {
+        let (scenario, mut uses) = (self.record.timeline.scenario, Vec::new());
         for &index in self.flows() {
             let flow = &scenario.flows[index];
             let running = during.start.max(flow.start)..during.end.min(flow.stop);
@@ -180,7 +185,7 @@ impl Route<'_> {
         uses
     }
 
-    /// Whether a queue on the route's paths was full, and flows had added enough to it since the `last` change.
+    /// Whether a queue that the route left or has flows on was full, and flows had added enough to it since the `last` change.
     fn has_grown(
         &self,
         left: &[DirIx],
@@ -198,7 +203,7 @@ impl Route<'_> {
                 && record.growth(queue, when).fold(f64::MIN, f64::max) - then() > GROWTH - 1e-9
         };
         left.iter().copied().any(grown)
-            || self.used(&(when.start.saturating_sub(1)..when.start)).iter().any(|it| grown(it.0))
+            || self.used_by_flows(&(when.start.saturating_sub(1)..when.start)).iter().any(|it| grown(it.0))
     }
 
     /// Whether the direction has failed for a packet of no particular flow, or for a flow to the destination.

@@ -19,7 +19,7 @@ use crate::room::{Fullness, Room};
 use crate::routes::{Routes, Steered};
 use crate::sightings::{Sightings, distinct};
 use crate::stuck::Drops;
-use crate::tables::{LoopSearch, Unrouted};
+use crate::tables::Unrouted;
 use crate::tally::{Tally, flow_name, path_name};
 use crate::terms::NOTICING;
 use crate::timeline::Timeline;
@@ -46,7 +46,6 @@ pub struct Judge<'a> {
     sightings: Sightings,
     unrouted: Unrouted,
     restarts: Restarts<'a>,
-    loop_search: LoopSearch,
 
     converged: Option<Nanos>,
     packets: u64,
@@ -83,7 +82,6 @@ impl<'a> Judge<'a> {
             sightings: Sightings::new(scenario),
             unrouted: Unrouted::new(setup.mode),
             restarts: Restarts::new(scenario, setup.mode),
-            loop_search: LoopSearch::new(scenario.nodes.len()),
             setup,
             timeline,
             converged: None,
@@ -234,17 +232,17 @@ impl<'a> Judge<'a> {
         self.routes.set_at_zero(node, dest, next);
     }
 
-    /// `node` changed its next hops for `dest`, which includes gaining and losing the route.
-    pub fn next_hops_changed(
+    /// `node` changed its next hop for `dest`, which includes gaining and losing the route.
+    pub fn next_hop_changed(
         &mut self,
         at: Nanos,
         node: NodeIx,
         dest: NodeIx,
-        hops: &[NodeIx],
+        next: Option<NodeIx>,
         moved_traffic: bool,
     ) {
         if self.note_change((at, node, dest), moved_traffic) {
-            self.routes.set_next_hops(at, node, dest, hops);
+            self.routes.set_next_hop(at, node, dest, next);
         }
     }
 
@@ -302,16 +300,16 @@ impl<'a> Judge<'a> {
         self.guard_drops += packets;
     }
 
-    /// Looks for a cycle through `node` in the tables for `dest`, where `route` gives any node's next hops for
+    /// Looks for a cycle through `node` in the tables for `dest`, where `next_hop` gives any node's for
     /// it. Call it after each change of that node's route.
     pub fn look_for_loop(
         &mut self,
         at: Nanos,
         node: NodeIx,
         dest: NodeIx,
-        route: impl FnMut(NodeIx) -> NextHops,
+        next_hop: impl Fn(NodeIx) -> Option<NodeIx>,
     ) {
-        if let Some(cycle) = self.loop_search.cycle(node, route) {
+        if let Some(cycle) = tables::cycle(self.scenario.nodes.len(), node, next_hop) {
             let dest = &self.scenario.nodes[dest].name;
             self.table_loops
                 .add(at, || format!("the routes to {dest} led {}", path_name(self.scenario, &cycle)));
@@ -323,9 +321,9 @@ impl<'a> Judge<'a> {
         self.unrouted.times(&self.timeline)
     }
 
-    /// Finds the live, connected pairs that have no working path. `route(node, dest)` reads the tables.
-    pub fn check_tables(&mut self, at: Nanos, route: impl FnMut(NodeIx, NodeIx) -> NextHops) {
-        self.unrouted.check(&self.timeline, at, route);
+    /// Finds the live, connected pairs that have no working path. `next_hop(node, dest)` reads the tables.
+    pub fn check_tables(&mut self, at: Nanos, next_hop: impl Fn(NodeIx, NodeIx) -> Option<NodeIx>) {
+        self.unrouted.check(&self.timeline, at, next_hop);
     }
 
     /// The caller may then add to the report's `invalid`, and fill in its `sim` or `run` section.

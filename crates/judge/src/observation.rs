@@ -2,7 +2,6 @@
 
 use neap_scenario::{DirIx, FlowIx, Nanos, NodeIx};
 use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
 
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
 #[serde(rename_all = "lowercase")]
@@ -90,7 +89,3 @@ pub struct TunnelSample {
     pub offered_bits: f64,
     pub queue_delay: Nanos,
 }
-
-/// A node's route to one destination: each next hop, with a bit for each of 64 shares of the traffic that use it.
-/// Empty if there is no route. A route with one next hop is `smallvec![(next, u64::MAX)]`.
-pub type NextHops = SmallVec<[(NodeIx, u64); 2]>;

@@ -6,19 +6,19 @@ use neap_scenario::{DirIx, Nanos, NodeIx, Scenario};
 use rayon::prelude::*;
 use smallvec::SmallVec;
 
+use crate::terms::SETTLING;
+
 const NO_ROUTE: u16 = u16::MAX;
 
 /// A direction that a route used, and until when.
 pub type Use = (DirIx, Nanos);
 
-/// The next hops that one node gave one destination from some time on.
+/// The next hop that one node gave one destination from some time on.
 #[derive(Clone)]
 struct Entry {
     at: Nanos,
     node: u16,
-    /// The only next hop, unless `several` is an index.
     next: u16,
-    several: u32,
 }
 
 /// Traffic that an ingress put on other paths. Each path is its nodes, or some of them.
@@ -35,7 +35,6 @@ pub struct Steered {
 struct Column {
     at_zero: Vec<u16>,
     entries: Vec<Entry>,
-    several: Vec<Box<[u16]>>,
     steered: Vec<Steered>,
 }
 
@@ -50,15 +49,17 @@ impl Column {
         &later[..later.partition_point(|entry| usize::from(entry.node) == node)]
     }
 
-    /// The next hops after some of a node's entries.
-    fn hops<'c>(&'c self, node: NodeIx, entries: &'c [Entry]) -> impl Iterator<Item = NodeIx> {
-        let hops = match entries.last() {
-            Some(last) => {
-                self.several.get(last.several as usize).map_or(std::slice::from_ref(&last.next), |all| all)
-            }
-            None => self.at_zero.get(node..=node).unwrap_or_default(),
-        };
-        hops.iter().filter(|&&next| next != NO_ROUTE).map(|&next| next.into())
+    /// The next hop after some of a node's entries.
+    fn next_hop(&self, node: NodeIx, entries: &[Entry]) -> Option<NodeIx> {
+        let next = entries.last().map(|last| last.next).or(self.at_zero.get(node).copied());
+        next.filter(|&next| next != NO_ROUTE).map(NodeIx::from)
+    }
+
+    /// The same, or the one that it has just lost: nodes that have yet to hear of that still count on it.
+    fn believed_hop(&self, node: NodeIx, entries: &[Entry], time: Nanos) -> Option<NodeIx> {
+        let just_lost =
+            entries.split_last().filter(|(last, _)| last.next == NO_ROUTE && time < last.at + SETTLING);
+        self.next_hop(node, just_lost.map_or(entries, |(_, earlier)| earlier))
     }
 }
 
@@ -73,12 +74,9 @@ impl<'a> Routes<'a> {
         at_zero[node] = next.map_or(NO_ROUTE, |next| next as u16);
     }
 
-    pub fn set_next_hops(&mut self, at: Nanos, node: NodeIx, dest: NodeIx, hops: &[NodeIx]) {
-        let column = &mut self.columns[dest];
-        let several = if hops.len() > 1 { column.several.len() as u32 } else { u32::MAX };
-        column.several.extend((hops.len() > 1).then(|| hops.iter().map(|&next| next as u16).collect()));
-        let next = hops.first().map_or(NO_ROUTE, |&next| next as u16);
-        column.entries.push(Entry { at, node: node as u16, next, several });
+    pub fn set_next_hop(&mut self, at: Nanos, node: NodeIx, dest: NodeIx, next: Option<NodeIx>) {
+        let next = next.map_or(NO_ROUTE, |next| next as u16);
+        self.columns[dest].entries.push(Entry { at, node: node as u16, next });
     }
 
     pub fn add_steered(&mut self, dest: NodeIx, steered: Steered) {
@@ -126,7 +124,7 @@ impl<'a> Routes<'a> {
             [after.start, after.end].map(|at| &entries[..entries.partition_point(|entry| entry.at < at)]);
         if old.len() < new.len() {
             self.follow(node, dest, before.clone(), &mut left);
-            for next in column.hops(node, new).filter(|&next| column.hops(node, old).all(|old| old != next)) {
+            if let Some(next) = column.next_hop(node, new) {
                 self.spell_out(&[node, next], dest, after.clone(), &mut taken);
             }
         }
@@ -159,7 +157,7 @@ impl<'a> Routes<'a> {
             while start < end && node != dest {
                 let (passed, coming) = entries.split_at(entries.partition_point(|entry| entry.at <= start));
                 let until = coming.first().map_or(end, |entry| entry.at.min(end));
-                for next in column.hops(node, passed) {
+                if let Some(next) = column.believed_hop(node, passed, start) {
                     uses.extend(self.scenario.dir(node, next).map(|dir| (dir, until)));
                     // This also ends the walk round a loop.
                     if !visits

@@ -73,7 +73,7 @@ impl World<'_, '_> {
         let (next, dir) = link.map(|link| self.scenario.nodes[at].links[link.index()]).unzip();
         if changed && self.started {
             let moved = self.fluid.route_changed(at, dest, dir.map(|dir| dir as u32));
-            self.judge.next_hops_changed(self.time(), at, dest, next.as_slice(), moved);
+            self.judge.next_hop_changed(self.time(), at, dest, next, moved);
         } else if changed {
             self.judge.initial_next_hop(at, dest, next);
         }
@@ -149,7 +149,7 @@ impl World<'_, '_> {
         self.tables.keep_suspects(at, &mut dests);
         for dest in dests {
             self.judge
-                .look_for_loop(self.time(), at, dest, |node| self.tables.next_hops(node, dest, |_| true));
+                .look_for_loop(self.time(), at, dest, |node| self.tables.next_hop(node, dest, |_| true));
         }
     }
 

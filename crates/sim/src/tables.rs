@@ -6,7 +6,6 @@
 
 use neap_core::{LinkId, Table};
 use neap_scenario::{DirIx, NodeIx, Scenario};
-use smallvec::smallvec;
 
 const NO_ROUTE: u16 = u16::MAX;
 
@@ -75,20 +74,15 @@ impl<'a> Tables<'a> {
         std::mem::replace(&mut self.transit[node], transit) != transit
     }
 
-    /// The node's next hops over directions that are `usable`, and whose far end would take the packet further.
-    pub fn next_hops(
-        &self,
-        node: NodeIx,
-        dest: NodeIx,
-        usable: impl Fn(DirIx) -> bool,
-    ) -> neap_judge::NextHops {
+    /// The node's next hop, if its direction is `usable` and its far end would take the packet further.
+    pub fn next_hop(&self, node: NodeIx, dest: NodeIx, usable: impl Fn(DirIx) -> bool) -> Option<NodeIx> {
         let far_end = |far: NodeIx| {
             let dir = self.scenario.dir(node, far)?;
             (self.admitted[dir] && (far == dest || self.transit[far]) && usable(dir)).then_some(far)
         };
         match self.next[dest * self.transit.len() + node] {
-            NO_ROUTE => smallvec![],
-            far => far_end(far.into()).map_or(smallvec![], |far| smallvec![(far, u64::MAX)]),
+            NO_ROUTE => None,
+            far => far_end(far.into()),
         }
     }
 
@@ -136,7 +130,7 @@ mod tests {
             tables.keep_suspects(0, &mut suspects);
             cleared += count - suspects.len();
             for dest in 0..count {
-                let next = |&at: &NodeIx| Some(tables.next_hops(at, dest, |_| true).first()?.0);
+                let next = |&at: &NodeIx| tables.next_hop(at, dest, |_| true);
                 if std::iter::successors(Some(0), next).skip(1).take(count).any(|at| at == 0) {
                     loops += 1;
                     assert!(suspects.contains(&dest), "seed {seed}, destination {dest}");

@@ -152,8 +152,8 @@ impl<'a, 'o> World<'a, 'o> {
             }
             // Loops are looked for elsewhere. Without them, a working hop at every node makes a working path.
             let knows = |at: NodeIx, dest: NodeIx| {
-                let hops = self.tables.next_hops(at, dest, |dir| self.fleet.wire(dir).is_whole());
-                hops.iter().fold(0, |buckets, hop| buckets | hop.1) == u64::MAX
+                let next = self.tables.next_hop(at, dest, |dir| self.fleet.wire(dir).is_whole());
+                next.is_some()
                     && self.fleet[at]
                         .router
                         .as_ref()
@@ -241,7 +241,7 @@ impl<'a, 'o> World<'a, 'o> {
             Cue::CheckTables => {
                 self.compare_tables();
                 let works = |dir: DirIx| self.fleet.wire(dir).carries_data();
-                self.judge.check_tables(time, |node, dest| self.tables.next_hops(node, dest, works));
+                self.judge.check_tables(time, |node, dest| self.tables.next_hop(node, dest, works));
             }
             Cue::Event(event) => {
                 let action = self.scenario.events[event].action;

@@ -67,7 +67,7 @@ fn totals_are_per_node_and_second() {
             });
         }
         for (at, node, moved) in [(10, A, true), (150, B, true), (150, B, true), (160, C, false)] {
-            judge.next_hops_changed(at * S, node, D, &[D], moved);
+            judge.next_hop_changed(at * S, node, D, Some(D), moved);
         }
     });
     let last = &report.last_minute;

@@ -13,7 +13,7 @@ fn changed(events: Value, changes: &[(u64, NodeIx)], more: impl FnOnce(&mut Judg
 fn changed_on(scenario: &Scenario, changes: &[(u64, NodeIx)], more: impl FnOnce(&mut Judge)) -> Report {
     judged_on(scenario, Mode::Sim, |judge| {
         tables(judge);
-        changes.iter().for_each(|&(at, next)| judge.next_hops_changed(at * S, A, D, &[next], true));
+        changes.iter().for_each(|&(at, next)| judge.next_hop_changed(at * S, A, D, Some(next), true));
         more(judge);
     })
 }
@@ -63,8 +63,27 @@ fn an_event_excuses_only_the_routes_that_it_bears_on_and_only_for_ten_seconds() 
 #[test]
 fn an_event_bears_on_a_route_whose_next_hop_has_already_gone_round_it() {
     let cut = json!([{"at_s": 30, "do": "cut", "a": "C", "b": "D"}]);
-    let report = changed(cut, &[(20, C), (32, D)], |judge| judge.next_hops_changed(31 * S, C, D, &[], true));
+    let report = changed(cut, &[(20, C), (32, D)], |judge| judge.next_hop_changed(31 * S, C, D, None, true));
     assert_eq!(counts(report), (2, 0));
+}
+
+#[test]
+fn an_event_bears_on_a_route_that_is_found_just_after_its_next_hop_has_lost_it() {
+    let cut = |at_s, a, b| json!({"at_s": at_s, "do": "cut", "a": a, "b": b});
+    let events = json!([
+        cut(0, "A", "B"),
+        cut(0, "A", "D"),
+        cut(0, "C", "D"),
+        set(30, "C", "D", json!({"jitter_ms": 1}))
+    ]);
+    let found_at = |at| {
+        counts(changed(events.clone(), &[(at, C)], |judge| {
+            judge.next_hop_changed(S, A, D, None, true);
+            judge.next_hop_changed(31 * S, C, D, None, true);
+            judge.next_hop_changed((at + 1) * S, A, D, None, true);
+        }))
+    };
+    assert_eq!([found_at(32), found_at(42)], [(4, 0), (2, 1)]);
 }
 
 #[test]

@@ -81,10 +81,6 @@ fn verdict(report: &Report, promise: &str) -> Verdict {
     report.promises.iter().find(|found| found.name == promise).unwrap().verdict
 }
 
-fn hop(next: NodeIx) -> NextHops {
-    [(next, u64::MAX)].into_iter().collect()
-}
-
 #[track_caller]
 fn assert_breaks_only(report: &Report, promise: &str) {
     assert_eq!((report.broken(), report.exit_code()), (vec![promise], 1), "{report}");

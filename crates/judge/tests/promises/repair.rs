@@ -177,21 +177,21 @@ fn a_loss_reported_too_late_makes_the_run_invalid() {
 }
 
 #[test]
-fn tables_that_send_even_one_bucket_into_a_cut_leave_a_pair_unrouted() {
-    let checked = |into_the_cut: u64| {
+fn tables_that_lead_into_a_cut_leave_a_pair_unrouted() {
+    let checked = |next| {
         let route = |node, dest| match (node, dest) {
-            (B, D) => [(D, into_the_cut), (A, !into_the_cut)].into_iter().collect(),
-            (A, _) => hop(dest),
-            _ => hop(A),
+            (B, D) => Some(next),
+            (A, _) => Some(dest),
+            _ => Some(A),
         };
         judged(Mode::Sim, cut(), |judge| {
             assert_eq!(judge.table_checks(), [10 * S, 30 * S]);
             judge.check_tables(30 * S, route);
         })
     };
-    assert_eq!(checked(0).unrouted_pairs, Some(0));
-    assert_breaks_only(&checked(1 << 63), "repair");
-    assert_eq!(checked(1).unrouted_pairs, Some(1));
+    assert_eq!(checked(A).unrouted_pairs, Some(0));
+    assert_breaks_only(&checked(D), "repair");
+    assert_eq!(checked(D).unrouted_pairs, Some(1));
 }
 
 #[test]
@@ -287,9 +287,9 @@ fn a_pair_is_unrouted_ten_seconds_after_the_last_event_that_bears_on_it() {
     let then = |a, b| {
         judged(Mode::Sim, json!([cut()[0], set(25, a, b, json!({"jitter_ms": 0.1}))]), |judge| {
             let route = |node, dest| match (node, dest) {
-                (B, D) => NextHops::new(),
-                (A, _) => hop(dest),
-                _ => hop(A),
+                (B, D) => None,
+                (A, _) => Some(dest),
+                _ => Some(A),
             };
             judge.check_tables(30 * S, route);
         })
@@ -301,10 +301,10 @@ fn a_pair_is_unrouted_ten_seconds_after_the_last_event_that_bears_on_it() {
 fn a_daemon_that_stops_while_the_tables_are_read_leaves_no_pair_unrouted() {
     let report = judged(Mode::Run, json!([{"at_s": 11, "do": "stop", "node": "C"}]), |judge| {
         let route = |node, dest| match (node, dest) {
-            (C, _) => NextHops::new(),
-            (A, D) => hop(C),
-            (A, _) | (_, D) => hop(dest),
-            _ => hop(A),
+            (C, _) => None,
+            (A, D) => Some(C),
+            (A, _) | (_, D) => Some(dest),
+            _ => Some(A),
         };
         judge.check_tables(10 * S, route);
     });

@@ -2,12 +2,12 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use neap_judge::{Fate, Judge, NextHops, Packet, Sample, TunnelSample};
+use neap_judge::{Fate, Judge, Packet, Sample, TunnelSample};
 use neap_scenario::{FlowKind, MILLISECOND, Nanos, NodeIx};
 
 use super::Lab;
 use super::figures::Carried;
-use super::findings::{Finding, Logged, Outcome};
+use super::findings::{Finding, Logged, Outcome, Table};
 use super::sys::priority;
 use super::watch::Watcher;
 
@@ -22,7 +22,7 @@ pub struct Clerk<'a> {
     /// Probes under way that have already been counted as lost. Only their paths still matter.
     stragglers: HashSet<(u32, Nanos)>,
     /// By time: how many parts have sent their tables, and those tables by node.
-    tables: BTreeMap<Nanos, (usize, Vec<Vec<NextHops>>)>,
+    tables: BTreeMap<Nanos, (usize, Vec<Table>)>,
     nodes: Vec<NodeIx>,
 }
 
@@ -98,8 +98,7 @@ impl<'a> Clerk<'a> {
                 share.into_iter().for_each(|(node, table)| tables[node] = table);
                 *parts += 1;
                 if *parts == self.lab.conference.parts() {
-                    self.judge
-                        .check_tables(time, |node, dest| tables[node].get(dest).cloned().unwrap_or_default());
+                    self.judge.check_tables(time, |node, dest| tables[node].get(dest).copied().flatten());
                     self.tables.remove(&time);
                 }
             }
@@ -166,8 +165,8 @@ impl<'a> Clerk<'a> {
 
     pub fn logged(&mut self, time: Nanos, logged: &Logged) {
         match *logged {
-            Logged::Route { node, dest, ref hops, moved_traffic } => {
-                self.judge.next_hops_changed(time, node.into(), dest.into(), hops, moved_traffic)
+            Logged::Route { node, dest, next, moved_traffic } => {
+                self.judge.next_hop_changed(time, node.into(), dest.into(), next, moved_traffic)
             }
             Logged::Detour { node, dest, ref paths } => {
                 let [left, taken] =

@@ -3,7 +3,6 @@
 use std::path::Path;
 
 use anyhow::Result;
-use neap_judge::NextHops;
 use neap_scenario::{Nanos, NodeIx};
 
 use super::Lab;
@@ -34,7 +33,7 @@ pub trait Daemon: Sync {
 /// A daemon's own account of its tables and their changes.
 pub trait Insight: Sync {
     /// A node's next hops, by destination.
-    fn table(&self, lab: &Lab, node: NodeIx) -> Result<Vec<NextHops>>;
+    fn table(&self, lab: &Lab, node: NodeIx) -> Result<Vec<Option<NodeIx>>>;
 
     /// Adds what one run of a node's daemon has logged during the scenario, and when.
     fn replay(

@@ -1,10 +1,13 @@
 //! What a part has found out, in the form in which it goes to the judge. Times count from time 0.
 
-use neap_judge::{Fate, NextHops};
+use neap_judge::Fate;
 use neap_scenario::{Nanos, NodeIx};
 use serde::{Deserialize, Serialize};
 
 use super::paths::Nodes;
+
+/// A node's next hop for each destination.
+pub type Table = Vec<Option<NodeIx>>;
 
 /// A part sends one of these every so often, even if it is empty.
 #[derive(Serialize, Deserialize)]
@@ -52,7 +55,7 @@ pub enum Finding {
         node: u32,
     },
     /// The routes of all of one part's running nodes to each destination.
-    Tables(Vec<(NodeIx, Vec<NextHops>)>),
+    Tables(Vec<(NodeIx, Table)>),
 }
 
 /// The whole journey of a probe.
@@ -74,7 +77,7 @@ pub enum Logged {
     Route {
         node: u16,
         dest: u16,
-        hops: Vec<NodeIx>,
+        next: Option<NodeIx>,
         moved_traffic: bool,
     },
     /// The paths that flows left, and those that they joined. Each starts with `node`.

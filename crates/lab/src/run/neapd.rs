@@ -5,7 +5,6 @@ use std::path::Path;
 
 use anyhow::{Context, Result, bail};
 use neap::control::{self, Request};
-use neap_judge::NextHops;
 use neap_scenario::{Nanos, NodeIx};
 use serde::Deserialize;
 
@@ -32,8 +31,6 @@ struct Route {
 #[derive(Deserialize)]
 struct NextHop {
     neighbour_id: u16,
-    /// The first release may split a route between next hops.
-    buckets: Option<Vec<u8>>,
 }
 
 fn ask<T: serde::de::DeserializeOwned>(node: NodeIx, request: Request) -> Result<T> {
@@ -88,14 +85,11 @@ impl Daemon for Neap {
 }
 
 impl Insight for Neap {
-    fn table(&self, lab: &Lab, node: NodeIx) -> Result<Vec<NextHops>> {
-        let mut table = vec![NextHops::new(); lab.scenario.nodes.len()];
+    fn table(&self, lab: &Lab, node: NodeIx) -> Result<Vec<Option<NodeIx>>> {
+        let mut table = vec![None; lab.scenario.nodes.len()];
         for route in ask::<Vec<Route>>(node, Request::Routes)? {
-            for hop in route.next_hops {
-                let buckets =
-                    hop.buckets.map_or(u64::MAX, |it| it.iter().fold(0, |mask, bucket| mask | 1 << bucket));
-                table[node_with_id(lab, route.id)?].push((node_with_id(lab, hop.neighbour_id)?, buckets));
-            }
+            let next = route.next_hops.first().map(|hop| node_with_id(lab, hop.neighbour_id));
+            table[node_with_id(lab, route.id)?] = next.transpose()?;
         }
         Ok(table)
     }
@@ -125,11 +119,10 @@ impl Insight for Neap {
                 (["guard", total], _) => guard_drops = total.parse()?,
                 (["route", dest, _, moved, hops @ ..], _) => {
                     let (node, dest) = (node as u16, node_with_id(lab, dest.parse()?)? as u16);
-                    let hops: Vec<_> =
-                        hops.iter().map(|id| node_with_id(lab, id.parse()?)).collect::<Result<_>>()?;
+                    let next = hops.first().map(|id| node_with_id(lab, id.parse()?)).transpose()?;
                     logged.push(match at {
-                        Some(at) => (at, Logged::Route { node, dest, hops, moved_traffic: *moved == "1" }),
-                        None => (0, Logged::Initial { node, dest, next: hops.first().copied() }),
+                        Some(at) => (at, Logged::Route { node, dest, next, moved_traffic: *moved == "1" }),
+                        None => (0, Logged::Initial { node, dest, next }),
                     });
                 }
                 (["detour", dest, _, left, taken], Some(at)) => {
