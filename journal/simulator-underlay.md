@@ -53,3 +53,8 @@ flows 60 ms. That is the middle of a wide range, and no more.
 - Seeding each wire from the main random stream changed every seed's clocks and hashes, and one test of the old damping, which gives a large flow's place
   to small ones, then failed. Wires and arrivals now draw from streams of their own, so a seed still means what it did. That test's scenario exceeds its bound in 4 of 300 seeds,
   the same four before and after.
+
+## Speed
+With detours, on 8 threads of a machine whose load was three to four times its cores, `tidewell-sessions` took 273 s (461 s of user time) and `tidewell-day` 293 s (901 s).
+With buckets, `tidewell-day` took 429 s (1,724 s). No quiet machine was timed. The main thread's profile is flat: the largest part that is the
+simulator's own, the tracers, is 4%. A seed of the search takes 0.17 s, against 0.09 s before the new judge, the new core and the new draws.
