@@ -1,5 +1,6 @@
 //! `neap-lab run` on real daemons. These need what the lab needs, and babeld, ip, ping, iperf3 and traceroute.
 
+mod detours;
 mod parts;
 mod underlay;
 mod world;
