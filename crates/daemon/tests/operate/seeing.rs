@@ -66,6 +66,21 @@ fn why_sees_past_an_overloaded_tunnel() {
     assert!(!world.neap(1, "why --local node4").contains("HOP"));
 }
 
+#[test]
+fn why_counts_tcp_in_the_load_of_a_tunnel_that_it_fills() {
+    let _alone = alone();
+    let world = World::chain(3);
+    world.run(2, "tc qdisc add dev to3 root tbf rate 10mbit burst 5kb latency 50ms");
+    let _server = Process(world.shell(3, "exec iperf3 -s >/dev/null").spawn().unwrap());
+    world.until("it listens", || world.run(3, "ss -Hltn").contains(":5201"));
+    let _client = Process(world.shell(1, "exec iperf3 -c 10.9.0.3 -t 60 >/dev/null").spawn().unwrap());
+    world.until("the flow and the tunnel both show nearly all of its rate", || {
+        let path = why(&world, 1, "node3").paths.remove(0);
+        let rates = path.hops.get(1).map(|hop| [hop.load_mbit, hop.bulk_mbit, path.traffic.rate_mbit]);
+        rates.is_some_and(|rates| rates.iter().all(|mbit| (7.5..12.0).contains(mbit)))
+    });
+}
+
 /// The body of the metrics page of a node whose name needs escaping.
 fn scrape() -> (World, String) {
     let world = World::chain(2);

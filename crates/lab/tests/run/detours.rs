@@ -14,21 +14,19 @@ fn world(seconds: u32, flows: Value, events: Value) -> World {
     world
 }
 
-/// A script with `until_true COMMAND`, and `shows METRIC VALUE` for this node's metrics.
+/// A script with `until_true COMMAND`, `shows METRIC VALUE` for this node's metrics, and `all_back FILE`, which
+/// saves the route to `d` and says whether its flows are all on one path.
 fn script(lines: &str) -> String {
     format!(
         r#"set -e; PATH=.:$PATH; until_true() {{ until "$@"; do sleep 0.2; done; }}
         shows() {{ neap metrics | grep -qx "neap_$1 $2"; }}
+        all_back() {{ neap why d --local --json >$1; grep -Eq '"flows":1[23],' $1; }}
         {lines}"#
     )
 }
 
 fn read<T: serde::de::DeserializeOwned>(world: &World, file: &str) -> T {
     serde_json::from_str(&world.read(file)).unwrap()
-}
-
-fn route(world: &World, file: &str) -> Route {
-    read::<Vec<Route>>(world, file).into_iter().find(|route| route.name == "d").unwrap()
 }
 
 #[test]
@@ -38,7 +36,7 @@ fn an_overloaded_tunnel_sheds_full_size_packets_onto_a_detour_until_that_is_drai
     let ingress = script(
         "until_true shows detoured_flows '[1-9][0-9]*'; sleep 3
         neap routes --json >routes; neap why d --json >why; neap routes >routes-text; neap why d >why-text; touch shed
-        until_true test -e drained; until_true shows detours 0; neap routes --json >routes-after",
+        until_true test -e drained; until_true shows detours 0; until_true all_back after",
     );
     let relay = script(
         "until_true test -e shed; neap status --json >relay; grep Ip6FragCreates /proc/net/snmp6 >fragments
@@ -55,7 +53,7 @@ fn an_overloaded_tunnel_sheds_full_size_packets_onto_a_detour_until_that_is_drai
         report["run"]["commands"]
     );
 
-    let shed = route(&world, "routes");
+    let shed = read::<Vec<Route>>(&world, "routes").into_iter().find(|route| route.name == "d").unwrap();
     assert!(shed.detours.iter().map(|detour| &detour.ids).eq([&DETOUR]), "{shed:?}");
     let (stayed, left) = (shed.next_hops[0].traffic, shed.detours[0].traffic);
     assert!((1..=9).contains(&stayed.flows) && left.flows >= 3 && left.rate_mbit > 0.0, "{shed:?}");
@@ -78,8 +76,8 @@ fn an_overloaded_tunnel_sheds_full_size_packets_onto_a_detour_until_that_is_drai
         from_relay.received_packets > 200 && from_relay.received_bytes / from_relay.received_packets > 1320
     );
 
-    let after = route(&world, "routes-after");
-    assert!(after.detours.is_empty() && after.next_hops[0].traffic.flows >= 12, "{after:?}");
+    let after: Explanation = read(&world, "after");
+    assert!(after.detours.is_empty() && after.paths[0].traffic.flows >= 12, "{after:?}");
 }
 
 #[test]
@@ -87,7 +85,7 @@ fn cutting_an_encrypted_detour_brings_its_flows_back_and_breaks_no_promise() {
     let flows = vec![json!({"from": "a", "to": "d", "rate_mbit": 0.5}); 12];
     let world = world(22, flows.into(), json!([{"at_s": 14, "do": "cut", "a": "c", "b": "d"}]));
     let ingress = script(
-        "until_true shows detoured_flows '[1-9][0-9]*'; until_true shows detours 0; neap why d --local --json >why",
+        "until_true shows detoured_flows '[1-9][0-9]*'; until_true shows detours 0; until_true all_back why",
     );
     let report = world.play("neap --encrypted", &[("a", &ingress)]);
     assert_eq!(report["run"]["commands"][0]["exit_code"], 0);
