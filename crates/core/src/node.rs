@@ -15,6 +15,9 @@ const READING_KEEPS: Span = Span::millis(100);
 /// for this long after.
 const REVEALED_WINDOW: Span = Span::secs(2);
 
+/// A refresh waits for hellos on this many hops, out and back. On any more it could come home too late.
+const LEISURELY_HOPS: usize = 9;
+
 /// What outlasts a turn.
 #[derive(Clone, Default)]
 pub(crate) struct Desk {
@@ -111,7 +114,9 @@ impl Node<'_> {
 
     pub fn send_probe(&mut self, link: LinkId, probe: Probe) {
         match probe.purpose {
-            Purpose::Refresh => self.routes.post_with_hello(link, Message::Probe(probe.into())),
+            Purpose::Refresh if probe.back.len() < LEISURELY_HOPS => {
+                self.routes.post_with_hello(link, Message::Probe(probe.into()))
+            }
             _ => self.routes.post(self.now, link, Message::Probe(probe.into())),
         }
     }

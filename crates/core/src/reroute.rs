@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::ingress::Ingress;
+use crate::map::FRESH_MAP;
 use crate::node::Node;
 use crate::routes::{Haste, spans_last_resort};
 use crate::{LinkId, Metric, NodeId, Span, Time};
@@ -60,7 +61,7 @@ impl Prospect {
     fn pursue(&mut self, node: &mut Node<'_>, ingress: &mut Ingress, dest: NodeId) -> Option<Time> {
         let (now, law) = (node.now, node.routes.law);
         let (best, gain) = node.routes.better(dest)?;
-        let (settling, fleeing) = (node.routes.is_settling(now, dest), spans_last_resort(gain));
+        let (settling, fleeing) = (node.routes.may_settle(now, dest), spans_last_resort(gain));
         let mut dwell = if settling { Span::ZERO } else { law.dwell };
         if !best.feasible && !fleeing {
             // The neighbour may route through us, and look better only until it has heard our latest metric.
@@ -70,7 +71,7 @@ impl Prospect {
         let mut ready = (self.since + dwell).max(now + node.routes.held_for(now, dest));
         if careful
             && now >= ready
-            && ingress.cx.map.graph(node.me()).distance(dest) < Metric(best.metric.0 / 4 * 3)
+            && ingress.cx.map.graph(node, FRESH_MAP).distance(dest) < Metric(best.metric.0 / 4 * 3)
         {
             ready = (self.since + PATIENCE).min(now + ASK_AGAIN);
         }

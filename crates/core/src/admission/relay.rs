@@ -19,13 +19,13 @@ const WHOLE_WITHIN: Span = Span::millis(250);
 const MOST_WAITING_BYTES: usize = 2 << 20;
 /// How long an ingress is remembered after its last probe.
 const WATCHED_FOR: Span = Span::secs(8);
-const MOST_WATCHERS: usize = 4096;
+const MOST_WATCHERS: usize = 2048;
 
-/// The ingresses whose paths cross a link, and the cost that they know it by.
+/// The ingresses whose detours cross a link, each with the way back to it, and the cost that they know it by.
 #[derive(Clone, Debug)]
 pub(super) struct Watchers {
     cost: Metric,
-    until: BTreeMap<NodeId, Time>,
+    until: BTreeMap<(NodeId, Box<[LinkId]>), Time>,
 }
 
 /// Whether a link has become far worse than it was.
@@ -50,7 +50,16 @@ impl Admission {
         }
         match probe.purpose {
             Purpose::Query(rate) => self.measure(node, link, rate),
-            Purpose::Survey | Purpose::Refresh => self.watch(node, &hop, probe.ingress),
+            Purpose::Survey | Purpose::Refresh => {
+                if !by_vector {
+                    self.watch(node, &hop, &probe);
+                }
+                // Most hops have nothing to say but that they work, and refreshes are most of what detours cost.
+                if probe.purpose == Purpose::Refresh && hop.firm + hop.bulk < hop.capacity / 2.0 {
+                    hop =
+                        Hop { to: hop.to, cost: hop.cost, window: hop.window, ..Hop::dead(node.me(), link) };
+                }
+            }
             Purpose::Trace => {
                 let view = node.links.get(link.index()).and_then(|it| Some(it.as_ref()?.view(node.now)));
                 hop.detail = view.map(|view| Detail {
@@ -60,7 +69,7 @@ impl Admission {
                 });
             }
             Purpose::Reserve(claim) => {
-                self.watch(node, &hop, probe.ingress);
+                self.watch(node, &hop, &probe);
                 if claim.fresh >> probe.hops.len() & 1 == 1 {
                     return self.claim(node, node.now + MEASURED_WITHIN, link, probe);
                 }
@@ -139,12 +148,12 @@ impl Admission {
         }
     }
 
-    fn watch(&mut self, node: &mut Node<'_>, hop: &Hop, ingress: NodeId) {
+    fn watch(&mut self, node: &mut Node<'_>, hop: &Hop, probe: &Probe) {
         if hop.cost.is_finite() {
             let new = || Watchers { cost: hop.cost, until: BTreeMap::new() };
             let watchers = &mut self.watchers.entry(hop.link).or_insert_with(new).until;
             if watchers.len() < MOST_WATCHERS {
-                watchers.insert(ingress, node.now + WATCHED_FOR);
+                watchers.insert((probe.ingress, probe.back[..].into()), node.now + WATCHED_FOR);
             } else {
                 node.routes.counters.overflows += 1;
             }
@@ -153,17 +162,15 @@ impl Admission {
 
     /// Tells the ingresses that use a link if it has gone down or become far worse.
     pub fn report_failures(&mut self, node: &mut Node<'_>) {
-        let mut failed = Vec::new();
-        self.watchers.retain(|&link, watchers| {
-            let cost = node.routes.cost(link);
-            let jumped = has_jumped(watchers.cost, cost);
-            watchers.cost = watchers.cost.min(cost);
-            failed.extend(watchers.until.keys().filter(|_| jumped).map(|&ingress| (link, ingress)));
-            !jumped
-        });
-        for (link, ingress) in failed {
+        let failed = |link: &LinkId, watchers: &mut Watchers| {
+            watchers.cost = watchers.cost.min(node.routes.cost(*link));
+            has_jumped(watchers.cost, node.routes.cost(*link))
+        };
+        for (link, watchers) in self.watchers.extract_if(.., failed).collect::<Vec<_>>() {
             let hop = self.describe(node, link).1;
-            node.notify(ingress, Body::Report(hop));
+            for (ingress, back) in watchers.until.into_keys() {
+                node.notify(ingress, Body::Report { hop, back: back.into() });
+            }
         }
     }
 

@@ -23,7 +23,7 @@ use self::negotiation::Negotiation;
 use self::plan::worth_taking;
 use self::probes::Probes;
 use self::route::Route;
-use crate::map::{Map, length};
+use crate::map::{Map, RECENT_MAP, length};
 use crate::node::Node;
 use crate::wire::{Body, Hop, Offer, Probe, Purpose, Release};
 use crate::{DetourView, Flow, LinkId, Metric, NodeId, PathId, Span, Time};
@@ -87,7 +87,7 @@ impl Entry {
             self.next_refresh = now + period;
 
             let slowest = flows.iter().map(|flow| present(node, route, flow)).max().unwrap_or_default();
-            let shortest = cx.map.graph(node.me()).distance(route.dest);
+            let shortest = cx.map.graph(node, RECENT_MAP).distance(route.dest);
             let (held, urgent) = (route.resting_for(node), slowest.0 / 9 > shortest.0 / 5);
             let review =
                 shortest < worth_taking(slowest) && slowest.is_finite() && self.negotiation.is_none();
@@ -99,7 +99,7 @@ impl Entry {
             if urgent
                 && let Some(flow) = flows.iter().rfind(|flow| present(node, route, flow) == slowest)
                 && let Some(way) =
-                    cx.map.graph(node.me()).shortest(route.dest, slowest, |step| Some(step.cost))
+                    cx.map.graph(node, RECENT_MAP).shortest(route.dest, slowest, |step| Some(step.cost))
             {
                 cx.probes.send(node, (route.dest, None), probes::links(&way), Purpose::Query(flow.rate));
             }
@@ -169,9 +169,9 @@ impl Ingress {
         self.next_comparison = now + COMPARE_EVERY;
         for flows in node.all_flows().chunk_by(|a, b| a.dest == b.dest) {
             let (dest, metric) = (flows[0].dest, node.routes.metric(flows[0].dest));
-            let slow =
-                metric.is_finite() && self.cx.map.graph(node.me()).distance(dest) < Metric(metric.0 / 3 * 2);
-            if slow && !self.entries.contains_key(&dest) && !node.routes.is_settling(now, dest) {
+            let slow = metric.is_finite()
+                && self.cx.map.graph(node, RECENT_MAP).distance(dest) < Metric(metric.0 / 3 * 2);
+            if slow && !self.entries.contains_key(&dest) && !node.routes.may_settle(now, dest) {
                 self.with(node, dest, |entry, _, _| entry.next_refresh = now);
             }
         }

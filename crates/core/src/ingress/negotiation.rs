@@ -8,13 +8,14 @@
 //! Any step may time out. Then whatever has been secured moves, and the owners ask again for the rest.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
 
 use super::Context;
 use super::plan::{Move, Planner, crosses, flow_ids};
 use super::probes::{is_same, links, steps};
 use super::route::{MOST_DETOURS, Route};
 use crate::admission::room::FILL;
-use crate::map::{Step, Tunnel};
+use crate::map::{FRESH_MAP, Graph, RECENT_MAP, Step, Tunnel};
 use crate::node::Node;
 use crate::wire::{Body, Claim, Class, Hop, Offer, Probe, Purpose, Release};
 use crate::{Flow, LinkId, Metric, PathId, Rate, Span, Time};
@@ -97,7 +98,7 @@ impl Negotiation {
     ) -> Self {
         // A survey would have to cross the overflowing tunnel. While a mistake can be put right, the map will do.
         let hasty = hop.is_overflowing() && route.excused_for(node) > CORRECTED_WITHIN;
-        if hasty && route.guess_vector(&cx.map.graph(node.me()), tunnel) {
+        if hasty && route.guess_vector(&cx.map.graph(node, FRESH_MAP), tunnel) {
             Self { hasty, solicitors: [tunnel].into(), ..Self::new(node, BTreeSet::new(), None) }
         } else {
             Self { hasty, ..Self::begin(node, cx, route, None) }
@@ -155,7 +156,7 @@ impl Negotiation {
         if self.solicitors.insert(tunnel)
             && self.stage == Stage::Surveying
             && let Some(flow) = node.flows(route.dest).first()
-            && let Some(way) = cx.map.graph(node.me()).shortest(route.dest, Metric::INFINITE, |step| {
+            && let Some(way) = cx.map.graph(node, FRESH_MAP).shortest(route.dest, Metric::INFINITE, |step| {
                 (step.tunnel != tunnel && has_room(step)).then_some(step.cost)
             })
         {
@@ -225,6 +226,10 @@ impl Negotiation {
         true
     }
 
+    fn graph(&self, node: &Node<'_>, cx: &mut Context) -> Arc<Graph> {
+        cx.map.graph(node, if self.solicitors.is_empty() { RECENT_MAP } else { FRESH_MAP })
+    }
+
     fn claim_for_vector(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &Route) {
         let Some(reroute) = &mut self.reroute else { return };
         let Some(hops) = &reroute.hops else {
@@ -253,7 +258,7 @@ impl Negotiation {
     }
 
     fn query_or_offer(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &Route, rounds: u8) {
-        let (graph, reports) = (cx.map.graph(node.me()), &cx.probes.reports);
+        let (graph, reports) = (self.graph(node, cx), &cx.probes.reports);
         let in_use = self.paths.iter().filter(|(id, _)| self.flows.iter().any(|flow| flow.path == **id));
         let hops =
             in_use.flat_map(|(_, path)| path).filter_map(|it| Some((it.tunnel, *reports.get(it.tunnel)?)));
@@ -313,7 +318,7 @@ impl Negotiation {
 
     /// Claims room for the flows that should move and have none yet. False if there are none.
     fn claim(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &Route) -> bool {
-        let (graph, reports) = (cx.map.graph(node.me()), &cx.probes.reports);
+        let (graph, reports) = (self.graph(node, cx), &cx.probes.reports);
         let secured: Vec<_> = self.secured.iter().map(|it| it.0.clone()).collect();
         let placed = flow_ids(&secured);
         let flows = self.flows.iter().copied().filter(|flow| !placed.contains(&flow.id));
@@ -337,16 +342,17 @@ impl Negotiation {
         {
             planner.shorten();
         }
-        let mut moves = planner.moves;
-        let mut ways: Vec<&[Step]> = self.paths.values().map(Vec::as_slice).collect();
-        let (planned, mut unplaced) = (moves.clone(), 0);
-        for it in secured.iter().chain(&planned) {
-            if ways.len() <= MOST_DETOURS && !ways.iter().any(|way| is_same(way, &it.to)) {
-                ways.push(&it.to);
-            }
-        }
-        moves.retain(|it| ways.iter().any(|way| is_same(way, &it.to)) || (unplaced += 1) != ());
-        node.routes.counters.overflows += unplaced;
+        // A route has only so many paths.
+        let mut ways: Vec<Arc<[Step]>> = self.paths.values().map(|path| path[..].into()).collect();
+        let mut admit = |it: &Move| {
+            let known = ways.iter().any(|way| is_same(way, &it.to));
+            ways.extend((!known).then(|| Arc::clone(&it.to)));
+            ways.truncate(MOST_DETOURS + 1);
+            ways.iter().any(|way| is_same(way, &it.to))
+        };
+        secured.iter().for_each(|it| _ = admit(it));
+        let (moves, surplus): (Vec<_>, Vec<_>) = planner.moves.into_iter().partition(admit);
+        node.routes.counters.overflows += surplus.len() as u64;
         for batch in batches(&moves) {
             let claim = claim_for(batch, fresh(&self.paths[&batch[0].flow.path], &batch[0].to));
             let ticket =

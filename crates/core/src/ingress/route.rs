@@ -15,8 +15,8 @@ use crate::{Cause, DetourView, Detours, Event, Flow, FlowId, Metric, NodeId, Pat
 pub(super) const MOST_DETOURS: usize = 15;
 /// A detour is dropped if no probe sent this recently has come back. Repair rests on this alone.
 const CONFIRMED_WITHIN: Span = Span::secs(7);
-/// Probes travel with hellos if they are at least this far apart, and the path has at most so many hops.
-const LEISURELY: (Span, usize) = (Span::secs(1), 10);
+/// Probes travel with hellos if they are at least this far apart.
+const LEISURELY: Span = Span::secs(1);
 /// A detour without flows is kept this long for new ones.
 const KEPT_UNUSED: Span = Span::secs(30);
 
@@ -160,9 +160,8 @@ impl Route {
 
     /// Probes the paths, as is done once in each `period`.
     pub fn refresh(&self, node: &mut Node<'_>, probes: &mut Probes, period: Span) {
+        let hurried = period < LEISURELY;
         for (&id, path) in &self.paths {
-            // At a hello for each hop, out and back, the answer must come well before the detour is given up.
-            let hurried = period < LEISURELY.0 || path.steps.len() > LEISURELY.1;
             // The vector's path needs no confirming. It is probed only for its prices.
             if id != PathId::VECTOR || hurried || node.now - path.confirmed > period * 3 / 2 {
                 self.probe(node, probes, id, if hurried { Purpose::Survey } else { Purpose::Refresh });
@@ -195,13 +194,13 @@ impl Route {
         self.choose_newborn(node);
     }
 
-    /// Leaves the detours across a tunnel if it has failed, and the vector has something better. The tunnel was as
+    /// Leaves the detours across a tunnel if it is lost or a last resort, or has become far worse than the vector. The tunnel was as
     /// `hop` says at some time after `since`.
     pub fn hear_report(&mut self, node: &mut Node<'_>, since: Time, owner: NodeId, hop: &Hop) {
         let vector = node.routes.metric(self.dest);
         let failed = |step: &Step, path: &Path| {
-            let worse = hop.cost >= LAST_RESORT || hop.window > Span::ZERO && has_jumped(step.cost, hop.cost);
-            !hop.cost.is_finite() || worse && length(&path.steps) - step.cost + hop.cost > vector
+            let jumped = hop.window > Span::ZERO && has_jumped(step.cost, hop.cost);
+            hop.cost >= LAST_RESORT || jumped && length(&path.steps) - step.cost + hop.cost > vector
         };
         let crosses =
             |path: &Path| path.steps.iter().any(|it| it.tunnel == (owner, hop.link) && failed(it, path));

@@ -10,12 +10,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 pub(crate) use self::graph::{Graph, Step, Tunnel, length};
+use crate::node::Node;
 use crate::routes::{Routes, SlotSet};
 use crate::wire::{Adjacency, MAX_HOPS, MapPart, Message};
 use crate::{LinkId, NodeId, Span, Time};
 
 /// The least time between two editions of our own list, and between two looks at which next hops have changed.
 const REST: Span = Span::secs(1);
+/// How stale a map may be for leaving an overload, and for anything else.
+pub(crate) const FRESH_MAP: Span = Span::millis(300);
+pub(crate) const RECENT_MAP: Span = Span::secs(4);
 /// The most adjacencies kept for one node, and for all together.
 const MOST_EACH: usize = 4096;
 const MOST_IN_ALL: usize = 1 << 20;
@@ -45,8 +49,9 @@ pub(crate) struct Map {
     adjacencies: usize,
     next_edition: Time,
     next_look: Time,
-    /// Built when it is asked for.
-    graph: Option<Arc<Graph>>,
+    /// Built when it is asked for, and whether a list has changed since.
+    graph: Option<(Arc<Graph>, Time)>,
+    changed: bool,
 }
 
 /// FNV-1a, never zero. It spares a subscriber a list that it has.
@@ -69,9 +74,12 @@ impl Map {
         self.origins.get(&node)?.list.as_deref()
     }
 
-    pub fn graph(&mut self, me: NodeId) -> Arc<Graph> {
+    /// The map as it was at most `staleness` ago. Laying it out takes a look at every tunnel.
+    pub fn graph(&mut self, node: &Node<'_>, staleness: Span) -> Arc<Graph> {
+        self.graph.take_if(|(_, built)| self.changed && node.now - *built > staleness);
+        self.changed &= self.graph.is_some();
         let lists = self.origins.iter().filter_map(|(&node, origin)| Some((node, origin.list.as_deref()?)));
-        Arc::clone(self.graph.get_or_insert_with(|| Arc::new(Graph::new(me, lists))))
+        Arc::clone(&self.graph.get_or_insert_with(|| (Arc::new(Graph::new(node.me(), lists)), node.now)).0)
     }
 
     fn set_list(&mut self, node: NodeId, list: Option<Arc<[Adjacency]>>) {
@@ -79,7 +87,7 @@ impl Map {
         if origin.list != list {
             self.adjacencies += list.as_ref().map_or(0, |it| it.len());
             self.adjacencies -= std::mem::replace(&mut origin.list, list).map_or(0, |it| it.len());
-            self.graph = None;
+            self.changed = true;
             for neighbour in self.neighbours.values_mut().filter(|it| it.subscribed.contains(node.0.into())) {
                 neighbour.owed.insert(node.0.into());
             }

@@ -63,18 +63,22 @@ impl Traffic {
         }
     }
 
-    fn hear_notice(&mut self, node: &mut Node<'_>, arrived_by: Option<LinkId>, notice: Notice) {
+    fn hear_notice(&mut self, node: &mut Node<'_>, arrived_by: Option<LinkId>, mut notice: Notice) {
         let Notice { from, to, hops_left, .. } = notice;
         if to != node.me() {
             let may_send = hops_left > 0 && (node.routes.table.transit || arrived_by.is_none());
-            if let Some(link) = node.routes.table.next_hop(to).filter(|_| may_send) {
+            let link = match &mut notice.body {
+                Body::Report { back, .. } => back.pop(),
+                _ => node.routes.table.next_hop(to),
+            };
+            if let Some(link) = link.filter(|_| may_send) {
                 let hops_left = hops_left.min(MAX_HOPS as u8) - 1;
                 node.routes.post(node.now, link, Message::Notice(Notice { hops_left, ..notice }.into()));
             }
             return;
         }
         match notice.body {
-            Body::Report(hop) => self.ingress.hear_report(node, from, hop),
+            Body::Report { hop, .. } => self.ingress.hear_report(node, from, hop),
             Body::Solicit { dest, hop } => self.ingress.hear_solicit(node, from, dest, hop),
             Body::Release(release) => self.ingress.hear_release(node, from, release),
             Body::Offer(offer) => self.admission.hear_offer(node, from, offer),

@@ -56,7 +56,9 @@ struct Dest {
     /// The metric that the neighbours are told, which follows `metric` outside a dead band.
     announced: Metric,
     label: Label,
+    /// Until when the route may change freely, and until when it may only take a better next hop.
     settle_until: Time,
+    invited_until: Time,
     hold_until: Time,
     /// Sweeps since the route was lost, and when the first of them found the retraction sent everywhere.
     sweeps_lost: u8,
@@ -78,6 +80,7 @@ impl Dest {
             announced: Metric::INFINITE,
             label: Label::UNSET,
             settle_until: Time(0),
+            invited_until: Time(0),
             hold_until: Time(0),
             sweeps_lost: 0,
             retracted_by: Time::NEVER,
@@ -330,15 +333,23 @@ impl Routes {
         self.reconsider(slot, link, settle_until);
     }
 
-    /// Has the destination chosen again, unless what changed about this link cannot matter to it. Only then does a
-    /// change of topology on or behind the link bear on the route, and open its window.
+    /// Has the destination chosen again, unless what changed about this link cannot matter to it.
+    ///
+    /// A change of topology on or behind the next hop bears on the route, and opens its window. One that makes another
+    /// neighbour better only lets the route go there, and bears on it if it does.
     fn reconsider(&mut self, slot: Slot, link: LinkId, settle_until: Time) {
-        let (dest, peer) = (&self.dests[slot], &self.peers[link.index()]);
-        let offered = self.row(slot)[link.index()].metric + peer.cost;
-        if !dest.metric.is_finite() || offered < dest.metric || self.table.next_hop(dest.id) == Some(link) {
-            self.dests[slot].settle_until = dest.settle_until.max(peer.settle_until).max(settle_until);
-            self.touch(slot);
+        let peer = &self.peers[link.index()];
+        let (offered, until) =
+            (self.row(slot)[link.index()].metric + peer.cost, peer.settle_until.max(settle_until));
+        let dest = &mut self.dests[slot];
+        if !dest.metric.is_finite() || self.table.next_hop(dest.id) == Some(link) {
+            dest.settle_until = dest.settle_until.max(until);
+        } else if offered < dest.metric {
+            dest.invited_until = dest.invited_until.max(until);
+        } else {
+            return;
         }
+        self.touch(slot);
     }
 
     fn touch(&mut self, slot: Slot) {

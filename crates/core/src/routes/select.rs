@@ -1,6 +1,6 @@
 //! Repairs a destination's next hop, and decides what to announce about it.
 
-use super::{Haste, Routes, Slot};
+use super::{Dest, Haste, Routes, Slot};
 use crate::link::LAST_RESORT;
 use crate::{Cause, Event, Label, LinkId, Metric, NodeId, Repair, Span, Time};
 
@@ -72,9 +72,15 @@ impl Routes {
         self.slot(dest).map_or(Span::ZERO, |slot| self.dests[slot].hold_until - now)
     }
 
-    /// How long the hold forbids an optional change.
+    /// Whether the next hop may change without spending the hold.
+    pub fn may_settle(&self, now: Time, dest: NodeId) -> bool {
+        self.slot(dest)
+            .is_some_and(|slot| now < self.dests[slot].settle_until.max(self.dests[slot].invited_until))
+    }
+
+    /// How long the hold forbids another next hop.
     pub fn held_for(&self, now: Time, dest: NodeId) -> Span {
-        if self.is_settling(now, dest) { Span::ZERO } else { self.hold_left(now, dest) }
+        if self.may_settle(now, dest) { Span::ZERO } else { self.hold_left(now, dest) }
     }
 
     /// Takes the route's one optional change, unless it has been taken.
@@ -86,29 +92,22 @@ impl Routes {
         free
     }
 
-    /// The same, except that a change in a settling window is free.
-    pub fn spend_hold(&mut self, now: Time, dest: NodeId) -> bool {
-        self.is_settling(now, dest) || self.begin_hold(now, dest)
-    }
-
     /// Changes a next hop that still works. This is the only way to, so the hold and feasibility always apply.
     pub fn switch(&mut self, now: Time, dest: NodeId, link: LinkId) -> bool {
         let Some(slot) = self.slot(dest) else { return false };
         let feasible = self.candidate_at(slot, link).is_some_and(|candidate| candidate.feasible);
-        if !feasible || self.table.next_hop(dest) == Some(link) || !self.spend_hold(now, dest) {
+        let settling = self.may_settle(now, dest);
+        if !feasible || self.table.next_hop(dest) == Some(link) || !(settling || self.begin_hold(now, dest)) {
             return false;
         }
-        self.install(
-            slot,
-            Some(link),
-            if self.is_settling(now, dest) { Cause::Settle } else { Cause::Better },
-        );
+        self.install(slot, Some(link), if settling { Cause::Settle } else { Cause::Better });
         self.select(now, slot);
         true
     }
 
     fn install(&mut self, slot: Slot, link: Option<LinkId>, cause: Cause) {
-        let dest = self.dests[slot].id;
+        let Dest { id: dest, settle_until, invited_until, .. } = self.dests[slot];
+        self.dests[slot].settle_until = settle_until.max(invited_until);
         self.table.set_next_hop(dest, link);
         self.table_version += 1;
         self.rerouted.insert(dest.0.into());

@@ -1,4 +1,4 @@
-//! What a tunnel's owner and an ingress tell each other. Notices follow the vector, and any of them may be lost.
+//! What a tunnel's owner and an ingress tell each other. Most notices follow the vector, and any of them may be lost.
 
 use super::codec::{Decoded, Reader, Writer};
 use super::fields::{link, list, put_list, put_rate, rate};
@@ -15,8 +15,9 @@ pub struct Notice {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Body {
-    /// To an ingress: a tunnel on one of its detours has failed, or its cost has jumped.
-    Report(Hop),
+    /// To an ingress: a tunnel on one of its detours has failed, or its cost has jumped. The vector may be under repair, so
+    /// this goes `back` the way that the detour's probe came.
+    Report { hop: Hop, back: Vec<LinkId> },
     /// To an ingress: what would it take to move its traffic for `dest` off this tunnel?
     Solicit { dest: NodeId, hop: Hop },
     /// To the owner.
@@ -88,9 +89,10 @@ impl Notice {
             put_rate(out, rate);
         };
         match &self.body {
-            Body::Report(hop) => {
+            Body::Report { hop, back } => {
                 out.push(0);
                 hop.encode(out);
+                put_list(out, back, |link, out| out.varint(link.0));
             }
             Body::Solicit { dest, hop } => {
                 out.push(1);
@@ -126,7 +128,7 @@ impl Notice {
     pub(super) fn decode(reader: &mut Reader<'_>) -> Decoded<Option<Self>> {
         let (from, to, hops_left) = (reader.node()?, reader.node()?, reader.u8()?);
         let body = match reader.u8()? {
-            0 => Body::Report(Hop::decode(reader)?),
+            0 => Body::Report { hop: Hop::decode(reader)?, back: list(reader, link)? },
             1 => Body::Solicit { dest: reader.node()?, hop: Hop::decode(reader)? },
             2 => {
                 let (dest, link, hidden, sending) =

@@ -29,7 +29,7 @@ pub enum Purpose {
     Query(Rate),
     /// Confirms a path in use. Each tunnel then tells the ingress if it fails.
     Survey,
-    /// A survey that nobody waits for, and that travels with hellos.
+    /// A survey that nobody waits for. It travels with hellos, and a tunnel under half full leaves out its load.
     Refresh,
     /// A query for an operator, with details.
     Trace,
@@ -120,6 +120,7 @@ impl Hop {
 
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
         let window = (self.window.0 / WINDOW_STEP.0).min(255) as u8;
+        let blank = self.capacity == 0.0 && self.firm == 0.0;
         let flags = [
             self.measured,
             self.full,
@@ -127,13 +128,16 @@ impl Hop {
             self.price > 0.0,
             window != 0,
             self.detail.is_some(),
+            blank,
         ];
         out.push(flags.iter().rev().fold(0, |bits, &flag| bits << 1 | u8::from(flag)));
         out.varint(self.link.0);
         out.node(self.to);
         out.varint(self.cost.0);
-        put_rate(out, self.capacity);
-        put_rate(out, self.firm);
+        if !blank {
+            put_rate(out, self.capacity);
+            put_rate(out, self.firm);
+        }
         if self.bulk_flows != 0 {
             put_rate(out, self.bulk);
             out.varint(self.bulk_flows);
@@ -152,10 +156,10 @@ impl Hop {
 
     pub(super) fn decode(body: &mut Reader<'_>) -> Decoded<Self> {
         let bits = body.u8()?;
-        let [measured, full, has_bulk, priced, settling, detailed] =
-            [0, 1, 2, 3, 4, 5].map(|i| bits >> i & 1 == 1);
+        let [measured, full, has_bulk, priced, settling, detailed, blank] =
+            [0, 1, 2, 3, 4, 5, 6].map(|i| bits >> i & 1 == 1);
         let (link, to, cost) = (link(body)?, body.node()?, Metric(body.varint()?));
-        let (capacity, firm) = (rate(body)?, rate(body)?);
+        let (capacity, firm) = if blank { (0.0, 0.0) } else { (rate(body)?, rate(body)?) };
         let (bulk, bulk_flows) = if has_bulk { (rate(body)?, body.varint()?) } else { (0.0, 0) };
         let price = if priced { rate(body)? } else { 0.0 };
         let window = if settling { WINDOW_STEP * body.u8()?.into() } else { Span::ZERO };

@@ -148,7 +148,7 @@ impl Dice {
 
     fn notice(&mut self) -> Notice {
         let body = match self.below(5) {
-            0 => Body::Report(self.hop()),
+            0 => Body::Report { hop: self.hop(), back: self.list(MAX_HOPS, |it| LinkId(it.up_to(3) as u16)) },
             1 => Body::Solicit { dest: self.node(), hop: self.hop() },
             2 => Body::Offer(self.offer()),
             3 => Body::Release(self.release()),

@@ -274,7 +274,7 @@ fn a_flood_of_notices_is_absorbed() {
             let lots = vec![Lot { rate: 1e6, flows: 1, value: 1.0 }; 8];
             let hop = Hop { cost: Metric(1), full: true, ..Hop::dead(id(1), link) };
             let bodies = [
-                Body::Report(hop),
+                Body::Report { hop: hop, back: vec![LinkId(0); 64] },
                 Body::Solicit { dest, hop },
                 Body::Offer(Offer { sending: 1e9, hidden: 1e9, lots, ..Offer::none(link, dest) }),
                 Body::Release(Release { link, dest, rate: 1e9, price: 0.0 }),

@@ -172,9 +172,12 @@ fn messages() -> Vec<(Message, &'static str)> {
             Message::Probe(homeward.into()),
             "12 26 05 0009 0102 07 00 01 ac02 02 01 03 0102 09 8000 7f00 3e 03 0102 09 8000 7f00 7e00 02 8100 02 02 05 06",
         ),
-        (notice(Body::Report(HOP)), "13 0f 0009 0102 40 00 01 03 0102 09 8000 7f00"),
+        (
+            notice(Body::Report { hop: HOP, back: vec![link] }),
+            "13 11 0009 0102 40 00 01 03 0102 09 8000 7f00 01 03",
+        ),
         (notice(Body::Solicit { dest, hop: HOP }), "13 11 0009 0102 40 01 0102 01 03 0102 09 8000 7f00"),
-        (notice(Body::Offer(offer)), "13 16 0009 0102 40 02 0102 03 7e00 8100 07 7f00 01 8000 02 8100"),
+        (notice(Body::Offer(offer)), "13 17 0009 0102 40 02 0102 03 7e00 8100 07 7f00 09 01 8000 02 8100"),
         (notice(Body::Offer(refusal)), "13 0f 0009 0102 40 02 0102 03 0000 0000 00 00"),
         (
             notice(Body::Release(Release { link, dest, rate: 2.0, price: 4.0 })),
