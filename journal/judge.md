@@ -110,11 +110,24 @@ The same search gives a route's best path and the all-knowing placement.
 The first version searched for the best path before and after each recent event. On `tidewell-day` the old core makes 12.6 million changes, of which 9 million have no
 excuse and so reach that last test. Now there is one search, and a bounded one for each event: while the best path is untouched, an event can matter only by making a faster one.
 
+With four samples a second for each flow, `cargo run --release --example throughput` takes, on one busy core:
+
+| scenario | samples | CPU | memory, the scenario included |
+|---|---|---|---|
+| `tidewell-churn` | 24 million | 3.6 s | 69 MB |
+| `tidewell-sessions` | 48 million | 18 s | 228 MB |
+| `tidewell-day` | 50 million | 24 s | 261 MB |
+| a schedule of the search, 11 nodes | 14,000 | 3 ms | 5 MB |
+
+Sessions cost more for each sample, probably because the live flows lie scattered among 250,000 records. The simulator samples half as often, and takes 830 s of CPU for `tidewell-sessions`, so we left that.
+
 ### What "bears on" needs
 
 "A path that it used" cannot be read off the tables at the time of the change. When X dies on A > B > X > D, B turns to Y first, and A then leaves
 A > B > Y > D, on which nothing happened. So the judge keeps the tables' history, and follows them through the whole 10 s with an interval at each hop.
 The daemon's change log had to gain the next hops for that.
+
+News is also in flight. On a chain of 50 nodes, one end *finds* a route 0.4 s after the other end has lost it, so its path leads nowhere and meets no event. A lost route therefore keeps its last hop for 10 s.
 
 A flap is read literally: two *successive* changes, neither excused. An excused change between two others clears them.
 
@@ -145,9 +158,13 @@ They could hide one flow's outage for 10 s while others reached its destination.
 ### Safe restart without the core's timeouts
 
 The simulator's gate opened after the router's own 1 s and 3 s, so it could not have caught those being too short. Two rules replace it. A node relays only to a
-neighbour whose fresh announcements it has heard. And it offers transit only with the whole table of each neighbour that nothing hindered, however far away: no loss, size limit,
+neighbour whose fresh announcements it has heard. And it offers transit only with the whole table of each neighbour that nothing hindered: no loss, size limit,
 full queue, throttle or event. The first alone would pass with the gate taken out, since routes are only ever learned from announcements. The old core breaks neither in 3,000 schedules.
-It would break the second beside a clean tunnel whose handshake takes over 1 s. The very first start of a network is no longer checked, as it is no restart.
+
+Wrong guess: that distance should be no hindrance. `small-churn` then failed four times, each beside a tunnel with a round trip of over 1 s, whose far end had not yet answered. The node had every other
+table and relayed nothing that way, so the promise was kept. No daemon can tell such a neighbour from a dead one, so some bound must exist. It is now 400 ms one way, which is more than any path over land, sea or one satellite.
+
+The very first start of a network is no longer checked, as it is no restart.
 
 ### Choices where the definitions leave room
 

@@ -4,7 +4,7 @@
 //! It offers transit only once it has the whole table of every neighbour that nothing kept from sending one. That is
 //! decided from the scenario and the loads, so no timeout excuses a node.
 
-use neap_scenario::{DirIx, Nanos, NodeIx, Scenario};
+use neap_scenario::{DirIx, MILLISECOND, Nanos, NodeIx, Scenario};
 
 use crate::room::Fullness;
 use crate::tally::Tally;
@@ -13,6 +13,9 @@ use crate::timeline::Timeline;
 use crate::{Heard, Mode};
 
 const NEVER: Nanos = Nanos::MAX;
+/// No path over land, sea or one satellite takes this long one way. A node cannot tell a neighbour beyond it from a
+/// dead one, and Repair does not let it wait for those.
+const OUT_OF_REACH: Nanos = 400 * MILLISECOND;
 /// No control packet is larger.
 const LARGEST_PACKET: usize = 1500;
 
@@ -113,6 +116,7 @@ impl<'a> Restarts<'a> {
             let unhindered_at = |dir: DirIx, time| {
                 let params = timeline.params(dir, time);
                 params.loss == 0.0
+                    && params.delay + params.jitter < OUT_OF_REACH
                     && params.fits(LARGEST_PACKET)
                     && timeline.throttle(self.scenario.ends(dir).0, time).is_none()
                     && fullness.peak(timeline.queue(dir, time), &(started.saturating_sub(NOTICING)..at + 1))

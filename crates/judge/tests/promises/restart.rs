@@ -42,8 +42,9 @@ fn no_wait_is_long_enough_to_open_without_the_table_of_a_neighbour_that_nothing_
     let far = |fields| set(1, "B", "D", fields);
     let (both, only_a) =
         ([(to_a, Heard::Table), (to_d, Heard::Table)], [(to_a, Heard::Table), (to_d, Heard::Routes)]);
-    assert_keeps(&opened(far(json!({"delay_ms": 900})), &both, false), "safe_restart");
-    assert_breaks_only(&opened(far(json!({"delay_ms": 900})), &only_a, false), "safe_restart");
+    assert_keeps(&opened(far(json!({"delay_ms": 399})), &both, false), "safe_restart");
+    assert_breaks_only(&opened(far(json!({"delay_ms": 399})), &only_a, false), "safe_restart");
+    assert_keeps(&opened(far(json!({"delay_ms": 400})), &only_a, false), "safe_restart");
     assert_keeps(&opened(far(json!({"loss": 0.1})), &only_a, false), "safe_restart");
     assert_keeps(
         &opened(json!({"at_s": 1, "do": "pause", "node": "D"}), &only_a[..1], false),
