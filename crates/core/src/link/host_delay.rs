@@ -11,12 +11,17 @@ const SECONDS: usize = 7;
 pub(crate) const NOTICED_AFTER: Span = Span::millis(3500);
 /// What an ordinary host takes to wake a thread. Twice this is the least change that is news.
 const ORDINARY: Span = Span(500);
+/// News costs processor time, which is just what is short. So the rest between changes doubles while they keep coming.
+const FIRST_REST: Span = Span::millis(500);
+const LONGEST_REST: Span = Span::secs(8);
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct HostDelay {
     mark: Option<(Time, Waited)>,
     means: [Span; SECONDS],
     delay: Span,
+    changed: Time,
+    rest: Span,
     overruns: u64,
     overrun_until: Time,
 }
@@ -44,11 +49,19 @@ impl HostDelay {
         self.means.rotate_left(1);
         self.means[SECONDS - 1] = Span(waited.micros.wrapping_sub(before.micros)) / packets;
         let median = *self.means.clone().select_nth_unstable(SECONDS / 2).1;
+        if now - self.changed < self.rest {
+            return false;
+        }
         let old = self.delay;
         if median < ORDINARY {
             self.delay = Span::ZERO;
         } else if Span(median.0.abs_diff(self.delay.0)) > ORDINARY * 2 + median.max(self.delay) * 2 / 5 {
             self.delay = median;
+        }
+        if self.delay != old {
+            let calm = now - self.changed > LONGEST_REST * 2;
+            self.rest = if calm { FIRST_REST } else { (self.rest * 2).clamp(FIRST_REST, LONGEST_REST) };
+            self.changed = now;
         }
         self.delay != old
     }
@@ -87,6 +100,13 @@ mod tests {
     fn a_quota_shows_in_four_seconds_holds_steady_and_ends_in_four() {
         let noisy = [28_000, 30_000, 27_000, 33_000, 21_000, 38_000, 25_000, 40, 40, 40, 40];
         assert_eq!(delays(&noisy), [0, 0, 0, 27, 27, 27, 27, 27, 27, 27, 0]);
+    }
+
+    #[test]
+    fn a_host_whose_delay_swings_wildly_is_news_only_every_few_seconds() {
+        let mut delays = delays(&[[5_000; 4], [90_000; 4]].repeat(20).concat());
+        delays.dedup();
+        assert!((3..=20).contains(&delays.len()), "{delays:?}");
     }
 
     #[test]
