@@ -1,0 +1,57 @@
+# A tunnel's own loss: evidence must be about data
+
+## The problem
+
+At 1788d2f a link's loss was one decaying mean over all packets, inside the epoch. A tunnel that passed hellos and dropped
+data looked 96% lossy, lost its traffic, looked clean by its hellos, and drew the traffic back under a fresh hold: dark for 60 s
+of every 134. A flow of one packet in 2 s never moved the mean enough. And the mean began again with each epoch, so
+`lossy-tunnel-returns` broke a promise on 5 seeds of 200.
+
+## What was built, and what each part gains
+
+All figures are simulated, with one part switched off at a time.
+
+| part | without it | with it |
+|---|---|---|
+| padding shaped like the lost data | `black-hole`: dark five times in 290 s, for 0.3 to 0.5 s each, and Repair is broken | dark once, for 0.56 s |
+| the same, for one thin flow of large packets among 4,000 small ones a second | never repaired | 3.8 s |
+| a failure opens a settling window | `loss-after-a-move` leaves after 41.8 s | 0.8 s |
+| hurried hellos after a very lossy sample | 60% loss is left after 3.9 s | 0.8 s |
+| five beats a tick once loss is likely | 2% on the idle direction is found after 54 s | 17 s |
+| keeping the evidence through a trial of our load | the verdict starts afresh, by arithmetic 0.6 s later | |
+
+The first row without padding is also what a neighbour from 1788d2f gets. The back-off for misleading padding is what spaces
+the five outages.
+
+## Options
+
+**Counting padding.** Padding could have counted as data, which needs nothing new at the far end. Then its fate is mixed with the
+users': on a busy link with 0.5% loss, ten lost packets in an interval prove nothing. An exact count costs one byte in each hello. We did not build the other.
+
+**Testing idle links all the time** would find a hole before traffic meets it. One packet a second on 15 tunnels is 1 to 20 kB/s, by
+size, against a budget of 12, and it still could not know which shape will be dropped. Not built.
+
+**Pieces for every size hole.** They already carry data over an MTU of 560 or more, and keep small packets on the short path. At
+400 bytes a full packet would be six pieces, on a path that no IP standard allows. So pieces make such a tunnel *usable*, down
+to 256 bytes, and padding, which is not cut there, keeps it a last resort. Before that, a table could not cross a hole at 400 bytes, and the
+epoch ended every 5 s.
+
+**The test.** A CUSUM needs a guess at the new loss, and its point of indifference is not 1%. The generalised likelihood ratio needs
+neither, and is about as short in code. Its weakness is that it assumes independent losses, so a 30 ms outage on a busy link
+is "sure". Leaving out the worst three samples cures that, and is also the time that `capacity` needs to claim the loss.
+
+**Returning in steps.** With one next hop for each destination, traffic cannot come back a tenth at a time without changing
+the route ten times. So the cost falls in steps instead, which needed no mechanism: the estimate keeps the last 32 losses, and halves as padding passes.
+
+## What went wrong
+
+- **Finding old loss is no change of topology.** At first any verdict over 5% opened a window. Links that had lost 3% since the start were
+  found half a minute in, with a lucky share of 7%, and routes moved twice: 8 flaps in 2,000 schedules. Now the packets before the onset must be surely
+  better, which left 2. Comparing them with the *new* share was not enough, since the test picks the split that flatters it; the pooled share is.
+- **300 clean packets are not proof.** With a fine of 100 for a loss, a 2% link cleared itself after 24 s in a unit test. The fine is now 150, and slight loss needs 500.
+- **Padding on a link with lasting 2% loss** ran at 10 kB/s in each direction. It now waits until beats, which are a tenth of the size, have passed.
+- **88% loss took 12 s to find.** One hello in 70 is echoed, and four samples were needed. A long sample now counts as several.
+- **Our own tools made sound tunnels lossy**, 19 times in 400 schedules: trains that overflow a shallow buffer, filler that empties a policer, and
+  a far host that was paused. On real daemons short of processor time, the far socket dropped 28,000 packets and the tunnel was blamed for 10%. Only the receiver
+  can know that, so its hellos say so.
+- **A flapping tunnel turned lossy** from its outages, and came back later than its shun. Samples that span a suspension are dropped.
