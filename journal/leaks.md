@@ -23,16 +23,18 @@ one container's passing /32 would withdraw its LAN for good. Two ranks are enoug
 
 A sender and two gateways, 300,000 to 400,000 datagrams to a used and an unused address, through 12 LAN failures, three SIGKILLs, three reloads and a deleted rule; one run each:
 
-| build | overlay packets on the three uplinks | longest gap in pings |
-|---|---|---|
-| 1788d2f | 50,002 | 69 s: the standby never took over |
-| this | 0 | 4.1 s, see below |
-| this, with a relay of 1788d2f | 0 | 4.8 s |
+| build | overlay packets on the three uplinks |
+|---|---|
+| 1788d2f, whose standby never took over | 50,002 |
+| this | 0 |
+| this, with a relay of 1788d2f | 0 |
 
 A first version read the tables at most once a second, and a failure just after a read waited: 0.85 s in one trace. An interface's failure is now acted on at once.
-That run's gaps were over the 2 s aimed at, at a load average of 130, and it did not wait for the failed gateway to be back before failing the other. With that wait, in 40 failures, the sender
-had moved within 0.35 s every time. In 37 a ping was answered within 0.31 s. In three, all in one run under heavy load, none was within 2.5 s, though the sender had moved. The kernel being
-slow to reopen the test LAN's bridge port is a guess: 30 more failures with a capture ready did not show it again.
+
+The sender then always moved within 1.2 s, yet under heavy load some pings stayed unanswered for seconds. The first guess, a slow bridge in the test's LAN, was wrong. A capture showed the standby forwarding without
+its NAT. When it had failed earlier, it had installed its own route to the other gateway while a late forwarding thread still delivered. Those packets went straight back into the device: 5 to 650 for each gateway in a run of 12 failures, counting harmless ones.
+That taught connection tracking the wrong way, and worse, gave such a packet a new trail, so that it could meet a relay twice. Now a prefix that a node withdraws is vacant there for 2 s: the host refuses it, and the ingress drops it, also
+under another node's wider prefix. `suppress_ifgroup` on our rule would do the same in the kernel, but not behind an operator's rule for `table`, and it would break hairpin NAT for good.
 
 The test with a flood found one more leak. An address that a reload added became the source at once, and the far host answered it by its default route, as it had not heard of it yet. So a new address is the last choice for 3 s.
 

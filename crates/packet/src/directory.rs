@@ -20,23 +20,28 @@ use crate::is_default;
 
 const SETTLING: Span = Span::secs(8);
 const HOLD: Span = Span::secs(60);
+/// A packet that was delivered here just before its prefix was withdrawn may come back from the host. Sent on, it
+/// would start a new trail. So for this long nothing enters here for that prefix.
+const VACANCY: Span = Span::secs(2);
 
 /// The longest-prefix table of the prefixes that have a reachable node, this node's own among them.
 #[derive(Clone, Debug, Default)]
 pub struct PrefixTable {
-    served: JointPrefixMap<IpNet, NodeId>,
+    /// `None` during a [`VACANCY`].
+    served: JointPrefixMap<IpNet, Option<NodeId>>,
     /// The overlay's other prefixes.
     unserved: JointPrefixSet<IpNet>,
 }
 
 impl PrefixTable {
     pub fn lookup(&self, address: IpAddr) -> Option<NodeId> {
-        self.served.get_lpm(&address.into()).map(|(_, &node)| node)
+        self.served.get_lpm(&address.into()).and_then(|(_, &node)| node)
     }
 
     /// Whether the address is in a prefix that a repair may bring back.
     pub fn awaits(&self, address: IpAddr) -> bool {
         self.unserved.get_lpm(&address.into()).is_some()
+            || matches!(self.served.get_lpm(&address.into()), Some((_, None)))
     }
 }
 
@@ -155,6 +160,8 @@ pub struct Directory {
     entries: BTreeMap<IpNet, Entry>,
     /// The prefixes with more than one announcer.
     shared: BTreeSet<IpNet>,
+    /// This node's former prefixes, and when the [`VACANCY`] of each ends.
+    vacant: BTreeMap<IpNet, Time>,
     dirty: BTreeSet<IpNet>,
     table: PrefixTable,
 }
@@ -167,6 +174,7 @@ impl Directory {
             suspended: BTreeMap::new(),
             entries: BTreeMap::new(),
             shared: BTreeSet::new(),
+            vacant: BTreeMap::new(),
             dirty: BTreeSet::new(),
             table: PrefixTable::default(),
         }
@@ -203,6 +211,14 @@ impl Directory {
     pub fn set_prefixes(&mut self, node: NodeId, prefixes: Option<Vec<IpNet>>) {
         let record = prefixes.map(|prefixes| Record { prefixes, ..Record::default() });
         self.set_record(node, record.as_ref(), |_| true);
+    }
+
+    /// Replaces what this node announces.
+    pub fn set_own_record(&mut self, now: Time, record: &Record) {
+        let before = self.prefixes(self.me).to_vec();
+        self.set_record(self.me, Some(record), |_| true);
+        let gone = before.into_iter().filter(|prefix| self.nodes[&self.me].binary_search(prefix).is_err());
+        self.vacant.extend(gone.map(|prefix| (prefix, now + VACANCY)));
     }
 
     /// Replaces what `node` announces. `None` says that the node is forgotten.
@@ -282,7 +298,7 @@ impl Directory {
 
     /// Asks for a new look at every prefix that has a choice. Call it now and then, as metrics drift.
     pub fn touch_shared(&mut self) {
-        self.dirty.extend(&self.shared);
+        self.dirty.extend(self.shared.iter().chain(self.vacant.keys()));
     }
 
     pub fn is_dirty(&self) -> bool {
@@ -297,11 +313,18 @@ impl Directory {
         mut report: impl FnMut(IpNet, Change),
     ) -> bool {
         let mut changed = false;
+        self.dirty.extend(self.vacant.keys());
         for prefix in std::mem::take(&mut self.dirty) {
             let Some(entry) = self.entries.get_mut(&prefix) else { continue };
             let chosen = entry.choose(now, self.me, &metric);
             let moved = std::mem::replace(&mut entry.chosen, chosen) != chosen;
-            let state = entry.state(self.me);
+            let state = match entry.state(self.me) {
+                // The host should refuse such a packet itself, or its connection tracking would learn the wrong way.
+                Change::Remote if self.vacant.get(&prefix).is_some_and(|&until| now < until) => {
+                    Change::Suspended
+                }
+                state => state,
+            };
             let is_news = entry.reported.replace(state) != Some(state);
             if moved || is_news {
                 report(prefix, state);
@@ -310,7 +333,7 @@ impl Directory {
             if moved || is_news || is_over {
                 changed = true;
                 match chosen {
-                    Some(node) => self.table.served.insert(prefix, node),
+                    Some(node) => self.table.served.insert(prefix, Some(node)),
                     None => self.table.served.remove(&prefix),
                 };
                 match chosen.is_none() && !is_over {
@@ -326,6 +349,17 @@ impl Directory {
                 self.entries.remove(&prefix);
             }
         }
+        self.vacant.retain(|&prefix, &mut until| {
+            let chosen = self.entries.get(&prefix).and_then(|entry| entry.chosen);
+            let is_vacant = now < until && chosen != Some(self.me);
+            let wanted = if is_vacant { Some(None) } else { chosen.map(Some) };
+            changed |= wanted
+                != match wanted {
+                    Some(node) => self.table.served.insert(prefix, node),
+                    None => self.table.served.remove(&prefix),
+                };
+            is_vacant
+        });
         changed
     }
 }

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::IpAddr;
 
 use ipnet::IpNet;
-use neap_core::{Metric, NodeId, Span, Time};
+use neap_core::{Metric, NodeId, Record, Span, Time};
 use neap_packet::{Change, Directory, Filter, Refusal};
 use proptest::collection::vec;
 use proptest::prelude::*;
@@ -66,6 +66,25 @@ fn a_withdrawn_prefix_is_gone_but_a_forgotten_nodes_is_only_unreachable() {
             directory.refresh(Time(0), |_| Metric(1), |_, change| changes.push(change));
         }
         assert_eq!(changes, [Change::Remote, expected]);
+    }
+}
+
+#[test]
+fn what_this_node_has_just_withdrawn_is_not_sent_to_another_until_its_packets_are_gone() {
+    for other in ["10.1.0.0/16", "10.0.0.0/8"] {
+        let mut directory = Directory::new(NodeId(1));
+        directory.set_prefixes(NodeId(2), Some(vec![net(other)]));
+        let mut serves = |seconds, own: &[&str]| {
+            let now = Time(0) + Span::secs(seconds);
+            let prefixes = own.iter().copied().map(net).collect();
+            directory.set_own_record(now, &Record { prefixes, ..Record::default() });
+            directory.touch_shared();
+            directory.refresh(now, |_| Metric(1), |_, _| {});
+            directory.table().lookup([10, 1, 0, 1].into()).map(|node| node.0)
+        };
+        let own = ["10.1.0.0/16"];
+        assert_eq!([serves(0, &own), serves(5, &[]), serves(6, &own)], [Some(1), None, Some(1)]);
+        assert_eq!([serves(7, &[]), serves(8, &[]), serves(9, &[])], [None, None, Some(2)]);
     }
 }
 

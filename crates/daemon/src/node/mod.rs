@@ -217,7 +217,7 @@ impl Node {
             self.reconfigure(now, host.config);
         }
         if self.router.record(self.config.id) != Some(&host.record) {
-            self.directory.set_record(self.config.id, Some(&host.record), |_| true);
+            self.directory.set_own_record(now, &host.record);
             self.conflicts.doubt();
             self.router.set_record(now, host.record);
         }

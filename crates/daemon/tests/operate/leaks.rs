@@ -305,3 +305,22 @@ fn a_table_that_changes_while_it_is_read_withdraws_nothing() {
     world.run(2, "ip route delete fd61:7::/32 table 100");
     world.until("one that does go is withdrawn", || announced() == 1001);
 }
+
+#[test]
+fn a_gateway_refuses_a_network_that_it_has_just_lost_and_then_uses_the_standby() {
+    let _together = together();
+    let world = gateways(3, LAN);
+    world.until("the standby is known", || world.neap(2, "why --local 10.60.1.9").contains("So does node3"));
+    let watch = format!("exec ip -4 monitor route >{:?}", world.path(2, "routes"));
+    let _watch = Process(world.shell(2, &watch).spawn().unwrap());
+    world.until("it watches", || {
+        world.run(2, "ip route add blackhole 10.99.0.0/16 && ip route delete 10.99.0.0/16");
+        !world.read(2, "routes").is_empty()
+    });
+    world.run(2, "ip link delete lan");
+    let place = |route| world.read(2, "routes").find(route);
+    world.until("it uses the standby", || {
+        world.is_served_by(2, "node3") && place("10.60.0.0/16 dev neap0").is_some()
+    });
+    assert!(place("unreachable 10.60.0.0/16").unwrap() < place("10.60.0.0/16 dev neap0").unwrap());
+}
