@@ -21,6 +21,7 @@ pub use capacity::{BULK_SHARE, UNHINDERED, UplinkId, Usage};
 pub(crate) use cost::LAST_RESORT;
 pub(crate) use epoch::Epoch;
 pub(crate) use grace::Grace;
+pub(crate) use health::FAILED;
 pub(crate) use host_delay::HostDelay;
 pub(crate) use liveness::{HELLO_INTERVAL, MOST_PATIENCE, TICK};
 

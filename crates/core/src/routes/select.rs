@@ -1,7 +1,7 @@
 //! Repairs a destination's next hop, and decides what to announce about it.
 
 use super::{Dest, Haste, Routes, Slot};
-use crate::link::LAST_RESORT;
+use crate::link::{FAILED, LAST_RESORT};
 use crate::{Cause, Event, Label, LinkId, Metric, NodeId, Repair, Span, Time};
 
 /// The gain that an optional move must bring. The hold bounds flapping, so this need only exceed the noise.
@@ -72,10 +72,14 @@ impl Routes {
         self.slot(dest).map_or(Span::ZERO, |slot| self.dests[slot].hold_until - now)
     }
 
-    /// Whether the next hop may change without spending the hold.
+    /// Whether the next hop may change without spending the hold. Leaving a failed path is a repair, however late.
     pub fn may_settle(&self, now: Time, dest: NodeId) -> bool {
-        self.slot(dest)
-            .is_some_and(|slot| now < self.dests[slot].settle_until.max(self.dests[slot].invited_until))
+        let has_failed =
+            self.metric(dest) > FAILED && self.better(dest).is_some_and(|(_, gain)| gain > FAILED);
+        has_failed
+            || self
+                .slot(dest)
+                .is_some_and(|slot| now < self.dests[slot].settle_until.max(self.dests[slot].invited_until))
     }
 
     /// How long the hold forbids another next hop.

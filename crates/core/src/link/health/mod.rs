@@ -31,8 +31,14 @@ const TOLERATED: f64 = 0.01;
 /// second, whenever that began. Finding lesser loss that is old is no change of topology.
 const FAILURE: f64 = 0.05;
 const BLACK: f64 = 1.0 / 3.0;
-/// The penalty for total loss; 8% costs 80 ms. Each whole quarter costs a last resort besides.
+/// The penalty for total loss; 8% costs 80 ms.
 const PENALTY: f64 = 1e6;
+/// The first share makes a link a last resort. From the second on flows are as good as dark, so it costs more than
+/// several drained, shunned or very lossy links together.
+const VERY_LOSSY: f64 = 0.25;
+const DARK: f64 = 0.45;
+/// A route that gains this much by a move is in effect being repaired.
+pub(crate) const FAILED: Metric = Metric(4 * LAST_RESORT.0);
 /// The most padding, in bytes a second, and the least gap between two packets of it.
 const BUDGET: u64 = 32_000;
 const LEAST_GAP: Span = Span::millis(12);
@@ -187,7 +193,12 @@ impl Health {
     }
 
     pub fn penalty(&self) -> Metric {
-        Metric((self.loss() * PENALTY) as u32 + (self.loss() * 4.0) as u32 * LAST_RESORT.0)
+        let last_resorts = match self.loss() {
+            DARK.. => 3 + (self.loss() * 7.0) as u32,
+            VERY_LOSSY.. => 1,
+            _ => 0,
+        };
+        Metric((self.loss() * PENALTY) as u32 + last_resorts * LAST_RESORT.0)
     }
 }
 

@@ -10,7 +10,7 @@ use super::sample::Tally;
 use crate::{Span, Time};
 
 /// The natural logarithm of the odds against chance: 3 packets at total loss, 24 at 20%, 2,600 at 2%.
-const SURE: f64 = 10.0;
+pub(super) const SURE: f64 = 10.0;
 /// An outage of 0.4 s touches this many samples. It is also the time in which the loss may be claimed as our load's.
 const BURST: usize = 3;
 /// About a minute.
@@ -38,7 +38,7 @@ pub(super) struct Onset {
 }
 
 /// The natural logarithm of how much better the tally's own share explains it than `expected` does.
-fn weight(tally: Tally, expected: f64) -> f64 {
+pub(super) fn weight(tally: Tally, expected: f64) -> f64 {
     let part = |seen: f64, expected: f64| if seen > 0.0 { seen * (seen / expected).ln() } else { 0.0 };
     tally.packets * (part(tally.share(), expected) + part(1.0 - tally.share(), 1.0 - expected))
 }

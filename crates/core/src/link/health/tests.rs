@@ -182,3 +182,13 @@ fn loss_that_outlasts_a_trial_of_our_load_counts_from_its_start() {
     tunnel.blame = Blame::Tunnel;
     assert_eq!(tunnel.until(true, 1, |_| 0.4), Some(0.2));
 }
+
+#[test]
+fn a_black_hole_that_becomes_mere_loss_soon_ceases_to_be_a_failure() {
+    let mut tunnel = Tunnel::new(&[(1200, 1000.0)]);
+    tunnel.until(true, 1, hole);
+    assert_eq!(tunnel.until(false, 60, hole), None);
+    assert!(tunnel.health.penalty() > FAILED);
+    assert_eq!(tunnel.until(false, 5, |shape| 0.2 * hole(shape)), None);
+    assert!(tunnel.health.penalty() < FAILED);
+}
