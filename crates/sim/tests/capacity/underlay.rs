@@ -77,7 +77,11 @@ fn a_policer_is_kept_to_and_its_end_is_found() {
         assert!(pair.seconds_until(5, |pair| pair.usage(0).revealed) < 2.0);
         pair.run(30 * SECOND);
         let lost = loss(&mut pair, 200, 14.4);
-        assert!(lost < 0.001 && (capacity(&pair, 0) - 10.0).abs() < 0.6, "{lost}, {:?}", pair.usage(0));
+        assert!(
+            lost < 0.001 && (capacity(&pair, 0) - 10.0).abs() < 0.6,
+            "{lost}, {:?}, seed {seed}",
+            pair.usage(0)
+        );
         pair.set(0, |params| params.rate_bps = later * 1e6);
         let took = pair.seconds_until(100, |pair| pair.tunnels[0].load.mbit >= f64::min(0.8 * later, 14.4));
         assert!(took < 45.0 && loss(&mut pair, 60, 14.4) < 0.001, "{took} s, to {later}");

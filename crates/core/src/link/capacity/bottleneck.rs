@@ -4,7 +4,7 @@
 //! plainly passes it. So the limit never rests on a train, nor for longer than a trial on one observation.
 
 use super::detector::{Detector, NOTABLE_QUEUE, Sign};
-use super::estimate::{ALIKE, GAIN, Limit, Line};
+use super::estimate::{ALIKE, GAIN, Limit, Line, ROUGHLY};
 use super::interval::Interval;
 use super::load::Load;
 use super::pace;
@@ -19,8 +19,9 @@ const TRIAL_CUT: f64 = 0.1;
 const LINGER: Span = Span::millis(400);
 /// How long a queue that proved not to be ours is left alone: time for it to be taken for distance.
 const EXCUSED_FOR: Span = Span::secs(5);
-/// A trial or a step of a probe that has had no answer for this long, beyond the round trip, is given up.
+/// A trial that has had no answer for this long, beyond the round trip, is given up. A step of a probe has twice that.
 const PATIENCE: Span = Span::millis(1500);
+const WARY_FOR: Span = Span::secs(2);
 const REVEALED_FOR: Span = Span::secs(3);
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -37,12 +38,19 @@ pub(super) struct Bottleneck {
     pub limit: Option<Limit>,
     /// The limit has been seen to hold, and is no mere head start.
     seen: bool,
+    /// The last probe ran into it.
+    probed: bool,
     phase: Phase,
     /// The share of the pace that is given up because the tunnel is queueing.
     drain: f64,
     congested_until: Time,
+    /// The shortest that the queue has been since it was found to be ours.
+    shortest: Span,
+    wary_until: Time,
     excused_until: Time,
     pub revealed_until: Time,
+    /// A queue is growing, and it cannot yet be told whose it is.
+    pub growing_until: Time,
 }
 
 /// Whether a sign during a probe is enough to set a limit where there was none. No stall grows a queue for so long.
@@ -67,9 +75,17 @@ impl Bottleneck {
         matches!(self.phase, Phase::Trial(_))
     }
 
+    pub fn is_shared(&self) -> bool {
+        self.limit.is_some_and(Limit::is_shared)
+    }
+
+    pub fn is_probing(&self) -> bool {
+        matches!(self.phase, Phase::Probe(_))
+    }
+
     /// Whether the pace is emptying a queue that is ours alone.
     pub fn is_draining(&self) -> bool {
-        self.drain > 0.0 && self.limit.is_none_or(|limit| !limit.is_shared())
+        self.drain > 0.0 && !self.is_shared()
     }
 
     pub fn is_congested(&self, now: Time) -> bool {
@@ -103,7 +119,7 @@ impl Bottleneck {
 
     pub fn expire(&mut self, now: Time, rtt: Span) {
         if let Phase::Trial(Trial { since, .. }) | Phase::Probe(Probe { since, .. }) = self.phase
-            && now - since > rtt + PATIENCE
+            && now - since > rtt + PATIENCE + if self.is_probing() { PATIENCE } else { Span::ZERO }
         {
             self.interrupt();
         }
@@ -116,7 +132,12 @@ impl Bottleneck {
         } else {
             2.0 * from.rate
         };
-        self.phase = Phase::Probe(Probe::new(now, from, top.max(wanted.min(self.line.rate))));
+        self.phase = Phase::Probe(Probe::new(
+            now,
+            from,
+            top.max(wanted.min(self.line.rate)),
+            self.probed && !from.is_shared(),
+        ));
     }
 
     pub fn padding(&self, load: Load) -> Rate {
@@ -145,7 +166,7 @@ impl Bottleneck {
         load: Load,
         rtt: Span,
     ) -> bool {
-        let sign = detector.sign(matches!(self.phase, Phase::Probe(_)), load.bulk > 0.0);
+        let sign = detector.sign(self.is_probing(), load.bulk > 0.0);
         let mut unexplained = false;
         match (&mut self.phase, sign) {
             (Phase::Trial(trial), _) => {
@@ -169,8 +190,13 @@ impl Bottleneck {
             _ => {}
         }
         // A queue that shrinks is still ours.
-        if self.is_congested(now) && detector.is_busy(&it) && it.queue < it.queue_before {
-            self.congested_until = now + LINGER;
+        if !self.is_steady() || sign.is_some_and(|sign| sign.0 > Sign::Standing) {
+            self.shortest = it.queue;
+        } else if self.is_congested(now)
+            && detector.is_busy(&it)
+            && it.queue + detector.noise() < self.shortest
+        {
+            (self.shortest, self.congested_until) = (it.queue, now + LINGER);
         }
         let queues = self.is_congested(now) && it.queue > detector.noise();
         self.drain = if queues { pace::drain(it.queue, rtt) } else { 0.0 };
@@ -197,6 +223,7 @@ impl Bottleneck {
         {
             return true;
         } else if sign <= Sign::Growing && !near {
+            self.growing_until = if sign == Sign::Growing { now + LINGER } else { now };
             return run.queue < NOTABLE_QUEUE;
         }
         match self.limit.filter(|limit| limit.is_shared() && detector.is_busy(&run)) {
@@ -232,6 +259,13 @@ impl Bottleneck {
                     self.revealed_until = now + REVEALED_FOR;
                 }
             }
+            // An overload comes back at once, and a stall does not.
+            Verdict::Gone => {
+                let again = trial.sign == Sign::Growing
+                    && trial.since < std::mem::replace(&mut self.wary_until, now + WARY_FOR);
+                let known = trial.before.unwrap_or(Limit::exclusive(self.line.rate.max(trial.passed)));
+                self.set_limit(now, if again { Limit::exclusive(trial.passed) } else { known });
+            }
             Verdict::NotOurs(loss) => {
                 detector.own_loss = detector.own_loss.max(loss);
                 (self.limit, self.congested_until, self.excused_until) =
@@ -246,18 +280,19 @@ impl Bottleneck {
     fn probe_congested(&mut self, now: Time, from: Limit, found: Limit) {
         let gain = found.available - from.available > (GAIN - 1.0) * from.rate;
         (self.limit, self.seen) = (Some(if gain || self.limit.is_none() { found } else { from }), true);
-        (self.phase, self.congested_until) = (Phase::Steady, now + LINGER);
+        (self.phase, self.probed, self.congested_until) = (Phase::Steady, !gain, now + LINGER);
     }
 
     fn probe_passed(&mut self, passed: Passed) {
-        self.phase = Phase::Steady;
-        match passed {
-            Passed::Top(rate) => self.carried(rate),
-            // Where nothing can be tested, room is given back a small step at a time.
-            Passed::Short(rate) => {
-                let step = self.limit.filter(|limit| ALIKE * rate > 0.8 * limit.available);
-                self.limit = step.map(|limit| limit.raised(rate.max(GAIN * limit.available))).or(self.limit);
-            }
+        (self.phase, self.probed) = (Phase::Steady, false);
+        let (Passed::Top(rate) | Passed::Short(rate), before) = (passed, self.limit);
+        self.carried(rate);
+        // Where nothing more can be tested, room is given back a small step at a time.
+        if let (Passed::Short(_), Some(limit)) = (passed, self.limit)
+            && before == self.limit
+            && ROUGHLY * rate > limit.available
+        {
+            self.limit = Some(limit.raised(GAIN * limit.available));
         }
     }
 

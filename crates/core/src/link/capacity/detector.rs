@@ -19,6 +19,8 @@ const LONG_QUEUE: Span = Span::millis(80);
 /// A shorter queue is not worth a measurement. TCP's own swings pass for jitter, so beside bulk flows a longer one
 /// always is.
 pub(super) const NOTABLE_QUEUE: Span = Span::millis(4);
+/// The bytes of a fair-sized packet.
+const PACKET: f64 = 500.0;
 /// In packets a second. Loss without a queue on a slower link is left to be the link's own.
 const SLOWEST_POLICER: f64 = 100.0;
 /// How long a link's own loss, and the most that it has carried, take to fade.
@@ -64,13 +66,18 @@ impl Detector {
         it.lost > expected + 3.0 * expected.sqrt() + (0.002 * it.packets).max(2.0)
     }
 
-    pub fn is_calm(&self, it: &Interval) -> bool {
+    pub fn is_troubled(&self, it: &Interval) -> bool {
+        it.queue > self.noise().max(NOTABLE_QUEUE) || self.is_losing(it)
+    }
+
+    fn is_calm(&self, it: &Interval) -> bool {
         it.queue <= self.noise() && !self.is_losing(it)
     }
 
-    /// Whether a queue stood at both ends of the interval.
+    /// Whether a queue stood at both ends of the interval. A full link holds at least a packet.
     pub fn is_busy(&self, it: &Interval) -> bool {
-        it.queue.min(it.queue_before) > self.noise()
+        let queue = it.queue.min(it.queue_before);
+        queue > self.noise() && queue.as_secs() * it.delivered() > PACKET
     }
 
     /// What the bottleneck passed, of which the link then lost its own share.
@@ -78,17 +85,14 @@ impl Detector {
         it.delivered() / (1.0 - self.own_loss.min(0.5))
     }
 
-    /// `ours` says that our own traffic is known to disturb the link, so that nothing is learned of its nature.
+    /// `ours` says that our own traffic is known to disturb the link, so that its loss is not its own.
     pub fn observe(&mut self, it: Interval, ours: bool) {
         let fading = (it.length.as_secs() / MEMORY.as_secs()).min(1.0);
-        let step = it.queue.0.abs_diff(it.queue_before.0) as f64;
-        let before = self.window.back().copied().unwrap_or(it);
-        // A queue that rises twice in a row is no jitter.
-        let rising = self.is_busy(&it) && it.queue > it.queue_before && before.queue > before.queue_before;
-        if !ours && !rising {
-            let weight = (it.length.as_secs() / 1.6).min(0.125);
-            self.jitter += (step.min(4.0 * self.jitter + 200.0) - self.jitter) * weight;
-        }
+        // A queue that fills or drains keeps its direction, and jitter turns about two times in three.
+        let step = |it: &Interval| it.queue.0 as f64 - it.queue_before.0 as f64;
+        let (last, this) = (self.window.back().map_or(0.0, step), step(&it));
+        let turn = if last * this < 0.0 { 1.75 * last.abs().min(this.abs()) } else { 0.0 };
+        self.jitter += (turn.min(5.0 * self.jitter + 300.0) - self.jitter) / 16.0;
         if !ours && !self.is_losing(&it) {
             self.own_loss = (self.own_loss + (it.loss() - self.own_loss) * fading).max(0.0);
         }
@@ -120,6 +124,13 @@ impl Detector {
         run.filter(|run| run.length >= least && run.packets >= ENOUGH_PACKETS && run.arrived > 0.0)
     }
 
+    /// Whether a run loses too much even without its worst interval. One burst of loss is a stall's.
+    fn keeps_losing(&self, run: &Interval) -> bool {
+        let parts = self.window.iter().filter(|it| it.began >= run.began && it.length < run.length);
+        let worst = parts.map(|it| it.lost - self.own_loss * it.packets).fold(0.0, f64::max);
+        self.is_losing(&Interval { lost: run.lost - worst, ..*run })
+    }
+
     /// The strongest sign, and the time over which the bottleneck was never idle. While `probing`, trouble is
     /// expected, and the least of it must do.
     pub fn sign(&self, probing: bool, bulk: bool) -> Option<(Sign, Interval)> {
@@ -127,13 +138,22 @@ impl Detector {
         let shortest = Span::millis(if probing { 40 } else { 70 });
         let queued = self.run(shortest, |_, it| self.is_busy(it)).and_then(|run| {
             let steady = self.run(shortest, |_, it| self.is_busy(it) && it.queue > it.queue_before);
-            let grown = steady.filter(|it| it.queue > it.queue_before + noise);
+            // A path that becomes longer does so in one step.
+            let grown = steady.filter(|run| {
+                let steps = self
+                    .window
+                    .iter()
+                    .filter(|it| it.began >= run.began)
+                    .map(|it| it.queue - it.queue_before);
+                let growth = run.queue - run.queue_before;
+                growth > noise && steps.max().is_some_and(|step| step * 8 < growth * 7)
+            });
             let deep = run.queue.min(run.queue_before) > noise * 4;
-            // One burst of loss is a stall's, or a train's.
-            let lossy = self.window.iter().filter(|it| it.began >= run.began && it.lost > 0.0).count();
-            let losing = self.is_losing(&run) && (lossy > 1 || self.window.back()?.began == run.began);
+            let losing = self.keeps_losing(&run);
             match grown {
-                _ if losing && run.loss() > 0.05 && deep => Some((Sign::Overflowing, run)),
+                _ if deep && (losing && run.loss() > 0.05 || self.is_losing(&run) && run.loss() > 0.25) => {
+                    Some((Sign::Overflowing, run))
+                }
                 Some(grown) if grown.queue > LONG_QUEUE => Some((Sign::Overflowing, grown)),
                 _ if losing && run.length >= RECENT => Some((Sign::Losing, run)),
                 _ => grown.map(|grown| (Sign::Growing, grown)),
@@ -156,7 +176,12 @@ impl Detector {
         let fast = run.packets - run.lost > SLOWEST_POLICER * run.length.as_secs();
         // Losing most of a load that it has been carrying, a link has failed.
         let failed = run.loss() > 0.5 && run.offered() < 1.25 * self.carried;
-        (fast && !failed && self.is_losing(&run)).then_some(run)
+        let losing = if least < RECENT {
+            self.is_losing(&run)
+        } else {
+            self.keeps_losing(&run) && 2.0 * run.lost >= ENOUGH_PACKETS
+        };
+        (fast && !failed && losing).then_some(run)
     }
 }
 
@@ -183,14 +208,15 @@ mod tests {
 
     #[test]
     fn a_queue_overflows_once_it_is_long_or_loses_much() {
-        let growing = signs(&[(1.0, 0.0, 30), (1.0, 0.0, 60), (1.0, 0.0, 90)]);
-        assert_eq!(growing, [None, Some(Sign::Growing), Some(Sign::Overflowing)]);
+        let growing = signs(&[20, 40, 60, 90].map(|queue| (1.0, 0.0, queue)));
+        assert_eq!(growing, [None, None, Some(Sign::Growing), Some(Sign::Overflowing)]);
         assert_eq!(signs(&[(1.0, 0.2, 20), (1.0, 0.3, 20)]), [None, Some(Sign::Overflowing)]);
     }
 
     #[test]
     fn a_longer_path_only_stands() {
         assert_eq!(signs(&[(1.0, 0.0, 200); 3]), [None, None, Some(Sign::Standing)]);
+        assert_eq!(signs(&[1, 2, 200].map(|queue| (1.0, 0.0, queue))), [None; 3]);
     }
 
     #[test]

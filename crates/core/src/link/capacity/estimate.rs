@@ -5,6 +5,7 @@ use crate::wire::Reach;
 
 /// Rates closer than this may be two measurements of one thing.
 pub(super) const ALIKE: f64 = 1.12;
+pub(super) const ROUGHLY: f64 = 1.5;
 /// The least gain that is not the error of a good measurement.
 pub(super) const GAIN: f64 = 1.04;
 /// Other people's traffic needs headroom as ours does. With it counted so, admission fills the whole about as far as
@@ -61,7 +62,7 @@ pub(super) struct Line {
     pub rate: Rate,
     /// If not, the line is at least that fast.
     pub exact: bool,
-    /// It is exact only to a fifth or so, and wants a longer train.
+    /// It is exact only to a fifth or so, and wants a longer train than an idle link can send.
     pub rough: bool,
 }
 
@@ -82,10 +83,16 @@ impl Line {
 
     /// A `large` train is all that an idle link can send, so a rough answer from it must do.
     pub fn reported(&mut self, Reach { least, most }: Reach, large: bool) {
-        let rough = most >= ALIKE * least;
-        if !rough || large && most < 1.5 * least && (self.rough || !self.exact) {
-            *self = Self { rate: (least + 2.0 * most) / 3.0, exact: true, rough };
-        } else if most < self.rate / ALIKE {
+        if most < ALIKE * least {
+            *self = Self { rate: (least + most) / 2.0, exact: true, rough: false };
+        } else if large && most < ROUGHLY * least && (self.rough || !self.exact) {
+            // Jitter lowers the least, and moves the most either way.
+            *self = Self {
+                rate: if self.exact { (self.rate + most) / 2.0 } else { most },
+                exact: true,
+                rough: true,
+            };
+        } else if ROUGHLY * most < self.rate {
             *self = Self { rate: least, ..Self::default() };
         } else {
             self.passed(least);
@@ -123,6 +130,6 @@ mod tests {
         assert_eq!(after(60.0, Rate::INFINITY), (100.0, true));
         assert_eq!(after(150.0, Rate::INFINITY), (150.0, false));
         assert_eq!(after(30.0, 60.0), (30.0, false));
-        assert_eq!(after(48.0, 51.0), (50.0, true));
+        assert_eq!(after(49.0, 51.0), (50.0, true));
     }
 }

@@ -32,6 +32,8 @@ pub(super) struct Interval {
     pub far_length: Span,
     pub packets: f64,
     pub lost: f64,
+    /// The padding among those.
+    pub padding_lost: f64,
     /// Bytes of data and padding, for the whole uplink if the link shares one.
     pub sent: f64,
     pub arrived: f64,
@@ -62,6 +64,7 @@ impl Interval {
             far_length: Span(echoed(|it| it.arrived).into()).max(length / 2),
             packets,
             lost,
+            padding_lost,
             sent: scale * sent,
             arrived: scale * (data_arrived + (padding - padding_lost) * CAR_BYTES as f64),
             queue_before: earlier.queue,
@@ -112,6 +115,7 @@ impl Interval {
             far_length: length + queue - queue_before,
             packets: sent / 1e3,
             lost: loss * sent / 1e3,
+            padding_lost: 0.0,
             sent,
             arrived: sent * (1.0 - loss),
             queue_before,

@@ -38,7 +38,7 @@ pub use usage::{UplinkId, Usage};
 
 use self::bottleneck::Bottleneck;
 use self::detector::{Detector, ENOUGH_PACKETS};
-use self::estimate::{GAIN, Limit};
+use self::estimate::{GAIN, Limit, ROUGHLY};
 use self::interval::Interval;
 use self::load::{Load, LoadMeter};
 use self::schedule::{Order, Schedule};
@@ -162,7 +162,15 @@ impl Capacity {
 
     /// Whether our own load may be what makes the tunnel queue or lose just now.
     pub fn is_congested(&self, now: Time) -> bool {
-        self.bottleneck.is_congested(now)
+        self.bottleneck.is_congested(now) || now < self.bottleneck.growing_until
+    }
+
+    /// Whether a fair load has met a queue of late, and no calm for a while.
+    fn is_queueing(&self, now: Time) -> bool {
+        8.0 * self.meter.load.offered() > self.bottleneck.line.rate.min(self.bottleneck.capacity())
+            && self.queue > self.detector.noise()
+            && now - self.troubled_at < SURGE
+            && now - self.calm_at > SURGE
     }
 
     /// Whether that is being found out, by sending less.
@@ -304,13 +312,17 @@ impl Capacity {
             (self.witness, self.rise, self.queue) = (Some(left), Some(sample.queue - before), before);
         }
         self.rtt = rtt;
-        let it = Interval::between(self.mark.get_or_insert(sample), &sample);
+        let mut it = Interval::between(self.mark.get_or_insert(sample), &sample);
         if it.length < if it.packets < ENOUGH_PACKETS { INTERVALS.1 } else { INTERVALS.0 } {
             return;
         }
         self.mark = Some(sample);
-        self.detector.observe(it, self.is_congested(now) || self.witness == Some(left));
-        *if self.detector.is_calm(&it) { &mut self.calm_at } else { &mut self.troubled_at } = now;
+        if !self.bottleneck.is_probing() {
+            // A train overfills any shallow buffer.
+            it.lost -= it.padding_lost;
+        }
+        self.detector.observe(it, self.is_congested(now));
+        *if self.detector.is_troubled(&it) { &mut self.troubled_at } else { &mut self.calm_at } = now;
         if self.leads() {
             let load = self.load();
             self.schedule.doubt = self.bottleneck.observe(now, it, &mut self.detector, load, rtt);
@@ -320,14 +332,17 @@ impl Capacity {
     pub fn hear_report(&mut self, now: Time, reported: Reach) {
         let Some(train) = self.train.take() else { return };
         let (offered, reach) = (self.load().offered(), train.reach(reported, self.meter.load.offered()));
+        let first = !self.bottleneck.line.exact;
         self.bottleneck.reported(reach, train.is_large());
+        self.bottleneck.line.rough &= first || train.is_cut_short();
         self.schedule.reported(&self.bottleneck);
-        if train.lasts.is_none() || !self.bottleneck.is_measured() || self.is_congested(now) {
+        if train.lasts.is_none() || !self.bottleneck.is_measured() || self.bottleneck.is_congested(now) {
             return;
         }
         let doubted = match self.bottleneck.limit {
             Some(limit) => {
-                let explained = reach.least < GAIN * limit.available && reach.most < 1.5 * limit.available;
+                let explained =
+                    reach.least < GAIN * limit.available && reach.most < ROUGHLY * limit.available;
                 (!explained).then_some(limit)
             }
             None => {
@@ -345,7 +360,7 @@ impl Capacity {
         match doubted {
             Some(limit) => self.bottleneck.start_probe(now, limit, self.schedule.wanted(now)),
             None if self.bottleneck.line.rough && self.bottleneck.limit.is_none() => {}
-            None => self.schedule.confirmed(&self.bottleneck, train.bytes()),
+            None => self.schedule.confirmed(&self.bottleneck, train.bytes(), self.membership.is_none()),
         }
     }
 }

@@ -8,11 +8,14 @@ use super::interval::Interval;
 use super::load::Load;
 use crate::{Rate, Span, Time};
 
-/// Each step is this share of the bottleneck's rate at first, grows by the factor, and stops growing at the last.
-const STEPS: (f64, f64, f64) = (0.02, 1.4, 0.25);
-/// How long a level must pass: on the way up, and at the top, where a policer's bucket must have time to run dry.
+/// The first step, as a share of the bottleneck's rate, and the factor by which steps grow.
+const STEPS: (f64, f64) = (0.02, 1.4);
+/// How long a level must pass on the way up.
 const STEP_LASTS: Span = Span::millis(150);
-const TOP_LASTS: Span = Span::millis(800);
+/// The largest step, and how long the top must pass. A limit that an earlier probe ran into is probably still there,
+/// and may be a policer's with seconds in its bucket.
+const BOLD: (f64, Span) = (0.25, Span::millis(800));
+const WARY: (f64, Span) = (0.1, Span::millis(2500));
 /// What the control thread can send beside its other work: 250 Mbit/s.
 const MOST_PADDING: Rate = 31.25e6;
 
@@ -24,6 +27,7 @@ pub(super) struct Probe {
     /// The most that is worth padding to.
     top: Rate,
     step: f64,
+    manner: (f64, Span),
     /// When the level was set, and what has passed in calm since then.
     pub since: Time,
     calm: Option<Interval>,
@@ -39,15 +43,17 @@ pub(super) enum Passed {
 }
 
 impl Probe {
-    pub fn new(now: Time, from: Limit, top: Rate) -> Self {
-        let mut probe = Self { from, level: from.available, top, step: STEPS.0, since: now, calm: None };
+    pub fn new(now: Time, from: Limit, top: Rate, wary: bool) -> Self {
+        let manner = if wary { WARY } else { BOLD };
+        let mut probe =
+            Self { from, level: from.available, top, step: STEPS.0, manner, since: now, calm: None };
         probe.climb(now);
         probe
     }
 
     fn climb(&mut self, now: Time) {
         self.level += self.step * self.level.max(self.from.rate);
-        (self.step, self.since, self.calm) = ((self.step * STEPS.1).min(STEPS.2), now, None);
+        (self.step, self.since, self.calm) = ((self.step * STEPS.1).min(self.manner.0), now, None);
     }
 
     /// The rate of padding to add to traffic that offers this much.
@@ -63,7 +69,7 @@ impl Probe {
         }
         let calm = it.add_to(&mut self.calm);
         let at_top = self.level >= self.top && offered < 0.8 * self.level;
-        if calm.length < if at_top { TOP_LASTS } else { STEP_LASTS } {
+        if calm.length < if at_top { self.manner.1 } else { STEP_LASTS } {
             None
         } else if self.level - offered > MOST_PADDING {
             Some(Passed::Short(calm.delivered()))
@@ -71,7 +77,7 @@ impl Probe {
             Some(Passed::Top(calm.delivered()))
         } else {
             // Traffic that is being dropped anyway has nothing to lose.
-            self.step = if load.firm > self.level { STEPS.2 } else { self.step };
+            self.level = load.firm.clamp(self.level, 2.0 * self.level);
             self.climb(now);
             None
         }
@@ -84,7 +90,7 @@ mod tests {
 
     /// The levels of a probe on a link that passes everything, in MB/s, and how it ends.
     fn levels(limit: f64, top: f64, offered: f64) -> (Vec<f64>, Passed) {
-        let mut probe = Probe::new(Time(0), Limit::exclusive(limit * 1e6), top * 1e6);
+        let mut probe = Probe::new(Time(0), Limit::exclusive(limit * 1e6), top * 1e6, false);
         let mut levels = Vec::new();
         for ms in (0..).step_by(200) {
             let sent = offered.min(probe.level / 1e6) + probe.padding(offered * 1e6) / 1e6;

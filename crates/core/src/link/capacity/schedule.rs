@@ -16,9 +16,11 @@ const LONGEST_DOUBT: Span = Span::secs(4);
 const BUDGET: Rate = 20e3;
 /// A limit is tested for this long after anyone last wanted more.
 const WANTED_FOR: Span = Span::secs(300);
-/// The least lengths of a train that only looks for a lower bound, and of one that measures. Both grow with jitter,
-/// up to the last, which nearly any buffer holds.
-const LENGTHS: (Span, Span, Span) = (Span(1200), Span::millis(6), Span::millis(32));
+/// The length of a train that only looks for a lower bound, and the longest of any, which nearly any buffer holds.
+const SHORT: Span = Span(1200);
+const LONGEST: Span = Span::millis(32);
+/// A train that measures has this many bytes, within these lengths. Jitter lengthens either kind.
+const MEASURING: (f64, Span, Span) = (400e3, Span::millis(3), Span::millis(6));
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Schedule {
@@ -29,6 +31,8 @@ pub(super) struct Schedule {
     pub doubt: bool,
     /// Other people's traffic has been looked for, and leaves at least this much.
     pub checked: Rate,
+    /// The line rate accounts for the capacity.
+    explained: bool,
     last: Time,
     rest: Span,
     /// What was believed when the last train left, and what was needed.
@@ -47,8 +51,13 @@ pub(super) struct Order {
 }
 
 impl Order {
+    fn bounding(rate: Rate, jitter: Span) -> Self {
+        Self { bytes: rate * (jitter * 8).clamp(SHORT, LONGEST).as_secs(), lasts: None }
+    }
+
     pub fn measuring(rate: Rate, jitter: Span, misses: u64) -> Self {
-        let lasts = (LENGTHS.1.max(jitter * 20) * misses.max(1)).min(LENGTHS.2);
+        let usual = Span((1e6 * MEASURING.0 / rate) as u64).clamp(MEASURING.1, MEASURING.2);
+        let lasts = (usual.max(jitter * 20) * misses.max(1)).min(LONGEST);
         Self { bytes: rate * lasts.as_secs(), lasts: Some(lasts) }
     }
 }
@@ -87,6 +96,7 @@ impl Schedule {
         if bottleneck.is_measured() && wanted || !bottleneck.is_steady() && bottleneck.is_draining() {
             self.wanted_until = now + WANTED_FOR;
         }
+        self.explained &= !self.has_news(bottleneck) && bottleneck.line.exact;
         if !bottleneck.is_steady() {
             self.last = now;
         }
@@ -101,42 +111,39 @@ impl Schedule {
     fn has_news(&self, bottleneck: &Bottleneck) -> bool {
         let ((rate, limited), scale) = (belief(bottleneck), bottleneck.limit.map_or(0.0, |limit| limit.rate));
         self.believed.is_none_or(|(before, was_limited)| {
-            limited != was_limited || (rate - before).abs() > (ALIKE - 1.0) * rate.min(before).max(scale)
+            limited != was_limited
+                || !bottleneck.line.rough
+                    && (rate - before).abs() > (ALIKE - 1.0) * rate.min(before).max(scale)
         })
     }
 
     pub fn due(&self, now: Time, bottleneck: &Bottleneck, offered: Rate, jitter: Span) -> Option<Order> {
-        let (need, line, since) = (self.need(now, offered), bottleneck.line.rate, now - self.last);
+        let (line, need, asked) = (bottleneck.line, self.need(now, offered), self.asked(now, RESTS.0));
+        let since = now - self.last;
         let rested = since >= self.rest || self.has_news(bottleneck);
-        let due = if self.doubt && since >= self.rest.min(LONGEST_DOUBT) {
-            true
-        } else if !bottleneck.is_measured() {
-            need > line && (rested || (1..=3).contains(&self.misses) || need > 2.0 * self.needed)
-        } else {
-            let asked = self.asked(now, RESTS.0);
-            let unchecked =
-                bottleneck.limit.is_none() && need > line / 2.0 && asked.max(offered) > self.checked;
-            let rough = bottleneck.line.rough && bottleneck.limit.is_none() && offered > line / 2.0;
-            let newcomer = asked > 1.25 * offered && need > line;
-            unchecked && since > RESTS.0 / 4 || rested && (newcomer || rough || now < self.wanted_until)
-        };
-        if !due || bottleneck.is_congested(now) {
-            return None;
-        }
-        let jitter =
-            if bottleneck.line.exact && !bottleneck.line.rough && !self.doubt { Span::ZERO } else { jitter };
-        Some(match bottleneck.limit {
+        // A policer's line may be a thousand times its limit.
+        let rate = bottleneck.limit.map_or(line.rate, |limit| line.rate.clamp(limit.rate, 2.0 * limit.rate));
+        let measuring =
+            Order::measuring(rate, if line.exact && !line.rough { Span::ZERO } else { jitter }, self.misses);
+
+        if bottleneck.is_congested(now) {
+            None
+        } else if self.doubt && since >= self.rest.min(LONGEST_DOUBT) {
             // The link may have become far slower than was believed.
-            _ if self.doubt => Order::measuring(line.clamp(offered, 2.0 * offered), jitter, 1),
-            // A policer's line may be a thousand times its limit.
-            Some(limit) => Order::measuring(line.clamp(limit.rate, 2.0 * limit.rate), jitter, 1),
-            None if bottleneck.line.exact || self.misses > 0 => {
-                Order::measuring(line.max(offered), jitter, self.misses)
-            }
-            None => {
-                Order { bytes: 1.5 * need * LENGTHS.0.max(jitter * 6).min(LENGTHS.2).as_secs(), lasts: None }
-            }
-        })
+            Some(Order::measuring(line.rate.clamp(offered, 2.0 * offered), jitter, 1))
+        } else if !bottleneck.is_measured() {
+            let again = (1..=3).contains(&self.misses) || need > 2.0 * self.needed;
+            let order = if self.misses > 0 && rate > 0.0 { measuring } else { Order::bounding(need, jitter) };
+            (need > line.rate && (rested || again)).then_some(order)
+        } else if bottleneck.limit.is_none() && need > 0.75 * line.rate && asked.max(offered) > self.checked {
+            (since > RESTS.0 / 4).then_some(measuring)
+        } else if asked > 1.25 * offered && need > line.rate || line.rough && offered > line.rate / 2.0 {
+            rested.then_some(measuring)
+        } else {
+            // Once a train has explained the capacity, the next ones need only show a gain.
+            let order = if self.explained { Order::bounding(1.25 * rate, jitter) } else { measuring };
+            (rested && now < self.wanted_until).then_some(order)
+        }
     }
 
     pub fn departed(&mut self, now: Time, bottleneck: &Bottleneck, offered: Rate) {
@@ -151,6 +158,14 @@ impl Schedule {
     }
 
     pub fn reported(&mut self, bottleneck: &Bottleneck) {
+        if self.explained {
+            // A line that has grown is measured at once.
+            let grown = !bottleneck.line.exact
+                || self.has_news(bottleneck)
+                || bottleneck.line.rate > ALIKE * bottleneck.capacity();
+            (self.explained, self.rest, self.wanted_until) =
+                if grown { (false, Span::ZERO, self.wanted_until) } else { (true, self.rest, Time(0)) };
+        }
         let missed = !bottleneck.is_measured() && bottleneck.line.rate < self.needed;
         self.misses = if missed { self.misses + 1 } else { 0 };
         if !bottleneck.is_measured() {
@@ -159,9 +174,9 @@ impl Schedule {
         }
     }
 
-    /// A train of this size has confirmed what was believed.
-    pub fn confirmed(&mut self, bottleneck: &Bottleneck, bytes: f64) {
+    /// A train of this size has confirmed what was believed. Unless the link is `alone`, the next must test its uplink too.
+    pub fn confirmed(&mut self, bottleneck: &Bottleneck, bytes: f64, alone: bool) {
         self.rest = RESTS.2.max(Span((1e6 * bytes / BUDGET) as u64));
-        (self.wanted_until, self.believed) = (Time(0), Some(belief(bottleneck)));
+        (self.wanted_until, self.believed, self.explained) = (Time(0), Some(belief(bottleneck)), alone);
     }
 }

@@ -10,7 +10,7 @@ use super::interval::Interval;
 use crate::{Rate, Span, Time};
 
 /// How long the lower load is watched: at least, and at most while too few packets were at stake.
-const LENGTH: std::ops::Range<Span> = Span::millis(200)..Span::millis(800);
+const LENGTH: std::ops::Range<Span> = Span::millis(200)..Span::millis(900);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Trial {
@@ -29,6 +29,8 @@ pub(super) struct Trial {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Verdict {
     Ours(Limit),
+    /// A short queue went away at once, as a stall's would have too.
+    Gone,
     /// With the share of packets that is lost whatever we send.
     NotOurs(f64),
 }
@@ -55,11 +57,9 @@ impl Trial {
         let lost = after.lost - detector.own_loss * after.packets;
         Some(match self.busy.filter(|busy| busy.length * 2 >= after.length) {
             Some(busy) => self.solve(&busy, detector.passed(&busy), line).map_or(not_ours, Verdict::Ours),
-            None if self.sign == Sign::Losing && lost > at_stake / 4.0 => not_ours,
-            // A stall's queue goes away too, so one that only stood is no reason to believe in less.
-            None if self.sign == Sign::Standing => {
-                Verdict::Ours(self.before.unwrap_or(Limit::exclusive(line.rate.max(self.passed))))
-            }
+            // Slight loss of the link's own can pause by chance, so the packets at stake must be many.
+            None if self.sign == Sign::Losing && (!enough || lost > at_stake / 8.0) => not_ours,
+            None if self.sign <= Sign::Growing => Verdict::Gone,
             None => Verdict::Ours(Limit::exclusive(self.passed)),
         })
     }

@@ -41,6 +41,7 @@ impl Uplinks {
         let known = self.felt.len();
         let mut changed = self.read_test(now, links);
         self.part_those_that_differ(now, links);
+        self.join_those_that_blame_each_other(now, links);
         changed |= self.felt.len() != known;
         if changed {
             self.regroup(links);
@@ -97,6 +98,21 @@ impl Uplinks {
         true
     }
 
+    /// Links that fill an uplink together may each take the rest for other people's traffic, and no train fits into
+    /// their queue. So they are taken to be one if they stand in the same queue, until a train can tell.
+    fn join_those_that_blame_each_other<L: AsMut<Capacity>>(&mut self, now: Time, links: &mut [Option<L>]) {
+        let full = each(links).filter(|(_, link)| link.is_queueing(now));
+        let full: Vec<_> = full
+            .map(|(index, link)| (index, link.queue, link.detector.noise(), link.bottleneck.is_shared()))
+            .collect();
+        for &(blaming, queue, noise, _) in full.iter().filter(|link| link.3) {
+            let same = full
+                .iter()
+                .filter(|other| other.0 != blaming && other.1.0.abs_diff(queue.0) < (noise + queue / 16).0);
+            self.felt.extend(same.flat_map(|other| [(blaming, other.0), (other.0, blaming)]));
+        }
+    }
+
     fn part_those_that_differ<L: AsMut<Capacity>>(&mut self, now: Time, links: &mut [Option<L>]) {
         for members in &self.groups {
             let mut lately = |index: usize| {
@@ -104,8 +120,15 @@ impl Uplinks {
                 [link.calm_at, link.troubled_at].map(|at| now - at < DIFFER_FOR)
             };
             if members.iter().any(|&index| lately(index) == [true, false]) {
-                for &odd in members.iter().filter(|&&index| lately(index) == [false, true]) {
+                for odd in members
+                    .iter()
+                    .copied()
+                    .filter(|&index| lately(index) == [false, true])
+                    .collect::<Vec<_>>()
+                {
                     self.felt.retain(|&(from, to)| from != odd && to != odd);
+                    // Its path may only have become longer.
+                    at(links, odd).owed_train = at(links, odd).bottleneck.line.exactly();
                 }
             }
         }
