@@ -30,7 +30,7 @@ use self::channel::{Sender, Timing};
 use self::cost::Shun;
 use self::health::{Blame, Health};
 use self::host_delay::Host;
-use crate::wire::{Echo, Greeting, Hello, Packet, Padding};
+use crate::wire::{Echo, Greeting, Hello, OUTER_HEADERS, Packet, Padding};
 use crate::{
     Arrival, Condition, CostRule, DownReason, EpochTag, LinkId, LinkView, Meter, Metric, NodeId, Port, Rate,
     Reading, Span, Time,
@@ -223,8 +223,9 @@ impl Link {
         out: &mut Vec<u8>,
     ) -> Written {
         if let Some(epoch) = self.epoch.as_mut().filter(|_| self.health.padding_due() <= now) {
-            let length = meter.datagram_length(id, self.health.send_padding(now));
+            let length = meter.datagram_length(id, self.health.shape());
             Padding { tag: epoch.port.outbound, sender: me, number: epoch.padding_sent, length }.encode(out);
+            self.health.padding_left(now, out.len() + OUTER_HEADERS);
             epoch.padding_sent = epoch.padding_sent.wrapping_add(1);
             epoch.control_sent += 1;
             return Written::Padding;

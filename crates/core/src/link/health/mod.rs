@@ -78,7 +78,8 @@ pub(crate) struct Health {
     untested: bool,
     /// The last sample lost so much that few hellos will be echoed, and there is no verdict yet.
     alarmed: bool,
-    padding_sent: Time,
+    /// When padding last left, and the time that the budget needs to pay for it.
+    padding_sent: (Time, Span),
     neighbour_counts_padding: bool,
     /// When the link was last cleared of loss that padding never showed, and how often in a row it has been.
     misled: Option<(Time, u32)>,
@@ -150,13 +151,17 @@ impl Health {
             None if self.untested => BETWEEN_TESTS,
             None => return Time::NEVER,
         };
-        self.padding_sent + gap.max(LEAST_GAP).max(Span::secs(self.shape as u64) / BUDGET)
+        self.padding_sent.0 + gap.max(self.padding_sent.1)
     }
 
-    /// Notes that padding leaves, and gives its size.
-    pub fn send_padding(&mut self, now: Time) -> usize {
-        (self.padding_sent, self.untested) = (now, false);
+    /// The size that padding should have. Racing counts, or a faulty neighbour, may overstate it.
+    pub fn shape(&self) -> usize {
         self.shape
+    }
+
+    pub fn padding_left(&mut self, now: Time, bytes: usize) {
+        self.padding_sent = (now, LEAST_GAP.max(Span::secs(bytes as u64) / BUDGET));
+        self.untested = false;
     }
 
     pub fn is_lossy(&self) -> bool {

@@ -44,7 +44,8 @@ impl Tunnel {
             shapes.extend((count(since)..count(until)).map(|_| Shape::Data(size)));
         }
         while self.health.padding_due() < until {
-            let size = self.health.send_padding(self.health.padding_due().max(since));
+            let size = self.health.shape();
+            self.health.padding_left(self.health.padding_due().max(since), size);
             self.padding_bytes += size;
             shapes.push(Shape::Padding(size));
         }
