@@ -36,6 +36,8 @@ its NAT. When it had failed earlier, it had installed its own route to the other
 That taught connection tracking the wrong way, and worse, gave such a packet a new trail, so that it could meet a relay twice. Now a prefix that a node withdraws is vacant there for 2 s: the host refuses it, and the ingress drops it, also
 under another node's wider prefix. `suppress_ifgroup` on our rule would do the same in the kernel, but not behind an operator's rule for `table`, and it would break hairpin NAT for good.
 
+After that none went back in 36 failures. A release build's standby answered within 0.04 s in each of 28. With four such networks and a debug build on eight crowded cores, it took up to 5.4 s.
+
 The test with a flood found one more leak. An address that a reload added became the source at once, and the far host answered it by its default route, as it had not heard of it yet. So a new address is the last choice for 3 s.
 
 ## A deleted rule
