@@ -62,7 +62,9 @@ impl Prospect {
         let (now, law) = (node.now, node.routes.law);
         let (best, gain) = node.routes.better(dest)?;
         let (settling, fleeing) = (node.routes.may_settle(now, dest), spans_last_resort(gain));
-        let mut dwell = if settling { Span::ZERO } else { law.dwell };
+        // A small gain may be a neighbour's passing mistake in a repair of its own, which is no concern of this route's.
+        let prompt = node.routes.is_settling(now, dest) || settling && gain.0 > best.metric.plain().0 / 8;
+        let mut dwell = if prompt { Span::ZERO } else { law.dwell };
         if !best.feasible && !fleeing {
             // The neighbour may route through us, and look better only until it has heard our latest metric.
             dwell = dwell.max(node.routes.echo_time(best.link));

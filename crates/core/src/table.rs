@@ -73,6 +73,8 @@ pub struct Table {
     me: NodeId,
     pub(crate) transit: bool,
     pub(crate) ports: Vec<Option<Port>>,
+    /// Links whose neighbour has yet to send its table in this epoch. No waypoint leads onto them.
+    pub(crate) unheard: Vec<LinkId>,
     /// In bytes a second, for each link up to the last that has been paced. Zero is no limit.
     paces: Vec<u64>,
     pages: Vec<Option<Arc<Page>>>,
@@ -86,6 +88,7 @@ impl Table {
             me,
             transit: false,
             ports: Vec::new(),
+            unheard: Vec::new(),
             paces: Vec::new(),
             pages: Vec::new(),
             #[cfg(feature = "sabotage")]
@@ -159,7 +162,7 @@ impl Table {
 
     /// Decides a packet's fate. `trail` lists the nodes that it visited before this one: none at the ingress.
     ///
-    /// A packet whose next `waypoint` is down, or leads back onto its trail, falls back on the vector.
+    /// A packet whose next `waypoint` is down, only just up, or leads back onto its trail, falls back on the vector.
     pub fn forward(
         &self,
         dest: NodeId,
@@ -181,7 +184,7 @@ impl Table {
             let revisit = revisit && !self.ignore_trail;
             if revisit { Verdict::Revisit } else { Verdict::Send { link, tag: port.outbound, on_detour } }
         };
-        match by(waypoint, true) {
+        match by(waypoint.filter(|link| !self.unheard.contains(link)), true) {
             send @ Verdict::Send { .. } => send,
             _ => by(self.next_hop(dest), false),
         }

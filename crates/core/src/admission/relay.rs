@@ -39,7 +39,10 @@ impl Admission {
         let relaying = !probe.hops.is_empty();
         let by_vector = probe.ahead.is_empty();
         let link = probe.ahead.pop().or_else(|| node.routes.table.next_hop(probe.dest));
-        let Some(link) = link.filter(|_| node.routes.table.transit || !relaying) else {
+        let table = &node.routes.table;
+        let Some(link) =
+            link.filter(|link| (table.transit || !relaying) && (by_vector || !table.unheard.contains(link)))
+        else {
             let link = link.unwrap_or(LinkId(u16::MAX));
             probe.hops.push(Hop { window: node.window(link), ..Hop::dead(node.me(), link) });
             return node.send_home(probe);

@@ -117,7 +117,8 @@ impl Entry {
                 self.negotiation = None;
             }
         }
-        Some(self.negotiation.as_ref().map_or(Time::NEVER, Negotiation::deadline).min(self.next_refresh))
+        let negotiation = self.negotiation.as_ref().map_or(Time::NEVER, Negotiation::deadline);
+        Some(negotiation.min(self.next_refresh).min(route.finish_baseline(node)))
     }
 }
 

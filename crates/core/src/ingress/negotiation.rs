@@ -14,6 +14,7 @@ use super::Context;
 use super::plan::{Move, Planner, crosses, flow_ids};
 use super::probes::{is_same, links, steps};
 use super::route::{MOST_DETOURS, Route};
+use crate::admission::has_jumped;
 use crate::admission::room::FILL;
 use crate::map::{FRESH_MAP, Graph, RECENT_MAP, Step, Tunnel};
 use crate::node::Node;
@@ -183,7 +184,11 @@ impl Negotiation {
             (reroute.hops, reroute.granted) = (Some(probe.hops.clone()), granted > 0.0);
         }
         let seen = steps(probe.ingress, &probe.hops);
-        for it in moves.into_iter().filter(|it| is_same(&it.to, &seen)) {
+        // The map may be behind, and a node on the path already draining.
+        let as_planned = |to: &[Step]| {
+            is_same(to, &seen) && to.iter().zip(&seen).all(|(a, b)| !has_jumped(a.cost, b.cost))
+        };
+        for it in moves.into_iter().filter(|it| as_planned(&it.to)) {
             if granted > 0.0 && (it.class == Class::Bulk || granted >= ROUNDING * it.flow.rate) {
                 granted -= it.flow.rate;
                 self.secured.push((it, probe.hops.clone()));

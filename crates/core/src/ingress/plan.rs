@@ -100,6 +100,14 @@ impl<'a> Planner<'a> {
         self.graph.shortest(self.dest, limit, cost).map(Into::into)
     }
 
+    /// The length that a search would find for the path, so that it cannot pass for a shortcut to itself.
+    fn length_now(&self, path: &[Step]) -> Metric {
+        let reported = |step: &Step| self.reports.get(step.tunnel).map(|hop| hop.cost);
+        path.iter().fold(Metric::ZERO, |sum, it| {
+            sum + reported(it).or_else(|| self.graph.cost(it)).unwrap_or(it.cost)
+        })
+    }
+
     fn has_room(&self, flow: &Flow, (pressing, gain): (bool, f64), tunnel: Tunnel) -> bool {
         crosses(&self.paths[&flow.path], tunnel)
             || self
@@ -228,7 +236,7 @@ impl<'a> Planner<'a> {
             if stuck.contains(&(flow.path, class(&flow))) {
                 return None;
             }
-            let present = length(&this.paths[&flow.path]);
+            let present = this.length_now(&this.paths[&flow.path]);
             let gain = |shorter: Metric| f64::from((present - shorter).0) * 1e6 / flow.rate;
             let within_bid = |bid: f64| {
                 let to =

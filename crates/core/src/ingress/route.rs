@@ -17,6 +17,7 @@ pub(super) const MOST_DETOURS: usize = 15;
 const CONFIRMED_WITHIN: Span = Span::secs(7);
 /// Probes travel with hellos if they are at least this far apart.
 const LEISURELY: Span = Span::secs(1);
+const METERED_WITHIN: Span = Span::millis(300);
 /// A detour without flows is kept this long for new ones.
 const KEPT_UNUSED: Span = Span::secs(30);
 
@@ -42,6 +43,7 @@ pub(super) struct Route {
     excused_until: Time,
     rests_until: Time,
     changed: Time,
+    baseline_is_final: bool,
 }
 
 /// The delay that a new flow of this rate would meet on a tunnel, or cause to others, in microseconds.
@@ -68,6 +70,7 @@ impl Route {
             excused_until: Time(0),
             rests_until: Time(0),
             changed: Time(0),
+            baseline_is_final: true,
         }
     }
 
@@ -128,14 +131,14 @@ impl Route {
 
     /// Takes leave for a change that a full tunnel forces. `grown` says that its owner has excused it.
     pub fn permit_spill(&mut self, node: &mut Node<'_>, grown: bool) -> bool {
-        if node.routes.is_settling(node.now, self.dest) {
-            return true;
-        }
-        let excused = grown || node.now < self.excused_until;
-        if excused {
+        if !node.routes.is_settling(node.now, self.dest) {
+            if !grown && node.now >= self.excused_until {
+                return node.routes.begin_hold(node.now, self.dest);
+            }
             self.rests_until = node.now + node.routes.law.hold;
         }
-        excused || node.routes.begin_hold(node.now, self.dest)
+        node.routes.end_hold(self.dest);
+        true
     }
 
     /// How much more these flows send into the tunnel than the route did at its last change.
@@ -237,6 +240,7 @@ impl Route {
         }
         self.retain(node, |id, path| !failed(id, path));
         if moved {
+            node.routes.end_hold(self.dest);
             self.note_change(node);
         }
         true
@@ -314,10 +318,23 @@ impl Route {
         self.note_change(node);
     }
 
+    /// Gives the time at which to call it again. A flow that began just before the last change was not yet metered in
+    /// full, and must not pass for growth since.
+    pub fn finish_baseline(&mut self, node: &mut Node<'_>) -> Time {
+        if !self.baseline_is_final && node.now >= self.changed + METERED_WITHIN {
+            let flows = node.flows(self.dest);
+            self.paths
+                .iter_mut()
+                .for_each(|(&id, path)| path.baseline = path.baseline.max(carried(&flows, id)));
+            self.baseline_is_final = true;
+        }
+        if self.baseline_is_final { Time::NEVER } else { self.changed + METERED_WITHIN }
+    }
+
     fn note_change(&mut self, node: &mut Node<'_>) {
         let flows = node.flows(self.dest);
         self.paths.iter_mut().for_each(|(&id, path)| path.baseline = carried(&flows, id));
-        self.changed = node.now;
+        (self.changed, self.baseline_is_final) = (node.now, false);
     }
 }
 

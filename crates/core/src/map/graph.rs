@@ -80,6 +80,16 @@ impl Graph {
         self.distances.get(index(dest)).copied().unwrap_or(Metric::INFINITE)
     }
 
+    fn steps_to(&self, node: NodeId) -> &[Step] {
+        let run = self.starts.get(index(node)..index(node) + 2);
+        run.map_or(&[], |run| &self.steps[run[0] as usize..run[1] as usize])
+    }
+
+    /// What the map says that the step costs.
+    pub fn cost(&self, step: &Step) -> Option<Metric> {
+        self.steps_to(step.to).iter().find(|it| it.tunnel == step.tunnel).map(|it| it.cost)
+    }
+
     /// The shortest path under `limit` whose every step `cost` admits. That may also correct the step's cost.
     ///
     /// This is A* backwards from `dest`, with the distance from this node as its estimate.
@@ -106,8 +116,7 @@ impl Graph {
             if estimate > rest + self.distance(node) {
                 continue;
             }
-            for step in &self.steps[self.starts[index(node)] as usize..self.starts[index(node) + 1] as usize]
-            {
+            for step in self.steps_to(node) {
                 let (from, before) = (step.tunnel.0, self.distance(step.tunnel.0));
                 let helps =
                     |cost: &Metric| rest + *cost < onward[index(from)].0 && before + *cost + rest < limit;

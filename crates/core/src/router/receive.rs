@@ -87,6 +87,7 @@ impl Router {
             self.routes.choose(now);
             let cost = self.cost(now, id);
             self.routes.link_up(now, id, port, distance, cost);
+            self.routes.set_heard(id, false);
             self.routes.events.push_back(Event::LinkUp { link: id, neighbour: port.neighbour });
         }
         self.stir();
@@ -124,7 +125,10 @@ impl Router {
                 let Some(epoch) = &mut link.epoch else { return };
                 match message {
                     Message::TrainReport(reach) => link.capacity.hear_report(now, reach),
-                    _ => epoch.synced = true,
+                    _ => {
+                        epoch.synced = true;
+                        routes.set_heard(id, true);
+                    }
                 }
             }
         }

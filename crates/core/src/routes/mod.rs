@@ -268,6 +268,7 @@ impl Routes {
     /// Forgets all that was learned in the link's epoch. The failure happened no earlier than `since`.
     pub fn link_down(&mut self, link: LinkId, since: Time) {
         self.table.ports[link.index()] = None;
+        self.table.unheard.retain(|&other| other != link);
         self.table.set_pace(link, None);
         self.table_version += 1;
         self.peers[link.index()] = Peer { settle_until: since + SETTLING, ..Peer::down() };
@@ -383,9 +384,16 @@ impl Routes {
 
     pub fn adjacencies(&self) -> impl Iterator<Item = Adjacency> {
         let links = (0..self.peers.len()).map(|index| LinkId(index as u16));
-        links.filter(|&link| self.cost(link).is_finite()).filter_map(|link| {
-            Some(Adjacency { link, to: self.table.port(link)?.neighbour, cost: self.cost(link) })
-        })
+        links.filter(|&link| self.cost(link).is_finite() && !self.table.unheard.contains(&link)).filter_map(
+            |link| Some(Adjacency { link, to: self.table.port(link)?.neighbour, cost: self.cost(link) }),
+        )
+    }
+
+    /// Says whether the link's neighbour has sent its whole table, as it must before detours may lead there.
+    pub fn set_heard(&mut self, link: LinkId, heard: bool) {
+        self.table.unheard.retain(|&other| other != link);
+        self.table.unheard.extend((!heard).then_some(link));
+        self.table_version += 1;
     }
 
     pub fn set_detours(&mut self, dest: NodeId, detours: Option<Detours>) {

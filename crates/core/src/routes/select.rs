@@ -96,6 +96,13 @@ impl Routes {
         free
     }
 
+    /// The route has made a change that the hold yields to, so the one before it no longer counts.
+    pub fn end_hold(&mut self, dest: NodeId) {
+        if let Some(slot) = self.slot(dest) {
+            self.dests[slot].hold_until = Time(0);
+        }
+    }
+
     /// Changes a next hop that still works. This is the only way to, so the hold and feasibility always apply.
     pub fn switch(&mut self, now: Time, dest: NodeId, link: LinkId) -> bool {
         let Some(slot) = self.slot(dest) else { return false };
@@ -112,6 +119,9 @@ impl Routes {
     fn install(&mut self, slot: Slot, link: Option<LinkId>, cause: Cause) {
         let Dest { id: dest, settle_until, invited_until, .. } = self.dests[slot];
         self.dests[slot].settle_until = settle_until.max(invited_until);
+        if cause != Cause::Better {
+            self.end_hold(dest);
+        }
         self.table.set_next_hop(dest, link);
         self.table_version += 1;
         self.rerouted.insert(dest.0.into());
