@@ -1,9 +1,9 @@
 //! The bytes that a link's segments may take, first sendings and repeats alike.
 //!
 //! A tunnel that is slower than the budget turns a storm of news into a storm of repeats, and then delivers little but
-//! duplicates. So when most of what was sent brought no progress, the rate falls to below what did arrive, and then
-//! doubles its way back. Light traffic is never judged, nor is a time for half of which nothing arrived:
-//! that is a pause or a cut.
+//! duplicates. So when repeats meet a queue, or most of what was sent brought no progress, the rate falls to below what
+//! did arrive, and then doubles its way back. Light traffic is never judged. Without a queue, nor is a time for half of
+//! which nothing arrived: that is a pause or a cut.
 
 use crate::wire::{MAX_SEGMENT, OUTER_HEADERS};
 use crate::{Span, Time};
@@ -13,9 +13,12 @@ const MOST: u64 = 200_000;
 const BURST: Span = Span::millis(180);
 /// A full segment can still be tried several times before its epoch is given up.
 const LEAST: u64 = 1_500;
+/// With less data than this, it may be the segments themselves that congest a tunnel.
+pub(super) const LIGHT_DATA: f64 = MOST as f64 / 4.0;
 const DOUBLES_IN: Span = Span::secs(6);
 /// A trial lasts for this long beyond two round trips, and for this many bytes.
 const SHORTEST_TRIAL: Span = Span::secs(1);
+const FULL_QUEUE: Span = Span::millis(100);
 const TRIAL_BYTES: u64 = 6 * MAX_SEGMENT as u64;
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -83,16 +86,20 @@ impl Budget {
         self.trial = None;
     }
 
-    /// Call this before each repeat.
-    pub fn judge(&mut self, now: Time, rtt: Span) {
+    /// Call this before each repeat, and before every segment while the rate is cut.
+    pub fn judge(&mut self, now: Time, rtt: Span, queue: Span) {
+        let queued = queue >= FULL_QUEUE;
+        let (shortest, least) =
+            if queued { (SHORTEST_TRIAL / 2, TRIAL_BYTES / 2) } else { (SHORTEST_TRIAL, TRIAL_BYTES) };
         let is_over =
-            |trial: &mut Trial| now - trial.began >= SHORTEST_TRIAL + rtt * 2 && trial.sent >= TRIAL_BYTES;
-        if let Some(Trial { began, sent, arrived, heard, longest_gap }) = self.trial.take_if(is_over)
-            && arrived < sent / 2
-            && longest_gap.max(now - heard) < (now - began) / 2
-        {
+            |trial: &mut Trial| now - trial.began >= shortest + (rtt - queue) * 2 && trial.sent >= least;
+        let Some(Trial { began, sent, arrived, heard, longest_gap }) = self.trial.take_if(is_over) else {
+            return;
+        };
+        let steady = longest_gap.max(now - heard) < (now - began) / 2;
+        if queued || steady && arrived < sent * 2 / 5 {
             let delivered = (arrived as f64 / (now - began).as_secs()) as u64;
-            self.cut = Some((now, (delivered * 3 / 4).max(LEAST)));
+            self.cut = Some((now, (delivered.min(self.rate(now)) * 3 / 4).max(LEAST)));
         }
     }
 }

@@ -19,6 +19,8 @@ const REPEAT: Span = Span::millis(100);
 const QUICKEST_REPEAT: Span = Span::millis(10);
 /// A segment that is unacknowledged for this long, beyond two round trips, ends the epoch.
 const GIVE_UP: Span = Span::secs(5);
+/// A slow tunnel is a full one, in whose queue small packets take the room that a segment would need.
+const GIVE_UP_WHEN_SLOW: Span = Span::secs(25);
 
 /// Packets cost more processor time than their contents do. After a burst of this many part-filled segments,
 /// messages gather for the span between them.
@@ -31,6 +33,8 @@ const AWAITED_GAP: Span = Span::millis(12);
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Timing {
     pub rtt: Span,
+    /// The part of it that is a queue on the way out.
+    pub queue: Span,
     /// The larger of the two ends' grace. A starved node is sent fewer packets, and given longer to answer.
     pub grace: Span,
     /// Packets are known to be getting lost, so silence is not mere lateness.
@@ -81,6 +85,10 @@ impl Sender {
         if self.unacked.len() < WINDOW { self.budget.opens().max(gathered) } else { Time::NEVER }
     }
 
+    fn judge_budget(&mut self, now: Time, timing: Timing) {
+        if timing.flooded { self.budget.rest() } else { self.budget.judge(now, timing.rtt, timing.queue) }
+    }
+
     pub fn retry_due(&self) -> Time {
         self.unacked
             .iter()
@@ -91,6 +99,9 @@ impl Sender {
 
     pub fn send(&mut self, now: Time, timing: Timing, messages: Vec<u8>) -> Segment<'_> {
         debug_assert!(!messages.is_empty() && messages.len() <= MAX_SEGMENT);
+        if self.budget.is_cut(now) {
+            self.judge_budget(now, timing);
+        }
         self.budget.spend(now, messages.len());
         if messages.len() < MAX_SEGMENT * 3 / 4 {
             let gap = SMALL_GAP + timing.grace / 6;
@@ -106,10 +117,7 @@ impl Sender {
     /// The oldest segment whose acknowledgement is overdue.
     pub fn retry(&mut self, now: Time, timing: Timing) -> Option<Segment<'_>> {
         let index = self.unacked.iter().position(|segment| segment.retry <= now)?;
-        if timing.flooded {
-            self.budget.rest();
-        }
-        self.budget.judge(now, timing.rtt);
+        self.judge_budget(now, timing);
         let segment = &mut self.unacked[index];
         let quick = (REPEAT / segment.retries.max(1).into()).max(QUICKEST_REPEAT);
         segment.retry =
@@ -154,8 +162,11 @@ impl Sender {
 
     /// A slow tunnel may take long over what was written before it was known to be slow, so long as it gets on.
     pub fn is_stuck(&self, now: Time, rtt: Span) -> bool {
-        let since = if self.budget.is_cut(now) { self.oldest().max(self.advanced) } else { self.oldest() };
-        now - since > GIVE_UP + rtt * 2
+        let (since, patience) = match self.budget.is_cut(now) {
+            true => (self.oldest().max(self.advanced), GIVE_UP_WHEN_SLOW),
+            false => (self.oldest(), GIVE_UP),
+        };
+        now - since > patience + rtt * 2
     }
 }
 
@@ -200,5 +211,82 @@ impl Receiver {
         let later =
             self.waiting.iter().enumerate().fold(0, |bits, (i, slot)| bits | u32::from(slot.is_some()) << i);
         Some(Ack { next: self.next, later })
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire::OUTER_HEADERS;
+
+    /// Has `segments` to send every second for a minute, over a tunnel of this rate with a queue of 3 kB and 200 ms, which
+    /// loses one in `one_in`. Gives the bytes a second that were new to the receiver, unless the stream got stuck.
+    fn storm(bytes_a_second: u64, one_in: u64, segments: u64, lossy: bool) -> Option<u64> {
+        let (mut sender, mut receiver) = (Sender::default(), Receiver::default());
+        let (mut queue, mut free_at) = (VecDeque::new(), Time(0));
+        let (mut waiting, mut dice, mut delivered) = (0, 1_u64, 0);
+        let longest_wait = Span::millis(200) + Span::secs(3000) / bytes_a_second;
+        for now in (1..60_000).map(|ms| Time(0) + Span::millis(ms)) {
+            let timing = Timing {
+                rtt: Span::millis(10) + (free_at - now) / 2,
+                queue: (free_at - now) / 2,
+                grace: Span::ZERO,
+                lossy,
+                flooded: false,
+            };
+            waiting = if now.0 % 1_000_000 == 0 { segments } else { waiting };
+            let segment = if sender.retry_due() <= now {
+                sender.retry(now, timing)
+            } else if waiting > 0 && sender.opens(false) <= now {
+                waiting -= 1;
+                Some(sender.send(now, timing, vec![0; MAX_SEGMENT]))
+            } else {
+                None
+            };
+            if let Some(Segment { number, messages, .. }) = segment {
+                dice = dice.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
+                let leaves =
+                    free_at.max(now) + Span::secs((messages.len() + OUTER_HEADERS) as u64) / bytes_a_second;
+                if leaves - now <= longest_wait && !(dice >> 33).is_multiple_of(one_in) {
+                    free_at = leaves;
+                    queue.push_back((leaves + Span::millis(10), number));
+                }
+            }
+            while let Some((_, number)) = queue.pop_front_if(|(arrives, _)| *arrives <= now) {
+                receiver.accept(now, Span::ZERO, now, Segment { number, age: Span::ZERO, messages: &[0] });
+                delivered += std::iter::from_fn(|| receiver.pop()).count();
+            }
+            if receiver.ack_due() <= now {
+                assert!(sender.acknowledge(now, receiver.take_ack()?));
+            }
+            if sender.is_stuck(now, timing.rtt) {
+                return None;
+            }
+        }
+        Some((delivered * MAX_SEGMENT / 60) as u64)
+    }
+
+    #[test]
+    fn a_slow_tunnel_gets_on_with_a_storm() {
+        for rate in [2_000, 3_000, 5_000, 8_000, 16_000, 64_000] {
+            for (segments, lossy) in
+                [(5, false), (5, true), (15, false), (15, true), (200, false), (200, true)]
+            {
+                let expected = rate.min(segments * MAX_SEGMENT as u64) / 2;
+                let delivered = storm(rate, u64::MAX, segments, lossy);
+                assert!(
+                    delivered > Some(expected),
+                    "{delivered:?} of {rate}, {segments} segments, lossy: {lossy}"
+                );
+            }
+        }
+    }
+
+    #[test]
+    fn a_fast_tunnel_is_not_taken_for_a_slow_one_because_it_is_lossy() {
+        for one_in in [20, 10, 5, 3, 2] {
+            let delivered = storm(10_000_000, one_in, 200, true);
+            assert!(delivered > Some(20_000), "{delivered:?} when it loses one in {one_in}");
+        }
     }
 }

@@ -43,6 +43,8 @@ pub(crate) struct Epoch {
     /// Data left, and arrived, in the last load interval. A flood of it can keep out even the hellos that would say so.
     sending: bool,
     receiving: bool,
+    /// Its bytes a second, in the busier direction.
+    pub data_rate: f64,
     departures: VecDeque<(Sent, Departure)>,
     mark: Option<Mark>,
     /// The meter at the last tick.
@@ -84,6 +86,7 @@ impl Epoch {
             neighbour_saturated: false,
             sending: false,
             receiving: false,
+            data_rate: 0.0,
             departures: VecDeque::new(),
             mark: None,
             counted: None,
@@ -193,6 +196,9 @@ impl Epoch {
             self.liveness.weigh(now, packets as f64 / seconds);
             self.sending = sent.packets != older.1.packets;
             self.receiving = received.packets != older.2.packets;
+            let bytes =
+                sent.bytes.wrapping_sub(older.1.bytes).max(received.bytes.wrapping_sub(older.2.bytes));
+            self.data_rate = bytes as f64 / seconds;
             self.load_marks = [newer, (now, sent, received)];
         }
     }

@@ -266,14 +266,20 @@ impl Link {
         let mut written = Written::Control;
         if !packet.is_padding() {
             let lossy = self.health.is_lossy() || epoch.is_crowded(now, &self.capacity);
-            let flooded = epoch.neighbour_saturated || self.capacity.is_congested(now);
+            let flooded = epoch.data_rate > budget::LIGHT_DATA
+                && (epoch.neighbour_saturated || self.capacity.is_congested(now));
             let liveness = &mut epoch.liveness;
             packet.probe = urgent || liveness.probes_owed > 0;
             liveness.probes_owed = liveness.probes_owed.saturating_sub(1);
             liveness.beats_owed = liveness.beats_owed.saturating_sub(1);
             packet.ack = epoch.receiver.take_ack();
-            let timing =
-                Timing { rtt: epoch.delay.rtt(), grace: grace.max(epoch.liveness.grace), lossy, flooded };
+            let timing = Timing {
+                rtt: epoch.delay.rtt(),
+                queue: epoch.delay.queue(),
+                grace: grace.max(epoch.liveness.grace),
+                lossy,
+                flooded,
+            };
             if epoch.sender.retry_due() <= now {
                 packet.segment = epoch.sender.retry(now, timing);
                 written = Written::Retransmission;

@@ -2,11 +2,11 @@
 
 use std::io;
 use std::sync::Arc;
-use std::sync::atomic::AtomicU16;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU16, AtomicU64};
 
 use arc_swap::{ArcSwapOption, Guard};
-use neap_core::Time;
+use neap_core::{LinkId, Time};
 use nix::sys::epoll::{Epoll, EpollEvent, EpollFlags};
 
 use super::progress::Progress;
@@ -19,6 +19,8 @@ struct Slot {
     socket: ArcSwapOption<Socket>,
     port: AtomicU16,
     progress: Progress,
+    /// Those of the sockets that were here before.
+    drops: AtomicU64,
 }
 
 #[derive(Default)]
@@ -29,7 +31,8 @@ impl Sockets {
     pub(super) fn put(&self, number: u8, socket: Socket, epoll: &Epoll) -> io::Result<()> {
         let (slot, socket) = (&self.0[usize::from(number)], Arc::new(socket));
         slot.port.store(socket.port(), Relaxed);
-        slot.socket.store(Some(socket.clone()));
+        let old = slot.socket.swap(Some(socket.clone()));
+        slot.drops.fetch_add(old.map_or(0, |old| old.backlog().drops.into()), Relaxed);
         Ok(epoll.add(&*socket, EpollEvent::new(EpollFlags::EPOLLIN, number.into()))?)
     }
 
@@ -47,13 +50,18 @@ impl Sockets {
     }
 
     /// Sends a control datagram.
-    pub fn send(&self, datagram: &[u8], path: &Path) -> io::Result<()> {
-        self.get(path.socket).as_ref().ok_or(io::ErrorKind::NotConnected)?.send_to(datagram, path)
+    pub fn send(&self, link: LinkId, datagram: &[u8], path: &Path) -> io::Result<()> {
+        self.get(path.socket).as_ref().ok_or(io::ErrorKind::NotConnected)?.send_to(
+            link.index(),
+            datagram,
+            path,
+        )
     }
 
     /// Datagrams that the kernel dropped before they could be read.
     pub fn drops(&self) -> u64 {
-        self.0.iter().filter_map(|slot| Some(u64::from(slot.socket.load().as_ref()?.backlog().drops))).sum()
+        let present = |slot: &Slot| slot.socket.load().as_ref().map_or(0, |it| u64::from(it.backlog().drops));
+        self.0.iter().map(|slot| slot.drops.load(Relaxed) + present(slot)).sum()
     }
 
     /// Whether everything that arrived before `time`, which is past, is counted or queued.

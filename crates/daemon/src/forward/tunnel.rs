@@ -26,6 +26,7 @@ pub struct Cutter {
 }
 
 pub struct Tunnel {
+    pub link: LinkId,
     /// Tells this peer from an earlier one that had its link.
     pub serial: u64,
     /// For an interface, the neighbour's address with that scope, or all nodes on the link until it is known.
@@ -78,12 +79,12 @@ impl Tunnel {
     pub fn send_whole(&self, plane: &Plane, datagram: &[u8]) {
         let Some(to) = self.far_end else { return };
         let sent = match &self.session {
-            None => plane.sockets.send(datagram, &to),
+            None => plane.sockets.send(self.link, datagram, &to),
             Some(session) => {
                 let mut frame = Vec::with_capacity(datagram.len() + MOST_OVERHEAD);
                 secure::frame(&mut frame, |out| out.extend_from_slice(datagram));
                 let mut message = vec![0; frame.len() + SEAL];
-                let send = |message: &[u8]| plane.sockets.send(message, &to);
+                let send = |message: &[u8]| plane.sockets.send(self.link, message, &to);
                 session.seal_and_send(&frame, frame.len(), &mut message, send).unwrap_or(Ok(()))
             }
         };

@@ -24,8 +24,8 @@ pub struct Spare {
 }
 
 /// A handshake message that cannot be sent is as good as lost, and is made up for in the same way.
-fn poster(plane: &Plane) -> impl FnMut(&[u8], Path) {
-    |message, path| drop(plane.sockets.send(message, &path))
+fn poster(plane: &Plane, link: LinkId) -> impl FnMut(&[u8], Path) {
+    move |message, path| drop(plane.sockets.send(link, message, &path))
 }
 
 impl Node {
@@ -63,14 +63,14 @@ impl Node {
 
     fn try_to_shake(&mut self, now: Time, message: &Handshake) -> Result<(), Refused> {
         let (plane, path) = (self.plane.clone(), message.path);
-        let (gate, post) = (self.gate.as_mut().ok_or(Refused::Unauthentic)?, &mut poster(&plane));
+        let gate = self.gate.as_mut().ok_or(Refused::Unauthentic)?;
         let in_budget = || {
             let mut dialers = self.peers.iter_mut().filter_map(|(_, peer)| peer.dialer_mut());
             let sender = dialers.find(|dialer| dialer.locator.addresses().any(|it| it == path.remote))?;
             Some(sender.budget.allow(now))
         };
-        let back = Path { device: None, ..path };
-        let Some(vetted) = gate.vet(now, message, in_budget, |cookie| post(cookie, back))? else {
+        let reply = |cookie: &[u8]| poster(&plane, LinkId(0))(cookie, Path { device: None, ..path });
+        let Some(vetted) = gate.vet(now, message, in_budget, reply)? else {
             bump(&plane.totals.overload_drops, 1);
             return Ok(());
         };
@@ -82,7 +82,7 @@ impl Node {
             self.peers.iter_mut().find(|(it, _)| Some(*it) == link).ok_or(Refused::Unauthentic)?;
         let dialer = peer.dialer_mut().ok_or(Refused::Unauthentic)?;
         let was_named = dialer.duplicate(now).is_some();
-        let agreed = dialer.shake(now, post, message, vetted)?;
+        let agreed = dialer.shake(now, &mut poster(&plane, link), message, vetted)?;
         if let Some(address) = dialer.duplicate(now).filter(|_| !was_named).map(unmapped) {
             let (name, remedy) =
                 (Plain(&peer.name), "if that machine is a clone, give it a key and an id of its own");
@@ -178,7 +178,7 @@ impl Node {
             let (up, resolved) =
                 (self.router.table().port(link).is_some(), dialer.locator.unresolved.is_none());
             dialer.locator.spare = self.spare.map(|spare| spare.socket);
-            moved |= dialer.poll(now, &mut poster(&self.plane), up, self.config.encryption.rekey);
+            moved |= dialer.poll(now, &mut poster(&self.plane, link), up, self.config.encryption.rekey);
             if let Some(why) = dialer.locator.unresolved.as_ref().filter(|_| resolved).cloned() {
                 self.diary
                     .link(now, format_args!("{}: no address for its endpoint: {why}", Plain(&peer.name)));

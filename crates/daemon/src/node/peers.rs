@@ -30,6 +30,7 @@ pub enum Way {
 }
 
 pub struct Peer {
+    link: LinkId,
     pub name: String,
     pub kind: PeerKind,
     pub bandwidth: Option<Rate>,
@@ -76,6 +77,7 @@ impl Peer {
         };
         let (meter, cutter, limit) = (self.meter.clone(), self.cutter.clone(), self.size_limit());
         Some(Tunnel {
+            link: self.link,
             serial: self.serial,
             far_end,
             session,
@@ -157,6 +159,7 @@ impl Peers {
         (self.serial, self.changed) = (self.serial + 1, true);
         let meter = Arc::<LinkMeter>::default();
         let peer = Peer {
+            link,
             name: config.name.clone(),
             kind: config.kind.clone(),
             bandwidth: config.bandwidth,

@@ -80,6 +80,8 @@ fn a_slow_tunnel_stays_up_under_a_storm_of_records() {
         fs::write(world.path(1, "routes"), (1..=900).map(route).collect::<String>()).unwrap();
         world.run(1, &format!("ip -6 route flush table 100; ip -batch {:?}", world.path(1, "routes")));
     };
+    // A trickle of data is no flood, and must not excuse the storm.
+    let _pings = Process(world.shell(3, "exec ping -q -i0.2 10.9.0.2 >/dev/null").spawn().unwrap());
     let (start, mut round) = (Instant::now(), 0);
     while start.elapsed() < Duration::from_secs(15) {
         round += 1;

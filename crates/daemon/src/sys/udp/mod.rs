@@ -139,8 +139,12 @@ impl Socket {
     }
 
     /// Sends one control datagram, in fragments if it is too large for the interface.
-    pub fn send_to(&self, datagram: &[u8], path: &Path) -> io::Result<()> {
-        batch::send_one(&self.udp, datagram, path)
+    /// Should other tunnels' control packets have filled the buffer, it takes its tunnel's outlet.
+    pub fn send_to(&self, tunnel: usize, datagram: &[u8], path: &Path) -> io::Result<()> {
+        batch::send_one(&self.udp, datagram, path).or_else(|error| match error.kind() {
+            io::ErrorKind::WouldBlock => batch::send_one(self.outlet(tunnel), datagram, path),
+            _ => Err(error),
+        })
     }
 
     /// Has the kernel drop all data, or ends that.
