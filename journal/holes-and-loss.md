@@ -55,3 +55,11 @@ the route ten times. So the cost falls in steps instead, which needed no mechani
   a far host that was paused. On real daemons short of processor time, the far socket dropped 28,000 packets and the tunnel was blamed for 10%. Only the receiver
   can know that, so its hellos say so.
 - **A flapping tunnel turned lossy** from its outages, and came back later than its shun. Samples that span a suspension are dropped.
+- **Last resorts add up.** With one for each 25% of loss, three drained or mildly lossy links cost as much as a dead one, and a hole that had become 20% loss stayed "black" for
+  half a minute, as its padding never sped up. From 45% a link now costs six or more, five packets of padding that pass end that, and the hold does not keep a route on such a path.
+
+## What is left
+
+In 2,000 fresh schedules Repair still broke 5 times, and four were looked into. Two had a size hole that the flow's small packets would have passed, on the only path that worked for them:
+one next hop cannot suit both sizes. One had to choose between 57% and 41% loss. In one, a flow that had been repaired moved 10 s later onto a hole that no data had met yet, and was dark for 0.8 s.
+Padding sent ahead of an optional move would cure that.
