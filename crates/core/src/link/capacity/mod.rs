@@ -360,7 +360,7 @@ impl Capacity {
         match doubted {
             Some(limit) => self.bottleneck.start_probe(now, limit, self.schedule.wanted(now)),
             None if self.bottleneck.line.rough && self.bottleneck.limit.is_none() => {}
-            None => self.schedule.confirmed(&self.bottleneck, train.bytes(), self.membership.is_none()),
+            None => self.schedule.confirmed(&self.bottleneck, self.membership.is_none()),
         }
     }
 }

@@ -12,12 +12,14 @@ use crate::{Rate, Span, Time};
 const RESTS: (Span, u64, Span) = (Span::secs(1), 4, Span::secs(30));
 /// A queue that only a train can explain waits no longer than this for one.
 const LONGEST_DOUBT: Span = Span::secs(4);
-/// In bytes a second: the most that trains cost a link on which nothing changes.
-const BUDGET: Rate = 20e3;
+/// The rest on a link whose line rate accounts for its capacity.
+const CONFIRMED_REST: Span = Span::secs(50);
+/// Other people's traffic is looked for again, for a large newcomer, after this long.
+const RECHECK: Span = Span::secs(300);
 /// A limit is tested for this long after anyone last wanted more.
 const WANTED_FOR: Span = Span::secs(300);
 /// The length of a train that only looks for a lower bound, and the longest of any, which nearly any buffer holds.
-const SHORT: Span = Span(1200);
+const SHORT: Span = Span(700);
 const LONGEST: Span = Span::millis(32);
 /// A train that measures has this many bytes, within these lengths. Jitter lengthens either kind.
 const MEASURING: (f64, Span, Span) = (400e3, Span::millis(3), Span::millis(6));
@@ -33,7 +35,9 @@ pub(super) struct Schedule {
     pub checked: Rate,
     /// The line rate accounts for the capacity.
     explained: bool,
+    /// When the last train left, and when one last confirmed the capacity.
     last: Time,
+    measured: Time,
     rest: Span,
     /// What was believed when the last train left, and what was needed.
     believed: Option<(Rate, bool)>,
@@ -52,7 +56,7 @@ pub(super) struct Order {
 
 impl Order {
     fn bounding(rate: Rate, jitter: Span) -> Self {
-        Self { bytes: rate * (jitter * 8).clamp(SHORT, LONGEST).as_secs(), lasts: None }
+        Self { bytes: rate * (jitter * 5).clamp(SHORT, LONGEST).as_secs(), lasts: None }
     }
 
     pub fn measuring(rate: Rate, jitter: Span, misses: u64) -> Self {
@@ -121,6 +125,7 @@ impl Schedule {
         let (line, need, asked) = (bottleneck.line, self.need(now, offered), self.asked(now, RESTS.0));
         let since = now - self.last;
         let rested = since >= self.rest || self.has_news(bottleneck);
+        let newcomer = asked > 1.25 * offered && need > line.rate;
         // A policer's line may be a thousand times its limit.
         let rate = bottleneck.limit.map_or(line.rate, |limit| line.rate.clamp(limit.rate, 2.0 * limit.rate));
         let measuring =
@@ -133,12 +138,15 @@ impl Schedule {
             Some(Order::measuring(line.rate.clamp(offered, 2.0 * offered), jitter, 1))
         } else if !bottleneck.is_measured() {
             let again = (1..=3).contains(&self.misses) || need > 2.0 * self.needed;
-            let order = if self.misses > 0 && rate > 0.0 { measuring } else { Order::bounding(need, jitter) };
+            let order =
+                if self.misses > 0 && rate > 0.0 { measuring } else { Order::bounding(1.5 * need, jitter) };
             (need > line.rate && (rested || again)).then_some(order)
         } else if bottleneck.limit.is_none() && need > 0.75 * line.rate && asked.max(offered) > self.checked {
             (since > RESTS.0 / 4).then_some(measuring)
-        } else if asked > 1.25 * offered && need > line.rate || line.rough && offered > line.rate / 2.0 {
-            rested.then_some(measuring)
+        } else if rested
+            && (line.rough && offered > line.rate / 2.0 || newcomer && now - self.measured > RECHECK)
+        {
+            Some(measuring)
         } else {
             // Once a train has explained the capacity, the next ones need only show a gain.
             let order = if self.explained { Order::bounding(1.25 * rate, jitter) } else { measuring };
@@ -174,9 +182,9 @@ impl Schedule {
         }
     }
 
-    /// A train of this size has confirmed what was believed. Unless the link is `alone`, the next must test its uplink too.
-    pub fn confirmed(&mut self, bottleneck: &Bottleneck, bytes: f64, alone: bool) {
-        self.rest = RESTS.2.max(Span((1e6 * bytes / BUDGET) as u64));
+    /// A train has confirmed what was believed. Unless the link is `alone`, the next must test its uplink too.
+    pub fn confirmed(&mut self, bottleneck: &Bottleneck, alone: bool) {
+        (self.rest, self.measured) = (CONFIRMED_REST, self.last);
         (self.wanted_until, self.believed, self.explained) = (Time(0), Some(belief(bottleneck)), alone);
     }
 }
