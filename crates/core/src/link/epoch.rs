@@ -148,7 +148,7 @@ impl Epoch {
         self.liveness.hear_verdict(arrived, hello.deaf, mark.map(|(_, departure)| departure.at));
         let (mark, departure) = mark?;
         if let Some(trip) = round_trip(hello, arrived).filter(|_| outage.is_none()) {
-            self.time_hello(arrived, (departure, mark.1), trip, capacity);
+            self.time_hello(arrived, (departure, mark.1, hello.overrun), trip, capacity);
         }
         self.mark.get_or_insert(mark).advance(mark).filter(|sample| Some(sample.since) >= outage)
     }
@@ -156,13 +156,13 @@ impl Epoch {
     fn time_hello(
         &mut self,
         now: Time,
-        (departure, echo): (Departure, Echo),
+        (departure, echo, overrun): (Departure, Echo, bool),
         (rtt, outbound): (Span, u32),
         capacity: &mut Capacity,
     ) {
         let queue =
             self.delay.sample(now, rtt, outbound, capacity.is_congested(now) || self.neighbour_saturated);
-        capacity.hear_echo(now, capacity::Sample { departure, echo, queue }, rtt);
+        capacity.hear_echo(now, capacity::Sample { departure, echo, queue, overrun }, rtt);
         let met = Met {
             left: departure.at,
             packets: departure.data.packets,

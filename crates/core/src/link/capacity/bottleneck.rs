@@ -21,7 +21,9 @@ const LINGER: Span = Span::millis(400);
 const EXCUSED_FOR: Span = Span::secs(5);
 /// A trial that has had no answer for this long, beyond the round trip, is given up. A step of a probe has twice that.
 const PATIENCE: Span = Span::millis(1500);
+/// A short queue that grows again within this long of a trial is an overload.
 const WARY_FOR: Span = Span::secs(2);
+/// How long a fall of the capacity is news.
 const REVEALED_FOR: Span = Span::secs(3);
 
 #[derive(Clone, Copy, Debug, Default)]

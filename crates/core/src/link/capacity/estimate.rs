@@ -5,6 +5,7 @@ use crate::wire::Reach;
 
 /// Rates closer than this may be two measurements of one thing.
 pub(super) const ALIKE: f64 = 1.12;
+/// The same for measurements through heavy jitter.
 pub(super) const ROUGHLY: f64 = 1.5;
 /// The least gain that is not the error of a good measurement.
 pub(super) const GAIN: f64 = 1.04;

@@ -22,6 +22,8 @@ pub(crate) struct Sample {
     pub departure: Departure,
     pub echo: Echo,
     pub queue: Span,
+    /// The far host has lately dropped data that it had no time to read.
+    pub overrun: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -135,12 +137,14 @@ mod tests {
             departure: Departure { data, ..Departure::default() },
             echo: Echo { stamp: 0, arrived: u32::MAX, packets: u32::MAX, volume: u32::MAX, padding: None },
             queue: Span::ZERO,
+            overrun: false,
         };
         let data = Count { packets: 99, bytes: 79_999 };
         let later = Sample {
             departure: Departure { at: Time(100_000), data, control: 50, padding: 50, siblings },
             echo: Echo { stamp: 0, arrived: 124_999, packets: 89, volume: 3_999, padding: None },
             queue: Span::millis(25),
+            overrun: false,
         };
         Interval::between(&earlier, &later)
     }

@@ -11,11 +11,15 @@
 //! - a **probe** sends more than the limit for a while, with padding if need be. It gives room back.
 //!
 //! # Invariants
-//! 1. A train never raises a limit and never sets one. Policers and other people's traffic let it through.
+//! 1. A train never sets a limit, nor raises what one leaves for us. Policers and other people's traffic let it through.
 //! 2. A limit rests on a time in which the bottleneck was never idle, and on congestion that answered to our load.
-//! 3. A limit that anyone finds too low is tested within seconds of being set, and then every half minute.
-//! 4. Nothing is paced until it has been seen to be congested, and firm traffic is never paced to suit other people.
+//! 3. A limit is tested within seconds of being set, and then at least once a minute while anyone wants more.
+//! 4. Nothing is paced until it has been congested or is offered twice its line rate. Firm traffic, which will not
+//!    slow down, is never paced to suit other people.
 //! 5. Padding is bounded, and a link that is asked for no more than it is known to carry gets none.
+//!
+//! Each echo ends an `interval`. The `detector` finds signs in those, and the `bottleneck` acts on them with a `trial` or
+//! a `probe`, and keeps the `estimate` and the `pace`. The `schedule` says when a `train` is due.
 
 mod bottleneck;
 mod detector;
@@ -23,6 +27,7 @@ mod estimate;
 mod interval;
 mod load;
 mod pace;
+mod padding;
 mod probe;
 mod schedule;
 mod train;
@@ -38,13 +43,13 @@ pub use usage::{UplinkId, Usage};
 
 use self::bottleneck::Bottleneck;
 use self::detector::{Detector, ENOUGH_PACKETS};
-use self::estimate::{GAIN, Limit, ROUGHLY};
+use self::estimate::{GAIN, Limit};
 use self::interval::Interval;
 use self::load::{Load, LoadMeter};
-use self::schedule::{Order, Schedule};
-use self::train::{CAR_BYTES, Depot, PADDING, Train};
+use self::schedule::Schedule;
+use self::train::{Depot, Train};
 use self::uplink::Membership;
-use crate::wire::{Packet, Reach};
+use crate::wire::Reach;
 use crate::{Count, Queued, Rate, Span, Time};
 
 /// A flow is bulk while it takes this share of a link's traffic.
@@ -57,8 +62,6 @@ const SURGE: Span = Span::millis(600);
 const QUEUED: (Span, f64) = (Span::secs(30), 0.8);
 /// In packets a second. Less traffic is no reason to measure a link.
 const BUSY: f64 = 100.0;
-/// Padding leaves in clumps this far apart.
-const CLUMP: Span = Span::millis(1);
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Capacity {
@@ -165,17 +168,17 @@ impl Capacity {
         self.bottleneck.is_congested(now) || now < self.bottleneck.growing_until
     }
 
+    /// Whether that is being found out, by sending less.
+    pub fn is_on_trial(&self) -> bool {
+        self.bottleneck.is_on_trial()
+    }
+
     /// Whether a fair load has met a queue of late, and no calm for a while.
     fn is_queueing(&self, now: Time) -> bool {
         8.0 * self.meter.load.offered() > self.bottleneck.line.rate.min(self.bottleneck.capacity())
             && self.queue > self.detector.noise()
             && now - self.troubled_at < SURGE
             && now - self.calm_at > SURGE
-    }
-
-    /// Whether that is being found out, by sending less.
-    pub fn is_on_trial(&self) -> bool {
-        self.bottleneck.is_on_trial()
     }
 
     /// The most that is let into the link, if it is paced.
@@ -235,73 +238,6 @@ impl Capacity {
         pace
     }
 
-    /// The load that is a reason to measure.
-    fn busy_load(&self) -> Rate {
-        if self.meter.packets > BUSY || self.membership.is_some() { self.load().offered() } else { 0.0 }
-    }
-
-    fn order(&self, now: Time) -> Option<Order> {
-        let (offered, jitter) = (self.busy_load(), self.jitter());
-        let in_use = offered > 0.0 || self.schedule.asked(now, SURGE) > 0.0;
-        match self.owed_train.filter(|_| in_use && !self.is_congested(now)) {
-            _ if self.passive => None,
-            Some(rate) => Some(Order::measuring(rate, jitter, 1)),
-            None => self.schedule.due(now, &self.bottleneck, offered, jitter).filter(|_| self.leads()),
-        }
-    }
-
-    /// The train that could leave now.
-    fn next_train(&self, now: Time) -> Option<Train> {
-        let order = self.order(now).filter(|_| self.is_up() && self.train.is_none())?;
-        self.depot.assemble(now, order, self.load().offered().max(self.owed_train.unwrap_or(0.0)))
-    }
-
-    /// Starts a train if one is due. One that measures must be `alone`, and gives the time for hellos to feel for it.
-    fn start_train(&mut self, now: Time, alone: bool) -> Option<Time> {
-        let train = *self.train.insert(self.next_train(now).filter(|train| alone || train.lasts.is_none())?);
-        self.depot.dispatch(&train);
-        self.schedule.departed(now, &self.bottleneck, self.busy_load());
-        self.owed_train = None;
-        let hello = *self.hello_at.insert(now + train.lasts.unwrap_or(CLUMP / 4) / 2);
-        train.lasts.map(|_| hello)
-    }
-
-    fn witness(&mut self, at: Time) {
-        if self.witness.replace(at) != Some(at) {
-            (self.hello_at, self.rise) = (Some(at).filter(|_| self.is_up()), None);
-        }
-    }
-
-    /// When [`Self::add_padding`] or [`Self::wants_hello`] next has something.
-    pub fn due(&self) -> Time {
-        let padding = if self.padding() > 0.0 { self.padding_at + CLUMP } else { Time::NEVER };
-        if self.is_leaving() { Time(0) } else { self.hello_at.unwrap_or(Time::NEVER).min(padding) }
-    }
-
-    fn is_leaving(&self) -> bool {
-        self.train.is_some_and(|train| train.is_leaving())
-    }
-
-    fn padding(&self) -> Rate {
-        if self.leads() { self.bottleneck.padding(self.load()) } else { 0.0 }
-    }
-
-    /// Whether a hello is to leave now, and ask for an answer at once. It tells the far end that a train has passed.
-    pub fn wants_hello(&mut self, now: Time) -> bool {
-        !self.is_leaving() && self.hello_at.take_if(|at| *at <= now).is_some()
-    }
-
-    pub fn add_padding(&mut self, now: Time, packet: &mut Packet<'_>) {
-        packet.train = self.train.as_mut().and_then(|train| train.next_car(now));
-        if packet.train.is_none() && self.padding() > 0.0 && self.padding_at + CLUMP <= now {
-            // A late host makes up a few clumps, and no more.
-            let from = self.padding_at.max(Time(now.0.saturating_sub(5 * CLUMP.0)));
-            self.padding_at = from + Span((1e6 * CAR_BYTES as f64 / self.padding()) as u64).min(INTERVALS.1);
-            packet.filler = Some(PADDING + 1);
-        }
-        self.padding_sent += u64::from(packet.is_padding());
-    }
-
     pub fn departure(&self, at: Time, data: Count, control: u64) -> Departure {
         Departure { at, data, control, padding: self.padding_sent, siblings: self.siblings_sent }
     }
@@ -317,7 +253,9 @@ impl Capacity {
             return;
         }
         self.mark = Some(sample);
-        if !self.bottleneck.is_probing() {
+        if sample.overrun && !self.detector.is_busy(&it) {
+            it.lost = 0.0;
+        } else if !self.bottleneck.is_probing() {
             // A train overfills any shallow buffer.
             it.lost -= it.padding_lost;
         }
@@ -326,41 +264,6 @@ impl Capacity {
         if self.leads() {
             let load = self.load();
             self.schedule.doubt = self.bottleneck.observe(now, it, &mut self.detector, load, rtt);
-        }
-    }
-
-    pub fn hear_report(&mut self, now: Time, reported: Reach) {
-        let Some(train) = self.train.take() else { return };
-        let (offered, reach) = (self.load().offered(), train.reach(reported, self.meter.load.offered()));
-        let first = !self.bottleneck.line.exact;
-        self.bottleneck.reported(reach, train.is_large());
-        self.bottleneck.line.rough &= first || train.is_cut_short();
-        self.schedule.reported(&self.bottleneck);
-        if train.lasts.is_none() || !self.bottleneck.is_measured() || self.bottleneck.is_congested(now) {
-            return;
-        }
-        let doubted = match self.bottleneck.limit {
-            Some(limit) => {
-                let explained =
-                    reach.least < GAIN * limit.available && reach.most < ROUGHLY * limit.available;
-                (!explained).then_some(limit)
-            }
-            None => {
-                let (rate, needed) =
-                    (self.bottleneck.line.rate, self.schedule.wanted(now).max(1.2 * offered));
-                let noise = self.detector.noise();
-                let met = self.witness.zip(self.rise).filter(|_| self.queue <= noise);
-                let beside = met.map_or(0.0, |(at, rise)| train.traffic_beside(rate, at, rise - noise));
-                let left = Limit::left((rate + offered - beside).clamp(offered, rate.max(offered)), rate);
-                self.schedule.checked =
-                    if left.is_shared() { needed.max(left.capacity() / 1.2) } else { Rate::INFINITY };
-                Some(left).filter(|left| left.is_shared() && needed > left.capacity())
-            }
-        };
-        match doubted {
-            Some(limit) => self.bottleneck.start_probe(now, limit, self.schedule.wanted(now)),
-            None if self.bottleneck.line.rough && self.bottleneck.limit.is_none() => {}
-            None => self.schedule.confirmed(&self.bottleneck, self.membership.is_none()),
         }
     }
 }

@@ -16,6 +16,8 @@ const LONGEST_DOUBT: Span = Span::secs(4);
 const CONFIRMED_REST: Span = Span::secs(50);
 /// Other people's traffic is looked for again, for a large newcomer, after this long.
 const RECHECK: Span = Span::secs(300);
+/// A probe goes this far beyond what is wanted.
+pub(super) const HEADROOM: f64 = 1.2;
 /// A limit is tested for this long after anyone last wanted more.
 const WANTED_FOR: Span = Span::secs(300);
 /// The length of a train that only looks for a lower bound, and the longest of any, which nearly any buffer holds.
@@ -91,7 +93,7 @@ impl Schedule {
 
     /// How far it is worth probing.
     pub fn wanted(&self, now: Time) -> Rate {
-        1.2 * self.asked(now, WANTED_FOR)
+        HEADROOM * self.asked(now, WANTED_FOR)
     }
 
     /// Call it at every tick.

@@ -13,7 +13,7 @@ pub struct Usage {
     pub capacity: Rate,
     /// If not, `capacity` is only a lower bound, and a load above it is no overload.
     pub measured: bool,
-    /// A measurement is under way, so `capacity` may be better known in a moment.
+    /// A measurement is due or under way, so `capacity` may be better known in a moment.
     pub measuring: bool,
     /// Sustained traffic has just shown clearly less capacity than was believed: a change of the underlay.
     pub revealed: bool,
