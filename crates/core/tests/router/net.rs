@@ -13,7 +13,7 @@ const MOST_PACKETS_AT_ONCE: usize = 50_000;
 /// The byte budget and its burst, with room for hellos and acknowledgements.
 pub const MOST_BYTES_A_SECOND: usize = 260_000;
 /// Trains lie outside the budget, as paying for one would hold repairs up for a second. This is the longest train.
-const MOST_CARS_A_SECOND: usize = 200;
+pub const MOST_CARS_A_SECOND: usize = 200;
 
 /// A node's index and one of its links.
 pub type End = (usize, LinkId);

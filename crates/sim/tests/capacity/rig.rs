@@ -252,7 +252,8 @@ impl Pair {
             }
             let (view, usage) = (self.routers[0].link_view(self.time(), LinkId(0)), self.usage(0));
             least = least.min(view.capacity.map_or(f64::INFINITY, |rate| rate * MBIT));
-            self.least_told = self.least_told.min(if usage.measured { usage.capacity * MBIT } else { least });
+            self.least_told =
+                self.least_told.min(least).min(if usage.measured { usage.capacity * MBIT } else { least });
             queue += self.tunnels[0].pipes[0].queue_delay(self.now);
         }
         (least, queue as f64 / span as f64)

@@ -101,3 +101,15 @@ fn a_stopped_relay_hands_over_its_traffic_first() {
     let report = run(&scenario(30, tunnels, json!([flow("a", "b", 10.0)]), stop));
     assert!(report.outage_s.all.count == 1 && report.outage_s.all.max < 0.1, "{report}");
 }
+
+#[test]
+fn a_flow_that_stops_between_two_samples_keeps_the_delay_that_it_had_or_its_darkness() {
+    let slow_share = |events| {
+        let tunnels = json!([tunnel("a", "b", 10), tunnel("a", "c", 10), tunnel("c", "b", 10)]);
+        let flows = json!([{"from": "a", "to": "b", "rate_mbit": 1, "start_s": 12, "stop_s": 15.1}]);
+        run(&scenario(20, tunnels, flows, events)).slow_share
+    };
+    assert_eq!(slow_share(json!([])), 0.0);
+    let dark_at_the_end = slow_share(json!([{"at_s": 15, "do": "cut", "a": "a", "b": "b"}]));
+    assert!(dark_at_the_end > 0.0, "{dark_at_the_end}");
+}

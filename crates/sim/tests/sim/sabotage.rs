@@ -86,6 +86,17 @@ fn without_the_hold_routes_flap() {
     assert!(broken.flaps > Some(0) && broken.wire_flaps > 0, "{broken}");
 }
 
+#[test]
+fn jitter_far_wider_than_the_gaps_between_roads_makes_no_flap() {
+    let roads = [("x", 4), ("y", 5), ("z", 7)];
+    let mut tunnels: Vec<_> =
+        roads.iter().flat_map(|&(via, ms)| [tunnel("a", via, ms), tunnel(via, "b", ms)]).collect();
+    tunnels.iter_mut().for_each(|tunnel| tunnel["jitter_ms"] = json!(20));
+    let scenario = scenario(100, json!(tunnels), json!(vec![flow("a", "b", 0.1); 5]), json!([]));
+
+    assert_eq!(run(&scenario).flaps, Some(0));
+}
+
 /// After the cut, the only way left is through a neighbour that was further from the destination.
 #[test]
 fn without_requests_a_flow_stays_dark_beside_an_unfeasible_route() {

@@ -6,13 +6,10 @@ use std::sync::Mutex;
 use neap_scenario::Scenario;
 use neap_sim::search::{scenario, search};
 
-/// Known faults of the core. Flows stay in full queues that buckets cannot leave, any event at a node lifts the hold
-/// of all its routes, and a tunnel that drops only data draws its traffic back.
-const KNOWN: [(&str, &[u64]); 4] = [
-    ("bounded_flapping", &[9, 31, 33, 38, 53, 54, 58]),
+/// Known faults of the core: flows that stay slow, or in full queues. No other promise may be listed.
+const KNOWN: [(&str, &[u64]); 2] = [
     ("locality", &[42, 62, 85, 88]),
     ("no_herding", &[1, 3, 10, 12, 14, 25, 33, 39, 42, 50, 59, 60, 61, 62, 67, 73, 93]),
-    ("repair", &[88, 93, 98]),
 ];
 
 #[test]
