@@ -177,3 +177,33 @@ The very first start of a network is no longer checked, as it is no restart.
 
 It had its own definitions, and they had drifted: a flow that delivered nothing had no median and was skipped. Sharing constants would have left two algorithms. It now writes
 its plan, faults and beacons as a scenario, and feeds the judge. Loop freedom and safe restart stay with it, because its evidence for them is of another kind.
+
+## A second reader
+
+Someone who had written none of the judge then read it against the definitions, term by term. Each suspicion became a small record, and these seven gave the wrong
+answer. Each is now a test.
+
+| The record | It gave | Now |
+|---|---|---|
+| A flow of 60 Mbit/s loses half at its second hop, and every other path shares its first, a port of 100 | Not stuck. The lost half was on the port's load already and was added again, so nothing had room | The flow counts in full up to the queue that drops it |
+| A flow goes from a cut straight into a tunnel that loses 60%, dark for 16 s, while something happens elsewhere | Two waits, under 10 s each | Spells that touch are one wait |
+| Flows of 8 s are sent into one black hole, one after another | Repair unbroken for as long as that goes on: no flow waits 10 s, and the check of the tables ignores holes | Their darkness adds up, by route and failure |
+| A flow begins on a full tunnel, is moved, and ends | It counted as new load there until each route's next change | It adds nothing once it has ended |
+| A route of small packets leaves a size limit | Excused by large packets to that destination anywhere | Only its own flows count |
+| Every path has `data_loss` | That was taken off `loss` | Only the field `loss` is |
+| An ingress drops a detour that the vector has come to share | A change, and so half a flap, though no packet moved. It happened 127 times in 600 seeds | No change |
+
+The first six were too kind, and the last too harsh. None of them changed a verdict in seeds 0 to 600, so they guard against a later core.
+
+One figure did change. Silence now suspends a tunnel before it ends the epoch, and only the latter counted in `false_downs`, although the routes go with the former. That had made
+every test of that figure easier. With suspensions counted, 52 of those 600 seeds have a false down instead of 1, and `delay-spikes` has 8. The ten seeds that we read were all steps of over 200 ms in delay.
+
+Tried, and left as it was:
+- The simulator counts a move that a router tells of, even if the flow stopped just before. Leaving those out cleared no seed, and a real daemon's log has them too.
+- Allowing 10 s instead of 2 between a policer's last drop and the retreat cleared one seed in 600.
+- A restarted node that relays along waypoints to a neighbour whose announcements it has yet to hear breaks safe restart, although its gate is open. Seed 803 did that at 3033411. We kept the rule.
+
+Still kind, because the definitions are: darkness within 3 s of any event is taken to have come with it, and a new bulk flow counts as load with its ceiling. In the witness, a lasting change in the
+delay of a tunnel that is not `tight` is an event, even if our own queue caused it.
+
+`elephant` with a flow of 1 kbit/s added every 12 s, under `rfc9616`, loses 54%. The judge of 1788d2f exits 0. This one finds 43 flaps and 423 stuck flows, and Locality broken.

@@ -4,10 +4,11 @@ use std::ops::Range;
 
 use neap_scenario::{DirIx, FlowIx, Nanos, NodeIx, QueueIx, SECOND};
 
+use crate::growth::Growth;
 use crate::paths::{Bounds, Path, Search};
 use crate::room::Fullness;
 use crate::routes::{Routes, Use};
-use crate::terms::{FULL, GROWTH, SETTLING};
+use crate::terms::{FULL, GROWTH, NOTICING, SETTLING};
 use crate::timeline::Timeline;
 use crate::track::Track;
 
@@ -22,9 +23,7 @@ pub struct Record<'a> {
     tracks: &'a [Track],
     /// For each destination, its flows in order of their sources.
     flows_to: Vec<Vec<FlowIx>>,
-    /// For each queue that was ever full: what the flows that began and ended on it had added by each time, as a
-    /// share of its rate.
-    growth: Vec<Vec<(Nanos, f64)>>,
+    growth: Growth,
     has_policers: bool,
 }
 
@@ -36,30 +35,10 @@ impl<'a> Record<'a> {
         tracks: &'a [Track],
     ) -> Self {
         let scenario = timeline.scenario;
-        let ever_full: Vec<_> = (0..scenario.queues())
-            .map(|queue| fullness.peak(queue, &(0..scenario.duration)) > FULL)
-            .collect();
-        let (mut flows_to, mut growth) =
-            (vec![Vec::new(); scenario.nodes.len()], vec![Vec::new(); scenario.queues()]);
-        for (index, (flow, track)) in scenario.flows.iter().zip(tracks).enumerate() {
-            flows_to[flow.to].push(index);
-            let life = || track.paths.during(flow.start..flow.stop);
-            for (at, sign, stay) in [(flow.start, 1.0, life().next()), (flow.stop, -1.0, life().next_back())]
-            {
-                for dir in stay.into_iter().flat_map(|(_, path)| path.dirs()) {
-                    let queue = timeline.queue(dir, at);
-                    let share = sign * timeline.load_bps(index) / timeline.params(dir, at).rate_bps;
-                    growth[queue].extend((ever_full[queue] && at < scenario.duration).then_some((at, share)));
-                }
-            }
-        }
+        let mut flows_to = vec![Vec::new(); scenario.nodes.len()];
+        scenario.flows.iter().enumerate().for_each(|(index, flow)| flows_to[flow.to].push(index));
         flows_to.iter_mut().for_each(|flows| flows.sort_by_key(|&flow| scenario.flows[flow].from));
-        for steps in &mut growth {
-            steps.sort_by_key(|step| step.0);
-            (1..steps.len()).for_each(|index| steps[index].1 += steps[index - 1].1);
-            // Flows that begin and end at one instant leave one total.
-            steps.dedup_by(|later, kept| (later.0 == kept.0).then(|| kept.1 = later.1).is_some());
-        }
+        let growth = Growth::new(timeline, fullness, tracks);
         let has_policers =
             (0..scenario.dirs()).any(|dir| timeline.all_params(dir).any(|params| params.policed));
         Self { timeline, bounds, fullness, tracks, flows_to, growth, has_policers }
@@ -67,14 +46,6 @@ impl<'a> Record<'a> {
 
     pub fn search(&self) -> Search<'a> {
         self.bounds.search()
-    }
-
-    /// Each total that the queue's growth had at some moment of `during`.
-    fn growth(&self, queue: QueueIx, during: &Range<Nanos>) -> impl Iterator<Item = f64> {
-        let steps = &self.growth[queue];
-        let (passed, coming) = steps.split_at(steps.partition_point(|step| step.0 <= during.start));
-        let later = coming.iter().take_while(|step| step.0 < during.end).map(|step| step.1);
-        [passed.last().map_or(0.0, |step| step.1)].into_iter().chain(later)
     }
 }
 
@@ -196,23 +167,31 @@ impl Route<'_> {
         let record = self.record;
         let grown = |dir: DirIx| {
             let queue = record.timeline.queue(dir, when.start);
-            let then =
-                || last.as_ref().map_or(0.0, |last| record.growth(queue, last).fold(f64::MAX, f64::min));
             // The margin is for rounding, where equal flows make up exactly enough.
             record.fullness.peak(queue, deciding) > FULL
-                && record.growth(queue, when).fold(f64::MIN, f64::max) - then() > GROWTH - 1e-9
+                && record.growth.between(queue, last.as_ref(), when) > GROWTH - 1e-9
         };
         left.iter().copied().any(grown)
             || self.used_by_flows(&(when.start.saturating_sub(1)..when.start)).iter().any(|it| grown(it.0))
     }
 
-    /// Whether the direction has failed for a packet of no particular flow, or for a flow to the destination.
+    /// Whether the direction has failed for one of the route's flows, or if it has none, for a packet of no particular flow.
     fn has_failed(&self, dir: DirIx, at: Nanos) -> bool {
-        let timeline = self.record.timeline;
-        let running =
-            self.record.flows_to[self.dest].iter().filter(|&&flow| timeline.scenario.flows[flow].runs_at(at));
-        let largest = || running.map(|&flow| timeline.bytes(flow)).max().unwrap_or(timeline.packet_bytes);
-        timeline.has_failed(dir, usize::MAX, at) && timeline.has_failed(dir, largest(), at)
+        let (timeline, lately) = (self.record.timeline, at.saturating_sub(NOTICING)..at + 1);
+        // The path of a dark flow is not known, so it may be any route's.
+        let is_its_own = |&&index: &&FlowIx| {
+            let track = &self.record.tracks[index];
+            let passes = |(_, path): (_, &Path)| path.beyond(timeline.scenario, self.node).next().is_some();
+            let flow = &timeline.scenario.flows[index];
+            flow.runs_at(at)
+                && (flow.from == self.node
+                    || track.was_dark(&lately)
+                    || track.paths.during(lately.clone()).any(passes))
+        };
+        let sizes =
+            self.record.flows_to[self.dest].iter().filter(is_its_own).map(|&flow| timeline.bytes(flow));
+        timeline.has_failed(dir, usize::MAX, at)
+            && timeline.has_failed(dir, sizes.max().unwrap_or(timeline.packet_bytes), at)
     }
 
     /// Whether the route leaves, for the first time, a policer that was dropping.

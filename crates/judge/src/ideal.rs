@@ -85,7 +85,7 @@ impl SameSize<'_> {
         self.delays.update(weights(&|dir| delay(dir) as f64 / DELAY_UNIT as f64), flows().map(|f| f.1.to));
 
         // Nearly always a path without loss exists, and no search is needed.
-        let loss = |dir| network.params(dir).loss_of_data(bytes);
+        let loss = |dir| network.params(dir).loss;
         let clean = network.components_over(|tunnel| loss(2 * tunnel) + loss(2 * tunnel + 1) == 0.0);
         let mut must_lose = Vec::new();
         for (index, flow) in flows() {

@@ -1,6 +1,6 @@
 //! The judge's front: takes each observation to the checks that need it, and assembles the report.
 
-use std::collections::HashSet;
+use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
 
 use neap_scenario::{DirIx, FlowIx, FlowKind, Nanos, NodeIx, SECOND, Scenario, to_seconds};
@@ -55,6 +55,7 @@ pub struct Judge<'a> {
     table_loops: Tally,
     early_transit: Tally,
     false_downs: Tally,
+    last_downs: BTreeMap<DirIx, Nanos>,
     control_by_second: Vec<u64>,
     /// The last minute's totals.
     moves: HashSet<(Nanos, NodeIx, NodeIx)>,
@@ -92,6 +93,7 @@ impl<'a> Judge<'a> {
             table_loops: Tally::default(),
             early_transit: Tally::default(),
             false_downs: Tally::default(),
+            last_downs: BTreeMap::new(),
             control_by_second: vec![0; seconds],
             moves: HashSet::new(),
             control_bytes: 0,
@@ -281,8 +283,11 @@ impl<'a> Judge<'a> {
         }
     }
 
-    /// The sender of `dir` declared the tunnel dead.
+    /// The sender of `dir` declared the tunnel dead, or suspended it. Doing one and then the other counts once.
     pub fn link_down(&mut self, dir: DirIx, at: Nanos) {
+        if self.last_downs.insert(dir, at).is_some_and(|last| at < last + NOTICING) {
+            return;
+        }
         let round_trip = self.timeline.params(dir, at).delay + self.timeline.params(dir ^ 1, at).delay;
         let since = at.saturating_sub(NOTICING + round_trip);
         let passed_data =
@@ -337,6 +342,7 @@ impl<'a> Judge<'a> {
         self.tracks.iter_mut().enumerate().for_each(|(flow, track)| track.finish(timeline, flow));
         self.locality.close();
         self.routes.close();
+        self.moves.retain(|&(at, node, dest)| self.routes.has_change(at, node, dest));
         self.restarts.count_early(timeline, &self.fullness, &mut self.early_transit);
         let losses = self.delivery.losses();
         let repairs = outage::assess(timeline, &self.tracks, &losses);

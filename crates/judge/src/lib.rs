@@ -11,6 +11,7 @@ mod delivery;
 mod distances;
 mod excuse;
 mod flaps;
+mod growth;
 mod ideal;
 mod judge;
 mod load;

@@ -59,6 +59,8 @@ fn waits_of(timeline: &Timeline, index: FlowIx, track: &Track) -> FlowWaits {
     let mut waits: FlowWaits = hits.map(|&at| ((Cause::Fault, at), at)).collect();
     // By the time of a failure, the wait that began when the flow first met it.
     let mut met: BTreeMap<_, _> = waits.keys().map(|&key| (key.1, key)).collect();
+    // The wait with which the latest unbroken darkness began, and when that ended.
+    let mut unbroken_since: Option<((Cause, Nanos), Nanos)> = None;
     for spell in &track.spells {
         let trigger = trigger(timeline, track, spell).filter(|&at| at >= flow.start);
         let from = spell.from.max(trigger.unwrap_or(flow.start));
@@ -92,11 +94,41 @@ fn waits_of(timeline: &Timeline, index: FlowIx, track: &Track) -> FlowWaits {
                 .or_else(|| relapse().or_else(|| event_within(SETTLING)).filter(|_| !spell.starved))
                 .unwrap_or((Cause::Unexplained, from));
             met.extend(fell_into.map(|failed| (failed, key)));
-            let lit = waits.entry(key).or_default();
-            *lit = part.end.max(*lit);
+            let (first, until) = unbroken_since.filter(|it| part.start <= it.1).unwrap_or((key, part.end));
+            unbroken_since = Some((first, until.max(part.end)));
+            for key in [first, key] {
+                let lit = waits.entry(key).or_default();
+                *lit = part.end.max(*lit);
+            }
         }
     }
     waits
+}
+
+/// For each route and failure, how long its flows were dark in all because they began in that failure, with the first
+/// such flow and time. Only those that are too long, though no one flow's wait was.
+fn waits_in_turn(timeline: &Timeline, tracks: &[Track]) -> Vec<(FlowIx, Nanos, Nanos)> {
+    let mut by_failure = BTreeMap::<_, Vec<_>>::new();
+    for (index, (flow, track)) in timeline.scenario.flows.iter().zip(tracks).enumerate() {
+        let never_lit = |spell: &&Spell| track.paths.during(flow.start..spell.from).next().is_none();
+        let Some(spell) = track.spells.first().filter(never_lit) else { continue };
+        let Some(failed) = track.fell_into(spell) else { continue };
+        let dark = spell.from.max(flow.start)..spell.until.min(flow.stop).min(timeline.scenario.duration);
+        let parts =
+            timeline.connected_parts(index, dark).into_iter().map(|part| (part.start, part.end, index));
+        by_failure.entry((flow.from, flow.to, failed)).or_default().extend(parts);
+    }
+    let in_all = |mut parts: Vec<(Nanos, Nanos, FlowIx)>| {
+        parts.sort_unstable();
+        let (mut total, mut counted_until) = (0, 0);
+        for &(from, until, _) in &parts {
+            total += until.saturating_sub(from.max(counted_until));
+            counted_until = until.max(counted_until);
+        }
+        let unseen = total > SETTLING && parts.iter().all(|part| part.1 - part.0 <= SETTLING);
+        unseen.then(|| (parts[0].2, parts[0].0, total))
+    };
+    by_failure.into_values().filter_map(in_all).collect()
 }
 
 fn summarise(mut waits: Vec<Nanos>) -> Waits {
@@ -157,6 +189,13 @@ pub fn assess(timeline: &Timeline, tracks: &[Track], losses: &Losses) -> Repairs
                 too_slow.add(at, || too_slow_example(timeline, index, cause, wait));
             }
         }
+    }
+    for (flow, at, wait) in waits_in_turn(timeline, tracks) {
+        strays.push(wait);
+        too_slow.add(at, || {
+            let (name, wait_s) = (flow_name(timeline.scenario, flow), to_seconds(wait));
+            format!("{name} and later flows of its route were sent into one failure for {wait_s:.3} s in all")
+        });
     }
     let all = summarise(by_instant.concat());
     let instants = timeline.instants.iter().zip(by_instant);

@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use neap_scenario::{DirIx, FlowIx, Nanos, QueueIx, SECOND};
+use neap_scenario::{DirIx, FlowIx, FlowKind, Nanos, QueueIx, SECOND};
 
 use crate::TunnelSample;
 use crate::paths::{Path, PathLog, Search};
@@ -99,11 +99,21 @@ impl<'a> Room<'a> {
         let (timeline, fullness) = (self.timeline, self.fullness);
         let (flow, bytes) = (&timeline.scenario.flows[stay.flow], timeline.bytes(stay.flow));
         let own = paths.at(stay.during.start.midpoint(stay.during.end));
+        // Up to the queue that drops it, a steady flow is there in full.
+        let drops = |dir: DirIx| {
+            fullness.mean(timeline.queue(dir, stay.during.start), &stay.during) >= ROOM_BELOW_LOAD
+                || timeline.params(dir, stay.during.start).loss_of_data(bytes) >= ROOM_BELOW_LOSS
+        };
+        let own = || own.into_iter().flat_map(Path::dirs);
+        let whole_hops = own().position(drops).filter(|_| flow.kind == FlowKind::Steady).unwrap_or(0);
         let has_room = |dir: DirIx, time: Nanos| {
             let (params, queue) = (timeline.params(dir, time), timeline.queue(dir, time));
-            let is_own = own.is_some_and(|own| own.dirs().any(|dir| timeline.queue(dir, time) == queue));
             // A bulk flow with room would rise to its ceiling.
-            let carried = if is_own { (stay.delivered_bps / flow.rate_bps).min(1.0) } else { 0.0 };
+            let carried = match own().position(|dir| timeline.queue(dir, time) == queue) {
+                Some(hop) if hop < whole_hops => 1.0,
+                Some(_) => (stay.delivered_bps / flow.rate_bps).min(1.0),
+                None => 0.0,
+            };
             let more_bps = timeline.load_bps(stay.flow) * (1.0 - carried);
             let (sender, receiver) = timeline.scenario.ends(dir);
             fullness.mean(queue, &stay.during) + more_bps / params.rate_bps < ROOM_BELOW_LOAD

@@ -89,6 +89,31 @@ impl<'a> Routes<'a> {
             column.entries.sort_by_key(|entry| (entry.node, entry.at));
             column.steered.sort_by_key(|steered| (steered.node, steered.at));
         });
+        for dest in 0..self.columns.len() {
+            let mut steered = std::mem::take(&mut self.columns[dest].steered);
+            steered.retain(|steered| !self.is_in_name_only(dest, steered));
+            self.columns[dest].steered = steered;
+        }
+    }
+
+    fn has_new_next_hop(&self, at: Nanos, node: NodeIx, dest: NodeIx) -> bool {
+        self.columns[dest].entries(node).binary_search_by_key(&at, |entry| entry.at).is_ok()
+    }
+
+    /// Whether flows went between a detour and the vector's path, and the two are the same.
+    fn is_in_name_only(&self, dest: NodeIx, steered: &Steered) -> bool {
+        let &Steered { at, node, ref left, ref taken } = steered;
+        let dirs = |path: &Vec<NodeIx>| {
+            let mut uses = Vec::new();
+            self.spell_out(path, dest, at..at + 1, &mut uses);
+            uses
+        };
+        let Some(first) = left.first().filter(|_| !taken.is_empty()).map(dirs) else { return false };
+        !self.has_new_next_hop(at, node, dest) && left.iter().chain(taken).all(|path| dirs(path) == first)
+    }
+
+    pub fn has_change(&self, at: Nanos, node: NodeIx, dest: NodeIx) -> bool {
+        self.has_new_next_hop(at, node, dest) || !self.steered(node, dest, &(at..at + 1)).is_empty()
     }
 
     /// Each node and time at which the route to `dest` changed, in that order.

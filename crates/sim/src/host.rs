@@ -6,8 +6,8 @@
 use std::net::{IpAddr, Ipv6Addr};
 
 use neap_core::{
-    Arrival, DownReason, Event, Law, LinkId, MAX_NAME, NodeId, Rate, Record, Router, Table, can_wait,
-    is_control,
+    Arrival, Condition, DownReason, Event, Law, LinkId, MAX_NAME, NodeId, Rate, Record, Router, Table,
+    can_wait, is_control,
 };
 use neap_judge::Heard;
 use neap_judge::terms::ABSENCE;
@@ -240,7 +240,8 @@ impl Group {
                 Event::Detour { dest, ref left, ref joined, .. } => {
                     told.detours.push((node_ix(dest), [left.clone(), joined.clone()]))
                 }
-                Event::LinkDown { link, reason: DownReason::Silent | DownReason::Unacknowledged, .. } => {
+                Event::LinkDown { link, reason: DownReason::Silent | DownReason::Unacknowledged, .. }
+                | Event::Link { link, condition: Condition::Suspended } => {
                     self.notes.push((now, Note::DeclaredDead(node.links[link.index()].dir as DirIx)));
                 }
                 _ => {}

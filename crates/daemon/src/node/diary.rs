@@ -3,7 +3,7 @@
 use std::collections::BTreeMap;
 use std::fmt::Arguments;
 
-use neap_core::{Cause, Event, NodeId, Router, Span, Time};
+use neap_core::{Cause, Condition, Event, NodeId, Router, Span, Time};
 use neap_packet::{ConflictKind, RateLimit};
 use serde::Serialize;
 
@@ -114,6 +114,9 @@ impl Diary {
             }
             Event::Link { link, condition } => {
                 let view = router.link_view(now, link);
+                if let Some(neighbour) = view.neighbour.filter(|_| condition == Condition::Suspended) {
+                    self.record(format_args!("suspended {neighbour}"));
+                }
                 self.link(
                     now,
                     format_args!("{}: {}", peers.get(link).name, text::condition(condition, view.loss)),

@@ -142,3 +142,23 @@ fn a_report_of_the_first_release_still_opens() {
     assert_eq!((report.promises.len(), report.outage_s.all.count, report.overall), (5, 4, None));
     assert!(report.to_string().contains("not measured"));
 }
+
+#[test]
+fn only_the_loss_field_is_taken_off_the_loss() {
+    let events = ["B", "C", "D"].map(|far| set(0, "A", far, json!({"loss": 0.1, "data_loss": 0.2})));
+    let report = judged(Mode::Sim, json!(events), |judge| {
+        (0..200).for_each(|at| judge.sample(second(at * S, 10 * MS, 0.28)));
+    });
+    assert!((report.last_minute.loss - 0.18).abs() < 1e-6, "{report}");
+}
+
+#[test]
+fn a_tunnel_that_is_suspended_and_then_given_up_is_one_false_down() {
+    let downs = |times: [Nanos; 2]| {
+        judged(Mode::Sim, json!([]), |judge| times.iter().for_each(|&at| judge.link_down(A_TO_B, at * MS)))
+    };
+    assert_eq!(
+        [downs([20_000, 20_400]).false_downs, downs([20_000, 30_000]).false_downs],
+        [Some(1), Some(2)]
+    );
+}

@@ -231,3 +231,51 @@ fn a_flow_that_moves_to_a_detour_is_charged_to_its_source_and_not_to_the_relay()
     assert_eq!(both_return.wire_flaps, 2);
     assert!(both_return.promises[1].examples[0].contains("B changed"));
 }
+
+#[test]
+fn a_flow_that_began_and_ended_since_the_last_change_has_added_nothing_wherever_it_ended() {
+    let ending_at = |stop| {
+        let mut scenario = diamond(json!([]));
+        (scenario.flows[0].start, scenario.flows[0].stop) = (25 * S, stop * S);
+        counts(changed_on(&scenario, &[(20, C), (35, D)], |judge| {
+            offer(judge, &[A_TO_C], |_| 95.0);
+            judge.flow_path(0, 25 * S, SLOWER, true);
+            judge.flow_path(0, 26 * S, FAST, true);
+        }))
+    };
+    assert_eq!([ending_at(30), ending_at(40)], [(0, 1), (1, 0)]);
+}
+
+#[test]
+fn a_size_limit_excuses_only_a_route_whose_own_flows_it_stops() {
+    let beside_large_packets_on = |path: &[NodeIx], arrives| {
+        let mut scenario = diamond(json!([set(1, "C", "D", json!({"max_bytes": 400}))]));
+        scenario.flows[0].packet_bytes = Some(200);
+        (scenario.flows[1].from, scenario.flows[1].packet_bytes) = (B, Some(1200));
+        counts(changed_on(&scenario, &[(30, D), (40, B)], |judge| {
+            judge.flow_path(0, 0, SLOWER, true);
+            judge.flow_path(1, 0, path, arrives);
+        }))
+    };
+    assert_eq!(beside_large_packets_on(&[B, D], true), (0, 1));
+    assert_eq!(beside_large_packets_on(&[B, A, C, D], false), (1, 0));
+}
+
+#[test]
+fn the_hold_is_a_whole_minute() {
+    let flaps = |again| {
+        changed(json!([]), &[(20, D)], |judge| judge.next_hop_changed(again, A, D, Some(C), true)).flaps
+    };
+    assert_eq!([80 * S - 1, 80 * S].map(flaps), [Some(1), Some(0)]);
+}
+
+#[test]
+fn giving_up_a_detour_that_the_vector_has_come_to_share_is_no_change() {
+    let back_from = |detour: &[NodeIx]| {
+        let report = changed(json!([]), &[(150, C)], |judge| {
+            judge.paths_changed(160 * S, A, D, &[detour], &[&[A]], true)
+        });
+        (report.flaps, report.last_minute.moves)
+    };
+    assert_eq!([back_from(SLOWER), back_from(FAST)], [(Some(0), 1), (Some(1), 2)]);
+}

@@ -63,3 +63,24 @@ fn a_run_of_two_windows_leaves_it_untested() {
     let short = judged_on(&diamond(json!([])).with_duration(20 * S), Mode::Sim, |_| {});
     assert_eq!(verdict(&short, "no_herding"), Verdict::Untested);
 }
+
+/// A's three tunnels share one port, and the flow loses half of itself at B's.
+#[test]
+fn what_a_flow_loses_further_on_is_not_counted_twice_on_the_queues_before() {
+    let beside = |others_mbit: f64| {
+        let mut events = vec![set(0, "B", "D", json!({"rate_mbit": 30}))];
+        events.extend(["B", "C", "D"].map(|far| set(0, "A", far, json!({"uplink": "port"}))));
+        let mut scenario = diamond(json!(events));
+        scenario.flows[0].rate_bps = 60e6;
+        judged_on(&scenario, Mode::Sim, |judge| {
+            judge.flow_path(0, 0, FAST, true);
+            for at in (0..200).map(|second| second * S) {
+                judge.sample(Sample { sent_bits: 60e6, delivered_bits: 30e6, ..second(at, 10 * MS, 0.0) });
+            }
+            offer(judge, &[A_TO_B], |_| 60.0 + others_mbit);
+            offer(judge, &[B_TO_D], |_| 60.0);
+        })
+    };
+    assert_breaks_only(&beside(19.0), "no_herding");
+    assert_keeps(&beside(21.0), "no_herding");
+}

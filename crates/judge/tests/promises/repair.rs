@@ -310,3 +310,36 @@ fn a_daemon_that_stops_while_the_tables_are_read_leaves_no_pair_unrouted() {
     });
     assert_eq!(report.unrouted_pairs, Some(0));
 }
+
+#[test]
+fn a_flow_that_goes_from_one_failed_tunnel_straight_into_another_has_one_wait() {
+    let events = json!([
+        set(1, "C", "D", json!({"data_loss": 0.6})),
+        cut()[0],
+        set(27, "A", "D", json!({"jitter_ms": 0.1}))
+    ]);
+    let report = judged(Mode::Sim, events, |judge| {
+        judge.flow_path(0, 0, FAST, true);
+        judge.flow_path(0, 20 * S, FAST, false);
+        judge.flow_path(0, 28 * S, SLOWER, true);
+        judge.flow_path(0, 36 * S, DIRECT, true);
+    });
+    assert_breaks_only(&report, "repair");
+    assert_eq!(report.outage_s.all.max, 16.0);
+}
+
+#[test]
+fn short_flows_that_are_sent_into_one_hole_in_turn_wait_together() {
+    let each_for = |seconds: u64| {
+        let mut scenario = diamond(json!([set(20, "B", "D", json!({"data_loss": 1}))]));
+        for (flow, start) in scenario.flows.iter_mut().zip([40, 50]) {
+            (flow.start, flow.stop) = (start * S, (start + seconds) * S);
+        }
+        judged_on(&scenario, Mode::Sim, |judge| {
+            (0..2).for_each(|flow| judge.flow_path(flow, scenario.flows[flow].start, FAST, false));
+        })
+    };
+    assert_eq!(each_for(5).exit_code(), 0);
+    assert_breaks_only(&each_for(8), "repair");
+    assert_eq!(each_for(8).stray_dark_s.max, 16.0);
+}

@@ -135,7 +135,7 @@ impl Insight for Neap {
                     let (node, dest) = (node as u16, node_with_id(lab, dest.parse()?)? as u16);
                     logged.push((at, Logged::Detour { node, dest, paths: [paths(left)?, paths(taken)?] }));
                 }
-                (["down", neighbour, _], Some(at)) => {
+                (["down", neighbour, _] | ["suspended", neighbour], Some(at)) => {
                     logged.push((at, Logged::Down { dir: dir_to(neighbour)? }))
                 }
                 ([verb @ ("drain" | "undrain"), neighbour @ ..], Some(at)) => {
