@@ -63,7 +63,7 @@ A flood of data voids a trial too, since it passes. That must be real data: the 
 ## A path MTU that ICMP reports
 
 The kernel refuses a GSO message over the path's MTU, and each datagram then went by itself, as two fragments. The tunnel now asks the kernel for that MTU and cuts pieces, which GSO takes.
-One CUBIC flow through a router at 1,380, three runs on eight busy cores: 0.36, 0.32 and 0.30 Gbit/s before, and 1.42, 1.48 and 1.37 after. At 1,500 the two builds gave 2.9 to 3.7 and 1.7 to 1.8, for other reasons.
+One CUBIC flow through a router at 1,380, three runs on eight busy cores: 0.36, 0.32 and 0.30 Gbit/s before, and 1.42, 1.48 and 1.37 after. At 1,500 the two builds gave 2.9 to 3.7 and 1.7 to 1.8; the later one also had detours and a new measure of capacity.
 Telling senders would cost nothing, but over IPv6 or a few hops the room is under the 1,280 that the overlay must carry.
 
 ## ECN
@@ -78,6 +78,20 @@ A cookie reply has no MAC, and was charged to the strangers' budget. Exempting i
 
 Either the node keeps two private keys, or its peers accept two public ones. The second keeps no old secret on disk, and fits the inventory, which knows only public keys. Each pair of keys is a WireGuard tunnel
 of its own, found by its index as lanes are, so the link never notices. Swapping the key inside one tunnel drops its sessions, and every tunnel of the node for a round trip at once.
+
+## What it costs
+
+`scripts/bench-forwarding 1 neap` on 32 quiet cores, four alternating runs, at 1788d2f and with these changes to the packet path (4f6e1d8):
+
+| | before | after |
+|---|---|---|
+| direct, CUBIC, Gbit/s | 13.6, 14.0, 9.6, 9.0 | 11.3, 14.1, 12.9, 11.4 |
+| direct, BBR | 9.8, 10.4, 9.1, 10.1 | 8.9, 9.4, 8.4, 9.2 |
+| relayed, CUBIC | 8.5, 9.3, 9.7, 10.8 | 9.5, 10.6, 10.6, 9.3 |
+| relayed, BBR | 7.9, 7.2, 8.7, 8.1 | 7.5, 8.0, 8.6, 8.2 |
+| direct, thousands of small packets | 225, 160, 225, 157 | 151, 237, 241, 219 |
+
+Direct BBR was 7 to 9% lower in each pair, though the release itself gave 7.9 to 10.5 in later runs. The cause was not looked for.
 
 ## The libraries, again
 
