@@ -32,6 +32,15 @@ pub struct LinkView {
     pub drained: bool,
 }
 
+#[derive(Clone, Copy, Debug)]
+pub struct NextHopView {
+    pub link: LinkId,
+    pub neighbour: NodeId,
+    /// The route's metric, and the part of it that lies beyond the link.
+    pub metric: Metric,
+    pub announced: Metric,
+}
+
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RouteView {
     /// How much longer the hold forbids an optional change.

@@ -8,12 +8,14 @@
 //! | socket | `server` | serves the control socket, the metrics and systemd |
 //! | log | [`log`] | writes to standard error |
 //! | changes | `node` | writes the change log, if there is one |
+//! | history | [`history`] | completes and writes the history |
 //!
 //! The first two never wait for the others, for the disk or for the kernel's routing lock.
 
 pub mod config;
 pub mod control;
 mod forward;
+pub mod history;
 mod inbox;
 mod kernel;
 pub mod log;

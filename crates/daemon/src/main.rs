@@ -6,7 +6,7 @@ use std::path::PathBuf;
 use std::process::ExitCode;
 use std::time::{Duration, Instant};
 
-use anyhow::bail;
+use anyhow::{anyhow, bail, ensure};
 use clap::{Args, CommandFactory, Parser};
 use neap::config::{Config, fleet};
 use neap::control::{self, Drained, Explanation, Forgotten, Reloaded, Request, metrics};
@@ -46,6 +46,8 @@ enum Command {
         #[command(flatten)]
         query: Query,
     },
+    /// Show what happened to this node's routes and tunnels
+    History(HistoryArgs),
     /// Print the Prometheus metrics
     Metrics(Socket),
     /// Read the configuration again; a bad one leaves the running one in force
@@ -99,6 +101,26 @@ struct Query {
 }
 
 #[derive(Args)]
+struct HistoryArgs {
+    /// Only the route and tunnels to this node: its name or id, or an address
+    destination: Option<String>,
+    /// Only this peer, and the routes that left or joined it
+    #[arg(long, value_name = "PEER")]
+    tunnel: Option<String>,
+    /// From this time on, such as 02:50 or "2027-01-06 02:50", or this long ago, such as 90m
+    #[arg(long, value_name = "TIME", allow_hyphen_values = true)]
+    since: Option<String>,
+    /// Up to this time
+    #[arg(long, value_name = "TIME", allow_hyphen_values = true)]
+    until: Option<String>,
+    /// Show so many of the latest entries
+    #[arg(long, value_name = "COUNT", default_value_t = 200)]
+    limit: usize,
+    #[command(flatten)]
+    query: Query,
+}
+
+#[derive(Args)]
 struct Socket {
     /// The daemon's control socket
     #[arg(long, value_name = "PATH", env = "NEAP_SOCKET", default_value = control::DEFAULT_SOCKET)]
@@ -145,6 +167,26 @@ fn why(destination: &str, local: bool, query: &Query) -> anyhow::Result<()> {
         return Ok(());
     }
     query.show(&request(false), |why| format!("\n{}", tables::paths(&why)))
+}
+
+fn history(args: HistoryArgs) -> anyhow::Result<()> {
+    let HistoryArgs { destination, tunnel, since, until, limit, query } = args;
+    let now = jiff::ZonedDateTime::now();
+    let time = |option, text: Option<String>, after| {
+        let parse = |text: String| {
+            neap::history::time::parse(&text, &now, after).map_err(|why| anyhow!("{option}: {text:?} {why}"))
+        };
+        text.map(parse).transpose()
+    };
+    let since = time("--since", since, None)?;
+    let until = time("--until", until, since)?;
+    ensure!(
+        since.zip(until).is_none_or(|(since, until)| since <= until),
+        "--until is before --since; swap them"
+    );
+    let request =
+        Request::History(control::history::Query { since, until, destination, tunnel, limit: Some(limit) });
+    query.show(&request, |history| tables::history(&history, now.time_zone()))
 }
 
 fn drain(Target { peer, socket }: Target, wait: Duration) -> anyhow::Result<()> {
@@ -209,6 +251,7 @@ fn execute(command: Command) -> anyhow::Result<()> {
         Command::Peers(query) => query.show(&Request::Peers, |peers: Vec<_>| tables::peers(&peers)),
         Command::Routes(query) => query.show(&Request::Routes, |routes: Vec<_>| tables::routes(&routes)),
         Command::Why { destination, local, query } => why(&destination, local, &query),
+        Command::History(args) => history(args),
         Command::Metrics(socket) => {
             print(&metrics::render(&socket.ask(&Request::Status)?, &socket.ask::<Vec<_>>(&Request::Peers)?))
         }

@@ -50,7 +50,8 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     let metrics = metrics_listener(config.metrics)?;
     let node = Node::new(config.clone(), socket, inbox.clone(), keeper.shared.clone(), change_log)?;
     device.persist().with_context(|| format!("cannot make {} persistent", config.device))?;
-    let daemon = Daemon { inbox: inbox.clone(), kernel: keeper.shared.clone() };
+    let daemon =
+        Daemon { inbox: inbox.clone(), kernel: keeper.shared.clone(), history: node.history.clone() };
     let (plane, traffic) = (node.plane.clone(), node.plane.traffic.clone());
     spawn("sweep", &inbox, move |_| forward::sweep(&traffic))?;
     spawn("forward", &inbox, move |_| forward::run(plane, device))?;

@@ -50,6 +50,10 @@ pub enum Way {
 }
 
 impl State {
+    pub fn name(&self, node: NodeId) -> String {
+        self.nodes.get(&node.to_string()).map_or_else(|| format!("node {node}"), |known| known.name.clone())
+    }
+
     fn has_drain(&self) -> bool {
         self.drained || !self.drained_peers.is_empty()
     }

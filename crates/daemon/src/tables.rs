@@ -1,9 +1,12 @@
 //! The control socket's answers as aligned tables for people.
 
+mod history;
+
 use comfy_table::{CellAlignment, Table, presets};
 use ipnet::IpNet;
 use neap_core::{Condition, Standing};
 
+pub use self::history::history;
 use crate::control::{
     Alternative, Change, Detour, Explanation, Hop, NextHop, OwnTraffic, Peer, PeerState, Route, Status,
     TracedPath,

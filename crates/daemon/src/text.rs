@@ -26,6 +26,10 @@ pub fn paths(paths: impl IntoIterator<Item = Vec<String>>) -> String {
     if paths.is_empty() { "no path".into() } else { paths.join(" and ") }
 }
 
+pub fn drained(drained: bool) -> &'static str {
+    if drained { "drained" } else { "undrained" }
+}
+
 pub fn down_reason(reason: DownReason) -> &'static str {
     match reason {
         DownReason::Silent => "it went silent",

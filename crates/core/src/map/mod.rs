@@ -5,11 +5,13 @@
 //! the vector's costs and never load. A node of an older release has no list, so no detour passes through it.
 
 mod graph;
+mod snapshot;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 pub(crate) use self::graph::{Graph, Step, Tunnel, length};
+pub use self::snapshot::{MapSnapshot, OnwardPaths};
 use crate::node::Node;
 use crate::routes::{Routes, SlotSet};
 use crate::wire::{Adjacency, MAX_HOPS, MapPart, Message};

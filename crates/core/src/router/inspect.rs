@@ -3,8 +3,8 @@
 use super::Router;
 use crate::routes::margin;
 use crate::{
-    CandidateView, Counters, LinkId, LinkView, Metric, NodeId, PathId, Record, RouteView, Span, Standing,
-    Table, Time,
+    CandidateView, Counters, LinkId, LinkView, MapSnapshot, Metric, NextHopView, NodeId, PathId, Record,
+    RouteView, Span, Standing, Table, Time,
 };
 
 impl Router {
@@ -29,6 +29,16 @@ impl Router {
     /// The metric of the route in use, or infinity.
     pub fn metric(&self, dest: NodeId) -> Metric {
         self.routes.metric(dest)
+    }
+
+    pub fn next_hop_view(&self, dest: NodeId) -> Option<NextHopView> {
+        let (link, metric) = (self.table().next_hop(dest)?, self.metric(dest));
+        let neighbour = self.table().port(link)?.neighbour;
+        Some(NextHopView { link, neighbour, metric, announced: metric - self.routes.cost(link) })
+    }
+
+    pub fn map(&self) -> MapSnapshot {
+        self.traffic.ingress.cx.map.snapshot(self.table().me())
     }
 
     /// # Panics

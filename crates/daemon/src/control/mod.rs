@@ -4,6 +4,7 @@
 //! `{"error": "..."}`. The answers are what `--json` prints. Later versions add fields and never rename any.
 
 mod explanation;
+pub mod history;
 pub mod metrics;
 
 use std::collections::BTreeMap;
@@ -41,6 +42,8 @@ pub enum Request {
         #[serde(default)]
         local: bool,
     },
+    /// Answered with a [`history::History`].
+    History(history::Query),
     /// Reads the configuration file again. Answered with a [`Reloaded`], once it is in force.
     Reload,
     /// Makes the node, or one peer's tunnel, a last resort. Answered with a [`Drained`].
@@ -355,6 +358,7 @@ pub(crate) enum Answer {
     Peers(Vec<Peer>),
     Routes(Vec<Route>),
     Explained(Box<Explanation>),
+    History(history::History),
     Reloaded(Reloaded),
     Drained(Drained),
     Forgotten(Forgotten),

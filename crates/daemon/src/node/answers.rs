@@ -49,7 +49,11 @@ impl Node {
                 Answer::Routes(nodes.into_iter().map(|node| self.route(now, &flows, node)).collect())
             }
             Request::Why { destination, .. } => self.explain_locally(now, destination),
-            Request::Reload | Request::Forget { .. } | Request::Drain { .. } | Request::Undrain { .. } => {
+            Request::History(_)
+            | Request::Reload
+            | Request::Forget { .. }
+            | Request::Drain { .. }
+            | Request::Undrain { .. } => {
                 unreachable!("no question")
             }
         }

@@ -3,12 +3,9 @@
 use neap_core::{LinkId, Time};
 
 use super::Node;
+use crate::control::history::Event;
 use crate::control::{Answer, Drained};
-use crate::text::Plain;
-
-fn done(drained: bool) -> &'static str {
-    if drained { "drained" } else { "undrained" }
-}
+use crate::text::{self, Plain};
 
 impl Node {
     /// Takes up the drains of the last run, before the first hello.
@@ -49,9 +46,10 @@ impl Node {
 
     fn drain_node(&mut self, now: Time, drained: bool) -> u64 {
         if std::mem::replace(&mut self.drained, drained) != drained {
-            tracing::info!("this node is {}, at the operator's request", done(drained));
+            tracing::info!("this node is {}, at the operator's request", text::drained(drained));
             self.diary.drain(drained, None);
             self.router.set_drained(now, drained);
+            self.recorder.note_node(now, Event::Drain { drained });
         }
         self.plane.totals.read().relayed
     }
@@ -59,8 +57,10 @@ impl Node {
     fn drain_link(&mut self, now: Time, link: LinkId, drained: bool) -> u64 {
         let peer = self.peers.get_mut(link);
         if std::mem::replace(&mut peer.drained, drained) != drained {
-            tracing::info!("{}: {}, at the operator's request", Plain(&peer.name), done(drained));
+            tracing::info!("{}: {}, at the operator's request", Plain(&peer.name), text::drained(drained));
             self.router.set_link_drained(now, link, drained);
+            let (recorder, scene) = self.recording(now);
+            recorder.note_tunnel(scene, link, Event::Drain { drained });
             if let Some(port) = self.router.table().port(link) {
                 self.diary.drain(drained, Some(port.neighbour));
             }

@@ -5,11 +5,13 @@ mod calls;
 mod change_log;
 mod diary;
 mod drain;
-mod history;
 mod links;
 mod paths;
 mod peers;
 mod prefixes;
+mod recent;
+mod recorder;
+mod steps;
 mod why;
 
 use std::collections::BTreeSet;
@@ -23,13 +25,15 @@ use neap_packet::{Directory, Filter};
 use self::calls::Spare;
 pub use self::change_log::ChangeLog;
 use self::diary::Diary;
-use self::history::History;
 use self::peers::Peers;
 use self::prefixes::Conflicts;
+use self::recent::Recent;
+use self::recorder::{Recorder, Scene};
 use self::why::Inquiry;
 use crate::config::{Config, MBIT};
 use crate::control::PeerState;
 use crate::forward::{Plane, Snapshot};
+use crate::history::Archive;
 use crate::inbox::{Command, Inbox, Mail};
 use crate::kernel::{Host, Kernel};
 use crate::secure::Gate;
@@ -62,7 +66,9 @@ pub struct Node {
     pub plane: Arc<Plane>,
     kernel: Arc<Kernel>,
     diary: Diary,
-    history: History,
+    recent: Recent,
+    recorder: Recorder,
+    pub history: Arc<Archive>,
     /// Each `neap why` that waits for its traces.
     inquiries: Vec<Inquiry>,
     drained: bool,
@@ -96,6 +102,9 @@ impl Node {
             tunnels: Arc::default(),
             addresses: config.addresses.iter().map(|address| address.addr()).collect(),
         };
+        let history = Arc::new(Archive::new(config.state_dir.as_deref(), config.id));
+        let names = kernel.clone();
+        let writer = history.clone().writer(move |node| names.store.with(|state| state.name(node)))?;
         let mut node = Self {
             plane: Arc::new(Plane::new(socket, snapshot, inbox)?),
             filter: config.filter.clone(),
@@ -103,7 +112,9 @@ impl Node {
             forgotten: BTreeSet::new(),
             routed: BTreeSet::new(),
             diary: Diary::new(change_log),
-            history: History::default(),
+            recent: Recent::default(),
+            recorder: Recorder::new(now, &router, writer),
+            history,
             inquiries: Vec::new(),
             drained: false,
             published_version: router.table_version(),
@@ -149,6 +160,7 @@ impl Node {
             self.turn(sys::now(), &mut mail)?;
         }
         self.remember(sys::now());
+        self.recorder.stop(sys::now());
         let _ = self.kernel.store.flush();
         Ok(())
     }
@@ -200,6 +212,8 @@ impl Node {
         self.transmit();
         self.take_events(now);
         self.diary.flush(now, self.plane.totals.guard_drops.load(Relaxed));
+        let (recorder, scene) = self.recording(now);
+        recorder.tend(scene);
         for (request, reply) in questions {
             self.answer(now, request, reply);
         }
@@ -247,6 +261,8 @@ impl Node {
         while let Some(event) = self.router.poll_event() {
             let traffic = matches!(event, Event::Route { dest, .. } if self.plane.traffic.is_busy(dest));
             self.diary.event(now, &event, traffic, &self.router, &self.peers);
+            let (recorder, scene) = self.recording(now);
+            recorder.event(scene, &event);
             match event {
                 Event::Record(node) => self.read_record(now, node),
                 Event::LinkDown { link, .. } => {
@@ -254,13 +270,11 @@ impl Node {
                 }
                 Event::Detour { dest, cause, left, joined } => {
                     let (next_hop, paths) = (self.next_hop(dest), Some([left, joined].into()));
-                    self.history
-                        .note(dest, history::Entry { at: now, cause, traffic: true, next_hop, paths });
+                    self.recent.note(dest, recent::Entry { at: now, cause, traffic: true, next_hop, paths });
                 }
                 Event::Route { dest, cause } => {
                     let next_hop = self.next_hop(dest).filter(|_| cause != Cause::Lost);
-                    self.history
-                        .note(dest, history::Entry { at: now, cause, traffic, next_hop, paths: None });
+                    self.recent.note(dest, recent::Entry { at: now, cause, traffic, next_hop, paths: None });
                     let routed = self.router.table().next_hop(dest).is_some();
                     if if routed { self.routed.insert(dest) } else { self.routed.remove(&dest) } {
                         if self.forgotten.remove(&dest) {
@@ -273,6 +287,11 @@ impl Node {
                 _ => {}
             }
         }
+    }
+
+    fn recording(&mut self, now: Time) -> (&mut Recorder, Scene<'_>) {
+        let scene = Scene { now, router: &self.router, peers: &self.peers, traffic: &self.plane.traffic };
+        (&mut self.recorder, scene)
     }
 
     fn next_hop(&self, dest: NodeId) -> Option<NodeId> {

@@ -8,7 +8,7 @@ use neap_core::{CandidateView, NodeId, PathId, Span, Time, wire};
 
 use super::Node;
 use super::answers::millis;
-use super::history::Entry;
+use super::recent::Entry;
 use crate::config::{self, MBIT};
 use crate::control::{Alternative, Announcer, Answer, Change, Explanation, Hop, TracedPath};
 use crate::text::Plain;
@@ -83,7 +83,7 @@ impl Node {
             [] => {}
         }
         let known =
-            |node: &NodeId| self.router.record(*node).is_some() || self.history.of(*node).next().is_some();
+            |node: &NodeId| self.router.record(*node).is_some() || self.recent.of(*node).next().is_some();
         if let Some(node) = text.parse().ok().map(NodeId).filter(known) {
             return Ok((node, None));
         }
@@ -148,7 +148,7 @@ impl Node {
                 .flat_map(|view| &view.candidates)
                 .filter_map(|it| self.alternative(now, dest, it))
                 .collect(),
-            changes: self.history.of(dest).map(|entry| self.change(now, entry)).collect(),
+            changes: self.recent.of(dest).map(|entry| self.change(now, entry)).collect(),
         }))
     }
 

@@ -19,7 +19,8 @@ use socket2::Socket;
 use self::clients::{Clients, Protocol};
 pub use self::socket::{Claim, Listener, bind};
 use self::supervisor::Supervisor;
-use crate::control::{Answer, Drained, Reloaded, Request, metrics};
+use crate::control::{Answer, Drained, Reloaded, Request, history, metrics};
+use crate::history::Archive;
 use crate::inbox::{Command, Inbox};
 use crate::kernel::Kernel;
 
@@ -31,6 +32,7 @@ const CHECK_EVERY: Duration = Duration::from_secs(1);
 pub struct Daemon {
     pub inbox: Arc<Inbox>,
     pub kernel: Arc<Kernel>,
+    pub history: Arc<Archive>,
 }
 
 impl Daemon {
@@ -43,6 +45,17 @@ impl Daemon {
 
     fn ask(&self, request: Request) -> Answer {
         self.post(request).recv().unwrap_or_else(|_| Answer::refused("the daemon is exiting"))
+    }
+
+    /// A name needs no looking up, so the history of a node that is gone can still be asked for.
+    fn recall(&self, mut query: history::Query) -> Answer {
+        if let Some(destination) = query.destination.take_if(|it| crate::config::prefix(it).is_ok()) {
+            match self.ask(Request::Why { destination, local: true }) {
+                Answer::Explained(why) => query.destination = Some(why.id.to_string()),
+                refusal => return refusal,
+            }
+        }
+        self.history.read(&query)
     }
 
     fn answer(&self, client: Uid, line: &[u8]) -> Answer {
@@ -59,6 +72,7 @@ impl Daemon {
                 },
                 Err(error) => Answer::refused(format_args!("the running configuration stays: {error}")),
             },
+            Ok(Request::History(query)) => self.recall(query),
             Ok(request) => match self.ask(request) {
                 Answer::Drained(drained) => {
                     let unsaved = self.kernel.store.save_drains().err().map(|error| format!("{error:#}"));

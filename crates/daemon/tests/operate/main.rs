@@ -3,6 +3,7 @@
 mod changing;
 mod claims;
 mod fitting_in;
+mod history;
 mod leaks;
 mod seeing;
 mod serving;

@@ -17,9 +17,9 @@ pub struct Entry {
 }
 
 #[derive(Default)]
-pub struct History(BTreeMap<NodeId, VecDeque<Entry>>);
+pub struct Recent(BTreeMap<NodeId, VecDeque<Entry>>);
 
-impl History {
+impl Recent {
     pub fn note(&mut self, dest: NodeId, entry: Entry) {
         let entries = self.0.entry(dest).or_default();
         entries.truncate(REMEMBERED - 1);

@@ -1,0 +1,100 @@
+//! The history: what happened to this node's routes and tunnels, bounded, and kept over a restart.
+//!
+//! The control thread only hands over [`Draft`]s, and never waits. A thread of its own completes and writes them, and
+//! each client's thread reads them. `journal/history.md` has the reasons.
+
+mod draft;
+mod ring;
+pub mod time;
+
+use std::io;
+use std::path::Path;
+use std::sync::Arc;
+use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
+use std::time::Duration;
+
+use neap_core::NodeId;
+use parking_lot::Mutex;
+
+use self::draft::Editor;
+pub(crate) use self::draft::{Draft, DraftPath, Subject};
+use self::ring::Ring;
+use crate::control::Answer;
+use crate::control::history::{Class, History, Query};
+
+/// Bounds the memory that waits for a stuck disk.
+const MOST_BATCHES: usize = 8;
+/// How long a reader, or a daemon that is stopping, waits for the disk.
+const PATIENCE: Duration = Duration::from_secs(2);
+/// How often a disk that failed is tried again while nothing happens.
+const RETRY_EVERY: Duration = Duration::from_secs(5);
+
+pub(crate) struct Archive(Mutex<[Ring; 3]>);
+
+/// The control thread's end. Dropping it waits for what was sent, but not for long.
+pub(crate) struct Writer {
+    batches: Option<SyncSender<Vec<Draft>>>,
+    ended: Receiver<()>,
+}
+
+impl Archive {
+    /// The directory has the id in its name, since a disk may be cloned from another node's, or shared with it.
+    pub fn new(state_dir: Option<&Path>, id: NodeId) -> Self {
+        let dir = state_dir.map(|dir| dir.join(format!("history-{id}")));
+        Self(["tunnels", "busy-routes", "idle-routes"].map(|name| Ring::new(dir.as_deref(), name)).into())
+    }
+
+    pub fn writer(self: Arc<Self>, name: impl Fn(NodeId) -> String + Send + 'static) -> io::Result<Writer> {
+        let ((sender, batches), (alive, ended)) = (mpsc::sync_channel(MOST_BATCHES), mpsc::channel());
+        std::thread::Builder::new().name("history".into()).spawn(move || {
+            let _alive = alive;
+            loop {
+                match batches.recv_timeout(RETRY_EVERY) {
+                    Ok(batch) => self.add(batch, Editor::new(&name)),
+                    Err(RecvTimeoutError::Timeout) => self.0.lock().iter_mut().for_each(Ring::save),
+                    Err(RecvTimeoutError::Disconnected) => return,
+                }
+            }
+        })?;
+        Ok(Writer { batches: Some(sender), ended })
+    }
+
+    fn add(&self, batch: Vec<Draft>, mut editor: Editor<'_>) {
+        let entries: Vec<(Class, _)> = batch.iter().map(|draft| (draft.class, editor.entry(draft))).collect();
+        let mut rings = self.0.lock();
+        entries.iter().for_each(|(class, entry)| rings[*class as usize].push(entry));
+        rings.iter_mut().for_each(Ring::save);
+    }
+
+    pub fn read(&self, query: &Query) -> Answer {
+        let Some(rings) = self.0.try_lock_for(PATIENCE) else {
+            return Answer::refused("the history is waiting for its disk, or for other readers; try again");
+        };
+        let mut entries = Vec::new();
+        for ring in rings.iter() {
+            if let Err(error) = ring.read(|entry| entries.extend(query.admits(&entry).then_some(entry))) {
+                return Answer::refused(format_args!("cannot read the history: {error:#}"));
+            }
+        }
+        entries.sort_by_key(|entry| entry.time);
+        let earlier = query.limit.map_or(0, |limit| entries.len().saturating_sub(limit));
+        entries.drain(..earlier);
+        Answer::History(History { entries, earlier, unsaved: rings.iter().find_map(Ring::failure) })
+    }
+}
+
+impl Writer {
+    /// Gives the batch back if the writer is too far behind.
+    pub fn send(&self, batch: Vec<Draft>) -> Result<(), Vec<Draft>> {
+        use mpsc::TrySendError::{Disconnected, Full};
+        let sender = self.batches.as_ref().expect("only a drop takes it");
+        sender.try_send(batch).map_err(|(Full(batch) | Disconnected(batch))| batch)
+    }
+}
+
+impl Drop for Writer {
+    fn drop(&mut self) {
+        self.batches = None;
+        let _ = self.ended.recv_timeout(PATIENCE);
+    }
+}

@@ -1,0 +1,331 @@
+//! Notes for the history what the core reports, and the steps that a look once a second shows.
+//!
+//! A rate limit for each [`Class`] bounds the work, and keeps a storm from pushing out what came before it.
+
+use std::collections::{BTreeMap, VecDeque};
+use std::sync::Arc;
+
+use jiff::Timestamp;
+use neap_core::{Cause, Event, LinkId, MapSnapshot, NextHopView, NodeId, Router, Span, Time};
+use neap_packet::{RateLimit, Traffic};
+
+use super::answers::millis;
+use super::peers::Peers;
+use super::steps::{Level, Threshold};
+use crate::config::MBIT;
+use crate::control::history::{self as entry, Class};
+use crate::history::{Draft, DraftPath, Subject, Writer};
+use crate::sys;
+
+const LOOK_EVERY: Span = Span::secs(1);
+/// The map takes about this long to follow a change of topology.
+const MAP_LAG: Span = Span::secs(2);
+/// Enough for every route of a large network at once. At the lasting rate a class's files hold over half a day.
+const LIMIT: RateLimit = RateLimit::new(1000, Span::secs(5));
+const LEFT_OUT_EVERY: Span = Span::secs(10);
+
+const DELAY_MS: Threshold = Threshold(1.0, 0.2);
+const METRIC_MS: Threshold = Threshold(2.0, 0.2);
+const LOSS: Threshold = Threshold(0.01, 1.0);
+const CAPACITY_MBIT: Threshold = Threshold(0.0, 0.2);
+
+/// The rest of the node, as far as entries describe it.
+#[derive(Clone, Copy)]
+pub struct Scene<'a> {
+    pub now: Time,
+    pub router: &'a Router,
+    pub peers: &'a Peers,
+    pub traffic: &'a Traffic,
+}
+
+/// A route as it was when its metric was last steady.
+struct Route {
+    hop: NextHopView,
+    map: Arc<MapSnapshot>,
+    metric: Level,
+}
+
+struct Tunnel {
+    /// Tells the peer from an earlier one on the same link.
+    serial: u64,
+    /// Delay, loss and capacity.
+    levels: [Level; 3],
+}
+
+struct Allowance {
+    limit: RateLimit,
+    /// When entries began to be left out, and how many have been.
+    left_out: Option<(Timestamp, u64)>,
+}
+
+pub struct Recorder {
+    writer: Writer,
+    allowances: [Allowance; 3],
+    /// Each with the time at which it is handed over.
+    drafts: VecDeque<(Time, Draft)>,
+    /// `None` for a route that is lost.
+    routes: BTreeMap<NodeId, Option<Route>>,
+    tunnels: BTreeMap<LinkId, Tunnel>,
+    /// As of the last look.
+    map: Arc<MapSnapshot>,
+    /// The time of this turn's entries.
+    time: Timestamp,
+    next_look: Time,
+    next_count: Time,
+}
+
+fn wall_clock() -> Timestamp {
+    Timestamp::from_millisecond(sys::unix_time().as_millis() as i64).unwrap_or(Timestamp::MAX)
+}
+
+fn metric_ms(hop: NextHopView) -> f64 {
+    millis(hop.metric).unwrap_or(f64::INFINITY)
+}
+
+fn rounded(value: f64) -> f64 {
+    (value * 1e3).round() / 1e3
+}
+
+impl Route {
+    fn new(hop: NextHopView, map: &Arc<MapSnapshot>) -> Self {
+        Self { hop, map: map.clone(), metric: Level::new(metric_ms(hop)) }
+    }
+
+    fn path(&self, peers: &Peers) -> DraftPath {
+        DraftPath {
+            tunnel: Some(peers.get(self.hop.link).name.clone()),
+            nodes: vec![self.hop.neighbour],
+            metric_ms: millis(self.hop.metric),
+            became_ms: None,
+            onward: Some((self.hop.announced, self.map.clone())),
+        }
+    }
+}
+
+impl Recorder {
+    pub fn new(now: Time, router: &Router, writer: Writer) -> Self {
+        let mut recorder = Self {
+            writer,
+            allowances: Class::ALL.map(|_| Allowance { limit: LIMIT, left_out: None }),
+            drafts: VecDeque::new(),
+            routes: BTreeMap::new(),
+            tunnels: BTreeMap::new(),
+            map: router.map().into(),
+            time: wall_clock(),
+            next_look: now,
+            next_count: now,
+        };
+        recorder.note_node(now, entry::Event::Started { version: env!("CARGO_PKG_VERSION").into() });
+        recorder
+    }
+
+    fn draft(&self, class: Class, node: Option<NodeId>, subject: Subject) -> Draft {
+        Draft { time: self.time, class, tunnel: None, node, subject, later: None }
+    }
+
+    fn leave_out(&mut self, class: Class, time: Timestamp, count: u64) {
+        self.allowances[class as usize].left_out.get_or_insert((time, 0)).1 += count;
+    }
+
+    fn allow(&mut self, now: Time, class: Class) -> bool {
+        let allowed = self.allowances[class as usize].limit.allow(now);
+        if !allowed {
+            self.leave_out(class, self.time, 1);
+        }
+        allowed
+    }
+
+    pub fn note_node(&mut self, now: Time, event: entry::Event) {
+        self.time = wall_clock();
+        if self.allow(now, Class::Tunnels) {
+            self.drafts.push_back((now, self.draft(Class::Tunnels, None, Subject::Complete(event))));
+        }
+    }
+
+    pub fn note_tunnel(&mut self, scene: Scene<'_>, link: LinkId, event: entry::Event) {
+        let neighbour = scene.router.table().port(link).map(|port| port.neighbour);
+        self.note_tunnel_at(wall_clock(), scene, (link, neighbour), event);
+    }
+
+    fn note_tunnel_at(
+        &mut self,
+        time: Timestamp,
+        scene: Scene<'_>,
+        (link, neighbour): (LinkId, Option<NodeId>),
+        event: entry::Event,
+    ) {
+        if self.allow(scene.now, Class::Tunnels) {
+            let draft = self.draft(Class::Tunnels, neighbour, Subject::Complete(event));
+            let tunnel = Some(scene.peers.get(link).name.clone());
+            // The neighbour's name may still be on its way.
+            self.drafts.push_back((scene.now + MAP_LAG, Draft { time, tunnel, ..draft }));
+        }
+    }
+
+    pub fn event(&mut self, scene: Scene<'_>, event: &Event) {
+        self.time = wall_clock();
+        match *event {
+            Event::LinkUp { link, neighbour } => {
+                self.note_tunnel_at(self.time, scene, (link, Some(neighbour)), entry::Event::Up);
+            }
+            Event::LinkDown { link, neighbour, reason } => {
+                self.note_tunnel_at(self.time, scene, (link, Some(neighbour)), entry::Event::Down { reason });
+            }
+            Event::Link { link, condition } if scene.router.table().port(link).is_some() => {
+                let loss = rounded(scene.router.link_view(scene.now, link).loss);
+                self.note_tunnel(scene, link, entry::Event::Condition { condition, loss });
+            }
+            Event::HostDelay(delay) => {
+                self.note_node(scene.now, entry::Event::HostDelay { ms: rounded(delay.as_secs() * 1e3) });
+            }
+            Event::Route { dest, cause } => self.route(scene, dest, cause),
+            Event::Detour { dest, cause, ref left, ref joined }
+                if self.allow(scene.now, Class::BusyRoutes) =>
+            {
+                let [left, joined] = [left, joined].map(|paths| {
+                    paths.iter().filter_map(|nodes| self.detour_path(scene, dest, nodes)).collect()
+                });
+                let draft =
+                    self.draft(Class::BusyRoutes, Some(dest), Subject::Detour { cause, left, joined });
+                self.drafts.push_back((scene.now + MAP_LAG, draft));
+            }
+            _ => {}
+        }
+    }
+
+    fn route(&mut self, scene: Scene<'_>, dest: NodeId, cause: Cause) {
+        let hop = scene.router.next_hop_view(dest).filter(|_| cause != Cause::Lost);
+        let new = hop.map(|hop| Route::new(hop, &self.map));
+        let class = Class::of_route(scene.traffic.is_busy(dest));
+        // Each start finds every route, which says nothing.
+        let Some(old) = self.routes.insert(dest, new) else { return };
+        if !self.allow(scene.now, class) {
+            return;
+        }
+        let from = old.map(|old| {
+            let candidates =
+                scene.router.route_view(scene.now, dest).into_iter().flat_map(|it| it.candidates);
+            let became = candidates.filter(|it| it.link == old.hop.link).find_map(|it| millis(it.metric));
+            let became_ms = became.filter(|&ms| METRIC_MS.parts(metric_ms(old.hop), ms));
+            DraftPath { became_ms, ..old.path(scene.peers) }
+        });
+        let to = self.routes[&dest].as_ref().map(|new| new.path(scene.peers));
+        let draft = self.draft(class, Some(dest), Subject::Route { cause: Some(cause), from, to });
+        self.drafts.push_back((scene.now + MAP_LAG, draft));
+    }
+
+    fn detour_path(&self, scene: Scene<'_>, dest: NodeId, nodes: &[NodeId]) -> Option<DraftPath> {
+        let Some(&first) = nodes.first() else {
+            return Some(self.routes.get(&dest)?.as_ref()?.path(scene.peers));
+        };
+        let detours = scene.router.route_view(scene.now, dest).map(|it| it.detours).unwrap_or_default();
+        let detour = detours.iter().find(|it| it.nodes == nodes);
+        let leads_there = |link| scene.router.table().port(link).is_some_and(|port| port.neighbour == first);
+        let links: Vec<_> = scene.peers.iter().map(|it| it.0).filter(|&link| leads_there(link)).collect();
+        let link = detour.map(|it| it.link).or(links.first().copied().filter(|_| links.len() == 1));
+        Some(DraftPath {
+            tunnel: link.map(|link| scene.peers.get(link).name.clone()),
+            nodes: nodes.to_vec(),
+            metric_ms: detour.and_then(|it| millis(it.metric)),
+            became_ms: None,
+            onward: None,
+        })
+    }
+
+    /// Ends a turn of the control loop.
+    pub fn tend(&mut self, scene: Scene<'_>) {
+        if scene.now >= self.next_look {
+            (self.next_look, self.time) = (scene.now + LOOK_EVERY, wall_clock());
+            self.look_at_tunnels(scene);
+            self.look_at_routes(scene);
+            self.map = scene.router.map().into();
+            self.hand_over(scene.now);
+        }
+    }
+
+    pub fn stop(&mut self, now: Time) {
+        let draft = self.draft(Class::Tunnels, None, Subject::Complete(entry::Event::Stopped));
+        self.drafts.push_back((now, Draft { time: wall_clock(), ..draft }));
+        self.next_count = now;
+        self.hand_over(now + MAP_LAG);
+    }
+
+    fn look_at_tunnels(&mut self, scene: Scene<'_>) {
+        for (link, peer) in scene.peers.iter() {
+            let view = scene.router.link_view(scene.now, link);
+            let Some(distance) = millis(view.distance) else { continue };
+            let values = [distance, view.loss, view.capacity.map_or(f64::INFINITY, |rate| rate / MBIT)];
+            let new =
+                || Tunnel { serial: peer.serial, levels: [distance, 0.0, f64::INFINITY].map(Level::new) };
+            let tunnel = self.tunnels.entry(link).or_insert_with(new);
+            if tunnel.serial != peer.serial {
+                *tunnel = new();
+            }
+            type Describe = fn(f64, f64) -> entry::Event;
+            let kinds: [(Threshold, Describe); 3] = [
+                (DELAY_MS, |from_ms, to_ms| entry::Event::Delay { from_ms, to_ms }),
+                (LOSS, |from, to| entry::Event::Loss { from, to }),
+                (CAPACITY_MBIT, |from, to| {
+                    let [from_mbit, to_mbit] = [from, to].map(|mbit| mbit.is_finite().then_some(mbit));
+                    entry::Event::Capacity { from_mbit, to_mbit }
+                }),
+            ];
+            let readings = tunnel.levels.iter_mut().zip(values).zip(kinds);
+            let steps = readings.filter_map(|((level, value), (threshold, describe))| {
+                let step = level.read(self.time, value, threshold)?;
+                Some((step.began, describe(rounded(step.from), rounded(step.to))))
+            });
+            for (began, event) in steps.collect::<Vec<_>>() {
+                self.note_tunnel_at(began, scene, (link, view.neighbour), event);
+            }
+        }
+    }
+
+    /// Finds the routes that have changed behind their next hop, of which the core raises no event.
+    fn look_at_routes(&mut self, scene: Scene<'_>) {
+        let mut changes = Vec::new();
+        for (&dest, route) in &mut self.routes {
+            let Some((route, hop)) = route.as_mut().zip(scene.router.next_hop_view(dest)) else { continue };
+            if let Some(step) = route.metric.read(self.time, metric_ms(hop), METRIC_MS) {
+                let old = std::mem::replace(route, Route::new(hop, &self.map));
+                let from = DraftPath { metric_ms: Some(step.from), ..old.path(scene.peers) };
+                changes.push((dest, step.began, from, route.path(scene.peers)));
+            } else if route.metric.is_steady() {
+                (route.hop, route.map) = (hop, self.map.clone());
+            }
+        }
+        for (dest, time, from, to) in changes {
+            let class = Class::of_route(scene.traffic.is_busy(dest));
+            if self.allow(scene.now, class) {
+                let subject = Subject::Route { cause: None, from: Some(from), to: Some(to) };
+                self.drafts.push_back((scene.now, Draft { time, ..self.draft(class, Some(dest), subject) }));
+            }
+        }
+    }
+
+    fn hand_over(&mut self, now: Time) {
+        let due = self.drafts.iter().take_while(|(due, _)| *due <= now).count();
+        let later = |(_, draft)| Draft { later: Some(self.map.clone()), ..draft };
+        let mut batch: Vec<_> = self.drafts.drain(..due).map(later).collect();
+        for of in Class::ALL.into_iter().filter(|_| now >= self.next_count) {
+            if let Some((time, count)) = self.allowances[of as usize].left_out.take() {
+                let subject = Subject::Complete(entry::Event::LeftOut { count, of });
+                batch.push(Draft { time, ..self.draft(of, None, subject) });
+            }
+        }
+        if now >= self.next_count {
+            self.next_count = now + LEFT_OUT_EVERY;
+        }
+        if batch.is_empty() {
+            return;
+        }
+        for draft in self.writer.send(batch).err().into_iter().flatten() {
+            match draft.subject {
+                Subject::Complete(entry::Event::LeftOut { count, .. }) => {
+                    self.leave_out(draft.class, draft.time, count)
+                }
+                _ => self.leave_out(draft.class, draft.time, 1),
+            }
+        }
+    }
+}
