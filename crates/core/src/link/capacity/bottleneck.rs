@@ -128,18 +128,15 @@ impl Bottleneck {
     }
 
     pub fn start_probe(&mut self, now: Time, from: Limit, wanted: Rate) {
-        // Twice a limit refutes it. Beside other people's traffic, only what has passed is given back.
-        let top = if from.is_shared() {
-            (2.0 * from.available).max(wanted).min(from.rate)
-        } else {
-            2.0 * from.rate
+        // Routes come back once a minute, so one probe must find all the room that there is. Twice a limit of our own
+        // refutes it. Other people's traffic is refuted only near the line rate.
+        let least = match self.limit {
+            Some(limit) if limit.is_shared() => limit.rate / GAIN,
+            Some(limit) => 2.0 * limit.rate,
+            None => from.available,
         };
-        self.phase = Phase::Probe(Probe::new(
-            now,
-            from,
-            top.max(wanted.min(self.line.rate)),
-            self.probed && !from.is_shared(),
-        ));
+        let top = least.max(wanted.min(self.line.rate));
+        self.phase = Phase::Probe(Probe::new(now, from, top, self.probed && !from.is_shared()));
     }
 
     pub fn padding(&self, load: Load) -> Rate {
