@@ -41,17 +41,21 @@ pub(super) struct LoadMeter {
     /// Packets a second.
     pub packets: f64,
     last: Option<(Time, Count, Queued)>,
+    latest: Count,
+    /// The flow queue has yet to say how much of the load is bulk.
+    pub unsorted: bool,
 }
 
 impl LoadMeter {
     /// `queued` is absent while traffic does not go through the flow queue, whose counts then stand still.
     pub fn read(&mut self, now: Time, sent: Count, queued: Option<Queued>) {
         let (then, sent_before, before) = *self.last.get_or_insert((now, sent, queued.unwrap_or_default()));
+        self.latest = sent;
         if now - then < PERIOD {
             return;
         }
         let queued = queued.unwrap_or(before);
-        self.last = Some((now, sent, queued));
+        (self.last, self.unsorted) = (Some((now, sent, queued)), false);
         let rate = |count: u64, before: u64| count.wrapping_sub(before) as f64 / (now - then).as_secs();
         let offered = rate(sent.bytes, sent_before.bytes) + rate(queued.dropped.bytes, before.dropped.bytes);
         let bulk = rate(queued.bulk_bytes, before.bulk_bytes).min(offered);
@@ -68,8 +72,8 @@ impl LoadMeter {
     }
 
     /// Traffic begins to go through the flow queue, which has counted this much in earlier spells.
-    pub fn start_queue(&mut self, queued: Queued) {
-        self.last = self.last.map(|(then, sent, _)| (then, sent, queued));
+    pub fn start_queue(&mut self, now: Time, queued: Queued) {
+        (self.last, self.unsorted) = (Some((now, self.latest, queued)), true);
     }
 }
 

@@ -134,6 +134,9 @@ impl Capacity {
 
     pub fn usage(&self, now: Time) -> Usage {
         let Load { bulk, bulk_flows, .. } = self.meter.load;
+        // For a moment, a download that has just begun would pass for an overload.
+        let unsorted = self.meter.unsorted && self.bottleneck.is_measured();
+        let most = if unsorted { QUEUED.1 * self.bottleneck.capacity() } else { Rate::INFINITY };
         Usage {
             capacity: self.bottleneck.capacity(),
             measured: self.bottleneck.is_measured(),
@@ -142,7 +145,7 @@ impl Capacity {
                 || self.membership.is_some_and(|membership| membership.measuring)
                 || self.order(now).is_some(),
             revealed: now < self.bottleneck.revealed_until,
-            offered: self.meter.load.offered(),
+            offered: self.meter.load.offered().min(most),
             bulk,
             bulk_flows,
             uplink: self.membership.map(|membership| membership.id),
@@ -229,10 +232,10 @@ impl Capacity {
             self.queued_until = now + QUEUED.0;
         }
         let share = |pace| self.membership.map_or(pace, |_| pace::share(pace, self.meter.load, load));
-        let pace = (now < self.queued_until && self.is_up() && !self.passive)
+        let pace = (now < self.queued_until.max(self.surge_until) && self.is_up() && !self.passive)
             .then(|| bottleneck.pace(load).map_or(UNHINDERED, share));
         if self.pace.is_none() && pace.is_some() {
-            self.meter.start_queue(queued());
+            self.meter.start_queue(now, queued());
         }
         self.pace = pace;
         pace
