@@ -64,20 +64,23 @@ impl Queue {
 
     pub fn new(pace_bps: f64, mut flows: Vec<Offer>) -> Self {
         let all_bps: f64 = rates(&flows).sum();
-        let bulk = flows.iter().filter(|flow| flow.tcp && flow.bps > BULK_SHARE * all_bps);
+        let is_bulk = |flow: &&Offer| flow.tcp && flow.bps > BULK_SHARE * all_bps;
+        let bulk = flows.iter().filter(is_bulk);
         let (bulk_bps, squares) =
             bulk.fold((0.0, 0.0), |(sum, squares), it| (sum + it.bps, squares + it.bps * it.bps));
 
-        // A flow is light if it is under half of what it would get were there no senders.
+        // Flows under half of what they would get were there no senders are not charged to their sender's share.
         let fits = all_bps - bulk_bps < OVERFILLS * pace_bps;
         let light_bps = if fits { fair_level(pace_bps, rates(&flows)) / 2.0 } else { 0.0 };
-        let left_bps = pace_bps - rates(&flows).filter(|&bps| bps <= light_bps).sum::<f64>();
-        flows.retain(|flow| flow.bps > light_bps);
+        let light = |flows: &[Offer]| -> f64 {
+            flows.iter().filter(|it| !is_bulk(it) && it.bps <= light_bps).map(|it| it.bps).sum()
+        };
         flows.sort_by_key(|flow| flow.ingress);
         let senders = || flows.chunk_by(|a, b| a.ingress == b.ingress);
-        let share_bps = fair_level(left_bps, senders().map(|flows| rates(flows).sum()));
+        let charged = |flows: &[Offer]| rates(flows).sum::<f64>() - light(flows);
+        let share_bps = fair_level(pace_bps - light(&flows), senders().map(charged));
         let levels =
-            senders().map(|flows| (flows[0].ingress, fair_level(share_bps, rates(flows)).max(light_bps)));
+            senders().map(|flows| (flows[0].ingress, fair_level(share_bps + light(flows), rates(flows))));
         let levels = levels.filter(|level| level.1.is_finite()).collect();
         Self { pace_bps, levels, bulk_bps, bulk_flows: bulk_bps * bulk_bps / f64::max(squares, 1.0) }
     }
@@ -217,5 +220,23 @@ mod tests {
         assert_eq!((full.level_bps(1), full.bulk_bps, full.bulk_flows), (44.75, 160.0, 2.0));
         assert_eq!((full.passing(1, 10.0), full.passing(1, 89.5)), (1.0, 0.5));
         assert_eq!(queue(&[(80.0, false), (20.0, false)]), Queue::unfilled(100.0));
+    }
+
+    /// So many flows of one sender, and what each gets of a pace of 100.
+    fn shares<const N: usize>(senders: [(usize, f64, bool); N]) -> [f64; N] {
+        let flows = (0..)
+            .zip(senders)
+            .flat_map(|(ingress, (count, bps, tcp))| vec![Offer { ingress, bps, tcp }; count]);
+        let queue = Queue::new(100.0, flows.collect());
+        std::array::from_fn(|at| {
+            (1e3 * senders[at].1 * queue.passing(at as u32, senders[at].1)).round() / 1e3
+        })
+    }
+
+    #[test]
+    fn more_flows_buy_a_sender_no_larger_share() {
+        assert_eq!(shares([(20, 1.0, false), (2000, 0.1, false)]), [1.0, 0.04]);
+        assert_eq!(shares([(1, 60.0, true), (20, 4.0, true)]), [50.0, 2.5]);
+        assert_eq!(shares([(80, 1.0, false), (1, 30.0, true), (1, 30.0, true)]), [1.0, 10.0, 10.0]);
     }
 }

@@ -237,7 +237,6 @@ impl Dice {
                 echo,
             }),
             ack: self.maybe(|it| Ack { next: it.up_to(u64::MAX), later: it.u32() }),
-            filler: self.maybe(|it| it.below(20) as usize),
             train: self.maybe(|it| Car { train: it.up_to(255) as u8, padding: it.below(20) as usize }),
             ..Packet::default()
         }

@@ -57,7 +57,7 @@ pub(super) struct Line {
     next_signal: Time,
     /// Bytes since the last census, and whether that found the flow to be bulk.
     pub recent: u64,
-    bulk: bool,
+    pub bulk: bool,
 }
 
 impl Line {

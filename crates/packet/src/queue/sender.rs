@@ -1,6 +1,6 @@
 //! One sender's lines, and their turns.
 //!
-//! A line that had nothing waiting is *fresh*, and goes first (RFC 8290). So a flow that sends less than its share
+//! A line that had nothing waiting is *fresh* unless it is bulk, and goes first (RFC 8290). So a flow that sends less than its share
 //! never waits behind one that sends more. If such light flows fill the sender's share, the others still get turns.
 
 use std::collections::VecDeque;
@@ -61,8 +61,8 @@ impl Sender {
         line.packets += 1;
         self.held.follow(before, store.held);
         if !std::mem::replace(&mut line.listed, true) {
-            line.deficit = QUANTUM;
-            self.fresh.push_back(id);
+            (line.deficit, line.queued) = (QUANTUM, now);
+            if line.bulk { &mut self.old } else { &mut self.fresh }.push_back(id);
         }
     }
 

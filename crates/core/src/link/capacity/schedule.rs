@@ -23,6 +23,8 @@ const WANTED_FOR: Span = Span::secs(300);
 /// The length of a train that only looks for a lower bound, and the longest of any, which nearly any buffer holds.
 const SHORT: Span = Span(700);
 const LONGEST: Span = Span::millis(32);
+/// A link of up to this rate can afford a train that shows a small gain too.
+const FINE: Rate = 20e6;
 /// A train that measures has this many bytes, within these lengths. Jitter lengthens either kind.
 const MEASURING: (f64, Span, Span) = (400e3, Span::millis(3), Span::millis(6));
 
@@ -151,7 +153,11 @@ impl Schedule {
             Some(measuring)
         } else {
             // Once a train has explained the capacity, the next ones need only show a gain.
-            let order = if self.explained { Order::bounding(1.25 * rate, jitter) } else { measuring };
+            let order = if self.explained {
+                Order::bounding((1.25 * rate).max(rate.min(FINE) * 5.0), jitter)
+            } else {
+                measuring
+            };
             (rested && now < self.wanted_until).then_some(order)
         }
     }
