@@ -5,7 +5,7 @@
 //! the time for which a gain of capacity goes unnoticed.
 
 use super::bottleneck::Bottleneck;
-use super::estimate::ALIKE;
+use super::estimate::{ALIKE, GAIN};
 use crate::{Rate, Span, Time};
 
 /// The rest after news, its growth while nothing changes, and its most.
@@ -178,7 +178,7 @@ impl Schedule {
             // A line that has grown is measured at once.
             let grown = !bottleneck.line.exact
                 || self.has_news(bottleneck)
-                || bottleneck.line.rate > ALIKE * bottleneck.capacity();
+                || bottleneck.line.rate > GAIN * bottleneck.capacity();
             (self.explained, self.rest, self.wanted_until) =
                 if grown { (false, Span::ZERO, self.wanted_until) } else { (true, self.rest, Time(0)) };
         }
