@@ -6,7 +6,7 @@ use neap_scenario::{DirIx, FlowIx, Nanos, NodeIx, QueueIx, SECOND};
 
 use crate::growth::Growth;
 use crate::paths::{Bounds, Path, Search};
-use crate::room::Fullness;
+use crate::room::{BIN, Fullness};
 use crate::routes::{Routes, Use};
 use crate::terms::{FULL, GROWTH, NOTICING, SETTLING};
 use crate::timeline::Timeline;
@@ -167,8 +167,14 @@ impl Route<'_> {
         let record = self.record;
         let grown = |dir: DirIx| {
             let queue = record.timeline.queue(dir, when.start);
+            // New flows may have filled it, and been moved, within one bin. The bin before has only its own load.
+            let bin = (when.start / BIN * BIN).saturating_sub(BIN)..when.start / BIN * BIN;
+            let just_filled = || {
+                let since = record.growth.between(queue, Some(&(bin.end.saturating_sub(1)..bin.end)), when);
+                record.fullness.mean(queue, &bin) + since > FULL
+            };
             // The margin is for rounding, where equal flows make up exactly enough.
-            record.fullness.peak(queue, deciding) > FULL
+            (record.fullness.peak(queue, deciding) > FULL || just_filled())
                 && record.growth.between(queue, last.as_ref(), when) > GROWTH - 1e-9
         };
         left.iter().copied().any(grown)

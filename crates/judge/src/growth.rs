@@ -1,4 +1,4 @@
-//! What the flows that began and ended have added to each queue that was ever full, as a share of its rate.
+//! What the flows that began and ended have added to each queue that may ever have been full, as a share of its rate.
 //!
 //! A flow adds to the queues on which it begins, and takes from those on which it ends. Routing may move it in
 //! between, but one that has both begun and ended in some time has added nothing in it.
@@ -45,8 +45,9 @@ pub struct Growth(Vec<Ledger>);
 impl Growth {
     pub fn new(timeline: &Timeline, fullness: &Fullness, tracks: &[Track]) -> Self {
         let scenario = timeline.scenario;
+        // A queue that is full for an instant fills only a little of its bin.
         let ever_full: Vec<_> = (0..scenario.queues())
-            .map(|queue| fullness.peak(queue, &(0..scenario.duration)) > FULL)
+            .map(|queue| fullness.peak(queue, &(0..scenario.duration)) > FULL / 10.0)
             .collect();
         let mut ledgers = vec![Ledger::default(); scenario.queues()];
         for (index, (flow, track)) in scenario.flows.iter().zip(tracks).enumerate() {

@@ -10,7 +10,7 @@ use crate::terms::{ROOM_BELOW_LOAD, ROOM_BELOW_LOSS};
 use crate::timeline::Timeline;
 
 /// Load is a mean over this long.
-const BIN: Nanos = SECOND / 2;
+pub const BIN: Nanos = SECOND / 2;
 /// The count in a bin of a queue that is offered just its rate.
 const WHOLE: f64 = 10_000.0;
 /// A queue counts as empty, and takes no memory, until one bin has this much.

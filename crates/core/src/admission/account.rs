@@ -1,7 +1,9 @@
 //! What the owner keeps for one queue that is busy or has granted room: its load, agreements and price.
 
+use std::collections::VecDeque;
+
 use super::ledger::{Key, Ledger};
-use super::room::{FILL, FULL};
+use super::room::{FILL, FULL, OVERFLOWING};
 use crate::wire::{Class, Hop};
 use crate::{Rate, Span, Time, Usage};
 
@@ -10,6 +12,14 @@ const SMOOTHING: Span = Span::millis(600);
 const JUMP: f64 = 0.08;
 /// Noise widens the gap between granting and shedding at both ends, by no more than leaves Locality its room.
 const MOST_NOISE: f64 = 0.04;
+/// A queue that new flows overflow again and again keeps headroom for them: this share of its capacity for each recent
+/// overflow but the first. Overflows are distinct if so far apart, and fade over so long.
+const HEADROOM: f64 = 0.06;
+const DISTINCT: Span = Span::secs(4);
+const FADING: Span = Span::secs(120);
+/// Noise and headroom together leave Locality its room.
+const MOST_MARGIN: f64 = 0.068;
+const REMEMBERED_SECONDS: usize = 64;
 /// Bulk counts as it was at its last peak for this long. BBR's flows all but pause together every 10 s.
 const LULL: Span = Span::millis(1500);
 
@@ -20,6 +30,8 @@ pub(super) struct Account {
     /// How far the firm load strays from that, as packets that come at random make it.
     noise: Rate,
     observed: Time,
+    /// The number of recent overflows, and when the queue last overflowed.
+    overflows: (f64, Time),
     /// The bulk load and its number of flows, and when they were last seen.
     bulk: (Rate, f64, Time),
     /// Firm load and bulk flows that are to come, and that are to leave.
@@ -27,6 +39,10 @@ pub(super) struct Account {
     bulk_grants: Ledger,
     releases: Ledger,
     bulk_releases: Ledger,
+    /// All the firm load that grants have brought.
+    granted: Rate,
+    /// [`Self::ungranted`] at each second of the last hold, the latest first.
+    history: VecDeque<(Time, Rate)>,
     pub price: f64,
 }
 
@@ -47,6 +63,10 @@ impl Account {
             self.noise +=
                 (change.abs().min(MOST_NOISE * usage.capacity) - self.noise) * (weight / 8.0).min(1.0);
         }
+        self.overflows.0 *= 1.0 - ((now - self.observed).as_secs() / FADING.as_secs()).min(1.0);
+        if usage.measured && self.firm > OVERFLOWING * usage.capacity {
+            self.overflows = (self.overflows.0 + f64::from(now - self.overflows.1 > DISTINCT), now);
+        }
         if usage.bulk >= FILL * self.bulk.0 || now - self.bulk.2 > LULL {
             self.bulk = (usage.bulk, usage.bulk_flows.round(), now);
         }
@@ -54,6 +74,21 @@ impl Account {
         for ledger in [&mut self.grants, &mut self.bulk_grants, &mut self.releases, &mut self.bulk_releases] {
             ledger.expire(now);
         }
+        if self.history.front().is_none_or(|latest| now - latest.0 >= Span::secs(1)) {
+            self.history.push_front((now, self.ungranted()));
+            self.history.truncate(REMEMBERED_SECONDS);
+        }
+    }
+
+    /// The firm load once all agreements are carried out, less what grants have ever brought.
+    fn ungranted(&self) -> Rate {
+        self.grants.highest(self.firm) + self.releases.lowest(self.firm) - self.firm - self.granted
+    }
+
+    /// The least that flows which began and ended have added in so many seconds. Before the account, the load was under half.
+    pub fn growth(&self, seconds: u8) -> Rate {
+        let then = self.history.iter().skip(usize::from(seconds).saturating_sub(1)).take(2);
+        then.map(|then| self.ungranted() - then.1).fold(Rate::INFINITY, Rate::min)
     }
 
     /// Whether a queue that is used like this needs an account even without agreements.
@@ -68,9 +103,14 @@ impl Account {
             || !self.bulk_grants.is_empty()
     }
 
+    fn headroom(&self) -> Rate {
+        let capacity = self.usage.capacity;
+        (HEADROOM * (self.overflows.0 - 1.0) * capacity).min(MOST_MARGIN * capacity - self.noise).max(0.0)
+    }
+
     /// The firm load that has yet to be released.
     pub fn excess(&self) -> Rate {
-        let staying = self.releases.lowest(self.firm);
+        let staying = self.releases.lowest(self.firm) + self.headroom();
         let full = self.usage.measured && staying - self.noise > FULL * self.usage.capacity;
         if full { staying - FILL * self.usage.capacity } else { 0.0 }
     }
@@ -80,7 +120,7 @@ impl Account {
         Hop {
             capacity: self.usage.capacity,
             measured: self.usage.measured,
-            firm: self.grants.highest(self.firm) + self.noise,
+            firm: self.grants.highest(self.firm) + self.noise + self.headroom(),
             bulk: self.bulk.0,
             bulk_flows: self.bulk_grants.highest(self.bulk.1) as u16,
             full: self.excess() > 0.0,
@@ -103,12 +143,15 @@ impl Account {
     pub fn grant(&mut self, now: Time, key: Key, class: Class, rate: Rate) {
         match class {
             Class::Bulk => self.bulk_grants.enter(now, key, self.bulk.1, 1.0),
-            _ => self.grants.enter(now, key, self.firm, rate),
+            _ => {
+                self.grants.enter(now, key, self.firm, rate);
+                self.granted += rate;
+            }
         }
     }
 
     pub fn amend_grant(&mut self, key: Key, rate: Rate) {
-        self.grants.amend(key, rate);
+        self.granted -= self.grants.amend(key, rate);
         self.bulk_grants.amend(key, rate);
     }
 
@@ -122,5 +165,47 @@ impl Account {
     pub fn amend_release(&mut self, key: Key, rate: Rate) {
         self.releases.amend(key, rate);
         self.bulk_releases.amend(key, rate);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{LinkId, NodeId};
+
+    /// The account of a queue of 100 that has been offered each load for so many seconds.
+    fn after(spells: &[(Rate, u64)], between: impl Fn(&mut Account, Time)) -> Account {
+        let usage = |offered| Usage { capacity: 100.0, measured: true, offered, ..Usage::default() };
+        let (mut now, mut account) = (Time(0) + FADING, Account::new(Time(0) + FADING, usage(spells[0].0)));
+        for &(load, seconds) in spells {
+            for _ in 0..10 * seconds {
+                now += Span::millis(100);
+                account.observe(now, usage(load));
+            }
+            between(&mut account, now);
+        }
+        account
+    }
+
+    #[test]
+    fn repeated_overflows_earn_a_headroom_that_fades() {
+        let seems =
+            |spells: &[_]| after(spells, |_, _| {}).describe(Hop::dead(NodeId(1), LinkId(0))).firm.round();
+        let once = [(80.0, 5), (110.0, 1), (80.0, 5)];
+        let often = once.repeat(3);
+        assert_eq!([seems(&once), seems(&often)], [80.0, 87.0]);
+        assert_eq!(seems(&[&often[..], &[(80.0, 150)]].concat()), 80.0);
+    }
+
+    #[test]
+    fn what_was_granted_is_no_growth() {
+        let spells = [(70.0, 20), (100.0, 5)];
+        let grant = |account: &mut Account, now| {
+            if account.firm < 100.0 {
+                account.grant(now, (NodeId(1), 0), Class::Steady, 20.0);
+            }
+        };
+        assert_eq!([after(&spells, |_, _| {}).growth(10), after(&spells, grant).growth(10)], [30.0, 10.0]);
+        assert_eq!(after(&spells, |_, _| {}).growth(3), 0.0);
     }
 }

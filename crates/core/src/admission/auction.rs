@@ -25,13 +25,22 @@ fn lots(offers: &[Offer], admit: impl Fn(&Offer) -> bool) -> Vec<(usize, Lot)> {
 }
 
 /// Sheds `excess` of the firm load. Routes that are on hold come last, and only if new flows caused an overflow.
-pub(super) fn shed(hop: &Hop, mut excess: Rate, share: f64, offers: &[Offer]) -> Outcome {
+///
+/// `growth` is the owner's own reckoning of that, for so many seconds. It sees flows that ended, but takes a repair for growth.
+pub(super) fn shed(
+    hop: &Hop,
+    (mut excess, share): (Rate, f64),
+    growth: impl Fn(u8) -> Rate,
+    offers: &[Offer],
+) -> Outcome {
     // What has grown since a route's last change includes what other routes have since their later ones.
     let mut grown = [0.0; 256];
     offers.iter().filter_map(|offer| offer.growth).for_each(|it| grown[usize::from(it.seconds)] += it.rate);
     (1..grown.len()).for_each(|seconds| grown[seconds] += grown[seconds - 1]);
     let excused = |it: Growth| {
-        hop.is_overflowing() && grown[usize::from(it.seconds)] >= GROWTH_THAT_EXCUSES * hop.capacity
+        hop.is_overflowing()
+            && grown[usize::from(it.seconds)] >= GROWTH_THAT_EXCUSES * hop.capacity
+            && growth(it.seconds) >= GROWTH_THAT_EXCUSES * hop.capacity
     };
     let mut lots = lots(offers, |offer| !offer.bulk && offer.growth.is_none_or(excused));
     let held = |at: usize| offers[at].growth.is_some();
@@ -90,8 +99,12 @@ mod tests {
 
     #[test]
     fn just_the_excess_leaves_in_whole_flows_and_least_harm_first() {
-        let outcome =
-            shed(&hop(100.0, 0), 13.0, 1.0, &[offer(20.0, 10, 5.0), offer(8.0, 1, 1.0), offer(30.0, 1, 9.0)]);
+        let outcome = shed(
+            &hop(100.0, 0),
+            (13.0, 1.0),
+            |_| 10.0,
+            &[offer(20.0, 10, 5.0), offer(8.0, 1, 1.0), offer(30.0, 1, 9.0)],
+        );
         assert_eq!(
             (rates(&outcome), outcome.price, outcome.cleared),
             (vec![6.0, 8.0, 0.0], 38.0 / 14.0, true)
@@ -100,7 +113,8 @@ mod tests {
 
     #[test]
     fn what_is_dropped_on_the_way_must_leave_too() {
-        let outcome = shed(&hop(100.0, 0), 13.0, 1.0, &[Offer { hidden: 50.0, ..offer(150.0, 150, 1.0) }]);
+        let outcome =
+            shed(&hop(100.0, 0), (13.0, 1.0), |_| 10.0, &[Offer { hidden: 50.0, ..offer(150.0, 150, 1.0) }]);
         assert_eq!(rates(&outcome), [63.0]);
     }
 
@@ -109,8 +123,8 @@ mod tests {
         let leaves = |firm, growth| {
             shed(
                 &hop(firm, 0),
-                8.0,
-                1.0,
+                (8.0, 1.0),
+                |_| 10.0,
                 &[Offer { growth: Some(Growth { rate: growth, seconds: 9 }), ..offer(9.0, 1, 1.0) }],
             )
             .cleared
@@ -122,7 +136,7 @@ mod tests {
     fn bulk_leaves_for_a_clearly_better_tunnel_and_half_of_it_stays() {
         let leave = |flows, worths: &[f64]| {
             let offers: Vec<_> = worths.iter().map(|&it| Offer { bulk: true, ..offer(1.0, 1, it) }).collect();
-            let mut outcome = shed(&hop(0.0, flows), 0.0, 1.0, &offers);
+            let mut outcome = shed(&hop(0.0, flows), (0.0, 1.0), |_| 10.0, &offers);
             spread(&hop(0.0, flows), &offers, &mut outcome);
             rates(&outcome)
         };

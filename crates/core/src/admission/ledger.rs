@@ -63,14 +63,15 @@ impl Ledger {
         });
     }
 
-    /// Shrinks the latest agreement of that name to this size.
-    pub fn amend(&mut self, key: Key, size: f64) {
-        if let Some(at) = self.0.iter().rposition(|entry| entry.key == key) {
-            self.0[at].change = self.0[at].change.clamp(-size, size);
-            if size == 0.0 {
-                self.0.remove(at);
-            }
+    /// Shrinks the latest agreement of that name to this size. Gives the change that is no longer to happen.
+    pub fn amend(&mut self, key: Key, size: f64) -> f64 {
+        let Some(at) = self.0.iter().rposition(|entry| entry.key == key) else { return 0.0 };
+        let agreed = self.0[at].change;
+        self.0[at].change = agreed.clamp(-size, size);
+        if size == 0.0 {
+            self.0.remove(at);
         }
+        agreed - agreed.clamp(-size, size)
     }
 
     pub fn expire(&mut self, now: Time) {

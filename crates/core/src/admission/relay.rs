@@ -40,9 +40,11 @@ impl Admission {
         let by_vector = probe.ahead.is_empty();
         let link = probe.ahead.pop().or_else(|| node.routes.table.next_hop(probe.dest));
         let table = &node.routes.table;
-        let Some(link) =
-            link.filter(|link| (table.transit || !relaying) && (by_vector || !table.unheard.contains(link)))
-        else {
+        let Some(link) = link.filter(|link| {
+            (table.transit || !relaying)
+                && (by_vector || !table.unheard.contains(link))
+                && probe.back.last() != Some(link)
+        }) else {
             let link = link.unwrap_or(LinkId(u16::MAX));
             probe.hops.push(Hop { window: node.window(link), ..Hop::dead(node.me(), link) });
             return node.send_home(probe);

@@ -143,6 +143,7 @@ impl Ingress {
             || Entry { route: route(), negotiation: None, next_refresh, reviewed: Time(0), due: Time::NEVER };
         let entry = self.entries.entry(dest).or_insert_with(new);
         self.timers.remove(&(entry.due, dest));
+        entry.route.note_use(node);
         act(entry, node, &mut self.cx);
         match entry.tend(node, &mut self.cx) {
             Some(due) => {

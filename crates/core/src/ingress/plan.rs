@@ -266,3 +266,6 @@ impl<'a> Planner<'a> {
 pub(super) fn flow_ids(moves: &[Move]) -> BTreeSet<FlowId> {
     moves.iter().map(|it| it.flow.id).collect()
 }
+
+#[cfg(test)]
+mod tests;

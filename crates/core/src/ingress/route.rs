@@ -8,6 +8,7 @@ use crate::admission::has_jumped;
 use crate::link::LAST_RESORT;
 use crate::map::{Graph, Step, Tunnel, length};
 use crate::node::Node;
+use crate::routes::SETTLING;
 use crate::wire::{Growth, Hop, Purpose};
 use crate::{Cause, DetourView, Detours, Event, Flow, FlowId, Metric, NodeId, PathId, Rate, Span, Time};
 
@@ -18,8 +19,9 @@ const CONFIRMED_WITHIN: Span = Span::secs(7);
 /// Probes travel with hellos if they are at least this far apart.
 const LEISURELY: Span = Span::secs(1);
 const METERED_WITHIN: Span = Span::millis(300);
-/// A detour without flows is kept this long for new ones.
-const KEPT_UNUSED: Span = Span::secs(30);
+/// A detour without flows takes new ones for this long. It is dropped so much later, when the last would have shown.
+const KEPT_UNUSED: Span = Span::secs(26);
+const RETIRED_FOR: Span = Span::secs(4);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Path {
@@ -41,6 +43,8 @@ pub(super) struct Route {
     newborn: PathId,
     /// Until then, a change of topology on one of the paths excuses changes.
     excused_until: Time,
+    /// The hold as the flows have seen it: a repair of the vector ends it only if they are on the vector.
+    held_until: Time,
     rests_until: Time,
     changed: Time,
     baseline_is_final: bool,
@@ -68,6 +72,7 @@ impl Route {
             moved: BTreeMap::new(),
             newborn: PathId::VECTOR,
             excused_until: Time(0),
+            held_until: Time(0),
             rests_until: Time(0),
             changed: Time(0),
             baseline_is_final: true,
@@ -96,8 +101,33 @@ impl Route {
         self.excused_until = self.excused_until.max(until);
     }
 
+    /// A change of topology on a path, whose window ends at `until`, bears on the route only if flows have used the
+    /// path since.
+    fn bears(&self, id: PathId, until: Time) -> bool {
+        !self.has_detours() || self.paths.get(&id).is_some_and(|path| path.used + SETTLING >= until)
+    }
+
+    /// What is left of the vector's window, if that bears on the flows.
+    fn window(&self, node: &Node<'_>) -> Span {
+        let window = node.routes.window(node.now, self.dest);
+        if self.bears(PathId::VECTOR, node.now + window) { window } else { Span::ZERO }
+    }
+
     pub fn excused_for(&self, node: &Node<'_>) -> Span {
-        (self.excused_until - node.now).max(node.routes.window(node.now, self.dest))
+        (self.excused_until - node.now).max(self.window(node))
+    }
+
+    pub fn note_use(&mut self, node: &mut Node<'_>) {
+        for flow in node.flows(self.dest) {
+            self.paths.entry(flow.path).and_modify(|path| path.used = node.now);
+        }
+        if self.paths[&PathId::VECTOR].used == node.now {
+            self.held_until = Time(0);
+        }
+    }
+
+    fn hold_left(&self, node: &Node<'_>) -> Span {
+        node.routes.hold_left(node.now, self.dest).max(self.held_until - node.now)
     }
 
     /// Takes the map's shortest path for the vector's, if that is needed to explain why the route crosses the tunnel.
@@ -115,8 +145,8 @@ impl Route {
     /// Whether the hold forbids leaving a tunnel that is in this state.
     pub fn is_held_on(&self, node: &Node<'_>, hop: &Hop) -> bool {
         match hop.is_overflowing() {
-            _ if node.routes.is_settling(node.now, self.dest) => false,
-            true => node.now >= self.excused_until && node.routes.hold_left(node.now, self.dest) > Span::ZERO,
+            _ if self.window(node) > Span::ZERO => false,
+            true => node.now >= self.excused_until && self.hold_left(node) > Span::ZERO,
             false => self.resting_for(node) > Span::ZERO,
         }
     }
@@ -126,14 +156,14 @@ impl Route {
     /// A tunnel's owner can only guess that its capacity has fallen, or that new flows have filled it. In case it
     /// guessed wrong, a change that it has excused is followed by a whole hold without any but forced ones.
     pub fn resting_for(&self, node: &Node<'_>) -> Span {
-        node.routes.hold_left(node.now, self.dest).max(self.rests_until - node.now)
+        self.hold_left(node).max(self.rests_until - node.now)
     }
 
     /// Takes leave for a change that a full tunnel forces. `grown` says that its owner has excused it.
     pub fn permit_spill(&mut self, node: &mut Node<'_>, grown: bool) -> bool {
-        if !node.routes.is_settling(node.now, self.dest) {
+        if self.window(node) == Span::ZERO {
             if !grown && node.now >= self.excused_until {
-                return node.routes.begin_hold(node.now, self.dest);
+                return node.now >= self.held_until && node.routes.begin_hold(node.now, self.dest);
             }
             self.rests_until = node.now + node.routes.law.hold;
         }
@@ -182,6 +212,7 @@ impl Route {
         let Some(path) = self.paths.get_mut(&id).filter(|path| sent >= path.confirmed) else { return };
         let seen = steps(node.me(), hops);
         let whole = length(&seen).is_finite() && seen.last().is_some_and(|last| last.to == self.dest);
+        let mut bore = false;
         if id == PathId::VECTOR {
             (path.steps, path.hops) = if whole { (seen, hops.to_vec()) } else { Default::default() };
             path.confirmed = sent;
@@ -191,9 +222,12 @@ impl Route {
                 (path.steps, path.hops, path.confirmed) = (seen, hops.to_vec(), sent);
             }
         } else {
-            self.abandon(node, |failed, _| failed == id);
+            bore = self.abandon(node, |failed, _| failed == id);
         }
-        self.excuse(sent + hops.iter().map(|hop| hop.window).max().unwrap_or_default());
+        let until = sent + hops.iter().map(|hop| hop.window).max().unwrap_or_default();
+        if bore || self.bears(id, until) {
+            self.excuse(until);
+        }
         self.choose_newborn(node);
     }
 
@@ -216,15 +250,12 @@ impl Route {
     pub fn expire(&mut self, node: &mut Node<'_>) {
         let now = node.now;
         self.abandon(node, |_, path| now - path.confirmed > CONFIRMED_WITHIN);
-        let flows = node.flows(self.dest);
-        for flow in &flows {
-            self.paths.entry(flow.path).and_modify(|path| path.used = now);
-        }
-        self.retain(node, |_, path| now - path.used < KEPT_UNUSED);
+        self.retain(node, |_, path| now - path.used < KEPT_UNUSED + RETIRED_FOR);
+        self.choose_newborn(node);
     }
 
     /// Puts the flows of failed detours back on the vector. Like any repair, this waits for nobody. False if
-    /// there were none.
+    /// no flow moved.
     fn abandon(&mut self, node: &mut Node<'_>, failed: impl Fn(PathId, &Path) -> bool) -> bool {
         let lost: Vec<_> = self.detours().filter(|&(id, path)| failed(id, path)).collect();
         if lost.is_empty() {
@@ -243,7 +274,7 @@ impl Route {
             node.routes.end_hold(self.dest);
             self.note_change(node);
         }
-        true
+        moved
     }
 
     fn retain(&mut self, node: &mut Node<'_>, keep: impl Fn(PathId, &Path) -> bool) {
@@ -261,7 +292,9 @@ impl Route {
             let delay = if path.steps.is_empty() { vector } else { length(&path.steps) };
             (delay + Metric(path.hops.iter().map(|hop| toll(hop, typical)).sum::<f64>() as u32), *id)
         };
-        self.paths.iter().map(cost).min().map_or(PathId::VECTOR, |cheapest| cheapest.1)
+        let open =
+            |&(&id, path): &(&PathId, &Path)| id == PathId::VECTOR || node.now - path.used < KEPT_UNUSED;
+        self.paths.iter().filter(open).map(cost).min().map_or(PathId::VECTOR, |cheapest| cheapest.1)
     }
 
     fn choose_newborn(&mut self, node: &mut Node<'_>) {
@@ -335,6 +368,7 @@ impl Route {
         let flows = node.flows(self.dest);
         self.paths.iter_mut().for_each(|(&id, path)| path.baseline = carried(&flows, id));
         (self.changed, self.baseline_is_final) = (node.now, false);
+        self.held_until = node.now + node.routes.hold_left(node.now, self.dest);
     }
 }
 

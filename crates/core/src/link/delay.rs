@@ -34,6 +34,8 @@ pub(crate) struct Delay {
     /// The usual change of the round trip between two samples, in microseconds, while neither end fills the link.
     jitter: f64,
     jitter_samples: f64,
+    /// The last outbound difference of stamps, and its usual change, which no queue on the way back can blur.
+    outbound: (u32, f64),
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -64,6 +66,7 @@ impl Delay {
             queues: Recent::default(),
             jitter: 0.0,
             jitter_samples: 4.0,
+            outbound: (outbound, 0.0),
         }
     }
 
@@ -75,6 +78,9 @@ impl Delay {
             self.jitter_samples = (self.jitter_samples + 1.0).min(JITTER_SAMPLES);
             self.jitter += (step.min(4.0 * self.jitter + 1000.0) - self.jitter) / self.jitter_samples;
         }
+        let (last, usual) = self.outbound;
+        let step = f64::from((outbound.wrapping_sub(last) as i32).unsigned_abs()).min(4.0 * usual + 1000.0);
+        self.outbound = (outbound, usual + (step - usual) / self.jitter_samples.min(16.0));
         self.base = self.base.min(rtt);
         self.follow_rise(now, rtt, loaded);
 
@@ -138,7 +144,8 @@ impl Delay {
     /// The latest sample's outbound delay, given its queue. That counts as half the round trip's, unless it differs
     /// by more than the jitter.
     pub fn one_way(&self, queue: Span) -> Span {
-        self.base / 2 + ((self.latest - self.base) / 2).clamp(queue - self.jitter(), queue + self.jitter())
+        let blur = self.jitter().min(Span((3.0 * self.outbound.1) as u64));
+        self.base / 2 + ((self.latest - self.base) / 2).clamp(queue - blur, queue + blur)
     }
 
     /// Also about the mean delay that jitter adds in one direction.

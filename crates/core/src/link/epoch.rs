@@ -161,7 +161,7 @@ impl Epoch {
         capacity: &mut Capacity,
     ) {
         let queue =
-            self.delay.sample(now, rtt, outbound, capacity.is_congested(now) || self.neighbour_saturated);
+            self.delay.sample(now, rtt, outbound, capacity.may_be_full(now) || self.neighbour_saturated);
         capacity.hear_echo(now, capacity::Sample { departure, echo, queue, overrun }, rtt);
         let met = Met {
             left: departure.at,
@@ -169,7 +169,7 @@ impl Epoch {
             least: self.delay.base() / 2,
             delay: self.delay.one_way(queue),
             jitter: self.delay.jitter(),
-            full: capacity.is_congested(now),
+            full: capacity.may_be_full(now),
         };
         self.cost.sample(now, met);
     }

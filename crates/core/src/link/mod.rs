@@ -255,7 +255,7 @@ impl Link {
         if let Some(hello) = &mut hello {
             hello.patience = epoch.liveness.promise(now, self.health.feared_loss());
             hello.deaf = epoch.liveness.is_deaf();
-            hello.saturated = self.capacity.is_congested(now);
+            hello.saturated = self.capacity.may_be_full(now);
             epoch.hello_leaves(now, meter.sent(id), &self.capacity);
             packet.greeting = greeting.filter(|_| !epoch.confirmed);
         } else {

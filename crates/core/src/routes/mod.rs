@@ -59,6 +59,8 @@ struct Dest {
     /// Until when the route may change freely, and until when it may only take a better next hop.
     settle_until: Time,
     invited_until: Time,
+    /// The links that made those offers, by [`bit`].
+    inviters: u32,
     hold_until: Time,
     /// Sweeps since the route was lost, and when the first of them found the retraction sent everywhere.
     sweeps_lost: u8,
@@ -71,6 +73,11 @@ struct Dest {
     record_wanted: bool,
 }
 
+/// A link's place in a small set. Links that share one pass for each other.
+fn bit(link: LinkId) -> u32 {
+    1 << (link.0 % 32)
+}
+
 impl Dest {
     fn new(id: NodeId) -> Self {
         Self {
@@ -81,6 +88,7 @@ impl Dest {
             label: Label::UNSET,
             settle_until: Time(0),
             invited_until: Time(0),
+            inviters: 0,
             hold_until: Time(0),
             sweeps_lost: 0,
             retracted_by: Time::NEVER,
@@ -346,7 +354,13 @@ impl Routes {
         if !dest.metric.is_finite() || self.table.next_hop(dest.id) == Some(link) {
             dest.settle_until = dest.settle_until.max(until);
         } else if offered < dest.metric {
-            dest.invited_until = dest.invited_until.max(until);
+            if until >= dest.invited_until + SETTLING / 2 {
+                dest.inviters = 0;
+            }
+            if until + SETTLING / 2 > dest.invited_until {
+                (dest.invited_until, dest.inviters) =
+                    (dest.invited_until.max(until), dest.inviters | bit(link));
+            }
         } else {
             return;
         }

@@ -1,6 +1,6 @@
 //! Repairs a destination's next hop, and decides what to announce about it.
 
-use super::{Dest, Haste, Routes, Slot};
+use super::{Dest, Haste, Routes, Slot, bit};
 use crate::link::{FAILED, LAST_RESORT};
 use crate::{Cause, Event, Label, LinkId, Metric, NodeId, Repair, Span, Time};
 
@@ -74,12 +74,15 @@ impl Routes {
 
     /// Whether the next hop may change without spending the hold. Leaving a failed path is a repair, however late.
     pub fn may_settle(&self, now: Time, dest: NodeId) -> bool {
-        let has_failed =
-            self.metric(dest) > FAILED && self.better(dest).is_some_and(|(_, gain)| gain > FAILED);
-        has_failed
-            || self
-                .slot(dest)
-                .is_some_and(|slot| now < self.dests[slot].settle_until.max(self.dests[slot].invited_until))
+        let Some(slot) = self.slot(dest) else { return false };
+        let Dest { settle_until, invited_until, inviters, hold_until, metric, .. } = self.dests[slot];
+        // A route that a failure displaced has no hold. Any other has no proof that an invitation concerns it.
+        let invites = |(best, gain): (Candidate, Metric)| {
+            inviters & bit(best.link) != 0 && (now >= hold_until || spans_last_resort(gain))
+        };
+        now < settle_until
+            || now < invited_until && self.better(dest).is_some_and(invites)
+            || metric > FAILED && self.better(dest).is_some_and(|(_, gain)| gain > FAILED)
     }
 
     /// How long the hold forbids another next hop.
@@ -118,8 +121,8 @@ impl Routes {
 
     fn install(&mut self, slot: Slot, link: Option<LinkId>, cause: Cause) {
         let Dest { id: dest, settle_until, invited_until, .. } = self.dests[slot];
-        self.dests[slot].settle_until = settle_until.max(invited_until);
         if cause != Cause::Better {
+            self.dests[slot].settle_until = settle_until.max(invited_until);
             self.end_hold(dest);
         }
         self.table.set_next_hop(dest, link);

@@ -8,7 +8,7 @@ use neap_core::wire::{
 use neap_core::{Edition, Label, LinkId, MAX_PREFIXES, Metric, NodeId, Span};
 
 use crate::dice::Dice;
-use crate::net::{MOST_BYTES_A_SECOND, MOST_CARS_A_SECOND, Net, id, record};
+use crate::net::{MOST_BYTES_A_SECOND, Net, id, record};
 use crate::puppet::{PUPPET, Puppet, update};
 use crate::reparse::segment_bytes;
 
@@ -300,26 +300,13 @@ fn a_flood_of_subscriptions_and_endless_lists_is_absorbed() {
 }
 
 #[test]
-fn claims_with_false_train_reports_buy_one_train_each_at_most() {
-    let ((mut net, mut puppet), claims) = (victim(), 6);
-    for ticket in 0..claims {
-        let before = net.tunnel(puppet.end).cars;
-        let claim = Purpose::Reserve(Claim { class: Class::Steady, rate: 1e9, ..SLIGHT });
-        let back_to_the_puppet = probe(PUPPET, ticket, claim, vec![puppet.end.1]);
-        let report = |rate| Message::TrainReport(Reach { least: rate, most: rate });
-        puppet.say(&mut net, [Message::Probe(back_to_the_puppet.into()), report(1e12), report(0.0)]);
-        puppet.run(&mut net, 700);
-        assert!(net.tunnel(puppet.end).cars - before <= MOST_CARS_A_SECOND);
-    }
-    assert_recovers(net, &puppet, 10_000);
-}
-
-#[test]
 fn a_flood_of_train_reports_buys_no_trains() {
     flood(|net, puppet, count| {
         if count % 700 == 0 {
+            let claim = Purpose::Reserve(Claim { class: Class::Steady, rate: 1e9, ..SLIGHT });
+            let back_to_the_puppet = probe(PUPPET, count as u16, claim, vec![puppet.end.1]);
             let report = |rate| Message::TrainReport(Reach { least: rate, most: rate });
-            puppet.say(net, [report(1e12), report(0.0)]);
+            puppet.say(net, [Message::Probe(back_to_the_puppet.into()), report(1e12), report(0.0)]);
         }
         assert_eq!(net.tunnel(puppet.end).cars, 0);
     });

@@ -117,6 +117,8 @@ fn a_full_tunnel_excuses_a_change_only_if_new_flows_have_added_a_twentieth() {
     assert_eq!(grown(91.0, [old, (5.0, 15, 200)], SLOWER), (0, 1), "before the last change");
     assert_eq!(grown(91.0, [(1.0, 0, 30), new], SLOWER), (0, 1), "another flow ended");
     assert_eq!(grown(91.0, [old, new], FAST), (0, 1), "routing moved it there");
+    assert_eq!(grown(86.0, [old, (5.0, 35, 200)], SLOWER), (1, 0), "it was full for an instant");
+    assert_eq!(grown(84.0, [old, (5.0, 35, 200)], SLOWER), (0, 1), "not even for an instant");
 }
 
 #[test]

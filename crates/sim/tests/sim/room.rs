@@ -209,3 +209,27 @@ fn a_spill_uses_a_neighbour_that_routes_through_its_source() {
         assert!(report.last_minute.excess_ms.max < 20.0 && report.last_minute.loss == 0.0, "{report}");
     }
 }
+
+#[test]
+fn limited_copies_leave_two_full_tunnels_for_an_idle_larger_one() {
+    let mut tunnels = vec![sized("a", "z", 10, 100)];
+    for (via, half_ms, rate_mbit) in [("b", 6, 100), ("c", 9, 1000)] {
+        tunnels.extend([sized("a", via, half_ms, rate_mbit), sized(via, "z", half_ms, rate_mbit)]);
+    }
+    let report = run(&scenario(200, tunnels.into(), vec![bulk("a", "z", 35); 6].into(), json!([])));
+    assert!(report.last_minute.bulk_mbit > 207.0 && report.last_minute.moves == 0, "{report}");
+}
+
+#[test]
+fn when_a_ring_heals_all_flows_are_on_the_short_way_within_ten_seconds() {
+    let name = |index: usize| format!("n{}", index % 60);
+    let tunnels: Vec<_> = (0..60).map(|index| sized(&name(index), &name(index + 1), 2, 1000)).collect();
+    let pairs = (0..60).flat_map(|from| [3, 14, 29, 31, 50].map(|ahead| (name(from), name(from + ahead))));
+    let flows: Vec<_> = pairs.map(|(from, to)| flow(&from, &to, 1.0)).collect();
+    let events = json!([
+        {"at_s": 20, "do": "cut", "a": "n0", "b": "n1"},
+        {"at_s": 40, "do": "mend", "a": "n0", "b": "n1"},
+    ]);
+    let report = run(&scenario(110, tunnels.into(), flows.into(), events));
+    assert!(report.last_minute.excess_ms.max < 1.0 && report.last_minute.moves == 0, "{report}");
+}

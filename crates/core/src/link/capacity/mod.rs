@@ -43,7 +43,7 @@ pub use usage::{UplinkId, Usage};
 
 use self::bottleneck::Bottleneck;
 use self::detector::{Detector, ENOUGH_PACKETS};
-use self::estimate::{GAIN, Limit};
+use self::estimate::{ALIKE, GAIN, Limit};
 use self::interval::Interval;
 use self::load::{Load, LoadMeter};
 use self::schedule::Schedule;
@@ -169,6 +169,14 @@ impl Capacity {
     /// Whether our own load may be what makes the tunnel queue or lose just now.
     pub fn is_congested(&self, now: Time) -> bool {
         self.bottleneck.is_congested(now) || now < self.bottleneck.growing_until
+    }
+
+    /// The same, or it takes about all that other people's traffic leaves, so that any queue is its doing.
+    pub fn may_be_full(&self, now: Time) -> bool {
+        let taken = |limit: Limit| {
+            limit.is_shared() && limit.available > 0.0 && ALIKE * self.meter.load.offered() > limit.available
+        };
+        self.is_congested(now) || self.bottleneck.limit.is_some_and(taken)
     }
 
     /// Whether that is being found out, by sending less.

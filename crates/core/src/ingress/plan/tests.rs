@@ -1,0 +1,89 @@
+//! Node 1 reaches node 9 by three roads of two tunnels each, of 10, 12 and 40 ms. Only their first tunnels are reported.
+
+use super::*;
+use crate::wire::Adjacency;
+use crate::{LinkId, Time};
+
+const ROADS: [u32; 3] = [10_000, 12_000, 40_000];
+const DEST: NodeId = NodeId(9);
+
+fn first(road: u16) -> Step {
+    Step {
+        tunnel: (NodeId(1), LinkId(road)),
+        to: NodeId(2 + road),
+        cost: Metric(ROADS[usize::from(road)] / 2),
+    }
+}
+
+fn road(road: u16) -> Vec<Step> {
+    vec![first(road), Step { tunnel: (first(road).to, LinkId(0)), to: DEST, ..first(road) }]
+}
+
+/// A tunnel of 100 MB/s with this much firm load.
+fn loaded(road: u16, firm: Rate) -> Hop {
+    let (Step { to, cost, .. }, dead) = (first(road), Hop::dead(NodeId(1), LinkId(road)));
+    Hop { to, cost, capacity: 100e6, measured: true, firm: firm * 1e6, ..dead }
+}
+
+/// The rate of each flow that `plan` moves, the road that it takes, and whether it is pressing.
+fn moves(
+    hops: [Hop; 3],
+    (on, rates, elastic): (u16, &[Rate], bool),
+    plan: impl FnOnce(&mut Planner<'_>),
+) -> Vec<(Rate, u16, bool)> {
+    let adjacency = |step: &Step| Adjacency { link: step.tunnel.1, to: step.to, cost: step.cost };
+    let mut lists: BTreeMap<_, Vec<_>> = BTreeMap::new();
+    (0..3).flat_map(road).for_each(|step| lists.entry(step.tunnel.0).or_default().push(adjacency(&step)));
+    let graph = Graph::new(NodeId(1), lists.iter().map(|(&node, list)| (node, &list[..])));
+    let mut reports = Reports::default();
+    hops.into_iter().for_each(|hop| reports.learn(Time(0), NodeId(1), hop));
+    let paths = BTreeMap::from([(PathId::VECTOR, road(on))]);
+    let flow =
+        |(id, rate)| Flow { dest: DEST, id: FlowId(id), path: PathId::VECTOR, rate: rate * 1e6, elastic };
+    let mut planner = Planner::new((&graph, &reports), DEST, &paths, (0..).zip(rates).map(flow));
+    plan(&mut planner);
+    planner.moves.iter().map(|it| (it.flow.rate / 1e6, it.to[0].tunnel.1.0, it.pressing)).collect()
+}
+
+fn shed(firm: [Rate; 3], rates: &[Rate], wanted: Rate, most_harm: f64) -> Vec<(Rate, u16, bool)> {
+    let hops = [0, 1, 2].map(|road| loaded(road, firm[usize::from(road)]));
+    moves(hops, (0, rates, false), |it| it.shed([(first(0).tunnel, (wanted * 1e6, most_harm))].into()))
+}
+
+#[test]
+fn the_heaviest_flows_leave_by_the_nearest_road_with_room_until_enough_has_gone() {
+    let moves = shed([110.0, 70.0, 0.0], &[12.0, 8.0, 4.0, 1.0], 23.0, f64::INFINITY);
+    assert_eq!(moves, [(12.0, 1, false), (8.0, 2, false), (4.0, 1, false)]);
+}
+
+#[test]
+fn a_flow_stays_rather_than_take_more_harm_than_its_tunnel_allows() {
+    // The far road costs 3,000 µs for each MB/s of this flow.
+    let with = |most_harm| shed([95.0, 87.0, 0.0], &[10.0], 8.0, most_harm).len();
+    assert_eq!([with(2_900.0), with(3_100.0)], [0, 1]);
+}
+
+#[test]
+fn only_traffic_that_is_being_lost_fills_another_tunnel_to_the_brim() {
+    let from = |firm| shed([firm, 85.0, 95.0], &[10.0], 8.0, f64::INFINITY);
+    assert_eq!([from(95.0), from(105.0)], [vec![], vec![(10.0, 1, true)]]);
+}
+
+#[test]
+fn the_lightest_flows_take_a_shortcut_first_and_may_outbid_a_low_price() {
+    let at_price = |price| {
+        let hops = [Hop { price, ..loaded(0, 84.0) }, loaded(1, 99.0), loaded(2, 20.0)];
+        moves(hops, (2, &[12.0, 5.0, 2.0], false), |it| it.shorten())
+    };
+    assert_eq!(at_price(1e6), [(2.0, 0, false)]);
+    assert_eq!(at_price(100.0), [(2.0, 0, false), (5.0, 0, false)]);
+}
+
+#[test]
+fn bulk_leaves_a_crowded_tunnel_for_a_near_road_but_not_for_a_far_one() {
+    let beside = |firm| {
+        let hops = [Hop { bulk: 99e6, bulk_flows: 3, ..loaded(0, 1.0) }, loaded(1, firm), loaded(2, 0.0)];
+        moves(hops, (0, &[33.0], true), |it| it.spread([(first(0).tunnel, 99e6)].into()))
+    };
+    assert_eq!([beside(0.0), beside(95.0)], [vec![(33.0, 1, false)], vec![]]);
+}
