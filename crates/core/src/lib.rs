@@ -5,6 +5,7 @@
 //! puts our own flows on detours, and [`Table`] forwards packets.
 
 mod admission;
+mod census;
 mod event;
 mod gate;
 mod ingress;
@@ -23,6 +24,7 @@ mod units;
 mod view;
 pub mod wire;
 
+pub use census::{Answers, Labels};
 pub use event::{Cause, Condition, DownReason, Event};
 pub use label::Label;
 #[cfg(feature = "sabotage")]

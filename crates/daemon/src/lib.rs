@@ -19,6 +19,7 @@ pub mod history;
 mod inbox;
 mod kernel;
 pub mod log;
+pub mod map;
 mod node;
 mod run;
 mod secure;

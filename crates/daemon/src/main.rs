@@ -1,5 +1,7 @@
 //! The `neap` command.
 
+mod map_command;
+
 use std::fmt::Display;
 use std::io::{self, Write};
 use std::path::PathBuf;
@@ -48,6 +50,8 @@ enum Command {
     },
     /// Show what happened to this node's routes and tunnels
     History(HistoryArgs),
+    /// Show every node and tunnel of the fleet, with their present load and loss
+    Map(map_command::Args),
     /// Print the Prometheus metrics
     Metrics(Socket),
     /// Read the configuration again; a bad one leaves the running one in force
@@ -252,6 +256,7 @@ fn execute(command: Command) -> anyhow::Result<()> {
         Command::Routes(query) => query.show(&Request::Routes, |routes: Vec<_>| tables::routes(&routes)),
         Command::Why { destination, local, query } => why(&destination, local, &query),
         Command::History(args) => history(args),
+        Command::Map(args) => map_command::map(&args),
         Command::Metrics(socket) => {
             print(&metrics::render(&socket.ask(&Request::Status)?, &socket.ask::<Vec<_>>(&Request::Peers)?))
         }

@@ -14,7 +14,7 @@ use crate::control::{
 use crate::text::{self, Plain};
 
 /// A heading that starts with `>` is of a column of numbers, which are aligned to the right.
-fn table<const N: usize>(headings: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
+pub fn table<const N: usize>(headings: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
     let mut table = Table::new();
     table.load_style(presets::NOTHING);
     table.add_row(headings.map(|heading| heading.trim_start_matches('>')));
@@ -28,7 +28,7 @@ fn table<const N: usize>(headings: [&str; N], rows: impl IntoIterator<Item = [St
     table.trim_fmt()
 }
 
-fn or_dash(text: Option<String>) -> String {
+pub(crate) fn or_dash(text: Option<String>) -> String {
     text.filter(|text| !text.is_empty()).unwrap_or_else(|| "-".into())
 }
 
@@ -36,11 +36,11 @@ fn joined(items: impl IntoIterator<Item = String>) -> String {
     or_dash(Some(items.into_iter().collect::<Vec<_>>().join(", ")))
 }
 
-fn millis(ms: Option<f64>) -> String {
+pub(crate) fn millis(ms: Option<f64>) -> String {
     or_dash(ms.map(|ms| format!("{ms:.2} ms")))
 }
 
-fn mbit(mbit: Option<f64>) -> String {
+pub(crate) fn mbit(mbit: Option<f64>) -> String {
     or_dash(mbit.map(|mbit| format!("{mbit:.1} Mbit/s")))
 }
 

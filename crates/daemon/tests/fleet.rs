@@ -47,6 +47,7 @@ name = "fra-01"
 id = 1
 addresses = ["fd00:7e::1/64", "10.126.0.1/16"]
 announce = ["192.168.7.0/24"]
+site = "fra"
 state_dir = "/var/lib/neap"
 
 [[peer]]
@@ -216,7 +217,7 @@ fn the_files_of_the_last_release_open_whole() {
     assert_eq!(fs::read_to_string(desk.path("fleet.toml.ids")).unwrap(), read("fleet.toml.ids"));
     for (node, old) in nodes.iter().zip(&before) {
         let new = desk.config(node);
-        assert_eq!(new.changes_from(old).unwrap(), ["changed may_announce"]);
+        assert_eq!(new.changes_from(old).unwrap(), ["changed site", "changed may_announce"]);
         let accepts = |other: &Config| {
             other.record().prefixes.iter().all(|&it| new.filter.check_from(other.id, it).is_ok())
         };

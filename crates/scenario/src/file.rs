@@ -81,6 +81,8 @@ pub struct TunnelEntry {
     pub delay_ms: f64,
     pub delay_back_ms: Option<f64>,
     pub rate_mbit: f64,
+    /// The rate was never measured.
+    pub guessed: Option<bool>,
     pub buffer_ms: Option<f64>,
     pub jitter_ms: Option<f64>,
     pub loss: Option<f64>,

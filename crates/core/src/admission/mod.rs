@@ -20,6 +20,7 @@ use smallvec::SmallVec;
 use self::account::Account;
 use self::relay::Watchers;
 pub(crate) use self::relay::has_jumped;
+pub(crate) use self::room::FILL;
 use self::shedding::Shedding;
 use crate::link::uplink_usage;
 use crate::node::Node;

@@ -29,6 +29,9 @@ const SMALL_GAP: Span = Span::millis(30);
 /// Probes and notices gather only for this long. An overload waits for them, hop after hop.
 const AWAITED_GAP: Span = Span::millis(12);
 
+/// What segments that can wait leave unused of each burst: 12 kB, or two part-filled segments.
+const SPARE: Span = Span::millis(60);
+
 /// What the link's condition says about timing.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Timing {
@@ -87,6 +90,12 @@ impl Sender {
 
     fn judge_budget(&mut self, now: Time, timing: Timing) {
         if timing.flooded { self.budget.rest() } else { self.budget.judge(now, timing.rtt, timing.queue) }
+    }
+
+    /// When a segment that can wait may be sent. It leaves a quarter of the window, and part of each burst, for those that cannot.
+    pub fn spare_at(&self) -> Time {
+        let opens = (self.budget.opens() + SPARE).max(self.small_opens + SPARE);
+        if self.unacked.len() < WINDOW * 3 / 4 { opens } else { Time::NEVER }
     }
 
     pub fn retry_due(&self) -> Time {

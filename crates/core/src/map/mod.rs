@@ -72,7 +72,7 @@ fn is_alike(old: &[Adjacency], new: &[Adjacency]) -> bool {
 }
 
 impl Map {
-    fn list(&self, node: NodeId) -> Option<&[Adjacency]> {
+    pub fn list(&self, node: NodeId) -> Option<&[Adjacency]> {
         self.origins.get(&node)?.list.as_deref()
     }
 

@@ -1,6 +1,7 @@
 //! One node's protocol state, and the contract with the host that runs it.
 
 mod capacity;
+mod census;
 mod detours;
 #[cfg(feature = "sabotage")]
 mod exposed;
@@ -12,6 +13,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use self::detours::Traffic;
+use crate::census::Registrar;
 use crate::link::{Epoch, Grace, HostDelay, Link, MOST_PATIENCE, TICK, Uplinks, Written};
 use crate::node::Desk;
 use crate::routes::Routes;
@@ -32,6 +34,7 @@ pub struct Router {
     routes: Routes,
     traffic: Traffic,
     desk: Desk,
+    registrar: Registrar,
     rng: ChaCha8Rng,
     next_tick: Time,
     next_hello: Time,
@@ -79,6 +82,7 @@ impl Router {
             routes: Routes::new(id, law),
             traffic: Traffic::default(),
             desk: Desk::default(),
+            registrar: Registrar::default(),
             rng,
             next_tick: first_hello,
             next_hello: first_hello,
@@ -143,6 +147,7 @@ impl Router {
     pub fn remove_link(&mut self, now: Time, link: LinkId) {
         self.end_epoch(now, link, DownReason::Closed);
         self.uplinks.forget(link, &mut self.links);
+        self.registrar.former.remove(&link);
         self.links_in_use -= usize::from(self.links.get_mut(link.index()).and_then(Option::take).is_some());
         // No route may name the link by the time that its number is used again.
         self.routes.choose(now);
@@ -234,6 +239,7 @@ impl Router {
         };
         self.routes.link_down(id, since);
         self.traffic.ingress.cx.map.link_down(id);
+        self.registrar.link_down(id, epoch.port.neighbour);
         self.routes.counters.link_downs += 1;
         self.routes.events.push_back(Event::LinkDown { link: id, neighbour: epoch.port.neighbour, reason });
         // After a stall, greetings that waited in the socket may begin an epoch before the old ones are seen to end.
@@ -258,15 +264,23 @@ impl Router {
             return None;
         }
         let me = (self.routes.me(), self.asked_grace(now));
-        let Self { links, routes, cursor: (index, earliest), .. } = self;
+        let Self { links, routes, registrar, cursor: (index, earliest), .. } = self;
         while let Some(link) = links.get_mut(*index) {
             let id = LinkId(*index as u16);
             if let Some(link) = link {
                 let awaited = routes.is_mail_awaited(id);
-                let due = link.due(routes.mail_due(id), awaited);
+                let epoch = link.epoch.as_ref().filter(|_| registrar.has_mail(id));
+                let census_due = epoch.map_or(Time::NEVER, |epoch| epoch.sender.spare_at());
+                let due = link.due(routes.mail_due(id).min(census_due), awaited);
                 if due <= now {
-                    let written =
-                        link.transmit(now, me, (id, meter), (awaited, || routes.take_mail(now, id)), out);
+                    let mail = || {
+                        let mut mail = routes.take_mail(now, id);
+                        if census_due <= now {
+                            registrar.fill(id, &mut mail);
+                        }
+                        mail
+                    };
+                    let written = link.transmit(now, me, (id, meter), (awaited, mail), out);
                     routes.counters.retransmissions += u64::from(written == Written::Retransmission);
                     routes.counters.padding_sent += u64::from(written == Written::Padding);
                     routes.counters.control_packets_sent += 1;
@@ -290,7 +304,7 @@ impl Router {
         if self.routes.is_unsettled() || !self.desk.inbox.is_empty() {
             Time(0)
         } else {
-            self.next_tick.min(self.send_due).min(self.traffic.deadline())
+            self.next_tick.min(self.send_due).min(self.traffic.deadline()).min(self.registrar.deadline())
         }
     }
 

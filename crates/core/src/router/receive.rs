@@ -120,6 +120,7 @@ impl Router {
             Message::Subscribe { node, digest } => traffic.ingress.cx.map.hear_subscription(id, node, digest),
             Message::Map(part) => traffic.ingress.cx.map.hear_part(routes, id, part),
             Message::Probe(_) | Message::Notice(_) => desk.inbox.push_back((Some(id), message)),
+            Message::Census(message) => self.registrar.hear(now, routes, *message),
             Message::EndOfTable | Message::TrainReport(_) => {
                 let Some(link) = &mut links[id.index()] else { return };
                 let Some(epoch) = &mut link.epoch else { return };

@@ -34,6 +34,9 @@ impl Router {
             traffic.advance(&mut node);
             self.stir();
         }
+        if now >= self.registrar.deadline() {
+            self.tend_census(now, meter);
+        }
         if !self.routes.table.transit && self.gate_may_open(now) {
             self.routes.set_transit(now, true);
             self.stir();

@@ -11,7 +11,7 @@ use crate::wire::{MAX_SEGMENT, Message};
 const MOST_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Debug, Default)]
-pub(super) struct Mailbag {
+pub(crate) struct Mailbag {
     bytes: VecDeque<u8>,
     lengths: VecDeque<u16>,
 }

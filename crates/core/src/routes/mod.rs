@@ -17,6 +17,7 @@ mod sweep;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
+pub(crate) use self::mailbag::Mailbag;
 pub(crate) use outbox::{Haste, SlotSet};
 pub(crate) use select::{margin, spans_last_resort};
 

@@ -4,6 +4,7 @@ use std::net::IpAddr;
 
 use ipnet::IpNet;
 
+use super::census::Census;
 use super::codec::{Decoded, Malformed, Reader, Writer};
 use super::map::MapPart;
 use super::notice::Notice;
@@ -22,6 +23,7 @@ const SUBSCRIBE: u8 = 16;
 const MAP: u8 = 17;
 const PROBE: u8 = 18;
 const NOTICE: u8 = 19;
+const CENSUS: u8 = 24;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Message {
@@ -45,6 +47,7 @@ pub enum Message {
     Map(MapPart),
     Probe(Box<Probe>),
     Notice(Box<Notice>),
+    Census(Box<Census>),
 }
 
 /// The least and the most that a link can carry, by how a train and the data among it arrived.
@@ -217,6 +220,7 @@ impl Message {
             Self::Map(part) => out.item(MAP, |out| part.encode(out)),
             Self::Probe(probe) => out.item(PROBE, |out| probe.encode(out)),
             Self::Notice(notice) => out.item(NOTICE, |out| notice.encode(out)),
+            Self::Census(census) => out.item(CENSUS, |out| census.encode(out)),
             Self::TrainReport(Reach { least, most }) => out.item(TRAIN_REPORT, |out| {
                 out.varint(*least as u64);
                 out.varint(if most.is_finite() { (*most as u64).saturating_add(1) } else { 0 });
@@ -255,6 +259,7 @@ impl Message {
                 MAP => into.push(Self::Map(MapPart::decode(&mut body)?)),
                 PROBE => into.extend(Probe::decode(&mut body)?.map(|probe| Self::Probe(probe.into()))),
                 NOTICE => into.extend(Notice::decode(&mut body)?.map(|notice| Self::Notice(notice.into()))),
+                CENSUS => into.push(Self::Census(Census::decode(&mut body)?.into())),
                 TRAIN_REPORT => {
                     let least = body.varint::<u64>()? as Rate;
                     let most = if body.is_empty() { 0 } else { body.varint::<u64>()? };

@@ -1,5 +1,6 @@
 //! The format of control packets. Decoding only validates: nothing here changes protocol state.
 
+mod census;
 mod codec;
 mod fields;
 mod map;
@@ -9,6 +10,7 @@ mod packet;
 mod padding;
 mod probe;
 
+pub use census::{Census, CensusBody, FlowGroup, NodeFacts, TunnelFacts, TunnelReading, TunnelState};
 pub use codec::Malformed;
 pub use fields::MAX_HOPS;
 pub use map::{Adjacency, MapPart};

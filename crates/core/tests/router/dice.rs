@@ -4,10 +4,11 @@ use std::net::IpAddr;
 
 use ipnet::IpNet;
 use neap_core::wire::{
-    Ack, Adjacency, Body, Car, Claim, Class, Detail, Echo, Growth, Hello, Hop, Lot, MAX_HOPS, MapPart,
-    Message, Notice, Offer, Packet, Probe, Purpose, Reach, RecordPart, Release, Request, Update,
+    Ack, Adjacency, Body, Car, Census, CensusBody, Claim, Class, Detail, Echo, FlowGroup, Growth, Hello, Hop,
+    Lot, MAX_HOPS, MapPart, Message, NodeFacts, Notice, Offer, Packet, Probe, Purpose, Reach, RecordPart,
+    Release, Request, TunnelFacts, TunnelReading, TunnelState, Update,
 };
-use neap_core::{Edition, Label, LinkId, MAX_NAME, Metric, NodeId, Rate, Roles, Span};
+use neap_core::{Condition, Edition, Label, LinkId, MAX_NAME, Metric, NodeId, Rate, Roles, Span};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -180,6 +181,55 @@ impl Dice {
         let roles =
             self.maybe(|it| Roles { addresses: it.up_to(65_535) as u16, suspended: it.below(2) == 1 });
         RecordPart { node: self.node(), edition: Edition(self.u32()), name, offset, total, prefixes, roles }
+    }
+
+    fn tunnel_facts(&mut self) -> TunnelFacts {
+        let reading = self.maybe(|it| TunnelReading {
+            condition: [Condition::Sound, Condition::Lossy, Condition::Suspended][it.below(3) as usize],
+            drained: it.flag(),
+            shunned: it.flag(),
+            full: it.flag(),
+            distance: Metric(it.u32()),
+            queue: Span(10) * it.u32().into(),
+            loss: it.up_to(10_000) as f64 / 1e4,
+            load: it.rate(),
+            capacity: it.rate(),
+            measured: it.flag(),
+            uplink: it.maybe(Self::link),
+        });
+        let down = TunnelState::Down("p".repeat(self.up_to(MAX_NAME as u64) as usize));
+        TunnelFacts {
+            link: self.link(),
+            to: self.maybe(Self::node),
+            state: reading.map_or(down, TunnelState::Up),
+        }
+    }
+
+    /// It fits a segment.
+    pub fn census(&mut self) -> Census {
+        let facts = self.maybe(|it| NodeFacts {
+            site: "s".repeat(it.up_to(MAX_NAME as u64) as usize),
+            drained: it.flag(),
+            host_delay: Span(10) * it.u32().into(),
+            tunnels: it.list(7, Self::tunnel_facts),
+            flows: it.list(MAX_HOPS, |it| FlowGroup {
+                dest: it.node(),
+                elastic: it.flag(),
+                flows: it.u16(),
+                rate: it.rate(),
+            }),
+        });
+        let body = match facts {
+            Some(facts) => CensusBody::Answer { part: self.u16(), last: self.flag(), facts },
+            None => CensusBody::Question { flows: self.flag() },
+        };
+        Census {
+            from: self.node(),
+            to: self.node(),
+            hops_left: self.up_to(255) as u8,
+            ticket: self.u16(),
+            body,
+        }
     }
 
     pub fn message(&mut self) -> Message {

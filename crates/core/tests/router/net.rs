@@ -4,8 +4,8 @@ use std::collections::BTreeMap;
 
 use neap_core::wire::{OUTER_HEADERS, Packet, Padding};
 use neap_core::{
-    Arrival, Count, Event, Flow, FlowId, LinkId, LinkView, MAX_CONTROL_PACKET, Meter, NodeId, PathId, Record,
-    Router, Sender, Span, Time, Verdict, is_control,
+    Answers, Arrival, Count, Event, Flow, FlowId, LinkId, LinkView, MAX_CONTROL_PACKET, Meter, NodeId,
+    PathId, Record, Router, Sender, Span, Time, Verdict, is_control,
 };
 
 /// No honest burst comes near this, so more packets at one instant mean an endless loop.
@@ -51,7 +51,7 @@ impl Tunnel {
 pub struct Plane {
     pub tunnels: Vec<Tunnel>,
     /// What a busy node says that it sends, and relays on every link.
-    flows: Vec<Flow>,
+    pub flows: Vec<Flow>,
     senders: Vec<Sender>,
 }
 
@@ -113,15 +113,8 @@ impl Net {
 
     pub fn starting_at(now: Time, tunnels: &[(usize, usize, u64)]) -> Self {
         let mut net = Self { now, nodes: Vec::new(), busy: false, flights: BTreeMap::new(), starts: 0 };
-        for node in 0..=tunnels.iter().map(|&(a, b, _)| a.max(b)).max().unwrap_or(0) {
-            let router = net.start(node, id(node));
-            net.nodes.push(Node {
-                router,
-                plane: Plane::default(),
-                events: Vec::new(),
-                stopped: false,
-                stirred: true,
-            });
+        for _ in 0..=tunnels.iter().map(|&(a, b, _)| a.max(b)).max().unwrap_or(0) {
+            net.add_node();
         }
         for &(a, b, delay_ms) in tunnels {
             net.join(a, b, delay_ms);
@@ -135,6 +128,19 @@ impl Net {
         net.run(10_000);
         net.assert_routed();
         net
+    }
+
+    pub fn add_node(&mut self) -> usize {
+        let node = self.nodes.len();
+        let router = self.start(node, id(node));
+        self.nodes.push(Node {
+            router,
+            plane: Plane::default(),
+            events: Vec::new(),
+            stopped: false,
+            stirred: true,
+        });
+        node
     }
 
     fn start(&mut self, node: usize, id: NodeId) -> Router {
@@ -262,6 +268,24 @@ impl Net {
         while !done(self) {
             assert!(self.now < limit, "not within {ms} ms");
             self.step();
+        }
+    }
+
+    pub fn poll_census(&mut self, node: usize) -> Option<Answers> {
+        let Node { router, plane, .. } = &mut self.nodes[node];
+        router.poll_census(self.now, plane)
+    }
+
+    /// The answers to a census, and how long they took.
+    pub fn census(&mut self, node: usize, flows: bool) -> (Answers, Span) {
+        let began = self.now;
+        self.nodes[node].router.start_census(began, flows);
+        loop {
+            self.step();
+            if let Some(answers) = self.poll_census(node) {
+                return (answers, self.now - began);
+            }
+            assert!(self.now - began < Span::secs(12), "the census does not end");
         }
     }
 

@@ -1,13 +1,14 @@
 //! Pins the wire format with literal bytes, round trips and random input.
 
 use neap_core::wire::{
-    Ack, Adjacency, Body, Car, Claim, Class, Detail, Echo, Greeting, Growth, Hello, Hop, Lot, MAX_HOPS,
-    MAX_SEGMENT, Malformed, MapPart, Message, Notice, Offer, Packet, Padding, Probe, Purpose, Reach,
-    RecordPart, Release, Request, Segment, Update,
+    Ack, Adjacency, Body, Car, Census, CensusBody, Claim, Class, Detail, Echo, FlowGroup, Greeting, Growth,
+    Hello, Hop, Lot, MAX_HOPS, MAX_SEGMENT, Malformed, MapPart, Message, NodeFacts, Notice, Offer, Packet,
+    Padding, Probe, Purpose, Reach, RecordPart, Release, Request, Segment, TunnelFacts, TunnelReading,
+    TunnelState, Update,
 };
 use neap_core::{
-    Edition, EpochTag, Label, LinkId, MAX_CONTROL_PACKET, MAX_NAME, Metric, NodeId, Roles, Span, can_wait,
-    is_control,
+    Condition, Edition, EpochTag, Label, LinkId, MAX_CONTROL_PACKET, MAX_NAME, Metric, NodeId, Roles, Span,
+    can_wait, is_control,
 };
 use proptest::prelude::*;
 
@@ -67,6 +68,31 @@ fn probe(purpose: Purpose) -> Probe {
 
 fn notice(body: Body) -> Message {
     Message::Notice(Notice { from: NodeId(9), to: NODE, hops_left: 64, body }.into())
+}
+
+fn census(body: CensusBody) -> Message {
+    Message::Census(Census { from: NodeId(9), to: NODE, hops_left: 64, ticket: 7, body }.into())
+}
+
+fn facts() -> NodeFacts {
+    let reading = TunnelReading {
+        condition: Condition::Lossy,
+        full: true,
+        distance: Metric(9),
+        queue: Span(30),
+        loss: 0.01,
+        load: 1.0,
+        capacity: 2.0,
+        measured: true,
+        uplink: Some(LinkId(1)),
+        ..TunnelReading::default()
+    };
+    let tunnels = vec![
+        TunnelFacts { link: LinkId(3), to: Some(NODE), state: TunnelState::Up(reading) },
+        TunnelFacts { link: LinkId(4), to: None, state: TunnelState::Down("w".into()) },
+    ];
+    let flows = vec![FlowGroup { dest: NODE, elastic: true, flows: 2, rate: 4.0 }];
+    NodeFacts { site: "ab".into(), drained: true, host_delay: Span(50), tunnels, flows }
 }
 
 fn packets() -> Vec<(Packet<'static>, &'static str)> {
@@ -185,6 +211,11 @@ fn messages() -> Vec<(Message, &'static str)> {
             "13 0d 0009 0102 40 03 0102 03 8000 8100",
         ),
         (notice(Body::Amend { link, dest, rate: 1.0 }), "13 0b 0009 0102 40 04 0102 03 7f00"),
+        (census(CensusBody::Question { flows: true }), "18 07 0009 0102 40 07 02"),
+        (
+            census(CensusBody::Answer { part: 1, last: true, facts: facts() }),
+            "18 25 0009 0102 40 07 07 01 02 6162 05 02 03 0102 e3 09 03 64 7f00 8000 01 04 0000 00 01 77 01 0102 05 8100",
+        ),
         (Message::TrainReport(Reach { least: 300.0, most: f64::INFINITY }), "08 03 ac02 00"),
         (Message::TrainReport(Reach { least: 300.0, most: 301.0 }), "08 04 ac02 ae02"),
     ]
@@ -350,7 +381,15 @@ proptest! {
         let segment = Segment { number: dice.up_to(u64::MAX), age: Span::millis(dice.up_to(1 << 40)), messages };
         let packet = Packet { segment: Some(segment), ..dice.frames(0) };
         let bytes = packet_bytes(&packet);
-        prop_assert_eq!(Packet::decode(&bytes), Ok(packet));
+        // A full segment beside every other frame at its longest is more than a packet may be.
+        let expected = if bytes.len() <= MAX_CONTROL_PACKET { Ok(packet) } else { Err(Malformed::Range) };
+        prop_assert_eq!(Packet::decode(&bytes), expected);
+    }
+
+    #[test]
+    fn a_census_survives_a_round_trip(seed: u64) {
+        let messages = vec![Message::Census(Dice::new(seed).census().into())];
+        prop_assert_eq!(decode(&segment_bytes(&messages)), Ok(messages));
     }
 
     #[test]

@@ -12,6 +12,7 @@ impl Config {
         let Self {
             name,
             id,
+            site,
             addresses,
             announce,
             announce_via_default,
@@ -46,6 +47,7 @@ impl Config {
         }
         let free = [
             ("name", *name != old.name),
+            ("site", *site != old.site),
             ("addresses", *addresses != old.addresses),
             ("announce", *announce != old.announce),
             ("announce_via_default", *announce_via_default != old.announce_via_default),

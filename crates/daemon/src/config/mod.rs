@@ -37,6 +37,8 @@ pub(crate) const MBIT: Rate = 125_000.0;
 pub struct Config {
     pub name: String,
     pub id: NodeId,
+    /// Empty if there is none. It only groups nodes for people.
+    pub site: String,
     /// For the TUN device. Each is announced as one host, whatever its length.
     pub addresses: Vec<IpNet>,
     /// Networks behind this node.
@@ -84,6 +86,7 @@ type Text = Spanned<String>;
 struct RawConfig {
     name: Option<Text>,
     id: Option<Spanned<i64>>,
+    site: Option<Text>,
     #[serde(default)]
     addresses: Vec<Text>,
     #[serde(default)]
@@ -271,6 +274,7 @@ impl Source<'_> {
             name: self
                 .check("name", &raw.name.ok_or_else(|| missing("name", "\"fra-01\""))?, |n| node_name(n))?,
             id: NodeId(self.check("id", &raw.id.ok_or_else(|| missing("id", "1"))?, within(1..=u16::MAX))?),
+            site: raw.site.map_or(Ok(String::new()), |it| self.check("site", &it, |it| node_name(it)))?,
             addresses: self.list("addresses", &raw.addresses, |text| {
                 let address = prefix(text)?;
                 routable(address.addr().into())?;

@@ -13,6 +13,7 @@ use std::io::{self, BufRead, BufReader, Write};
 use std::net::SocketAddr;
 use std::os::unix::net::UnixStream;
 use std::path::{Path, PathBuf};
+use std::sync::Arc;
 use std::time::Duration;
 
 use ipnet::IpNet;
@@ -20,6 +21,7 @@ use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
 pub use self::explanation::{Alternative, Announcer, Change, Explanation, Hop, Path as TracedPath};
+use crate::map::Findings;
 
 /// Where the socket is unless the configuration says otherwise.
 pub const DEFAULT_SOCKET: &str = "/run/neap/control.sock";
@@ -44,6 +46,13 @@ pub enum Request {
     },
     /// Answered with a [`history::History`].
     History(history::Query),
+    /// Answered with a [`FleetMap`](crate::map::FleetMap). With `local` no other node is asked, and there are no flows.
+    Map {
+        #[serde(default)]
+        local: bool,
+        #[serde(default)]
+        flows: bool,
+    },
     /// Reads the configuration file again. Answered with a [`Reloaded`], once it is in force.
     Reload,
     /// Makes the node, or one peer's tunnel, a last resort. Answered with a [`Drained`].
@@ -359,6 +368,7 @@ pub(crate) enum Answer {
     Routes(Vec<Route>),
     Explained(Box<Explanation>),
     History(history::History),
+    Map(Arc<Findings>),
     Reloaded(Reloaded),
     Drained(Drained),
     Forgotten(Forgotten),

@@ -27,6 +27,7 @@ impl Node {
     pub(super) fn answer(&mut self, now: Time, request: Request, reply: SyncSender<Answer>) {
         let answer = match request {
             Request::Why { destination, local: false } => return self.inquire(now, &destination, reply),
+            Request::Map { local: false, flows } => return self.ask_for_census(now, flows, reply),
             Request::Drain { peer } => self.drain(now, peer.as_deref(), true),
             Request::Undrain { peer } => self.drain(now, peer.as_deref(), false),
             Request::Forget { node } => self.forget(now, node.trim()),
@@ -49,6 +50,7 @@ impl Node {
                 Answer::Routes(nodes.into_iter().map(|node| self.route(now, &flows, node)).collect())
             }
             Request::Why { destination, .. } => self.explain_locally(now, destination),
+            Request::Map { .. } => self.local_map(now),
             Request::History(_)
             | Request::Reload
             | Request::Forget { .. }

@@ -2,6 +2,7 @@
 
 mod answers;
 mod calls;
+mod census;
 mod change_log;
 mod diary;
 mod drain;
@@ -22,7 +23,9 @@ use std::time::Duration;
 use neap_core::{Cause, Event, NodeId, Router, Span, Time};
 use neap_packet::{Directory, Filter};
 
+pub(crate) use self::answers::millis;
 use self::calls::Spare;
+use self::census::Askers;
 pub use self::change_log::ChangeLog;
 use self::diary::Diary;
 use self::peers::Peers;
@@ -71,6 +74,7 @@ pub struct Node {
     pub history: Arc<Archive>,
     /// Each `neap why` that waits for its traces.
     inquiries: Vec<Inquiry>,
+    askers: Askers,
     drained: bool,
     published_version: u64,
     started: Time,
@@ -116,6 +120,7 @@ impl Node {
             recorder: Recorder::new(now, &router, writer),
             history,
             inquiries: Vec::new(),
+            askers: Askers::default(),
             drained: false,
             published_version: router.table_version(),
             started: now,
@@ -137,6 +142,7 @@ impl Node {
         node.plane.listen(&node.config)?;
         node.kernel.plane.get_or_init(|| node.plane.clone());
         node.set_peers(now);
+        node.label_census();
         node.resume_drains(now);
         if let Some(host) = node.kernel.take_host() {
             node.set_host(now, host);
@@ -210,6 +216,7 @@ impl Node {
         self.plane.vouch(now);
         self.pursue_inquiries(now);
         self.transmit();
+        self.pursue_census(now);
         self.take_events(now);
         self.diary.flush(now, self.plane.totals.guard_drops.load(Relaxed));
         let (recorder, scene) = self.recording(now);
@@ -253,6 +260,7 @@ impl Node {
         self.plane.snapshot.store(Arc::new(Snapshot { addresses, ..Snapshot::clone(&old) }));
         self.config = config;
         self.set_peers(now);
+        self.label_census();
         self.remember(now);
         self.kernel.save();
     }

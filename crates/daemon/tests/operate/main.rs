@@ -5,6 +5,7 @@ mod claims;
 mod fitting_in;
 mod history;
 mod leaks;
+mod map;
 mod seeing;
 mod serving;
 #[allow(dead_code)]

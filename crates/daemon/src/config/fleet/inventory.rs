@@ -261,6 +261,9 @@ impl Inventory {
                 "has `{key}` in a config table, and the inventory itself sets that; remove it"
             ));
         }
+        if let Some(site) = member.site {
+            settings.entry("site").or_insert(self.site[site].name.get_ref().as_str().into());
+        }
         if member.node.public_key.is_some() {
             settings.entry("private_key_file").or_insert(DEFAULT_KEY_FILE.into());
         }

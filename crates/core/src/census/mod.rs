@@ -1,0 +1,158 @@
+//! The census behind `neap map`: one node asks every other for the present state of its tunnels, and of its flows.
+//!
+//! # Invariants
+//! 1. Nothing is sent or measured while nobody asks, and a question changes nothing in the node that answers it.
+//! 2. Its messages wait in queues of their own, of bounded size, and leave only while a link's stream has plenty to
+//!    spare. So routing and probes never wait behind them.
+//! 3. A relay makes one message of one, and a node answers at a bounded rate, whoever asks.
+
+mod answer;
+mod round;
+
+use std::collections::BTreeMap;
+
+pub use self::answer::Labels;
+pub(crate) use self::answer::{flow_groups, tunnel};
+use self::round::Round;
+use crate::routes::{Mailbag, Routes};
+use crate::wire::{Census, CensusBody, MAX_HOPS, Message, NodeFacts};
+use crate::{LinkId, NodeId, Span, Time};
+
+/// What an answer uses up of a node's allowance, which grows by a second each second: so much, and so much for each
+/// further part. That keeps a node under 20 kB/s however it is asked.
+const ANSWER_COST: Span = Span::millis(450);
+const PART_COST: Span = Span::millis(50);
+const MOST_ALLOWANCE: Span = Span::secs(8);
+/// The least time between the starts of two censuses, so that one asker never uses up that allowance.
+const REST: Span = Span::secs(1);
+/// The questions that wait for the router's next turn. More than this would be over the allowance.
+const MOST_QUESTIONS: usize = 32;
+
+/// The nodes that answered a census.
+pub type Answers = BTreeMap<NodeId, NodeFacts>;
+
+#[derive(Clone, Copy)]
+pub(crate) struct Question {
+    asker: NodeId,
+    ticket: u16,
+    pub flows: bool,
+}
+
+#[derive(Clone, Default)]
+pub(crate) struct Registrar {
+    pub labels: Labels,
+    /// Who was last at the far end of each link that has been down.
+    pub former: BTreeMap<LinkId, NodeId>,
+    /// Only the links that something waits for.
+    queues: BTreeMap<LinkId, Mailbag>,
+    questions: Vec<Question>,
+    /// When the answers so far will have been paid for.
+    paid: Time,
+    round: Option<Round>,
+    rested: Time,
+}
+
+impl Registrar {
+    pub fn link_down(&mut self, link: LinkId, neighbour: NodeId) {
+        self.queues.remove(&link);
+        self.former.insert(link, neighbour);
+    }
+
+    pub fn has_mail(&self, link: LinkId) -> bool {
+        self.queues.contains_key(&link)
+    }
+
+    /// Fills the rest of a segment.
+    pub fn fill(&mut self, link: LinkId, segment: &mut Vec<u8>) {
+        if let Some(queue) = self.queues.get_mut(&link) {
+            queue.fill(segment);
+            if queue.is_empty() {
+                self.queues.remove(&link);
+            }
+        }
+    }
+
+    fn forward(&mut self, routes: &mut Routes, message: Census) {
+        let table = &routes.table;
+        let Some(link) = table.next_hop(message.to).filter(|&link| table.port(link).is_some()) else {
+            return;
+        };
+        let mut queue = self.queues.remove(&link).unwrap_or_default();
+        routes.counters.overflows += u64::from(!queue.push(&Message::Census(message.into())));
+        if !queue.is_empty() {
+            self.queues.insert(link, queue);
+        }
+    }
+
+    fn send(&mut self, routes: &mut Routes, to: NodeId, ticket: u16, body: CensusBody) {
+        self.forward(routes, Census { from: routes.me(), to, hops_left: MAX_HOPS as u8, ticket, body });
+    }
+
+    pub fn hear(&mut self, now: Time, routes: &mut Routes, message: Census) {
+        let Census { from, to, hops_left, ticket, .. } = message;
+        if to != routes.me() {
+            if hops_left > 0 && routes.table.transit {
+                self.forward(routes, Census { hops_left: hops_left.min(MAX_HOPS as u8) - 1, ..message });
+            }
+            return;
+        }
+        match message.body {
+            CensusBody::Question { flows } if self.questions.len() < MOST_QUESTIONS => {
+                self.questions.push(Question { asker: from, ticket, flows });
+            }
+            CensusBody::Question { .. } => routes.counters.overflows += 1,
+            CensusBody::Answer { part, last, facts } => {
+                if let Some(round) = self.round.as_mut().filter(|round| round.ticket == ticket) {
+                    round.hear(now, from, (part, last), facts);
+                }
+            }
+        }
+    }
+
+    /// The next question that the allowance covers.
+    pub fn next_question(&mut self, now: Time, routes: &mut Routes) -> Option<Question> {
+        if self.paid > now + MOST_ALLOWANCE {
+            routes.counters.overflows += self.questions.drain(..).len() as u64;
+        }
+        self.questions.pop()
+    }
+
+    pub fn answer(&mut self, now: Time, routes: &mut Routes, question: Question, facts: &NodeFacts) {
+        let parts = answer::parts(facts);
+        let count = parts.len();
+        self.paid = self.paid.max(now) + ANSWER_COST + PART_COST * count as u64;
+        for (part, facts) in (0..).zip(parts) {
+            let body = CensusBody::Answer { part, last: usize::from(part) + 1 == count, facts };
+            self.send(routes, question.asker, question.ticket, body);
+        }
+    }
+
+    /// Replaces any census that is under way.
+    pub fn start(&mut self, now: Time, routes: &Routes, ticket: u16, flows: bool) {
+        let start = now.max(self.rested);
+        (self.round, self.rested) = (Some(Round::new(start, routes, ticket, flows)), start + REST);
+    }
+
+    /// Sends the questions that are due.
+    pub fn ask(&mut self, now: Time, routes: &mut Routes) {
+        while let Some(round) = &mut self.round
+            && let Some(node) = round.next_to_ask(now)
+        {
+            let (ticket, flows) = (round.ticket, round.flows);
+            self.send(routes, node, ticket, CensusBody::Question { flows });
+        }
+    }
+
+    pub fn deadline(&self) -> Time {
+        if self.questions.is_empty() {
+            self.round.as_ref().map_or(Time::NEVER, Round::deadline)
+        } else {
+            Time(0)
+        }
+    }
+
+    /// The answers, and whether flows were asked for, once the census is over.
+    pub fn finish(&mut self) -> Option<(Answers, bool)> {
+        self.round.take_if(|round| round.is_over()).map(|round| (round.answers, round.flows))
+    }
+}

@@ -1,0 +1,53 @@
+//! Lets the host take a census of the network, and answers other nodes'.
+
+use rand::RngExt;
+
+use super::Router;
+use crate::census::{flow_groups, tunnel};
+use crate::wire::{Adjacency, NodeFacts};
+use crate::{Answers, Labels, Meter, NodeId, Time};
+
+impl Router {
+    pub fn set_labels(&mut self, labels: Labels) {
+        self.registrar.labels = labels;
+    }
+
+    /// Asks every node that has a route about its tunnels, and perhaps its flows. Any earlier census is dropped.
+    pub fn start_census(&mut self, now: Time, flows: bool) {
+        self.registrar.start(now, &self.routes, self.rng.random_range(0..1 << 14), flows);
+    }
+
+    /// The answers, this node's included, once all have come or been given up. Call it after every `advance`.
+    ///
+    /// A node of an older release gives none, and passes none on.
+    pub fn poll_census(&mut self, now: Time, meter: &impl Meter) -> Option<Answers> {
+        let (mut answers, flows) = self.registrar.finish()?;
+        answers.insert(self.routes.me(), self.facts(now, meter, flows));
+        Some(answers)
+    }
+
+    /// What this node would answer.
+    pub fn facts(&self, now: Time, meter: &impl Meter, flows: bool) -> NodeFacts {
+        NodeFacts {
+            site: self.registrar.labels.site.clone(),
+            drained: self.drained,
+            host_delay: self.host_delay.get(),
+            tunnels: self.link_ids().filter_map(|id| tunnel(now, &self.registrar, &self.links, id)).collect(),
+            flows: if flows { flow_groups(&meter.flows()) } else { Vec::new() },
+        }
+    }
+
+    /// A node's working tunnels, as the map has them without asking.
+    pub fn adjacencies(&self, node: NodeId) -> &[Adjacency] {
+        self.traffic.ingress.cx.map.list(node).unwrap_or_default()
+    }
+
+    pub(super) fn tend_census(&mut self, now: Time, meter: &impl Meter) {
+        while let Some(question) = self.registrar.next_question(now, &mut self.routes) {
+            let facts = self.facts(now, meter, question.flows);
+            self.registrar.answer(now, &mut self.routes, question, &facts);
+        }
+        self.registrar.ask(now, &mut self.routes);
+        self.stir();
+    }
+}

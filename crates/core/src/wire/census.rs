@@ -1,0 +1,225 @@
+//! The messages of a census, in which one node asks every other for the present state of its tunnels.
+
+use super::codec::{Decoded, Malformed, Reader, Writer};
+use super::fields::{link, list, put_list, put_rate, rate};
+use crate::{Condition, LinkId, MAX_NAME, Metric, NodeId, Rate, Span};
+
+const QUEUE_STEP: Span = Span(10);
+const LOSS_STEPS: f64 = 10_000.0;
+
+/// A question or part of an answer. It follows the vector, and may be lost.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Census {
+    pub from: NodeId,
+    pub to: NodeId,
+    pub hops_left: u8,
+    /// The asker's number for this census.
+    pub ticket: u16,
+    pub body: CensusBody,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum CensusBody {
+    Question {
+        flows: bool,
+    },
+    /// Parts are numbered from zero, and each has a run of the tunnels or of the flows.
+    Answer {
+        part: u16,
+        last: bool,
+        facts: NodeFacts,
+    },
+}
+
+/// What a node says of itself.
+#[derive(Clone, Debug, Default, PartialEq)]
+pub struct NodeFacts {
+    /// Empty if it has none.
+    pub site: String,
+    pub drained: bool,
+    pub host_delay: Span,
+    pub tunnels: Vec<TunnelFacts>,
+    pub flows: Vec<FlowGroup>,
+}
+
+/// One direction of a tunnel, as its sender sees it.
+#[derive(Clone, Debug, PartialEq)]
+pub struct TunnelFacts {
+    pub link: LinkId,
+    /// The node that is at the far end, or last was.
+    pub to: Option<NodeId>,
+    pub state: TunnelState,
+}
+
+#[derive(Clone, Debug, PartialEq)]
+pub enum TunnelState {
+    /// With the name that the configuration gives the peer.
+    Down(String),
+    Up(TunnelReading),
+}
+
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct TunnelReading {
+    pub condition: Condition,
+    pub drained: bool,
+    pub shunned: bool,
+    /// It, or its uplink, has no room left to grant.
+    pub full: bool,
+    pub distance: Metric,
+    pub queue: Span,
+    /// What it loses by itself, 0 to 1.
+    pub loss: f64,
+    pub load: Rate,
+    pub capacity: Rate,
+    /// If not, `capacity` is only a lower bound.
+    pub measured: bool,
+    /// The lowest of the node's links that share this one's capacity, if any do.
+    pub uplink: Option<LinkId>,
+}
+
+/// Flows of about one size that enter the overlay at a node.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct FlowGroup {
+    pub dest: NodeId,
+    pub elastic: bool,
+    pub flows: u16,
+    /// Of all of them together.
+    pub rate: Rate,
+}
+
+fn put_flags<const N: usize>(out: &mut Vec<u8>, flags: [bool; N]) {
+    out.push(flags.into_iter().rfold(0, |bits, flag| bits << 1 | u8::from(flag)));
+}
+
+fn flags<const N: usize>(body: &mut Reader<'_>) -> Decoded<[bool; N]> {
+    body.u8().map(|bits| std::array::from_fn(|i| bits >> i & 1 == 1))
+}
+
+fn put_name(out: &mut Vec<u8>, name: &str) {
+    let name = &name[..name.floor_char_boundary(MAX_NAME)];
+    out.push(name.len() as u8);
+    out.extend_from_slice(name.as_bytes());
+}
+
+fn name(body: &mut Reader<'_>) -> Decoded<String> {
+    let len = body.u8()?.into();
+    let name = str::from_utf8(body.bytes(len)?).ok().filter(|name| name.len() <= MAX_NAME);
+    name.map(str::to_owned).ok_or(Malformed::Range)
+}
+
+fn put_span(out: &mut Vec<u8>, span: Span) {
+    out.varint(Metric::from(span / QUEUE_STEP.0).0);
+}
+
+fn span(body: &mut Reader<'_>) -> Decoded<Span> {
+    body.varint::<u32>().map(|steps| QUEUE_STEP * steps.into())
+}
+
+impl TunnelFacts {
+    /// The most bytes that it takes in a message.
+    pub(crate) fn most_bytes(&self) -> usize {
+        match &self.state {
+            TunnelState::Down(peer) => 7 + peer.len().min(MAX_NAME),
+            TunnelState::Up(_) => 26,
+        }
+    }
+
+    fn encode(&self, out: &mut Vec<u8>) {
+        out.varint(self.link.0);
+        out.node(self.to.unwrap_or(NodeId(0)));
+        match &self.state {
+            TunnelState::Down(peer) => {
+                out.push(0);
+                put_name(out, peer);
+            }
+            TunnelState::Up(it) => {
+                let [lossy, suspended] = [Condition::Lossy, Condition::Suspended].map(|c| it.condition == c);
+                let shared = it.uplink.is_some();
+                put_flags(
+                    out,
+                    [true, lossy, suspended, it.drained, it.shunned, it.full, it.measured, shared],
+                );
+                out.varint(it.distance.0);
+                put_span(out, it.queue);
+                out.varint((it.loss.clamp(0.0, 1.0) * LOSS_STEPS).round() as u16);
+                put_rate(out, it.load);
+                put_rate(out, it.capacity);
+                it.uplink.iter().for_each(|link| out.varint(link.0));
+            }
+        }
+    }
+
+    fn decode(body: &mut Reader<'_>) -> Decoded<Self> {
+        let (own, to) = (link(body)?, u16::from_be_bytes(body.array()?));
+        let [up, lossy, suspended, drained, shunned, full, measured, shared] = flags(body)?;
+        let state = match up {
+            false => TunnelState::Down(name(body)?),
+            true => TunnelState::Up(TunnelReading {
+                condition: match (suspended, lossy) {
+                    (true, _) => Condition::Suspended,
+                    (_, true) => Condition::Lossy,
+                    _ => Condition::Sound,
+                },
+                drained,
+                shunned,
+                full,
+                distance: Metric(body.varint()?),
+                queue: span(body)?,
+                loss: (f64::from(body.varint::<u16>()?) / LOSS_STEPS).min(1.0),
+                load: rate(body)?,
+                capacity: rate(body)?,
+                measured,
+                uplink: shared.then(|| link(body)).transpose()?,
+            }),
+        };
+        Ok(Self { link: own, to: (to != 0).then_some(NodeId(to)), state })
+    }
+}
+
+impl Census {
+    pub(super) fn encode(&self, out: &mut Vec<u8>) {
+        out.node(self.from);
+        out.node(self.to);
+        out.push(self.hops_left);
+        out.varint(self.ticket);
+        match &self.body {
+            CensusBody::Question { flows } => put_flags(out, [false, *flows]),
+            CensusBody::Answer { part, last, facts } => {
+                put_flags(out, [true, *last, facts.drained]);
+                out.varint(*part);
+                put_name(out, &facts.site);
+                put_span(out, facts.host_delay);
+                put_list(out, &facts.tunnels, TunnelFacts::encode);
+                put_list(out, &facts.flows, |group, out| {
+                    out.node(group.dest);
+                    out.varint(u32::from(group.flows) << 1 | u32::from(group.elastic));
+                    put_rate(out, group.rate);
+                });
+            }
+        }
+    }
+
+    pub(super) fn decode(reader: &mut Reader<'_>) -> Decoded<Self> {
+        let (from, to, hops_left, ticket) = (reader.node()?, reader.node()?, reader.u8()?, reader.varint()?);
+        let group = |it: &mut Reader<'_>| {
+            let (dest, word) = (it.node()?, it.varint::<u32>()?);
+            let flows = u16::try_from(word >> 1).map_err(|_| Malformed::Range)?;
+            Ok(FlowGroup { dest, elastic: word & 1 == 1, flows, rate: rate(it)? })
+        };
+        let body = match flags(reader)? {
+            [false, flows, _] => CensusBody::Question { flows },
+            [true, last, drained] => CensusBody::Answer {
+                part: reader.varint()?,
+                last,
+                facts: NodeFacts {
+                    site: name(reader)?,
+                    drained,
+                    host_delay: span(reader)?,
+                    tunnels: list(reader, TunnelFacts::decode)?,
+                    flows: list(reader, group)?,
+                },
+            },
+        };
+        Ok(Self { from, to, hops_left, ticket, body })
+    }
+}

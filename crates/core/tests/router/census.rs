@@ -1,0 +1,199 @@
+//! A census brings every node's facts, costs nothing otherwise, and cannot be turned against the network.
+
+use neap_core::wire::{Census, CensusBody, Message, NodeFacts, RecordPart, TunnelFacts, TunnelState, Update};
+use neap_core::{Answers, Edition, Labels, LinkId, NodeId, PathId, Span};
+
+use crate::dice::Dice;
+use crate::net::{MOST_BYTES_A_SECOND, Net, id};
+use crate::puppet::{PUPPET, Puppet, update};
+
+const CHAIN: [(usize, usize, u64); 3] = [(0, 1, 5), (1, 2, 40), (2, 3, 5)];
+
+fn message(from: NodeId, to: NodeId, ticket: u16, body: CensusBody) -> Message {
+    Message::Census(Census { from, to, hops_left: u8::MAX, ticket, body }.into())
+}
+
+/// A part of an answer that nearly fills a segment.
+fn bulky(part: u16) -> CensusBody {
+    let tunnel = TunnelFacts { link: LinkId(0), to: None, state: TunnelState::Down("0123456789".into()) };
+    CensusBody::Answer {
+        part,
+        last: false,
+        facts: NodeFacts { tunnels: vec![tunnel; 64], ..NodeFacts::default() },
+    }
+}
+
+fn answered(answers: &Answers) -> Vec<u16> {
+    answers.keys().map(|node| node.0).collect()
+}
+
+/// The puppet beside node 3, as a node with a route and a name.
+fn join(net: &mut Net) -> Puppet {
+    let mut puppet = Puppet::join(net, 3);
+    let (Message::Update(route), edition) = (update(PUPPET.0, 0), Edition(1)) else { unreachable!() };
+    puppet.say(net, [Message::Update(Update { edition: Some(edition), ..route }), Message::EndOfTable]);
+    puppet.run(net, 300);
+    let (name, prefixes) = ("puppet".into(), Vec::new());
+    let record = RecordPart { node: PUPPET, edition, name, offset: 0, total: 0, prefixes, roles: None };
+    puppet.say(net, [Message::Record(record)]);
+    puppet.run(net, 2_000);
+    puppet
+}
+
+#[test]
+fn every_node_tells_of_its_tunnels_and_on_request_of_its_flows() {
+    let mut net = Net::settled(&[(0, 1, 5), (1, 2, 40), (2, 3, 5), (1, 3, 60)]);
+    let (unplugged, cut) = (net.open(3).1, net.end(3, 1));
+    let labels = Labels { site: "lon".into(), peers: [(unplugged, "wg-new".into())].into() };
+    net.nodes[3].router.set_labels(labels);
+    net.set_cut(cut, true);
+    net.start_flows();
+    net.run(5_000);
+
+    let (answers, took) = net.census(0, false);
+    assert_eq!(answered(&answers), [1, 2, 3, 4]);
+    assert!(took < Span::millis(150), "{took:?} for a round trip of 100 ms");
+    let NodeFacts { site, tunnels, flows, .. } = &answers[&id(3)];
+    assert_eq!((site.as_str(), flows.len()), ("lon", 0));
+    let ends: Vec<_> = tunnels.iter().map(|it| (it.to, matches!(it.state, TunnelState::Up(_)))).collect();
+    assert_eq!(ends, [(Some(id(2)), true), (Some(id(1)), false), (None, false)]);
+    assert_eq!(tunnels[2].state, TunnelState::Down("wg-new".into()));
+    let TunnelState::Up(reading) = tunnels[0].state else { unreachable!() };
+    assert!(
+        (5_000..5_600).contains(&reading.distance.0) && (0.9e6..1.1e6).contains(&reading.load),
+        "{reading:?}"
+    );
+
+    let flows = net.census(0, true).0.remove(&id(3)).unwrap().flows;
+    let to_first =
+        flows.iter().filter(|it| it.dest == id(0)).map(|it| (it.elastic, it.flows, (it.rate / 1e5).round()));
+    assert_eq!(to_first.collect::<Vec<_>>(), [(false, 2, 2.0), (true, 1, 1.0)]);
+}
+
+#[test]
+fn a_hub_answers_in_many_parts() {
+    let mut net = Net::settled(&CHAIN);
+    let peers = (0..300).map(|_| (net.open(3).1, "p".repeat(100))).collect();
+    net.nodes[3].router.set_labels(Labels { site: "s".repeat(63), peers });
+    assert_eq!(net.census(0, false).0[&id(3)].tunnels.len(), 301);
+}
+
+#[test]
+fn a_silent_node_is_given_up_and_one_that_missed_the_question_is_asked_again() {
+    let mut net = Net::settled(&CHAIN);
+    let mut puppet = join(&mut net);
+    let is_census = |it: &&Message| matches!(it, Message::Census(_));
+    assert_eq!(puppet.heard.iter().filter(is_census).count(), 0, "nobody has asked");
+    for answers_at in [None, Some(2)] {
+        let (began, mut questions) = (net.now, 0);
+        net.nodes[0].router.start_census(began, false);
+        let answers = loop {
+            puppet.run(&mut net, 1);
+            for heard in std::mem::take(&mut puppet.heard) {
+                let Message::Census(question) = heard else { continue };
+                questions += 1;
+                let body = CensusBody::Answer { part: 0, last: true, facts: NodeFacts::default() };
+                let ticket = question.ticket + u16::from(Some(questions) != answers_at);
+                puppet.say(&mut net, [message(PUPPET, id(0), ticket, body)]);
+            }
+            if let Some(answers) = net.poll_census(0) {
+                break answers;
+            }
+            assert!(net.now - began < Span::millis(1_300));
+        };
+        assert_eq!((questions, answers.len()), (2, 4 + usize::from(answers_at.is_some())));
+    }
+}
+
+#[test]
+fn an_operator_who_asks_without_a_pause_is_always_answered() {
+    let mut net = Net::settled(&[(0, 1, 1)]);
+    (0..40).for_each(|_| assert_eq!(answered(&net.census(0, true).0), [1, 2]));
+}
+
+#[test]
+fn a_flood_of_questions_draws_few_answers() {
+    let mut net = Net::settled(&CHAIN);
+    let mut puppet = join(&mut net);
+    for ticket in 0..4_000 {
+        let question = |node| message(PUPPET, id(node), ticket, CensusBody::Question { flows: true });
+        puppet.say(&mut net, (0..40).map(|count| question(count % 4)));
+        puppet.run(&mut net, 1);
+    }
+    let from = |node| {
+        puppet.heard.iter().filter(|it| matches!(it, Message::Census(it) if it.from == id(node))).count()
+    };
+    assert!((0..4).all(|node| (16..=26).contains(&from(node))), "{:?}", [0, 1, 2, 3].map(from));
+    assert!(net.memory(3) < 1 << 20 && net.most_bytes_a_second() <= MOST_BYTES_A_SECOND);
+}
+
+#[test]
+fn an_answer_without_end_is_cut_off() {
+    let mut net = Net::settled(&CHAIN);
+    let mut puppet = join(&mut net);
+    net.nodes[3].router.start_census(net.now, false);
+    puppet.run(&mut net, 20);
+    let Some(Message::Census(question)) = puppet.heard.drain(..).find(|it| matches!(it, Message::Census(_)))
+    else {
+        panic!("it was not asked");
+    };
+    for part in 0..40_000 {
+        puppet.say(&mut net, [message(PUPPET, id(3), question.ticket, bulky(part))]);
+    }
+    assert!(net.memory(3) < 100 << 20, "{} bytes", net.memory(3));
+    puppet.run(&mut net, 2_000);
+    assert_eq!(answered(&net.poll_census(3).unwrap()), [1, 2, 3, 4]);
+}
+
+/// How long a probe takes along the chain and back, and a retraction along it.
+fn probe_and_repair_times(flooded: bool) -> [Span; 2] {
+    let mut net = Net::settled(&CHAIN);
+    let mut puppet = join(&mut net);
+    puppet.say(&mut net, [update(99, 1)]);
+    let mut until = |net: &mut Net, retract: bool, done: &dyn Fn(&mut Net) -> bool| {
+        let began = net.now;
+        if retract {
+            puppet.say(net, [update(99, u32::MAX)]);
+        }
+        while !done(net) {
+            if flooded {
+                puppet.say(net, [message(PUPPET, id(0), 0, bulky(1))]);
+            }
+            puppet.run(net, 1);
+            assert!(net.now - began < Span::secs(5));
+        }
+        net.now - began
+    };
+    let calm = net.now + Span::secs(3);
+    until(&mut net, false, &|net| net.now >= calm);
+    assert_eq!(net.most_bytes_a_second() > 150_000, flooded);
+    assert!(net.memory(3) < 1 << 20 && net.most_bytes_a_second() <= MOST_BYTES_A_SECOND);
+    [
+        until(&mut net, false, &|net| net.nodes[3].router.trace(net.now, id(0), PathId::VECTOR).is_some()),
+        until(&mut net, true, &|net| !net.nodes[0].router.metric(NodeId(99)).is_finite()),
+    ]
+}
+
+#[test]
+fn probes_and_repairs_pass_a_flood_of_answers() {
+    let (calm, flooded) = (probe_and_repair_times(false), probe_and_repair_times(true));
+    assert!(
+        (0..2).all(|which| flooded[which] <= calm[which] + Span::millis(2)),
+        "{flooded:?} against {calm:?}"
+    );
+}
+
+#[test]
+fn random_questions_and_answers_do_no_harm() {
+    let (mut net, mut dice) = (Net::settled(&CHAIN), Dice::new(1));
+    let mut puppet = join(&mut net);
+    for _ in 0..3_000 {
+        puppet.say(&mut net, [Message::Census(dice.census().into())]);
+        puppet.run(&mut net, 1);
+    }
+    assert!(net.nodes.iter().all(|node| node.router.counters().malformed == 0));
+    net.set_cut(puppet.end, true);
+    net.run(10_000);
+    net.assert_routed();
+    assert_eq!(answered(&net.census(0, true).0), [1, 2, 3, 4]);
+}

@@ -1,0 +1,140 @@
+//! What a router knows of the fleet and what a census brought, and how that becomes a [`FleetMap`].
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use neap_core::wire::{Adjacency, NodeFacts, TunnelFacts, TunnelState};
+use neap_core::{Answers, Condition, Metric, NodeId, Router};
+use serde::{Serialize, Serializer};
+
+use super::{FleetMap, Flows, Node, NodeState, Tunnel};
+use crate::config::MBIT;
+use crate::node::millis;
+
+/// Quick to gather. It is serialised as a [`FleetMap`], so that work falls to the client's thread.
+pub struct Findings {
+    me: NodeId,
+    asked: bool,
+    known: BTreeMap<NodeId, Known>,
+    answers: Answers,
+}
+
+struct Known {
+    name: String,
+    metric: Metric,
+    /// The map's list, for a node that gave no answer.
+    adjacencies: Vec<Adjacency>,
+}
+
+/// A name without its number, as `fra` for `fra-01`.
+fn stem(name: &str) -> &str {
+    let stem = name.trim_end_matches(|c: char| c.is_ascii_digit()).trim_end_matches(['-', '_', '.', ' ']);
+    if stem.is_empty() { name } else { stem }
+}
+
+impl Findings {
+    /// If the others were not `asked`, the answers are just this node's own.
+    pub fn new(router: &Router, forgotten: &BTreeSet<NodeId>, asked: bool, answers: Answers) -> Self {
+        let me = router.table().me();
+        let records = router.records().chain(router.record(me).map(|record| (me, record)));
+        let known = records.filter(|(node, _)| !forgotten.contains(node)).map(|(node, record)| {
+            let adjacencies = if answers.contains_key(&node) { &[] } else { router.adjacencies(node) };
+            let metric = if node == me { Metric::ZERO } else { router.metric(node) };
+            (node, Known { name: record.name.clone(), metric, adjacencies: adjacencies.into() })
+        });
+        Self { me, asked, known: known.collect(), answers }
+    }
+
+    fn name(&self, node: NodeId) -> String {
+        self.known.get(&node).map_or_else(|| format!("node {node}"), |known| known.name.clone())
+    }
+
+    fn nodes(&self) -> Vec<Node> {
+        let told =
+            |node| self.answers.get(node).map(|facts| facts.site.as_str()).filter(|site| !site.is_empty());
+        // A node that gave no answer is put with those that are named like it.
+        let by_stem: BTreeMap<_, _> =
+            self.known.iter().filter_map(|(node, known)| Some((stem(&known.name), told(node)?))).collect();
+        let node = |(id, Known { name, metric, .. }): (_, &Known)| {
+            let facts = self.answers.get(id);
+            Node {
+                id: id.0,
+                name: name.clone(),
+                site: told(id)
+                    .or(by_stem.get(stem(name)).copied().filter(|_| facts.is_none()))
+                    .unwrap_or(stem(name))
+                    .into(),
+                state: match facts {
+                    Some(_) => NodeState::Up,
+                    None if !metric.is_finite() => NodeState::Unreachable,
+                    None if self.asked => NodeState::NotAnswering,
+                    None => NodeState::Reachable,
+                },
+                drained: facts.is_some_and(|facts| facts.drained),
+                host_delay_ms: facts.map_or(0.0, |facts| facts.host_delay.as_secs() * 1e3),
+                metric_ms: millis(*metric),
+            }
+        };
+        let mut nodes: Vec<_> = self.known.iter().map(node).collect();
+        nodes.sort_by(|a, b| (&a.site, &a.name).cmp(&(&b.site, &b.name)));
+        nodes
+    }
+
+    fn ends(&self, from: NodeId, to: Option<NodeId>) -> Tunnel {
+        Tunnel {
+            from_id: from.0,
+            from: self.name(from),
+            to_id: to.map(|node| node.0),
+            to: to.map(|node| self.name(node)).unwrap_or_default(),
+            ..Tunnel::default()
+        }
+    }
+
+    fn tunnel(&self, from: NodeId, facts: &TunnelFacts) -> Tunnel {
+        let ends = self.ends(from, facts.to);
+        match &facts.state {
+            TunnelState::Down(peer) if facts.to.is_none() => Tunnel { to: peer.clone(), down: true, ..ends },
+            TunnelState::Down(_) => Tunnel { down: true, ..ends },
+            TunnelState::Up(it) => Tunnel {
+                down: it.condition == Condition::Suspended,
+                lossy: it.condition == Condition::Lossy,
+                full: it.full,
+                drained: it.drained,
+                shunned: it.shunned,
+                delay_ms: millis(it.distance),
+                queue_ms: Some(it.queue.as_secs() * 1e3),
+                loss: Some(it.loss),
+                load_mbit: Some(it.load / MBIT),
+                capacity_mbit: (it.measured || it.capacity > 0.0).then_some(it.capacity / MBIT),
+                measured: it.measured,
+                uplink: it.uplink.map(|link| link.0),
+                ..ends
+            },
+        }
+    }
+
+    pub fn map(&self) -> FleetMap {
+        let (nodes, unanswered) = (self.nodes(), NodeFacts::default());
+        let (mut tunnels, mut flows) = (Vec::new(), Vec::new());
+        for id in nodes.iter().map(|node| NodeId(node.id)) {
+            let (facts, first) = (self.answers.get(&id).unwrap_or(&unanswered), tunnels.len());
+            let listed = |it: &Adjacency| Tunnel { delay_ms: millis(it.cost), ..self.ends(id, Some(it.to)) };
+            tunnels.extend(facts.tunnels.iter().map(|it| self.tunnel(id, it)));
+            tunnels.extend(self.known[&id].adjacencies.iter().map(listed));
+            tunnels[first..].sort_by(|a, b| a.to.cmp(&b.to));
+            flows.extend(facts.flows.iter().map(|group| Flows {
+                from_id: id.0,
+                to_id: group.dest.0,
+                count: group.flows,
+                rate_mbit: group.rate / MBIT,
+                elastic: group.elastic,
+            }));
+        }
+        FleetMap { seen_from: self.name(self.me), nodes, tunnels, flows }
+    }
+}
+
+impl Serialize for Findings {
+    fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
+        self.map().serialize(serializer)
+    }
+}

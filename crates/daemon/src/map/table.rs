@@ -1,0 +1,48 @@
+//! The map's rows in words, which the terminal and the page share.
+
+use super::{FleetMap, Node, NodeState, Trouble, Tunnel};
+use crate::tables::{mbit, millis, or_dash, table};
+
+pub(super) const NODE_HEADINGS: [&str; 5] = ["NODE", ">ID", "SITE", ">METRIC", "STATE"];
+pub(super) const TUNNEL_HEADINGS: [&str; 9] =
+    ["FROM", "TO", ">DELAY", ">QUEUE", ">LOSS", ">LOAD", ">CAPACITY", ">USED", "STATE"];
+
+pub(super) fn node_row(node: &Node) -> [String; 5] {
+    let state = match node.state {
+        NodeState::Up => "up",
+        NodeState::Reachable => "reachable",
+        NodeState::NotAnswering => "not answering",
+        NodeState::Unreachable => "unreachable",
+    };
+    let notes = [(true, state), (node.drained, "drained"), (node.host_delay_ms > 0.0, "slow host")];
+    [node.name.clone(), node.id.to_string(), node.site.clone(), millis(node.metric_ms), words(notes)]
+}
+
+pub(super) fn tunnel_row(it: &Tunnel) -> [String; 9] {
+    let troubles = Trouble::ALL.map(|trouble| (it.has(trouble), trouble.word()));
+    let notes = [(it.drained, "drained"), (it.shunned, "shunned"), (it.uplink.is_some(), "shared uplink")];
+    let bound = if it.capacity_mbit.is_some() && !it.measured { "over " } else { "" };
+    [
+        it.from.clone(),
+        it.to.clone(),
+        millis(it.delay_ms),
+        millis(it.queue_ms),
+        or_dash(it.loss.map(|loss| format!("{:.1}%", loss * 100.0))),
+        mbit(it.load_mbit),
+        format!("{bound}{}", mbit(it.capacity_mbit)),
+        or_dash(it.used().filter(|used| used.is_finite()).map(|used| format!("{:.0}%", used * 100.0))),
+        words([(it.trouble().is_none(), "up")].into_iter().chain(troubles).chain(notes)),
+    ]
+}
+
+fn words(notes: impl IntoIterator<Item = (bool, &'static str)>) -> String {
+    notes.into_iter().filter_map(|(holds, word)| holds.then_some(word)).collect::<Vec<_>>().join(", ")
+}
+
+/// A table of the nodes and one of the tunnels, if there are any, each with a blank line after it.
+pub fn tables(map: &FleetMap) -> String {
+    let nodes = (!map.nodes.is_empty()).then(|| table(NODE_HEADINGS, map.nodes.iter().map(node_row)));
+    let tunnels =
+        (!map.tunnels.is_empty()).then(|| table(TUNNEL_HEADINGS, map.tunnels.iter().map(tunnel_row)));
+    nodes.into_iter().chain(tunnels).map(|table| table + "\n\n").collect()
+}

@@ -1,0 +1,109 @@
+//! The page, the tables and the scenario that are made of a map.
+
+use neap::map::{self, FleetMap, Flows, Node, NodeState, Tunnel};
+use neap_scenario::file::{FlowKind, MAX_FLOWS};
+
+/// Each node is a name and a site. Ids count from 1.
+fn fleet(nodes: &[(&str, &str)], tunnels: impl IntoIterator<Item = (u16, u16, Tunnel)>) -> FleetMap {
+    let node = |(&(name, site), id): (&(&str, &str), u16)| Node {
+        id,
+        name: name.into(),
+        site: site.into(),
+        state: NodeState::Up,
+        drained: false,
+        host_delay_ms: 0.0,
+        metric_ms: Some(1.0),
+    };
+    let name = |id: u16| nodes[usize::from(id) - 1].0.to_owned();
+    let tunnel =
+        |(from_id, to, it)| Tunnel { from_id, from: name(from_id), to_id: Some(to), to: name(to), ..it };
+    FleetMap {
+        seen_from: name(1),
+        nodes: nodes.iter().zip(1..).map(node).collect(),
+        tunnels: tunnels.into_iter().map(tunnel).collect(),
+        flows: Vec::new(),
+    }
+}
+
+fn carrying(load: f64, capacity: f64, measured: bool) -> Tunnel {
+    Tunnel {
+        delay_ms: Some(5.0),
+        load_mbit: Some(load),
+        capacity_mbit: Some(capacity),
+        measured,
+        ..Tunnel::default()
+    }
+}
+
+const FOUR: [(&str, &str); 4] = [("a", "x"), ("b", "y"), ("c", "z"), ("d", "z")];
+
+#[test]
+fn hostile_names_stay_text_and_make_a_valid_scenario() {
+    let (markup, escapes) = ("</title></style><script>\"'&", "\x1b[2J\n\u{202e}".repeat(7));
+    let nodes = [(markup, markup), (markup, markup), (&escapes, &escapes), ("", "")];
+    let full = || Tunnel { full: true, ..carrying(9.0, 0.0, true) };
+    let fleet = fleet(&nodes, [(1, 2, full()), (2, 3, full()), (3, 4, full()), (4, 4, full())]);
+    let (page, tables) = (map::page(&fleet), map::tables(&fleet));
+    assert!(page.contains("&lt;/title&gt;&lt;/style&gt;&lt;script&gt;&quot;") && !page.contains("<script"));
+    assert!(
+        [&page, &tables].iter().all(|it| !it.contains(['\x1b', '\u{202e}']) && it.contains(r"\u{1b}[2J\n"))
+    );
+    let scenario = map::export(&fleet).scenario.resolve().unwrap();
+    assert_eq!((scenario.nodes.len(), scenario.tunnels.len()), (4, 3));
+}
+
+#[test]
+fn a_capacity_that_was_never_measured_is_guessed_from_its_like_and_marked() {
+    let fleet = fleet(
+        &FOUR,
+        [
+            (1, 2, carrying(80.0, 100.0, true)),
+            (2, 1, carrying(1.0, 500.0, true)),
+            (2, 3, carrying(0.0, 3.0, false)),
+            (1, 3, carrying(400.0, 400.0, false)),
+            (3, 4, carrying(0.0, 9000.0, true)),
+            (1, 4, Tunnel { down: true, ..Tunnel::default() }),
+        ],
+    );
+    let exported = map::export(&fleet);
+    let rates =
+        exported.scenario.tunnels.iter().map(|it| (it.a.clone() + &it.b, it.rate_mbit, it.guessed.is_some()));
+    let expected = [("ab", 100.0, false), ("ac", 500.0, true), ("bc", 100.0, true), ("cd", 9000.0, false)];
+    assert_eq!(rates.collect::<Vec<_>>(), expected.map(|it| (it.0.to_owned(), it.1, it.2)));
+    assert_eq!(
+        exported.notes,
+        ["Tunnels whose capacity is a guess: 2.", "Tunnel directions that are down, left out: 1."]
+    );
+}
+
+#[test]
+fn a_shared_uplink_stays_one_queue_and_parallel_tunnels_add_up() {
+    let (shared, own) = (Tunnel { uplink: Some(0), ..carrying(20.0, 50.0, true) }, carrying(1.0, 30.0, true));
+    let fleet = fleet(&FOUR, [(2, 1, shared.clone()), (2, 3, shared), (3, 4, own.clone()), (3, 4, own)]);
+    let scenario = map::export(&fleet).scenario.resolve().unwrap();
+    let params =
+        |from, to| scenario.dir(from, to).map(|dir| scenario.tunnels[dir / 2].params[dir % 2]).unwrap();
+    assert_eq!([params(1, 0), params(1, 2), params(0, 1)].map(|it| it.uplink), [Some(0), Some(0), None]);
+    assert_eq!(params(2, 3).rate_bps, 60e6);
+}
+
+#[test]
+fn flows_keep_their_total_and_only_heavy_elastic_ones_are_bulk() {
+    let mut fleet = fleet(&FOUR, [(1, 2, carrying(0.0, 1.0, true))]);
+    let group = |to_id, count, rate_mbit, elastic| Flows { from_id: 1, to_id, count, rate_mbit, elastic };
+    fleet.flows = vec![
+        group(2, 2, 1.0, true),
+        group(2, 1, 40.0, true),
+        group(3, 1, 40.0, false),
+        group(9, 1, 1.0, false),
+    ];
+    let flows = map::export(&fleet).scenario.flows;
+    let seen: Vec<_> = flows.iter().map(|it| (it.rate_mbit, it.kind)).collect();
+    assert_eq!(seen, [(0.5, None), (0.5, None), (40.0, Some(FlowKind::Bulk)), (40.0, None)]);
+
+    fleet.flows = vec![group(2, 60_000, 600.0, false); 10];
+    let flows = map::export(&fleet).scenario.flows;
+    assert!(
+        flows.len() <= MAX_FLOWS && (flows.iter().map(|it| it.rate_mbit).sum::<f64>() - 6000.0).abs() < 1.0
+    );
+}
