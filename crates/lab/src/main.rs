@@ -5,6 +5,7 @@ mod page;
 mod run;
 mod search;
 mod sim;
+mod sweep;
 mod trial;
 
 use std::process::ExitCode;
@@ -25,6 +26,8 @@ enum Command {
     Sim(sim::Args),
     /// Simulate random networks and fault schedules, looking for a broken promise
     Search(search::Args),
+    /// Fail each tunnel, node or site of a scenario in turn, and rank them by the loss and delay that follow
+    Sweep(sweep::Args),
     /// Run a scenario on real daemons, each in a network namespace
     Run(run::Args),
     #[command(hide = true)]
@@ -40,6 +43,7 @@ fn main() -> ExitCode {
     let outcome = match Command::parse() {
         Command::Sim(args) => sim::sim(&args),
         Command::Search(args) => search::search(args),
+        Command::Sweep(args) => sweep::sweep(&args),
         Command::Run(args) => run::run(&args),
         Command::RunShifted(args) => args.exec(),
         Command::Generate(args) => generate::generate(args).map(|()| ExitCode::SUCCESS),

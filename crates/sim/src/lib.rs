@@ -30,7 +30,7 @@ mod wire;
 mod world;
 
 use neap_core::{NodeId, Router};
-use neap_judge::{Judge, Mode, Report, Setup};
+use neap_judge::{Judge, Mode, Report, Sample, Setup, TunnelSample};
 use neap_scenario::{Nanos, NodeIx, Scenario};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -74,8 +74,24 @@ pub enum Progress {
     Running(Nanos),
 }
 
+/// What a flow or a direction of a tunnel has carried. Each is told twice in a virtual second, as the judge is.
+pub enum Observation<'a> {
+    Flow(&'a Sample),
+    Tunnel(&'a TunnelSample),
+}
+
 /// Runs a scenario to its end and returns the judge's report.
-pub fn simulate(scenario: &Scenario, options: Options, mut progress: impl FnMut(Progress)) -> Report {
+pub fn simulate(scenario: &Scenario, options: Options, progress: impl FnMut(Progress)) -> Report {
+    observe(scenario, options, &mut |_| {}, progress)
+}
+
+/// The same, with an observer beside the judge.
+pub fn observe(
+    scenario: &Scenario,
+    options: Options,
+    observer: &mut dyn FnMut(Observation),
+    mut progress: impl FnMut(Progress),
+) -> Report {
     let seed = options.seed.unwrap_or(scenario.seed);
     let (name, law) = LAWS[options.law];
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
@@ -86,7 +102,8 @@ pub fn simulate(scenario: &Scenario, options: Options, mut progress: impl FnMut(
     let setup =
         Setup { mode: Mode::Sim, subject: name.into(), seed, packet_bytes: PACKET_BYTES, sees_tables: true };
     Crew::hire(around, fleet.groups.len(), threads, |crew| {
-        World::new(crew, fleet, Judge::new(scenario, setup), options.trace, &mut rng).run(&mut progress)
+        World::new(crew, fleet, Judge::new(scenario, setup), options.trace, &mut rng)
+            .run(observer, &mut progress)
     })
 }
 

@@ -18,7 +18,7 @@ use crate::sessions::Sessions;
 use crate::tables::Tables;
 use crate::totals::Totals;
 use crate::tracer::{self, Tracers};
-use crate::{PACKET_BYTES, Progress, Trace, node_id, side_stream};
+use crate::{Observation, PACKET_BYTES, Progress, Trace, node_id, side_stream};
 
 /// How often flows follow the queues, and tracers are sent.
 pub const TICK: Nanos = 10 * MILLISECOND;
@@ -95,11 +95,15 @@ impl<'a, 'o> World<'a, 'o> {
         if self.started { self.now - self.zero } else { 0 }
     }
 
-    pub fn run(mut self, progress: &mut dyn FnMut(Progress)) -> Report {
+    pub fn run(
+        mut self,
+        observer: &mut dyn FnMut(Observation),
+        progress: &mut dyn FnMut(Progress),
+    ) -> Report {
         if self.converge(progress) {
             self.judge.converged(self.now);
         }
-        self.play(progress);
+        self.play(observer, progress);
         self.compare_tables();
         if let Some(trace) = &mut self.trace {
             trace.slowest_flows(self.scenario, self.now, &self.fleet, &self.fluid);
@@ -185,7 +189,7 @@ impl<'a, 'o> World<'a, 'o> {
     }
 
     /// Runs the scenario from its time 0 to its end.
-    fn play(&mut self, progress: &mut dyn FnMut(Progress)) {
+    fn play(&mut self, observer: &mut dyn FnMut(Observation), progress: &mut dyn FnMut(Progress)) {
         (self.started, self.zero, self.sampled) = (true, self.now, self.now);
         for group in &mut self.fleet.groups {
             (group.started, group.control_bytes) = (true, 0);
@@ -200,7 +204,7 @@ impl<'a, 'o> World<'a, 'o> {
         for tick in (0..scenario.duration).step_by(TICK as usize) {
             while let Some((at, cue)) = cues.next_if(|cue| cue.0 <= tick) {
                 self.run_until(self.zero + at);
-                self.act(cue);
+                self.act(cue, observer);
                 if cues.peek().is_none_or(|next| next.0 > at) {
                     self.settle_flows();
                 }
@@ -210,7 +214,7 @@ impl<'a, 'o> World<'a, 'o> {
             self.sessions.draw_arrivals(self.now, scenario, &mut self.fluid);
             self.settle_flows();
             if tick.is_multiple_of(SAMPLE_GAP) {
-                self.sample();
+                self.sample(observer);
             }
             if tick.is_multiple_of(bulk::STEP) {
                 bulk.step(self.now, scenario, &mut self.fluid, &self.fleet);
@@ -226,18 +230,18 @@ impl<'a, 'o> World<'a, 'o> {
         }
         for (at, cue) in cues {
             self.run_until(self.zero + at);
-            self.act(cue);
+            self.act(cue, observer);
             self.settle_flows();
         }
         self.run_until(self.zero + scenario.duration);
-        self.sample();
+        self.sample(observer);
     }
 
-    fn act(&mut self, cue: Cue) {
+    fn act(&mut self, cue: Cue, observer: &mut dyn FnMut(Observation)) {
         let time = self.time();
         match cue {
             Cue::Anticipate(event) => self.anticipate(self.scenario.events[event].action),
-            Cue::Sample => self.sample(),
+            Cue::Sample => self.sample(observer),
             Cue::CheckTables => {
                 self.compare_tables();
                 let works = |dir: DirIx| self.fleet.wire(dir).carries_data();
@@ -261,7 +265,7 @@ impl<'a, 'o> World<'a, 'o> {
     }
 
     /// Tells the judge what every tunnel and flow has carried since the last time.
-    fn sample(&mut self) {
+    fn sample(&mut self, observer: &mut dyn FnMut(Observation)) {
         let (now, at, span) = (self.now, self.sampled - self.zero, self.now - self.sampled);
         if span == 0 {
             return;
@@ -275,7 +279,9 @@ impl<'a, 'o> World<'a, 'o> {
         for dir in 0..self.scenario.dirs() {
             let wire = self.fleet.wire_mut(dir);
             let (offered_bits, queue_delay) = (wire.take_offered(now), wire.pipe().queue_delay(now));
-            self.judge.tunnel_sample(TunnelSample { dir, at, span, offered_bits, queue_delay });
+            let sample = TunnelSample { dir, at, span, offered_bits, queue_delay };
+            observer(Observation::Tunnel(&sample));
+            self.judge.tunnel_sample(sample);
             delays.push(wire.pipe().mean_delay(now, PACKET_BYTES));
         }
         for index in 0..self.scenario.flows.len() {
@@ -286,14 +292,9 @@ impl<'a, 'o> World<'a, 'o> {
                 let known = |dir: DirIx| (flow.bytes == PACKET_BYTES).then(|| delays[dir]);
                 let delay = if flow.running { self.delay(index, known) } else { flow.last_delay };
                 let (at, end) = (at.max(spec.start), spec.stop.min(at + span));
-                self.judge.sample(Sample {
-                    flow: index,
-                    at,
-                    span: end - at,
-                    sent_bits,
-                    delivered_bits,
-                    delay,
-                });
+                let sample = Sample { flow: index, at, span: end - at, sent_bits, delivered_bits, delay };
+                observer(Observation::Flow(&sample));
+                self.judge.sample(sample);
             }
         }
     }

@@ -1,0 +1,96 @@
+//! `neap-lab sweep`, on a network whose answers can be worked out by hand.
+
+use std::fs;
+use std::process::{Command, Output};
+
+use serde_json::{Value, json};
+
+/// West sends 60 Mbit/s to east directly. The way round by south is 10 ms longer, and takes only 40. The island sends
+/// 10 to east, and hangs on south alone. North's 30 to west have a way round that has room, and is 7 ms longer.
+fn scenario() -> Value {
+    let node = |name: &str, site: &str| json!({"name": name, "site": site});
+    let tunnel =
+        |a: &str, b: &str, ms: f64, mbit: f64| json!({"a": a, "b": b, "delay_ms": ms, "rate_mbit": mbit});
+    let flows = |from: &str, to: &str, count| vec![json!({"from": from, "to": to, "rate_mbit": 2.0}); count];
+    let flows = [flows("west", "east", 30), flows("island", "east", 5), flows("north", "west", 15)].concat();
+    json!({
+        "name": "by hand",
+        "duration_s": 5,
+        "nodes": [node("west", "w"), node("north", "w"), node("inner", "w"), node("east", "e"), node("south", "s"), node("island", "i")],
+        "tunnels": [
+            tunnel("west", "east", 10.0, 100.0),
+            {"a": "west", "b": "south", "delay_ms": 10, "rate_mbit": 40, "guessed": true},
+            tunnel("south", "east", 10.0, 1000.0),
+            tunnel("island", "south", 5.0, 1000.0),
+            tunnel("north", "west", 1.0, 1000.0),
+            tunnel("north", "inner", 4.0, 1000.0),
+            tunnel("inner", "west", 4.0, 1000.0),
+        ],
+        "flows": flows,
+        "events": [{"at_s": 1, "do": "kill", "node": "south"}],
+    })
+}
+
+fn sweep(scenario: &Value, options: &[&str]) -> Output {
+    let file = tempfile::NamedTempFile::new().unwrap();
+    fs::write(&file, scenario.to_string()).unwrap();
+    Command::new(env!("CARGO_BIN_EXE_neap-lab")).arg("sweep").arg(file.path()).args(options).output().unwrap()
+}
+
+fn ranking(options: &[&str]) -> Vec<Value> {
+    serde_json::from_slice(&sweep(&scenario(), &[options, &["--json"]].concat()).stdout).unwrap()
+}
+
+#[track_caller]
+fn assert_near(value: &Value, expected: f64) {
+    assert!(
+        (value.as_f64().unwrap() - expected).abs() <= 0.05 * expected + 1e-4,
+        "{value} is not {expected}"
+    );
+}
+
+#[test]
+fn tunnels_rank_by_loss_and_then_by_delay() {
+    let harms = ranking(&[]);
+    assert_eq!(harms.len(), 8);
+    for (harm, (name, loss)) in harms.iter().zip([("west - east", 0.2), ("island - south", 0.1)]) {
+        assert_eq!(harm["failure"], name);
+        assert_near(&harm["loss"], loss);
+    }
+    assert_eq!(harms[0]["guessed"], json!(["west - south"]));
+    assert_eq!(harms[1]["guessed"], json!([]));
+    let (longer, shorter) = (&harms[2], &harms[3]);
+    assert_eq!([&longer["failure"], &shorter["failure"]], ["south - east", "north - west"]);
+    assert_near(&longer["added_ms"]["max"], 10.0);
+    assert_near(&shorter["added_ms"]["p99"], 7.0);
+    assert_near(&shorter["loss"], 0.0);
+    assert_eq!(shorter["slower_flows"], 15);
+}
+
+#[test]
+fn a_failed_node_or_site_is_not_charged_with_its_own_flows() {
+    for (kind, name) in [("nodes", "south"), ("sites", "s")] {
+        let harms = ranking(&["--fail", kind]);
+        assert_eq!(harms[0]["failure"], name);
+        assert_near(&harms[0]["carried_mbit"], 10.0);
+        assert_near(&harms[0]["loss"], 0.1);
+        assert_near(&harms[1]["loss"], 0.0);
+    }
+}
+
+#[test]
+fn the_busiest_are_tried_at_the_load_that_is_asked_for() {
+    let table = String::from_utf8(sweep(&scenario(), &["--busiest", "1", "--load", "0.5"]).stdout).unwrap();
+    let rows: Vec<Vec<_>> = table.lines().map(|line| line.split_whitespace().collect()).collect();
+    assert_eq!(rows[1][..6], ["west", "-", "east", "30.0", "Mbit/s", "0.00%"]);
+    assert_eq!((rows.len(), rows[2][0]), (3, "(nothing)"));
+}
+
+#[test]
+fn a_scenario_without_traffic_is_refused() {
+    let mut idle = scenario();
+    idle["flows"] = json!([]);
+    let output = sweep(&idle, &[]);
+    assert_eq!(output.status.code(), Some(2));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("no flow runs at time 0"));
+}
