@@ -285,9 +285,10 @@ impl<'a> Judge<'a> {
 
     /// The sender of `dir` declared the tunnel dead, or suspended it. Doing one and then the other counts once.
     pub fn link_down(&mut self, dir: DirIx, at: Nanos) {
-        if self.last_downs.insert(dir, at).is_some_and(|last| at < last + NOTICING) {
+        if self.last_downs.get(&dir).is_some_and(|&last| at < last + NOTICING) {
             return;
         }
+        self.last_downs.insert(dir, at);
         let round_trip = self.timeline.params(dir, at).delay + self.timeline.params(dir ^ 1, at).delay;
         let since = at.saturating_sub(NOTICING + round_trip);
         let passed_data =

@@ -175,9 +175,11 @@ impl World {
 
     /// The same, once the kernel has seen that the daemon is dead. That takes it up to a second.
     pub fn way_once_dead(&self, node: usize, address: &str) -> &'static str {
-        let mut way = "overlay";
+        let (mut way, start) = ("overlay", Instant::now());
         self.until("the device's routes are dead", || {
+            let asked = start.elapsed();
             way = self.way(node, address);
+            assert!(way != "overlay" || asked < Duration::from_secs(3), "still routed after {asked:?}");
             way != "overlay"
         });
         way

@@ -162,3 +162,11 @@ fn a_tunnel_that_is_suspended_and_then_given_up_is_one_false_down() {
         [Some(1), Some(2)]
     );
 }
+
+#[test]
+fn a_tunnel_that_is_given_up_again_and_again_is_many_false_downs() {
+    let report = judged(Mode::Sim, json!([]), |judge| {
+        (20..60).step_by(2).for_each(|second| judge.link_down(A_TO_B, second * S));
+    });
+    assert_eq!(report.false_downs, Some(10));
+}
