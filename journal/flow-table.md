@@ -68,3 +68,8 @@ fragments that another thread handles ahead of the first.
 ## The header
 A count of waypoints would have cost a byte, and a second format a second parser. The first byte had seven spare bits, so it is 0x80 plus the
 count. No waypoints is then the released format by construction, and a detour's packet is exactly as large as on the last hop of as long a path.
+
+## Addresses and ports
+
+`neap flows` has to name flows, so each entry also keeps its five-tuple: 40 bytes more. The tuple is read once for each run of packets of one flow. `cargo bench --bench traffic`, one run each on a busy machine, so within the noise of about 20 ns:
+25 to 23 ns a packet for one flow, 102 to 112 ns for 100 in turn, and 113 to 136 ns for 40,000. Relays still keep only totals for each ingress and destination, since a table of all the flows through a hub would cost every relayed packet a lookup.

@@ -11,6 +11,7 @@ use std::time::{Duration, Instant};
 use anyhow::{anyhow, bail, ensure};
 use clap::{Args, CommandFactory, Parser};
 use neap::config::{Config, fleet};
+use neap::control::flows::{self, Sender};
 use neap::control::{self, Drained, Explanation, Forgotten, Reloaded, Request, metrics};
 use neap::tables;
 use serde::de::DeserializeOwned;
@@ -40,11 +41,28 @@ enum Command {
     Routes(Query),
     /// Show the path to a destination, the alternatives and the recent changes
     Why {
-        /// A node's name or id, or an address
+        /// A node's name or id, an address, or a flow's address and port
         destination: String,
+        #[command(flatten)]
+        sender: Sender,
         /// Leave out the path, which takes a round trip to learn
         #[arg(long)]
         local: bool,
+        #[command(flatten)]
+        query: Query,
+    },
+    /// Show the heaviest flows that enter here, and whose traffic this node relays
+    Flows {
+        /// Only those to this node, address, or address and port
+        destination: Option<String>,
+        #[command(flatten)]
+        sender: Sender,
+        /// Only those that leave by this peer
+        #[arg(long, value_name = "PEER")]
+        tunnel: Option<String>,
+        /// Show so many of each
+        #[arg(long, value_name = "COUNT", default_value_t = 20)]
+        limit: usize,
         #[command(flatten)]
         query: Query,
     },
@@ -160,8 +178,8 @@ impl Query {
 }
 
 /// What the node knows itself is shown at once, while the path is being asked for.
-fn why(destination: &str, local: bool, query: &Query) -> anyhow::Result<()> {
-    let request = |local| Request::Why { destination: destination.into(), local };
+fn why(destination: &str, sender: &Sender, local: bool, query: &Query) -> anyhow::Result<()> {
+    let request = |local| Request::Why { destination: destination.into(), local, sender: sender.clone() };
     if query.json || local {
         return query.show(&request(local), |why| tables::why(&why));
     }
@@ -254,7 +272,11 @@ fn execute(command: Command) -> anyhow::Result<()> {
         Command::Status(query) => query.show(&Request::Status, |status| tables::status(&status)),
         Command::Peers(query) => query.show(&Request::Peers, |peers: Vec<_>| tables::peers(&peers)),
         Command::Routes(query) => query.show(&Request::Routes, |routes: Vec<_>| tables::routes(&routes)),
-        Command::Why { destination, local, query } => why(&destination, local, &query),
+        Command::Why { destination, sender, local, query } => why(&destination, &sender, local, &query),
+        Command::Flows { destination, sender, tunnel, limit, query } => {
+            let request = Request::Flows(flows::Query { destination, sender, tunnel, limit: Some(limit) });
+            query.show(&request, |flows| tables::flows(&flows))
+        }
         Command::History(args) => history(args),
         Command::Map(args) => map_command::map(&args),
         Command::Metrics(socket) => {

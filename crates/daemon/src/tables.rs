@@ -1,11 +1,13 @@
 //! The control socket's answers as aligned tables for people.
 
+mod flows;
 mod history;
 
 use comfy_table::{CellAlignment, Table, presets};
 use ipnet::IpNet;
 use neap_core::{Condition, Standing};
 
+pub use self::flows::flows;
 pub use self::history::history;
 use crate::control::{
     Alternative, Change, Detour, Explanation, Hop, NextHop, OwnTraffic, Peer, PeerState, Route, Status,
@@ -180,7 +182,7 @@ pub fn undrained(status: &Status, peers: &[Peer]) -> String {
     }
 }
 
-fn flows(traffic: OwnTraffic) -> String {
+fn load(traffic: OwnTraffic) -> String {
     let flows = format!("{} {}", traffic.flows, if traffic.flows == 1 { "flow" } else { "flows" });
     let new = if traffic.takes_new_flows { ", and new flows" } else { "" };
     format!("{flows} at {}{new}", mbit(Some(traffic.rate_mbit)))
@@ -191,11 +193,10 @@ fn detours<'a>(routes: impl Iterator<Item = &'a Route>) -> String {
     let rows = routes.flat_map(|route| {
         let next_hop = |hop: &NextHop| {
             let path = format!("the next hop, {}", hop.interface);
-            [route.name.clone(), path, millis(route.metric_ms), flows(hop.traffic)]
+            [route.name.clone(), path, millis(route.metric_ms), load(hop.traffic)]
         };
-        let detour = |it: &Detour| {
-            [route.name.clone(), text::path(&it.names), millis(it.metric_ms), flows(it.traffic)]
-        };
+        let detour =
+            |it: &Detour| [route.name.clone(), text::path(&it.names), millis(it.metric_ms), load(it.traffic)];
         route.next_hops.iter().map(next_hop).chain(route.detours.iter().map(detour))
     });
     table(["DETOURED", "PATH", ">METRIC", "CARRIES"], rows)
@@ -250,6 +251,7 @@ pub fn why(why: &Explanation) -> String {
             &format!("\nThe route is on hold: for {} only a failure moves it.", age(why.held_for_s.ceil()));
     }
     let mut parts = vec![opening];
+    parts.extend(why.flows.as_ref().map(flows::asked_about));
     if !why.alternatives.is_empty() {
         let row = |it: &Alternative| {
             [it.interface.clone(), it.neighbour_name.clone(), millis(it.metric_ms), standing(it, why)]
@@ -257,7 +259,7 @@ pub fn why(why: &Explanation) -> String {
         parts.push(table(["VIA", "NEIGHBOUR", ">METRIC", "STANDING"], why.alternatives.iter().map(row)));
     }
     if !why.detours.is_empty() {
-        let row = |it: &Detour| [text::path(&it.names), millis(it.metric_ms), flows(it.traffic)];
+        let row = |it: &Detour| [text::path(&it.names), millis(it.metric_ms), load(it.traffic)];
         parts.push(table(["DETOUR", ">METRIC", "CARRIES"], why.detours.iter().map(row)));
     }
     if !why.changes.is_empty() {
@@ -307,8 +309,8 @@ fn path(path: &TracedPath, why: &Explanation) -> String {
     let by = Plain(&path.interface);
     match path.detour {
         None if why.detours.is_empty() => format!("All traffic, by {by}:\n{rest}"),
-        None => format!("The next hop's path, by {by}, carries {}:\n{rest}", flows(path.traffic)),
-        Some(_) => format!("A detour, by {by}, carries {}:\n{rest}", flows(path.traffic)),
+        None => format!("The next hop's path, by {by}, carries {}:\n{rest}", load(path.traffic)),
+        Some(_) => format!("A detour, by {by}, carries {}:\n{rest}", load(path.traffic)),
     }
 }
 

@@ -25,6 +25,15 @@ const UDP_LITE: u8 = 136;
 #[derive(Debug)]
 pub struct IpPacket<'a>(&'a mut [u8]);
 
+/// What people know a flow by. Each pair is the source's and the destination's.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub struct FiveTuple {
+    pub protocol: u8,
+    pub addresses: [IpAddr; 2],
+    /// Zeros if the protocol has none.
+    pub ports: [u16; 2],
+}
+
 /// What follows the IP headers.
 pub(crate) struct Transport<'a> {
     pub protocol: u8,
@@ -79,6 +88,15 @@ impl<'a> IpPacket<'a> {
 
     pub fn destination(&self) -> IpAddr {
         if self.is_v4() { self.field::<4>(16).into() } else { self.field::<16>(24).into() }
+    }
+
+    pub fn five_tuple(&self) -> FiveTuple {
+        let word = self.transport().protocol_and_ports();
+        FiveTuple {
+            protocol: (word >> 32) as u8,
+            addresses: [self.source(), self.destination()],
+            ports: [(word >> 16) as u16, word as u16],
+        }
     }
 
     /// The TTL or hop limit.

@@ -21,7 +21,7 @@ mod traffic;
 pub use directory::{Change, Conflict, ConflictKind, Directory, PrefixTable};
 pub use filter::{Filter, Origins, PRIVATE, Refusal, is_default, is_routable, longest_default, numbered};
 pub use header::{DataPacket, Header, Trail, Waypoints};
-pub use ip::IpPacket;
+pub use ip::{FiveTuple, IpPacket};
 pub use limit::RateLimit;
 pub use queue::{FlowQueue, LONGEST_WAIT, STALE_AFTER};
 pub use switch::{Fate, Outgoing, Output, Switch, View};

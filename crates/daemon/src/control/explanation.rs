@@ -4,6 +4,7 @@ use ipnet::IpNet;
 use neap_core::{Cause, Standing};
 use serde::{Deserialize, Serialize};
 
+use super::flows::{Flow, Heaviest};
 use super::{Detour, OwnTraffic};
 
 /// Why traffic to one node goes the way it does.
@@ -23,6 +24,8 @@ pub struct Explanation {
     pub host_delay_ms: f64,
     /// How much longer the hold forbids an optional change.
     pub held_for_s: f64,
+    /// If flows were asked about: those that match. Then `paths` has only theirs, or else that of new flows.
+    pub flows: Option<Heaviest<Flow>>,
     /// The next hop's path, and then each detour's.
     pub paths: Vec<Path>,
     #[serde(default)]

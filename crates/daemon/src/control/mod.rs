@@ -4,6 +4,7 @@
 //! `{"error": "..."}`. The answers are what `--json` prints. Later versions add fields and never rename any.
 
 mod explanation;
+pub mod flows;
 pub mod history;
 pub mod metrics;
 
@@ -38,12 +39,17 @@ pub enum Request {
     /// Answered with an array of [`Route`].
     Routes,
     /// Answered with an [`Explanation`]. The destination is a node's name or id, or an address.
+    /// With a port, or anything in `sender`, the question is about those flows.
     /// With `local` no other node is asked, so the paths have no hops.
     Why {
         destination: String,
         #[serde(default)]
         local: bool,
+        #[serde(flatten)]
+        sender: flows::Sender,
     },
+    /// Answered with [`flows::Flows`].
+    Flows(flows::Query),
     /// Answered with a [`history::History`].
     History(history::Query),
     /// Answered with a [`FleetMap`](crate::map::FleetMap). With `local` no other node is asked, and there are no flows.
@@ -79,7 +85,10 @@ impl Request {
     }
 
     pub(crate) fn only_reads(&self) -> bool {
-        matches!(self, Self::Status | Self::Peers | Self::Routes | Self::Why { local: true, .. })
+        matches!(
+            self,
+            Self::Status | Self::Peers | Self::Routes | Self::Flows(_) | Self::Why { local: true, .. }
+        )
     }
 }
 
@@ -367,6 +376,7 @@ pub(crate) enum Answer {
     Peers(Vec<Peer>),
     Routes(Vec<Route>),
     Explained(Box<Explanation>),
+    Flows(flows::Flows),
     History(history::History),
     Map(Arc<Findings>),
     Reloaded(Reloaded),

@@ -26,8 +26,10 @@ impl Node {
 
     pub(super) fn answer(&mut self, now: Time, request: Request, reply: SyncSender<Answer>) {
         let answer = match request {
-            Request::Why { destination, local: false } => return self.inquire(now, &destination, reply),
             Request::Map { local: false, flows } => return self.ask_for_census(now, flows, reply),
+            Request::Why { destination, local: false, sender } => {
+                return self.inquire(now, &destination, &sender, reply);
+            }
             Request::Drain { peer } => self.drain(now, peer.as_deref(), true),
             Request::Undrain { peer } => self.drain(now, peer.as_deref(), false),
             Request::Forget { node } => self.forget(now, node.trim()),
@@ -49,8 +51,9 @@ impl Node {
                 let flows = self.flows_by_path(now);
                 Answer::Routes(nodes.into_iter().map(|node| self.route(now, &flows, node)).collect())
             }
-            Request::Why { destination, .. } => self.explain_locally(now, destination),
             Request::Map { .. } => self.local_map(now),
+            Request::Why { destination, sender, .. } => self.explain_locally(now, destination, sender),
+            Request::Flows(query) => self.list_flows(now, query).unwrap_or_else(Answer::refused),
             Request::History(_)
             | Request::Reload
             | Request::Forget { .. }

@@ -25,10 +25,8 @@ impl Node {
     pub(super) fn drain(&mut self, now: Time, peer: Option<&str>, drained: bool) -> Answer {
         let packets = match peer.map(|name| (name, self.links_called(name))) {
             None => self.drain_node(now, drained),
-            Some((name, links)) if links.is_empty() => {
-                return Answer::refused(format_args!("there is no peer `{}`; see `neap peers`", Plain(name)));
-            }
-            Some((name, links)) => {
+            Some((_, Err(why))) => return Answer::refused(why),
+            Some((name, Ok(links))) => {
                 let ours = links.iter().any(|&link| self.peers.get(link).drained);
                 let theirs = !ours && links.iter().any(|&link| self.router.link_view(now, link).drained);
                 if theirs && !drained {
@@ -70,12 +68,15 @@ impl Node {
     }
 
     /// The peer of that name, or else every tunnel to the neighbour of that name.
-    fn links_called(&self, name: &str) -> Vec<LinkId> {
+    pub(super) fn links_called(&self, name: &str) -> Result<Vec<LinkId>, String> {
         let links = || self.peers.iter().map(|(link, _)| link);
         let neighbour = |link| self.router.record(self.router.table().port(link)?.neighbour);
-        match links().find(|&link| self.peers.get(link).name == name) {
+        let found = match links().find(|&link| self.peers.get(link).name == name) {
             Some(link) => vec![link],
             None => links().filter(|&link| neighbour(link).is_some_and(|it| it.name == name)).collect(),
-        }
+        };
+        Some(found)
+            .filter(|links| !links.is_empty())
+            .ok_or_else(|| format!("there is no peer `{}`; see `neap peers`", Plain(name)))
     }
 }

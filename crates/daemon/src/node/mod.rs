@@ -6,6 +6,7 @@ mod census;
 mod change_log;
 mod diary;
 mod drain;
+mod flows;
 mod links;
 mod paths;
 mod peers;

@@ -8,8 +8,10 @@ use neap_core::{CandidateView, NodeId, PathId, Span, Time, wire};
 
 use super::Node;
 use super::answers::millis;
+use super::flows::Pattern;
 use super::recent::Entry;
 use crate::config::{self, MBIT};
+use crate::control::flows::Sender;
 use crate::control::{Alternative, Announcer, Answer, Change, Explanation, Hop, TracedPath};
 use crate::text::Plain;
 
@@ -19,20 +21,35 @@ const TRACE_WITHIN: Span = Span::secs(2);
 /// The tunnels of each path whose trace has come back.
 type Seen = BTreeMap<PathId, Vec<wire::Hop>>;
 
-pub struct Inquiry {
+/// So many of the flows that were asked about are listed.
+const LISTED: usize = 20;
+
+#[derive(Clone, Copy)]
+struct Question {
     dest: NodeId,
     prefix: Option<IpNet>,
+    flows: Option<Pattern>,
+}
+
+pub struct Inquiry {
+    question: Question,
     seen: Seen,
     until: Time,
     reply: SyncSender<Answer>,
 }
 
 impl Node {
-    pub(super) fn inquire(&mut self, now: Time, destination: &str, reply: SyncSender<Answer>) {
-        match self.find(destination.trim()) {
-            Ok((dest, prefix)) => {
+    pub(super) fn inquire(
+        &mut self,
+        now: Time,
+        destination: &str,
+        sender: &Sender,
+        reply: SyncSender<Answer>,
+    ) {
+        match self.question(destination, sender) {
+            Ok(question) => {
                 let until = now + TRACE_WITHIN;
-                self.inquiries.push(Inquiry { dest, prefix, seen: Seen::new(), until, reply });
+                self.inquiries.push(Inquiry { question, seen: Seen::new(), until, reply });
                 self.pursue_inquiries(now);
             }
             Err(why) => drop(reply.send(Answer::refused(why))),
@@ -42,7 +59,8 @@ impl Node {
     pub(super) fn pursue_inquiries(&mut self, now: Time) {
         for mut inquiry in std::mem::take(&mut self.inquiries) {
             let mut complete = true;
-            let (dest, detours) = (inquiry.dest, self.detour_views(now, inquiry.dest));
+            let dest = inquiry.question.dest;
+            let detours = self.detour_views(now, dest);
             let vector = self.router.table().next_hop(dest).map(|_| PathId::VECTOR);
             for path in vector.into_iter().chain(detours.iter().map(|it| it.id)) {
                 if !inquiry.seen.contains_key(&path) {
@@ -52,16 +70,22 @@ impl Node {
                 }
             }
             if complete || now >= inquiry.until {
-                let _ = inquiry.reply.send(self.explain(now, inquiry.dest, inquiry.prefix, &inquiry.seen));
+                let _ = inquiry.reply.send(self.explain(now, inquiry.question, &inquiry.seen));
             } else {
                 self.inquiries.push(inquiry);
             }
         }
     }
 
-    pub(super) fn explain_locally(&self, now: Time, destination: &str) -> Answer {
-        let found = self.find(destination.trim());
-        found.map_or_else(Answer::refused, |(dest, prefix)| self.explain(now, dest, prefix, &Seen::new()))
+    pub(super) fn explain_locally(&self, now: Time, destination: &str, sender: &Sender) -> Answer {
+        let question = self.question(destination, sender);
+        question.map_or_else(Answer::refused, |question| self.explain(now, question, &Seen::new()))
+    }
+
+    fn question(&self, destination: &str, sender: &Sender) -> Result<Question, String> {
+        let (pattern, destination) = Pattern::parse(destination, sender)?;
+        let (dest, prefix) = self.find(&destination)?;
+        Ok(Question { dest, prefix, flows: Some(pattern).filter(Pattern::picks_flows) })
     }
 
     /// Every node that has a name, this one first.
@@ -70,7 +94,7 @@ impl Node {
     }
 
     /// The node that the text means, and for an address the prefix that leads there.
-    fn find(&self, text: &str) -> Result<(NodeId, Option<IpNet>), String> {
+    pub(super) fn find(&self, text: &str) -> Result<(NodeId, Option<IpNet>), String> {
         let named = |same: fn(&str, &str) -> bool| -> Vec<_> {
             self.nodes()
                 .filter(|&node| self.router.record(node).is_some_and(|it| same(&it.name, text)))
@@ -113,7 +137,14 @@ impl Node {
         Err(refused.unwrap_or_else(|| format!("no node announces {address}, so the host's own routes apply")))
     }
 
-    fn explain(&self, now: Time, dest: NodeId, prefix: Option<IpNet>, seen: &Seen) -> Answer {
+    fn explain(&self, now: Time, question: Question, seen: &Seen) -> Answer {
+        let Question { dest, prefix, .. } = question;
+        let picked = question.flows.map(|pattern| self.placed_flows(now, Some(dest), pattern));
+        let is_asked_for = |id: PathId| match picked.as_deref() {
+            None => true,
+            Some([]) => id == self.router.table().detours(dest).map_or(PathId::VECTOR, |it| it.newborn),
+            Some(flows) => flows.iter().any(|flow| flow.path == id),
+        };
         let view = self.router.route_view(now, dest);
         let rivals = self.nodes().filter(|&node| {
             node != dest && prefix.is_some_and(|prefix| self.directory.prefixes(node).contains(&prefix))
@@ -141,7 +172,8 @@ impl Node {
             metric_ms: millis(self.router.metric(dest)),
             host_delay_ms: self.router.host_delay().as_secs() * 1e3,
             held_for_s: view.as_ref().map_or(0.0, |view| view.held_for.as_secs()),
-            paths: vector.into_iter().chain(others).map(path).collect(),
+            paths: vector.into_iter().chain(others).filter(|it| is_asked_for(it.0)).map(path).collect(),
+            flows: picked.map(|flows| self.heaviest_flows(now, flows, Some(LISTED))),
             detours: detours.iter().map(|it| self.detour(&flows, dest, it)).collect(),
             alternatives: view
                 .iter()

@@ -3,6 +3,7 @@
 mod changing;
 mod claims;
 mod fitting_in;
+mod flows;
 mod history;
 mod leaks;
 mod map;

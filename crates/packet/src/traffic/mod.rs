@@ -19,14 +19,14 @@ use parking_lot::Mutex;
 use self::fragments::Fragments;
 pub use self::table::FORGET_AFTER;
 use self::table::{RateTable, Writer, drain};
-use crate::IpPacket;
+use crate::{FiveTuple, IpPacket};
 
 type FlowKey = (NodeId, FlowId);
 /// The link, the ingress and the destination.
 type SenderKey = (LinkId, NodeId, NodeId);
 
 pub struct Traffic {
-    flows: Arc<RateTable<FlowKey>>,
+    flows: Arc<RateTable<FlowKey, FiveTuple>>,
     senders: Arc<RateTable<SenderKey>>,
     fragments: Fragments,
     busy: Mutex<BTreeSet<NodeId>>,
@@ -95,6 +95,37 @@ impl Traffic {
         flows
     }
 
+    /// The flows that are `wanted`, with those that have paused, at a rate of zero.
+    pub fn remembered_flows(
+        &self,
+        now: Time,
+        wanted: impl Fn(NodeId, &FiveTuple) -> bool,
+    ) -> Vec<(Flow, FiveTuple)> {
+        let mut flows = Vec::new();
+        self.flows.remembered(
+            now,
+            |key, tuple| wanted(key.0, tuple),
+            |(dest, id), entry, rate| {
+                let rate = rate.unwrap_or(0.0);
+                flows.push((
+                    Flow { dest, id, path: entry.path(), rate, elastic: entry.is_elastic() },
+                    entry.label,
+                ));
+            },
+        );
+        flows
+    }
+
+    pub fn all_senders(&self, now: Time) -> Vec<(LinkId, Sender)> {
+        let mut senders = Vec::new();
+        self.senders.running(
+            now,
+            |_| true,
+            |(link, ingress, dest), _, rate| senders.push((link, Sender { ingress, dest, rate })),
+        );
+        senders
+    }
+
     /// For [`Meter::senders`](neap_core::Meter::senders).
     pub fn senders(&self, now: Time, link: LinkId) -> Vec<Sender> {
         let mut senders = Vec::new();
@@ -126,7 +157,7 @@ impl Traffic {
 /// One thread's way to write to [`Traffic`]. Others see its last packets only after [`Self::flush`].
 pub struct Recorder {
     traffic: Arc<Traffic>,
-    flows: Writer<FlowKey>,
+    flows: Writer<FlowKey, FiveTuple>,
     senders: Writer<SenderKey>,
     detoured: u64,
     fallbacks: u64,
@@ -164,11 +195,13 @@ impl Recorder {
 
     /// `bytes` is the packet's size on the tunnel, here and below.
     pub fn count_flow(&mut self, now: Time, placed: Placement<'_>, packet: &IpPacket<'_>, bytes: usize) {
-        self.flows.count(now, (placed.dest, placed.flow), placed.path, bytes, || packet.is_elastic());
+        self.flows.count(now, (placed.dest, placed.flow), placed.path, bytes, || {
+            (packet.five_tuple(), packet.is_elastic())
+        });
     }
 
     pub fn count_sender(&mut self, now: Time, link: LinkId, ingress: NodeId, dest: NodeId, bytes: usize) {
-        self.senders.count(now, (link, ingress, dest), PathId::VECTOR, bytes, || false);
+        self.senders.count(now, (link, ingress, dest), PathId::VECTOR, bytes, || ((), false));
     }
 
     /// Counts a packet that had a detour, and `followed` it or not.

@@ -25,21 +25,24 @@ const RESERVE: usize = 8;
 
 /// Successive packets with one key, which are recorded at once so that threads do not fight over an entry.
 #[derive(Clone, Copy)]
-struct Run<K> {
+struct Run<K, L> {
     key: K,
+    label: L,
     at: Time,
     count: Count,
     path: PathId,
     elastic: bool,
 }
 
-pub struct Entry {
+/// `L` says what the key stands for.
+pub struct Entry<L> {
+    pub label: L,
     meter: RateMeter,
     path: AtomicU16,
     elastic: AtomicBool,
 }
 
-impl Entry {
+impl<L> Entry<L> {
     pub fn path(&self) -> PathId {
         PathId(self.path.load(Relaxed))
     }
@@ -49,9 +52,9 @@ impl Entry {
     }
 }
 
-pub struct RateTable<K> {
+pub struct RateTable<K, L = ()> {
     /// Seeded at random, since senders choose the keys.
-    entries: papaya::HashMap<K, Entry, RandomState>,
+    entries: papaya::HashMap<K, Entry<L>, RandomState>,
     len: AtomicUsize,
     limit: usize,
     /// Until then, a key without an entry may have had packets lately.
@@ -62,7 +65,7 @@ pub struct RateTable<K> {
     reader: Mutex<Reader>,
 }
 
-impl<K: Copy + Hash + Eq> RateTable<K> {
+impl<K: Copy + Hash + Eq, L: Copy> RateTable<K, L> {
     pub fn new(limit: usize) -> Self {
         Self {
             entries: papaya::HashMap::default(),
@@ -83,13 +86,14 @@ impl<K: Copy + Hash + Eq> RateTable<K> {
     }
 
     /// Says whether there was room. `draw` differs from one call to the next.
-    fn record(&self, run: Run<K>, draw: u64) -> bool {
+    fn record(&self, run: Run<K, L>, draw: u64) -> bool {
         let entries = self.entries.pin();
         let entry = match entries.get(&run.key) {
             Some(entry) => entry,
             None if self.admits(&run, draw) => {
                 let meter = RateMeter::new(run.at, run.count);
-                let entry = Entry { meter, path: run.path.0.into(), elastic: run.elastic.into() };
+                let entry =
+                    Entry { label: run.label, meter, path: run.path.0.into(), elastic: run.elastic.into() };
                 match entries.try_insert(run.key, entry) {
                     Ok(_) => {
                         self.len.fetch_add(1, Relaxed);
@@ -111,7 +115,7 @@ impl<K: Copy + Hash + Eq> RateTable<K> {
         true
     }
 
-    fn admits(&self, run: &Run<K>, draw: u64) -> bool {
+    fn admits(&self, run: &Run<K, L>, draw: u64) -> bool {
         let sampled = || self.sampler.hash_one((run.key, run.at, draw)) % SAMPLE_BYTES < run.count.bytes;
         let len = self.len();
         // A flow is on a detour only if it was new while there was room, or the core saw it here and moved it.
@@ -127,23 +131,39 @@ impl<K: Copy + Hash + Eq> RateTable<K> {
     }
 
     /// Gives `visit` each running key that is `wanted`.
-    pub fn running(&self, now: Time, wanted: impl Fn(K) -> bool, mut visit: impl FnMut(K, &Entry, Rate)) {
+    pub fn running(&self, now: Time, wanted: impl Fn(K) -> bool, mut visit: impl FnMut(K, &Entry<L>, Rate)) {
+        self.remembered(
+            now,
+            |key, _| wanted(key),
+            |key, entry, rate| {
+                rate.into_iter().for_each(|rate| visit(key, entry, rate));
+            },
+        );
+    }
+
+    /// The same with those that have stopped, which have no rate.
+    pub fn remembered(
+        &self,
+        now: Time,
+        wanted: impl Fn(K, &L) -> bool,
+        mut visit: impl FnMut(K, &Entry<L>, Option<Rate>),
+    ) {
         let mut reader = self.reader.lock();
-        for (&key, entry) in self.entries.pin().iter().filter(|&(&key, _)| wanted(key)) {
-            entry.meter.rate(now, &mut reader).into_iter().for_each(|rate| visit(key, entry, rate));
+        for (&key, entry) in self.entries.pin().iter().filter(|&(&key, entry)| wanted(key, &entry.label)) {
+            visit(key, entry, entry.meter.rate(now, &mut reader));
         }
     }
 
     /// Moves all windows on, forgets the silent and evicts the light. Gives `visit` each key that was not silent.
     pub fn sweep(&self, now: Time, mut visit: impl FnMut(K)) {
         let (entries, crowded) = (self.entries.pin(), self.len() > self.limit);
-        let remove = |key: &K, is_due: &dyn Fn(&Entry) -> bool| {
+        let remove = |key: &K, is_due: &dyn Fn(&Entry<L>) -> bool| {
             if let Ok(Some(_)) = entries.remove_if(key, |_, entry| is_due(entry)) {
                 self.len.fetch_sub(1, Relaxed);
             }
         };
-        let is_silent = |entry: &Entry| now - entry.meter.last_packet() >= FORGET_AFTER;
-        let is_on_vector = |entry: &Entry| entry.path() == PathId::VECTOR;
+        let is_silent = |entry: &Entry<L>| now - entry.meter.last_packet() >= FORGET_AFTER;
+        let is_on_vector = |entry: &Entry<L>| entry.path() == PathId::VECTOR;
         let (mut reader, mut evictable) = (self.reader.lock(), Vec::new());
         for (key, entry) in entries.iter() {
             if is_silent(entry) {
@@ -176,14 +196,14 @@ impl<K: Copy + Hash + Eq> RateTable<K> {
 }
 
 /// One thread's way to write to a table.
-pub struct Writer<K> {
-    table: Arc<RateTable<K>>,
-    run: Option<Run<K>>,
+pub struct Writer<K, L = ()> {
+    table: Arc<RateTable<K, L>>,
+    run: Option<Run<K, L>>,
     overflows: u64,
 }
 
-impl<K: Copy + Hash + Eq> Writer<K> {
-    pub fn new(table: Arc<RateTable<K>>) -> Self {
+impl<K: Copy + Hash + Eq, L: Copy> Writer<K, L> {
+    pub fn new(table: Arc<RateTable<K, L>>) -> Self {
         Self { table, run: None, overflows: 0 }
     }
 
@@ -192,11 +212,22 @@ impl<K: Copy + Hash + Eq> Writer<K> {
         self.run.filter(|run| run.key == key).map(|run| run.path).or_else(|| self.table.last_path(now, key))
     }
 
-    pub fn count(&mut self, at: Time, key: K, path: PathId, bytes: usize, is_elastic: impl FnOnce() -> bool) {
+    /// `describe` gives the label, and whether the packet is elastic.
+    pub fn count(
+        &mut self,
+        at: Time,
+        key: K,
+        path: PathId,
+        bytes: usize,
+        describe: impl FnOnce() -> (L, bool),
+    ) {
         if self.run.is_some_and(|run| (run.key, run.path) != (key, path)) {
             self.end_run();
         }
-        let begin = || Run { key, at, count: Count::default(), path, elastic: is_elastic() };
+        let begin = || {
+            let (label, elastic) = describe();
+            Run { key, label, at, count: Count::default(), path, elastic }
+        };
         let run = self.run.get_or_insert_with(begin);
         (run.at, run.count.packets, run.count.bytes) =
             (at, run.count.packets + 1, run.count.bytes + bytes as u64);
