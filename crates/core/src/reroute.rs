@@ -1,7 +1,7 @@
 //! When the vector takes a better next hop while the one in use still works.
 //!
-//! After a change of topology it does so at once, as it does a repair, and any herd is shed afterwards. Otherwise it
-//! has one change a minute. So it waits for the news to settle, and for the new path to grant room for its traffic.
+//! After a change of topology on its path, or one that gains it much, it does so at once, as it does a repair, and any
+//! herd is shed afterwards. Otherwise it waits for the news to settle, and for the new path to grant room for its traffic.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -62,14 +62,14 @@ impl Prospect {
         let (now, law) = (node.now, node.routes.law);
         let (best, gain) = node.routes.better(dest)?;
         let (settling, fleeing) = (node.routes.may_settle(now, dest), spans_last_resort(gain));
-        // A small gain may be a neighbour's passing mistake in a repair of its own, which is no concern of this route's.
+        // A small gain can wait for room, or all would rush back to a mended tunnel and overflow it.
         let prompt = node.routes.is_settling(now, dest) || settling && gain.0 > best.metric.plain().0 / 8;
         let mut dwell = if prompt { Span::ZERO } else { law.dwell };
         if !best.feasible && !fleeing {
             // The neighbour may route through us, and look better only until it has heard our latest metric.
             dwell = dwell.max(node.routes.echo_time(best.link));
         }
-        let careful = law.detours && !settling && !fleeing;
+        let careful = law.detours && !prompt && !fleeing;
         let mut ready = (self.since + dwell).max(now + node.routes.held_for(now, dest));
         if careful
             && now >= ready

@@ -39,6 +39,9 @@ const COMPARE_EVERY: Span = Span::secs(3);
 const NOTICE_TAKES: Span = Span::secs(1);
 const TRACE_KEEPS: Span = Span::secs(1);
 
+/// When a trace was asked for or answered, and the answer.
+type Trace = (Time, Option<Vec<Hop>>);
+
 /// What all routes share.
 #[derive(Clone, Default)]
 pub(crate) struct Context {
@@ -63,8 +66,7 @@ pub(crate) struct Ingress {
     entries: BTreeMap<NodeId, Entry>,
     timers: BTreeSet<(Time, NodeId)>,
     next_comparison: Time,
-    /// When each was asked for or answered, and the answer.
-    traces: BTreeMap<(NodeId, PathId), (Time, Option<Vec<Hop>>)>,
+    traces: BTreeMap<(NodeId, PathId), Trace>,
 }
 
 /// The length of the flow's path.

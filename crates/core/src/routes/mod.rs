@@ -285,7 +285,7 @@ impl Routes {
         for slot in 1..self.dests.len() {
             self.dests[slot].fetching.take_if(|(from, _)| *from == link);
             if std::mem::replace(self.heard_mut(slot, link), Heard::NOTHING).metric.is_finite() {
-                self.reconsider(slot, link, Time(0));
+                self.reconsider(slot, link, Time(0), false);
             }
         }
     }
@@ -299,9 +299,10 @@ impl Routes {
     pub fn set_cost(&mut self, link: LinkId, distance: Metric, cost: Metric) {
         let peer = &mut self.peers[link.index()];
         if peer.cost != cost {
+            let improved = cost < peer.cost;
             (peer.cost, peer.outbox.distance) = (cost, Span(distance.0.into()));
             for slot in 1..self.dests.len() {
-                self.reconsider(slot, link, Time(0));
+                self.reconsider(slot, link, Time(0), improved);
             }
         }
     }
@@ -327,6 +328,7 @@ impl Routes {
             None => return,
         };
         let heard = self.heard_mut(slot, link);
+        let improved = update.metric < heard.metric;
         *heard = Heard {
             label: update.label,
             metric: update.metric,
@@ -340,14 +342,14 @@ impl Routes {
         }
         let settle_until =
             if update.settle > Span::ZERO { written + update.settle.min(SETTLING) } else { Time(0) };
-        self.reconsider(slot, link, settle_until);
+        self.reconsider(slot, link, settle_until, improved);
     }
 
     /// Has the destination chosen again, unless what changed about this link cannot matter to it.
     ///
-    /// A change of topology on or behind the next hop bears on the route, and opens its window. One that makes another
-    /// neighbour better only lets the route go there, and bears on it if it does.
-    fn reconsider(&mut self, slot: Slot, link: LinkId, settle_until: Time) {
+    /// A change of topology on or behind the next hop bears on the route, and opens its window. One that has `improved`
+    /// another neighbour's offer only lets the route go there, and bears on it if it does.
+    fn reconsider(&mut self, slot: Slot, link: LinkId, settle_until: Time, improved: bool) {
         let peer = &self.peers[link.index()];
         let (offered, until) =
             (self.row(slot)[link.index()].metric + peer.cost, peer.settle_until.max(settle_until));
@@ -355,10 +357,10 @@ impl Routes {
         if !dest.metric.is_finite() || self.table.next_hop(dest.id) == Some(link) {
             dest.settle_until = dest.settle_until.max(until);
         } else if offered < dest.metric {
-            if until >= dest.invited_until + SETTLING / 2 {
+            if improved && until >= dest.invited_until + SETTLING / 2 {
                 dest.inviters = 0;
             }
-            if until + SETTLING / 2 > dest.invited_until {
+            if improved && until + SETTLING / 2 > dest.invited_until {
                 (dest.invited_until, dest.inviters) =
                     (dest.invited_until.max(until), dest.inviters | bit(link));
             }

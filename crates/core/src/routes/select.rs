@@ -75,13 +75,10 @@ impl Routes {
     /// Whether the next hop may change without spending the hold. Leaving a failed path is a repair, however late.
     pub fn may_settle(&self, now: Time, dest: NodeId) -> bool {
         let Some(slot) = self.slot(dest) else { return false };
-        let Dest { settle_until, invited_until, inviters, hold_until, metric, .. } = self.dests[slot];
-        // A route that a failure displaced has no hold. Any other has no proof that an invitation concerns it.
-        let invites = |(best, gain): (Candidate, Metric)| {
-            inviters & bit(best.link) != 0 && (now >= hold_until || spans_last_resort(gain))
-        };
+        let Dest { settle_until, invited_until, inviters, metric, .. } = self.dests[slot];
         now < settle_until
-            || now < invited_until && self.better(dest).is_some_and(invites)
+            || now < invited_until
+                && self.better(dest).is_some_and(|(best, _)| inviters & bit(best.link) != 0)
             || metric > FAILED && self.better(dest).is_some_and(|(_, gain)| gain > FAILED)
     }
 
@@ -132,14 +129,20 @@ impl Routes {
     }
 
     pub(super) fn select(&mut self, now: Time, slot: Slot) {
-        self.repair(slot);
         let id = self.dests[slot].id;
+        let used = self.table.next_hop(id);
+        self.repair(slot);
         let next_hop = self.table.next_hop(id);
         let (metric, natural) = next_hop.map_or((Metric::INFINITE, Label::UNSET), |link| {
             let (heard, peer) = (self.row(slot)[link.index()], &self.peers[link.index()]);
             (heard.metric + peer.cost, heard.label.behind(peer.outbox.distance.into()))
         });
-        self.dests[slot].metric = metric;
+        let dest = &mut self.dests[slot];
+        // A failure shortens no path. This one was there before, so it is no reason for others to drop their holds.
+        if used.is_some() && used != next_hop && metric < dest.metric && now >= dest.invited_until {
+            dest.settle_until = now;
+        }
+        dest.metric = metric;
         self.publish(now, slot, natural);
 
         match self.candidates_at(slot).min() {

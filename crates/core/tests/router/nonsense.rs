@@ -215,7 +215,7 @@ fn flood_with_claims(hops: usize) {
     for count in 0..4_000_u16 {
         let claim = |step: u16| {
             let (number, rate) = (count * 5 + step, f64::from(count % 160).exp2().sqrt().sqrt());
-            let claim = Claim { class: Class::Steady, pressing: step % 2 == 0, rate, ..SLIGHT };
+            let claim = Claim { class: Class::Steady, pressing: step.is_multiple_of(2), rate, ..SLIGHT };
             let mut probe = probe(NodeId(5 + number), number, Purpose::Reserve(claim), Vec::new());
             (probe.hops, probe.back) = (probe.hops.repeat(hops), vec![LinkId(0); hops - 1]);
             Message::Probe(probe.into())
@@ -274,7 +274,7 @@ fn a_flood_of_notices_is_absorbed() {
             let lots = vec![Lot { rate: 1e6, flows: 1, value: 1.0 }; 8];
             let hop = Hop { cost: Metric(1), full: true, ..Hop::dead(id(1), link) };
             let bodies = [
-                Body::Report { hop: hop, back: vec![LinkId(0); 64] },
+                Body::Report { hop, back: vec![LinkId(0); 64] },
                 Body::Solicit { dest, hop },
                 Body::Offer(Offer { sending: 1e9, hidden: 1e9, lots, ..Offer::none(link, dest) }),
                 Body::Release(Release { link, dest, rate: 1e9, price: 0.0 }),
