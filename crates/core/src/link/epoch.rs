@@ -169,7 +169,7 @@ impl Epoch {
             least: self.delay.base() / 2,
             delay: self.delay.one_way(queue),
             jitter: self.delay.jitter(),
-            full: capacity.may_be_full(now),
+            full: capacity.may_be_full(now) || capacity.is_overloaded(),
         };
         self.cost.sample(now, met);
     }

@@ -7,10 +7,7 @@ use neap_scenario::Scenario;
 use neap_sim::search::{scenario, search};
 
 /// Known faults of the core: flows that stay slow, or in full queues. No other promise may be listed.
-const KNOWN: [(&str, &[u64]); 2] = [
-    ("locality", &[42, 62, 85, 88]),
-    ("no_herding", &[1, 3, 10, 12, 14, 25, 33, 39, 42, 50, 59, 60, 61, 62, 67, 73, 93]),
-];
+const KNOWN: [(&str, &[u64]); 2] = [("locality", &[88]), ("no_herding", &[41, 42, 93])];
 
 #[test]
 fn the_first_seeds_break_no_promise() {

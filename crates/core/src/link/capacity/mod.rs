@@ -179,7 +179,12 @@ impl Capacity {
         self.is_congested(now) || self.bottleneck.limit.is_some_and(taken)
     }
 
-    /// Whether that is being found out, by sending less.
+    /// Whether it is offered more firm load than it passes. The pace then empties a queue only slowly.
+    pub fn is_overloaded(&self) -> bool {
+        self.bottleneck.limit.is_some_and(|limit| self.meter.load.firm > limit.rate)
+    }
+
+    /// Whether the congestion's cause is being found out, by sending less.
     pub fn is_on_trial(&self) -> bool {
         self.bottleneck.is_on_trial()
     }
