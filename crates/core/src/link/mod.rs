@@ -259,7 +259,7 @@ impl Link {
             epoch.hello_leaves(now, meter.sent(id), &self.capacity);
             packet.greeting = greeting.filter(|_| !epoch.confirmed);
         } else {
-            self.capacity.add_padding(now, &mut packet);
+            self.capacity.add_padding(now, meter.sent(id).bytes, &mut packet);
         }
         packet.hello = hello;
         epoch.control_sent += 1;

@@ -2,22 +2,23 @@
 
 use std::collections::VecDeque;
 
-use neap_core::{Arrival, Count, LinkId, Meter, NodeId, Queued, Record, Router, Time, Usage};
+use neap_core::{Arrival, Count, LinkId, Meter, NodeId, Queued, Record, Router, Time, Usage, Waited};
 use neap_scenario::{Grain, MILLISECOND, Nanos, Params, Pipe, SECOND, Underlay};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 const STEP: Nanos = 100_000;
-const PACKET: usize = 1250;
+pub const PACKET: usize = 1250;
 pub const DELAY: Nanos = 10 * MILLISECOND;
 pub const TUNNEL_MBIT: f64 = 20.0;
 const POLICER_BURST: f64 = 50e3;
+const SOCKET_PACKETS: f64 = 200.0;
 /// In Mbit/s for a byte a second.
 pub const MBIT: f64 = 8e-6;
 
-/// One router's counts, link by link.
+/// One router's counts: link by link, and of its host.
 #[derive(Clone)]
-pub struct Counts(Vec<(Count, Count, Queued)>);
+pub struct Counts(Vec<(Count, Count, Queued)>, Waited);
 
 impl Meter for Counts {
     fn sent(&self, link: LinkId) -> Count {
@@ -31,10 +32,14 @@ impl Meter for Counts {
     fn queued(&self, link: LinkId) -> Queued {
         self.0[link.index()].2
     }
+
+    fn waited(&self) -> Waited {
+        self.1
+    }
 }
 
-fn count(count: &mut Count) {
-    *count = Count { packets: count.packets + 1, bytes: count.bytes + PACKET as u64 };
+fn count(count: &mut Count, bytes: usize) {
+    *count = Count { packets: count.packets + 1, bytes: count.bytes + bytes as u64 };
 }
 
 /// What the first host wants to send. TCP keeps to a window, and to its application's rate.
@@ -44,11 +49,19 @@ pub struct Load {
     pub window: Option<usize>,
 }
 
+/// A far host that can read only so many packets of data a second. One that `owns_up` says so in its hellos.
+#[derive(Clone, Copy, Debug)]
+pub struct SlowHost {
+    pub packets: f64,
+    pub owns_up: bool,
+}
+
 pub struct Tunnel {
     /// Each direction, and what is under way in it. An empty datagram is data.
     pipes: [Pipe; 2],
     flying: [VecDeque<(Nanos, Vec<u8>)>; 2],
     pub load: Load,
+    pub packet: usize,
     /// If set, the load follows the capacity as under admission, up to this many Mbit/s.
     pub demand: Option<f64>,
     /// A policer in front of the tunnel: its rate in Mbit/s, and the bytes that it would let through at once.
@@ -73,19 +86,21 @@ pub struct Pair {
     pub stalled_until: Nanos,
     /// The chance that the far end drops a packet.
     pub loss: f64,
+    /// The far host, and the packets that it could read at once.
+    pub host: Option<(SlowHost, f64)>,
     /// Nothing that the first end sends arrives.
     pub cut: bool,
     /// The least capacity of the first tunnel that admission was ever told had been measured, in Mbit/s.
     pub least_told: f64,
 }
 
-fn packets_in_a_step(mbit: f64) -> f64 {
-    mbit * 1e-3 * STEP as f64 / (8 * PACKET) as f64
+fn bytes_in_a_step(mbit: f64) -> f64 {
+    mbit * 1e-3 * STEP as f64 / 8.0
 }
 
 impl Tunnel {
     fn offer(&mut self, side: usize, now: Nanos, datagram: Vec<u8>, rng: &mut ChaCha8Rng) -> Option<Nanos> {
-        let bytes = if datagram.is_empty() { PACKET } else { datagram.len() + 48 };
+        let bytes = if datagram.is_empty() { self.packet } else { datagram.len() + 48 };
         if let (Some((_, tokens)), 0) = (&mut self.policer, side) {
             *tokens = Some(*tokens - bytes as f64).filter(|&left| left >= 0.0)?;
         }
@@ -117,6 +132,7 @@ impl Pair {
                 .map(|params| underlay.pipe(params)),
             flying: Default::default(),
             load: Load::default(),
+            packet: PACKET,
             demand: None,
             policer: None,
             wanted: 0.0,
@@ -129,11 +145,12 @@ impl Pair {
             now: SECOND,
             routers: [router(1), router(2)],
             tunnels: tunnels.iter().map(tunnel).collect(),
-            counts: [(); 2].map(|()| Counts(vec![Default::default(); tunnels.len()])),
+            counts: [(); 2].map(|()| Counts(vec![Default::default(); tunnels.len()], Waited::default())),
             rng: ChaCha8Rng::seed_from_u64(seed),
             stalls: (0.0, 0),
             stalled_until: 0,
             loss: 0.0,
+            host: None,
             cut: false,
             least_told: f64::INFINITY,
         };
@@ -169,13 +186,15 @@ impl Pair {
             (&mut self.tunnels[link], self.now, &mut self.counts[0].0[link]);
         let pace =
             self.routers[0].table().pace(LinkId(link as u16)).map_or(f64::INFINITY, |rate| rate * MBIT);
+        let packet = tunnel.packet;
+        let packets_in_a_step = |mbit| bytes_in_a_step(mbit) / packet as f64;
         if let Some((mbit, tokens)) = &mut tunnel.policer {
-            *tokens = POLICER_BURST.min(*tokens + packets_in_a_step(*mbit) * PACKET as f64);
+            *tokens = POLICER_BURST.min(*tokens + bytes_in_a_step(*mbit));
         }
         let most = 4.0 + packets_in_a_step(tunnel.load.mbit).floor();
         while tunnel.load.window.is_none() && tunnel.wanted >= most {
             (tunnel.wanted, tunnel.lost) = (tunnel.wanted - 1.0, tunnel.lost + 1);
-            count(&mut queued.dropped);
+            count(&mut queued.dropped, packet);
         }
         tunnel.wanted = tunnel.wanted.min(most) + packets_in_a_step(tunnel.load.mbit);
         tunnel.credit = tunnel.credit.min(4.0) + packets_in_a_step(pace);
@@ -184,9 +203,9 @@ impl Pair {
             && tunnel.load.window.is_none_or(|window| tunnel.unacknowledged.len() < window)
         {
             (tunnel.wanted, tunnel.credit) = (tunnel.wanted - 1.0, tunnel.credit - 1.0);
-            count(sent);
+            count(sent, packet);
             if tunnel.load.window.is_some() {
-                queued.bulk_bytes += PACKET as u64;
+                queued.bulk_bytes += packet as u64;
             }
             let arrives = tunnel.offer(0, now, Vec::new(), &mut self.rng);
             tunnel.lost += u64::from(arrives.is_none());
@@ -200,6 +219,9 @@ impl Pair {
         if self.rng.random_bool(self.stalls.0 * STEP as f64 / SECOND as f64) {
             self.stalled_until = self.stalled_until.max(now + self.rng.random_range(0..=self.stalls.1));
         }
+        if let Some((host, room)) = &mut self.host {
+            *room = SOCKET_PACKETS.min(*room + host.packets * STEP as f64 / SECOND as f64);
+        }
         // Were data always first, it would always take the last place in a full queue.
         let data_first = !(now / STEP).is_multiple_of(3);
         (0..self.tunnels.len()).filter(|_| data_first).for_each(|link| self.send_data(link));
@@ -212,8 +234,11 @@ impl Pair {
                         continue;
                     } else if !datagram.is_empty() {
                         router.receive(time, LinkId(link), Arrival { at: time, data: *received }, &datagram);
+                    } else if let Some((host, ..1.0)) = self.host {
+                        counts.1.overruns += u64::from(host.owns_up);
                     } else if !self.rng.random_bool(self.loss) {
-                        count(received);
+                        count(received, tunnel.packet);
+                        self.host.iter_mut().for_each(|(_, room)| *room -= 1.0);
                     }
                 }
             }

@@ -40,6 +40,8 @@ pub(super) struct LoadMeter {
     pub load: Load,
     /// Packets a second.
     pub packets: f64,
+    /// Their mean size.
+    pub packet_bytes: f64,
     last: Option<(Time, Count, Queued)>,
     latest: Count,
     /// The flow queue has yet to say how much of the load is bulk.
@@ -60,6 +62,7 @@ impl LoadMeter {
         let offered = rate(sent.bytes, sent_before.bytes) + rate(queued.dropped.bytes, before.dropped.bytes);
         let bulk = rate(queued.bulk_bytes, before.bulk_bytes).min(offered);
         self.packets = rate(sent.packets, sent_before.packets);
+        self.packet_bytes = rate(sent.bytes, sent_before.bytes) / self.packets.max(1.0);
 
         let deviation = offered.max(self.load.offered()) / (self.packets * PERIOD.as_secs()).max(1.0).sqrt();
         let follow = |mean: &mut Rate, latest: Rate| {

@@ -227,7 +227,7 @@ impl Capacity {
             self.surge_until = now + SURGE;
         }
         self.bottleneck.expire(now, self.rtt);
-        self.schedule.follow(now, &self.bottleneck, self.load().offered());
+        self.schedule.follow(now, &self.bottleneck, self.load().offered(), self.meter.packet_bytes);
         if self.train.is_some_and(|train| now - train.left.1 > self.rtt + SURGE) {
             self.hear_report(now, Reach { least: 0.0, most: Rate::INFINITY });
         }

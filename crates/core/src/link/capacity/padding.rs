@@ -67,8 +67,8 @@ impl Capacity {
         !self.is_leaving() && self.hello_at.take_if(|at| *at <= now).is_some()
     }
 
-    pub fn add_padding(&mut self, now: Time, packet: &mut Packet<'_>) {
-        packet.train = self.train.as_mut().and_then(|train| train.next_car(now));
+    pub fn add_padding(&mut self, now: Time, data_bytes: u64, packet: &mut Packet<'_>) {
+        packet.train = self.train.as_mut().and_then(|train| train.next_car(now, data_bytes));
         if packet.train.is_none() && self.padding() > 0.0 && self.padding_at + CLUMP <= now {
             // A late host makes up a few clumps, and no more.
             let from = self.padding_at.max(Time(now.0.saturating_sub(5 * CLUMP.0)));
@@ -80,7 +80,11 @@ impl Capacity {
 
     pub fn hear_report(&mut self, now: Time, reported: Reach) {
         let Some(train) = self.train.take() else { return };
-        let reach = train.reach(reported, self.meter.load.offered());
+        let mut reach = train.reach(reported, self.meter.load.offered());
+        if self.mark.is_some_and(|sample| sample.overrun) {
+            // The far host did not count the data that it dropped from among the cars.
+            reach.most = Rate::INFINITY;
+        }
         let first = !self.bottleneck.line.exact;
         self.bottleneck.reported(reach, train.is_large());
         self.bottleneck.line.rough &= first || train.is_cut_short();

@@ -17,7 +17,7 @@ const STEP_LASTS: Span = Span::millis(150);
 const BOLD: (f64, Span) = (0.25, Span::millis(800));
 const WARY: (f64, Span) = (0.1, Span::millis(2500));
 /// What the control thread can send beside its other work: 250 Mbit/s.
-const MOST_PADDING: Rate = 31.25e6;
+pub(super) const MOST_PADDING: Rate = 31.25e6;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Probe {

@@ -2,10 +2,12 @@
 //!
 //! A train needs a reason: more is asked of the link than it is known to carry. It also needs a rest since the last
 //! one, unless that has brought news. The rest grows to half a minute, and that bounds both the cost of trains and
-//! the time for which a gain of capacity goes unnoticed.
+//! the time for which a gain of capacity goes unnoticed. Only a test that bears on the present traffic earns a rest.
 
 use super::bottleneck::Bottleneck;
 use super::estimate::{ALIKE, GAIN};
+use super::probe::MOST_PADDING;
+use super::train::CAR_BYTES;
 use crate::{Rate, Span, Time};
 
 /// The rest after news, its growth while nothing changes, and its most.
@@ -48,6 +50,10 @@ pub(super) struct Schedule {
     needed: Rate,
     /// Trains in a row that have left the link unmeasured, and short of the need.
     misses: u64,
+    /// The size of the packets that would fill the limit now, and of those that last tested it. It is zero where
+    /// traffic and padding together fall short.
+    filling: f64,
+    tested_with: f64,
 }
 
 /// A train to send.
@@ -99,14 +105,19 @@ impl Schedule {
     }
 
     /// Call it at every tick.
-    pub fn follow(&mut self, now: Time, bottleneck: &Bottleneck, offered: Rate) {
+    pub fn follow(&mut self, now: Time, bottleneck: &Bottleneck, offered: Rate, packet_bytes: f64) {
+        self.filling = match bottleneck.limit {
+            Some(limit) if offered + MOST_PADDING < limit.available => 0.0,
+            Some(limit) if 2.0 * offered > limit.available => packet_bytes,
+            _ => CAR_BYTES as f64,
+        };
         let wanted = self.asked(now, RESTS.0).max(offered / 0.95) > bottleneck.capacity();
         if bottleneck.is_measured() && wanted || !bottleneck.is_steady() && bottleneck.is_draining() {
             self.wanted_until = now + WANTED_FOR;
         }
         self.explained &= !self.has_news(bottleneck) && bottleneck.line.exact;
         if !bottleneck.is_steady() {
-            self.last = now;
+            (self.last, self.tested_with) = (now, self.filling);
         }
     }
 
@@ -125,10 +136,17 @@ impl Schedule {
         })
     }
 
+    /// Whether traffic is held to a limit that no such traffic has tested. Hosts and middleboxes are limited in packets
+    /// a second, and then pass that many more bytes in larger ones.
+    fn is_untested(&self, bottleneck: &Bottleneck, offered: Rate) -> bool {
+        bottleneck.limit.is_some_and(|limit| ALIKE * offered > limit.available)
+            && self.filling > 2.0 * self.tested_with
+    }
+
     pub fn due(&self, now: Time, bottleneck: &Bottleneck, offered: Rate, jitter: Span) -> Option<Order> {
         let (line, need, asked) = (bottleneck.line, self.need(now, offered), self.asked(now, RESTS.0));
         let since = now - self.last;
-        let rested = since >= self.rest || self.has_news(bottleneck);
+        let rested = since >= self.rest || self.has_news(bottleneck) || self.is_untested(bottleneck, offered);
         let newcomer = asked > 1.25 * offered && need > line.rate;
         // A policer's line may be a thousand times its limit.
         let rate = bottleneck.limit.map_or(line.rate, |limit| line.rate.clamp(limit.rate, 2.0 * limit.rate));
@@ -168,7 +186,7 @@ impl Schedule {
         } else {
             (self.rest * RESTS.1).max(RESTS.0).min(RESTS.2.max(self.rest))
         };
-        (self.last, self.believed) = (now, Some(belief(bottleneck)));
+        (self.last, self.believed, self.tested_with) = (now, Some(belief(bottleneck)), self.filling);
         self.needed = if self.doubt { 0.0 } else { self.need(now, offered) };
         self.doubt = false;
     }

@@ -38,7 +38,7 @@ impl Depot {
             Some(wanted.min(allowance.saturating_sub(self.spent(now)))).filter(|&cars| 2 * cars > wanted)?;
         let lasts =
             lasts.map(|lasts| Span((lasts.0 as f64 * ((cars * CAR_BYTES) as f64 / bytes).min(2.0)) as u64));
-        Some(Train { number: self.number, cars, cars_left: cars, left: (now, now), lasts })
+        Some(Train { number: self.number, cars, cars_left: cars, left: (now, now), data: (0, 0), lasts })
     }
 
     pub fn dispatch(&mut self, train: &Train) {
@@ -59,6 +59,8 @@ pub(super) struct Train {
     cars_left: usize,
     /// When the first car left, and the last.
     pub left: (Time, Time),
+    /// The bytes of data that had been sent by then.
+    data: (u64, u64),
     /// For a train that measures: how long it is expected to fill the bottleneck.
     pub lasts: Option<Span>,
 }
@@ -81,10 +83,12 @@ impl Train {
         self.cars_left > 0
     }
 
-    pub fn next_car(&mut self, now: Time) -> Option<Car> {
-        self.left = (if self.cars_left == self.cars { now } else { self.left.0 }, self.left.1);
+    pub fn next_car(&mut self, now: Time, data_bytes: u64) -> Option<Car> {
+        if self.cars_left == self.cars {
+            (self.left.0, self.data.0) = (now, data_bytes);
+        }
         self.cars_left = self.cars_left.checked_sub(1)?;
-        self.left.1 = now;
+        (self.left.1, self.data.1) = (now, data_bytes);
         Some(Car { train: self.number, padding: PADDING })
     }
 
@@ -98,14 +102,16 @@ impl Train {
         rate * (1.0 - (lasts - queue.as_secs()) / waited)
     }
 
-    /// What the far end's report shows of the link, given the data that was sent meanwhile.
-    pub fn reach(&self, Reach { least, most }: Reach, data: Rate) -> Reach {
+    /// What the far end's report shows of the link, given its mean load.
+    pub fn reach(&self, Reach { least, most }: Reach, load: Rate) -> Reach {
         let took = (self.left.1 - self.left.0).as_secs();
         // A train that arrived about as fast as this host could send it has not found the link's limit.
-        let outran = self.bytes() + data * took > 1.25 * least * took;
+        // The mean load cannot say how fast that was: TCP comes in bursts, and may have sent nothing meanwhile.
+        let sent = self.bytes() + self.data.1.wrapping_sub(self.data.0) as f64;
+        let outran = sent > 1.25 * most * took;
         let shortest = if self.is_large() { SHORTEST.0 * 2 } else { SHORTEST.1 };
         let long = least > 0.0 && self.bytes() > least * shortest.as_secs();
-        let least = least.min(data + self.bytes() / SHORTEST.0.as_secs());
+        let least = least.min(load + self.bytes() / SHORTEST.0.as_secs());
         Reach { least, most: if outran && long { most } else { Rate::INFINITY } }
     }
 }
@@ -167,9 +173,11 @@ mod tests {
             Arrivals::default(),
         );
         for index in 0..10 {
-            arrivals.car(train.next_car(Time(index * sent)).unwrap(), Time(arrives(index)), 0);
+            arrivals.car(train.next_car(Time(index * sent), 0).unwrap(), Time(arrives(index)), 0);
         }
-        assert!(train.next_car(Time(0)).is_none() && arrivals.report(Time(arrives(9)), Span::ZERO).is_none());
+        assert!(
+            train.next_car(Time(0), 0).is_none() && arrivals.report(Time(arrives(9)), Span::ZERO).is_none()
+        );
         let Reach { least, most } = train.reach(arrivals.report(Time::NEVER, Span::ZERO).unwrap(), 0.0);
         [least, most].map(|rate| (rate / CAR_BYTES as f64).round())
     }
@@ -189,6 +197,19 @@ mod tests {
     fn a_slow_sender_or_a_short_train_gives_no_upper_bound() {
         assert_eq!(reach(1000, |index| index * 1000), [994.0, f64::INFINITY]);
         assert_eq!(reach(0, |index| index), [20_000.0, f64::INFINITY]);
+    }
+
+    #[test]
+    fn a_slow_sender_gives_no_upper_bound_in_a_lull_of_its_traffic_or_when_it_stalls() {
+        let most = |data_per_car: u64, least: f64| {
+            let order = Order { bytes: 100.5 * CAR_BYTES as f64, lasts: None };
+            let mut train = Depot::default().assemble(Time(0), order, 0.0).unwrap();
+            (0..100).for_each(|index| _ = train.next_car(Time(index * 100), index * data_per_car));
+            let cars = 1e4 * CAR_BYTES as f64;
+            train.reach(Reach { least: least * cars, most: cars }, 5.0 * cars).most / cars
+        };
+        assert_eq!([most(0, 1.0), most(0, 0.7)], [f64::INFINITY; 2]);
+        assert_eq!(most(5 * CAR_BYTES as u64, 1.0), 1.0, "six times as much was sent as arrived");
     }
 
     #[test]
