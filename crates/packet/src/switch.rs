@@ -91,6 +91,8 @@ pub enum Fate {
 /// The little state that forwarding keeps. Each thread has its own.
 pub struct Switch {
     recorder: Recorder,
+    /// The last address looked up in this batch, and its node. Packets of one flow come in runs.
+    last_lookup: Option<(IpAddr, Option<NodeId>)>,
     errors: RateLimit,
     error: Vec<u8>,
 }
@@ -99,12 +101,18 @@ impl Switch {
     pub fn new(traffic: Arc<Traffic>) -> Self {
         // Enough for many people's `mtr` at once, and no more than about 1 Mbit/s.
         let errors = RateLimit::new(100, Span::millis(10));
-        Self { recorder: Recorder::new(traffic), errors, error: Vec::new() }
+        Self { recorder: Recorder::new(traffic), last_lookup: None, errors, error: Vec::new() }
     }
 
-    /// Ends a batch of packets, so that they all show in the [`Traffic`].
+    /// Ends a batch of packets, so that they all show in the [`Traffic`]. A batch must keep to one [`View`].
     pub fn flush(&mut self) {
         self.recorder.flush();
+        self.last_lookup = None;
+    }
+
+    fn node_of(&mut self, view: View<'_>, address: IpAddr) -> Option<NodeId> {
+        let known = self.last_lookup.filter(|(last, _)| *last == address);
+        self.last_lookup.insert(known.unwrap_or_else(|| (address, view.prefixes.lookup(address)))).1
     }
 
     /// Takes an IP packet from the host.
@@ -117,7 +125,7 @@ impl Switch {
     ) -> Fate {
         let Ok(inner) = IpPacket::parse(packet) else { return Fate::Malformed };
         let address = inner.destination();
-        let Some(dest) = view.prefixes.lookup(address) else {
+        let Some(dest) = self.node_of(view, address) else {
             return if is_routable(address.into()) { Fate::NoRoute } else { Fate::Ignored };
         };
         let placed = self.recorder.place(now, dest, &inner, view.table.detours(dest));
@@ -191,7 +199,7 @@ impl Switch {
                 Fate::Relayed
             }
             // The kernel would send anything else back in, and its trail would start again.
-            Ok(None) if view.prefixes.lookup(inner.destination()) != Some(me) => Fate::NotOurs,
+            Ok(None) if self.node_of(view, inner.destination()) != Some(me) => Fate::NotOurs,
             Ok(None) => {
                 output.deliver(&inner);
                 Fate::Delivered
