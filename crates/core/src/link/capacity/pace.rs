@@ -22,8 +22,8 @@ pub(super) fn drain(queue: Span, rtt: Span) -> f64 {
 }
 
 pub(super) fn pace(limit: Limit, load: Load, drain: f64) -> Rate {
-    // Other people's TCP would take whatever we left, so bulk yields half of the bottleneck at most.
-    let usable = USABLE * limit.available.max(limit.rate / 2.0);
+    // Other people's TCP takes whatever we leave. Once next to nothing is left, bulk stops yielding and claims half.
+    let usable = USABLE * if limit.available > limit.rate / 8.0 { limit.available } else { limit.rate / 2.0 };
     // Firm traffic never yields to others: their queue would drop far less of it than the pace.
     let least = if drain == 0.0 && load.bulk == 0.0 && load.firm < 1.005 * limit.rate {
         SLACK * limit.rate
@@ -69,9 +69,9 @@ mod tests {
     }
 
     #[test]
-    fn bulk_yields_to_other_people_up_to_half_and_firm_traffic_not_at_all() {
+    fn bulk_yields_to_other_people_until_little_is_left_and_firm_traffic_not_at_all() {
         let beside = |others: Rate, load| pace(Limit { available: 100.0 - others, rate: 100.0 }, load, 0.0);
-        assert_eq!([25.0, 90.0].map(|others| beside(others, load(1.0, 2.0))), [73.5, 49.0]);
+        assert_eq!([25.0, 75.0, 90.0].map(|others| beside(others, load(1.0, 2.0))), [73.5, 24.5, 49.0]);
         assert_eq!(beside(90.0, load(60.0, 0.0)), 105.0);
     }
 
