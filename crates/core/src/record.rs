@@ -23,6 +23,8 @@ pub struct Roles {
     pub addresses: u16,
     /// Networks are missing because the node has lost its way to them. They still belong to the overlay.
     pub suspended: bool,
+    /// The node is drained or stopping, so a prefix that another node announces too should go there.
+    pub drained: bool,
 }
 
 /// Names one version of a node's record. The origin draws a new one at every start and every change, so it

@@ -61,6 +61,8 @@ fn host_delay(ms: f64) -> Option<String> {
 
 pub fn status(status: &Status) -> String {
     let transit = match (status.transit, status.drained) {
+        _ if status.never_transit && status.drained => "never: transit = false; drained too",
+        _ if status.never_transit => "never: transit = false",
         (false, false) => "not until a neighbour has sent its table",
         (_, true) => "only as a last resort: drained",
         (true, false) => "yes",
@@ -240,7 +242,8 @@ pub fn why(why: &Explanation) -> String {
     }
     for other in &why.other_announcers {
         let away = other.metric_ms.map_or("unreachable".into(), |ms| format!("{} away", millis(Some(ms))));
-        opening += &format!("\nSo does {} (id {}), which is {away}.", Plain(&other.name), other.id);
+        let drained = if other.drained { ", and drained" } else { "" };
+        opening += &format!("\nSo does {} (id {}), which is {away}{drained}.", Plain(&other.name), other.id);
     }
     let relays = why.alternatives.iter().map(|it| (Plain(&it.neighbour_name), it.relay_delay_ms));
     for (name, ms) in [(Plain("this node"), why.host_delay_ms)].into_iter().chain(relays) {

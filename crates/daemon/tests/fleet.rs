@@ -224,3 +224,32 @@ fn the_files_of_the_last_release_open_whole() {
         assert!(before.iter().all(accepts));
     }
 }
+
+#[test]
+fn a_node_overrides_its_site_on_transit_and_drains() {
+    let desk = Desk::new();
+    let site = example().replace("mesh = true", "mesh = true\ntransit = false\ndrained = true");
+    desk.write(&site.replace("name = \"fra-02\"", "name = \"fra-02\"\ntransit = true")).unwrap();
+    let flags =
+        ["fra-01", "fra-02", "lon-01"].map(|node| desk.config(node)).map(|it| (it.transit, it.drained));
+    assert_eq!(flags, [(false, true), (true, true), (true, false)]);
+}
+
+#[test]
+fn named_tunnels_lie_beside_the_nameless_one() {
+    let desk = Desk::new();
+    let tunnel = |b, rest| format!("\n[[tunnel]]\na = 'fra-01'\nb = '{b}'\nname = 'x'\n{rest}\n");
+    let inventory = example().to_owned() + &tunnel("fra-02", "") + &tunnel("lon-01", "interface = 'sea{id}'");
+    desk.write(&inventory).unwrap();
+    let peers = |node| desk.config(node).peers.into_iter().map(|peer| peer.name).collect::<Vec<_>>();
+    assert_eq!(peers("fra-01"), ["wg-fra-02", "wg-fra-02-x", "wg-lon-01", "sea3"]);
+    assert_eq!(peers("lon-01"), ["wg-fra-01", "sea1"]);
+    for (more, error) in [
+        (inventory.clone() + &tunnel("fra-02", ""), "a `name` of its own"),
+        (example().to_owned() + &tunnel("fra-02", "a_bind = 'eth1'"), "is for an encrypted tunnel"),
+        (example().to_owned() + &tunnel("fra-02", "interface = 'wg-{name}'"), "is already a peer"),
+    ] {
+        let refusal = desk.write(&more).unwrap_err();
+        assert!(refusal.contains(error), "{refusal}");
+    }
+}

@@ -4,6 +4,7 @@
 //! it follows the routes' own rule: at once when the node is lost, freely for a few seconds after one appears,
 //! and otherwise only for a clear gain, at most once a minute.
 //!
+//! A drained node serves a prefix only if no other that is reachable does.
 //! While a node has a prefix as its own address, nodes that announce it as a network do not count.
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -122,12 +123,21 @@ impl Entry {
         }
     }
 
-    fn choose(&mut self, now: Time, me: NodeId, metric: impl Fn(NodeId) -> Metric) -> Option<NodeId> {
+    fn choose(
+        &mut self,
+        now: Time,
+        me: NodeId,
+        drained: &BTreeSet<NodeId>,
+        metric: impl Fn(NodeId) -> Metric,
+    ) -> Option<NodeId> {
         if self.eligible().any(|node| node == me) {
             return Some(me);
         }
-        let offers: SmallVec<[_; 4]> =
+        let mut offers: SmallVec<[_; 4]> =
             self.eligible().map(|node| (metric(node), node)).filter(|(m, _)| m.is_finite()).collect();
+        if offers.iter().any(|offer| !drained.contains(&offer.1)) {
+            offers.retain(|offer| !drained.contains(&offer.1));
+        }
         let reachable = offers.len();
         if reachable > std::mem::replace(&mut self.reachable, reachable) {
             self.settling_until = now + SETTLING;
@@ -157,6 +167,7 @@ pub struct Directory {
     nodes: BTreeMap<NodeId, Vec<IpNet>>,
     /// What nodes have left out since their records began to say that something is suspended.
     suspended: BTreeMap<NodeId, Vec<IpNet>>,
+    drained: BTreeSet<NodeId>,
     entries: BTreeMap<IpNet, Entry>,
     /// The prefixes with more than one announcer.
     shared: BTreeSet<IpNet>,
@@ -172,6 +183,7 @@ impl Directory {
             me,
             nodes: BTreeMap::new(),
             suspended: BTreeMap::new(),
+            drained: BTreeSet::new(),
             entries: BTreeMap::new(),
             shared: BTreeSet::new(),
             vacant: BTreeMap::new(),
@@ -238,7 +250,9 @@ impl Directory {
             entry.orphaned = record.is_none();
             self.dirty.insert(prefix);
         }
+        self.drained.remove(&node);
         let Some(record) = record else { return };
+        self.drained.extend(record.roles.filter(|roles| roles.drained).map(|_| node));
         let role = |position: usize, prefix: IpNet| match record.roles {
             None => Role::Unknown,
             Some(roles) if position < roles.addresses.into() && prefix == prefix.addr().into() => {
@@ -316,7 +330,7 @@ impl Directory {
         self.dirty.extend(self.vacant.keys());
         for prefix in std::mem::take(&mut self.dirty) {
             let Some(entry) = self.entries.get_mut(&prefix) else { continue };
-            let chosen = entry.choose(now, self.me, &metric);
+            let chosen = entry.choose(now, self.me, &self.drained, &metric);
             let moved = std::mem::replace(&mut entry.chosen, chosen) != chosen;
             let state = match entry.state(self.me) {
                 // The host should refuse such a packet itself, or its connection tracking would learn the wrong way.

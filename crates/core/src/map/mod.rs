@@ -12,10 +12,11 @@ use std::sync::Arc;
 
 pub(crate) use self::graph::{Graph, Step, Tunnel, length};
 pub use self::snapshot::{MapSnapshot, OnwardPaths};
+use crate::link::LAST_RESORT;
 use crate::node::Node;
 use crate::routes::{Routes, SlotSet};
 use crate::wire::{Adjacency, MAX_HOPS, MapPart, Message};
-use crate::{LinkId, NodeId, Span, Time};
+use crate::{LinkId, Metric, NodeId, Span, Time};
 
 /// The least time between two editions of our own list, and between two looks at which next hops have changed.
 const REST: Span = Span::secs(1);
@@ -71,6 +72,11 @@ fn is_alike(old: &[Adjacency], new: &[Adjacency]) -> bool {
     old.len() == new.len() && old.iter().zip(new).all(alike)
 }
 
+/// A node that is never transit lists its tunnels as last resorts, which no other node's search takes.
+fn surcharge(routes: &Routes) -> Metric {
+    if routes.never_transit { LAST_RESORT } else { Metric::ZERO }
+}
+
 impl Map {
     pub fn list(&self, node: NodeId) -> Option<&[Adjacency]> {
         self.origins.get(&node)?.list.as_deref()
@@ -80,8 +86,17 @@ impl Map {
     pub fn graph(&mut self, node: &Node<'_>, staleness: Span) -> Arc<Graph> {
         self.graph.take_if(|(_, built)| self.changed && node.now - *built > staleness);
         self.changed &= self.graph.is_some();
-        let lists = self.origins.iter().filter_map(|(&node, origin)| Some((node, origin.list.as_deref()?)));
-        Arc::clone(&self.graph.get_or_insert_with(|| (Arc::new(Graph::new(node.me(), lists)), node.now)).0)
+        let lay_out = || {
+            let me = node.me();
+            let own = self.origins.get(&me).and_then(|it| it.list.as_deref()).unwrap_or_default().iter();
+            let own: Vec<_> =
+                own.map(|it| Adjacency { cost: it.cost - surcharge(node.routes), ..*it }).collect();
+            let lists = self.origins.iter().filter_map(|(&id, origin)| {
+                Some((id, if id == me { &own } else { origin.list.as_deref()? }))
+            });
+            (Arc::new(Graph::new(me, lists)), node.now)
+        };
+        Arc::clone(&self.graph.get_or_insert_with(lay_out).0)
     }
 
     fn set_list(&mut self, node: NodeId, list: Option<Arc<[Adjacency]>>) {
@@ -108,7 +123,9 @@ impl Map {
 
     /// Called just before hellos leave, so that what it sends shares their packets.
     pub fn tend(&mut self, now: Time, routes: &mut Routes) {
-        let own: Vec<_> = routes.adjacencies().filter(|_| routes.table.transit).take(MOST_EACH).collect();
+        let own =
+            routes.adjacencies().filter(|_| routes.table.transit || routes.never_transit).take(MOST_EACH);
+        let own: Vec<_> = own.map(|it| Adjacency { cost: it.cost + surcharge(routes), ..it }).collect();
         if now >= self.next_edition && !is_alike(self.list(routes.me()).unwrap_or_default(), &own) {
             self.next_edition = now + REST;
             self.set_list(routes.me(), Some(own.into()));

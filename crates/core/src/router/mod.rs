@@ -189,6 +189,15 @@ impl Router {
         self.stir();
     }
 
+    /// Keeps this node out of transit for good: it announces only itself, and relays nothing.
+    ///
+    /// # Panics
+    /// If it relays already, as its announcements would have to be retracted.
+    pub fn refuse_transit(&mut self) {
+        assert!(!self.routes.table.transit, "the gate is open");
+        self.routes.never_transit = true;
+    }
+
     /// Makes this node a last resort for transit, or ends that.
     pub fn set_drained(&mut self, now: Time, drained: bool) {
         let drained = drained || self.leaving.is_some();

@@ -37,10 +37,14 @@ impl Router {
         if now >= self.registrar.deadline() {
             self.tend_census(now, meter);
         }
-        if !self.routes.table.transit && self.gate_may_open(now) {
+        if self.is_gate_waiting() && self.gate_may_open(now) {
             self.routes.set_transit(now, true);
             self.stir();
         }
+    }
+
+    fn is_gate_waiting(&self) -> bool {
+        !self.routes.table.transit && !self.routes.never_transit
     }
 
     fn gate_may_open(&self, now: Time) -> bool {
@@ -92,7 +96,7 @@ impl Router {
                 self.routes.events.push_back(Event::HostDelay(self.host_delay.get()));
             }
         }
-        let mut watchful = !self.routes.table.transit || self.leaving.is_some();
+        let mut watchful = self.is_gate_waiting() || self.leaving.is_some();
         for id in self.link_ids() {
             watchful |= self.tick_link(now, id, hello, meter);
         }

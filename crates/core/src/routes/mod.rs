@@ -132,6 +132,8 @@ impl Peer {
 #[derive(Clone)]
 pub(crate) struct Routes {
     pub law: Law,
+    /// The restart gate never opens.
+    pub never_transit: bool,
     pub table: Table,
     pub table_version: u64,
     pub events: VecDeque<Event>,
@@ -165,6 +167,7 @@ impl Routes {
             Dest { metric: Metric::ZERO, announced: Metric::ZERO, label: Label::new(0, 0), ..Dest::new(me) };
         Self {
             law,
+            never_transit: false,
             table: Table::new(me),
             table_version: 0,
             events: VecDeque::new(),

@@ -165,8 +165,11 @@ impl RecordPart {
                 IpNet::V6(net) => out.extend([net.prefix_len()].into_iter().chain(net.addr().octets())),
             }
         }
-        if let Some(Roles { addresses, suspended }) = self.roles {
-            out.item(Self::ROLES, |out| out.varint(u32::from(addresses) << 1 | u32::from(suspended)));
+        if let Some(Roles { addresses, suspended, drained }) = self.roles {
+            out.item(Self::ROLES, |out| {
+                out.varint(u32::from(addresses) << 1 | u32::from(suspended));
+                out.extend(drained.then_some(1));
+            });
         }
     }
 
@@ -189,7 +192,8 @@ impl RecordPart {
             if kind == Self::ROLES {
                 let word: u32 = item.varint()?;
                 let addresses = u16::try_from(word >> 1).map_err(|_| Malformed::Range)?;
-                roles = Some(Roles { addresses, suspended: word & 1 == 1 });
+                let drained = item.u8().is_ok_and(|flags| flags & 1 == 1);
+                roles = Some(Roles { addresses, suspended: word & 1 == 1, drained });
             }
         }
         Ok(Self { node, edition, name, offset, total, prefixes, roles })

@@ -178,8 +178,11 @@ impl Dice {
         let (offset, total) =
             self.maybe(|it| (it.up_to(65_535) as u16, it.up_to(65_535) as u16)).unwrap_or(whole);
         let name = "n".repeat(self.up_to(MAX_NAME as u64) as usize);
-        let roles =
-            self.maybe(|it| Roles { addresses: it.up_to(65_535) as u16, suspended: it.below(2) == 1 });
+        let roles = self.maybe(|it| Roles {
+            addresses: it.up_to(65_535) as u16,
+            suspended: it.below(2) == 1,
+            drained: it.below(2) == 1,
+        });
         RecordPart { node: self.node(), edition: Edition(self.u32()), name, offset, total, prefixes, roles }
     }
 

@@ -333,7 +333,7 @@ fn the_longest_messages_fit_a_segment() {
         offset: u16::MAX,
         total: u16::MAX,
         prefixes,
-        roles: Some(Roles { addresses: u16::MAX, suspended: true }),
+        roles: Some(Roles { addresses: u16::MAX, suspended: true, drained: true }),
     };
     // These are relayed, so whatever a neighbour can send must fit, or it would block the outbox for ever.
     // A probe grows on its way, and `a_probe_that_outgrows_a_segment_blocks_nothing` covers that.
@@ -420,13 +420,16 @@ proptest! {
 
 #[test]
 fn a_records_roles_follow_its_prefixes_and_other_items_there_are_skipped() {
-    let (name, roles) = (String::new(), Some(Roles { addresses: 2, suspended: true }));
+    let (name, roles) = (String::new(), Some(Roles { addresses: 2, suspended: true, drained: false }));
     let part =
         RecordPart { node: NODE, edition: Edition(9), name, offset: 0, total: 0, prefixes: vec![], roles };
     let (expected, mut found) = ([Message::Record(part)], Vec::new());
     assert_eq!(segment_bytes(&expected), [5, 13, 1, 2, 0, 0, 0, 9, 0, 0, 0, 0, 1, 1, 5]);
     Message::decode_all(&[5, 16, 1, 2, 0, 0, 0, 9, 0, 0, 0, 0, 99, 1, 7, 1, 1, 5], &mut found).unwrap();
     assert_eq!(found, expected);
+    let [Message::Record(mut part)] = expected else { unreachable!() };
+    part.roles.as_mut().unwrap().drained = true;
+    assert_eq!(segment_bytes(&[Message::Record(part)]), [5, 14, 1, 2, 0, 0, 0, 9, 0, 0, 0, 0, 1, 2, 5, 1]);
 }
 
 #[test]

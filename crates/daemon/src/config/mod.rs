@@ -47,6 +47,10 @@ pub struct Config {
     pub announce_via_default: Vec<IpNet>,
     /// A kernel table whose routes are more such networks.
     pub announce_table: Option<u32>,
+    /// Whether this node may relay other nodes' packets.
+    pub transit: bool,
+    /// Drained for as long as the configuration says so.
+    pub drained: bool,
     pub filter: Filter,
     /// The kernel table that takes the routes to other nodes.
     pub table: u32,
@@ -103,6 +107,9 @@ struct RawConfig {
     device: Option<Text>,
     mtu: Option<Spanned<i64>>,
     copy_dscp: Option<bool>,
+    transit: Option<bool>,
+    #[serde(default)]
+    drained: bool,
     state_dir: Option<PathBuf>,
     control_socket: Option<PathBuf>,
     change_log: Option<PathBuf>,
@@ -165,7 +172,7 @@ impl Config {
         Record {
             name: self.name.clone(),
             prefixes: hosts.iter().chain(networks.difference(&hosts)).copied().collect(),
-            roles: Some(Roles { addresses: hosts.len() as u16, suspended }),
+            roles: Some(Roles { addresses: hosts.len() as u16, suspended, drained: false }),
         }
     }
 }
@@ -302,6 +309,8 @@ impl Source<'_> {
                 ..Filter::default()
             },
             mtu: raw.mtu.map_or(Ok(DEFAULT_MTU), |mtu| self.check("mtu", &mtu, within(1280..=9000)))?,
+            transit: raw.transit.unwrap_or(true),
+            drained: raw.drained,
             copy_dscp: raw.copy_dscp.unwrap_or(true),
             state_dir: path(raw.state_dir),
             control_socket: path(raw.control_socket),

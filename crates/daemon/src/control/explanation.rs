@@ -40,6 +40,9 @@ pub struct Explanation {
 pub struct Announcer {
     pub id: u16,
     pub name: String,
+    /// It serves the prefix only if no other can.
+    #[serde(default)]
+    pub drained: bool,
     pub metric_ms: Option<f64>,
 }
 

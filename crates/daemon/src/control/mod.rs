@@ -144,6 +144,9 @@ pub struct Status {
     pub conflicts: Conflicts,
     /// Whether this node relays other nodes' packets.
     pub transit: bool,
+    /// It never will, as its configuration says.
+    #[serde(default)]
+    pub never_transit: bool,
     #[serde(default)]
     pub drained: bool,
     /// How long packets lie here before a processor forwards them. It is zero on an ordinary host.

@@ -10,10 +10,9 @@ use crate::text::{self, Plain};
 impl Node {
     /// Takes up the drains of the last run, before the first hello.
     pub(super) fn resume_drains(&mut self, now: Time) {
-        if self.kernel.store.with(|state| state.drained) {
-            self.drained = true;
-            self.router.set_drained(now, true);
-            self.diary.drain(true, None);
+        self.drained = self.kernel.store.with(|state| state.drained);
+        self.follow_drain(now, false);
+        if self.drained {
             tracing::warn!("this node is still drained; `neap undrain` ends that");
         }
         for (_, peer) in self.peers.iter().filter(|(_, peer)| peer.drained) {
@@ -24,6 +23,11 @@ impl Node {
     /// Asking again changes nothing, which lets a client watch the count of packets.
     pub(super) fn drain(&mut self, now: Time, peer: Option<&str>, drained: bool) -> Answer {
         let packets = match peer.map(|name| (name, self.links_called(name))) {
+            None if self.config.drained && !drained => {
+                return Answer::refused(
+                    "the configuration has `drained = true`; remove that and reload first",
+                );
+            }
             None => self.drain_node(now, drained),
             Some((_, Err(why))) => return Answer::refused(why),
             Some((name, Ok(links))) => {
@@ -43,13 +47,26 @@ impl Node {
     }
 
     fn drain_node(&mut self, now: Time, drained: bool) -> u64 {
-        if std::mem::replace(&mut self.drained, drained) != drained {
+        let was_drained = self.is_drained();
+        self.drained = drained;
+        self.follow_drain(now, was_drained);
+        self.plane.totals.read().relayed
+    }
+
+    pub(super) fn is_drained(&self) -> bool {
+        self.drained || self.config.drained
+    }
+
+    /// Acts on a change in [`Self::is_drained`], if there is one.
+    pub(super) fn follow_drain(&mut self, now: Time, was_drained: bool) {
+        let drained = self.is_drained();
+        if drained != was_drained {
             tracing::info!("this node is {}, at the operator's request", text::drained(drained));
             self.diary.drain(drained, None);
             self.router.set_drained(now, drained);
+            self.announce_drain(now);
             self.recorder.note_node(now, Event::Drain { drained });
         }
-        self.plane.totals.read().relayed
     }
 
     fn drain_link(&mut self, now: Time, link: LinkId, drained: bool) -> u64 {

@@ -76,6 +76,7 @@ pub struct Node {
     /// Each `neap why` that waits for its traces.
     inquiries: Vec<Inquiry>,
     askers: Askers,
+    /// By `neap drain`.
     drained: bool,
     published_version: u64,
     started: Time,
@@ -98,7 +99,10 @@ impl Node {
         change_log: Option<ChangeLog>,
     ) -> anyhow::Result<Self> {
         let now = sys::now();
-        let router = Router::new(config.id, config.record(), getrandom::u64()?, now);
+        let mut router = Router::new(config.id, config.record(), getrandom::u64()?, now);
+        if !config.transit {
+            router.refuse_transit();
+        }
         let mut directory = Directory::new(config.id);
         directory.set_record(config.id, Some(&config.record()), |_| true);
         let snapshot = Snapshot {
@@ -206,6 +210,7 @@ impl Node {
                     tracing::info!("stopping: moving transit traffic away first");
                     self.leaving = true;
                     self.router.leave(now);
+                    self.announce_drain(now);
                 }
                 Command::Fail(error) => return Err(error),
             }
@@ -238,11 +243,7 @@ impl Node {
         if host.config != self.config {
             self.reconfigure(now, host.config);
         }
-        if self.router.record(self.config.id) != Some(&host.record) {
-            self.directory.set_own_record(now, &host.record);
-            self.conflicts.doubt();
-            self.router.set_record(now, host.record);
-        }
+        self.announce(now, host.record);
         self.peers.set_interfaces(now, &mut self.router, &host.interfaces);
         self.set_filter(now, Filter { endpoints: self.filter.endpoints.clone(), ..host.filter });
     }
@@ -259,7 +260,9 @@ impl Node {
         let addresses = config.addresses.iter().map(|address| address.addr()).collect();
         let old = self.plane.snapshot.load_full();
         self.plane.snapshot.store(Arc::new(Snapshot { addresses, ..Snapshot::clone(&old) }));
+        let was_drained = self.is_drained();
         self.config = config;
+        self.follow_drain(now, was_drained);
         self.set_peers(now);
         self.label_census();
         self.remember(now);

@@ -40,6 +40,20 @@ fn key(conflict: &Conflict) -> (ConflictKind, NodeId, IpNet) {
 }
 
 impl Node {
+    /// Makes this the node's own record, with the mark of a drain.
+    pub(super) fn announce(&mut self, now: Time, mut record: Record) {
+        record.roles.iter_mut().for_each(|roles| roles.drained = self.is_drained() || self.leaving);
+        if self.router.record(self.config.id) != Some(&record) {
+            self.directory.set_own_record(now, &record);
+            self.conflicts.doubt();
+            self.router.set_record(now, record);
+        }
+    }
+
+    pub(super) fn announce_drain(&mut self, now: Time) {
+        self.announce(now, self.router.record(self.config.id).cloned().unwrap_or_default());
+    }
+
     pub(super) fn read_record(&mut self, now: Time, node: NodeId) {
         let forbidden = &mut self.conflicts.forbidden;
         let of_node = (node, IpNet::default())..=(node, IpNet::from(IpAddr::from([0xff; 16])));

@@ -152,6 +152,7 @@ impl Node {
         let announcer = |node: NodeId| Announcer {
             id: node.0,
             name: self.name(node),
+            drained: self.router.record(node).and_then(|it| it.roles).is_some_and(|it| it.drained),
             metric_ms: millis(self.router.metric(node)),
         };
         let (flows, detours) = (self.flows_by_path(now), self.detour_views(now, dest));

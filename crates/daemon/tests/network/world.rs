@@ -196,7 +196,10 @@ impl World {
     /// Waits until every running node reaches every other.
     pub fn converge(&self) {
         let running: Vec<_> = (0..self.daemons.len()).filter(|&node| self.daemons[node].is_some()).collect();
-        let settled = |node| self.status(node).is_some_and(|s| s.transit && s.reachable == running.len() - 1);
+        let settled = |node| {
+            self.status(node)
+                .is_some_and(|s| (s.transit || s.never_transit) && s.reachable == running.len() - 1)
+        };
         self.until("all nodes are routed", || running.iter().copied().all(settled));
     }
 

@@ -9,6 +9,7 @@ mod leaks;
 mod map;
 mod seeing;
 mod serving;
+mod standing_aside;
 #[allow(dead_code)]
 #[path = "../network/world.rs"]
 mod world;

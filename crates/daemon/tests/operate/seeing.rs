@@ -5,6 +5,8 @@ use neap_core::{Cause, Standing};
 
 use crate::{Process, World, alone, together};
 
+const DASHBOARD: &str = include_str!("../../../../packaging/dashboard.json");
+
 fn why(world: &World, node: usize, destination: &str) -> Explanation {
     serde_json::from_str(&world.neap(node, &format!("why --json {destination}"))).unwrap()
 }
@@ -96,7 +98,7 @@ fn scrape() -> (World, String) {
 }
 
 #[test]
-fn metrics_are_on_loopback_and_have_all_that_the_alerts_name() {
+fn metrics_are_on_loopback_and_have_all_that_the_alerts_and_the_dashboard_name() {
     let _together = together();
     let (world, page) = scrape();
     assert_eq!(world.run(1, "ss -Hltn").split_whitespace().nth(3), Some("127.0.0.1:6327"));
@@ -106,15 +108,15 @@ fn metrics_are_on_loopback_and_have_all_that_the_alerts_name() {
         assert!(page.contains(line), "{line} is not in {page}");
     }
     let alerts = include_str!("../../../../packaging/alerts.yml");
-    for name in alerts.split(|c: char| c != '_' && !c.is_alphanumeric()).filter(|it| it.starts_with("neap_"))
-    {
+    let both = format!("{alerts}{DASHBOARD}");
+    for name in both.split(|c: char| c != '_' && !c.is_alphanumeric()).filter(|it| it.starts_with("neap_")) {
         assert!(page.contains(&format!("# TYPE {name} ")), "{name}");
     }
 }
 
 #[test]
 #[ignore = "needs promtool"]
-fn promtool_accepts_the_metrics_and_the_alerts() {
+fn promtool_accepts_the_metrics_the_alerts_and_the_dashboards_queries() {
     let _together = together();
     let (world, page) = scrape();
     std::fs::write(world.path(1, "metrics"), page).unwrap();
@@ -123,4 +125,15 @@ fn promtool_accepts_the_metrics_and_the_alerts() {
         1,
         concat!("promtool check rules '", env!("CARGO_MANIFEST_DIR"), "/../../packaging/alerts.yml'"),
     );
+    let dashboard: serde_json::Value = serde_json::from_str(DASHBOARD).unwrap();
+    let targets =
+        dashboard["panels"].as_array().unwrap().iter().flat_map(|it| it["targets"].as_array()).flatten();
+    let rule = |target: &serde_json::Value| serde_json::json!({"record": "panel", "expr": target["expr"].as_str().unwrap().replace("$__rate_interval", "1m")});
+    let groups: Vec<_> = targets
+        .zip(0..)
+        .map(|(it, at)| serde_json::json!({"name": format!("{at}"), "rules": [rule(it)]}))
+        .collect();
+    assert!(groups.len() > 10);
+    std::fs::write(world.path(1, "rules"), serde_json::json!({"groups": groups}).to_string()).unwrap();
+    world.run(1, &format!("promtool check rules --lint=none {:?}", world.path(1, "rules")));
 }

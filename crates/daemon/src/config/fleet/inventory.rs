@@ -44,6 +44,8 @@ struct Site {
     name: Text,
     #[serde(default)]
     mesh: bool,
+    transit: Option<bool>,
+    drained: Option<bool>,
     may_announce: Option<Vec<Text>>,
     #[serde(default)]
     config: Table,
@@ -58,6 +60,8 @@ struct Node {
     public_key: Option<Text>,
     next_public_key: Option<Text>,
     endpoint: Option<Text>,
+    transit: Option<bool>,
+    drained: Option<bool>,
     may_announce: Option<Vec<Text>>,
     #[serde(default)]
     config: Table,
@@ -68,7 +72,24 @@ struct Node {
 struct Tunnel {
     a: Text,
     b: Text,
+    /// Tells it from the other tunnels between the same nodes.
+    name: Option<Text>,
+    interface: Option<String>,
+    a_endpoint: Option<Text>,
+    b_endpoint: Option<Text>,
+    a_bind: Option<Text>,
+    b_bind: Option<Text>,
     bandwidth: Option<Spanned<Value>>,
+}
+
+/// What the inventory says of one end of a tunnel.
+#[derive(Clone, Copy, Default)]
+struct End<'a> {
+    bandwidth: Option<&'a Value>,
+    interface: Option<&'a str>,
+    /// Where this end is called, and where the far one is, if not at the nodes' own endpoints.
+    endpoints: [Option<&'a Text>; 2],
+    bind: Option<&'a Text>,
 }
 
 /// A node with its name checked, and all that refers to it gathered.
@@ -77,8 +98,8 @@ struct Member<'a> {
     name: &'a str,
     id: u16,
     site: Option<usize>,
-    /// The neighbours by position, each with the tunnel's bandwidth.
-    peers: BTreeMap<usize, Option<&'a Value>>,
+    /// By the neighbour's position, and the tunnel's name.
+    peers: BTreeMap<(usize, Option<&'a str>), End<'a>>,
 }
 
 /// Finds sites or nodes by name, in any case: some file systems would give `a` and `A` one file.
@@ -206,18 +227,47 @@ impl Source<'_> {
 
         for tunnel in &inventory.tunnel {
             let a = self.check("tunnel.a", &tunnel.a, |name| nodes.find(name))?;
+            tunnel
+                .name
+                .iter()
+                .try_for_each(|name| self.check("tunnel.name", name, |it| node_name(it)).map(drop))?;
+            let label = tunnel.name.as_ref().map(|name| name.get_ref().trim());
             let b = self.check("tunnel.b", &tunnel.b, |name| match nodes.find(name)? {
                 b if b == a => Err("is at both ends; name another node".into()),
-                b if members[a].peers.contains_key(&b) => {
-                    Err(format!("already has a tunnel to {}; remove one of the two", Plain(members[a].name)))
-                }
+                b if members[a].peers.contains_key(&(b, label)) => Err(format!(
+                    "already has a tunnel to {}; remove one, or give each a `name` of its own",
+                    Plain(members[a].name)
+                )),
                 b => Ok(b),
             })?;
             if let Some(bandwidth) = &tunnel.bandwidth {
                 self.check("tunnel.bandwidth", bandwidth, crate::config::peer::bandwidth)?;
             }
-            for (near, far) in [(a, b), (b, a)] {
-                members[near].peers.insert(far, tunnel.bandwidth.as_ref().map(Spanned::get_ref));
+            let Tunnel { a_endpoint, b_endpoint, a_bind, b_bind, .. } = tunnel;
+            let is_encrypted = [a, b].iter().all(|&end| members[end].node.public_key.is_some());
+            if let Some(text) =
+                [a_endpoint, b_endpoint, a_bind, b_bind].into_iter().flatten().find(|_| !is_encrypted)
+            {
+                return self.check("tunnel", text, |_| {
+                    Err("is for an encrypted tunnel; give both nodes a `public_key`".into())
+                });
+            }
+            self.check("tunnel", &tunnel.a, |_| match is_encrypted && tunnel.interface.is_some() {
+                true => {
+                    Err("and its neighbour have keys, so Neap makes the tunnel; remove `interface`".into())
+                }
+                false => Ok(()),
+            })?;
+            for (near, far, endpoints, bind) in
+                [(a, b, [a_endpoint, b_endpoint], a_bind), (b, a, [b_endpoint, a_endpoint], b_bind)]
+            {
+                let end = End {
+                    bandwidth: tunnel.bandwidth.as_ref().map(Spanned::get_ref),
+                    interface: tunnel.interface.as_deref(),
+                    endpoints: endpoints.map(Option::as_ref),
+                    bind: bind.as_ref(),
+                };
+                members[near].peers.insert((far, label), end);
             }
         }
         Ok(members)
@@ -236,7 +286,7 @@ impl Source<'_> {
             })?;
             for &near in &mesh {
                 for &far in mesh.iter().filter(|&&far| far != near) {
-                    members[near].peers.entry(far).or_default();
+                    members[near].peers.entry((far, None)).or_default();
                 }
             }
         }
@@ -252,8 +302,13 @@ impl Inventory {
         networks: &[Network],
     ) -> Result<String, String> {
         let mut settings = self.config.clone();
-        settings.extend(member.site.into_iter().flat_map(|site| self.site[site].config.clone()));
-        settings.extend(member.node.config.clone());
+        let site = member.site.map(|site| &self.site[site]).map(|it| (&it.config, [it.transit, it.drained]));
+        let Node { config, transit, drained, .. } = member.node;
+        for (config, flags) in site.into_iter().chain([(config, [*transit, *drained])]) {
+            settings.extend(config.clone());
+            let flags = ["transit", "drained"].into_iter().zip(flags);
+            settings.extend(flags.filter_map(|(key, flag)| Some((key.to_owned(), flag?.into()))));
+        }
         if let Some(key) =
             ["name", "id", "peer", "may_announce"].iter().find(|key| settings.contains_key(**key))
         {
@@ -287,32 +342,45 @@ impl Inventory {
 
         // In the order of ids, so that shuffling the inventory changes no file.
         let mut peers: Vec<_> =
-            member.peers.iter().map(|(&far, &bandwidth)| (&all[far], bandwidth)).collect();
-        peers.sort_unstable_by_key(|(far, _)| far.id);
-        for (far, bandwidth) in peers {
-            let mut peer = self.peer(member, far)?;
-            peer.extend(bandwidth.map(|bandwidth| ("bandwidth".to_owned(), bandwidth.clone())));
+            member.peers.iter().map(|(&(far, name), end)| (&all[far], name, end)).collect();
+        peers.sort_unstable_by_key(|&(far, name, _)| (far.id, name));
+        for (far, name, end) in peers {
+            let mut peer = self.peer([member, far], name, end)?;
+            peer.extend(end.bandwidth.map(|bandwidth| ("bandwidth".to_owned(), bandwidth.clone())));
             let _ = write!(text, "\n[[peer]]\n{peer}");
         }
         Ok(text)
     }
 
     /// Two nodes that both have keys are joined by Neap itself, and any others by an interface.
-    fn peer(&self, near: &Member<'_>, far: &Member<'_>) -> Result<Table, String> {
+    fn peer(
+        &self,
+        [near, far]: [&Member<'_>; 2],
+        name: Option<&str>,
+        end: &End<'_>,
+    ) -> Result<Table, String> {
+        let suffix = name.map(|name| format!("-{name}")).unwrap_or_default();
         if let (Some(_), Some(key)) = (&near.node.public_key, &far.node.public_key) {
-            if near.node.endpoint.is_none() && far.node.endpoint.is_none() {
+            let endpoint = end.endpoints[1].or(far.node.endpoint.as_ref());
+            if endpoint.or(end.endpoints[0]).or(near.node.endpoint.as_ref()).is_none() {
                 return Err(format!(
                     "and {} cannot call each other; give one an `endpoint`",
                     Plain(far.name)
                 ));
             }
-            let optional = [("endpoint", &far.node.endpoint), ("next_public_key", &far.node.next_public_key)];
+            let optional = [
+                ("endpoint", endpoint),
+                ("next_public_key", far.node.next_public_key.as_ref()),
+                ("bind", end.bind),
+            ];
             let optional =
-                optional.into_iter().filter_map(|(field, it)| Some((field, it.as_ref()?.get_ref().as_str())));
-            let fields = [("name", far.name), ("public_key", key.get_ref())].into_iter().chain(optional);
+                optional.into_iter().filter_map(|(field, it)| Some((field, it?.get_ref().as_str())));
+            let name = format!("{}{suffix}", far.name);
+            let fields = [("name", name.as_str()), ("public_key", key.get_ref())].into_iter().chain(optional);
             return Ok(fields.map(|(field, value)| (field.into(), value.into())).collect());
         }
-        let pattern = self.interface.as_deref().unwrap_or(DEFAULT_INTERFACE);
+        let usual = || format!("{}{suffix}", self.interface.as_deref().unwrap_or(DEFAULT_INTERFACE));
+        let pattern = end.interface.map_or_else(usual, str::to_owned);
         let interface = pattern.replace("{id}", &far.id.to_string()).replace("{name}", far.name);
         let checked = interface_name(&interface).ok().filter(|name| !name.contains(['{', '}']));
         let interface = checked.ok_or_else(|| {
@@ -331,7 +399,8 @@ fn oddities(members: &[Member<'_>]) -> impl Iterator<Item = String> {
     let alone = members.iter().find(|member| member.peers.is_empty() && members.len() > 1);
     let alone = alone.map(|member| format!("{} has no tunnel", Plain(member.name)));
     let half_keyed = members.iter().filter(|near| near.node.public_key.is_some()).find_map(|near| {
-        let far = near.peers.keys().map(|&far| &members[far]).find(|far| far.node.public_key.is_none())?;
+        let far =
+            near.peers.keys().map(|&(far, _)| &members[far]).find(|far| far.node.public_key.is_none())?;
         let (near, far) = (Plain(near.name), Plain(far.name));
         Some(format!("{far} has no `public_key`, so its tunnel to {near} must be an interface that you make"))
     });
