@@ -28,6 +28,11 @@ pub fn tracer_bytes(node: usize) -> usize {
     FIRST_SEALED_TRACER + 32 * node - 62
 }
 
+/// A node sends its tracers to each of the others in turn.
+pub fn tracer_destination(source: usize, at: Micros, nodes: usize) -> usize {
+    (source + 1 + (at / TRACER_SLOT) as usize % (nodes - 1)) % nodes
+}
+
 pub fn tracer_source(sealed_bytes: usize) -> Option<usize> {
     Some(sealed_bytes.checked_sub(FIRST_SEALED_TRACER)? / 32).filter(|&node| node < TRACER_NODES)
 }

@@ -1,10 +1,10 @@
 //! Loop freedom, from the steps of tracers on the wire, TTLs and probes.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::Finding;
 use super::history::History;
-use crate::payload::TRACER_SLOT;
+use crate::payload::{TRACER_SLOT, tracer_destination};
 use crate::record::Event;
 
 fn has_cycle(mut steps: Vec<[usize; 2]>) -> bool {
@@ -15,6 +15,30 @@ fn has_cycle(mut steps: Vec<[usize; 2]>) -> bool {
     !steps.is_empty()
 }
 
+/// The steps that are left when those of a shortest way from `source` to `destination`, if any, are taken out.
+///
+/// Of a tracer that arrived after a revisit, that leaves a cycle. Padding can have a tracer's size, and what it
+/// adds to an honest way is a single step.
+fn beside_the_way(steps: &[[usize; 2]], source: usize, destination: usize) -> Vec<[usize; 2]> {
+    let (mut left, mut reached_from, mut queue) = (steps.to_vec(), BTreeMap::new(), VecDeque::from([source]));
+    while let Some(node) = queue.pop_front() {
+        for &[_, next] in steps.iter().filter(|step| step[0] == node && step[1] != source) {
+            reached_from.entry(next).or_insert_with(|| {
+                queue.push_back(next);
+                node
+            });
+        }
+    }
+    let mut node = destination;
+    while let Some(&from) = reached_from.get(&node) {
+        left.swap_remove(
+            left.iter().position(|&step| step == [from, node]).expect("it was reached by that step"),
+        );
+        node = from;
+    }
+    left
+}
+
 pub fn loop_freedom(history: &History) -> Finding {
     let (plan, mut breaches) = (history.plan, vec![]);
     let mut tracers = BTreeMap::<_, Vec<_>>::new();
@@ -23,7 +47,10 @@ pub fn loop_freedom(history: &History) -> Finding {
             tracers.entry((at / TRACER_SLOT * TRACER_SLOT, source)).or_default().push([from, node]);
         }
     }
-    for (&(at, source), steps) in tracers.iter().filter(|(_, steps)| has_cycle(steps.to_vec())) {
+    for (&(at, source), steps) in &tracers {
+        if !has_cycle(beside_the_way(steps, source, tracer_destination(source, at, plan.nodes.len()))) {
+            continue;
+        }
         let steps: Vec<_> = steps.iter().map(|step| plan.names(step)).collect();
         breaches.push(format!(
             "a tracer from {} {} crossed {steps:?}",

@@ -120,6 +120,21 @@ fn a_revisit_is_caught_by_tracer_ttl_or_probes() {
 }
 
 #[test]
+fn padding_of_a_tracers_size_is_no_revisit_but_a_tracer_that_arrives_after_one_is() {
+    // In this slot `a` sends its tracer to `d`.
+    let crossing = |steps: &[[usize; 2]]| {
+        let step =
+            |run: Run, &[from, to]: &[usize; 2]| run.with(to, 80_100 * MS, Event::Tracer { from, source: A });
+        steps.iter().fold(Run::honest(), step)
+    };
+    crossing(&[[A, B], [B, D], [D, B]]).breaks(&[]);
+    crossing(&[[A, B], [B, A], [B, D]]).breaks(&[]);
+    crossing(&[[A, B], [B, A], [A, B], [B, D]]).breaks(&["loop freedom"]);
+    crossing(&[[A, B], [B, A], [A, C], [C, D]]).breaks(&["loop freedom"]);
+    crossing(&[[A, B], [B, A]]).breaks(&["loop freedom"]);
+}
+
+#[test]
 fn early_or_stale_transit_is_caught() {
     let drifted = Run::honest().with(D, 30 * SECOND, Event::Beacon { from: B, sent: 30 * SECOND + 15 * MS });
     drifted.with(D, 40 * SECOND, Event::Resumed { from: B, after: 0 }).breaks(&["safe restart"]);

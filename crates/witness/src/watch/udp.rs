@@ -11,7 +11,9 @@ use nix::sys::socket::{setsockopt, sockopt};
 use socket2::{Domain, Socket, Type};
 
 use super::{Watch, prepare};
-use crate::payload::{Label, SMALLEST_BYTES, TRACER_NODES, TRACER_SLOT, TTL, tracer_bytes};
+use crate::payload::{
+    Label, SMALLEST_BYTES, TRACER_NODES, TRACER_SLOT, TTL, tracer_bytes, tracer_destination,
+};
 use crate::record::{Event, Micros, SECOND};
 
 /// A relay answers only 100 probes a second, and this keeps a few hundred flows through it under that.
@@ -100,7 +102,7 @@ fn send(watch: &Watch) -> Result<()> {
                 sockets[socket].set_ttl(TTL.into())?;
             }
             Job::Tracer if sent - due < TRACER_OFFSET => {
-                let to = (me + 1 + (due / TRACER_SLOT) as usize % (plan.nodes.len() - 1)) % plan.nodes.len();
+                let to = tracer_destination(me, due, plan.nodes.len());
                 let payload = Label { flow: TRACER_FLOW, sent, ttl: TTL }.payload(tracer_bytes(me));
                 post(&tracers, &payload, plan.nodes[to].overlay);
             }
