@@ -53,6 +53,20 @@ fn hostile_names_stay_text_and_make_a_valid_scenario() {
 }
 
 #[test]
+fn tunnels_to_a_dead_node_do_not_hide_other_trouble_on_the_page() {
+    let down = || Tunnel { down: true, ..Tunnel::default() };
+    let mut fleet = fleet(&FOUR, [(1, 4, down()), (2, 4, down()), (3, 1, down())]);
+    fleet.nodes[3].state = NodeState::Unreachable;
+    let page = map::page(&fleet);
+    let count = |text| page.matches(text).count();
+    assert_eq!(
+        [r#"<rect class="gone""#, r#"<rect class="down""#, r#"<path class="down"#].map(count),
+        [1, 1, 1]
+    );
+    assert_eq!(count("<td>down</td>"), 1 + 3, "one at the top, and all under their sites");
+}
+
+#[test]
 fn a_capacity_that_was_never_measured_is_guessed_from_its_like_and_marked() {
     let fleet = fleet(
         &FOUR,

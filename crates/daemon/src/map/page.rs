@@ -3,7 +3,7 @@
 //! It has no script and loads nothing. Names appear only as escaped text, never in an id, a class or a link.
 
 use std::cmp::Reverse;
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use maud::{DOCTYPE, Markup, PreEscaped, html};
 
@@ -16,13 +16,16 @@ const BOX: (usize, usize) = (96, 58);
 const CELL: (usize, usize) = (144, 100);
 /// What the nodes' marks share of a box, under its label.
 const MARKS: (f64, f64) = (88.0, 34.0);
-const LABEL_CHARACTERS: usize = 11;
+/// A label keeps so many characters of each end of a name.
+const LABEL_ENDS: usize = 6;
 /// The worst so many are listed at the top. The rest are under their sites.
 const MOST_LISTED: usize = 100;
 
 struct Site<'a> {
     nodes: &'a [Node],
     tunnels: Vec<&'a Tunnel>,
+    /// Less those to unreachable nodes. One dead site has hundreds, which would hide all else.
+    troubled: Vec<&'a Tunnel>,
 }
 
 /// All the directions between two sites.
@@ -55,13 +58,13 @@ impl Site<'_> {
             NodeState::Unreachable => "gone",
             NodeState::NotAnswering | NodeState::Reachable => "unknown",
             NodeState::Up => class(
-                self.tunnels.iter().filter(|it| it.from_id == node.id).filter_map(|it| it.trouble()).max(),
+                self.troubled.iter().filter(|it| it.from_id == node.id).filter_map(|it| it.trouble()).max(),
             ),
         }
     }
 
     fn counts(&self) -> String {
-        let troubles: Vec<_> = self.tunnels.iter().filter_map(|it| it.trouble()).collect();
+        let troubles: Vec<_> = self.troubled.iter().filter_map(|it| it.trouble()).collect();
         let missing = self.nodes.iter().filter(|node| node.is_missing()).count();
         let missing = if missing > 0 { format!(", {missing} without an answer") } else { String::new() };
         format!(
@@ -78,14 +81,20 @@ impl Site<'_> {
         let columns = (count / rows).ceil();
         let pitch = (MARKS.0 / columns).min(MARKS.1 / rows).min(14.0);
         let left = (BOX.0 as f64 - pitch * (columns - 0.15)) / 2.0;
-        let mut label: String = self.name().chars().take(LABEL_CHARACTERS).collect();
-        label.extend((label != self.name()).then_some('…'));
+        // Long names tend to differ at one end or the other.
+        let mut label: Vec<_> = self.name().chars().collect();
+        if label.len() > 2 * LABEL_ENDS + 1 {
+            label.splice(LABEL_ENDS..label.len() - LABEL_ENDS, ['…']);
+        }
+        let squeezed = (label.len() > 2 * LABEL_ENDS - 2).then_some(MARKS.0);
         html! {
             a href={ "#site" (index) } id={ "box" (index) } {
                 svg x=(x - BOX.0 / 2) y=(y - BOX.1 / 2) width=(BOX.0) height=(BOX.1) {
                     title { (self.name()) ". " (self.counts()) }
                     rect.box x="1" y="1" width=(BOX.0 - 2) height=(BOX.1 - 2) rx="6" {}
-                    text x=(BOX.0 / 2) y="16" { (label) }
+                    text x=(BOX.0 / 2) y="16" textLength=[squeezed] lengthAdjust="spacingAndGlyphs" {
+                        (String::from_iter(label))
+                    }
                     @for (node, place) in self.nodes.iter().zip((0..).map(f64::from)) {
                         @let [x, y, size] =
                             [left + place % columns * pitch, 22.0 + (place / columns).floor() * pitch, 0.85 * pitch]
@@ -123,7 +132,7 @@ fn picture(sites: &[Site<'_>], ways: &BTreeMap<(usize, usize), Way>) -> Markup {
     let mut drawn: Vec<_> =
         ways.iter().map(|(&ends, way)| (way.troubles.iter().max().copied(), ends, way)).collect();
     drawn.sort_by_key(|it| it.0);
-    let faintness = (20.0 / ways.len() as f64).sqrt().clamp(0.06, 0.6);
+    let faintness = (8.0 / ways.len() as f64).sqrt().clamp(0.05, 0.6);
     let hovers =
         (0..sites.len()).map(|site| format!("svg:has(#box{site}:hover) .at{site} {{ opacity: 1; }}\n"));
     html! {
@@ -167,14 +176,21 @@ fn tunnel_table(tunnels: &[&Tunnel]) -> Markup {
 /// If the map has no node, or has been filtered.
 pub fn page(map: &FleetMap) -> String {
     let by_site = map.nodes.chunk_by(|a, b| a.site == b.site);
-    let mut sites: Vec<_> = by_site.map(|nodes| Site { nodes, tunnels: Vec::new() }).collect();
+    let mut sites: Vec<_> =
+        by_site.map(|nodes| Site { nodes, tunnels: Vec::new(), troubled: Vec::new() }).collect();
     let places =
         sites.iter().enumerate().flat_map(|(index, site)| site.nodes.iter().map(move |it| (it.id, index)));
     let site_of: BTreeMap<_, _> = places.collect();
+    let gone = map.nodes.iter().filter(|node| node.state == NodeState::Unreachable);
+    let gone: BTreeSet<_> = gone.map(|node| node.id).collect();
     let mut ways = BTreeMap::<_, Way>::new();
     for tunnel in &map.tunnels {
         let from = site_of[&tunnel.from_id];
         sites[from].tunnels.push(tunnel);
+        if tunnel.to_id.is_some_and(|id| gone.contains(&id)) {
+            continue;
+        }
+        sites[from].troubled.extend(tunnel.trouble().map(|_| tunnel));
         if let Some(&to) = tunnel.to_id.and_then(|id| site_of.get(&id)).filter(|&&to| to != from) {
             let way = ways.entry((from.min(to), from.max(to))).or_default();
             way.directions += 1;
@@ -183,14 +199,7 @@ pub fn page(map: &FleetMap) -> String {
             way.troubles.extend(tunnel.trouble());
         }
     }
-    let mut troubled: Vec<_> = map.tunnels.iter().filter(|it| it.trouble().is_some()).collect();
-    // One dead site has hundreds of dead tunnels, which its own rows explain.
-    let is_gone = |id| {
-        site_of.get(&id).is_some_and(|&site| {
-            sites[site].nodes.iter().any(|node| node.id == id && node.state == NodeState::Unreachable)
-        })
-    };
-    troubled.retain(|it| !it.to_id.is_some_and(is_gone));
+    let mut troubled: Vec<_> = sites.iter().flat_map(|site| site.troubled.iter().copied()).collect();
     troubled.sort_by_key(|it| Reverse((it.trouble(), (it.used().unwrap_or(0.0) * 1e3) as u64)));
     let nodes = sites.iter().flat_map(|site| site.nodes.iter().map(move |node| (site, node)));
     let missing: Vec<_> = nodes.filter(|(_, node)| node.is_missing()).collect();
@@ -225,8 +234,8 @@ pub fn page(map: &FleetMap) -> String {
                 }
                 @if !(troubled.is_empty() && missing.is_empty()) {
                     h2 { "In trouble" }
-                    (tunnel_table(&troubled[..troubled.len().min(MOST_LISTED)]))
                     (table("nodes", NODE_HEADINGS, missing.iter().take(MOST_LISTED).map(|it| row(it.0, it.1))))
+                    (tunnel_table(&troubled[..troubled.len().min(MOST_LISTED)]))
                     @if unlisted > 0 { p { (unlisted) " more are listed under their sites." } }
                 }
                 h2 { "Sites" }
