@@ -145,16 +145,14 @@ fn an_answer_without_end_is_cut_off() {
     assert_eq!(answered(&net.poll_census(3).unwrap()), [1, 2, 3, 4]);
 }
 
-/// How long a probe takes along the chain and back, and a retraction along it.
-fn probe_and_repair_times(flooded: bool) -> [Span; 2] {
-    let mut net = Net::settled(&CHAIN);
-    let mut puppet = join(&mut net);
-    puppet.say(&mut net, [update(99, 1)]);
-    let mut until = |net: &mut Net, retract: bool, done: &dyn Fn(&mut Net) -> bool| {
+/// The longest that a probe takes along a chain and back, and a retraction along it, in several tries.
+fn probe_and_repair_times(middle_ms: u64, flooded: bool) -> [Span; 2] {
+    let mut net = Net::settled(&[(0, 1, 5), (1, 2, middle_ms), (2, 3, 5)]);
+    let (mut puppet, dests) = (join(&mut net), 90..98);
+    puppet.say(&mut net, dests.clone().map(|dest| update(dest, 1)));
+    let mut until = |net: &mut Net, retracted: Option<u16>, done: &dyn Fn(&mut Net) -> bool| {
         let began = net.now;
-        if retract {
-            puppet.say(net, [update(99, u32::MAX)]);
-        }
+        retracted.into_iter().for_each(|dest| puppet.say(net, [update(dest, u32::MAX)]));
         while !done(net) {
             if flooded {
                 puppet.say(net, [message(PUPPET, id(0), 0, bulky(1))]);
@@ -164,23 +162,30 @@ fn probe_and_repair_times(flooded: bool) -> [Span; 2] {
         }
         net.now - began
     };
-    let calm = net.now + Span::secs(3);
-    until(&mut net, false, &|net| net.now >= calm);
+    let mut longest = [Span::ZERO; 2];
+    for dest in dests {
+        let rested = net.now + Span::millis(2_000 + 37 * u64::from(dest % 8));
+        until(&mut net, None, &|net| net.now >= rested);
+        let traced = |net: &mut Net| net.nodes[3].router.trace(net.now, id(0), PathId::VECTOR).is_some();
+        let retracted = |net: &mut Net| !net.nodes[0].router.metric(NodeId(dest)).is_finite();
+        longest[0] = longest[0].max(until(&mut net, None, &traced));
+        longest[1] = longest[1].max(until(&mut net, Some(dest), &retracted));
+    }
     assert_eq!(net.most_bytes_a_second() > 150_000, flooded);
     assert!(net.memory(3) < 1 << 20 && net.most_bytes_a_second() <= MOST_BYTES_A_SECOND);
-    [
-        until(&mut net, false, &|net| net.nodes[3].router.trace(net.now, id(0), PathId::VECTOR).is_some()),
-        until(&mut net, true, &|net| !net.nodes[0].router.metric(NodeId(99)).is_finite()),
-    ]
+    longest
 }
 
+/// The byte budget limits the flood on the shorter tunnel, and the window on the longer.
 #[test]
 fn probes_and_repairs_pass_a_flood_of_answers() {
-    let (calm, flooded) = (probe_and_repair_times(false), probe_and_repair_times(true));
-    assert!(
-        (0..2).all(|which| flooded[which] <= calm[which] + Span::millis(2)),
-        "{flooded:?} against {calm:?}"
-    );
+    for middle_ms in [40, 200] {
+        let [calm, flooded] = [false, true].map(|flooded| probe_and_repair_times(middle_ms, flooded));
+        assert!(
+            (0..2).all(|which| flooded[which] <= calm[which] + Span::millis(2)),
+            "{flooded:?} against {calm:?}"
+        );
+    }
 }
 
 #[test]

@@ -21,7 +21,9 @@ pub(super) fn node_row(node: &Node) -> [String; 5] {
 pub(super) fn tunnel_row(it: &Tunnel) -> [String; 9] {
     let troubles = Trouble::ALL.map(|trouble| (it.has(trouble), trouble.word()));
     let notes = [(it.drained, "drained"), (it.shunned, "shunned"), (it.uplink.is_some(), "shared uplink")];
-    let bound = if it.capacity_mbit.is_some() && !it.measured { "over " } else { "" };
+    // A bound that would show as zero says nothing.
+    let capacity = it.capacity_mbit.filter(|&mbit| it.measured || mbit >= 0.1);
+    let bound = if capacity.is_some() && !it.measured { "over " } else { "" };
     [
         it.from.clone(),
         it.to.clone(),
@@ -29,7 +31,7 @@ pub(super) fn tunnel_row(it: &Tunnel) -> [String; 9] {
         millis(it.queue_ms),
         or_dash(it.loss.map(|loss| format!("{:.1}%", loss * 100.0))),
         mbit(it.load_mbit),
-        format!("{bound}{}", mbit(it.capacity_mbit)),
+        format!("{bound}{}", mbit(capacity)),
         or_dash(it.used().filter(|used| used.is_finite()).map(|used| format!("{:.0}%", used * 100.0))),
         words([(it.trouble().is_none(), "up")].into_iter().chain(troubles).chain(notes)),
     ]
