@@ -19,7 +19,7 @@ The networks are `generate provider --nodes 30 --sites 6 --tunnels 60 --flows 40
 |---|---|---|---|
 | 1, × 2.6 | 15.8%, 14.4% | 167, 203 | the real runs were invalid: the shaper was 2.2 and 2.5 ms late |
 | 1, × 2 | 7.6%, 5.5% | 204, 201 | |
-| `small-peak` at 0.004 | 0.03%, 0 | 16, 22 | 74 of 100 capacities guessed, 70 of them within 10% |
+| `small-peak` at 0.004 | 0.03%, 0 | 16, 22 | 74 of 100 capacities guessed, 71 of them within 10% |
 | 1, × 2 | 8.3%, 5.8% | 165, 198 | from here on, loss is exported only for `lossy` tunnels |
 | 2, × 2 | 2.2%, 2.0% | 61, 92 | |
 
