@@ -1,5 +1,7 @@
 # Learning a capacity, and doubting it
 
+This is the design of 1788d2f. [Capacity is what is left for us](capacity-left-for-us.md) replaced it, and keeps its tests.
+
 ## A false capacity
 
 Three rising hellos were taken for our own overload. An independent check with real daemons sent a 10 ms ramp of someone else's

@@ -124,3 +124,18 @@ since TCP yields and the burst would delay the light flows; we did not measure t
 | after, all seven | 0.78 | nothing |
 
 The last pair differs in the probes and in the host's load as well: the daemons waited for a core 9% and 1% of the time.
+
+## Senders first
+
+With one level of turns, a sender with 2,000 ports had 99% of them, and another's games got no more than each of those ports. Turns now go to senders, and then to their flows.
+On real daemons in `port-flood`, a ping from the games' node lost 2 of 2,742 packets.
+
+Strict turns between senders have a trap: a host whose games fill 80% of a tunnel would get a sixth of it beside five hosts with one download each, though admission counts
+on bulk making way. So light flows still go first, whoever sent them, until traffic that is not bulk overfills the pace. Weights for senders without bulk, and a strict
+priority for all that is not TCP, were set aside on paper. No one weight suits every number of senders, and a priority lets one UDP flood starve everyone's TCP.
+
+The simulator's first model of this raised a sender's level to that of light flows, and passed more than the pace: `replicas` delivered 599 Mbit/s where 558 fit. It also hid that
+small bulk flows went ahead as light ones in the real queue.
+
+QUIC is told by what its packets look like, since a queue that starts late has missed the handshake. It was tested with made-up packets, and not with a real QUIC stack.
+The probes and the trial of the sections above have been [replaced](capacity-left-for-us.md).
