@@ -64,8 +64,7 @@ impl Line {
     /// Counts a packet, and says whether it is bulk, given `all` the bytes that the queue was lately offered.
     pub fn offered(&mut self, packet: &IpPacket<'_>, size: usize, all: u64) -> bool {
         self.recent += size as u64;
-        self.elastic =
-            packet.is_tcp() || self.looks_like_quic(packet) && (self.bulk || self.recent > FEW_PACKETS);
+        self.elastic = packet.is_tcp() || self.looks_like_quic(packet) && (self.bulk || !self.is_sparse());
         self.elastic && self.bulk || self.takes_much_of(all)
     }
 
@@ -80,8 +79,13 @@ impl Line {
         *score >= QUIC_SCORE || packet.is_elastic()
     }
 
+    /// Whether it has sent only a few packets since the last census.
+    pub fn is_sparse(&self) -> bool {
+        self.recent <= FEW_PACKETS
+    }
+
     fn takes_much_of(&self, all: u64) -> bool {
-        self.elastic && self.recent > FEW_PACKETS && self.recent as f64 > BULK_SHARE * all as f64
+        self.elastic && !self.is_sparse() && self.recent as f64 > BULK_SHARE * all as f64
     }
 
     /// Gives the bytes since the last census, if the flow is bulk.
@@ -95,16 +99,18 @@ impl Line {
         loop {
             let (slot, since) = store.pop(&mut self.ends)?;
             self.packets -= 1;
-            if self.keeps(now, now - since, rate, || store.mark_congested(slot)) {
+            if self.keeps(now, now - since, rate, store, slot) {
                 return Some(slot);
             }
             store.count_drop(store.size(slot));
         }
     }
 
-    fn keeps(&mut self, now: Time, waited: Span, rate: Rate, mark: impl FnOnce() -> bool) -> bool {
+    fn keeps(&mut self, now: Time, waited: Span, rate: Rate, store: &mut Store, slot: usize) -> bool {
         // Among many sparse flows each packet is alone in its line, and yet waits behind all the others.
-        let crowded = !self.elastic && waited > BURST_WAIT && waited.as_secs() * rate > FEW_PACKETS as f64;
+        let crowded = !self.elastic
+            && waited.as_secs() * rate > FEW_PACKETS as f64
+            && waited.as_secs() * if self.is_sparse() { store.blur() } else { 1.0 } > BURST_WAIT.as_secs();
         if waited > STALE_AFTER || crowded {
             return false;
         }
@@ -112,7 +118,7 @@ impl Line {
         self.standing = (waited > TARGET && self.packets > 0).then(|| self.standing.unwrap_or(now));
         match self.standing.map(|since| now - since) {
             None => true,
-            Some(stood) if self.elastic => !self.signal_is_due(now, stood) || mark(),
+            Some(stood) if self.elastic => !self.signal_is_due(now, stood) || store.mark_congested(slot),
             Some(stood) => waited <= if stood < BURST_LASTS { BURST_WAIT } else { LONGEST_WAIT },
         }
     }

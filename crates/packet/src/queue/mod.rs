@@ -109,7 +109,9 @@ impl FlowQueue {
 
         let (used, depth) =
             (self.store.held.memory(), (rate * DEPTH.as_secs()).clamp(DEPTH_BYTES.0, DEPTH_BYTES.1) as usize);
-        if used > 3 * depth || used > depth && !sender.has_room(id, depth / self.turns.len().max(1)) {
+        if used > 3 * depth
+            || used > depth && !sender.has_room(id, depth / self.turns.len().max(1), &mut self.store)
+        {
             return self.store.count_drop(size);
         }
         sender.push(now, id, packet, &mut self.store);

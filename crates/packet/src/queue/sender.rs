@@ -46,13 +46,18 @@ impl Sender {
         !self.fresh.is_empty()
     }
 
-    /// Beyond `depth`, only lines shorter than the mean may grow, and beyond twice as much none may. An elastic
-    /// backlog stops halfway between, or many equal lines would creep up together and shut light flows out.
-    pub fn has_room(&self, id: LineId, depth: usize) -> bool {
+    /// Beyond `depth`, only lines that are shorter than the mean may grow, and beyond about twice as much
+    /// none may. An elastic backlog stops halfway between, or many equal lines would creep up together and
+    /// shut light flows out. A long line of sparse flows is spared now and then, or the last of them would starve.
+    pub fn has_room(&self, id: LineId, depth: usize, store: &mut Store) -> bool {
         let line = &self.lines[&id];
         let long = line.packets * (self.fresh.len() + self.old.len()) >= self.held.packets;
-        let spare = if line.elastic && line.packets > 0 { depth / 2 } else { depth };
-        self.held.memory() <= if long { depth } else { depth + spare }
+        let depths = match () {
+            () if long && (line.elastic || !line.is_sparse() || !store.spares()) => 1.0,
+            () if line.elastic && line.packets > 0 => 1.5,
+            () => 2.0 * store.blur(),
+        };
+        self.held.memory() as f64 <= depths * depth as f64
     }
 
     pub fn push(&mut self, now: Time, id: LineId, packet: &Outgoing<'_>, store: &mut Store) {
@@ -84,7 +89,7 @@ impl Sender {
             if is_fresh { &mut self.fresh } else { &mut self.old }.pop_front();
             // A fresh line that ran dry takes one turn among the old, or it could starve them by coming and going.
             // A sparse one cannot, and its next packet would wait there for as long as a crowd of its kind keeps coming.
-            let sparse = !id.is_tcp() && line.recent <= FEW_PACKETS;
+            let sparse = !id.is_tcp() && line.is_sparse();
             line.listed = if sparse { line.packets > 0 } else { line.deficit <= 0 || is_fresh };
             if line.listed {
                 line.deficit += if line.deficit <= 0 { QUANTUM } else { 0 };

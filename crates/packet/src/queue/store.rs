@@ -1,11 +1,14 @@
 //! The packets that wait, in buffers that are used again.
 
 use neap_core::{Count, Time};
+use rand::rngs::SmallRng;
+use rand::{RngExt, SeedableRng};
 
 use crate::{IpPacket, Outgoing};
 
 /// What a waiting packet is taken to cost in memory at the least.
 const BUFFER_BYTES: usize = 500;
+const MOST_BLUR: f64 = 1.25;
 
 #[derive(Clone, Copy, Default)]
 pub(super) struct Held {
@@ -37,18 +40,30 @@ struct Slot {
 /// The first and the last slot of a line's packets.
 pub(super) type Ends = Option<(usize, usize)>;
 
-#[derive(Default)]
 pub(super) struct Store {
     overhead: usize,
     slots: Vec<Slot>,
     free: Vec<usize>,
     pub held: Held,
     pub dropped: Count,
+    rng: SmallRng,
 }
 
 impl Store {
     pub fn new(overhead: usize) -> Self {
-        Self { overhead, ..Self::default() }
+        let (held, dropped, rng) = (Held::default(), Count::default(), SmallRng::seed_from_u64(0));
+        Self { overhead, slots: Vec::new(), free: Vec::new(), held, dropped, rng }
+    }
+
+    /// A factor of 1 or a little more, by which to blur a limit. At a sharp one, sparse flows that keep their phases
+    /// lose the same packets in every period, and some lose all.
+    pub fn blur(&mut self) -> f64 {
+        self.rng.random_range(1.0..MOST_BLUR)
+    }
+
+    /// Picks one packet in four, at random.
+    pub fn spares(&mut self) -> bool {
+        self.rng.random_ratio(1, 4)
     }
 
     pub fn size_of(&self, packet: &Outgoing<'_>) -> usize {

@@ -1,5 +1,7 @@
 //! The flow queue, in virtual time, in front of a tunnel that takes a thousand full packets a second.
 
+use std::collections::BTreeSet;
+
 use neap_core::{LinkId, Span, Time};
 use neap_packet::{DataPacket, FlowQueue, IpPacket, LONGEST_WAIT, Outgoing, Output, STALE_AFTER, Switch};
 
@@ -253,6 +255,18 @@ fn a_flood_of_ports_costs_another_sender_nothing() {
         let games = left.iter().filter(|it| (10_000..20_000).contains(&it.port));
         assert_eq!(games.filter(|it| it.waited < Span::millis(15)).count(), 400);
         assert!(of(&left, 20_000).count().abs_diff(800) < 80, "{}", of(&left, 20_000).count());
+    }
+}
+
+#[test]
+fn flows_that_keep_their_phases_do_not_always_lose_the_same_packets() {
+    // The first crowd is held back by its wait, and the second by the queue's memory.
+    for (flows, bytes) in [(700, 440), (3500, 80)] {
+        let crowd: Vec<_> = crowd(flows, 5).into_iter().map(|flow| Flow { bytes, ..flow }).collect();
+        let (_, mut left) = play(12, &crowd);
+        left.retain(|it| it.sent > Time(2_000_000));
+        let served: BTreeSet<_> = left.iter().map(|it| it.port).collect();
+        assert_eq!(served.len(), usize::from(flows));
     }
 }
 
