@@ -87,7 +87,9 @@ impl Batch {
             }
         }
         counted();
-        if crate::sys::now() > self.good_until {
+        // A queue dates its packets from now, and so drops them if a pause comes after this.
+        let now = crate::sys::now();
+        if now > self.good_until {
             bump(&plane.totals.stale_drops, self.outbox.discard() + self.held.drain(..).len());
         }
         // What an earlier batch left in a link's queue goes first. With no pace, it all goes at once.
@@ -99,11 +101,13 @@ impl Batch {
         {
             pacer.serve(plane, |_| {});
         }
-        self.outbox.send(plane, &snapshot.tunnels);
+        self.outbox.send(plane, &snapshot.tunnels, self.good_until);
         if !self.held.is_empty() {
             pacer.serve(plane, |queues| {
                 for (link, bytes) in self.held.drain(..) {
-                    Outgoing::reread(&mut self.bytes[bytes], |packet| queues.hold(&snapshot, link, packet));
+                    Outgoing::reread(&mut self.bytes[bytes], |packet| {
+                        queues.hold(now, &snapshot, link, packet)
+                    });
                 }
             });
         }

@@ -3,7 +3,7 @@
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use neap_core::LinkId;
+use neap_core::{LinkId, Time};
 use neap_packet::ecn;
 
 use super::{Plane, Tunnel, Tunnels, bump};
@@ -123,15 +123,15 @@ impl Outbox {
     }
 
     /// Says how many datagrams were dropped.
-    fn send_sealed(&mut self, plane: &Plane, tunnels: &Tunnels) -> usize {
+    fn send_sealed(&mut self, plane: &Plane, tunnels: &Tunnels, good_until: Time) -> usize {
         let Self { trays, frames, sealed, messages, sender, .. } = self;
-        let mut dropped = send(sender, plane, tunnels, sealed, |_| messages);
+        let mut dropped = send(sender, plane, tunnels, good_until, sealed, |_| messages);
         sealed.clear();
         for (link, run) in frames.iter().filter(|(link, _)| trays[link.index()].lease.is_none()) {
             let (frames, sealed) =
                 (&trays[link.index()].bytes[run.bytes.clone()], make_room(messages, 0, run));
             let out = &mut messages[sealed.bytes.clone()];
-            let send = |out: &[u8]| send(sender, plane, tunnels, &mut [(*link, sealed)], |_| out);
+            let send = |out: &[u8]| send(sender, plane, tunnels, good_until, &mut [(*link, sealed)], |_| out);
             let session = tunnels.get(*link).and_then(|tunnel| tunnel.session.as_ref());
             dropped += session
                 .and_then(|session| session.seal_and_send(frames, run.stride, out, send))
@@ -150,10 +150,11 @@ impl Outbox {
         std::mem::take(self).trays.iter().map(|tray| tray.packets).sum()
     }
 
-    pub fn send(&mut self, plane: &Plane, tunnels: &Tunnels) {
+    /// Nothing leaves after `good_until`.
+    pub fn send(&mut self, plane: &Plane, tunnels: &Tunnels, good_until: Time) {
         let Self { trays, plain, sender, .. } = self;
-        let mut dropped = send(sender, plane, tunnels, plain, |link| &trays[link.index()].bytes);
-        dropped += self.send_sealed(plane, tunnels);
+        let mut dropped = send(sender, plane, tunnels, good_until, plain, |link| &trays[link.index()].bytes);
+        dropped += self.send_sealed(plane, tunnels, good_until);
         if dropped > 0 {
             bump(&plane.totals.send_drops, dropped);
         }
@@ -181,6 +182,7 @@ fn send<'a>(
     sender: &mut Sender,
     plane: &Plane,
     tunnels: &Tunnels,
+    good_until: Time,
     runs: &mut [(LinkId, Run)],
     buffer: impl Fn(LinkId) -> &'a [u8],
 ) -> usize {
@@ -193,6 +195,11 @@ fn send<'a>(
         let (socket, buffer) = (plane.sockets.get(path.socket), buffer(link));
         let socket = socket.as_ref().expect("no socket's number falls vacant");
         while let Some((_, first)) = runs.first() {
+            // A pause most often begins as a system call returns, so one look for a whole batch is too few.
+            if crate::sys::now() > good_until {
+                bump(&plane.totals.stale_drops, runs.iter().map(|(_, run)| run.datagrams()).sum());
+                break;
+            }
             let done = sender.send(socket, link.index(), path, runs.iter().map(|(_, run)| run), buffer);
             runs = &runs[*done.as_ref().unwrap_or(&1)..];
             let Err(error) = done.map_err(|error| error.raw_os_error()) else { continue };
@@ -204,8 +211,9 @@ fn send<'a>(
             let singly = matches!(error, Some(libc::EIO | libc::EINVAL | libc::EMSGSIZE));
             for start in first.bytes.clone().step_by(first.stride) {
                 let one = Run { bytes: start..first.bytes.end.min(start + first.stride), ..*first };
-                let sent =
-                    singly && sender.send(socket, link.index(), path, [&one].into_iter(), buffer).is_ok();
+                let sent = singly
+                    && crate::sys::now() <= good_until
+                    && sender.send(socket, link.index(), path, [&one].into_iter(), buffer).is_ok();
                 dropped += usize::from(!sent);
             }
         }

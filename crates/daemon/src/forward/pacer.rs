@@ -51,9 +51,9 @@ pub struct Queues {
 }
 
 impl Queues {
-    pub fn hold(&mut self, snapshot: &Snapshot, link: LinkId, packet: &Outgoing<'_>) {
+    pub fn hold(&mut self, now: Time, snapshot: &Snapshot, link: LinkId, packet: &Outgoing<'_>) {
         let Some(tunnel) = snapshot.tunnels.get(link) else { return };
-        let (now, backlog) = (sys::now(), &tunnel.meter.backlog);
+        let backlog = &tunnel.meter.backlog;
         let mut queue = backlog.queue.lock();
         let queue = queue.get_or_insert_with(|| FlowQueue::new(now, tunnel.overhead()).into());
         queue.push(now, snapshot.table.pace(link).unwrap_or(UNHINDERED), packet);
@@ -64,7 +64,7 @@ impl Queues {
 
     /// Sends what may leave now, and says when more may.
     fn release(&mut self, plane: &Plane) -> Option<Time> {
-        let (snapshot, mut due) = (plane.snapshot.load(), Time::NEVER);
+        let ((good_until, snapshot), mut due) = (plane.load(), Time::NEVER);
         for &(link, ref meter) in &self.serving {
             let tunnel = snapshot.tunnels.get(link).filter(|tunnel| Arc::ptr_eq(&tunnel.meter, meter));
             let rate = tunnel.and(snapshot.table.pace(link)).unwrap_or(UNHINDERED);
@@ -78,7 +78,7 @@ impl Queues {
             due = due.min(next.unwrap_or(Time::NEVER));
         }
         self.outbox.seal(plane, &snapshot.tunnels);
-        self.outbox.send(plane, &snapshot.tunnels);
+        self.outbox.send(plane, &snapshot.tunnels, good_until);
         self.serving.retain(|(_, meter)| {
             let busy = meter.backlog.queue.lock().as_ref().is_some_and(|queue| !queue.is_empty());
             meter.backlog.in_use.store(busy, Relaxed);
