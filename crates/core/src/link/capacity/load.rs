@@ -1,7 +1,7 @@
 //! What a link is offered, from the forwarding plane's counts.
 //!
 //! A rate is a mean over about half a second, so that packets which come at random do not pass for an overload.
-//! A change that chance cannot explain is taken at once.
+//! A change that chance cannot explain is taken at once, but for the burst in which a stalled host catches up.
 
 use crate::{Count, Queued, Rate, Span, Time};
 
@@ -10,6 +10,8 @@ const PERIOD: Span = Span::millis(95);
 const SMOOTHING: f64 = 0.2;
 /// In standard deviations of a count of packets.
 const SIGNIFICANT: f64 = 4.0;
+/// The longest stall whose backlog is told from new load.
+const LONGEST_LULL: Span = Span::millis(400);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(super) struct Load {
@@ -35,6 +37,14 @@ impl std::iter::Sum for Load {
     }
 }
 
+/// A time in which less came than before it.
+#[derive(Clone, Copy, Debug)]
+struct Lull {
+    since: Time,
+    level: Rate,
+    missing: f64,
+}
+
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct LoadMeter {
     pub load: Load,
@@ -43,6 +53,7 @@ pub(super) struct LoadMeter {
     /// Their mean size.
     pub packet_bytes: f64,
     last: Option<(Time, Count, Queued)>,
+    lull: Option<Lull>,
     latest: Count,
     /// The flow queue has yet to say how much of the load is bulk.
     pub unsorted: bool,
@@ -65,13 +76,25 @@ impl LoadMeter {
         self.packet_bytes = rate(sent.bytes, sent_before.bytes) / self.packets.max(1.0);
 
         let deviation = offered.max(self.load.offered()) / (self.packets * PERIOD.as_secs()).max(1.0).sqrt();
-        let follow = |mean: &mut Rate, latest: Rate| {
-            let jumped = (latest - *mean).abs() > SIGNIFICANT * deviation || latest == 0.0;
-            *mean += (latest - *mean) * if jumped { 1.0 } else { SMOOTHING };
+        let follow = |mean: &mut Rate, latest: Rate, fresh: Rate| {
+            let jumped = (fresh - *mean).abs() > SIGNIFICANT * deviation || latest == 0.0;
+            *mean = if jumped { fresh } else { *mean + (latest - *mean) * SMOOTHING };
         };
-        follow(&mut self.load.firm, offered - bulk);
-        follow(&mut self.load.bulk, bulk);
+        let fresh = self.without_backlog(then, now, offered - bulk);
+        follow(&mut self.load.firm, offered - bulk, fresh);
+        follow(&mut self.load.bulk, bulk, bulk);
         self.load.bulk_flows = if self.load.bulk > 0.0 { queued.bulk_flows.max(1.0) } else { 0.0 };
+    }
+
+    /// The firm load of a period, less what only makes up for the lull before it.
+    fn without_backlog(&mut self, then: Time, now: Time, firm: Rate) -> Rate {
+        let lull = self.lull.take().filter(|lull| then - lull.since <= LONGEST_LULL);
+        let mut lull = lull.unwrap_or(Lull { since: then, level: self.load.firm, missing: 0.0 });
+        let length = (now - then).as_secs();
+        let late = (firm - lull.level).clamp(0.0, lull.missing / length);
+        lull.missing += (lull.level - firm) * length;
+        self.lull = (lull.missing > 0.0).then_some(lull);
+        firm - late
     }
 
     /// Traffic begins to go through the flow queue, which has counted this much in earlier spells.
@@ -103,6 +126,16 @@ mod tests {
     fn a_surge_shows_at_once_with_its_drops_and_chance_does_not() {
         let loads = loads(&[[100, 0, 0], [120, 0, 0], [300, 0, 150]]);
         assert_eq!(loads.iter().map(|load| load.firm.round()).collect::<Vec<_>>(), [1e6, 1.04e6, 3e6]);
+    }
+
+    #[test]
+    fn a_host_that_catches_up_after_a_stall_is_no_surge() {
+        let last = |packets: &[u64]| {
+            let periods: Vec<_> = packets.iter().map(|&packets| [packets, 0, 0]).collect();
+            (loads(&periods).last().unwrap().firm / 1e4).round()
+        };
+        assert_eq!([last(&[1000, 700, 1300]), last(&[1000, 500, 0, 2500])], [1000.0; 2]);
+        assert_eq!([last(&[1000, 700, 1800]), last(&[1000, 700, 1300, 1300])], [1500.0, 1300.0]);
     }
 
     #[test]
