@@ -98,7 +98,7 @@ impl<'a> Fleet<'a> {
                 && self.members.contains_key(&node)
             {
                 let files = NodeFiles::new(node, 0);
-                copy_disk(&files.state, &files.state_at_zero)?;
+                copy_disk(files.state.as_ref(), files.state_at_zero.as_ref())?;
             }
         }
         for member in self.members.values_mut() {
@@ -178,7 +178,7 @@ impl<'a> Fleet<'a> {
             fs::remove_dir_all(&files.state)?;
         }
         if disk == Disk::Old {
-            copy_disk(&files.state_at_zero, &files.state)?;
+            copy_disk(files.state_at_zero.as_ref(), files.state.as_ref())?;
         }
         let now = self.lab.clock.now();
         self.lab.inbox.post(now, Finding::Started { node: node as u32 });
@@ -301,12 +301,17 @@ impl Member {
     }
 }
 
-/// Copies a daemon's state, which is a directory of plain files.
-fn copy_disk(from: &str, to: &str) -> Result<()> {
+/// Copies a daemon's state while it runs.
+fn copy_disk(from: &Path, to: &Path) -> Result<()> {
     fs::create_dir_all(to)?;
     for entry in fs::read_dir(from)? {
         let entry = entry?;
-        match fs::copy(entry.path(), Path::new(to).join(entry.file_name())) {
+        let (from, to) = (entry.path(), to.join(entry.file_name()));
+        if entry.file_type()?.is_dir() {
+            copy_disk(&from, &to)?;
+            continue;
+        }
+        match fs::copy(from, to) {
             // A running daemon has just renamed its temporary file.
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => {}
             copied => drop(copied?),
