@@ -10,6 +10,8 @@ use crate::{Rate, Span, Time, Usage};
 /// The firm load is smoothed over this long, unless it jumps by this share of the capacity.
 const SMOOTHING: Span = Span::millis(600);
 const JUMP: f64 = 0.08;
+/// A fall that nobody agreed to frees no room until it has lasted this long. A host upstream may only have stalled.
+const STALL: Span = Span::millis(500);
 /// Noise widens the gap between granting and shedding at both ends, by no more than leaves Locality its room.
 const MOST_NOISE: f64 = 0.04;
 /// A queue that new flows overflow again and again keeps headroom for them: this share of its capacity for each recent
@@ -30,6 +32,8 @@ pub(super) struct Account {
     /// How far the firm load strays from that, as packets that come at random make it.
     noise: Rate,
     observed: Time,
+    /// When the load last bore `firm` out.
+    upheld: Time,
     /// The number of recent overflows, and when the queue last overflowed.
     overflows: (f64, Time),
     /// The bulk load and its number of flows, and when they were last seen.
@@ -54,9 +58,15 @@ impl Account {
     }
 
     pub fn observe(&mut self, now: Time, usage: Usage) {
-        let change = (usage.offered - usage.bulk).max(0.0) - self.firm;
+        let jump = JUMP * usage.capacity + 3.0 * self.noise;
+        if usage.offered >= self.firm - jump {
+            self.upheld = now;
+        }
+        let stalled = now > self.upheld && now - self.upheld < STALL && self.releases.is_empty();
+        let least = if stalled { self.firm.min(FULL * usage.capacity) } else { 0.0 };
+        let change = (usage.offered - usage.bulk).max(least) - self.firm;
         let weight = (now - self.observed).as_secs() / SMOOTHING.as_secs();
-        if change.abs() > JUMP * usage.capacity + 3.0 * self.noise {
+        if change.abs() > jump {
             self.firm += change;
         } else {
             self.firm += change * weight.min(1.0);
@@ -97,7 +107,7 @@ impl Account {
     }
 
     pub fn is_needed(&self) -> bool {
-        Self::is_needed_for(&self.usage)
+        Self::is_needed_for(&Usage { offered: self.usage.offered.max(self.firm), ..self.usage })
             || self.bulk.0 > 0.0
             || !self.grants.is_empty()
             || !self.bulk_grants.is_empty()
@@ -207,5 +217,16 @@ mod tests {
         };
         assert_eq!([after(&spells, |_, _| {}).growth(10), after(&spells, grant).growth(10)], [30.0, 10.0]);
         assert_eq!(after(&spells, |_, _| {}).growth(3), 0.0);
+    }
+
+    #[test]
+    fn a_sudden_fall_frees_room_only_once_it_has_lasted() {
+        let usage = |offered| Usage { capacity: 100.0, measured: true, offered, ..Usage::default() };
+        let mut account = Account::new(Time(0), usage(85.0));
+        let seen = [(100, 30.0), (200, 85.0), (300, 30.0), (600, 30.0), (700, 30.0)].map(|(ms, offered)| {
+            account.observe(Time(ms * 1000), usage(offered));
+            (account.firm, account.is_needed())
+        });
+        assert_eq!(seen, [(85.0, true), (85.0, true), (85.0, true), (85.0, true), (30.0, false)]);
     }
 }
