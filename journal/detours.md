@@ -66,6 +66,9 @@ and one large flow with a near detour then keeps out dozens of small ones with f
 | a route that is excused offers by the map's guess at its path, with no survey, which would have to cross the overflow | 250 |
 | a release is trusted for 1.5 s, not 2.5; the control stream's budget is not cut on a flooded link | 220 |
 | asking fewer senders | no gain |
+| a new round as soon as the excess has tripled | 229 → 227. Undone |
+| rounds of 750 ms in an overflow, whose latecomers are asked again | 229 → 211, and calm after 5.2 s, not 6.3 |
+| the same with 500 ms | 206, but calm after 13.8 s, and p99 on one `funnel` rose from 4.2 to 6.7 ms. Undone |
 | the true capacities, for comparison | 180 |
 
 So what is left over the model is the time that measuring takes.

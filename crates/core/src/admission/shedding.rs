@@ -14,7 +14,7 @@ use crate::{NodeId, Rate, Sender, Span, Time};
 /// Senders are asked until they carry this many times the excess, so that there is a choice.
 const CHOICE: f64 = 12.0;
 const MOST_ASKED: usize = 4096;
-/// How long a round waits for answers, and how long between its early auctions.
+/// How long a round waits for answers, which is halved in an overflow, and how long between its early auctions.
 const ROUND: Span = Span::millis(1500);
 const EARLY_EVERY: Span = Span::millis(250);
 /// A sender that had nothing to offer is passed over for this long, so that the next round reaches lighter ones.
@@ -101,7 +101,8 @@ impl Shedding {
     /// `hop` describes the queue as it will be for the flows that stay.
     pub fn hold_auction(&mut self, node: &mut Node<'_>, account: &mut Account, hop: &Hop) {
         let (now, Some(round)) = (node.now, &mut self.round) else { return };
-        let last = round.awaited.is_empty() || now >= round.closes;
+        let cut_short = hop.is_overflowing() && round.closes - now <= ROUND / 2;
+        let last = round.awaited.is_empty() || now >= round.closes || cut_short;
         round.next_auction = round.closes.min(now + EARLY_EVERY);
         if !last && !hop.is_overflowing() {
             return;
@@ -135,7 +136,8 @@ impl Shedding {
             }
         }
         if let Some(Round { awaited, relieved, .. }) = self.round.take_if(|_| last) {
-            self.passed_over.extend(awaited.into_keys().map(|route| (route, now + ROUND + PASS_OVER)));
+            let silent = awaited.into_keys().filter(|_| !relieved);
+            self.passed_over.extend(silent.map(|route| (route, now + ROUND + PASS_OVER)));
             self.rest =
                 if relieved { FIRST_REST } else { (self.rest * 2).clamp(FIRST_REST, LONGEST_BULK_REST) };
             self.closed = now;

@@ -9,6 +9,9 @@ use crate::{Span, Time};
 /// Hellos may be hurried, but the median must still span about two seconds.
 const EVERY: Span = Span::millis(150);
 const INQUIRY: Span = Span::secs(3);
+/// A queue of ours may take this many times its length to empty, as only the spare rate empties it.
+const EMPTYING: u64 = 8;
+const LONGEST_EMPTYING: Span = Span::secs(8);
 /// The usual load is the mean of about so many samples.
 const USUAL: f64 = 16.0;
 
@@ -34,6 +37,8 @@ pub(crate) struct ForeignDelay {
     usual_load: f64,
     /// The delay when our load rose, and until when anything more is put down to that.
     before_surge: Option<(Span, Time)>,
+    /// Until then, a queue may be what is left of ours.
+    ours_until: Time,
 }
 
 impl ForeignDelay {
@@ -56,6 +61,9 @@ impl ForeignDelay {
         }
         self.recent.push(met.delay);
         if met.full {
+            self.ours_until = met.left + ((met.delay - known) * EMPTYING).min(LONGEST_EMPTYING);
+        }
+        if met.left <= self.ours_until {
             self.recent.limit(known);
         }
         let ceiling = self.before_surge.map_or(Span(u64::MAX), |(delay, _)| delay);

@@ -23,6 +23,7 @@ const EXCUSED_FOR: Span = Span::secs(5);
 const PATIENCE: Span = Span::millis(1500);
 /// A short queue that grows again within this long of a trial is an overload.
 const WARY_FOR: Span = Span::secs(2);
+const RETRIAL: std::ops::Range<Span> = Span::secs(2)..Span::secs(30);
 /// How long a fall of the capacity is news.
 const REVEALED_FOR: Span = Span::secs(3);
 
@@ -50,6 +51,8 @@ pub(super) struct Bottleneck {
     shortest: Span,
     wary_until: Time,
     excused_until: Time,
+    /// When other people's traffic may next be put on trial, and how long the wait for that was.
+    retrial: (Time, Span),
     pub revealed_until: Time,
     /// A queue is growing, and it cannot yet be told whose it is.
     pub growing_until: Time,
@@ -225,8 +228,11 @@ impl Bottleneck {
             self.growing_until = if sign == Sign::Growing { now + LINGER } else { now };
             return run.queue < NOTABLE_QUEUE;
         }
+        // One trial may take noise for other people's traffic. A lasting overload is tried again, less and less often.
+        let doubted = sign == Sign::Overflowing && now >= self.retrial.0;
         match self.limit.filter(|limit| limit.is_shared() && detector.is_busy(&run)) {
             Some(_) if sign == Sign::Standing => {}
+            Some(_) if doubted => self.phase = Phase::Trial(Trial::new(now, (sign, run), passed, self.limit)),
             Some(known) => self.set_limit(now, Self::found(known, &run, detector)),
             None => {
                 self.phase = Phase::Trial(Trial::new(now, (sign, run), passed, self.limit));
@@ -250,6 +256,9 @@ impl Bottleneck {
     }
 
     fn conclude(&mut self, now: Time, verdict: Verdict, trial: &Trial, detector: &mut Detector) {
+        let wait = if trial.before.is_some_and(Limit::is_shared) { self.retrial.1 * 2 } else { Span::ZERO };
+        let wait = wait.clamp(RETRIAL.start, RETRIAL.end);
+        self.retrial = (now + wait, wait);
         match verdict {
             Verdict::Ours(limit) => {
                 self.set_limit(now, limit);

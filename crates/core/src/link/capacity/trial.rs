@@ -67,7 +67,8 @@ impl Trial {
     /// The limit, given that the bottleneck was still busy under the lower load.
     fn solve(&self, busy: &Interval, passed: Rate, line: Line) -> Option<Limit> {
         let (high, low) = (self.first.offered(), busy.offered());
-        if passed > self.passed / ALIKE.sqrt() {
+        // On a slow link a few packets either way are a large share.
+        if passed * (1.0 + 2.0 / busy.packets.min(self.first.packets)) > self.passed / ALIKE.sqrt() {
             // As much passed as before, so nobody took up what we left.
             return Some(Limit::exclusive((self.passed + passed) / 2.0));
         }
