@@ -11,6 +11,7 @@ fn fleet(nodes: &[(&str, &str)], tunnels: impl IntoIterator<Item = (u16, u16, Tu
         site: site.into(),
         state: NodeState::Up,
         drained: false,
+        never_transit: false,
         host_delay_ms: 0.0,
         metric_ms: Some(1.0),
     };

@@ -36,8 +36,9 @@ impl<'a> Distances<'a> {
         let changed: Vec<_> = (0..old.len()).filter(|&dir| old[dir] != self.weights[dir]).collect();
         let mut is_wanted = vec![false; self.trees.len()];
         wanted.for_each(|dest| is_wanted[dest] = true);
-        let graph = Graph { scenario: self.scenario, weights: &self.weights };
+        let (scenario, weights) = (self.scenario, &self.weights);
         self.trees.par_iter_mut().enumerate().with_min_len(64).for_each(|(dest, tree)| {
+            let graph = Graph { scenario, weights, dest };
             if !tree.is_empty() {
                 graph.repair(tree, &old, &changed);
             } else if is_wanted[dest] {
@@ -62,9 +63,19 @@ impl<'a> Distances<'a> {
 struct Graph<'a> {
     scenario: &'a Scenario,
     weights: &'a [u32],
+    dest: NodeIx,
 }
 
 impl Graph<'_> {
+    /// The distance of whoever takes `dir` to `next`.
+    fn by(&self, tree: &[u32], next: NodeIx, dir: DirIx) -> u32 {
+        if self.scenario.may_enter(next, self.dest) {
+            tree[next].saturating_add(self.weights[dir])
+        } else {
+            INFINITE
+        }
+    }
+
     fn repair(&self, tree: &mut [u32], old: &[u32], changed: &[DirIx]) {
         // Each doubted node with its old distance. A node is doubted if any of its shortest paths is.
         let mut doubted = Vec::new();
@@ -91,19 +102,19 @@ impl Graph<'_> {
         let mut frontier = Frontier::new();
         for node in forgotten {
             let links = self.scenario.nodes[node].links.iter();
-            let best = links.map(|&(next, dir)| tree[next].saturating_add(self.weights[dir])).min();
+            let best = links.map(|&(next, dir)| self.by(tree, next, dir)).min();
             improve(tree, &mut frontier, node, best.unwrap_or(INFINITE));
         }
         for &dir in changed.iter().filter(|&&dir| self.weights[dir] < old[dir]) {
             let (from, to) = self.scenario.ends(dir);
-            improve(tree, &mut frontier, from, tree[to].saturating_add(self.weights[dir]));
+            improve(tree, &mut frontier, from, self.by(tree, to, dir));
         }
         self.spread(tree, frontier);
     }
 
     fn spread(&self, tree: &mut [u32], mut frontier: Frontier) {
         while let Some(Reverse((distance, node))) = frontier.pop() {
-            if tree[node as usize] == distance {
+            if tree[node as usize] == distance && self.scenario.may_enter(node as usize, self.dest) {
                 for &(before, back) in &self.scenario.nodes[node as usize].links {
                     improve(tree, &mut frontier, before, distance.saturating_add(self.weights[back ^ 1]));
                 }

@@ -116,6 +116,7 @@ mod tests {
     use super::*;
 
     /// Sparse, so that churn partitions it, with many equal delays, and with loss that comes and goes.
+    /// From seed 5 on, a third of its nodes are never transit.
     fn stormy(seed: u64, rng: &mut ChaCha8Rng) -> Scenario {
         let (sites, tunnels, flows) = (Some(6), Some(40), Some(60));
         let provider = Provider {
@@ -137,13 +138,14 @@ mod tests {
                 (rng.random_range(0.0..60.0), Some([0.0, 0.05, 0.3, 1.0][rng.random_range(0..4)]));
             file.events.push(EventEntry { at_s, verb: Verb::Set, a, b, loss, ..EventEntry::default() });
         }
+        file.nodes.iter_mut().step_by(3).for_each(|node| node.transit = Some(seed < 5));
         file.resolve().unwrap()
     }
 
     #[test]
     fn repaired_trees_and_histories_agree_with_a_fresh_search() {
         let (mut cut_off, mut lossy) = (0, 0);
-        for seed in 0..5 {
+        for seed in 0..10 {
             let mut rng = ChaCha8Rng::seed_from_u64(seed);
             let scenario = stormy(seed, &mut rng);
             let timeline = Timeline::new(&scenario, 0);
@@ -169,6 +171,6 @@ mod tests {
                 }
             }
         }
-        assert!(cut_off > 1000 && lossy > 1000);
+        assert!(cut_off > 2000 && lossy > 2000);
     }
 }

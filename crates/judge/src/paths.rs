@@ -145,7 +145,8 @@ impl Search<'_> {
             if estimate > so_far + bounds.between(node, to) {
                 continue;
             }
-            for &(next, dir) in &bounds.scenario.nodes[node].links {
+            let links = bounds.scenario.nodes[node].links.iter();
+            for &(next, dir) in links.filter(|link| bounds.scenario.may_enter(link.0, to)) {
                 let limit = best[next].0.min(below.saturating_sub(bounds.between(next, to)));
                 let may_gain = so_far + Nanos::from(bounds.distances.weight(dir)) * DELAY_UNIT < limit;
                 let total = may_gain.then(|| delay(dir)).flatten().map(|step| so_far + step);

@@ -255,7 +255,8 @@ impl<'a> Timeline<'a> {
         let drained = |history: &Vec<_>| in_force(history, time) == Some(&true);
         let (sender, _) = self.scenario.ends(dir);
         self.tunnels[dir / 2].drained.iter().any(drained)
-            || sender != source && drained(&self.nodes[sender].drained)
+            || sender != source
+                && (self.scenario.nodes[sender].drained || drained(&self.nodes[sender].drained))
     }
 
     pub fn params(&self, dir: DirIx, time: Nanos) -> &Params {
@@ -317,7 +318,8 @@ impl<'a> Timeline<'a> {
     /// Whether two different nodes are alive, and connected by tunnels that work for every flow.
     pub fn joined(&self, a: NodeIx, b: NodeIx, time: Nanos) -> bool {
         let label = |node: NodeIx| in_force(&self.nodes[node].labels, time).copied().unwrap_or(MAINLAND);
-        label(a) == label(b)
+        let passes = |dir| self.empty_delay(dir, self.largest_packet, time).is_some();
+        self.scenario.joins([a, b], label, |tunnel| passes(2 * tunnel) && passes(2 * tunnel + 1))
     }
 
     /// Whether the flow's ends are alive, and connected by tunnels that have not failed for it.
@@ -333,7 +335,10 @@ impl<'a> Timeline<'a> {
         let (mut seen, mut open) = (vec![false; self.nodes.len()], vec![from]);
         while let Some(node) = open.pop().filter(|_| !seen[to]) {
             for &(next, dir) in &self.scenario.nodes[node].links {
-                if !seen[next] && self.empty_delay(dir, bytes, time).is_some() {
+                if !seen[next]
+                    && self.scenario.may_enter(next, to)
+                    && self.empty_delay(dir, bytes, time).is_some()
+                {
                     seen[next] = true;
                     open.push(next);
                 }

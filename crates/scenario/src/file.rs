@@ -70,6 +70,10 @@ pub struct NodeEntry {
     pub site: String,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub clock_drift_ppm: Option<f64>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub transit: Option<bool>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub drained: Option<bool>,
 }
 
 #[serde_with::skip_serializing_none]

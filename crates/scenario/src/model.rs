@@ -57,6 +57,9 @@ pub struct Node {
     pub site: String,
     /// How fast the node's clocks run, in parts per million above the true rate.
     pub clock_drift_ppm: f64,
+    /// Whether it may relay at all, and whether only as a last resort. Both hold for the whole run.
+    pub transit: bool,
+    pub drained: bool,
     /// Each neighbour and the direction that leads to it, sorted by neighbour.
     pub links: Vec<(NodeIx, DirIx)>,
 }

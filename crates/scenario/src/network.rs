@@ -22,6 +22,30 @@ pub struct Network<'a> {
     cut: Vec<bool>,
 }
 
+impl Scenario {
+    /// Whether a path to `dest` may lead into `node`.
+    pub fn may_enter(&self, node: NodeIx, dest: NodeIx) -> bool {
+        node == dest || self.nodes[node].transit
+    }
+
+    /// Whether a path joins two nodes, given the `label`s of [`Network::components_over`] the tunnels that `work`.
+    /// A node that is never transit belongs to each component that it has a tunnel to, and joins none of them.
+    pub fn joins(
+        &self,
+        [a, b]: [NodeIx; 2],
+        label: impl Fn(NodeIx) -> u32,
+        work: impl Fn(TunnelIx) -> bool,
+    ) -> bool {
+        let (label, work) = (&label, &work);
+        let labels = |node: NodeIx, other: NodeIx| {
+            let links = if self.nodes[node].transit { &[][..] } else { &self.nodes[node].links };
+            let ways = links.iter().filter(move |&&(next, dir)| self.may_enter(next, other) && work(dir / 2));
+            ways.map(|link| link.0).chain([node]).map(label)
+        };
+        labels(a, b).any(|ours| labels(b, a).any(|theirs| ours == theirs))
+    }
+}
+
 impl<'a> Network<'a> {
     /// The network before any event.
     pub fn new(scenario: &'a Scenario) -> Self {
@@ -98,7 +122,8 @@ impl<'a> Network<'a> {
         self.carries(2 * tunnel) && self.carries(2 * tunnel + 1)
     }
 
-    /// A label for each node. Two nodes are alive and connected exactly if their labels are equal.
+    /// A label for each node. Two transit nodes are alive and connected exactly if their labels are equal.
+    /// Any other node has a label of its own, so ask [`Self::joins`].
     pub fn components(&self) -> Vec<u32> {
         self.components_over(|_| true)
     }
@@ -114,7 +139,8 @@ impl<'a> Network<'a> {
             }
             while let Some(node) = open.pop() {
                 for &(next, dir) in &self.scenario.nodes[node].links {
-                    if labels[next] == u32::MAX && self.works(dir / 2) && keep(dir / 2) {
+                    let relay = self.scenario.nodes[node].transit && self.scenario.nodes[next].transit;
+                    if labels[next] == u32::MAX && relay && self.works(dir / 2) && keep(dir / 2) {
                         labels[next] = root as u32;
                         open.push(next);
                     }
@@ -124,13 +150,18 @@ impl<'a> Network<'a> {
         labels
     }
 
+    /// Whether two nodes are alive and connected, given the [`Self::components`].
+    pub fn joins(&self, labels: &[u32], ends: [NodeIx; 2]) -> bool {
+        self.scenario.joins(ends, |node| labels[node], |tunnel| self.works(tunnel))
+    }
+
     /// For each node, the least total `weight` of a path of working tunnels to `dest`, and that path's first
     /// direction. It is `None` where there is no path, and at `dest`. A weight of `None` bars a direction.
     pub fn paths_to(&self, dest: NodeIx, weight: impl Fn(DirIx) -> Option<u64>) -> Vec<Option<(u64, DirIx)>> {
         let mut best = vec![None; self.nodes.len()];
         let mut open = BinaryHeap::from([Reverse((0, dest))]);
         while let Some(Reverse((total, node))) = open.pop() {
-            if best[node].is_some_and(|(known, _)| known < total) {
+            if best[node].is_some_and(|(known, _)| known < total) || !self.scenario.may_enter(node, dest) {
                 continue;
             }
             for &(before, back) in &self.scenario.nodes[node].links {

@@ -187,6 +187,10 @@ impl Group {
             prefixes: vec![IpAddr::from(Ipv6Addr::new(0xfd00, 0x7e, 0, 0, 0, 0, 0, id.0)).into()],
         };
         let mut router = Box::new(Router::with_law(id, record, self.rng.random(), local, around.law));
+        if !around.scenario.nodes[node.at].transit {
+            router.refuse_transit();
+        }
+        router.set_drained(local, around.scenario.nodes[node.at].drained);
         if let Some(prepare) = around.prepare {
             prepare(&mut router);
         }

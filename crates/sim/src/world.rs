@@ -146,7 +146,8 @@ impl<'a, 'o> World<'a, 'o> {
 
     /// Runs until every node has a working route to, and the record of, every node that it can reach.
     fn converge(&mut self, progress: &mut dyn FnMut(Progress)) -> bool {
-        let components = Network::new(self.scenario).components();
+        let network = Network::new(self.scenario);
+        let components = network.components();
         let count = self.scenario.nodes.len();
         let mut laggard = 0;
         while self.now < CONVERGENCE_LIMIT {
@@ -166,7 +167,7 @@ impl<'a, 'o> World<'a, 'o> {
             let ready = |at: NodeIx| {
                 self.fleet[at].router.is_some()
                     && (0..count)
-                        .all(|dest| dest == at || components[dest] != components[at] || knows(at, dest))
+                        .all(|dest| dest == at || knows(at, dest) || !network.joins(&components, [at, dest]))
             };
             match (laggard..count).chain(0..laggard).find(|&at| !ready(at)) {
                 Some(at) => laggard = at,

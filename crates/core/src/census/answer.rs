@@ -68,8 +68,14 @@ pub(crate) fn flow_groups(flows: &[Flow]) -> Vec<FlowGroup> {
 }
 
 pub(super) fn parts(facts: &NodeFacts) -> Vec<NodeFacts> {
-    let NodeFacts { drained, host_delay, .. } = *facts;
-    let mut parts = vec![NodeFacts { site: facts.site.clone(), drained, host_delay, ..NodeFacts::default() }];
+    let NodeFacts { drained, never_transit, host_delay, .. } = *facts;
+    let mut parts = vec![NodeFacts {
+        site: facts.site.clone(),
+        drained,
+        never_transit,
+        host_delay,
+        ..NodeFacts::default()
+    }];
     let mut bytes = 0;
     for tunnel in &facts.tunnels {
         bytes += tunnel.most_bytes();

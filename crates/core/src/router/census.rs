@@ -31,6 +31,7 @@ impl Router {
         NodeFacts {
             site: self.registrar.labels.site.clone(),
             drained: self.drained,
+            never_transit: self.routes.never_transit,
             host_delay: self.host_delay.get(),
             tunnels: self.link_ids().filter_map(|id| tunnel(now, &self.registrar, &self.links, id)).collect(),
             flows: if flows { flow_groups(&meter.flows()) } else { Vec::new() },

@@ -37,6 +37,7 @@ pub struct NodeFacts {
     /// Empty if it has none.
     pub site: String,
     pub drained: bool,
+    pub never_transit: bool,
     pub host_delay: Span,
     pub tunnels: Vec<TunnelFacts>,
     pub flows: Vec<FlowGroup>,
@@ -185,7 +186,7 @@ impl Census {
         match &self.body {
             CensusBody::Question { flows } => put_flags(out, [false, *flows]),
             CensusBody::Answer { part, last, facts } => {
-                put_flags(out, [true, *last, facts.drained]);
+                put_flags(out, [true, *last, facts.drained, facts.never_transit]);
                 out.varint(*part);
                 put_name(out, &facts.site);
                 put_span(out, facts.host_delay);
@@ -207,13 +208,14 @@ impl Census {
             Ok(FlowGroup { dest, elastic: word & 1 == 1, flows, rate: rate(it)? })
         };
         let body = match flags(reader)? {
-            [false, flows, _] => CensusBody::Question { flows },
-            [true, last, drained] => CensusBody::Answer {
+            [false, flows, _, _] => CensusBody::Question { flows },
+            [true, last, drained, never_transit] => CensusBody::Answer {
                 part: reader.varint()?,
                 last,
                 facts: NodeFacts {
                     site: name(reader)?,
                     drained,
+                    never_transit,
                     host_delay: span(reader)?,
                     tunnels: list(reader, TunnelFacts::decode)?,
                     flows: list(reader, group)?,

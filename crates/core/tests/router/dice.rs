@@ -213,6 +213,7 @@ impl Dice {
         let facts = self.maybe(|it| NodeFacts {
             site: "s".repeat(it.up_to(MAX_NAME as u64) as usize),
             drained: it.flag(),
+            never_transit: it.flag(),
             host_delay: Span(10) * it.u32().into(),
             tunnels: it.list(7, Self::tunnel_facts),
             flows: it.list(MAX_HOPS, |it| FlowGroup {

@@ -92,7 +92,7 @@ fn facts() -> NodeFacts {
         TunnelFacts { link: LinkId(4), to: None, state: TunnelState::Down("w".into()) },
     ];
     let flows = vec![FlowGroup { dest: NODE, elastic: true, flows: 2, rate: 4.0 }];
-    NodeFacts { site: "ab".into(), drained: true, host_delay: Span(50), tunnels, flows }
+    NodeFacts { site: "ab".into(), drained: true, never_transit: true, host_delay: Span(50), tunnels, flows }
 }
 
 fn packets() -> Vec<(Packet<'static>, &'static str)> {
@@ -214,7 +214,7 @@ fn messages() -> Vec<(Message, &'static str)> {
         (census(CensusBody::Question { flows: true }), "18 07 0009 0102 40 07 02"),
         (
             census(CensusBody::Answer { part: 1, last: true, facts: facts() }),
-            "18 25 0009 0102 40 07 07 01 02 6162 05 02 03 0102 e3 09 03 64 7f00 8000 01 04 0000 00 01 77 01 0102 05 8100",
+            "18 25 0009 0102 40 07 0f 01 02 6162 05 02 03 0102 e3 09 03 64 7f00 8000 01 04 0000 00 01 77 01 0102 05 8100",
         ),
         (Message::TrainReport(Reach { least: 300.0, most: f64::INFINITY }), "08 03 ac02 00"),
         (Message::TrainReport(Reach { least: 300.0, most: 301.0 }), "08 04 ac02 ae02"),

@@ -135,7 +135,11 @@ pub fn export(map: &FleetMap) -> Exported {
         while !names.insert(name.clone()) {
             name += &format!("#{}", node.id);
         }
-        nodes.insert(node.id, NodeEntry { name, site: label(&node.site), ..NodeEntry::default() });
+        let (transit, drained) = (node.never_transit.then_some(false), node.drained.then_some(true));
+        nodes.insert(
+            node.id,
+            NodeEntry { name, site: label(&node.site), transit, drained, ..NodeEntry::default() },
+        );
     }
     let mut pairs = BTreeMap::<_, Pair<'_>>::new();
     for tunnel in map.tunnels.iter().filter(|it| !it.down && nodes.contains_key(&it.from_id)) {
@@ -152,10 +156,7 @@ pub fn export(map: &FleetMap) -> Exported {
         ("Nodes that gave no answer, so that their flows are missing", in_state(NodeState::NotAnswering)),
         ("Unreachable nodes, left out", in_state(NodeState::Unreachable)),
         ("Tunnel directions that are down, left out", map.tunnels.iter().filter(|it| it.down).count()),
-        (
-            "Drained nodes and tunnels, written as undrained",
-            map.nodes.iter().filter(|node| node.drained).count() + drained_tunnels,
-        ),
+        ("Drained tunnels, written as undrained", drained_tunnels),
         (
             "Pairs of nodes whose several tunnels are written as one",
             pairs.values().filter(|pair| pair.0.iter().any(|way| way.len() > 1)).count(),

@@ -70,6 +70,7 @@ impl Findings {
                     None => NodeState::Reachable,
                 },
                 drained: facts.is_some_and(|facts| facts.drained),
+                never_transit: facts.is_some_and(|facts| facts.never_transit),
                 host_delay_ms: facts.map_or(0.0, |facts| facts.host_delay.as_secs() * 1e3),
                 metric_ms: millis(*metric),
             }

@@ -36,6 +36,8 @@ pub struct Node {
     pub site: String,
     pub state: NodeState,
     pub drained: bool,
+    #[serde(default)]
+    pub never_transit: bool,
     pub host_delay_ms: f64,
     pub metric_ms: Option<f64>,
 }

@@ -14,7 +14,12 @@ pub(super) fn node_row(node: &Node) -> [String; 5] {
         NodeState::NotAnswering => "not answering",
         NodeState::Unreachable => "unreachable",
     };
-    let notes = [(true, state), (node.drained, "drained"), (node.host_delay_ms > 0.0, "slow host")];
+    let notes = [
+        (true, state),
+        (node.drained, "drained"),
+        (node.never_transit, "never transit"),
+        (node.host_delay_ms > 0.0, "slow host"),
+    ];
     [node.name.clone(), node.id.to_string(), node.site.clone(), millis(node.metric_ms), words(notes)]
 }
 

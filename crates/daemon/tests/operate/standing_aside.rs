@@ -51,6 +51,14 @@ fn a_node_without_transit_is_no_last_resort_and_keeps_its_own_traffic() {
     let data = world.status(1).unwrap().counters.data;
     assert_eq!((data.relayed, data.no_transit_drops), (0, 0));
     assert!(world.neap(1, "status").contains("never: transit = false"));
+    let export = world.path(4, "scenario");
+    world.neap(4, &format!("map --scenario {export:?}"));
+    let nodes = neap_scenario::file::ScenarioFile::read(&export).unwrap().nodes;
+    let flags = nodes.iter().map(|node| (node.name.as_str(), node.transit, node.drained));
+    assert!(
+        flags.eq([("node1", Some(false), None), ("node3", None, Some(true)), ("node4", None, None)]),
+        "{nodes:?}"
+    );
     let refusal = world.reload(1, &world.read(1, "toml").replace("transit = false", "")).unwrap_err();
     assert!(refusal.contains("transit cannot change"), "{refusal}");
 }

@@ -27,6 +27,12 @@ impl Daemon for Babeld {
     }
 
     fn prepare(&self, lab: &Lab, node: NodeIx, files: &NodeFiles) -> Result<Vec<String>> {
+        let about = &lab.scenario.nodes[node];
+        anyhow::ensure!(
+            about.transit && !about.drained,
+            "{:?} has `transit` or `drained`, which only Neap is given; remove it",
+            about.name
+        );
         lab.hosts[node].namespace.within(|| {
             let netlink = Netlink::open()?;
             // As after a reboot: an earlier daemon's routes are gone.

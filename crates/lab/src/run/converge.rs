@@ -24,16 +24,15 @@ const TRIAL_FLOWS: usize = 1000;
 pub fn wait(lab: &Lab, daemon: &dyn Daemon, fleet: &mut Fleet) -> Result<bool> {
     let (scenario, clock) = (&lab.scenario, &lab.clock);
     let nodes = scenario.nodes.len();
-    let component = Network::new(scenario).components();
-    let mut sizes = vec![0; nodes];
-    component.iter().for_each(|&label| sizes[label as usize] += 1);
-    let connected =
-        |&flow: &FlowIx| component[scenario.flows[flow].from] == component[scenario.flows[flow].to];
+    let network = Network::new(scenario);
+    let components = network.components();
+    let joined = |a, b| network.joins(&components, [a, b]);
+    let connected = |&flow: &FlowIx| joined(scenario.flows[flow].from, scenario.flows[flow].to);
     let stride = scenario.flows.len().div_ceil(TRIAL_FLOWS).max(1);
     let trial_flows: Vec<FlowIx> = (0..scenario.flows.len()).step_by(stride).filter(connected).collect();
     let mut receivers = Receivers::new(lab, lab.division.nodes.iter().copied())?;
     let lacks = |node: NodeIx| {
-        let wanted = sizes[component[node] as usize] - 1;
+        let wanted = (0..nodes).filter(|&other| other != node && joined(node, other)).count();
         let why = match daemon.reachable(lab, node) {
             Ok(reached) => (reached < wanted).then(|| format!("reaches {reached} of {wanted} nodes"))?,
             Err(error) => format!("does not answer: {error:#}"),

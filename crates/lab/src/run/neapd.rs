@@ -19,6 +19,8 @@ pub struct Neap(pub Builds);
 #[derive(Deserialize)]
 struct Status {
     transit: bool,
+    #[serde(default)]
+    never_transit: bool,
     reachable: usize,
 }
 
@@ -66,6 +68,9 @@ impl Daemon for Neap {
             ("change_log".into(), files.changes.as_str().into()),
             ("peer".into(), about.links.iter().map(peer).collect::<Vec<_>>().into()),
         ]);
+        // Older builds know neither key.
+        config.extend((!about.transit).then(|| ("transit".into(), false.into())));
+        config.extend(about.drained.then(|| ("drained".into(), true.into())));
         if let Some(wiretap) = &lab.wiretap {
             wiretap.write_private_key(node, &files.key)?;
             config.insert("private_key_file".into(), files.key.as_str().into());
@@ -76,7 +81,7 @@ impl Daemon for Neap {
 
     fn reachable(&self, _: &Lab, node: NodeIx) -> Result<usize> {
         let status: Status = ask(node, Request::Status)?;
-        Ok(if status.transit { status.reachable } else { 0 })
+        Ok(if status.transit || status.never_transit { status.reachable } else { 0 })
     }
 
     fn insight(&self) -> Option<&dyn Insight> {

@@ -28,7 +28,7 @@ where
 }
 
 fn node(site: &str, name: &str) -> NodeEntry {
-    NodeEntry { name: format!("{site}-{name}"), site: site.into(), clock_drift_ppm: None }
+    NodeEntry { name: format!("{site}-{name}"), site: site.into(), ..NodeEntry::default() }
 }
 
 /// Jitter grows with distance, as it does with the number of routers crossed.

@@ -120,7 +120,15 @@ impl<'a> Resolver<'a> {
             return Err(Error::new("name", format!("{name:?} also names nodes[{first}]; rename one")));
         }
         let clock_drift_ppm = within("clock_drift_ppm", node.clock_drift_ppm.unwrap_or(0.0), -1e4..=1e4)?;
-        self.nodes.push(Node { name: name.clone(), site: node.site.clone(), clock_drift_ppm, links: vec![] });
+        let (transit, drained) = (node.transit.unwrap_or(true), node.drained.unwrap_or(false));
+        self.nodes.push(Node {
+            name: name.clone(),
+            site: node.site.clone(),
+            clock_drift_ppm,
+            transit,
+            drained,
+            links: vec![],
+        });
         self.states.push(NodeState::Running);
         Ok(())
     }

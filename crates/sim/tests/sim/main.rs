@@ -7,6 +7,7 @@ mod room;
 mod sabotage;
 mod search;
 mod shipped;
+mod transit;
 mod underlay;
 
 use neap_judge::Report;

@@ -1,0 +1,60 @@
+//! Nodes that never relay, and drained ones.
+
+use neap_scenario::Scenario;
+use serde_json::{Value, json};
+
+use crate::{flow, run, scenario, tunnel};
+
+/// Node `s` offers `a` and `b` a far faster way than any other.
+fn shortcut(flows: Value, events: Value) -> Scenario {
+    let tunnels = json!([
+        tunnel("a", "s", 1),
+        tunnel("s", "b", 1),
+        tunnel("a", "b", 20),
+        tunnel("a", "c", 15),
+        tunnel("c", "b", 15),
+    ]);
+    scenario(120, tunnels, flows, events)
+}
+
+fn without_transit(mut scenario: Scenario) -> Scenario {
+    scenario.nodes.iter_mut().for_each(|node| node.transit = node.name != "s");
+    scenario
+}
+
+#[test]
+fn the_way_through_a_node_without_transit_is_neither_taken_nor_missed() {
+    let flows: Vec<_> = (0..12).map(|_| flow("a", "b", 10.0)).chain([flow("s", "c", 1.0)]).collect();
+    let report = run(&without_transit(shortcut(json!(flows), json!([]))));
+    // The overflow takes the way by `c`, which is 10 ms longer. By `s` it would be 18 ms shorter.
+    assert!((9.0..12.0).contains(&report.last_minute.excess_ms.max), "{report}");
+    assert!(report.last_minute.loss < 1e-4, "{report}");
+}
+
+#[test]
+fn nodes_that_only_it_joins_are_not_connected_and_it_reaches_both() {
+    let cut = |b| json!({"at_s": 20, "do": "cut", "a": "a", "b": b});
+    let flows = json!([flow("a", "b", 1.0), flow("s", "c", 1.0), flow("a", "s", 1.0)]);
+    let report = run(&without_transit(shortcut(flows, json!([cut("b"), cut("c")]))));
+    assert_eq!(report.last_minute.loss, 0.0, "{report}");
+}
+
+#[test]
+fn its_own_flows_take_detours() {
+    let flows: Vec<_> = (0..12).map(|_| flow("s", "b", 10.0)).collect();
+    let report = run(&without_transit(shortcut(json!(flows), json!([]))));
+    assert!(report.last_minute.loss < 1e-4, "{report}");
+}
+
+#[test]
+fn a_drained_node_is_a_last_resort_through_a_restart() {
+    let cut = |b| json!({"at_s": 100, "do": "cut", "a": "a", "b": b});
+    let restart =
+        [json!({"at_s": 10, "do": "kill", "node": "s"}), json!({"at_s": 12, "do": "start", "node": "s"})];
+    let mut scenario =
+        shortcut(json!([flow("a", "b", 1.0)]), json!([restart[0], restart[1], cut("b"), cut("c")]));
+    scenario.nodes.iter_mut().for_each(|node| node.drained = node.name == "s");
+    let report = run(&scenario);
+    assert!((17.0..19.0).contains(&report.last_minute.excess_ms.p50), "{report}");
+    assert!((0.01..1.0).contains(&report.outage_s.all.max), "{report}");
+}
