@@ -68,6 +68,16 @@ fn the_ingress_starts_the_trail_and_leaves_the_ttl() {
 }
 
 #[test]
+fn no_lookup_outlives_its_batch() {
+    let (mut switch, longer) = (Switch::new(Arc::default()), Mesh::new(4, &[(1, 2), (2, 3), (3, 4)]));
+    let fates = [view(), longer.view(2), view()].map(|view| {
+        switch.flush();
+        switch.ingress(Time(0), view, &mut udp4(2, 4, 1, 9), &mut Seen::default())
+    });
+    assert_eq!(fates, [Fate::NoRoute, Fate::Originated, Fate::NoRoute]);
+}
+
+#[test]
 fn the_egress_delivers_only_its_own() {
     assert_eq!(arrive(2, &[1], &udp4(1, 2, 1, 9)), (Fate::Delivered, vec![(None, udp4(1, 2, 1, 9))]));
     assert_eq!(arrive(2, &[1], &udp4(1, 3, 64, 9)), (Fate::NotOurs, vec![]));
