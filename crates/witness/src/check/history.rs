@@ -13,7 +13,7 @@ pub type Span = Range<Micros>;
 /// The network is steady this long after a change of topology or load.
 pub const SETTLING: Micros = (terms::SETTLING / 1000) as Micros;
 /// What was sent this near the end of a record may have arrived, or been noted, too late for it.
-const TAIL: Micros = SECOND;
+pub const TAIL: Micros = SECOND;
 
 pub struct Delivery {
     pub sent: Micros,

@@ -6,7 +6,7 @@ use neap_judge::terms::ROOM_BELOW_LOSS;
 use neap_scenario::{Error, Scenario};
 use serde_json::{Value, json};
 
-use super::history::{History, SETTLING, Span, seconds};
+use super::history::{History, SETTLING, Span, TAIL, seconds};
 use crate::plan::Tunnel;
 use crate::record::Micros;
 
@@ -110,7 +110,10 @@ impl Writer<'_> {
         for era in eras.iter().filter(|era| era.span.end > self.run.start).collect::<Vec<_>>() {
             let at = era.span.start.max(self.run.start);
             for (node, up) in up.iter_mut().enumerate() {
-                let is_up = era.is_watched(node) && !self.history.was_down(node, era.span.clone());
+                // The fault that ends a record is what takes its node down, and not the record's tail before it.
+                let in_tail = *up && self.history.was_down(node, at..at + 2 * TAIL);
+                let is_up =
+                    (era.is_watched(node) || in_tail) && !self.history.was_down(node, era.span.clone());
                 if std::mem::replace(up, is_up) != is_up {
                     self.event(at, if is_up { "start" } else { "kill" }, json!({"node": self.name(node)}));
                 }

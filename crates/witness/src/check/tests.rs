@@ -154,6 +154,20 @@ fn a_slow_repair_is_caught_unless_the_ends_were_cut_apart() {
 }
 
 #[test]
+fn a_fault_that_ends_a_record_is_charged_with_the_flows_that_it_hit() {
+    let mut run = Run::honest();
+    let events = std::mem::take(&mut run.records[B].events).into_iter();
+    let (before, mut after): (Vec<_>, Vec<_>) = events.partition(|(at, _)| *at < 20 * SECOND);
+    after.retain(|(at, _)| *at >= 40 * SECOND);
+    run.records[B].events = before;
+    run.add(B, 20 * SECOND - 50 * MS, Event::Sealed { packets: 1 });
+    run.records.push(Record { node: B, events: after });
+    run.breaks(&[]);
+    let said: String = run.findings().iter().map(Finding::to_string).collect();
+    assert!(said.contains("pause at 20.0 s: p50 1.000 s"), "{said}");
+}
+
+#[test]
 fn two_changes_in_a_steady_minute_are_caught() {
     Run::new(60..115, 0..0).breaks(&["bounded flapping"]);
     Run::new(60..121, 0..0).breaks(&[]);
