@@ -39,5 +39,5 @@ pub use router::Router;
 pub use routes::exposed;
 pub use table::{Detours, Port, Table, Verdict};
 pub use units::{EpochTag, FlowId, LinkId, Metric, NodeId, PathId, Rate, Span, Time};
-pub use view::{CandidateView, Counters, DetourView, LinkView, NextHopView, RouteView, Standing};
+pub use view::{CandidateView, Counters, DetourView, Directions, LinkView, NextHopView, RouteView, Standing};
 pub use wire::{Announced, MAX_CONTROL_PACKET, announced, can_wait, is_control};

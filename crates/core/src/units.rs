@@ -130,6 +130,11 @@ impl Metric {
     pub fn is_finite(self) -> bool {
         self != Self::INFINITE
     }
+
+    /// With so many microseconds more or less, unless it is infinite.
+    pub fn skewed(self, skew_us: i32) -> Self {
+        if self.is_finite() { Self(self.0.saturating_add_signed(skew_us)) } else { self }
+    }
 }
 
 impl From<Span> for Metric {

@@ -12,6 +12,9 @@ pub struct LinkView {
     pub up_for: Option<Span>,
     /// Half the smallest recent round trip, plus the constant for a hop.
     pub distance: Metric,
+    /// Nothing while that stands for both.
+    #[serde(default)]
+    pub directions: Option<Directions>,
     /// Everything that the cost has beyond the distance: other people's queues, loss, shunning and draining.
     pub price: Metric,
     /// The smoothed queueing delay towards the neighbour.
@@ -39,6 +42,13 @@ pub struct NextHopView {
     /// The route's metric, and the part of it that lies beyond the link.
     pub metric: Metric,
     pub announced: Metric,
+}
+
+/// A link's distance each way. The sum is measured. The split is an estimate, though one by which paths compare exactly.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Directions {
+    pub out: Metric,
+    pub back: Metric,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]

@@ -141,6 +141,8 @@ pub fn peers(peers: &[Peer]) -> String {
             state,
             or_dash(peer.up_for_s.map(age)),
             millis(peer.distance_ms),
+            estimate(peer.out_ms),
+            estimate(peer.back_ms),
             millis(peer.price_ms),
             millis(when_up(peer.queue_ms)),
             or_dash(when_up(peer.loss).map(|loss| format!("{:.1}%", loss * 100.0))),
@@ -161,6 +163,8 @@ pub fn peers(peers: &[Peer]) -> String {
         "STATE",
         ">FOR",
         ">DISTANCE",
+        ">OUT",
+        ">BACK",
         ">PRICE",
         ">QUEUE",
         ">LOSS",
@@ -170,7 +174,19 @@ pub fn peers(peers: &[Peer]) -> String {
         ">DETOURS",
         if peers.iter().any(|peer| peer.encryption.is_some()) { "ENDPOINT" } else { "" },
     ];
-    table(headings, peers.iter().map(row))
+    table(headings, peers.iter().map(row)) + estimates_note(peers.iter().map(|peer| peer.out_ms))
+}
+
+fn estimate(ms: Option<f64>) -> String {
+    or_dash(ms.map(|ms| format!("~{}", millis(Some(ms)))))
+}
+
+fn estimates_note(mut figures: impl Iterator<Item = Option<f64>>) -> &'static str {
+    if figures.any(|ms| ms.is_some()) {
+        "\n\n~ is an estimate: OUT plus BACK is measured, but not its split. Paths to one node still compare exactly."
+    } else {
+        ""
+    }
 }
 
 /// Says what an `undrain` has left drained.
@@ -280,6 +296,7 @@ pub fn why(why: &Explanation) -> String {
 
 pub fn paths(why: &Explanation) -> String {
     why.paths.iter().map(|one| path(one, why)).collect::<Vec<_>>().join("\n\n")
+        + estimates_note(why.paths.iter().flat_map(|path| &path.hops).map(|hop| hop.out_ms))
 }
 
 fn path(path: &TracedPath, why: &Explanation) -> String {
@@ -294,6 +311,8 @@ fn path(path: &TracedPath, why: &Explanation) -> String {
             number.to_string(),
             hop.name.clone(),
             millis(hop.distance_ms),
+            estimate(hop.out_ms),
+            estimate(hop.back_ms),
             millis(hop.queue_ms),
             mbit(Some(hop.load_mbit)),
             mbit(hop.capacity_mbit),
@@ -301,7 +320,7 @@ fn path(path: &TracedPath, why: &Explanation) -> String {
         ]
     };
     let hops = table(
-        [">HOP", "TO", ">DISTANCE", ">QUEUE", ">LOAD", ">CAPACITY", ""],
+        [">HOP", "TO", ">DISTANCE", ">OUT", ">BACK", ">QUEUE", ">LOAD", ">CAPACITY", ""],
         path.hops.iter().zip(1..).map(row),
     );
     let rest = match path.hops.last() {

@@ -68,7 +68,8 @@ impl Admission {
             Purpose::Trace => {
                 let view = node.links.get(link.index()).and_then(|it| Some(it.as_ref()?.view(node.now)));
                 hop.detail = view.map(|view| Detail {
-                    distance: view.distance.min(hop.cost),
+                    distance: view.directions.map_or(view.distance, |it| it.out).min(hop.cost),
+                    back: view.directions.map(|it| it.back),
                     queue: view.queue,
                     relay_delay: view.neighbour_delay,
                 });

@@ -114,8 +114,12 @@ impl Cost {
         self.total - self.distance
     }
 
+    pub fn half_trip(&self) -> Span {
+        self.distance.min(MOST_DELAY)
+    }
+
     pub fn distance(&self) -> Metric {
-        (self.distance.min(MOST_DELAY) + PER_HOP).into()
+        (self.half_trip() + PER_HOP).into()
     }
 
     pub fn total(&self) -> Metric {

@@ -16,7 +16,7 @@ const RISE_AFTER: Span = Span::secs(3);
 pub(super) const RECENT: usize = 9;
 const JITTER_SAMPLES: f64 = 64.0;
 /// Two cheap oscillators at opposite ends of their range.
-const MOST_DRIFT: f64 = 500e-6;
+pub(super) const MOST_DRIFT: f64 = 500e-6;
 const DRIFT_BASELINE: Span = Span::secs(5);
 
 #[derive(Clone, Debug)]

@@ -7,6 +7,7 @@
 mod budget;
 mod capacity;
 mod channel;
+mod clock;
 mod cost;
 mod delay;
 mod epoch;
@@ -18,6 +19,7 @@ mod liveness;
 
 pub(crate) use capacity::Uplinks;
 pub use capacity::{BULK_SHARE, UNHINDERED, UplinkId, Usage};
+pub(crate) use clock::Clock;
 pub(crate) use cost::LAST_RESORT;
 pub(crate) use epoch::Epoch;
 pub(crate) use grace::Grace;
@@ -27,13 +29,14 @@ pub(crate) use liveness::{HELLO_INTERVAL, MOST_PATIENCE, TICK};
 
 use self::capacity::Capacity;
 use self::channel::{Sender, Timing};
+use self::clock::{Exchange, Skew};
 use self::cost::Shun;
 use self::health::{Blame, Health};
 use self::host_delay::Host;
 use crate::wire::{Echo, Greeting, Hello, OUTER_HEADERS, Packet, Padding};
 use crate::{
-    Arrival, Condition, CostRule, DownReason, EpochTag, LinkId, LinkView, Meter, Metric, NodeId, Port, Rate,
-    Reading, Span, Time,
+    Arrival, Condition, CostRule, Directions, DownReason, EpochTag, LinkId, LinkView, Meter, Metric, NodeId,
+    Port, Rate, Reading, Span, Time,
 };
 
 /// Greetings are answered at once, but no more often than this.
@@ -47,6 +50,7 @@ pub(crate) struct Link {
     pub carrier: bool,
     pub drained: bool,
     pub capacity: Capacity,
+    pub skew: Skew,
     nonce: u64,
     neighbour_nonce: u64,
     echo: Option<Echo>,
@@ -115,6 +119,7 @@ impl Link {
             drained: false,
             // The rivals' costs read the tunnel's queue, which a pace would hide.
             capacity: Capacity::new(capacity, rival.is_some()),
+            skew: Skew::default(),
             nonce,
             neighbour_nonce: 0,
             echo: None,
@@ -176,6 +181,10 @@ impl Link {
                     epoch.liveness.beat(arrival.at);
                 }
             }
+            if let Some((rtt, outbound)) = epoch::round_trip(hello, arrival.at) {
+                let (base, jitter) = (epoch.delay.base().min(rtt), epoch.delay.jitter());
+                self.skew.sample(arrival.at, Exchange { outbound, rtt, base, jitter }, hello.clock);
+            }
         }
     }
 
@@ -185,6 +194,7 @@ impl Link {
         (self.nonce, self.neighbour_nonce, self.echo, self.hello_due) = (nonce, 0, None, now);
         self.next_sender = epoch.sender.successor();
         self.capacity.end_epoch();
+        self.skew.end_epoch();
         let (condition, _) = std::mem::replace(&mut self.reviewed, UNREVIEWED);
         // A suspension has been counted already.
         if epoch.confirmed && reason != DownReason::Paused && condition != Condition::Suspended {
@@ -245,6 +255,7 @@ impl Link {
                 host_delay: self.host.delay,
                 overrun: self.host.overrun,
                 echo: self.echo,
+                clock: self.skew.ours,
             }
         });
         let Some(epoch) = &mut self.epoch else {
@@ -346,7 +357,12 @@ impl Link {
         epoch.cost.total() + self.host.delay.into()
     }
 
-    /// What the link would cost whatever we sent.
+    /// How much longer than half the round trip the way out is, in microseconds, if that is known and used.
+    pub fn skew(&self) -> Option<i32> {
+        self.skew.get(self.epoch.as_ref().filter(|_| self.rival.is_none())?.cost.half_trip())
+    }
+
+    /// What the link would cost whatever we sent, were its two directions equally long.
     fn steady_cost(&self, epoch: &Epoch, now: Time) -> Metric {
         let avoided = self.drained || epoch.neighbour_drained || self.shun.remaining(now) > Span::ZERO;
         self.delay(epoch) + self.health.penalty() + if avoided { LAST_RESORT } else { Metric::ZERO }
@@ -362,7 +378,7 @@ impl Link {
                 let (load, capacity) = (self.capacity.usage(now).offered, self.capacity.limit());
                 rule.cost(now, Reading { base_rtt, rtt, load, capacity })
             }
-            None => self.steady_cost(epoch, now),
+            None => self.steady_cost(epoch, now).skewed(self.skew().unwrap_or(0)),
         }
     }
 
@@ -383,6 +399,9 @@ impl Link {
             neighbour: epoch.map(|epoch| epoch.port.neighbour),
             up_for: epoch.map(|epoch| now - epoch.began),
             distance,
+            directions: self
+                .skew()
+                .map(|skew| Directions { out: distance.skewed(skew), back: distance.skewed(-skew) }),
             price: epoch.map_or(Metric::ZERO, |epoch| self.steady_cost(epoch, now) - distance),
             queue: epoch.map_or(Span::ZERO, |epoch| epoch.delay.queue()),
             condition: self.condition(),

@@ -36,6 +36,28 @@ fn index(node: NodeId) -> usize {
     node.0.into()
 }
 
+fn dijkstra<I: Iterator<Item = (NodeId, Metric)>>(
+    start: NodeId,
+    count: usize,
+    next: impl Fn(NodeId) -> I,
+) -> Vec<Metric> {
+    let mut distances = vec![Metric::INFINITE; count];
+    distances[index(start)] = Metric::ZERO;
+    let mut heap = BinaryHeap::from([Reverse((Metric::ZERO, start))]);
+    while let Some(Reverse((distance, node))) = heap.pop() {
+        if distance > distances[index(node)] {
+            continue;
+        }
+        for (to, cost) in next(node) {
+            if distance + cost < distances[index(to)] {
+                distances[index(to)] = distance + cost;
+                heap.push(Reverse((distance + cost, to)));
+            }
+        }
+    }
+    distances
+}
+
 impl Graph {
     pub fn new<'a>(me: NodeId, lists: impl Iterator<Item = (NodeId, &'a [Adjacency])>) -> Self {
         let lists: Vec<_> = lists.collect();
@@ -58,21 +80,15 @@ impl Graph {
             }
         }
 
-        let mut distances = vec![Metric::INFINITE; count];
-        distances[index(me)] = Metric::ZERO;
-        let mut heap = BinaryHeap::from([Reverse((Metric::ZERO, me))]);
-        while let Some(Reverse((distance, node))) = heap.pop() {
-            if distance > distances[index(node)] {
-                continue;
-            }
-            for it in usable(from[index(node)]) {
-                if distance + it.cost < distances[index(it.to)] {
-                    distances[index(it.to)] = distance + it.cost;
-                    heap.push(Reverse((distance + it.cost, it.to)));
-                }
-            }
-        }
+        let distances = dijkstra(me, count, |node| usable(from[index(node)]).map(|it| (it.to, it.cost)));
         Self { me, steps, starts, distances }
+    }
+
+    /// The length of the shortest path from each node to this one, by id.
+    pub fn distances_back(&self) -> Vec<Metric> {
+        dijkstra(self.me, self.distances.len(), |node| {
+            self.steps_to(node).iter().map(|it| (it.tunnel.0, it.cost))
+        })
     }
 
     /// The length of the shortest path, whatever its load.

@@ -3,10 +3,11 @@
 use super::Router;
 use crate::admission::Admission;
 use crate::ingress::Ingress;
+use crate::map::RECENT_MAP;
 use crate::node::Node;
 use crate::reroute::Rerouter;
 use crate::wire::{Body, Hop, MAX_HOPS, Message, Notice, Probe};
-use crate::{LinkId, Meter, NoTraffic, NodeId, PathId, Time};
+use crate::{LinkId, Meter, Metric, NoTraffic, NodeId, PathId, Time};
 
 #[derive(Clone, Default)]
 pub(super) struct Traffic {
@@ -91,6 +92,24 @@ impl Router {
     pub(super) fn traffic<'a>(&'a mut self, now: Time, meter: &'a dyn Meter) -> (&'a mut Traffic, Node<'a>) {
         let Self { traffic, routes, links, desk, .. } = self;
         (traffic, Node { now, routes, links, desk, meter })
+    }
+
+    /// Gives half the round trip to any node, penalties included. That is how different nodes compare, as a metric holds
+    /// the difference of two virtual clocks. It is just the metric where the map shows no way there and back.
+    pub fn nearness(&mut self, now: Time) -> impl Fn(NodeId) -> Metric {
+        let skewed = self.links.iter().flatten().any(|link| link.skew().is_some());
+        let (traffic, node) = self.traffic(now, &NoTraffic);
+        let graph = skewed.then(|| traffic.ingress.cx.map.graph(&node, RECENT_MAP));
+        let ways = graph.map(|graph| (graph.distances_back(), graph));
+        move |dest| {
+            let trip = ways
+                .as_ref()
+                .and_then(|(back, graph)| Some((graph.distance(dest), *back.get(usize::from(dest.0))?)));
+            let skew = trip
+                .filter(|&(out, back)| (out + back).is_finite())
+                .map(|(out, back)| (i64::from(back.0) - i64::from(out.0)) / 2);
+            self.metric(dest).skewed(skew.unwrap_or(0) as i32)
+        }
     }
 
     /// The tunnels of one of this node's paths to `dest`. They stop short of it if the path is broken.

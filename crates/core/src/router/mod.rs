@@ -14,7 +14,7 @@ use rand_chacha::ChaCha8Rng;
 
 use self::detours::Traffic;
 use crate::census::Registrar;
-use crate::link::{Epoch, Grace, HostDelay, Link, MOST_PATIENCE, TICK, Uplinks, Written};
+use crate::link::{Clock, Epoch, Grace, HostDelay, Link, MOST_PATIENCE, TICK, Uplinks, Written};
 use crate::node::Desk;
 use crate::routes::Routes;
 use crate::{
@@ -40,6 +40,7 @@ pub struct Router {
     next_hello: Time,
     grace: Grace,
     host_delay: HostDelay,
+    clock: Clock,
     gate_closed_at: Time,
     /// When this node last found that it had not been running.
     stalled_at: Time,
@@ -88,6 +89,7 @@ impl Router {
             next_hello: first_hello,
             grace: Grace::new(now),
             host_delay: HostDelay::default(),
+            clock: Clock::default(),
             gate_closed_at: now,
             stalled_at: Time(0),
             drained: false,

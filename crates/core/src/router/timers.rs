@@ -4,7 +4,7 @@ use rand::RngExt;
 
 use super::Router;
 use crate::gate::{self, Progress};
-use crate::link::{Grace, HELLO_INTERVAL, LAST_RESORT, MOST_PATIENCE, TICK};
+use crate::link::{Grace, HELLO_INTERVAL, LAST_RESORT, Link, MOST_PATIENCE, TICK};
 use crate::{Condition, DownReason, Event, LinkId, Meter, Metric, Span, Time};
 
 /// A tick this late means that this node was not running, so its neighbours' silence proves nothing.
@@ -92,6 +92,11 @@ impl Router {
         if hello {
             // In step with a neighbour's CPU quota, hellos would always find it running, or never.
             self.next_hello = now + (HELLO_INTERVAL - TICK) + Span(self.rng.random_range(0..TICK.0 * 2));
+            self.clock.tick(
+                now,
+                self.routes.me(),
+                self.links.iter_mut().flatten().map(|link| &mut link.skew),
+            );
             if self.host_delay.sample(now, meter.waited()) {
                 self.routes.events.push_back(Event::HostDelay(self.host_delay.get()));
             }
@@ -164,6 +169,7 @@ impl Router {
         if let Some(distance) = self.link_mut(id).and_then(|link| Some(link.epoch.as_ref()?.cost.distance()))
         {
             let cost = self.cost(now, id);
+            self.routes.set_skew(id, self.links[id.index()].as_ref().and_then(Link::skew).unwrap_or(0));
             self.routes.set_cost(id, distance, cost);
         }
     }

@@ -299,6 +299,10 @@ impl Routes {
         peer.settle_until = peer.settle_until.max(since + SETTLING);
     }
 
+    pub fn set_skew(&mut self, link: LinkId, skew_us: i32) {
+        self.peers[link.index()].outbox.skew_us = skew_us;
+    }
+
     pub fn set_cost(&mut self, link: LinkId, distance: Metric, cost: Metric) {
         let peer = &mut self.peers[link.index()];
         if peer.cost != cost {
@@ -339,7 +343,7 @@ impl Routes {
         };
         let outbox = &mut self.peers[link.index()].outbox;
         if outbox.is_aside(slot)
-            && select::could_contend(self.dests[slot].announced + outbox.distance.into(), update.metric)
+            && select::could_contend(self.dests[slot].announced + outbox.way_back(), update.metric)
         {
             outbox.mark(now, slot, Haste::News);
         }

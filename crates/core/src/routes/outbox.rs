@@ -93,6 +93,8 @@ pub(super) struct Outbox {
     pub due: Time,
     /// The link's distance, which sets how long things wait.
     pub distance: Span,
+    /// How much shorter than that the way from the neighbour is, in microseconds.
+    pub skew_us: i32,
     repairs: SlotSet,
     news: SlotSet,
     /// Changes to routes that are far longer than the neighbour's own, and when they become news.
@@ -117,6 +119,7 @@ impl Outbox {
         Self {
             due: Time::NEVER,
             distance: Span::ZERO,
+            skew_us: 0,
             repairs: SlotSet::default(),
             news: SlotSet::default(),
             asides: SlotSet::default(),
@@ -131,6 +134,11 @@ impl Outbox {
             leisurely: Mailbag::default(),
             owes_end_of_table: false,
         }
+    }
+
+    /// The least that the neighbour adds to our metrics.
+    pub fn way_back(&self) -> Metric {
+        Metric::from(self.distance).skewed(-self.skew_us)
     }
 
     /// Even a repair waits a fraction of the link's own delay. In that time the near neighbours often find

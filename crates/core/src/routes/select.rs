@@ -197,7 +197,7 @@ impl Routes {
         } else if self.table.transit {
             let row = &self.heard[slot * self.peers.len()..];
             for (peer, heard) in self.peers.iter_mut().zip(row).filter(|(peer, _)| peer.is_up()) {
-                if could_contend(shorter + peer.outbox.distance.into(), heard.metric) {
+                if could_contend(shorter + peer.outbox.way_back(), heard.metric) {
                     peer.outbox.mark(now, slot, Haste::News);
                 } else {
                     peer.outbox.mark_aside(now, slot);

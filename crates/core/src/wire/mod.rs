@@ -1,6 +1,7 @@
 //! The format of control packets. Decoding only validates: nothing here changes protocol state.
 
 mod census;
+mod clock;
 mod codec;
 mod fields;
 mod map;
@@ -11,6 +12,7 @@ mod padding;
 mod probe;
 
 pub use census::{Census, CensusBody, FlowGroup, NodeFacts, TunnelFacts, TunnelReading, TunnelState};
+pub use clock::{ClockState, Era};
 pub use codec::Malformed;
 pub use fields::MAX_HOPS;
 pub use map::{Adjacency, MapPart};

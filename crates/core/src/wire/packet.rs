@@ -1,5 +1,6 @@
 //! A control packet: a version, an epoch tag and any of a few frames.
 
+use super::clock::ClockState;
 use super::codec::{Decoded, Malformed, Reader, Writer};
 use crate::{EpochTag, NodeId, Span};
 
@@ -16,6 +17,8 @@ const ACK: u8 = 3;
 const SEGMENT: u8 = 4;
 const TRAIN: u8 = 5;
 const FILLER: u8 = 6;
+/// The type of an item after a hello's fields.
+const CLOCK: u8 = 1;
 
 /// Whether a datagram is a control packet. Those start with a byte under 0x80; the rest are data.
 pub fn is_control(datagram: &[u8]) -> bool {
@@ -71,6 +74,7 @@ pub struct Hello {
     /// The sender has lately dropped data that it had no time to read.
     pub overrun: bool,
     pub echo: Option<Echo>,
+    pub clock: Option<ClockState>,
 }
 
 /// What was true when the other end's latest hello arrived (RFC 9616, 3.1, with counts added).
@@ -224,6 +228,7 @@ impl Hello {
         if slow {
             out.varint(self.host_delay.0);
         }
+        self.clock.iter().for_each(|clock| out.item(CLOCK, |out| clock.encode(out)));
     }
 
     fn decode(mut body: Reader<'_>) -> Decoded<Self> {
@@ -248,6 +253,11 @@ impl Hello {
                 }),
             },
             host_delay: Span(if flags & 64 != 0 { body.varint()? } else { 0 }),
+            // Whatever else follows is a later version's.
+            clock: match body.item() {
+                Ok((CLOCK, mut item)) => Some(ClockState::decode(&mut item)?),
+                _ => None,
+            },
         })
     }
 }

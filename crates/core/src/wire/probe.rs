@@ -93,7 +93,9 @@ pub struct Hop {
 /// What only an operator wants to know of a hop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Detail {
+    /// In the hop's own direction, and in the other if the two are told apart.
     pub distance: Metric,
+    pub back: Option<Metric>,
     pub queue: Span,
     /// How long packets lie in the node at the far end before it forwards them.
     pub relay_delay: Span,
@@ -148,8 +150,10 @@ impl Hop {
         if window != 0 {
             out.push(window);
         }
-        if let Some(Detail { distance, queue, relay_delay }) = self.detail {
+        if let Some(Detail { distance, back, queue, relay_delay }) = self.detail {
             out.varint((self.cost - distance).0);
+            // As in an update, infinity wraps to zero.
+            out.varint(back.unwrap_or(Metric::INFINITE).0.wrapping_add(1));
             [queue, relay_delay].into_iter().for_each(|span| out.varint(Metric::from(span / QUEUE_STEP.0).0));
         }
     }
@@ -166,8 +170,9 @@ impl Hop {
         let mut detail = None;
         if detailed {
             let distance = cost - Metric(body.varint()?);
+            let back = body.varint::<u32>()?.checked_sub(1).map(Metric);
             let mut span = || body.varint::<u32>().map(|steps| QUEUE_STEP * steps.into());
-            detail = Some(Detail { distance, queue: span()?, relay_delay: span()? });
+            detail = Some(Detail { distance, back, queue: span()?, relay_delay: span()? });
         }
         Ok(Self { link, to, cost, capacity, measured, firm, bulk, bulk_flows, full, price, window, detail })
     }

@@ -4,9 +4,9 @@ use std::net::IpAddr;
 
 use ipnet::IpNet;
 use neap_core::wire::{
-    Ack, Adjacency, Body, Car, Census, CensusBody, Claim, Class, Detail, Echo, FlowGroup, Growth, Hello, Hop,
-    Lot, MAX_HOPS, MapPart, Message, NodeFacts, Notice, Offer, Packet, Probe, Purpose, Reach, RecordPart,
-    Release, Request, TunnelFacts, TunnelReading, TunnelState, Update,
+    Ack, Adjacency, Body, Car, Census, CensusBody, Claim, Class, ClockState, Detail, Echo, Era, FlowGroup,
+    Growth, Hello, Hop, Lot, MAX_HOPS, MapPart, Message, NodeFacts, Notice, Offer, Packet, Probe, Purpose,
+    Reach, RecordPart, Release, Request, TunnelFacts, TunnelReading, TunnelState, Update,
 };
 use neap_core::{Condition, Edition, Label, LinkId, MAX_NAME, Metric, NodeId, Rate, Roles, Span};
 use rand::{RngExt, SeedableRng};
@@ -93,6 +93,7 @@ impl Dice {
             window: Span::millis(32) * self.up_to(255),
             detail: self.maybe(|it| Detail {
                 distance: cost - Metric(it.up_to(1 << 20) as u32),
+                back: it.maybe(|it| Metric(it.up_to(1 << 30) as u32)),
                 queue: Span(10) * it.up_to(1 << 30),
                 relay_delay: Span(10) * it.up_to(1 << 30),
             }),
@@ -286,6 +287,15 @@ impl Dice {
                 drained: it.flag(),
                 reads_ecn: it.flag(),
                 overrun: it.flag(),
+                clock: it.maybe(|it| ClockState {
+                    era: Era {
+                        generation: it.below(Era::GENERATIONS.into()) as u8,
+                        founder: NodeId(1 + it.below(9) as u16),
+                    },
+                    shift: it.u32(),
+                    steady: it.flag(),
+                    skewed: it.flag(),
+                }),
                 deaf: it.below(8) == 0,
                 host_delay: Span(it.up_to(u64::MAX)),
                 echo,

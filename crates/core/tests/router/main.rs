@@ -2,6 +2,7 @@
 
 mod census;
 mod dice;
+mod directions;
 mod duplicates;
 mod links;
 mod net;

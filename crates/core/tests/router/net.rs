@@ -22,7 +22,7 @@ pub type End = (usize, LinkId);
 pub struct Tunnel {
     /// Without a far end, what is sent goes to `tap`.
     far: Option<End>,
-    delay: Span,
+    pub delay: Span,
     cut: bool,
     pub tap: Vec<Vec<u8>>,
     pub data_sent: Count,

@@ -91,6 +91,7 @@ impl Puppet {
             reads_ecn: false,
             deaf: false,
             overrun: false,
+            clock: None,
             host_delay: Span::ZERO,
             echo: self.echo,
         })

@@ -1,10 +1,10 @@
 //! Pins the wire format with literal bytes, round trips and random input.
 
 use neap_core::wire::{
-    Ack, Adjacency, Body, Car, Census, CensusBody, Claim, Class, Detail, Echo, FlowGroup, Greeting, Growth,
-    Hello, Hop, Lot, MAX_HOPS, MAX_SEGMENT, Malformed, MapPart, Message, NodeFacts, Notice, Offer, Packet,
-    Padding, Probe, Purpose, Reach, RecordPart, Release, Request, Segment, TunnelFacts, TunnelReading,
-    TunnelState, Update,
+    Ack, Adjacency, Body, Car, Census, CensusBody, Claim, Class, ClockState, Detail, Echo, Era, FlowGroup,
+    Greeting, Growth, Hello, Hop, Lot, MAX_HOPS, MAX_SEGMENT, Malformed, MapPart, Message, NodeFacts, Notice,
+    Offer, Packet, Padding, Probe, Purpose, Reach, RecordPart, Release, Request, Segment, TunnelFacts,
+    TunnelReading, TunnelState, Update,
 };
 use neap_core::{
     Condition, Edition, EpochTag, Label, LinkId, MAX_CONTROL_PACKET, MAX_NAME, Metric, NodeId, Roles, Span,
@@ -21,6 +21,8 @@ fn hex(text: &str) -> Vec<u8> {
 }
 
 const NODE: NodeId = NodeId(0x0102);
+const CLOCK: ClockState =
+    ClockState { era: Era { generation: 3, founder: NODE }, shift: 9, steady: false, skewed: true };
 const HELLO: Hello = Hello {
     stamp: 0x0a0b_0c0d,
     patience: Span::millis(200),
@@ -30,6 +32,7 @@ const HELLO: Hello = Hello {
     reads_ecn: false,
     deaf: false,
     overrun: false,
+    clock: None,
     host_delay: Span::ZERO,
     echo: None,
 };
@@ -57,7 +60,12 @@ const FULL_HOP: Hop = Hop {
     full: true,
     price: 4.0,
     window: Span::millis(64),
-    detail: Some(Detail { distance: Metric(7), queue: Span(50), relay_delay: Span(60) }),
+    detail: Some(Detail {
+        distance: Metric(7),
+        back: Some(Metric(3)),
+        queue: Span(50),
+        relay_delay: Span(60),
+    }),
     ..HOP
 };
 
@@ -110,6 +118,10 @@ fn packets() -> Vec<(Packet<'static>, &'static str)> {
             "11 00000000 01 12 0102 0000000000000005 0000000000000006",
         ),
         (Packet { hello: Some(HELLO), ..beat() }, "10 aabbccdd 02 07 00 08 02 0a0b0c0d"),
+        (
+            Packet { hello: Some(Hello { clock: Some(CLOCK), ..HELLO }), ..beat() },
+            "10 aabbccdd 02 10 00 08 02 0a0b0c0d 01 07 0e 0102 00000009",
+        ),
         (
             Packet { hello: Some(full), ..beat() },
             "10 aabbccdd 02 17 07 08 02 0a0b0c0d 00000001 00000002 00000003 00000004",
@@ -197,7 +209,7 @@ fn messages() -> Vec<(Message, &'static str)> {
         ),
         (
             Message::Probe(homeward.into()),
-            "12 26 05 0009 0102 07 00 01 ac02 02 01 03 0102 09 8000 7f00 3e 03 0102 09 8000 7f00 7e00 02 8100 02 02 05 06",
+            "12 27 05 0009 0102 07 00 01 ac02 02 01 03 0102 09 8000 7f00 3e 03 0102 09 8000 7f00 7e00 02 8100 02 02 04 05 06",
         ),
         (
             notice(Body::Report { hop: HOP, back: vec![link] }),
@@ -359,7 +371,7 @@ fn the_longest_messages_fit_a_segment() {
 fn the_longest_segment_fits_a_packet_beside_every_other_frame() {
     let packet = Packet {
         greeting: Some(Greeting { node: NODE, nonce: 1, echo: 1 }),
-        hello: Some(Hello { echo: Some(ECHO), ..HELLO }),
+        hello: Some(Hello { echo: Some(ECHO), clock: Some(CLOCK), ..HELLO }),
         ack: Some(Ack { next: u64::MAX, later: u32::MAX }),
         segment: Some(Segment { number: u64::MAX, age: Span::secs(1 << 40), messages: &[0; MAX_SEGMENT] }),
         ..Packet::default()

@@ -66,6 +66,11 @@ pub struct Hop {
     pub name: String,
     /// Half the smallest recent round trip.
     pub distance_ms: Option<f64>,
+    /// Estimates of the distance in this direction and the other. Nothing while half the round trip stands for both.
+    #[serde(default)]
+    pub out_ms: Option<f64>,
+    #[serde(default)]
+    pub back_ms: Option<f64>,
     pub queue_ms: Option<f64>,
     /// How long packets then wait for a processor in that node. It is zero on an ordinary host.
     #[serde(default)]

@@ -7,7 +7,7 @@ use crate::config::MBIT;
 
 type Reading = fn(&Peer) -> Option<f64>;
 
-const PER_PEER: [(&str, &str, Reading); 19] = [
+const PER_PEER: [(&str, &str, Reading); 21] = [
     ("up", "Whether the neighbour answers.", |peer| Some((peer.state == PeerState::Up).into())),
     ("drained", "Whether either end has drained the tunnel.", |peer| Some(peer.drained.into())),
     ("shunned", "Whether the tunnel is a last resort because it kept failing.", |peer| {
@@ -22,6 +22,8 @@ const PER_PEER: [(&str, &str, Reading); 19] = [
         Some(peer.size_limit? as f64)
     }),
     ("distance_seconds", "Half the smallest recent round trip.", |peer| Some(peer.distance_ms? / 1e3)),
+    ("out_seconds", "The estimated distance towards the neighbour.", |peer| Some(peer.out_ms? / 1e3)),
+    ("back_seconds", "The estimated distance from the neighbour.", |peer| Some(peer.back_ms? / 1e3)),
     ("price_seconds", "What others' queues and loss add to the cost.", |peer| Some(peer.price_ms? / 1e3)),
     ("queue_seconds", "The smoothed queueing delay towards the neighbour.", |peer| Some(peer.queue_ms / 1e3)),
     ("loss_ratio", "The share of our packets that do not arrive.", |peer| Some(peer.loss)),

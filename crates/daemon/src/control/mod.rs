@@ -257,6 +257,11 @@ pub struct Peer {
     #[serde(default)]
     pub detours: usize,
     pub distance_ms: Option<f64>,
+    /// Estimates of the distance each way. Nothing while half the round trip stands for both.
+    #[serde(default)]
+    pub out_ms: Option<f64>,
+    #[serde(default)]
+    pub back_ms: Option<f64>,
     pub price_ms: Option<f64>,
     pub queue_ms: f64,
     #[serde(default)]

@@ -145,6 +145,8 @@ impl Node {
             routes,
             detours,
             distance_ms: view.neighbour.and(millis(view.distance)),
+            out_ms: view.directions.and_then(|it| millis(it.out)),
+            back_ms: view.directions.and_then(|it| millis(it.back)),
             price_ms: view.neighbour.and(millis(view.price)),
             queue_ms: view.queue.as_secs() * 1e3,
             condition: view.condition,

@@ -335,7 +335,7 @@ impl Node {
         if now >= self.prefixes_due() {
             (self.prefixes_published, self.prefixes_urgent) = (now, false);
             let report = |prefix, change| changes.push((prefix, change));
-            if self.directory.refresh(now, |node| self.router.metric(node), report) {
+            if self.directory.refresh(now, self.router.nearness(now), report) {
                 prefixes = Some(Arc::new(self.directory.table().clone()));
             }
         }

@@ -203,10 +203,14 @@ impl Node {
     }
 
     fn hop(&self, hop: &wire::Hop) -> Hop {
+        let out_ms = hop.detail.and_then(|detail| millis(detail.distance));
+        let back_ms = hop.detail.and_then(|detail| millis(detail.back?));
         Hop {
             id: hop.to.0,
             name: self.name(hop.to),
-            distance_ms: hop.detail.and_then(|detail| millis(detail.distance)),
+            distance_ms: out_ms.map(|out| out.midpoint(back_ms.unwrap_or(out))),
+            out_ms: back_ms.and(out_ms),
+            back_ms,
             queue_ms: hop.detail.map(|detail| detail.queue.as_secs() * 1e3),
             relay_delay_ms: hop.detail.map_or(0.0, |detail| detail.relay_delay.as_secs() * 1e3),
             load_mbit: (hop.firm + hop.bulk) / MBIT,

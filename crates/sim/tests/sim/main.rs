@@ -7,6 +7,7 @@ mod room;
 mod sabotage;
 mod search;
 mod shipped;
+mod skew;
 mod transit;
 mod underlay;
 

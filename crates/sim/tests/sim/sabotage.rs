@@ -6,7 +6,7 @@ use neap_scenario::Scenario;
 use neap_sim::{LAWS, Options, simulate};
 use serde_json::json;
 
-use crate::{flow, lopsided, run, scenario, tunnel};
+use crate::{flow, run, scenario, tunnel};
 
 fn run_without(protection: Sabotage, scenario: &Scenario) -> Report {
     let prepare = |router: &mut Router| router.sabotage(protection);
@@ -28,13 +28,10 @@ fn assert_rests_on(protection: Sabotage, promise: &str, scenario: &Scenario) -> 
 fn without_the_trail_a_packet_revisits_a_node_though_no_table_loops() {
     let mut short_cut = tunnel("a", "d", 2);
     short_cut["loss"] = json!(1);
-    let tunnels = json!([
-        lopsided("a", "b", 700, 2),
-        lopsided("a", "x", 2, 400),
-        lopsided("x", "b", 2, 400),
-        tunnel("b", "d", 500),
-        short_cut,
-    ]);
+    let mut only_for_news = tunnel("x", "b", 2);
+    only_for_news["data_loss"] = json!(1);
+    let tunnels =
+        json!([tunnel("a", "b", 700), tunnel("a", "x", 2), only_for_news, tunnel("b", "d", 500), short_cut,]);
     let opens = json!([{"at_s": 12, "do": "set", "a": "a", "b": "d", "loss": 0}]);
     let scenario = scenario(30, tunnels, json!([flow("a", "d", 1.0)]), opens);
 

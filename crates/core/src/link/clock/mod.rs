@@ -1,0 +1,143 @@
+//! A virtual clock, by which the two directions of a link are told apart. The host's clock is never touched.
+//!
+//! **The model.** Each node adds a *shift* to its own clock. A link's [`Skew`] is its outbound delay by the two ends'
+//! virtual clocks, less half its round trip. That is the true skew plus the clocks' difference, and along any path
+//! those differences add up to that of its two ends. So paths between two nodes compare exactly *whatever the shifts
+//! are*. They need only be such that no delay seems negative, and stay as they were when the skews were measured.
+//!
+//! - **Joining.** Clocks that have been set by one another share an [`Era`]. A node that hears a later era sets its
+//!   clock once, by its nearest neighbour in that era, and so that the link keeps its skew if it has one.
+//! - **Yielding.** If a neighbour's hellos seem to arrive before they left, the node puts its clock forward. This is
+//!   Bellman-Ford, and it ends because no cycle's delay is negative. Once an era is old, the node begins a new one
+//!   instead, which brings together two halves that have drifted apart and leaves the skews inside each as they were.
+//! - **Doubt.** A link across which the clocks step or race takes no part in any of this, and soon loses its skew.
+//! - **Steering.** Otherwise it slews its clock so that its links go on showing the skews that were measured.
+//!
+//! **Invariants.** A skew only moves delay from one direction of a link to the other, so a cost is positive and at most
+//! the round trip, whatever a clock does. Labels, holds, windows, timeouts and the restart gate never see it. Until some
+//! link in the era has shown a clear skew, none is used, as it would add only noise.
+
+mod offset;
+mod skew;
+#[cfg(test)]
+mod tests;
+
+pub(crate) use self::offset::Exchange;
+use self::skew::Comparison;
+pub(crate) use self::skew::Skew;
+use super::delay::MOST_DRIFT;
+use crate::wire::{ClockState, Era};
+use crate::{NodeId, Span, Time};
+
+/// A node that has just started listens for this long, so that it joins by its nearest neighbour.
+const LISTENING: Span = Span::millis(300);
+/// A clock that has not jumped for this long is fit to measure by.
+const STEADY_AFTER: Span = Span::millis(500);
+/// While an era is this young, clocks yield well before a delay seems negative, which keeps the figures plausible.
+/// That need not end by itself.
+const YOUNG: Span = Span::millis(2500);
+/// From this age on, a node begins a new era rather than yield.
+const OLD: Span = Span::secs(20);
+/// What steering may leave of an error, in microseconds, and the most that one link may pull.
+const SLACK: i64 = 500;
+/// At each hello the clock makes up this share of its error, and its rate this share. Delayed news cannot make that
+/// swing, as the second is far the smaller. The rate fades, so that all clocks together cannot run away.
+const PHASE_GAIN: f64 = 0.5;
+const RATE_GAIN: f64 = 1.0 / 24.0;
+const RATE_KEPT: f64 = 1.0 - 1.0 / 256.0;
+
+#[derive(Clone, Debug, Default)]
+pub(crate) struct Clock {
+    /// The era, and when this node joined it.
+    era: Option<(Era, Time)>,
+    /// In microseconds. Only its low 32 bits matter, as with stamps.
+    shift: f64,
+    /// How fast the shift grows, as a share of time.
+    rate: f64,
+    skewed: bool,
+    first_heard: Option<Time>,
+    jumped: Time,
+    ticked: Time,
+}
+
+impl Clock {
+    /// Called just before hellos leave.
+    pub fn tick<'a>(&mut self, now: Time, me: NodeId, links: impl Iterator<Item = &'a mut Skew>) {
+        let elapsed = (now - std::mem::replace(&mut self.ticked, now)).0 as f64;
+        self.shift += self.rate * elapsed;
+        let links: Vec<_> = links.collect();
+        let heard = links.iter().filter(|link| link.is_heard()).count();
+        if 2 * links.iter().filter(|link| link.is_doubted(now)).count() > heard {
+            // It is our own clock that has stepped. Joining again puts it back where it was.
+            (self.era, self.first_heard) = (None, None);
+            return links.into_iter().for_each(|link| link.ours = None);
+        }
+        if heard == 0 && self.era.is_none() || now - *self.first_heard.get_or_insert(now) < LISTENING {
+            return;
+        }
+        let mut neighbours: Vec<_> = links.iter().filter_map(|link| link.compare(now)).collect();
+        self.skewed |= neighbours.iter().any(|it| it.theirs.skewed) || links.iter().any(|it| it.is_clear());
+        let (era, joined) = self.join(now, me, &neighbours);
+        neighbours.retain(|it| it.theirs.era == era);
+        match self.lag(now - joined, &neighbours) {
+            Some(_) if now - joined >= OLD => (self.era, self.jumped) = (Some((era.next(me), now)), now),
+            Some(lag) => self.jump(now, lag),
+            None if now - self.jumped >= STEADY_AFTER => self.steer(elapsed, &neighbours),
+            None => {}
+        }
+        let (shift, steady, skewed) = (self.shift(), now - self.jumped >= STEADY_AFTER, self.skewed);
+        let state = self.era.map(|(era, _)| ClockState { era, shift, steady, skewed });
+        links.into_iter().for_each(|link| (link.ours, link.wanted) = (state, skewed));
+    }
+
+    fn shift(&self) -> u32 {
+        self.shift as i64 as u32
+    }
+
+    fn jump(&mut self, now: Time, by: i64) {
+        (self.shift, self.jumped) = (f64::from(self.shift().wrapping_add(by as u32)), now);
+    }
+
+    /// Joins the latest era that a neighbour is in, unless ours is as late. Begins one if there is none.
+    fn join(&mut self, now: Time, me: NodeId, neighbours: &[Comparison]) -> (Era, Time) {
+        let ours = self.era.map(|(era, _)| era);
+        let eras = ours.into_iter().chain(neighbours.iter().map(|it| it.theirs.era));
+        let latest = eras.reduce(|a, b| if b.supersedes(a) { b } else { a }).unwrap_or(Era::first(me));
+        if ours != Some(latest) {
+            let guides = neighbours.iter().filter(|it| it.theirs.era == latest);
+            let guide = guides.min_by_key(|it| (it.known.is_none(), it.half + 8 * it.error));
+            self.jump(now, guide.map_or(0, |it| it.skew(self.shift()) - it.known.unwrap_or(0)));
+            self.era = None;
+        }
+        *self.era.get_or_insert((latest, now))
+    }
+
+    /// How far the clock must go forward, if some neighbour's is too far ahead.
+    fn lag(&self, age: Span, neighbours: &[Comparison]) -> Option<i64> {
+        let lag = |it: &Comparison| {
+            let (most, wanted) = if age < YOUNG {
+                (it.half * 3 / 5 + 50, it.half * 2 / 5)
+            } else {
+                (it.half + SLACK, it.half)
+            };
+            let least_skew = it.skew(self.shift()) - it.error;
+            (least_skew > it.known.map_or(most, |known| most.max(known.min(it.half) + SLACK)))
+                .then_some(least_skew - wanted)
+        };
+        neighbours.iter().filter_map(lag).max()
+    }
+
+    fn steer(&mut self, elapsed: f64, neighbours: &[Comparison]) {
+        let pull = |it: &Comparison| {
+            let off = it.skew(self.shift()) - it.known.filter(|_| it.settled && it.theirs.steady)?;
+            Some((off - off.clamp(-it.error, it.error)).clamp(-SLACK, SLACK))
+        };
+        let (sum, count) = neighbours.iter().filter_map(pull).fold((0, 0), |(sum, n), it| (sum + it, n + 1));
+        if count > 0 {
+            let error = sum as f64 / f64::from(count);
+            self.shift += PHASE_GAIN * error;
+            self.rate =
+                (self.rate * RATE_KEPT + RATE_GAIN * error / elapsed.max(1.0)).clamp(-MOST_DRIFT, MOST_DRIFT);
+        }
+    }
+}

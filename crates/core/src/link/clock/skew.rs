@@ -1,0 +1,156 @@
+//! One link's skew: how much longer than half the round trip the way out is, by the two ends' virtual clocks.
+//!
+//! It is measured when the link appears, when its round trip changes and when either clock has jumped. In between it
+//! stands, and the clocks are steered by it. So drift changes no cost.
+
+use super::offset::{Exchange, Offset};
+use crate::wire::ClockState;
+use crate::{Span, Time};
+
+/// A skew is the mean of so many samples.
+const SAMPLES: i64 = 3;
+/// Clocks that have not agreed for this long leave the link with half its round trip.
+const PATIENCE: Span = Span::secs(10);
+/// A neighbour's clock that has stepped or raced is ignored for this long, and twice as long if it soon does so again.
+const FIRST_DOUBT: Span = Span::secs(4);
+const LONGEST_DOUBT: Span = Span::secs(600);
+/// A skew that the clocks contradict for this long was measured wrongly.
+const CONTRADICTED_FOR: Span = Span::secs(20);
+
+/// What a link says of the neighbour's virtual clock. All lengths are in microseconds.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Comparison {
+    pub theirs: ClockState,
+    /// The shift with which our clock would make the two directions look alike.
+    level: u32,
+    pub error: i64,
+    pub half: i64,
+    /// The skew as last measured, and whether that still holds.
+    pub known: Option<i64>,
+    pub settled: bool,
+}
+
+impl Comparison {
+    /// The skew that the link shows if our clock has this shift. It is also how far the neighbour's seems ahead.
+    pub fn skew(&self, shift: u32) -> i64 {
+        (self.level.wrapping_sub(shift) as i32).into()
+    }
+}
+
+#[derive(Clone, Copy, Debug)]
+struct Measured {
+    skew: i64,
+    error: i64,
+    half: i64,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Skew {
+    /// This node's clock, for the link's hellos.
+    pub ours: Option<ClockState>,
+    /// Whether skews are in use in the network.
+    pub(super) wanted: bool,
+    theirs: Option<ClockState>,
+    offset: Option<Offset>,
+    /// It outlasts an epoch, as a tunnel that returns is usually as it was.
+    measured: Option<Measured>,
+    /// The sum and the number of the samples so far, while a measurement is under way.
+    measuring: Option<(i64, i64)>,
+    disagreeing_since: Option<Time>,
+    contradicted_since: Option<Time>,
+    doubted_until: Time,
+    doubt: Span,
+}
+
+impl Skew {
+    pub fn end_epoch(&mut self) {
+        (self.theirs, self.offset, self.measuring) = (None, None, Some((0, 0)));
+        (self.disagreeing_since, self.doubted_until, self.doubt) = (None, Time(0), Span::ZERO);
+    }
+
+    pub fn sample(&mut self, now: Time, exchange: Exchange, theirs: Option<ClockState>) {
+        self.theirs = theirs;
+        if !self.offset.get_or_insert(Offset::new(now, exchange)).sample(now, exchange) {
+            if !self.is_doubted(now) {
+                let again = now - self.doubted_until < self.doubt * 4;
+                self.doubt = if again { (self.doubt * 2).min(LONGEST_DOUBT) } else { FIRST_DOUBT };
+            }
+            self.doubted_until = now + self.doubt;
+        }
+        let (half, jitter) = (exchange.base.0 as i64 / 2, exchange.jitter.0 as i64);
+        let moved = self.measured.is_some_and(|it| (it.half - half).abs() > 150 + half / 32 + 2 * jitter);
+        let agreed = self.ours.zip(self.compare(now)).filter(|(ours, it)| ours.agrees_with(&it.theirs));
+        let Some((ours, comparison)) = agreed else {
+            if now - *self.disagreeing_since.get_or_insert(now) > PATIENCE || moved {
+                self.measured = None;
+            }
+            self.measuring = Some((0, 0));
+            return;
+        };
+        self.disagreeing_since = None;
+        if comparison.error > 200 + half / 64 + 2 * jitter {
+            return;
+        }
+        let sample = Measured { skew: comparison.skew(ours.shift), error: comparison.error, half };
+        match self.measured {
+            // The distance changes with this very sample, and the cost must not be wrong in between.
+            Some(_) if moved => (self.measured, self.measuring) = (Some(sample), Some((0, 0))),
+            Some(old) if self.measuring.is_none() => self.watch(now, old, sample),
+            _ => self.measure(sample),
+        }
+    }
+
+    fn measure(&mut self, sample: Measured) {
+        let (sum, count) =
+            self.measuring.map_or((sample.skew, 1), |(sum, count)| (sum + sample.skew, count + 1));
+        self.measuring = Some((sum, count)).filter(|_| count < SAMPLES);
+        let skew = sum / count;
+        let differs = |old: Measured| (old.skew - skew).abs() > 100 + old.error.max(sample.error);
+        if count == SAMPLES && self.measured.is_none_or(differs) {
+            self.measured = Some(Measured { skew, ..sample });
+        }
+    }
+
+    fn watch(&mut self, now: Time, old: Measured, sample: Measured) {
+        if (old.skew - sample.skew).abs() <= 1_000 + old.error + sample.error {
+            self.contradicted_since = None;
+        } else if now - *self.contradicted_since.get_or_insert(now) > CONTRADICTED_FOR {
+            (self.measuring, self.contradicted_since) = (Some((0, 0)), None);
+        }
+    }
+
+    /// Nothing unless the neighbour has a virtual clock, and its own clock seems sound.
+    pub(super) fn compare(&self, now: Time) -> Option<Comparison> {
+        let (theirs, offset) = self.theirs.zip(self.offset).filter(|_| !self.is_doubted(now))?;
+        Some(Comparison {
+            theirs,
+            level: offset.middle().wrapping_add(theirs.shift),
+            error: offset.error(),
+            half: offset.half(),
+            known: self.measured.map(|it| it.skew),
+            settled: self.measuring.is_none(),
+        })
+    }
+
+    pub(super) fn is_doubted(&self, now: Time) -> bool {
+        now < self.doubted_until
+    }
+
+    pub(super) fn is_heard(&self) -> bool {
+        self.offset.is_some()
+    }
+
+    /// Whether the skew is too large to be an error of measurement, or a change that has reached only one direction yet.
+    pub(super) fn is_clear(&self) -> bool {
+        self.measuring.is_none()
+            && self.measured.is_some_and(|it| it.skew.abs() > 1_000 + it.half / 16 + 3 * it.error)
+    }
+
+    /// What to add to the way out and take from the way back, in microseconds. It never makes either negative.
+    /// Nothing while half the round trip stands for both.
+    pub fn get(&self, half: Span) -> Option<i32> {
+        let measured = self.measured.filter(|_| self.wanted)?;
+        let most = half.0 as i64;
+        Some(if measured.skew.abs() <= measured.error { 0 } else { measured.skew.clamp(-most, most) as i32 })
+    }
+}

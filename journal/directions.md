@@ -1,0 +1,87 @@
+# Delay in each direction, without synchronised clocks
+
+## The problem
+
+With half the round trip as a link's cost, p99 excess was 50 ms on `small-skew` and 36 ms on `tidewell-skew`, where a peak load alone costs under 2.
+A difference of stamps is a one-way delay plus the offset of two clocks. Offsets cancel between two paths with the same ends, so *any* assignment of
+offsets ranks paths exactly. What is hard is the rest: the map's searches need costs that are not negative, drift must cause no announcement, and
+after a cold start it must all be done inside the 7.5 s in which routes move freely, or each route waits out its hold.
+
+## The options, in a static model
+
+A throwaway model with exact delays, no load and no drift. Costs are clamped at zero. Cells are p99 excess in ms, over all flows of `small-skew` and
+those to 60 destinations of `tidewell-skew`.
+
+| design | `small-skew` | `tidewell-skew` |
+|---|---|---|
+| half the round trip | 51.7 | 35.4 |
+| the ingress times the vector's path through each of its neighbours | 30.6 | 27.4 |
+| the ingress times the 16 shortest paths by round trip | 50.9 | 33.2 |
+| the same, 64 paths (the enumeration was cut off at 20,000 open paths) | 30.8 | 33.2 |
+| virtual clocks set along a tree from one root | 0.0 | 20.1 |
+| the tree, then 15 rounds of averaging with weights of 1/delay² | 0.0 | 20.3 |
+| the same, 150 rounds (30 s of hellos) | 0.0 | 17.2 |
+| the tree, then yielding, with skews capped at a third of the distance | 0.0 | 4.8 |
+| **the tree, then yielding** | **0.0** | **0.0** |
+
+- **The ingress cannot find the paths to compare.** The shortest by round trip differ only inside sites, and the one that is fast one way is far down the
+  list. It would also have put nearly every flow on a detour, with probes for each.
+- **A tree alone fails at size.** Two nodes of a site that were reached over different oceans differ by 20 ms across a link of 0.3 ms, and the clamp
+  then hides that much. The small network happened not to suffer for it.
+- **Averaging** gives the most plausible figures in the limit, and I expected to use it. But a site's own links weigh hundreds of times its tunnels, so the site as a whole hardly moves.
+- **Yielding** moves a whole site in a few rounds, as it is Bellman-Ford.
+- **The cap** would bound the harm of a lying clock at 2x, but costs more than the target allows.
+- **Signed costs** need no yielding. I did not build them: they change the wire format of updates, every margin and both searches, and an older node could not relay them.
+
+## What the chosen design needed
+
+- **Skews stand, and the clocks follow them.** If skews followed the clocks, every drift and every change of the tree would be announced everywhere.
+- **Eras.** Yielding alone would also join two networks, but leaves every cost at zero one way and double the other. I considered jumping to the
+  middle whenever a neighbour is far ahead, and found rings on which that wave runs for ever. With an era each node jumps once.
+- **A rate beside the phase.** On a long ring a proportional controller must leave an error of about a millisecond on each link to carry the drift. That is arithmetic: I did not build it.
+- **A node whose links mostly show a step puts itself back.** Without that, a step of 5 ms that long links could not detect left paths 4.8 ms too long for two seconds.
+- **No skew is used until one is clear.** On a symmetric network they would add only noise and a wave of announcements. At first one sample could count as clear.
+  But a change of both directions reaches one of them first, so every change of delay turned skews on.
+
+On `tidewell-skew` at a tenth of its load, clocks made 2,947 jumps in the first 3 s, and the last skew was set at 4.1 s. The median skew is 0.19 of the distance, where
+the truth is 0.125, and the p90 is 0.51. So the figures shown are marked as estimates.
+
+## Results
+
+In the simulator, on the reference network and seeds 7, 8 and 9, with a margin of 1/512 (see below) unless noted. p99 excess in ms.
+
+| case | before | after |
+|---|---|---|
+| `small-skew`, from 30 s | 50.2, 36.5, 37.3, 36.0 | 0.06, 0.10, 0.15, 0.02 |
+| the same, with the margin of 1/128 | | 0.45, 0.47, 0.60, 0.37 |
+| a site and five more nodes restart with clocks years off: 6 s later | | 0.11, 0.29, 0.10, 0.07 |
+| a partition of five minutes heals: 3 s later | | 0.06, 0.36, 0.10, 0.07 |
+| 12 tunnels change in one direction: 6 s later | | 0.06, 0.18, 1.5, 1.9 |
+| the same, 65 s later | | 0.06, 0.18, 0.15, 0.17 |
+| 2 of 30 nodes have no virtual clock | | 0.09, 30.4, 5.9, 6.9 |
+| 6 of 30 | | 25.6, 16.4, 12.5, 24.7 |
+| 15 of 30 | | 51.5, 43.0, 37.1, 34.7 |
+| `tidewell-skew`, last minute of 200 s | 36.3 (of 300 s) | 6.1 |
+
+- An hour with drift of up to 200 ppm and wander of 4 ppm changed no skew after 4.2 s. Control traffic was within 1.4% of that without drift, and on three networks equal to it.
+- **`tidewell-skew` misses its target of 4 ms.** The all-knowing placement scores 5.8 there: one-way routing crowds the tunnels that are fast one way. At a tenth of the load it is 1.0, with the margin of 1/128.
+  At full load it stays at 17 ms through the first minute, until the first holds end.
+- **A half-upgraded network can be worse than round trips**, by 18% on one of four. Offsets cancel only along links that all have skews. Turning skews off everywhere beside one old node would cure that, and lose all the other rows.
+- Control traffic on `small-skew` rose from 2.7 to 4.3 kB/s a node. Nine bytes in each hello are 0.3 of that. The rest is more packets, which I put down to beats, as a tunnel now often carries data only one way.
+
+## The floor of an empty network
+
+`tidewell-quiet`, 75 s. Each fraction is of the metric, beside a constant of 25 to 50 µs.
+
+| margin for a move | dead band for an announcement | least correction of a link's distance | p99, ms | moves after 15 s | Gbit lost on `small-peak`, six seeds |
+|---|---|---|---|---|---|
+| 1/128 | 1/256 | 1/128 | 1.17 | 0 | 0.3 to 0.95 |
+| 1/192 | 1/1024 | 1/128 | 0.79 | 0 | |
+| 1/256 | 1/512 | 1/128 | 0.62 | 0 | |
+| 1/384 | 1/512 | 1/128 | 0.43 | 0 | 1.2 to 1.8 |
+| 1/512 | 1/1024 | 1/128 | 0.38 | 0 | 1.2 to 1.8 |
+| 1/512 | 1/1024 | 1/512 | 0.31 | 160 | 1.2 to 1.8 |
+
+The floor is nearly all the margin. Finer corrections of distance buy little, and keep routes moving. The price of a smaller margin is in the first second of
+the reference `small-peak`: the true shortest path is then overloaded by 23% instead of 3%, where the old margin happened to keep some routes off it. That
+begins between 1/192 and 1/256. The other three networks of that kind lose nothing with either margin.
