@@ -5,15 +5,21 @@
 
 use std::time::Instant;
 
-use neap_judge::{Judge, Mode, Sample, Setup, TunnelSample};
+use neap_judge::{Delays, Judge, Mode, Sample, Setup, TunnelSample};
 use neap_scenario::{SECOND, Scenario};
 
 fn main() -> Result<(), Box<dyn std::error::Error>> {
     let scenario =
         Scenario::load(std::env::args().nth(1).ok_or("name a scenario")?).map_err(|e| e.to_string())?;
     let started = Instant::now();
-    let setup =
-        Setup { mode: Mode::Sim, subject: "none".into(), seed: 0, packet_bytes: 500, sees_tables: true };
+    let setup = Setup {
+        mode: Mode::Sim,
+        subject: "none".into(),
+        seed: 0,
+        packet_bytes: 500,
+        sees_tables: true,
+        delays: Delays::OneWay,
+    };
     let mut judge = Judge::new(&scenario, setup);
     let (span, mut samples) = (SECOND / 4, 0u64);
     for at in (0..scenario.duration).step_by(span as usize) {

@@ -148,7 +148,7 @@ mod tests {
         for seed in 0..10 {
             let mut rng = ChaCha8Rng::seed_from_u64(seed);
             let scenario = stormy(seed, &mut rng);
-            let timeline = Timeline::new(&scenario, 0);
+            let timeline = Timeline::new(&scenario, 0, crate::Delays::OneWay);
             let mut ideal = Ideal::new(&timeline);
             let jumps: Vec<_> = (0..100).map(|_| rng.random_range(0..70 * SECOND)).collect();
             for &at in timeline.instants.iter().chain(&jumps) {

@@ -66,7 +66,7 @@ pub struct Judge<'a> {
 impl<'a> Judge<'a> {
     /// `scenario` must already have the run's scale and duration.
     pub fn new(scenario: &'a Scenario, setup: Setup) -> Self {
-        let timeline = Timeline::new(scenario, setup.packet_bytes);
+        let timeline = Timeline::new(scenario, setup.packet_bytes, setup.delays);
         let bounds = Bounds::new(&timeline);
         let seconds = scenario.duration.div_ceil(SECOND) as usize;
         Self {

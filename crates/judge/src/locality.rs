@@ -196,7 +196,10 @@ impl Locality {
     pub fn add(&mut self, timeline: &Timeline, sample: &Sample, path: Option<&Path>) {
         let dirs = path.filter(|_| self.asymmetric).into_iter().flat_map(Path::dirs);
         let skew: i64 = dirs.map(|dir| skew(timeline, dir, timeline.bytes(sample.flow), sample.at)).sum();
-        let seen = Seen::of(sample, sample.delay.map(|delay| delay as f64 + skew as f64));
+        let seen = Seen::of(
+            sample,
+            sample.delay.map(|delay| delay as f64 + timeline.delays.corrections(skew)[0] as f64),
+        );
         let (record, second) = (&mut self.flows[sample.flow], seen.second());
         if timeline.last_minute().contains(&sample.at) {
             record.last_minute.add(&seen);

@@ -24,6 +24,29 @@ pub struct Setup {
     pub packet_bytes: usize,
     /// Whether tables and change logs can be seen. If not, the fields that need them are null.
     pub sees_tables: bool,
+    pub delays: Delays,
+}
+
+/// Which of a tunnel's delays the subject can know, and so is held to in Locality.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Delays {
+    /// The mean of its two directions, since round trips reveal no more.
+    Mean,
+    /// That of the flow's own direction.
+    OneWay,
+    /// Whichever favours the flow's path, as only some nodes can tell the directions apart.
+    Either,
+}
+
+impl Delays {
+    /// What to add to the one-way delay of the flow's own path, and to another's, if this makes it the mean.
+    pub(crate) fn corrections(self, to_mean: i64) -> [i64; 2] {
+        match self {
+            Self::Mean => [to_mean; 2],
+            Self::OneWay => [0; 2],
+            Self::Either => [to_mean.min(0), to_mean.max(0)],
+        }
+    }
 }
 
 /// The whole journey of one data packet, probe or tracer.

@@ -139,7 +139,7 @@ impl<'a> Room<'a> {
     }
 }
 
-/// The mean of the tunnel's two directions, since round trips reveal no more. `None` unless the tunnel works
+/// The tunnel's delay, as far as the subject can know it. `None` unless the tunnel works
 /// throughout the stay, and `suits` at its start and its end.
 fn lasting_delay(
     timeline: &Timeline,
@@ -150,7 +150,7 @@ fn lasting_delay(
     let (bytes, first, last) = (timeline.bytes(stay.flow), stay.during.start, stay.during.end - 1);
     let delay_at = |time| {
         let there = timeline.empty_delay(dir, bytes, time).filter(|_| suits(dir, time))?;
-        there.checked_add_signed(skew(timeline, dir, bytes, time))
+        there.checked_add_signed(timeline.delays.corrections(skew(timeline, dir, bytes, time))[1])
     };
     if timeline.dir_upset(dir, &(first + 1..last + 1)) {
         delay_at(first)

@@ -19,6 +19,8 @@ pub const PATIENCE: Nanos = SETTLING + HOLD;
 pub const ROOM_BELOW_LOAD: f64 = 0.8;
 /// A tunnel has room only while it loses less than this by itself.
 pub const ROOM_BELOW_LOSS: f64 = 0.01;
+/// Clocks that run no further from true than this can tell a tunnel's two directions apart.
+pub const SOUND_DRIFT_PPM: f64 = 200.0;
 /// A queue is full above this share of its rate.
 pub const FULL: f64 = 0.9;
 /// New flows excuse a change at a full queue once they have added this share of its rate.

@@ -7,6 +7,8 @@ use neap_scenario::{
     Action, DirIx, FlowIx, Nanos, Network, NodeIx, Params, QueueIx, SECOND, Scenario, Throttle, TunnelIx,
 };
 
+use crate::Delays;
+use crate::terms::SOUND_DRIFT_PPM;
 use crate::terms::drops_most;
 
 /// The label of the largest component. Giving it a fixed one keeps most nodes' histories empty.
@@ -17,6 +19,7 @@ pub struct Timeline<'a> {
     /// The size of a packet of no particular flow.
     pub packet_bytes: usize,
     pub largest_packet: usize,
+    pub delays: Delays,
     /// The distinct times of the events.
     pub instants: Vec<Nanos>,
     /// The distinct times of the events and the drains.
@@ -81,7 +84,8 @@ fn parts(edges: &[Nanos], during: Range<Nanos>, holds: impl Fn(Nanos) -> bool) -
 }
 
 impl<'a> Timeline<'a> {
-    pub fn new(scenario: &'a Scenario, packet_bytes: usize) -> Self {
+    pub fn new(scenario: &'a Scenario, packet_bytes: usize, delays: Delays) -> Self {
+        let unsound = scenario.nodes.iter().any(|node| node.clock_drift_ppm.abs() > SOUND_DRIFT_PPM);
         let mut instants: Vec<_> = scenario.events.iter().map(|event| event.at).collect();
         instants.dedup();
         let load = scenario.flows.iter().flat_map(|flow| [flow.start, flow.stop]);
@@ -92,6 +96,7 @@ impl<'a> Timeline<'a> {
         let mut timeline = Self {
             scenario,
             packet_bytes,
+            delays: if unsound && delays == Delays::OneWay { Delays::Either } else { delays },
             largest_packet: scenario
                 .flows
                 .iter()

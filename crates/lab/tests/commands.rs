@@ -4,7 +4,7 @@ use std::fs;
 use std::path::Path;
 use std::process::{Command, Output};
 
-use neap_judge::{Judge, Mode, Setup, TunnelSample};
+use neap_judge::{Delays, Judge, Mode, Setup, TunnelSample};
 use neap_scenario::{SECOND, Scenario};
 use serde_json::Value;
 
@@ -43,8 +43,14 @@ fn hostile_names_stay_text_in_pages_and_pictures() {
         "tunnels": [{"a": "<img src=y>", "b": "b", "delay_ms": 1, "rate_mbit": 1}],
         "events": [{"at_s": 2, "do": "kill", "node": "<img src=y>"}]}"#;
     let scenario = Scenario::from_json(text).unwrap();
-    let setup =
-        Setup { mode: Mode::Sim, subject: "<img>".into(), seed: 0, packet_bytes: 0, sees_tables: true };
+    let setup = Setup {
+        mode: Mode::Sim,
+        subject: "<img>".into(),
+        seed: 0,
+        packet_bytes: 0,
+        sees_tables: true,
+        delays: Delays::OneWay,
+    };
     let mut judge = Judge::new(&scenario, setup);
     judge.tunnel_sample(TunnelSample { dir: 0, at: 0, span: SECOND, offered_bits: 1e5, queue_delay: 0 });
     judge.node_started(0, 0);

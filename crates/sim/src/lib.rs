@@ -30,7 +30,7 @@ mod wire;
 mod world;
 
 use neap_core::{NodeId, Router};
-use neap_judge::{Judge, Mode, Report, Sample, Setup, TunnelSample};
+use neap_judge::{Delays, Judge, Mode, Report, Sample, Setup, TunnelSample};
 use neap_scenario::{Nanos, NodeIx, Scenario};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
@@ -99,8 +99,15 @@ pub fn observe(
     let watched = options.trace.as_ref().map(|trace| trace.watched().to_vec());
     let around = Surroundings { scenario, law, prepare: options.prepare, meters: &meters, watched };
     let threads = options.threads.unwrap_or_else(rayon::current_num_threads);
-    let setup =
-        Setup { mode: Mode::Sim, subject: name.into(), seed, packet_bytes: PACKET_BYTES, sees_tables: true };
+    let delays = if law.cost.is_none() { Delays::OneWay } else { Delays::Mean };
+    let setup = Setup {
+        mode: Mode::Sim,
+        subject: name.into(),
+        seed,
+        packet_bytes: PACKET_BYTES,
+        sees_tables: true,
+        delays,
+    };
     Crew::hire(around, fleet.groups.len(), threads, |crew| {
         World::new(crew, fleet, Judge::new(scenario, setup), options.trace, &mut rng)
             .run(observer, &mut progress)

@@ -44,14 +44,22 @@ fn spilling_from_paths_without_room_keeps_the_promise() {
 }
 
 #[test]
-fn a_tunnel_counts_as_the_mean_of_its_directions() {
-    let skewed = |there: Nanos, back: Nanos| {
-        let set =
-            json!([{"at_s": 1, "do": "set", "a": "A", "b": "D", "delay_ms": there, "delay_back_ms": back}]);
-        staying(set, DIRECT, there * MS, 0.0)
+fn a_tunnel_counts_as_the_subject_can_know_it() {
+    let keeps = |delays, drift_ppm, (there, back): (Nanos, Nanos)| {
+        let mut scenario =
+            diamond(json!([set(1, "A", "D", json!({"delay_ms": there, "delay_back_ms": back}))]));
+        scenario.nodes[B].clock_drift_ppm = drift_ppm;
+        let mut judge = Judge::new(&scenario, Setup { delays, ..setup(Mode::Sim) });
+        judge.converged(S);
+        judge.flow_path(0, 0, DIRECT, true);
+        (0..200).for_each(|at| judge.sample(second(at * S, there * MS, 0.0)));
+        judge.finish().slow_flows == 0
     };
-    assert_keeps(&skewed(30, 2), "locality");
-    assert_breaks_only(&skewed(9, 70), "locality");
+    let verdicts = |delays, drift_ppm| [(30, 2), (9, 70), (30, 70)].map(|it| keeps(delays, drift_ppm, it));
+    assert_eq!(verdicts(Delays::Mean, 0.0), [true, false, false]);
+    assert_eq!(verdicts(Delays::OneWay, 200.0), [false, true, false]);
+    assert_eq!(verdicts(Delays::Either, 0.0), [true, true, false]);
+    assert_eq!(verdicts(Delays::OneWay, -1000.0), [true, true, false]);
 }
 
 #[test]

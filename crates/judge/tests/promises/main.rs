@@ -39,7 +39,7 @@ fn diamond(events: Value) -> Scenario {
 }
 
 fn setup(mode: Mode) -> Setup {
-    Setup { mode, subject: "test".into(), seed: 0, packet_bytes: 0, sees_tables: true }
+    Setup { mode, subject: "test".into(), seed: 0, packet_bytes: 0, sees_tables: true, delays: Delays::Mean }
 }
 
 fn judged(mode: Mode, events: Value, record: impl FnOnce(&mut Judge)) -> Report {

@@ -6,7 +6,7 @@ use std::thread::JoinHandle;
 use std::time::Duration;
 
 use anyhow::{Context, Result};
-use neap_judge::{Judge, Mode, Report, Setup};
+use neap_judge::{Delays, Judge, Mode, Report, Setup};
 use neap_scenario::{MILLISECOND, Nanos, SECOND, from_seconds, to_seconds};
 use nix::time::ClockId;
 use serde::{Deserialize, Serialize};
@@ -24,7 +24,7 @@ use super::shaper::{self, Shaper};
 use super::sys::priority;
 use super::traffic::Clients;
 use super::usher::{self, Seat};
-use super::{Args, Lab, converge, join, spawn, tables, tell};
+use super::{Args, DaemonName, Lab, converge, join, spawn, tables, tell};
 use crate::trial::Progress;
 
 /// What one thread that sends probes is given to do.
@@ -58,6 +58,11 @@ pub fn play(
         seed: scenario.seed,
         packet_bytes: lab.probing.packet_bytes.into(),
         sees_tables: daemon.insight().is_some(),
+        delays: match args.daemon {
+            DaemonName::Neap if args.builds.is_default() => Delays::OneWay,
+            DaemonName::Neap => Delays::Either,
+            _ => Delays::Mean,
+        },
     };
     let mut judge = Judge::new(scenario, setup);
     let (arrivals, shapers) = start_tunnels(lab)?;

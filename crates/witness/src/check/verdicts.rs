@@ -3,7 +3,7 @@
 use std::collections::HashMap;
 
 use neap_judge::report::Fault;
-use neap_judge::{Fate, Judge, Mode, Packet, Report, Sample, Setup, Verdict};
+use neap_judge::{Delays, Fate, Judge, Mode, Packet, Report, Sample, Setup, Verdict};
 use neap_scenario::{Nanos, to_seconds};
 
 use super::Finding;
@@ -25,8 +25,14 @@ enum Step<'a> {
 }
 
 fn judge(history: &History, model: &Model) -> Report {
-    let setup =
-        Setup { mode: Mode::Run, subject: String::new(), seed: 0, packet_bytes: 0, sees_tables: false };
+    let setup = Setup {
+        mode: Mode::Run,
+        subject: String::new(),
+        seed: 0,
+        packet_bytes: 0,
+        sees_tables: false,
+        delays: Delays::Either,
+    };
     let (mut judge, plan) = (Judge::new(&model.scenario, setup), history.plan);
     judge.converged(0);
     let (mut steps, mut arrivals) = (Vec::new(), HashMap::new());
