@@ -25,6 +25,11 @@ acknowledgement. On a chain with a tunnel of 200 ms, under a flood of answers, t
 
 My first test of this passed with the reserve taken out. It used a tunnel of 40 ms, where the byte budget binds first and a wait is 5 ms at most.
 
+## Nor may it wait for a quiet link
+At first a census also waited until part-filled segments could go at once. On a link with a steady stream of probes that never comes. On 30 real daemons, in the first
+second of an overload, 27 nodes once showed as not answering, and a test with a probe every 10 ms starved it for good. Now it also rides in segments that leave anyway, and the second wait is twice as long.
+The same runs showed a node as not answering that had merely got its route back during the census, so such nodes are now asked at its end.
+
 ## Time
 `cargo bench -p neap --bench census`: 901 real routers in virtual time, with 7,200 tunnels that have delay but no limit on their rate, and no cost of computing.
 
@@ -34,8 +39,8 @@ My first test of this passed with the reserve taken out. It used a tunnel of 40 
 | a leaf behind one tunnel | 0.94 s | 2.06 s |
 
 The control thread then spends 1 ms, and the client's thread 50 ms on 3.6 MB of JSON. Reading and printing that took the command 0.05 to 0.14 s.
-It has not been timed on 900 real daemons. On 30 under load, asked from two nodes every 1.3 s through a kill, a pause, a cut and a restart, the 27 answers at one of them took a median of
-0.23 s. The two slow ones took 1.3 s, at the kill, and 2.8 s, while the first traffic was overloading the tunnels. Nodes of 1788d2f add two waits: 1.4 s in all.
+It has not been timed on 900 real daemons. On 30 under load, asked from two nodes every 1.3 s through a kill, a pause, a cut and a restart, 102 answers in two runs took a median of
+0.22 s. The slowest took 2.05 s, while the first traffic was overloading the tunnels, and 1.8 s at a kill or a pause. Nodes of 1788d2f cost both waits, 1.05 s and two round trips.
 
 ## The page
 A force layout of 60 sites piles Europe up, so sites go on a grid, in the order of two coordinates taken from delay. 900 nodes are 60 boxes of 15 marks, and

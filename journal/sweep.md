@@ -11,6 +11,9 @@
 The report could not do the ranking. Its excess is against the best path that is left, so a failure that doubles everybody's delay has none. Its loss leaves out flows
 that are cut off. So an observer beside the judge compares each flow with itself.
 
+`sweep --busiest 11` on `tidewell-peak` (900 nodes, 40,000 flows) took 733 s of processor time for its 12 runs, on a busy machine. So 100 tunnels would take 10 minutes on 12 free cores,
+with 15 GB. That whole sweep has not been run.
+
 ## Against real daemons
 30 daemons at a scale of 0.002, so that most tunnels between sites carry 2 Mbit/s. Export at 22 s, sweep every tunnel, then cut the worst at 22 s of a new real run, and compare 10 to 15 s later.
 The networks are `generate provider --nodes 30 --sites 6 --tunnels 60 --flows 400 --load 1.3`, with the flows multiplied further. Every run that was made is here.

@@ -130,7 +130,8 @@ impl Registrar {
     /// Replaces any census that is under way.
     pub fn start(&mut self, now: Time, routes: &Routes, ticket: u16, flows: bool) {
         let start = now.max(self.rested);
-        (self.round, self.rested) = (Some(Round::new(start, routes, ticket, flows)), start + REST);
+        self.round.insert(Round::new(start, ticket, flows)).enlist(now, routes);
+        self.rested = start + REST;
     }
 
     /// Sends the questions that are due.
@@ -152,7 +153,9 @@ impl Registrar {
     }
 
     /// The answers, and whether flows were asked for, once the census is over.
-    pub fn finish(&mut self) -> Option<(Answers, bool)> {
+    pub fn finish(&mut self, now: Time, routes: &Routes) -> Option<(Answers, bool)> {
+        // A node that got its route meanwhile would otherwise pass for one that does not answer.
+        self.round.as_mut().filter(|round| round.is_over())?.enlist(now, routes);
         self.round.take_if(|round| round.is_over()).map(|round| (round.answers, round.flows))
     }
 }

@@ -1,6 +1,6 @@
 //! One census, as its asker sees it: who is yet to be asked, who is awaited, and what has come.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 
 use super::Answers;
 use crate::routes::Routes;
@@ -9,7 +9,8 @@ use crate::{NodeId, Span, Time};
 
 /// The most nodes that are awaited at once, without and with their flows. Their answers then about fit one link's queue.
 const WINDOWS: [usize; 2] = [1024, 256];
-/// Once nothing has come for this long beyond the longest round trip, those that are awaited are asked once more.
+/// Once nothing has come for this long beyond the longest round trip, those that are awaited are asked once more,
+/// and then given twice as long.
 const PATIENCE: Span = Span::millis(350);
 const TRIES: u8 = 2;
 const LONGEST: Span = Span::secs(10);
@@ -24,11 +25,12 @@ struct Awaited {
     partial: (u16, NodeFacts),
 }
 
-#[derive(Clone)]
+#[derive(Clone, Default)]
 pub(super) struct Round {
     pub ticket: u16,
     pub flows: bool,
     pub answers: Answers,
+    enlisted: BTreeSet<NodeId>,
     /// The next one last.
     unasked: Vec<(NodeId, Awaited)>,
     awaited: BTreeMap<NodeId, Awaited>,
@@ -37,27 +39,24 @@ pub(super) struct Round {
     /// When a question last left or an answer came, and the longest round trip to those asked since the last silence.
     active: Time,
     round_trip: Span,
+    patience: Span,
 }
 
 impl Round {
-    pub fn new(start: Time, routes: &Routes, ticket: u16, flows: bool) -> Self {
-        let routed = routes.records().map(|(node, _)| (node, routes.metric(node)));
-        let awaited = |(node, metric): (_, crate::Metric)| {
-            (node, Awaited { round_trip: Span(metric.plain().0.into()) * 2, ..Awaited::default() })
-        };
-        let mut unasked: Vec<_> = routed.filter(|it| it.1.is_finite()).map(awaited).collect();
-        unasked.sort_by_key(|(_, it)| it.round_trip);
-        Self {
-            ticket,
-            flows,
-            answers: Answers::new(),
-            unasked,
-            awaited: BTreeMap::new(),
-            entries: 0,
-            start,
-            active: start,
-            round_trip: Span::ZERO,
+    pub fn new(start: Time, ticket: u16, flows: bool) -> Self {
+        Self { ticket, flows, start, active: start, patience: PATIENCE, ..Self::default() }
+    }
+
+    /// Adds the nodes that have a route and are new to this census. The furthest are asked first.
+    pub fn enlist(&mut self, now: Time, routes: &Routes) {
+        for (node, _) in routes.records().filter(|_| now < self.start + LONGEST) {
+            let metric = routes.metric(node);
+            if metric.is_finite() && self.enlisted.insert(node) {
+                let round_trip = Span(metric.plain().0.into()) * 2;
+                self.unasked.push((node, Awaited { round_trip, ..Awaited::default() }));
+            }
         }
+        self.unasked.sort_by_key(|(_, it)| it.round_trip);
     }
 
     pub fn is_over(&self) -> bool {
@@ -69,7 +68,7 @@ impl Round {
     }
 
     fn silent_at(&self) -> Time {
-        (self.active + PATIENCE + self.round_trip).min(self.start + LONGEST)
+        (self.active + self.patience + self.round_trip).min(self.start + LONGEST)
     }
 
     pub fn deadline(&self) -> Time {
@@ -84,7 +83,7 @@ impl Round {
         if now >= self.silent_at() {
             self.unasked.extend(std::mem::take(&mut self.awaited));
             self.unasked.retain(|(_, it)| it.tries < TRIES && now < self.start + LONGEST);
-            self.round_trip = Span::ZERO;
+            (self.round_trip, self.patience) = (Span::ZERO, PATIENCE);
         }
         if now < self.start || !self.may_ask() {
             return None;
@@ -92,6 +91,7 @@ impl Round {
         let (node, mut awaited) = self.unasked.pop()?;
         awaited.tries += 1;
         (self.active, self.round_trip) = (now, self.round_trip.max(awaited.round_trip));
+        self.patience = self.patience.max(PATIENCE * awaited.tries.into());
         self.awaited.insert(node, awaited);
         Some(node)
     }

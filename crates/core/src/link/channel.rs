@@ -92,10 +92,12 @@ impl Sender {
         if timing.flooded { self.budget.rest() } else { self.budget.judge(now, timing.rtt, timing.queue) }
     }
 
-    /// When a segment that can wait may be sent. It leaves a quarter of the window, and part of each burst, for those that cannot.
-    pub fn spare_at(&self) -> Time {
-        let opens = (self.budget.opens() + SPARE).max(self.small_opens + SPARE);
-        if self.unacked.len() < WINDOW * 3 / 4 { opens } else { Time::NEVER }
+    /// When messages that can wait may ride in a segment that leaves anyway, and when they may have one of their own.
+    /// They leave a quarter of the window, and part of each burst, for those that cannot.
+    pub fn spare_at(&self) -> [Time; 2] {
+        let rides =
+            if self.unacked.len() < WINDOW * 3 / 4 { self.budget.opens() + SPARE } else { Time::NEVER };
+        [rides, rides.max(self.small_opens + SPARE)]
     }
 
     pub fn retry_due(&self) -> Time {

@@ -21,7 +21,7 @@ impl Router {
     ///
     /// A node of an older release gives none, and passes none on.
     pub fn poll_census(&mut self, now: Time, meter: &impl Meter) -> Option<Answers> {
-        let (mut answers, flows) = self.registrar.finish()?;
+        let (mut answers, flows) = self.registrar.finish(now, &self.routes)?;
         answers.insert(self.routes.me(), self.facts(now, meter, flows));
         Some(answers)
     }

@@ -281,12 +281,13 @@ impl Router {
             if let Some(link) = link {
                 let awaited = routes.is_mail_awaited(id);
                 let epoch = link.epoch.as_ref().filter(|_| registrar.has_mail(id));
-                let census_due = epoch.map_or(Time::NEVER, |epoch| epoch.sender.spare_at());
+                let [census_rides, census_due] =
+                    epoch.map_or([Time::NEVER; 2], |epoch| epoch.sender.spare_at());
                 let due = link.due(routes.mail_due(id).min(census_due), awaited);
                 if due <= now {
                     let mail = || {
                         let mut mail = routes.take_mail(now, id);
-                        if census_due <= now {
+                        if census_rides <= now && (census_due <= now || !mail.is_empty()) {
                             registrar.fill(id, &mut mail);
                         }
                         mail

@@ -1,7 +1,9 @@
 //! A census brings every node's facts, costs nothing otherwise, and cannot be turned against the network.
 
-use neap_core::wire::{Census, CensusBody, Message, NodeFacts, RecordPart, TunnelFacts, TunnelState, Update};
-use neap_core::{Answers, Edition, Labels, LinkId, NodeId, PathId, Span};
+use neap_core::wire::{
+    Census, CensusBody, Hop, Message, NodeFacts, Probe, Purpose, RecordPart, TunnelFacts, TunnelState, Update,
+};
+use neap_core::{Answers, Edition, Labels, LinkId, Metric, NodeId, PathId, Span};
 
 use crate::dice::Dice;
 use crate::net::{MOST_BYTES_A_SECOND, Net, id};
@@ -99,7 +101,7 @@ fn a_silent_node_is_given_up_and_one_that_missed_the_question_is_asked_again() {
             if let Some(answers) = net.poll_census(0) {
                 break answers;
             }
-            assert!(net.now - began < Span::millis(1_300));
+            assert!(net.now - began < Span::millis(1_500));
         };
         assert_eq!((questions, answers.len()), (2, 4 + usize::from(answers_at.is_some())));
     }
@@ -201,4 +203,36 @@ fn random_questions_and_answers_do_no_harm() {
     net.run(10_000);
     net.assert_routed();
     assert_eq!(answered(&net.census(0, true).0), [1, 2, 3, 4]);
+}
+
+#[test]
+fn a_steady_stream_of_probes_does_not_starve_a_census() {
+    let mut net = Net::settled(&CHAIN);
+    let mut puppet = join(&mut net);
+    for ticket in 0..140 {
+        let hops = vec![Hop { cost: Metric(1), ..Hop::dead(id(3), LinkId(0)) }];
+        let (purpose, ahead, back) = (Purpose::Survey, Vec::new(), Vec::new());
+        let probe =
+            Probe { ingress: PUPPET, dest: id(0), ticket, purpose, homeward: false, ahead, back, hops };
+        puppet.say(&mut net, [Message::Probe(probe.into())]);
+        puppet.run(&mut net, 10);
+        if ticket == 100 {
+            net.nodes[0].router.start_census(net.now, false);
+        }
+    }
+    assert!(
+        puppet.heard.iter().any(|it| matches!(it, Message::Census(_))),
+        "the question has crossed the chain"
+    );
+}
+
+#[test]
+fn a_node_that_returns_during_a_census_is_asked_too() {
+    let mut net = Net::settled(&[(0, 1, 400), (0, 2, 1)]);
+    let end = net.end(0, 2);
+    net.nodes[0].router.set_carrier(net.now, end.1, false);
+    net.run(3_000);
+    assert!(!net.nodes[0].router.metric(id(2)).is_finite());
+    net.nodes[0].router.set_carrier(net.now, end.1, true);
+    assert_eq!(answered(&net.census(0, false).0), [1, 2, 3]);
 }
