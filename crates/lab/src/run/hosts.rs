@@ -21,6 +21,10 @@ const TUNNEL_MTU: u32 = 1420;
 /// Beneath encrypted peers, a tunnel is an ordinary link.
 const LINK_MTU: u32 = 1500;
 pub const LOOPBACK: u32 = 1;
+/// How many packets may wait for a shaper: in all, and in one interface. Only the scenario's queue should drop any,
+/// but the kernel takes the memory beforehand.
+const UNREAD_IN_ALL: usize = 1 << 22;
+const UNREAD: (usize, usize) = (500, 16_384);
 
 /// Interfaces are usable at once and silent, and a namespace inherits nothing that matters from the host.
 const SYSCTLS: [(&str, u32); 6] = [
@@ -105,15 +109,16 @@ impl std::ops::Index<NodeIx> for Hosts {
 impl Host {
     fn build(scenario: &Scenario, node: NodeIx, encrypted: bool) -> Result<Self> {
         let namespace = Namespace::new()?;
+        let unread = (UNREAD_IN_ALL / scenario.dirs().max(1)).clamp(UNREAD.0, UNREAD.1) as u32;
         let (tunnels, sender, receiver) = namespace.within(|| {
             SYSCTLS.iter().try_for_each(|&(key, value)| sysctl(key, value))?;
             let netlink = Netlink::open()?;
-            netlink.bring_up(LOOPBACK, 65_536)?;
+            netlink.bring_up(LOOPBACK, 65_536, 0)?;
             let tunnels = scenario.nodes[node].links.iter().map(|&(neighbour, _)| {
                 let name = interface(neighbour);
                 let device = tun::create(&name)?;
                 let index = if_nametoindex(name.as_str())?;
-                netlink.bring_up(index, if encrypted { LINK_MTU } else { TUNNEL_MTU })?;
+                netlink.bring_up(index, if encrypted { LINK_MTU } else { TUNNEL_MTU }, unread)?;
                 let link_local = Ipv6Addr::new(0xfe80, 0, 0, 0, 0, 0, id(node), id(neighbour));
                 let address = if encrypted { endpoint(node, neighbour) } else { link_local };
                 netlink.set_address(index, address.into(), 64)?;

@@ -22,12 +22,12 @@ impl Netlink {
         Ok(Self(socket))
     }
 
-    pub fn bring_up(&self, interface: u32, mtu: u32) -> Result<()> {
+    pub fn bring_up(&self, interface: u32, mtu: u32, queue: u32) -> Result<()> {
         let mut link = LinkMessage::default();
         link.header.index = interface;
         link.header.flags = LinkFlags::Up;
         link.header.change_mask = LinkFlags::Up;
-        link.attributes.push(LinkAttribute::Mtu(mtu));
+        link.attributes.extend([LinkAttribute::Mtu(mtu), LinkAttribute::TxQueueLen(queue)]);
         self.request(Message::SetLink(link), NLM_F_ACK).map(drop)
     }
 
