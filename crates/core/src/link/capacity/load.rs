@@ -92,7 +92,10 @@ impl LoadMeter {
         let mut lull = lull.unwrap_or(Lull { since: then, level: self.load.firm, missing: 0.0 });
         let length = (now - then).as_secs();
         let late = (firm - lull.level).clamp(0.0, lull.missing / length);
-        lull.missing += (lull.level - firm) * length;
+        let missed = (lull.level - firm) * length;
+        // A slight lull that chance began must not make a stall seem older than it is.
+        lull.since = if missed > lull.missing { then } else { lull.since };
+        lull.missing += missed;
         self.lull = (lull.missing > 0.0).then_some(lull);
         firm - late
     }
@@ -136,6 +139,7 @@ mod tests {
         };
         assert_eq!([last(&[1000, 700, 1300]), last(&[1000, 500, 0, 2500])], [1000.0; 2]);
         assert_eq!([last(&[1000, 700, 1800]), last(&[1000, 700, 1300, 1300])], [1500.0, 1300.0]);
+        assert!((last(&[1000, 990, 1000, 1000, 1000, 500, 1490]) - 1000.0).abs() <= 10.0);
     }
 
     #[test]
