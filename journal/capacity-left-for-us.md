@@ -56,3 +56,10 @@ them, had missed an uplink for 3,742 and stood in a queue for 1,910. After the f
 - **That bulk need yield only half the line.** Beside 63% of other traffic it kept 220 ms of queue. It now yields until an eighth is left. We did not measure it against other people's TCP.
 - **That long trains were cheap.** Sent every 30 s on full tunnels they cost 2.05 kB/s a node on `tidewell-sessions`. Short ones that only look for a gain cost 0.39.
 - **That it would be smaller.** The aim was half of 970 lines. It is about 1,900 without its tests, of which uplinks, probes and the schedule of trains are new.
+
+## A shaper taken for other people's traffic
+
+Two real daemons, `tc qdisc ... tbf rate 2mbit burst 5kb latency 50ms`, and half as much UDP again. In 4 runs of 16 on one rig, and 1 of 15 on another, the capacity stayed at a third of the truth.
+A trial on a slow link counts some fifty packets, so noise can pass for "others took up what we left". After that verdict no further trial was ever run: each later sign was
+read through it. Now a lasting overload is tried again after 2, 4, 8 ... 30 s, and a trial allows for two packets of error. On a busy host the first verdict was still low in about a third of 36 runs, but
+all were right within 10 s. The simulator never showed this, as its fluid has no such noise.

@@ -93,10 +93,3 @@ size spread to other tunnels as their guess.
 
 The last is in use, and the doubt now outlives the epoch. The price is that a policer under about 1 Mbit/s counts as a lossy line. The search's count
 of slow flows did not move (26, 27 and 24), so this was a wrong answer that seldom broke a promise.
-
-## A shaper taken for other people's traffic
-
-Two real daemons, `tc qdisc ... tbf rate 2mbit burst 5kb latency 50ms`, and half as much UDP again. In 4 runs of 16 on one rig, and 1 of 15 on another, the capacity stayed at a third of the truth.
-A trial on a slow link counts some fifty packets, so noise can pass for "others took up what we left". After that verdict no further trial was ever run: each later sign was
-read through it. Now a lasting overload is tried again after 2, 4, 8 ... 30 s, and a trial allows for two packets of error. On a busy host the first verdict was still low in about a third of 36 runs, but
-all were right within 10 s. The simulator never showed this, as its fluid has no such noise.

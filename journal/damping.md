@@ -1,5 +1,7 @@
 # Breaking the feedback loop
 
+This describes buckets and `moves/`, which [detours](detours.md) replaced after 1788d2f.
+
 All numbers are from `neap-lab sim`, one run each, unless they say otherwise. Seeds 1 to 4 are four networks of each kind.
 
 ## The rivals
@@ -85,7 +87,7 @@ short way without a grant: 28.8%, the rest being the pace's 2%.
 
 ## What is left
 
-The fault search breaks Locality in one or two schedules in a hundred; `docs/performance.md` has the count. It began at 12 in a
+The fault search breaks Locality in one or two schedules in a hundred; `figures-of-1788d2f.md` has the count. It began at 12 in a
 hundred. The steps that helped most were a shorter shun, idle buckets that leave with the last traffic, pacing, and sounding. Making
 the node at the trouble move before those upstream changed the count by no more than chance (23 of 1,500 before and after), though it
 cures the case that we traced. Two causes remain. A route spends its move shortly before a better path shows, which the hold makes

@@ -83,6 +83,8 @@ On `tidewell-sessions`, in kB/s a node. Hellos alone are 6.7, and the beats that
 | leave out lots whose harm is far over the last price | -0.3, and p99 rose to 2.5 ms. Undone |
 | keep an unused detour 12 s, and review every 16 s | nothing |
 | ask senders for 6 times the excess, not 12 | -0.8, and p99 rose from about 2.1 to 2.48 ms. Undone |
+| the same with 8 times, later | 12.6 → 11.9, but p99 went from 1.89 to 2.13 ms, and to 6.6 on `funnel-sessions`. Undone |
+| refresh faster than every 3 s only above five flows, not two | 12.6 → 11.8, with a p99 of 1.93 ms |
 
 ## What went wrong on the way
 

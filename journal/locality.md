@@ -1,5 +1,7 @@
 # The last hundredth of Locality
 
+This describes buckets and `moves/`, which [detours](detours.md) replaced after 1788d2f.
+
 The fault search ended with a flow over 2x in 125 of its first 10,000 schedules. For each we printed the flow's path, the best path with room,
 and the last moves of the nodes on both. Counts are from `neap-lab search`. Most leave out rings and chains of over 12 nodes, which are slow
 and seldom fail, so they are of 8,084 schedules, or of the 1,318 with an overload and the 1,311 with bulk. A change that should not matter moves a count by about three.

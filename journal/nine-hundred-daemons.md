@@ -86,7 +86,7 @@ tell, so we take those downs to be the machine's, but have not proved it.
 ## Where it ended
 On our own machine, once quiet, commit `cda9678` met every figure at full length with 15% of the flows, and two thirds of
 the machine idle. All 40,000 flows then ran for 45 s with no flap, but with a p99 excess of 7.8 ms: about 5 in most seconds,
-and 111 in the first. The figures are in [performance.md](../docs/performance.md). We had picked 15% on the busy machine,
+and 111 in the first. The figures are [those of 1788d2f](figures-of-1788d2f.md). We had picked 15% on the busy machine,
 and it was too timid.
 
 Left open: on the slower machine, starts still had thousands of link downs and two of three took over 20 s, by the change logs.

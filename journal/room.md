@@ -1,5 +1,7 @@
 # Hidden room, and who should have it
 
+This describes buckets and `moves/`, which [detours](detours.md) replaced after 1788d2f.
+
 All numbers are from `neap-lab sim`, one run each. The simulator is chaotic: a change that should not matter moves `funnel`'s p99 by
 a millisecond or more, and the search's count by five in 2,000.
 

@@ -167,11 +167,13 @@ impl Route<'_> {
         let record = self.record;
         let grown = |dir: DirIx| {
             let queue = record.timeline.queue(dir, when.start);
-            // New flows may have filled it, and been moved, within one bin. The bin before has only its own load.
-            let bin = (when.start / BIN * BIN).saturating_sub(BIN)..when.start / BIN * BIN;
+            // New flows may have filled it and been moved within half a second, so that no bin shows it full.
             let just_filled = || {
-                let since = record.growth.between(queue, Some(&(bin.end.saturating_sub(1)..bin.end)), when);
-                record.fullness.mean(queue, &bin) + since > FULL
+                let ends = [0, BIN].map(|back| (when.start / BIN * BIN).saturating_sub(back));
+                ends.into_iter().any(|end| {
+                    let since = record.growth.between(queue, Some(&(end.saturating_sub(1)..end)), when);
+                    record.fullness.mean(queue, &(end.saturating_sub(BIN)..end)) + since > FULL
+                })
             };
             // The margin is for rounding, where equal flows make up exactly enough.
             (record.fullness.peak(queue, deciding) > FULL || just_filled())

@@ -19,7 +19,7 @@ const ROUND: Span = Span::millis(1500);
 const EARLY_EVERY: Span = Span::millis(250);
 /// A sender that had nothing to offer is passed over for this long, so that the next round reaches lighter ones.
 const PASS_OVER: Span = Span::millis(1200);
-/// The rest after a round. It doubles while rounds release nothing, up to the limit for firm load or that for bulk.
+/// The rest after a round. It grows while rounds release nothing, slowly in an overflow, up to the limit for firm load or that for bulk.
 const FIRST_REST: Span = Span::millis(100);
 const LONGEST_REST: Span = Span::secs(2);
 const LONGEST_BULK_REST: Span = Span::secs(12);
@@ -138,8 +138,8 @@ impl Shedding {
         if let Some(Round { awaited, relieved, .. }) = self.round.take_if(|_| last) {
             let silent = awaited.into_keys().filter(|_| !relieved);
             self.passed_over.extend(silent.map(|route| (route, now + ROUND + PASS_OVER)));
-            self.rest =
-                if relieved { FIRST_REST } else { (self.rest * 2).clamp(FIRST_REST, LONGEST_BULK_REST) };
+            let longer = if hop.is_overflowing() { self.rest * 5 / 4 } else { self.rest * 2 };
+            self.rest = if relieved { FIRST_REST } else { longer.clamp(FIRST_REST, LONGEST_BULK_REST) };
             self.closed = now;
         }
     }

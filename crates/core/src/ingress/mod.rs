@@ -28,8 +28,9 @@ use crate::node::Node;
 use crate::wire::{Body, Hop, Offer, Probe, Purpose, Release};
 use crate::{DetourView, Flow, LinkId, Metric, NodeId, PathId, Span, Time};
 
-/// Paths are probed this often for a route of one flow. More flows mean more new ones, which need fresher prices.
+/// Paths are probed this often for a route of a few flows. More flows mean more new ones, which need fresher prices.
 const SLOWEST_REFRESH: Span = Span::secs(3);
+const FEW_FLOWS: u64 = 5;
 const FASTEST_REFRESH: Span = Span::millis(500);
 /// How often a flow that could be faster looks for room, unless it is so slow that Locality is at stake.
 const REVIEW_EVERY: Span = Span::secs(8);
@@ -85,7 +86,8 @@ impl Entry {
         if now >= self.next_refresh {
             route.expire(node);
             let flows = node.flows(route.dest);
-            let period = (SLOWEST_REFRESH * 2 / flows.len().max(2) as u64).max(FASTEST_REFRESH);
+            let period =
+                (SLOWEST_REFRESH * FEW_FLOWS / (flows.len() as u64).max(FEW_FLOWS)).max(FASTEST_REFRESH);
             self.next_refresh = now + period;
 
             let slowest = flows.iter().map(|flow| present(node, route, flow)).max().unwrap_or_default();

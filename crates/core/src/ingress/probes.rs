@@ -2,6 +2,7 @@
 
 use std::collections::BTreeMap;
 
+use crate::link::LAST_RESORT;
 use crate::map::{Step, Tunnel};
 use crate::node::Node;
 use crate::wire::{Hop, Message, Probe, Purpose};
@@ -9,6 +10,8 @@ use crate::{LinkId, NodeId, PathId, Span, Time};
 
 /// After this a tunnel is taken to have room again, until a probe finds otherwise.
 const REPORT_KEEPS: Span = Span::secs(5);
+/// A failed tunnel soon leaves the map, which also tells when it is back.
+const FAILURE_KEEPS: Span = Span::millis(1500);
 const ANSWERED_WITHIN: Span = Span::secs(8);
 const MOST_REPORTS: usize = 1 << 16;
 
@@ -93,6 +96,7 @@ impl Probes {
 
     pub fn expire(&mut self, now: Time) {
         self.out.retain(|_, sent| now - sent.at < ANSWERED_WITHIN);
-        self.reports.0.retain(|_, report| now - report.1 < REPORT_KEEPS);
+        let keeps = |hop: &Hop| if hop.cost < LAST_RESORT { REPORT_KEEPS } else { FAILURE_KEEPS };
+        self.reports.0.retain(|_, (hop, since)| now - *since < keeps(hop));
     }
 }

@@ -126,8 +126,10 @@ impl Map {
         let own =
             routes.adjacencies().filter(|_| routes.table.transit || routes.never_transit).take(MOST_EACH);
         let own: Vec<_> = own.map(|it| Adjacency { cost: it.cost + surcharge(routes), ..it }).collect();
-        if now >= self.next_edition && !is_alike(self.list(routes.me()).unwrap_or_default(), &own) {
-            self.next_edition = now + REST;
+        let listed = self.list(routes.me()).unwrap_or_default();
+        if now >= self.next_edition && !is_alike(listed, &own) {
+            // A node that has just come back is awaited by whatever overflowed without it.
+            self.next_edition = if listed.is_empty() || own.is_empty() { now } else { now + REST };
             self.set_list(routes.me(), Some(own.into()));
         }
         // A first subscription is sent at once. Others wait, as a next hop often changes again.

@@ -32,6 +32,9 @@ pub(crate) struct Candidate {
     pub feasible: bool,
 }
 
+/// News of a change of topology has spread before the last of its window. What comes then has another cause.
+const STALE: Span = Span::secs(2);
+
 impl Routes {
     fn candidate_at(&self, slot: Slot, link: LinkId) -> Option<Candidate> {
         let heard = self.row(slot).get(link.index())?;
@@ -77,7 +80,7 @@ impl Routes {
         let Some(slot) = self.slot(dest) else { return false };
         let Dest { settle_until, invited_until, inviters, metric, .. } = self.dests[slot];
         now < settle_until
-            || now < invited_until
+            || now + STALE < invited_until
                 && self.better(dest).is_some_and(|(best, _)| inviters & bit(best.link) != 0)
             || metric > FAILED && self.better(dest).is_some_and(|(_, gain)| gain > FAILED)
     }

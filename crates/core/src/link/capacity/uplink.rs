@@ -115,6 +115,11 @@ impl Uplinks {
 
     fn part_those_that_differ<L: AsMut<Capacity>>(&mut self, now: Time, links: &mut [Option<L>]) {
         for members in &self.groups {
+            // The pace of an overloaded uplink keeps its queue empty, so any trouble is one link's own.
+            let first = at(links, members[0]);
+            if first.membership.is_some_and(|it| it.load.firm > first.bottleneck.capacity()) {
+                continue;
+            }
             let mut lately = |index: usize| {
                 let link = at(links, index);
                 [link.calm_at, link.troubled_at].map(|at| now - at < DIFFER_FOR)

@@ -1,0 +1,63 @@
+# The journal
+
+One file for each design decision: the problem, the options with their numbers, and the wrong guesses. Entries describe the code of their time. `docs/` describes today's.
+
+## Routing
+
+- [Detours chosen at the ingress](detours.md)
+- [The hold, and what excuses a route from it](hold-and-excuses.md)
+- [Repair without asking the destination](repair-by-ranks.md)
+- [Spreading prefixes without a version number](records.md)
+- [Asking the whole fleet](census.md)
+- [The history](history.md)
+
+## Links
+
+- [Finding a dead neighbour in 0.2 s, on 12 kB/s](failure-detection.md)
+- [A slow node must not blame its neighbours](own-stalls.md)
+- [A tunnel's own loss: evidence must be about data](holes-and-loss.md)
+- [Spikes, jitter and slow hosts](steady-cost.md)
+- [Capacity is what is left for us](capacity-left-for-us.md)
+- [Pacing, and bulk TCP in the market](pacing.md)
+
+## The daemon
+
+- [The forwarding threads](forwarding.md)
+- [The table of flows and senders](flow-table.md)
+- [Forwarding on a host that is short of CPU](busy-hosts.md)
+- [Encrypting on several cores with an unchanged library](encryption.md)
+- [Renewing session keys](rekeying.md)
+- [Tunnels on real networks](real-networks.md)
+- [Keeping the host's own traffic and the overlay's apart](host-safety.md)
+- [Leaks at a gateway, a device that persists, and whose a prefix is](leaks.md)
+- [Changing and questioning a running daemon](operating.md)
+
+## Testing
+
+- [One judge, and what it takes on trust](judge.md)
+- [Model-checking and abusing the core](model-check.md)
+- [What the simulator hands the core, and how it checks it](simulator-model.md)
+- [Making the simulator fast](simulator-speed.md)
+- [An unkind underlay in the tunnel model and the simulator](simulator-underlay.md)
+- [What if this fails?](sweep.md)
+- [Making and removing a thousand hosts](lab-sandbox.md)
+- [Shaping tunnels in user space](lab-shaper.md)
+- [The cost of a hop in the lab](cost-of-a-hop.md)
+- [One scenario on many machines](many-machines.md)
+
+## Runs
+
+- [What the core of 1788d2f scores under the new judge](baseline-1788d2f.md)
+- [What 1788d2f scores on real daemons, on an unkind underlay](released-on-real-daemons.md)
+- [The figures of release 1788d2f](figures-of-1788d2f.md)
+- [Checking the promises on separate machines](separate-machines.md)
+- [Nine hundred daemons on one machine](nine-hundred-daemons.md)
+- [The herd on real daemons](real-herd.md)
+- [The first working version](first-working.md)
+
+## Designs that were replaced
+
+- [Breaking the feedback loop](damping.md)
+- [Hidden room, and who should have it](room.md)
+- [The last hundredth of Locality](locality.md)
+- [Learning a capacity, and doubting it](capacity.md)
