@@ -26,8 +26,8 @@ A build that printed every interval (load, loss, queue, line rate, limit and pac
 Not built: dropping the limit when packets grow. It would be faster by a second or two, but a real policer would have to be found again, with loss, whenever a download followed a flood.
 Nor a second limit in packets a second: one experiment cannot tell which kind it has met, so it would need the same probe.
 
-`crates/sim/tests/capacity/host.rs` has the slow host, and fails without the third change. With the first and third changes, the summaries of `policer`, `cross-traffic`, `shared-uplink`, `ramp`, `copies`, `replicas`
-and `neap-lab search --seeds 0..100` were the same as at 2afd5a4, byte for byte. That says little of trains, since a simulated one leaves in no time.
+`crates/sim/tests/capacity/host.rs` has the slow host, and fails without the third change. With and without all three, at f43cd03, the summaries of `policer`, `cross-traffic`, `shared-uplink`, `ramp`, `copies`, `replicas`
+and `neap-lab search --seeds 0..100` were the same, byte for byte. That says little of trains, since a simulated one leaves in no time.
 
 ## What each step gained
 Gbit/s of one TCP flow on two VMs with 8 cores of an AMD EPYC each, under Linux 7.3. The builds before and after the change of trains printed their intervals.
@@ -44,5 +44,28 @@ Gbit/s of one TCP flow on two VMs with 8 cores of an AMD EPYC each, under Linux 
 The last two are within the noise, and both things have their uses, so they stay. The lookup was 1.5% of a profile of the whole machine, and was not timed by itself. The flow table is not among
 its first 36 functions. The checksum is 3%, and the cipher 25 to 30%.
 
+## Against 1788d2f
+`scripts/bench-forwarding 1 neap`, five runs of each in turn, on an idle VM with 32 cores of an AMD EPYC under Linux 6.18. Each cell is the median, then the range.
+
+| | 1788d2f | f43cd03 |
+|---|---|---|
+| BBR, Gbit/s, direct | 10.1 (7.8-10.3) | 9.6 (8.4-10.3) |
+| relayed | 8.0 (7.0-8.6) | 7.6 (7.3-8.4) |
+| CUBIC, Gbit/s, direct | 13.7 (8.8-15.2) | 9.6 (8.5-14.1) |
+| relayed | 8.1 (7.6-10.4) | 10.0 (6.5-10.5) |
+| 100-byte packets, thousands a second, direct | 191 (168-235) | 191 (180-193) |
+| relayed | 198 (162-255) | 220 (206-234) |
+| p99 round trip when idle, µs, direct | 201 (199-267) | 299 (277-323) |
+| relayed | 378 (343-417) | 419 (345-457) |
+| p99 round trip beside BBR, µs, direct | 424 (386-453) | 517 (503-602) |
+| relayed | 938 (808-1540) | 1100 (1040-1210) |
+
+Four runs of each at 22c8671, on another such VM, went the other way on the direct path: BBR 8.0-8.9 before and 8.5-9.9 after, CUBIC 7.3-12.9 and 10.7-13.9. Relayed BBR was 7.6-8.1 and 7.2-7.4.
+Direct CUBIC has a slow mode, at 7 to 9.6 Gbit/s with no queue, which each build was in for three of its nine runs.
+
+Debian 12's wireguard-go passed 0.5 to 0.8 Gbit/s, but it is of 2022 and has no offloads. A current one was not measured.
+
 ## What is left
+Relayed BBR was 5 to 8% slower by the median in both series, and the direct p99 round trip up to 0.1 ms longer. The cause is not known. The hellos, trains and flow queue that now follow a surge are the first suspects.
+
 Traffic that skips the flow queue is counted as firm. On a real line of over 2.5 Gbit/s, a download that fills it passes for an overload.
