@@ -62,10 +62,11 @@ its first 36 functions. The checksum is 3%, and the cipher 25 to 30%.
 
 Four runs of each at 22c8671, on another such VM, went the other way on the direct path: BBR 8.0-8.9 before and 8.5-9.9 after, CUBIC 7.3-12.9 and 10.7-13.9. Relayed BBR was 7.6-8.1 and 7.2-7.4.
 Direct CUBIC has a slow mode, at 7 to 9.6 Gbit/s with no queue, which each build was in for three of its nine runs.
+On the 8-core VMs, the medians of eight runs of 1788d2f and of 3d9e26d were: BBR 9.6 and 9.3, relayed 6.6 and 6.2; CUBIC 11.6 and 11.4, relayed 7.0 and 6.7; small packets 142 and 162, relayed 118 and 153.
 
 Debian 12's wireguard-go passed 0.5 to 0.8 Gbit/s, but it is of 2022 and has no offloads. A current one was not measured.
 
 ## What is left
-Relayed BBR was 5 to 8% slower by the median in both series, and the direct p99 round trip up to 0.1 ms longer. The cause is not known. The hellos, trains and flow queue that now follow a surge are the first suspects.
+Relayed BBR was 4 to 7% slower by the median in all three series, and the direct p99 round trip up to 0.1 ms longer. The cause is not known. The hellos, trains and flow queue that now follow a surge are the first suspects.
 
 Traffic that skips the flow queue is counted as firm. On a real line of over 2.5 Gbit/s, a download that fills it passes for an overload.
