@@ -61,8 +61,10 @@ In the simulator, on the reference network and seeds 7, 8 and 9, with a margin o
 | 2 of 30 nodes have no virtual clock | | 0.09, 30.4, 5.9, 6.9 |
 | 6 of 30 | | 25.6, 16.4, 12.5, 24.7 |
 | 15 of 30 | | 51.5, 43.0, 37.1, 34.7 |
-| `tidewell-skew`, last minute of 200 s | 36.3 (of 300 s) | 6.1 |
+| `tidewell-skew`, last minute of 300 s, with the margin of 1/128 | 36.3 | 5.5 |
+| `small-skew` and its seed 7 on real daemons, with clocks years apart, on a busy host | | 3.7, 2.9 |
 
+- On 1,500 seeds of the search, 101 failed where 111 had, and Locality, now judged one way, 8 times where it had 14.
 - An hour with drift of up to 200 ppm and wander of 4 ppm changed no skew after 4.2 s. Control traffic was within 1.4% of that without drift, and on three networks equal to it.
 - **`tidewell-skew` misses its target of 4 ms.** The all-knowing placement scores 5.8 there: one-way routing crowds the tunnels that are fast one way. At a tenth of the load it is 1.0, with the margin of 1/128.
   At full load it stays at 17 ms through the first minute, until the first holds end.
