@@ -9,8 +9,9 @@ use super::store::{Ends, Store};
 use crate::IpPacket;
 use crate::ip::QUIC_DATAGRAM;
 
-/// A sender's lines for TCP, and as many for the rest, so that a game never shares one with a TCP download.
-const LINES: u16 = 1024;
+/// A sender's lines for TCP, and as many for the rest, so that a game never shares one with a TCP download. In an
+/// overload, flows that share a line fare unequally, so there are enough for a crowd.
+const LINES: u16 = 8192;
 /// What may be sent in one turn: a full packet.
 pub(super) const QUANTUM: i32 = 1500;
 pub(super) const FEW_PACKETS: u64 = 8 * QUANTUM as u64;
