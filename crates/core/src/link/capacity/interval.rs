@@ -74,6 +74,14 @@ impl Interval {
         }
     }
 
+    /// Packets can leave after a hello's count was read, and still pass the hello. They are then `uncounted`, and
+    /// the intervals that count them later have not lost them. The bound keeps duplicates from hiding real loss.
+    pub fn settle(&mut self, uncounted: &mut f64) {
+        let lost = self.lost - *uncounted;
+        (self.lost, *uncounted) = (lost.max(0.0), (-lost).clamp(0.0, self.packets / 4.0));
+        self.padding_lost = self.padding_lost.min(self.lost);
+    }
+
     pub fn join(self, later: Self) -> Self {
         Self {
             length: self.length + later.length,
@@ -161,5 +169,16 @@ mod tests {
     fn one_link_speaks_for_its_whole_uplink() {
         let alone = lossy(0);
         assert_eq!(lossy(alone.sent as u64).delivered(), 2.0 * alone.delivered());
+    }
+
+    #[test]
+    fn packets_that_passed_a_hello_are_not_lost_when_they_are_counted() {
+        let mut uncounted = 0.0;
+        let lost = [-30.0, 10.0, 10.0, 15.0, -200.0, 60.0].map(|lost| {
+            let mut it = Interval { packets: 200.0, lost, ..Interval::default() };
+            it.settle(&mut uncounted);
+            it.lost
+        });
+        assert_eq!(lost, [0.0, 0.0, 0.0, 5.0, 0.0, 10.0]);
     }
 }

@@ -75,6 +75,8 @@ pub(crate) struct Capacity {
     mark: Option<Sample>,
     queue: Span,
     rtt: Span,
+    /// Packets that have arrived, and that no hello has counted yet.
+    uncounted: f64,
     /// When an interval was last calm, and last not.
     calm_at: Time,
     troubled_at: Time,
@@ -269,6 +271,7 @@ impl Capacity {
             return;
         }
         self.mark = Some(sample);
+        it.settle(&mut self.uncounted);
         if sample.overrun && !self.detector.is_busy(&it) {
             it.lost = 0.0;
         } else if !self.bottleneck.is_probing() {
