@@ -107,7 +107,7 @@ fn steps_in_capacity_and_loss_are_told() {
         &world,
         "--tunnel to2",
         "the capacity shows",
-        |event| matches!(event, Event::Capacity { to_mbit: Some(mbit), .. } if *mbit < 4.5 && is_as_learned(*mbit)),
+        |event| matches!(event, Event::Capacity { to_mbit: Some(mbit), .. } if (3.0..4.5).contains(mbit) && is_as_learned(*mbit)),
     );
     drop(client);
     world.run(1, "tc qdisc delete dev to2 root");

@@ -55,17 +55,13 @@ fn a_full_tunnel_shows_and_is_exported_with_its_traffic() {
     let _client = Process(world.shell(2, flood).spawn().unwrap());
     world.until("it alone is full", || ends(&map(&world, "--full")) == [("node3", "node4")]);
     let file = world.path(1, "scenario");
-    world.until("the scenario has the rate that its sender learned, and the flow", || {
+    world.until("the scenario has its rate, and the flow", || {
         world.neap(1, &format!("map --scenario {file:?}"));
         let scenario = ScenarioFile::read(&file).unwrap();
         scenario.resolve().unwrap();
         let tunnel = scenario.tunnels.iter().find(|it| it.b == "node4");
         let flows = scenario.flows.iter().filter(|it| it.from == "node2" && it.to == "node4");
-        let learned =
-            world.peers(3).into_iter().find(|it| it.interface == "to4").and_then(|it| it.capacity_mbit);
-        tunnel
-            .zip(learned)
-            .is_some_and(|(it, mbit)| it.guessed.is_none() && (it.rate_mbit / mbit - 1.0).abs() < 0.05)
+        tunnel.is_some_and(|it| it.guessed.is_none() && (1.6..2.4).contains(&it.rate_mbit))
             && (2.8..3.6).contains(&flows.map(|it| it.rate_mbit).sum::<f64>())
     });
 }

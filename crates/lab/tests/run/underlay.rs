@@ -38,8 +38,9 @@ fn a_size_limit_stops_only_the_flow_of_large_packets() {
 #[test]
 fn a_policer_drops_without_queueing_and_cross_traffic_is_scaled_with_the_rest() {
     let flows = json!([{"from": "a", "to": "b", "rate_mbit": 40}]);
+    // These tunnels drop most hellos too, and with its fast timers babeld would give the route up within the run.
     let play = |fields| {
-        World::new(3, &PAIR, flows.clone(), json!([])).with(0, fields).play("babeld-fast --scale 0.05", &[])
+        World::new(3, &PAIR, flows.clone(), json!([])).with(0, fields).play("babeld --scale 0.05", &[])
     };
     let policed = play(json!({"policed": true}));
     assert_within(&delivered_share(&policed), "", 0.4, 0.6);
