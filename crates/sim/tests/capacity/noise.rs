@@ -16,11 +16,15 @@ const LIGHT: [Load; 5] = [
 /// TCP that keeps 40 ms in the tunnel's queue, and never loses a packet.
 const FILLING: Load = Load { mbit: 100.0, window: Some(120) };
 
+fn harsh_pair(seed: u64, load: Load) -> Pair {
+    Pair { data_first: true, ..Pair::new(seed, load) }
+}
+
 #[test]
 fn stalls_of_the_host_teach_no_false_capacity() {
     for (seed, load) in (0..).zip(LIGHT.repeat(2)) {
         for stalls in [(60.0, 6 * MILLISECOND), (8.0, 40 * MILLISECOND)] {
-            let mut pair = Pair { stalls, ..Pair::new(seed, load) };
+            let mut pair = Pair { stalls, ..harsh_pair(seed, load) };
             pair.run(60 * SECOND);
             let least = pair.least_told;
             assert!(least > 0.85 * TUNNEL_MBIT, "{least} with {load:?}, stalls {stalls:?}, seed {seed}");
@@ -31,7 +35,7 @@ fn stalls_of_the_host_teach_no_false_capacity() {
 #[test]
 fn a_delay_that_climbs_and_falls_teaches_no_false_capacity() {
     for load in LIGHT {
-        let mut pair = Pair::new(1, load);
+        let mut pair = harsh_pair(1, load);
         for ms in (1..=12).chain([0; 20]).cycle().take(100) {
             pair.set(0, |params| params.delay = DELAY + 3 * ms * MILLISECOND);
             pair.run(200 * MILLISECOND);
@@ -44,7 +48,7 @@ fn a_delay_that_climbs_and_falls_teaches_no_false_capacity() {
 #[test]
 fn tcp_that_fills_the_tunnel_is_paced_in_spite_of_stalls() {
     for seed in 0..5 {
-        let mut pair = Pair { stalls: (60.0, 6 * MILLISECOND), ..Pair::new(seed, FILLING) };
+        let mut pair = Pair { stalls: (60.0, 6 * MILLISECOND), ..harsh_pair(seed, FILLING) };
         pair.run(15 * SECOND);
         let before = pair.received(0).bytes;
         let (least, queue_ms) = pair.run(100 * SECOND);
@@ -59,7 +63,7 @@ fn a_capacity_that_a_spell_of_loss_taught_is_soon_put_right() {
     for load in [Load { mbit: 6.0, window: None }, FILLING] {
         let mut taught = false;
         for tenths in 3..=12 {
-            let mut pair = Pair::new(1, Load { mbit: load.mbit / 2.0, ..load });
+            let mut pair = harsh_pair(1, Load { mbit: load.mbit / 2.0, ..load });
             pair.run(10 * SECOND);
             (pair.tunnels[0].load, pair.loss) = (load, 0.5);
             pair.run(tenths * SECOND / 10);
@@ -79,20 +83,20 @@ fn a_capacity_that_a_spell_of_loss_taught_is_soon_put_right() {
 #[test]
 fn short_outages_and_a_bad_line_teach_no_false_capacity() {
     for seed in 0..20 {
-        let mut pair = Pair::new(seed, Load { mbit: 1.0, window: None });
+        let mut pair = harsh_pair(seed, Load { mbit: 1.0, window: None });
         pair.cut = true;
         pair.run((100 + 20 * seed) * MILLISECOND);
         pair.cut = false;
         assert_eq!(pair.run(3 * SECOND).0, f64::INFINITY, "after an outage, seed {seed}");
 
-        let mut pair = Pair { loss: 0.1, ..Pair::new(seed, Load { mbit: 3.0, window: None }) };
+        let mut pair = Pair { loss: 0.1, ..harsh_pair(seed, Load { mbit: 3.0, window: None }) };
         assert_eq!(pair.run(5 * SECOND).0, f64::INFINITY, "on a bad line, seed {seed}");
     }
 }
 
 #[test]
 fn a_policer_that_lets_trains_through_is_paced_all_the_same() {
-    let mut pair = Pair::new(1, Load { mbit: 12.0, window: None });
+    let mut pair = harsh_pair(1, Load { mbit: 12.0, window: None });
     pair.tunnels[0].policer = Some((8.0, 0.0));
     pair.run(30 * SECOND);
     let counts = |pair: &Pair| (pair.sent(0).packets, pair.received(0).packets);

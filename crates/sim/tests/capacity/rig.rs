@@ -90,6 +90,8 @@ pub struct Pair {
     pub host: Option<(SlowHost, f64)>,
     /// Nothing that the first end sends arrives.
     pub cut: bool,
+    /// Data always takes the last place in a full queue. Otherwise control packets go first in one step of three.
+    pub data_first: bool,
     /// The least capacity of the first tunnel that admission was ever told had been measured, in Mbit/s.
     pub least_told: f64,
 }
@@ -152,6 +154,7 @@ impl Pair {
             loss: 0.0,
             host: None,
             cut: false,
+            data_first: false,
             least_told: f64::INFINITY,
         };
         pair.run(2 * SECOND);
@@ -222,8 +225,7 @@ impl Pair {
         if let Some((host, room)) = &mut self.host {
             *room = SOCKET_PACKETS.min(*room + host.packets * STEP as f64 / SECOND as f64);
         }
-        // Were data always first, it would always take the last place in a full queue.
-        let data_first = !(now / STEP).is_multiple_of(3);
+        let data_first = self.data_first || !(now / STEP).is_multiple_of(3);
         (0..self.tunnels.len()).filter(|_| data_first).for_each(|link| self.send_data(link));
         for (side, (router, counts)) in self.routers.iter_mut().zip(&mut self.counts).enumerate() {
             for (link, (tunnel, (_, received, _))) in (0..).zip(self.tunnels.iter_mut().zip(&mut counts.0)) {
