@@ -45,6 +45,9 @@ pub struct FlowQueue {
     /// The senders that wait for a turn, and those that have fresh lines.
     turns: VecDeque<NodeId>,
     eager: VecDeque<NodeId>,
+    /// The most senders that have waited at once, since the last census and before it. A share that followed each
+    /// coming and going would shut out the flows that keep in step with that.
+    contenders: (usize, usize),
     /// The bytes by which traffic that is not bulk is ahead of the pace, as of a time.
     surplus: (f64, Time),
     /// Bytes that may be sent, as of `credited`. The last packet may overdraw it.
@@ -69,6 +72,7 @@ impl FlowQueue {
             lines: 0,
             turns: VecDeque::new(),
             eager: VecDeque::new(),
+            contenders: (1, 1),
             surplus: (0.0, now),
             credit: 0.0,
             credited: Time(0),
@@ -109,8 +113,10 @@ impl FlowQueue {
 
         let (used, depth) =
             (self.store.held.memory(), (rate * DEPTH.as_secs()).clamp(DEPTH_BYTES.0, DEPTH_BYTES.1) as usize);
+        self.contenders.0 = self.contenders.0.max(self.turns.len());
+        let share = depth / self.contenders.0.max(self.contenders.1);
         if used > 3 * depth
-            || used > depth && !sender.has_room(id, depth / self.turns.len().max(1), &mut self.store)
+            || used as f64 > depth as f64 * self.store.blur() && !sender.has_room(id, share, &mut self.store)
         {
             return self.store.count_drop(size);
         }
@@ -175,6 +181,7 @@ impl FlowQueue {
     /// Counts the bulk flows, each by its weight: one large flow and one tiny one are little more than one.
     fn take_census(&mut self, now: Time) {
         (self.census, self.earlier, self.lines) = (now, std::mem::take(&mut self.recent), 0);
+        self.contenders = (1, self.contenders.0);
         let (mut sum, mut squares) = (0.0, 0.0);
         self.senders.retain(|_, sender| {
             let lines = sender

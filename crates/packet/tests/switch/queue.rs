@@ -271,6 +271,16 @@ fn flows_that_keep_their_phases_do_not_always_lose_the_same_packets() {
 }
 
 #[test]
+fn a_sender_that_comes_and_goes_shuts_no_flow_of_a_crowd_out() {
+    let games = from(2, many(UDP, 10_000..10_020, 50).map(|flow| Flow { bytes: 200, ..flow }));
+    let crowd = crowd(2000, 10).into_iter().map(|flow| Flow { bytes: 80, ..flow });
+    let (_, mut left) = play(10, &crowd.chain(games).collect::<Vec<_>>());
+    left.retain(|it| it.sent > Time(2_000_000));
+    let least = (1..=2000).map(|port| of(&left, port).count()).min().unwrap();
+    assert!(least >= 4, "{least} of 80 packets");
+}
+
+#[test]
 fn senders_share_equally_however_many_heavy_flows_they_have() {
     let (_, left) = play(4, &[from(1, many(TCP, 1..10, 110)), from(2, [flow(TCP, 10, 990)])].concat());
     assert!(of(&left, 10).count().abs_diff(2000) < 30, "{}", of(&left, 10).count());
