@@ -98,7 +98,7 @@ impl Account {
     /// The least that flows which began and ended have added in so many seconds. Before the account, the load was under half.
     pub fn growth(&self, seconds: u8) -> Rate {
         let then = self.history.iter().skip(usize::from(seconds).saturating_sub(1)).take(2);
-        then.map(|then| self.ungranted() - then.1).fold(Rate::INFINITY, Rate::min)
+        self.ungranted() - then.map(|then| then.1).reduce(Rate::max).unwrap_or(self.usage.capacity / 2.0)
     }
 
     /// Whether a queue that is used like this needs an account even without agreements.

@@ -1,11 +1,14 @@
 //! Which of the flows that are offered must leave a tunnel: just its excess, least harm first.
 
-use super::room::BULK_GAIN;
+use super::room::{BULK_GAIN, FILL};
 use crate::Rate;
 use crate::wire::{Growth, Hop, Lot, Offer};
 
 /// The hold yields to new flows that have added a twentieth of the capacity. This leaves a margin for error.
 const GROWTH_THAT_EXCUSES: f64 = 0.07;
+
+/// A share of the capacity.
+const SLIGHT: f64 = 0.05;
 
 #[derive(Debug, PartialEq)]
 pub(super) struct Outcome {
@@ -50,6 +53,11 @@ pub(super) fn shed(
         // The measured load lacks what is dropped on the way, and lags behind flows that have just begun.
         let sum = |part: fn(&Offer) -> Rate| offers.iter().map(part).sum::<Rate>();
         excess += sum(|offer| offer.hidden).max(sum(|offer| offer.sending) - hop.firm);
+    }
+    // Senders take equal turns, so a slight one loses nothing by staying. It keeps its hold if the overflow would go on.
+    let offered: Rate = lots.iter().map(|(_, lot)| lot.rate).sum();
+    if excess - offered > (1.0 - FILL) * hop.capacity {
+        lots.retain(|&(at, _)| !held(at) || offers[at].sending >= SLIGHT * hop.capacity);
     }
     let mut outcome = Outcome { released: vec![(0.0, 0); offers.len()], price: 0.0, cleared: false };
     let (mut sum, mut weight) = (0.0, 0.0);

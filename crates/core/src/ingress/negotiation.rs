@@ -303,7 +303,7 @@ impl Negotiation {
             }
         }
         for (tunnel, mut offer) in offers {
-            offer.growth = self.held.then(|| route.growth(&self.flows, (node.now, tunnel)));
+            offer.growth = self.held.then(|| route.growth(node, &self.flows, tunnel));
             offer.add_lots(tunnel, &moves);
             if !offer.lots.is_empty() {
                 self.offers.insert(tunnel, (offer.bulk, None));

@@ -166,16 +166,25 @@ impl Route {
                 return node.now >= self.held_until && node.routes.begin_hold(node.now, self.dest);
             }
             self.rests_until = node.now + node.routes.law.hold;
+            if node.now >= self.excused_until {
+                // Growth excuses this one change, and is too easily misjudged to wipe out the one before.
+                return true;
+            }
         }
         node.routes.end_hold(self.dest);
         true
     }
 
     /// How much more these flows send into the tunnel than the route did at its last change.
-    pub fn growth(&self, flows: &[Flow], (now, tunnel): (Time, Tunnel)) -> Growth {
+    ///
+    /// If that was a change of the vector alone, nothing was noted then, and only other routes' growth can count.
+    pub fn growth(&self, node: &Node<'_>, flows: &[Flow], tunnel: Tunnel) -> Growth {
+        let age = node.routes.law.hold - self.hold_left(node);
+        let noted = node.now - self.changed <= age + METERED_WITHIN;
         let crossing = self.paths.iter().filter(|(_, path)| crosses(&path.steps, tunnel));
         let rate = crossing.map(|(&id, path)| carried(flows, id) - path.baseline).sum();
-        Growth { rate, seconds: (now - self.changed).as_secs().round() as u8 }
+        let seconds = age.min(node.now - self.changed).as_secs().round() as u8;
+        Growth { rate: if noted { rate } else { 0.0 }, seconds }
     }
 
     /// Probes each path that `is_stale` by when it was last confirmed. Gives the tickets.

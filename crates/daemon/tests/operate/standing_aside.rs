@@ -76,7 +76,8 @@ fn a_node_without_transit_is_on_no_detour_but_takes_its_own() {
     drop(flows);
     world.run(1, narrow);
     let _flows = flood(&world, 1, 3);
-    world.until("1 takes a detour", || detoured_by(&world, 1).contains(&"node2".into()));
+    // Its two ways are about equally long, so either may be the vector's and the other the detour.
+    world.until("1 takes a detour", || !detoured_by(&world, 1).is_empty());
 }
 
 #[test]

@@ -3,8 +3,8 @@
 //! RFC 8382 groups flows whose delays vary alike. Here that would group tunnels of one size that one herd has filled,
 //! so the delay is varied on purpose: halfway through a train's passage, a hello leaves on every link. A link whose
 //! hello is held up as long as the train's own has felt it. Two links share an uplink if each has felt the other's
-//! train, which also tells an uplink from a wide port that a narrow tunnel merely crosses. They part as soon as either
-//! fails to, or when one is congested for a second and the other is not.
+//! train, which also tells an uplink from a wide port that a narrow tunnel merely crosses. They part when either
+//! fails to, twice if it has often felt it, or when one is congested for a second and the other is not.
 
 use std::collections::BTreeSet;
 
@@ -24,6 +24,8 @@ pub(crate) struct Uplinks {
     primed: bool,
     /// The second link felt the first one's last train.
     felt: BTreeSet<(usize, usize)>,
+    /// It had felt the one before too, so one miss may be chance.
+    confirmed: BTreeSet<(usize, usize)>,
     groups: Vec<Vec<usize>>,
 }
 
@@ -87,14 +89,19 @@ impl Uplinks {
                 Some(theirs) if theirs < rise / 2 => without.push(index),
                 Some(theirs) if theirs < rise * 3 / 2 => {
                     with.push(index);
-                    if self.felt.insert((tested, index)) && !self.felt.contains(&(index, tested)) {
+                    if !self.felt.insert((tested, index)) {
+                        self.confirmed.insert((tested, index));
+                    } else if !self.felt.contains(&(index, tested)) {
                         link.owed_train = Some(rate);
                     }
                 }
                 _ => {}
             }
         }
-        self.felt.retain(|(from, to)| !(with.contains(from) && without.contains(to)));
+        self.confirmed.retain(|pair| self.felt.contains(pair));
+        self.felt.retain(|pair| {
+            !(with.contains(&pair.0) && without.contains(&pair.1)) || self.confirmed.remove(pair)
+        });
         true
     }
 
