@@ -10,6 +10,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Spreading prefixes without a version number](records.md)
 - [Asking the whole fleet](census.md)
 - [The history](history.md)
+- [Delay in each direction, without synchronised clocks](directions.md)
 
 ## Links
 
@@ -19,6 +20,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Spikes, jitter and slow hosts](steady-cost.md)
 - [Capacity is what is left for us](capacity-left-for-us.md)
 - [Pacing, and bulk TCP in the market](pacing.md)
+- [False capacities on fast links](false-capacities-on-fast-links.md)
 
 ## The daemon
 
@@ -47,6 +49,7 @@ One file for each design decision: the problem, the options with their numbers, 
 
 ## Runs
 
+- [Detours and capacity on real daemons](detours-on-real-daemons.md)
 - [What the core of 1788d2f scores under the new judge](baseline-1788d2f.md)
 - [What 1788d2f scores on real daemons, on an unkind underlay](released-on-real-daemons.md)
 - [The figures of release 1788d2f](figures-of-1788d2f.md)

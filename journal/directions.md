@@ -87,3 +87,6 @@ In the simulator, on the reference network and seeds 7, 8 and 9, with a margin o
 The floor is nearly all the margin. Finer corrections of distance buy little, and keep routes moving. The price of a smaller margin is in the first second of
 the reference `small-peak`: the true shortest path is then overloaded by 23% instead of 3%, where the old margin happened to keep some routes off it. That
 begins between 1/192 and 1/256. The other three networks of that kind lose nothing with either margin.
+
+At full size the margin of 1/384 was tried on four networks of each kind. It gave 0.43 to 0.47 ms on the three quiet ones that were read, and changed p99 at peak by 0.12 ms at most. But the overload at the start of `tidewell-peak`
+lost 13 to 32% more, and `tidewell-faults` up to 28% more. Delay and loss at peak matter most, so the margin stays at 1/128.

@@ -25,6 +25,11 @@ The counts below come from a moving code base, so compare only the two ends of a
 | only the neighbour that made the invitation may be taken, and only if its offer improved | seed 53 |
 | a repair that happens to shorten a path opens no window | with the next table's last row: 34 → 0 on seed 7's first 110 s |
 | a queue that we build beside cross traffic, or that our pace is slowly emptying, stays out of the cost | seeds 7, 50 and 61. It had passed for a tunnel that turned far slower |
+| a queue of ours stays ours for eight times its length | seed 50 again |
+| an invitation in the last 2 s of a window frees no route | seed 53 again. A restart 7 s earlier had lent its window to changes that loss caused |
+| growth excuses one change, and leaves the hold running | seed 33 |
+| a route whose last change was the vector's claims no growth of its own; a quiet tunnel's growth counts from half full | found by reading, and changed no verdict of the first 100 seeds |
+| a sender of under 5% keeps its hold in an overflow that the offers cannot end | seed 59. At 0.5% the seed still failed |
 | the way out is no more blurred than its own jitter | seed 50: a queue on the way back had left 1.3 ms in the cost of an idle 0.2 ms tunnel, for good |
 
 **Tried and undone: an invitation never overrides a running hold.** It looked free, since a route that a failure displaced has no hold. But a few routes near
@@ -47,8 +52,15 @@ It stops at 6.8%, since Locality calls 80% room.
 
 Letting the ingress take small shortcuts past a vector that was refused room (3% and 1 ms, not a third) gained nothing: 4.89 against 4.95 ms.
 
+## Chasing seeds
+
+CI runs seeds 0 to 99, and most rows above came from one of them. Each is a real fault, but any change of timing also swaps one or two failing seeds for others. So those hundred are now
+tuned on, and say little: the rate on fresh seeds is in [performance](../docs/performance.md#random-networks). Three of the hundred are listed as known failures of `no_herding`, and one of Locality.
+
 ## What is left
 
+- A route that has spent its hold on a path that others' moves then overflow waits out its minute, and loses traffic meanwhile. The [independent check](independent-check.md) saw this on real machines.
+  Letting it go would be a flap. A reserve of one change for such routes would need a looser promise.
 - Crowds of flows that are each 5 to 70% of a tunnel. A flow's end shows a quarter of a second late, which is enough to misjudge growth by one flow.
 - A capacity that is *revealed* is a guess. Beside a policer, cross traffic or a shared uplink, it is sometimes revealed twice.
 - Three faults within a minute, each of which overflows a tunnel for a second or two before anyone could have known.

@@ -122,6 +122,19 @@ fn a_full_tunnel_excuses_a_change_only_if_new_flows_have_added_a_twentieth() {
 }
 
 #[test]
+fn a_tunnel_that_is_full_for_an_instant_across_two_bins_excuses_a_change() {
+    let born = |before_ms: u64| {
+        let mut scenario = diamond(json!([]));
+        (scenario.flows[1].rate_bps, scenario.flows[1].start) = (95e6, 35 * S - before_ms * S / 1000);
+        counts(changed_on(&scenario, &[(20, C), (35, D)], |judge| {
+            offer(judge, &[A_TO_C], |_| 10.0);
+            judge.flow_path(1, scenario.flows[1].start, SLOWER, true);
+        }))
+    };
+    assert_eq!([born(30), born(3000)], [(1, 0), (0, 1)]);
+}
+
+#[test]
 fn leaving_a_failed_path_is_excused_however_late_but_returning_to_it_is_not() {
     let after = |fields, changes: &[_]| counts(changed(json!([set(1, "C", "D", fields)]), changes, |_| {}));
     assert_eq!(after(json!({"data_loss": 0.6}), &[(30, D), (40, B)]), (1, 0));
