@@ -288,10 +288,12 @@ fn senders_share_equally_however_many_heavy_flows_they_have() {
 
 #[test]
 fn games_that_fit_pass_other_senders_bulk_even_beyond_their_senders_share() {
-    let bulk = (2..7).flat_map(|ingress| from(ingress, [flow(TCP, 10_000 + u16::from(ingress), 200)]));
-    let (_, mut left) = play(4, &many(UDP, 1..161, 5).chain(bulk).collect::<Vec<_>>());
-    left.retain(|it| it.port < 10_000 && (Time(1_000_000)..Time(3_000_000)).contains(&it.sent));
-    assert_eq!(left.iter().filter(|it| it.waited < Span::millis(10)).count(), 1600);
+    for games in [many(UDP, 1..41, 20), many(UDP, 1..161, 5)] {
+        let bulk = (2..7).flat_map(|ingress| from(ingress, [flow(TCP, 10_000 + u16::from(ingress), 200)]));
+        let (_, mut left) = play(4, &games.chain(bulk).collect::<Vec<_>>());
+        left.retain(|it| it.port < 10_000 && (Time(1_000_000)..Time(3_000_000)).contains(&it.sent));
+        assert_eq!(left.iter().filter(|it| it.waited < Span::millis(10)).count(), 1600);
+    }
 }
 
 #[test]
