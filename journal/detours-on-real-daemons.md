@@ -100,6 +100,9 @@ The run of 171 s lost 519 packets in one burst, before fix 5. That of 166 s is f
 | `slow-relay` (B, and once A) | moved about 4 s after the throttle, and `neap why` names a wait of 20 to 23 ms in the relay |
 | `idle-leaf`, `delay-spikes` (B, and once A) | no flap, and no epoch ended |
 
+The later half-hour runs lost nothing on `shared-uplink`, `cross-traffic` and `ramp`, and 0.014% on `policer`. In the set before them, on C, `cross-traffic` had 3 flaps and no loss, for a reason that was not found.
+Three half hours of `equal-jittery-paths` had 1, 0 and 0 moves.
+
 ## Where the two still differ
 - **`funnel-sessions` has about three times the simulator's p99 at best, and broke promises in every whole run at scale 0.015.** The worst daemon then waited for a core 34 to 83% of the time. At 0.01 it waited 6% and all held, but a packet takes 2.6 ms to send. We did not separate those from routing. The
   flaps that we looked at were a next hop leaving and returning within a second. Over four or six machines, all three runs were invalid for lateness between them.

@@ -97,3 +97,8 @@ On `tidewell-sessions`, in kB/s a node. Hellos alone are 6.7, and the beats that
 - **0.21% of flow-seconds were slow** on `tidewell-sessions`, whatever was changed. The simulator was charging a flow that had ended with the delay of no path.
 
 [The hold](hold-and-excuses.md) has the rest: when a route may change twice in a minute.
+
+## A table that took 5.4 s
+
+On one network of four, `tidewell-churn` broke Safe restart: a restarted node gave up waiting for one neighbour's table after 3 s, and offered transit by the others. The wait is now 6 s, and
+that table arrives after 5.4. Why it is so slow was not found. Elsewhere it takes under a second. The guess is the stream's budget, which falls while a neighbour does not acknowledge, and outlasts the epoch.

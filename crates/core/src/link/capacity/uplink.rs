@@ -99,6 +99,9 @@ impl Uplinks {
             }
         }
         self.confirmed.retain(|pair| self.felt.contains(pair));
+        if self.confirmed.iter().any(|pair| with.contains(&pair.0) && without.contains(&pair.1)) {
+            at(links, tested).owed_train = Some(rate);
+        }
         self.felt.retain(|pair| {
             !(with.contains(&pair.0) && without.contains(&pair.1)) || self.confirmed.remove(pair)
         });
