@@ -102,3 +102,8 @@ On `tidewell-sessions`, in kB/s a node. Hellos alone are 6.7, and the beats that
 
 On one network of four, `tidewell-churn` broke Safe restart: a restarted node gave up waiting for one neighbour's table after 3 s, and offered transit by the others. The wait is now 6 s, and
 that table arrives after 5.4. Why it is so slow was not found. Elsewhere it takes under a second. The guess is the stream's budget, which falls while a neighbour does not acknowledge, and outlasts the epoch.
+
+## A negotiation that span
+
+The reference `herd` ran for ten minutes of processor time and did not end. Claims went round after round, limited only by time, and a refusal from inside the site takes almost none.
+A refusal is meant to teach the planner. One did not, so the planner asked again at once. Rounds of claims are now counted too.

@@ -31,6 +31,8 @@ const CORRECTED_WITHIN: Span = Span::secs(3);
 const OTHER_RELEASES_WITHIN: Span = Span::millis(50);
 /// Rounds of queries before an offer. While traffic is being lost there is only the one beside the survey.
 const MOST_QUERIES: u8 = 3;
+/// Rounds of claims. Time alone would not end them, as a refusal from this node or its site takes next to none.
+const MOST_CLAIMS: u8 = 24;
 /// A flow that finds its detour taken may accept this many times the harm at which the auction cleared.
 const TOLERANCE: f64 = 3.0;
 /// Rates are rounded up on the wire, which must not cost another flow its path.
@@ -45,6 +47,7 @@ enum Stage {
     Offering,
     Claiming {
         until: Time,
+        rounds: u8,
     },
 }
 
@@ -218,11 +221,12 @@ impl Negotiation {
             Stage::Querying(rounds) => {
                 self.query_or_offer(node, cx, route, if timed_out { u8::MAX } else { rounds })
             }
-            Stage::Offering => self.stage = Stage::Claiming { until: node.now + CLAIMS_FOR },
-            Stage::Claiming { until } => {
+            Stage::Offering => self.stage = Stage::Claiming { until: node.now + CLAIMS_FOR, rounds: 0 },
+            Stage::Claiming { until, rounds } => {
+                self.stage = Stage::Claiming { until, rounds: rounds + 1 };
                 // A route that has secured nothing has no grant that could expire.
                 let until = if self.secured.is_empty() { until + ANSWERED_WITHIN } else { until };
-                if node.now >= until || !self.claim(node, cx, route) {
+                if node.now >= until || rounds == MOST_CLAIMS || !self.claim(node, cx, route) {
                     self.finish(node, cx, route);
                     return false;
                 }
