@@ -4,6 +4,7 @@ use std::collections::{BTreeMap, BTreeSet, VecDeque};
 
 use super::Finding;
 use super::history::History;
+use super::model::Model;
 use crate::payload::{TRACER_SLOT, tracer_destination};
 use crate::record::Event;
 
@@ -39,11 +40,13 @@ fn beside_the_way(steps: &[[usize; 2]], source: usize, destination: usize) -> Ve
     left
 }
 
-pub fn loop_freedom(history: &History) -> Finding {
+pub fn loop_freedom(history: &History, model: Option<&Model>) -> Finding {
     let (plan, mut breaches) = (history.plan, vec![]);
     let mut tracers = BTreeMap::<_, Vec<_>>::new();
     for (node, at, event) in history.events() {
         if let Event::Tracer { from, source } = *event {
+            // Slots go by the sender's clock.
+            let at = at - model.and_then(|model| model.last_clock_offset(source, node, at)).unwrap_or(0);
             tracers.entry((at / TRACER_SLOT * TRACER_SLOT, source)).or_default().push([from, node]);
         }
     }

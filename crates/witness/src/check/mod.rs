@@ -13,6 +13,7 @@ use std::fmt;
 use crate::plan::{Fault, Plan};
 use crate::record::Record;
 use history::History;
+use model::Model;
 
 const EXAMPLES: usize = 12;
 
@@ -42,9 +43,10 @@ impl fmt::Display for Finding {
 
 pub fn all(plan: &Plan, faults: &[Fault], records: &[Record]) -> Vec<Finding> {
     let history = History::new(plan, faults, records);
-    let first = [loops::loop_freedom(&history), delivery::safe_restart(&history)];
+    let model = Model::new(&history);
+    let first = [loops::loop_freedom(&history, model.as_ref().ok()), delivery::safe_restart(&history)];
     let last = [delivery::integrity, delivery::order, delivery::secrecy].map(|check| check(&history));
-    first.into_iter().chain(verdicts::of_the_judge(&history)).chain(last).collect()
+    first.into_iter().chain(verdicts::of_the_judge(&history, model)).chain(last).collect()
 }
 
 pub fn exit_code(findings: &[Finding]) -> u8 {

@@ -169,4 +169,10 @@ impl Model {
         let way = self.ways.get(((at - self.zero) / WINDOW) as usize)?[from][to]?;
         Some(way.apparent - way.delay)
     }
+
+    /// The same, from the last window that shows it.
+    pub fn last_clock_offset(&self, from: usize, to: usize, at: Micros) -> Option<Micros> {
+        let windows = self.ways.iter().take(((at - self.zero) / WINDOW) as usize + 1);
+        windows.rev().find_map(|ways| ways[from][to]).map(|way| way.apparent - way.delay)
+    }
 }

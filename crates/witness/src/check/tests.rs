@@ -135,6 +135,20 @@ fn padding_of_a_tracers_size_is_no_revisit_but_a_tracer_that_arrives_after_one_i
 }
 
 #[test]
+fn a_slow_clock_does_not_put_a_tracer_into_the_slot_before() {
+    let step = |from| Event::Tracer { from, source: A };
+    // One tracer goes from `b` to `d`, and the next from `d` to `b`, whose clock is 90 ms slow.
+    let mut run = Run::honest().with(D, 80_500 * MS, step(B)).with(B, 80_880 * MS, step(D));
+    run.records[B].events.iter_mut().for_each(|(at, _)| *at -= 90 * MS);
+    for (_, event) in run.records.iter_mut().flat_map(|record| &mut record.events) {
+        if let Event::Beacon { from: B, sent } = event {
+            *sent -= 90 * MS;
+        }
+    }
+    run.breaks(&[]);
+}
+
+#[test]
 fn early_or_stale_transit_is_caught() {
     let drifted = Run::honest().with(D, 30 * SECOND, Event::Beacon { from: B, sent: 30 * SECOND + 15 * MS });
     drifted.with(D, 40 * SECOND, Event::Resumed { from: B, after: 0 }).breaks(&["safe restart"]);

@@ -4,7 +4,7 @@ use std::collections::HashMap;
 
 use neap_judge::report::Fault;
 use neap_judge::{Delays, Fate, Judge, Mode, Packet, Report, Sample, Setup, Verdict};
-use neap_scenario::{Nanos, to_seconds};
+use neap_scenario::{Error, Nanos, to_seconds};
 
 use super::Finding;
 use super::history::History;
@@ -107,8 +107,8 @@ fn repair(history: &History, model: &Model, report: &Report) -> Finding {
     finding
 }
 
-pub fn of_the_judge(history: &History) -> [Finding; 3] {
-    let model = match Model::new(history) {
+pub fn of_the_judge(history: &History, model: Result<Model, Error>) -> [Finding; 3] {
+    let model = match model {
         Ok(model) => model,
         Err(error) => {
             let notes = vec![format!("the plan and the records make no scenario to judge: {error}")];
