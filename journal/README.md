@@ -54,6 +54,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [What 1788d2f scores on real daemons, on an unkind underlay](released-on-real-daemons.md)
 - [The figures of release 1788d2f](figures-of-1788d2f.md)
 - [Checking the promises on separate machines](separate-machines.md)
+- [An independent check of detours on separate machines](independent-check.md)
 - [Nine hundred daemons on one machine](nine-hundred-daemons.md)
 - [The herd on real daemons](real-herd.md)
 - [The first working version](first-working.md)
