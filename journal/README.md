@@ -49,12 +49,12 @@ One file for each design decision: the problem, the options with their numbers, 
 
 ## Runs
 
+- [An independent check of detours on separate machines](independent-check.md)
 - [Detours and capacity on real daemons](detours-on-real-daemons.md)
 - [What the core of 1788d2f scores under the new judge](baseline-1788d2f.md)
 - [What 1788d2f scores on real daemons, on an unkind underlay](released-on-real-daemons.md)
 - [The figures of release 1788d2f](figures-of-1788d2f.md)
 - [Checking the promises on separate machines](separate-machines.md)
-- [An independent check of detours on separate machines](independent-check.md)
 - [Nine hundred daemons on one machine](nine-hundred-daemons.md)
 - [The herd on real daemons](real-herd.md)
 - [The first working version](first-working.md)

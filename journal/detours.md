@@ -107,3 +107,4 @@ that table arrives after 5.4. Why it is so slow was not found. Elsewhere it take
 
 The reference `herd` ran for ten minutes of processor time and did not end. Claims went round after round, limited only by time, and a refusal from inside the site takes almost none.
 A refusal is meant to teach the planner. One did not, so the planner asked again at once. Rounds of claims are now counted too.
+The likely cause is that rates are rounded up on the wire, by up to 0.4%, so the planner sees room that the owner does not. Reporting that much more load with a refusal changed the herd's loss by a few percent, and was not kept.
