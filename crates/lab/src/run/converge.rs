@@ -50,7 +50,7 @@ pub fn wait(lab: &Lab, daemon: &dyn Daemon, fleet: &mut Fleet) -> Result<bool> {
         let laggard = sweep.iter().enumerate().find_map(|(place, &node)| Some((place, lacks(node)?)));
         // Each sweep starts at the node that ended the last, so waiting costs the daemons almost nothing.
         sweep.rotate_left(laggard.as_ref().map_or(0, |laggard| laggard.0));
-        let (obstacle, in_time) = lab.conference.decide(&laggard, |laggards| {
+        let (obstacle, in_time) = lab.coordinator.decide(&laggard, |laggards| {
             Ok((laggards.into_iter().flatten().next(), clock.now() < started + PATIENCE))
         })?;
         let obstacle = match obstacle {
@@ -68,7 +68,7 @@ pub fn wait(lab: &Lab, daemon: &dyn Daemon, fleet: &mut Fleet) -> Result<bool> {
 fn trial(lab: &Lab, flows: &[FlowIx], receivers: &mut Receivers) -> Result<bool> {
     let clock = &lab.clock;
     lab.trials_lost_by_chance.store(0, Relaxed);
-    let began = lab.conference.decide(&(), |_| Ok(clock.now()))?;
+    let began = lab.coordinator.decide(&(), |_| Ok(clock.now()))?;
     // Slowly enough for all of them to cross the slowest tunnel.
     let gap =
         ((SMALLEST_PROBE as f64 * 4.0 * 8e9 / probing::slowest_bps(&lab.scenario)) as Nanos).max(50_000);
@@ -84,7 +84,7 @@ fn trial(lab: &Lab, flows: &[FlowIx], receivers: &mut Receivers) -> Result<bool>
             &mut scratch,
         );
     }
-    lab.conference.keep_step()?;
+    lab.coordinator.barrier()?;
 
     let network = Network::new(&lab.scenario);
     let longest = (0..lab.scenario.dirs()).map(|dir| network.params(dir).empty_delay(SMALLEST_PROBE)).max();
@@ -93,7 +93,7 @@ fn trial(lab: &Lab, flows: &[FlowIx], receivers: &mut Receivers) -> Result<bool>
     loop {
         receivers.drain(|marker, _| arrived += usize::from(marker.sent >= began));
         let accounted = arrived + lab.trials_lost_by_chance.load(Relaxed);
-        let verdict = lab.conference.decide(&accounted, |counts| {
+        let verdict = lab.coordinator.decide(&accounted, |counts| {
             let passed = counts.iter().sum::<usize>() >= flows.len() - flows.len() / 100;
             Ok((passed || clock.now() >= deadline).then_some(passed))
         })?;

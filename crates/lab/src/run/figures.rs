@@ -16,7 +16,7 @@ const SENDER_MAX_LIMIT_MS: f64 = 350.0;
 /// The judge takes each event to happen at its time.
 const EVENT_MAX_LIMIT_MS: f64 = 500.0;
 /// A tenth of the loss that ends calm. Control packets are lost with the probes, and daemons would notice more.
-const FERRY_LOSS_LIMIT: f64 = 1e-4;
+const TRANSPORT_LOSS_LIMIT: f64 = 1e-4;
 
 /// How late something happened, or how long it took, in nanoseconds.
 #[derive(Clone, Serialize, Deserialize)]
@@ -84,7 +84,7 @@ pub struct PartTally {
     pub shapers: Vec<ShaperTally>,
     pub senders: Vec<Lateness>,
     pub events: Lateness,
-    pub ferry: FerryTally,
+    pub transport: TransportTally,
     pub commands: Vec<CommandOutcome>,
 }
 
@@ -102,12 +102,12 @@ pub struct ShaperTally {
     /// Of each packet that it delivered.
     pub lateness: Lateness,
     /// The packets that it sent to other parts.
-    pub ferried: u64,
+    pub sent_to_parts: u64,
 }
 
 /// What came from other parts.
 #[derive(Default, Serialize, Deserialize)]
-pub struct FerryTally {
+pub struct TransportTally {
     pub received: u64,
     pub datagrams: u64,
     pub crossing: Lateness,
@@ -127,7 +127,7 @@ pub struct Carried {
     delivered_bytes: u64,
     pub extra_probes: u64,
     pub bulk_bytes: u64,
-    /// The longest that a flow under watch was left without a probe.
+    /// The longest that a flow that was hit was left without a probe.
     pub longest_fast_gap: Nanos,
 }
 
@@ -156,12 +156,12 @@ pub struct RunFigures {
     /// When the lab was done with each event, against the scenario's time for it.
     pub event_lateness_ms: Spread,
     pub commands: Vec<CommandOutcome>,
-    pub between_parts: FerryFigures,
+    pub between_parts: TransportFigures,
     pub parts: Vec<PartFigures>,
 }
 
 #[derive(Serialize)]
-pub struct FerryFigures {
+pub struct TransportFigures {
     pub packets: u64,
     pub lost: u64,
     pub datagrams: u64,
@@ -255,18 +255,20 @@ impl ShaperSummary {
     }
 }
 
-impl FerryFigures {
+impl TransportFigures {
     fn new(parts: &[PartTally]) -> Self {
-        let ferries = || parts.iter().map(|part| &part.ferry);
-        let packets: u64 = parts.iter().flat_map(|part| &part.shapers).map(|shaper| shaper.ferried).sum();
+        let transports = || parts.iter().map(|part| &part.transport);
+        let packets: u64 =
+            parts.iter().flat_map(|part| &part.shapers).map(|shaper| shaper.sent_to_parts).sum();
         Self {
             packets,
-            lost: packets.saturating_sub(ferries().map(|ferry| ferry.received).sum()),
-            datagrams: ferries().map(|ferry| ferry.datagrams).sum(),
-            crossing_ms: Lateness::merged(ferries().map(|ferry| &ferry.crossing)),
-            lateness_ms: Lateness::merged(ferries().map(|ferry| &ferry.lateness)),
-            longest_gap_ms: ferries().map(|ferry| ferry.longest_gap).max().unwrap_or(0) as f64 / 1e6,
-            clock_doubt_ms: Lateness::merged(ferries().map(|ferry| &ferry.clock_doubt)),
+            lost: packets.saturating_sub(transports().map(|transport| transport.received).sum()),
+            datagrams: transports().map(|transport| transport.datagrams).sum(),
+            crossing_ms: Lateness::merged(transports().map(|transport| &transport.crossing)),
+            lateness_ms: Lateness::merged(transports().map(|transport| &transport.lateness)),
+            longest_gap_ms: transports().map(|transport| transport.longest_gap).max().unwrap_or(0) as f64
+                / 1e6,
+            clock_doubt_ms: Lateness::merged(transports().map(|transport| &transport.clock_doubt)),
         }
     }
 }
@@ -284,7 +286,7 @@ impl PartFigures {
                 .mean,
             shaper_pps: shaper.pps,
             shaper_lateness_ms: shaper.lateness_ms,
-            drift_ppm: part.ferry.drift_ppm,
+            drift_ppm: part.transport.drift_ppm,
         }
     }
 }
@@ -320,7 +322,7 @@ impl RunFigures {
             ),
             shaper: ShaperSummary::new(&parts, duration),
             event_lateness_ms: Lateness::merged(parts.iter().map(|part| &part.events)),
-            between_parts: FerryFigures::new(&parts),
+            between_parts: TransportFigures::new(&parts),
             parts: parts.iter().map(|part| PartFigures::new(part, duration)).collect(),
             commands: parts.into_iter().flat_map(|part| part.commands).collect(),
         }
@@ -329,10 +331,10 @@ impl RunFigures {
     /// The ways in which the lab itself failed to keep up.
     pub fn shortcomings(&self) -> Vec<String> {
         let (shaper, senders) = (self.shaper.lateness_ms, self.traffic.sender_lateness_ms);
-        let ferry = &self.between_parts;
+        let transport = &self.between_parts;
         let checks = [
-            ("packets between machines", "p99", ferry.lateness_ms.p99, SHAPER_P99_LIMIT_MS),
-            ("packets between machines", "worst", ferry.lateness_ms.max, SHAPER_MAX_LIMIT_MS),
+            ("packets between machines", "p99", transport.lateness_ms.p99, SHAPER_P99_LIMIT_MS),
+            ("packets between machines", "worst", transport.lateness_ms.max, SHAPER_MAX_LIMIT_MS),
             ("shaper", "p99", shaper.p99, SHAPER_P99_LIMIT_MS),
             ("shaper", "worst", shaper.max, SHAPER_MAX_LIMIT_MS),
             ("senders", "p99", senders.p99, SENDER_P99_LIMIT_MS),
@@ -346,16 +348,16 @@ impl RunFigures {
                  use a smaller --scale or a quieter machine"
             )
         };
-        let lossy = ferry.lost as f64 > FERRY_LOSS_LIMIT * ferry.packets as f64
-            || ferry.longest_gap_ms > SHAPER_MAX_LIMIT_MS;
+        let lossy = transport.lost as f64 > TRANSPORT_LOSS_LIMIT * transport.packets as f64
+            || transport.longest_gap_ms > SHAPER_MAX_LIMIT_MS;
         let loss = lossy.then(|| {
             format!(
                 "{} of {} packets were lost between machines, in gaps of up to {:.0} ms; the limits are {}% and \
                  {SHAPER_MAX_LIMIT_MS} ms; use a smaller --scale or a better network",
-                ferry.lost,
-                ferry.packets,
-                ferry.longest_gap_ms,
-                FERRY_LOSS_LIMIT * 100.0
+                transport.lost,
+                transport.packets,
+                transport.longest_gap_ms,
+                TRANSPORT_LOSS_LIMIT * 100.0
             )
         });
         failed.map(reason).chain(loss).collect()
@@ -380,7 +382,7 @@ impl std::fmt::Display for RunFigures {
             shaper.pps, shaper.lateness_ms.p99, traffic.slowest_tunnel_pps
         )?;
         if self.parts.len() > 1 {
-            let FerryFigures { packets, lost, crossing_ms, lateness_ms, .. } = self.between_parts;
+            let TransportFigures { packets, lost, crossing_ms, lateness_ms, .. } = self.between_parts;
             writeln!(
                 f,
                 "{packets} packets went between {} parts: {lost} lost, p99 {:.2} ms on the way and {:.2} ms late",

@@ -2,14 +2,14 @@
 //!
 //! [`hosts`] makes the namespaces and [`fleet`] runs a [`daemon`] in each. The [`shaper`] carries packets
 //! between them, while [`traffic`] and [`bulk`] play the flows. These threads only write [`records`]; the
-//! [`recorder`] turns those into [`findings`], which the [`clerk`] gives to the judge. All but the clerk work on
+//! [`recorder`] turns those into [`findings`], which the [`collector`] gives to the judge. All but that work on
 //! each machine of a run, for its share of the nodes: see [`parts`]. [`play`] gives the order of it all.
 
 mod babeld;
 mod builds;
 mod bulk;
-mod clerk;
 mod clock;
+mod collector;
 mod commands;
 mod converge;
 mod crowding;
@@ -19,6 +19,7 @@ mod findings;
 mod fleet;
 mod hosts;
 mod neapd;
+mod outage_probes;
 mod packet;
 mod parts;
 mod paths;
@@ -34,8 +35,7 @@ mod tables;
 mod traffic;
 mod uplinks;
 mod usage;
-mod usher;
-mod watch;
+mod watchdog;
 mod wiretap;
 
 use std::ffi::OsString;
@@ -55,10 +55,10 @@ use clap::ValueEnum;
 use neap_scenario::{Nanos, NodeIx, Scenario, to_seconds};
 
 use crate::trial::{Common, number_within};
-use parts::conference::Conference;
+use parts::coordinator::Coordinator;
 use parts::division::Division;
-use parts::ferry::Ferry;
-use parts::meeting::{self, Meeting, Terms};
+use parts::rendezvous::{self, Rendezvous, Terms};
+use parts::transport::Transport;
 use sys::sandbox::{self, Side};
 
 /// More probes than this have no chance of being carried, even over one hop, and are refused at once.
@@ -98,7 +98,7 @@ pub struct Args {
     #[arg(long, value_name = "DIR")]
     logs: Option<PathBuf>,
     #[command(flatten)]
-    parts: meeting::Options,
+    parts: rendezvous::Options,
 }
 
 impl Args {
@@ -145,10 +145,10 @@ struct Lab {
     cores: usize,
     /// Only the user's commands need IPv4. It doubles the routes, which all nodes install under one kernel lock.
     with_ipv4: bool,
-    conference: &'static Conference,
+    coordinator: &'static Coordinator,
     division: Division,
     seating: seating::Seating,
-    ferry: Ferry,
+    transport: Transport,
     clock: clock::Clock,
     bulk: bulk::Bulk,
     restarts: restarts::Restarts,
@@ -158,7 +158,7 @@ struct Lab {
     wiretap: Option<wiretap::Wiretap>,
     paths: paths::Paths,
     inbox: records::Inbox,
-    watch: watch::Watch,
+    outage_probes: outage_probes::OutageProbes,
     progress: Mutex<figures::Carried>,
     trials_lost_by_chance: AtomicUsize,
     /// The scenario is over, and only probes still under way remain to be recorded.
@@ -210,8 +210,8 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     let cores = thread::available_parallelism()?.get();
     let probing = probing::Probing::new(&scenario, args.packet_bytes);
     let bulk = bulk::Bulk::new(&scenario)?;
-    let Meeting { me, machines, addresses, welcome, lines, socket } =
-        meeting::meet(&args.parts, args.terms(&scenario, probing.packet_bytes), cores)?;
+    let Rendezvous { me, machines, addresses, welcome, connections, socket } =
+        rendezvous::meet(&args.parts, args.terms(&scenario, probing.packet_bytes), cores)?;
     let all_cores: usize = welcome.cores.iter().sum();
     let (pps, most_pps) = (probing.peak_pps(&scenario), MOST_PPS_PER_CORE * all_cores as f64);
     ensure!(
@@ -225,26 +225,26 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     if let Side::Outside(code) = sandbox::enter()? {
         return Ok(code.into());
     }
-    let conference = Conference::open(me, machines, lines)?;
+    let coordinator = Coordinator::open(me, machines, connections)?;
     let play = || {
         let division = Division::new(&scenario, &probing, &welcome.cores, me)?;
-        // Each thread holds a few files for a moment, and each line two.
-        let spare = 8 * cores + 2 * conference.parts() + 32;
+        // Each thread holds a few files for a moment, and each connection two.
+        let spare = 8 * cores + 2 * coordinator.parts() + 32;
         sandbox::allow_open_files(
             hosts::Hosts::open_files(&scenario, &division) + bulk.open_files() + spare,
         )?;
         if !commands.is_empty() {
             hosts::publish_names(&scenario)?;
         }
-        let watch = watch::Watch::new(&scenario, &probing);
-        let extra_pps = watch.alert_pps(division.share());
+        let outage_probes = outage_probes::OutageProbes::new(&scenario, &probing);
+        let extra_pps = outage_probes.alert_pps(division.share());
         let seating = seating::Seating::new(&scenario, &division, cores, extra_pps, args.seated)?;
         let lab = Lab {
             probing,
             cores,
             with_ipv4: !commands.is_empty(),
-            conference,
-            ferry: Ferry::new(welcome.run, me, addresses, socket),
+            coordinator,
+            transport: Transport::new(welcome.run, me, addresses, socket),
             clock: clock::Clock::new(),
             bulk,
             restarts: restarts::Restarts::new(&scenario),
@@ -255,7 +255,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             wiretap: args.encrypted.then(|| wiretap::Wiretap::new(&scenario)),
             paths: paths::Paths::new(scenario.nodes.len()),
             inbox: records::Inbox::default(),
-            watch,
+            outage_probes,
             progress: Mutex::default(),
             trials_lost_by_chance: AtomicUsize::new(0),
             observed: AtomicBool::new(false),
@@ -265,7 +265,7 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         play::play(Box::leak(Box::new(lab)), Box::leak(daemon), commands, args)
     };
     let report = play();
-    conference.leave(&report);
+    coordinator.leave(&report);
     args.common.conclude(&report?)
 }
 

@@ -11,19 +11,19 @@ use neap_scenario::{MILLISECOND, Nanos, SECOND, from_seconds, to_seconds};
 use nix::time::ClockId;
 use serde::{Deserialize, Serialize};
 
-use super::clerk::Clerk;
+use super::collector::Collector;
 use super::commands::Commands;
 use super::daemon::Daemon;
-use super::figures::{Carried, FerryTally, Lateness, PartTally, RunFigures, ShaperTally};
+use super::figures::{Carried, Lateness, PartTally, RunFigures, ShaperTally, TransportTally};
 use super::findings::Logged;
 use super::fleet::Fleet;
 use super::parts::FIRST;
-use super::parts::ferry::Arrivals;
+use super::parts::transport::Incoming;
 use super::recorder::Recorder;
 use super::shaper::{self, Shaper};
 use super::sys::priority;
 use super::traffic::Clients;
-use super::usher::{self, Seat};
+use super::watchdog::{self, Seat};
 use super::{Args, DaemonName, Lab, converge, join, spawn, tables, tell};
 use crate::trial::Progress;
 
@@ -47,7 +47,7 @@ pub fn play(
     mut commands: Commands,
     args: &Args,
 ) -> Result<Report> {
-    let Lab { scenario, clock, conference, .. } = lab;
+    let Lab { scenario, clock, coordinator, .. } = lab;
     let set_up = clock.own();
     let count = client_threads(lab);
     let clients = (0..count).map(|share| Clients::new(lab, share, |node| node % count == share));
@@ -89,15 +89,16 @@ pub fn play(
 
     fleet.mark_time_zero()?;
     let cpu_at_zero = own_cpu()?;
-    let zero = conference.decide(&(), |_| Ok(clock.now() + NOTICE))?;
+    let zero = coordinator.decide(&(), |_| Ok(clock.now() + NOTICE))?;
     clock.start_scenario(zero);
     let starts = judge.table_checks();
     let clients: Vec<_> = clients.into_iter().map(|each| spawn("clients", move || each.run(zero))).collect();
-    let (clerk, tables) = priority::start_on(&lab.seating.spare, || {
+    let (collector, tables) = priority::start_on(&lab.seating.spare, || {
         spawn("recorder", move || Recorder::new(lab, zero).run());
         let read = |insight| spawn("tables", move || tables::read_at(lab, insight, starts, zero));
-        let clerk = (conference.me == FIRST).then(|| spawn("clerk", move || Clerk::new(lab, judge).run()));
-        (clerk, daemon.insight().map(read))
+        let collector =
+            (coordinator.me == FIRST).then(|| spawn("collector", move || Collector::new(lab, judge).run()));
+        (collector, daemon.insight().map(read))
     })?;
     lab.bulk.start(lab, zero)?;
     clock.sleep_until(zero);
@@ -109,8 +110,8 @@ pub fn play(
     let daemons = fleet.usage();
     tables.map(join).transpose()?;
     lab.observed.store(true, Relaxed);
-    let clerk = clerk.map(join);
-    conference.keep_step()?;
+    let collector = collector.map(join);
+    coordinator.barrier()?;
     fleet.freeze()?;
     lab.finished.store(true, Relaxed);
     let shapers: Vec<_> = shapers.into_iter().map(join).collect::<Result<_>>()?;
@@ -124,7 +125,7 @@ pub fn play(
         shapers,
         senders: senders.into_iter().chain(clients.into_iter().map(join)).collect(),
         events,
-        ferry: join(arrivals)?,
+        transport: join(arrivals)?,
         commands: commands.outcomes(scenario),
     };
     // A failure from here on must not cost the report of a long run.
@@ -132,7 +133,9 @@ pub fn play(
     let chores = [fleet.replay_changes(&mut logged), save_logs(&fleet, args)];
     invalid.extend(chores.into_iter().filter_map(Result::err).map(|error| format!("{error:#}")));
     let results = Results { tally, logged, invalid };
-    share_report(lab, &results, |results| report(lab, clerk.expect("the first part has a clerk"), results))
+    share_report(lab, &results, |results| {
+        report(lab, collector.expect("the first part has a collector"), results)
+    })
 }
 
 type Worker<T> = JoinHandle<Result<T>>;
@@ -140,16 +143,16 @@ type Worker<T> = JoinHandle<Result<T>>;
 type Shaped = (ShaperTally, Lateness);
 
 /// Returns when every part keeps the same time and hears every other.
-fn start_tunnels(lab: &'static Lab) -> Result<(Worker<FerryTally>, Vec<Worker<Shaped>>)> {
+fn start_tunnels(lab: &'static Lab) -> Result<(Worker<TransportTally>, Vec<Worker<Shaped>>)> {
     let seating = &lab.seating;
     let (senders, receivers): (Vec<_>, Vec<_>) = (0..seating.shapers).map(|_| channel()).unzip();
     let seats: &[_] = receivers.iter().map(|_| Seat::default()).collect::<Vec<_>>().leak();
-    lab.conference.keep_step()?;
+    lab.coordinator.barrier()?;
     let arrivals = priority::start_on(&seating.spare, || {
-        seating.is_seated().then(|| spawn("usher", || usher::watch(lab, seats)));
-        spawn("arrivals", move || Arrivals::new(lab, senders).run())
+        seating.is_seated().then(|| spawn("watchdog", || watchdog::run(lab, seats)));
+        spawn("arrivals", move || Incoming::new(lab, senders).run())
     })?;
-    lab.ferry.await_time(lab)?;
+    lab.transport.await_time(lab)?;
     let shapers = receivers.into_iter().enumerate().map(|(share, arrivals)| {
         let shaper = Shaper::new(lab, share, arrivals)?;
         if !seating.is_seated() {
@@ -168,22 +171,22 @@ fn start_tunnels(lab: &'static Lab) -> Result<(Worker<FerryTally>, Vec<Worker<Sh
     });
     let start = || shapers.collect::<Result<_>>();
     let shapers = if seating.apart { priority::set_aside(seating.shapers, start)? } else { start() }?;
-    lab.conference.keep_step()?;
-    lab.ferry.await_others(lab)?;
-    lab.conference.keep_step()?;
+    lab.coordinator.barrier()?;
+    lab.transport.await_others(lab)?;
+    lab.coordinator.barrier()?;
     Ok((arrivals, shapers))
 }
 
-fn report(lab: &Lab, mut clerk: Clerk, results: Vec<Results>) -> Result<Report> {
+fn report(lab: &Lab, mut collector: Collector, results: Vec<Results>) -> Result<Report> {
     let (mut tallies, mut spoiled) = (Vec::new(), Vec::new());
     for Results { tally, logged, invalid } in results {
-        logged.iter().for_each(|(time, logged)| clerk.logged(*time, logged));
+        logged.iter().for_each(|(time, logged)| collector.logged(*time, logged));
         tallies.push(tally);
         spoiled.extend(invalid);
     }
-    let figures = RunFigures::new(lab, clerk.carried, tallies);
+    let figures = RunFigures::new(lab, collector.carried, tallies);
     tell(&figures);
-    let mut report = clerk.judge.finish();
+    let mut report = collector.judge.finish();
     report.invalid.extend(spoiled.into_iter().chain(figures.shortcomings()));
     report.run = Some(serde_json::to_value(figures)?);
     Ok(report)
@@ -195,7 +198,7 @@ fn share_report<S: Serialize + serde::de::DeserializeOwned>(
     share: &S,
     make: impl FnOnce(Vec<S>) -> Result<Report>,
 ) -> Result<Report> {
-    let json = lab.conference.decide(share, |shares| Ok(serde_json::to_string(&make(shares)?)?))?;
+    let json = lab.coordinator.decide(share, |shares| Ok(serde_json::to_string(&make(shares)?)?))?;
     Ok(serde_json::from_str(&json)?)
 }
 
@@ -205,7 +208,7 @@ fn client_threads(lab: &Lab) -> usize {
     if lab.seating.is_seated() {
         return 0;
     }
-    let extra = lab.watch.alert_pps(division.share());
+    let extra = lab.outage_probes.alert_pps(division.share());
     let probes = extra + lab.probing.peak_pps_from(scenario, |node| division.is_here(node));
     ((probes / CLIENT_PPS).ceil() as usize).min(lab.cores / 4).min(division.nodes.len()).max(1)
 }
@@ -242,7 +245,7 @@ fn follow_events(lab: &Lab, fleet: &mut Fleet, zero: Nanos, late: &mut Lateness)
             return Ok(crashes);
         }
         progress.show(|| {
-            if lab.conference.me != FIRST {
+            if lab.coordinator.me != FIRST {
                 return format!("of {:.0} s", to_seconds(scenario.duration));
             }
             let carried = *lab.progress.lock().unwrap();

@@ -1,7 +1,7 @@
 //! Puts this part's records in order of time, and follows each probe until it ends or leaves for another part.
 //!
 //! The judge thus hears of a probe once, from the part in which it ended, and not of each hop. It never hears
-//! of one that was lost between two parts: that is the ferry's loss, and not a daemon's.
+//! of one that was lost between two parts: that is the transport's loss, and not a daemon's.
 
 use std::collections::HashMap;
 use std::sync::atomic::Ordering::Relaxed;
@@ -46,14 +46,14 @@ impl<'a> Recorder<'a> {
 
     pub fn run(mut self) {
         priority::favoured();
-        let Lab { clock, conference, .. } = self.lab;
+        let Lab { clock, coordinator, .. } = self.lab;
         let mut waiting: Vec<Record> = Vec::new();
         while !self.lab.finished.load(Relaxed) {
             let now = clock.now();
             if !self.lab.observed.load(Relaxed) {
                 self.busy_until = self.busy_until.max(now);
             }
-            self.lab.watch.update(clock.time(), &conference.hits());
+            self.lab.outage_probes.update(clock.time(), &coordinator.hits());
             waiting.extend(self.lab.inbox.take().into_iter().flatten());
             waiting.sort_by_key(|record| record.at);
             let settled = now.saturating_sub(SORTING);
@@ -64,7 +64,7 @@ impl<'a> Recorder<'a> {
             if !self.journeys.is_empty() {
                 self.busy_until = self.busy_until.max(settled);
             }
-            conference.submit(Batch {
+            coordinator.submit(Batch {
                 findings: std::mem::take(&mut self.findings),
                 complete_until: self.time(settled),
                 busy_until: self.time(self.busy_until),

@@ -2,7 +2,7 @@
 //!
 //! Waking an idle core costs far more than a packet does, above all in a VM, and so does a timer. So a busy part is
 //! *seated*: each core but one or two has a shaper that never sleeps, and the daemons of its nodes stay on that core. The
-//! shaper has the least priority, so a daemon runs as soon as it is handed a packet. See [`super::usher`].
+//! shaper has the least priority, so a daemon runs as soon as it is handed a packet. See [`super::watchdog`].
 
 use anyhow::{Result, ensure};
 use neap_scenario::{NodeIx, Scenario};

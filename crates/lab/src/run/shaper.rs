@@ -25,7 +25,7 @@ use rand_chacha::ChaCha8Rng;
 use super::figures::ShaperTally;
 use super::findings::Finding;
 use super::packet::{Kind, Marker, TRIAL_FLOW, Trail, classify, classify_opened, unpadded};
-use super::parts::ferry::Departures;
+use super::parts::transport::Outgoing;
 use super::paths::Known;
 use super::records::{Outbox, Seen};
 use super::sys::priority;
@@ -36,7 +36,7 @@ use super::{Lab, crowding};
 pub const TICK: Nanos = 100_000;
 
 /// One direction of a tunnel.
-struct Lane<'a> {
+struct Direction<'a> {
     dir: DirIx,
     from: NodeIx,
     to: NodeIx,
@@ -55,7 +55,7 @@ pub struct InFlight<B = Box<[u8]>> {
     pub bytes: B,
 }
 
-/// What a lane has been offered since the last sample.
+/// What a direction has been offered since the last sample.
 #[derive(Default)]
 struct Load {
     packets: u64,
@@ -65,11 +65,11 @@ struct Load {
 
 pub struct Shaper<'a> {
     lab: &'a Lab,
-    lanes: Vec<Lane<'a>>,
+    directions: Vec<Direction<'a>>,
     readable: Epoll,
-    /// The lanes with packets in flight, by when the first is due.
+    /// The directions with packets in flight, by when the first is due.
     due: BinaryHeap<Reverse<(Nanos, usize)>>,
-    departures: Departures<'a>,
+    outgoing: Outgoing<'a>,
     arrivals: Receiver<(DirIx, InFlight)>,
     network: Network<'a>,
     events_applied: usize,
@@ -90,18 +90,18 @@ impl<'a> Shaper<'a> {
         let scenario = &lab.scenario;
         let network = Network::new(scenario);
         let readable = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
-        let mut lanes = Vec::new();
+        let mut directions = Vec::new();
         for dir in (0..scenario.dirs()).filter(|&dir| lab.seating.shaper_of(scenario.ends(dir).1) == share) {
             let (from, to) = scenario.ends(dir);
             let (entrance, exit) =
                 (lab.hosts.tunnel_end(scenario, from, to), lab.hosts.tunnel_end(scenario, to, from));
             if let Some(entrance) = entrance {
                 let interest = EpollFlags::EPOLLIN | EpollFlags::EPOLLET;
-                readable.add(entrance, EpollEvent::new(interest, lanes.len() as u64))?;
+                readable.add(entrance, EpollEvent::new(interest, directions.len() as u64))?;
             } else if exit.is_none() {
                 continue;
             }
-            lanes.push(Lane {
+            directions.push(Direction {
                 dir,
                 from,
                 to,
@@ -114,15 +114,15 @@ impl<'a> Shaper<'a> {
         }
         Ok(Self {
             lab,
-            lanes,
+            directions,
             readable,
             due: BinaryHeap::new(),
-            departures: Departures::new(lab, share),
+            outgoing: Outgoing::new(lab, share),
             arrivals,
             network,
             events_applied: 0,
             rng: ChaCha8Rng::seed_from_u64(
-                scenario.seed.wrapping_add((lab.conference.me << 16 | share) as u64),
+                scenario.seed.wrapping_add((lab.coordinator.me << 16 | share) as u64),
             ),
             known_paths: Known::default(),
             outbox: Outbox::default(),
@@ -140,7 +140,7 @@ impl<'a> Shaper<'a> {
         self.tally.real_time = priority::real_time();
         nix::sys::prctl::set_timerslack(1)?;
         let clock = &self.lab.clock;
-        let mut ready = vec![EpollEvent::empty(); self.lanes.len().max(1)];
+        let mut ready = vec![EpollEvent::empty(); self.directions.len().max(1)];
         let mut buffer = vec![0; 1 << 16];
         let mut last_poll = clock.now();
         while !self.lab.finished.load(Relaxed) {
@@ -154,17 +154,17 @@ impl<'a> Shaper<'a> {
                 count => count?,
             };
             for event in &ready[..count] {
-                let lane = event.data() as usize;
-                let Some(mut entrance) = self.lanes[lane].entrance else { continue };
+                let direction = event.data() as usize;
+                let Some(mut entrance) = self.directions[direction].entrance else { continue };
                 while let Ok(length) = entrance.read(&mut buffer) {
-                    self.accept(lane, &mut buffer[..length], last_poll);
+                    self.accept(direction, &mut buffer[..length], last_poll);
                 }
             }
             last_poll = tick;
-            self.departures.flush(clock.now());
+            self.outgoing.flush(clock.now());
             while let Ok((dir, packet)) = self.arrivals.try_recv() {
-                if let Some(lane) = self.lane(dir) {
-                    self.hold(lane, packet);
+                if let Some(direction) = self.direction(dir) {
+                    self.hold(direction, packet);
                 }
             }
             self.deliver();
@@ -174,11 +174,11 @@ impl<'a> Shaper<'a> {
             }
             pause(tick);
         }
-        Ok(ShaperTally { ferried: self.departures.sent, ..self.tally })
+        Ok(ShaperTally { sent_to_parts: self.outgoing.sent, ..self.tally })
     }
 
-    fn lane(&self, dir: DirIx) -> Option<usize> {
-        self.lanes.binary_search_by_key(&dir, |lane| lane.dir).ok()
+    fn direction(&self, dir: DirIx) -> Option<usize> {
+        self.directions.binary_search_by_key(&dir, |direction| direction.dir).ok()
     }
 
     fn apply_events(&mut self, now: Nanos, zero: Nanos) {
@@ -193,20 +193,20 @@ impl<'a> Shaper<'a> {
                 _ => continue,
             };
             for dir in [2 * tunnel, 2 * tunnel + 1] {
-                if let Some(lane) = self.lane(dir) {
-                    self.lanes[lane].pipe.set_params(now, *self.network.params(dir));
-                    self.lanes[lane].pipe.set_cut(now, self.network.is_cut(dir));
+                if let Some(direction) = self.direction(dir) {
+                    self.directions[direction].pipe.set_params(now, *self.network.params(dir));
+                    self.directions[direction].pipe.set_cut(now, self.network.is_cut(dir));
                 }
             }
         }
     }
 
     fn accept(&mut self, index: usize, packet: &mut [u8], last_poll: Nanos) {
-        let (lab, lane) = (self.lab, &mut self.lanes[index]);
+        let (lab, direction) = (self.lab, &mut self.directions[index]);
         let now = lab.clock.now();
         let tap = lab.wiretap.as_ref();
         // What the sender had put in the packet ends at `end`.
-        let (kind, end, passes) = match tap.map(|tap| tap.enter(lane.dir, packet, &mut self.scratch)) {
+        let (kind, end, passes) = match tap.map(|tap| tap.enter(direction.dir, packet, &mut self.scratch)) {
             Some(Entered::Opened(datagram)) => {
                 (classify_opened(&packet[datagram.clone()]), datagram.end, true)
             }
@@ -215,24 +215,25 @@ impl<'a> Shaper<'a> {
             Some(Entered::NotWireGuard) | None => (classify(packet), packet.len(), true),
         };
         let class = if let Kind::Control | Kind::Upkeep = kind { Class::Control } else { Class::Data };
-        let waited = lane.pipe.queue_delay(now);
-        let outcome = lane.pipe.try_offer(now, packet.len(), class, &mut self.rng);
+        let waited = direction.pipe.queue_delay(now);
+        let outcome = direction.pipe.try_offer(now, packet.len(), class, &mut self.rng);
         if let (Some(tap), Ok(_)) = (tap, outcome) {
-            tap.crosses(lane.dir, packet);
+            tap.crosses(direction.dir, packet);
         }
 
         if let Some(zero) = lab.clock.zero().filter(|&zero| zero <= now) {
-            lane.load.packets += 1;
-            lane.load.bytes += packet.len() as u64;
-            lane.load.waited += waited;
-            if let Some(uplink) = lane.pipe.params().uplink.filter(|_| !lane.pipe.is_cut()) {
+            direction.load.packets += 1;
+            direction.load.bytes += packet.len() as u64;
+            direction.load.waited += waited;
+            if let Some(uplink) = direction.pipe.params().uplink.filter(|_| !direction.pipe.is_cut()) {
                 lab.uplinks.count(uplink, packet.len());
             }
             if class == Class::Control {
                 self.control_bytes += packet.len() as u64;
-                let watched = lab.restarts.concern(lane.from) || lab.restarts.concern(lane.to);
+                let watched = lab.restarts.concern(direction.from) || lab.restarts.concern(direction.to);
                 if let (true, Kind::Control, Ok(arrives)) = (watched, kind, outcome) {
-                    self.outbox.push(now, Finding::Control { dir: lane.dir as u32, arrives: arrives - zero });
+                    self.outbox
+                        .push(now, Finding::Control { dir: direction.dir as u32, arrives: arrives - zero });
                 }
             }
         }
@@ -240,12 +241,12 @@ impl<'a> Shaper<'a> {
             Kind::Probe(Marker { flow: TRIAL_FLOW, .. }) => {
                 // A queue that only the daemons fill shows that they have not yet settled.
                 let by_chance =
-                    outcome.is_err_and(|why| why != Dropped::QueueFull || lane.pipe.queue_load() > 0.0);
+                    outcome.is_err_and(|why| why != Dropped::QueueFull || direction.pipe.queue_load() > 0.0);
                 lab.trials_lost_by_chance.fetch_add(by_chance.into(), Relaxed);
                 None
             }
             Kind::Probe(marker) => {
-                let failed = lane.pipe.is_cut() || drops_most(lane.pipe.params(), packet.len());
+                let failed = direction.pipe.is_cut() || drops_most(direction.pipe.params(), packet.len());
                 let fate = |why| match why {
                     _ if failed => Fate::Lost,
                     Dropped::QueueFull => Fate::Congested,
@@ -259,10 +260,10 @@ impl<'a> Shaper<'a> {
         };
 
         let (Ok(due), true) = (outcome, passes) else { return };
-        let (lane, unread) = (&self.lanes[index], now.saturating_sub(last_poll));
-        match lane.exit {
+        let (direction, unread) = (&self.directions[index], now.saturating_sub(last_poll));
+        match direction.exit {
             Some(_) => self.hold(index, InFlight { due, unread, bytes: (*packet).into() }),
-            None => self.departures.load(now, lane.dir, InFlight { due, unread, bytes: packet }, trail),
+            None => self.outgoing.load(now, direction.dir, InFlight { due, unread, bytes: packet }, trail),
         }
     }
 
@@ -276,17 +277,17 @@ impl<'a> Shaper<'a> {
         outcome: Result<Nanos, Fate>,
     ) -> Option<Trail> {
         self.note_relaying(now, index, marker.flow as usize);
-        let lane = &self.lanes[index];
+        let direction = &self.directions[index];
         let paths = &self.lab.paths;
         // The judge must know which failed tunnel swallowed it, but it has revisited no node by that.
         let swallowed =
-            outcome == Err(Fate::Lost) && paths.backwards(marker.path).all(|node| node != lane.to);
+            outcome == Err(Fate::Lost) && paths.backwards(marker.path).all(|node| node != direction.to);
         if outcome.is_ok() || swallowed {
-            marker.path = paths.extend(&mut self.known_paths, marker.path, lane.to);
+            marker.path = paths.extend(&mut self.known_paths, marker.path, direction.to);
         }
         let arrives = outcome.map_err(|fate| self.outbox.push(now, Seen::Dropped { marker, fate })).ok()?;
         marker.write(packet);
-        self.outbox.push(now, Seen::Hop { marker, dir: lane.dir as u32, arrives });
+        self.outbox.push(now, Seen::Hop { marker, dir: direction.dir as u32, arrives });
         Some(Trail::of_probe(packet.len()))
     }
 
@@ -295,9 +296,9 @@ impl<'a> Shaper<'a> {
         let lab = self.lab;
         let flow = lab.bulk.flow_of(&lab.scenario, packet)?;
         self.note_relaying(now, index, flow);
-        let (lane, trail) = (&self.lanes[index], Trail::of_segment(packet.len()));
-        let before = trail.read(packet).unwrap_or(lane.from as u32);
-        let path = lab.paths.extend(&mut self.known_paths, before, lane.to);
+        let (direction, trail) = (&self.directions[index], Trail::of_segment(packet.len()));
+        let before = trail.read(packet).unwrap_or(direction.from as u32);
+        let path = lab.paths.extend(&mut self.known_paths, before, direction.to);
         trail.write(packet, path);
         if lab.paths.has_just_circled(path) {
             self.outbox.push(now, Finding::Circled { flow: flow as u32, nodes: lab.paths.nodes(path) });
@@ -306,7 +307,7 @@ impl<'a> Shaper<'a> {
     }
 
     fn note_relaying(&mut self, now: Nanos, index: usize, flow: usize) {
-        let Lane { dir, from, .. } = self.lanes[index];
+        let Direction { dir, from, .. } = self.directions[index];
         if self.lab.restarts.concern(from)
             && self.lab.scenario.flows.get(flow).is_some_and(|f| f.from != from)
         {
@@ -315,7 +316,7 @@ impl<'a> Shaper<'a> {
     }
 
     fn hold(&mut self, index: usize, packet: InFlight) {
-        let in_flight = &mut self.lanes[index].in_flight;
+        let in_flight = &mut self.directions[index].in_flight;
         if in_flight.is_empty() {
             self.due.push(Reverse((packet.due, index)));
         }
@@ -328,9 +329,9 @@ impl<'a> Shaper<'a> {
             && due <= until
         {
             self.due.pop();
-            let lane = &mut self.lanes[index];
-            let Some(mut exit) = lane.exit else { continue };
-            while let Some(mut packet) = lane.in_flight.pop_front_if(|packet| packet.due <= until) {
+            let direction = &mut self.directions[index];
+            let Some(mut exit) = direction.exit else { continue };
+            while let Some(mut packet) = direction.in_flight.pop_front_if(|packet| packet.due <= until) {
                 if self.lab.is_measured(packet.due) {
                     self.tally
                         .lateness
@@ -340,13 +341,13 @@ impl<'a> Shaper<'a> {
                     .lab
                     .wiretap
                     .as_ref()
-                    .is_none_or(|tap| tap.leave(lane.dir, &mut packet.bytes, &mut self.scratch))
+                    .is_none_or(|tap| tap.leave(direction.dir, &mut packet.bytes, &mut self.scratch))
                 {
                     // This fails only if the interface is down, and then the packet is lost as on a real one.
                     let _ = exit.write(&packet.bytes);
                 }
             }
-            if let Some(next) = lane.in_flight.front() {
+            if let Some(next) = direction.in_flight.front() {
                 self.due.push(Reverse((next.due, index)));
             }
         }
@@ -361,13 +362,13 @@ impl<'a> Shaper<'a> {
         if span >= SECOND / 2 {
             self.load_sampled = now;
             let shared = self.lab.uplinks.offered_since(&mut self.uplink_bytes);
-            for lane in self.lanes.iter_mut().filter(|lane| lane.load.packets > 0) {
-                let Load { packets, bytes, waited } = std::mem::take(&mut lane.load);
-                let params = lane.pipe.params();
+            for direction in self.directions.iter_mut().filter(|direction| direction.load.packets > 0) {
+                let Load { packets, bytes, waited } = std::mem::take(&mut direction.load);
+                let params = direction.pipe.params();
                 let queued = params.uplink.map_or(bytes, |uplink| shared[uplink]);
-                let busy_ns = params.sending_ns(queued as usize) + lane.pipe.queue_load() * span as f64;
-                let dir = lane.dir as u32;
-                if !lane.pipe.is_cut() && busy_ns > crowding::FULL * span as f64 {
+                let busy_ns = params.sending_ns(queued as usize) + direction.pipe.queue_load() * span as f64;
+                let dir = direction.dir as u32;
+                if !direction.pipe.is_cut() && busy_ns > crowding::FULL * span as f64 {
                     self.outbox.push(now, Seen::Full { dir });
                 }
                 self.outbox.push(now, Finding::Load { dir, span, bytes, queue_delay: waited / packets });

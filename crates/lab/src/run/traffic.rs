@@ -1,7 +1,7 @@
 //! Sends and receives the flows' UDP probes.
 //!
 //! A steady flow is a train of probes of one size, at even or random times. Extra probes, as small as may be, fill
-//! the gaps while [`super::watch`] asks for them. They show paths and outages, and count for no loss or delay.
+//! the gaps while [`super::outage_probes`] asks for them. They show paths and outages, and count for no loss or delay.
 //! The next regular probe is smaller by what they took, so that the flow's load stays as it was.
 
 use std::cmp::Reverse;
@@ -127,7 +127,7 @@ pub struct Clients<'a> {
 impl<'a> Clients<'a> {
     pub fn new(lab: &'a Lab, share: usize, serves: impl Fn(NodeIx) -> bool) -> Result<Self> {
         let scenario = &lab.scenario;
-        let mut rng = ChaCha8Rng::seed_from_u64(!scenario.seed ^ (lab.conference.me << 16 | share) as u64);
+        let mut rng = ChaCha8Rng::seed_from_u64(!scenario.seed ^ (lab.coordinator.me << 16 | share) as u64);
         let (mut trains, mut due) = (Vec::new(), BinaryHeap::new());
         let served = |node: NodeIx| lab.division.is_here(node) && serves(node);
         for (index, flow) in scenario.flows.iter().enumerate().filter(|(_, flow)| served(flow.from)) {
@@ -213,7 +213,7 @@ impl<'a> Clients<'a> {
             let Train { flow, probes, last_sent, .. } = self.trains[index];
             // Each flow's turns begin at their own moments, or all that one fault hits would send together.
             let turn = |at: Nanos, gap: Nanos| (at + flow as Nanos * STAGGER % gap) / gap;
-            if let Some(gap) = self.lab.watch.wanted_gap(flow, time)
+            if let Some(gap) = self.lab.outage_probes.wanted_gap(flow, time)
                 && gap < probes.gap
                 && turn(last_sent, gap) < turn(zero + time, gap)
                 && self.lab.scenario.flows[flow].runs_at(time)

@@ -1,15 +1,15 @@
 //! A run is made of parts, one on each machine. A run on one machine has one part, and no sockets.
 //!
-//! The parts find each other in the [`meeting`], and each works out the same [`division`] of the nodes. Packets
-//! go straight from part to part by [`ferry`], and so does the [`timing`] of the first part's clock. Results go
-//! to the first part, which judges them, in the [`conference`]. Nothing that a part hears can make it run
+//! The parts find each other at the [`rendezvous`], and each works out the same [`division`] of the nodes. Packets
+//! go straight from part to part by the [`transport`], and so does the [`timing`] of the first part's clock. Results go
+//! to the first part, which judges them, through the [`coordinator`]. Nothing that a part hears can make it run
 //! anything: it plays only the scenario and the commands that it was given itself.
 
-pub mod conference;
+pub mod coordinator;
 pub mod division;
-pub mod ferry;
-pub mod meeting;
+pub mod rendezvous;
 mod timing;
+pub mod transport;
 
 /// A part's place in the list of machines, from 0.
 pub type PartIx = usize;

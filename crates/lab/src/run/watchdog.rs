@@ -14,7 +14,7 @@ use super::sys::priority;
 
 /// A shaper is overdue after this long.
 const PATIENCE: Nanos = 100_000;
-/// The usher looks this often.
+/// The watchdog looks this often.
 const ROUND: Nanos = 250_000;
 
 /// One shaper's. It has a cache line to itself.
@@ -39,7 +39,7 @@ impl Seat {
     }
 }
 
-pub fn watch(lab: &Lab, seats: &[Seat]) {
+pub fn run(lab: &Lab, seats: &[Seat]) {
     priority::real_time();
     while !lab.finished.load(Relaxed) {
         let now = lab.clock.now();

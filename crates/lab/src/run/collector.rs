@@ -8,17 +8,17 @@ use neap_scenario::{FlowKind, MILLISECOND, Nanos, NodeIx};
 use super::Lab;
 use super::figures::Carried;
 use super::findings::{Finding, Logged, Outcome, Table};
+use super::outage_probes::HitTracker;
 use super::sys::priority;
-use super::watch::Watcher;
 
 /// A probe that takes longer than this beyond its time to reach another part has made the run invalid anyway.
 const LONGEST_CROSSING: Nanos = 200 * MILLISECOND;
 
-pub struct Clerk<'a> {
+pub struct Collector<'a> {
     lab: &'a Lab,
     pub judge: Judge<'a>,
     pub carried: Carried,
-    watcher: Watcher<'a>,
+    tracker: HitTracker<'a>,
     /// Probes under way that have already been counted as lost. Only their paths still matter.
     stragglers: HashSet<(u32, Nanos)>,
     /// By time: how many parts have sent their tables, and those tables by node.
@@ -26,13 +26,13 @@ pub struct Clerk<'a> {
     nodes: Vec<NodeIx>,
 }
 
-impl<'a> Clerk<'a> {
+impl<'a> Collector<'a> {
     pub fn new(lab: &'a Lab, judge: Judge<'a>) -> Self {
         Self {
             lab,
             judge,
             carried: Carried::default(),
-            watcher: Watcher::new(&lab.scenario),
+            tracker: HitTracker::new(&lab.scenario),
             stragglers: HashSet::new(),
             tables: BTreeMap::new(),
             nodes: Vec::new(),
@@ -42,12 +42,12 @@ impl<'a> Clerk<'a> {
     /// Returns when the scenario is over and the fate of every probe is known.
     pub fn run(mut self) -> Self {
         priority::favoured();
-        let conference = self.lab.conference;
+        let coordinator = self.lab.coordinator;
         let mut waiting = Vec::new();
-        let mut complete_until = vec![0; conference.parts()];
+        let mut complete_until = vec![0; coordinator.parts()];
         let mut busy_until = self.lab.scenario.duration;
         loop {
-            for (part, batch) in conference.findings() {
+            for (part, batch) in coordinator.findings() {
                 waiting.extend(batch.findings);
                 complete_until[part] = batch.complete_until;
                 busy_until = busy_until.max(batch.busy_until);
@@ -57,10 +57,10 @@ impl<'a> Clerk<'a> {
             for (time, finding) in waiting.drain(..waiting.partition_point(|finding| finding.0 < complete)) {
                 self.take(time, finding);
             }
-            if let Some(hits) = self.watcher.news(self.lab.clock.time()) {
+            if let Some(hits) = self.tracker.news(self.lab.clock.time()) {
                 self.carried.longest_fast_gap =
-                    self.carried.longest_fast_gap.max(self.lab.watch.longest_gap(&hits));
-                conference.publish(hits);
+                    self.carried.longest_fast_gap.max(self.lab.outage_probes.longest_gap(&hits));
+                coordinator.publish(hits);
             }
             *self.lab.progress.lock().unwrap() = self.carried;
             if complete > busy_until + LONGEST_CROSSING {
@@ -97,7 +97,7 @@ impl<'a> Clerk<'a> {
                 tables.resize(self.lab.scenario.nodes.len(), Vec::new());
                 share.into_iter().for_each(|(node, table)| tables[node] = table);
                 *parts += 1;
-                if *parts == self.lab.conference.parts() {
+                if *parts == self.lab.coordinator.parts() {
                     self.judge.check_tables(time, |node, dest| tables[node].get(dest).copied().flatten());
                     self.tables.remove(&time);
                 }
@@ -117,8 +117,8 @@ impl<'a> Clerk<'a> {
         }
 
         match fate {
-            Fate::Delivered => self.watcher.delivered(flow, nodes),
-            Fate::Lost => self.watcher.lost(flow, self.lab.clock.time()),
+            Fate::Delivered => self.tracker.delivered(flow, nodes),
+            Fate::Lost => self.tracker.lost(flow, self.lab.clock.time()),
             Fate::Random | Fate::Congested | Fate::Crowded => {}
         }
         let about = &self.lab.scenario.flows[flow];

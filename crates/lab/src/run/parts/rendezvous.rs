@@ -21,7 +21,7 @@ const RETRY: Duration = Duration::from_millis(20);
 const COURTESY: Duration = Duration::from_secs(2);
 const SOCKET_BUFFER: usize = 32 << 20;
 /// A greeting or a welcome is far shorter.
-const LONGEST_WORD: u32 = 1 << 20;
+const LONGEST_MESSAGE: u32 = 1 << 20;
 
 #[derive(clap::Args)]
 #[group(skip)]
@@ -55,37 +55,43 @@ pub struct Welcome {
     pub run: u64,
 }
 
-pub struct Meeting {
+pub struct Rendezvous {
     pub me: PartIx,
     pub machines: Vec<String>,
     pub addresses: Vec<SocketAddr>,
     pub welcome: Welcome,
-    /// The first part has a line to each of the others, and they have one to it.
-    pub lines: Vec<(PartIx, TcpStream)>,
+    /// The first part has a connection to each of the others, and they have one to it.
+    pub connections: Vec<(PartIx, TcpStream)>,
     pub socket: Option<UdpSocket>,
 }
 
 /// Returns when every part has come, and agrees.
-pub fn meet(options: &Options, mut terms: Terms, cores: usize) -> Result<Meeting> {
+pub fn meet(options: &Options, mut terms: Terms, cores: usize) -> Result<Rendezvous> {
     let machines = options.machines.clone();
     let run = SystemTime::UNIX_EPOCH.elapsed()?.as_nanos() as u64;
     let welcome = Welcome { cores: vec![cores], run };
-    let mut meeting =
-        Meeting { me: FIRST, machines, addresses: Vec::new(), welcome, lines: Vec::new(), socket: None };
-    let Some(part) = options.part else { return Ok(meeting) };
-    let count = meeting.machines.len();
+    let mut rendezvous = Rendezvous {
+        me: FIRST,
+        machines,
+        addresses: Vec::new(),
+        welcome,
+        connections: Vec::new(),
+        socket: None,
+    };
+    let Some(part) = options.part else { return Ok(rendezvous) };
+    let count = rendezvous.machines.len();
     ensure!((1..=count).contains(&part), "--part: use a place in --machines, from 1 to {count}");
-    meeting.me = part - 1;
-    for machine in &meeting.machines {
+    rendezvous.me = part - 1;
+    for machine in &rendezvous.machines {
         let address = machine.to_socket_addrs().map(|mut found| found.next());
         let advice = || format!("--machines: cannot find {machine:?}; write each machine as HOST:PORT");
         let address = address.with_context(advice)?.with_context(advice)?;
-        ensure!(!meeting.addresses.contains(&address), "--machines: {address} is listed twice");
-        meeting.addresses.push(address);
+        ensure!(!rendezvous.addresses.contains(&address), "--machines: {address} is listed twice");
+        rendezvous.addresses.push(address);
     }
-    let mut own = meeting.addresses[meeting.me];
+    let mut own = rendezvous.addresses[rendezvous.me];
     // Many a machine knows its own name as a loopback address, at which no other could reach it.
-    let elsewhere = meeting.addresses.iter().find(|address| !address.ip().is_loopback());
+    let elsewhere = rendezvous.addresses.iter().find(|address| !address.ip().is_loopback());
     if let Some(other) = elsewhere.filter(|_| own.ip().is_loopback()) {
         own.set_ip(if other.is_ipv4() { Ipv4Addr::UNSPECIFIED.into() } else { Ipv6Addr::UNSPECIFIED.into() });
     }
@@ -97,33 +103,33 @@ pub fn meet(options: &Options, mut terms: Terms, cores: usize) -> Result<Meeting
         .or_else(|_| setsockopt(&socket, sockopt::RcvBuf, &SOCKET_BUFFER))?;
     setsockopt(&socket, sockopt::SndBufForce, &SOCKET_BUFFER)
         .or_else(|_| setsockopt(&socket, sockopt::SndBuf, &SOCKET_BUFFER))?;
-    meeting.socket = Some(socket);
+    rendezvous.socket = Some(socket);
 
     terms.insert(0, ("the number of --machines".into(), count.to_string()));
     let wait = Duration::from_secs_f64(options.wait);
     tell(format!("part {part} of {count}: waiting for the others"));
-    if meeting.me == FIRST {
-        meeting.host(&TcpListener::bind(own).with_context(unusable)?, &terms, wait)?;
+    if rendezvous.me == FIRST {
+        rendezvous.host(&TcpListener::bind(own).with_context(unusable)?, &terms, wait)?;
     } else {
-        meeting.call(&Greeting { terms, part: meeting.me, cores }, wait)?;
+        rendezvous.call(&Greeting { terms, part: rendezvous.me, cores }, wait)?;
     }
-    Ok(meeting)
+    Ok(rendezvous)
 }
 
-impl Meeting {
+impl Rendezvous {
     fn host(&mut self, listener: &TcpListener, terms: &Terms, wait: Duration) -> Result<()> {
         listener.set_nonblocking(true)?;
         self.welcome.cores.resize(self.machines.len(), 0);
         let mut deadline = Instant::now() + wait;
         let mut complaint = None;
-        while self.lines.len() + 1 < self.machines.len() && Instant::now() < deadline {
-            let Ok((mut line, _)) = listener.accept() else {
+        while self.connections.len() + 1 < self.machines.len() && Instant::now() < deadline {
+            let Ok((mut connection, _)) = listener.accept() else {
                 sleep(RETRY);
                 continue;
             };
-            line.set_read_timeout(Some(COURTESY))?;
+            connection.set_read_timeout(Some(COURTESY))?;
             // Whatever else finds the port is no part.
-            let Ok(greeting) = receive::<Greeting>(&mut line, LONGEST_WORD) else { continue };
+            let Ok(greeting) = receive::<Greeting>(&mut connection, LONGEST_MESSAGE) else { continue };
             match self.objection(terms, &greeting) {
                 None => self.welcome.cores[greeting.part] = greeting.cores,
                 Some(objection) => {
@@ -131,7 +137,7 @@ impl Meeting {
                     deadline = deadline.min(Instant::now() + COURTESY);
                 }
             }
-            self.lines.push((greeting.part, line));
+            self.connections.push((greeting.part, connection));
         }
         let absent = (0..self.machines.len()).filter(|&part| self.welcome.cores[part] == 0);
         let absent = absent.map(|part| name(&self.machines, part)).collect::<Vec<_>>().join(", ");
@@ -140,9 +146,9 @@ impl Meeting {
             None if absent.is_empty() => Ok(self.welcome.clone()),
             None => Err(format!("{absent} did not come within {wait:?}; start every part, or raise --wait")),
         };
-        for (_, line) in &mut self.lines {
-            // The conference will notice a part that has gone since.
-            _ = send(line, &answer);
+        for (_, connection) in &mut self.connections {
+            // The coordinator will notice a part that has gone since.
+            _ = send(connection, &answer);
         }
         answer.map(drop).map_err(anyhow::Error::msg)
     }
@@ -161,9 +167,9 @@ impl Meeting {
 
     fn call(&mut self, greeting: &Greeting, wait: Duration) -> Result<()> {
         let (first, deadline) = (name(&self.machines, FIRST), Instant::now() + wait);
-        let mut line = loop {
+        let mut connection = loop {
             match TcpStream::connect_timeout(&self.addresses[FIRST], COURTESY) {
-                Ok(line) => break line,
+                Ok(connection) => break connection,
                 Err(error) => ensure!(
                     Instant::now() < deadline,
                     "{first} did not come within {wait:?} ({error}); start every part, or raise --wait"
@@ -171,28 +177,28 @@ impl Meeting {
             }
             sleep(RETRY);
         };
-        line.set_read_timeout(Some(wait + 2 * COURTESY))?;
-        let answer: Result<Welcome, String> = send(&mut line, greeting)
-            .and_then(|()| receive(&mut line, LONGEST_WORD))
+        connection.set_read_timeout(Some(wait + 2 * COURTESY))?;
+        let answer: Result<Welcome, String> = send(&mut connection, greeting)
+            .and_then(|()| receive(&mut connection, LONGEST_MESSAGE))
             .with_context(|| format!("{first} did not say whether all parts have come"))?;
         self.welcome = answer.map_err(|complaint| anyhow!(complaint))?;
-        self.lines.push((FIRST, line));
+        self.connections.push((FIRST, connection));
         Ok(())
     }
 }
 
 /// Writes a message, behind its length.
-pub fn send(line: &mut TcpStream, message: &impl Serialize) -> io::Result<()> {
+pub fn send(connection: &mut TcpStream, message: &impl Serialize) -> io::Result<()> {
     let mut bytes = postcard::to_extend(message, vec![0; 4]).map_err(io::Error::other)?;
     let length = u32::try_from(bytes.len() - 4).map_err(io::Error::other)?;
     bytes[..4].copy_from_slice(&length.to_be_bytes());
-    line.write_all(&bytes)
+    connection.write_all(&bytes)
 }
 
 /// Reads a message of at most `longest` bytes.
-pub fn receive<T: DeserializeOwned>(line: &mut TcpStream, longest: u32) -> io::Result<T> {
+pub fn receive<T: DeserializeOwned>(connection: &mut TcpStream, longest: u32) -> io::Result<T> {
     let (mut length, mut bytes) = ([0; 4], Vec::new());
-    line.read_exact(&mut length)?;
-    line.take(u32::from_be_bytes(length).min(longest).into()).read_to_end(&mut bytes)?;
+    connection.read_exact(&mut length)?;
+    connection.take(u32::from_be_bytes(length).min(longest).into()).read_to_end(&mut bytes)?;
     postcard::from_bytes(&bytes).map_err(io::Error::other)
 }

@@ -19,7 +19,7 @@ use socket2::SockRef;
 use super::timing::Follower;
 use super::{FIRST, PartIx};
 use crate::run::Lab;
-use crate::run::figures::FerryTally;
+use crate::run::figures::TransportTally;
 use crate::run::packet::{Marker, Trail};
 use crate::run::paths::{Known, Nodes};
 use crate::run::records::{Outbox, Seen};
@@ -33,12 +33,12 @@ const WAITING_SHARE: u64 = 8;
 /// and no longer than this.
 const LONGEST_WAIT: Nanos = 4 * MILLISECOND;
 /// An empty datagram goes this often, so that the length of any gap is known.
-const BEAT: Nanos = 25 * MILLISECOND;
+const HEARTBEAT: Nanos = 25 * MILLISECOND;
 const ASKING: Duration = Duration::from_millis(10);
 const PATIENCE: Duration = Duration::from_secs(10);
 
 #[derive(Serialize, Deserialize)]
-struct Head {
+struct Header {
     run: u64,
     from: PartIx,
     to: PartIx,
@@ -47,8 +47,8 @@ struct Head {
 
 #[derive(Serialize, Deserialize)]
 enum Subject {
-    /// Parcels follow. Each shaper numbers its own datagrams to each part.
-    Parcels {
+    /// Packets follow. Each shaper numbers its own datagrams to each part.
+    Packets {
         shaper: usize,
         number: u64,
         begun: Nanos,
@@ -64,7 +64,7 @@ enum Subject {
 
 /// Comes before each packet.
 #[derive(Serialize, Deserialize)]
-struct Parcel {
+struct Envelope {
     dir: DirIx,
     due: Nanos,
     unread: Nanos,
@@ -73,17 +73,17 @@ struct Parcel {
     path: Option<(Trail, Nodes)>,
 }
 
-pub struct Ferry {
+pub struct Transport {
     run: u64,
     me: PartIx,
     addresses: Vec<SocketAddr>,
     socket: Option<UdpSocket>,
     keeps_time: AtomicBool,
-    /// When the last datagram of parcels that came from each part was begun.
+    /// When the last datagram of packets that came from each part was begun.
     heard: Vec<AtomicU64>,
 }
 
-impl Ferry {
+impl Transport {
     pub fn new(run: u64, me: PartIx, addresses: Vec<SocketAddr>, socket: Option<UdpSocket>) -> Self {
         let heard = addresses.iter().map(|_| AtomicU64::new(0)).collect();
         Self { run, me, addresses, socket, keeps_time: AtomicBool::new(me == FIRST), heard }
@@ -94,7 +94,7 @@ impl Ferry {
     }
 
     fn begin(&self, to: PartIx, subject: Subject, datagram: &mut Vec<u8>) {
-        append(&Head { run: self.run, from: self.me, to, subject }, datagram);
+        append(&Header { run: self.run, from: self.me, to, subject }, datagram);
     }
 
     fn send(&self, datagram: &[u8], to: SocketAddr) {
@@ -125,7 +125,7 @@ fn await_part(lab: &Lab, unheard: impl Fn() -> Option<PartIx>) -> Result<()> {
     let began = std::time::Instant::now();
     while let Some(part) = unheard() {
         if began.elapsed() > PATIENCE {
-            let name = lab.conference.name(part);
+            let name = lab.coordinator.name(part);
             bail!("no UDP comes from {name}; open the ports, and list the machines in one order everywhere");
         }
         std::thread::sleep(ASKING);
@@ -138,29 +138,29 @@ fn append(value: &impl Serialize, datagram: &mut Vec<u8>) {
 }
 
 /// One shaper's datagrams that are being filled.
-pub struct Departures<'a> {
+pub struct Outgoing<'a> {
     lab: &'a Lab,
     shaper: usize,
     /// Those that this shaper sends to.
     parts: Vec<PartIx>,
     /// By part.
-    holds: Vec<Hold>,
+    pending: Vec<Pending>,
     /// The packets that were due during the scenario.
     pub sent: u64,
 }
 
 #[derive(Default)]
-struct Hold {
+struct Pending {
     datagram: Vec<u8>,
     number: u64,
     leaves: Nanos,
 }
 
-impl<'a> Departures<'a> {
+impl<'a> Outgoing<'a> {
     pub fn new(lab: &'a Lab, shaper: usize) -> Self {
-        let parts = lab.ferry.others().filter(|&part| lab.seating.shaper_to(part) == shaper).collect();
-        let holds = lab.ferry.addresses.iter().map(|_| Hold::default()).collect();
-        Self { lab, shaper, parts, holds, sent: 0 }
+        let parts = lab.transport.others().filter(|&part| lab.seating.shaper_to(part) == shaper).collect();
+        let pending = lab.transport.addresses.iter().map(|_| Pending::default()).collect();
+        Self { lab, shaper, parts, pending, sent: 0 }
     }
 
     /// Takes a packet that has entered `dir`, which leads to another part.
@@ -168,11 +168,12 @@ impl<'a> Departures<'a> {
         let InFlight { due, unread, bytes } = flight;
         let part = self.lab.division.part_of(self.lab.scenario.ends(dir).1);
         let path = trail.and_then(|trail| Some((trail, self.lab.paths.nodes(trail.read(bytes)?))));
-        let hold = self.hold(part, now);
-        append(&Parcel { dir, due, unread, length: bytes.len(), path }, &mut hold.datagram);
-        hold.datagram.extend_from_slice(bytes);
-        hold.leaves = hold.leaves.min(now + (due.saturating_sub(now) / WAITING_SHARE).min(LONGEST_WAIT));
-        if hold.datagram.len() >= FULL {
+        let pending = self.pending(part, now);
+        append(&Envelope { dir, due, unread, length: bytes.len(), path }, &mut pending.datagram);
+        pending.datagram.extend_from_slice(bytes);
+        pending.leaves =
+            pending.leaves.min(now + (due.saturating_sub(now) / WAITING_SHARE).min(LONGEST_WAIT));
+        if pending.datagram.len() >= FULL {
             self.send(part, now);
         }
         self.sent += u64::from(self.lab.is_measured(due));
@@ -182,33 +183,33 @@ impl<'a> Departures<'a> {
     pub fn flush(&mut self, now: Nanos) {
         for index in 0..self.parts.len() {
             let part = self.parts[index];
-            if self.holds[part].leaves <= now {
+            if self.pending[part].leaves <= now {
                 self.send(part, now);
             }
         }
     }
 
-    fn hold(&mut self, part: PartIx, now: Nanos) -> &mut Hold {
-        let hold = &mut self.holds[part];
-        if hold.datagram.is_empty() {
-            hold.number += 1;
-            let subject = Subject::Parcels { shaper: self.shaper, number: hold.number, begun: now };
-            self.lab.ferry.begin(part, subject, &mut hold.datagram);
+    fn pending(&mut self, part: PartIx, now: Nanos) -> &mut Pending {
+        let pending = &mut self.pending[part];
+        if pending.datagram.is_empty() {
+            pending.number += 1;
+            let subject = Subject::Packets { shaper: self.shaper, number: pending.number, begun: now };
+            self.lab.transport.begin(part, subject, &mut pending.datagram);
         }
-        hold
+        pending
     }
 
     fn send(&mut self, part: PartIx, now: Nanos) {
-        let ferry = &self.lab.ferry;
-        let hold = self.hold(part, now);
-        ferry.send(&hold.datagram, ferry.addresses[part]);
-        hold.datagram.clear();
-        hold.leaves = now + BEAT;
+        let transport = &self.lab.transport;
+        let pending = self.pending(part, now);
+        transport.send(&pending.datagram, transport.addresses[part]);
+        pending.datagram.clear();
+        pending.leaves = now + HEARTBEAT;
     }
 }
 
 /// Reads the socket, and hands each packet to the shaper that will deliver it.
-pub struct Arrivals<'a> {
+pub struct Incoming<'a> {
     lab: &'a Lab,
     shapers: Vec<Sender<(DirIx, InFlight)>>,
     /// For each shaper of each other part, the number of its last datagram, and when that was begun.
@@ -216,10 +217,10 @@ pub struct Arrivals<'a> {
     follower: Follower,
     known_paths: Known,
     outbox: Outbox,
-    tally: FerryTally,
+    tally: TransportTally,
 }
 
-impl<'a> Arrivals<'a> {
+impl<'a> Incoming<'a> {
     pub fn new(lab: &'a Lab, shapers: Vec<Sender<(DirIx, InFlight)>>) -> Self {
         Self {
             lab,
@@ -228,21 +229,21 @@ impl<'a> Arrivals<'a> {
             follower: Follower::default(),
             known_paths: Known::default(),
             outbox: Outbox::default(),
-            tally: FerryTally::default(),
+            tally: TransportTally::default(),
         }
     }
 
-    pub fn run(mut self) -> Result<FerryTally> {
-        let Lab { ferry, clock, .. } = self.lab;
-        let Some(socket) = &ferry.socket else { return Ok(self.tally) };
+    pub fn run(mut self) -> Result<TransportTally> {
+        let Lab { transport, clock, .. } = self.lab;
+        let Some(socket) = &transport.socket else { return Ok(self.tally) };
         priority::real_time();
         socket.set_read_timeout(Some(ASKING))?;
         let mut buffer = vec![0; 1 << 16];
         let mut next_question = 0;
         while !self.lab.finished.load(Relaxed) {
-            if ferry.me != FIRST && clock.own() >= next_question {
+            if transport.me != FIRST && clock.own() >= next_question {
                 let asked = clock.own();
-                ferry.say(FIRST, ferry.addresses[FIRST], Subject::Question { asked });
+                transport.say(FIRST, transport.addresses[FIRST], Subject::Question { asked });
                 next_question = asked + ASKING.as_nanos() as Nanos;
             }
             if let Ok((length, source)) = socket.recv_from(&mut buffer) {
@@ -250,8 +251,8 @@ impl<'a> Arrivals<'a> {
             }
             self.outbox.flush(clock.now(), &self.lab.inbox);
         }
-        for part in ferry.others() {
-            self.note_gap(ferry.heard[part].load(Relaxed), Nanos::MAX);
+        for part in transport.others() {
+            self.note_gap(transport.heard[part].load(Relaxed), Nanos::MAX);
         }
         self.tally.drift_ppm = self.follower.drift * 1e6;
         Ok(self.tally)
@@ -259,21 +260,21 @@ impl<'a> Arrivals<'a> {
 
     /// Ignores whatever is not meant for this part of this run.
     fn take(&mut self, datagram: &[u8], source: SocketAddr) -> Option<()> {
-        let Lab { ferry, clock, .. } = self.lab;
-        let (Head { run, from, to, subject }, mut rest) = postcard::take_from_bytes(datagram).ok()?;
-        let heard = ferry.heard.get(from).filter(|_| (run, to) == (ferry.run, ferry.me))?;
+        let Lab { transport, clock, .. } = self.lab;
+        let (Header { run, from, to, subject }, mut rest) = postcard::take_from_bytes(datagram).ok()?;
+        let heard = transport.heard.get(from).filter(|_| (run, to) == (transport.run, transport.me))?;
         let now = clock.now();
         match subject {
-            Subject::Question { asked } => ferry.say(from, source, Subject::Answer { asked, time: now }),
+            Subject::Question { asked } => transport.say(from, source, Subject::Answer { asked, time: now }),
             Subject::Answer { asked, time } => {
                 let own = clock.own();
                 clock.steer(self.follower.answered(asked, time, own));
-                ferry.keeps_time.store(self.follower.is_settled(), Relaxed);
+                transport.keeps_time.store(self.follower.is_settled(), Relaxed);
                 if let Some(doubt) = self.follower.doubt(own).filter(|_| self.lab.is_measured(now)) {
                     self.tally.clock_doubt.record(doubt);
                 }
             }
-            Subject::Parcels { shaper, number, begun } => {
+            Subject::Packets { shaper, number, begun } => {
                 heard.fetch_max(begun.max(1), Relaxed);
                 let stream = self.streams.entry((from, shaper)).or_insert((0, begun));
                 // A tunnel neither repeats nor reorders, so a datagram that was overtaken is lost.
@@ -283,10 +284,10 @@ impl<'a> Arrivals<'a> {
                     self.note_gap(since, begun);
                 }
                 while !rest.is_empty() {
-                    let (parcel, after) = postcard::take_from_bytes::<Parcel>(rest).ok()?;
-                    let (packet, after) = after.split_at_checked(parcel.length)?;
+                    let (envelope, after) = postcard::take_from_bytes::<Envelope>(rest).ok()?;
+                    let (packet, after) = after.split_at_checked(envelope.length)?;
                     rest = after;
-                    self.land(parcel, packet.into(), now)?;
+                    self.land(envelope, packet.into(), now)?;
                 }
                 if self.lab.is_measured(begun) {
                     self.tally.datagrams += 1;
@@ -305,8 +306,8 @@ impl<'a> Arrivals<'a> {
         }
     }
 
-    fn land(&mut self, parcel: Parcel, mut bytes: Box<[u8]>, now: Nanos) -> Option<()> {
-        let (lab, Parcel { dir, due, unread, path, .. }) = (self.lab, parcel);
+    fn land(&mut self, envelope: Envelope, mut bytes: Box<[u8]>, now: Nanos) -> Option<()> {
+        let (lab, Envelope { dir, due, unread, path, .. }) = (self.lab, envelope);
         let to = (dir < lab.scenario.dirs()).then(|| lab.scenario.ends(dir).1)?;
         if let Some((trail, nodes)) = path {
             trail.read(&bytes)?;

@@ -37,18 +37,18 @@ const LARGEST_PACKET: usize = 1500;
 /// Flows that a fault has hit, or is about to.
 #[derive(Clone, Serialize, Deserialize)]
 pub struct Hits {
-    /// Each flow, and when it needs watching.
+    /// Each flow, and when it needs fast probes.
     flows: BTreeMap<FlowIx, Range<Nanos>>,
-    /// How many are under watch in all.
-    watched: u64,
+    /// How many get fast probes in all.
+    fast_flows: u64,
 }
 
 /// What the senders read.
-pub struct Watch {
+pub struct OutageProbes {
     events: Vec<Nanos>,
     fast_from: Vec<AtomicU64>,
     fast_until: Vec<AtomicU64>,
-    watched: AtomicU64,
+    fast_flows: AtomicU64,
     /// By flow: the extra probes a second that its regular ones can pay for.
     paid_pps: Vec<f64>,
     /// How many run together at the most.
@@ -59,7 +59,7 @@ pub struct Watch {
     alert_gap: Nanos,
 }
 
-impl Watch {
+impl OutageProbes {
     pub fn new(scenario: &Scenario, probing: &Probing) -> Self {
         let flows = || (0..scenario.flows.len()).map(|flow| probing[flow]);
         let extra_bytes = flows().map(|probes| probes.least_bytes).max().unwrap_or(1);
@@ -75,7 +75,7 @@ impl Watch {
             budget_pps,
             fast_pps: FAST_PPS.max(probing.peak_pps(scenario) / 2.0),
             events: scenario.events.iter().map(|event| event.at).collect(),
-            watched: AtomicU64::new(1),
+            fast_flows: AtomicU64::new(1),
             fast_from: scenario.flows.iter().map(|_| AtomicU64::new(0)).collect(),
             fast_until: scenario.flows.iter().map(|_| AtomicU64::new(0)).collect(),
             alert_until: AtomicU64::new(0),
@@ -94,7 +94,7 @@ impl Watch {
             self.alert_until.store(last + LINGER, Relaxed);
         }
         for hits in news {
-            self.watched.store(hits.watched.max(1), Relaxed);
+            self.fast_flows.store(hits.fast_flows.max(1), Relaxed);
             for (&flow, during) in &hits.flows {
                 self.fast_from[flow].store(during.start, Relaxed);
                 self.fast_until[flow].store(during.end, Relaxed);
@@ -102,29 +102,29 @@ impl Watch {
         }
     }
 
-    fn fast_gap(&self, flow: FlowIx, watched: u64) -> Nanos {
-        let share = |pps: f64| pps / watched as f64;
+    fn fast_gap(&self, flow: FlowIx, fast_flows: u64) -> Nanos {
+        let share = |pps: f64| pps / fast_flows as f64;
         let pps = (self.paid_pps[flow] + share(self.budget_pps)).min(share(self.fast_pps));
         FAST_GAP.max((1e9 / pps) as Nanos)
     }
 
     /// The longest gap that any of these flows will have between its probes.
     pub fn longest_gap(&self, hits: &Hits) -> Nanos {
-        hits.flows.keys().map(|&flow| self.fast_gap(flow, hits.watched)).max().unwrap_or(0)
+        hits.flows.keys().map(|&flow| self.fast_gap(flow, hits.fast_flows)).max().unwrap_or(0)
     }
 
-    /// The longest that the flow should now go without a probe, if it is being watched.
+    /// The longest that the flow should now go without a probe, if it needs extra ones.
     pub fn wanted_gap(&self, flow: FlowIx, time: Nanos) -> Option<Nanos> {
         if time < self.fast_until[flow].load(Relaxed) && time >= self.fast_from[flow].load(Relaxed) {
-            Some(self.fast_gap(flow, self.watched.load(Relaxed)))
+            Some(self.fast_gap(flow, self.fast_flows.load(Relaxed)))
         } else {
             (time < self.alert_until.load(Relaxed)).then_some(self.alert_gap)
         }
     }
 }
 
-/// The clerk's side, which knows each flow's path.
-pub struct Watcher<'a> {
+/// The collector's side, which knows each flow's path.
+pub struct HitTracker<'a> {
     scenario: &'a Scenario,
     last_paths: Vec<Nodes>,
     fast: Vec<Range<Nanos>>,
@@ -132,7 +132,7 @@ pub struct Watcher<'a> {
     events_seen: usize,
 }
 
-impl<'a> Watcher<'a> {
+impl<'a> HitTracker<'a> {
     pub fn new(scenario: &'a Scenario) -> Self {
         Self {
             scenario,
@@ -164,8 +164,8 @@ impl<'a> Watcher<'a> {
     pub fn news(&mut self, now: Nanos) -> Option<Hits> {
         self.look_ahead(now);
         (!self.unpublished.is_empty()).then(|| {
-            let watched = self.fast.iter().filter(|fast| now < fast.end).count() as u64;
-            Hits { flows: std::mem::take(&mut self.unpublished), watched }
+            let fast_flows = self.fast.iter().filter(|fast| now < fast.end).count() as u64;
+            Hits { flows: std::mem::take(&mut self.unpublished), fast_flows }
         })
     }
 
@@ -221,24 +221,24 @@ mod tests {
                 "events": [{"at_s": 10, "do": "cut", "a": "b", "b": "a"}]}"#,
         )
         .unwrap();
-        let (watch, mut watcher) =
-            (Watch::new(&scenario, &Probing::new(&scenario, Some(200))), Watcher::new(&scenario));
-        let update = |watcher: &mut Watcher, now| watch.update(now, watcher.news(now).as_slice());
+        let (probes, mut tracker) =
+            (OutageProbes::new(&scenario, &Probing::new(&scenario, Some(200))), HitTracker::new(&scenario));
+        let update = |tracker: &mut HitTracker, now| probes.update(now, tracker.news(now).as_slice());
         for flow in 0..2 {
-            watcher.delivered(flow, Nodes::from_slice(&[0, flow as u16 + 1]));
+            tracker.delivered(flow, Nodes::from_slice(&[0, flow as u16 + 1]));
         }
-        update(&mut watcher, 9 * SECOND);
-        assert_eq!(watch.wanted_gap(0, 9 * SECOND), None);
+        update(&mut tracker, 9 * SECOND);
+        assert_eq!(probes.wanted_gap(0, 9 * SECOND), None);
 
-        update(&mut watcher, 10 * SECOND - LEAD);
-        assert!(watch.wanted_gap(0, 10 * SECOND - 1).unwrap() > FAST_GAP);
-        assert_eq!(watch.wanted_gap(0, 10 * SECOND), Some(FAST_GAP));
-        assert!(watch.wanted_gap(1, 10 * SECOND).unwrap() > FAST_GAP);
+        update(&mut tracker, 10 * SECOND - LEAD);
+        assert!(probes.wanted_gap(0, 10 * SECOND - 1).unwrap() > FAST_GAP);
+        assert_eq!(probes.wanted_gap(0, 10 * SECOND), Some(FAST_GAP));
+        assert!(probes.wanted_gap(1, 10 * SECOND).unwrap() > FAST_GAP);
 
-        watcher.lost(0, 13 * SECOND);
-        update(&mut watcher, 13 * SECOND);
-        assert_eq!(watch.wanted_gap(0, 16 * SECOND), Some(FAST_GAP));
-        assert_eq!(watch.wanted_gap(1, 16 * SECOND), None);
+        tracker.lost(0, 13 * SECOND);
+        update(&mut tracker, 13 * SECOND);
+        assert_eq!(probes.wanted_gap(0, 16 * SECOND), Some(FAST_GAP));
+        assert_eq!(probes.wanted_gap(1, 16 * SECOND), None);
     }
 
     #[test]
@@ -250,7 +250,7 @@ mod tests {
         ))
         .unwrap();
         let probing = Probing::new(&scenario, Some(1200));
-        let gap = Watch::new(&scenario, &probing).fast_gap(0, 3000);
+        let gap = OutageProbes::new(&scenario, &probing).fast_gap(0, 3000);
         let extra_bps = 3000.0 * f64::from(probing[0].extra_cost()) * 8e9 / gap as f64;
         assert!(gap < 120 * MILLISECOND && extra_bps < 30e6 + 5e6, "{gap} ns, {extra_bps} bit/s");
     }

@@ -1,4 +1,4 @@
-//! The lines between the first part and the others, over which they share results and keep in step.
+//! The connections between the first part and the others, over which they share results and keep in step.
 //!
 //! A run cannot do without any of its parts. So when one fails or falls silent, every part says why and exits
 //! at once, from whichever thread noticed. The kernel tidies up, as after any end of the sandbox.
@@ -13,31 +13,31 @@ use anyhow::Result;
 use serde::de::DeserializeOwned;
 use serde::{Deserialize, Serialize};
 
-use super::meeting::{receive, send};
+use super::rendezvous::{receive, send};
 use super::{FIRST, PartIx, name};
 use crate::run::findings::Batch;
+use crate::run::outage_probes::Hits;
 use crate::run::sys::priority;
-use crate::run::watch::Hits;
 use crate::run::{spawn, tell};
 
-const BEAT: Duration = Duration::from_secs(1);
+const HEARTBEAT: Duration = Duration::from_secs(1);
 const SILENCE: Duration = Duration::from_secs(15);
 
 #[derive(Serialize, Deserialize)]
 enum Message {
     /// A part's share in a step that all take together, or the first part's answer.
-    Word(Vec<u8>),
+    Step(Vec<u8>),
     Findings(Batch),
     Hits(Hits),
-    Beat,
+    Heartbeat,
     Failed(String),
-    Farewell,
+    Done,
 }
 
 /// Both ends of a channel, so that it never closes.
-struct Tray<T>(Sender<T>, Mutex<Receiver<T>>);
+struct Mailbox<T>(Sender<T>, Mutex<Receiver<T>>);
 
-impl<T> Tray<T> {
+impl<T> Mailbox<T> {
     fn new() -> Self {
         let (sender, receiver) = channel();
         Self(sender, Mutex::new(receiver))
@@ -48,7 +48,7 @@ impl<T> Tray<T> {
     }
 
     fn wait(&self) -> T {
-        self.1.lock().unwrap().recv().expect("the tray holds a sender")
+        self.1.lock().unwrap().recv().expect("the mailbox holds a sender")
     }
 
     fn take(&self) -> Vec<T> {
@@ -56,58 +56,62 @@ impl<T> Tray<T> {
     }
 }
 
-pub struct Conference {
+pub struct Coordinator {
     pub me: PartIx,
     machines: Vec<String>,
-    lines: Vec<Mutex<TcpStream>>,
+    connections: Vec<Mutex<TcpStream>>,
     /// By the part that they came from.
-    words: Vec<Tray<Vec<u8>>>,
-    findings: Tray<(PartIx, Batch)>,
-    hits: Tray<Hits>,
+    steps: Vec<Mailbox<Vec<u8>>>,
+    findings: Mailbox<(PartIx, Batch)>,
+    hits: Mailbox<Hits>,
     failing: Mutex<()>,
 }
 
-impl Conference {
-    pub fn open(me: PartIx, machines: Vec<String>, lines: Vec<(PartIx, TcpStream)>) -> Result<&'static Self> {
-        let writer = |(_, line): &(_, TcpStream)| {
-            line.set_nodelay(true)?;
-            line.set_read_timeout(Some(SILENCE))?;
-            line.try_clone().map(Mutex::new)
+impl Coordinator {
+    pub fn open(
+        me: PartIx,
+        machines: Vec<String>,
+        connections: Vec<(PartIx, TcpStream)>,
+    ) -> Result<&'static Self> {
+        let writer = |(_, connection): &(_, TcpStream)| {
+            connection.set_nodelay(true)?;
+            connection.set_read_timeout(Some(SILENCE))?;
+            connection.try_clone().map(Mutex::new)
         };
-        let conference: &Self = Box::leak(Box::new(Self {
+        let coordinator: &Self = Box::leak(Box::new(Self {
             me,
-            lines: lines.iter().map(writer).collect::<Result<_, _>>()?,
-            words: (0..machines.len().max(1)).map(|_| Tray::new()).collect(),
+            connections: connections.iter().map(writer).collect::<Result<_, _>>()?,
+            steps: (0..machines.len().max(1)).map(|_| Mailbox::new()).collect(),
             machines,
-            findings: Tray::new(),
-            hits: Tray::new(),
+            findings: Mailbox::new(),
+            hits: Mailbox::new(),
             failing: Mutex::new(()),
         }));
-        for ((part, line), writer) in lines.into_iter().zip(&conference.lines) {
-            spawn("listener", move || conference.listen(part, line));
-            spawn("beat", move || {
+        for ((part, connection), writer) in connections.into_iter().zip(&coordinator.connections) {
+            spawn("listener", move || coordinator.listen(part, connection));
+            spawn("heartbeat", move || {
                 priority::favoured();
-                while send(&mut writer.lock().unwrap(), &Message::Beat).is_ok() {
-                    std::thread::sleep(BEAT);
+                while send(&mut writer.lock().unwrap(), &Message::Heartbeat).is_ok() {
+                    std::thread::sleep(HEARTBEAT);
                 }
             });
         }
-        Ok(conference)
+        Ok(coordinator)
     }
 
     pub fn parts(&self) -> usize {
-        self.words.len()
+        self.steps.len()
     }
 
     pub fn name(&self, part: PartIx) -> String {
         name(&self.machines, part)
     }
 
-    fn listen(&self, part: PartIx, mut line: TcpStream) {
+    fn listen(&self, part: PartIx, mut connection: TcpStream) {
         priority::favoured();
         let reason = loop {
-            match receive(&mut line, u32::MAX) {
-                Ok(Message::Farewell) => return,
+            match receive(&mut connection, u32::MAX) {
+                Ok(Message::Done) => return,
                 Ok(Message::Failed(reason)) => break reason,
                 Ok(message) => self.file(part, message),
                 Err(error) if error.kind() == ErrorKind::WouldBlock => {
@@ -117,7 +121,7 @@ impl Conference {
             }
         };
         // This frees any thread that is stuck writing to it.
-        _ = line.shutdown(Shutdown::Both);
+        _ = connection.shutdown(Shutdown::Both);
         let _only_the_first_reason = self.failing.lock();
         tell(format!("neap-lab: {reason}"));
         self.tell_others(&Message::Failed(reason));
@@ -126,17 +130,17 @@ impl Conference {
 
     fn file(&self, from: PartIx, message: Message) {
         match message {
-            Message::Word(word) => self.words[from].put(word),
+            Message::Step(step) => self.steps[from].put(step),
             Message::Findings(batch) => self.findings.put((from, batch)),
             Message::Hits(hits) => self.hits.put(hits),
-            Message::Beat | Message::Failed(_) | Message::Farewell => {}
+            Message::Heartbeat | Message::Failed(_) | Message::Done => {}
         }
     }
 
     fn tell_others(&self, message: &Message) {
-        for line in &self.lines {
-            // A broken line is its listener's to report.
-            _ = send(&mut line.lock().unwrap(), message);
+        for connection in &self.connections {
+            // A broken connection is its listener's to report.
+            _ = send(&mut connection.lock().unwrap(), message);
         }
     }
 
@@ -150,18 +154,18 @@ impl Conference {
         S: Serialize + DeserializeOwned,
         T: Serialize + DeserializeOwned,
     {
-        self.tell_first(Message::Word(postcard::to_stdvec(share)?));
+        self.tell_first(Message::Step(postcard::to_stdvec(share)?));
         if self.me != FIRST {
-            return Ok(postcard::from_bytes(&self.words[FIRST].wait())?);
+            return Ok(postcard::from_bytes(&self.steps[FIRST].wait())?);
         }
-        let shares = self.words.iter().map(|words| postcard::from_bytes(&words.wait()));
+        let shares = self.steps.iter().map(|steps| postcard::from_bytes(&steps.wait()));
         let decision = decide(shares.collect::<Result<_, _>>()?)?;
-        self.tell_others(&Message::Word(postcard::to_stdvec(&decision)?));
+        self.tell_others(&Message::Step(postcard::to_stdvec(&decision)?));
         Ok(decision)
     }
 
     /// Returns when every part has called it.
-    pub fn keep_step(&self) -> Result<()> {
+    pub fn barrier(&self) -> Result<()> {
         self.decide(&(), |_| Ok(()))
     }
 
@@ -188,7 +192,7 @@ impl Conference {
         let failing = self.failing.lock();
         self.tell_others(&match outcome {
             Err(error) if self.parts() > 1 => Message::Failed(format!("{}: {error:#}", self.name(self.me))),
-            _ => Message::Farewell,
+            _ => Message::Done,
         });
         // From here on the others may go as they please.
         std::mem::forget(failing);
