@@ -238,7 +238,7 @@ impl Filler<'_> {
         if !pieces::is_piece(datagram) {
             return self.take_whole(origin, datagram, switch);
         }
-        match origin.tunnel.cutter.arriving.lock().add(origin.at, datagram) {
+        match origin.tunnel.fragmenter.arriving.lock().add(origin.at, datagram) {
             Ok(Some(whole)) => self.take_whole(origin, whole, switch),
             Ok(None) => {}
             Err(_) => self.count(Fate::Malformed),

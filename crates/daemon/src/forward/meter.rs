@@ -18,12 +18,12 @@ pub fn bump(counter: &AtomicU64, by: usize) {
 }
 
 #[derive(Default)]
-pub struct Tally {
+pub struct Counter {
     packets: AtomicU64,
     bytes: AtomicU64,
 }
 
-impl Tally {
+impl Counter {
     pub fn add(&self, packets: usize, bytes: usize) {
         bump(&self.packets, packets);
         bump(&self.bytes, bytes);
@@ -51,8 +51,8 @@ impl Waits {
 
 #[derive(Default)]
 pub struct LinkMeter {
-    pub sent: Tally,
-    pub received: Tally,
+    pub sent: Counter,
+    pub received: Counter,
     pub backlog: Backlog,
     /// The longest datagram sent, and what each counts as beyond its length.
     longest: AtomicUsize,

@@ -4,14 +4,14 @@
 //! batch, and allocates only for the first packet of a flow. Only control packets and handshakes cross between them.
 
 mod batch;
-mod crew;
 mod device;
-mod line;
 mod meter;
 mod migration;
 mod outbox;
 mod pacer;
+mod pool;
 mod progress;
+mod reorder;
 mod sockets;
 mod tunnel;
 mod worker;
@@ -32,7 +32,7 @@ pub use self::device::Device;
 use self::meter::Meters;
 pub use self::meter::{LinkMeter, Totals, bump, sweep};
 use self::sockets::Sockets;
-pub use self::tunnel::{Cutter, Tunnel, Tunnels};
+pub use self::tunnel::{Fragmenter, Tunnel, Tunnels};
 pub use self::worker::run;
 use crate::config::Config;
 use crate::inbox::Inbox;

@@ -15,7 +15,7 @@ const BULK: usize = 4096;
 
 /// One link's datagrams, back to back.
 #[derive(Default)]
-struct Tray {
+struct LinkBuffer {
     bytes: Vec<u8>,
     /// Where the run that can still grow is in its list.
     open: Option<usize>,
@@ -28,10 +28,10 @@ struct Tray {
 
 #[derive(Default)]
 pub struct Outbox {
-    /// By link. A tray borrows a buffer for one batch, so memory follows the batch and not the number of links.
-    trays: Vec<Tray>,
+    /// By link. Each borrows its bytes for one batch, so memory follows the batch and not the number of links.
+    buffers: Vec<LinkBuffer>,
     spare: Vec<Vec<u8>>,
-    /// Runs in the trays: of datagrams for interfaces, and of frames that are yet to be sealed.
+    /// Runs in the buffers: of datagrams for interfaces, and of frames that are yet to be sealed.
     plain: Vec<(LinkId, Run)>,
     frames: Vec<(LinkId, Run)>,
     /// Runs in `messages`, which only grows, so as not to be zeroed each time.
@@ -65,8 +65,11 @@ impl Outbox {
                 ecn::class(&mut out[start..])
             });
         }
-        if let Some(tray) = self.trays.get_mut(link.index()).filter(|tray| !tray.bytes.is_empty()) {
-            (tray.packets, tray.volume) = (tray.packets + 1, tray.volume + size + tunnel.overhead());
+        if let Some(link_buffer) =
+            self.buffers.get_mut(link.index()).filter(|link_buffer| !link_buffer.bytes.is_empty())
+        {
+            (link_buffer.packets, link_buffer.volume) =
+                (link_buffer.packets + 1, link_buffer.volume + size + tunnel.overhead());
         }
     }
 
@@ -75,24 +78,24 @@ impl Outbox {
         if tunnel.far_end.is_none() {
             return;
         }
-        if self.trays.len() <= link.index() {
-            self.trays.resize_with(link.index() + 1, Tray::default);
+        if self.buffers.len() <= link.index() {
+            self.buffers.resize_with(link.index() + 1, LinkBuffer::default);
         }
-        let tray = &mut self.trays[link.index()];
-        if tray.bytes.is_empty() {
-            tray.bytes = self.spare.pop().unwrap_or_default();
+        let link_buffer = &mut self.buffers[link.index()];
+        if link_buffer.bytes.is_empty() {
+            link_buffer.bytes = self.spare.pop().unwrap_or_default();
         }
-        let start = tray.bytes.len();
+        let start = link_buffer.bytes.len();
         let (class, runs) = match tunnel.session {
-            Some(_) => (secure::frame(&mut tray.bytes, write), &mut self.frames),
-            None => (write(&mut tray.bytes), &mut self.plain),
+            Some(_) => (secure::frame(&mut link_buffer.bytes, write), &mut self.frames),
+            None => (write(&mut link_buffer.bytes), &mut self.plain),
         };
         let class = class & tunnel.copied;
-        let (size, end) = (tray.bytes.len() - start, tray.bytes.len());
-        match tray.open.map(|index| &mut runs[index].1) {
+        let (size, end) = (link_buffer.bytes.len() - start, link_buffer.bytes.len());
+        match link_buffer.open.map(|index| &mut runs[index].1) {
             Some(run) if run.class == class && can_extend(run, size) => run.bytes.end = end,
             _ => {
-                tray.open = (!tunnel.no_gso.load(Relaxed)).then_some(runs.len());
+                link_buffer.open = (!tunnel.no_gso.load(Relaxed)).then_some(runs.len());
                 runs.push((link, Run { class, stride: size, bytes: start..end }));
             }
         }
@@ -102,16 +105,16 @@ impl Outbox {
     pub fn seal(&mut self, plane: &Plane, tunnels: &Tunnels) {
         let mut end = 0;
         for (link, run) in &self.frames {
-            let tray = &mut self.trays[link.index()];
-            // All of a tray takes a lane or none of it, which keeps its order.
-            if run.bytes.start == 0 && tray.bytes.len() >= BULK {
-                tray.lease = tunnels.get(*link).and_then(|tunnel| tunnel.session.as_ref()?.lease());
+            let link_buffer = &mut self.buffers[link.index()];
+            // All of a link's frames take a lane or none, which keeps their order.
+            if run.bytes.start == 0 && link_buffer.bytes.len() >= BULK {
+                link_buffer.lease = tunnels.get(*link).and_then(|tunnel| tunnel.session.as_ref()?.lease());
             }
-            let Some(lease) = &mut tray.lease else { continue };
+            let Some(lease) = &mut link_buffer.lease else { continue };
             let sealed = make_room(&mut self.messages, end, run);
             end = sealed.bytes.end;
             if lease.seal(
-                &tray.bytes[run.bytes.clone()],
+                &link_buffer.bytes[run.bytes.clone()],
                 run.stride,
                 &mut self.messages[sealed.bytes.clone()],
             ) {
@@ -124,12 +127,12 @@ impl Outbox {
 
     /// Says how many datagrams were dropped.
     fn send_sealed(&mut self, plane: &Plane, tunnels: &Tunnels, good_until: Time) -> usize {
-        let Self { trays, frames, sealed, messages, sender, .. } = self;
+        let Self { buffers, frames, sealed, messages, sender, .. } = self;
         let mut dropped = send(sender, plane, tunnels, good_until, sealed, |_| messages);
         sealed.clear();
-        for (link, run) in frames.iter().filter(|(link, _)| trays[link.index()].lease.is_none()) {
+        for (link, run) in frames.iter().filter(|(link, _)| buffers[link.index()].lease.is_none()) {
             let (frames, sealed) =
-                (&trays[link.index()].bytes[run.bytes.clone()], make_room(messages, 0, run));
+                (&buffers[link.index()].bytes[run.bytes.clone()], make_room(messages, 0, run));
             let out = &mut messages[sealed.bytes.clone()];
             let send = |out: &[u8]| send(sender, plane, tunnels, good_until, &mut [(*link, sealed)], |_| out);
             let session = tunnels.get(*link).and_then(|tunnel| tunnel.session.as_ref());
@@ -147,19 +150,21 @@ impl Outbox {
 
     /// Drops all that was pushed, and says how many packets that was.
     pub fn discard(&mut self) -> usize {
-        std::mem::take(self).trays.iter().map(|tray| tray.packets).sum()
+        std::mem::take(self).buffers.iter().map(|link_buffer| link_buffer.packets).sum()
     }
 
     /// Nothing leaves after `good_until`.
     pub fn send(&mut self, plane: &Plane, tunnels: &Tunnels, good_until: Time) {
-        let Self { trays, plain, sender, .. } = self;
-        let mut dropped = send(sender, plane, tunnels, good_until, plain, |link| &trays[link.index()].bytes);
+        let Self { buffers, plain, sender, .. } = self;
+        let mut dropped =
+            send(sender, plane, tunnels, good_until, plain, |link| &buffers[link.index()].bytes);
         dropped += self.send_sealed(plane, tunnels, good_until);
         if dropped > 0 {
             bump(&plane.totals.send_drops, dropped);
         }
         for (link, _) in self.plain.drain(..).chain(self.frames.drain(..)) {
-            let Tray { mut bytes, packets, volume, .. } = std::mem::take(&mut self.trays[link.index()]);
+            let LinkBuffer { mut bytes, packets, volume, .. } =
+                std::mem::take(&mut self.buffers[link.index()]);
             if let Some(tunnel) = tunnels.get(link).filter(|_| !bytes.is_empty()) {
                 // Counting next to the send keeps the counts that hellos carry close to the order on the wire.
                 tunnel.meter.sent.add(packets, volume);

@@ -13,12 +13,12 @@ use neap_packet::sizing;
 use parking_lot::Mutex;
 
 use super::{LinkMeter, OUTER_HEADERS, PORT, Plane, bump};
-use crate::secure::{self, Handshake, MOST_OVERHEAD, SEAL, Screen, Session};
+use crate::secure::{self, Handshake, MOST_OVERHEAD, MacFilter, SEAL, Session};
 use crate::sys::udp::Path;
 
 /// What a link keeps about large datagrams, through every snapshot.
 #[derive(Default)]
-pub struct Cutter {
+pub struct Fragmenter {
     /// The largest datagram that was sent since the control thread last looked, before any cutting.
     pub largest: AtomicUsize,
     number: AtomicU32,
@@ -38,7 +38,7 @@ pub struct Tunnel {
     /// The bits of a packet's traffic class that are copied to the outer header.
     pub copied: u8,
     pub meter: Arc<LinkMeter>,
-    pub cutter: Arc<Cutter>,
+    pub fragmenter: Arc<Fragmenter>,
     /// Set once the interface has refused GSO.
     pub no_gso: AtomicBool,
 }
@@ -51,14 +51,14 @@ impl Tunnel {
 
     /// Notes a datagram's size, and says whether it must be cut.
     pub(super) fn is_too_large(&self, size: usize) -> bool {
-        if size > self.cutter.largest.load(Relaxed) {
-            self.cutter.largest.fetch_max(size, Relaxed);
+        if size > self.fragmenter.largest.load(Relaxed) {
+            self.fragmenter.largest.fetch_max(size, Relaxed);
         }
         self.limit.is_some_and(|limit| size > limit)
     }
 
     pub(super) fn cut<'a>(&self, datagram: &'a [u8]) -> impl Iterator<Item = Piece<'a>> {
-        pieces::cut(datagram, self.cutter.number.fetch_add(1, Relaxed), self.limit.unwrap_or(usize::MAX))
+        pieces::cut(datagram, self.fragmenter.number.fetch_add(1, Relaxed), self.limit.unwrap_or(usize::MAX))
     }
 
     /// Sends a control packet, at once.
@@ -101,11 +101,15 @@ pub struct Tunnels {
     by_interface: BTreeMap<u32, LinkId>,
     /// The addresses of encrypted peers.
     pub endpoints: BTreeSet<IpAddr>,
-    screen: Option<Screen>,
+    mac_filter: Option<MacFilter>,
 }
 
 impl Tunnels {
-    pub fn new(by_link: Vec<Option<Tunnel>>, endpoints: BTreeSet<IpAddr>, screen: Option<Screen>) -> Self {
+    pub fn new(
+        by_link: Vec<Option<Tunnel>>,
+        endpoints: BTreeSet<IpAddr>,
+        mac_filter: Option<MacFilter>,
+    ) -> Self {
         let interface = |(tunnel, link): (&Option<Tunnel>, _)| {
             let plain = tunnel.as_ref().filter(|tunnel| tunnel.session.is_none())?;
             Some((plain.far_end?.remote.scope_id(), LinkId(link)))
@@ -114,7 +118,7 @@ impl Tunnels {
             by_interface: by_link.iter().zip(0..).filter_map(interface).collect(),
             by_link,
             endpoints,
-            screen,
+            mac_filter,
         }
     }
 
@@ -125,7 +129,7 @@ impl Tunnels {
     /// Whether a handshake message is worth the control thread's time.
     pub(super) fn expects(&self, message: &Handshake) -> bool {
         let session = |link| self.get(link)?.session.as_deref();
-        self.screen.as_ref().is_some_and(|screen| screen.passes(message, session))
+        self.mac_filter.as_ref().is_some_and(|mac_filter| mac_filter.passes(message, session))
     }
 
     /// Where each interface's datagrams go.

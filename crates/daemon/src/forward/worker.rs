@@ -1,7 +1,7 @@
-//! The forwarding threads. One sleeps on the sockets and the device, until the [`Crew`] has it and others poll.
+//! The forwarding threads. One sleeps on the sockets and the device, until the [`WorkerPool`] has it and others poll.
 //!
 //! Each takes a batch from a source under that source's lock, fills it at leisure, and hands it in to the
-//! source's [`Line`]. So even one flow's packets are opened and sealed on several cores, and leave in order.
+//! source's [`ReorderBuffer`]. So even one flow's packets are opened and sealed on several cores, and leave in order.
 
 use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io;
@@ -17,14 +17,14 @@ use nix::sys::epoll::{EpollEvent, EpollFlags, EpollTimeout};
 use parking_lot::{Mutex, MutexGuard};
 
 use super::batch::Batch;
-use super::crew::Crew;
 use super::device::Reader;
-use super::line::{Flows, Line, Ticket};
 use super::migration::Migration;
 use super::pacer::Pacer;
+use super::pool::WorkerPool;
+use super::reorder::{Flows, ReorderBuffer, Ticket};
 use super::sockets::SOCKETS;
 use super::{Device, Plane, bump};
-use crate::secure::Spread;
+use crate::secure::CounterSpan;
 use crate::sys;
 use crate::sys::udp::{BATCH, Data, PLAIN, Received, Receiver, SLOT, Socket};
 
@@ -40,23 +40,23 @@ struct Shared {
     plane: Arc<Plane>,
     device: Device,
     pacer: Pacer,
-    intakes: [Mutex<Intake>; SOURCES],
-    lines: [Line<Batch>; SOURCES],
-    crew: Crew,
+    states: [Mutex<ReadState>; SOURCES],
+    reorder: [ReorderBuffer<Batch>; SOURCES],
+    pool: WorkerPool,
 }
 
 /// The state of reading one source.
 #[derive(Default)]
-struct Intake {
+struct ReadState {
     /// Messages to ask the socket for.
-    appetite: usize,
+    read_size: usize,
     /// When the socket was last seen empty. Nothing in it is older.
     empty_at: Time,
     /// The first read since then, unless that is still to come. What waited any longer was behind other packets.
     resumed_at: Option<Time>,
     /// The socket is letting in only control packets.
     shedding: bool,
-    spread: Spread,
+    counter_span: CounterSpan,
 }
 
 /// Forwards on this thread, and on others under load. Returns only if forwarding cannot go on.
@@ -64,20 +64,20 @@ pub fn run(plane: Arc<Plane>, device: Device) -> anyhow::Result<()> {
     let pacer = Pacer::new()?;
     plane.epoll.add(&device, EpollEvent::new(EpollFlags::EPOLLIN, HOST as u64))?;
     plane.epoll.add(&pacer, EpollEvent::new(EpollFlags::EPOLLIN | EpollFlags::EPOLLET, PACER as u64))?;
-    let lines = std::array::from_fn(|_| Line::new());
-    let crew = Crew::new(thread::available_parallelism().map_or(1, usize::from));
-    let shared = Arc::new(Shared { plane, device, pacer, intakes: Default::default(), lines, crew });
+    let reorder = std::array::from_fn(|_| ReorderBuffer::new());
+    let pool = WorkerPool::new(thread::available_parallelism().map_or(1, usize::from));
+    let shared = Arc::new(Shared { plane, device, pacer, states: Default::default(), reorder, pool });
     let mut worker = Worker::new(&shared);
     loop {
-        worker.turn(!shared.crew.polls(0)).context("the TUN device was deleted")?;
+        worker.turn(!shared.pool.polls(0)).context("the TUN device was deleted")?;
     }
 }
 
-fn hire(shared: &Arc<Shared>, rank: usize) -> bool {
+fn spawn(shared: &Arc<Shared>, rank: usize) -> bool {
     let shared = shared.clone();
     let help = move || {
         let mut worker = Worker::new(&shared);
-        while shared.crew.polls(rank) || shared.crew.rest(rank) {
+        while shared.pool.polls(rank) || shared.pool.park(rank) {
             // The first thread meets any error too, and reports it.
             let _ = worker.turn(false);
         }
@@ -116,7 +116,7 @@ impl<'a> Worker<'a> {
 
     /// Takes a batch from each source that is ready. Only the first thread `waits`, when none polls.
     fn turn(&mut self, waits: bool) -> io::Result<()> {
-        let Shared { plane, pacer, intakes, lines, crew, .. } = &**self.shared;
+        let Shared { plane, pacer, states, reorder, pool, .. } = &**self.shared;
         let mut events = [EpollEvent::empty(); SOURCES + 1];
         let timeout = if waits { EpollTimeout::NONE } else { EpollTimeout::ZERO };
         let ready = match plane.epoll.wait(&mut events, timeout) {
@@ -130,16 +130,16 @@ impl<'a> Worker<'a> {
                 pacer.serve(plane, |_| {});
                 continue;
             }
-            let (intake, line) = (&intakes[source], &lines[source]);
-            let intake =
-                if waits { Some(intake.lock()) } else { intake.try_lock().filter(|_| line.has_room()) };
-            if let Some(intake) = intake {
-                let (began, packets) = (now, self.serve(source, intake)?);
+            let (state, buffer) = (&states[source], &reorder[source]);
+            let state =
+                if waits { Some(state.lock()) } else { state.try_lock().filter(|_| buffer.has_room()) };
+            if let Some(state) = state {
+                let (began, packets) = (now, self.serve(source, state)?);
                 (now, worked) = (sys::now(), true);
-                crew.record(now - began, packets);
+                pool.record(now - began, packets);
             }
         }
-        crew.review(now, |rank| hire(self.shared, rank));
+        pool.review(now, |rank| spawn(self.shared, rank));
         self.migration.review(now);
         if !waits && !worked {
             // Any program that wants this core has more use for it.
@@ -149,14 +149,14 @@ impl<'a> Worker<'a> {
     }
 
     /// Says how many packets there were.
-    fn serve(&mut self, source: usize, intake: MutexGuard<'_, Intake>) -> io::Result<usize> {
-        let Shared { plane, device, pacer, lines, .. } = &**self.shared;
+    fn serve(&mut self, source: usize, state: MutexGuard<'_, ReadState>) -> io::Result<usize> {
+        let Shared { plane, device, pacer, reorder, .. } = &**self.shared;
         let Filled { ticket, batch, packets } = match source {
-            HOST => self.read_host(intake)?,
-            _ => self.read_socket(source as u8, intake),
+            HOST => self.read_host(state)?,
+            _ => self.read_socket(source as u8, state),
         };
         self.switch.flush();
-        lines[source].leave(ticket, batch, |batch, oldest| {
+        reorder[source].leave(ticket, batch, |batch, oldest| {
             let until = if oldest { batch.read_until } else { Time(0) };
             let counted = || {
                 if source != HOST {
@@ -168,20 +168,20 @@ impl<'a> Worker<'a> {
         Ok(packets)
     }
 
-    /// Takes a place in the line for what was just read, and only then lets others read the source.
+    /// Takes a place in the buffer for what was just read, and only then lets others read the source.
     fn enter(
         &self,
         source: usize,
-        intake: MutexGuard<'_, Intake>,
+        state: MutexGuard<'_, ReadState>,
         flows: Flows,
         weight: u64,
     ) -> (Ticket, Box<Batch>) {
-        let (ticket, used) = self.shared.lines[source].enter(flows, weight);
-        drop(intake);
+        let (ticket, used) = self.shared.reorder[source].enter(flows, weight);
+        drop(state);
         (ticket, used.unwrap_or_else(|| Batch::new(&self.shared.device).into()))
     }
 
-    fn read_host(&mut self, intake: MutexGuard<'_, Intake>) -> io::Result<Filled> {
+    fn read_host(&mut self, state: MutexGuard<'_, ReadState>) -> io::Result<Filled> {
         let Shared { plane, device, .. } = &**self.shared;
         match self.reader.read(device) {
             Err(error) if error.raw_os_error() == Some(libc::EBADFD) => return Err(error),
@@ -189,40 +189,40 @@ impl<'a> Worker<'a> {
             Ok(()) => {}
         }
         let flows = self.reader.flow_hashes().collect();
-        let (ticket, mut batch) = self.enter(HOST, intake, flows, 0);
+        let (ticket, mut batch) = self.enter(HOST, state, flows, 0);
         let packets = batch.fill(plane, |filler| {
             self.reader.take_frames(|frame| filler.take_frame(frame, &mut self.switch))
         });
         Ok(Filled { ticket, batch, packets })
     }
 
-    fn read_socket(&mut self, source: u8, mut intake: MutexGuard<'_, Intake>) -> Filled {
+    fn read_socket(&mut self, source: u8, mut state: MutexGuard<'_, ReadState>) -> Filled {
         let plane = &self.shared.plane;
         let socket = plane.sockets.get(source);
         let socket = socket.as_ref().expect("it is ready");
         plane.sockets.progress(source).begin();
-        let (before, appetite) = (sys::now(), intake.appetite.max(1));
-        let emptied = self.receiver.receive(socket, source, appetite);
-        let clocks = Clocks::read(sys::unix_time, sys::now, intake.empty_at);
+        let (before, read_size) = (sys::now(), state.read_size.max(1));
+        let emptied = self.receiver.receive(socket, source, read_size);
+        let clocks = Clocks::read(sys::unix_time, sys::now, state.empty_at);
         let longest = self.receiver.messages().map(|message| message.datagrams().len()).fold(1, usize::max);
-        intake.appetite = (BATCH_DATAGRAMS / longest).min(2 * appetite).min(BATCH);
-        let resumed = *intake.resumed_at.get_or_insert(before);
+        state.read_size = (BATCH_DATAGRAMS / longest).min(2 * read_size).min(BATCH);
+        let resumed = *state.resumed_at.get_or_insert(before);
         if emptied {
-            (intake.empty_at, intake.resumed_at) = (before, None);
+            (state.empty_at, state.resumed_at) = (before, None);
         }
-        if !emptied || intake.shedding {
-            intake.shed_if_behind(socket, if source == PLAIN { Data::Plain } else { Data::Sealed });
+        if !emptied || state.shedding {
+            state.shed_if_behind(socket, if source == PLAIN { Data::Plain } else { Data::Sealed });
         }
         let weight = match source {
             PLAIN => 0,
-            _ => intake.spread.measure(self.receiver.messages().flat_map(Received::datagrams)),
+            _ => state.counter_span.measure(self.receiver.messages().flat_map(Received::datagrams)),
         };
         // A neighbour's packets all stay in order: they may be sealed, and its hellos count those before them.
         let hasher = BuildHasherDefault::<DefaultHasher>::default();
         let flows =
             self.receiver.messages().map(|message| Some(hasher.hash_one(message.path.remote))).collect();
-        let mut waited = Waited { overruns: intake.shedding.into(), ..Waited::default() };
-        let (ticket, mut batch) = self.enter(source.into(), intake, flows, weight);
+        let mut waited = Waited { overruns: state.shedding.into(), ..Waited::default() };
+        let (ticket, mut batch) = self.enter(source.into(), state, flows, weight);
 
         let mut latest = Time(0);
         let packets = batch.fill(plane, |filler| {
@@ -242,7 +242,7 @@ impl<'a> Worker<'a> {
     }
 }
 
-impl Intake {
+impl ReadState {
     /// A full socket drops hellos with the rest, and a quiet neighbour would then seem dead. So well before
     /// that the kernel is told to drop data, which costs us nothing, until most of the backlog is gone.
     fn shed_if_behind(&mut self, socket: &Socket, data: Data) {

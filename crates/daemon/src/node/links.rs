@@ -10,7 +10,7 @@ use neap_packet::{ecn, kind, sizing};
 use super::Node;
 use super::peers::Way;
 use crate::inbox::Envelope;
-use crate::secure::{Dialer, Gate, Verdict};
+use crate::secure::{Dialer, HandshakeGuard, Verdict};
 use crate::text::Plain;
 
 /// A little less than between hellos, for which the thread wakes anyway.
@@ -26,7 +26,7 @@ impl Node {
     pub(super) fn set_peers(&mut self, now: Time) {
         let config = self.config.clone();
         if self.gate.as_ref().map(|gate| &gate.key) != config.encryption.key.as_ref() {
-            (self.gate, self.peers.changed) = (config.encryption.key.clone().map(Gate::new), true);
+            (self.gate, self.peers.changed) = (config.encryption.key.clone().map(HandshakeGuard::new), true);
         }
         let mut wanted = BTreeMap::new();
         for peer in &config.peers {
@@ -157,7 +157,7 @@ impl Node {
                 datagrams = dialer.offer_lanes(now, gate, life, sent);
             }
             if up {
-                let largest = peer.cutter.largest.swap(0, Relaxed);
+                let largest = peer.fragmenter.largest.swap(0, Relaxed);
                 if let Some(tunnel) = peer.open_tunnel(up).filter(|_| largest > 0) {
                     peer.meter.note_datagram(largest, tunnel.overhead());
                 }

@@ -40,7 +40,7 @@ use crate::forward::{Plane, Snapshot};
 use crate::history::Archive;
 use crate::inbox::{Command, Inbox, Mail};
 use crate::kernel::{Host, Kernel};
-use crate::secure::Gate;
+use crate::secure::HandshakeGuard;
 use crate::sys::{self, udp::Socket};
 
 /// Forwarding may be this far behind without holding the core up: little beside the 200 ms that mean death.
@@ -58,7 +58,7 @@ pub struct Node {
     router: Router,
     peers: Peers,
     /// There is one if there is a private key.
-    gate: Option<Gate>,
+    gate: Option<HandshakeGuard>,
     spare: Option<Spare>,
     directory: Directory,
     filter: Filter,

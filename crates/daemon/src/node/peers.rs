@@ -10,9 +10,9 @@ use neap_packet::sizing::Sizing;
 
 use crate::config::{Bind, MBIT, PeerConfig, PeerKind};
 use crate::control::PeerState;
-use crate::forward::{Cutter, LinkMeter, OUTER_HEADERS, PORT, Tunnel, Tunnels};
+use crate::forward::{Fragmenter, LinkMeter, OUTER_HEADERS, PORT, Tunnel, Tunnels};
 use crate::kernel::Interface;
-use crate::secure::{self, Dialer, Gate, Locator};
+use crate::secure::{self, Dialer, HandshakeGuard, Locator};
 use crate::state::State;
 use crate::sys::udp::{PLAIN, Path};
 
@@ -46,7 +46,7 @@ pub struct Peer {
     pub next_mtu_check: Time,
     /// The bits of the traffic class that its data takes outward.
     pub copied: u8,
-    pub cutter: Arc<Cutter>,
+    pub fragmenter: Arc<Fragmenter>,
     pub meter: Arc<LinkMeter>,
 }
 
@@ -75,7 +75,7 @@ impl Peer {
             Way::Encrypted(dialer) => (dialer.locator.path(), Some(dialer.session.clone())),
             Way::Removed => return None,
         };
-        let (meter, cutter, limit) = (self.meter.clone(), self.cutter.clone(), self.size_limit());
+        let (meter, fragmenter, limit) = (self.meter.clone(), self.fragmenter.clone(), self.size_limit());
         Some(Tunnel {
             link: self.link,
             serial: self.serial,
@@ -84,7 +84,7 @@ impl Peer {
             limit,
             copied: self.copied,
             meter,
-            cutter,
+            fragmenter,
             no_gso: false.into(),
         })
     }
@@ -138,7 +138,7 @@ impl Peers {
         now: Time,
         router: &mut Router,
         config: &PeerConfig,
-        gate: Option<&Gate>,
+        gate: Option<&HandshakeGuard>,
         stored: &State,
     ) {
         let learned = stored.capacity_mbit.get(&config.name).map(|mbit| mbit * MBIT);
@@ -171,7 +171,7 @@ impl Peers {
             mtu_limit: None,
             next_mtu_check: now,
             copied: 0,
-            cutter: Arc::default(),
+            fragmenter: Arc::default(),
             meter: meter.clone(),
         };
         if link.index() == self.peers.len() {
@@ -242,10 +242,10 @@ impl Peers {
     }
 
     /// The forwarding plane's view, if it changed since the last call.
-    pub fn take_tunnels(&mut self, gate: Option<&Gate>) -> Option<Tunnels> {
+    pub fn take_tunnels(&mut self, gate: Option<&HandshakeGuard>) -> Option<Tunnels> {
         let tunnels = |peers: &[Peer]| peers.iter().map(|peer| peer.tunnel(true)).collect();
-        let screen = || gate.map(|gate| gate.screen.clone());
+        let mac_filter = || gate.map(|gate| gate.mac_filter.clone());
         std::mem::take(&mut self.changed)
-            .then(|| Tunnels::new(tunnels(&self.peers), self.endpoints(), screen()))
+            .then(|| Tunnels::new(tunnels(&self.peers), self.endpoints(), mac_filter()))
     }
 }

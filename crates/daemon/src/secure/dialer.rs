@@ -16,10 +16,10 @@ use neap_core::{LinkId, Span, Time};
 use neap_packet::RateLimit;
 
 use super::PublicKey;
-use super::gate::{Gate, Handshake, LONGEST, Vetted};
+use super::handshake::{Handshake, HandshakeGuard, LONGEST, Vetted};
 use super::lanes::Lanes;
 use super::locator::Locator;
-use super::pairing::{Pairing, Wish};
+use super::pairing::{Pairing, TimerAction};
 use super::session::{Index, Refused, Session};
 use crate::sys::udp::Path;
 
@@ -36,14 +36,14 @@ const NUDGE: Span = Span::secs(10);
 /// What was sealed for a key that we have given up is opened for this long after the next one took over.
 const OVERLAP: Span = Span::secs(5);
 /// Another holder of the peer's key is named after so many calls, each within [`NUDGE`] of the last.
-const RIVAL_CALLS: u32 = 3;
+const DUPLICATE_CALLS: u32 = 3;
 
 /// Sends a message from one of the sockets for encrypted peers.
-pub type Post<'a> = &'a mut dyn FnMut(&[u8], Path);
+pub type Transmit<'a> = &'a mut dyn FnMut(&[u8], Path);
 
 /// Whoever calls with the peer's key while the peer is up somewhere else.
 #[derive(Clone, Copy)]
-struct Rival {
+struct Duplicate {
     at: SocketAddrV6,
     called: Time,
     calls: u32,
@@ -63,7 +63,7 @@ pub struct Dialer {
     promoted: Time,
     serial: u32,
     /// When a handshake last moved on. The next try is counted from then.
-    stirred: Option<Time>,
+    progressed: Option<Time>,
     /// That was an answer of ours. Further ones put nothing off, as they may all be getting lost.
     gave_way: bool,
     round_trip: Span,
@@ -71,13 +71,19 @@ pub struct Dialer {
     up: bool,
     last_up: Time,
     tries: usize,
-    rival: Option<Rival>,
+    duplicate: Option<Duplicate>,
     lanes: Lanes,
 }
 
 impl Dialer {
     /// The peer may have any of `keys`, of which there is at least one.
-    pub fn new(now: Time, gate: &Gate, link: LinkId, keys: &[PublicKey], locator: Locator) -> Self {
+    pub fn new(
+        now: Time,
+        guard: &HandshakeGuard,
+        link: LinkId,
+        keys: &[PublicKey],
+        locator: Locator,
+    ) -> Self {
         // This only keeps our indices apart from those of an earlier run.
         let random = getrandom::u32().unwrap_or_default();
         let mut dialer = Self {
@@ -86,20 +92,20 @@ impl Dialer {
             budget: RateLimit::new(20, Span::millis(100)),
             handshakes: 0,
             link,
-            ours: gate.key.public,
+            ours: guard.key.public,
             pairings: Vec::new(),
             promoted: now,
             serial: random,
-            stirred: None,
+            progressed: None,
             gave_way: false,
             round_trip: Span::ZERO,
             up: false,
             last_up: now,
             tries: 0,
-            rival: None,
+            duplicate: None,
             lanes: Lanes::new(link, random >> 16),
         };
-        dialer.set_keys(now, gate, keys);
+        dialer.set_keys(now, guard, keys);
         dialer
     }
 
@@ -114,9 +120,9 @@ impl Dialer {
 
     /// Follows a reload that keeps the peer's [key in use](Self::key). If ours has changed, the session that the
     /// old one agreed serves until the new one has agreed another.
-    pub fn set_keys(&mut self, now: Time, gate: &Gate, keys: &[PublicKey]) {
-        if std::mem::replace(&mut self.ours, gate.key.public) != self.ours {
-            self.stirred = None;
+    pub fn set_keys(&mut self, now: Time, guard: &HandshakeGuard, keys: &[PublicKey]) {
+        if std::mem::replace(&mut self.ours, guard.key.public) != self.ours {
+            self.progressed = None;
         }
         if self.pairings.extract_if(.., |pairing| !keys.contains(&pairing.theirs)).count() > 0 {
             self.lanes.revoke(&self.session, self.promoted);
@@ -124,7 +130,7 @@ impl Dialer {
         for &key in keys {
             if !self.pairings.iter().any(|pairing| (pairing.ours, pairing.theirs) == (self.ours, key)) {
                 self.serial = self.serial.wrapping_add(1);
-                self.pairings.push(Pairing::new(now, gate, key, Index::new(self.link, false, self.serial)));
+                self.pairings.push(Pairing::new(now, guard, key, Index::new(self.link, false, self.serial)));
             }
         }
         self.publish();
@@ -159,9 +165,9 @@ impl Dialer {
 
     /// Where another machine with the peer's key is calling from, while the peer is up.
     pub fn duplicate(&self, now: Time) -> Option<SocketAddrV6> {
-        self.rival
-            .filter(|rival| rival.calls >= RIVAL_CALLS && now - rival.called < NUDGE)
-            .map(|rival| rival.at)
+        self.duplicate
+            .filter(|duplicate| duplicate.calls >= DUPLICATE_CALLS && now - duplicate.called < NUDGE)
+            .map(|duplicate| duplicate.at)
     }
 
     /// Whether the next tries would use a spare port.
@@ -171,7 +177,7 @@ impl Dialer {
 
     fn has_rested(&self, now: Time, rest: Span) -> bool {
         let answer_is_due = (self.round_trip + self.round_trip / 4).min(PATIENT_RETRY);
-        self.stirred.is_none_or(|at| now - at >= rest.max(answer_is_due))
+        self.progressed.is_none_or(|at| now - at >= rest.max(answer_is_due))
     }
 
     /// Keys are to be replaced within `life`. The end with the lower key starts after half of it, and the other takes
@@ -185,7 +191,7 @@ impl Dialer {
         }
         self.renewed_at().is_some_and(|at| {
             now - at >= life * if self.ours < self.key() { 4 } else { 5 } / 8
-                && (self.stirred <= Some(at) || self.has_rested(now, PATIENT_RETRY))
+                && (self.progressed <= Some(at) || self.has_rested(now, PATIENT_RETRY))
         })
     }
 
@@ -195,62 +201,62 @@ impl Dialer {
     }
 
     /// Sends a new initiation: to a lost peer by the next path, and for each key that it may have.
-    fn dial(&mut self, now: Time, post: Post<'_>) {
+    fn dial(&mut self, now: Time, transmit: Transmit<'_>) {
         let lost = self.is_lost(now);
         let to =
             if lost { self.locator.attempt(self.tries, self.wants_spare()) } else { self.locator.path() };
         let count = if lost || self.pairings[0].ours != self.ours { usize::MAX } else { 1 };
         for pairing in self.pairings.iter_mut().filter(|pairing| pairing.ours == self.ours).take(count) {
             let initiation = pairing.initiate(now, to.map(|to| to.remote));
-            to.into_iter().for_each(|to| post(initiation, to));
+            to.into_iter().for_each(|to| transmit(initiation, to));
         }
-        (self.tries, self.stirred, self.gave_way) = (self.tries + 1, Some(now), false);
+        (self.tries, self.progressed, self.gave_way) = (self.tries + 1, Some(now), false);
     }
 
     /// Brings the library up to date, and does what it wishes for the pairing in use.
-    fn catch_up(&mut self, now: Time, post: Post<'_>) {
+    fn catch_up(&mut self, now: Time, transmit: Transmit<'_>) {
         let (before, opened_with) = (self.renewed_at(), self.session.opened_with.load(Relaxed));
         for pairing in &mut self.pairings[1..] {
             pairing.catch_up(now, opened_with, &mut [0; LONGEST]);
         }
         let out = &mut [0; LONGEST];
-        let wish = self.pairings[0].catch_up(now, opened_with, out);
+        let action = self.pairings[0].catch_up(now, opened_with, out);
         self.promote(now);
         self.gave_way &= before == self.renewed_at();
-        match (wish, self.locator.path()) {
-            (Wish::Handshake, _) => self.dial(now, post),
-            (Wish::Keepalive(keepalive), Some(to)) => post(keepalive, to),
+        match (action, self.locator.path()) {
+            (TimerAction::Handshake, _) => self.dial(now, transmit),
+            (TimerAction::Keepalive(keepalive), Some(to)) => transmit(keepalive, to),
             _ => {}
         }
     }
 
     /// Runs the timers. `up` says that the link is in an epoch, and `life` how long keys are used.
     /// Says whether the peer's path or addresses have changed.
-    pub fn poll(&mut self, now: Time, post: Post<'_>, up: bool, life: Span) -> bool {
+    pub fn poll(&mut self, now: Time, transmit: Transmit<'_>, up: bool, life: Span) -> bool {
         self.up = up;
         if up {
             (self.last_up, self.tries) = (now, 0);
         }
         let lost = self.is_lost(now);
         let moved = self.locator.poll(now, lost);
-        self.catch_up(now, post);
+        self.catch_up(now, transmit);
         let rest = if self.tries < QUICK_TRIES { RETRY } else { SLOW_RETRY };
         let due = if lost { self.has_rested(now, rest) } else { self.must_renew(now, life) };
         if due && self.locator.addresses().next().is_some() {
-            self.dial(now, post);
+            self.dial(now, transmit);
         }
         moved
     }
 
-    /// Takes a handshake message that the gate let through. Says whether we can now send with new keys.
+    /// Takes a handshake message that the guard let through. Says whether we can now send with new keys.
     pub fn shake(
         &mut self,
         now: Time,
-        post: Post<'_>,
+        transmit: Transmit<'_>,
         message: &Handshake,
         vetted: Vetted,
     ) -> Result<bool, Refused> {
-        self.catch_up(now, post);
+        self.catch_up(now, transmit);
         let is_for = |pairing: &&mut Pairing| match vetted {
             Vetted::From(key) => (pairing.ours, pairing.theirs) == (self.ours, key),
             Vetted::For(index) => pairing.main.index == index,
@@ -278,16 +284,16 @@ impl Dialer {
                         return Ok(false);
                     }
                 }
-                post(reply, back);
+                transmit(reply, back);
                 if is_response || !self.gave_way {
-                    (self.stirred, self.gave_way) = (Some(now), !is_response);
+                    (self.progressed, self.gave_way) = (Some(now), !is_response);
                 }
                 self.handshakes += 1;
                 self.promote(now);
                 Ok(is_response)
             }
             TunnResult::Err(WireGuardError::WrongTai64nTimestamp) => {
-                self.call_back(now, post, back);
+                self.call_back(now, transmit, back);
                 Err(Refused::Replayed)
             }
             TunnResult::Err(error) => Err(error.into()),
@@ -298,33 +304,36 @@ impl Dialer {
     /// A fresh, authentic initiation goes unanswered. From a parallel tunnel, it is only a search for a free address.
     fn turn_away(&mut self, now: Time, at: SocketAddrV6) {
         if self.up && self.locator.parallel.is_none() {
-            let calls = self.rival.filter(|rival| now - rival.called < NUDGE).map_or(0, |rival| rival.calls);
-            self.rival = Some(Rival { at, called: now, calls: calls.saturating_add(1) });
+            let calls = self
+                .duplicate
+                .filter(|duplicate| now - duplicate.called < NUDGE)
+                .map_or(0, |duplicate| duplicate.calls);
+            self.duplicate = Some(Duplicate { at, called: now, calls: calls.saturating_add(1) });
         }
     }
 
     /// An initiation was a replay, or else the peer has restarted with its clock set back and needs us to dial.
-    fn call_back(&mut self, now: Time, post: Post<'_>, back: Path) {
+    fn call_back(&mut self, now: Time, transmit: Transmit<'_>, back: Path) {
         let quiet = self.locator.is_quiet(now);
         if self.has_rested(now, if quiet { RETRY } else { NUDGE }) {
-            self.dial(now, post);
+            self.dial(now, transmit);
         }
         // A second copy would look replayed in turn, and the two ends would echo each other.
         for (initiation, to) in self.pairings.iter_mut().filter_map(|pairing| pairing.dialled.as_mut()) {
             if quiet && to.replace(back.remote) != Some(back.remote) {
-                post(initiation, back);
+                transmit(initiation, back);
             }
         }
     }
 
     /// Gives the offers of lanes to send. `sent` counts the link's packets.
-    pub fn offer_lanes(&mut self, now: Time, gate: &Gate, life: Span, sent: u64) -> Vec<Vec<u8>> {
-        self.lanes.poll(now, (gate, self.key()), &self.session, life, sent)
+    pub fn offer_lanes(&mut self, now: Time, guard: &HandshakeGuard, life: Span, sent: u64) -> Vec<Vec<u8>> {
+        self.lanes.poll(now, (guard, self.key()), &self.session, life, sent)
     }
 
     /// Takes the peer's offer or answer, and gives ours.
-    pub fn answer_lane(&mut self, now: Time, gate: &Gate, datagram: &[u8]) -> Option<Vec<u8>> {
-        self.lanes.receive(now, (gate, self.key()), &self.session, datagram)
+    pub fn answer_lane(&mut self, now: Time, guard: &HandshakeGuard, datagram: &[u8]) -> Option<Vec<u8>> {
+        self.lanes.receive(now, (guard, self.key()), &self.session, datagram)
     }
 
     pub fn close_lanes(&mut self) {

@@ -13,7 +13,7 @@ use neap_packet::RateLimit;
 use neap_packet::kind::{LANE_ANSWER, LANE_OFFER};
 
 use super::PublicKey;
-use super::gate::{Gate, LONGEST};
+use super::handshake::{HandshakeGuard, LONGEST};
 use super::session::{Index, Lane, Session};
 
 /// As many as there can be forwarding threads.
@@ -30,7 +30,7 @@ const KEPT_FOR: Span = Span::secs(90);
 const MOST_INBOUND: usize = 16 * LANES;
 
 /// Our key and the peer's.
-type Ends<'a> = (&'a Gate, PublicKey);
+type Ends<'a> = (&'a HandshakeGuard, PublicKey);
 
 pub(super) struct Lanes {
     link: LinkId,
@@ -58,10 +58,10 @@ impl Lanes {
         Self { link, serial, offered: Vec::new(), mark: (Time(0), 0), accepts }
     }
 
-    fn lane(&mut self, now: Time, (gate, peer): Ends<'_>) -> Lane {
+    fn lane(&mut self, now: Time, (guard, peer): Ends<'_>) -> Lane {
         self.serial = self.serial.wrapping_add(1);
         let index = Index::new(self.link, true, self.serial);
-        Lane { index, born: now, tunnel: Arc::new(gate.tunnel(peer, index).into()) }
+        Lane { index, born: now, tunnel: Arc::new(guard.tunnel(peer, index).into()) }
     }
 
     /// The far end may have restarted, and lost its half of our lanes.
@@ -142,8 +142,8 @@ mod tests {
 
     #[test]
     fn a_busy_link_deals_its_runs_over_lanes_and_replaces_them_in_time() {
-        let gates = [1, 2].map(|byte| Gate::new(PrivateKey::new([byte; 32])));
-        let ends = [0, 1].map(|end| (&gates[end], gates[1 - end].key.public));
+        let guards = [1, 2].map(|byte| HandshakeGuard::new(PrivateKey::new([byte; 32])));
+        let ends = [0, 1].map(|end| (&guards[end], guards[1 - end].key.public));
         let [(mut ours, near), (mut theirs, far)] =
             [(); 2].map(|_| (Lanes::new(LinkId(3), 2040), Session::default()));
         let mut frames = Vec::new();

@@ -1,23 +1,23 @@
 //! Encrypted peers. All the cryptography is WireGuard's, and is done by `boringtun`.
 //!
 //! Forwarding threads only seal and open, with a peer's [`Session`]. The control thread does the rest: the
-//! [`Gate`] vets handshakes, and each peer's [`Dialer`] finds it, starts handshakes and opens lanes.
+//! [`HandshakeGuard`] vets handshakes, and each peer's [`Dialer`] finds it, starts handshakes and opens lanes.
 
+mod counter_span;
 mod dialer;
-mod gate;
+mod handshake;
 mod keys;
 mod lanes;
 mod locator;
 mod pairing;
 mod ring;
 mod session;
-mod spread;
 #[cfg(test)]
 mod tests;
 
+pub use self::counter_span::CounterSpan;
 pub use self::dialer::Dialer;
-pub use self::gate::{Gate, Handshake, Screen, Vetted};
+pub use self::handshake::{Handshake, HandshakeGuard, MacFilter, Vetted};
 pub use self::keys::{PrivateKey, PublicKey, hide_keys, keygen};
 pub use self::locator::{Locator, Parallel, Verdict};
 pub use self::session::{Lease, MOST_OVERHEAD, Opener, Refused, SEAL, Session, frame, link_of, room};
-pub use self::spread::Spread;

@@ -7,7 +7,7 @@ use boringtun::noise::TunnResult;
 use neap_core::Time;
 
 use super::PublicKey;
-use super::gate::{Gate, LONGEST};
+use super::handshake::{HandshakeGuard, LONGEST};
 use super::ring::Ring;
 use super::session::{Index, Lane};
 
@@ -21,16 +21,16 @@ pub(super) struct Pairing {
 }
 
 /// What the library's timers ask for.
-pub(super) enum Wish<'a> {
+pub(super) enum TimerAction<'a> {
     Nothing,
     Handshake,
     Keepalive(&'a [u8]),
 }
 
 impl Pairing {
-    pub fn new(now: Time, gate: &Gate, theirs: PublicKey, index: Index) -> Self {
-        let main = Lane { index, born: now, tunnel: Arc::new(gate.tunnel(theirs, index).into()) };
-        Self { ours: gate.key.public, theirs, main, ring: Ring::default(), dialled: None }
+    pub fn new(now: Time, guard: &HandshakeGuard, theirs: PublicKey, index: Index) -> Self {
+        let main = Lane { index, born: now, tunnel: Arc::new(guard.tunnel(theirs, index).into()) };
+        Self { ours: guard.key.public, theirs, main, ring: Ring::default(), dialled: None }
     }
 
     fn make_initiation(&mut self, now: Time) -> [u8; LONGEST] {
@@ -55,7 +55,12 @@ impl Pairing {
     }
 
     /// Sets the library's clock, by which it dates keys and expires them, and notes which ones the peer uses.
-    pub fn catch_up<'a>(&mut self, now: Time, opened_with: u32, out: &'a mut [u8; LONGEST]) -> Wish<'a> {
+    pub fn catch_up<'a>(
+        &mut self,
+        now: Time,
+        opened_with: u32,
+        out: &'a mut [u8; LONGEST],
+    ) -> TimerAction<'a> {
         if Index::of_keys(opened_with) == self.main.index {
             self.ring.opened_with(opened_with);
         }
@@ -63,10 +68,10 @@ impl Pairing {
             // As after a pause. Its own is not sent, as that could take the place of the keys in use.
             TunnResult::WriteToNetwork(initiation) if initiation.len() == LONGEST => {
                 self.ring.made(now, initiation);
-                Wish::Handshake
+                TimerAction::Handshake
             }
-            TunnResult::WriteToNetwork(keepalive) => Wish::Keepalive(keepalive),
-            _ => Wish::Nothing,
+            TunnResult::WriteToNetwork(keepalive) => TimerAction::Keepalive(keepalive),
+            _ => TimerAction::Nothing,
         }
     }
 }

@@ -1,32 +1,32 @@
 //! The queue in front of a paced tunnel, served at a set rate. Control packets never come here.
 //!
 //! Turns are deficit round robin on two levels: between *senders*, the nodes at which packets came in, and then
-//! between the *lines* of a sender, one for each flow. So more ports buy a sender no larger share.
+//! between the *subqueues* of a sender, one for each flow. So more ports buy a sender no larger share.
 //!
 //! One thing comes before a sender's turn. While all the traffic that cannot slow down fits the pace, light flows go
 //! first whoever sent them, since bulk flows will make way. Otherwise a host with many games would get only as much as
 //! one with a single download.
 
-mod line;
 mod sender;
 mod store;
+mod subqueue;
 
 use std::collections::VecDeque;
 
 use foldhash::HashMap;
 use neap_core::{NodeId, Queued, Rate, Span, Time};
 
-pub use self::line::{LONGEST_WAIT, STALE_AFTER};
-use self::line::{LineId, QUANTUM};
 use self::sender::Sender;
 use self::store::Store;
+pub use self::subqueue::{LONGEST_WAIT, STALE_AFTER};
+use self::subqueue::{QUANTUM, SubqueueId};
 use crate::Outgoing;
 
 /// What the queue holds before any sender is kept to its share of that. It never holds three times as much.
 const DEPTH: Span = Span::millis(200);
 const DEPTH_BYTES: (f64, f64) = (64e3, 16e6);
-/// Beyond this many lines, new ones all belong to one sender.
-const MOST_LINES: usize = 1 << 16;
+/// Beyond this many subqueues, new ones all belong to one sender.
+const MOST_SUBQUEUES: usize = 1 << 16;
 /// Traffic that cannot slow down overfills the pace once it has been over this share of it by this long a stretch.
 const OVERFILLS: (f64, Span) = (0.97, Span::millis(20));
 /// Packets leave this far apart at the least, which bounds wake-ups. A late one may catch up to [`CREDIT`].
@@ -35,14 +35,14 @@ const CREDIT: Span = Span(1500);
 /// A host that keeps us waiting for longer would lower the pace. Bulk flows slow down to suit, and spare the tunnel a
 /// burst. Other traffic would be lost, so without bulk this much lateness is made up.
 const CATCH_UP: Span = Span::millis(20);
-/// How often bulk flows are counted, and idle lines forgotten.
+/// How often bulk flows are counted, and idle subqueues forgotten.
 const CENSUS: Span = Span::millis(500);
 
 pub struct FlowQueue {
     store: Store,
     senders: HashMap<NodeId, Sender>,
-    lines: usize,
-    /// The senders that wait for a turn, and those that have fresh lines.
+    subqueues: usize,
+    /// The senders that wait for a turn, and those that have fresh subqueues.
     turns: VecDeque<NodeId>,
     eager: VecDeque<NodeId>,
     /// The most senders that have waited at once, since the last census and before it. A share that followed each
@@ -69,7 +69,7 @@ impl FlowQueue {
         Self {
             store: Store::new(overhead),
             senders: HashMap::default(),
-            lines: 0,
+            subqueues: 0,
             turns: VecDeque::new(),
             eager: VecDeque::new(),
             contenders: (1, 1),
@@ -98,14 +98,16 @@ impl FlowQueue {
             self.take_census(now);
         }
         let (mut ingress, id, size) =
-            (packet.ingress(), LineId::of(packet.inner), self.store.size_of(packet));
-        if self.lines >= MOST_LINES && !self.senders.get(&ingress).is_some_and(|sender| sender.has(id)) {
+            (packet.ingress(), SubqueueId::of(packet.inner), self.store.size_of(packet));
+        if self.subqueues >= MOST_SUBQUEUES
+            && !self.senders.get(&ingress).is_some_and(|sender| sender.has(id))
+        {
             ingress = NodeId(0);
         }
         let sender = self.senders.entry(ingress).or_default();
-        let line = sender.line(id, || self.lines += 1);
+        let subqueue = sender.subqueue(id, || self.subqueues += 1);
         self.recent += size as u64;
-        let bulk = line.offered(packet.inner, size, self.recent.max(self.earlier));
+        let bulk = subqueue.offered(packet.inner, size, self.recent.max(self.earlier));
         self.bulk_bytes += if bulk { size as u64 } else { 0 };
         let surplus = self.surplus.0 - OVERFILLS.0 * rate * (now - self.surplus.1).as_secs();
         let surplus = surplus.max(0.0) + if bulk { 0.0 } else { size as f64 };
@@ -125,7 +127,7 @@ impl FlowQueue {
             sender.deficit = QUANTUM;
             self.turns.push_back(ingress);
         }
-        if sender.has_fresh_lines() && !std::mem::replace(&mut sender.eager, true) {
+        if sender.has_fresh_subqueues() && !std::mem::replace(&mut sender.eager, true) {
             self.eager.push_back(ingress);
         }
     }
@@ -153,7 +155,7 @@ impl FlowQueue {
             let ingress = self.eager.pop_front()?;
             let sender = self.senders.get_mut(&ingress).expect("a listed sender is kept");
             let slot = sender.next(now, rate, true, &mut self.store);
-            sender.eager = sender.has_fresh_lines();
+            sender.eager = sender.has_fresh_subqueues();
             self.eager.extend(sender.eager.then_some(ingress));
             if slot.is_some() {
                 return slot;
@@ -180,14 +182,14 @@ impl FlowQueue {
 
     /// Counts the bulk flows, each by its weight: one large flow and one tiny one are little more than one.
     fn take_census(&mut self, now: Time) {
-        (self.census, self.earlier, self.lines) = (now, std::mem::take(&mut self.recent), 0);
+        (self.census, self.earlier, self.subqueues) = (now, std::mem::take(&mut self.recent), 0);
         self.contenders = (1, self.contenders.0);
         let (mut sum, mut squares) = (0.0, 0.0);
         self.senders.retain(|_, sender| {
-            let lines = sender
+            let subqueues = sender
                 .take_census(self.earlier, |bytes| (sum, squares) = (sum + bytes, squares + bytes * bytes));
-            self.lines += lines;
-            lines > 0 || sender.in_turns || sender.eager
+            self.subqueues += subqueues;
+            subqueues > 0 || sender.in_turns || sender.eager
         });
         self.bulk_flows = sum * sum / f64::max(squares, 1.0);
     }

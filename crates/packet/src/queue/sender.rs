@@ -1,6 +1,6 @@
-//! One sender's lines, and their turns.
+//! One sender's subqueues, and their turns.
 //!
-//! A line that had nothing waiting is *fresh* unless it is bulk, and goes first (RFC 8290). So a flow that sends less than its share
+//! A subqueue that had nothing waiting is *fresh* unless it is bulk, and goes first (RFC 8290). So a flow that sends less than its share
 //! never waits behind one that sends more. If such light flows fill the sender's share, the others still get turns.
 
 use std::collections::VecDeque;
@@ -8,20 +8,20 @@ use std::collections::VecDeque;
 use foldhash::HashMap;
 use neap_core::{Rate, Time};
 
-use super::line::{BURST_WAIT, FEW_PACKETS, Line, LineId, QUANTUM};
 use super::store::{Held, Store};
+use super::subqueue::{BURST_WAIT, FEW_PACKETS, QUANTUM, Subqueue, SubqueueId};
 use crate::Outgoing;
 
-/// Fresh lines may hold the tunnel for [`BURST_WAIT`]. From then on they yield one byte for this many of their own,
-/// to old lines that have waited that long for a turn.
+/// Fresh subqueues may hold the tunnel for [`BURST_WAIT`]. From then on they yield one byte for this many of their own,
+/// to old subqueues that have waited that long for a turn.
 const FRESH_PER_OLD: f64 = 31.0;
 
 #[derive(Default)]
 pub(super) struct Sender {
-    lines: HashMap<LineId, Line>,
-    fresh: VecDeque<LineId>,
-    old: VecDeque<LineId>,
-    /// Bytes that fresh lines have sent beyond their share while old ones waited.
+    subqueues: HashMap<SubqueueId, Subqueue>,
+    fresh: VecDeque<SubqueueId>,
+    old: VecDeque<SubqueueId>,
+    /// Bytes that fresh subqueues have sent beyond their share while old ones waited.
     owed: f64,
     held: Held,
     /// Its place among the senders.
@@ -31,69 +31,70 @@ pub(super) struct Sender {
 }
 
 impl Sender {
-    pub fn has(&self, id: LineId) -> bool {
-        self.lines.contains_key(&id)
+    pub fn has(&self, id: SubqueueId) -> bool {
+        self.subqueues.contains_key(&id)
     }
 
-    pub fn line(&mut self, id: LineId, created: impl FnOnce()) -> &mut Line {
-        self.lines.entry(id).or_insert_with(|| {
+    pub fn subqueue(&mut self, id: SubqueueId, created: impl FnOnce()) -> &mut Subqueue {
+        self.subqueues.entry(id).or_insert_with(|| {
             created();
-            Line::default()
+            Subqueue::default()
         })
     }
 
-    pub fn has_fresh_lines(&self) -> bool {
+    pub fn has_fresh_subqueues(&self) -> bool {
         !self.fresh.is_empty()
     }
 
-    /// Beyond `depth`, only lines that are shorter than the mean may grow, and beyond about twice as much
-    /// none may. An elastic backlog stops halfway between, or many equal lines would creep up together and
-    /// shut light flows out. A long line of sparse flows is spared now and then, or the last of them would starve.
-    pub fn has_room(&self, id: LineId, depth: usize, store: &mut Store) -> bool {
-        let line = &self.lines[&id];
-        let long = line.packets * (self.fresh.len() + self.old.len()) >= self.held.packets;
+    /// Beyond `depth`, only subqueues that are shorter than the mean may grow, and beyond about twice as much
+    /// none may. An elastic backlog stops halfway between, or many equal subqueues would creep up together and
+    /// shut light flows out. A long subqueue of sparse flows is spared now and then, or the last of them would starve.
+    pub fn has_room(&self, id: SubqueueId, depth: usize, store: &mut Store) -> bool {
+        let subqueue = &self.subqueues[&id];
+        let long = subqueue.packets * (self.fresh.len() + self.old.len()) >= self.held.packets;
         let depths = match () {
-            () if long && (line.elastic || !line.is_sparse() || !store.spares()) => 1.0,
-            () if line.elastic && line.packets > 0 => 1.5,
+            () if long && (subqueue.elastic || !subqueue.is_sparse() || !store.spares()) => 1.0,
+            () if subqueue.elastic && subqueue.packets > 0 => 1.5,
             () => 2.0 * store.blur(),
         };
         self.held.memory() as f64 <= depths * depth as f64
     }
 
-    pub fn push(&mut self, now: Time, id: LineId, packet: &Outgoing<'_>, store: &mut Store) {
-        let (line, before) = (self.lines.entry(id).or_default(), store.held);
-        store.push(now, packet, &mut line.ends);
-        line.packets += 1;
+    pub fn push(&mut self, now: Time, id: SubqueueId, packet: &Outgoing<'_>, store: &mut Store) {
+        let (subqueue, before) = (self.subqueues.entry(id).or_default(), store.held);
+        store.push(now, packet, &mut subqueue.ends);
+        subqueue.packets += 1;
         self.held.follow(before, store.held);
-        if !std::mem::replace(&mut line.listed, true) {
-            (line.deficit, line.queued) = (QUANTUM, now);
-            if line.bulk { &mut self.old } else { &mut self.fresh }.push_back(id);
+        if !std::mem::replace(&mut subqueue.listed, true) {
+            (subqueue.deficit, subqueue.queued) = (QUANTUM, now);
+            if subqueue.bulk { &mut self.old } else { &mut self.fresh }.push_back(id);
         }
     }
 
-    /// The slot of the next packet to send. With `while_fresh`, it stops when no line is fresh.
+    /// The slot of the next packet to send. With `while_fresh`, it stops when no subqueue is fresh.
     pub fn next(&mut self, now: Time, rate: Rate, while_fresh: bool, store: &mut Store) -> Option<usize> {
-        while !while_fresh || self.has_fresh_lines() {
-            let is_fresh = self.has_fresh_lines() && !self.old_is_starved(now);
+        while !while_fresh || self.has_fresh_subqueues() {
+            let is_fresh = self.has_fresh_subqueues() && !self.old_is_starved(now);
             let id = *if is_fresh { &self.fresh } else { &self.old }.front()?;
-            let (line, before) = (self.lines.get_mut(&id).expect("a listed line is kept"), store.held);
-            let taken = if line.deficit > 0 { line.take(now, rate, store) } else { None };
+            let (subqueue, before) =
+                (self.subqueues.get_mut(&id).expect("a listed subqueue is kept"), store.held);
+            let taken = if subqueue.deficit > 0 { subqueue.take(now, rate, store) } else { None };
             self.held.follow(before, store.held);
             if let Some(slot) = taken {
-                line.deficit -= store.size(slot) as i32;
+                subqueue.deficit -= store.size(slot) as i32;
                 let weight = if is_fresh && !self.old.is_empty() { 1.0 } else { -FRESH_PER_OLD };
                 self.owed = (self.owed + weight * store.size(slot) as f64)
                     .clamp(-rate * BURST_WAIT.as_secs(), FEW_PACKETS as f64);
                 return taken;
             }
             if is_fresh { &mut self.fresh } else { &mut self.old }.pop_front();
-            // A fresh line that ran dry takes one turn among the old, or it could starve them by coming and going.
+            // A fresh subqueue that ran dry takes one turn among the old, or it could starve them by coming and going.
             // A sparse one cannot, and its next packet would wait there for as long as a crowd of its kind keeps coming.
-            let sparse = !id.is_tcp() && line.is_sparse();
-            line.listed = if sparse { line.packets > 0 } else { line.deficit <= 0 || is_fresh };
-            if line.listed {
-                line.deficit += if line.deficit <= 0 { QUANTUM } else { 0 };
-                line.queued = now;
+            let sparse = !id.is_tcp() && subqueue.is_sparse();
+            subqueue.listed = if sparse { subqueue.packets > 0 } else { subqueue.deficit <= 0 || is_fresh };
+            if subqueue.listed {
+                subqueue.deficit += if subqueue.deficit <= 0 { QUANTUM } else { 0 };
+                subqueue.queued = now;
                 self.old.push_back(id);
             }
         }
@@ -101,16 +102,16 @@ impl Sender {
     }
 
     fn old_is_starved(&self, now: Time) -> bool {
-        self.owed > 0.0 && self.old.front().is_some_and(|id| now - self.lines[id].queued >= BURST_WAIT)
+        self.owed > 0.0 && self.old.front().is_some_and(|id| now - self.subqueues[id].queued >= BURST_WAIT)
     }
 
-    /// Hands `bulk` the bytes of each bulk flow, forgets idle lines, and says how many are left.
+    /// Hands `bulk` the bytes of each bulk flow, forgets idle subqueues, and says how many are left.
     pub fn take_census(&mut self, all: u64, mut bulk: impl FnMut(f64)) -> usize {
-        self.lines.retain(|_, line| {
-            let kept = line.listed || line.recent > 0;
-            line.take_census(all).into_iter().for_each(|bytes| bulk(bytes as f64));
+        self.subqueues.retain(|_, subqueue| {
+            let kept = subqueue.listed || subqueue.recent > 0;
+            subqueue.take_census(all).into_iter().for_each(|bytes| bulk(bytes as f64));
             kept
         });
-        self.lines.len()
+        self.subqueues.len()
     }
 }

@@ -37,7 +37,7 @@ struct Slot {
     next: Option<usize>,
 }
 
-/// The first and the last slot of a line's packets.
+/// The first and the last slot of a subqueue's packets.
 pub(super) type Ends = Option<(usize, usize)>;
 
 pub(super) struct Store {

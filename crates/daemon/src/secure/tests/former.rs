@@ -4,8 +4,8 @@ use boringtun::noise::TunnResult;
 use boringtun::noise::errors::WireGuardError;
 use neap_core::{Span, Time};
 
-use crate::secure::dialer::Post;
-use crate::secure::gate::LONGEST;
+use crate::secure::dialer::Transmit;
+use crate::secure::handshake::LONGEST;
 use crate::secure::{Dialer, Handshake};
 use crate::sys::udp::Path;
 
@@ -30,33 +30,39 @@ impl Former {
         now - self.heard >= Span::millis(500)
     }
 
-    fn dial_after(&mut self, rest: Span, now: Time, peer: &Dialer, to: Option<Path>, post: Post<'_>) {
+    fn dial_after(&mut self, rest: Span, now: Time, peer: &Dialer, to: Option<Path>, transmit: Transmit<'_>) {
         if self.dialled.is_none_or(|(at, _)| now - at >= rest) {
             let mut initiation = [0; LONGEST];
             peer.session.mains.load()[0].tunnel.lock().format_handshake_initiation(&mut initiation, true);
-            to.into_iter().for_each(|to| post(&initiation, to));
+            to.into_iter().for_each(|to| transmit(&initiation, to));
             (self.dialled, self.tries) = (Some((now, initiation)), self.tries + 1);
         }
     }
 
-    pub fn poll(&mut self, now: Time, peer: &Dialer, post: Post<'_>, up: bool, life: Span) {
+    pub fn poll(&mut self, now: Time, peer: &Dialer, transmit: Transmit<'_>, up: bool, life: Span) {
         if let (TunnResult::WriteToNetwork(message), Some(to)) =
             (peer.session.mains.load()[0].tunnel.lock().update_timers(&mut [0; LONGEST]), peer.locator.path())
         {
-            post(message, to);
+            transmit(message, to);
         }
         let life = if self.leads { life } else { life + life / 4 };
         let due = !up && self.is_quiet(now) || self.shaken_at.is_some_and(|at| now - at >= life);
         if let Some(to) = peer.locator.attempt(0, false).filter(|_| due) {
-            self.dial_after(if self.tries < 12 { RETRY } else { Span::secs(2) }, now, peer, Some(to), post);
+            self.dial_after(
+                if self.tries < 12 { RETRY } else { Span::secs(2) },
+                now,
+                peer,
+                Some(to),
+                transmit,
+            );
         }
     }
 
-    pub fn shake(&mut self, now: Time, peer: &Dialer, post: Post<'_>, message: &Handshake) -> bool {
+    pub fn shake(&mut self, now: Time, peer: &Dialer, transmit: Transmit<'_>, message: &Handshake) -> bool {
         let out = &mut [0; LONGEST];
         let result = peer.session.mains.load()[0].tunnel.lock().decapsulate(None, message.bytes(), out);
         if let TunnResult::WriteToNetwork(reply) = result {
-            post(reply, message.path);
+            transmit(reply, message.path);
             (self.leads, self.shaken_at) = (message.bytes().len() < LONGEST, Some(now));
             return self.leads;
         }
@@ -67,9 +73,12 @@ impl Former {
                 now,
                 peer,
                 peer.locator.attempt(0, false),
-                post,
+                transmit,
             );
-            self.dialled.iter().filter(|_| quiet).for_each(|(_, initiation)| post(initiation, message.path));
+            self.dialled
+                .iter()
+                .filter(|_| quiet)
+                .for_each(|(_, initiation)| transmit(initiation, message.path));
         }
         false
     }

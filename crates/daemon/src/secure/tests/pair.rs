@@ -11,7 +11,9 @@ use super::clock;
 use super::former::Former;
 use crate::config::Endpoint;
 use crate::secure::session::Index;
-use crate::secure::{Dialer, Gate, Handshake, Locator, Opener, PrivateKey, SEAL, Verdict, Vetted, frame};
+use crate::secure::{
+    Dialer, Handshake, HandshakeGuard, Locator, Opener, PrivateKey, SEAL, Verdict, Vetted, frame,
+};
 use crate::sys::udp::{self, LISTENING};
 
 const HELLO_EVERY: Span = Span::millis(200);
@@ -37,7 +39,7 @@ pub struct End {
     pub has_endpoint: bool,
     /// What its wall clock showed at boot.
     pub booted: Time,
-    gate: Gate,
+    guard: HandshakeGuard,
     heard: Time,
     is_heard: bool,
     next_hello: Time,
@@ -67,18 +69,18 @@ impl Pair {
     /// Round trips are up to 2 s, the ends start together or apart, and one in three pairs has a NAT.
     pub fn new(seed: u64) -> Self {
         let (mut rng, now) = (ChaCha8Rng::seed_from_u64(seed), Time(1_000_000_000));
-        let gates = [(); 2].map(|_| Gate::new(PrivateKey::new(rng.random())));
+        let guards = [(); 2].map(|_| HandshakeGuard::new(PrivateKey::new(rng.random())));
         let [longest, apart] =
             [[1, 150, 1000], [1, 200, 3000]].map(|millis| Span::millis(millis[rng.random_range(0..3)]));
-        let mut ends = gates.map(|gate| End {
-            dialer: Dialer::new(now, &gate, LinkId(0), &[gate.key.public], Locator::new(None, None)),
+        let mut ends = guards.map(|guard| End {
+            dialer: Dialer::new(now, &guard, LinkId(0), &[guard.key.public], Locator::new(None, None)),
             former: None,
             life: Span::secs(120),
             path: Path::default(),
             paused_until: now,
             has_endpoint: true,
             booted: Time(0) + Span::secs(1_800_000_000),
-            gate,
+            guard,
             heard: Time(0),
             is_heard: false,
             next_hello: now + Span(rng.random_range(0..apart.0)),
@@ -102,11 +104,11 @@ impl Pair {
     }
 
     pub fn restart(&mut self, at: usize) {
-        let (key, end) = (self.ends[1 - at].gate.key.public, &mut self.ends[at]);
+        let (key, end) = (self.ends[1 - at].guard.key.public, &mut self.ends[at]);
         clock::set(self.now, end.booted + Span(self.now.0));
         let endpoint = Endpoint { host: address(1 - at).ip().to_string(), port: 6328 };
         let locator = Locator::new(end.has_endpoint.then_some(endpoint), None);
-        end.dialer = Dialer::new(self.now, &end.gate, LinkId(0), &[key], locator);
+        end.dialer = Dialer::new(self.now, &end.guard, LinkId(0), &[key], locator);
         end.former.iter_mut().for_each(|former| *former = Former::default());
         (end.heard, end.is_heard) = (Time(0), false);
     }
@@ -136,15 +138,15 @@ impl Pair {
         let (now, end, mut sent) = (self.now, &mut self.ends[at], Vec::new());
         end.next_hello = now + HELLO_EVERY + Span(self.rng.random_range(0..2000));
         let hears = now - end.heard < DEAD_AFTER;
-        let post = &mut |message: &[u8], _| sent.push(message.to_vec());
+        let transmit = &mut |message: &[u8], _| sent.push(message.to_vec());
         match &mut end.former {
-            Some(former) => former.poll(now, &end.dialer, post, hears && end.is_heard, end.life),
-            None => drop(end.dialer.poll(now, post, hears && end.is_heard, end.life)),
+            Some(former) => former.poll(now, &end.dialer, transmit, hears && end.is_heard, end.life),
+            None => drop(end.dialer.poll(now, transmit, hears && end.is_heard, end.life)),
         }
         let mut hello = Vec::new();
         frame(&mut hello, |out| out.extend([u8::from(hears); 20]));
         let out = &mut vec![0; hello.len() + SEAL];
-        let send = |to| end.dialer.session.seal_and_send(&hello, hello.len(), out, |it| post(it, to));
+        let send = |to| end.dialer.session.seal_and_send(&hello, hello.len(), out, |it| transmit(it, to));
         if end.dialer.locator.path().and_then(send).is_none() {
             self.lost_at = now;
         }
@@ -152,13 +154,13 @@ impl Pair {
     }
 
     fn receive(&mut self, at: usize, message: &[u8]) {
-        let vetted = Index::of(message).map_or(Vetted::From(self.ends[1 - at].gate.key.public), Vetted::For);
+        let vetted = Index::of(message).map_or(Vetted::From(self.ends[1 - at].guard.key.public), Vetted::For);
         let (now, end, mut sent, mut keys) = (self.now, &mut self.ends[at], Vec::new(), None);
         let from = udp::Path::to(address(1 - at), LISTENING);
-        let post = &mut |message: &[u8], _| sent.push(message.to_vec());
+        let transmit = &mut |message: &[u8], _| sent.push(message.to_vec());
         let found = match (Handshake::parse(from, message), &mut end.former) {
-            (Some(message), Some(former)) => former.shake(now, &end.dialer, post, &message),
-            (Some(message), None) => end.dialer.shake(now, post, &message, vetted) == Ok(true),
+            (Some(message), Some(former)) => former.shake(now, &end.dialer, transmit, &message),
+            (Some(message), None) => end.dialer.shake(now, transmit, &message, vetted) == Ok(true),
             (None, former) => match Opener::default().open(&end.dialer.session, message, &mut [0; 100]) {
                 Ok(Some((index, hello))) => {
                     (end.heard, end.is_heard) = (now, hello[0] == 1);

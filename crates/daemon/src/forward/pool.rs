@@ -12,7 +12,7 @@ use parking_lot::{Condvar, Mutex};
 
 /// Reading and sending take turns, and more threads would only wait for those.
 const MOST_THREADS: usize = 8;
-const DISMISSED_AFTER: Duration = Duration::from_secs(10);
+const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const REVIEW_EVERY: Span = Span::millis(1);
 /// The load is averaged over about this long.
 const MEMORY: Span = Span::millis(8);
@@ -23,24 +23,24 @@ const SHARE: f64 = 0.75;
 /// A batch that took longer than this for each packet was waiting for a core, and polling would make that worse.
 const SLOWEST_PACKET: Span = Span(5);
 
-pub struct Crew {
+pub struct WorkerPool {
     most: usize,
     /// Microseconds of work since the last review.
     worked: AtomicU64,
     /// The threads whose rank is under this poll. The first thread's is zero.
     polling: AtomicUsize,
     state: Mutex<State>,
-    bells: [Condvar; MOST_THREADS],
+    wakers: [Condvar; MOST_THREADS],
 }
 
 #[derive(Default)]
 struct State {
     reviewed: Time,
     load: f64,
-    hired: [bool; MOST_THREADS],
+    spawned: [bool; MOST_THREADS],
 }
 
-impl Crew {
+impl WorkerPool {
     /// One of the cores is left to the programs whose traffic this is.
     pub fn new(cores: usize) -> Self {
         Self {
@@ -48,7 +48,7 @@ impl Crew {
             worked: 0.into(),
             polling: 0.into(),
             state: Mutex::default(),
-            bells: Default::default(),
+            wakers: Default::default(),
         }
     }
 
@@ -60,8 +60,8 @@ impl Crew {
         rank < self.polling.load(Relaxed)
     }
 
-    /// Call this after every turn. `hire` starts the helper of a rank, and says whether it did.
-    pub fn review(&self, now: Time, mut hire: impl FnMut(usize) -> bool) {
+    /// Call this after every turn. `spawn` starts the helper of a rank, and says whether it did.
+    pub fn review(&self, now: Time, mut spawn: impl FnMut(usize) -> bool) {
         let Some(mut state) = self.state.try_lock().filter(|state| now - state.reviewed >= REVIEW_EVERY)
         else {
             return;
@@ -72,17 +72,17 @@ impl Crew {
         let wanted =
             if state.load < POLL_FROM { 0 } else { self.most.min((state.load / SHARE).ceil() as usize) };
         for rank in self.polling.swap(wanted, Relaxed).max(1)..wanted {
-            state.hired[rank] = state.hired[rank] || hire(rank);
-            self.bells[rank].notify_one();
+            state.spawned[rank] = state.spawned[rank] || spawn(rank);
+            self.wakers[rank].notify_one();
         }
     }
 
     /// Has a helper sleep until it is to poll. False means that it is no longer needed.
-    pub fn rest(&self, rank: usize) -> bool {
+    pub fn park(&self, rank: usize) -> bool {
         let mut state = self.state.lock();
-        self.bells[rank].wait_while_for(&mut state, |_| !self.polls(rank), DISMISSED_AFTER);
-        state.hired[rank] = self.polls(rank);
-        state.hired[rank]
+        self.wakers[rank].wait_while_for(&mut state, |_| !self.polls(rank), IDLE_TIMEOUT);
+        state.spawned[rank] = self.polls(rank);
+        state.spawned[rank]
     }
 }
 
@@ -90,29 +90,29 @@ impl Crew {
 mod tests {
     use super::*;
 
-    /// How many threads poll after 100 ms with this much work in each, and which were hired for it.
-    fn after(crew: &Crew, now: &mut Time, micros: u64, packets: usize) -> (usize, Vec<usize>) {
-        let mut hired = Vec::new();
+    /// How many threads poll after 100 ms with this much work in each, and which were spawned for it.
+    fn after(pool: &WorkerPool, now: &mut Time, micros: u64, packets: usize) -> (usize, Vec<usize>) {
+        let mut spawned = Vec::new();
         for _ in 0..100 {
             *now += Span::millis(1);
-            crew.record(Span(micros), packets);
-            crew.review(*now, |rank| {
-                hired.push(rank);
+            pool.record(Span(micros), packets);
+            pool.review(*now, |rank| {
+                spawned.push(rank);
                 true
             });
         }
-        ((0..MOST_THREADS).filter(|&rank| crew.polls(rank)).count(), hired)
+        ((0..MOST_THREADS).filter(|&rank| pool.polls(rank)).count(), spawned)
     }
 
     #[test]
     fn threads_poll_in_proportion_to_the_load_and_never_for_a_trickle() {
-        let (crew, now) = (Crew::new(6), &mut Time(0));
-        assert_eq!(after(&crew, now, 100, 50), (0, vec![]));
-        assert_eq!(after(&crew, now, 1000, 10), (0, vec![]), "slow, for want of a core");
-        assert_eq!(after(&crew, now, 400, 200), (1, vec![]));
-        assert_eq!(after(&crew, now, 2000, 1000), (3, vec![1, 2]));
-        assert_eq!(after(&crew, now, 0, 0), (0, vec![]));
-        assert_eq!(after(&crew, now, 5000, 3000), (5, vec![3, 4]));
-        assert_eq!(after(&Crew::new(1), now, 1000, 1000), (0, vec![]));
+        let (pool, now) = (WorkerPool::new(6), &mut Time(0));
+        assert_eq!(after(&pool, now, 100, 50), (0, vec![]));
+        assert_eq!(after(&pool, now, 1000, 10), (0, vec![]), "slow, for want of a core");
+        assert_eq!(after(&pool, now, 400, 200), (1, vec![]));
+        assert_eq!(after(&pool, now, 2000, 1000), (3, vec![1, 2]));
+        assert_eq!(after(&pool, now, 0, 0), (0, vec![]));
+        assert_eq!(after(&pool, now, 5000, 3000), (5, vec![3, 4]));
+        assert_eq!(after(&WorkerPool::new(1), now, 1000, 1000), (0, vec![]));
     }
 }

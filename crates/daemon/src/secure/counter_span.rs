@@ -15,9 +15,9 @@ const COUNTER_AT: usize = 8;
 
 /// The last counter read for each of WireGuard's indices.
 #[derive(Default)]
-pub struct Spread(HashMap<u32, u64>);
+pub struct CounterSpan(HashMap<u32, u64>);
 
-impl Spread {
+impl CounterSpan {
     /// Takes messages in the order of reading, and adds up the steps between each tunnel's counters.
     pub fn measure<'a>(&mut self, messages: impl Iterator<Item = &'a [u8]>) -> u64 {
         let mut counters = messages
@@ -28,18 +28,18 @@ impl Spread {
                 _ => None,
             })
             .peekable();
-        let mut spread = 0_u64;
+        let mut span = 0_u64;
         while let Some(&(index, first)) = counters.peek() {
             if self.0.len() >= MOST_TUNNELS {
                 self.0.clear();
-                spread = u64::MAX;
+                span = u64::MAX;
             }
             let last = self.0.entry(index).or_insert(first);
             while let Some((_, counter)) = counters.next_if(|&(next, _)| next == index) {
-                spread = spread.saturating_add(std::mem::replace(last, counter).abs_diff(counter));
+                span = span.saturating_add(std::mem::replace(last, counter).abs_diff(counter));
             }
         }
-        spread
+        span
     }
 }
 
@@ -49,17 +49,17 @@ mod tests {
 
     #[test]
     fn lost_messages_count_as_well_as_those_that_came() {
-        let mut spread = Spread::default();
+        let mut span = CounterSpan::default();
         let mut measure = |counters: &[(u32, u64)]| {
             let message = |&(index, counter): &(u32, u64)| {
                 [&[4, 0, 0, 0][..], &index.to_le_bytes(), &counter.to_le_bytes(), &[0; 16]].concat()
             };
-            spread.measure(counters.iter().map(message).collect::<Vec<_>>().iter().map(Vec::as_slice))
+            span.measure(counters.iter().map(message).collect::<Vec<_>>().iter().map(Vec::as_slice))
         };
         assert_eq!(measure(&[(1, 70), (1, 71), (2, 9000), (1, 72)]), 2);
         assert_eq!(measure(&[(2, 9001), (1, 5072)]), 5001);
         assert_eq!(measure(&[(1, u64::MAX), (1, 0)]), u64::MAX);
         assert_eq!(measure(&(0..10_000).map(|index| (index + 3, 0)).collect::<Vec<_>>()), u64::MAX);
-        assert!(spread.0.len() < MOST_TUNNELS);
+        assert!(span.0.len() < MOST_TUNNELS);
     }
 }

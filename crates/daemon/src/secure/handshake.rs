@@ -50,9 +50,9 @@ impl Handshake {
 /// Lets through only what was made with our public key, or with the index of one of our handshakes. The forwarding
 /// threads ask it, so junk takes neither the control thread's time nor a place in its queue.
 #[derive(Clone)]
-pub struct Screen(Arc<RateLimiter>);
+pub struct MacFilter(Arc<RateLimiter>);
 
-impl Screen {
+impl MacFilter {
     pub fn passes<'a>(
         &self,
         message: &Handshake,
@@ -76,10 +76,10 @@ pub enum Vetted {
     For(Index),
 }
 
-pub struct Gate {
+pub struct HandshakeGuard {
     pub key: PrivateKey,
     /// Its limiter has no limit, and serves the tunnels too, which would otherwise count each message again.
-    pub screen: Screen,
+    pub mac_filter: MacFilter,
     cookies: RateLimiter,
     /// Each initiation costs the control thread a key exchange. Addresses that no peer has share this budget.
     strangers: RateLimit,
@@ -88,11 +88,11 @@ pub struct Gate {
     hasher: RandomState,
 }
 
-impl Gate {
+impl HandshakeGuard {
     pub fn new(key: PrivateKey) -> Self {
         let limiter = |limit| RateLimiter::new(&key.public.0.into(), limit);
         Self {
-            screen: Screen(limiter(u64::MAX).into()),
+            mac_filter: MacFilter(limiter(u64::MAX).into()),
             cookies: limiter(COOKIES_FROM),
             strangers: RateLimit::new(200, Span::millis(2)),
             shares: vec![RateLimit::new(50, Span::millis(20)); SHARES],
@@ -102,7 +102,14 @@ impl Gate {
     }
 
     pub(super) fn tunnel(&self, peer: PublicKey, index: Index) -> Tunn {
-        Tunn::new(self.key.secret.clone(), peer.0.into(), None, None, index.0, Some(self.screen.0.clone()))
+        Tunn::new(
+            self.key.secret.clone(),
+            peer.0.into(),
+            None,
+            None,
+            index.0,
+            Some(self.mac_filter.0.clone()),
+        )
     }
 
     fn allows_stranger(&mut self, now: Time, from: Ipv6Addr) -> bool {
@@ -149,11 +156,11 @@ mod tests {
 
     #[test]
     fn one_stranger_cannot_spend_the_budget_of_all() {
-        let mut gate = Gate::new(PrivateKey::new([1; 32]));
+        let mut guard = HandshakeGuard::new(PrivateKey::new([1; 32]));
         let flooder = |nth: u64| Ipv6Addr::from_bits(0xfd00 << 112 | u128::from(nth));
-        let allowed = (0..20_000).filter(|&nth| gate.allows_stranger(Time(nth * 50), flooder(nth))).count();
+        let allowed = (0..20_000).filter(|&nth| guard.allows_stranger(Time(nth * 50), flooder(nth))).count();
         assert!(allowed <= 100, "{allowed}");
         let other = |nth: u8| std::net::Ipv4Addr::new(192, 0, 2, nth).to_ipv6_mapped();
-        assert!((1..=10).filter(|&nth| gate.allows_stranger(Time(1_000_000), other(nth))).count() >= 5);
+        assert!((1..=10).filter(|&nth| guard.allows_stranger(Time(1_000_000), other(nth))).count() >= 5);
     }
 }

@@ -9,45 +9,45 @@ use super::store::{Ends, Store};
 use crate::IpPacket;
 use crate::ip::QUIC_DATAGRAM;
 
-/// A sender's lines for TCP, and as many for the rest, so that a game never shares one with a TCP download. In an
-/// overload, flows that share a line fare unequally, so there are enough for a crowd.
-const LINES: u16 = 8192;
+/// A sender's subqueues for TCP, and as many for the rest, so that a game never shares one with a TCP download. In an
+/// overload, flows that share a subqueue fare unequally, so there are enough for a crowd.
+const SUBQUEUES: u16 = 8192;
 /// What may be sent in one turn: a full packet.
 pub(super) const QUANTUM: i32 = 1500;
 pub(super) const FEW_PACKETS: u64 = 8 * QUANTUM as u64;
 /// Three times CoDel's usual target and twice its interval. Tunnels cross oceans, and only bulk waits this long.
 const TARGET: Span = Span::millis(15);
 const INTERVAL: Span = Span::millis(200);
-/// How long a packet that is not elastic may wait in a burst, and once its line has stood for [`BURST_LASTS`].
+/// How long a packet that is not elastic may wait in a burst, and once its subqueue has stood for [`BURST_LASTS`].
 pub(super) const BURST_WAIT: Span = Span::millis(100);
 pub const LONGEST_WAIT: Span = Span::millis(30);
 const BURST_LASTS: Span = Span::secs(1);
 /// Data that waited this long sat out a pause, and the epoch that it came in is probably over.
 pub const STALE_AFTER: Span = Span::secs(1);
-/// A line is QUIC's once this many full packets have looked like it, and none has not.
+/// A subqueue is QUIC's once this many full packets have looked like it, and none has not.
 const QUIC_SCORE: u8 = 24;
 
 #[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) struct LineId(u16);
+pub(super) struct SubqueueId(u16);
 
-impl LineId {
+impl SubqueueId {
     pub fn of(packet: &IpPacket<'_>) -> Self {
         // The low bits chose the path, so the flows on one tunnel may all have the same.
-        Self((packet.flow_hash() >> 32) as u16 % LINES + if packet.is_tcp() { 0 } else { LINES })
+        Self((packet.flow_hash() >> 32) as u16 % SUBQUEUES + if packet.is_tcp() { 0 } else { SUBQUEUES })
     }
 
     pub fn is_tcp(self) -> bool {
-        self.0 < LINES
+        self.0 < SUBQUEUES
     }
 }
 
 #[derive(Default)]
-pub(super) struct Line {
+pub(super) struct Subqueue {
     pub ends: Ends,
     pub packets: usize,
     pub deficit: i32,
     pub listed: bool,
-    /// When it joined the end of the old lines.
+    /// When it joined the end of the old subqueues.
     pub queued: Time,
     pub elastic: bool,
     /// How many full packets have looked like QUIC, and the first byte of the last.
@@ -61,7 +61,7 @@ pub(super) struct Line {
     pub bulk: bool,
 }
 
-impl Line {
+impl Subqueue {
     /// Counts a packet, and says whether it is bulk, given `all` the bytes that the queue was lately offered.
     pub fn offered(&mut self, packet: &IpPacket<'_>, size: usize, all: u64) -> bool {
         self.recent += size as u64;
@@ -108,7 +108,7 @@ impl Line {
     }
 
     fn keeps(&mut self, now: Time, waited: Span, rate: Rate, store: &mut Store, slot: usize) -> bool {
-        // Among many sparse flows each packet is alone in its line, and yet waits behind all the others.
+        // Among many sparse flows each packet is alone in its subqueue, and yet waits behind all the others.
         let crowded = !self.elastic
             && waited.as_secs() * rate > FEW_PACKETS as f64
             && waited.as_secs() * if self.is_sparse() { store.blur() } else { 1.0 } > BURST_WAIT.as_secs();
@@ -124,7 +124,7 @@ impl Line {
         }
     }
 
-    /// CoDel's control law: the longer the line stands, the closer the signals.
+    /// CoDel's control law: the longer the subqueue stands, the closer the signals.
     fn signal_is_due(&mut self, now: Time, stood: Span) -> bool {
         if stood < INTERVAL || now < self.next_signal {
             return false;

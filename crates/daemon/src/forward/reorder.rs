@@ -1,13 +1,13 @@
 //! Lets several threads work on one source's batches, and finishes those that share a flow in the order of reading.
 //!
-//! No thread waits for its turn. One that is early leaves its batch in the line, for whoever finishes the last that
+//! No thread waits for its turn. One that is early leaves its batch in the buffer, for whoever finishes the last that
 //! it must follow. So acknowledgements, and other peers' packets, pass a bulk transfer's batches.
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
 /// Batches that may be under way at once, which bounds memory.
 const DEPTH: usize = 8;
-/// What they may weigh together. See [`crate::secure::Spread`]: the rest of the 1,024 is for the network's reordering.
+/// What they may weigh together, as a [`crate::secure::CounterSpan`]. The rest of the 1,024 is for the network's reordering.
 const HEAVIEST: u64 = 768;
 
 #[derive(Clone, Copy, PartialEq, Eq)]
@@ -24,19 +24,19 @@ impl FromIterator<Option<u64>> for Flows {
     }
 }
 
-pub struct Line<T> {
+pub struct ReorderBuffer<T> {
     state: Mutex<State<T>>,
     room: Condvar,
 }
 
 struct State<T> {
     /// From the oldest on.
-    places: Vec<Place<T>>,
+    entries: Vec<Entry<T>>,
     issued: u64,
     spare: Vec<Box<T>>,
 }
 
-struct Place<T> {
+struct Entry<T> {
     ticket: Ticket,
     flows: Flows,
     weight: u64,
@@ -47,24 +47,24 @@ struct Place<T> {
 impl<T> State<T> {
     /// A batch of any weight may go alone.
     fn has_room(&self, weight: u64) -> bool {
-        let total = self.places.iter().fold(weight, |total, place| total.saturating_add(place.weight));
-        self.places.is_empty() || self.places.len() < DEPTH && total <= HEAVIEST
+        let total = self.entries.iter().fold(weight, |total, entry| total.saturating_add(entry.weight));
+        self.entries.is_empty() || self.entries.len() < DEPTH && total <= HEAVIEST
     }
 
     /// A batch that was handed in and follows no other, and whether it is the oldest.
     fn take_ready(&mut self) -> Option<(Ticket, Box<T>, bool)> {
         let mut ahead = 0;
-        self.places.iter_mut().enumerate().find_map(|(index, place)| {
-            let free = ahead & place.flows.0 == 0;
-            ahead |= place.flows.0;
-            Some((place.ticket, place.batch.take_if(|_| free)?, index == 0))
+        self.entries.iter_mut().enumerate().find_map(|(index, entry)| {
+            let free = ahead & entry.flows.0 == 0;
+            ahead |= entry.flows.0;
+            Some((entry.ticket, entry.batch.take_if(|_| free)?, index == 0))
         })
     }
 }
 
-impl<T> Line<T> {
+impl<T> ReorderBuffer<T> {
     pub fn new() -> Self {
-        let state = State { places: Vec::new(), issued: 0, spare: Vec::new() };
+        let state = State { entries: Vec::new(), issued: 0, spare: Vec::new() };
         Self { state: Mutex::new(state), room: Condvar::new() }
     }
 
@@ -73,24 +73,24 @@ impl<T> Line<T> {
         self.state.lock().has_room(HEAVIEST / DEPTH as u64)
     }
 
-    /// Takes the next place, waiting for one if need be, and a used batch if there is one.
+    /// Takes the next entry, waiting for one if need be, and a used batch if there is one.
     pub fn enter(&self, flows: Flows, weight: u64) -> (Ticket, Option<Box<T>>) {
         let mut state = self.state.lock();
         self.room.wait_while(&mut state, |state| !state.has_room(weight));
         state.issued += 1;
         let ticket = Ticket(state.issued);
-        state.places.push(Place { ticket, flows, weight, batch: None });
+        state.entries.push(Entry { ticket, flows, weight, batch: None });
         (ticket, state.spare.pop())
     }
 
     /// Hands a batch in, and finishes all that are ready. `finish` is told whether all earlier ones are finished.
     pub fn leave(&self, ticket: Ticket, batch: Box<T>, mut finish: impl FnMut(&mut T, bool)) {
         let mut state = self.state.lock();
-        let place = state.places.iter_mut().find(|place| place.ticket == ticket);
-        place.expect("it has entered").batch = Some(batch);
+        let entry = state.entries.iter_mut().find(|entry| entry.ticket == ticket);
+        entry.expect("it has entered").batch = Some(batch);
         while let Some((ticket, mut batch, oldest)) = state.take_ready() {
             MutexGuard::unlocked(&mut state, || finish(&mut batch, oldest));
-            state.places.retain(|place| place.ticket != ticket);
+            state.entries.retain(|entry| entry.ticket != ticket);
             state.spare.push(batch);
             self.room.notify_one();
         }
@@ -107,18 +107,19 @@ mod tests {
 
     #[test]
     fn each_flow_finishes_in_the_order_of_reading_whatever_the_threads_do() {
-        let (line, source, finished) = (Line::new(), Mutex::new(0..20_000), Mutex::new(Vec::new()));
+        let (buffer, source, finished) =
+            (ReorderBuffer::new(), Mutex::new(0..20_000), Mutex::new(Vec::new()));
         let flows_of = |number: u64| [number % 3, number % 5];
         let work = || {
             loop {
                 let mut source = source.lock();
                 let Some(number) = source.next() else { return };
-                let (ticket, _) = line.enter(flows(&flows_of(number)), number % 1000);
+                let (ticket, _) = buffer.enter(flows(&flows_of(number)), number % 1000);
                 drop(source);
                 if number % 7 == 0 {
                     std::thread::yield_now();
                 }
-                line.leave(ticket, Box::new(number), |number, _| finished.lock().push(*number));
+                buffer.leave(ticket, Box::new(number), |number, _| finished.lock().push(*number));
             }
         };
         std::thread::scope(|scope| (0..12).for_each(|_| drop(scope.spawn(work))));
@@ -131,23 +132,23 @@ mod tests {
 
     #[test]
     fn a_batch_passes_only_those_of_other_flows() {
-        let (line, mut finished) = (Line::new(), Vec::new());
+        let (buffer, mut finished) = (ReorderBuffer::new(), Vec::new());
         let unknown = [None].into_iter().collect();
         let tickets =
-            [flows(&[1]), flows(&[2]), flows(&[1, 3]), flows(&[3]), unknown].map(|it| line.enter(it, 0).0);
+            [flows(&[1]), flows(&[2]), flows(&[1, 3]), flows(&[3]), unknown].map(|it| buffer.enter(it, 0).0);
         for index in [4, 3, 2, 1, 0] {
-            line.leave(tickets[index], Box::new(index), |index, oldest| finished.push((*index, oldest)));
+            buffer.leave(tickets[index], Box::new(index), |index, oldest| finished.push((*index, oldest)));
         }
         assert_eq!(finished, [(1, false), (0, true), (2, true), (3, true), (4, true)]);
     }
 
     #[test]
     fn batches_that_are_too_heavy_together_go_one_by_one() {
-        let line = Line::new();
-        let (ticket, _) = line.enter(flows(&[]), u64::MAX);
-        assert!(!line.has_room());
-        line.leave(ticket, Box::new(()), |_, _| {});
-        line.enter(flows(&[]), HEAVIEST / 2);
-        assert!(line.has_room() && !line.state.lock().has_room(HEAVIEST / 2 + 1));
+        let buffer = ReorderBuffer::new();
+        let (ticket, _) = buffer.enter(flows(&[]), u64::MAX);
+        assert!(!buffer.has_room());
+        buffer.leave(ticket, Box::new(()), |_, _| {});
+        buffer.enter(flows(&[]), HEAVIEST / 2);
+        assert!(buffer.has_room() && !buffer.state.lock().has_room(HEAVIEST / 2 + 1));
     }
 }
