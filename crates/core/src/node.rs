@@ -20,7 +20,7 @@ const LEISURELY_HOPS: usize = 9;
 
 /// What outlasts a turn.
 #[derive(Clone, Default)]
-pub(crate) struct Desk {
+pub(crate) struct Scratch {
     /// Probes and notices to act on, each with the link that it came by unless it began here.
     pub inbox: VecDeque<(Option<LinkId>, Message)>,
     read: Time,
@@ -34,7 +34,7 @@ pub(crate) struct Node<'a> {
     pub now: Time,
     pub routes: &'a mut Routes,
     pub links: &'a mut [Option<Link>],
-    pub desk: &'a mut Desk,
+    pub scratch: &'a mut Scratch,
     pub meter: &'a dyn Meter,
 }
 
@@ -58,21 +58,21 @@ impl Node<'_> {
     }
 
     fn age_readings(&mut self) {
-        if self.now - self.desk.read > READING_KEEPS {
-            (self.desk.read, self.desk.flows) = (self.now, None);
-            self.desk.senders.clear();
+        if self.now - self.scratch.read > READING_KEEPS {
+            (self.scratch.read, self.scratch.flows) = (self.now, None);
+            self.scratch.senders.clear();
         }
     }
 
     pub fn senders(&mut self, link: LinkId) -> Arc<[Sender]> {
         self.age_readings();
-        Arc::clone(self.desk.senders.entry(link).or_insert_with(|| self.meter.senders(link).into()))
+        Arc::clone(self.scratch.senders.entry(link).or_insert_with(|| self.meter.senders(link).into()))
     }
 
     /// All our running flows, in order of destination.
     pub fn all_flows(&mut self) -> Arc<[Flow]> {
         self.age_readings();
-        Arc::clone(self.desk.flows.get_or_insert_with(|| {
+        Arc::clone(self.scratch.flows.get_or_insert_with(|| {
             let mut flows = self.meter.flows();
             flows.retain(|flow| flow.rate > 0.0);
             flows.sort_by(|a, b| a.dest.cmp(&b.dest).then(b.rate.total_cmp(&a.rate)).then(a.id.cmp(&b.id)));
@@ -80,7 +80,7 @@ impl Node<'_> {
                 let rates = flows.iter().filter(|flow| elastic || !flow.elastic).map(|flow| flow.rate);
                 Some(rates.clone().sum::<Rate>() / rates.count() as f64).filter(|mean| mean.is_finite())
             };
-            self.desk.typical = mean(false).or(mean(true)).unwrap_or(0.0);
+            self.scratch.typical = mean(false).or(mean(true)).unwrap_or(0.0);
             flows.into()
         }))
     }
@@ -88,7 +88,7 @@ impl Node<'_> {
     /// What a new flow is expected to send: the mean of ours that cannot be bulk, if there are any.
     pub fn typical_rate(&mut self) -> Rate {
         self.all_flows();
-        self.desk.typical
+        self.scratch.typical
     }
 
     /// What the vector's next hop carries for `dest`, ours and others'.
@@ -109,7 +109,7 @@ impl Node<'_> {
     /// Sends a notice from this node, which may be to itself.
     pub fn notify(&mut self, to: NodeId, body: Body) {
         let notice = Notice { from: self.me(), to, hops_left: MAX_HOPS as u8, body };
-        self.desk.inbox.push_back((None, Message::Notice(notice.into())));
+        self.scratch.inbox.push_back((None, Message::Notice(notice.into())));
     }
 
     pub fn send_probe(&mut self, link: LinkId, probe: Probe) {
@@ -127,7 +127,7 @@ impl Node<'_> {
         probe.ahead.clear();
         match probe.back.pop() {
             Some(link) => self.send_probe(link, probe),
-            None => self.desk.inbox.push_back((None, Message::Probe(probe.into()))),
+            None => self.scratch.inbox.push_back((None, Message::Probe(probe.into()))),
         }
     }
 }

@@ -8,7 +8,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use crate::ingress::Ingress;
 use crate::map::FRESH_MAP;
 use crate::node::Node;
-use crate::routes::{Haste, spans_last_resort};
+use crate::routes::{Urgency, spans_last_resort};
 use crate::{LinkId, Metric, NodeId, Span, Time};
 
 /// How soon a route that waits to become feasible is looked at again, should no answer come.
@@ -81,7 +81,12 @@ impl Prospect {
             return Some(ready);
         }
         if !best.feasible {
-            node.routes.ask_to_use(now, dest, best.link, if fleeing { Haste::Repair } else { Haste::Answer });
+            node.routes.ask_to_use(
+                now,
+                dest,
+                best.link,
+                if fleeing { Urgency::Repair } else { Urgency::Answer },
+            );
             return Some(now + ASK_AGAIN);
         }
         if !careful || node.vector_rate(dest) == 0.0 && !ingress.has_detours(dest) {

@@ -41,7 +41,7 @@ pub struct Envelope {
 }
 
 #[derive(Default)]
-pub struct Mail {
+pub struct Inputs {
     bytes: Vec<u8>,
     packets: Vec<(Envelope, Range<usize>)>,
     per_link: Vec<u32>,
@@ -50,7 +50,7 @@ pub struct Mail {
     urgent: bool,
 }
 
-impl Mail {
+impl Inputs {
     pub fn packets(&self) -> impl Iterator<Item = (Envelope, &[u8])> {
         self.packets.iter().map(|(envelope, range)| (*envelope, &self.bytes[range.clone()]))
     }
@@ -58,28 +58,28 @@ impl Mail {
 
 #[derive(Default)]
 pub struct Inbox {
-    mail: Mutex<Mail>,
+    inputs: Mutex<Inputs>,
     wake: Condvar,
 }
 
 impl Inbox {
     /// Queues a control packet. Returns false if there is no room for it.
     pub fn packet(&self, envelope: Envelope, datagram: &[u8], can_wait: bool) -> bool {
-        let mut mail = self.mail.lock();
+        let mut inputs = self.inputs.lock();
         let link = envelope.link.index();
-        if mail.per_link.len() <= link {
-            mail.per_link.resize(link + 1, 0);
+        if inputs.per_link.len() <= link {
+            inputs.per_link.resize(link + 1, 0);
         }
-        if mail.packets.len() >= SHARED && mail.per_link[link] >= RESERVE {
+        if inputs.packets.len() >= SHARED && inputs.per_link[link] >= RESERVE {
             return false;
         }
-        mail.per_link[link] += 1;
-        let start = mail.bytes.len();
-        mail.bytes.extend_from_slice(datagram);
-        mail.packets.push((envelope, start..start + datagram.len()));
-        if !can_wait || mail.packets.len() >= WAKE_AT {
-            mail.urgent = true;
-            drop(mail);
+        inputs.per_link[link] += 1;
+        let start = inputs.bytes.len();
+        inputs.bytes.extend_from_slice(datagram);
+        inputs.packets.push((envelope, start..start + datagram.len()));
+        if !can_wait || inputs.packets.len() >= WAKE_AT {
+            inputs.urgent = true;
+            drop(inputs);
             self.wake.notify_one();
         }
         true
@@ -87,42 +87,46 @@ impl Inbox {
 
     /// Returns false if there is no room for it.
     pub fn handshake(&self, handshake: Handshake) -> bool {
-        let mut mail = self.mail.lock();
-        let room = mail.handshakes.len() < HANDSHAKES;
-        mail.handshakes.extend(room.then_some(handshake));
-        mail.urgent = true;
-        drop(mail);
+        let mut inputs = self.inputs.lock();
+        let room = inputs.handshakes.len() < HANDSHAKES;
+        inputs.handshakes.extend(room.then_some(handshake));
+        inputs.urgent = true;
+        drop(inputs);
         self.wake.notify_one();
         room
     }
 
     pub fn command(&self, command: Command) {
-        let mut mail = self.mail.lock();
-        mail.commands.push(command);
-        mail.urgent = true;
-        drop(mail);
+        let mut inputs = self.inputs.lock();
+        inputs.commands.push(command);
+        inputs.urgent = true;
+        drop(inputs);
         self.wake.notify_one();
     }
 
     /// Sleeps until something urgent is queued, or for `limit`.
     pub fn wait(&self, limit: Span) {
-        self.wake.wait_while_for(&mut self.mail.lock(), |mail| !mail.urgent, Duration::from_micros(limit.0));
+        self.wake.wait_while_for(
+            &mut self.inputs.lock(),
+            |inputs| !inputs.urgent,
+            Duration::from_micros(limit.0),
+        );
     }
 
-    /// Replaces `mail` with all that is queued. The buffers go back and forth, so nothing is allocated.
-    pub fn take(&self, mail: &mut Mail) {
-        mail.bytes.clear();
-        mail.packets.clear();
-        mail.per_link.clear();
-        mail.handshakes.clear();
-        mail.commands.clear();
-        mail.urgent = false;
-        std::mem::swap(&mut *self.mail.lock(), mail);
+    /// Replaces `inputs` with all that is queued. The buffers go back and forth, so nothing is allocated.
+    pub fn take(&self, inputs: &mut Inputs) {
+        inputs.bytes.clear();
+        inputs.packets.clear();
+        inputs.per_link.clear();
+        inputs.handshakes.clear();
+        inputs.commands.clear();
+        inputs.urgent = false;
+        std::mem::swap(&mut *self.inputs.lock(), inputs);
     }
 
     /// Takes the requests that only read, as far as the first other command, which they must not overtake.
     pub fn take_questions(&self) -> Vec<(Request, SyncSender<Answer>)> {
-        let commands = &mut self.mail.lock().commands;
+        let commands = &mut self.inputs.lock().commands;
         let reads = |command: &&Command| matches!(command, Command::Ask(request, _) if request.only_reads());
         let count = commands.iter().take_while(reads).count();
         let question = |command| if let Command::Ask(it, reply) = command { Some((it, reply)) } else { None };
@@ -131,7 +135,7 @@ impl Inbox {
 
     /// Takes only the commands that `wanted` picks.
     pub fn take_commands(&self, wanted: impl Fn(&Command) -> bool) -> Vec<Command> {
-        self.mail.lock().commands.extract_if(.., |command| wanted(command)).collect()
+        self.inputs.lock().commands.extract_if(.., |command| wanted(command)).collect()
     }
 }
 
@@ -150,9 +154,9 @@ mod tests {
         assert_eq!((0..5000).filter(|_| inbox.packet(on(0), b"flood", false)).count(), SHARED);
         assert!(inbox.packet(on(1), b"hello", true));
 
-        let mut mail = Mail::default();
-        inbox.take(&mut mail);
-        assert_eq!(mail.packets().last().unwrap().1, b"hello");
+        let mut inputs = Inputs::default();
+        inbox.take(&mut inputs);
+        assert_eq!(inputs.packets().last().unwrap().1, b"hello");
         assert!(inbox.packet(on(0), b"again", false));
     }
 }

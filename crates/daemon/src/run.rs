@@ -11,7 +11,7 @@ use crate::config::{Config, DEFAULT_METRICS, Metrics};
 use crate::control::DEFAULT_SOCKET;
 use crate::forward::{self, Device, PORT};
 use crate::inbox::{Command, Inbox};
-use crate::kernel::{self, Keeper};
+use crate::kernel::{self, KernelThread};
 use crate::node::{ChangeLog, Node};
 use crate::server::{self, Claim, Daemon};
 use crate::sys::udp::Socket;
@@ -45,17 +45,17 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     config.doubts().iter().for_each(|doubt| tracing::warn!("{doubt}"));
 
     let inbox = Arc::new(Inbox::default());
-    let keeper = Keeper::new(file, config.clone(), device.index()?, inbox.clone())?;
+    let kernel_thread = KernelThread::new(file, config.clone(), device.index()?, inbox.clone())?;
     // Only now does the host have the node's own addresses.
     let metrics = metrics_listener(config.metrics)?;
-    let node = Node::new(config.clone(), socket, inbox.clone(), keeper.shared.clone(), change_log)?;
+    let node = Node::new(config.clone(), socket, inbox.clone(), kernel_thread.shared.clone(), change_log)?;
     device.persist().with_context(|| format!("cannot make {} persistent", config.device))?;
     let daemon =
-        Daemon { inbox: inbox.clone(), kernel: keeper.shared.clone(), history: node.history.clone() };
+        Daemon { inbox: inbox.clone(), kernel: kernel_thread.shared.clone(), history: node.history.clone() };
     let (plane, traffic) = (node.plane.clone(), node.plane.traffic.clone());
     spawn("sweep", &inbox, move |_| forward::sweep(&traffic))?;
     spawn("forward", &inbox, move |_| forward::run(plane, device))?;
-    spawn("kernel", &inbox, move |_| keeper.run())?;
+    spawn("kernel", &inbox, move |_| kernel_thread.run())?;
     spawn("socket", &inbox, move |_| Ok(server::serve(listener, metrics, &daemon)?))?;
     node.run()
 }

@@ -33,7 +33,7 @@ impl World<'_, '_> {
                     router.leave(node.clock.read(now));
                     node.leaving = true;
                 }
-                self.with_node(at, |group, index, around| group.run_node(now, index, around));
+                self.with_node(at, |group, index, env| group.run_node(now, index, env));
             }
             Action::Start { node, disk, clock_offset_s } => self.restart(node, disk, clock_offset_s),
             Action::Pause { node } => self.pause(node),
@@ -42,7 +42,7 @@ impl World<'_, '_> {
                 self.fleet[node].slices = Slices(throttle.map(|throttle| (now, throttle)));
                 self.tracers.slices[node] = self.fleet[node].slices;
                 self.fluid.host_waits[node] = throttle.map_or(0, |throttle| throttle.mean_wait());
-                self.with_node(node, |group, index, around| group.run_node(now, index, around));
+                self.with_node(node, |group, index, env| group.run_node(now, index, env));
             }
         }
     }
@@ -85,8 +85,8 @@ impl World<'_, '_> {
             Disk::Empty => Vec::new(),
         };
         let now = self.now;
-        self.with_node(at, |group, index, around| {
-            group.start_process(now, index, &capacities, clock_offset_s, around);
+        self.with_node(at, |group, index, env| {
+            group.start_process(now, index, &capacities, clock_offset_s, env);
         });
     }
 
@@ -108,7 +108,7 @@ impl World<'_, '_> {
         self.release_tracers(at, Self::move_tracer);
         self.links_changed(at);
         let now = self.now;
-        self.with_node(at, |group, index, around| group.run_node(now, index, around));
+        self.with_node(at, |group, index, env| group.run_node(now, index, env));
     }
 
     fn edit_wire(&mut self, dir: DirIx, edit: impl FnOnce(&mut Pipe)) {

@@ -111,11 +111,11 @@ impl Fleet {
     pub fn collect(&mut self, notes: &mut Vec<(Nanos, Note)>) {
         for index in 0..self.groups.len() {
             notes.append(&mut self.groups[index].notes);
-            let mut letters = std::mem::take(&mut self.groups[index].outgoing);
-            for letter in letters.drain(..) {
-                self.groups[usize::from(letter.to.group)].accept(letter);
+            let mut packets = std::mem::take(&mut self.groups[index].outgoing);
+            for packet in packets.drain(..) {
+                self.groups[usize::from(packet.to.group)].accept(packet);
             }
-            self.groups[index].outgoing = letters;
+            self.groups[index].outgoing = packets;
         }
         notes.sort_by_key(|note| note.0);
     }

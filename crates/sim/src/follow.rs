@@ -7,7 +7,7 @@ use smallvec::SmallVec;
 
 use crate::counts::{Stream, Tally};
 use crate::fluid::PathChange;
-use crate::host::{Note, Told};
+use crate::host::{Note, TableChanges};
 use crate::node::{Inbound, Link};
 use crate::world::World;
 use crate::{node_id, node_ix};
@@ -21,7 +21,7 @@ impl World<'_, '_> {
             self.catch_up(at);
             let time = self.time();
             match note {
-                Note::Published { node, table, told } => self.publish(node, table, told),
+                Note::Published { node, table, changes } => self.publish(node, table, changes),
                 Note::DeclaredDead(dir) => self.judge.link_down(dir, time),
                 Note::Returned(node) => self.judge.node_returned(node, time),
                 Note::Heard(dir, heard) => self.judge.heard(dir, time, heard),
@@ -44,7 +44,7 @@ impl World<'_, '_> {
         self.fly_tracers(limit);
     }
 
-    fn publish(&mut self, at: NodeIx, table: Option<Table>, told: Told) {
+    fn publish(&mut self, at: NodeIx, table: Option<Table>, changes: TableChanges) {
         if table.is_none() {
             self.tables.set_paused(at, false);
             self.release_tracers(at, |world, tracer| world.end_tracer(tracer, Fate::Lost));
@@ -56,9 +56,9 @@ impl World<'_, '_> {
                 self.fluid.set_pace(dir, new.map_or(f64::INFINITY, |bytes| 8.0 * bytes));
             }
         }
-        self.follow_detours(at, table.as_ref(), told.detours);
+        self.follow_detours(at, table.as_ref(), changes.detours);
         let links_changed = self.tables.publish(at, table);
-        let changed = told.routes.into_iter().filter(|&(dest, link)| self.copy_route(at, dest, link));
+        let changed = changes.routes.into_iter().filter(|&(dest, link)| self.copy_route(at, dest, link));
         let dests = changed.map(|route| route.0).collect();
         if links_changed {
             self.links_changed(at);
@@ -86,7 +86,7 @@ impl World<'_, '_> {
         &mut self,
         at: NodeIx,
         table: Option<&Table>,
-        mut told: Vec<(NodeIx, [Vec<Vec<NodeId>>; 2])>,
+        mut changes: Vec<(NodeIx, [Vec<Vec<NodeId>>; 2])>,
     ) {
         let (time, Some((old, new))) = (self.time(), self.tables.table(at).zip(table)) else { return };
         let mut report = |dest, paths: [Vec<Vec<NodeIx>>; 2], moved| {
@@ -95,7 +95,7 @@ impl World<'_, '_> {
             self.judge.paths_changed(time, at, dest, &left, &taken, moved);
         };
         for PathChange { dest, left, taken } in self.fluid.detours_changed(at, old, new) {
-            told.retain(|told| told.0 != dest);
+            changes.retain(|changes| changes.0 != dest);
             let nodes = |waypoints: &&[LinkId]| {
                 let mut waypoints = waypoints.iter();
                 let next =
@@ -104,7 +104,7 @@ impl World<'_, '_> {
             };
             report(dest, [&left, &taken].map(|paths| paths.iter().map(nodes).collect()), !left.is_empty());
         }
-        for (dest, paths) in told {
+        for (dest, paths) in changes {
             let nodes = |after: Vec<NodeId>| [at].into_iter().chain(after.into_iter().map(node_ix)).collect();
             report(dest, paths.map(|paths| paths.into_iter().map(nodes).collect()), false);
         }
@@ -226,7 +226,7 @@ impl World<'_, '_> {
     pub fn post_tally(&mut self, dir: DirIx, tally: Option<Tally>) {
         if let Some(tally) = tally {
             let (group, _) = self.fleet.group_of(self.scenario.ends(dir).1);
-            // Earlier tallies may still be among the group's letters.
+            // Earlier tallies may still be among the group's packets.
             group.file_incoming();
             let (receiver, link) = self.fleet.sender(dir ^ 1);
             receiver.post(Inbound::data(LinkId(link as u16), tally));

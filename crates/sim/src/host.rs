@@ -15,8 +15,8 @@ use neap_scenario::{Class, DirIx, Nanos, NodeIx, Scenario};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
-use crate::agenda::Agenda;
 use crate::counts::Readings;
+use crate::event_queue::EventQueue;
 use crate::gate::Gate;
 use crate::meters::Meters;
 use crate::node::{Arriving, Control, Inbound, Node};
@@ -28,7 +28,7 @@ use crate::{Prepare, node_id, node_ix};
 const WAKE_LATENCY: Nanos = 50_000;
 
 /// What all groups share.
-pub struct Surroundings<'a> {
+pub struct Environment<'a> {
     pub scenario: &'a Scenario,
     pub law: Law,
     pub prepare: Option<Prepare<'a>>,
@@ -43,7 +43,7 @@ pub enum Note {
     Published {
         node: NodeIx,
         table: Option<Table>,
-        told: Told,
+        changes: TableChanges,
     },
     DeclaredDead(DirIx),
     /// A pause has left the node with nothing that it may trust.
@@ -62,7 +62,7 @@ pub enum Note {
 
 /// What a router says has changed in its table.
 #[derive(Default)]
-pub struct Told {
+pub struct TableChanges {
     /// Destinations, with their new next hops.
     pub routes: Vec<(NodeIx, Option<LinkId>)>,
     /// Destinations to which flows have moved, with the paths that they left and joined as the nodes after this one.
@@ -76,7 +76,7 @@ pub struct Place {
 }
 
 /// A control packet on its way to a node.
-pub struct Letter {
+pub struct InFlight {
     pub to: Place,
     can_wait: bool,
     inbound: Inbound,
@@ -98,11 +98,11 @@ enum Wake {
 pub struct Group {
     number: u16,
     pub nodes: Vec<Node>,
-    agenda: Agenda<(u16, Wake)>,
+    events: EventQueue<(u16, Wake)>,
     rng: ChaCha8Rng,
     datagram: Vec<u8>,
-    incoming: Vec<Letter>,
-    pub outgoing: Vec<Letter>,
+    incoming: Vec<InFlight>,
+    pub outgoing: Vec<InFlight>,
     pub notes: Vec<(Nanos, Note)>,
     pub totals: Totals,
     /// Whether the scenario's time 0 has come.
@@ -116,7 +116,7 @@ impl Group {
         Self {
             number,
             nodes: Vec::new(),
-            agenda: Agenda::new(),
+            events: EventQueue::new(),
             rng,
             datagram: Vec::new(),
             incoming: Vec::new(),
@@ -129,41 +129,41 @@ impl Group {
     }
 
     pub fn add_node(&mut self, node: Node, starts: Nanos) {
-        self.agenda.add(starts, (self.nodes.len() as u16, Wake::FirstStart));
+        self.events.add(starts, (self.nodes.len() as u16, Wake::FirstStart));
         self.nodes.push(node);
     }
 
     /// Takes a packet from another group. Filing it is left to this group's own thread.
-    pub fn accept(&mut self, letter: Letter) {
-        self.incoming.push(letter);
+    pub fn accept(&mut self, packet: InFlight) {
+        self.incoming.push(packet);
     }
 
     pub fn first_due(&self) -> Nanos {
-        self.incoming.iter().map(|letter| letter.inbound.at).fold(self.agenda.first_due(), Nanos::min)
+        self.incoming.iter().map(|packet| packet.inbound.at).fold(self.events.first_due(), Nanos::min)
     }
 
-    pub fn run_until(&mut self, limit: Nanos, around: &Surroundings) {
+    pub fn run_until(&mut self, limit: Nanos, env: &Environment) {
         self.file_incoming();
-        while let Some((now, (index, wake))) = self.agenda.next_before(limit) {
+        while let Some((now, (index, wake))) = self.events.next_before(limit) {
             let node = &self.nodes[usize::from(index)];
             match wake {
-                Wake::FirstStart => self.start_process(now, index, &[], 0.0, around),
+                Wake::FirstStart => self.start_process(now, index, &[], 0.0, env),
                 Wake::Timer if node.timer != now => {}
                 Wake::Packet if node.last_run >= now - WAKE_LATENCY => {}
-                _ => self.run_node(now, index, around),
+                _ => self.run_node(now, index, env),
             }
         }
     }
 
     pub fn file_incoming(&mut self) {
-        let mut letters = std::mem::take(&mut self.incoming);
-        letters.drain(..).for_each(|letter| self.file(letter));
-        self.incoming = letters;
+        let mut packets = std::mem::take(&mut self.incoming);
+        packets.drain(..).for_each(|packet| self.file(packet));
+        self.incoming = packets;
     }
 
-    fn file(&mut self, Letter { to, can_wait, inbound }: Letter) {
+    fn file(&mut self, InFlight { to, can_wait, inbound }: InFlight) {
         if !can_wait {
-            self.agenda.add(inbound.at + WAKE_LATENCY, (to.index, Wake::Packet));
+            self.events.add(inbound.at + WAKE_LATENCY, (to.index, Wake::Packet));
         }
         self.nodes[usize::from(to.index)].post(inbound);
     }
@@ -174,24 +174,23 @@ impl Group {
         index: u16,
         capacities: &[Option<Rate>],
         clock_offset_s: f64,
-        around: &Surroundings,
+        env: &Environment,
     ) {
         let node = &mut self.nodes[usize::from(index)];
         node.discard_until(now);
         node.clock = node.true_clock.offset(clock_offset_s);
-        let (id, name, local) =
-            (node_id(node.at), &around.scenario.nodes[node.at].name, node.clock.read(now));
+        let (id, name, local) = (node_id(node.at), &env.scenario.nodes[node.at].name, node.clock.read(now));
         let record = Record {
             roles: None,
             name: name[..name.floor_char_boundary(MAX_NAME)].to_owned(),
             prefixes: vec![IpAddr::from(Ipv6Addr::new(0xfd00, 0x7e, 0, 0, 0, 0, 0, id.0)).into()],
         };
-        let mut router = Box::new(Router::with_law(id, record, self.rng.random(), local, around.law));
-        if !around.scenario.nodes[node.at].transit {
+        let mut router = Box::new(Router::with_law(id, record, self.rng.random(), local, env.law));
+        if !env.scenario.nodes[node.at].transit {
             router.refuse_transit();
         }
-        router.set_drained(local, around.scenario.nodes[node.at].drained);
-        if let Some(prepare) = around.prepare {
+        router.set_drained(local, env.scenario.nodes[node.at].drained);
+        if let Some(prepare) = env.prepare {
             prepare(&mut router);
         }
         for (number, link) in node.links.iter_mut().enumerate() {
@@ -204,7 +203,7 @@ impl Group {
         node.life += 1;
         node.ports_before_pause = None;
         node.gate = (node.life > 1).then(|| Gate::new(node.links.len()));
-        self.run_node(now, index, around);
+        self.run_node(now, index, env);
     }
 
     pub fn end_process(&mut self, now: Nanos, index: u16) {
@@ -213,36 +212,39 @@ impl Group {
         let Some(router) = node.router.take() else { return };
         self.totals.add_counters(router.counters());
         (node.disk, node.table_version, node.paused, node.leaving) = (capacities, None, false, false);
-        self.notes.push((now, Note::Published { node: node.at, table: None, told: Told::default() }));
+        self.notes
+            .push((now, Note::Published { node: node.at, table: None, changes: TableChanges::default() }));
     }
 
     /// One turn of a node's loop, if it is running.
-    pub fn run_node(&mut self, now: Nanos, index: u16, around: &Surroundings) {
+    pub fn run_node(&mut self, now: Nanos, index: u16, env: &Environment) {
         let node = &mut self.nodes[usize::from(index)];
         let next_run = node.slices.next_run(now);
         if next_run > now {
             if std::mem::replace(&mut node.put_off_to, next_run) != next_run {
-                self.agenda.add(next_run, (index, Wake::Slice));
+                self.events.add(next_run, (index, Wake::Slice));
             }
         } else if node.router.is_some() && !node.paused {
             self.totals.wakes += 1;
-            receive_and_advance(now, node, around.meters, &mut self.notes);
-            self.publish(now, index, around);
-            self.transmit(now, index, around);
+            receive_and_advance(now, node, env.meters, &mut self.notes);
+            self.publish(now, index, env);
+            self.transmit(now, index, env);
             self.sleep(now, index);
         }
     }
 
     /// Takes the router's events, and a snapshot of its table if that has changed.
-    fn publish(&mut self, now: Nanos, index: u16, around: &Surroundings) {
+    fn publish(&mut self, now: Nanos, index: u16, env: &Environment) {
         let node = &mut self.nodes[usize::from(index)];
         let Some(router) = &mut node.router else { return };
-        let mut told = Told::default();
+        let mut changes = TableChanges::default();
         while let Some(event) = router.poll_event() {
             match event {
-                Event::Route { dest, .. } => told.routes.push((node_ix(dest), router.table().next_hop(dest))),
+                Event::Route { dest, .. } => {
+                    changes.routes.push((node_ix(dest), router.table().next_hop(dest)))
+                }
                 Event::Detour { dest, ref left, ref joined, .. } => {
-                    told.detours.push((node_ix(dest), [left.clone(), joined.clone()]))
+                    changes.detours.push((node_ix(dest), [left.clone(), joined.clone()]))
                 }
                 Event::LinkDown { link, reason: DownReason::Silent | DownReason::Unacknowledged, .. }
                 | Event::Link { link, condition: Condition::Suspended } => {
@@ -250,9 +252,9 @@ impl Group {
                 }
                 _ => {}
             }
-            if let Some(watched) = &around.watched {
+            if let Some(watched) = &env.watched {
                 let interests = Interests { watched, started: self.started };
-                let line = interests.describe(around.scenario, router, node.clock.read(now), event);
+                let line = interests.describe(env.scenario, router, node.clock.read(now), event);
                 self.notes.extend(line.map(|line| (now, Note::Trace(line))));
             }
         }
@@ -261,22 +263,17 @@ impl Group {
             for (link, id) in node.links.iter_mut().zip(0..) {
                 link.counts.received.set_counting(now, table.port(LinkId(id)).is_some());
             }
-            self.notes.push((now, Note::Published { node: node.at, table: Some(table), told }));
+            self.notes.push((now, Note::Published { node: node.at, table: Some(table), changes }));
         }
     }
 
-    fn transmit(&mut self, now: Nanos, index: u16, around: &Surroundings) {
+    fn transmit(&mut self, now: Nanos, index: u16, env: &Environment) {
         let local = self.nodes[usize::from(index)].clock.read(now);
         loop {
             let node = &mut self.nodes[usize::from(index)];
             let Some(router) = &mut node.router else { return };
-            let readings = Readings {
-                now,
-                node: node.at,
-                links: &node.links,
-                waited: node.waited,
-                meters: around.meters,
-            };
+            let readings =
+                Readings { now, node: node.at, links: &node.links, waited: node.waited, meters: env.meters };
             let Some(id) = router.poll_transmit(local, &readings, &mut self.datagram) else { return };
             let me = node_id(node.at);
             if node.gate.as_mut().is_some_and(|gate| gate.first_offer(me, &self.datagram)) {
@@ -298,15 +295,15 @@ impl Group {
             let tally = if link.wire.is_noisy() { link.wire.next_tally(now) } else { None };
             let (to, link) = (link.far, LinkId(link.far_link));
             let inbound = Inbound { at: arrives, link, what: Arriving::Control(control) };
-            self.send(Letter { to, can_wait: can_wait(&self.datagram), inbound });
+            self.send(InFlight { to, can_wait: can_wait(&self.datagram), inbound });
             if let Some(tally) = tally {
-                self.send(Letter { to, can_wait: true, inbound: Inbound::data(link, tally) });
+                self.send(InFlight { to, can_wait: true, inbound: Inbound::data(link, tally) });
             }
         }
     }
 
-    fn send(&mut self, letter: Letter) {
-        if letter.to.group == self.number { self.file(letter) } else { self.outgoing.push(letter) }
+    fn send(&mut self, packet: InFlight) {
+        if packet.to.group == self.number { self.file(packet) } else { self.outgoing.push(packet) }
     }
 
     fn sleep(&mut self, now: Nanos, index: u16) {
@@ -317,7 +314,7 @@ impl Group {
         }
         let due = node.clock.when(router.deadline()).max(now + WAKE_LATENCY);
         if std::mem::replace(&mut node.timer, due) != due {
-            self.agenda.add(due, (index, Wake::Timer));
+            self.events.add(due, (index, Wake::Timer));
         }
     }
 }

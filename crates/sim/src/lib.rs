@@ -4,11 +4,10 @@
 //! forwarding tables, and tracer packets fly among them. The core is told only what a real node could count,
 //! and the judge only what happened. A run depends on nothing but its scenario and seed.
 
-mod agenda;
 mod bulk;
 mod clock;
 mod counts;
-mod crew;
+mod event_queue;
 mod faults;
 mod fleet;
 mod fluid;
@@ -19,6 +18,7 @@ mod laws;
 mod meters;
 mod narrow;
 mod node;
+mod pool;
 mod queue;
 pub mod search;
 mod sessions;
@@ -35,10 +35,10 @@ use neap_scenario::{Nanos, NodeIx, Scenario};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use crate::crew::Crew;
 use crate::fleet::Fleet;
-use crate::host::Surroundings;
+use crate::host::Environment;
 use crate::meters::Meters;
+use crate::pool::WorkerPool;
 use crate::world::World;
 
 pub use laws::LAWS;
@@ -97,7 +97,7 @@ pub fn observe(
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let (fleet, meters) = (Fleet::new(scenario, &mut rng), Meters::new(scenario));
     let watched = options.trace.as_ref().map(|trace| trace.watched().to_vec());
-    let around = Surroundings { scenario, law, prepare: options.prepare, meters: &meters, watched };
+    let env = Environment { scenario, law, prepare: options.prepare, meters: &meters, watched };
     let threads = options.threads.unwrap_or_else(rayon::current_num_threads);
     let delays = if law.cost.is_none() { Delays::OneWay } else { Delays::Mean };
     let setup = Setup {
@@ -108,8 +108,8 @@ pub fn observe(
         sees_tables: true,
         delays,
     };
-    Crew::hire(around, fleet.groups.len(), threads, |crew| {
-        World::new(crew, fleet, Judge::new(scenario, setup), options.trace, &mut rng)
+    WorkerPool::scope(env, fleet.groups.len(), threads, |pool| {
+        World::new(pool, fleet, Judge::new(scenario, setup), options.trace, &mut rng)
             .run(observer, &mut progress)
     })
 }

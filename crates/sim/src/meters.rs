@@ -24,14 +24,14 @@ pub struct Meters(RwLock<Gauges>);
 
 pub struct Gauges {
     /// For each node, by destination and flow, with the flow's path and whether it is elastic.
-    pub flows: Board<(NodeId, FlowId), (PathId, bool)>,
+    pub flows: GaugeTable<(NodeId, FlowId), (PathId, bool)>,
     /// For each direction, by ingress and destination.
-    pub senders: Board<(NodeId, NodeId), ()>,
+    pub senders: GaugeTable<(NodeId, NodeId), ()>,
 }
 
 impl Meters {
     pub fn new(scenario: &Scenario) -> Self {
-        let (flows, senders) = (Board::new(scenario.nodes.len()), Board::new(scenario.dirs()));
+        let (flows, senders) = (GaugeTable::new(scenario.nodes.len()), GaugeTable::new(scenario.dirs()));
         Self(RwLock::new(Gauges { flows, senders }))
     }
 
@@ -55,13 +55,13 @@ impl Meters {
 }
 
 /// The gauges of several places, each under a key and with a label.
-pub struct Board<Key, Label> {
+pub struct GaugeTable<Key, Label> {
     places: Vec<BTreeMap<Key, (Gauge, Label)>>,
     /// Gauges that have fallen silent, and when.
     silent: VecDeque<(Nanos, usize, Key)>,
 }
 
-impl<Key: Copy + Ord, Label: Copy> Board<Key, Label> {
+impl<Key: Copy + Ord, Label: Copy> GaugeTable<Key, Label> {
     fn new(places: usize) -> Self {
         Self { places: (0..places).map(|_| BTreeMap::new()).collect(), silent: VecDeque::new() }
     }
@@ -153,15 +153,15 @@ mod tests {
 
     #[test]
     fn flows_under_one_key_add_up_and_are_forgotten_soon_after_the_last_has_stopped() {
-        let mut board = Board::new(1);
-        (0..2).for_each(|_| board.change(0, 0, 'a', (), [0, 4_000_000]));
-        let rate = |board: &Board<_, _>, ms| {
-            board.rates(ms * MILLISECOND + 1, 0).next().map(|found| found.2.round())
+        let mut table = GaugeTable::new(1);
+        (0..2).for_each(|_| table.change(0, 0, 'a', (), [0, 4_000_000]));
+        let rate = |table: &GaugeTable<_, _>, ms| {
+            table.rates(ms * MILLISECOND + 1, 0).next().map(|found| found.2.round())
         };
-        assert_eq!(rate(&board, 1000), Some(1e6));
-        (0..2).for_each(|_| board.change(SECOND + 1, 0, 'a', (), [4_000_000, 0]));
-        assert_eq!([1250, 1300].map(|ms| rate(&board, ms)), [Some(666_667.0), None]);
-        board.change(2 * SECOND, 0, 'b', (), [0, 1]);
-        assert_eq!(board.places[0].len(), 1);
+        assert_eq!(rate(&table, 1000), Some(1e6));
+        (0..2).for_each(|_| table.change(SECOND + 1, 0, 'a', (), [4_000_000, 0]));
+        assert_eq!([1250, 1300].map(|ms| rate(&table, ms)), [Some(666_667.0), None]);
+        table.change(2 * SECOND, 0, 'b', (), [0, 1]);
+        assert_eq!(table.places[0].len(), 1);
     }
 }

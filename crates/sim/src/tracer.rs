@@ -12,7 +12,7 @@ use neap_scenario::{DirIx, FlowIx, MILLISECOND, Nanos, NodeIx, SECOND, Scenario}
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
-use crate::agenda::Agenda;
+use crate::event_queue::EventQueue;
 use crate::fleet::Fleet;
 use crate::node::Slices;
 use crate::wire::Wire;
@@ -48,7 +48,7 @@ pub struct Tracers {
     slots: Vec<Tracer>,
     free: Vec<u32>,
     /// When each tracer in flight reaches its next node.
-    agenda: Agenda<u32>,
+    events: EventQueue<u32>,
     /// For each node, the tracers that arrived during its pause.
     held: Vec<Vec<u32>>,
     /// Apart from the nodes' own, so that tracers never change what a router sees.
@@ -69,7 +69,7 @@ impl Tracers {
         Self {
             slots: Vec::new(),
             free: Vec::new(),
-            agenda: Agenda::new(),
+            events: EventQueue::new(),
             held: vec![Vec::new(); scenario.nodes.len()],
             rng,
             delays: (0..scenario.dirs()).map(|dir| delay(0, fleet.wire(dir))).collect(),
@@ -141,12 +141,12 @@ impl World<'_, '_> {
         (tracer.flow, tracer.sent, tracer.entry, tracer.had_waypoints) = (flow, sent, None, false);
         tracer.nodes.clear();
         tracer.nodes.push(source);
-        self.tracers.agenda.add(sent, slot);
+        self.tracers.events.add(sent, slot);
     }
 
     /// Moves the present to `limit`, and the tracers with it.
     pub fn fly_tracers(&mut self, limit: Nanos) {
-        while let Some((at, slot)) = self.tracers.agenda.next_before(limit) {
+        while let Some((at, slot)) = self.tracers.events.next_before(limit) {
             self.now = at;
             self.move_tracer(slot);
         }
@@ -165,7 +165,7 @@ impl World<'_, '_> {
         let (&at, trail) = tracer.nodes.split_last().expect("a tracer starts at its source");
         let next_run = self.tracers.slices[at].next_run(now);
         if next_run > now {
-            return self.tracers.agenda.add(next_run, slot);
+            return self.tracers.events.add(next_run, slot);
         }
         tracer.last_seen = now;
         if self.tables.is_paused(at) && self.tracers.held[at].len() < HELD_IN_PAUSE {
@@ -205,7 +205,7 @@ impl World<'_, '_> {
         };
         tracer.nodes.push(far);
         tracer.entry = Some((self.fleet.far_link(dir), tag));
-        self.tracers.agenda.add(now + delay, slot);
+        self.tracers.events.add(now + delay, slot);
     }
 
     pub fn end_tracer(&mut self, slot: u32, fate: Fate) {

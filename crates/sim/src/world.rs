@@ -10,10 +10,10 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 use crate::bulk::{self, Bulk};
-use crate::crew::Crew;
 use crate::fleet::Fleet;
 use crate::fluid::{Fluid, WorkList};
-use crate::host::{Group, Note, Surroundings};
+use crate::host::{Environment, Group, Note};
+use crate::pool::WorkerPool;
 use crate::sessions::Sessions;
 use crate::tables::Tables;
 use crate::totals::Totals;
@@ -46,7 +46,7 @@ pub struct World<'a, 'o> {
     pub tracers: Tracers,
     pub judge: Judge<'a>,
     pub trace: Option<Trace<'o>>,
-    pub crew: &'a Crew<'a>,
+    pub pool: &'a WorkerPool<'a>,
     sampled: Nanos,
     invalid: Vec<String>,
 }
@@ -62,13 +62,13 @@ enum Cue {
 
 impl<'a, 'o> World<'a, 'o> {
     pub fn new(
-        crew: &'a Crew<'a>,
+        pool: &'a WorkerPool<'a>,
         fleet: Fleet,
         judge: Judge<'a>,
         trace: Option<Trace<'o>>,
         rng: &mut ChaCha8Rng,
     ) -> Self {
-        let scenario = crew.around.scenario;
+        let scenario = pool.env.scenario;
         Self {
             scenario,
             front: 0,
@@ -78,13 +78,13 @@ impl<'a, 'o> World<'a, 'o> {
             notes: Vec::new(),
             busy: WorkList::new(scenario.dirs()),
             tables: Tables::new(scenario),
-            fluid: Fluid::new(scenario, crew.around.meters, rng),
+            fluid: Fluid::new(scenario, pool.env.meters, rng),
             sessions: Sessions::new(side_stream(rng, 2)),
             tracers: Tracers::new(scenario, &fleet, ChaCha8Rng::from_rng(rng)),
             fleet,
             judge,
             trace,
-            crew,
+            pool,
             sampled: 0,
             invalid: Vec::new(),
         }
@@ -123,17 +123,17 @@ impl<'a, 'o> World<'a, 'o> {
         while self.front < limit {
             let due = self.fleet.first_due().min(self.sessions.next_due());
             let front = due.saturating_add(self.fleet.window).min(limit);
-            self.crew.run_until(&mut self.fleet.groups, front);
+            self.pool.run_until(&mut self.fleet.groups, front);
             self.front = front;
             self.follow_nodes();
         }
     }
 
     /// Does something to one node between windows.
-    pub fn with_node(&mut self, at: NodeIx, act: impl FnOnce(&mut Group, u16, &Surroundings)) {
+    pub fn with_node(&mut self, at: NodeIx, act: impl FnOnce(&mut Group, u16, &Environment)) {
         let (group, index) = self.fleet.group_of(at);
         group.file_incoming();
-        act(group, index, &self.crew.around);
+        act(group, index, &self.pool.env);
         self.follow_nodes();
     }
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 
-use super::Registrar;
+use super::CensusAgent;
 use crate::admission::FILL;
 use crate::link::{Link, uplink_usage};
 use crate::wire::{FlowGroup, MAX_HOPS, NodeFacts, TunnelFacts, TunnelReading, TunnelState};
@@ -22,16 +22,16 @@ pub struct Labels {
 
 pub(crate) fn tunnel(
     now: Time,
-    registrar: &Registrar,
+    census: &CensusAgent,
     links: &[Option<Link>],
     id: LinkId,
 ) -> Option<TunnelFacts> {
     let link = links[id.index()].as_ref()?;
     let Some(usage) = link.usage(now) else {
-        let peer = registrar.labels.peers.get(&id).cloned().unwrap_or_default();
+        let peer = census.labels.peers.get(&id).cloned().unwrap_or_default();
         return Some(TunnelFacts {
             link: id,
-            to: registrar.former.get(&id).copied(),
+            to: census.former.get(&id).copied(),
             state: TunnelState::Down(peer),
         });
     };

@@ -14,7 +14,7 @@ use std::collections::BTreeMap;
 pub use self::answer::Labels;
 pub(crate) use self::answer::{flow_groups, tunnel};
 use self::round::Round;
-use crate::routes::{Mailbag, Routes};
+use crate::routes::{MessageQueue, Routes};
 use crate::wire::{Census, CensusBody, MAX_HOPS, Message, NodeFacts};
 use crate::{LinkId, NodeId, Span, Time};
 
@@ -39,12 +39,12 @@ pub(crate) struct Question {
 }
 
 #[derive(Clone, Default)]
-pub(crate) struct Registrar {
+pub(crate) struct CensusAgent {
     pub labels: Labels,
     /// Who was last at the far end of each link that has been down.
     pub former: BTreeMap<LinkId, NodeId>,
     /// Only the links that something waits for.
-    queues: BTreeMap<LinkId, Mailbag>,
+    queues: BTreeMap<LinkId, MessageQueue>,
     questions: Vec<Question>,
     /// When the answers so far will have been paid for.
     paid: Time,
@@ -52,13 +52,13 @@ pub(crate) struct Registrar {
     rested: Time,
 }
 
-impl Registrar {
+impl CensusAgent {
     pub fn link_down(&mut self, link: LinkId, neighbour: NodeId) {
         self.queues.remove(&link);
         self.former.insert(link, neighbour);
     }
 
-    pub fn has_mail(&self, link: LinkId) -> bool {
+    pub fn has_messages(&self, link: LinkId) -> bool {
         self.queues.contains_key(&link)
     }
 

@@ -81,7 +81,7 @@ impl Probes {
         links.reverse();
         let (ingress, ticket, back, hops) = (node.me(), self.ticket, Vec::new(), Vec::new());
         let probe = Probe { ingress, dest, ticket, purpose, homeward: false, ahead: links, back, hops };
-        node.desk.inbox.push_back((None, Message::Probe(probe.into())));
+        node.scratch.inbox.push_back((None, Message::Probe(probe.into())));
         ticket
     }
 

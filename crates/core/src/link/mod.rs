@@ -209,13 +209,13 @@ impl Link {
         }
     }
 
-    /// When the link next has something to send, given that messages wait from `mail_due` on.
-    pub fn due(&self, mail_due: Time, awaited: bool) -> Time {
+    /// When the link next has something to send, given that messages wait from `messages_due` on.
+    pub fn due(&self, messages_due: Time, awaited: bool) -> Time {
         let Some(epoch) = &self.epoch else { return self.hello_due };
         if epoch.liveness.beats_owed > 0 || epoch.liveness.probes_owed > 0 {
             return Time(0);
         }
-        let stream = mail_due.max(epoch.sender.opens(awaited)).min(epoch.sender.retry_due());
+        let stream = messages_due.max(epoch.sender.opens(awaited)).min(epoch.sender.retry_due());
         self.hello_due
             .min(epoch.receiver.ack_due())
             .min(stream)
@@ -223,13 +223,13 @@ impl Link {
             .min(self.capacity.due())
     }
 
-    /// Writes the next packet. Call it only when one is due. `mail` gives the messages that are waiting.
+    /// Writes the next packet. Call it only when one is due. `messages` gives those that are waiting.
     pub fn transmit(
         &mut self,
         now: Time,
         (me, grace): (NodeId, Span),
         (id, meter): (LinkId, &impl Meter),
-        (awaited, mail): (bool, impl FnOnce() -> Vec<u8>),
+        (awaited, messages): (bool, impl FnOnce() -> Vec<u8>),
         out: &mut Vec<u8>,
     ) -> Written {
         if let Some(epoch) = self.epoch.as_mut().filter(|_| self.health.padding_due() <= now) {
@@ -295,9 +295,9 @@ impl Link {
                 packet.segment = epoch.sender.retry(now, timing);
                 written = Written::Retransmission;
             } else if epoch.sender.opens(awaited) <= now {
-                packet.segment = Some(mail())
-                    .filter(|mail| !mail.is_empty())
-                    .map(|mail| epoch.sender.send(now, timing, mail));
+                packet.segment = Some(messages())
+                    .filter(|messages| !messages.is_empty())
+                    .map(|messages| epoch.sender.send(now, timing, messages));
             }
         }
         packet.encode(out);

@@ -9,19 +9,19 @@ use crate::{Answers, Labels, Meter, NodeId, Time};
 
 impl Router {
     pub fn set_labels(&mut self, labels: Labels) {
-        self.registrar.labels = labels;
+        self.census.labels = labels;
     }
 
     /// Asks every node that has a route about its tunnels, and perhaps its flows. Any earlier census is dropped.
     pub fn start_census(&mut self, now: Time, flows: bool) {
-        self.registrar.start(now, &self.routes, self.rng.random_range(0..1 << 14), flows);
+        self.census.start(now, &self.routes, self.rng.random_range(0..1 << 14), flows);
     }
 
     /// The answers, this node's included, once all have come or been given up. Call it after every `advance`.
     ///
     /// A node of an older release gives none, and passes none on.
     pub fn poll_census(&mut self, now: Time, meter: &impl Meter) -> Option<Answers> {
-        let (mut answers, flows) = self.registrar.finish(now, &self.routes)?;
+        let (mut answers, flows) = self.census.finish(now, &self.routes)?;
         answers.insert(self.routes.me(), self.facts(now, meter, flows));
         Some(answers)
     }
@@ -29,11 +29,11 @@ impl Router {
     /// What this node would answer.
     pub fn facts(&self, now: Time, meter: &impl Meter, flows: bool) -> NodeFacts {
         NodeFacts {
-            site: self.registrar.labels.site.clone(),
+            site: self.census.labels.site.clone(),
             drained: self.drained,
             never_transit: self.routes.never_transit,
             host_delay: self.host_delay.get(),
-            tunnels: self.link_ids().filter_map(|id| tunnel(now, &self.registrar, &self.links, id)).collect(),
+            tunnels: self.link_ids().filter_map(|id| tunnel(now, &self.census, &self.links, id)).collect(),
             flows: if flows { flow_groups(&meter.flows()) } else { Vec::new() },
         }
     }
@@ -44,11 +44,11 @@ impl Router {
     }
 
     pub(super) fn tend_census(&mut self, now: Time, meter: &impl Meter) {
-        while let Some(question) = self.registrar.next_question(now, &mut self.routes) {
+        while let Some(question) = self.census.next_question(now, &mut self.routes) {
             let facts = self.facts(now, meter, question.flows);
-            self.registrar.answer(now, &mut self.routes, question, &facts);
+            self.census.answer(now, &mut self.routes, question, &facts);
         }
-        self.registrar.ask(now, &mut self.routes);
+        self.census.ask(now, &mut self.routes);
         self.stir();
     }
 }

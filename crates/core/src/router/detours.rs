@@ -35,7 +35,7 @@ impl Traffic {
     pub fn advance(&mut self, node: &mut Node<'_>) {
         self.admission.report_failures(node);
         loop {
-            if let Some((from, message)) = node.desk.inbox.pop_front() {
+            if let Some((from, message)) = node.scratch.inbox.pop_front() {
                 match message {
                     Message::Probe(probe) => self.hear_probe(node, from, *probe),
                     Message::Notice(notice) => self.hear_notice(node, from, *notice),
@@ -90,8 +90,8 @@ impl Traffic {
 
 impl Router {
     pub(super) fn traffic<'a>(&'a mut self, now: Time, meter: &'a dyn Meter) -> (&'a mut Traffic, Node<'a>) {
-        let Self { traffic, routes, links, desk, .. } = self;
-        (traffic, Node { now, routes, links, desk, meter })
+        let Self { traffic, routes, links, scratch, .. } = self;
+        (traffic, Node { now, routes, links, scratch, meter })
     }
 
     /// Gives half the round trip to any node, penalties included. That is how different nodes compare, as a metric holds

@@ -13,9 +13,9 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use self::detours::Traffic;
-use crate::census::Registrar;
+use crate::census::CensusAgent;
 use crate::link::{Clock, Epoch, Grace, HostDelay, Link, MOST_PATIENCE, TICK, Uplinks, Written};
-use crate::node::Desk;
+use crate::node::Scratch;
 use crate::routes::Routes;
 use crate::{
     DownReason, Edition, Event, Law, LinkId, MAX_NAME, MAX_PREFIXES, Meter, NodeId, Rate, Record, Span, Time,
@@ -33,8 +33,8 @@ pub struct Router {
     uplinks: Uplinks,
     routes: Routes,
     traffic: Traffic,
-    desk: Desk,
-    registrar: Registrar,
+    scratch: Scratch,
+    census: CensusAgent,
     rng: ChaCha8Rng,
     next_tick: Time,
     next_hello: Time,
@@ -82,8 +82,8 @@ impl Router {
             uplinks: Uplinks::default(),
             routes: Routes::new(id, law),
             traffic: Traffic::default(),
-            desk: Desk::default(),
-            registrar: Registrar::default(),
+            scratch: Scratch::default(),
+            census: CensusAgent::default(),
             rng,
             next_tick: first_hello,
             next_hello: first_hello,
@@ -149,7 +149,7 @@ impl Router {
     pub fn remove_link(&mut self, now: Time, link: LinkId) {
         self.end_epoch(now, link, DownReason::Closed);
         self.uplinks.forget(link, &mut self.links);
-        self.registrar.former.remove(&link);
+        self.census.former.remove(&link);
         self.links_in_use -= usize::from(self.links.get_mut(link.index()).and_then(Option::take).is_some());
         // No route may name the link by the time that its number is used again.
         self.routes.choose(now);
@@ -250,7 +250,7 @@ impl Router {
         };
         self.routes.link_down(id, since);
         self.traffic.ingress.cx.map.link_down(id);
-        self.registrar.link_down(id, epoch.port.neighbour);
+        self.census.link_down(id, epoch.port.neighbour);
         self.routes.counters.link_downs += 1;
         self.routes.events.push_back(Event::LinkDown { link: id, neighbour: epoch.port.neighbour, reason });
         // After a stall, greetings that waited in the socket may begin an epoch before the old ones are seen to end.
@@ -275,24 +275,24 @@ impl Router {
             return None;
         }
         let me = (self.routes.me(), self.asked_grace(now));
-        let Self { links, routes, registrar, cursor: (index, earliest), .. } = self;
+        let Self { links, routes, census, cursor: (index, earliest), .. } = self;
         while let Some(link) = links.get_mut(*index) {
             let id = LinkId(*index as u16);
             if let Some(link) = link {
                 let awaited = routes.is_mail_awaited(id);
-                let epoch = link.epoch.as_ref().filter(|_| registrar.has_mail(id));
+                let epoch = link.epoch.as_ref().filter(|_| census.has_messages(id));
                 let [census_rides, census_due] =
                     epoch.map_or([Time::NEVER; 2], |epoch| epoch.sender.spare_at());
-                let due = link.due(routes.mail_due(id).min(census_due), awaited);
+                let due = link.due(routes.messages_due(id).min(census_due), awaited);
                 if due <= now {
-                    let mail = || {
-                        let mut mail = routes.take_mail(now, id);
-                        if census_rides <= now && (census_due <= now || !mail.is_empty()) {
-                            registrar.fill(id, &mut mail);
+                    let messages = || {
+                        let mut messages = routes.take_messages(now, id);
+                        if census_rides <= now && (census_due <= now || !messages.is_empty()) {
+                            census.fill(id, &mut messages);
                         }
-                        mail
+                        messages
                     };
-                    let written = link.transmit(now, me, (id, meter), (awaited, mail), out);
+                    let written = link.transmit(now, me, (id, meter), (awaited, messages), out);
                     routes.counters.retransmissions += u64::from(written == Written::Retransmission);
                     routes.counters.padding_sent += u64::from(written == Written::Padding);
                     routes.counters.control_packets_sent += 1;
@@ -313,10 +313,10 @@ impl Router {
 
     /// When `advance` is next needed. It may lie in the past.
     pub fn deadline(&self) -> Time {
-        if self.routes.is_unsettled() || !self.desk.inbox.is_empty() {
+        if self.routes.is_unsettled() || !self.scratch.inbox.is_empty() {
             Time(0)
         } else {
-            self.next_tick.min(self.send_due).min(self.traffic.deadline()).min(self.registrar.deadline())
+            self.next_tick.min(self.send_due).min(self.traffic.deadline()).min(self.census.deadline())
         }
     }
 

@@ -110,7 +110,7 @@ impl Router {
     }
 
     fn act(&mut self, now: Time, id: LinkId, written: Time, message: Message) {
-        let Self { routes, links, traffic, desk, .. } = self;
+        let Self { routes, links, traffic, scratch, .. } = self;
         match message {
             Message::Update(update) => routes.hear(now, id, written, update),
             Message::Request(request) => routes.hear_request(now, id, request),
@@ -119,8 +119,8 @@ impl Router {
             Message::Clash { dest, hops } => routes.hear_clash(now, dest, hops),
             Message::Subscribe { node, digest } => traffic.ingress.cx.map.hear_subscription(id, node, digest),
             Message::Map(part) => traffic.ingress.cx.map.hear_part(routes, id, part),
-            Message::Probe(_) | Message::Notice(_) => desk.inbox.push_back((Some(id), message)),
-            Message::Census(message) => self.registrar.hear(now, routes, *message),
+            Message::Probe(_) | Message::Notice(_) => scratch.inbox.push_back((Some(id), message)),
+            Message::Census(message) => self.census.hear(now, routes, *message),
             Message::EndOfTable | Message::TrainReport(_) => {
                 let Some(link) = &mut links[id.index()] else { return };
                 let Some(epoch) = &mut link.epoch else { return };

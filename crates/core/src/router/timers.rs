@@ -27,14 +27,14 @@ impl Router {
             self.tick(now, meter);
         }
         let stirred =
-            self.routes.is_unsettled() || !self.routes.restless.is_empty() || !self.desk.inbox.is_empty();
+            self.routes.is_unsettled() || !self.routes.restless.is_empty() || !self.scratch.inbox.is_empty();
         if ticking || stirred || now >= self.traffic.deadline() {
             self.routes.choose(now);
             let (traffic, mut node) = self.traffic(now, meter);
             traffic.advance(&mut node);
             self.stir();
         }
-        if now >= self.registrar.deadline() {
+        if now >= self.census.deadline() {
             self.tend_census(now, meter);
         }
         if self.is_gate_waiting() && self.gate_may_open(now) {

@@ -2,7 +2,7 @@
 
 use std::hash::{Hash, Hasher};
 
-use super::{Haste, Routes};
+use super::{Routes, Urgency};
 use crate::wire::Message;
 use crate::{EpochTag, Law, LinkId, Metric, NodeId, Port, Span, Table, Time};
 
@@ -77,7 +77,7 @@ impl RoutingLayer {
             }
             Input::Send(link) => {
                 routes.peers[link.index()].outbox.release_asides(now);
-                Message::decode_all(&routes.take_mail(now, link), &mut messages).expect("we wrote them");
+                Message::decode_all(&routes.take_messages(now, link), &mut messages).expect("we wrote them");
                 // The destination ignores updates about itself.
                 let heeded = routes.table.port(link).is_some_and(|port| port.neighbour != dest);
                 messages.retain_mut(|message| match message {
@@ -90,7 +90,7 @@ impl RoutingLayer {
             }
             Input::Cost(link, cost) => routes.set_cost(link, cost, cost),
             Input::Switch(link) => drop(routes.switch(now, dest, link)),
-            Input::Ask(link) => routes.ask_to_use(now, dest, link, Haste::Answer),
+            Input::Ask(link) => routes.ask_to_use(now, dest, link, Urgency::Answer),
             Input::Expire => {
                 self.now += Span::secs(10);
                 routes.age_requests(self.now);
@@ -119,7 +119,7 @@ impl RoutingLayer {
         table
     }
 
-    pub fn has_mail(&self, link: LinkId) -> bool {
+    pub fn has_messages(&self, link: LinkId) -> bool {
         let outbox = &self.routes.peers[link.index()].outbox;
         !outbox.requests.is_empty() || self.routes.slot(self.dest).is_some_and(|slot| outbox.is_marked(slot))
     }
@@ -142,7 +142,7 @@ impl Hash for RoutingLayer {
         for peer in &routes.peers {
             (peer.in_epoch, peer.cost, peer.outbox.is_marked(slot), &peer.outbox.requests).hash(state);
         }
-        routes.pending.get(&slot).map(|it| (it.bound, it.haste, it.relays, &it.links)).hash(state);
+        routes.pending.get(&slot).map(|it| (it.bound, it.urgency, it.relays, &it.links)).hash(state);
         routes.asked.iter().map(|(key, (bound, _))| (key, bound)).collect::<Vec<_>>().hash(state);
     }
 }

@@ -7,7 +7,7 @@
 
 #[cfg(feature = "sabotage")]
 pub mod exposed;
-mod mailbag;
+mod message_queue;
 mod outbox;
 mod records;
 mod request;
@@ -17,8 +17,8 @@ mod sweep;
 use std::collections::{BTreeMap, BTreeSet, VecDeque};
 use std::sync::Arc;
 
-pub(crate) use self::mailbag::Mailbag;
-pub(crate) use outbox::{Haste, SlotSet};
+pub(crate) use self::message_queue::MessageQueue;
+pub(crate) use outbox::{SlotSet, Urgency};
 pub(crate) use select::{margin, spans_last_resort};
 
 use self::outbox::Outbox;
@@ -271,10 +271,10 @@ impl Routes {
                 outbox.editions.insert(slot);
             }
             if dest.announced.is_finite() {
-                outbox.mark(now, slot, Haste::News);
+                outbox.mark(now, slot, Urgency::News);
             }
         }
-        outbox.hasten(now, Haste::Repair);
+        outbox.expedite(now, Urgency::Repair);
     }
 
     /// Forgets all that was learned in the link's epoch. The failure happened no earlier than `since`.
@@ -345,7 +345,7 @@ impl Routes {
         if outbox.is_aside(slot)
             && select::could_contend(self.dests[slot].announced + outbox.way_back(), update.metric)
         {
-            outbox.mark(now, slot, Haste::News);
+            outbox.mark(now, slot, Urgency::News);
         }
         let settle_until =
             if update.settle > Span::ZERO { written + update.settle.min(SETTLING) } else { Time(0) };

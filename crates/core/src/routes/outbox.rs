@@ -5,7 +5,7 @@
 
 use std::collections::BTreeMap;
 
-use super::mailbag::Mailbag;
+use super::message_queue::MessageQueue;
 use super::{Routes, Slot};
 use crate::wire::{MAX_SEGMENT, Message, Request, Update};
 use crate::{LinkId, Metric, NodeId, Span, Time};
@@ -26,7 +26,7 @@ const ASIDE_WAIT: Span = Span::secs(2);
 
 /// How soon something must be sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
-pub(crate) enum Haste {
+pub(crate) enum Urgency {
     /// Traffic is being lost until it arrives.
     Repair,
     /// Someone is waiting for it.
@@ -108,9 +108,9 @@ pub(super) struct Outbox {
     pub promised_records: SlotSet,
     pub owed_records: SlotSet,
     /// The rest of a record that did not fit one segment.
-    record_parts: Mailbag,
-    loose: Mailbag,
-    leisurely: Mailbag,
+    record_parts: MessageQueue,
+    loose: MessageQueue,
+    leisurely: MessageQueue,
     pub owes_end_of_table: bool,
 }
 
@@ -129,9 +129,9 @@ impl Outbox {
             wanted_records: SlotSet::default(),
             promised_records: SlotSet::default(),
             owed_records: SlotSet::default(),
-            record_parts: Mailbag::default(),
-            loose: Mailbag::default(),
-            leisurely: Mailbag::default(),
+            record_parts: MessageQueue::default(),
+            loose: MessageQueue::default(),
+            leisurely: MessageQueue::default(),
             owes_end_of_table: false,
         }
     }
@@ -143,24 +143,24 @@ impl Outbox {
 
     /// Even a repair waits a fraction of the link's own delay. In that time the near neighbours often find
     /// another way, and the far ones never hear of the trouble.
-    pub fn hasten(&mut self, now: Time, haste: Haste) {
-        let wait = match haste {
-            Haste::Repair => (self.distance / 8).min(Span::millis(15)) + Span::millis(1),
-            Haste::Answer => (self.distance / 8).min(Span::millis(15)) + Span::millis(5),
-            Haste::News => NEWS_WAIT,
+    pub fn expedite(&mut self, now: Time, urgency: Urgency) {
+        let wait = match urgency {
+            Urgency::Repair => (self.distance / 8).min(Span::millis(15)) + Span::millis(1),
+            Urgency::Answer => (self.distance / 8).min(Span::millis(15)) + Span::millis(5),
+            Urgency::News => NEWS_WAIT,
         };
         self.due = self.due.min(now + wait);
     }
 
-    pub fn mark(&mut self, now: Time, slot: Slot, haste: Haste) {
+    pub fn mark(&mut self, now: Time, slot: Slot, urgency: Urgency) {
         self.asides.remove(slot);
-        if haste != Haste::News {
+        if urgency != Urgency::News {
             self.news.remove(slot);
             self.repairs.insert(slot);
         } else if !self.repairs.contains(slot) {
             self.news.insert(slot);
         }
-        self.hasten(now, haste);
+        self.expedite(now, urgency);
     }
 
     pub fn mark_aside(&mut self, now: Time, slot: Slot) {
@@ -203,7 +203,7 @@ impl Routes {
     }
 
     /// When the link's outbox should next be emptied.
-    pub fn mail_due(&self, link: LinkId) -> Time {
+    pub fn messages_due(&self, link: LinkId) -> Time {
         let outbox = &self.peers[link.index()].outbox;
         outbox.due.min(outbox.asides_due)
     }
@@ -217,7 +217,7 @@ impl Routes {
         &mut self,
         link: LinkId,
         message: Message,
-        queue: fn(&mut Outbox) -> &mut Mailbag,
+        queue: fn(&mut Outbox) -> &mut MessageQueue,
     ) -> Option<&mut Outbox> {
         let outbox = &mut self.peers.get_mut(link.index()).filter(|peer| peer.is_up())?.outbox;
         self.counters.overflows += u64::from(!queue(outbox).push(&message));
@@ -250,7 +250,7 @@ impl Routes {
     }
 
     /// One segment's worth of what is waiting, repairs first.
-    pub fn take_mail(&mut self, now: Time, link: LinkId) -> Vec<u8> {
+    pub fn take_messages(&mut self, now: Time, link: LinkId) -> Vec<u8> {
         let mut out = Vec::new();
         let Self { peers, dests, .. } = self;
         let outbox = &mut peers[link.index()].outbox;

@@ -5,7 +5,7 @@
 
 use std::sync::Arc;
 
-use super::{Dest, Haste, Routes, Slot};
+use super::{Dest, Routes, Slot, Urgency};
 use crate::wire::{Message, RecordPart};
 use crate::{Edition, Event, LinkId, MAX_PREFIXES, NodeId, Record, Time};
 
@@ -59,7 +59,7 @@ impl Routes {
             peer.outbox.editions.insert(slot);
         }
         if self.dests[slot].announced.is_finite() {
-            self.tell_all(now, slot, Haste::Answer);
+            self.tell_all(now, slot, Urgency::Answer);
         }
     }
 
@@ -79,7 +79,7 @@ impl Routes {
         } else if dest.fetching.replace((link, edition)) != Some((link, edition)) {
             let outbox = &mut self.peers[link.index()].outbox;
             outbox.wanted_records.insert(slot);
-            outbox.hasten(now, Haste::Answer);
+            outbox.expedite(now, Urgency::Answer);
         }
     }
 
@@ -98,7 +98,7 @@ impl Routes {
             for outbox in self.peers.iter_mut().map(|peer| &mut peer.outbox) {
                 if outbox.promised_records.remove(slot) {
                     outbox.owed_records.insert(slot);
-                    outbox.hasten(now, Haste::Answer);
+                    outbox.expedite(now, Urgency::Answer);
                 }
             }
         }

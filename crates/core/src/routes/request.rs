@@ -7,7 +7,7 @@
 
 use smallvec::SmallVec;
 
-use super::{Haste, Routes, Slot};
+use super::{Routes, Slot, Urgency};
 use crate::wire::Request;
 use crate::{Label, LinkId, NodeId, Repair, Span, Time};
 
@@ -25,14 +25,14 @@ const LONG_LINK: Span = Span::millis(100);
 pub(super) struct Pending {
     pub bound: Label,
     pub links: SmallVec<[LinkId; 4]>,
-    pub haste: Haste,
+    pub urgency: Urgency,
     pub relays: u8,
     until: Time,
 }
 
 impl Routes {
     /// Asks the neighbour to make its route feasible for us.
-    pub fn ask_to_use(&mut self, now: Time, dest: NodeId, link: LinkId, haste: Haste) {
+    pub fn ask_to_use(&mut self, now: Time, dest: NodeId, link: LinkId, urgency: Urgency) {
         let Some(slot) = self.slot(dest) else { return };
         let own = self.dests[slot].label;
         if self.row(slot)[link.index()].label < own {
@@ -40,13 +40,13 @@ impl Routes {
         }
         // The neighbour may route through us, and then each answer would only prompt a stricter request.
         let recent = self.asked.get(&(slot, link)).is_some_and(|&(_, at)| now - at < ASK_AGAIN / 4);
-        if haste == Haste::Repair || !recent {
+        if urgency == Urgency::Repair || !recent {
             let bound = if self.law.repair == Repair::Ranks { own } else { Label::new(own.seqno(), 0) };
-            self.ask(now, slot, link, (bound, 0), haste);
+            self.ask(now, slot, link, (bound, 0), urgency);
         }
     }
 
-    fn ask(&mut self, now: Time, slot: Slot, link: LinkId, (bound, relays): (Label, u8), haste: Haste) {
+    fn ask(&mut self, now: Time, slot: Slot, link: LinkId, (bound, relays): (Label, u8), urgency: Urgency) {
         #[cfg(feature = "sabotage")]
         if self.never_ask {
             return;
@@ -62,13 +62,13 @@ impl Routes {
         self.counters.requests_sent += 1;
         let outbox = &mut self.peers[link.index()].outbox;
         let dest = self.dests[slot].id;
-        outbox.requests.insert(dest, Request { dest, bound, repair: haste == Haste::Repair, relays });
-        outbox.hasten(now, haste);
+        outbox.requests.insert(dest, Request { dest, bound, repair: urgency == Urgency::Repair, relays });
+        outbox.expedite(now, urgency);
     }
 
     pub fn hear_request(&mut self, now: Time, link: LinkId, request: Request) {
         let Request { dest, bound, repair, relays } = request;
-        let haste = if repair { Haste::Repair } else { Haste::Answer };
+        let urgency = if repair { Urgency::Repair } else { Urgency::Answer };
         // No route of ours can be under a seqno's rank 0 and also the last seqno.
         let Some((slot, origin_label)) = self.slot(dest).zip(bound.origin_under()) else {
             self.counters.nonsense += 1;
@@ -78,7 +78,7 @@ impl Routes {
             self.dests[0].label = origin_label;
             self.counters.seqno_rises += 1;
             if self.law.repair == Repair::EagerSeqno {
-                self.tell_all(now, 0, haste);
+                self.tell_all(now, 0, urgency);
             }
         }
         if slot != 0 && !self.table.transit {
@@ -86,12 +86,12 @@ impl Routes {
         }
         let dest = &self.dests[slot];
         if dest.label < bound && dest.announced.is_finite() {
-            return self.peers[link.index()].outbox.mark(now, slot, haste);
+            return self.peers[link.index()].outbox.mark(now, slot, urgency);
         }
         let pending = self.pending.entry(slot).or_insert(Pending {
             bound,
             links: SmallVec::new(),
-            haste,
+            urgency,
             relays,
             until: now,
         });
@@ -99,7 +99,7 @@ impl Routes {
         if bound <= pending.bound {
             (pending.bound, pending.until) = (bound, now + PENDING_FOR);
         }
-        (pending.haste, pending.relays) = (pending.haste.min(haste), pending.relays.max(relays));
+        (pending.urgency, pending.relays) = (pending.urgency.min(urgency), pending.relays.max(relays));
         if !pending.links.contains(&link) {
             pending.links.push(link);
         }
@@ -108,7 +108,7 @@ impl Routes {
 
     /// Answers the requests for a routed destination, or passes them on. `natural` is its distance as a label.
     pub(super) fn serve(&mut self, now: Time, slot: Slot, natural: Label) {
-        let Some(&Pending { bound, haste, relays, .. }) = self.pending.get(&slot) else { return };
+        let Some(&Pending { bound, urgency, relays, .. }) = self.pending.get(&slot) else { return };
         let needed = bound.just_under();
         let next_hop = self.table.next_hop(self.dests[slot].id);
         if let Some(link) = next_hop.filter(|link| self.row(slot)[link.index()].label >= needed) {
@@ -119,14 +119,14 @@ impl Routes {
             let onward = next_seqno.filter(|_| far).map_or(needed, |label| label.min(needed));
             let steps =
                 1 + (self.peers[link.index()].outbox.distance.0 / LONG_LINK.0).min(MOST_RELAYS.into());
-            return self.ask(now, slot, link, (onward, relays.saturating_add(steps as u8)), haste);
+            return self.ask(now, slot, link, (onward, relays.saturating_add(steps as u8)), urgency);
         }
         let dest = &mut self.dests[slot];
         dest.label = dest.label.min(natural).min(needed);
         for link in self.pending.remove(&slot).into_iter().flat_map(|pending| pending.links) {
             let peer = &mut self.peers[link.index()];
             if peer.is_up() && self.table.transit {
-                peer.outbox.mark(now, slot, haste);
+                peer.outbox.mark(now, slot, urgency);
             }
         }
     }

@@ -1,6 +1,6 @@
 //! Repairs a destination's next hop, and decides what to announce about it.
 
-use super::{Dest, Haste, Routes, Slot, bit};
+use super::{Dest, Routes, Slot, Urgency, bit};
 use crate::link::{FAILED, LAST_RESORT};
 use crate::{Cause, Event, Label, LinkId, Metric, NodeId, Repair, Span, Time};
 
@@ -151,7 +151,7 @@ impl Routes {
         match self.candidates_at(slot).min() {
             Some(best) if next_hop.is_none() => {
                 self.starved.insert(slot);
-                self.ask_to_use(now, id, best.link, Haste::Repair);
+                self.ask_to_use(now, id, best.link, Urgency::Repair);
             }
             best => {
                 self.starved.remove(&slot);
@@ -194,14 +194,14 @@ impl Routes {
         (dest.announced, dest.label) = (dest.metric, dest.label.min(natural));
         (dest.sweeps_lost, dest.retracted_by) = (0, Time::NEVER);
         if spans_last_resort(Metric(change)) {
-            self.tell_all(now, slot, Haste::Repair);
+            self.tell_all(now, slot, Urgency::Repair);
         } else if new_seqno {
-            self.tell_all(now, slot, Haste::News);
+            self.tell_all(now, slot, Urgency::News);
         } else if self.table.transit {
             let row = &self.heard[slot * self.peers.len()..];
             for (peer, heard) in self.peers.iter_mut().zip(row).filter(|(peer, _)| peer.is_up()) {
                 if could_contend(shorter + peer.outbox.way_back(), heard.metric) {
-                    peer.outbox.mark(now, slot, Haste::News);
+                    peer.outbox.mark(now, slot, Urgency::News);
                 } else {
                     peer.outbox.mark_aside(now, slot);
                 }
@@ -209,10 +209,10 @@ impl Routes {
         }
     }
 
-    pub(super) fn tell_all(&mut self, now: Time, slot: Slot, haste: Haste) {
+    pub(super) fn tell_all(&mut self, now: Time, slot: Slot, urgency: Urgency) {
         if self.table.transit || slot == 0 {
             for peer in self.peers.iter_mut().filter(|peer| peer.is_up()) {
-                peer.outbox.mark(now, slot, haste);
+                peer.outbox.mark(now, slot, urgency);
             }
         }
     }

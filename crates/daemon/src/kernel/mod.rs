@@ -129,7 +129,7 @@ fn listen() -> std::io::Result<Netlink> {
     Netlink::open(interfaces | mirror::GROUPS | rules::GROUPS)
 }
 
-pub struct Keeper {
+pub struct KernelThread {
     pub shared: Arc<Kernel>,
     file: PathBuf,
     config: Arc<Config>,
@@ -159,7 +159,7 @@ pub struct Keeper {
     told_to_leave: bool,
 }
 
-impl Keeper {
+impl KernelThread {
     /// Sets the TUN device up, and takes a first look at the host.
     pub fn new(file: &Path, config: Arc<Config>, device: u32, inbox: Arc<Inbox>) -> anyhow::Result<Self> {
         let mut requests = Netlink::open(0)?;
@@ -195,7 +195,7 @@ impl Keeper {
             reloads: Mutex::default(),
             reload_error: Mutex::default(),
         };
-        let mut keeper = Self {
+        let mut kernel_thread = Self {
             shared: Arc::new(shared),
             signals: SignalFd::with_flags(&signals(), SfdFlags::SFD_NONBLOCK | SfdFlags::SFD_CLOEXEC)?,
             interfaces,
@@ -224,15 +224,15 @@ impl Keeper {
             notices,
             routes,
         };
-        keeper.fence.audit(&mut keeper.requests)?;
-        keeper.review_subnets(now)?;
-        keeper.mend_rules(now)?;
-        if let Some(table) = keeper.shared.faults.lock().unused_table {
+        kernel_thread.fence.audit(&mut kernel_thread.requests)?;
+        kernel_thread.review_subnets(now)?;
+        kernel_thread.mend_rules(now)?;
+        if let Some(table) = kernel_thread.shared.faults.lock().unused_table {
             tracing::warn!(
                 "no rule looks in table {table}, so this host does not use the overlay's routes yet"
             );
         }
-        Ok(keeper)
+        Ok(kernel_thread)
     }
 
     /// Returns only if the kernel cannot be reached.

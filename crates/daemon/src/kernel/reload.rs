@@ -8,7 +8,7 @@ use anyhow::anyhow;
 use ipnet::IpNet;
 use neap_core::Time;
 
-use super::{Keeper, Kernel, interfaces};
+use super::{Kernel, KernelThread, interfaces};
 use crate::config::Config;
 
 /// What changed, or why nothing did.
@@ -24,7 +24,7 @@ impl Kernel {
     }
 }
 
-impl Keeper {
+impl KernelThread {
     /// Fails only if the kernel cannot be reached.
     pub(super) fn reload(&mut self, now: Time) -> io::Result<Outcome> {
         let outcome = self.adopt_file(now).map_err(|error| format!("{error:#}"));

@@ -10,7 +10,7 @@ use crate::control::Answer;
 use crate::map::Findings;
 
 #[derive(Default)]
-pub struct Askers {
+pub struct CensusClients {
     served: Vec<SyncSender<Answer>>,
     /// Each with whether it wants flows.
     waiting: Vec<(SyncSender<Answer>, bool)>,
@@ -32,13 +32,13 @@ impl Node {
     }
 
     pub(super) fn ask_for_census(&mut self, now: Time, flows: bool, reply: SyncSender<Answer>) {
-        self.askers.waiting.push((reply, flows));
+        self.census_clients.waiting.push((reply, flows));
         self.pursue_census(now);
     }
 
     pub(super) fn pursue_census(&mut self, now: Time) {
         loop {
-            let Askers { served, waiting } = &mut self.askers;
+            let CensusClients { served, waiting } = &mut self.census_clients;
             if served.is_empty() {
                 let Some(&(_, flows)) = waiting.first() else { return };
                 served.extend(waiting.extract_if(.., |it| it.1 == flows).map(|it| it.0));
@@ -47,7 +47,10 @@ impl Node {
             let meters = self.plane.meters(now, &self.peers.meters);
             let Some(answers) = self.router.poll_census(now, &meters) else { return };
             let findings = self.findings(true, answers);
-            self.askers.served.drain(..).for_each(|reply| drop(reply.send(Answer::Map(findings.clone()))));
+            self.census_clients
+                .served
+                .drain(..)
+                .for_each(|reply| drop(reply.send(Answer::Map(findings.clone()))));
         }
     }
 }

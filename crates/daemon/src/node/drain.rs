@@ -16,7 +16,7 @@ impl Node {
             tracing::warn!("this node is still drained; `neap undrain` ends that");
         }
         for (_, peer) in self.peers.iter().filter(|(_, peer)| peer.drained) {
-            self.diary.link(now, format_args!("{}: still drained", Plain(&peer.name)));
+            self.log.link(now, format_args!("{}: still drained", Plain(&peer.name)));
         }
     }
 
@@ -62,7 +62,7 @@ impl Node {
         let drained = self.is_drained();
         if drained != was_drained {
             tracing::info!("this node is {}, at the operator's request", text::drained(drained));
-            self.diary.drain(drained, None);
+            self.log.drain(drained, None);
             self.router.set_drained(now, drained);
             self.announce_drain(now);
             self.recorder.note_node(now, Event::Drain { drained });
@@ -74,10 +74,10 @@ impl Node {
         if std::mem::replace(&mut peer.drained, drained) != drained {
             tracing::info!("{}: {}, at the operator's request", Plain(&peer.name), text::drained(drained));
             self.router.set_link_drained(now, link, drained);
-            let (recorder, scene) = self.recording(now);
-            recorder.note_tunnel(scene, link, Event::Drain { drained });
+            let (recorder, context) = self.recording(now);
+            recorder.note_tunnel(context, link, Event::Drain { drained });
             if let Some(port) = self.router.table().port(link) {
-                self.diary.drain(drained, Some(port.neighbour));
+                self.log.drain(drained, Some(port.neighbour));
             }
         }
         let meter = &self.peers.get(link).meter;

@@ -107,8 +107,8 @@ impl Node {
         let name = Plain(&peer.name);
         match peer.sizing.limit() {
             limit if limit == before => return,
-            None => self.diary.link(now, format_args!("{name}: carries large packets again")),
-            Some(limit) => self.diary.link(
+            None => self.log.link(now, format_args!("{name}: carries large packets again")),
+            Some(limit) => self.log.link(
                 now,
                 format_args!(
                     "{name}: drops large packets, so those over {limit} bytes go in pieces; check its MTU"
@@ -132,8 +132,8 @@ impl Node {
         }
         let name = Plain(&peer.name);
         match limit {
-            None => self.diary.link(now, format_args!("{name}: its MTU is large enough again")),
-            Some(limit) => self.diary.link(
+            None => self.log.link(now, format_args!("{name}: its MTU is large enough again")),
+            Some(limit) => self.log.link(
                 now,
                 format_args!("{name}: its MTU is too small, so packets over {limit} bytes go in pieces, which is slower"),
             ),

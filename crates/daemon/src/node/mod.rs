@@ -1,12 +1,12 @@
 //! The control thread: the host's side of the contract in [`Router`].
 
 mod answers;
-mod calls;
 mod census;
 mod change_log;
-mod diary;
 mod drain;
+mod event_log;
 mod flows;
+mod handshakes;
 mod links;
 mod paths;
 mod peers;
@@ -25,20 +25,20 @@ use neap_core::{Cause, Event, NodeId, Router, Span, Time};
 use neap_packet::{Directory, Filter};
 
 pub(crate) use self::answers::millis;
-use self::calls::Spare;
-use self::census::Askers;
+use self::census::CensusClients;
 pub use self::change_log::ChangeLog;
-use self::diary::Diary;
+use self::event_log::EventLog;
+use self::handshakes::Spare;
 use self::peers::Peers;
 use self::prefixes::Conflicts;
 use self::recent::Recent;
-use self::recorder::{Recorder, Scene};
+use self::recorder::{Context, Recorder};
 use self::why::Inquiry;
 use crate::config::{Config, MBIT};
 use crate::control::PeerState;
 use crate::forward::{Plane, Snapshot};
 use crate::history::Archive;
-use crate::inbox::{Command, Inbox, Mail};
+use crate::inbox::{Command, Inbox, Inputs};
 use crate::kernel::{Host, Kernel};
 use crate::secure::HandshakeGuard;
 use crate::sys::{self, udp::Socket};
@@ -69,13 +69,13 @@ pub struct Node {
     routed: BTreeSet<NodeId>,
     pub plane: Arc<Plane>,
     kernel: Arc<Kernel>,
-    diary: Diary,
+    log: EventLog,
     recent: Recent,
     recorder: Recorder,
     pub history: Arc<Archive>,
     /// Each `neap why` that waits for its traces.
     inquiries: Vec<Inquiry>,
-    askers: Askers,
+    census_clients: CensusClients,
     /// By `neap drain`.
     drained: bool,
     published_version: u64,
@@ -120,12 +120,12 @@ impl Node {
             conflicts: Conflicts::default(),
             forgotten: BTreeSet::new(),
             routed: BTreeSet::new(),
-            diary: Diary::new(change_log),
+            log: EventLog::new(change_log),
             recent: Recent::default(),
             recorder: Recorder::new(now, &router, writer),
             history,
             inquiries: Vec::new(),
-            askers: Askers::default(),
+            census_clients: CensusClients::default(),
             drained: false,
             published_version: router.table_version(),
             started: now,
@@ -153,7 +153,7 @@ impl Node {
             node.set_host(now, host);
         }
         for (_, peer) in node.peers.iter().filter(|(_, peer)| peer.state(false) == PeerState::Missing) {
-            node.diary.link(now, format_args!("{}: no such interface yet; waiting for it", peer.name));
+            node.log.link(now, format_args!("{}: no such interface yet; waiting for it", peer.name));
         }
         node.publish(now);
         Ok(node)
@@ -161,14 +161,14 @@ impl Node {
 
     /// Runs until the node has left the network, or another thread fails.
     pub fn run(mut self) -> anyhow::Result<()> {
-        let mut mail = Mail::default();
+        let mut inputs = Inputs::default();
         while !(self.leaving && self.router.has_left()) {
             let prefixes = self.prefixes_due().min(self.next_nearest);
             self.plane.inbox.wait(self.router.deadline().min(prefixes) - sys::now());
             self.answer_at_once();
             self.wait_for_forwarding()?;
-            self.plane.inbox.take(&mut mail);
-            self.turn(sys::now(), &mut mail)?;
+            self.plane.inbox.take(&mut inputs);
+            self.turn(sys::now(), &mut inputs)?;
         }
         self.remember(sys::now());
         self.recorder.stop(sys::now());
@@ -196,11 +196,11 @@ impl Node {
         Ok(())
     }
 
-    fn turn(&mut self, now: Time, mail: &mut Mail) -> anyhow::Result<()> {
-        mail.packets().for_each(|(envelope, datagram)| self.receive(now, envelope, datagram));
-        mail.handshakes.iter().for_each(|handshake| self.shake(now, handshake));
+    fn turn(&mut self, now: Time, inputs: &mut Inputs) -> anyhow::Result<()> {
+        inputs.packets().for_each(|(envelope, datagram)| self.receive(now, envelope, datagram));
+        inputs.handshakes.iter().for_each(|handshake| self.handle_handshake(now, handshake));
         let mut questions = Vec::new();
-        for command in mail.commands.drain(..) {
+        for command in inputs.commands.drain(..) {
             match command {
                 Command::Ask(request, reply) => questions.push((request, reply)),
                 Command::HostChanged => {
@@ -224,9 +224,9 @@ impl Node {
         self.transmit();
         self.pursue_census(now);
         self.take_events(now);
-        self.diary.flush(now, self.plane.totals.guard_drops.load(Relaxed));
-        let (recorder, scene) = self.recording(now);
-        recorder.tend(scene);
+        self.log.flush(now, self.plane.totals.guard_drops.load(Relaxed));
+        let (recorder, context) = self.recording(now);
+        recorder.tend(context);
         for (request, reply) in questions {
             self.answer(now, request, reply);
         }
@@ -272,9 +272,9 @@ impl Node {
     fn take_events(&mut self, now: Time) {
         while let Some(event) = self.router.poll_event() {
             let traffic = matches!(event, Event::Route { dest, .. } if self.plane.traffic.is_busy(dest));
-            self.diary.event(now, &event, traffic, &self.router, &self.peers);
-            let (recorder, scene) = self.recording(now);
-            recorder.event(scene, &event);
+            self.log.event(now, &event, traffic, &self.router, &self.peers);
+            let (recorder, context) = self.recording(now);
+            recorder.event(context, &event);
             match event {
                 Event::Record(node) => self.read_record(now, node),
                 Event::LinkDown { link, .. } => {
@@ -301,9 +301,9 @@ impl Node {
         }
     }
 
-    fn recording(&mut self, now: Time) -> (&mut Recorder, Scene<'_>) {
-        let scene = Scene { now, router: &self.router, peers: &self.peers, traffic: &self.plane.traffic };
-        (&mut self.recorder, scene)
+    fn recording(&mut self, now: Time) -> (&mut Recorder, Context<'_>) {
+        let context = Context { now, router: &self.router, peers: &self.peers, traffic: &self.plane.traffic };
+        (&mut self.recorder, context)
     }
 
     fn next_hop(&self, dest: NodeId) -> Option<NodeId> {

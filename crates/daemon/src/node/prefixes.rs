@@ -8,7 +8,7 @@ use neap_core::{NodeId, Record, Time};
 use neap_packet::{Change, Conflict, ConflictKind, Refusal};
 
 use super::Node;
-use super::diary::node_name;
+use super::event_log::node_name;
 use crate::config;
 use crate::control::{self, Answer, Forgotten};
 use crate::state::KnownNode;
@@ -62,7 +62,7 @@ impl Node {
             let refusal = self.filter.check_from(node, prefix).err();
             if let Some(why) = refusal {
                 let name = node_name(&self.router, node);
-                self.diary.refusal(now, format_args!("refusing {prefix} from {name}: {why}"));
+                self.log.refusal(now, format_args!("refusing {prefix} from {name}: {why}"));
             }
             if refusal == Some(Refusal::Origin) && forbidden.insert((node, prefix)) {
                 self.conflicts.total += u64::from(!before.contains(&(node, prefix)));
@@ -100,7 +100,7 @@ impl Node {
             self.conflicts.present.iter().filter(|it| before.binary_search_by_key(&key(it), key).is_err())
         {
             let line = text::conflict(conflict, |node| node_name(&self.router, node));
-            self.diary.conflict(now, conflict.kind, &line);
+            self.log.conflict(now, conflict.kind, &line);
             self.conflicts.total += u64::from(conflict.kind != ConflictKind::Shared);
             is_ours |= conflict.kind == ConflictKind::Address && conflict.other.0 == self.config.id;
         }

@@ -31,7 +31,7 @@ const CAPACITY_MBIT: Threshold = Threshold(0.0, 0.2);
 
 /// The rest of the node, as far as entries describe it.
 #[derive(Clone, Copy)]
-pub struct Scene<'a> {
+pub struct Context<'a> {
     pub now: Time,
     pub router: &'a Router,
     pub peers: &'a Peers,
@@ -142,89 +142,95 @@ impl Recorder {
         }
     }
 
-    pub fn note_tunnel(&mut self, scene: Scene<'_>, link: LinkId, event: entry::Event) {
-        let neighbour = scene.router.table().port(link).map(|port| port.neighbour);
-        self.note_tunnel_at(wall_clock(), scene, (link, neighbour), event);
+    pub fn note_tunnel(&mut self, context: Context<'_>, link: LinkId, event: entry::Event) {
+        let neighbour = context.router.table().port(link).map(|port| port.neighbour);
+        self.note_tunnel_at(wall_clock(), context, (link, neighbour), event);
     }
 
     fn note_tunnel_at(
         &mut self,
         time: Timestamp,
-        scene: Scene<'_>,
+        context: Context<'_>,
         (link, neighbour): (LinkId, Option<NodeId>),
         event: entry::Event,
     ) {
-        if self.allow(scene.now, Class::Tunnels) {
+        if self.allow(context.now, Class::Tunnels) {
             let draft = self.draft(Class::Tunnels, neighbour, Subject::Complete(event));
-            let tunnel = Some(scene.peers.get(link).name.clone());
+            let tunnel = Some(context.peers.get(link).name.clone());
             // The neighbour's name may still be on its way.
-            self.drafts.push_back((scene.now + MAP_LAG, Draft { time, tunnel, ..draft }));
+            self.drafts.push_back((context.now + MAP_LAG, Draft { time, tunnel, ..draft }));
         }
     }
 
-    pub fn event(&mut self, scene: Scene<'_>, event: &Event) {
+    pub fn event(&mut self, context: Context<'_>, event: &Event) {
         self.time = wall_clock();
         match *event {
             Event::LinkUp { link, neighbour } => {
-                self.note_tunnel_at(self.time, scene, (link, Some(neighbour)), entry::Event::Up);
+                self.note_tunnel_at(self.time, context, (link, Some(neighbour)), entry::Event::Up);
             }
             Event::LinkDown { link, neighbour, reason } => {
-                self.note_tunnel_at(self.time, scene, (link, Some(neighbour)), entry::Event::Down { reason });
+                self.note_tunnel_at(
+                    self.time,
+                    context,
+                    (link, Some(neighbour)),
+                    entry::Event::Down { reason },
+                );
             }
-            Event::Link { link, condition } if scene.router.table().port(link).is_some() => {
-                let loss = rounded(scene.router.link_view(scene.now, link).loss);
-                self.note_tunnel(scene, link, entry::Event::Condition { condition, loss });
+            Event::Link { link, condition } if context.router.table().port(link).is_some() => {
+                let loss = rounded(context.router.link_view(context.now, link).loss);
+                self.note_tunnel(context, link, entry::Event::Condition { condition, loss });
             }
             Event::HostDelay(delay) => {
-                self.note_node(scene.now, entry::Event::HostDelay { ms: rounded(delay.as_secs() * 1e3) });
+                self.note_node(context.now, entry::Event::HostDelay { ms: rounded(delay.as_secs() * 1e3) });
             }
-            Event::Route { dest, cause } => self.route(scene, dest, cause),
+            Event::Route { dest, cause } => self.route(context, dest, cause),
             Event::Detour { dest, cause, ref left, ref joined }
-                if self.allow(scene.now, Class::BusyRoutes) =>
+                if self.allow(context.now, Class::BusyRoutes) =>
             {
                 let [left, joined] = [left, joined].map(|paths| {
-                    paths.iter().filter_map(|nodes| self.detour_path(scene, dest, nodes)).collect()
+                    paths.iter().filter_map(|nodes| self.detour_path(context, dest, nodes)).collect()
                 });
                 let draft =
                     self.draft(Class::BusyRoutes, Some(dest), Subject::Detour { cause, left, joined });
-                self.drafts.push_back((scene.now + MAP_LAG, draft));
+                self.drafts.push_back((context.now + MAP_LAG, draft));
             }
             _ => {}
         }
     }
 
-    fn route(&mut self, scene: Scene<'_>, dest: NodeId, cause: Cause) {
-        let hop = scene.router.next_hop_view(dest).filter(|_| cause != Cause::Lost);
+    fn route(&mut self, context: Context<'_>, dest: NodeId, cause: Cause) {
+        let hop = context.router.next_hop_view(dest).filter(|_| cause != Cause::Lost);
         let new = hop.map(|hop| Route::new(hop, &self.map));
-        let class = Class::of_route(scene.traffic.is_busy(dest));
+        let class = Class::of_route(context.traffic.is_busy(dest));
         // Each start finds every route, which says nothing.
         let Some(old) = self.routes.insert(dest, new) else { return };
-        if !self.allow(scene.now, class) {
+        if !self.allow(context.now, class) {
             return;
         }
         let from = old.map(|old| {
             let candidates =
-                scene.router.route_view(scene.now, dest).into_iter().flat_map(|it| it.candidates);
+                context.router.route_view(context.now, dest).into_iter().flat_map(|it| it.candidates);
             let became = candidates.filter(|it| it.link == old.hop.link).find_map(|it| millis(it.metric));
             let became_ms = became.filter(|&ms| METRIC_MS.parts(metric_ms(old.hop), ms));
-            DraftPath { became_ms, ..old.path(scene.peers) }
+            DraftPath { became_ms, ..old.path(context.peers) }
         });
-        let to = self.routes[&dest].as_ref().map(|new| new.path(scene.peers));
+        let to = self.routes[&dest].as_ref().map(|new| new.path(context.peers));
         let draft = self.draft(class, Some(dest), Subject::Route { cause: Some(cause), from, to });
-        self.drafts.push_back((scene.now + MAP_LAG, draft));
+        self.drafts.push_back((context.now + MAP_LAG, draft));
     }
 
-    fn detour_path(&self, scene: Scene<'_>, dest: NodeId, nodes: &[NodeId]) -> Option<DraftPath> {
+    fn detour_path(&self, context: Context<'_>, dest: NodeId, nodes: &[NodeId]) -> Option<DraftPath> {
         let Some(&first) = nodes.first() else {
-            return Some(self.routes.get(&dest)?.as_ref()?.path(scene.peers));
+            return Some(self.routes.get(&dest)?.as_ref()?.path(context.peers));
         };
-        let detours = scene.router.route_view(scene.now, dest).map(|it| it.detours).unwrap_or_default();
+        let detours = context.router.route_view(context.now, dest).map(|it| it.detours).unwrap_or_default();
         let detour = detours.iter().find(|it| it.nodes == nodes);
-        let leads_there = |link| scene.router.table().port(link).is_some_and(|port| port.neighbour == first);
-        let links: Vec<_> = scene.peers.iter().map(|it| it.0).filter(|&link| leads_there(link)).collect();
+        let leads_there =
+            |link| context.router.table().port(link).is_some_and(|port| port.neighbour == first);
+        let links: Vec<_> = context.peers.iter().map(|it| it.0).filter(|&link| leads_there(link)).collect();
         let link = detour.map(|it| it.link).or(links.first().copied().filter(|_| links.len() == 1));
         Some(DraftPath {
-            tunnel: link.map(|link| scene.peers.get(link).name.clone()),
+            tunnel: link.map(|link| context.peers.get(link).name.clone()),
             nodes: nodes.to_vec(),
             metric_ms: detour.and_then(|it| millis(it.metric)),
             became_ms: None,
@@ -233,13 +239,13 @@ impl Recorder {
     }
 
     /// Ends a turn of the control loop.
-    pub fn tend(&mut self, scene: Scene<'_>) {
-        if scene.now >= self.next_look {
-            (self.next_look, self.time) = (scene.now + LOOK_EVERY, wall_clock());
-            self.look_at_tunnels(scene);
-            self.look_at_routes(scene);
-            self.map = scene.router.map().into();
-            self.hand_over(scene.now);
+    pub fn tend(&mut self, context: Context<'_>) {
+        if context.now >= self.next_look {
+            (self.next_look, self.time) = (context.now + LOOK_EVERY, wall_clock());
+            self.look_at_tunnels(context);
+            self.look_at_routes(context);
+            self.map = context.router.map().into();
+            self.hand_over(context.now);
         }
     }
 
@@ -250,9 +256,9 @@ impl Recorder {
         self.hand_over(now + MAP_LAG);
     }
 
-    fn look_at_tunnels(&mut self, scene: Scene<'_>) {
-        for (link, peer) in scene.peers.iter() {
-            let view = scene.router.link_view(scene.now, link);
+    fn look_at_tunnels(&mut self, context: Context<'_>) {
+        for (link, peer) in context.peers.iter() {
+            let view = context.router.link_view(context.now, link);
             let Some(distance) = millis(view.distance) else { continue };
             let values = [distance, view.loss, view.capacity.map_or(f64::INFINITY, |rate| rate / MBIT)];
             let new =
@@ -276,29 +282,30 @@ impl Recorder {
                 Some((step.began, describe(rounded(step.from), rounded(step.to))))
             });
             for (began, event) in steps.collect::<Vec<_>>() {
-                self.note_tunnel_at(began, scene, (link, view.neighbour), event);
+                self.note_tunnel_at(began, context, (link, view.neighbour), event);
             }
         }
     }
 
     /// Finds the routes that have changed behind their next hop, of which the core raises no event.
-    fn look_at_routes(&mut self, scene: Scene<'_>) {
+    fn look_at_routes(&mut self, context: Context<'_>) {
         let mut changes = Vec::new();
         for (&dest, route) in &mut self.routes {
-            let Some((route, hop)) = route.as_mut().zip(scene.router.next_hop_view(dest)) else { continue };
+            let Some((route, hop)) = route.as_mut().zip(context.router.next_hop_view(dest)) else { continue };
             if let Some(step) = route.metric.read(self.time, metric_ms(hop), METRIC_MS) {
                 let old = std::mem::replace(route, Route::new(hop, &self.map));
-                let from = DraftPath { metric_ms: Some(step.from), ..old.path(scene.peers) };
-                changes.push((dest, step.began, from, route.path(scene.peers)));
+                let from = DraftPath { metric_ms: Some(step.from), ..old.path(context.peers) };
+                changes.push((dest, step.began, from, route.path(context.peers)));
             } else if route.metric.is_steady() {
                 (route.hop, route.map) = (hop, self.map.clone());
             }
         }
         for (dest, time, from, to) in changes {
-            let class = Class::of_route(scene.traffic.is_busy(dest));
-            if self.allow(scene.now, class) {
+            let class = Class::of_route(context.traffic.is_busy(dest));
+            if self.allow(context.now, class) {
                 let subject = Subject::Route { cause: None, from: Some(from), to: Some(to) };
-                self.drafts.push_back((scene.now, Draft { time, ..self.draft(class, Some(dest), subject) }));
+                self.drafts
+                    .push_back((context.now, Draft { time, ..self.draft(class, Some(dest), subject) }));
             }
         }
     }

@@ -65,7 +65,7 @@ impl Daemon {
         match Request::parse(line) {
             Err(error) => Answer::refused(format_args!("bad request: {error}")),
             Ok(Request::Reload) => match self.kernel.reload() {
-                // The control thread takes its mail in order, so once it answers it has the new configuration.
+                // The control thread takes its commands in order, so once it answers it has the new configuration.
                 Ok(changes) => match self.ask(Request::Status) {
                     Answer::Status(_) => Answer::Reloaded(Reloaded { changes }),
                     refusal => refusal,

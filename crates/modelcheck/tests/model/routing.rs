@@ -47,7 +47,7 @@ struct Bounds {
     moves: u8,
     /// Segments on their way in each direction of a link. Further news waits in the outbox, and is merged there.
     in_flight: usize,
-    /// Whether mail may also wait when there is room for it.
+    /// Whether messages may also wait when there is room for them.
     lazy: bool,
     repair: Repair,
     flaw: Option<Flaw>,
@@ -174,7 +174,7 @@ impl Network {
         let End { node, link, .. } = self.ends[end];
         let place =
             state.inbound[end ^ 1][..self.bounds.in_flight].iter().position(|&segment| segment == 0)?;
-        if !self.layer(state, node).has_mail(link) || !self.is_up(state, end) {
+        if !self.layer(state, node).has_messages(link) || !self.is_up(state, end) {
             return None;
         }
         let mut next = *state;

@@ -47,7 +47,7 @@ use self::estimate::{ALIKE, GAIN, Limit};
 use self::interval::Interval;
 use self::load::{Load, LoadMeter};
 use self::schedule::Schedule;
-use self::train::{Depot, Train};
+use self::train::{Train, TrainSender};
 use self::uplink::Membership;
 use crate::wire::Reach;
 use crate::{Count, Queued, Rate, Span, Time};
@@ -81,7 +81,7 @@ pub(crate) struct Capacity {
     calm_at: Time,
     troubled_at: Time,
     train: Option<Train>,
-    depot: Depot,
+    train_sender: TrainSender,
     /// Packets of padding sent, cars included, and when a probe's next is due.
     padding_sent: u64,
     padding_at: Time,
@@ -117,8 +117,8 @@ impl Capacity {
     /// Forgets all but what is known of the bottleneck.
     pub fn end_epoch(&mut self) {
         self.bottleneck.interrupt();
-        let Self { passive, bottleneck, schedule, depot, membership, .. } = *self;
-        *self = Self { passive, bottleneck, schedule, depot, membership, ..Self::default() };
+        let Self { passive, bottleneck, schedule, train_sender, membership, .. } = *self;
+        *self = Self { passive, bottleneck, schedule, train_sender, membership, ..Self::default() };
     }
 
     fn is_up(&self) -> bool {

@@ -29,13 +29,13 @@ impl Capacity {
     /// The train that could leave now.
     pub(super) fn next_train(&self, now: Time) -> Option<Train> {
         let order = self.order(now).filter(|_| self.is_up() && self.train.is_none())?;
-        self.depot.assemble(now, order, self.load().offered().max(self.owed_train.unwrap_or(0.0)))
+        self.train_sender.assemble(now, order, self.load().offered().max(self.owed_train.unwrap_or(0.0)))
     }
 
     /// Starts a train if one is due. One that measures must be `alone`, and gives the time for hellos to feel for it.
     pub(super) fn start_train(&mut self, now: Time, alone: bool) -> Option<Time> {
         let train = *self.train.insert(self.next_train(now).filter(|train| alone || train.lasts.is_none())?);
-        self.depot.dispatch(&train);
+        self.train_sender.dispatch(&train);
         self.schedule.departed(now, &self.bottleneck, self.busy_load());
         self.owed_train = None;
         let hello = *self.hello_at.insert(now + train.lasts.unwrap_or(CLUMP / 4) / 2);

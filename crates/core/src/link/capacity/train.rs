@@ -23,13 +23,13 @@ const ALLOWANCE: (usize, Span) = (200, Span::millis(40));
 
 /// Sends our trains.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Depot {
+pub(super) struct TrainSender {
     number: u8,
     /// The cars since the last pause of a second, and when they last left.
     spent: (usize, Time),
 }
 
-impl Depot {
+impl TrainSender {
     /// Nothing while the allowance leaves less than half of the train.
     pub fn assemble(&self, now: Time, Order { bytes, lasts }: Order, traffic: Rate) -> Option<Train> {
         let allowance = ALLOWANCE.0.max((traffic * ALLOWANCE.1.as_secs()) as usize / CAR_BYTES);
@@ -167,7 +167,7 @@ mod tests {
     /// What ten cars show that leave `sent` microseconds apart and arrive at these times.
     fn reach(sent: u64, arrives: impl Fn(u64) -> u64) -> [f64; 2] {
         let (mut train, mut arrivals) = (
-            Depot::default()
+            TrainSender::default()
                 .assemble(Time(0), Order { bytes: 10.5 * CAR_BYTES as f64, lasts: None }, 0.0)
                 .unwrap(),
             Arrivals::default(),
@@ -203,7 +203,7 @@ mod tests {
     fn a_slow_sender_gives_no_upper_bound_in_a_lull_of_its_traffic_or_when_it_stalls() {
         let most = |data_per_car: u64, least: f64| {
             let order = Order { bytes: 100.5 * CAR_BYTES as f64, lasts: None };
-            let mut train = Depot::default().assemble(Time(0), order, 0.0).unwrap();
+            let mut train = TrainSender::default().assemble(Time(0), order, 0.0).unwrap();
             (0..100).for_each(|index| _ = train.next_car(Time(index * 100), index * data_per_car));
             let cars = 1e4 * CAR_BYTES as f64;
             train.reach(Reach { least: least * cars, most: cars }, 5.0 * cars).most / cars
@@ -215,10 +215,12 @@ mod tests {
     #[test]
     fn only_a_busy_link_gets_more_than_200_cars_a_second() {
         let cars = |traffic: Rate| {
-            let mut depot = Depot::default();
+            let mut train_sender = TrainSender::default();
             let orders = [(0, 50), (100, 5000), (200, 5000), (1200, 5000)].map(|(ms, cars)| {
                 let order = Order { bytes: (cars * CAR_BYTES) as f64, lasts: None };
-                depot.assemble(Time(ms * 1000), order, traffic).inspect(|train| depot.dispatch(train))
+                train_sender
+                    .assemble(Time(ms * 1000), order, traffic)
+                    .inspect(|train| train_sender.dispatch(train))
             });
             orders.map(|train| train.map_or(0, |train| train.cars))
         };

@@ -32,7 +32,7 @@ pub fn node_name(router: &Router, node: NodeId) -> String {
     }
 }
 
-pub struct Diary {
+pub struct EventLog {
     change_log: Option<ChangeLog>,
     guard_drops: u64,
     /// Each kind of line has its own limit, so that none hides another.
@@ -46,7 +46,7 @@ pub struct Diary {
     next_summary: Time,
 }
 
-impl Diary {
+impl EventLog {
     pub fn new(change_log: Option<ChangeLog>) -> Self {
         Self {
             change_log,

@@ -11,12 +11,12 @@ use crate::wire::{MAX_SEGMENT, Message};
 const MOST_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Debug, Default)]
-pub(crate) struct Mailbag {
+pub(crate) struct MessageQueue {
     bytes: VecDeque<u8>,
     lengths: VecDeque<u16>,
 }
 
-impl Mailbag {
+impl MessageQueue {
     pub fn len(&self) -> usize {
         self.lengths.len()
     }

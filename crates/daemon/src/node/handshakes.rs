@@ -24,7 +24,7 @@ pub struct Spare {
 }
 
 /// A handshake message that cannot be sent is as good as lost, and is made up for in the same way.
-fn poster(plane: &Plane, link: LinkId) -> impl FnMut(&[u8], Path) {
+fn sender(plane: &Plane, link: LinkId) -> impl FnMut(&[u8], Path) {
     move |message, path| drop(plane.sockets.send(link, message, &path))
 }
 
@@ -45,7 +45,7 @@ impl Node {
         {
             let name = Plain(&peer.name);
             return self
-                .diary
+                .log
                 .refusal(now, format_args!("{name}: not answering at {ip}, which is in the overlay"));
         }
         if let Some(Dialer { locator, .. }) = peer.dialer_mut() {
@@ -55,13 +55,13 @@ impl Node {
         }
     }
 
-    pub(super) fn shake(&mut self, now: Time, message: &Handshake) {
-        if let Err(why) = self.try_to_shake(now, message) {
+    pub(super) fn handle_handshake(&mut self, now: Time, message: &Handshake) {
+        if let Err(why) = self.try_handshake(now, message) {
             self.plane.totals.refuse(why);
         }
     }
 
-    fn try_to_shake(&mut self, now: Time, message: &Handshake) -> Result<(), Refused> {
+    fn try_handshake(&mut self, now: Time, message: &Handshake) -> Result<(), Refused> {
         let (plane, path) = (self.plane.clone(), message.path);
         let gate = self.gate.as_mut().ok_or(Refused::Unauthentic)?;
         let in_budget = || {
@@ -69,7 +69,7 @@ impl Node {
             let sender = dialers.find(|dialer| dialer.locator.addresses().any(|it| it == path.remote))?;
             Some(sender.budget.allow(now))
         };
-        let reply = |cookie: &[u8]| poster(&plane, LinkId(0))(cookie, Path { device: None, ..path });
+        let reply = |cookie: &[u8]| sender(&plane, LinkId(0))(cookie, Path { device: None, ..path });
         let Some(vetted) = gate.vet(now, message, in_budget, reply)? else {
             bump(&plane.totals.overload_drops, 1);
             return Ok(());
@@ -82,11 +82,11 @@ impl Node {
             self.peers.iter_mut().find(|(it, _)| Some(*it) == link).ok_or(Refused::Unauthentic)?;
         let dialer = peer.dialer_mut().ok_or(Refused::Unauthentic)?;
         let was_named = dialer.duplicate(now).is_some();
-        let agreed = dialer.shake(now, &mut poster(&plane, link), message, vetted)?;
+        let agreed = dialer.shake(now, &mut sender(&plane, link), message, vetted)?;
         if let Some(address) = dialer.duplicate(now).filter(|_| !was_named).map(unmapped) {
             let (name, remedy) =
                 (Plain(&peer.name), "if that machine is a clone, give it a key and an id of its own");
-            self.diary.refusal(
+            self.log.refusal(
                 now,
                 format_args!("{name}: turning away a duplicate at {address} with the same key; {remedy}"),
             );
@@ -107,8 +107,7 @@ impl Node {
         let link = there.or(keyed.first().filter(|_| keyed.len() == 1)).map(|(link, _)| *link);
         if link.is_none() {
             let from = unmapped(path.remote);
-            self.diary
-                .refusal(now, format_args!("{from} calls with the key {key}, and no peer there has it"));
+            self.log.refusal(now, format_args!("{from} calls with the key {key}, and no peer there has it"));
         }
         link
     }
@@ -178,10 +177,9 @@ impl Node {
             let (up, resolved) =
                 (self.router.table().port(link).is_some(), dialer.locator.unresolved.is_none());
             dialer.locator.spare = self.spare.map(|spare| spare.socket);
-            moved |= dialer.poll(now, &mut poster(&self.plane, link), up, self.config.encryption.rekey);
+            moved |= dialer.poll(now, &mut sender(&self.plane, link), up, self.config.encryption.rekey);
             if let Some(why) = dialer.locator.unresolved.as_ref().filter(|_| resolved).cloned() {
-                self.diary
-                    .link(now, format_args!("{}: no address for its endpoint: {why}", Plain(&peer.name)));
+                self.log.link(now, format_args!("{}: no address for its endpoint: {why}", Plain(&peer.name)));
             }
         }
         self.peers.changed |= moved;

@@ -11,23 +11,23 @@ use std::time::Duration;
 
 use neap_scenario::Nanos;
 
-use crate::host::{Group, Surroundings};
+use crate::host::{Environment, Group};
 
 /// Fewer groups than this for each thread would leave most threads waiting for the slowest group.
 const GROUPS_PER_THREAD: usize = 4;
-const DISMISSED: Nanos = Nanos::MAX;
+const STOPPED: Nanos = Nanos::MAX;
 
-pub struct Crew<'a> {
-    pub around: Surroundings<'a>,
+pub struct WorkerPool<'a> {
+    pub env: Environment<'a>,
     /// Where the present window ends.
     limit: AtomicU64,
     unfinished: AtomicUsize,
-    desks: Vec<Desk>,
+    slots: Vec<Slot>,
 }
 
 #[derive(Default)]
 #[repr(align(128))]
-struct Desk {
+struct Slot {
     waiting: AtomicBool,
     job: Mutex<Option<(Box<Group>, Nanos)>>,
 }
@@ -41,23 +41,18 @@ impl<F: Fn()> Drop for Finally<F> {
     }
 }
 
-impl<'a> Crew<'a> {
-    /// Keeps a crew for as long as `work` runs.
-    pub fn hire<T>(
-        around: Surroundings<'a>,
-        groups: usize,
-        threads: usize,
-        work: impl FnOnce(&Self) -> T,
-    ) -> T {
-        let desks = (0..groups).map(|_| Desk::default()).collect();
-        let crew = &Self { around, limit: AtomicU64::new(0), unfinished: AtomicUsize::new(0), desks };
+impl<'a> WorkerPool<'a> {
+    /// Keeps a pool for as long as `work` runs.
+    pub fn scope<T>(env: Environment<'a>, groups: usize, threads: usize, work: impl FnOnce(&Self) -> T) -> T {
+        let slots = (0..groups).map(|_| Slot::default()).collect();
+        let pool = &Self { env, limit: AtomicU64::new(0), unfinished: AtomicUsize::new(0), slots };
         let threads = threads.min(groups.div_ceil(GROUPS_PER_THREAD));
         thread::scope(|scope| {
-            let _dismiss = Finally(|| crew.limit.store(DISMISSED, Ordering::Release));
+            let _stop = Finally(|| pool.limit.store(STOPPED, Ordering::Release));
             for helper in 1..threads {
-                scope.spawn(move || crew.help(helper * groups / threads));
+                scope.spawn(move || pool.help(helper * groups / threads));
             }
-            work(crew)
+            work(pool)
         })
     }
 
@@ -65,23 +60,23 @@ impl<'a> Crew<'a> {
     #[expect(clippy::vec_box, reason = "a group changes hands without being copied")]
     pub fn run_until(&self, groups: &mut Vec<Box<Group>>, limit: Nanos) {
         if let [only] = &mut groups[..] {
-            return only.run_until(limit, &self.around);
+            return only.run_until(limit, &self.env);
         }
         self.unfinished.store(groups.len(), Ordering::Relaxed);
-        for (desk, group) in self.desks.iter().zip(groups.drain(..)) {
-            *desk.job.lock().expect("no group has panicked") = Some((group, limit));
-            desk.waiting.store(true, Ordering::Release);
+        for (slot, group) in self.slots.iter().zip(groups.drain(..)) {
+            *slot.job.lock().expect("no group has panicked") = Some((group, limit));
+            slot.waiting.store(true, Ordering::Release);
         }
         self.limit.store(limit, Ordering::Release);
         self.take_jobs(0);
         wait_until(|| self.unfinished.load(Ordering::Acquire) == 0);
-        let done = |desk: &Desk| Some(desk.job.lock().expect("no group has panicked").take()?.0);
-        groups.extend(self.desks.iter().filter_map(done));
+        let done = |slot: &Slot| Some(slot.job.lock().expect("no group has panicked").take()?.0);
+        groups.extend(self.slots.iter().filter_map(done));
     }
 
     fn help(&self, first: usize) {
         let mut limit = 0;
-        while limit != DISMISSED {
+        while limit != STOPPED {
             self.take_jobs(first);
             wait_until(|| {
                 let latest = self.limit.load(Ordering::Acquire);
@@ -91,11 +86,11 @@ impl<'a> Crew<'a> {
     }
 
     fn take_jobs(&self, first: usize) {
-        for desk in self.desks[first..].iter().chain(&self.desks[..first]) {
-            if desk.waiting.load(Ordering::Relaxed) && desk.waiting.swap(false, Ordering::Acquire) {
+        for slot in self.slots[first..].iter().chain(&self.slots[..first]) {
+            if slot.waiting.load(Ordering::Relaxed) && slot.waiting.swap(false, Ordering::Acquire) {
                 let _count = Finally(|| _ = self.unfinished.fetch_sub(1, Ordering::Release));
-                if let Some((group, limit)) = &mut *desk.job.lock().expect("no group has panicked") {
-                    group.run_until(*limit, &self.around);
+                if let Some((group, limit)) = &mut *slot.job.lock().expect("no group has panicked") {
+                    group.run_until(*limit, &self.env);
                 }
             }
         }

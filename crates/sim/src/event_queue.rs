@@ -5,9 +5,9 @@ use std::collections::BinaryHeap;
 
 use neap_scenario::Nanos;
 
-pub struct Agenda<Task>(BinaryHeap<Reverse<(Nanos, Task)>>);
+pub struct EventQueue<Task>(BinaryHeap<Reverse<(Nanos, Task)>>);
 
-impl<Task: Ord> Agenda<Task> {
+impl<Task: Ord> EventQueue<Task> {
     pub fn new() -> Self {
         Self(BinaryHeap::new())
     }
