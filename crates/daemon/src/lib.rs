@@ -11,13 +11,19 @@
 //! | history | [`history`] | completes and writes the history |
 //!
 //! The first two never wait for the others, for the disk or for the kernel's routing lock.
+//!
+//! Modules depend only on those to their right: `run`, `server`, `node`, `kernel`, `forward`, `inbox`, then
+//! [`control`] and `secure`, [`config`]. A route's way is `forward` (a control packet) to `inbox` to `node` (the core),
+//! which publishes a snapshot for `forward` and prefixes for `kernel`. A data packet never leaves `forward`.
 
+pub mod columns;
 pub mod config;
 pub mod control;
 mod forward;
 pub mod history;
 mod inbox;
 mod kernel;
+mod keys;
 pub mod log;
 pub mod map;
 mod node;
@@ -28,7 +34,8 @@ mod state;
 mod sys;
 pub mod tables;
 mod text;
+mod units;
 
-pub use forward::PORT;
+pub use config::PORT;
+pub use keys::{PublicKey, keygen};
 pub use run::run;
-pub use secure::{PublicKey, keygen};

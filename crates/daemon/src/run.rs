@@ -7,9 +7,9 @@ use std::{io, panic, process, thread};
 
 use anyhow::Context;
 
-use crate::config::{Config, DEFAULT_METRICS, Metrics};
+use crate::config::{Config, DEFAULT_METRICS, Metrics, PORT};
 use crate::control::DEFAULT_SOCKET;
-use crate::forward::{self, Device, PORT};
+use crate::forward::{self, Device};
 use crate::inbox::{Command, Inbox};
 use crate::kernel::{self, KernelThread};
 use crate::node::{ChangeLog, Node};
@@ -55,7 +55,8 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     let (plane, traffic) = (node.plane.clone(), node.plane.traffic.clone());
     spawn("sweep", &inbox, move |_| forward::sweep(&traffic))?;
     spawn("forward", &inbox, move |_| forward::run(plane, device))?;
-    spawn("kernel", &inbox, move |_| kernel_thread.run())?;
+    let plane = node.plane.clone();
+    spawn("kernel", &inbox, move |_| kernel_thread.run(&plane))?;
     spawn("socket", &inbox, move |_| Ok(server::serve(listener, metrics, &daemon)?))?;
     node.run()
 }

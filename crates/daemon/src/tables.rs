@@ -3,47 +3,20 @@
 mod flows;
 mod history;
 
-use comfy_table::{CellAlignment, Table, presets};
 use ipnet::IpNet;
 use neap_core::{Condition, Standing};
 
 pub use self::flows::flows;
 pub use self::history::history;
+use crate::columns::{mbit, millis, or_dash, table};
 use crate::control::{
     Alternative, Change, Detour, Explanation, Hop, NextHop, OwnTraffic, Peer, PeerState, Route, Status,
     TracedPath,
 };
 use crate::text::{self, Plain};
 
-/// A heading that starts with `>` is of a column of numbers, which are aligned to the right.
-pub fn table<const N: usize>(headings: [&str; N], rows: impl IntoIterator<Item = [String; N]>) -> String {
-    let mut table = Table::new();
-    table.load_style(presets::NOTHING);
-    table.add_row(headings.map(|heading| heading.trim_start_matches('>')));
-    table.add_rows(rows.into_iter().map(|row| row.map(|cell| Plain(&cell).to_string())));
-    for (column, heading) in table.column_iter_mut().zip(headings) {
-        column.set_padding((0, 2));
-        if heading.starts_with('>') {
-            column.set_cell_alignment(CellAlignment::Right);
-        }
-    }
-    table.trim_fmt()
-}
-
-pub(crate) fn or_dash(text: Option<String>) -> String {
-    text.filter(|text| !text.is_empty()).unwrap_or_else(|| "-".into())
-}
-
 fn joined(items: impl IntoIterator<Item = String>) -> String {
     or_dash(Some(items.into_iter().collect::<Vec<_>>().join(", ")))
-}
-
-pub(crate) fn millis(ms: Option<f64>) -> String {
-    or_dash(ms.map(|ms| format!("{ms:.2} ms")))
-}
-
-pub(crate) fn mbit(mbit: Option<f64>) -> String {
-    or_dash(mbit.map(|mbit| format!("{mbit:.1} Mbit/s")))
 }
 
 fn age(seconds: f64) -> String {

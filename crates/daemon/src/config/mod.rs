@@ -14,24 +14,24 @@ use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
 use ipnet::IpNet;
-use neap_core::{MAX_NAME, MAX_PREFIXES, NodeId, Rate, Record, Roles};
+use neap_core::{MAX_NAME, MAX_PREFIXES, NodeId, Record, Roles};
 use neap_packet::{Filter, Origins, Refusal, is_routable};
 use serde::Deserialize;
 use toml::Spanned;
 
 use self::peer::RawPeer;
 pub use self::peer::{Bind, Encryption, Endpoint, PeerConfig, PeerKind};
-use crate::secure::hide_keys;
+use crate::keys::hide_keys;
 use crate::text::Plain;
 
+/// The UDP port at both ends of every tunnel that is an interface.
+pub const PORT: u16 = 6327;
 /// Over a tunnel of 1,420 bytes this leaves room for a trail of 21 nodes. Longer paths fragment.
 pub const DEFAULT_MTU: u16 = 1320;
 pub const DEFAULT_METRICS: SocketAddr = SocketAddr::new(IpAddr::V4(Ipv4Addr::LOCALHOST), 6327);
 pub const MAIN_TABLE: u32 = libc::RT_TABLE_MAIN as u32;
 pub const MAX_PEERS: usize = 4096;
 const MAX_FILE_MIB: u64 = 4;
-/// Bytes per second in one Mbit/s.
-pub(crate) const MBIT: Rate = 125_000.0;
 
 #[derive(Clone, Debug, PartialEq)]
 pub struct Config {

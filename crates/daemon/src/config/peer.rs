@@ -10,7 +10,7 @@ use serde::Deserialize;
 use toml::Spanned;
 
 use super::{Config, Error, MAX_PEERS, RawConfig, Source, Text, interface_name, node_name, routable, within};
-use crate::secure::{PrivateKey, PublicKey, hide_keys};
+use crate::keys::{PrivateKey, PublicKey, hide_keys};
 use crate::text::Plain;
 
 /// The UDP port of encrypted peers, unless they say otherwise.
@@ -214,7 +214,7 @@ impl Source<'_> {
         }
         let port = raw.listen_port.as_ref().map(|port| {
             self.check("listen_port", port, |port| match within(1..=u16::MAX)(port)? {
-                crate::PORT => Err(format!("is the port of peers that are interfaces; use {DEFAULT_PORT}")),
+                super::PORT => Err(format!("is the port of peers that are interfaces; use {DEFAULT_PORT}")),
                 port => Ok(port),
             })
         });

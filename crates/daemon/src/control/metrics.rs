@@ -3,7 +3,7 @@
 use std::fmt::Write;
 
 use super::{Conflicts, Peer, PeerState, Status};
-use crate::config::MBIT;
+use crate::units::MBIT;
 
 type Reading = fn(&Peer) -> Option<f64>;
 

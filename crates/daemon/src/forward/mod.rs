@@ -38,8 +38,6 @@ use crate::config::Config;
 use crate::inbox::Inbox;
 use crate::sys::udp::{LISTENING, PLAIN, Socket};
 
-/// The UDP port at both ends of every tunnel that is an interface.
-pub const PORT: u16 = 6327;
 /// The IPv6 and UDP headers around every datagram.
 pub const OUTER_HEADERS: usize = 48;
 /// A core that has not run for this long may end every epoch as soon as it does.

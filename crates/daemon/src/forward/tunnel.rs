@@ -12,7 +12,8 @@ use neap_packet::pieces::{self, Piece, Reassembly};
 use neap_packet::sizing;
 use parking_lot::Mutex;
 
-use super::{LinkMeter, OUTER_HEADERS, PORT, Plane, bump};
+use super::{LinkMeter, OUTER_HEADERS, Plane, bump};
+use crate::config::PORT;
 use crate::secure::{self, Handshake, MOST_OVERHEAD, MacFilter, SEAL, Session};
 use crate::sys::udp::Path;
 

@@ -1,8 +1,7 @@
 //! The kernel thread: everything that may wait for the kernel's routing lock or for the disk.
-//!
-//! It and the control thread leave each other the latest state, never a history, so nothing piles up between them.
 
 mod fence;
+mod handle;
 mod interfaces;
 mod mirror;
 mod neighbours;
@@ -16,23 +15,19 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
-use std::sync::atomic::AtomicBool;
+use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::mpsc::SyncSender;
-use std::sync::{Arc, OnceLock};
 
-use ipnet::IpNet;
-use neap_core::{Record, Span, Time};
-use neap_packet::{Change, Filter};
+use neap_core::{Span, Time};
+use neap_packet::Filter;
 use netlink_packet_route::RouteNetlinkMessage as Message;
 use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
-use nix::sys::eventfd::{EfdFlags, EventFd};
 use nix::sys::signal::{SigSet, Signal};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
-use parking_lot::Mutex;
 
 use self::fence::Fence;
+pub use self::handle::{Host, Kernel};
 pub use self::interfaces::Interface;
 use self::interfaces::Interfaces;
 use self::neighbours::Neighbours;
@@ -54,70 +49,6 @@ const MEND_AFTER: Span = Span::millis(200);
 const KNOWN_AFTER: Span = Span::secs(3);
 /// How often the host is looked at during a backlog of routes.
 const LOOK_EVERY: Span = Span::secs(1);
-
-/// The host as the kernel last described it.
-#[derive(Clone, PartialEq)]
-pub struct Host {
-    /// The configuration in force.
-    pub config: Arc<Config>,
-    /// What to announce: the configured prefixes, and those found in `announce_table`.
-    pub record: Record,
-    pub interfaces: BTreeMap<String, Interface>,
-    /// The configured filter, with the host's own networks added.
-    pub filter: Filter,
-}
-
-/// What is amiss with the host's routing, for `neap status`.
-#[derive(Clone, Default)]
-pub struct Faults {
-    /// The node's networks that the host has lost its way to.
-    pub suspended: Vec<IpNet>,
-    /// The configured table, if a rule for it is missing.
-    pub unused_table: Option<u32>,
-}
-
-/// Where the two threads meet. The control thread takes no lock that is held across a system call.
-pub struct Kernel {
-    wake: EventFd,
-    /// Set before the kernel thread starts.
-    pub plane: OnceLock<Arc<Plane>>,
-    routes: Mutex<BTreeMap<IpNet, Change>>,
-    /// The node's addresses that others have too, if that has changed.
-    shared_addresses: Mutex<Option<BTreeSet<IpAddr>>>,
-    pub faults: Mutex<Faults>,
-    pub store: Store,
-    unsaved: AtomicBool,
-    host: Mutex<Option<Host>>,
-    /// The prefixes that lead into the TUN device.
-    pub installed: Mutex<BTreeSet<IpNet>>,
-    /// The clients that wait for a reload.
-    reloads: Mutex<Vec<SyncSender<reload::Outcome>>>,
-    /// Why the last reload was refused, if it was.
-    pub reload_error: Mutex<Option<String>>,
-}
-
-impl Kernel {
-    pub fn change_routes(&self, changes: Vec<(IpNet, Change)>) {
-        self.routes.lock().extend(changes);
-        let _ = self.wake.write(1);
-    }
-
-    pub fn set_shared_addresses(&self, addresses: BTreeSet<IpAddr>) {
-        *self.shared_addresses.lock() = Some(addresses);
-        let _ = self.wake.write(1);
-    }
-
-    /// Has the kernel thread write the state file.
-    pub fn save(&self) {
-        self.unsaved.store(true, Relaxed);
-        let _ = self.wake.write(1);
-    }
-
-    /// The host's state, if it changed since the last call.
-    pub fn take_host(&self) -> Option<Host> {
-        self.host.lock().take()
-    }
-}
 
 /// The signals that the daemon handles. Block them before starting any thread.
 pub fn signals() -> SigSet {
@@ -182,21 +113,8 @@ impl KernelThread {
         store.with(|state| routes.recall(now, &state.guards));
         store.with(|state| state.guards = routes.guards().take(MAX_GUARDS).collect());
         let subnets = Subnets::new(store.with(|state| state.ways.clone()));
-        let shared = Kernel {
-            wake: EventFd::from_flags(EfdFlags::EFD_NONBLOCK | EfdFlags::EFD_CLOEXEC)?,
-            plane: OnceLock::new(),
-            routes: Mutex::default(),
-            shared_addresses: Mutex::default(),
-            faults: Mutex::default(),
-            store,
-            unsaved: false.into(),
-            host: Mutex::default(),
-            installed: Mutex::default(),
-            reloads: Mutex::default(),
-            reload_error: Mutex::default(),
-        };
         let mut kernel_thread = Self {
-            shared: Arc::new(shared),
+            shared: Arc::new(Kernel::new(store)?),
             signals: SignalFd::with_flags(&signals(), SfdFlags::SFD_NONBLOCK | SfdFlags::SFD_CLOEXEC)?,
             interfaces,
             host: Host {
@@ -236,7 +154,7 @@ impl KernelThread {
     }
 
     /// Returns only if the kernel cannot be reached.
-    pub fn run(mut self) -> anyhow::Result<()> {
+    pub fn run(mut self, plane: &Plane) -> anyhow::Result<()> {
         let mut next_sweep = Time(0);
         loop {
             let look =
@@ -253,7 +171,7 @@ impl KernelThread {
             let [signalled, noticed, woken] = fds.map(|fd| fd.any().unwrap_or(true));
             let now = sys::now();
             if signalled {
-                self.take_signals(now)?;
+                self.take_signals(plane, now)?;
             }
             self.follow_host(now, noticed)?;
             if woken {
@@ -269,7 +187,7 @@ impl KernelThread {
                 }
                 let clients = std::mem::take(&mut *self.shared.reloads.lock());
                 if !clients.is_empty() {
-                    let outcome = self.reload(now)?;
+                    let outcome = self.reload(plane, now)?;
                     clients.iter().for_each(|client| drop(client.send(outcome.clone())));
                 }
             }
@@ -281,11 +199,11 @@ impl KernelThread {
             }
             if now >= next_sweep {
                 next_sweep = now + SWEEP_EVERY;
-                self.sweep_routes(now);
+                self.sweep_routes(plane, now);
                 self.choose_sources(now, &self.config.clone());
                 self.raise_fence(now)?;
                 self.remember_guards();
-                self.route_neighbours(false)?;
+                self.route_neighbours(plane, false)?;
                 // Enabling IPv6 on an interface may bring no notice.
                 if !self.unaddressable.is_empty() {
                     self.review_host();
@@ -297,7 +215,7 @@ impl KernelThread {
                 self.fence.audit(&mut self.requests)?;
                 self.raise_fence(now)?;
                 self.rules.doubt();
-                self.route_neighbours(true)?;
+                self.route_neighbours(plane, true)?;
             }
             self.install_routes(now)?;
             if self.shared.unsaved.swap(false, Relaxed) {
@@ -326,8 +244,8 @@ impl KernelThread {
         self.routes.set_addresses(&config.addresses, &unfit);
     }
 
-    fn sweep_routes(&mut self, now: Time) {
-        let endpoints = self.shared.plane.wait().snapshot.load().tunnels.endpoints.clone();
+    fn sweep_routes(&mut self, plane: &Plane, now: Time) {
+        let endpoints = plane.snapshot.load().tunnels.endpoints.clone();
         self.routes.sweep(now, &Filter { endpoints, ..self.host.filter.clone() });
     }
 
@@ -398,16 +316,16 @@ impl KernelThread {
         Ok(())
     }
 
-    fn route_neighbours(&mut self, afresh: bool) -> std::io::Result<()> {
-        let far_ends = self.shared.plane.wait().snapshot.load().tunnels.plain_far_ends();
+    fn route_neighbours(&mut self, plane: &Plane, afresh: bool) -> std::io::Result<()> {
+        let far_ends = plane.snapshot.load().tunnels.plain_far_ends();
         self.neighbours.route(&mut self.requests, &far_ends, afresh)
     }
 
-    fn take_signals(&mut self, now: Time) -> std::io::Result<()> {
+    fn take_signals(&mut self, plane: &Plane, now: Time) -> std::io::Result<()> {
         while let Some(signal) = self.signals.read_signal()? {
             if signal.ssi_signo == Signal::SIGHUP as u32 {
                 // A refusal has been logged, and there is nobody else to tell.
-                let _ = self.reload(now)?;
+                let _ = self.reload(plane, now)?;
             } else if !std::mem::replace(&mut self.told_to_leave, true) {
                 self.inbox.command(Command::Leave);
             }

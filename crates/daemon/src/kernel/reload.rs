@@ -2,32 +2,21 @@
 //! whole new configuration or nothing.
 
 use std::io;
-use std::sync::{Arc, mpsc};
+use std::sync::Arc;
 
 use anyhow::anyhow;
 use ipnet::IpNet;
 use neap_core::Time;
 
-use super::{Kernel, KernelThread, interfaces};
+use super::handle::Outcome;
+use super::{KernelThread, interfaces};
 use crate::config::Config;
-
-/// What changed, or why nothing did.
-pub type Outcome = Result<Vec<String>, String>;
-
-impl Kernel {
-    /// Has the kernel thread read the file again, and waits for it.
-    pub fn reload(&self) -> Outcome {
-        let (reply, outcome) = mpsc::sync_channel(1);
-        self.reloads.lock().push(reply);
-        let _ = self.wake.write(1);
-        outcome.recv().unwrap_or_else(|_| Err("the daemon is exiting".into()))
-    }
-}
+use crate::forward::Plane;
 
 impl KernelThread {
     /// Fails only if the kernel cannot be reached.
-    pub(super) fn reload(&mut self, now: Time) -> io::Result<Outcome> {
-        let outcome = self.adopt_file(now).map_err(|error| format!("{error:#}"));
+    pub(super) fn reload(&mut self, plane: &Plane, now: Time) -> io::Result<Outcome> {
+        let outcome = self.adopt_file(plane, now).map_err(|error| format!("{error:#}"));
         match &outcome {
             Ok(changes) if changes.is_empty() => tracing::info!("reloaded: nothing changed"),
             Ok(changes) => tracing::info!("reloaded: {}", changes.join(", ")),
@@ -36,15 +25,15 @@ impl KernelThread {
         *self.shared.reload_error.lock() = outcome.clone().err();
         self.mend_rules(now)?;
         self.review_subnets(now)?;
-        self.sweep_routes(now);
+        self.sweep_routes(plane, now);
         Ok(outcome)
     }
 
-    fn adopt_file(&mut self, now: Time) -> anyhow::Result<Vec<String>> {
+    fn adopt_file(&mut self, plane: &Plane, now: Time) -> anyhow::Result<Vec<String>> {
         let new = Config::load(&self.file)?;
         let changes =
             new.changes_from(&self.config).map_err(|why| anyhow!("{}: {why}", self.file.display()))?;
-        self.shared.plane.wait().listen(&new)?;
+        plane.listen(&new)?;
         if new.addresses != self.config.addresses {
             self.next_audit = Time(0);
             let old = self.config.clone();

@@ -7,8 +7,7 @@ use neap_core::{Answers, Condition, Metric, NodeId, Router};
 use serde::{Serialize, Serializer};
 
 use super::{FleetMap, Flows, Node, NodeState, Tunnel};
-use crate::config::MBIT;
-use crate::node::millis;
+use crate::units::{MBIT, millis};
 
 /// Quick to gather. It is serialised as a [`FleetMap`], so that work falls to the client's thread.
 pub struct Findings {

@@ -3,18 +3,13 @@
 use std::collections::BTreeSet;
 use std::sync::mpsc::SyncSender;
 
-use neap_core::{LinkId, Metric, NodeId, PathId, Time};
+use neap_core::{LinkId, NodeId, PathId, Time};
 
 use super::Node;
 use super::paths::FlowsByPath;
-use crate::config::MBIT;
 use crate::control::{Answer, Counters, FlowCounters, NextHop, Peer, Request, Route, Status};
 use crate::sys;
-
-/// A metric as a time, which leaves out the penalty on a last resort.
-pub fn millis(metric: Metric) -> Option<f64> {
-    metric.is_finite().then(|| f64::from(metric.without_last_resorts().0.0) / 1e3)
-}
+use crate::units::{MBIT, millis};
 
 impl Node {
     /// Answers the questions that only read, ahead of all work on routes.

@@ -6,11 +6,11 @@ use neap_core::{LinkId, NodeId, PathId, Rate, Time};
 use neap_packet::FiveTuple;
 
 use super::Node;
-use crate::config::MBIT;
 use crate::control::Answer;
 use crate::control::flows::{Flow, Flows, Heaviest, PROTOCOLS, Query, Relayed, Sender};
 use crate::control::history::Named;
 use crate::text::Plain;
+use crate::units::MBIT;
 
 /// What is not given matches anything.
 #[derive(Clone, Copy, Default, PartialEq)]

@@ -9,7 +9,8 @@ use neap_core::{LinkId, Span, Time};
 use super::Node;
 use crate::control;
 use crate::forward::{Plane, bump};
-use crate::secure::{Dialer, Handshake, Parallel, PublicKey, Refused, Vetted};
+use crate::keys::PublicKey;
+use crate::secure::{Dialer, Handshake, Parallel, Refused, Vetted};
 use crate::sys::udp::{Path, SPARES, mapped, unmapped};
 use crate::text::Plain;
 
@@ -63,14 +64,14 @@ impl Node {
 
     fn try_handshake(&mut self, now: Time, message: &Handshake) -> Result<(), Refused> {
         let (plane, path) = (self.plane.clone(), message.path);
-        let gate = self.gate.as_mut().ok_or(Refused::Unauthentic)?;
+        let guard = self.handshake_guard.as_mut().ok_or(Refused::Unauthentic)?;
         let in_budget = || {
             let mut dialers = self.peers.iter_mut().filter_map(|(_, peer)| peer.dialer_mut());
             let sender = dialers.find(|dialer| dialer.locator.addresses().any(|it| it == path.remote))?;
             Some(sender.budget.allow(now))
         };
         let reply = |cookie: &[u8]| sender(&plane, LinkId(0))(cookie, Path { device: None, ..path });
-        let Some(vetted) = gate.vet(now, message, in_budget, reply)? else {
+        let Some(vetted) = guard.vet(now, message, in_budget, reply)? else {
             bump(&plane.totals.overload_drops, 1);
             return Ok(());
         };

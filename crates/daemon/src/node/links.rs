@@ -25,8 +25,9 @@ impl Node {
     /// keeps its link. Any other is told goodbye, and its link's number may be used again.
     pub(super) fn set_peers(&mut self, now: Time) {
         let config = self.config.clone();
-        if self.gate.as_ref().map(|gate| &gate.key) != config.encryption.key.as_ref() {
-            (self.gate, self.peers.changed) = (config.encryption.key.clone().map(HandshakeGuard::new), true);
+        if self.handshake_guard.as_ref().map(|guard| &guard.key) != config.encryption.key.as_ref() {
+            (self.handshake_guard, self.peers.changed) =
+                (config.encryption.key.clone().map(HandshakeGuard::new), true);
         }
         let mut wanted = BTreeMap::new();
         for peer in &config.peers {
@@ -40,8 +41,8 @@ impl Node {
             match kept.filter(|kept| staying.insert(&kept.name)) {
                 Some(kept) => {
                     peer.kind.clone_from(&kept.kind);
-                    if let Some((dialer, gate)) = peer.dialer_mut().zip(self.gate.as_ref()) {
-                        dialer.set_keys(now, gate, &kept.kind.keys());
+                    if let Some((dialer, guard)) = peer.dialer_mut().zip(self.handshake_guard.as_ref()) {
+                        dialer.set_keys(now, guard, &kept.kind.keys());
                     }
                     peer.name.clone_from(&kept.name);
                     if std::mem::replace(&mut peer.bandwidth, kept.bandwidth) != kept.bandwidth {
@@ -60,8 +61,8 @@ impl Node {
             self.take_events(now);
         }
         for peer in config.peers.iter().filter(|peer| !staying.contains(&peer.name)) {
-            let gate = self.gate.as_ref();
-            self.kernel.store.with(|state| self.peers.add(now, &mut self.router, peer, gate, state));
+            let guard = self.handshake_guard.as_ref();
+            self.kernel.store.with(|state| self.peers.add(now, &mut self.router, peer, guard, state));
         }
         self.group_parallels();
         self.share_out_addresses();
@@ -87,10 +88,10 @@ impl Node {
             }
         }
         let peer = self.peers.get_mut(link);
-        let answer = match (datagram.first(), peer.dialer_mut().zip(self.gate.as_ref())) {
+        let answer = match (datagram.first(), peer.dialer_mut().zip(self.handshake_guard.as_ref())) {
             (Some(&kind::SIZE_PROBE), _) => sizing::answer(datagram).map(Vec::from),
-            (Some(&(kind::LANE_OFFER | kind::LANE_ANSWER)), Some((dialer, gate))) => {
-                dialer.answer_lane(now, gate, datagram)
+            (Some(&(kind::LANE_OFFER | kind::LANE_ANSWER)), Some((dialer, guard))) => {
+                dialer.answer_lane(now, guard, datagram)
             }
             (Some(&kind::SIZE_ANSWER), _) => return self.take_size_answer(now, link, datagram),
             _ => return self.router.receive(now, link, arrival, datagram),
@@ -153,8 +154,8 @@ impl Node {
         for (link, peer) in self.peers.iter_mut() {
             let (up, mut datagrams) = (self.router.table().port(link).is_some(), Vec::new());
             let sent = peer.meter.sent.get().packets;
-            if let Some((dialer, gate)) = peer.dialer_mut().zip(self.gate.as_ref()) {
-                datagrams = dialer.offer_lanes(now, gate, life, sent);
+            if let Some((dialer, guard)) = peer.dialer_mut().zip(self.handshake_guard.as_ref()) {
+                datagrams = dialer.offer_lanes(now, guard, life, sent);
             }
             if up {
                 let largest = peer.fragmenter.largest.swap(0, Relaxed);

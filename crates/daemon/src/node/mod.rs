@@ -24,7 +24,6 @@ use std::time::Duration;
 use neap_core::{Cause, Event, NodeId, Router, Span, Time};
 use neap_packet::{Directory, Filter};
 
-pub(crate) use self::answers::millis;
 use self::census::CensusClients;
 pub use self::change_log::ChangeLog;
 use self::event_log::EventLog;
@@ -34,7 +33,7 @@ use self::prefixes::Conflicts;
 use self::recent::Recent;
 use self::recorder::{Context, Recorder};
 use self::why::Inquiry;
-use crate::config::{Config, MBIT};
+use crate::config::Config;
 use crate::control::PeerState;
 use crate::forward::{Plane, Snapshot};
 use crate::history::Archive;
@@ -42,6 +41,7 @@ use crate::inbox::{Command, Inbox, Inputs};
 use crate::kernel::{Host, Kernel};
 use crate::secure::HandshakeGuard;
 use crate::sys::{self, udp::Socket};
+use crate::units::MBIT;
 
 /// Forwarding may be this far behind without holding the core up: little beside the 200 ms that mean death.
 const TOLERATED_LAG: Span = Span::millis(10);
@@ -58,7 +58,7 @@ pub struct Node {
     router: Router,
     peers: Peers,
     /// There is one if there is a private key.
-    gate: Option<HandshakeGuard>,
+    handshake_guard: Option<HandshakeGuard>,
     spare: Option<Spare>,
     directory: Directory,
     filter: Filter,
@@ -138,14 +138,13 @@ impl Node {
             config,
             router,
             peers: Peers::default(),
-            gate: None,
+            handshake_guard: None,
             spare: None,
             next_tend: now,
             directory,
             kernel,
         };
         node.plane.listen(&node.config)?;
-        node.kernel.plane.get_or_init(|| node.plane.clone());
         node.set_peers(now);
         node.label_census();
         node.resume_drains(now);
@@ -326,7 +325,7 @@ impl Node {
             self.directory.touch_shared();
             self.review_conflicts(now);
         }
-        let tunnels = self.peers.take_tunnels(self.gate.as_ref()).map(Arc::new);
+        let tunnels = self.peers.take_tunnels(self.handshake_guard.as_ref()).map(Arc::new);
         if let Some(tunnels) = &tunnels {
             self.set_filter(now, Filter { endpoints: tunnels.endpoints.clone(), ..self.filter.clone() });
         }

@@ -5,9 +5,8 @@ use std::collections::HashMap;
 use neap_core::{DetourView, NodeId, PathId, Rate, Time};
 
 use super::Node;
-use super::answers::millis;
-use crate::config::MBIT;
 use crate::control::{Detour, OwnTraffic};
+use crate::units::{MBIT, millis};
 
 /// The number and total rate of this node's running flows on each path.
 pub struct FlowsByPath(HashMap<(NodeId, PathId), (usize, Rate)>);

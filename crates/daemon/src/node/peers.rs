@@ -8,13 +8,14 @@ use std::sync::Arc;
 use neap_core::{LinkId, Rate, Router, Time};
 use neap_packet::sizing::Sizing;
 
-use crate::config::{Bind, MBIT, PeerConfig, PeerKind};
+use crate::config::{Bind, PORT, PeerConfig, PeerKind};
 use crate::control::PeerState;
-use crate::forward::{Fragmenter, LinkMeter, OUTER_HEADERS, PORT, Tunnel, Tunnels};
+use crate::forward::{Fragmenter, LinkMeter, OUTER_HEADERS, Tunnel, Tunnels};
 use crate::kernel::Interface;
 use crate::secure::{self, Dialer, HandshakeGuard, Locator};
 use crate::state::State;
 use crate::sys::udp::{PLAIN, Path};
+use crate::units::MBIT;
 
 /// Every interface is in this group already, so there is nothing to join.
 const ALL_NODES: Ipv6Addr = Ipv6Addr::new(0xff02, 0, 0, 0, 0, 0, 0, 1);
@@ -138,7 +139,7 @@ impl Peers {
         now: Time,
         router: &mut Router,
         config: &PeerConfig,
-        gate: Option<&HandshakeGuard>,
+        guard: Option<&HandshakeGuard>,
         stored: &State,
     ) {
         let learned = stored.capacity_mbit.get(&config.name).map(|mbit| mbit * MBIT);
@@ -151,9 +152,9 @@ impl Peers {
                 Way::Interface { found: None, far_end: None }
             }
             PeerKind::Encrypted { endpoint, bind, .. } => {
-                let gate = gate.expect("a configuration with encrypted peers has a key");
+                let guard = guard.expect("a configuration with encrypted peers has a key");
                 let locator = Locator::new(endpoint.clone(), bind.clone());
-                Way::Encrypted(Dialer::new(now, gate, link, &config.kind.keys(), locator).into())
+                Way::Encrypted(Dialer::new(now, guard, link, &config.kind.keys(), locator).into())
             }
         };
         (self.serial, self.changed) = (self.serial + 1, true);
@@ -242,9 +243,9 @@ impl Peers {
     }
 
     /// The forwarding plane's view, if it changed since the last call.
-    pub fn take_tunnels(&mut self, gate: Option<&HandshakeGuard>) -> Option<Tunnels> {
+    pub fn take_tunnels(&mut self, guard: Option<&HandshakeGuard>) -> Option<Tunnels> {
         let tunnels = |peers: &[Peer]| peers.iter().map(|peer| peer.tunnel(true)).collect();
-        let mac_filter = || gate.map(|gate| gate.mac_filter.clone());
+        let mac_filter = || guard.map(|guard| guard.mac_filter.clone());
         std::mem::take(&mut self.changed)
             .then(|| Tunnels::new(tunnels(&self.peers), self.endpoints(), mac_filter()))
     }

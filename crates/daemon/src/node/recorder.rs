@@ -9,13 +9,12 @@ use jiff::Timestamp;
 use neap_core::{Cause, Event, LinkId, MapSnapshot, NextHopView, NodeId, Router, Span, Time};
 use neap_packet::{RateLimit, Traffic};
 
-use super::answers::millis;
 use super::peers::Peers;
 use super::steps::{Level, Threshold};
-use crate::config::MBIT;
 use crate::control::history::{self as entry, Class};
 use crate::history::{Draft, DraftPath, Subject, Writer};
 use crate::sys;
+use crate::units::{MBIT, millis};
 
 const LOOK_EVERY: Span = Span::secs(1);
 /// The map takes about this long to follow a change of topology.

@@ -7,13 +7,13 @@ use ipnet::IpNet;
 use neap_core::{CandidateView, NodeId, PathId, Span, Time, wire};
 
 use super::Node;
-use super::answers::millis;
 use super::flows::Pattern;
 use super::recent::Entry;
-use crate::config::{self, MBIT};
+use crate::config::{self};
 use crate::control::flows::Sender;
 use crate::control::{Alternative, Announcer, Answer, Change, Explanation, Hop, TracedPath};
 use crate::text::Plain;
+use crate::units::{MBIT, millis};
 
 /// After this the answer goes without the hops that are still unknown.
 const TRACE_WITHIN: Span = Span::secs(2);

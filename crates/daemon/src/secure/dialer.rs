@@ -15,12 +15,12 @@ use boringtun::noise::errors::WireGuardError;
 use neap_core::{LinkId, Span, Time};
 use neap_packet::RateLimit;
 
-use super::PublicKey;
 use super::handshake::{Handshake, HandshakeGuard, LONGEST, Vetted};
 use super::lanes::Lanes;
 use super::locator::Locator;
 use super::pairing::{Pairing, TimerAction};
 use super::session::{Index, Refused, Session};
+use crate::keys::PublicKey;
 use crate::sys::udp::Path;
 
 /// The time between tries to reach a lost peer, unless its round trip is known to be longer.

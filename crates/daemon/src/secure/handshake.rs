@@ -11,7 +11,7 @@ use neap_core::{LinkId, Span, Time};
 use neap_packet::RateLimit;
 
 use super::session::{Index, Refused, Session};
-use super::{PrivateKey, PublicKey};
+use crate::keys::{PrivateKey, PublicKey};
 use crate::sys::udp::Path;
 
 /// The size of an initiation, the longest handshake message.

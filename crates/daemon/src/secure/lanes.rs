@@ -12,9 +12,9 @@ use neap_core::{LinkId, Span, Time};
 use neap_packet::RateLimit;
 use neap_packet::kind::{LANE_ANSWER, LANE_OFFER};
 
-use super::PublicKey;
 use super::handshake::{HandshakeGuard, LONGEST};
 use super::session::{Index, Lane, Session};
+use crate::keys::PublicKey;
 
 /// As many as there can be forwarding threads.
 const LANES: usize = 8;
@@ -138,7 +138,8 @@ impl Lanes {
 #[cfg(test)]
 mod tests {
     use super::*;
-    use crate::secure::{Opener, PrivateKey, Refused, SEAL, frame};
+    use crate::keys::PrivateKey;
+    use crate::secure::{Opener, Refused, SEAL, frame};
 
     #[test]
     fn a_busy_link_deals_its_runs_over_lanes_and_replaces_them_in_time() {

@@ -6,7 +6,6 @@
 mod counter_span;
 mod dialer;
 mod handshake;
-mod keys;
 mod lanes;
 mod locator;
 mod pairing;
@@ -18,6 +17,5 @@ mod tests;
 pub use self::counter_span::CounterSpan;
 pub use self::dialer::Dialer;
 pub use self::handshake::{Handshake, HandshakeGuard, MacFilter, Vetted};
-pub use self::keys::{PrivateKey, PublicKey, hide_keys, keygen};
 pub use self::locator::{Locator, Parallel, Verdict};
 pub use self::session::{Lease, MOST_OVERHEAD, Opener, Refused, SEAL, Session, frame, link_of, room};

@@ -6,10 +6,10 @@ use std::sync::Arc;
 use boringtun::noise::TunnResult;
 use neap_core::Time;
 
-use super::PublicKey;
 use super::handshake::{HandshakeGuard, LONGEST};
 use super::ring::Ring;
 use super::session::{Index, Lane};
+use crate::keys::PublicKey;
 
 pub(super) struct Pairing {
     pub ours: PublicKey,

@@ -2,7 +2,7 @@
 
 use std::net::{IpAddr, SocketAddr};
 
-use super::{mbit, table};
+use crate::columns::{mbit, table};
 use crate::control::flows::{Flow, Flows, Heaviest, PROTOCOLS, Relayed};
 use crate::text;
 

@@ -2,7 +2,8 @@
 
 use jiff::tz::TimeZone;
 
-use super::{host_delay, mbit, millis, or_dash, table};
+use super::host_delay;
+use crate::columns::{mbit, millis, or_dash, table};
 use crate::control::history::{Class, Entry, Event, History, Path};
 use crate::text::{self, Plain};
 

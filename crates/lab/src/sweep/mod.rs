@@ -10,7 +10,7 @@ use std::sync::Mutex;
 use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use anyhow::{Context, Result, ensure};
-use neap::tables::table;
+use neap::columns::table;
 use neap_scenario::file::ScenarioFile;
 use neap_scenario::{FlowKind, Nanos, SECOND, Scenario, from_seconds};
 

@@ -10,10 +10,9 @@ use rand_chacha::ChaCha8Rng;
 use super::clock;
 use super::former::Former;
 use crate::config::Endpoint;
+use crate::keys::PrivateKey;
 use crate::secure::session::Index;
-use crate::secure::{
-    Dialer, Handshake, HandshakeGuard, Locator, Opener, PrivateKey, SEAL, Verdict, Vetted, frame,
-};
+use crate::secure::{Dialer, Handshake, HandshakeGuard, Locator, Opener, SEAL, Verdict, Vetted, frame};
 use crate::sys::udp::{self, LISTENING};
 
 const HELLO_EVERY: Span = Span::millis(200);

@@ -29,7 +29,7 @@ pub fn hide_keys(text: &str) -> String {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub struct PublicKey(pub(super) [u8; 32]);
+pub struct PublicKey(pub(crate) [u8; 32]);
 
 impl PublicKey {
     /// Refuses the few values that would make every shared secret zero.
@@ -51,12 +51,12 @@ impl fmt::Display for PublicKey {
 /// It can be neither displayed nor serialised.
 #[derive(Clone)]
 pub struct PrivateKey {
-    pub(super) secret: x25519::StaticSecret,
+    pub(crate) secret: x25519::StaticSecret,
     pub public: PublicKey,
 }
 
 impl PrivateKey {
-    pub(super) fn new(bytes: [u8; 32]) -> Self {
+    pub(crate) fn new(bytes: [u8; 32]) -> Self {
         let secret = x25519::StaticSecret::from(bytes);
         Self { public: PublicKey(x25519::PublicKey::from(&secret).to_bytes()), secret }
     }

@@ -1,0 +1,108 @@
+//! What the other threads hold of the kernel thread.
+//!
+//! They and it leave each other the latest state, never a history, so nothing piles up between them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
+use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::mpsc::{self, SyncSender};
+
+use ipnet::IpNet;
+use neap_core::Record;
+use neap_packet::{Change, Filter};
+use nix::sys::eventfd::{EfdFlags, EventFd};
+use parking_lot::Mutex;
+
+use super::interfaces::Interface;
+use crate::config::Config;
+use crate::state::Store;
+
+/// What a reload changed, or why nothing did.
+pub type Outcome = Result<Vec<String>, String>;
+
+/// The host as the kernel last described it.
+#[derive(Clone, PartialEq)]
+pub struct Host {
+    /// The configuration in force.
+    pub config: Arc<Config>,
+    /// What to announce: the configured prefixes, and those found in `announce_table`.
+    pub record: Record,
+    pub interfaces: BTreeMap<String, Interface>,
+    /// The configured filter, with the host's own networks added.
+    pub filter: Filter,
+}
+
+/// What is amiss with the host's routing, for `neap status`.
+#[derive(Clone, Default)]
+pub struct Faults {
+    /// The node's networks that the host has lost its way to.
+    pub suspended: Vec<IpNet>,
+    /// The configured table, if a rule for it is missing.
+    pub unused_table: Option<u32>,
+}
+
+/// Where the two threads meet. The control thread takes no lock that is held across a system call.
+pub struct Kernel {
+    pub(super) wake: EventFd,
+    pub(super) routes: Mutex<BTreeMap<IpNet, Change>>,
+    /// The node's addresses that others have too, if that has changed.
+    pub(super) shared_addresses: Mutex<Option<BTreeSet<IpAddr>>>,
+    pub faults: Mutex<Faults>,
+    pub store: Store,
+    pub(super) unsaved: AtomicBool,
+    pub(super) host: Mutex<Option<Host>>,
+    /// The prefixes that lead into the TUN device.
+    pub installed: Mutex<BTreeSet<IpNet>>,
+    /// The clients that wait for a reload.
+    pub(super) reloads: Mutex<Vec<SyncSender<Outcome>>>,
+    /// Why the last reload was refused, if it was.
+    pub reload_error: Mutex<Option<String>>,
+}
+
+impl Kernel {
+    pub(super) fn new(store: Store) -> nix::Result<Self> {
+        Ok(Self {
+            wake: EventFd::from_flags(EfdFlags::EFD_NONBLOCK | EfdFlags::EFD_CLOEXEC)?,
+            routes: Mutex::default(),
+            shared_addresses: Mutex::default(),
+            faults: Mutex::default(),
+            store,
+            unsaved: false.into(),
+            host: Mutex::default(),
+            installed: Mutex::default(),
+            reloads: Mutex::default(),
+            reload_error: Mutex::default(),
+        })
+    }
+
+    pub fn change_routes(&self, changes: Vec<(IpNet, Change)>) {
+        self.routes.lock().extend(changes);
+        let _ = self.wake.write(1);
+    }
+
+    pub fn set_shared_addresses(&self, addresses: BTreeSet<IpAddr>) {
+        *self.shared_addresses.lock() = Some(addresses);
+        let _ = self.wake.write(1);
+    }
+
+    /// Has the kernel thread write the state file.
+    pub fn save(&self) {
+        self.unsaved.store(true, Relaxed);
+        let _ = self.wake.write(1);
+    }
+
+    /// The host's state, if it changed since the last call.
+    pub fn take_host(&self) -> Option<Host> {
+        self.host.lock().take()
+    }
+
+    /// Has the kernel thread read the file again, and waits for it.
+    pub fn reload(&self) -> Outcome {
+        let (reply, outcome) = mpsc::sync_channel(1);
+        self.reloads.lock().push(reply);
+        let _ = self.wake.write(1);
+        outcome.recv().unwrap_or_else(|_| Err("the daemon is exiting".into()))
+    }
+}

@@ -1,0 +1,11 @@
+//! From the core's units to those that people read.
+
+use neap_core::{Metric, Rate};
+
+/// Bytes per second in one Mbit/s.
+pub const MBIT: Rate = 125_000.0;
+
+/// A metric as a time, which leaves out the penalty on a last resort.
+pub fn millis(metric: Metric) -> Option<f64> {
+    metric.is_finite().then(|| f64::from(metric.without_last_resorts().0.0) / 1e3)
+}
