@@ -3,11 +3,8 @@
 //! A count is a straight line in time, replaced whenever its rate changes, so reading one costs a
 //! multiplication. Readings are whole packets, so a thin flow shows as one packet now and then.
 
-use neap_core::{Count, Flow, LinkId, Meter, Queued, Sender, Waited};
-use neap_scenario::{DirIx, Nanos, NodeIx};
-
-use crate::meters::Meters;
-use crate::node::Link;
+use neap_core::Count;
+use neap_scenario::Nanos;
 
 /// A number of bits that grows steadily from `since`.
 #[derive(Clone, Copy, Debug, Default)]
@@ -150,7 +147,7 @@ impl Received {
 #[derive(Clone, Copy, Debug, Default)]
 pub struct LinkCounts {
     /// What earlier processes put on the wire.
-    sent_before: Count,
+    pub sent_before: Count,
     pub received: Received,
     /// What the queue in front of the link drops, and what bulk flows offer it.
     pub dropped: Tally,
@@ -163,43 +160,5 @@ impl LinkCounts {
     pub fn restart(&mut self, sent: Count) {
         self.sent_before = sent;
         (self.received.count_then, self.received.counting) = (Count::default(), false);
-    }
-}
-
-/// One node's counters at one moment.
-pub struct Readings<'a> {
-    pub now: Nanos,
-    pub node: NodeIx,
-    pub links: &'a [Link],
-    pub meters: &'a Meters,
-    pub waited: Waited,
-}
-
-impl Meter for Readings<'_> {
-    fn sent(&self, link: LinkId) -> Count {
-        let Link { wire, counts, .. } = &self.links[link.index()];
-        minus(wire.sent(self.now), counts.sent_before)
-    }
-
-    fn queued(&self, link: LinkId) -> Queued {
-        let LinkCounts { dropped, bulk, bulk_flows, .. } = &self.links[link.index()].counts;
-        let bulk_bytes = bulk.bits_at(self.now) as u64 / 8;
-        Queued { dropped: dropped.at(self.now), bulk_bytes, bulk_flows: *bulk_flows }
-    }
-
-    fn received(&self, link: LinkId) -> Count {
-        self.links[link.index()].counts.received.at(self.now)
-    }
-
-    fn waited(&self) -> Waited {
-        self.waited
-    }
-
-    fn flows(&self) -> Vec<Flow> {
-        self.meters.flows(self.now, self.node)
-    }
-
-    fn senders(&self, link: LinkId) -> Vec<Sender> {
-        self.meters.senders(self.now, self.links[link.index()].dir as DirIx)
     }
 }

@@ -15,8 +15,8 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::clock::Clock;
-use crate::host::{Group, Note, Place};
-use crate::node::{Link, Node};
+use crate::host::{Group, Note};
+use crate::node::{Link, Node, Place};
 use crate::side_stream;
 use crate::wire::Wire;
 

@@ -15,13 +15,13 @@ use neap_scenario::{Class, DirIx, Nanos, NodeIx, Scenario};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
-use crate::counts::Readings;
+use crate::describe::Interests;
 use crate::event_queue::EventQueue;
 use crate::gate::Gate;
 use crate::meters::Meters;
-use crate::node::{Arriving, Control, Inbound, Node};
+use crate::node::{Arriving, Control, Inbound, Node, Place};
+use crate::readings::Readings;
 use crate::totals::Totals;
-use crate::trace::Interests;
 use crate::{Prepare, node_id, node_ix};
 
 /// How long a sleeping process takes to wake. Packets that arrive meanwhile are handled in one batch.
@@ -67,12 +67,6 @@ pub struct TableChanges {
     pub routes: Vec<(NodeIx, Option<LinkId>)>,
     /// Destinations to which flows have moved, with the paths that they left and joined as the nodes after this one.
     pub detours: Vec<(NodeIx, [Vec<Vec<NodeId>>; 2])>,
-}
-
-#[derive(Clone, Copy, Default)]
-pub struct Place {
-    pub group: u16,
-    pub index: u16,
 }
 
 /// A control packet on its way to a node.

@@ -7,11 +7,10 @@
 mod bulk;
 mod clock;
 mod counts;
+mod describe;
 mod event_queue;
-mod faults;
 mod fleet;
 mod fluid;
-mod follow;
 mod gate;
 mod host;
 mod laws;
@@ -20,12 +19,12 @@ mod narrow;
 mod node;
 mod pool;
 mod queue;
+mod readings;
 pub mod search;
 mod sessions;
 mod tables;
 mod totals;
 mod trace;
-mod tracer;
 mod wire;
 mod world;
 

@@ -8,7 +8,6 @@ use neap_scenario::{DirIx, Nanos, NodeIx, Throttle};
 use crate::clock::Clock;
 use crate::counts::{LinkCounts, Tally};
 use crate::gate::Gate;
-use crate::host::Place;
 use crate::narrow::Narrow;
 use crate::wire::Wire;
 
@@ -54,6 +53,13 @@ impl Slices {
     pub fn next_run(self, time: Nanos) -> Nanos {
         time + self.0.map_or(0, |(began, throttle)| throttle.wait(time.saturating_sub(began)))
     }
+}
+
+/// Where a node is kept: its group, and its index there.
+#[derive(Clone, Copy, Default)]
+pub struct Place {
+    pub group: u16,
+    pub index: u16,
 }
 
 pub struct Link {

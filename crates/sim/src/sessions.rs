@@ -6,21 +6,20 @@
 
 use std::cmp::Reverse;
 
-use neap_scenario::{Arrivals, FlowIx, FlowKind, MILLISECOND, Nanos, Scenario, to_seconds};
+use neap_scenario::{Arrivals, FlowIx, MILLISECOND, Nanos, Scenario, to_seconds};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 use rand_distr::Poisson;
 
+use crate::PACKET_BYTES;
 use crate::fluid::Fluid;
-use crate::world::World;
-use crate::{PACKET_BYTES, bulk};
 
 /// A step is this long for each `RANDOM_PER_STEP` flows that have random arrivals, which bounds the work.
 const STEP: Nanos = 100 * MILLISECOND;
 const RANDOM_PER_STEP: usize = 4_000;
 
 #[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord)]
-enum Change {
+pub enum Change {
     Stop,
     Start,
 }
@@ -53,6 +52,15 @@ impl Sessions {
         self.to_come.last().map_or(Nanos::MAX, |change| change.0)
     }
 
+    /// Takes the next start or stop, if it is due.
+    pub fn take_due(&mut self, now: Nanos, scenario: &Scenario) -> Option<(Change, FlowIx)> {
+        let (_, change, index) = self.to_come.pop_if(|change| change.0 <= now)?;
+        if change == Change::Start && scenario.flows[index].arrivals == Arrivals::Random {
+            self.random.push(index);
+        }
+        Some((change, index))
+    }
+
     /// If a step is due, draws how many packets each flow with random arrivals sends in it.
     pub fn draw_arrivals(&mut self, now: Nanos, scenario: &Scenario, fluid: &mut Fluid) {
         if now < self.next_step {
@@ -67,28 +75,6 @@ impl Sessions {
             // There is no such law for a flow that sends nothing.
             if let Ok(packets) = Poisson::new(flow.rate_bps / one_packet_bps) {
                 fluid.set_rate(now, index, self.rng.sample(packets) * one_packet_bps);
-            }
-        }
-    }
-}
-
-impl World<'_, '_> {
-    /// Starts and stops the flows that are due by now.
-    pub fn start_and_stop_flows(&mut self) {
-        while let Some((_, change, index)) = self.sessions.to_come.pop_if(|change| change.0 <= self.now) {
-            let (flow, starts) = (&self.scenario.flows[index], change == Change::Start);
-            self.fluid.flows[index].last_delay = self.delay(index, |_| None);
-            let bps = match (change, flow.kind) {
-                (Change::Stop, _) => 0.0,
-                (Change::Start, FlowKind::Steady) => flow.rate_bps,
-                (Change::Start, FlowKind::Bulk) => flow.rate_bps.min(bulk::FIRST_BPS),
-            };
-            self.fluid.set_rate(self.front, index, bps);
-            self.fluid.set_running(index, starts);
-            self.fluid.route(self.front, index, self.scenario, &self.tables);
-            if starts {
-                self.report_path(index);
-                self.sessions.random.extend((flow.arrivals == Arrivals::Random).then_some(index));
             }
         }
     }

@@ -6,6 +6,7 @@ mod check;
 mod payload;
 mod plan;
 mod record;
+mod time;
 mod watch;
 
 use std::path::PathBuf;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use rand::{Rng, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
-use crate::record::Micros;
+use crate::time::Micros;
 
 /// Starts every payload, so that one which crosses the wire unsealed is noticed.
 pub const MARKER: &[u8; 8] = b"NeapWit1";

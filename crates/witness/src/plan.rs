@@ -8,7 +8,7 @@ use anyhow::{Context, Result, ensure};
 use serde::Deserialize;
 
 use crate::payload::{SMALLEST_BYTES, TRACER_BYTES};
-use crate::record::{Micros, SECOND};
+use crate::time::{Micros, SECOND};
 
 #[derive(Deserialize)]
 #[serde(deny_unknown_fields, default)]

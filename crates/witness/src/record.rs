@@ -6,10 +6,8 @@ use anyhow::{Context, Result, ensure};
 use serde::{Deserialize, Serialize};
 
 use crate::plan::Plan;
+use crate::time::Micros;
 
-/// Unix time, on the clock of the node that noted it.
-pub type Micros = i64;
-pub const SECOND: Micros = 1_000_000;
 pub const FORMAT: u32 = 1;
 
 #[derive(Serialize, Deserialize)]

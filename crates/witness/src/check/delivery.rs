@@ -4,7 +4,8 @@ use std::collections::BTreeSet;
 
 use super::Finding;
 use super::history::{History, seconds};
-use crate::record::{Event, Micros, SECOND};
+use crate::record::Event;
+use crate::time::{Micros, SECOND};
 
 /// No queue holds a packet this long; only a relay that was stopped does.
 const STALE: Micros = 2 * SECOND;

@@ -6,7 +6,8 @@ use std::ops::Range;
 use neap_judge::terms;
 
 use crate::plan::{Fault, Plan};
-use crate::record::{Event, Micros, Record, SECOND};
+use crate::record::{Event, Record};
+use crate::time::{Micros, SECOND};
 
 pub type Span = Range<Micros>;
 

@@ -8,7 +8,7 @@ use serde_json::{Value, json};
 
 use super::history::{History, SETTLING, Span, TAIL, seconds};
 use crate::plan::Tunnel;
-use crate::record::Micros;
+use crate::time::Micros;
 
 /// Delays are medians over windows of this length.
 const WINDOW: Micros = SETTLING;

@@ -6,7 +6,8 @@ use std::ops::Range;
 
 use super::*;
 use crate::plan::{Node, Tunnel};
-use crate::record::{Event, Micros, SECOND};
+use crate::record::Event;
+use crate::time::{Micros, SECOND};
 
 const A: usize = 0;
 const B: usize = 1;

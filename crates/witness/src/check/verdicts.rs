@@ -9,7 +9,7 @@ use neap_scenario::{Error, Nanos, to_seconds};
 use super::Finding;
 use super::history::History;
 use super::model::Model;
-use crate::record::{Micros, SECOND};
+use crate::time::{Micros, SECOND};
 
 /// A probe reaches a relay within this time of being sent.
 const FLIGHT: Micros = SECOND / 2;

@@ -15,7 +15,8 @@ use anyhow::{Context, Result};
 use nix::sys::socket::{ControlMessageOwned, MsgFlags, SockaddrStorage, recvmsg, setsockopt, sockopt};
 
 use crate::plan::Plan;
-use crate::record::{Event, FORMAT, Header, Micros};
+use crate::record::{Event, FORMAT, Header};
+use crate::time::Micros;
 
 /// What the threads share.
 struct Watch {

@@ -14,7 +14,8 @@ use super::{Watch, prepare};
 use crate::payload::{
     Label, SMALLEST_BYTES, TRACER_NODES, TRACER_SLOT, TTL, tracer_bytes, tracer_destination,
 };
-use crate::record::{Event, Micros, SECOND};
+use crate::record::Event;
+use crate::time::{Micros, SECOND};
 
 /// A relay answers only 100 probes a second, and this keeps a few hundred flows through it under that.
 const PROBE_PERIOD: Micros = 4 * SECOND;

@@ -13,7 +13,8 @@ use socket2::{Domain, Socket, Type};
 use super::{Watch, prepare};
 use crate::payload::{IP_UDP_BYTES, Label, MARKER, tracer_source};
 use crate::plan::Plan;
-use crate::record::{Event, Micros, SECOND};
+use crate::record::Event;
+use crate::time::{Micros, SECOND};
 
 /// Ten hellos.
 const SILENCE: Micros = 2 * SECOND;

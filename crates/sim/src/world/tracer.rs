@@ -12,11 +12,11 @@ use neap_scenario::{DirIx, FlowIx, MILLISECOND, Nanos, NodeIx, SECOND, Scenario}
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
+use super::{TICK, World};
 use crate::event_queue::EventQueue;
 use crate::fleet::Fleet;
 use crate::node::Slices;
 use crate::wire::Wire;
-use crate::world::{TICK, World};
 use crate::{MAX_HOPS, PACKET_BYTES, node_id};
 
 /// Every flow sends one tracer in this time, unless there are more flows than the budget allows.

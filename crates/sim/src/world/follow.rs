@@ -2,17 +2,38 @@
 
 use neap_core::{LinkId, NodeId, Table};
 use neap_judge::Fate;
-use neap_scenario::{DirIx, FlowIx, Nanos, NodeIx};
+use neap_scenario::{DirIx, FlowIx, FlowKind, Nanos, NodeIx};
 use smallvec::SmallVec;
 
+use super::World;
+use crate::bulk;
 use crate::counts::{Stream, Tally};
 use crate::fluid::PathChange;
 use crate::host::{Note, TableChanges};
 use crate::node::{Inbound, Link};
-use crate::world::World;
+use crate::sessions::Change;
 use crate::{node_id, node_ix};
 
 impl World<'_, '_> {
+    /// Starts and stops the flows that are due by now.
+    pub fn start_and_stop_flows(&mut self) {
+        while let Some((change, index)) = self.sessions.take_due(self.now, self.scenario) {
+            let (flow, starts) = (&self.scenario.flows[index], change == Change::Start);
+            self.fluid.flows[index].last_delay = self.delay(index, |_| None);
+            let bps = match (change, flow.kind) {
+                (Change::Stop, _) => 0.0,
+                (Change::Start, FlowKind::Steady) => flow.rate_bps,
+                (Change::Start, FlowKind::Bulk) => flow.rate_bps.min(bulk::FIRST_BPS),
+            };
+            self.fluid.set_rate(self.front, index, bps);
+            self.fluid.set_running(index, starts);
+            self.fluid.route(self.front, index, self.scenario, &self.tables);
+            if starts {
+                self.report_path(index);
+            }
+        }
+    }
+
     /// Catches up with the nodes, which have run as far as `front`.
     pub fn follow_nodes(&mut self) {
         let mut notes = std::mem::take(&mut self.notes);

@@ -4,11 +4,16 @@
 //! one thread follows what they did in order of time, so tables, paths and tracers are exact. Only the loads
 //! that queues and counters see wait for the window's end.
 
+mod faults;
+mod follow;
+mod tracer;
+
 use neap_judge::{Judge, Report, Sample, TunnelSample};
 use neap_scenario::{DirIx, FlowIx, MILLISECOND, Nanos, Network, NodeIx, SECOND, Scenario};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
+use self::tracer::Tracers;
 use crate::bulk::{self, Bulk};
 use crate::fleet::Fleet;
 use crate::fluid::{Fluid, WorkList};
@@ -17,7 +22,6 @@ use crate::pool::WorkerPool;
 use crate::sessions::Sessions;
 use crate::tables::Tables;
 use crate::totals::Totals;
-use crate::tracer::{self, Tracers};
 use crate::{Observation, PACKET_BYTES, Progress, Trace, node_id, side_stream};
 
 /// How often flows follow the queues, and tracers are sent.

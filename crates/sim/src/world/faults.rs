@@ -3,8 +3,8 @@
 use neap_core::LinkId;
 use neap_scenario::{Action, DirIx, Disk, NodeIx, Pipe};
 
+use super::World;
 use crate::node::Slices;
-use crate::world::World;
 
 impl World<'_, '_> {
     pub fn apply(&mut self, action: Action) {
