@@ -55,11 +55,26 @@ impl Column {
         next.filter(|&next| next != NO_ROUTE).map(NodeIx::from)
     }
 
-    /// The same, or the one that it has just lost: nodes that have yet to hear of that still count on it.
-    fn believed_hop(&self, node: NodeIx, entries: &[Entry], time: Nanos) -> Option<NodeIx> {
-        let just_lost =
-            entries.split_last().filter(|(last, _)| last.next == NO_ROUTE && time < last.at + SETTLING);
-        self.next_hop(node, just_lost.map_or(entries, |(_, earlier)| earlier))
+    /// The node's next hops in `during`, each for as long as it lasted. One that was lost lasts a little longer, as
+    /// nodes that have yet to hear of that still count on it.
+    fn stays(&self, node: NodeIx, during: &Range<Nanos>) -> SmallVec<[(NodeIx, Range<Nanos>); 2]> {
+        let (entries, mut start) = (self.entries(node), during.start);
+        let mut stays: SmallVec<[(NodeIx, Range<Nanos>); 2]> = SmallVec::new();
+        while start < during.end {
+            let (mut passed, coming) = entries.split_at(entries.partition_point(|entry| entry.at <= start));
+            let mut until = coming.first().map_or(during.end, |entry| entry.at.min(during.end));
+            if let Some((lost, earlier)) =
+                passed.split_last().filter(|(last, _)| last.next == NO_ROUTE && start < last.at + SETTLING)
+            {
+                (passed, until) = (earlier, until.min(lost.at + SETTLING));
+            }
+            match (self.next_hop(node, passed), stays.last_mut()) {
+                (Some(next), Some((same, stay))) if *same == next && stay.end == start => stay.end = until,
+                (next, _) => stays.extend(next.map(|next| (next, start..until))),
+            }
+            start = until;
+        }
+        stays
     }
 }
 
@@ -172,28 +187,52 @@ impl<'a> Routes<'a> {
     }
 
     /// Adds every direction on which the tables led from `from` to `dest` at some moment of `during`.
+    ///
+    /// The tables give one path at each moment, so a walk forks only in time, and only its own trail can show a loop.
     fn follow(&self, from: NodeIx, dest: NodeIx, during: Range<Nanos>, uses: &mut Vec<Use>) {
-        let column = &self.columns[dest];
-        let mut visits: SmallVec<[(NodeIx, Range<Nanos>); 16]> = [(from, during)].into_iter().collect();
-        let mut visited = 0;
-        while let Some((node, Range { mut start, end })) = visits.get(visited).cloned() {
-            visited += 1;
-            let entries = column.entries(node);
-            while start < end && node != dest {
-                let (passed, coming) = entries.split_at(entries.partition_point(|entry| entry.at <= start));
-                let until = coming.first().map_or(end, |entry| entry.at.min(end));
-                if let Some(next) = column.believed_hop(node, passed, start) {
-                    uses.extend(self.scenario.dir(node, next).map(|dir| (dir, until)));
-                    // This also ends the walk round a loop.
-                    if !visits
-                        .iter()
-                        .any(|(it, when)| *it == next && when.start <= start && until <= when.end)
-                    {
-                        visits.push((next, start..until));
-                    }
-                }
-                start = until;
+        let mut trail: SmallVec<[NodeIx; 16]> = SmallVec::new();
+        let mut forks: SmallVec<[_; 4]> = [(0, from, during)].into_iter().collect();
+        while let Some((depth, node, during)) = forks.pop() {
+            trail.truncate(depth);
+            if node == dest || trail.contains(&node) {
+                continue;
+            }
+            trail.push(node);
+            for (next, stay) in self.columns[dest].stays(node, &during) {
+                uses.extend(self.scenario.dir(node, next).map(|dir| (dir, stay.end)));
+                forks.push((depth + 1, next, stay));
             }
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use serde_json::json;
+
+    use super::*;
+
+    #[test]
+    fn routes_that_are_lost_and_found_again_and_again_along_a_chain_are_one_walk() {
+        let tunnel = |at: usize| json!({"a": at.to_string(), "b": (at + 1).to_string(), "delay_ms": 1, "rate_mbit": 1});
+        let nodes: Vec<_> = (0..60).map(|at| json!({"name": at.to_string()})).collect();
+        let tunnels: Vec<_> = (0..59).map(tunnel).collect();
+        let file = json!({"name": "chain", "duration_s": 9, "nodes": nodes, "tunnels": tunnels, "flows": []});
+        let scenario = Scenario::from_json(&file.to_string()).unwrap();
+        let (mut routes, mut uses) = (Routes::new(&scenario), Vec::new());
+        for node in 0..59 {
+            routes.set_at_zero(node, 59, Some(node + 1));
+            for turn in 1..60 {
+                routes.set_next_hop(
+                    turn * 100 + node as Nanos,
+                    node,
+                    59,
+                    (turn % 2 == 0).then_some(node + 1),
+                );
+            }
+        }
+        routes.close();
+        routes.used(0, 59, &(0..10_000), &mut uses);
+        assert_eq!(uses, Vec::from_iter((0..59).map(|tunnel| (2 * tunnel, 10_000))));
     }
 }
