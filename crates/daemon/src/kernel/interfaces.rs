@@ -3,22 +3,27 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{IpAddr, Ipv6Addr};
+use std::time::Duration;
 
 use anyhow::Context;
 use ipnet::IpNet;
-use neap_core::NodeId;
+use neap_core::{NodeId, Span};
 use netlink_packet_route::address::{AddressAttribute, AddressHeaderFlags, AddressMessage};
 use netlink_packet_route::link::{LinkAttribute, LinkFlags, LinkLayerType, LinkMessage};
+use netlink_packet_route::route::{RouteAddress, RouteAttribute, RouteMessage, RouteType};
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
 
 use super::netlink::Netlink;
 use crate::config::Config;
 use crate::forward::Device;
+use crate::sys;
 
 /// The interface group of our TUN device, by which a later run knows it under any name.
 const DEVICE_GROUP: u32 = 6327;
 /// Packets that the host may queue for the forwarding thread.
 const DEVICE_QUEUE: u32 = 2048;
+/// An address that takes longer than this to come into use has been removed by someone else.
+const LOCAL_WITHIN: Span = Span::secs(5);
 
 /// What the daemon needs to know of an interface.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -190,7 +195,31 @@ pub fn readdress(netlink: &mut Netlink, index: u32, old: &[IpNet], new: &Config)
         let _ = netlink.change_one(Message::DelAddress(address_message(index, address)));
     }
     // An address can take others with it: its secondaries, and itself under a new length.
-    set_up_device(netlink, index, new)
+    set_up_device(netlink, index, new)?;
+    Ok(wait_until_local(netlink, index, &new.addresses)?)
+}
+
+/// The kernel sends from a new IPv6 address at once, but takes packets for it only when a worker of its own has had
+/// the routing lock, and added the local route. Until then, every answer is lost.
+fn wait_until_local(netlink: &mut Netlink, index: u32, addresses: &[IpNet]) -> io::Result<()> {
+    let mut awaited: BTreeSet<_> = addresses.iter().map(IpNet::addr).filter(IpAddr::is_ipv6).collect();
+    let mut request = RouteMessage::default();
+    request.header.address_family = AddressFamily::Inet6;
+    request.header.kind = RouteType::Local;
+    request.attributes.push(RouteAttribute::Oif(index));
+    let deadline = sys::now() + LOCAL_WITHIN;
+    while !awaited.is_empty() && sys::now() < deadline {
+        std::thread::sleep(Duration::from_millis(2));
+        netlink.dump(Message::GetRoute(request.clone()), |message| {
+            let Message::NewRoute(route) = message else { return };
+            for attribute in route.attributes {
+                if let RouteAttribute::Destination(RouteAddress::Inet6(address)) = attribute {
+                    awaited.remove(&address.into());
+                }
+            }
+        })?;
+    }
+    Ok(())
 }
 
 /// WireGuard interfaces have no link-local address, and others wait a second or two for theirs.
