@@ -123,7 +123,7 @@ fn an_overloaded_tunnel_queues_and_drops_while_tcp_keeps_to_its_rate() {
         {"from": "a", "to": "b", "rate_mbit": 40},
         {"from": "c", "to": "d", "rate_mbit": 5, "kind": "bulk"},
     ]);
-    let report = World::new(4, &CHAIN, flows, json!([])).play("babeld-fast", &[]);
+    let report = World::new(4, &CHAIN, flows, json!([])).play("babeld-fast", &PINNED[..1]);
     assert_within(&report, "/last_minute/loss", 0.4, 0.7);
     assert_within(&report, "/last_minute/excess_ms/p50", 80.0, 150.0);
     assert_within(&report, "/run/traffic/sent_mbit", 36.0, 40.1);

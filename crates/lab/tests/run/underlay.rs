@@ -37,10 +37,12 @@ fn a_size_limit_stops_only_the_flow_of_large_packets() {
 
 #[test]
 fn a_policer_drops_without_queueing_and_cross_traffic_is_scaled_with_the_rest() {
-    let flows = json!([{"from": "a", "to": "b", "rate_mbit": 40}]);
-    // These tunnels drop most hellos too, and with its fast timers babeld would give the route up within the run.
+    // Even arrivals would fall into step with the full queue, and win a quarter to a half of it by their phase.
+    let flows = json!([{"from": "a", "to": "b", "rate_mbit": 40, "arrivals": "random"}]);
     let play = |fields| {
-        World::new(3, &PAIR, flows.clone(), json!([])).with(0, fields).play("babeld --scale 0.05", &[])
+        World::new(3, &PAIR, flows.clone(), json!([]))
+            .with(0, fields)
+            .play("babeld-fast --scale 0.05", &PINNED[..1])
     };
     let policed = play(json!({"policed": true}));
     assert_within(&delivered_share(&policed), "", 0.4, 0.6);
@@ -55,7 +57,7 @@ fn tunnels_on_one_uplink_share_its_rate_and_must_be_on_one_machine() {
     let flows = json!([{"from": "a", "to": "b", "rate_mbit": 18}, {"from": "c", "to": "d", "rate_mbit": 18}]);
     let uplink = || json!({"uplink": "port"});
     let world = World::new(3, &CHAIN, flows, json!([])).with(0, uplink()).with(2, uplink());
-    assert_within(&delivered_share(&world.play("babeld-fast --scale 0.05", &[])), "", 0.45, 0.62);
+    assert_within(&delivered_share(&world.play("babeld-fast --scale 0.05", &PINNED)), "", 0.45, 0.62);
 
     let machines = machines(4);
     let parts: Vec<_> =

@@ -116,6 +116,9 @@ pub fn assert_within(report: &Value, field: &str, low: f64, high: f64) {
 
 pub const CHAIN: [(&str, f64); 3] = [("ab", 2.0), ("bc", 2.0), ("cd", 2.0)];
 pub const DIAMOND: [(&str, f64); 4] = [("ab", 2.0), ("bd", 2.0), ("ac", 20.0), ("cd", 20.0)];
+/// Routes from `a` to `b` and from `c` to `d`. An overloaded tunnel drops hellos too, and babeld may give it up.
+pub const PINNED: [(&str, &str); 2] =
+    [("a", "ip route add fd00:7e::2 dev to2 metric 1"), ("c", "ip route add fd00:7e::4 dev to4 metric 1")];
 
 /// Addresses on this machine that were free a moment ago.
 pub fn machines(count: usize) -> Vec<String> {
