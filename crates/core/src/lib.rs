@@ -17,8 +17,12 @@ mod meter;
 mod node;
 mod record;
 mod reroute;
+#[cfg(feature = "rivals")]
+mod rivals;
 mod router;
 mod routes;
+#[cfg(feature = "sabotage")]
+mod sabotage;
 mod table;
 mod units;
 mod view;
@@ -27,16 +31,18 @@ pub mod wire;
 pub use census::{Answers, Labels};
 pub use event::{Cause, Condition, DownReason, Event};
 pub use label::Label;
-#[cfg(feature = "sabotage")]
-pub use law::Sabotage;
-pub use law::{CostRule, Law, Reading, Repair};
+pub use law::{Law, Reading};
 pub use link::{BULK_SHARE, UNHINDERED, UplinkId, Usage};
 pub use map::{MapSnapshot, OnwardPaths};
 pub use meter::{Arrival, Count, Flow, Meter, NoTraffic, Queued, Sender, Waited};
 pub use record::{Edition, MAX_NAME, MAX_PREFIXES, Record, Roles};
+#[cfg(feature = "rivals")]
+pub use rivals::{CostRule, Repair};
 pub use router::Router;
 #[cfg(feature = "sabotage")]
 pub use routes::exposed;
+#[cfg(feature = "sabotage")]
+pub use sabotage::Sabotage;
 pub use table::{Detours, Port, Table, Verdict};
 pub use units::{EpochTag, FlowId, LinkId, Metric, NodeId, PathId, Rate, Span, Time};
 pub use view::{CandidateView, Counters, DetourView, Directions, LinkView, NextHopView, RouteView, Standing};

@@ -33,10 +33,11 @@ use self::clock::{Exchange, Skew};
 use self::cost::Shun;
 use self::health::{Blame, Health};
 use self::host_delay::Host;
+use crate::law::RivalCost;
 use crate::wire::{Echo, Greeting, Hello, OUTER_HEADERS, Packet, Padding};
 use crate::{
-    Arrival, Condition, CostRule, Directions, DownReason, EpochTag, LinkId, LinkView, Meter, Metric, NodeId,
-    Port, Rate, Reading, Span, Time,
+    Arrival, Condition, Directions, DownReason, EpochTag, LinkId, LinkView, Meter, Metric, NodeId, Port,
+    Rate, Reading, Span, Time,
 };
 
 /// Greetings are answered at once, but no more often than this.
@@ -64,7 +65,7 @@ pub(crate) struct Link {
     /// The condition and the delay at the last review.
     reviewed: (Condition, Metric),
     next_sender: Sender,
-    rival: Option<Box<dyn CostRule>>,
+    rival: Option<RivalCost>,
 }
 
 const UNREVIEWED: (Condition, Metric) = (Condition::Sound, Metric::INFINITE);
@@ -112,7 +113,7 @@ impl AsMut<Capacity> for Link {
 }
 
 impl Link {
-    pub fn new(now: Time, nonce: u64, capacity: Option<Rate>, rival: Option<Box<dyn CostRule>>) -> Self {
+    pub fn new(now: Time, nonce: u64, capacity: Option<Rate>, rival: Option<RivalCost>) -> Self {
         Self {
             epoch: None,
             carrier: true,

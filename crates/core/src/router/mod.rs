@@ -131,8 +131,7 @@ impl Router {
             self.routes.widen();
             self.links.len() - 1
         });
-        self.links[index] =
-            Some(Link::new(now, self.nonce(), capacity, self.routes.law.cost.map(|make| make())));
+        self.links[index] = Some(Link::new(now, self.nonce(), capacity, self.routes.law.rival_cost()));
         self.links_in_use += 1;
         self.stir();
         LinkId(u16::try_from(index).expect("a node has fewer than 65,536 links"))
@@ -329,7 +328,7 @@ impl Router {
             crate::Sabotage::Hold => self.routes.law.hold = Span::ZERO,
             crate::Sabotage::Requests => self.routes.never_ask = true,
             crate::Sabotage::Delay => {
-                self.routes.law.cost = Some(|| Box::new(crate::law::HopCount));
+                self.routes.law.cost = Some(|| Box::new(crate::sabotage::HopCount));
                 self.sabotage(crate::Sabotage::Shedding);
             }
             crate::Sabotage::Shedding => self.routes.law.detours = false,

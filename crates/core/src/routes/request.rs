@@ -9,7 +9,7 @@ use smallvec::SmallVec;
 
 use super::{Routes, Slot, Urgency};
 use crate::wire::Request;
-use crate::{Label, LinkId, NodeId, Repair, Span, Time};
+use crate::{Label, LinkId, NodeId, Span, Time};
 
 /// Requests are reliable, so a repeat is needed only when one has expired on the way.
 const ASK_AGAIN: Span = Span::secs(1);
@@ -41,7 +41,7 @@ impl Routes {
         // The neighbour may route through us, and then each answer would only prompt a stricter request.
         let recent = self.asked.get(&(slot, link)).is_some_and(|&(_, at)| now - at < ASK_AGAIN / 4);
         if urgency == Urgency::Repair || !recent {
-            let bound = if self.law.repair == Repair::Ranks { own } else { Label::new(own.seqno(), 0) };
+            let bound = if self.law.repairs_by_ranks() { own } else { Label::new(own.seqno(), 0) };
             self.ask(now, slot, link, (bound, 0), urgency);
         }
     }
@@ -77,7 +77,7 @@ impl Routes {
         if slot == 0 && origin_label < self.dests[0].label {
             self.dests[0].label = origin_label;
             self.counters.seqno_rises += 1;
-            if self.law.repair == Repair::EagerSeqno {
+            if self.law.floods_seqnos() {
                 self.tell_all(now, 0, urgency);
             }
         }

@@ -2,7 +2,7 @@
 
 use super::{Dest, Routes, Slot, Urgency, bit};
 use crate::link::{FAILED, LAST_RESORT};
-use crate::{Cause, Event, Label, LinkId, Metric, NodeId, Repair, Span, Time};
+use crate::{Cause, Event, Label, LinkId, Metric, NodeId, Span, Time};
 
 /// The gain that an optional move must bring. The hold bounds flapping, so this need only exceed the noise.
 pub(crate) fn margin(metric: Metric) -> Metric {
@@ -185,7 +185,7 @@ impl Routes {
     fn publish(&mut self, now: Time, slot: Slot, natural: Label) {
         let dest = &mut self.dests[slot];
         let change = dest.metric.0.abs_diff(dest.announced.0);
-        let new_seqno = self.law.repair == Repair::EagerSeqno && natural.seqno() > dest.label.seqno();
+        let new_seqno = self.law.floods_seqnos() && natural.seqno() > dest.label.seqno();
         let lost_or_found = dest.metric.is_finite() != dest.announced.is_finite();
         if change <= dead_band(dest.metric.min(dest.announced)) && !new_seqno && !lost_or_found {
             return;

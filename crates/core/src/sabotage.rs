@@ -1,0 +1,30 @@
+//! Switches that remove a protection, so that tests can show each check failing.
+
+use crate::{CostRule, Metric, Reading, Time};
+
+/// A protection to take out.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
+pub enum Sabotage {
+    Trail,
+    Feasibility,
+    RestartGate,
+    Hold,
+    /// The requests that make an unfeasible route feasible.
+    Requests,
+    /// Costs that follow delay. Every link costs the same instead, and traffic takes no other way.
+    Delay,
+    /// Taking part of the traffic off a full link.
+    Shedding,
+}
+
+pub(crate) struct HopCount;
+
+impl CostRule for HopCount {
+    fn cost(&mut self, _: Time, _: Reading) -> Metric {
+        Metric(10_000)
+    }
+
+    fn duplicate(&self) -> Box<dyn CostRule> {
+        Box::new(Self)
+    }
+}
