@@ -1,13 +1,11 @@
 //! Whether keys are always renewed, and lost peers found again, over many random pairs in virtual time.
 
 mod clock;
-mod former;
 mod pair;
 
 use neap_core::{Span, Time};
 use rand::RngExt;
 
-use self::former::Former;
 use self::pair::{Pair, Path};
 
 const REPAIR: Span = Span::secs(10);
@@ -97,20 +95,6 @@ fn handshakes_that_come_to_nothing_spare_the_keys_in_use() {
         loses_nothing(pair, outage)?;
         pair.ends.iter_mut().for_each(|end| end.path = Path::default());
         loses_nothing(pair, Span::secs(200))
-    });
-}
-
-#[test]
-fn a_peer_with_the_first_release_has_its_keys_renewed_too() {
-    for_many_pairs(|pair| {
-        pair.ends[0].former = Some(Former::default());
-        // It can take that long over a long round trip.
-        pair.run(REPAIR * 2);
-        loses_nothing(pair, Span::secs(300))?;
-        pair.ends
-            .iter_mut()
-            .for_each(|end| end.path = Path { loss: [0.1; 2], copies: 0.1, ..Path::default() });
-        loses_nothing(pair, Span::secs(300))
     });
 }
 

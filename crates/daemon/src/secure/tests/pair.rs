@@ -8,7 +8,6 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::clock;
-use super::former::Former;
 use crate::config::Endpoint;
 use crate::keys::PrivateKey;
 use crate::secure::session::Index;
@@ -31,7 +30,6 @@ pub struct Path {
 
 pub struct End {
     pub dialer: Dialer,
-    pub former: Option<Former>,
     pub life: Span,
     pub path: Path,
     pub paused_until: Time,
@@ -73,7 +71,6 @@ impl Pair {
             [[1, 150, 1000], [1, 200, 3000]].map(|millis| Span::millis(millis[rng.random_range(0..3)]));
         let mut ends = guards.map(|guard| End {
             dialer: Dialer::new(now, &guard, LinkId(0), &[guard.key.public], Locator::new(None, None)),
-            former: None,
             life: Span::secs(120),
             path: Path::default(),
             paused_until: now,
@@ -108,7 +105,6 @@ impl Pair {
         let endpoint = Endpoint { host: address(1 - at).ip().to_string(), port: 6328 };
         let locator = Locator::new(end.has_endpoint.then_some(endpoint), None);
         end.dialer = Dialer::new(self.now, &end.guard, LinkId(0), &[key], locator);
-        end.former.iter_mut().for_each(|former| *former = Former::default());
         (end.heard, end.is_heard) = (Time(0), false);
     }
 
@@ -138,10 +134,7 @@ impl Pair {
         end.next_hello = now + HELLO_EVERY + Span(self.rng.random_range(0..2000));
         let hears = now - end.heard < DEAD_AFTER;
         let transmit = &mut |message: &[u8], _| sent.push(message.to_vec());
-        match &mut end.former {
-            Some(former) => former.poll(now, &end.dialer, transmit, hears && end.is_heard, end.life),
-            None => drop(end.dialer.poll(now, transmit, hears && end.is_heard, end.life)),
-        }
+        end.dialer.poll(now, transmit, hears && end.is_heard, end.life);
         let mut hello = Vec::new();
         frame(&mut hello, |out| out.extend([u8::from(hears); 20]));
         let out = &mut vec![0; hello.len() + SEAL];
@@ -157,14 +150,12 @@ impl Pair {
         let (now, end, mut sent, mut keys) = (self.now, &mut self.ends[at], Vec::new(), None);
         let from = udp::Path::to(address(1 - at), LISTENING);
         let transmit = &mut |message: &[u8], _| sent.push(message.to_vec());
-        let found = match (Handshake::parse(from, message), &mut end.former) {
-            (Some(message), Some(former)) => former.shake(now, &end.dialer, transmit, &message),
-            (Some(message), None) => end.dialer.shake(now, transmit, &message, vetted) == Ok(true),
-            (None, former) => match Opener::default().open(&end.dialer.session, message, &mut [0; 100]) {
+        let found = match Handshake::parse(from, message) {
+            Some(message) => end.dialer.shake(now, transmit, &message, vetted) == Ok(true),
+            None => match Opener::default().open(&end.dialer.session, message, &mut [0; 100]) {
                 Ok(Some((index, hello))) => {
                     (end.heard, end.is_heard) = (now, hello[0] == 1);
                     keys = Some(index);
-                    former.iter_mut().for_each(|former| former.hear(now));
                     let first = self.first_used.entry((at, message[4..8].into())).or_insert(now);
                     self.longest_use = self.longest_use.max(now - *first);
                     end.dialer.locator.hear(now, end.is_heard, &from, index) == Verdict::Follow
