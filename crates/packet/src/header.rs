@@ -17,7 +17,7 @@ const HASH_BITS: u8 = 0x3f;
 pub struct Header {
     pub tag: EpochTag,
     pub dest: NodeId,
-    /// The lowest byte of the flow's hash. Six bits are sent, by which a relay of release 0.1 splits its routes.
+    /// The lowest byte of the flow's hash. Six bits are sent, by which a relay of release 1788d2f splits its routes.
     pub hash: u8,
 }
 
