@@ -41,8 +41,18 @@ pub struct Period {
 }
 
 impl Period {
-    fn new(during: Range<Nanos>) -> Self {
+    pub fn new(during: Range<Nanos>) -> Self {
         Self { during, histogram: histogram(3), weighted_excess_ns: 0.0, max_excess: 0 }
+    }
+
+    /// Counts a sample that took `delay` where `best` was possible, if it lies in the period.
+    pub fn add(&mut self, sample: &Sample, delay: Nanos, best: Nanos) {
+        if self.during.contains(&sample.at) {
+            let excess = delay.saturating_sub(best);
+            record(&mut self.histogram, sample, excess);
+            self.weighted_excess_ns += (delay as f64 - best as f64) * weight(sample) as f64;
+            self.max_excess = self.max_excess.max(excess);
+        }
     }
 
     pub fn excess(&self) -> Excess {
@@ -55,6 +65,14 @@ impl Period {
 
 fn histogram(significant_digits: u8) -> Histogram<u64> {
     Histogram::new(significant_digits).expect("at most five digits")
+}
+
+fn weight(sample: &Sample) -> u64 {
+    (sample.span / 1000).max(1)
+}
+
+fn record(histogram: &mut Histogram<u64>, sample: &Sample, excess: Nanos) {
+    histogram.record_n(excess / 1000, weight(sample)).expect("it grows");
 }
 
 fn quantile_ms(histogram: &Histogram<u64>, quantile: f64) -> f64 {
@@ -93,17 +111,13 @@ impl Delivery {
         }
 
         let Some(delay) = sample.delay else { return };
-        let excess = delay.saturating_sub(best.delay());
-        let weight = (sample.span / 1000).max(1);
-        let record = |into: &mut Histogram<u64>| into.record_n(excess / 1000, weight).expect("it grows");
-        record(&mut self.by_step[(sample.at / self.step) as usize]);
-        for period in [&mut self.overall, &mut self.last_minute] {
-            if period.during.contains(&sample.at) {
-                record(&mut period.histogram);
-                period.weighted_excess_ns += (delay as f64 - best.delay() as f64) * weight as f64;
-                period.max_excess = period.max_excess.max(excess);
-            }
-        }
+        record(
+            &mut self.by_step[(sample.at / self.step) as usize],
+            sample,
+            delay.saturating_sub(best.delay()),
+        );
+        self.overall.add(sample, delay, best.delay());
+        self.last_minute.add(sample, delay, best.delay());
     }
 
     pub fn p99_series(&self) -> Vec<Option<f32>> {

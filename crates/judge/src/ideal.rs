@@ -3,7 +3,7 @@
 use std::collections::{BTreeMap, VecDeque};
 use std::ops::Range;
 
-use neap_scenario::{DirIx, FlowIx, Nanos, Network, SECOND};
+use neap_scenario::{DirIx, FlowIx, Nanos, Network, SECOND, Scenario};
 
 use crate::distances::{DELAY_UNIT, Distances, INFINITE};
 use crate::terms::drops_most;
@@ -42,10 +42,12 @@ struct SameSize<'a> {
 
 impl<'a> Ideal<'a> {
     pub fn new(timeline: &Timeline<'a>) -> Self {
-        let scenario = timeline.scenario;
+        Self::with_sizes(timeline.scenario, |flow| timeline.bytes(flow))
+    }
+
+    pub fn with_sizes(scenario: &'a Scenario, bytes: impl Fn(FlowIx) -> usize) -> Self {
         let mut by_size = BTreeMap::<_, Vec<_>>::new();
-        (0..scenario.flows.len())
-            .for_each(|flow| by_size.entry(timeline.bytes(flow)).or_default().push(flow));
+        (0..scenario.flows.len()).for_each(|flow| by_size.entry(bytes(flow)).or_default().push(flow));
         let same_size = |(bytes, flows)| SameSize {
             bytes,
             flows,

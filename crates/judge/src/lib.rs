@@ -7,6 +7,7 @@
 //! method says otherwise, observations may come in any order, though roughly by time is fastest. The judge keeps a
 //! small record of them, and decides at the end, when it also knows the daemons' logs.
 
+mod causes;
 mod delivery;
 mod distances;
 mod excuse;
@@ -34,6 +35,7 @@ mod timeline;
 mod track;
 mod verdict;
 
+pub use causes::{ByCause, Causes};
 pub use judge::Judge;
 pub use observation::*;
 pub use report::{Report, Verdict};

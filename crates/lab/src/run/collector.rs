@@ -2,7 +2,7 @@
 
 use std::collections::{BTreeMap, HashSet};
 
-use neap_judge::{Fate, Judge, Packet, Sample, TunnelSample};
+use neap_judge::{Causes, Fate, Judge, Packet, Sample, TunnelSample};
 use neap_scenario::{FlowKind, MILLISECOND, Nanos, NodeIx};
 
 use super::Lab;
@@ -18,6 +18,7 @@ pub struct Collector<'a> {
     lab: &'a Lab,
     pub judge: Judge<'a>,
     pub carried: Carried,
+    pub causes: Causes<'a>,
     tracker: HitTracker<'a>,
     /// Probes under way that have already been counted as lost. Only their paths still matter.
     stragglers: HashSet<(u32, Nanos)>,
@@ -31,8 +32,9 @@ impl<'a> Collector<'a> {
         Self {
             lab,
             judge,
+            causes: Causes::new(&lab.scenario, lab.probing.packet_bytes.into()),
             carried: Carried::default(),
-            tracker: HitTracker::new(&lab.scenario),
+            tracker: HitTracker::new(&lab.scenario, &lab.probing),
             stragglers: HashSet::new(),
             tables: BTreeMap::new(),
             nodes: Vec::new(),
@@ -105,7 +107,8 @@ impl<'a> Collector<'a> {
         }
     }
 
-    fn probe(&mut self, Outcome { flow, sent, last_seen, nodes, detour, fate, regular, bytes }: Outcome) {
+    fn probe(&mut self, outcome: Outcome) {
+        let Outcome { flow, sent, last_seen, nodes, detour, fate, regular, bytes, in_hosts } = outcome;
         let straggler = self.stragglers.remove(&(flow, sent));
         let fate = if straggler { Fate::Congested } else { fate };
         let flow = flow as usize;
@@ -158,6 +161,9 @@ impl<'a> Collector<'a> {
             delay: delivered.then(|| last_seen.saturating_sub(sent) + spared as Nanos),
         };
         self.judge.sample(sample);
+        if let Some(in_hosts) = in_hosts {
+            self.causes.add(&sample, &self.nodes, in_hosts);
+        }
         if !delivered && fate != Fate::Random {
             self.judge.dropped(&sample);
         }

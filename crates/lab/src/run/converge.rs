@@ -91,7 +91,7 @@ fn trial(lab: &Lab, flows: &[FlowIx], receivers: &mut Receivers) -> Result<bool>
     let deadline = clock.now() + SECOND + 4 * longest.unwrap_or(0);
     let mut arrived = 0;
     loop {
-        receivers.drain(|marker, _| arrived += usize::from(marker.sent >= began));
+        receivers.drain(|marker, _, _| arrived += usize::from(marker.sent >= began));
         let accounted = arrived + lab.trials_lost_by_chance.load(Relaxed);
         let verdict = lab.coordinator.decide(&accounted, |counts| {
             let passed = counts.iter().sum::<usize>() >= flows.len() - flows.len() / 100;

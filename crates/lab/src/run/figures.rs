@@ -1,6 +1,7 @@
 //! What only a run of real daemons measures: the `run` section of the report, and whether the run is valid.
 
 use hdrhistogram::Histogram;
+use neap_judge::ByCause;
 use neap_scenario::{Nanos, to_seconds};
 use serde::{Deserialize, Serialize};
 
@@ -153,6 +154,8 @@ pub struct RunFigures {
     pub daemon: DaemonFigures,
     pub traffic: TrafficFigures,
     pub shaper: ShaperSummary,
+    /// In the last minute.
+    pub excess_ms: ByCause,
     /// When the lab was done with each event, against the scenario's time for it.
     pub event_lateness_ms: Spread,
     pub commands: Vec<CommandOutcome>,
@@ -300,7 +303,7 @@ pub struct CommandOutcome {
 }
 
 impl RunFigures {
-    pub fn new(lab: &Lab, carried: Carried, parts: Vec<PartTally>) -> Self {
+    pub fn new(lab: &Lab, carried: Carried, excess_ms: ByCause, parts: Vec<PartTally>) -> Self {
         let duration = lab.scenario.duration;
         let daemons = |figure: fn(&Usage) -> f64| {
             Spread::of(parts.iter().flat_map(|part| &part.daemons).map(figure).collect())
@@ -321,6 +324,7 @@ impl RunFigures {
                 Lateness::merged(parts.iter().flat_map(|part| &part.senders)),
             ),
             shaper: ShaperSummary::new(&parts, duration),
+            excess_ms,
             event_lateness_ms: Lateness::merged(parts.iter().map(|part| &part.events)),
             between_parts: TransportFigures::new(&parts),
             parts: parts.iter().map(|part| PartFigures::new(part, duration)).collect(),
@@ -380,6 +384,12 @@ impl std::fmt::Display for RunFigures {
             f,
             "shaped {:.0} packets/s, p99 {:.2} ms late; the slowest tunnel holds {:.0} packets/s",
             shaper.pps, shaper.lateness_ms.p99, traffic.slowest_tunnel_pps
+        )?;
+        let ByCause { path, sending, queues, hosts } = self.excess_ms;
+        writeln!(
+            f,
+            "p99 excess by cause: path {:.2} ms, sending {:.2}, queues {:.2}, hosts {:.2}",
+            path.p99, sending.p99, queues.p99, hosts.p99
         )?;
         if self.parts.len() > 1 {
             let TransportFigures { packets, lost, crossing_ms, lateness_ms, .. } = self.between_parts;

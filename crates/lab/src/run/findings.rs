@@ -69,6 +69,8 @@ pub struct Outcome {
     pub fate: Fate,
     pub regular: bool,
     pub bytes: u16,
+    /// How long hosts kept it, if it arrived and was large enough to tell: see [`super::stays`].
+    pub in_hosts: Option<Nanos>,
 }
 
 /// What a daemon has logged.

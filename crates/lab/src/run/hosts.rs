@@ -74,13 +74,14 @@ pub struct Host {
 pub struct Hosts(Vec<Option<Host>>);
 
 impl Hosts {
-    pub fn build(scenario: &Scenario, division: &Division, encrypted: bool) -> Result<Self> {
+    pub fn build(scenario: &Scenario, division: &Division, encrypted: bool, extra_mtu: u16) -> Result<Self> {
+        let mtu = u32::from(extra_mtu) + if encrypted { LINK_MTU } else { TUNNEL_MTU };
         let nodes = scenario.nodes.len();
         ensure!(nodes <= usize::from(u16::MAX), "the lab has addresses for at most 65,535 nodes");
         let hosts = (0..nodes).into_par_iter().map(|node| {
             division
                 .is_here(node)
-                .then(|| Host::build(scenario, node, encrypted))
+                .then(|| Host::build(scenario, node, encrypted, mtu))
                 .transpose()
                 .with_context(|| format!("setting up {}", scenario.nodes[node].name))
         });
@@ -107,7 +108,7 @@ impl std::ops::Index<NodeIx> for Hosts {
 }
 
 impl Host {
-    fn build(scenario: &Scenario, node: NodeIx, encrypted: bool) -> Result<Self> {
+    fn build(scenario: &Scenario, node: NodeIx, encrypted: bool, mtu: u32) -> Result<Self> {
         let namespace = Namespace::new()?;
         let unread = (UNREAD_IN_ALL / scenario.dirs().max(1)).clamp(UNREAD.0, UNREAD.1) as u32;
         let (tunnels, sender, receiver) = namespace.within(|| {
@@ -118,7 +119,7 @@ impl Host {
                 let name = interface(neighbour);
                 let device = tun::create(&name)?;
                 let index = if_nametoindex(name.as_str())?;
-                netlink.bring_up(index, if encrypted { LINK_MTU } else { TUNNEL_MTU }, unread)?;
+                netlink.bring_up(index, mtu, unread)?;
                 let link_local = Ipv6Addr::new(0xfe80, 0, 0, 0, 0, 0, id(node), id(neighbour));
                 let address = if encrypted { endpoint(node, neighbour) } else { link_local };
                 netlink.set_address(index, address.into(), 64)?;

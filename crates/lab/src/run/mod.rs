@@ -30,6 +30,7 @@ mod records;
 mod restarts;
 mod seating;
 mod shaper;
+mod stays;
 mod sys;
 mod tables;
 mod traffic;
@@ -82,8 +83,8 @@ pub struct Args {
     /// Give Neap encrypted peers over plain links, instead of peers that are interfaces
     #[arg(long)]
     encrypted: bool,
-    /// The size of the IP packets of steady flows that name none [default: 200 to 1000, by the slowest tunnel]
-    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(*probing::SIZES.start() as i64..=*probing::SIZES.end() as i64))]
+    /// The size of the IP packets of steady flows that name none. Above 1280 all MTUs grow with it [default: 200 to 1000, by the slowest tunnel]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(*probing::SIZES.start() as i64..=probing::JUMBO as i64))]
     packet_bytes: Option<u16>,
     /// Spread the daemons' first starts over this many seconds
     #[arg(long, value_name = "S", default_value_t = 0.0, value_parser = |text: &str| number_within(text, 0.0, 3600.0))]
@@ -200,15 +201,14 @@ pub fn run(args: &Args) -> Result<ExitCode> {
     if scenario.nodes.iter().any(|node| node.clock_drift_ppm != 0.0) {
         tell("clock_drift_ppm has no effect: real daemons on one machine share the rate of its clock");
     }
-    if scenario.flows.iter().filter_map(|flow| flow.packet_bytes).any(|size| !probing::SIZES.contains(&size))
-    {
-        let (least, most) = probing::SIZES.into_inner();
+    let probing = probing::Probing::new(&scenario, args.packet_bytes);
+    let (least, most) = (*probing::SIZES.start(), probing.largest());
+    if scenario.flows.iter().filter_map(|flow| flow.packet_bytes).any(|size| size < least || size > most) {
         tell(format!(
             "packet_bytes: the lab sends {least} to {most} bytes; flows beyond that keep only their rate"
         ));
     }
     let cores = thread::available_parallelism()?.get();
-    let probing = probing::Probing::new(&scenario, args.packet_bytes);
     let bulk = bulk::Bulk::new(&scenario)?;
     let Rendezvous { me, machines, addresses, welcome, connections, socket } =
         rendezvous::meet(&args.parts, args.terms(&scenario, probing.packet_bytes), cores)?;
@@ -240,7 +240,6 @@ pub fn run(args: &Args) -> Result<ExitCode> {
         let extra_pps = outage_probes.alert_pps(division.share());
         let seating = seating::Seating::new(&scenario, &division, cores, extra_pps, args.seated)?;
         let lab = Lab {
-            probing,
             cores,
             with_ipv4: !commands.is_empty(),
             coordinator,
@@ -249,7 +248,8 @@ pub fn run(args: &Args) -> Result<ExitCode> {
             bulk,
             restarts: restarts::Restarts::new(&scenario),
             uplinks: uplinks::Uplinks::new(&scenario, &division)?,
-            hosts: hosts::Hosts::build(&scenario, &division, args.encrypted)?,
+            hosts: hosts::Hosts::build(&scenario, &division, args.encrypted, probing.extra_mtu())?,
+            probing,
             seating,
             division,
             wiretap: args.encrypted.then(|| wiretap::Wiretap::new(&scenario)),

@@ -4,6 +4,7 @@ use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
+use neap::config::DEFAULT_MTU;
 use neap::control::{self, Request};
 use neap_scenario::{Nanos, NodeIx};
 use serde::Deserialize;
@@ -68,6 +69,9 @@ impl Daemon for Neap {
             ("change_log".into(), files.changes.as_str().into()),
             ("peer".into(), about.links.iter().map(peer).collect::<Vec<_>>().into()),
         ]);
+        if lab.probing.extra_mtu() > 0 {
+            config.insert("mtu".into(), u32::from(DEFAULT_MTU + lab.probing.extra_mtu()).into());
+        }
         // Older builds know neither key.
         config.extend((!about.transit).then(|| ("transit".into(), false.into())));
         config.extend(about.drained.then(|| ("drained".into(), true.into())));

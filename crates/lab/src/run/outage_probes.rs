@@ -31,8 +31,6 @@ const BUDGET_PPS: f64 = 25_000.0;
 /// For the machines' sake, those that it hits get at most this many, or half as many as all flows' regular
 /// probes if that is more.
 const FAST_PPS: f64 = 50_000.0;
-/// No tunnel of the lab takes more.
-const LARGEST_PACKET: usize = 1500;
 
 /// Flows that a fault has hit, or is about to.
 #[derive(Clone, Serialize, Deserialize)]
@@ -126,6 +124,8 @@ impl OutageProbes {
 /// The collector's side, which knows each flow's path.
 pub struct HitTracker<'a> {
     scenario: &'a Scenario,
+    /// No tunnel of the run takes more.
+    largest_packet: usize,
     last_paths: Vec<Nodes>,
     fast: Vec<Range<Nanos>>,
     unpublished: BTreeMap<FlowIx, Range<Nanos>>,
@@ -133,9 +133,10 @@ pub struct HitTracker<'a> {
 }
 
 impl<'a> HitTracker<'a> {
-    pub fn new(scenario: &'a Scenario) -> Self {
+    pub fn new(scenario: &'a Scenario, probing: &Probing) -> Self {
         Self {
             scenario,
+            largest_packet: probing.largest() + probing::MOST_HEADERS,
             last_paths: vec![Nodes::new(); scenario.flows.len()],
             fast: vec![0..0; scenario.flows.len()],
             unpublished: BTreeMap::new(),
@@ -181,7 +182,7 @@ impl<'a> HitTracker<'a> {
             match event.action {
                 Action::Cut { dir, .. } => failing_tunnels[dir / 2] = true,
                 Action::Set { tunnel, params } => {
-                    failing_tunnels[tunnel] |= params.iter().any(|p| drops_most(p, LARGEST_PACKET))
+                    failing_tunnels[tunnel] |= params.iter().any(|p| drops_most(p, self.largest_packet))
                 }
                 Action::Kill { node } | Action::Stop { node } | Action::Pause { node } => {
                     failing_nodes[node] = true
@@ -221,8 +222,9 @@ mod tests {
                 "events": [{"at_s": 10, "do": "cut", "a": "b", "b": "a"}]}"#,
         )
         .unwrap();
+        let probing = Probing::new(&scenario, Some(200));
         let (probes, mut tracker) =
-            (OutageProbes::new(&scenario, &Probing::new(&scenario, Some(200))), HitTracker::new(&scenario));
+            (OutageProbes::new(&scenario, &probing), HitTracker::new(&scenario, &probing));
         let update = |tracker: &mut HitTracker, now| probes.update(now, tracker.news(now).as_slice());
         for flow in 0..2 {
             tracker.delivered(flow, Nodes::from_slice(&[0, flow as u16 + 1]));

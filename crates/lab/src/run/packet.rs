@@ -122,6 +122,42 @@ impl Marker {
     }
 }
 
+/// Where a probe's time has gone so far. It lies before the marker, in two words like a [`Trail`] that start as zeros.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq)]
+pub struct Timing {
+    /// From its sending until it comes out of the last tunnel that it entered.
+    pub arrives: Nanos,
+    /// How much of that it spent in nodes, other than waiting for a busy tunnel.
+    pub in_hosts: Nanos,
+}
+
+impl Timing {
+    const BYTES: usize = 2 * Trail::BYTES;
+    const UNIT: Nanos = 1000;
+
+    /// `None` if the probe that `bytes` ends in is too small to carry any.
+    fn words(marker: Marker, bytes: &[u8]) -> Option<[Trail; 2]> {
+        let first = bytes.len().checked_sub(MARKER_BYTES + Self::BYTES)?;
+        let fits = usize::from(marker.bytes) >= SMALLEST_PROBE + Self::BYTES;
+        fits.then_some([Trail(first), Trail(first + Trail::BYTES)])
+    }
+
+    pub fn read(marker: Marker, bytes: &[u8]) -> Option<Self> {
+        let time = |word: Trail| Nanos::from(word.word(bytes).unwrap_or(0)) * Self::UNIT;
+        Self::words(marker, bytes)
+            .map(|words| words.map(time))
+            .map(|[arrives, in_hosts]| Self { arrives, in_hosts })
+    }
+
+    pub fn write(self, marker: Marker, bytes: &mut [u8]) {
+        for (word, time) in
+            Self::words(marker, bytes).into_iter().flatten().zip([self.arrives, self.in_hosts])
+        {
+            word.set_word(bytes, (time / Self::UNIT).try_into().unwrap_or(u32::MAX));
+        }
+    }
+}
+
 /// Fills `packet` with a whole probe. `marker.bytes` must be even and at least [`SMALLEST_PROBE`].
 pub fn build_probe(packet: &mut Vec<u8>, from: Ipv6Addr, to: Ipv6Addr, source_port: u16, marker: Marker) {
     let udp_length = marker.bytes - IPV6_HEADER as u16;
@@ -305,6 +341,20 @@ mod tests {
             Marker { path: 0x1234_abcd, ..MARKER }.write(&mut packet);
             assert_eq!(fold(sum_words(&packet)), before);
         }
+    }
+
+    #[test]
+    fn timing_keeps_checksums_and_stays_out_of_a_small_probes_headers() {
+        let (mut packet, timing) = (probe(), Timing { arrives: 7_000_000, in_hosts: 42_000 });
+        let before = fold(sum_words(&packet));
+        assert_eq!(Timing::read(MARKER, &packet), Some(Timing::default()));
+        timing.write(MARKER, &mut packet);
+        assert_eq!((Timing::read(MARKER, &packet), fold(sum_words(&packet))), (Some(timing), before));
+        assert_eq!(classify(&packet), Kind::Probe(MARKER));
+
+        let (small, untouched) = (Marker { bytes: 86, ..MARKER }, packet.clone());
+        Timing::default().write(small, &mut packet);
+        assert_eq!((Timing::read(small, &packet), packet), (None, untouched));
     }
 
     #[test]

@@ -184,7 +184,7 @@ fn report(lab: &Lab, mut collector: Collector, results: Vec<Results>) -> Result<
         tallies.push(tally);
         spoiled.extend(invalid);
     }
-    let figures = RunFigures::new(lab, collector.carried, tallies);
+    let figures = RunFigures::new(lab, collector.carried, collector.causes.finish(), tallies);
     tell(&figures);
     let mut report = collector.judge.finish();
     report.invalid.extend(spoiled.into_iter().chain(figures.shortcomings()));

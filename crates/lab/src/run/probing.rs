@@ -2,20 +2,23 @@
 
 use std::ops::RangeInclusive;
 
-use neap_scenario::{Flow, FlowIx, FlowKind, MILLISECOND, Nanos, NodeIx, SECOND, Scenario};
+use neap_scenario::{
+    Action, DirIx, Flow, FlowIx, FlowKind, MILLISECOND, Nanos, NodeIx, Params, SECOND, Scenario,
+};
 
 use super::packet::SMALLEST_PROBE;
-use super::uplinks::all_params;
 
 /// The sizes that hold a marker, and that every daemon must carry whole.
 pub const SIZES: RangeInclusive<usize> = SMALLEST_PROBE..=1280;
+/// The user may ask for larger ones up to this, and all MTUs grow to match. Neap's then reaches its limit of 9,000.
+pub const JUMBO: usize = 8960;
 /// However far a flow is scaled down, it sends often enough to be judged.
 const LONGEST_GAP: Nanos = 2 * SECOND;
 /// The gap between the probes that accompany a TCP flow, whose own packets carry no marker.
 const BULK_GAP: Nanos = 100 * MILLISECOND;
 /// A guess at a daemon's own headers, and more than they can be.
 const USUAL_HEADERS: u16 = 56;
-const MOST_HEADERS: usize = 220;
+pub const MOST_HEADERS: usize = 220;
 
 /// One flow's probes.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -56,7 +59,7 @@ impl Probing {
                 FlowKind::Steady => flow.packet_bytes.unwrap_or(packet_bytes.into()),
                 FlowKind::Bulk => *SIZES.end(),
             };
-            let size = wanted.clamp(*SIZES.start(), *SIZES.end()) & !1;
+            let size = wanted.clamp(*SIZES.start(), largest(packet_bytes)) & !1;
             // A small probe would pass a size limit that stops the flow, and so hide its outage.
             let least = if size + MOST_HEADERS > narrowest { size } else { SMALLEST_PROBE };
             let (bytes, gap) = match flow.kind {
@@ -70,6 +73,16 @@ impl Probing {
         Self { packet_bytes, flows: scenario.flows.iter().map(probes).collect() }
     }
 
+    /// The size of the largest packet that a flow can have.
+    pub fn largest(&self) -> usize {
+        largest(self.packet_bytes)
+    }
+
+    /// How much every MTU must grow for that.
+    pub fn extra_mtu(&self) -> u16 {
+        (self.largest() - SIZES.end()) as u16
+    }
+
     /// The regular probes that the flows send in a second, at the busiest time.
     pub fn peak_pps(&self, scenario: &Scenario) -> f64 {
         self.peak_pps_from(scenario, |_| true)
@@ -79,6 +92,10 @@ impl Probing {
     pub fn peak_pps_from(&self, scenario: &Scenario, counts: impl Fn(NodeIx) -> bool) -> f64 {
         peak(scenario, |flow| if counts(scenario.flows[flow].from) { self[flow].pps() } else { 0.0 }).sum
     }
+}
+
+fn largest(packet_bytes: u16) -> usize {
+    usize::from(packet_bytes).max(*SIZES.end())
 }
 
 impl std::ops::Index<FlowIx> for Probing {
@@ -111,6 +128,16 @@ pub fn peak(scenario: &Scenario, weight: impl Fn(FlowIx) -> f64) -> Peak {
         }
     }
     peak
+}
+
+/// Every state that a direction is ever in.
+pub fn all_params(scenario: &Scenario) -> impl Iterator<Item = (DirIx, Params)> {
+    let later = scenario.events.iter().filter_map(|event| match event.action {
+        Action::Set { tunnel, params } => Some((tunnel, params)),
+        _ => None,
+    });
+    let first = scenario.tunnels.iter().map(|tunnel| tunnel.params).enumerate();
+    first.chain(later).flat_map(|(tunnel, params)| (2 * tunnel..).zip(params))
 }
 
 /// The rate of the slowest tunnel at time 0.

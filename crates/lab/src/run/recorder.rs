@@ -90,7 +90,7 @@ impl<'a> Recorder<'a> {
             let place = self.dest(marker).zip(node);
             let crowded = place
                 .is_some_and(|(dest, node)| self.crowding.explains((marker.flow, dest), node, last_seen));
-            self.conclude(settled, marker, last_seen, if crowded { Fate::Crowded } else { Fate::Lost });
+            self.conclude(settled, marker, last_seen, if crowded { Fate::Crowded } else { Fate::Lost }, None);
         }
     }
 
@@ -115,11 +115,11 @@ impl<'a> Recorder<'a> {
             }
             Seen::Dropped { marker, fate } => {
                 let last_seen = self.reappeared(marker, at).unwrap_or(marker.sent);
-                self.conclude(at, marker, last_seen, fate);
+                self.conclude(at, marker, last_seen, fate, None);
             }
-            Seen::Delivered { marker, arrived } => {
+            Seen::Delivered { marker, arrived, in_hosts } => {
                 self.reappeared(marker, at);
-                self.conclude(at, marker, arrived, Fate::Delivered);
+                self.conclude(at, marker, arrived, Fate::Delivered, in_hosts);
             }
             Seen::Full { dir } => self.crowding.was_full(dir as usize, at),
             Seen::Found(finding) => self.find(at, *finding),
@@ -139,7 +139,7 @@ impl<'a> Recorder<'a> {
         known.map(|journey| journey.last_seen)
     }
 
-    fn conclude(&mut self, at: Nanos, marker: Marker, last_seen: Nanos, fate: Fate) {
+    fn conclude(&mut self, at: Nanos, marker: Marker, last_seen: Nanos, fate: Fate, in_hosts: Option<Nanos>) {
         let Marker { flow, sent, path, detour, regular, bytes } = marker;
         // A user's command can send anything, even something that looks like a probe.
         if sent >= self.zero && (flow as usize) < self.lab.scenario.flows.len() {
@@ -147,7 +147,17 @@ impl<'a> Recorder<'a> {
                 (self.time(sent), self.time(last_seen), self.lab.paths.nodes(path));
             self.find(
                 at,
-                Finding::Probe(Outcome { flow, sent, last_seen, nodes, detour, fate, regular, bytes }),
+                Finding::Probe(Outcome {
+                    flow,
+                    sent,
+                    last_seen,
+                    nodes,
+                    detour,
+                    fate,
+                    regular,
+                    bytes,
+                    in_hosts,
+                }),
             );
             self.busy_until = self.busy_until.max(at);
         }

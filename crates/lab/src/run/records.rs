@@ -38,6 +38,7 @@ pub enum Seen {
     Delivered {
         marker: Marker,
         arrived: Nanos,
+        in_hosts: Option<Nanos>,
     },
     /// A tunnel works, and has just been about as busy as it can be.
     Full {

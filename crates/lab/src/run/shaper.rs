@@ -24,10 +24,11 @@ use rand_chacha::ChaCha8Rng;
 
 use super::figures::ShaperTally;
 use super::findings::Finding;
-use super::packet::{Kind, Marker, TRIAL_FLOW, Trail, classify, classify_opened, unpadded};
+use super::packet::{Kind, Marker, TRIAL_FLOW, Timing, Trail, classify, classify_opened, unpadded};
 use super::parts::transport::Outgoing;
 use super::paths::Known;
 use super::records::{Outbox, Seen};
+use super::stays::Sending;
 use super::sys::priority;
 use super::wiretap::Entered;
 use super::{Lab, crowding};
@@ -46,6 +47,7 @@ struct Direction<'a> {
     pipe: Pipe,
     in_flight: VecDeque<InFlight>,
     load: Load,
+    sending: Sending,
 }
 
 pub struct InFlight<B = Box<[u8]>> {
@@ -110,6 +112,7 @@ impl<'a> Shaper<'a> {
                 pipe: lab.uplinks.underlay.pipe(*network.params(dir)),
                 in_flight: VecDeque::new(),
                 load: Load::default(),
+                sending: Sending::default(),
             });
         }
         Ok(Self {
@@ -217,6 +220,9 @@ impl<'a> Shaper<'a> {
         let class = if let Kind::Control | Kind::Upkeep = kind { Class::Control } else { Class::Data };
         let waited = direction.pipe.queue_delay(now);
         let outcome = direction.pipe.try_offer(now, packet.len(), class, &mut self.rng);
+        if outcome.is_ok() {
+            direction.sending.add(now + waited, direction.pipe.params().sending_ns(packet.len()) as Nanos);
+        }
         if let (Some(tap), Ok(_)) = (tap, outcome) {
             tap.crosses(direction.dir, packet);
         }
@@ -287,6 +293,10 @@ impl<'a> Shaper<'a> {
         }
         let arrives = outcome.map_err(|fate| self.outbox.push(now, Seen::Dropped { marker, fate })).ok()?;
         marker.write(packet);
+        if let Some(so_far) = Timing::read(marker, packet) {
+            let in_hosts = so_far.in_hosts + direction.sending.idle(marker.sent + so_far.arrives..now);
+            Timing { arrives: arrives.saturating_sub(marker.sent), in_hosts }.write(marker, packet);
+        }
         self.outbox.push(now, Seen::Hop { marker, dir: direction.dir as u32, arrives });
         Some(Trail::of_probe(packet.len()))
     }

@@ -20,7 +20,7 @@ use rand_chacha::ChaCha8Rng;
 use rand_distr::Exp1;
 
 use super::figures::Lateness;
-use super::packet::{Marker, TRIAL_FLOW, build_probe};
+use super::packet::{Marker, TRIAL_FLOW, Timing, build_probe};
 use super::probing::Probes;
 use super::records::{Outbox, Seen};
 use super::sys::priority;
@@ -73,11 +73,18 @@ impl<'a> Receivers<'a> {
             readable.add(&lab.hosts[node].receiver, interest)?;
             ready.push(EpollEvent::empty());
         }
-        Ok(Self { lab, readable, ready, payload: vec![0; 2048], control: nix::cmsg_space!(libc::timespec) })
+        Ok(Self {
+            lab,
+            readable,
+            ready,
+            payload: vec![0; lab.probing.largest()],
+            control: nix::cmsg_space!(libc::timespec),
+        })
     }
 
-    /// Gives `each` the marker of every waiting probe, and the time at which the kernel received it.
-    pub fn drain(&mut self, mut each: impl FnMut(Marker, Nanos)) {
+    /// Gives `each` the marker of every waiting probe, the time at which the kernel received it, and how long hosts
+    /// have kept it in all.
+    pub fn drain(&mut self, mut each: impl FnMut(Marker, Nanos, Option<Nanos>)) {
         let count = self.readable.wait(&mut self.ready, EpollTimeout::ZERO).unwrap_or(0);
         let wall_lead = self.lab.clock.wall_lead();
         for event in &self.ready[..count] {
@@ -94,7 +101,10 @@ impl<'a> Receivers<'a> {
                     && let Some(marker) = Marker::read(&self.payload[..length])
                 {
                     let unix = stamp.tv_sec() as Nanos * SECOND + stamp.tv_nsec() as Nanos;
-                    each(marker, unix.saturating_sub(wall_lead).max(marker.sent));
+                    let arrived = unix.saturating_sub(wall_lead).max(marker.sent);
+                    let in_hosts = Timing::read(marker, &self.payload[..length])
+                        .map(|timing| timing.in_hosts + arrived.saturating_sub(marker.sent + timing.arrives));
+                    each(marker, arrived, in_hosts);
                 }
             }
         }
@@ -175,9 +185,9 @@ impl<'a> Clients<'a> {
         }
         if now >= self.drained + DRAINING {
             self.drained = now;
-            self.receivers.drain(|marker, arrived| {
+            self.receivers.drain(|marker, arrived, in_hosts| {
                 if marker.flow != TRIAL_FLOW {
-                    self.outbox.push(clock.now(), Seen::Delivered { marker, arrived });
+                    self.outbox.push(clock.now(), Seen::Delivered { marker, arrived, in_hosts });
                 }
             });
             self.outbox.flush(now, &self.lab.inbox);

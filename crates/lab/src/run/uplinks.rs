@@ -4,9 +4,10 @@ use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
 use anyhow::{Result, ensure};
-use neap_scenario::{Action, DirIx, Grain, Params, Scenario, Underlay, UplinkIx};
+use neap_scenario::{Grain, Scenario, Underlay, UplinkIx};
 
 use super::parts::division::Division;
+use super::probing::all_params;
 
 pub struct Uplinks {
     pub underlay: Underlay,
@@ -40,14 +41,4 @@ impl Uplinks {
         let totals = self.offered.iter().map(|total| total.load(Relaxed));
         totals.zip(seen).map(|(total, seen)| total - std::mem::replace(seen, total)).collect()
     }
-}
-
-/// Every state that a direction is ever in.
-pub fn all_params(scenario: &Scenario) -> impl Iterator<Item = (DirIx, Params)> {
-    let later = scenario.events.iter().filter_map(|event| match event.action {
-        Action::Set { tunnel, params } => Some((tunnel, params)),
-        _ => None,
-    });
-    let first = scenario.tunnels.iter().map(|tunnel| tunnel.params).enumerate();
-    first.chain(later).flat_map(|(tunnel, params)| (2 * tunnel..).zip(params))
 }

@@ -107,3 +107,18 @@ fn flows_that_come_and_go_send_only_while_they_run() {
     assert_within(&report, "/run/traffic/sent_pps", 2499.0, 2501.0);
     assert_within(&delivered_share(&report), "", 0.9, 1.0);
 }
+
+#[test]
+fn jumbo_packets_cross_whole_and_a_slow_relays_delay_is_put_down_to_hosts() {
+    let flows = json!([{"from": "a", "to": "d", "rate_mbit": 2, "arrivals": "random"}]);
+    let throttle = json!([{"at_s": 0.1, "do": "throttle", "node": "b", "run_ms": 20, "period_ms": 100}]);
+    let report = World::new(5, &CHAIN, flows, throttle).play("neap --packet-bytes 8960", &[]);
+    assert_eq!(report["run"]["traffic"]["packet_bytes"], 8960);
+    assert_within(&report, "/run/traffic/delivered_mbit", 1.0, 3.0);
+    assert_within(&report, "/run/excess_ms/path/max", 0.0, 0.01);
+    // Four packets in five wait, for 40 ms on average.
+    assert_within(&report, "/run/excess_ms/hosts/mean", 10.0, f64::MAX);
+    let mean = |part: &str| report["run"]["excess_ms"][part]["mean"].as_f64().unwrap();
+    let sum: f64 = ["path", "sending", "queues", "hosts"].map(mean).iter().sum();
+    assert_within(&report, "/last_minute/excess_ms/mean", 0.8 * sum, 1.2 * sum);
+}
