@@ -1,10 +1,7 @@
 //! The rules that a router runs by. The daemon's are always [`Law::NEAP`].
 
-#[cfg(not(feature = "rivals"))]
-pub(crate) use self::no_rivals::RivalCost;
-#[cfg(feature = "rivals")]
-pub(crate) use crate::rivals::RivalCost;
-use crate::{Rate, Span};
+use crate::Span;
+use crate::rivals::RivalCost;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Law {
@@ -34,40 +31,33 @@ impl Law {
     };
 }
 
-/// What a link has measured.
-#[derive(Clone, Copy, Debug)]
-pub struct Reading {
-    pub base_rtt: Span,
-    pub rtt: Span,
-    pub load: Rate,
-    pub capacity: Option<Rate>,
+#[cfg(feature = "rivals")]
+impl Law {
+    pub(crate) fn rival_cost(&self) -> Option<RivalCost> {
+        self.cost.map(|make| make())
+    }
+
+    pub(crate) fn repairs_by_ranks(&self) -> bool {
+        self.repair == crate::Repair::Ranks
+    }
+
+    pub(crate) fn floods_seqnos(&self) -> bool {
+        self.repair == crate::Repair::EagerSeqno
+    }
 }
 
 /// Constant answers, by which the branches for rivals are compiled out of the daemon.
 #[cfg(not(feature = "rivals"))]
-mod no_rivals {
-    use crate::{Law, Metric, Reading, Time};
-
-    #[derive(Clone)]
-    pub(crate) enum RivalCost {}
-
-    impl RivalCost {
-        pub fn cost(&mut self, _: Time, _: Reading) -> Metric {
-            match *self {}
-        }
+impl Law {
+    pub(crate) fn rival_cost(&self) -> Option<RivalCost> {
+        None
     }
 
-    impl Law {
-        pub(crate) fn rival_cost(&self) -> Option<RivalCost> {
-            None
-        }
+    pub(crate) fn repairs_by_ranks(&self) -> bool {
+        true
+    }
 
-        pub(crate) fn repairs_by_ranks(&self) -> bool {
-            true
-        }
-
-        pub(crate) fn floods_seqnos(&self) -> bool {
-            false
-        }
+    pub(crate) fn floods_seqnos(&self) -> bool {
+        false
     }
 }

@@ -17,7 +17,6 @@ mod meter;
 mod node;
 mod record;
 mod reroute;
-#[cfg(feature = "rivals")]
 mod rivals;
 mod router;
 mod routes;
@@ -31,11 +30,12 @@ pub mod wire;
 pub use census::{Answers, Labels};
 pub use event::{Cause, Condition, DownReason, Event};
 pub use label::Label;
-pub use law::{Law, Reading};
+pub use law::Law;
 pub use link::{BULK_SHARE, UNHINDERED, UplinkId, Usage};
 pub use map::{MapSnapshot, OnwardPaths};
 pub use meter::{Arrival, Count, Flow, Meter, NoTraffic, Queued, Sender, Waited};
 pub use record::{Edition, MAX_NAME, MAX_PREFIXES, Record, Roles};
+pub use rivals::Reading;
 #[cfg(feature = "rivals")]
 pub use rivals::{CostRule, Repair};
 pub use router::Router;

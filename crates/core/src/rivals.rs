@@ -1,8 +1,18 @@
 //! The places at which the simulator puts a rival design in Neap's stead. The rivals themselves are in `neap-sim`.
 
-use crate::{Law, Metric, Reading, Time};
+use crate::{Metric, Rate, Span, Time};
+
+/// What a link has measured.
+#[derive(Clone, Copy, Debug)]
+pub struct Reading {
+    pub base_rtt: Span,
+    pub rtt: Span,
+    pub load: Rate,
+    pub capacity: Option<Rate>,
+}
 
 /// How an unfeasible route is made feasible.
+#[cfg(feature = "rivals")]
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Repair {
     /// The nodes nearest to the requester lower their ranks. The origin is asked only when those run out.
@@ -14,30 +24,31 @@ pub enum Repair {
 }
 
 /// A rival's cost for one link.
+#[cfg(feature = "rivals")]
 pub trait CostRule: Send + Sync {
     /// Called at every tick.
     fn cost(&mut self, now: Time, reading: Reading) -> Metric;
     fn duplicate(&self) -> Box<dyn CostRule>;
 }
 
+#[cfg(feature = "rivals")]
 impl Clone for Box<dyn CostRule> {
     fn clone(&self) -> Self {
         self.duplicate()
     }
 }
 
+#[cfg(feature = "rivals")]
 pub(crate) type RivalCost = Box<dyn CostRule>;
 
-impl Law {
-    pub(crate) fn rival_cost(&self) -> Option<RivalCost> {
-        self.cost.map(|make| make())
-    }
+/// No link of the daemon has one.
+#[cfg(not(feature = "rivals"))]
+#[derive(Clone)]
+pub(crate) enum RivalCost {}
 
-    pub(crate) fn repairs_by_ranks(&self) -> bool {
-        self.repair == Repair::Ranks
-    }
-
-    pub(crate) fn floods_seqnos(&self) -> bool {
-        self.repair == Repair::EagerSeqno
+#[cfg(not(feature = "rivals"))]
+impl RivalCost {
+    pub fn cost(&mut self, _: Time, _: Reading) -> Metric {
+        match *self {}
     }
 }

@@ -1,16 +1,13 @@
 //! What crosses between a packet's traffic class and that of the datagram around it: ECN as in RFC 6040, and DSCP
 //! outward only, as in the pipe model of RFC 2983. Each hop is a tunnel of its own.
 
+use crate::ip::CE;
+pub use crate::ip::{DSCP, ECN};
 use crate::{DataPacket, IpPacket};
-
-/// The two parts of a traffic class.
-pub const DSCP: u8 = 0xfc;
-pub const ECN: u8 = 0x03;
 
 const NOT_ECT: u8 = 0;
 const ECT_1: u8 = 1;
 const ECT_0: u8 = 2;
-pub(crate) const CE: u8 = 3;
 
 /// The traffic class of the packet in a data datagram.
 pub fn class(datagram: &mut [u8]) -> u8 {

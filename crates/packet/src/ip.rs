@@ -3,7 +3,12 @@
 use std::net::IpAddr;
 
 use crate::Malformed;
-use crate::ecn::{CE, ECN};
+
+/// The two parts of a traffic class.
+pub const DSCP: u8 = 0xfc;
+pub const ECN: u8 = 0x03;
+/// ECN's "congestion experienced".
+pub(crate) const CE: u8 = 3;
 
 pub(crate) const V4_HEADER: usize = 20;
 pub(crate) const V6_HEADER: usize = 40;

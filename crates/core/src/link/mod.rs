@@ -33,7 +33,7 @@ use self::clock::{Exchange, Skew};
 use self::cost::Shun;
 use self::health::{Blame, Health};
 use self::host_delay::Host;
-use crate::law::RivalCost;
+use crate::rivals::RivalCost;
 use crate::wire::{Echo, Greeting, Hello, OUTER_HEADERS, Packet, Padding};
 use crate::{
     Arrival, Condition, Directions, DownReason, EpochTag, LinkId, LinkView, Meter, Metric, NodeId, Port,

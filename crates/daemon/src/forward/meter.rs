@@ -9,7 +9,7 @@ use neap_core::{Count, Flow, LinkId, Meter, Queued, Sender, Span, Time, Waited};
 use neap_packet::{Fate, Traffic};
 use parking_lot::Mutex;
 
-use super::pacer::Backlog;
+use super::backlog::Backlog;
 use crate::control::DataCounters;
 use crate::secure::Refused;
 

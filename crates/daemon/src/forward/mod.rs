@@ -3,6 +3,7 @@
 //! The control thread publishes [`Snapshot`]s and reads counters. A forwarding thread loads one snapshot per
 //! batch, and allocates only for the first packet of a flow. Only control packets and handshakes cross between them.
 
+mod backlog;
 mod batch;
 mod device;
 mod meter;

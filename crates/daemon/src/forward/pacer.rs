@@ -6,11 +6,10 @@
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 
-use neap_core::{LinkId, Queued, Time, UNHINDERED};
+use neap_core::{LinkId, Time, UNHINDERED};
 use neap_packet::{FlowQueue, Outgoing};
 use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags};
 use parking_lot::Mutex;
@@ -18,23 +17,6 @@ use parking_lot::Mutex;
 use super::outbox::Outbox;
 use super::{LinkMeter, Plane, Snapshot};
 use crate::sys;
-
-/// One tunnel's queue, which takes no memory until the tunnel has been paced.
-#[derive(Default)]
-pub struct Backlog {
-    queue: Mutex<Option<Box<FlowQueue>>>,
-    in_use: AtomicBool,
-}
-
-impl Backlog {
-    pub fn is_in_use(&self) -> bool {
-        self.in_use.load(Relaxed)
-    }
-
-    pub fn totals(&self) -> Queued {
-        self.queue.lock().as_ref().map(|queue| queue.totals()).unwrap_or_default()
-    }
-}
 
 pub struct Pacer {
     queues: Mutex<Queues>,

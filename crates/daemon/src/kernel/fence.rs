@@ -14,7 +14,8 @@ use netlink_packet_route::RouteNetlinkMessage as Message;
 use netlink_packet_route::route::{RouteMessage, RouteType};
 
 use super::netlink::Netlink;
-use super::routes::{FAMILIES, metric, networks_of, ours, place, route_to};
+use super::route_message::{FAMILIES, metric, ours, place, route_to};
+use super::routes::networks_of;
 use crate::config::{Config, MAIN_TABLE};
 
 /// The number of our UDP port.

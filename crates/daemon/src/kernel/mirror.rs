@@ -15,7 +15,7 @@ use netlink_packet_route::route::{
 };
 
 use super::netlink::Netlink;
-use super::routes::{FAMILIES, PROTOCOL, address, metric, place};
+use super::route_message::{FAMILIES, PROTOCOL, address, metric, place};
 
 pub const GROUPS: i32 = libc::RTMGRP_IPV4_ROUTE | libc::RTMGRP_IPV6_ROUTE;
 

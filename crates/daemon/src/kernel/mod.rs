@@ -7,6 +7,7 @@ mod mirror;
 mod neighbours;
 mod netlink;
 mod reload;
+mod route_message;
 mod routes;
 mod rules;
 mod subnets;

@@ -11,7 +11,7 @@ use netlink_packet_route::route::{RouteAttribute, RouteType};
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
 
 use super::netlink::Netlink;
-use super::routes::ours;
+use super::route_message::ours;
 
 /// Up to this many interfaces, the walk costs little.
 pub const FEW: usize = 32;

@@ -8,22 +8,20 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
+use std::net::IpAddr;
 use std::ops::Bound::{Excluded, Included};
 
 use ipnet::IpNet;
 use neap_core::{Span, Time};
 use neap_packet::{Change, Filter, RateLimit};
-use netlink_packet_route::route::{RouteAddress, RouteAttribute, RouteMessage, RouteScope, RouteType};
-use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
+use netlink_packet_route::RouteNetlinkMessage as Message;
+use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteScope, RouteType};
 
 use super::interfaces::family;
 use super::netlink::{MAX_REQUESTS, Netlink};
+use super::route_message::{FAMILIES, address, metric, ours, place, route_to};
 use crate::config::MAIN_TABLE;
 
-pub const FAMILIES: [AddressFamily; 2] = [AddressFamily::Inet, AddressFamily::Inet6];
-/// The protocol number on all our routes. It is unassigned, and the letter N.
-pub const PROTOCOL: u8 = 78;
 /// Above what hosts give their own routes, so an equal prefix of theirs wins.
 const DEVICE_METRIC: u32 = 2048;
 const GUARD_METRIC: u32 = 2_000_000_000;
@@ -386,57 +384,9 @@ pub fn networks_of(addresses: &[IpNet]) -> impl Iterator<Item = IpNet> {
     addresses.iter().filter(|it| it.prefix_len() < it.max_prefix_len()).map(IpNet::trunc)
 }
 
-pub fn route_to(table: u32, prefix: IpNet, kind: RouteType, metric: u32) -> RouteMessage {
-    let mut route = ours(family(prefix));
-    (route.header.destination_prefix_length, route.header.kind) = (prefix.prefix_len(), kind);
-    let destination = RouteAttribute::Destination(prefix.addr().into());
-    route.attributes = vec![RouteAttribute::Table(table), destination, RouteAttribute::Priority(metric)];
-    route
-}
-
 fn block_around(prefix: IpNet) -> Option<IpNet> {
     let length = prefix.max_prefix_len() - BLOCK_BITS;
     (prefix.prefix_len() > length).then(|| IpNet::new_assert(prefix.addr(), length).trunc())
-}
-
-pub(super) fn ours(family: AddressFamily) -> RouteMessage {
-    let mut route = RouteMessage::default();
-    route.header.address_family = family;
-    route.header.protocol = PROTOCOL.into();
-    route
-}
-
-/// The table and the prefix of a route.
-pub fn place(route: &RouteMessage) -> Option<(u32, IpNet)> {
-    let mut address: IpAddr = match route.header.address_family {
-        AddressFamily::Inet => Ipv4Addr::UNSPECIFIED.into(),
-        _ => Ipv6Addr::UNSPECIFIED.into(),
-    };
-    let mut table = route.header.table.into();
-    for attribute in &route.attributes {
-        match *attribute {
-            RouteAttribute::Destination(RouteAddress::Inet(v4)) => address = v4.into(),
-            RouteAttribute::Destination(RouteAddress::Inet6(v6)) => address = v6.into(),
-            RouteAttribute::Table(number) => table = number,
-            _ => {}
-        }
-    }
-    Some((table, IpNet::new(address, route.header.destination_prefix_length).ok()?))
-}
-
-pub fn address(address: &RouteAddress) -> Option<IpAddr> {
-    match *address {
-        RouteAddress::Inet(v4) => Some(v4.into()),
-        RouteAddress::Inet6(v6) => Some(v6.into()),
-        _ => None,
-    }
-}
-
-pub fn metric(route: &RouteMessage) -> Option<u32> {
-    route
-        .attributes
-        .iter()
-        .find_map(|it| if let RouteAttribute::Priority(metric) = *it { Some(metric) } else { None })
 }
 
 fn recognise(route: &RouteMessage) -> Option<(u32, (IpNet, Kind))> {

@@ -16,7 +16,7 @@ use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
 
 use super::fence;
 use super::netlink::Netlink;
-use super::routes::{FAMILIES, PROTOCOL};
+use super::route_message::{FAMILIES, PROTOCOL};
 use crate::config::{Config, MAIN_TABLE};
 
 pub const GROUPS: i32 = libc::RTMGRP_IPV4_RULE | 1 << (libc::RTNLGRP_IPV6_RULE - 1);

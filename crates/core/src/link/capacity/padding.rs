@@ -1,7 +1,8 @@
 //! Sends a link's trains, a probe's padding and the hellos that time them, and acts on a train's report.
 
 use super::estimate::{GAIN, Limit, ROUGHLY};
-use super::schedule::{HEADROOM, Order};
+use super::schedule::HEADROOM;
+use super::train::Order;
 use super::train::{CAR_BYTES, PADDING, Train};
 use super::{BUSY, Capacity, INTERVALS, SURGE};
 use crate::wire::{Packet, Reach};

@@ -7,7 +7,7 @@
 use super::bottleneck::Bottleneck;
 use super::estimate::{ALIKE, GAIN};
 use super::probe::MOST_PADDING;
-use super::train::CAR_BYTES;
+use super::train::{CAR_BYTES, Order};
 use crate::{Rate, Span, Time};
 
 /// The rest after news, its growth while nothing changes, and its most.
@@ -54,14 +54,6 @@ pub(super) struct Schedule {
     /// traffic and padding together fall short.
     filling: f64,
     tested_with: f64,
-}
-
-/// A train to send.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) struct Order {
-    pub bytes: f64,
-    /// For a train that measures: how long it is expected to fill the bottleneck.
-    pub lasts: Option<Span>,
 }
 
 impl Order {

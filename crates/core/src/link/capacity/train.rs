@@ -4,7 +4,6 @@
 //! a bottleneck spaces the cars evenly and a stall leaves one gap, the rate without the longest gap is about the
 //! most that the link can be.
 
-use super::schedule::Order;
 use crate::wire::{Car, OUTER_HEADERS, Reach};
 use crate::{Rate, Span, Time};
 
@@ -20,6 +19,14 @@ const PASSED: Span = Span::millis(100);
 /// Bounds a link's cars in any second: to a fixed number, or to this long a stretch of its own traffic if that is more.
 /// So nothing that a neighbour asks or reports makes an idle link send much.
 const ALLOWANCE: (usize, Span) = (200, Span::millis(40));
+
+/// A train to send.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub(super) struct Order {
+    pub bytes: f64,
+    /// For a train that measures: how long it is expected to fill the bottleneck.
+    pub lasts: Option<Span>,
+}
 
 /// Sends our trains.
 #[derive(Clone, Copy, Debug, Default)]

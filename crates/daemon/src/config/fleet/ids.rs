@@ -7,7 +7,7 @@ use std::path::Path;
 
 use serde::{Deserialize, Serialize};
 
-use crate::config::{Error, Source, read};
+use crate::config::source::{Error, Source, read};
 
 const FORMAT: u32 = 1;
 

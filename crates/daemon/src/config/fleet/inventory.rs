@@ -11,10 +11,10 @@ use toml::{Spanned, Table, Value};
 
 use super::ids::Ids;
 use super::{MARK, claims};
-use crate::config::peer::RawEncrypted;
-use crate::config::{
-    Config, Error, MAX_FILE_MIB, Source, Text, interface_name, network, node_name, routable, within,
-};
+use crate::config::Config;
+use crate::config::parse_peers::RawEncrypted;
+use crate::config::source::{Error, MAX_FILE_MIB, Source, Text};
+use crate::config::values::{interface_name, network, node_name, routable, within};
 use crate::text::Plain;
 
 const DEFAULT_INTERFACE: &str = "wg-{name}";
@@ -241,7 +241,7 @@ impl Source<'_> {
                 b => Ok(b),
             })?;
             if let Some(bandwidth) = &tunnel.bandwidth {
-                self.check("tunnel.bandwidth", bandwidth, crate::config::peer::bandwidth)?;
+                self.check("tunnel.bandwidth", bandwidth, crate::config::values::bandwidth)?;
             }
             let Tunnel { a_endpoint, b_endpoint, a_bind, b_bind, .. } = tunnel;
             let is_encrypted = [a, b].iter().all(|&end| members[end].node.public_key.is_some());

@@ -14,7 +14,7 @@ use std::path::Path;
 use anyhow::{Context, bail, ensure};
 
 use self::ids::Ids;
-use super::{Source, read};
+use super::source::{Source, read};
 
 /// Only files that begin like this are ever replaced or removed.
 const MARK: &str = "# Written by `neap fleet`. Edit the inventory, not this file.\n";

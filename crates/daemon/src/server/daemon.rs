@@ -1,0 +1,67 @@
+//! Takes a client's request to the thread that can answer it.
+
+use std::sync::{Arc, mpsc};
+
+use nix::unistd::Uid;
+
+use crate::control::{Answer, Drained, Reloaded, Request, history};
+use crate::history::Archive;
+use crate::inbox::{Command, Inbox};
+use crate::kernel::Kernel;
+
+/// What clients' threads need of the daemon.
+#[derive(Clone)]
+pub struct Daemon {
+    pub inbox: Arc<Inbox>,
+    pub kernel: Arc<Kernel>,
+    pub history: Arc<Archive>,
+}
+
+impl Daemon {
+    /// Puts a request to the control thread, without waiting for the answer.
+    pub fn post(&self, request: Request) -> mpsc::Receiver<Answer> {
+        let (reply, answer) = mpsc::sync_channel(1);
+        self.inbox.command(Command::Ask(request, reply));
+        answer
+    }
+
+    pub(super) fn ask(&self, request: Request) -> Answer {
+        self.post(request).recv().unwrap_or_else(|_| Answer::refused("the daemon is exiting"))
+    }
+
+    /// A name needs no looking up, so the history of a node that is gone can still be asked for.
+    fn recall(&self, mut query: history::Query) -> Answer {
+        if let Some(destination) = query.destination.take_if(|it| crate::config::prefix(it).is_ok()) {
+            match self.ask(Request::Why { destination, local: true, sender: <_>::default() }) {
+                Answer::Explained(why) => query.destination = Some(why.id.to_string()),
+                refusal => return refusal,
+            }
+        }
+        self.history.read(&query)
+    }
+
+    pub(super) fn answer(&self, client: Uid, line: &[u8]) -> Answer {
+        if !client.is_root() && client != Uid::effective() {
+            return Answer::refused("only root and the user that runs the daemon may use its socket");
+        }
+        match Request::parse(line) {
+            Err(error) => Answer::refused(format_args!("bad request: {error}")),
+            Ok(Request::Reload) => match self.kernel.reload() {
+                // The control thread takes its commands in order, so once it answers it has the new configuration.
+                Ok(changes) => match self.ask(Request::Status) {
+                    Answer::Status(_) => Answer::Reloaded(Reloaded { changes }),
+                    refusal => refusal,
+                },
+                Err(error) => Answer::refused(format_args!("the running configuration stays: {error}")),
+            },
+            Ok(Request::History(query)) => self.recall(query),
+            Ok(request) => match self.ask(request) {
+                Answer::Drained(drained) => {
+                    let unsaved = self.kernel.store.save_drains().err().map(|error| format!("{error:#}"));
+                    Answer::Drained(Drained { unsaved, ..drained })
+                }
+                answer => answer,
+            },
+        }
+    }
+}
