@@ -3,7 +3,7 @@
 //! A network that is scaled down is slow to send each packet, and real hosts take time. Neither is routing's doing.
 //! For each packet the four parts add up to its excess, and so do their means, but not their percentiles.
 
-use neap_scenario::{Nanos, NodeIx, Scenario};
+use neap_scenario::{Hop, Nanos, Scenario};
 use serde::Serialize;
 
 use crate::delivery::Period;
@@ -45,14 +45,14 @@ impl<'a> Causes<'a> {
     }
 
     /// A packet that arrived by way of `nodes`, which kept it for `in_hosts`.
-    pub fn add(&mut self, sample: &Sample, nodes: &[NodeIx], in_hosts: Nanos) -> Option<()> {
+    pub fn add(&mut self, sample: &Sample, nodes: &[Hop], in_hosts: Nanos) -> Option<()> {
         let (timeline, &Sample { flow, at, delay, .. }) = (&self.timeline, sample);
         let delay = delay.filter(|_| timeline.last_minute().contains(&at))?;
         let best = self.ideal.best(timeline, flow, at)?.delay();
         let shortest = self.shortest.best(timeline, flow, at)?.delay();
         let (mut length, mut empty) = (0, 0);
         for &[from, to] in nodes.array_windows() {
-            let params = timeline.params(timeline.scenario.dir(from, to)?, at);
+            let params = timeline.params(timeline.scenario.dir(from.node(), to)?, at);
             length += params.empty_delay(0);
             empty += params.empty_delay(timeline.bytes(flow));
         }
@@ -91,7 +91,7 @@ mod tests {
         for (at_s, delay_ms) in [(39, 500), (41, 22)] {
             let (at, delay) = (at_s * SECOND, Some(delay_ms * MILLISECOND));
             let sample = Sample { flow: 0, at, span: SECOND, sent_bits: 8e3, delivered_bits: 8e3, delay };
-            causes.add(&sample, &[0, 1, 2], 2 * MILLISECOND);
+            causes.add(&sample, &[0, 1, 2].map(Hop::from), 2 * MILLISECOND);
         }
         let ByCause { path, sending, queues, hosts } = causes.finish();
         assert_eq!([path, sending, queues, hosts].map(|part| part.max), [5.0, 1.0, 3.0, 2.0]);

@@ -3,8 +3,9 @@
 use std::collections::{BTreeMap, HashSet};
 use std::ops::Range;
 
-use neap_scenario::{DirIx, FlowIx, FlowKind, Nanos, NodeIx, SECOND, Scenario, to_seconds};
+use neap_scenario::{DirIx, FlowIx, FlowKind, Hop, Nanos, NodeIx, SECOND, Scenario, to_seconds};
 use rayon::prelude::*;
+use smallvec::SmallVec;
 
 use crate::delivery::Delivery;
 use crate::excuse::Record;
@@ -109,7 +110,9 @@ impl<'a> Judge<'a> {
     /// A packet's journey, once it is over. It feeds `revisits` and `wire_flaps`, and in [`Mode::Run`] the
     /// flows' paths and outages. Loss and delay come from [`Self::sample`], so an extra probe needs only this.
     /// A lost packet must be reported before any of its flow that was sent 30 s later.
-    pub fn packet(&mut self, packet: Packet) {
+    pub fn packet(&mut self, packet: Packet<impl Copy + Into<Hop>>) {
+        let Packet { flow, sent, last_seen, nodes, detour, fate } = packet;
+        let packet = Packet { flow, sent, last_seen, nodes: &hops(nodes), detour, fate };
         self.packets += 1;
         self.check_revisit(packet.flow, packet.sent, packet.nodes);
         self.sightings.add(self.scenario, &packet, true);
@@ -121,17 +124,19 @@ impl<'a> Judge<'a> {
     /// In [`Mode::Run`]: the path of a flow whose packets show none, as probes found it at some time `during`. They
     /// do not show whether it is a detour. It must come in order of time with the flow's packets.
     pub fn traced(&mut self, flow: FlowIx, during: Range<Nanos>, nodes: &[NodeIx]) {
-        let Range { start: sent, end: last_seen } = during;
+        let (Range { start: sent, end: last_seen }, nodes) = (during, &hops(nodes)[..]);
         let probe = Packet { flow, sent, last_seen, nodes, detour: false, fate: Fate::Delivered };
         self.sightings.add(self.scenario, &probe, false);
         self.tracks[flow].trace(&self.timeline, flow, sent, nodes);
     }
 
     /// The path of a packet of which nothing else is known. It feeds only `revisits`.
-    pub fn check_revisit(&mut self, flow: FlowIx, at: Nanos, nodes: &[NodeIx]) {
-        if let Some(again) = (1..nodes.len()).find(|&hop| nodes[..hop].contains(&nodes[hop])) {
+    pub fn check_revisit(&mut self, flow: FlowIx, at: Nanos, hops: &[Hop]) {
+        let is_back = |&at: &usize| hops[..at].iter().any(|earlier| earlier.node() == hops[at].node());
+        if let Some(again) = (1..hops.len()).find(is_back) {
             self.revisits.add(at, || {
-                let path = path_name(self.scenario, &nodes[..=again]);
+                let nodes: Vec<_> = hops[..=again].iter().map(|hop| hop.node()).collect();
+                let path = path_name(self.scenario, &nodes);
                 format!("a packet of {} went {path}", flow_name(self.scenario, flow))
             });
         }
@@ -140,8 +145,8 @@ impl<'a> Judge<'a> {
     /// In [`Mode::Sim`]: from `at` on, the flow is sent to these nodes, the source first. If it does not arrive, the
     /// far end of any tunnel that swallows it comes last. Call it when the flow starts and whenever that changes, in
     /// order of time for each flow.
-    pub fn flow_path(&mut self, flow: FlowIx, at: Nanos, nodes: &[NodeIx], arrives: bool) {
-        self.tracks[flow].set_path(&self.timeline, flow, at, nodes, arrives);
+    pub fn flow_path(&mut self, flow: FlowIx, at: Nanos, nodes: &[impl Copy + Into<Hop>], arrives: bool) {
+        self.tracks[flow].set_path(&self.timeline, flow, at, &hops(nodes), arrives);
     }
 
     /// A flow's loss and delay. Flows whose ends are dead or cut off are left out here. A flow's samples must come in
@@ -230,8 +235,8 @@ impl<'a> Judge<'a> {
     }
 
     /// Before time 0, `node` gave `dest` this next hop. The last call counts.
-    pub fn initial_next_hop(&mut self, node: NodeIx, dest: NodeIx, next: Option<NodeIx>) {
-        self.routes.set_at_zero(node, dest, next);
+    pub fn initial_next_hop(&mut self, node: NodeIx, dest: NodeIx, next: Option<impl Into<Hop>>) {
+        self.routes.set_at_zero(node, dest, next.map(Into::into));
     }
 
     /// `node` changed its next hop for `dest`, which includes gaining and losing the route.
@@ -240,29 +245,31 @@ impl<'a> Judge<'a> {
         at: Nanos,
         node: NodeIx,
         dest: NodeIx,
-        next: Option<NodeIx>,
+        next: Option<impl Into<Hop>>,
         moved_traffic: bool,
     ) {
         if self.note_change((at, node, dest), moved_traffic) {
-            self.routes.set_next_hop(at, node, dest, next);
+            self.routes.set_next_hop(at, node, dest, next.map(Into::into));
         }
     }
 
     /// `node` added paths for its own flows to `dest`, or moved running ones from the paths `left` to those `taken`.
     ///
-    /// A path starts with `node`. Where it ends before `dest`, or skips nodes, the tables lead on. All that a node does
+    /// A path starts with `node`. Where it ends before `dest`, or skips nodes, the tables lead on. A hop that names no tunnel counts for all
+    /// between its two nodes. All that a node does
     /// for one destination at one instant is one change.
-    pub fn paths_changed(
+    pub fn paths_changed<H: Copy + Into<Hop>>(
         &mut self,
         at: Nanos,
         node: NodeIx,
         dest: NodeIx,
-        left: &[&[NodeIx]],
-        taken: &[&[NodeIx]],
+        left: &[&[H]],
+        taken: &[&[H]],
         moved_traffic: bool,
     ) {
         if self.note_change((at, node, dest), moved_traffic) {
-            let [left, taken] = [left, taken].map(|paths| paths.iter().map(|path| path.to_vec()).collect());
+            let [left, taken] =
+                [left, taken].map(|paths| paths.iter().map(|path| hops(path).to_vec()).collect());
             self.routes.add_steered(dest, Steered { at, node, left, taken });
         }
     }
@@ -296,8 +303,8 @@ impl<'a> Judge<'a> {
         let worked =
             self.timeline.worked_throughout(dir / 2, since, at) && passed_data(dir) && passed_data(dir ^ 1);
         if at < self.scenario.duration && worked {
-            let (node, far) = self.scenario.ends(dir);
-            let [node, far] = [node, far].map(|node| &self.scenario.nodes[node].name);
+            let (node, far) =
+                (&self.scenario.nodes[self.scenario.ends(dir).0].name, self.scenario.far_name(dir));
             self.false_downs.add(at, || format!("{node} gave up on its working tunnel to {far}"));
         }
     }
@@ -328,8 +335,8 @@ impl<'a> Judge<'a> {
     }
 
     /// Finds the live, connected pairs that have no working path. `next_hop(node, dest)` reads the tables.
-    pub fn check_tables(&mut self, at: Nanos, next_hop: impl Fn(NodeIx, NodeIx) -> Option<NodeIx>) {
-        self.unrouted.check(&self.timeline, at, next_hop);
+    pub fn check_tables<H: Into<Hop>>(&mut self, at: Nanos, next_hop: impl Fn(NodeIx, NodeIx) -> Option<H>) {
+        self.unrouted.check(&self.timeline, at, |node, dest| next_hop(node, dest).map(Into::into));
     }
 
     /// The caller may then add to the report's `invalid`, and fill in its `sim` or `run` section.
@@ -463,6 +470,10 @@ impl<'a> Judge<'a> {
         report.promises = verdict::promises(&report, findings);
         report
     }
+}
+
+fn hops(path: &[impl Copy + Into<Hop>]) -> SmallVec<[Hop; 16]> {
+    path.iter().map(|&hop| hop.into()).collect()
 }
 
 /// Counts by second as a series of rates, each divided by `shared_by`.

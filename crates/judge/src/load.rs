@@ -65,10 +65,10 @@ impl Loads {
             let column = |value: &dyn Fn(usize) -> f32| {
                 (0..steps.len()).map(|i| (i >= *first_step).then(|| (value(i) * 1e3).round() / 1e3)).collect()
             };
-            let (from, to) = scenario.ends(dir);
+            let from = scenario.ends(dir).0;
             TunnelSeries {
                 from: scenario.nodes[from].name.clone(),
-                to: scenario.nodes[to].name.clone(),
+                to: scenario.far_name(dir),
                 load: column(&|i| steps[i].work_s / to_seconds(timeline.step_len(i)) as f32),
                 queue_ms: column(&|i| steps[i].max_queue_ms),
             }

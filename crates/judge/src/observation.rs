@@ -50,15 +50,17 @@ impl Delays {
 }
 
 /// The whole journey of one data packet, probe or tracer.
+///
+/// Here and elsewhere a path is of [`Hop`](neap_scenario::Hop)s. Its nodes alone will do where no two tunnels join the same pair.
 #[derive(Clone, Copy, Debug)]
-pub struct Packet<'a> {
+pub struct Packet<'a, H = NodeIx> {
     pub flow: FlowIx,
     pub sent: Nanos,
     /// When it reached the last of `nodes`.
     pub last_seen: Nanos,
     /// Every node that it reached, in order, the source first. If a failed tunnel swallowed it, that tunnel's far
     /// end comes last. Empty if its path is unknown.
-    pub nodes: &'a [NodeIx],
+    pub nodes: &'a [H],
     /// Whether its source gave it waypoints.
     pub detour: bool,
     pub fate: Fate,

@@ -4,7 +4,7 @@ use std::cmp::Reverse;
 use std::collections::BinaryHeap;
 use std::ops::Range;
 
-use neap_scenario::{DirIx, Nanos, NodeIx, Scenario};
+use neap_scenario::{DirIx, Hop, Nanos, NodeIx, Scenario};
 use smallvec::SmallVec;
 
 use crate::distances::{DELAY_UNIT, Distances, INFINITE};
@@ -15,8 +15,8 @@ use crate::timeline::{Timeline, in_force};
 pub struct Path(SmallVec<[u32; 6]>);
 
 impl Path {
-    pub fn through(scenario: &Scenario, nodes: &[NodeIx]) -> Self {
-        nodes.array_windows().filter_map(|&[from, to]| scenario.dir(from, to)).collect()
+    pub fn through(scenario: &Scenario, nodes: &[Hop]) -> Self {
+        scenario.dirs_along(nodes).collect()
     }
 
     pub fn dirs(&self) -> impl ExactSizeIterator<Item = DirIx> + Clone {
@@ -29,8 +29,12 @@ impl Path {
     }
 
     /// How many of its first hops are those between `nodes`.
-    pub fn shared_hops(&self, scenario: &Scenario, nodes: &[NodeIx]) -> usize {
-        self.dirs().zip(nodes.iter().skip(1)).take_while(|&(dir, &next)| scenario.ends(dir).1 == next).count()
+    pub fn shared_hops(&self, scenario: &Scenario, nodes: &[Hop]) -> usize {
+        let same = |ours: Hop, next: Hop| ours.node() == next.node() && next.nth.is_none_or(|_| ours == next);
+        self.dirs()
+            .zip(nodes.iter().skip(1))
+            .take_while(|&(dir, &next)| same(scenario.hop(dir), next))
+            .count()
     }
 }
 
@@ -46,7 +50,7 @@ pub struct PathLog(SmallVec<[(Nanos, Path); 1]>);
 
 impl PathLog {
     /// Calls must come in order of time.
-    pub fn take(&mut self, scenario: &Scenario, at: Nanos, nodes: &[NodeIx]) {
+    pub fn take(&mut self, scenario: &Scenario, at: Nanos, nodes: &[Hop]) {
         let hops = nodes.len().saturating_sub(1);
         if self.latest().is_none_or(|path| path.0.len() != hops || path.shared_hops(scenario, nodes) != hops)
         {

@@ -2,13 +2,11 @@
 
 use std::ops::Range;
 
-use neap_scenario::{DirIx, Nanos, NodeIx, Scenario};
+use neap_scenario::{DirIx, Hop, Nanos, NodeIx, Scenario};
 use rayon::prelude::*;
 use smallvec::SmallVec;
 
 use crate::terms::SETTLING;
-
-const NO_ROUTE: u16 = u16::MAX;
 
 /// A direction that a route used, and until when.
 pub type Use = (DirIx, Nanos);
@@ -18,7 +16,7 @@ pub type Use = (DirIx, Nanos);
 struct Entry {
     at: Nanos,
     node: u16,
-    next: u16,
+    next: Option<Hop>,
 }
 
 /// Traffic that an ingress put on other paths. Each path is its nodes, or some of them.
@@ -26,14 +24,14 @@ struct Entry {
 pub struct Steered {
     pub at: Nanos,
     pub node: NodeIx,
-    pub left: Vec<Vec<NodeIx>>,
-    pub taken: Vec<Vec<NodeIx>>,
+    pub left: Vec<Vec<Hop>>,
+    pub taken: Vec<Vec<Hop>>,
 }
 
 /// All nodes' routes to one destination.
 #[derive(Clone, Default)]
 struct Column {
-    at_zero: Vec<u16>,
+    at_zero: Vec<Option<Hop>>,
     entries: Vec<Entry>,
     steered: Vec<Steered>,
 }
@@ -50,21 +48,20 @@ impl Column {
     }
 
     /// The next hop after some of a node's entries.
-    fn next_hop(&self, node: NodeIx, entries: &[Entry]) -> Option<NodeIx> {
-        let next = entries.last().map(|last| last.next).or(self.at_zero.get(node).copied());
-        next.filter(|&next| next != NO_ROUTE).map(NodeIx::from)
+    fn next_hop(&self, node: NodeIx, entries: &[Entry]) -> Option<Hop> {
+        entries.last().map(|last| last.next).or(self.at_zero.get(node).copied()).flatten()
     }
 
     /// The node's next hops in `during`, each for as long as it lasted. One that was lost lasts a little longer, as
     /// nodes that have yet to hear of that still count on it.
-    fn stays(&self, node: NodeIx, during: &Range<Nanos>) -> SmallVec<[(NodeIx, Range<Nanos>); 2]> {
+    fn stays(&self, node: NodeIx, during: &Range<Nanos>) -> SmallVec<[(Hop, Range<Nanos>); 2]> {
         let (entries, mut start) = (self.entries(node), during.start);
-        let mut stays: SmallVec<[(NodeIx, Range<Nanos>); 2]> = SmallVec::new();
+        let mut stays: SmallVec<[(Hop, Range<Nanos>); 2]> = SmallVec::new();
         while start < during.end {
             let (mut passed, coming) = entries.split_at(entries.partition_point(|entry| entry.at <= start));
             let mut until = coming.first().map_or(during.end, |entry| entry.at.min(during.end));
             if let Some((lost, earlier)) =
-                passed.split_last().filter(|(last, _)| last.next == NO_ROUTE && start < last.at + SETTLING)
+                passed.split_last().filter(|(last, _)| last.next.is_none() && start < last.at + SETTLING)
             {
                 (passed, until) = (earlier, until.min(lost.at + SETTLING));
             }
@@ -83,14 +80,13 @@ impl<'a> Routes<'a> {
         Self { scenario, columns: vec![Column::default(); scenario.nodes.len()] }
     }
 
-    pub fn set_at_zero(&mut self, node: NodeIx, dest: NodeIx, next: Option<NodeIx>) {
+    pub fn set_at_zero(&mut self, node: NodeIx, dest: NodeIx, next: Option<Hop>) {
         let at_zero = &mut self.columns[dest].at_zero;
-        at_zero.resize(self.scenario.nodes.len(), NO_ROUTE);
-        at_zero[node] = next.map_or(NO_ROUTE, |next| next as u16);
+        at_zero.resize(self.scenario.nodes.len(), None);
+        at_zero[node] = next;
     }
 
-    pub fn set_next_hop(&mut self, at: Nanos, node: NodeIx, dest: NodeIx, next: Option<NodeIx>) {
-        let next = next.map_or(NO_ROUTE, |next| next as u16);
+    pub fn set_next_hop(&mut self, at: Nanos, node: NodeIx, dest: NodeIx, next: Option<Hop>) {
         self.columns[dest].entries.push(Entry { at, node: node as u16, next });
     }
 
@@ -118,7 +114,7 @@ impl<'a> Routes<'a> {
     /// Whether flows went between a detour and the vector's path, and the two are the same.
     fn is_in_name_only(&self, dest: NodeIx, steered: &Steered) -> bool {
         let &Steered { at, node, ref left, ref taken } = steered;
-        let dirs = |path: &Vec<NodeIx>| {
+        let dirs = |path: &Vec<Hop>| {
             let mut uses = Vec::new();
             self.spell_out(path, dest, at..at + 1, &mut uses);
             uses
@@ -165,7 +161,7 @@ impl<'a> Routes<'a> {
         if old.len() < new.len() {
             self.follow(node, dest, before.clone(), &mut left);
             if let Some(next) = column.next_hop(node, new) {
-                self.spell_out(&[node, next], dest, after.clone(), &mut taken);
+                self.spell_out(&[node.into(), next], dest, after.clone(), &mut taken);
             }
         }
         for steered in self.steered(node, dest, &after) {
@@ -175,15 +171,15 @@ impl<'a> Routes<'a> {
         [left, taken].map(|uses| uses.into_iter().map(|(dir, _)| dir).collect())
     }
 
-    /// Goes from each of `nodes` to the next and then to `dest`, by the tables wherever no tunnel is named.
-    fn spell_out(&self, nodes: &[NodeIx], dest: NodeIx, during: Range<Nanos>, uses: &mut Vec<Use>) {
+    /// Goes from each of `nodes` to the next and then to `dest`, by the tables between nodes that are no neighbours.
+    fn spell_out(&self, nodes: &[Hop], dest: NodeIx, during: Range<Nanos>, uses: &mut Vec<Use>) {
         for &[from, to] in nodes.array_windows() {
-            match self.scenario.dir(from, to) {
-                Some(dir) => uses.push((dir, during.end)),
-                None => self.follow(from, to, during.clone(), uses),
+            match self.scenario.dir(from.node(), to) {
+                Some(_) => uses.extend(self.scenario.ways(from.node(), to).map(|dir| (dir, during.end))),
+                None => self.follow(from.node(), to.node(), during.clone(), uses),
             }
         }
-        nodes.last().into_iter().for_each(|&last| self.follow(last, dest, during.clone(), uses));
+        nodes.last().into_iter().for_each(|&last| self.follow(last.node(), dest, during.clone(), uses));
     }
 
     /// Adds every direction on which the tables led from `from` to `dest` at some moment of `during`.
@@ -199,8 +195,8 @@ impl<'a> Routes<'a> {
             }
             trail.push(node);
             for (next, stay) in self.columns[dest].stays(node, &during) {
-                uses.extend(self.scenario.dir(node, next).map(|dir| (dir, stay.end)));
-                forks.push((depth + 1, next, stay));
+                uses.extend(self.scenario.ways(node, next).map(|dir| (dir, stay.end)));
+                forks.push((depth + 1, next.node(), stay));
             }
         }
     }
@@ -221,13 +217,13 @@ mod tests {
         let scenario = Scenario::from_json(&file.to_string()).unwrap();
         let (mut routes, mut uses) = (Routes::new(&scenario), Vec::new());
         for node in 0..59 {
-            routes.set_at_zero(node, 59, Some(node + 1));
+            routes.set_at_zero(node, 59, Some((node + 1).into()));
             for turn in 1..60 {
                 routes.set_next_hop(
                     turn * 100 + node as Nanos,
                     node,
                     59,
-                    (turn % 2 == 0).then_some(node + 1),
+                    (turn % 2 == 0).then_some((node + 1).into()),
                 );
             }
         }

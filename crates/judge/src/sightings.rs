@@ -3,7 +3,7 @@
 //! A flow that moves is charged to one route: its source's if a detour is involved, since a relay only follows the
 //! waypoints, and otherwise that of the node at which the two paths part.
 
-use neap_scenario::{FlowIx, Nanos, NodeIx, Scenario};
+use neap_scenario::{FlowIx, Hop, Nanos, NodeIx, Scenario};
 
 use crate::Packet;
 use crate::paths::Path;
@@ -52,7 +52,7 @@ impl Sightings {
     }
 
     /// Unless the packet `shows_detours`, paths that part at a relay may be the work of either route, and count for none.
-    pub fn add(&mut self, scenario: &Scenario, packet: &Packet, shows_detours: bool) {
+    pub fn add(&mut self, scenario: &Scenario, packet: &Packet<Hop>, shows_detours: bool) {
         let &Packet { flow, sent, last_seen, nodes, detour, .. } = packet;
         let known = &mut self.flows[flow];
         let (shared, known_hops) = (known.path.shared_hops(scenario, nodes), known.path.dirs().len());
@@ -66,7 +66,7 @@ impl Sightings {
         if shared < known_hops && (shows_detours || shared == 0) {
             let hop = if detour || before.detour { 0 } else { shared };
             self.by_dest[scenario.flows[flow].to].push(WireChange {
-                node: nodes[hop],
+                node: nodes[hop].node(),
                 earliest: before.sent,
                 latest: last_seen.max(before.last_seen),
                 left: before.path.dirs().skip(hop).collect(),

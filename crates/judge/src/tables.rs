@@ -2,7 +2,7 @@
 
 use std::ops::Range;
 
-use neap_scenario::{Nanos, Network, NodeIx, SECOND};
+use neap_scenario::{Hop, Nanos, Network, NodeIx, SECOND};
 
 use crate::Mode;
 use crate::excuse::{Record, Route};
@@ -60,7 +60,7 @@ impl Unrouted {
         &mut self,
         timeline: &Timeline,
         at: Nanos,
-        next_hop: impl Fn(NodeIx, NodeIx) -> Option<NodeIx>,
+        next_hop: impl Fn(NodeIx, NodeIx) -> Option<Hop>,
     ) {
         let (scenario, recently) = (timeline.scenario, self.recently(at));
         // The tables cannot yet know of an event at this very moment.
@@ -72,7 +72,7 @@ impl Unrouted {
             senders.iter_mut().for_each(Vec::clear);
             let mut open = vec![dest];
             for &node in running.iter().filter(|&&node| node != dest) {
-                match next_hop(node, dest).and_then(|next| Some((next, scenario.dir(node, next)?))) {
+                match next_hop(node, dest).and_then(|next| Some((next.node(), scenario.dir(node, next)?))) {
                     // A recent event bears on every route that leads there, so it is as good as arrived.
                     Some((_, dir)) if upset[dir] => open.push(node),
                     Some((next, dir)) if network.carries(dir) => senders[next].push(node),

@@ -6,7 +6,7 @@
 use std::collections::VecDeque;
 use std::ops::Range;
 
-use neap_scenario::{Action, DirIx, FlowIx, MILLISECOND, Nanos, NodeIx, SECOND};
+use neap_scenario::{Action, DirIx, FlowIx, Hop, MILLISECOND, Nanos, SECOND};
 
 use crate::paths::{Path, PathLog};
 use crate::timeline::Timeline;
@@ -93,20 +93,13 @@ impl Track {
     }
 
     /// Notes whether the last tunnel between `nodes` had failed for the flow, which took them `at` this time.
-    fn check_fall(&mut self, timeline: &Timeline, flow: FlowIx, at: Nanos, nodes: &[NodeIx]) {
-        let last = nodes.last_chunk().and_then(|&[from, to]| timeline.scenario.dir(from, to));
+    fn check_fall(&mut self, timeline: &Timeline, flow: FlowIx, at: Nanos, nodes: &[Hop]) {
+        let last = nodes.last_chunk().and_then(|&[from, to]| timeline.scenario.dir(from.node(), to));
         let failed_since = last.and_then(|dir| timeline.failed_since(dir, timeline.bytes(flow), at));
         self.falls.extend(failed_since.map(|failed_since| Fall { at, failed_since }));
     }
 
-    pub fn set_path(
-        &mut self,
-        timeline: &Timeline,
-        flow: FlowIx,
-        at: Nanos,
-        nodes: &[NodeIx],
-        arrives: bool,
-    ) {
+    pub fn set_path(&mut self, timeline: &Timeline, flow: FlowIx, at: Nanos, nodes: &[Hop], arrives: bool) {
         self.check_path(timeline, flow, at);
         self.paths.take(timeline.scenario, at, if arrives { nodes } else { &[] });
         if !arrives {
@@ -118,24 +111,25 @@ impl Track {
     }
 
     /// The flow is known to take this path, but not whether its packets arrive.
-    pub fn trace(&mut self, timeline: &Timeline, flow: FlowIx, at: Nanos, nodes: &[NodeIx]) {
+    pub fn trace(&mut self, timeline: &Timeline, flow: FlowIx, at: Nanos, nodes: &[Hop]) {
         self.check_path(timeline, flow, at);
         self.paths.take(timeline.scenario, at, nodes);
     }
 
     /// Returns false if the packet was lost and is reported too late to be put in order.
-    pub fn add_packet(&mut self, timeline: &Timeline, packet: &Packet) -> bool {
+    pub fn add_packet(&mut self, timeline: &Timeline, packet: &Packet<Hop>) -> bool {
         let &Packet { flow, sent, last_seen, nodes, fate, .. } = packet;
         if matches!(fate, Fate::Congested | Fate::Random) || sent < self.sorted_until {
             return fate != Fate::Lost;
         }
         // A packet that sat out a pause is delivered, but shows no working path at the time it was sent.
-        let resumed = |action: &Action| matches!(action, Action::Resume { node } if nodes.contains(node));
+        let resumed = |action: &Action| matches!(action, Action::Resume { node } if nodes.iter().any(|hop| hop.node() == *node));
         let lost_by = if fate == Fate::Crowded {
             Nanos::from(CROWDED) * TICK
         } else if fate == Fate::Lost {
             self.check_fall(timeline, flow, sent, nodes);
-            let halted = nodes.last().and_then(|&node| timeline.halt(node, last_seen, last_seen + IN_QUEUE));
+            let halted =
+                nodes.last().and_then(|hop| timeline.halt(hop.node(), last_seen, last_seen + IN_QUEUE));
             last_seen.max(sent + self.last_delay).max(halted.unwrap_or(0)) + IN_HAND
         } else if timeline.actions(sent, last_seen).any(resumed) {
             sent + self.last_delay + IN_HAND
@@ -150,7 +144,7 @@ impl Track {
         true
     }
 
-    fn delivered(&mut self, timeline: &Timeline, packet: &Packet) {
+    fn delivered(&mut self, timeline: &Timeline, packet: &Packet<Hop>) {
         if packet.sent >= self.checked {
             // After its path failed, a flow is not known to work until a packet gets through.
             if let Some(&failed) = self.check_path(timeline, packet.flow, packet.sent).iter().min() {

@@ -12,6 +12,8 @@ use serde_with::rust::double_option;
 pub const MAX_BYTES: u64 = 128 << 20;
 pub const MAX_NODES: usize = 10_000;
 pub const MAX_TUNNELS: usize = 100_000;
+/// Between one pair of nodes.
+pub const MAX_PARALLEL: usize = 64;
 pub const MAX_FLOWS: usize = 500_000;
 pub const MAX_EVENTS: usize = 20_000;
 pub const MAX_DURATION_S: f64 = 86_400.0;
@@ -82,6 +84,8 @@ pub struct NodeEntry {
 pub struct TunnelEntry {
     pub a: String,
     pub b: String,
+    /// Tells apart several tunnels between the same two nodes.
+    pub name: Option<String>,
     pub delay_ms: f64,
     pub delay_back_ms: Option<f64>,
     pub rate_mbit: f64,
@@ -168,6 +172,8 @@ pub struct EventEntry {
     pub verb: Verb,
     pub a: Option<String>,
     pub b: Option<String>,
+    /// The `name` of one of the tunnels between `a` and `b`.
+    pub tunnel: Option<String>,
     pub one_way: Option<bool>,
     pub delay_ms: Option<f64>,
     pub delay_back_ms: Option<f64>,

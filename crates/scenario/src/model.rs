@@ -2,6 +2,8 @@
 
 use std::path::Path;
 
+use serde::{Deserialize, Serialize};
+
 use crate::Error;
 use crate::file::ScenarioFile;
 pub use crate::file::{Arrivals, Disk, FlowKind};
@@ -24,6 +26,30 @@ pub type DirIx = usize;
 pub type UplinkIx = usize;
 /// A direction's own queue, under its [`DirIx`], or after all of those an uplink's. See [`Scenario::queue`].
 pub type QueueIx = usize;
+
+/// A step of a path: the node that it reaches, and by which tunnel from the node before.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Hash, Serialize, Deserialize)]
+pub struct Hop {
+    node: u16,
+    /// The tunnel's [`Tunnel::nth`]. It is missing at a path's source, and where only the node is known.
+    pub nth: Option<u8>,
+}
+
+impl Hop {
+    pub fn by(node: NodeIx, nth: u8) -> Self {
+        Self { nth: Some(nth), ..node.into() }
+    }
+
+    pub fn node(self) -> NodeIx {
+        self.node.into()
+    }
+}
+
+impl From<NodeIx> for Hop {
+    fn from(node: NodeIx) -> Self {
+        Self { node: node as u16, nth: None }
+    }
+}
 
 pub fn from_seconds(seconds: f64) -> Nanos {
     (seconds * 1e9).round() as Nanos
@@ -60,7 +86,7 @@ pub struct Node {
     /// Whether it may relay at all, and whether only as a last resort. Both hold for the whole run.
     pub transit: bool,
     pub drained: bool,
-    /// Each neighbour and the direction that leads to it, sorted by neighbour.
+    /// For each tunnel, the neighbour and the direction that leads to it, sorted.
     pub links: Vec<(NodeIx, DirIx)>,
 }
 
@@ -68,6 +94,9 @@ pub struct Node {
 pub struct Tunnel {
     pub a: NodeIx,
     pub b: NodeIx,
+    pub name: Option<String>,
+    /// How many earlier tunnels join the same two nodes.
+    pub nth: u8,
     /// At time 0: from `a` to `b`, and back.
     pub params: [Params; 2],
 }
@@ -290,10 +319,33 @@ impl Scenario {
         params.uplink.map_or(dir, |uplink| self.dirs() + uplink)
     }
 
-    /// The direction that leads from one node to another, if they are neighbours.
-    pub fn dir(&self, from: NodeIx, to: NodeIx) -> Option<DirIx> {
+    /// The directions by which `hop` may leave `from`: all those to its node, unless it names one.
+    pub fn ways(&self, from: NodeIx, hop: Hop) -> impl Iterator<Item = DirIx> {
         let links = &self.nodes[from].links;
-        links.binary_search_by_key(&to, |link| link.0).ok().map(|found| links[found].1)
+        let first = links.partition_point(|link| link.0 < hop.node()) + usize::from(hop.nth.unwrap_or(0));
+        let to_node = links.iter().skip(first).take_while(move |link| link.0 == hop.node());
+        to_node.take(hop.nth.map_or(usize::MAX, |_| 1)).map(|link| link.1)
+    }
+
+    /// The first of the [`Self::ways`], if the nodes are neighbours.
+    pub fn dir(&self, from: NodeIx, to: impl Into<Hop>) -> Option<DirIx> {
+        self.ways(from, to.into()).next()
+    }
+
+    /// The step that a direction takes.
+    pub fn hop(&self, dir: DirIx) -> Hop {
+        Hop::by(self.ends(dir).1, self.tunnels[dir / 2].nth)
+    }
+
+    /// The directions between the hops of a path that starts with its source.
+    pub fn dirs_along(&self, path: &[Hop]) -> impl Iterator<Item = DirIx> {
+        path.array_windows().filter_map(|&[from, to]| self.dir(from.node(), to))
+    }
+
+    /// The node that a direction leads to, and the tunnel's name if it has one: `lon-01 (backup)`.
+    pub fn far_name(&self, dir: DirIx) -> String {
+        let far = &self.nodes[self.ends(dir).1].name;
+        self.tunnels[dir / 2].name.as_ref().map_or_else(|| far.clone(), |name| format!("{far} ({name})"))
     }
 
     /// The sender and the receiver of a direction.
@@ -306,8 +358,7 @@ impl Scenario {
     pub fn describe(&self, action: &Action) -> String {
         let name = |node: NodeIx| &self.nodes[node].name;
         let pair = |verb: &str, dir: DirIx, sign: &str| {
-            let (from, to) = self.ends(dir);
-            format!("{verb} {} {sign} {}", name(from), name(to))
+            format!("{verb} {} {sign} {}", name(self.ends(dir).0), self.far_name(dir))
         };
         match *action {
             Action::Cut { dir, one_way } => pair("cut", dir, if one_way { ">" } else { "-" }),

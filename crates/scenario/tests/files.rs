@@ -231,3 +231,24 @@ fn sessions_keep_the_load_from_the_start_and_too_many_are_refused() {
         assert!((bps / 2.4e9 - 1.0).abs() < 0.04, "{bps} at {at}");
     }
 }
+
+#[test]
+fn several_tunnels_between_two_nodes_need_names_and_an_event_names_its_own() {
+    let read = |names: &[Option<&str>], cut: Option<&str>| {
+        let tunnel = |name| json!({"a": "a", "b": "b", "name": name, "delay_ms": 1, "rate_mbit": 1});
+        let file = json!({
+            "name": "t", "duration_s": 9, "nodes": [{"name": "a"}, {"name": "b"}],
+            "tunnels": names.iter().map(tunnel).collect::<Vec<_>>(),
+            "events": [{"at_s": 1, "do": "cut", "a": "b", "b": "a", "tunnel": cut}],
+        });
+        let scenario = Scenario::from_json(&file.to_string()).map_err(|error| error.field)?;
+        Ok::<_, String>(scenario.describe(&scenario.events[0].action))
+    };
+    assert_eq!(read(&[None, Some("x")], Some("x")), Ok("cut b - a (x)".into()));
+    assert_eq!(read(&[Some("x"), None], None), Ok("cut b - a".into()));
+    assert_eq!(read(&[Some("x"), Some("y")], None), Err("events[0].tunnel".into()));
+    assert_eq!(read(&[Some("x"), Some("x")], None), Err("tunnels[1].name".into()));
+    let many: Vec<_> = (0..300).map(|number| number.to_string()).collect();
+    let many: Vec<_> = many.iter().map(|name| Some(name.as_str())).collect();
+    assert_eq!(read(&many, Some("0")), Err("tunnels[64].b".into()));
+}

@@ -70,9 +70,9 @@ pub fn describe_route(
     dest: NodeIx,
     local: Option<Time>,
 ) -> String {
-    let far = |link: LinkId| &*scenario.nodes[scenario.nodes[at].links[link.index()].0].name;
+    let far = |link: LinkId| scenario.far_name(scenario.nodes[at].links[link.index()].1);
     let (dest, via) = (node_id(dest), router.table().next_hop(node_id(dest)));
-    let mut text = format!("via {} metric {:.2}", via.map_or("-", far), millis(router.metric(dest)));
+    let mut text = format!("via {} metric {:.2}", via.map_or("-".into(), far), millis(router.metric(dest)));
     if let Some((local, view)) = local.and_then(|local| Some((local, router.route_view(local, dest)?))) {
         _ = write!(text, " held {:.0}", view.held_for.as_secs());
         for (rank, CandidateView { link, metric, standing }) in view.candidates.into_iter().enumerate() {

@@ -5,7 +5,7 @@
 //! loop, since every packet runs out of waypoints.
 
 use neap_core::{LinkId, Table};
-use neap_scenario::{DirIx, NodeIx, Scenario};
+use neap_scenario::{DirIx, Hop, NodeIx, Scenario};
 
 const NO_ROUTE: u16 = u16::MAX;
 
@@ -15,6 +15,8 @@ pub struct Tables<'a> {
     paused: Vec<bool>,
     /// For each destination and node, the vector's next hop.
     next: Vec<u16>,
+    /// The same for which of the tunnels to it, apart so that a walk need not load it.
+    nth: Vec<u8>,
     /// For each direction, whether the far node is alive and admits the sender's tag.
     admitted: Vec<bool>,
     transit: Vec<bool>,
@@ -28,6 +30,7 @@ impl<'a> Tables<'a> {
             published: vec![None; nodes],
             paused: vec![false; nodes],
             next: vec![NO_ROUTE; nodes * nodes],
+            nth: vec![0; nodes * nodes],
             admitted: vec![false; scenario.dirs()],
             transit: vec![false; nodes],
         }
@@ -62,8 +65,10 @@ impl<'a> Tables<'a> {
 
     /// Returns whether that is a change, as do the other setters.
     pub fn set_route(&mut self, node: NodeIx, dest: NodeIx, link: Option<LinkId>) -> bool {
-        let new = link.map_or(NO_ROUTE, |link| self.scenario.nodes[node].links[link.index()].0 as u16);
-        std::mem::replace(&mut self.next[dest * self.transit.len() + node], new) != new
+        let hop = link.map(|link| self.scenario.hop(self.scenario.nodes[node].links[link.index()].1));
+        let new = hop.map_or((NO_ROUTE, 0), |hop| (hop.node() as u16, hop.nth.unwrap_or(0)));
+        let at = dest * self.transit.len() + node;
+        (std::mem::replace(&mut self.next[at], new.0), std::mem::replace(&mut self.nth[at], new.1)) != new
     }
 
     pub fn set_admitted(&mut self, dir: DirIx, admitted: bool) -> bool {
@@ -75,15 +80,12 @@ impl<'a> Tables<'a> {
     }
 
     /// The node's next hop, if its direction is `usable` and its far end would take the packet further.
-    pub fn next_hop(&self, node: NodeIx, dest: NodeIx, usable: impl Fn(DirIx) -> bool) -> Option<NodeIx> {
-        let far_end = |far: NodeIx| {
-            let dir = self.scenario.dir(node, far)?;
-            (self.admitted[dir] && (far == dest || self.transit[far]) && usable(dir)).then_some(far)
-        };
-        match self.next[dest * self.transit.len() + node] {
-            NO_ROUTE => None,
-            far => far_end(far.into()),
-        }
+    pub fn next_hop(&self, node: NodeIx, dest: NodeIx, usable: impl Fn(DirIx) -> bool) -> Option<Hop> {
+        let at = dest * self.transit.len() + node;
+        let far = NodeIx::from(Some(self.next[at]).filter(|&far| far != NO_ROUTE)?);
+        let hop = Hop::by(far, self.nth[at]);
+        let dir = self.scenario.dir(node, hop)?;
+        (self.admitted[dir] && (far == dest || self.transit[far]) && usable(dir)).then_some(hop)
     }
 
     /// Leaves out of `dests` those whose route from the node plainly ends without coming back to it.
@@ -130,7 +132,7 @@ mod tests {
             tables.keep_suspects(0, &mut suspects);
             cleared += count - suspects.len();
             for dest in 0..count {
-                let next = |&at: &NodeIx| tables.next_hop(at, dest, |_| true);
+                let next = |&at: &NodeIx| tables.next_hop(at, dest, |_| true).map(Hop::node);
                 if std::iter::successors(Some(0), next).skip(1).take(count).any(|at| at == 0) {
                     loops += 1;
                     assert!(suspects.contains(&dest), "seed {seed}, destination {dest}");

@@ -77,7 +77,7 @@ impl Node {
             let (recorder, context) = self.recording(now);
             recorder.note_tunnel(context, link, Event::Drain { drained });
             if let Some(port) = self.router.table().port(link) {
-                self.log.drain(drained, Some(port.neighbour));
+                self.log.drain(drained, Some((port.neighbour, &self.peers.get(link).name)));
             }
         }
         let meter = &self.peers.get(link).meter;

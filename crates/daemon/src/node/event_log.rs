@@ -35,6 +35,8 @@ pub fn node_name(router: &Router, node: NodeId) -> String {
 pub struct EventLog {
     change_log: Option<ChangeLog>,
     guard_drops: u64,
+    /// The peer that each neighbour's id stands for in the change log.
+    via: BTreeMap<NodeId, String>,
     /// Each kind of line has its own limit, so that none hides another.
     link_lines: RateLimit,
     route_lines: RateLimit,
@@ -51,6 +53,7 @@ impl EventLog {
         Self {
             change_log,
             guard_drops: 0,
+            via: BTreeMap::new(),
             link_lines: RateLimit::new(60, Span::secs(2)),
             route_lines: RateLimit::new(20, Span::secs(5)),
             refusal_lines: RateLimit::new(10, Span::secs(60)),
@@ -67,13 +70,22 @@ impl EventLog {
         }
     }
 
+    /// Says which of the tunnels to a neighbour the next lines are about, if that is news.
+    fn via(&mut self, neighbour: NodeId, peer: &str) {
+        if self.change_log.is_some() && self.via.get(&neighbour).is_none_or(|last| last != peer) {
+            self.via.insert(neighbour, peer.into());
+            self.record(format_args!("via {neighbour} {}", Plain(peer)));
+        }
+    }
+
     /// Logs a line about a tunnel, unless there have been too many.
     pub fn link(&mut self, now: Time, line: Arguments<'_>) {
         if self.link_lines.allow(now) { tracing::info!("{line}") } else { self.left_out += 1 }
     }
 
     /// An operator drained or undrained this node, or its tunnel to a neighbour.
-    pub fn drain(&mut self, drained: bool, neighbour: Option<NodeId>) {
+    pub fn drain(&mut self, drained: bool, tunnel: Option<(NodeId, &str)>) {
+        let neighbour = tunnel.inspect(|&(neighbour, peer)| self.via(neighbour, peer)).map(|it| it.0);
         let verb = if drained { "drain" } else { "undrain" };
         self.record(format_args!("{verb}{}", neighbour.map(|id| format!(" {id}")).unwrap_or_default()));
     }
@@ -98,9 +110,10 @@ impl EventLog {
     pub fn event(&mut self, now: Time, event: &Event, traffic: bool, router: &Router, peers: &Peers) {
         match *event {
             Event::LinkUp { link, neighbour } => {
+                self.via(neighbour, &peers.get(link).name);
                 self.record(format_args!("up {neighbour}"));
                 if peers.get(link).drained {
-                    self.drain(true, Some(neighbour));
+                    self.drain(true, Some((neighbour, &peers.get(link).name)));
                 }
                 self.link(
                     now,
@@ -108,6 +121,7 @@ impl EventLog {
                 );
             }
             Event::LinkDown { link, neighbour, reason } => {
+                self.via(neighbour, &peers.get(link).name);
                 self.record(format_args!("down {neighbour} {}", word(reason)));
                 let (name, why) = (node_name(router, neighbour), text::down_reason(reason));
                 self.link(now, format_args!("{}: {name} is down: {why}", peers.get(link).name));
@@ -115,6 +129,7 @@ impl EventLog {
             Event::Link { link, condition } => {
                 let view = router.link_view(now, link);
                 if let Some(neighbour) = view.neighbour.filter(|_| condition == Condition::Suspended) {
+                    self.via(neighbour, &peers.get(link).name);
                     self.record(format_args!("suspended {neighbour}"));
                 }
                 self.link(
@@ -162,8 +177,9 @@ impl EventLog {
                 }
                 let cause = word(cause);
                 let table = router.table();
-                let port = table.next_hop(dest).and_then(|link| table.port(link));
-                let next = port.map_or(String::new(), |port| format!(" {}", port.neighbour));
+                let hop = table.next_hop(dest).and_then(|link| Some((table.port(link)?.neighbour, link)));
+                hop.inspect(|&(neighbour, link)| self.via(neighbour, &peers.get(link).name));
+                let next = hop.map_or(String::new(), |(neighbour, _)| format!(" {neighbour}"));
                 self.record(format_args!("route {dest} {cause} {}{next}", u8::from(traffic)));
                 *self.changes.entry(cause).or_default() += 1;
             }

@@ -63,7 +63,8 @@ fn an_event_excuses_only_the_routes_that_it_bears_on_and_only_for_ten_seconds() 
 #[test]
 fn an_event_bears_on_a_route_whose_next_hop_has_already_gone_round_it() {
     let cut = json!([{"at_s": 30, "do": "cut", "a": "C", "b": "D"}]);
-    let report = changed(cut, &[(20, C), (32, D)], |judge| judge.next_hop_changed(31 * S, C, D, None, true));
+    let report =
+        changed(cut, &[(20, C), (32, D)], |judge| judge.next_hop_changed(31 * S, C, D, None::<NodeIx>, true));
     assert_eq!(counts(report), (2, 0));
 }
 
@@ -78,9 +79,9 @@ fn an_event_bears_on_a_route_that_is_found_just_after_its_next_hop_has_lost_it()
     ]);
     let found_at = |at| {
         counts(changed(events.clone(), &[(at, C)], |judge| {
-            judge.next_hop_changed(S, A, D, None, true);
-            judge.next_hop_changed(31 * S, C, D, None, true);
-            judge.next_hop_changed((at + 1) * S, A, D, None, true);
+            judge.next_hop_changed(S, A, D, None::<NodeIx>, true);
+            judge.next_hop_changed(31 * S, C, D, None::<NodeIx>, true);
+            judge.next_hop_changed((at + 1) * S, A, D, None::<NodeIx>, true);
         }))
     };
     assert_eq!([found_at(32), found_at(42)], [(4, 0), (2, 1)]);

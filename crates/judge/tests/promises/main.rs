@@ -7,6 +7,7 @@ mod flapping;
 mod herding;
 mod locality;
 mod loops;
+mod parallel;
 mod repair;
 mod restart;
 

@@ -47,8 +47,8 @@ impl Daemon for Babeld {
             Ok(())
         })?;
         let mut config = format!("default type tunnel {}\n", if self.tuned { TUNED } else { "" });
-        for &(neighbour, _) in &lab.scenario.nodes[node].links {
-            config += &format!("interface {}\n", hosts::interface(neighbour));
+        for &(_, dir) in &lab.scenario.nodes[node].links {
+            config += &format!("interface {}\n", hosts::interface(&lab.scenario, dir));
         }
         fs::write(&files.config, config)?;
         let state = format!("{}/babel-state", files.state);

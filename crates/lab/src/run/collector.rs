@@ -24,7 +24,6 @@ pub struct Collector<'a> {
     stragglers: HashSet<(u32, Nanos)>,
     /// By time: how many parts have sent their tables, and those tables by node.
     tables: BTreeMap<Nanos, (usize, Vec<Table>)>,
-    nodes: Vec<NodeIx>,
 }
 
 impl<'a> Collector<'a> {
@@ -37,7 +36,6 @@ impl<'a> Collector<'a> {
             tracker: HitTracker::new(&lab.scenario, &lab.probing),
             stragglers: HashSet::new(),
             tables: BTreeMap::new(),
-            nodes: Vec::new(),
         }
     }
 
@@ -75,10 +73,7 @@ impl<'a> Collector<'a> {
         match finding {
             Finding::Probe(outcome) => self.probe(outcome),
             Finding::Straggler { flow, sent } => _ = self.stragglers.insert((flow, sent)),
-            Finding::Circled { flow, nodes } => {
-                let nodes: Vec<_> = nodes.into_iter().map(NodeIx::from).collect();
-                self.judge.check_revisit(flow as usize, time, &nodes);
-            }
+            Finding::Circled { flow, nodes } => self.judge.check_revisit(flow as usize, time, &nodes),
             Finding::Relayed { dir } => self.judge.relayed(dir as usize, time),
             Finding::Control { dir, arrives } => self.judge.control_packet(dir as usize, time, arrives),
             Finding::ControlBytes(bytes) => self.judge.control_bytes(time, bytes),
@@ -112,15 +107,13 @@ impl<'a> Collector<'a> {
         let straggler = self.stragglers.remove(&(flow, sent));
         let fate = if straggler { Fate::Congested } else { fate };
         let flow = flow as usize;
-        self.nodes.clear();
-        self.nodes.extend(nodes.iter().copied().map(NodeIx::from));
-        self.judge.packet(Packet { flow, sent, last_seen, nodes: &self.nodes, detour, fate });
+        self.judge.packet(Packet { flow, sent, last_seen, nodes: &nodes, detour, fate });
         if straggler {
             return;
         }
 
         match fate {
-            Fate::Delivered => self.tracker.delivered(flow, nodes),
+            Fate::Delivered => self.tracker.delivered(flow, nodes.clone()),
             Fate::Lost => self.tracker.lost(flow, self.lab.clock.time()),
             Fate::Random | Fate::Congested | Fate::Crowded => {}
         }
@@ -148,8 +141,7 @@ impl<'a> Collector<'a> {
         let sent_bits = f64::from(probes.bytes) * 8.0;
         // A probe that shrank to pay for extra ones stands for a whole one, which takes longer to send.
         let (scenario, missing) = (&self.lab.scenario, probes.bytes.saturating_sub(bytes));
-        let hops = self.nodes.array_windows().filter(|_| missing > 0);
-        let dirs = hops.filter_map(|&[from, to]| scenario.dir(from, to));
+        let dirs = scenario.dirs_along(if missing > 0 { &nodes } else { &[] });
         let spared: f64 =
             dirs.map(|dir| scenario.tunnels[dir / 2].params[dir % 2].sending_ns(missing.into())).sum();
         let sample = Sample {
@@ -162,7 +154,7 @@ impl<'a> Collector<'a> {
         };
         self.judge.sample(sample);
         if let Some(in_hosts) = in_hosts {
-            self.causes.add(&sample, &self.nodes, in_hosts);
+            self.causes.add(&sample, &nodes, in_hosts);
         }
         if !delivered && fate != Fate::Random {
             self.judge.dropped(&sample);

@@ -6,7 +6,7 @@ use anyhow::Result;
 use neap_scenario::{Nanos, NodeIx};
 
 use super::Lab;
-use super::findings::Logged;
+use super::findings::{Logged, Table};
 use super::sys::sandbox::SCRATCH;
 
 pub trait Daemon: Sync {
@@ -33,7 +33,7 @@ pub trait Daemon: Sync {
 /// A daemon's own account of its tables and their changes.
 pub trait Insight: Sync {
     /// A node's next hops, by destination.
-    fn table(&self, lab: &Lab, node: NodeIx) -> Result<Vec<Option<NodeIx>>>;
+    fn table(&self, lab: &Lab, node: NodeIx) -> Result<Table>;
 
     /// Adds what one run of a node's daemon has logged during the scenario, and when.
     fn replay(

@@ -1,13 +1,13 @@
 //! What a part has found out, in the form in which it goes to the judge. Times count from time 0.
 
 use neap_judge::Fate;
-use neap_scenario::{Nanos, NodeIx};
+use neap_scenario::{Hop, Nanos, NodeIx};
 use serde::{Deserialize, Serialize};
 
 use super::paths::Nodes;
 
 /// A node's next hop for each destination.
-pub type Table = Vec<Option<NodeIx>>;
+pub type Table = Vec<Option<Hop>>;
 
 /// A part sends one of these every so often, even if it is empty.
 #[derive(Serialize, Deserialize)]
@@ -79,7 +79,7 @@ pub enum Logged {
     Route {
         node: u16,
         dest: u16,
-        next: Option<NodeIx>,
+        next: Option<Hop>,
         moved_traffic: bool,
     },
     /// The paths that flows left, and those that they joined. Each starts with `node`.
@@ -92,7 +92,7 @@ pub enum Logged {
     Initial {
         node: u16,
         dest: u16,
-        next: Option<NodeIx>,
+        next: Option<Hop>,
     },
     Down {
         dir: u32,

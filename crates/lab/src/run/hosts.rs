@@ -5,7 +5,7 @@ use std::fs::File;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddrV6};
 
 use anyhow::{Context, Result, ensure};
-use neap_scenario::{NodeIx, Scenario};
+use neap_scenario::{DirIx, Hop, NodeIx, Scenario};
 use nix::net::if_::if_nametoindex;
 use nix::sys::socket::{setsockopt, sockopt};
 use rayon::prelude::*;
@@ -50,14 +50,27 @@ pub fn ipv4(node: NodeIx) -> Ipv4Addr {
     Ipv4Addr::new(10, 126, high, low)
 }
 
-/// The name of any node's interface to `neighbour`.
-pub fn interface(neighbour: NodeIx) -> String {
-    format!("to{}", id(neighbour))
+/// The name of the interface by which a direction leaves: `to7` for node 7, and `to7-2` for the second tunnel there.
+pub fn interface(scenario: &Scenario, dir: DirIx) -> String {
+    let neighbour = id(scenario.ends(dir).1);
+    match scenario.tunnels[dir / 2].nth {
+        0 => format!("to{neighbour}"),
+        nth => format!("to{neighbour}-{}", nth + 1),
+    }
 }
 
-/// Where `neighbour` reaches `node` as an encrypted peer.
-pub fn endpoint(node: NodeIx, neighbour: NodeIx) -> Ipv6Addr {
-    Ipv6Addr::new(0xfd00, 0xe, id(node.min(neighbour)), id(node.max(neighbour)), 0, 0, 0, id(node))
+/// The direction that leaves a node by the [`interface`] of that name.
+pub fn dir_of(scenario: &Scenario, node: NodeIx, interface: &str) -> Option<DirIx> {
+    let numbers = interface.strip_prefix("to")?;
+    let (id, ordinal) = numbers.split_once('-').unwrap_or((numbers, "1"));
+    let (id, ordinal) = (id.parse::<u16>().ok()?, ordinal.parse::<u8>().ok()?);
+    scenario.dir(node, Hop::by(id.checked_sub(1)?.into(), ordinal.checked_sub(1)?))
+}
+
+/// Where the sender of a direction is reached as an encrypted peer.
+pub fn endpoint(scenario: &Scenario, dir: DirIx) -> Ipv6Addr {
+    let ((node, neighbour), nth) = (scenario.ends(dir), u16::from(scenario.tunnels[dir / 2].nth));
+    Ipv6Addr::new(0xfd00, nth << 8 | 0xe, id(node.min(neighbour)), id(node.max(neighbour)), 0, 0, 0, id(node))
 }
 
 pub struct Host {
@@ -92,9 +105,10 @@ impl Hosts {
         division.nodes.iter().map(|&node| scenario.nodes[node].links.len() + 3).sum()
     }
 
-    /// `node`'s end of its tunnel to `neighbour`, if it is in this part.
-    pub fn tunnel_end(&self, scenario: &Scenario, node: NodeIx, neighbour: NodeIx) -> Option<&File> {
-        let link = scenario.nodes[node].links.partition_point(|link| link.0 < neighbour);
+    /// The sender's end of a direction's tunnel, if it is in this part.
+    pub fn tunnel_end(&self, scenario: &Scenario, dir: DirIx) -> Option<&File> {
+        let (node, neighbour) = scenario.ends(dir);
+        let link = scenario.nodes[node].links.partition_point(|&link| link < (neighbour, dir));
         Some(&self.0[node].as_ref()?.tunnels[link])
     }
 }
@@ -115,13 +129,13 @@ impl Host {
             SYSCTLS.iter().try_for_each(|&(key, value)| sysctl(key, value))?;
             let netlink = Netlink::open()?;
             netlink.bring_up(LOOPBACK, 65_536, 0)?;
-            let tunnels = scenario.nodes[node].links.iter().map(|&(neighbour, _)| {
-                let name = interface(neighbour);
+            let tunnels = scenario.nodes[node].links.iter().map(|&(neighbour, dir)| {
+                let name = interface(scenario, dir);
                 let device = tun::create(&name)?;
                 let index = if_nametoindex(name.as_str())?;
                 netlink.bring_up(index, mtu, unread)?;
                 let link_local = Ipv6Addr::new(0xfe80, 0, 0, 0, 0, 0, id(node), id(neighbour));
-                let address = if encrypted { endpoint(node, neighbour) } else { link_local };
+                let address = if encrypted { endpoint(scenario, dir) } else { link_local };
                 netlink.set_address(index, address.into(), 64)?;
                 Ok(device)
             });

@@ -1,17 +1,18 @@
 //! Runs `neap` on a node, and reads its tables and its log of changes.
 
+use std::collections::HashMap;
 use std::fs;
 use std::path::Path;
 
 use anyhow::{Context, Result, bail};
 use neap::config::DEFAULT_MTU;
 use neap::control::{self, Request};
-use neap_scenario::{Nanos, NodeIx};
+use neap_scenario::{Hop, Nanos, NodeIx};
 use serde::Deserialize;
 
 use super::builds::Builds;
 use super::daemon::{Daemon, Insight, NodeFiles};
-use super::findings::Logged;
+use super::findings::{Logged, Table};
 use super::{Lab, hosts};
 
 pub struct Neap(pub Builds);
@@ -33,7 +34,7 @@ struct Route {
 
 #[derive(Deserialize)]
 struct NextHop {
-    neighbour_id: u16,
+    interface: String,
 }
 
 fn ask<T: serde::de::DeserializeOwned>(node: NodeIx, request: Request) -> Result<T> {
@@ -47,14 +48,14 @@ impl Daemon for Neap {
 
     fn prepare(&self, lab: &Lab, node: NodeIx, files: &NodeFiles) -> Result<Vec<String>> {
         let about = &lab.scenario.nodes[node];
-        let peer = |&(neighbour, _): &(NodeIx, _)| {
-            let interface = hosts::interface(neighbour).into();
+        let peer = |&(neighbour, dir): &(NodeIx, _)| {
+            let interface = hosts::interface(&lab.scenario, dir).into();
             let Some(wiretap) = &lab.wiretap else {
                 return toml::Table::from_iter([("interface".into(), interface)]);
             };
             toml::Table::from_iter([
                 ("name".into(), interface),
-                ("endpoint".into(), hosts::endpoint(neighbour, node).to_string().into()),
+                ("endpoint".into(), hosts::endpoint(&lab.scenario, dir ^ 1).to_string().into()),
                 ("public_key".into(), wiretap.public_key(neighbour).into()),
             ])
         };
@@ -94,10 +95,10 @@ impl Daemon for Neap {
 }
 
 impl Insight for Neap {
-    fn table(&self, lab: &Lab, node: NodeIx) -> Result<Vec<Option<NodeIx>>> {
+    fn table(&self, lab: &Lab, node: NodeIx) -> Result<Table> {
         let mut table = vec![None; lab.scenario.nodes.len()];
         for route in ask::<Vec<Route>>(node, Request::Routes)? {
-            let next = route.next_hops.first().map(|hop| node_with_id(lab, hop.neighbour_id));
+            let next = route.next_hops.first().map(|hop| hop_by(lab, node, &hop.interface));
             table[node_with_id(lab, route.id)?] = next.transpose()?;
         }
         Ok(table)
@@ -115,20 +116,28 @@ impl Insight for Neap {
             Err(error) if error.kind() == std::io::ErrorKind::NotFound => return Ok(()),
             log => log?,
         };
-        let dir_to = |id: &&str| {
-            let dir = lab.scenario.dir(node, node_with_id(lab, id.parse()?)?);
-            dir.map(|dir| dir as u32).context("that node is no neighbour")
-        };
-        let mut guard_drops = 0;
+        let (mut guard_drops, mut tunnels) = (0, HashMap::new());
         let mut replay = |line: &str| -> Result<()> {
+            // Older builds never say which tunnel they mean.
+            let hop_to = |id: &&str| -> Result<Hop> {
+                let neighbour = node_with_id(lab, id.parse()?)?;
+                Ok(tunnels.get(&neighbour).copied().unwrap_or(neighbour.into()))
+            };
+            let dir_to = |id: &&str| {
+                lab.scenario.dir(node, hop_to(id)?).map(|dir| dir as u32).context("that node is no neighbour")
+            };
             let words: Vec<&str> = line.split_whitespace().collect();
             let unix_us: u64 = words.first().context("it is empty")?.parse()?;
             let at = lab.clock.time_of(unix_us * 1000);
             match (&words[1..], at) {
                 (["guard", total], _) => guard_drops = total.parse()?,
+                (["via", _, peer], _) => {
+                    let hop = hop_by(lab, node, peer)?;
+                    tunnels.insert(hop.node(), hop);
+                }
                 (["route", dest, _, moved, hops @ ..], _) => {
                     let (node, dest) = (node as u16, node_with_id(lab, dest.parse()?)? as u16);
-                    let next = hops.first().map(|id| node_with_id(lab, id.parse()?)).transpose()?;
+                    let next = hops.first().map(hop_to).transpose()?;
                     logged.push(match at {
                         Some(at) => (at, Logged::Route { node, dest, next, moved_traffic: *moved == "1" }),
                         None => (0, Logged::Initial { node, dest, next }),
@@ -163,6 +172,11 @@ impl Insight for Neap {
         logged.push((0, Logged::GuardDrops(guard_drops)));
         Ok(())
     }
+}
+
+fn hop_by(lab: &Lab, node: NodeIx, peer: &str) -> Result<Hop> {
+    let dir = hosts::dir_of(&lab.scenario, node, peer);
+    dir.map(|dir| lab.scenario.hop(dir)).with_context(|| format!("no tunnel is named {peer:?}"))
 }
 
 fn node_with_id(lab: &Lab, id: u16) -> Result<NodeIx> {

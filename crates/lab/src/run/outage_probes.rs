@@ -194,12 +194,9 @@ impl<'a> HitTracker<'a> {
             }
         }
         let scenario = self.scenario;
-        let fails = |hop: &[u16; 2]| {
-            let [from, to] = hop.map(usize::from);
-            failing_nodes[to] || scenario.dir(from, to).is_some_and(|dir| failing_tunnels[dir / 2])
-        };
+        let fails = |dir| failing_nodes[scenario.ends(dir).1] || failing_tunnels[dir / 2];
         for flow in 0..self.last_paths.len() {
-            if now < scenario.flows[flow].stop && self.last_paths[flow].array_windows().any(fails) {
+            if now < scenario.flows[flow].stop && scenario.dirs_along(&self.last_paths[flow]).any(fails) {
                 // Any sooner, the probes would crowd a path that still works, and its losses would pass for darkness.
                 self.hit(flow, now, soon[0].at..last.at + LINGER);
             }
@@ -227,7 +224,7 @@ mod tests {
             (OutageProbes::new(&scenario, &probing), HitTracker::new(&scenario, &probing));
         let update = |tracker: &mut HitTracker, now| probes.update(now, tracker.news(now).as_slice());
         for flow in 0..2 {
-            tracker.delivered(flow, Nodes::from_slice(&[0, flow as u16 + 1]));
+            tracker.delivered(flow, Nodes::from_slice(&[0, flow + 1].map(Into::into)));
         }
         update(&mut tracker, 9 * SECOND);
         assert_eq!(probes.wanted_gap(0, 9 * SECOND), None);

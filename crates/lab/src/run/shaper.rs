@@ -96,7 +96,7 @@ impl<'a> Shaper<'a> {
         for dir in (0..scenario.dirs()).filter(|&dir| lab.seating.shaper_of(scenario.ends(dir).1) == share) {
             let (from, to) = scenario.ends(dir);
             let (entrance, exit) =
-                (lab.hosts.tunnel_end(scenario, from, to), lab.hosts.tunnel_end(scenario, to, from));
+                (lab.hosts.tunnel_end(scenario, dir), lab.hosts.tunnel_end(scenario, dir ^ 1));
             if let Some(entrance) = entrance {
                 let interest = EpollFlags::EPOLLIN | EpollFlags::EPOLLET;
                 readable.add(entrance, EpollEvent::new(interest, directions.len() as u64))?;
@@ -289,7 +289,8 @@ impl<'a> Shaper<'a> {
         let swallowed =
             outcome == Err(Fate::Lost) && paths.backwards(marker.path).all(|node| node != direction.to);
         if outcome.is_ok() || swallowed {
-            marker.path = paths.extend(&mut self.known_paths, marker.path, direction.to);
+            marker.path =
+                paths.extend(&mut self.known_paths, marker.path, self.lab.scenario.hop(direction.dir));
         }
         let arrives = outcome.map_err(|fate| self.outbox.push(now, Seen::Dropped { marker, fate })).ok()?;
         marker.write(packet);
@@ -308,7 +309,7 @@ impl<'a> Shaper<'a> {
         self.note_relaying(now, index, flow);
         let (direction, trail) = (&self.directions[index], Trail::of_segment(packet.len()));
         let before = trail.read(packet).unwrap_or(direction.from as u32);
-        let path = lab.paths.extend(&mut self.known_paths, before, direction.to);
+        let path = lab.paths.extend(&mut self.known_paths, before, lab.scenario.hop(direction.dir));
         trail.write(packet, path);
         if lab.paths.has_just_circled(path) {
             self.outbox.push(now, Finding::Circled { flow: flow as u32, nodes: lab.paths.nodes(path) });

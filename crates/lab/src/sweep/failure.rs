@@ -27,8 +27,7 @@ impl Failure {
 }
 
 pub fn tunnel_name(scenario: &Scenario, tunnel: TunnelIx) -> String {
-    let (a, b) = scenario.ends(2 * tunnel);
-    format!("{} - {}", scenario.nodes[a].name, scenario.nodes[b].name)
+    format!("{} - {}", scenario.nodes[scenario.tunnels[tunnel].a].name, scenario.far_name(2 * tunnel))
 }
 
 /// Each flow's fastest path, which is empty if it has none.

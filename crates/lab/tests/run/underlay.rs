@@ -1,4 +1,4 @@
-//! An unkind underlay. No network here has a second path, so what arrives shows the lab's work and no daemon's.
+//! An unkind underlay. Most networks here have no second path, so what arrives shows the lab's work and no daemon's.
 
 use serde_json::{Value, json};
 
@@ -121,4 +121,16 @@ fn jumbo_packets_cross_whole_and_a_slow_relays_delay_is_put_down_to_hosts() {
     let mean = |part: &str| report["run"]["excess_ms"][part]["mean"].as_f64().unwrap();
     let sum: f64 = ["path", "sending", "queues", "hosts"].map(mean).iter().sum();
     assert_within(&report, "/last_minute/excess_ms/mean", 0.8 * sum, 1.2 * sum);
+}
+
+#[test]
+fn a_flow_leaves_the_one_of_two_tunnels_that_is_cut() {
+    let flows = json!([{"from": "a", "to": "b", "rate_mbit": 0.2}]);
+    let events = json!([{"at_s": 3, "do": "cut", "a": "a", "b": "b", "tunnel": "fast"}]);
+    for daemon in ["neap", "neap --encrypted"] {
+        let world = World::new(8, &[("ab", 40.0), ("ba", 2.0)], flows.clone(), events.clone());
+        let report = world.with(1, json!({"name": "fast"})).play(daemon, &[]);
+        assert_within(&report, "/outage_s/max", 0.01, 4.0);
+        assert_within(&report, "/revisits", 0.0, 0.0);
+    }
 }

@@ -47,5 +47,6 @@ fn flow(from: &NodeEntry, to: &NodeEntry, rate_mbit: f64) -> FlowEntry {
 }
 
 fn on_tunnel(at_s: f64, verb: Verb, tunnel: &TunnelEntry) -> EventEntry {
-    EventEntry { at_s, verb, a: Some(tunnel.a.clone()), b: Some(tunnel.b.clone()), ..EventEntry::default() }
+    let (a, b) = (Some(tunnel.a.clone()), Some(tunnel.b.clone()));
+    EventEntry { at_s, verb, a, b, tunnel: tunnel.name.clone(), ..EventEntry::default() }
 }

@@ -107,7 +107,9 @@ struct Resolver<'a> {
     nodes: Vec<Node>,
     tunnels: Vec<Tunnel>,
     by_name: HashMap<&'a str, NodeIx>,
-    by_ends: HashMap<(NodeIx, NodeIx), DirIx>,
+    by_ends: HashMap<(NodeIx, NodeIx, Option<&'a str>), DirIx>,
+    /// How many tunnels join each pair of nodes, the lower first.
+    parallel: HashMap<(NodeIx, NodeIx), u8>,
     underlay: Tunnels,
     states: Vec<NodeState>,
 }
@@ -147,17 +149,30 @@ impl<'a> Resolver<'a> {
         Ok(pair)
     }
 
-    fn add_tunnel(&mut self, tunnel: &TunnelEntry) -> Checked<()> {
+    fn add_tunnel(&mut self, tunnel: &'a TunnelEntry) -> Checked<()> {
         let (a, b) = self.pair(["a", "b"], [Some(&tunnel.a), Some(&tunnel.b)])?;
-        let dir = 2 * self.tunnels.len();
+        let (dir, name) = (2 * self.tunnels.len(), tunnel.name.as_deref());
+        name.map(|name| check_name("name", name)).transpose()?;
         for (from, to, dir) in [(a, b, dir), (b, a, dir + 1)] {
-            if let Some(first) = self.by_ends.insert((from, to), dir) {
-                let problem = format!("tunnels[{}] already joins these nodes; keep one of them", first / 2);
-                return Err(Error::new("b", problem));
+            if let Some(first) = self.by_ends.insert((from, to, name), dir) {
+                let problem =
+                    format!("tunnels[{}] already joins these nodes; give this one another `name`", first / 2);
+                return Err(Error::new(if name.is_some() { "name" } else { "b" }, problem));
             }
             self.nodes[from].links.push((to, dir));
         }
-        self.tunnels.push(Tunnel { a, b, params: self.underlay.add(tunnel)? });
+        let earlier = self.parallel.entry((a.min(b), a.max(b))).or_default();
+        let nth = std::mem::replace(earlier, *earlier + 1);
+        if usize::from(nth) == file::MAX_PARALLEL {
+            return Err(Error::new("b", format!("{nth} tunnels already join these nodes; use no more")));
+        }
+        self.tunnels.push(Tunnel {
+            a,
+            b,
+            name: tunnel.name.clone(),
+            nth,
+            params: self.underlay.add(tunnel)?,
+        });
         Ok(())
     }
 
@@ -201,9 +216,14 @@ impl<'a> Resolver<'a> {
     }
 
     fn dir(&self, event: &EventEntry) -> Checked<DirIx> {
-        let ends = self.pair(["a", "b"], [event.a.as_ref(), event.b.as_ref()])?;
-        let unknown = || Error::new("b", "no tunnel joins `a` and `b`; name the ends of one from `tunnels`");
-        self.by_ends.get(&ends).copied().ok_or_else(unknown)
+        let (a, b) = self.pair(["a", "b"], [event.a.as_ref(), event.b.as_ref()])?;
+        let unknown = || match self.parallel.contains_key(&(a.min(b), a.max(b))) {
+            true => {
+                Error::new("tunnel", "must be the `name` of a tunnel between `a` and `b`, if that has one")
+            }
+            false => Error::new("b", "no tunnel joins `a` and `b`; name the ends of one from `tunnels`"),
+        };
+        self.by_ends.get(&(a, b, event.tunnel.as_deref())).copied().ok_or_else(unknown)
     }
 
     fn signal(&mut self, event: &EventEntry) -> Checked<Option<Action>> {
@@ -249,6 +269,7 @@ fn refuse_foreign_fields(event: &EventEntry) -> Checked<()> {
     let fields = [
         ("a", event.a.is_some(), on_tunnel),
         ("b", event.b.is_some(), on_tunnel),
+        ("tunnel", event.tunnel.is_some(), on_tunnel),
         ("one_way", event.one_way.is_some(), event.verb == Verb::Cut),
         ("delay_ms", event.delay_ms.is_some(), set),
         ("delay_back_ms", event.delay_back_ms.is_some(), set),

@@ -2,7 +2,7 @@
 
 use neap_core::{LinkId, NodeId, Table};
 use neap_judge::Fate;
-use neap_scenario::{DirIx, FlowIx, FlowKind, Nanos, NodeIx};
+use neap_scenario::{DirIx, FlowIx, FlowKind, Hop, Nanos, NodeIx};
 use smallvec::SmallVec;
 
 use super::World;
@@ -91,7 +91,8 @@ impl World<'_, '_> {
     /// Returns whether the node's next hop differs from the one last seen.
     fn copy_route(&mut self, at: NodeIx, dest: NodeIx, link: Option<LinkId>) -> bool {
         let changed = self.tables.set_route(at, dest, link);
-        let (next, dir) = link.map(|link| self.scenario.nodes[at].links[link.index()]).unzip();
+        let dir = link.map(|link| self.scenario.nodes[at].links[link.index()].1);
+        let next = dir.map(|dir| self.scenario.hop(dir));
         if changed && self.started {
             let moved = self.fluid.route_changed(at, dest, dir.map(|dir| dir as u32));
             self.judge.next_hop_changed(self.time(), at, dest, next, moved);
@@ -110,7 +111,7 @@ impl World<'_, '_> {
         mut changes: Vec<(NodeIx, [Vec<Vec<NodeId>>; 2])>,
     ) {
         let (time, Some((old, new))) = (self.time(), self.tables.table(at).zip(table)) else { return };
-        let mut report = |dest, paths: [Vec<Vec<NodeIx>>; 2], moved| {
+        let mut report = |dest, paths: [Vec<Vec<Hop>>; 2], moved| {
             let [left, taken] =
                 paths.each_ref().map(|paths| paths.iter().map(Vec::as_slice).collect::<Vec<_>>());
             self.judge.paths_changed(time, at, dest, &left, &taken, moved);
@@ -119,14 +120,18 @@ impl World<'_, '_> {
             changes.retain(|changes| changes.0 != dest);
             let nodes = |waypoints: &&[LinkId]| {
                 let mut waypoints = waypoints.iter();
-                let next =
-                    |&node: &NodeIx| Some(self.scenario.nodes[node].links.get(waypoints.next()?.index())?.0);
-                std::iter::successors(Some(at), next).collect()
+                let next = |hop: &Hop| {
+                    let link = self.scenario.nodes[hop.node()].links.get(waypoints.next()?.index())?;
+                    Some(self.scenario.hop(link.1))
+                };
+                std::iter::successors(Some(at.into()), next).collect()
             };
             report(dest, [&left, &taken].map(|paths| paths.iter().map(nodes).collect()), !left.is_empty());
         }
         for (dest, paths) in changes {
-            let nodes = |after: Vec<NodeId>| [at].into_iter().chain(after.into_iter().map(node_ix)).collect();
+            let nodes = |after: Vec<NodeId>| {
+                [at].into_iter().chain(after.into_iter().map(node_ix)).map(Hop::from).collect()
+            };
             report(dest, paths.map(|paths| paths.into_iter().map(nodes).collect()), false);
         }
     }
@@ -169,8 +174,9 @@ impl World<'_, '_> {
     fn look_for_loops(&mut self, at: NodeIx, mut dests: Vec<NodeIx>) {
         self.tables.keep_suspects(at, &mut dests);
         for dest in dests {
-            self.judge
-                .look_for_loop(self.time(), at, dest, |node| self.tables.next_hop(node, dest, |_| true));
+            self.judge.look_for_loop(self.time(), at, dest, |node| {
+                self.tables.next_hop(node, dest, |_| true).map(Hop::node)
+            });
         }
     }
 
@@ -192,8 +198,9 @@ impl World<'_, '_> {
 
     pub fn report_path(&mut self, index: FlowIx) {
         let (time, flow) = (self.time(), &self.fluid.flows[index]);
-        let onward = flow.dirs().map(|dir| self.scenario.ends(dir).1);
-        let nodes: SmallVec<[_; 16]> = [self.scenario.flows[index].from].into_iter().chain(onward).collect();
+        let onward = flow.dirs().map(|dir| self.scenario.hop(dir));
+        let nodes: SmallVec<[_; 16]> =
+            [self.scenario.flows[index].from.into()].into_iter().chain(onward).collect();
         self.judge.flow_path(index, time, &nodes, flow.lit);
         flow.dirs().skip(1).for_each(|dir| self.judge.relayed(dir, time));
     }

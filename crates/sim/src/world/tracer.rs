@@ -8,7 +8,7 @@ use std::collections::VecDeque;
 
 use neap_core::{EpochTag, LinkId, Verdict};
 use neap_judge::{Fate, Packet};
-use neap_scenario::{DirIx, FlowIx, MILLISECOND, Nanos, NodeIx, SECOND, Scenario};
+use neap_scenario::{DirIx, FlowIx, Hop, MILLISECOND, Nanos, NodeIx, SECOND, Scenario};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
@@ -36,7 +36,7 @@ struct Tracer {
     sent: Nanos,
     last_seen: Nanos,
     /// The nodes that it has reached, and the one that it is bound for.
-    nodes: Vec<NodeIx>,
+    nodes: Vec<Hop>,
     /// The link on which it reaches the last node, and the tag that it bears.
     entry: Option<(LinkId, EpochTag)>,
     /// Those that are left of the waypoints with which it set out. The next is the last.
@@ -140,7 +140,7 @@ impl World<'_, '_> {
         let tracer = &mut self.tracers.slots[slot as usize];
         (tracer.flow, tracer.sent, tracer.entry, tracer.had_waypoints) = (flow, sent, None, false);
         tracer.nodes.clear();
-        tracer.nodes.push(source);
+        tracer.nodes.push(source.into());
         self.tracers.events.add(sent, slot);
     }
 
@@ -162,7 +162,8 @@ impl World<'_, '_> {
     pub fn move_tracer(&mut self, slot: u32) {
         let (now, time) = (self.now, self.time());
         let tracer = &mut self.tracers.slots[slot as usize];
-        let (&at, trail) = tracer.nodes.split_last().expect("a tracer starts at its source");
+        let (last, trail) = tracer.nodes.split_last().expect("a tracer starts at its source");
+        let at = last.node();
         let next_run = self.tracers.slices[at].next_run(now);
         if next_run > now {
             return self.tracers.events.add(next_run, slot);
@@ -182,8 +183,8 @@ impl World<'_, '_> {
             tracer.had_waypoints = !tracer.waypoints.is_empty();
         }
         let (dest, waypoint) = (self.scenario.flows[tracer.flow].to, tracer.waypoints.pop());
-        let ((far, dir), tag) =
-            match table.forward(node_id(dest), waypoint, trail.iter().map(|&node| node_id(node))) {
+        let ((_, dir), tag) =
+            match table.forward(node_id(dest), waypoint, trail.iter().map(|hop| node_id(hop.node()))) {
                 Verdict::Deliver => return self.end_tracer(slot, Fate::Delivered),
                 Verdict::Send { link, tag, on_detour } if trail.len() < MAX_HOPS => {
                     if !on_detour {
@@ -203,7 +204,7 @@ impl World<'_, '_> {
         let Some((delay, _)) = self.tracers.delays[dir].filter(fits) else {
             return self.end_tracer(slot, Fate::Lost);
         };
-        tracer.nodes.push(far);
+        tracer.nodes.push(self.scenario.hop(dir));
         tracer.entry = Some((self.fleet.far_link(dir), tag));
         self.tracers.events.add(now + delay, slot);
     }

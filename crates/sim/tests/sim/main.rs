@@ -3,6 +3,7 @@
 mod health;
 mod model;
 mod pacing;
+mod parallel;
 mod room;
 mod sabotage;
 mod search;

@@ -59,7 +59,7 @@ fn judge(history: &History, model: &Model) -> Report {
         // The wire does not show why a packet was lost, so a tight tunnel's queue may have dropped it.
         let lost = if may_queue[flow] { Fate::Crowded } else { Fate::Lost };
         let (last_seen, fate) = (sent + delay.unwrap_or(0), delay.map_or(lost, |_| Fate::Delivered));
-        judge.packet(Packet { flow, sent, last_seen, nodes: &[], detour: false, fate });
+        judge.packet(Packet::<usize> { flow, sent, last_seen, nodes: &[], detour: false, fate });
         if offset.is_some() || delay.is_none() {
             let span = nanos(spec.period) / Nanos::from(spec.burst);
             judge.sample(Sample {
