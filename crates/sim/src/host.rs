@@ -22,10 +22,12 @@ use crate::meters::Meters;
 use crate::node::{Arriving, Control, Inbound, Node, Place};
 use crate::readings::Readings;
 use crate::totals::Totals;
-use crate::{Prepare, node_id, node_ix};
+use crate::{node_id, node_ix};
 
 /// How long a sleeping process takes to wake. Packets that arrive meanwhile are handled in one batch.
 const WAKE_LATENCY: Nanos = 50_000;
+
+pub type Prepare<'a> = &'a (dyn Fn(&mut Router) + Sync);
 
 /// What all groups share.
 pub struct Environment<'a> {

@@ -6,6 +6,7 @@
 
 mod bulk;
 mod clock;
+mod conventions;
 mod counts;
 mod describe;
 mod event_queue;
@@ -17,6 +18,7 @@ mod laws;
 mod meters;
 mod narrow;
 mod node;
+mod observer;
 mod pool;
 mod queue;
 mod readings;
@@ -28,28 +30,23 @@ mod trace;
 mod wire;
 mod world;
 
-use neap_core::{NodeId, Router};
-use neap_judge::{Delays, Judge, Mode, Report, Sample, Setup, TunnelSample};
-use neap_scenario::{Nanos, NodeIx, Scenario};
+use neap_judge::{Delays, Judge, Mode, Report, Setup};
+use neap_scenario::Scenario;
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
+use crate::conventions::{MAX_HOPS, node_id, node_ix, side_stream};
 use crate::fleet::Fleet;
 use crate::host::Environment;
 use crate::meters::Meters;
 use crate::pool::WorkerPool;
 use crate::world::World;
 
+pub use conventions::PACKET_BYTES;
+pub use host::Prepare;
 pub use laws::LAWS;
+pub use observer::{Observation, Progress};
 pub use trace::Trace;
-
-/// The size of a steady flow's packets on a tunnel, all headers included, unless the scenario gives one.
-pub const PACKET_BYTES: usize = 500;
-
-/// The most tunnels that a packet may cross, as with a TTL of 64.
-const MAX_HOPS: usize = 64;
-
-pub type Prepare<'a> = &'a (dyn Fn(&mut Router) + Sync);
 
 #[derive(Default)]
 pub struct Options<'a> {
@@ -62,21 +59,6 @@ pub struct Options<'a> {
     pub trace: Option<Trace<'a>>,
     /// Called on every router before it runs.
     pub prepare: Option<Prepare<'a>>,
-}
-
-/// How far a run has come. It is told about ten times in a virtual second.
-#[derive(Clone, Copy, Debug)]
-pub enum Progress {
-    /// The nodes were started this long ago, and routes are still missing.
-    Converging(Nanos),
-    /// The scenario's time.
-    Running(Nanos),
-}
-
-/// What a flow or a direction of a tunnel has carried. Each is told twice in a virtual second, as the judge is.
-pub enum Observation<'a> {
-    Flow(&'a Sample),
-    Tunnel(&'a TunnelSample),
 }
 
 /// Runs a scenario to its end and returns the judge's report.
@@ -111,19 +93,4 @@ pub fn observe(
         World::new(pool, fleet, Judge::new(scenario, setup), options.trace, &mut rng)
             .run(observer, &mut progress)
     })
-}
-
-/// Draws from this leave a seed's clocks and flows as they are, so that runs of different versions compare.
-fn side_stream(rng: &ChaCha8Rng, number: u64) -> ChaCha8Rng {
-    let mut side = ChaCha8Rng::from_seed(rng.get_seed());
-    side.set_stream(number);
-    side
-}
-
-fn node_id(node: NodeIx) -> NodeId {
-    NodeId(node as u16 + 1)
-}
-
-fn node_ix(id: NodeId) -> NodeIx {
-    usize::from(id.0) - 1
 }

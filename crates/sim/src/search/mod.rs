@@ -4,6 +4,7 @@
 //! then enough time for every promise to be judged.
 
 mod network;
+mod random;
 mod schedule;
 mod traffic;
 
@@ -12,8 +13,7 @@ use std::panic::catch_unwind;
 
 use neap_judge::{Report, Verdict};
 use neap_scenario::file::ScenarioFile;
-use rand::seq::IndexedRandom;
-use rand::{RngExt, SeedableRng};
+use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
@@ -28,7 +28,8 @@ pub fn scenario(seed: u64) -> ScenarioFile {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let mut file = ScenarioFile { name: format!("search-{seed}"), seed, ..network::draw(&mut rng) };
     file.events = schedule::draw(&file, &mut rng);
-    file.duration_s = file.events.last().map_or(0.0, |event| event.at_s.ceil()) + pick(&mut rng, &QUIET_S);
+    file.duration_s =
+        file.events.last().map_or(0.0, |event| event.at_s.ceil()) + random::pick(&mut rng, &QUIET_S);
     let (flows, about) = traffic::draw(&file, &mut rng);
     (file.flows, file.about) = (flows, format!("{}, {about}", file.about));
     file
@@ -74,17 +75,4 @@ impl Trial {
 /// Tries the seeds on every core, and hands over each trial as it ends.
 pub fn search(seeds: Range<u64>, each: impl Fn(Trial) + Sync) {
     seeds.par_bridge().for_each(|seed| each(Trial::run(seed)));
-}
-
-/// A number between two others, each order of magnitude being as likely as the next, to three decimals.
-fn spread(rng: &mut ChaCha8Rng, least: f64, most: f64) -> f64 {
-    round(least * (most / least).powf(rng.random()))
-}
-
-fn round(value: f64) -> f64 {
-    (value * 1e3).round() / 1e3
-}
-
-fn pick<T: Copy>(rng: &mut ChaCha8Rng, choices: &[T]) -> T {
-    *choices.choose(rng).expect("there is a choice")
 }

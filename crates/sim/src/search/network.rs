@@ -6,7 +6,7 @@ use neap_scenario::file::{NodeEntry, ScenarioFile, TunnelEntry};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
-use super::{pick, round, spread};
+use super::random::{pick, round, spread};
 
 /// No path is longer than this at time 0. A repair needs a few crossings of the network, and no protocol could
 /// fit those into ten seconds on sixty ocean tunnels in a row.

@@ -5,7 +5,7 @@ use rand::RngExt;
 use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
-use super::{pick, round, spread};
+use super::random::{pick, round, spread};
 
 const YEAR_S: f64 = 365.0 * 86_400.0;
 /// The chance that a single fault is never undone.

@@ -7,7 +7,7 @@ use rand::seq::IndexedRandom;
 use rand_chacha::ChaCha8Rng;
 
 use super::network::two_nodes;
-use super::{pick, round, spread};
+use super::random::{pick, round, spread};
 
 /// A heavy steady load is this many flows at a time.
 const CROWD: usize = 32;

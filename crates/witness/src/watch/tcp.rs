@@ -8,7 +8,7 @@ use std::time::Duration;
 use anyhow::{Context, Result};
 use socket2::{Domain, Socket, Type};
 
-use super::Watch;
+use super::shared::Watch;
 use crate::payload::{IP_UDP_BYTES, Label, TTL};
 use crate::record::Event;
 

@@ -10,7 +10,7 @@ use anyhow::{Context, Result};
 use nix::sys::socket::{setsockopt, sockopt};
 use socket2::{Domain, Socket, Type};
 
-use super::{Watch, prepare};
+use super::shared::{Watch, prepare};
 use crate::payload::{
     Label, SMALLEST_BYTES, TRACER_NODES, TRACER_SLOT, TTL, tracer_bytes, tracer_destination,
 };

@@ -10,7 +10,7 @@ use memchr::memmem;
 use nix::net::if_::if_indextoname;
 use socket2::{Domain, Socket, Type};
 
-use super::{Watch, prepare};
+use super::shared::{Watch, prepare};
 use crate::payload::{IP_UDP_BYTES, Label, MARKER, tracer_source};
 use crate::plan::Plan;
 use crate::record::Event;
