@@ -9,10 +9,11 @@
 mod net;
 #[path = "../../core/tests/router/puppet.rs"]
 mod puppet;
-#[path = "../tests/network/world.rs"]
+#[path = "../tests/world/mod.rs"]
 mod world;
 
 use std::net::{Ipv6Addr, SocketAddrV6, UdpSocket};
+use std::path::PathBuf;
 use std::process::{Command, Stdio};
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -23,6 +24,7 @@ use std::{env, fs, thread};
 use neap::control::{self, Request, Status};
 use neap_core::wire::{Message, Packet, RecordPart, Update};
 use neap_core::{Edition, Label, Metric, NodeId, Span};
+use nix::unistd::Pid;
 
 use crate::net::Net;
 use crate::puppet::Puppet;
@@ -36,27 +38,21 @@ static SLOWEST_ANSWER: AtomicU64 = AtomicU64::new(0);
 
 fn main() {
     let words: Vec<String> = env::args().skip(1).filter(|word| word != "--bench").collect();
-    if let [role, count, pid, socket] = &words[..]
-        && role == "neighbour"
-    {
-        return measure(count.parse().unwrap(), &Daemon { pid: pid.clone(), socket: socket.clone() });
-    }
     for count in if words.is_empty() { vec!["900".into(), "9000".into()] } else { words } {
         let mut world = World::new(3, &[(1, 2), (2, 3)]);
         [1, 3].into_iter().for_each(|far| world.plug(2, far));
         [2, 3].into_iter().for_each(|node| world.start(node));
         world.converge();
         world.run(1, "ip address add fe80::1/64 dev to2 nodad");
-        let (me, pid, socket) = (env::current_exe().unwrap(), world.thread(2, "neap"), world.path(2, "sock"));
-        let script = format!("exec {me:?} neighbour {count} {pid} {socket:?}");
-        assert!(world.shell(1, &script).status().unwrap().success());
+        let daemon = Daemon { pid: world.thread(2, "neap"), socket: world.path(2, "sock") };
+        world.within(1, || measure(count.parse().unwrap(), &daemon));
         assert!(!world.read(3, "log").contains("is down"), "the second daemon gave up on the first");
     }
 }
 
 struct Daemon {
-    pid: String,
-    socket: String,
+    pid: Pid,
+    socket: PathBuf,
 }
 
 impl Daemon {
@@ -65,7 +61,7 @@ impl Daemon {
         let (start, timeout) = (Instant::now(), control::DEFAULT_TIMEOUT);
         let status = || {
             let asked = Instant::now();
-            let status: Status = control::ask(self.socket.as_ref(), &Request::Status, timeout).unwrap();
+            let status: Status = control::ask(&self.socket, &Request::Status, timeout).unwrap();
             SLOWEST_ANSWER.fetch_max(asked.elapsed().as_millis() as u64, Relaxed);
             status
         };
@@ -131,7 +127,7 @@ fn measure(count: u16, daemon: &Daemon) {
     println!("  the slowest status while routes changed took {} ms", SLOWEST_ANSWER.load(Relaxed));
 }
 
-/// Announces all the destinations with each metric that comes in.
+/// Announces all the destinations with each metric that comes in, until no more can.
 fn be_the_neighbour(count: u16, metrics: &mpsc::Receiver<Metric>) {
     let socket = UdpSocket::bind((Ipv6Addr::UNSPECIFIED, neap::PORT)).unwrap();
     let interface = nix::net::if_::if_nametoindex("to2").unwrap();
@@ -145,7 +141,11 @@ fn be_the_neighbour(count: u16, metrics: &mpsc::Receiver<Metric>) {
     for millisecond in 0.. {
         thread::sleep(Duration::from_millis(millisecond).saturating_sub(start.elapsed()));
         heard.try_iter().for_each(|datagram| net.deliver(end, &datagram));
-        if let Ok(metric) = metrics.try_recv() {
+        let metric = metrics.try_recv();
+        if metric == Err(mpsc::TryRecvError::Disconnected) {
+            return;
+        }
+        if let Ok(metric) = metric {
             let (label, settle, edition) = (Label::new(0, 0), Span::ZERO, Some(EDITION));
             let update = |id| Message::Update(Update { dest: NodeId(id), metric, label, settle, edition });
             puppet.say(&mut net, (FIRST_ID..FIRST_ID + count).map(update));
@@ -179,7 +179,9 @@ fn listen(socket: UdpSocket) -> mpsc::Receiver<Vec<u8>> {
                 let gap = std::mem::replace(&mut last, Instant::now()).elapsed();
                 HELLO_GAP.fetch_max(gap.as_micros() as u64, Relaxed);
             }
-            pass_on.send(buffer[..size].to_vec()).unwrap();
+            if pass_on.send(buffer[..size].to_vec()).is_err() {
+                return;
+            }
         }
     });
     heard

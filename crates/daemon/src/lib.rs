@@ -37,5 +37,7 @@ mod text;
 mod units;
 
 pub use config::PORT;
+pub use kernel::Netlink;
 pub use keys::{PublicKey, keygen};
 pub use run::run;
+pub use sys::tun;

@@ -5,7 +5,7 @@ use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd};
 
 use neap_packet::offload::{self, FRAME_HEADER, Joiner};
-use tun_rs::{DeviceBuilder, SyncDevice};
+use tun_rs::SyncDevice;
 
 const LONGEST_FRAME: usize = FRAME_HEADER + (1 << 16);
 /// A batch ends at this many bytes or frames.
@@ -20,12 +20,7 @@ impl Device {
 
     /// Makes the device and leaves it down, or takes up the one that an earlier run left.
     pub fn create(name: &str) -> io::Result<Self> {
-        let tun = DeviceBuilder::new().name(name).offload(true).inherit_enable_state().build_sync()?;
-        if !tun.tcp_gso() {
-            return Err(io::Error::other("it takes no offloads"));
-        }
-        tun.set_nonblocking(true)?;
-        Ok(Self(tun))
+        crate::sys::tun::open(name, true).map(Self)
     }
 
     /// Lets the device outlive the process, so that firewall rules that hold its index go on matching.

@@ -168,31 +168,13 @@ impl Interfaces {
     }
 }
 
-pub fn family(prefix: IpNet) -> AddressFamily {
-    if prefix.addr().is_ipv4() { AddressFamily::Inet } else { AddressFamily::Inet6 }
-}
-
-fn address_message(index: u32, address: IpNet) -> AddressMessage {
-    let mut message = AddressMessage::default();
-    message.header.family = family(address);
-    message.header.prefix_len = address.prefix_len();
-    message.header.index = index;
-    message.header.flags = AddressHeaderFlags::NoDad;
-    message.attributes.push(AddressAttribute::Local(address.addr()));
-    message
-}
-
-fn add_address(netlink: &mut Netlink, index: u32, address: IpNet) -> io::Result<()> {
-    netlink.change_one(Message::NewAddress(address_message(index, address)))
-}
-
 /// Takes the TUN device from the addresses `old` to those of `new`.
 pub fn readdress(netlink: &mut Netlink, index: u32, old: &[IpNet], new: &Config) -> anyhow::Result<()> {
     // New ones come first, as the device would lose its IPv4 routes with its last IPv4 address.
     set_up_device(netlink, index, new)?;
     for &address in old.iter().filter(|address| !new.addresses.contains(address)) {
         // One that someone else has removed is as good as gone.
-        let _ = netlink.change_one(Message::DelAddress(address_message(index, address)));
+        let _ = netlink.delete_address(index, address);
     }
     // An address can take others with it: its secondaries, and itself under a new length.
     set_up_device(netlink, index, new)?;
@@ -226,7 +208,7 @@ fn wait_until_local(netlink: &mut Netlink, index: u32, addresses: &[IpNet]) -> i
 /// With `many`, each gets another, as the kernel walks all equal ones for every datagram that arrives.
 pub fn add_link_local(netlink: &mut Netlink, index: u32, id: NodeId, many: bool) -> io::Result<()> {
     let address = Ipv6Addr::new(0xfe80, 0, 0, 0, 0x6e65, 0x6170, if many { index as u16 } else { 0 }, id.0);
-    add_address(netlink, index, IpNet::new_assert(address.into(), 64))
+    netlink.add_address(index, IpNet::new_assert(address.into(), 64))
 }
 
 /// The device has no carrier while no daemon holds it. This makes the kernel, and other routing daemons, pass its
@@ -245,21 +227,15 @@ pub fn tie_routes_to_carrier(device: &str) -> anyhow::Result<()> {
 
 /// Brings the TUN device up, with its addresses.
 pub fn set_up_device(netlink: &mut Netlink, index: u32, config: &Config) -> anyhow::Result<()> {
-    let mut link = LinkMessage::default();
-    link.header.index = index;
-    link.header.flags = LinkFlags::Up;
-    link.header.change_mask = LinkFlags::Up;
-    link.attributes = vec![
+    let attributes = vec![
         LinkAttribute::Mtu(config.mtu.into()),
         LinkAttribute::Group(DEVICE_GROUP),
         LinkAttribute::TxQueueLen(DEVICE_QUEUE),
         LinkAttribute::GsoMaxSegs(Device::MAX_SEGMENTS as u32),
     ];
-    netlink
-        .change_one(Message::SetLink(link))
-        .with_context(|| format!("cannot bring {} up", config.device))?;
+    netlink.bring_up(index, attributes).with_context(|| format!("cannot bring {} up", config.device))?;
     config.addresses.iter().try_for_each(|&address| {
-        add_address(netlink, index, address).with_context(|| {
+        netlink.add_address(index, address).with_context(|| {
             format!("addresses: cannot put {address} on {}; is that IP version disabled?", config.device)
         })
     })

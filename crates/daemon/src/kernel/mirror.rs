@@ -14,7 +14,7 @@ use netlink_packet_route::route::{
     RouteAttribute, RouteFlags, RouteMessage, RouteNextHopAttribute, RouteType,
 };
 
-use super::netlink::Netlink;
+use super::netlink::{Netlink, family};
 use super::route_message::{FAMILIES, PROTOCOL, address, metric, place};
 
 pub const GROUPS: i32 = libc::RTMGRP_IPV4_ROUTE | libc::RTMGRP_IPV6_ROUTE;
@@ -75,7 +75,7 @@ impl Mirror {
             doubtful.extend((changed || !whole || !heard_all).then_some((table, family)));
         }
         for (route, alive) in std::mem::replace(&mut self.0, fresh.0) {
-            if doubtful.contains(&(route.table, super::interfaces::family(route.prefix))) && wanted(&route) {
+            if doubtful.contains(&(route.table, family(route.prefix))) && wanted(&route) {
                 self.0.entry(route).or_insert(alive);
             }
         }

@@ -32,7 +32,7 @@ pub use self::handle::{Host, Kernel};
 pub use self::interfaces::Interface;
 use self::interfaces::Interfaces;
 use self::neighbours::Neighbours;
-use self::netlink::Netlink;
+pub use self::netlink::Netlink;
 use self::routes::Routes;
 use self::rules::Rules;
 use self::subnets::Subnets;

@@ -3,11 +3,14 @@
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 
+use ipnet::IpNet;
 use netlink_packet_core::{
     Emitable, NLM_F_ACK, NLM_F_CREATE, NLM_F_DUMP, NLM_F_DUMP_INTR, NLM_F_REPLACE, NLM_F_REQUEST,
     NetlinkBuffer, NetlinkMessage, NetlinkPayload, NlasIterator,
 };
-use netlink_packet_route::RouteNetlinkMessage as Message;
+use netlink_packet_route::address::{AddressAttribute, AddressHeaderFlags, AddressMessage};
+use netlink_packet_route::link::{LinkAttribute, LinkFlags, LinkMessage};
+use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
 use netlink_sys::{Socket, SocketAddr};
 
 /// Requests per system call. If all of them fail, the errors still fit the socket's buffer.
@@ -66,6 +69,23 @@ impl Netlink {
 
     pub fn change_one(&mut self, request: Message) -> io::Result<()> {
         self.change([request])?.pop().map_or(Ok(()), |(_, error)| Err(error))
+    }
+
+    pub fn bring_up(&mut self, interface: u32, attributes: Vec<LinkAttribute>) -> io::Result<()> {
+        let mut link = LinkMessage::default();
+        link.header.index = interface;
+        link.header.flags = LinkFlags::Up;
+        link.header.change_mask = LinkFlags::Up;
+        link.attributes = attributes;
+        self.change_one(Message::SetLink(link))
+    }
+
+    pub fn add_address(&mut self, interface: u32, address: IpNet) -> io::Result<()> {
+        self.change_one(Message::NewAddress(address_message(interface, address)))
+    }
+
+    pub fn delete_address(&mut self, interface: u32, address: IpNet) -> io::Result<()> {
+        self.change_one(Message::DelAddress(address_message(interface, address)))
     }
 
     /// Like [`Self::change`], for any number of requests. Returns the first failure.
@@ -141,6 +161,20 @@ impl AsFd for Netlink {
     fn as_fd(&self) -> BorrowedFd<'_> {
         self.socket.as_fd()
     }
+}
+
+pub fn family(prefix: IpNet) -> AddressFamily {
+    if prefix.addr().is_ipv4() { AddressFamily::Inet } else { AddressFamily::Inet6 }
+}
+
+fn address_message(index: u32, address: IpNet) -> AddressMessage {
+    let mut message = AddressMessage::default();
+    message.header.family = family(address);
+    message.header.prefix_len = address.prefix_len();
+    message.header.index = index;
+    message.header.flags = AddressHeaderFlags::NoDad;
+    message.attributes.push(AddressAttribute::Local(address.addr()));
+    message
 }
 
 /// Decodes a message without the attributes that cannot be, such as a name or an alias that is not UTF-8.

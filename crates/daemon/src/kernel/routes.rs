@@ -17,8 +17,7 @@ use neap_packet::{Change, Filter, RateLimit};
 use netlink_packet_route::RouteNetlinkMessage as Message;
 use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteScope, RouteType};
 
-use super::interfaces::family;
-use super::netlink::{MAX_REQUESTS, Netlink};
+use super::netlink::{MAX_REQUESTS, Netlink, family};
 use super::route_message::{FAMILIES, address, metric, ours, place, route_to};
 use crate::config::MAIN_TABLE;
 

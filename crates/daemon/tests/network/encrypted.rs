@@ -3,11 +3,10 @@
 use std::fs;
 use std::time::{Duration, Instant};
 
-use neap::control::{DataCounters, Encryption, PeerState};
-use nix::sys::signal::Signal;
+use neap::control::{Encryption, PeerState};
 
-use crate::middlebox;
-use crate::world::{NEAP, Process, World};
+use crate::middlebox::{Middlebox, Mode};
+use crate::world::World;
 
 impl World {
     /// Joins two nodes by an ordinary network, on which node `n` has 192.168.ab.n and fd00:ab::n.
@@ -25,7 +24,7 @@ impl World {
     }
 
     pub fn key(&self, node: usize) -> String {
-        self.run(node, &format!("{NEAP} keygen {:?}", self.path(node, "key"))).trim().into()
+        self.neap(node, &format!("keygen {:?}", self.path(node, "key"))).trim().into()
     }
 
     pub fn befriend(&self, node: usize, peer: usize, endpoint: Option<&str>) {
@@ -51,11 +50,11 @@ impl World {
     }
 
     /// Node 1 is behind the middlebox, and node 3 is not told where.
-    fn behind_nat() -> (Self, Process) {
+    fn behind_nat() -> (Self, Middlebox) {
         let mut world = Self::new(3, &[]);
         world.wire(1, 2);
         world.wire(2, 3);
-        let middlebox = middlebox::start(&world);
+        let middlebox = Middlebox::start(&world);
         world.befriend(1, 3, Some("192.168.12.2:7000"));
         world.befriend(3, 1, None);
         [1, 3].into_iter().for_each(|node| world.start(node));
@@ -63,21 +62,12 @@ impl World {
         (world, middlebox)
     }
 
-    pub fn counters(&self, node: usize) -> DataCounters {
-        self.status(node).unwrap().counters.data
-    }
-
     pub fn encryption(&self, node: usize) -> Encryption {
         self.peers(node).remove(0).encryption.unwrap()
     }
 
     pub fn reload(&self, node: usize) -> String {
-        self.run(node, &format!("{NEAP} reload --socket {:?}", self.path(node, "sock")))
-    }
-
-    pub fn kill(&mut self, node: usize) {
-        self.signal(node, Signal::SIGKILL);
-        self.reap(node);
+        self.neap(node, "reload")
     }
 
     pub fn until_pinged(&self, from: usize, to: usize) {
@@ -130,25 +120,21 @@ fn both_kinds_of_peer_mix_over_ipv4_ipv6_and_host_names() {
     world.run(1, &format!("head -c 30M /dev/urandom >{sent:?}"));
     for address in ["10.9.0.4", "fd00:9::4"] {
         let listen = format!("exec socat -u TCP6-LISTEN:5000,reuseaddr CREATE:{}", got.display());
-        let mut server = Process(world.shell(4, &listen).spawn().unwrap());
-        world.until("socat listens", || world.run(4, "ss -ltn").contains(":5000"));
+        let mut server = world.serve(4, 5000, &listen);
         world.run(1, &format!("timeout 60 bash -c 'cat {sent:?} >/dev/tcp/{address}/5000'"));
         world.until("all has arrived", || server.0.try_wait().unwrap().is_some());
         world.run(1, &format!("cmp {sent:?} {got:?}"));
     }
-    let said = world.run(
-        3,
-        &format!("for c in status peers; do {NEAP} $c --json --socket {:?}; done", world.path(3, "sock")),
-    );
+    let said = world.neap(3, "status --json") + &world.neap(3, "peers --json");
     assert!(said.contains(&world.key(3)) && said.contains("[fd00:34::4]:6328"), "{said}");
     assert!(!(said + &world.read(3, "log")).contains(world.read(3, "key").trim()));
 }
 
 #[test]
 fn through_a_nat_nothing_is_readable_and_replayed_or_altered_packets_are_counted_and_dropped() {
-    let (world, _middlebox) = World::behind_nat();
+    let (world, middlebox) = World::behind_nat();
     assert_eq!(world.encryption(3).endpoint, "192.168.23.2:7001".parse().ok());
-    fs::write(world.path(2, "mode"), "meddle").unwrap();
+    middlebox.set(Mode::Meddle);
     let report = world.run(3, "ping -c100 -i0.01 -w30 -s1200 -p6e656170 10.9.0.1");
     assert!(
         report.contains(" 100 received") && !report.contains("DUP") && !report.contains("wrong"),
@@ -160,7 +146,7 @@ fn through_a_nat_nothing_is_readable_and_replayed_or_altered_packets_are_counted
             counters.replay_drops >= 100 && counters.unauthentic_drops >= 100
         });
     }
-    let seen = fs::read(world.path(2, "seen")).unwrap();
+    let seen = middlebox.last_large_datagram();
     assert!(seen.len() > 1200 && !seen.windows(8).any(|bytes| bytes == b"neapneap"));
 }
 
@@ -168,7 +154,7 @@ fn through_a_nat_nothing_is_readable_and_replayed_or_altered_packets_are_counted
 fn a_wrong_key_is_counted_and_a_reload_mends_it() {
     let mut world = World::pair("");
     let old = world.key(2);
-    world.kill(2);
+    world.crash(2);
     fs::remove_file(world.path(2, "key")).unwrap();
     let new = world.key(2);
     world.start(2);
@@ -217,7 +203,7 @@ fn a_flood_is_not_taken_for_replays() {
     let before = world.counters(2);
     // With `UDP_SEGMENT`, each write is 64 small packets.
     let flood = "exec socat -u -b4608 /dev/zero UDP4-SENDTO:10.9.0.2:9,setsockopt-int=17:103:72";
-    let flood = Process(world.shell(1, flood).spawn().unwrap());
+    let flood = world.spawn(1, flood);
     world.until("much has arrived", || world.counters(2).delivered > before.delivered + 500_000);
     drop(flood);
     assert_eq!(world.counters(2).replay_drops, before.replay_drops);
@@ -226,11 +212,11 @@ fn a_flood_is_not_taken_for_replays() {
 #[test]
 fn ends_that_restart_together_or_with_a_clock_set_back_are_joined_again() {
     let mut world = World::pair("");
-    (1..=2).for_each(|node| world.kill(node));
+    (1..=2).for_each(|node| world.crash(node));
     world.joins_within_three_seconds(&[1, 2], 2);
 
     let (mut world, _middlebox) = World::behind_nat();
-    world.kill(1);
+    world.crash(1);
     world.set_clock_back(1);
     world.joins_within_three_seconds(&[1], 3);
     assert!(world.counters(3).replay_drops > 0, "this test needs libfaketime");
@@ -270,7 +256,7 @@ fn crosses_in_pieces(world: &World, far: usize, limit: usize) {
     world.until("a full packet is answered", || {
         world.attempt(1, &format!("ping -c1 -W0.2 -Mdo -s1292 10.9.0.{far}")).is_ok()
     });
-    let table = world.run(1, &format!("{NEAP} peers --socket {:?}", world.path(1, "sock")));
+    let table = world.neap(1, "peers");
     assert!(table.contains(&format!("drops large packets (cut at {limit} bytes)")), "{table}");
 }
 
@@ -289,11 +275,11 @@ fn an_interface_that_drops_even_large_control_packets_is_named_and_crossed_in_pi
 
 #[test]
 fn an_encrypted_path_that_starts_to_drop_large_packets_is_crossed_in_pieces_until_it_stops() {
-    let (world, _middlebox) = World::behind_nat();
+    let (world, middlebox) = World::behind_nat();
     world.run(1, "ping -c1 -W10 -s1292 10.9.0.3");
-    fs::write(world.path(2, "mode"), "narrow").unwrap();
+    middlebox.set(Mode::Narrow);
     crosses_in_pieces(&world, 3, 900);
-    fs::write(world.path(2, "mode"), "").unwrap();
+    middlebox.set(Mode::Plain);
     world.until("the limit is lifted", || {
         world.run(1, "ping -c1 -W10 -s1292 10.9.0.3");
         world.peers(1)[0].size_limit.is_none()

@@ -1,21 +1,16 @@
 //! Tunnels and hosts that fail in part: real firewall rules, and a relay that is kept from running.
 
-use std::process::Stdio;
 use std::time::{Duration, Instant};
 
 use neap::control::Peer;
 use neap_core::Condition;
 use nix::sys::signal::Signal;
 
-use crate::world::{NEAP, Process, World};
+use crate::world::World;
 
 const TRIANGLE: [(usize, usize); 3] = [(1, 2), (1, 3), (3, 2)];
 
 impl World {
-    fn neap(&self, node: usize, arguments: &str) -> String {
-        self.run(node, &format!("{NEAP} {arguments} --socket {:?}", self.path(node, "sock")))
-    }
-
     fn peer(&self, node: usize, neighbour: u16) -> Option<Peer> {
         self.peers(node).into_iter().find(|peer| peer.neighbour_id == Some(neighbour))
     }
@@ -31,12 +26,10 @@ impl World {
 fn leaves_and_returns(world: &World, rule: &str, ping: &str) {
     // However noisy the host, the direct tunnel is then the better one for as long as it works.
     world.neap(3, "drain");
-    let mut pinger = world.shell(1, &format!("exec ping -q {ping} 10.9.0.2"));
-    let _pinger = Process(pinger.stdout(Stdio::null()).spawn().unwrap());
+    let _pinger = world.spawn(1, &format!("exec ping -q {ping} 10.9.0.2"));
     world.until_data_goes_by(2);
 
-    let chain = format!("type filter hook input priority 0; iifname to1 {rule} drop;");
-    world.run(2, &format!("nft 'table inet hole {{ chain input {{ {chain} }}; }}'"));
+    world.firewall(2, "input", &format!("iifname to1 {rule} drop"));
     let began = Instant::now();
     let is = |condition| world.peer(1, 2).is_some_and(|peer| peer.condition == condition);
     world.until("the tunnel is lossy", || is(Condition::Lossy));
@@ -50,7 +43,7 @@ fn leaves_and_returns(world: &World, rule: &str, ping: &str) {
     world.until_data_goes_by(3);
     assert!(world.peer(1, 2).is_some_and(|peer| peer.loss > 0.5) && world.neap(1, "peers").contains("up, "));
 
-    world.run(2, "nft delete table inet hole");
+    world.run(2, "nft delete table inet t");
     let ended = Instant::now();
     world.until("the tunnel is sound", || is(Condition::Sound));
     world.until_data_goes_by(2);

@@ -7,18 +7,18 @@ mod pacing;
 mod paths;
 mod rotation;
 mod underlay;
+#[path = "../world/mod.rs"]
 mod world;
 
 use std::io::{Read, Write};
 use std::os::unix::fs::PermissionsExt;
 use std::os::unix::net::UnixStream;
-use std::process::Stdio;
 
 use neap::control::{DataCounters, PeerState};
 use nix::sys::ptrace;
 use nix::sys::signal::Signal;
 use nix::sys::wait::{WaitPidFlag, waitpid};
-use world::{NEAP, Process, World};
+use world::{NEAP, World};
 
 const SQUARE: [(usize, usize); 4] = [(1, 2), (2, 3), (3, 4), (4, 1)];
 
@@ -31,12 +31,10 @@ fn ping_traceroute_and_tcp_cross_several_hops() {
         let hops: Vec<_> = trace.lines().skip(1).filter_map(|line| line.split_whitespace().nth(1)).collect();
         assert_eq!(hops, [2, 3, 4].map(|node| format!("{net}{node}")));
 
-        let mut server = world.shell(4, &format!("exec iperf3 -s -1 -p {port}"));
-        let _server = Process(server.stdout(Stdio::null()).spawn().unwrap());
-        world.until("iperf3 listens", || world.run(4, "ss -ltn").contains(&format!(":{port}")));
+        let _server = world.serve(4, port, &format!("exec iperf3 -s -p {port}"));
         world.run(1, &format!("timeout 60 iperf3 -c {net}4 -p {port} -n 20M"));
     }
-    let [first, middle] = [1, 2].map(|node| world.status(node).unwrap().counters.data);
+    let [first, middle] = [1, 2].map(|node| world.counters(node));
     assert!(middle.relayed > 20_000, "{middle:?}");
     assert_eq!(first.device_errors + middle.malformed_drops + middle.send_drops + middle.guard_drops, 0);
 }
@@ -91,8 +89,7 @@ fn a_killed_daemon_leaks_nothing_to_the_default_route_and_starts_again() {
         "ip link add uplink type veth peer name world && ip link set uplink up && ip link set world up",
     );
     world.run(1, "ip route add default dev uplink && ip -6 route add default dev uplink");
-    world.signal(1, Signal::SIGKILL);
-    world.reap(1);
+    world.crash(1);
     for (overlay, elsewhere) in [("10.9.0.2", "10.9.0.3"), ("fd00:9::2", "fd00:9::3")] {
         assert!(world.run(1, &format!("ip route get {elsewhere}")).contains("uplink"));
         assert_eq!(world.way_once_dead(1, overlay), "refused");
@@ -131,7 +128,7 @@ fn only_a_neighbours_daemon_is_heard() {
         2,
         &format!("bash -c 'echo >/dev/udp/fd00:9::1/{0}; echo >/dev/udp/ff02::1%to1/{0}'", neap::PORT),
     );
-    world.until("both are counted", || world.status(1).unwrap().counters.data.stranger_drops == 2);
+    world.until("both are counted", || world.counters(1).stranger_drops == 2);
     assert_eq!(world.status(1).unwrap().counters.protocol.malformed, 0);
 }
 
@@ -233,7 +230,7 @@ fn a_thousand_prefixes_are_installed_and_interfaces_are_still_followed() {
 #[test]
 fn data_that_sat_out_a_pause_is_dropped() {
     let world = World::chain(2);
-    let counters = |node| world.status(node).unwrap().counters.data;
+    let counters = |node| world.counters(node);
     let (sent, delivered, stale) = (counters(1).originated, counters(2).delivered, counters(2).stale_drops);
     // The sender is paused too while its packets are queued, so that it cannot give up on the other first.
     [2, 1].into_iter().for_each(|node| world.signal(node, Signal::SIGSTOP));
@@ -268,7 +265,7 @@ fn on_a_node_with_many_interfaces_each_neighbour_has_a_route_of_its_own() {
 #[test]
 fn nothing_leaves_by_the_table_from_before_a_long_pause() {
     let world = World::chain(2);
-    let counters = || world.status(1).unwrap().counters.data;
+    let counters = || world.counters(1);
     let before = counters();
     world.signal(1, Signal::SIGSTOP);
     // No neighbour is this patient.

@@ -1,58 +1,82 @@
-//! A NAT between two encrypted peers, which can also misbehave. It is this test program, run again in a
-//! namespace: node 1 sends to its port 7000, and it passes that on from port 7001.
+//! A NAT between two encrypted peers, which can also misbehave. It is on node 2, in front of node 3: node 1 sends to
+//! its port 7000, and it passes that on from port 7001.
 
 use std::net::{SocketAddr, UdpSocket};
-use std::path::PathBuf;
-use std::process::Stdio;
-use std::sync::OnceLock;
-use std::{env, fs, thread};
+use std::sync::{Arc, OnceLock, Weak};
+use std::thread;
+use std::time::Duration;
 
 use nix::sys::socket::{setsockopt, sockopt};
+use parking_lot::Mutex;
 
-use crate::world::{Process, World};
+use crate::world::World;
 
-/// Starts it on node 2, in front of node 3. Write `meddle`, `narrow` or `congest` to node 2's file `mode` to have it do
-/// that. It keeps the large datagrams that it has seen in `seen`.
-pub fn start(world: &World) -> Process {
-    let program = env::current_exe().unwrap();
-    let mut command = world.shell(2, &format!("exec {program:?} --ignored --exact middlebox::serve"));
-    Process(command.env("MIDDLEBOX", world.path(2, "mode")).stdout(Stdio::null()).spawn().unwrap())
+#[derive(Clone, Copy, Default, PartialEq)]
+pub enum Mode {
+    #[default]
+    Plain,
+    /// Sends each datagram altered, and then twice as it was.
+    Meddle,
+    /// Drops large datagrams.
+    Narrow,
+    /// Marks node 1's larger datagrams.
+    Congest,
 }
 
-#[test]
-#[ignore = "a part of other tests"]
-fn serve() {
-    let Some(file) = env::var_os("MIDDLEBOX").map(PathBuf::from) else { return };
-    let [inside, outside] = [7000, 7001].map(|port| UdpSocket::bind(("0.0.0.0", port)).unwrap());
-    let (client, server) = (OnceLock::new(), "192.168.23.3:6328".parse().unwrap());
-    let pass = |from: &UdpSocket, to: &UdpSocket, target: &dyn Fn(SocketAddr) -> Option<SocketAddr>| {
-        let mut buffer = [0; 2000];
-        loop {
-            let (size, source) = from.recv_from(&mut buffer).unwrap();
-            let (datagram, mode) = (&mut buffer[..size], fs::read_to_string(&file).unwrap_or_default());
-            let Some(target) = target(source).filter(|_| mode != "narrow" || size <= 1000) else { continue };
-            if size > 1000 {
-                fs::write(file.with_extension("seen"), &datagram).unwrap();
-            }
-            // "Congestion experienced", and a DSCP that is not to reach the packet inside.
-            let class = if mode == "congest" && size > 500 && source != server { 0x23 } else { 0 };
-            setsockopt(to, sockopt::Ipv4Tos, &class).unwrap();
-            if mode == "meddle" {
-                datagram[size / 2] ^= 1;
-                to.send_to(datagram, target).unwrap();
-                datagram[size / 2] ^= 1;
-                to.send_to(datagram, target).unwrap();
-            }
+#[derive(Default)]
+struct State {
+    mode: Mutex<Mode>,
+    last_large: Mutex<Vec<u8>>,
+    client: OnceLock<SocketAddr>,
+}
+
+/// Its threads end soon after it is dropped.
+pub struct Middlebox(Arc<State>);
+
+impl Middlebox {
+    pub fn start(world: &World) -> Self {
+        let bind = |port| Arc::new(UdpSocket::bind(("0.0.0.0", port)).unwrap());
+        let [inside, outside] = world.within(2, || [7000, 7001].map(bind));
+        let state = Arc::default();
+        for (from, to, outward) in [(inside.clone(), outside.clone(), true), (outside, inside, false)] {
+            let state = Arc::downgrade(&state);
+            thread::spawn(move || pass(&state, &from, &to, outward));
+        }
+        Self(state)
+    }
+
+    pub fn set(&self, mode: Mode) {
+        *self.0.mode.lock() = mode;
+    }
+
+    pub fn last_large_datagram(&self) -> Vec<u8> {
+        self.0.last_large.lock().clone()
+    }
+}
+
+fn pass(state: &Weak<State>, from: &UdpSocket, to: &UdpSocket, outward: bool) {
+    let (server, mut buffer): (SocketAddr, _) = ("192.168.23.3:6328".parse().unwrap(), [0; 2000]);
+    from.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
+    while let (received, Some(state)) = (from.recv_from(&mut buffer), state.upgrade()) {
+        let Ok((size, source)) = received else { continue };
+        let (datagram, mode) = (&mut buffer[..size], *state.mode.lock());
+        if outward {
+            state.client.get_or_init(|| source);
+        }
+        let target = if outward { Some(server) } else { state.client.get().copied() };
+        let Some(target) = target.filter(|_| mode != Mode::Narrow || size <= 1000) else { continue };
+        if size > 1000 {
+            *state.last_large.lock() = datagram.to_vec();
+        }
+        // "Congestion experienced", and a DSCP that is not to reach the packet inside.
+        let class = if mode == Mode::Congest && size > 500 && outward { 0x23 } else { 0 };
+        setsockopt(to, sockopt::Ipv4Tos, &class).unwrap();
+        if mode == Mode::Meddle {
+            datagram[size / 2] ^= 1;
+            to.send_to(datagram, target).unwrap();
+            datagram[size / 2] ^= 1;
             to.send_to(datagram, target).unwrap();
         }
-    };
-    thread::scope(|scope| {
-        scope.spawn(|| {
-            pass(&inside, &outside, &|source| {
-                client.get_or_init(|| source);
-                Some(server)
-            })
-        });
-        pass(&outside, &inside, &|_| client.get().copied());
-    });
+        to.send_to(datagram, target).unwrap();
+    }
 }

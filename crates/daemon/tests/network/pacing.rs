@@ -1,8 +1,6 @@
 //! Real TCP into a narrow tunnel with a deep buffer, which is the kernel's token bucket.
 
-use std::process::Stdio;
-
-use crate::world::{Process, World};
+use crate::world::World;
 
 const TUNNEL_MBIT: f64 = 8.0;
 /// What the buffer holds in 25 ms.
@@ -19,10 +17,7 @@ fn tunnel(world: &World) -> (u64, u64) {
 fn bulk_tcp_comes_to_queue_in_the_daemon_and_not_in_the_tunnel() {
     let world = World::chain(2);
     world.run(1, &format!("tc qdisc add dev to2 root tbf rate {TUNNEL_MBIT}mbit burst 3k latency 500ms"));
-    let start = |node, script| Process(world.shell(node, script).stdout(Stdio::null()).spawn().unwrap());
-    let _server = start(2, "exec iperf3 -s -1");
-    world.until("iperf3 listens", || world.run(2, "ss -ltn").contains(":5201"));
-    let _client = start(1, "exec iperf3 -c 10.9.0.2 -P 8 -t 0");
+    let _flows = world.iperf3(1, 2, "10.9.0.2", 5201, "-P 8 -t 0");
 
     world.until("the daemon paces at the tunnel's size, and holds TCP back", || {
         world.peers(1).first().is_some_and(|peer| {

@@ -5,25 +5,9 @@ use std::time::{Duration, Instant};
 
 use neap::control::PeerState;
 
-use crate::world::{NEAP, Process, World};
+use crate::world::World;
 
 impl World {
-    /// Replaces a node's firewall with one chain on this hook.
-    pub fn firewall(&self, node: usize, hook: &str, rules: &str) {
-        let chain = format!("chain c {{ type filter hook {hook} priority 0; {rules}; }}");
-        self.run(node, &format!("nft 'table inet t; delete table inet t; table inet t {{ {chain}; }}'"));
-    }
-
-    /// The packets that each counter of that firewall has seen.
-    pub fn counted(&self, node: usize) -> Vec<u64> {
-        let table = self.run(node, "nft list table inet t");
-        table
-            .split("counter packets ")
-            .skip(1)
-            .map(|it| it.split(' ').next().unwrap().parse().unwrap())
-            .collect()
-    }
-
     /// Joins nodes 1 and 3 through the router 2.
     pub fn routed() -> Self {
         let world = Self::new(3, &[]);
@@ -82,7 +66,7 @@ fn answers_leave_from_the_address_that_was_called() {
         world.start(1);
         world.until(&format!("{called} answers"), || world.far_ends(1) == [called]);
         world.until_pinged(1, 3);
-        world.kill(1);
+        world.crash(1);
     }
 }
 
@@ -244,7 +228,7 @@ fn a_host_without_ipv6_has_ipv4_peers() {
     fs::write(&source, code).unwrap();
     world.run(1, &format!("cc -shared -fPIC -o {library:?} {source:?}"));
     fs::write(world.path(1, "prelude"), format!("export LD_PRELOAD={library:?}")).unwrap();
-    world.kill(1);
+    world.crash(1);
     world.start(1);
     world.converge();
     world.until_pinged(1, 2);
@@ -263,16 +247,16 @@ fn a_clone_is_named_and_turned_away_until_the_original_has_gone() {
     fs::write(world.path(3, "toml"), clone.replace("192.168.12.2", "192.168.23.2")).unwrap();
     world.start(3);
     world.until("it is named", || world.read(2, "log").contains("a duplicate at 192.168.23.3:6328"));
-    let table = world.run(2, &format!("{NEAP} peers --socket {:?}", world.path(2, "sock")));
+    let table = world.neap(2, "peers");
     assert!(table.contains("up, a duplicate calls from 192.168.23.3:6328"), "{table}");
     world.loses_no_ping(1, 2);
     assert_eq!(world.downs(2), [""; 0]);
 
-    world.kill(1);
+    world.crash(1);
     world.until_pinged(3, 2);
 
     // Now neither holds the tunnel, and both call at once.
-    world.kill(2);
+    world.crash(2);
     world.start(1);
     world.start(2);
     world.until("one is named", || {
@@ -296,9 +280,7 @@ fn junk_that_needs_no_key_keeps_no_caller_out() {
         message[0] = kind;
         fs::write(&file, message.repeat(2_000_000 / size)).unwrap();
         let send = format!("socat -u -b{size} OPEN:{} UDP4-SENDTO:192.168.23.2:6328", file.display());
-        Process(
-            world.shell(3, &format!("while setpriv --pdeathsig KILL {send}; do :; done")).spawn().unwrap(),
-        )
+        world.spawn(3, &format!("while setpriv --pdeathsig KILL {send}; do :; done"))
     };
     let _floods = [(3, 64), (1, 148)].map(flood);
     world.until("the junk arrives", || {
@@ -309,7 +291,7 @@ fn junk_that_needs_no_key_keeps_no_caller_out() {
         world.start(1);
         world.until_pinged(1, 2);
         assert!(start.elapsed() < Duration::from_secs(10), "{:?}", start.elapsed());
-        world.kill(1);
+        world.crash(1);
         // It comes back through another port of its NAT.
         let port = 7000 + world.encryption(2).handshakes;
         let config = world.read(1, "toml");

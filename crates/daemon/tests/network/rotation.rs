@@ -1,12 +1,11 @@
 //! Changing a node's key while its traffic flows.
 
 use std::fs;
-use std::process::Stdio;
 
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
-use crate::world::{NEAP, World};
+use crate::world::World;
 
 impl World {
     fn edit(&self, node: usize, old: &str, new: &str) {
@@ -17,7 +16,7 @@ impl World {
     /// Makes the node's next key, and has its peer accept both. Gives the two public keys.
     fn prepare_rotation(&self, node: usize) -> [String; 2] {
         let old = self.key(node);
-        let new = self.run(node, &format!("{NEAP} keygen {:?}", self.path(node, "next"))).trim().to_owned();
+        let new = self.neap(node, &format!("keygen {:?}", self.path(node, "next"))).trim().to_owned();
         self.edit(3 - node, &old, &format!("{old}'\nnext_public_key = '{new}"));
         [old, new]
     }
@@ -34,7 +33,7 @@ impl World {
 #[test]
 fn both_ends_rotate_their_keys_without_losing_a_packet() {
     let world = World::pair("rekey_seconds = 2");
-    let ping = world.shell(1, "exec ping -i0.005 10.9.0.2").stdout(Stdio::piped()).spawn().unwrap();
+    let mut ping = world.spawn(1, &format!("exec ping -i0.005 10.9.0.2 >{:?}", world.path(1, "ping")));
     let keys = [1, 2].map(|node| world.prepare_rotation(node));
     for (node, [_, new]) in (1..).zip(&keys) {
         world.replace_key(node);
@@ -46,8 +45,9 @@ fn both_ends_rotate_their_keys_without_losing_a_packet() {
     }
     let handshakes = world.encryption(1).handshakes;
     world.until("the new keys renew their session", || world.encryption(1).handshakes > handshakes);
-    kill(Pid::from_raw(ping.id() as i32), Signal::SIGINT).unwrap();
-    let report = String::from_utf8(ping.wait_with_output().unwrap().stdout).unwrap();
+    kill(Pid::from_raw(ping.0.id() as i32), Signal::SIGINT).unwrap();
+    ping.0.wait().unwrap();
+    let report = world.read(1, "ping");
     let number = |line: &str| line.split_once("icmp_seq=")?.1.split_once(" ttl")?.0.parse().ok();
     let answered: Vec<usize> = report.lines().filter_map(number).collect();
     assert!(answered.len() > 10 && answered.iter().copied().eq(1..=answered.len()), "{answered:?}");
@@ -61,7 +61,7 @@ fn either_key_serves_after_a_restart_until_one_is_withdrawn() {
     let former = world.read(2, "key");
     // Only node 1 can call, so it must try both keys.
     world.edit(2, "endpoint = '192.168.12.1'", "");
-    world.kill(2);
+    world.crash(2);
     world.replace_key(2);
     world.start(2);
     world.until_known_as(2, &new);

@@ -3,8 +3,8 @@
 use std::fs;
 use std::time::{Duration, Instant};
 
-use crate::middlebox;
-use crate::world::{Process, World};
+use crate::middlebox::{Middlebox, Mode};
+use crate::world::World;
 
 impl World {
     /// Nodes 1 and 3, which call each other at these addresses through the router 2.
@@ -23,8 +23,7 @@ impl World {
         let [sent, got] = ["sent", "got"].map(|kind| self.path(1, kind).display().to_string());
         self.run(1, &format!("head -c 5M /dev/urandom >{sent}"));
         let listen = format!("exec socat -u TCP6-LISTEN:5000,reuseaddr CREATE:{got}");
-        let mut server = Process(self.shell(to, &listen).spawn().unwrap());
-        self.until("socat listens", || self.run(to, "ss -ltn").contains(":5000"));
+        let mut server = self.serve(to, 5000, &listen);
         self.run(1, &format!("timeout 30 socat -u -b65536 OPEN:{sent} TCP6:[fd00:9::{to}]:5000{options}"));
         self.until("all has arrived", || server.0.try_wait().unwrap().is_some());
         self.run(1, &format!("cmp {sent} {got}"));
@@ -81,7 +80,7 @@ fn a_slow_tunnel_stays_up_under_a_storm_of_records() {
         world.run(1, &format!("ip -6 route flush table 100; ip -batch {:?}", world.path(1, "routes")));
     };
     // A trickle of data is no flood, and must not excuse the storm.
-    let _pings = Process(world.shell(3, "exec ping -q -i0.2 10.9.0.2 >/dev/null").spawn().unwrap());
+    let _pings = world.spawn(3, "exec ping -q -i0.2 10.9.0.2");
     let (start, mut round) = (Instant::now(), 0);
     while start.elapsed() < Duration::from_secs(15) {
         round += 1;
@@ -147,12 +146,12 @@ fn a_mark_of_congestion_reaches_the_packet_inside_or_else_drops_it() {
     world.wire(1, 2);
     world.wire(2, 3);
     world.plug(3, 4);
-    let _middlebox = middlebox::start(&world);
+    let middlebox = Middlebox::start(&world);
     world.befriend(1, 3, Some("192.168.12.2:7000"));
     world.befriend(3, 1, None);
     [1, 3, 4].into_iter().for_each(|node| world.start(node));
     world.converge();
-    fs::write(world.path(2, "mode"), "congest").unwrap();
+    middlebox.set(Mode::Congest);
     for (address, inner) in [("10.9.0.4", "ip"), ("fd00:9::4", "ip6")] {
         let inside = format!("iifname neap0 {inner} dscp ef {inner} ecn ce counter");
         world.firewall(4, "input", &format!("iifname to3 ip6 ecn ce counter; {inside}"));

@@ -70,7 +70,7 @@ fn a_drain_moves_traffic_and_loses_none() {
     let _alone = alone();
     let world = World::running(4, &SQUARE);
     let load = Load::start(&world, 1, "10.9.0.3");
-    let relayed = |node| world.status(node).unwrap().counters.data.relayed;
+    let relayed = |node| world.counters(node).relayed;
     for (drained, other) in [(2, 4), (4, 2)] {
         world.neap(drained, "drain");
         let before = [relayed(drained), relayed(other)];

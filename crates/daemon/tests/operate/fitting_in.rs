@@ -7,7 +7,7 @@ use nix::sys::ptrace;
 use nix::sys::signal::Signal;
 use nix::sys::wait::{WaitPidFlag, waitpid};
 
-use crate::{NEAP, Process, World, together};
+use crate::{NEAP, World, together};
 
 const LAN: &str = "ip link add lan type veth peer name far && ip link set lan up && ip link set far up";
 
@@ -101,8 +101,7 @@ fn many_hosts_share_routes_that_are_guarded_and_come_apart() {
     assert!(world.routes_to(1, "10.70.0.0/28"));
     assert_eq!((ways(&world), world.way(1, "10.70.0.255")), (["overlay"; 4], "default"));
 
-    world.signal(1, Signal::SIGKILL);
-    world.reap(1);
+    world.crash(1);
     for address in ["10.70.0.7", "10.70.0.8", "fd70::7", "fd70::8"] {
         assert_eq!(world.way_once_dead(1, address), "refused");
     }
@@ -123,14 +122,13 @@ fn bird_learns_routes_as_the_manual_says() {
     let config = manual.split("```bird").nth(1).and_then(|rest| rest.split("```").next()).unwrap();
     let [file, socket] = ["bird", "birdc"].map(|kind| world.path(1, kind));
     std::fs::write(&file, format!("router id 10.9.0.1;\n{config}")).unwrap();
-    let _bird = Process(world.shell(1, &format!("exec bird -f -c {file:?} -s {socket:?}")).spawn().unwrap());
+    let _bird = world.spawn(1, &format!("exec bird -f -c {file:?} -s {socket:?}"));
     let learned = |world: &World| {
         let routes = world.attempt(1, &format!("birdc -s {socket:?} show route")).unwrap_or_default();
         ["10.60.0.0/24", "10.9.0.2/32", "fd00:9::2/128"].map(|prefix| routes.contains(prefix))
     };
     world.until("BIRD has them all", || learned(&world) == [true; 3]);
-    world.signal(1, Signal::SIGKILL);
-    world.reap(1);
+    world.crash(1);
     world.until("BIRD offers none of them", || learned(&world) == [false; 3]);
 }
 
@@ -147,9 +145,7 @@ fn systemd_hears_of_readiness_and_of_life_only_while_the_control_thread_runs() {
     };
     let config = world.path(1, "toml");
     let environment = format!("NOTIFY_SOCKET={path:?} WATCHDOG_USEC=400000 WATCHDOG_PID=$$");
-    let daemon =
-        world.shell(1, &format!("{environment} exec {NEAP} run --config {config:?} >/dev/null 2>&1")).spawn();
-    let daemon = Process(daemon.unwrap());
+    let daemon = world.spawn(1, &format!("{environment} exec {NEAP} run --config {config:?}"));
     assert_eq!(hear(30).unwrap(), "READY=1\n");
     assert_eq!(hear(30).unwrap(), "WATCHDOG=1\nSTATUS=0 of 0 peers up, 0 nodes reachable\n");
 

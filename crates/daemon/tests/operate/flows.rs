@@ -12,10 +12,7 @@ fn ask<T: serde::de::DeserializeOwned>(world: &World, node: usize, command: &str
 
 /// UDP from node 1's port `port` + 1000 to that port at `address`, which is node 3's.
 fn send(world: &World, address: &str, port: u16, options: &str) -> [Process; 2] {
-    let server = Process(world.shell(3, &format!("exec iperf3 -s -p {port} >/dev/null")).spawn().unwrap());
-    world.until("it listens", || world.run(3, "ss -Hltn").contains(&format!(":{port}")));
-    let script = format!("exec iperf3 -c {address} -p {port} --cport {} -u {options} -t 90", port + 1000);
-    [Process(world.shell(1, &format!("{script} >/dev/null")).spawn().unwrap()), server]
+    world.iperf3(1, 3, address, port, &format!("--cport {} -u {options} -t 90", port + 1000))
 }
 
 #[test]
@@ -73,21 +70,12 @@ fn why_gives_each_flow_the_path_that_its_packets_take() {
     world.run(1, "tc qdisc add dev to3 root tbf rate 10mbit burst 5kb latency 50ms");
     // The relay counts each flow's datagrams by their size.
     let sizes = [(5001, 1000), (5002, 800), (5003, 600)];
-    world.run(2, "nft 'add table inet t; add chain inet t c { type filter hook input priority 0; }'");
-    let mut senders = Vec::new();
-    for (port, bytes) in sizes {
-        world.run(
-            2,
-            &format!("nft add rule inet t c iifname to1 udp length {}-{} counter", bytes + 30, bytes + 99),
-        );
-        senders.push(send(&world, "10.9.0.3", port, &format!("-b 3.5M -l {bytes}")));
-    }
-    let relayed = || -> Vec<u64> {
-        let rules = world.run(2, "nft list chain inet t c");
-        rules.split("packets ").skip(1).map(|rest| rest.split(' ').next().unwrap().parse().unwrap()).collect()
-    };
+    let rules =
+        sizes.map(|(_, bytes)| format!("iifname to1 udp length {}-{} counter", bytes + 30, bytes + 99));
+    world.firewall(2, "input", &rules.join("; "));
+    let _flows = sizes.map(|(port, bytes)| send(&world, "10.9.0.3", port, &format!("-b 3.5M -l {bytes}")));
     world.until("some flows are detoured, and `why` names those that the relay sees", || {
-        let before = relayed();
+        let before = world.counted(2);
         let paths = sizes.map(|(port, _)| {
             let why: Explanation = ask(
                 &world,
@@ -98,7 +86,8 @@ fn why_gives_each_flow_the_path_that_its_packets_take() {
             why.paths[0].hops.iter().map(|hop| hop.id).collect::<Vec<_>>()
         });
         std::thread::sleep(std::time::Duration::from_millis(200));
-        let seen = relayed()
+        let seen = world
+            .counted(2)
             .into_iter()
             .zip(before)
             .map(|(after, before)| if after > before + 20 { vec![2, 3] } else { vec![3] });

@@ -7,7 +7,7 @@ use neap::control::{self, Drained, Request};
 use neap_core::Cause;
 use nix::sys::signal::Signal;
 
-use crate::{Load, Process, SQUARE, World, alone, together};
+use crate::{Load, SQUARE, World, alone, together};
 
 fn history(world: &World, node: usize, filter: &str) -> History {
     serde_json::from_str(&world.neap(node, &format!("history --json {filter}"))).unwrap()
@@ -97,10 +97,7 @@ fn steps_in_capacity_and_loss_are_told() {
     let _alone = alone();
     let world = World::chain(2);
     world.run(1, "tc qdisc add dev to2 root tbf rate 4mbit burst 5kb latency 50ms");
-    let _server = Process(world.shell(2, "exec iperf3 -s >/dev/null").spawn().unwrap());
-    world.until("it listens", || world.run(2, "ss -Hltn").contains(":5201"));
-    let flood = "exec iperf3 -c 10.9.0.2 -u -b 6M -l 1000 -t 60 >/dev/null";
-    let client = Process(world.shell(1, flood).spawn().unwrap());
+    let flow = world.iperf3(1, 2, "10.9.0.2", 5201, "-u -b 6M -l 1000 -t 60");
     let is_as_learned =
         |mbit: f64| world.peers(1)[0].capacity_mbit.is_some_and(|it| (mbit / it - 1.0).abs() < 0.2);
     await_entry(
@@ -109,13 +106,12 @@ fn steps_in_capacity_and_loss_are_told() {
         "the capacity shows",
         |event| matches!(event, Event::Capacity { to_mbit: Some(mbit), .. } if (3.0..4.5).contains(mbit) && is_as_learned(*mbit)),
     );
-    drop(client);
+    drop(flow);
     world.run(1, "tc qdisc delete dev to2 root");
     let _load = Load::start(&world, 1, "10.9.0.2");
     world.until("the flood's loss is forgotten", || world.peers(1)[0].loss < 0.005);
     let filter = format!("node2 --since {}", jiff::Timestamp::now());
-    world.run(2, "nft 'add table inet t; add chain inet t c { type filter hook input priority 0; }'");
-    world.run(2, "nft 'add rule inet t c iifname to1 numgen random mod 10 == 0 drop'");
+    world.firewall(2, "input", "iifname to1 numgen random mod 10 == 0 drop");
     await_entry(&world, &filter, "the loss shows", |it| matches!(it, Event::Loss { to, .. } if *to > 0.04));
 }
 

@@ -42,11 +42,8 @@ impl World {
     /// 500 pings a second to each address, whatever becomes of them.
     fn flood(&self, node: usize, addresses: impl IntoIterator<Item = &'static str>) -> Vec<Process> {
         // Once it has started, `ping` goes on through errors.
-        let ping = |address| format!("exec ping -q -i 0.002 {address} >/dev/null 2>&1");
-        addresses
-            .into_iter()
-            .map(|address| Process(self.shell(node, &ping(address)).spawn().unwrap()))
-            .collect()
+        let ping = |address| format!("exec ping -q -i 0.002 {address}");
+        addresses.into_iter().map(|address| self.spawn(node, &ping(address))).collect()
     }
 
     fn is_served_by(&self, node: usize, server: &str) -> bool {
@@ -294,9 +291,7 @@ fn a_table_that_changes_while_it_is_read_withdraws_nothing() {
         "100000000",
         r"route add 2a00::/32 dev lan table 100\nroute delete 2a00::/32 dev lan table 100",
     );
-    let _churn = Process(
-        world.shell(2, &format!("exec unshare --pid --fork --kill-child sh -c \"{churn}\"")).spawn().unwrap(),
-    );
+    let _churn = world.spawn(2, &format!("exec unshare --pid --fork --kill-child sh -c \"{churn}\""));
     let began = Instant::now();
     while began.elapsed() < Duration::from_secs(6) {
         assert_eq!(announced(), 1002);
@@ -312,7 +307,7 @@ fn a_gateway_refuses_a_network_that_it_has_just_lost_and_then_uses_the_standby()
     let world = gateways(3, LAN);
     world.until("the standby is known", || world.neap(2, "why --local 10.60.1.9").contains("So does node3"));
     let watch = format!("exec ip -4 monitor route >{:?}", world.path(2, "routes"));
-    let _watch = Process(world.shell(2, &watch).spawn().unwrap());
+    let _watch = world.spawn(2, &watch);
     world.until("it watches", || {
         world.run(2, "ip route add blackhole 10.99.0.0/16 && ip route delete 10.99.0.0/16");
         !world.read(2, "routes").is_empty()

@@ -10,15 +10,13 @@ mod map;
 mod seeing;
 mod serving;
 mod standing_aside;
-#[allow(dead_code)]
-#[path = "../network/world.rs"]
+#[path = "../world/mod.rs"]
 mod world;
 
 use std::collections::BTreeSet;
 use std::fs;
 use std::sync::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
-use nix::sys::signal::Signal;
 use world::{NEAP, Process, World};
 
 const SQUARE: [(usize, usize); 4] = [(1, 2), (2, 3), (3, 4), (4, 1)];
@@ -46,14 +44,6 @@ impl World {
         world
     }
 
-    fn try_neap(&self, node: usize, command: &str) -> Result<String, String> {
-        self.attempt(node, &format!("NEAP_SOCKET={:?} {NEAP} {command}", self.path(node, "sock")))
-    }
-
-    fn neap(&self, node: usize, command: &str) -> String {
-        self.try_neap(node, command).unwrap_or_else(|output| panic!("node {node}: neap {command}\n{output}"))
-    }
-
     fn reload(&self, node: usize, config: &str) -> Result<String, String> {
         fs::write(self.path(node, "toml"), config).unwrap();
         self.try_neap(node, "reload")
@@ -63,11 +53,6 @@ impl World {
         let dir = self.path(node, "state");
         let config = self.read(node, "toml").replace("/dev/null/unwritable", dir.to_str().unwrap());
         fs::write(self.path(node, "toml"), config).unwrap();
-    }
-
-    fn crash(&mut self, node: usize) {
-        self.signal(node, Signal::SIGKILL);
-        self.reap(node);
     }
 
     fn crash_and_start(&mut self, node: usize) {
@@ -93,7 +78,7 @@ impl<'a> Load<'a> {
     fn start(world: &'a World, from: usize, to: &str) -> Self {
         let file = format!("ping-{to}");
         let script = format!("exec ping -n -i 0.002 -s 1000 {to} >{:?}", world.path(from, &file));
-        let load = Self { world, from, file, _ping: Process(world.shell(from, &script).spawn().unwrap()) };
+        let load = Self { world, from, file, _ping: world.spawn(from, &script) };
         world.until("pings are answered", || !load.answered().is_empty());
         load
     }

@@ -3,7 +3,7 @@
 use neap::map::{FleetMap, NodeState};
 use neap_scenario::file::ScenarioFile;
 
-use crate::{Process, SQUARE, World, alone, together};
+use crate::{SQUARE, World, alone, together};
 
 fn map(world: &World, options: &str) -> FleetMap {
     serde_json::from_str(&world.neap(1, &format!("map --json {options}"))).unwrap()
@@ -49,10 +49,7 @@ fn a_full_tunnel_shows_and_is_exported_with_its_traffic() {
     let _alone = alone();
     let world = World::chain(4);
     world.run(3, "tc qdisc add dev to4 root tbf rate 2mbit burst 5kb latency 50ms");
-    let _server = Process(world.shell(4, "exec iperf3 -s >/dev/null").spawn().unwrap());
-    world.until("it listens", || world.run(4, "ss -Hltn").contains(":5201"));
-    let flood = "exec iperf3 -c 10.9.0.4 -u -b 3M -l 1000 -t 90 >/dev/null";
-    let _client = Process(world.shell(2, flood).spawn().unwrap());
+    let _flow = world.iperf3(2, 4, "10.9.0.4", 5201, "-u -b 3M -l 1000 -t 90");
     world.until("it alone is full", || ends(&map(&world, "--full")) == [("node3", "node4")]);
     let file = world.path(1, "scenario");
     world.until("the scenario has its rate, and the flow", || {

@@ -3,7 +3,7 @@
 use neap::control::Explanation;
 use neap_core::{Cause, Standing};
 
-use crate::{Process, World, alone, together};
+use crate::{World, alone, together};
 
 const DASHBOARD: &str = include_str!("../../../../packaging/dashboard.json");
 
@@ -57,10 +57,7 @@ fn why_sees_past_an_overloaded_tunnel() {
     let _alone = alone();
     let world = World::chain(4);
     world.run(2, "tc qdisc add dev to3 root tbf rate 2mbit burst 5kb latency 50ms");
-    let _server = Process(world.shell(4, "exec iperf3 -s >/dev/null").spawn().unwrap());
-    world.until("it listens", || world.run(4, "ss -Hltn").contains(":5201"));
-    let flood = "exec iperf3 -c 10.9.0.4 -u -b 3M -l 1000 -t 60 >/dev/null";
-    let _client = Process(world.shell(1, flood).spawn().unwrap());
+    let _flow = world.iperf3(1, 4, "10.9.0.4", 5201, "-u -b 3M -l 1000 -t 60");
     world.until("the whole path shows, with its overload", || {
         let hops = why(&world, 1, "node4").paths.into_iter().flat_map(|path| path.hops);
         hops.map(|hop| (hop.id, hop.overloaded)).eq([(2, false), (3, true), (4, false)])
@@ -73,9 +70,7 @@ fn why_counts_tcp_in_the_load_of_a_tunnel_that_it_fills() {
     let _alone = alone();
     let world = World::chain(3);
     world.run(2, "tc qdisc add dev to3 root tbf rate 10mbit burst 5kb latency 50ms");
-    let _server = Process(world.shell(3, "exec iperf3 -s >/dev/null").spawn().unwrap());
-    world.until("it listens", || world.run(3, "ss -Hltn").contains(":5201"));
-    let _client = Process(world.shell(1, "exec iperf3 -c 10.9.0.3 -t 60 >/dev/null").spawn().unwrap());
+    let _flow = world.iperf3(1, 3, "10.9.0.3", 5201, "-t 60");
     world.until("the flow and the tunnel both show nearly all of its rate", || {
         let path = why(&world, 1, "node3").paths.remove(0);
         let rates = path.hops.get(1).map(|hop| [hop.load_mbit, hop.bulk_mbit, path.traffic.rate_mbit]);

@@ -19,11 +19,7 @@ fn with_no_transit_at_1(nodes: usize, tunnels: &[(usize, usize)]) -> World {
 /// Twelve flows that together overfill a tunnel of 10 Mbit/s.
 fn flood(world: &World, from: usize, to: usize) -> [Process; 2] {
     // Datagrams of an earlier flood would confuse a server on the same port.
-    let port = 5200 + from;
-    let server = Process(world.shell(to, &format!("exec iperf3 -s -p {port} >/dev/null")).spawn().unwrap());
-    world.until("it listens", || world.run(to, "ss -Hltn").contains(&format!(":{port}")));
-    let script = format!("exec iperf3 -c 10.9.0.{to} -p {port} -u -b 1M -P 12 -l 1000 -t 90 >/dev/null");
-    [Process(world.shell(from, &script).spawn().unwrap()), server]
+    world.iperf3(from, to, &format!("10.9.0.{to}"), 5200 + from as u16, "-u -b 1M -P 12 -l 1000 -t 90")
 }
 
 fn detoured_by(world: &World, node: usize) -> Vec<String> {
@@ -48,7 +44,7 @@ fn a_node_without_transit_is_no_last_resort_and_keeps_its_own_traffic() {
     });
     (2..=4).for_each(|node| world.ping(1, node));
     assert!(world.attempt(2, "ping -c1 -W1 10.9.0.4").is_err());
-    let data = world.status(1).unwrap().counters.data;
+    let data = world.counters(1);
     assert_eq!((data.relayed, data.no_transit_drops), (0, 0));
     assert!(world.neap(1, "status").contains("never: transit = false"));
     let export = world.path(4, "scenario");
@@ -71,7 +67,7 @@ fn a_node_without_transit_is_on_no_detour_but_takes_its_own() {
     world.run(2, narrow);
     let flows = flood(&world, 2, 3);
     world.until("2 takes the long way round", || detoured_by(&world, 2).contains(&"node5".into()));
-    let data = world.status(1).unwrap().counters.data;
+    let data = world.counters(1);
     assert_eq!((data.relayed, data.no_transit_drops), (0, 0));
     drop(flows);
     world.run(1, narrow);

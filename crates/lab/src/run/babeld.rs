@@ -1,16 +1,17 @@
 //! Runs babeld on a node. The kernel does its forwarding, so the lab must stop that when the daemon is killed.
 
 use std::fs;
+use std::net::IpAddr;
 use std::path::Path;
 
 use anyhow::Result;
+use neap::Netlink;
+use neap_sandbox::sysctl;
 use neap_scenario::NodeIx;
-use netlink_packet_route::AddressFamily;
-use netlink_packet_route::route::{RouteProtocol, RouteType};
+use netlink_packet_route::route::{RouteMessage, RouteProtocol, RouteType};
+use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
 
 use super::daemon::{Daemon, NodeFiles};
-use super::sys::netlink::Netlink;
-use super::sys::netns::sysctl;
 use super::{Lab, hosts};
 
 /// Quick hellos, and a cost that is nearly linear in delay.
@@ -34,15 +35,14 @@ impl Daemon for Babeld {
             about.name
         );
         lab.hosts[node].namespace.within(|| {
-            let netlink = Netlink::open()?;
+            let mut netlink = Netlink::open(0)?;
             // As after a reboot: an earlier daemon's routes are gone.
-            netlink
-                .routes(RouteProtocol::Babel)?
-                .into_iter()
-                .try_for_each(|route| netlink.delete_route(route))?;
-            netlink.set_address(hosts::LOOPBACK, hosts::ipv6(node).into(), 128)?;
+            for route in routes(&mut netlink)? {
+                netlink.change_one(Message::DelRoute(route))?;
+            }
+            netlink.add_address(hosts::LOOPBACK, IpAddr::V6(hosts::ipv6(node)).into())?;
             if lab.with_ipv4 {
-                netlink.set_address(hosts::LOOPBACK, hosts::ipv4(node).into(), 32)?;
+                netlink.add_address(hosts::LOOPBACK, IpAddr::V4(hosts::ipv4(node)).into())?;
             }
             Ok(())
         })?;
@@ -65,9 +65,19 @@ impl Daemon for Babeld {
     }
 
     fn reachable(&self, lab: &Lab, node: NodeIx) -> Result<usize> {
-        let routes = lab.hosts[node].namespace.within(|| Netlink::open()?.routes(RouteProtocol::Babel))?;
+        let routes = lab.hosts[node].namespace.within(|| routes(&mut Netlink::open(0)?))?;
         let usable =
             routes.iter().map(|route| &route.header).filter(|route| route.kind == RouteType::Unicast);
         Ok(usable.filter(|route| route.address_family == AddressFamily::Inet6).count())
     }
+}
+
+/// The routes of both families that babeld has installed.
+fn routes(netlink: &mut Netlink) -> Result<Vec<RouteMessage>> {
+    let mut routes = Vec::new();
+    netlink.dump(Message::GetRoute(RouteMessage::default()), |message| match message {
+        Message::NewRoute(route) if route.header.protocol == RouteProtocol::Babel => routes.push(route),
+        _ => {}
+    })?;
+    Ok(routes)
 }

@@ -3,11 +3,11 @@
 use std::path::Path;
 
 use anyhow::Result;
+use neap_sandbox::SCRATCH;
 use neap_scenario::{Nanos, NodeIx};
 
 use super::Lab;
 use super::findings::{Logged, Table};
-use super::sys::sandbox::SCRATCH;
 
 pub trait Daemon: Sync {
     /// `life` counts the node's earlier starts.

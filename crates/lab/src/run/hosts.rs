@@ -3,19 +3,20 @@
 use std::fmt::Write;
 use std::fs::File;
 use std::net::{Ipv4Addr, Ipv6Addr, SocketAddrV6};
+use std::os::fd::AsFd;
 
 use anyhow::{Context, Result, ensure};
+use ipnet::IpNet;
+use neap::{Netlink, tun};
+use neap_sandbox::{Namespace, sysctl};
 use neap_scenario::{DirIx, Hop, NodeIx, Scenario};
-use nix::net::if_::if_nametoindex;
+use netlink_packet_route::link::LinkAttribute::{Mtu, TxQueueLen};
 use nix::sys::socket::{setsockopt, sockopt};
 use rayon::prelude::*;
 use socket2::{Domain, Protocol, Socket, Type};
 
 use super::packet::PROBE_PORT;
 use super::parts::division::Division;
-use super::sys::netlink::Netlink;
-use super::sys::netns::{Namespace, sysctl};
-use super::sys::{sandbox, tun};
 
 const TUNNEL_MTU: u32 = 1420;
 /// Beneath encrypted peers, a tunnel is an ordinary link.
@@ -127,17 +128,23 @@ impl Host {
         let unread = (UNREAD_IN_ALL / scenario.dirs().max(1)).clamp(UNREAD.0, UNREAD.1) as u32;
         let (tunnels, sender, receiver) = namespace.within(|| {
             SYSCTLS.iter().try_for_each(|&(key, value)| sysctl(key, value))?;
-            let netlink = Netlink::open()?;
-            netlink.bring_up(LOOPBACK, 65_536, 0)?;
+            let mut netlink = Netlink::open(0)?;
+            netlink.bring_up(LOOPBACK, Vec::new())?;
             let tunnels = scenario.nodes[node].links.iter().map(|&(neighbour, dir)| {
                 let name = interface(scenario, dir);
-                let device = tun::create(&name)?;
-                let index = if_nametoindex(name.as_str())?;
-                netlink.bring_up(index, mtu, unread)?;
+                let device = tun::open(&name, false).with_context(|| {
+                    format!(
+                        "cannot make {name}: run as root, or as a user who may read and write /dev/net/tun"
+                    )
+                })?;
+                // Closing any other waits for the kernel to remove it. These go together, with their namespace.
+                tun::persist(device.as_fd())?;
+                let index = device.if_index()?;
+                netlink.bring_up(index, vec![Mtu(mtu), TxQueueLen(unread)])?;
                 let link_local = Ipv6Addr::new(0xfe80, 0, 0, 0, 0, 0, id(node), id(neighbour));
                 let address = if encrypted { endpoint(scenario, dir) } else { link_local };
-                netlink.set_address(index, address.into(), 64)?;
-                Ok(device)
+                netlink.add_address(index, IpNet::new(address.into(), 64)?)?;
+                Ok(File::from(device.as_fd().try_clone_to_owned()?))
             });
             let tunnels = tunnels.collect::<Result<_>>()?;
 
@@ -165,5 +172,5 @@ pub fn publish_names(scenario: &Scenario) -> Result<()> {
             writeln!(text, "{} {name}\n{} {name}", ipv4(node), ipv6(node))?;
         }
     }
-    sandbox::set_hosts(&text)
+    neap_sandbox::set_hosts(&text)
 }

@@ -53,6 +53,7 @@ use std::time::Duration;
 use anyhow::{Context, Result, ensure};
 use blake2::{Blake2s256, Digest};
 use clap::ValueEnum;
+use neap_sandbox::{self as sandbox, Side};
 use neap_scenario::{Nanos, NodeIx, Scenario, to_seconds};
 
 use crate::trial::{Common, number_within};
@@ -60,7 +61,6 @@ use parts::coordinator::Coordinator;
 use parts::division::Division;
 use parts::rendezvous::{self, Rendezvous, Terms};
 use parts::transport::Transport;
-use sys::sandbox::{self, Side};
 
 /// More probes than this have no chance of being carried, even over one hop, and are refused at once.
 const MOST_PPS_PER_CORE: f64 = 100_000.0;

@@ -5,6 +5,7 @@ mod parts;
 mod underlay;
 mod world;
 
+use std::process::Command;
 use std::time::Duration;
 
 use nix::sys::signal::{Signal, kill};
@@ -47,18 +48,26 @@ fn packets_are_followed_through_encrypted_peers() {
 }
 
 #[test]
-fn a_seated_run_keeps_each_daemon_on_one_core_or_says_what_it_needs() {
+#[ignore = "needs root"]
+fn a_seated_run_keeps_each_daemon_on_one_core() {
     let world = World::new(3, &CHAIN, json!([{"from": "a", "to": "d", "rate_mbit": 0.1}]), json!([]));
     let cores =
         "for p in /proc/[0-9]*; do grep -qx neap $p/comm && grep Cpus_allowed_list $p/status; done > cores";
-    let (code, said) = finish(world.start("neap --seated true", &[("a", cores)], &[], 1));
-    if said.contains("--seated true needs root") {
-        return assert_eq!(code, Some(2));
-    }
-    let (report, cores) = (world.report(), world.read("cores"));
+    let (report, cores) = (world.play("neap --seated true", &[("a", cores)]), world.read("cores"));
     assert_eq!(report["run"]["parts"][0]["seated"], true);
     assert_within(&report, "/run/traffic/delivered_mbit", 0.05, 0.11);
     assert!(cores.lines().count() == 4 && !cores.contains(['-', ',']), "{cores}");
+}
+
+#[test]
+fn a_seated_run_without_real_time_priority_says_what_it_needs() {
+    let world = World::new(3, &CHAIN, json!([]), json!([]));
+    let seated = world.command("neap --seated true");
+    let mut lab = Command::new("prlimit");
+    lab.args(["--rtprio=0", "unshare", "--map-root-user"]).arg(seated.get_program()).args(seated.get_args());
+    let output = lab.current_dir(seated.get_current_dir().unwrap()).output().unwrap();
+    assert_eq!(output.status.code(), Some(2));
+    assert!(String::from_utf8_lossy(&output.stderr).contains("--seated true needs root"), "{output:?}");
 }
 
 fn cut_and_restart(daemon: &str, machines: &[String]) -> Value {

@@ -57,7 +57,7 @@ impl World {
         let built = !daemon.starts_with("neap") || Path::new(LAB).with_file_name("neap").exists();
         assert!(built, "these tests run the daemon: use `cargo test --workspace`, or build it first");
         let mut command = Command::new(LAB);
-        command.current_dir(&self.directory);
+        neap_sandbox::favour(&mut command).current_dir(&self.directory);
         command.args(["run", "scenario.json", "--daemon"]).args(daemon.split(' '));
         command.stdout(Stdio::piped()).stderr(Stdio::piped());
         command
@@ -116,7 +116,7 @@ pub fn assert_within(report: &Value, field: &str, low: f64, high: f64) {
 
 pub const CHAIN: [(&str, f64); 3] = [("ab", 2.0), ("bc", 2.0), ("cd", 2.0)];
 pub const DIAMOND: [(&str, f64); 4] = [("ab", 2.0), ("bd", 2.0), ("ac", 20.0), ("cd", 20.0)];
-/// Routes from `a` to `b` and from `c` to `d`. An overloaded tunnel drops hellos too, and babeld may give it up.
+/// Routes from `a` to `b` and from `c` to `d`. A tunnel that drops probes drops hellos too, and babeld may give it up.
 pub const PINNED: [(&str, &str); 2] =
     [("a", "ip route add fd00:7e::2 dev to2 metric 1"), ("c", "ip route add fd00:7e::4 dev to4 metric 1")];
 

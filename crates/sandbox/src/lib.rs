@@ -1,11 +1,15 @@
-//! Moves the run into namespaces of its own, so that it cannot touch the host or outlive its caller.
+//! Moves a run of the lab, or of tests, into namespaces of its own, so that it cannot touch the host or outlive its caller.
 //!
 //! The run is process 1 of a PID namespace and dies with its parent. The kernel then kills every daemon,
 //! and with the last of them go the network namespaces, the mounts and the scratch files, none of which
 //! has a name on the host. So there is no clean-up code, and SIGKILL is as tidy as a normal end.
 
+mod netns;
+
 use std::fs;
 use std::io::{Read, pipe};
+use std::os::unix::process::CommandExt;
+use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -18,6 +22,8 @@ use nix::sys::resource::{Resource, getrlimit, setrlimit};
 use nix::sys::signal::Signal;
 use nix::sys::wait::{WaitStatus, waitpid};
 use nix::unistd::{ForkResult, fork, getegid, geteuid};
+
+pub use netns::{Namespace, sysctl};
 
 /// A private tmpfs for configurations, sockets and state. It lies in the sandbox's own `/proc` because that
 /// is the one place where a mount neither needs a directory on the host nor hides a file of the user's.
@@ -56,7 +62,7 @@ pub fn enter() -> Result<Side> {
     if parent_alive.read(&mut [0]).is_ok() {
         bail!("interrupted");
     }
-    isolate().context("cannot set up the lab's private mounts")?;
+    isolate().context("cannot set up private mounts")?;
     Ok(Side::Inside)
 }
 
@@ -94,6 +100,18 @@ pub fn allow_open_files(needed: usize) -> Result<()> {
         bail!("this scenario needs {needed} open files and the limit is {most}: raise it with `ulimit -Hn`");
     }
     Ok(setrlimit(Resource::RLIMIT_NOFILE, most, most)?)
+}
+
+/// Gives a command the priority that the package's unit gives the daemon, where that is permitted.
+#[allow(unsafe_code)]
+pub fn favour(command: &mut Command) -> &mut Command {
+    // SAFETY: `nice` only makes system calls, with plain integers.
+    unsafe {
+        command.pre_exec(|| {
+            libc::nice(-10);
+            Ok(())
+        })
+    }
 }
 
 /// Moves the calling process, which must have one thread, to monotonic clocks that are `lead` ahead.

@@ -1,6 +1,7 @@
 //! An anonymous network namespace, which lives as long as something refers to it.
 
 use std::fs::{self, File};
+use std::os::fd::AsRawFd;
 
 use anyhow::{Context, Result};
 use nix::sched::{CloneFlags, setns, unshare};
@@ -24,6 +25,11 @@ impl Namespace {
         let result = work();
         home.join()?;
         result
+    }
+
+    /// A name for it that `ip` takes after `netns`.
+    pub fn path(&self) -> String {
+        format!("/proc/{}/fd/{}", std::process::id(), self.0.as_raw_fd())
     }
 
     fn current() -> Result<Self> {

@@ -1,20 +1,31 @@
 //! Real daemons in anonymous namespaces, joined by veth pairs. Node `n` has 10.9.0.n and fd00:9::n, and its
 //! tunnel to node `m` is called `to<m>`.
 //!
-//! It needs user namespaces, a usable /dev/net/tun, and util-linux, iproute2, ping, traceroute, iperf3, nftables, socat and libfaketime.
-//! Every process dies with the test, and the namespaces with them.
+//! It needs what `./check` installs. The tests run in the lab's sandbox, so no process or namespace outlasts them.
+// Each test program uses a part of this.
+#![allow(dead_code)]
 
 use std::fs;
-use std::io::{BufRead, BufReader};
 use std::path::PathBuf;
-use std::process::{Child, Command, Stdio};
+use std::process::{Child, Command, Stdio, exit};
 use std::time::{Duration, Instant};
 
-use neap::control::{self, Peer, Request, Status};
+use neap::control::{self, DataCounters, Peer, Request, Status};
+use neap_sandbox::{Namespace, Side};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
 pub const NEAP: &str = env!("CARGO_BIN_EXE_neap");
+
+// Only a process of one thread can enter the sandbox, and the test harness starts several.
+ctor::declarative::ctor! {
+    #[ctor(unsafe)]
+    fn enter_sandbox() {
+        if let Side::Outside(code) = neap_sandbox::enter().unwrap() {
+            exit(code.into());
+        }
+    }
+}
 
 pub struct Process(pub Child);
 
@@ -25,39 +36,18 @@ impl Drop for Process {
     }
 }
 
-/// A command in `holder`'s namespaces.
-fn inside(holder: &Process) -> Command {
-    let mut command = Command::new("nsenter");
-    command.args(["--preserve-credentials", "--user", "--net", "--target", &holder.0.id().to_string()]);
-    command.args(["setpriv", "--pdeathsig", "KILL"]);
-    command
-}
-
-/// Starts a process that holds its namespaces open until its input closes.
-fn hold(command: &mut Command) -> Process {
-    let command =
-        command.args(["--net", "sh", "-c", "echo; exec cat"]).stdin(Stdio::piped()).stdout(Stdio::piped());
-    let mut holder = Process(command.spawn().expect("util-linux is installed"));
-    let ready = BufReader::new(holder.0.stdout.as_mut().unwrap()).read_line(&mut String::new()).unwrap();
-    assert!(ready > 0, "these tests need user and network namespaces");
-    holder
-}
-
 pub struct World {
     daemons: Vec<Option<Process>>,
-    holders: Vec<Process>,
+    namespaces: Vec<Namespace>,
     dir: tempfile::TempDir,
 }
 
 impl World {
     /// Nodes `1..=nodes`, configured for `tunnels`. Nothing is plugged in or started yet.
     pub fn new(nodes: usize, tunnels: &[(usize, usize)]) -> Self {
-        let mut holders = vec![hold(Command::new("unshare").arg("--map-root-user"))];
-        for _ in 0..nodes {
-            holders.push(hold(inside(&holders[0]).arg("unshare")));
-        }
-        let daemons = holders.iter().map(|_| None).collect();
-        let world = Self { daemons, holders, dir: tempfile::tempdir().unwrap() };
+        let namespaces = (0..nodes).map(|_| Namespace::new().unwrap()).collect();
+        let daemons = (0..=nodes).map(|_| None).collect();
+        let world = Self { daemons, namespaces, dir: tempfile::tempdir().unwrap() };
         for node in 1..=nodes {
             let [socket, log] = ["sock", "changes"].map(|kind| world.path(node, kind));
             let mut config = format!(
@@ -107,7 +97,7 @@ impl World {
     }
 
     pub fn plug_named(&self, (a, at_a): (usize, &str), (b, at_b): (usize, &str)) {
-        let far = self.holders[b].0.id();
+        let far = self.namespaces[b - 1].path();
         self.run(a, &format!("ip link add {at_a} mtu 1420 type veth peer name {at_b} mtu 1420 netns {far}"));
         self.run(a, &format!("ip link set {at_a} addrgenmode none && ip link set {at_a} up"));
         self.run(b, &format!("ip link set {at_b} up"));
@@ -116,14 +106,14 @@ impl World {
     /// If the node has a file `prelude`, that script runs first, with mounts of its own.
     pub fn start(&mut self, node: usize) {
         let log = fs::File::options().create(true).append(true).open(self.path(node, "log")).unwrap();
-        let mut command = inside(&self.holders[node]);
-        if self.path(node, "prelude").exists() {
-            command
-                .args(["unshare", "--mount", "sh", "-c", r#". "$0" && exec "$@""#])
-                .arg(self.path(node, "prelude"));
+        let prelude = self.path(node, "prelude");
+        let mut command = Command::new(if prelude.exists() { "unshare" } else { NEAP });
+        if prelude.exists() {
+            command.args(["--mount", "sh", "-c", r#". "$0" && exec "$@""#]).arg(prelude).arg(NEAP);
         }
-        command.args([NEAP, "run", "--config"]).arg(self.path(node, "toml")).stderr(log);
-        self.daemons[node] = Some(Process(command.spawn().unwrap()));
+        command.args(["run", "--config"]).arg(self.path(node, "toml")).stderr(log);
+        let daemon = self.within(node, || neap_sandbox::favour(&mut command).spawn());
+        self.daemons[node] = Some(Process(daemon.unwrap()));
     }
 
     pub fn signal(&self, node: usize, signal: Signal) {
@@ -146,20 +136,72 @@ impl World {
         daemon.0.wait().unwrap().success()
     }
 
-    pub fn shell(&self, node: usize, script: &str) -> Command {
-        let mut command = inside(&self.holders[node]);
-        command.args(["sh", "-c", &format!("PATH=$PATH:/usr/sbin:/sbin; exec 2>&1; {script}")]);
-        command
+    pub fn crash(&mut self, node: usize) {
+        self.signal(node, Signal::SIGKILL);
+        self.reap(node);
+    }
+
+    /// The sockets and processes that `work` makes are on the node.
+    pub fn within<T>(&self, node: usize, work: impl FnOnce() -> T) -> T {
+        self.namespaces[node - 1].within(|| Ok(work())).unwrap()
+    }
+
+    fn shell(&self, node: usize, script: &str, output: Stdio) -> Child {
+        let mut command = Command::new("sh");
+        command.args(["-c", &format!("PATH=$PATH:/usr/sbin:/sbin; exec 2>&1; {script}")]);
+        self.within(node, || command.stdin(Stdio::null()).stdout(output).spawn().unwrap())
+    }
+
+    /// Starts a script in the background. It should `exec` its last command, which then ends with the [`Process`].
+    pub fn spawn(&self, node: usize, script: &str) -> Process {
+        Process(self.shell(node, script, Stdio::null()))
+    }
+
+    /// The same for a server, which listens on this TCP port when this returns.
+    pub fn serve(&self, node: usize, port: u16, script: &str) -> Process {
+        let server = self.spawn(node, script);
+        self.until("it listens", || !self.run(node, &format!("ss -Hltn sport = {port}")).is_empty());
+        server
+    }
+
+    /// Starts iperf3 with these options, towards a port at an address of node `to`. Returns the client and the server.
+    pub fn iperf3(&self, from: usize, to: usize, address: &str, port: u16, options: &str) -> [Process; 2] {
+        let server = self.serve(to, port, &format!("exec iperf3 -s -p {port}"));
+        [self.spawn(from, &format!("exec iperf3 -c {address} -p {port} {options}")), server]
     }
 
     pub fn attempt(&self, node: usize, script: &str) -> Result<String, String> {
-        let output = self.shell(node, script).output().unwrap();
+        let output = self.shell(node, script, Stdio::piped()).wait_with_output().unwrap();
         let text = String::from_utf8_lossy(&output.stdout).into_owned();
         if output.status.success() { Ok(text) } else { Err(text) }
     }
 
     pub fn run(&self, node: usize, script: &str) -> String {
         self.attempt(node, script).unwrap_or_else(|output| panic!("node {node}: {script}\n{output}"))
+    }
+
+    pub fn try_neap(&self, node: usize, command: &str) -> Result<String, String> {
+        self.attempt(node, &format!("NEAP_SOCKET={:?} {NEAP} {command}", self.path(node, "sock")))
+    }
+
+    pub fn neap(&self, node: usize, command: &str) -> String {
+        self.try_neap(node, command).unwrap_or_else(|output| panic!("node {node}: neap {command}\n{output}"))
+    }
+
+    /// Replaces a node's firewall with one chain on this hook.
+    pub fn firewall(&self, node: usize, hook: &str, rules: &str) {
+        let chain = format!("chain c {{ type filter hook {hook} priority 0; {rules}; }}");
+        self.run(node, &format!("nft 'table inet t; delete table inet t; table inet t {{ {chain}; }}'"));
+    }
+
+    /// The packets that each counter of that firewall has seen.
+    pub fn counted(&self, node: usize) -> Vec<u64> {
+        let table = self.run(node, "nft list table inet t");
+        table
+            .split("counter packets ")
+            .skip(1)
+            .map(|it| it.split(' ').next().unwrap().parse().unwrap())
+            .collect()
     }
 
     /// One ping over each IP version must be answered.
@@ -189,6 +231,10 @@ impl World {
         control::ask(&self.path(node, "sock"), &Request::Status, control::DEFAULT_TIMEOUT).ok()
     }
 
+    pub fn counters(&self, node: usize) -> DataCounters {
+        self.status(node).unwrap().counters.data
+    }
+
     pub fn peers(&self, node: usize) -> Vec<Peer> {
         control::ask(&self.path(node, "sock"), &Request::Peers, control::DEFAULT_TIMEOUT).unwrap_or_default()
     }
@@ -214,7 +260,7 @@ impl World {
 
 impl Drop for World {
     fn drop(&mut self) {
-        for node in (1..self.holders.len()).filter(|_| std::thread::panicking()).take(5) {
+        for node in (1..=self.namespaces.len()).filter(|_| std::thread::panicking()).take(5) {
             eprintln!("--- node {node}: {:?}\n{}", self.status(node), self.read(node, "log"));
         }
     }
