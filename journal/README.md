@@ -33,6 +33,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Keeping the host's own traffic and the overlay's apart](host-safety.md)
 - [Leaks at a gateway, a device that persists, and whose a prefix is](leaks.md)
 - [Changing and questioning a running daemon](operating.md)
+- [Import circles, and where rival laws live](layout.md)
 
 ## Testing
 

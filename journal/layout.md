@@ -1,0 +1,35 @@
+# Import circles, and where rival laws live
+
+## The problem
+A reader who followed a route through the daemon kept coming back to where they began. A script that resolved every `use` and path found nine circles between
+sibling modules. The worst held ten of the daemon's top modules, and 34 files.
+
+## What tied them
+No circle came from the design. Each came from a small thing that lay above one of its users:
+
+| thing | was in | made |
+|---|---|---|
+| keys | `secure` | `config` need `secure`, which needs `config` |
+| the UDP port | `forward` | `config` need `forward` |
+| a metric in milliseconds | `node` | `map` need `node`, so `control`, `inbox` and `forward` did too |
+| table cells | `tables` | `map` need `control`, which needs `map` |
+| a train's order, a tunnel's backlog, the ECN bits | their first user | circles of 7, 4 and 2 files |
+
+The first guess was that `inbox` had to be split in two, as it carries both control packets and operators' requests. That would have cost a second wait in the control loop, and broken no circle.
+One real knot showed only at run time: the kernel thread waited on a cell that the control thread filled with the forwarding plane. It is now handed the plane.
+
+What is left are parents whose `impl` is spread over child files, as `Routes`, `Router`, `Node` and `World` are. Undoing those would make their fields public, so they stay.
+
+## Rival laws
+The rivals' own code was already in the simulator, but the core had a boxed cost rule on every link and three branches for other ways to repair.
+
+| option | verdict |
+|---|---|
+| a type parameter on `Router` | not built. It would reach `Link`, `Routes` and every signature that names them |
+| a copy of the core in the simulator | not built. A rival must differ in one part only, and copies drift |
+| **a Cargo feature, with constant answers without it** | chosen. All its `cfg`s are in `law.rs`, `rivals.rs` and `lib.rs` |
+
+Cargo joins features within one build, so `cargo build` of the whole workspace gives `neap` the hooks too, with nothing to select them. The package and `cargo install` build `neap` alone.
+
+## How the moves were checked
+Each was built with its parent, and both ran seven scenarios and the five rivals. Reports and traces were the same byte for byte.
