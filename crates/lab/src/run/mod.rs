@@ -18,6 +18,7 @@ mod figures;
 mod findings;
 mod fleet;
 mod hosts;
+mod in_flight;
 mod neapd;
 mod outage_probes;
 mod packet;

@@ -24,6 +24,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::figures::ShaperTally;
 use super::findings::Finding;
+use super::in_flight::InFlight;
 use super::packet::{Kind, Marker, TRIAL_FLOW, Timing, Trail, classify, classify_opened, unpadded};
 use super::parts::transport::Outgoing;
 use super::paths::Known;
@@ -48,13 +49,6 @@ struct Direction<'a> {
     in_flight: VecDeque<InFlight>,
     load: Load,
     sending: Sending,
-}
-
-pub struct InFlight<B = Box<[u8]>> {
-    pub due: Nanos,
-    /// The longest that it can have lain unread.
-    pub unread: Nanos,
-    pub bytes: B,
 }
 
 /// What a direction has been offered since the last sample.

@@ -20,10 +20,10 @@ use super::timing::Follower;
 use super::{FIRST, PartIx};
 use crate::run::Lab;
 use crate::run::figures::TransportTally;
+use crate::run::in_flight::InFlight;
 use crate::run::packet::{Marker, Trail};
 use crate::run::paths::{Known, Nodes};
 use crate::run::records::{Outbox, Seen};
-use crate::run::shaper::InFlight;
 use crate::run::sys::priority;
 
 /// A datagram leaves once it is this long. The kernel splits it if the network needs that.
