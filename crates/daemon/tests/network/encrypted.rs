@@ -135,11 +135,8 @@ fn through_a_nat_nothing_is_readable_and_replayed_or_altered_packets_are_counted
     let (world, middlebox) = World::behind_nat();
     assert_eq!(world.encryption(3).endpoint, "192.168.23.2:7001".parse().ok());
     middlebox.set(Mode::Meddle);
-    let report = world.run(3, "ping -c100 -i0.01 -w30 -s1200 -p6e656170 10.9.0.1");
-    assert!(
-        report.contains(" 100 received") && !report.contains("DUP") && !report.contains("wrong"),
-        "{report}"
-    );
+    let report = world.answers_every_ping(3, 1, 100, 1200, "-i0.01 -p6e656170");
+    assert!(!report.contains("DUP") && !report.contains("wrong"), "{report}");
     for node in [1, 3] {
         world.until("all are counted", || {
             let counters = world.counters(node);
@@ -185,8 +182,7 @@ fn ten_key_rotations_under_load_lose_nothing() {
     let world = World::pair("rekey_seconds = 1");
     let (first, before) = (world.encryption(1).handshakes, [1, 2].map(|node| world.counters(node)));
     while world.encryption(1).handshakes <= first + 10 {
-        let report = world.run(1, "ping -q -f -l16 -c20000 -s1200 10.9.0.2");
-        assert!(report.contains("20000 packets transmitted, 20000 received"), "{report}");
+        world.answers_every_ping(1, 2, 20_000, 1200, "-q -f -l16");
     }
     for (node, before) in (1..).zip(before) {
         let after = world.counters(node);

@@ -37,8 +37,28 @@ impl World {
     }
 
     pub fn loses_no_ping(&self, from: usize, to: usize) {
-        let report = self.run(from, &format!("ping -q -c100 -i0.02 -W5 10.9.0.{to}"));
-        assert!(report.contains(" 100 received"), "{report}");
+        self.answers_every_ping(from, to, 100, 57, "-q -i0.02");
+    }
+
+    /// Gives ping's report. The kernel counts the answers, since ping waits only a moment for the last ones. They are
+    /// known by their `size`, which no other ping may have.
+    pub fn answers_every_ping(
+        &self,
+        from: usize,
+        to: usize,
+        count: u64,
+        size: usize,
+        options: &str,
+    ) -> String {
+        let rule = format!("icmp type echo-reply ip length {} counter", size + 28);
+        let table =
+            format!("table ip answers {{ chain c {{ type filter hook input priority 0; {rule}; }}; }}");
+        self.run(from, &format!("nft 'table ip answers; delete table ip answers; {table}'"));
+        let report = self.run(from, &format!("ping -c{count} -s{size} -W5 {options} 10.9.0.{to}"));
+        self.until(&format!("each is answered once: {report}"), || {
+            self.run(from, "nft list table ip answers").contains(&format!("counter packets {count} "))
+        });
+        report
     }
 
     /// Where each of the node's tunnels is up, or else "-".

@@ -93,11 +93,11 @@ fn a_repair_is_told_with_both_paths_and_outlasts_a_crash_and_a_stop() {
 }
 
 #[test]
-fn steps_in_capacity_and_loss_are_told() {
+fn a_step_in_capacity_is_told() {
     let _alone = alone();
     let world = World::chain(2);
     world.run(1, "tc qdisc add dev to2 root tbf rate 4mbit burst 5kb latency 50ms");
-    let flow = world.iperf3(1, 2, "10.9.0.2", 5201, "-u -b 6M -l 1000 -t 60");
+    let _flow = world.iperf3(1, 2, "10.9.0.2", 5201, "-u -b 6M -l 1000 -t 60");
     let is_as_learned =
         |mbit: f64| world.peers(1)[0].capacity_mbit.is_some_and(|it| (mbit / it - 1.0).abs() < 0.2);
     await_entry(
@@ -106,10 +106,13 @@ fn steps_in_capacity_and_loss_are_told() {
         "the capacity shows",
         |event| matches!(event, Event::Capacity { to_mbit: Some(mbit), .. } if (3.0..4.5).contains(mbit) && is_as_learned(*mbit)),
     );
-    drop(flow);
-    world.run(1, "tc qdisc delete dev to2 root");
+}
+
+#[test]
+fn a_step_in_loss_is_told() {
+    let _alone = alone();
+    let world = World::chain(2);
     let _load = Load::start(&world, 1, "10.9.0.2");
-    world.until("the flood's loss is forgotten", || world.peers(1)[0].loss < 0.005);
     let filter = format!("node2 --since {}", jiff::Timestamp::now());
     world.firewall(2, "input", "iifname to1 numgen random mod 10 == 0 drop");
     await_entry(&world, &filter, "the loss shows", |it| matches!(it, Event::Loss { to, .. } if *to > 0.04));
@@ -183,6 +186,8 @@ fn a_full_disk_harms_no_routing_and_the_history_is_saved_once_there_is_room() {
         "the repair is told from memory",
         |event| matches!(event, Event::Route { to, .. } if goes(to, &["node4", "node3", "node2"])),
     );
+    // Entries come in order, and the storm may have made that change of route too.
+    await_entry(&world, "--tunnel to2", "all of the storm is told", |it| matches!(it, Event::Down { .. }));
     world.converge();
     world.ping(1, 2);
     let before = history(&world, 1, "--limit 9999");
