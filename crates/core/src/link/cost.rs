@@ -183,7 +183,10 @@ mod tests {
                 let (now, out, back) = (Time(step * 200_000), delay(step / 5), delay(step / 5));
                 let queue = split.sample(now, Span(out + back), out as u32, false);
                 let (least, delay, jitter) = (split.base() / 2, split.one_way(queue), split.jitter());
-                cost.sample(now, Met { left: now, packets: 0, least, delay, jitter, full: false });
+                cost.sample(
+                    now,
+                    Met { left: now, packets: 0, least, delay, jitter, full: false, busy: false },
+                );
                 (step / 5, cost.total().0)
             })
             .collect();

@@ -172,6 +172,10 @@ impl Recent {
         self.0 = self.0.map(|delay| delay.min(Metric::from(most).0));
     }
 
+    pub fn least(self) -> Span {
+        Span(self.0.into_iter().fold(u32::MAX, u32::min).into())
+    }
+
     pub fn median(mut self) -> Span {
         Span((*self.0.select_nth_unstable(RECENT / 2).1).into())
     }

@@ -170,6 +170,7 @@ impl Epoch {
             delay: self.delay.one_way(queue),
             jitter: self.delay.jitter(),
             full: capacity.may_be_full(now) || capacity.is_overloaded(),
+            busy: capacity.is_busy(),
         };
         self.cost.sample(now, met);
     }

@@ -2,6 +2,9 @@
 //!
 //! Whoever caused it, a queue looks the same. So it is taken for ours while the link is known to be full, and a
 //! longer one also for some seconds after our load has risen, which gives time to find out whether it is.
+//!
+//! A link that we keep busy queues long before it is full, by chance and after every stall of a host. But such a queue
+//! soon runs empty, and a longer path does not. So there a rise counts only as far as every recent sample shows it.
 
 use super::delay::Recent;
 use crate::{Span, Time};
@@ -27,6 +30,8 @@ pub(crate) struct Met {
     pub jitter: Span,
     /// Our traffic may fill the link, so any new queue is ours.
     pub full: bool,
+    /// Our traffic takes most of its time.
+    pub busy: bool,
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -67,7 +72,8 @@ impl ForeignDelay {
             self.recent.limit(known);
         }
         let ceiling = self.before_surge.map_or(Span(u64::MAX), |(delay, _)| delay);
-        Some(self.recent.median().min(ceiling))
+        let lasting = if met.busy { self.recent.least().max(known) } else { ceiling };
+        Some(self.recent.median().min(ceiling).min(lasting))
     }
 
     /// The path has become shorter, so earlier samples count for no more than this.
@@ -90,7 +96,15 @@ mod tests {
             let delay = Span::millis(if step < 100 { 0 } else { 20 });
             let (jitter, full) = (Span::millis(1), step >= 100 + 5 * full_after);
             foreign.sample(
-                Met { left: Time(step * 200_000), packets, least: Span::ZERO, delay, jitter, full },
+                Met {
+                    left: Time(step * 200_000),
+                    packets,
+                    least: Span::ZERO,
+                    delay,
+                    jitter,
+                    full,
+                    busy: false,
+                },
                 Span::millis(1),
             )
         };
@@ -100,6 +114,25 @@ mod tests {
     #[test]
     fn a_queue_that_appears_under_a_steady_load_counts_within_a_second() {
         assert_eq!(after_a_rise(1000, 99), [20; 10]);
+    }
+
+    #[test]
+    fn a_busy_links_passing_queues_do_not_count_and_a_longer_path_does() {
+        let longest = |busy, delays_ms: &[u64]| {
+            let (mut foreign, known) = (ForeignDelay::new(Span::millis(6)), Span::millis(6));
+            let sample = |(step, &delay): (u64, _)| {
+                let (left, delay) = (Time(step * 200_000), Span::millis(delay));
+                foreign.sample(
+                    Met { left, packets: 0, least: known, delay, jitter: Span(0), full: false, busy },
+                    known,
+                )
+            };
+            (0..).zip(delays_ms).filter_map(sample).max().unwrap().0 / 1000
+        };
+        // From a real tunnel that was 91% full, after its host had stalled twice.
+        let stalls = [7, 11, 8, 88, 65, 41, 24, 7, 11, 28, 8];
+        assert_eq!([longest(false, &stalls), longest(true, &stalls)], [24, 7]);
+        assert_eq!(longest(true, &[40; 10]), 40);
     }
 
     #[test]

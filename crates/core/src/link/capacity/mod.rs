@@ -181,6 +181,12 @@ impl Capacity {
         self.is_congested(now) || self.bottleneck.limit.is_some_and(taken)
     }
 
+    /// Whether our own traffic keeps the bottleneck sending for most of the time, so that most hellos may queue behind it.
+    pub fn is_busy(&self) -> bool {
+        let rate = self.bottleneck.limit.map_or(self.bottleneck.line.rate, |limit| limit.rate);
+        self.bottleneck.is_measured() && 2.0 * self.load().offered() > rate
+    }
+
     /// Whether it is offered more firm load than it passes. The pace then empties a queue only slowly.
     pub fn is_overloaded(&self) -> bool {
         self.bottleneck.limit.is_some_and(|limit| self.meter.load.firm > limit.rate)
