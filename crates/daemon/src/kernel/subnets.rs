@@ -97,15 +97,15 @@ impl Subnets {
             Message::NewRule(_) | Message::DelRule(_) => {}
             Message::DelAddress(address) if self.scope.announce_table.is_some() => {
                 self.stripped.insert(address.header.index);
-                self.invalidate();
+                self.doubt();
             }
-            _ => self.invalidate(),
+            _ => self.doubt(),
         }
     }
 
     /// Says that routes may have gone without notice. The kernel tells of an interface first and removes its routes
     /// afterwards, so that takes two reads.
-    pub fn invalidate(&mut self) {
+    pub fn doubt(&mut self) {
         self.reads_due = if self.scope.tables().is_empty() { 0 } else { 2 };
     }
 

@@ -80,7 +80,7 @@ impl<'a> Fleet<'a> {
         let output = File::create(&files.output)?;
         command.args(self.daemon.prepare(self.lab, node, &files)?);
         command.stdin(Stdio::null()).stdout(output.try_clone()?).stderr(output);
-        let cores = self.lab.seating.core(self.lab.seating.shaper_of(node));
+        let cores = self.lab.seating.core(self.lab.seating.seat_of(node));
         let daemon = self.lab.hosts[node].namespace.within(|| {
             priority::start_on(cores, || command.spawn())?
                 .with_context(|| format!("cannot start {}: build or install it", program.display()))

@@ -10,7 +10,7 @@ use ipnet::IpNet;
 use neap::{Netlink, tun};
 use neap_sandbox::{Namespace, sysctl};
 use neap_scenario::{DirIx, Hop, NodeIx, Scenario};
-use netlink_packet_route::link::LinkAttribute::{Mtu, TxQueueLen};
+use netlink_packet_route::link::LinkAttribute::{GsoMaxSegs, Mtu, TxQueueLen};
 use nix::sys::socket::{setsockopt, sockopt};
 use rayon::prelude::*;
 use socket2::{Domain, Protocol, Socket, Type};
@@ -132,7 +132,7 @@ impl Host {
             netlink.bring_up(LOOPBACK, Vec::new())?;
             let tunnels = scenario.nodes[node].links.iter().map(|&(neighbour, dir)| {
                 let name = interface(scenario, dir);
-                let device = tun::open(&name, false).with_context(|| {
+                let device = tun::open(&name, true).with_context(|| {
                     format!(
                         "cannot make {name}: run as root, or as a user who may read and write /dev/net/tun"
                     )
@@ -140,7 +140,8 @@ impl Host {
                 // Closing any other waits for the kernel to remove it. These go together, with their namespace.
                 tun::persist(device.as_fd())?;
                 let index = device.if_index()?;
-                netlink.bring_up(index, vec![Mtu(mtu), TxQueueLen(unread)])?;
+                // It takes over checksums, but the shaper must see each packet by itself.
+                netlink.bring_up(index, vec![Mtu(mtu), GsoMaxSegs(1), TxQueueLen(unread)])?;
                 let link_local = Ipv6Addr::new(0xfe80, 0, 0, 0, 0, 0, id(node), id(neighbour));
                 let address = if encrypted { endpoint(scenario, dir) } else { link_local };
                 netlink.add_address(index, IpNet::new(address.into(), 64)?)?;

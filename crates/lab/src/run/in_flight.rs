@@ -6,5 +6,6 @@ pub struct InFlight<B = Box<[u8]>> {
     pub due: Nanos,
     /// The longest that it can have lain unread.
     pub unread: Nanos,
+    /// The whole frame.
     pub bytes: B,
 }

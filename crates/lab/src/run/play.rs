@@ -159,7 +159,7 @@ fn start_tunnels(lab: &'static Lab) -> Result<(Worker<TransportTally>, Vec<Worke
             let ticks = || shaper.run(|tick| lab.clock.sleep_until(tick + shaper::TICK));
             return Ok(spawn("shaper", || Ok((ticks()?, Lateness::default()))));
         }
-        let mut clients = Clients::new(lab, share, |node| seating.shaper_of(node) == share)?;
+        let mut clients = Clients::new(lab, share, |node| seating.seat_of(node) == share)?;
         let spins = move || {
             let tally = shaper.run(|_| {
                 lab.clock.zero().into_iter().for_each(|zero| clients.turn(zero));

@@ -5,7 +5,7 @@
 //! shaper has the least priority, so a daemon runs as soon as it is handed a packet. See [`super::watchdog`].
 
 use anyhow::{Result, ensure};
-use neap_scenario::{NodeIx, Scenario};
+use neap_scenario::{DirIx, NodeIx, Scenario};
 
 use super::parts::PartIx;
 use super::parts::division::{Division, share_out};
@@ -36,8 +36,10 @@ pub struct Seating {
     /// Each shaper's core, and those that are left to the lab's other threads. Both are empty unless the part is seated.
     cores: Vec<usize>,
     pub spare: Vec<usize>,
-    /// By node.
+    /// By direction.
     shaper_of: Vec<usize>,
+    /// By node.
+    seats: Vec<usize>,
 }
 
 impl Seating {
@@ -49,7 +51,6 @@ impl Seating {
         extra_pps: f64,
         seated: Option<bool>,
     ) -> Result<Self> {
-        let loads: Vec<_> = division.nodes.iter().map(|&node| division.node_pps[node]).collect();
         let mut allowed = priority::allowed_cores()?;
         // With a quota of fewer cores than it may run on, a process that spins would be stopped in turns.
         let possible = cores >= 2 && cores == allowed.len() && priority::is_permitted();
@@ -65,10 +66,26 @@ impl Seating {
         // Nothing preempts a shaper that is not seated, so those get only a share of the cores.
         let wanted = ((division.pps + extra_pps * HOPS) / SHAPER_PPS).ceil() as usize;
         let spare = 1 + usize::from(division.judging_pps > JUDGING_PPS);
-        let most = if seated { cores - spare } else { wanted.min(cores / 3) };
-        let shapers = most.min(loads.len()).max(1);
+        let most = if seated { cores - spare } else { wanted.min(cores * 3 / 8) };
+        let shapers = most.min(division.nodes.len()).max(1);
         allowed.truncate(if seated { cores } else { 0 });
         let spare = allowed.split_off(shapers.min(allowed.len()));
+
+        // A node's packets should reach it together, from one shaper. But a shaper that had all of a heavy node's
+        // would have no time left for those of the nodes that a fault makes heavy.
+        let mut shares: Vec<(Vec<DirIx>, f64)> = Vec::new();
+        for &node in &division.nodes {
+            let inward: Vec<_> = scenario.nodes[node].links.iter().map(|&(_, dir)| dir ^ 1).collect();
+            let load = |dirs: &[DirIx]| dirs.iter().map(|&dir| division.dir_pps[dir]).sum();
+            if seated {
+                shares.push((inward, division.node_pps[node]));
+            } else {
+                let together = if division.node_pps[node] < SEAT_PPS { usize::MAX } else { 1 };
+                shares.extend(inward.chunks(together).map(|dirs| (dirs.to_vec(), load(dirs))));
+            }
+        }
+        let loads: Vec<_> = shares.iter().map(|share| share.1).collect();
+        let takers = share_out(&loads, &vec![1.0; shapers], vec![0.0; shapers]);
 
         let mut seating = Self {
             shapers,
@@ -77,13 +94,15 @@ impl Seating {
             cores: allowed,
             spare,
             shaper_of: Vec::new(),
+            seats: vec![0; scenario.nodes.len()],
         };
-        seating.shaper_of =
-            (0..scenario.nodes.len()).map(|node| seating.shaper_to(division.part_of(node))).collect();
-        for (&node, shaper) in
-            division.nodes.iter().zip(share_out(&loads, &vec![1.0; shapers], vec![0.0; shapers]))
-        {
-            seating.shaper_of[node] = shaper;
+        let to_its_part = |dir| seating.shaper_to(division.part_of(scenario.ends(dir).1));
+        seating.shaper_of = (0..scenario.dirs()).map(to_its_part).collect();
+        for ((dirs, _), &shaper) in shares.iter().zip(&takers) {
+            dirs.iter().for_each(|&dir| seating.shaper_of[dir] = shaper);
+        }
+        if seated {
+            division.nodes.iter().zip(takers).for_each(|(&node, shaper)| seating.seats[node] = shaper);
         }
         Ok(seating)
     }
@@ -92,9 +111,14 @@ impl Seating {
         !self.cores.is_empty()
     }
 
-    /// The shaper that hands a node its packets, or sends them to its part.
-    pub fn shaper_of(&self, node: NodeIx) -> usize {
-        self.shaper_of[node]
+    /// The shaper that delivers a direction's packets, or sends them to its far end's part.
+    pub fn shaper_of(&self, dir: DirIx) -> usize {
+        self.shaper_of[dir]
+    }
+
+    /// The shaper whose core a node shares, if the part is seated.
+    pub fn seat_of(&self, node: NodeIx) -> usize {
+        self.seats[node]
     }
 
     /// One shaper sends all that goes to another part, so that it fills few datagrams.

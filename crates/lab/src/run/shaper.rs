@@ -1,9 +1,11 @@
 //! Carries packets between the ends of each tunnel, through the scenario's model of its queue.
 //!
-//! Each thread owns the directions that lead to a share of the nodes, so threads share nothing and a daemon's
-//! packets reach it together. A thread works in turns: it reads what has come and writes what is due. Then it
-//! sleeps until the next tick, or gives way to its daemons if it is [seated](super::seating). No packet ever wakes
-//! it, which is what would cost most, and no packet is ever early.
+//! Each thread owns a share of the directions, so threads share nothing. A thread works in turns: it reads what has
+//! come and writes what is due. Then it sleeps until the next tick, or gives way to its daemons if it is
+//! [seated](super::seating). No packet ever wakes it, which is what would cost most, and no packet is ever early.
+//!
+//! A tunnel's ends take over checksums from the kernel, as a network card does, and nobody computes them. So each packet
+//! travels in a *frame*, behind the header that tells the far kernel of this.
 //!
 //! A direction that joins two parts has its queue in the sender's, and its exit in the receiver's.
 
@@ -17,6 +19,7 @@ use std::sync::mpsc::Receiver;
 use anyhow::Result;
 use neap_judge::Fate;
 use neap_judge::terms::drops_most;
+use neap_packet::offload::FRAME_HEADER;
 use neap_scenario::{Action, Class, DirIx, Dropped, MILLISECOND, Nanos, Network, NodeIx, Pipe, SECOND};
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
 use rand::SeedableRng;
@@ -87,7 +90,7 @@ impl<'a> Shaper<'a> {
         let network = Network::new(scenario);
         let readable = Epoll::new(EpollCreateFlags::EPOLL_CLOEXEC)?;
         let mut directions = Vec::new();
-        for dir in (0..scenario.dirs()).filter(|&dir| lab.seating.shaper_of(scenario.ends(dir).1) == share) {
+        for dir in (0..scenario.dirs()).filter(|&dir| lab.seating.shaper_of(dir) == share) {
             let (from, to) = scenario.ends(dir);
             let (entrance, exit) =
                 (lab.hosts.tunnel_end(scenario, dir), lab.hosts.tunnel_end(scenario, dir ^ 1));
@@ -198,7 +201,8 @@ impl<'a> Shaper<'a> {
         }
     }
 
-    fn accept(&mut self, index: usize, packet: &mut [u8], last_poll: Nanos) {
+    fn accept(&mut self, index: usize, frame: &mut [u8], last_poll: Nanos) {
+        let packet = &mut frame[FRAME_HEADER..];
         let (lab, direction) = (self.lab, &mut self.directions[index]);
         let now = lab.clock.now();
         let tap = lab.wiretap.as_ref();
@@ -262,8 +266,13 @@ impl<'a> Shaper<'a> {
         let (Ok(due), true) = (outcome, passes) else { return };
         let (direction, unread) = (&self.directions[index], now.saturating_sub(last_poll));
         match direction.exit {
-            Some(_) => self.hold(index, InFlight { due, unread, bytes: (*packet).into() }),
-            None => self.outgoing.load(now, direction.dir, InFlight { due, unread, bytes: packet }, trail),
+            Some(_) => self.hold(index, InFlight { due, unread, bytes: (*frame).into() }),
+            None => self.outgoing.load(
+                now,
+                direction.dir,
+                InFlight { due, unread, bytes: frame },
+                trail.map(|trail| trail.behind(FRAME_HEADER)),
+            ),
         }
     }
 
@@ -342,12 +351,9 @@ impl<'a> Shaper<'a> {
                         .lateness
                         .record(self.lab.clock.now().saturating_sub(packet.due) + packet.unread);
                 }
-                if self
-                    .lab
-                    .wiretap
-                    .as_ref()
-                    .is_none_or(|tap| tap.leave(direction.dir, &mut packet.bytes, &mut self.scratch))
-                {
+                if self.lab.wiretap.as_ref().is_none_or(|tap| {
+                    tap.leave(direction.dir, &mut packet.bytes[FRAME_HEADER..], &mut self.scratch)
+                }) {
                     // This fails only if the interface is down, and then the packet is lost as on a real one.
                     let _ = exit.write(&packet.bytes);
                 }

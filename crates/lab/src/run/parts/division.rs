@@ -28,11 +28,13 @@ pub struct Division {
     pub judging_pps: f64,
     /// The packets of each node of any part.
     pub node_pps: Vec<f64>,
+    /// Those of each direction of a tunnel.
+    pub dir_pps: Vec<f64>,
 }
 
 impl Division {
     pub fn new(scenario: &Scenario, probing: &Probing, cores: &[usize], me: PartIx) -> Result<Self> {
-        let node_pps = node_pps(scenario, probing);
+        let (node_pps, dir_pps) = expected_pps(scenario, probing);
         let mut sites: BTreeMap<_, Vec<NodeIx>> = BTreeMap::new();
         for (index, node) in scenario.nodes.iter().enumerate() {
             sites.entry((&node.site, node.site.is_empty().then_some(index))).or_default().push(index);
@@ -53,7 +55,7 @@ impl Division {
             site.iter().for_each(|&node| parts[node] = part);
         }
         let nodes: Vec<_> = (0..parts.len()).filter(|&node| parts[node] == me).collect();
-        Ok(Self { me, parts, pps: pps(&nodes), judging_pps, nodes, node_pps })
+        Ok(Self { me, parts, pps: pps(&nodes), judging_pps, nodes, node_pps, dir_pps })
     }
 
     /// The share of all nodes that is in this part.
@@ -83,10 +85,11 @@ pub fn share_out(loads: &[f64], strengths: &[f64], mut taken: Vec<f64>) -> Vec<u
     takers
 }
 
-/// The packets that reach each node in a second at the busiest time, if every flow takes its fastest path.
-fn node_pps(scenario: &Scenario, probing: &Probing) -> Vec<f64> {
+/// The packets that each node, and each direction, handles in a second at the busiest time, if every flow takes its
+/// fastest path.
+fn expected_pps(scenario: &Scenario, probing: &Probing) -> (Vec<f64>, Vec<f64>) {
     let network = Network::new(scenario);
-    let mut pps: Vec<_> = scenario.nodes.iter().map(|node| CONTROL_PPS * node.links.len() as f64).collect();
+    let (mut by_node, mut by_dir) = (vec![0.0; scenario.nodes.len()], vec![CONTROL_PPS; scenario.dirs()]);
     let flow_pps = |index: FlowIx| {
         let flow = &scenario.flows[index];
         probing[index].pps() + if flow.kind == FlowKind::Bulk { flow.rate_bps / SEGMENT_BITS } else { 0.0 }
@@ -98,11 +101,14 @@ fn node_pps(scenario: &Scenario, probing: &Probing) -> Vec<f64> {
     for flows in flows.chunk_by(|a, b| a.0.to == b.0.to) {
         let toward = network.fastest_to(flows[0].0.to, probing.packet_bytes.into());
         for &(flow, index) in flows {
-            let next = |&node: &NodeIx| toward[node].map(|(_, dir)| scenario.ends(dir).1);
-            std::iter::successors(Some(flow.from), next).for_each(|node| pps[node] += flow_pps(index));
+            let leaving = |node: NodeIx| toward[node].map(|(_, dir)| dir);
+            let path = std::iter::successors(leaving(flow.from), |&dir| leaving(scenario.ends(dir).1));
+            path.for_each(|dir| by_dir[dir] += flow_pps(index));
+            by_node[flow.from] += flow_pps(index);
         }
     }
-    pps
+    by_dir.iter().enumerate().for_each(|(dir, pps)| by_node[scenario.ends(dir).1] += pps);
+    (by_node, by_dir)
 }
 
 #[cfg(test)]

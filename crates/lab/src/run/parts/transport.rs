@@ -12,6 +12,7 @@ use std::sync::mpsc::Sender;
 use std::time::Duration;
 
 use anyhow::{Result, bail};
+use neap_packet::offload::FRAME_HEADER;
 use neap_scenario::{DirIx, MILLISECOND, Nanos};
 use serde::{Deserialize, Serialize};
 use socket2::SockRef;
@@ -287,7 +288,11 @@ impl<'a> Incoming<'a> {
                     let (envelope, after) = postcard::take_from_bytes::<Envelope>(rest).ok()?;
                     let (packet, after) = after.split_at_checked(envelope.length)?;
                     rest = after;
-                    self.land(envelope, packet.into(), now)?;
+                    self.land(
+                        envelope,
+                        Some(packet).filter(|frame| frame.len() > FRAME_HEADER)?.into(),
+                        now,
+                    )?;
                 }
                 if self.lab.is_measured(begun) {
                     self.tally.datagrams += 1;
@@ -308,7 +313,7 @@ impl<'a> Incoming<'a> {
 
     fn land(&mut self, envelope: Envelope, mut bytes: Box<[u8]>, now: Nanos) -> Option<()> {
         let (lab, Envelope { dir, due, unread, path, .. }) = (self.lab, envelope);
-        let to = (dir < lab.scenario.dirs()).then(|| lab.scenario.ends(dir).1)?;
+        let shaper = (dir < lab.scenario.dirs()).then(|| lab.seating.shaper_of(dir))?;
         if let Some((trail, nodes)) = path {
             trail.read(&bytes)?;
             trail.write(&mut bytes, lab.paths.name(&mut self.known_paths, &nodes)?);
@@ -320,6 +325,6 @@ impl<'a> Incoming<'a> {
             self.tally.received += 1;
             self.tally.lateness.record(now.saturating_sub(due));
         }
-        self.shapers[lab.seating.shaper_of(to)].send((dir, InFlight { due, unread, bytes })).ok()
+        self.shapers[shaper].send((dir, InFlight { due, unread, bytes })).ok()
     }
 }
