@@ -108,6 +108,11 @@ impl Subqueue {
     }
 
     fn keeps(&mut self, now: Time, waited: Span, rate: Rate, store: &mut Store, slot: usize) -> bool {
+        // Light flows can keep the heaviest waiting while the queue as a whole is short. Then no drop is needed.
+        let short = (store.held.memory() as f64) < (FEW_PACKETS as f64).min(rate * LONGEST_WAIT.as_secs());
+        if short && !self.elastic && waited <= STALE_AFTER {
+            return true;
+        }
         // Among many sparse flows each packet is alone in its subqueue, and yet waits behind all the others.
         let crowded = !self.elastic
             && waited.as_secs() * rate > FEW_PACKETS as f64

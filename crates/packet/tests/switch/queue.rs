@@ -201,6 +201,14 @@ fn a_crowd_of_sparse_flows_waits_no_longer_than_a_burst() {
 }
 
 #[test]
+fn the_heaviest_flow_of_a_crowd_that_just_fits_loses_nothing() {
+    let flows = [crowd(930, 1), vec![flow(UDP, 1000, 30)]].concat();
+    let (queue, left) = play(10, &flows);
+    assert!(of(&left, 1000).any(|packet| packet.waited > Span::millis(100)), "it must have been passed over");
+    assert_eq!(queue.totals().dropped.packets, 0);
+}
+
+#[test]
 fn a_smooth_flow_cannot_pass_tcp_by_coming_and_going() {
     for per_second in [550, 650, 800, 950] {
         let (_, left) = play(4, &[Flow { ecn: true, ..flow(TCP, 1, 700) }, flow(UDP, 2, per_second)]);
