@@ -14,7 +14,7 @@ use crate::inbox::{Command, Inbox};
 use crate::kernel::{self, KernelThread};
 use crate::node::{ChangeLog, Node};
 use crate::server::{self, Claim, Daemon};
-use crate::sys::udp::Socket;
+use crate::sys::udp::{Data, Socket};
 use crate::text::Plain;
 
 /// Runs the daemon until SIGTERM or SIGINT. It takes over the process: its signals, its log and its panics.
@@ -30,7 +30,7 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
 
     let _log = crate::log::start();
     let (_claim, listener) = control_socket(&config)?.unzip();
-    let socket = Socket::bind(PORT).with_context(|| {
+    let socket = Socket::bind(PORT, Data::Plain).with_context(|| {
         format!("cannot listen on UDP port {PORT}; is another daemon running on this host, or IPv6 disabled?")
     })?;
     let change_log = config.change_log.as_deref().map_or(Ok(None), change_log)?;

@@ -51,11 +51,6 @@ impl Header {
 pub struct Trail<'a>(&'a [[u8; 2]]);
 
 impl Trail<'_> {
-    /// The trail up to its last node, and that node.
-    pub(crate) fn split_last(self) -> Option<(Self, NodeId)> {
-        self.0.split_last().map(|(&last, rest)| (Self(rest), NodeId(u16::from_be_bytes(last))))
-    }
-
     pub fn len(self) -> usize {
         self.0.len()
     }

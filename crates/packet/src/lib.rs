@@ -23,7 +23,7 @@ pub use filter::{Filter, Origins, PRIVATE, Refusal, is_default, is_routable, lon
 pub use header::{DataPacket, Header, Trail, Waypoints};
 pub use ip::{FiveTuple, IpPacket};
 pub use limit::RateLimit;
-pub use queue::{FlowQueue, LONGEST_WAIT, STALE_AFTER};
+pub use queue::{FlowQueue, LONGEST_WAIT, Offer, STALE_AFTER};
 pub use switch::{Fate, Outgoing, Output, Switch, View};
 pub use traffic::{FORGET_AFTER, Placement, Recorder, Traffic, TrafficTotals};
 

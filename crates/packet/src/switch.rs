@@ -33,15 +33,6 @@ pub struct Outgoing<'a> {
 }
 
 impl Outgoing<'_> {
-    /// Gives `take` the packet that [`Self::encode`] made this datagram from.
-    pub fn reread(datagram: &mut [u8], take: impl FnOnce(&Outgoing<'_>)) {
-        if let Ok(DataPacket { header, trail, waypoints, inner }) = DataPacket::parse(datagram)
-            && let (Some((trail, sender)), Ok(inner)) = (trail.split_last(), IpPacket::parse(inner))
-        {
-            take(&Outgoing { header, inner: &inner, trail, sender, waypoints });
-        }
-    }
-
     /// The node at which the packet came into the network.
     pub fn ingress(&self) -> NodeId {
         self.trail.nodes().next().unwrap_or(self.sender)
@@ -235,8 +226,7 @@ impl Switch {
     }
 
     fn send(&mut self, now: Time, link: LinkId, packet: &Outgoing<'_>, output: &mut impl Output) -> usize {
-        let (size, ingress) =
-            (output.send(link, packet), packet.trail.nodes().next().unwrap_or(packet.sender));
+        let (size, ingress) = (output.send(link, packet), packet.ingress());
         self.recorder.count_sender(now, link, ingress, packet.header.dest, size);
         size
     }

@@ -126,7 +126,7 @@ impl Queue {
 #[cfg(test)]
 mod tests {
     use neap_core::{Span, Time};
-    use neap_packet::{FlowQueue, Outgoing};
+    use neap_packet::{FlowQueue, IpPacket};
 
     use super::*;
 
@@ -162,13 +162,21 @@ mod tests {
             for (&flow, port) in flows.iter().zip(0..) {
                 let count = |at: u64| (at + 7919 * u64::from(port)) * flow.1 / 1_000_000;
                 for _ in count(now.0 - 100)..count(now.0) {
-                    Outgoing::reread(&mut datagram(port, flow, now), |packet| queue.push(now, pace, packet));
+                    let mut bytes = datagram(port, flow, now);
+                    let (ingress, length) = (neap_core::NodeId(flow.0.into()), bytes.len());
+                    let offer = neap_packet::Offer::new(
+                        ingress,
+                        length,
+                        &IpPacket::parse(&mut bytes[INNER..]).unwrap(),
+                    );
+                    queue.push(now, pace, offer, &bytes);
                 }
             }
             queue.release(now, pace, |left| {
                 let port = u16::from_be_bytes(*left[INNER + 40..].first_chunk().unwrap()) - FIRST_PORT;
                 let sent = Time(u64::from_be_bytes(*left[PAYLOAD..].first_chunk().unwrap()));
                 waits[usize::from(port)].extend((now.0 >= 2_000_000).then(|| now - sent));
+                left.len() + OVERHEAD
             });
         }
         (queue, waits)

@@ -1,25 +1,64 @@
-//! What waits for a paced tunnel.
+//! One tunnel's flow queue, whichever threads send on it.
+//!
+//! It is *in use* from the first packet that it takes until it is empty and all that it held has been sent. A packet
+//! that goes round it meanwhile could overtake its flow.
 
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::{AcqRel, Acquire};
 
-use neap_core::Queued;
-use neap_packet::FlowQueue;
+use neap_core::{Queued, Rate, Time};
+use neap_packet::{FlowQueue, Offer};
 use parking_lot::Mutex;
 
-/// One tunnel's queue, which takes no memory until the tunnel has been paced.
 #[derive(Default)]
 pub struct Backlog {
-    pub(super) queue: Mutex<Option<Box<FlowQueue>>>,
-    pub(super) in_use: AtomicBool,
+    /// It takes no memory until the core has given the tunnel a pace.
+    queue: Mutex<Option<Box<FlowQueue>>>,
+    /// One while the queue holds packets, and one for each release that is not yet sent.
+    uses: AtomicUsize,
 }
 
 impl Backlog {
     pub fn is_in_use(&self) -> bool {
-        self.in_use.load(Relaxed)
+        self.uses.load(Acquire) > 0
     }
 
     pub fn totals(&self) -> Queued {
         self.queue.lock().as_ref().map(|queue| queue.totals()).unwrap_or_default()
+    }
+
+    /// Queues datagrams, or only counts those that come without one. Says whether the queue has ceased to be empty.
+    pub fn take<'a>(
+        &self,
+        now: Time,
+        rate: Rate,
+        overhead: usize,
+        offers: impl Iterator<Item = (Offer, Option<&'a [u8]>)>,
+    ) -> bool {
+        let mut queue = self.queue.lock();
+        let queue = queue.get_or_insert_with(|| FlowQueue::new(now, overhead).into());
+        let was_empty = queue.is_empty();
+        for (offer, datagram) in offers {
+            match datagram {
+                Some(datagram) => queue.push(now, rate, offer, datagram),
+                None => queue.count(now, rate, offer),
+            }
+        }
+        let filled = was_empty && !queue.is_empty();
+        self.uses.fetch_add(filled.into(), AcqRel);
+        filled
+    }
+
+    /// As [`FlowQueue::release`], for a queue that is not empty. Call [`Self::sent`] when that has been sent.
+    pub fn release(&self, now: Time, rate: Rate, send: impl FnMut(&[u8]) -> usize) -> Option<Time> {
+        let mut queue = self.queue.lock();
+        let due = queue.as_mut().and_then(|queue| queue.release(now, rate, send));
+        // The last release takes over the queue's own use.
+        self.uses.fetch_add(due.is_some().into(), AcqRel);
+        due
+    }
+
+    pub fn sent(&self) {
+        self.uses.fetch_sub(1, AcqRel);
     }
 }

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use neap_core::wire::Padding;
 use neap_core::{Arrival, LinkId, MAX_CONTROL_PACKET, Time, UNHINDERED, can_wait, is_control};
 use neap_packet::offload::{self, Joiner};
-use neap_packet::{Fate, IpPacket, Outgoing, Output, STALE_AFTER, Switch, ecn, kind, pieces, sizing};
+use neap_packet::{Fate, IpPacket, Offer, Outgoing, Output, STALE_AFTER, Switch, ecn, kind, pieces, sizing};
 
 use super::outbox::Outbox;
 use super::pacer::Pacer;
@@ -28,12 +28,10 @@ pub struct Batch {
     /// After this the node has been paused, and nothing may leave by the snapshot.
     good_until: Time,
     arrived: Vec<(LinkId, Arrived)>,
-    /// Datagrams for paced links.
-    held: Vec<(LinkId, Range<usize>)>,
+    /// Packets for the links' queues. One that has no bytes here is in the outbox, and is only to be counted.
+    offers: Vec<(LinkId, Offer, Option<Range<usize>>)>,
     /// The bytes of those, and of the control packets.
     bytes: Vec<u8>,
-    /// The links whose pace is [`UNHINDERED`], and whether they are queued in this batch.
-    watched: Vec<(LinkId, bool)>,
     outbox: Outbox,
     joiner: Joiner,
     /// For a socket's batch: all that arrived before this is in it, or in an earlier one.
@@ -46,9 +44,8 @@ impl Batch {
             snapshot: None,
             good_until: Time(0),
             arrived: Vec::new(),
-            held: Vec::new(),
+            offers: Vec::new(),
             bytes: Vec::new(),
-            watched: Vec::new(),
             outbox: Outbox::default(),
             joiner: device.joiner(),
             read_until: Time(0),
@@ -90,29 +87,23 @@ impl Batch {
         // A queue dates its packets from now, and so drops them if a pause comes after this.
         let now = crate::sys::now();
         if now > self.good_until {
-            bump(&plane.totals.stale_drops, self.outbox.discard() + self.held.drain(..).len());
+            let held = self.offers.drain(..).filter(|(_, _, bytes)| bytes.is_some()).count();
+            bump(&plane.totals.stale_drops, self.outbox.discard() + held);
         }
-        // What an earlier batch left in a link's queue goes first. With no pace, it all goes at once.
-        if self
-            .outbox
-            .links()
-            .filter_map(|link| snapshot.tunnels.get(link))
-            .any(|it| it.meter.backlog.is_in_use())
-        {
-            pacer.serve(plane, |_| {});
+        // What an earlier batch left in a link's queue goes first.
+        let mut tunnels = self.outbox.links().filter_map(|link| snapshot.tunnels.get(link));
+        if tunnels.any(|tunnel| tunnel.meter.backlog.is_in_use()) {
+            pacer.flush(plane);
         }
+        drop(tunnels);
         self.outbox.send(plane, &snapshot.tunnels, self.good_until);
-        if !self.held.is_empty() {
-            pacer.serve(plane, |queues| {
-                for (link, bytes) in self.held.drain(..) {
-                    Outgoing::reread(&mut self.bytes[bytes], |packet| {
-                        queues.hold(now, &snapshot, link, packet)
-                    });
-                }
-            });
+        for run in self.offers.chunk_by(|a, b| a.0 == b.0) {
+            let offers =
+                run.iter().map(|(_, offer, bytes)| (*offer, bytes.clone().map(|it| &self.bytes[it])));
+            pacer.take(now, &snapshot, run[0].0, offers);
         }
+        self.offers.clear();
         self.bytes.clear();
-        self.watched.clear();
         self.joiner.drain(|frame| {
             if device.write(frame).is_err() {
                 bump(&plane.totals.device_errors, 1);
@@ -144,21 +135,6 @@ impl Filler<'_> {
             self.settle_fates();
         }
         self.fates.get_or_insert((fate, 0)).1 += 1;
-    }
-
-    /// Whether a link's packets go through its flow queue. The answer holds for the whole batch.
-    fn is_queued(&mut self, link: LinkId, tunnel: &Tunnel) -> bool {
-        let pace = self.snapshot.table.pace(link);
-        if pace != Some(UNHINDERED) {
-            return pace.is_some();
-        }
-        // The core only wants to know what traffic this is, which is not worth slowing it for.
-        let known = self.batch.watched.iter().find(|(it, _)| *it == link).map(|&(_, queued)| queued);
-        known.unwrap_or_else(|| {
-            let queued = !tunnel.meter.outruns_its_queue(self.now);
-            self.batch.watched.push((link, queued));
-            queued
-        })
     }
 
     pub fn take_frame(&mut self, frame: &mut [u8], switch: &mut Switch) {
@@ -301,14 +277,17 @@ impl Output for Filler<'_> {
             bump(&self.plane.totals.send_drops, 1);
             return packet.size();
         };
-        let queued = self.is_queued(link, tunnel);
-        let Batch { held, bytes, outbox, .. } = self.batch;
-        if queued {
+        let (Batch { offers, bytes, outbox, .. }, pace) = (&mut *self.batch, self.snapshot.table.pace(link));
+        let held = pace.is_some_and(|pace| pace < UNHINDERED).then(|| {
             let start = bytes.len();
             packet.encode(bytes);
-            held.push((link, start..bytes.len()));
-        } else {
+            start..bytes.len()
+        });
+        if held.is_none() {
             outbox.push(link, tunnel, packet.size(), |out| packet.encode(out));
+        }
+        if pace.is_some() {
+            offers.push((link, Offer::new(packet.ingress(), packet.size(), packet.inner), held));
         }
         packet.size() + tunnel.overhead()
     }

@@ -5,9 +5,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
 use std::time::Duration;
 
-use neap_core::{Count, Flow, LinkId, Meter, Queued, Sender, Span, Time, Waited};
+use neap_core::{Count, Flow, LinkId, Meter, Queued, Sender, Time, Waited};
 use neap_packet::{Fate, Traffic};
-use parking_lot::Mutex;
 
 use super::backlog::Backlog;
 use crate::control::DataCounters;
@@ -57,26 +56,12 @@ pub struct LinkMeter {
     /// The longest datagram sent, and what each counts as beyond its length.
     longest: AtomicUsize,
     overhead: AtomicUsize,
-    /// When the bytes sent were last looked at, how many they were, and whether that was fast.
-    speed: Mutex<(Time, u64, bool)>,
 }
 
 impl LinkMeter {
     pub fn note_datagram(&self, length: usize, overhead: usize) {
         self.longest.fetch_max(length, Relaxed);
         self.overhead.store(overhead, Relaxed);
-    }
-
-    /// Whether the link sends nearly as fast as its queue can be served, which one thread does at a time.
-    pub fn outruns_its_queue(&self, now: Time) -> bool {
-        const BYTES_A_SECOND: f64 = 2.5e9 / 8.0;
-        let (since, before, fast) = &mut *self.speed.lock();
-        if now - *since >= Span::millis(20) {
-            let sent = self.sent.get().bytes;
-            *fast = (sent - *before) as f64 > BYTES_A_SECOND * (now - *since).as_secs();
-            (*since, *before) = (now, sent);
-        }
-        *fast
     }
 }
 
@@ -172,21 +157,6 @@ impl Totals {
             overload_drops: self.overload_drops.load(Relaxed),
             send_drops: self.send_drops.load(Relaxed),
             device_errors: self.device_errors.load(Relaxed),
-        }
-    }
-}
-
-#[cfg(test)]
-mod tests {
-    use super::*;
-
-    #[test]
-    fn only_a_link_of_several_gigabits_outruns_its_queue() {
-        let (meter, mut now) = (LinkMeter::default(), Time(0));
-        for (gbit, fast) in [(1, false), (4, true), (2, false)] {
-            now += Span::millis(100);
-            meter.sent.add(1, gbit * 100_000_000 / 8);
-            assert_eq!(meter.outruns_its_queue(now), fast);
         }
     }
 }

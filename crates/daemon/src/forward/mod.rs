@@ -37,7 +37,7 @@ pub use self::tunnel::{Fragmenter, Tunnel, Tunnels};
 pub use self::worker::run;
 use crate::config::Config;
 use crate::inbox::Inbox;
-use crate::sys::udp::{LISTENING, PLAIN, Socket};
+use crate::sys::udp::{Data, LISTENING, PLAIN, Socket};
 
 /// The IPv6 and UDP headers around every datagram.
 pub const OUTER_HEADERS: usize = 48;
@@ -77,7 +77,7 @@ impl Plane {
     pub fn listen(&self, config: &Config) -> anyhow::Result<()> {
         let port = config.encryption.port;
         if config.encryption.key.is_some() && self.sockets.get(LISTENING).is_none() {
-            let socket = Socket::bind(port).with_context(|| {
+            let socket = Socket::bind(port, Data::Sealed).with_context(|| {
                 format!("listen_port: cannot listen on UDP port {port}; choose a free one")
             })?;
             self.sockets.put(LISTENING, socket, &self.epoll)?;
@@ -87,7 +87,7 @@ impl Plane {
 
     /// Gives one of the [`SPARES`] a new port.
     pub fn renew_spare(&self, number: u8) -> io::Result<()> {
-        self.sockets.put(number, Socket::bind(0)?, &self.epoll)
+        self.sockets.put(number, Socket::bind(0, Data::Sealed)?, &self.epoll)
     }
 
     /// Says that the core has run at `now`, and that the snapshot holds all that came of it.

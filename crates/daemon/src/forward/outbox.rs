@@ -43,8 +43,14 @@ pub struct Outbox {
 }
 
 impl Outbox {
-    /// `write` appends one datagram of `size` bytes.
-    pub fn push(&mut self, link: LinkId, tunnel: &Tunnel, size: usize, write: impl FnOnce(&mut Vec<u8>)) {
+    /// `write` appends one datagram of `size` bytes. Says how much that takes of the link.
+    pub fn push(
+        &mut self,
+        link: LinkId,
+        tunnel: &Tunnel,
+        size: usize,
+        write: impl FnOnce(&mut Vec<u8>),
+    ) -> usize {
         if tunnel.is_too_large(size) {
             let mut whole = std::mem::take(&mut self.whole);
             whole.clear();
@@ -71,6 +77,7 @@ impl Outbox {
             (link_buffer.packets, link_buffer.volume) =
                 (link_buffer.packets + 1, link_buffer.volume + size + tunnel.overhead());
         }
+        size + tunnel.overhead()
     }
 
     /// `write` gives the datagram's traffic class.

@@ -1,90 +1,132 @@
-//! Holds back the packets of tunnels that the core wants paced, and lets them go on time.
+//! Lets the packets of paced tunnels go on time. Other tunnels never come here.
 //!
-//! A tunnel has one queue, whichever threads send on it. It stays in use until it is empty and all that it held
-//! has been sent, so a flow stays in order. Other tunnels never come here.
+//! Threads take turns only to take packets out of the queues. Each such *release* is then sealed at leisure, and sent in
+//! its turn, so a paced tunnel has as many cores as any other.
 
 use std::io;
 use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::SeqCst;
 use std::time::Duration;
 
 use neap_core::{LinkId, Time, UNHINDERED};
-use neap_packet::{FlowQueue, Outgoing};
+use neap_packet::Offer;
 use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
+use super::meter::LinkMeter;
 use super::outbox::Outbox;
-use super::{LinkMeter, Plane, Snapshot};
+use super::reorder::ReorderBuffer;
+use super::{Plane, Snapshot};
 use crate::sys;
 
+type Links = Vec<(LinkId, Arc<LinkMeter>)>;
+
 pub struct Pacer {
-    queues: Mutex<Queues>,
+    /// The links whose queues hold packets.
+    waiting: Mutex<Links>,
+    /// When more of those may leave. Threads that poll read this, and the timer is only for one that sleeps.
+    due: AtomicU64,
     timer: TimerFd,
+    rings: Mutex<Time>,
+    releases: ReorderBuffer<Release>,
+    spare: Mutex<Vec<Release>>,
 }
 
-/// The queues that are in use.
 #[derive(Default)]
-pub struct Queues {
-    serving: Vec<(LinkId, Arc<LinkMeter>)>,
-    outbox: Outbox,
-    /// When the timer rings.
-    rings: Time,
-}
-
-impl Queues {
-    pub fn hold(&mut self, now: Time, snapshot: &Snapshot, link: LinkId, packet: &Outgoing<'_>) {
-        let Some(tunnel) = snapshot.tunnels.get(link) else { return };
-        let backlog = &tunnel.meter.backlog;
-        let mut queue = backlog.queue.lock();
-        let queue = queue.get_or_insert_with(|| FlowQueue::new(now, tunnel.overhead()).into());
-        queue.push(now, snapshot.table.pace(link).unwrap_or(UNHINDERED), packet);
-        if !backlog.in_use.swap(true, Relaxed) {
-            self.serving.push((link, tunnel.meter.clone()));
-        }
-    }
-
-    /// Sends what may leave now, and says when more may.
-    fn release(&mut self, plane: &Plane) -> Option<Time> {
-        let ((good_until, snapshot), mut due) = (plane.load(), Time::NEVER);
-        for &(link, ref meter) in &self.serving {
-            let tunnel = snapshot.tunnels.get(link).filter(|tunnel| Arc::ptr_eq(&tunnel.meter, meter));
-            let rate = tunnel.and(snapshot.table.pace(link)).unwrap_or(UNHINDERED);
-            let send = |datagram: &[u8]| {
-                if let Some(tunnel) = tunnel {
-                    self.outbox.push(link, tunnel, datagram.len(), |out| out.extend_from_slice(datagram));
-                }
-            };
-            let next =
-                meter.backlog.queue.lock().as_mut().and_then(|queue| queue.release(sys::now(), rate, send));
-            due = due.min(next.unwrap_or(Time::NEVER));
-        }
-        self.outbox.seal(plane, &snapshot.tunnels);
-        self.outbox.send(plane, &snapshot.tunnels, good_until);
-        self.serving.retain(|(_, meter)| {
-            let busy = meter.backlog.queue.lock().as_ref().is_some_and(|queue| !queue.is_empty());
-            meter.backlog.in_use.store(busy, Relaxed);
-            busy
-        });
-        (due != Time::NEVER).then_some(due)
-    }
+struct Release {
+    links: Links,
+    outbox: Box<Outbox>,
+    by: Option<(Time, Arc<Snapshot>)>,
 }
 
 impl Pacer {
     pub fn new() -> io::Result<Self> {
-        let timer =
-            TimerFd::new(ClockId::CLOCK_MONOTONIC, TimerFlags::TFD_NONBLOCK | TimerFlags::TFD_CLOEXEC)?;
-        Ok(Self { queues: Mutex::default(), timer })
+        let flags = TimerFlags::TFD_NONBLOCK | TimerFlags::TFD_CLOEXEC;
+        Ok(Self {
+            waiting: Mutex::default(),
+            due: Time::NEVER.0.into(),
+            timer: TimerFd::new(ClockId::CLOCK_MONOTONIC, flags)?,
+            rings: Mutex::default(),
+            releases: ReorderBuffer::new(),
+            spare: Mutex::default(),
+        })
     }
 
-    /// Lets `add` queue packets, sends what may leave now, and sets the timer for the rest.
-    pub fn serve(&self, plane: &Plane, add: impl FnOnce(&mut Queues)) {
-        let mut queues = self.queues.lock();
-        add(&mut queues);
-        let Some(due) = queues.release(plane) else { return };
-        let now = sys::now();
-        if queues.rings <= now || due < queues.rings {
-            queues.rings = due;
+    /// Has a link's queue hold datagrams, or only count those that are given without one, since they go round it.
+    pub fn take<'a>(
+        &self,
+        now: Time,
+        snapshot: &Snapshot,
+        link: LinkId,
+        offers: impl Iterator<Item = (Offer, Option<&'a [u8]>)>,
+    ) {
+        let Some(tunnel) = snapshot.tunnels.get(link) else { return };
+        let (backlog, rate) = (&tunnel.meter.backlog, snapshot.table.pace(link).unwrap_or(UNHINDERED));
+        if backlog.take(now, rate, tunnel.overhead(), offers) {
+            self.waiting.lock().push((link, tunnel.meter.clone()));
+        }
+        if backlog.is_in_use() {
+            self.due.fetch_min(now.0, SeqCst);
+        }
+    }
+
+    pub fn is_due(&self, now: Time) -> bool {
+        self.due.load(SeqCst) <= now.0
+    }
+
+    /// Sends some of what may leave now, unless other threads are ahead. Says how many packets that was.
+    pub fn serve(&self, now: Time, plane: &Plane) -> Option<usize> {
+        let waiting = self.is_due(now).then(|| self.waiting.try_lock())??;
+        self.releases.has_room().then(|| self.release(plane, waiting))
+    }
+
+    /// Returns once all that was queued for links that no longer have a pace has been sent.
+    pub fn flush(&self, plane: &Plane) {
+        self.release(plane, self.waiting.lock());
+        self.releases.wait_for_earlier();
+    }
+
+    fn release(&self, plane: &Plane, mut waiting: MutexGuard<'_, Links>) -> usize {
+        self.due.store(Time::NEVER.0, SeqCst);
+        let ((good_until, snapshot), mut release) =
+            (plane.load(), self.spare.lock().pop().unwrap_or_default());
+        let (now, mut packets) = (sys::now(), 0);
+        waiting.retain(|&(link, ref meter)| {
+            let tunnel = snapshot.tunnels.get(link).filter(|tunnel| Arc::ptr_eq(&tunnel.meter, meter));
+            let rate = tunnel.and(snapshot.table.pace(link)).unwrap_or(UNHINDERED);
+            let due = meter.backlog.release(now, rate, |datagram| {
+                packets += 1;
+                let write = |out: &mut Vec<u8>| out.extend_from_slice(datagram);
+                tunnel.map_or(0, |tunnel| release.outbox.push(link, tunnel, datagram.len(), write))
+            });
+            release.links.push((link, meter.clone()));
+            due.inspect(|due| _ = self.due.fetch_min(due.0, SeqCst)).is_some()
+        });
+        let ticket = self.releases.enter(release.outbox.links().map(|link| Some(link.0.into())).collect(), 0);
+        drop(waiting);
+
+        release.outbox.seal(plane, &snapshot.tunnels);
+        release.by = Some((good_until, snapshot));
+        self.releases.leave(ticket, release, |mut release, _| {
+            let (good_until, snapshot) = release.by.take().expect("it was just set");
+            release.outbox.send(plane, &snapshot.tunnels, good_until);
+            release.links.drain(..).for_each(|(_, meter)| meter.backlog.sent());
+            self.spare.lock().push(release);
+        });
+        packets
+    }
+
+    /// Sets the timer for what still waits. A thread calls this before it sleeps.
+    pub fn set_timer(&self) {
+        let due = Time(self.due.load(SeqCst));
+        if due == Time::NEVER {
+            return;
+        }
+        let (mut rings, now) = (self.rings.lock(), sys::now());
+        if *rings <= now || due < *rings {
+            *rings = due;
             let after = Duration::from_micros((due - now).0.max(1));
             self.timer
                 .set(Expiration::OneShot(after.into()), TimerSetTimeFlags::empty())

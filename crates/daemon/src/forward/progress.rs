@@ -28,9 +28,9 @@ impl Progress {
     }
 
     /// Whether everything that arrived before `time`, which is past, is counted or queued.
-    pub fn has_reached(&self, time: Time, socket_is_empty: impl FnOnce() -> bool) -> bool {
-        // The socket comes first: what leaves it after that look was preceded by `begin`.
-        self.read_until.load(SeqCst) >= time.0 || socket_is_empty() && self.reading.load(SeqCst) == 0
+    /// Look at the socket first: what has left it by then was preceded by `begin`.
+    pub fn has_reached(&self, time: Time, socket_was_empty: bool) -> bool {
+        self.read_until.load(SeqCst) >= time.0 || socket_was_empty && self.reading.load(SeqCst) == 0
     }
 }
 
@@ -41,15 +41,15 @@ mod tests {
     #[test]
     fn a_deadline_waits_for_what_arrived_before_it() {
         let progress = Progress::default();
-        assert!(progress.has_reached(Time(100), || true), "asleep, with nothing to read");
-        assert!(!progress.has_reached(Time(100), || false), "woken, but not yet running");
+        assert!(progress.has_reached(Time(100), true), "asleep, with nothing to read");
+        assert!(!progress.has_reached(Time(100), false), "woken, but not yet running");
         progress.begin();
-        assert!(!progress.has_reached(Time(100), || true), "stalled with a batch in hand");
+        assert!(!progress.has_reached(Time(100), true), "stalled with a batch in hand");
         progress.end(Time(99));
-        assert!(!progress.has_reached(Time(100), || false), "behind");
+        assert!(!progress.has_reached(Time(100), false), "behind");
         progress.begin();
         progress.end(Time(100));
         progress.begin();
-        assert!(progress.has_reached(Time(100), || false), "a socket that never empties holds nothing up");
+        assert!(progress.has_reached(Time(100), false), "a socket that never empties holds nothing up");
     }
 }

@@ -33,7 +33,6 @@ struct State<T> {
     /// From the oldest on.
     entries: Vec<Entry<T>>,
     issued: u64,
-    spare: Vec<Box<T>>,
 }
 
 struct Entry<T> {
@@ -41,7 +40,7 @@ struct Entry<T> {
     flows: Flows,
     weight: u64,
     /// Not here while it is being filled or finished.
-    batch: Option<Box<T>>,
+    batch: Option<T>,
 }
 
 impl<T> State<T> {
@@ -52,7 +51,7 @@ impl<T> State<T> {
     }
 
     /// A batch that was handed in and follows no other, and whether it is the oldest.
-    fn take_ready(&mut self) -> Option<(Ticket, Box<T>, bool)> {
+    fn take_ready(&mut self) -> Option<(Ticket, T, bool)> {
         let mut ahead = 0;
         self.entries.iter_mut().enumerate().find_map(|(index, entry)| {
             let free = ahead & entry.flows.0 == 0;
@@ -64,7 +63,7 @@ impl<T> State<T> {
 
 impl<T> ReorderBuffer<T> {
     pub fn new() -> Self {
-        let state = State { entries: Vec::new(), issued: 0, spare: Vec::new() };
+        let state = State { entries: Vec::new(), issued: 0 };
         Self { state: Mutex::new(state), room: Condvar::new() }
     }
 
@@ -73,27 +72,33 @@ impl<T> ReorderBuffer<T> {
         self.state.lock().has_room(HEAVIEST / DEPTH as u64)
     }
 
-    /// Takes the next entry, waiting for one if need be, and a used batch if there is one.
-    pub fn enter(&self, flows: Flows, weight: u64) -> (Ticket, Option<Box<T>>) {
+    /// Takes the next entry, waiting for one if need be.
+    pub fn enter(&self, flows: Flows, weight: u64) -> Ticket {
         let mut state = self.state.lock();
         self.room.wait_while(&mut state, |state| !state.has_room(weight));
         state.issued += 1;
         let ticket = Ticket(state.issued);
         state.entries.push(Entry { ticket, flows, weight, batch: None });
-        (ticket, state.spare.pop())
+        ticket
     }
 
     /// Hands a batch in, and finishes all that are ready. `finish` is told whether all earlier ones are finished.
-    pub fn leave(&self, ticket: Ticket, batch: Box<T>, mut finish: impl FnMut(&mut T, bool)) {
+    pub fn leave(&self, ticket: Ticket, batch: T, mut finish: impl FnMut(T, bool)) {
         let mut state = self.state.lock();
         let entry = state.entries.iter_mut().find(|entry| entry.ticket == ticket);
         entry.expect("it has entered").batch = Some(batch);
-        while let Some((ticket, mut batch, oldest)) = state.take_ready() {
-            MutexGuard::unlocked(&mut state, || finish(&mut batch, oldest));
+        while let Some((ticket, batch, oldest)) = state.take_ready() {
+            MutexGuard::unlocked(&mut state, || finish(batch, oldest));
             state.entries.retain(|entry| entry.ticket != ticket);
-            state.spare.push(batch);
-            self.room.notify_one();
+            self.room.notify_all();
         }
+    }
+
+    /// Waits until all that have entered so far are finished.
+    pub fn wait_for_earlier(&self) {
+        let mut state = self.state.lock();
+        let last = state.issued;
+        self.room.wait_while(&mut state, |state| state.entries.first().is_some_and(|it| it.ticket.0 <= last));
     }
 }
 
@@ -114,12 +119,12 @@ mod tests {
             loop {
                 let mut source = source.lock();
                 let Some(number) = source.next() else { return };
-                let (ticket, _) = buffer.enter(flows(&flows_of(number)), number % 1000);
+                let ticket = buffer.enter(flows(&flows_of(number)), number % 1000);
                 drop(source);
                 if number % 7 == 0 {
                     std::thread::yield_now();
                 }
-                buffer.leave(ticket, Box::new(number), |number, _| finished.lock().push(*number));
+                buffer.leave(ticket, number, |number, _| finished.lock().push(number));
             }
         };
         std::thread::scope(|scope| (0..12).for_each(|_| drop(scope.spawn(work))));
@@ -135,9 +140,9 @@ mod tests {
         let (buffer, mut finished) = (ReorderBuffer::new(), Vec::new());
         let unknown = [None].into_iter().collect();
         let tickets =
-            [flows(&[1]), flows(&[2]), flows(&[1, 3]), flows(&[3]), unknown].map(|it| buffer.enter(it, 0).0);
+            [flows(&[1]), flows(&[2]), flows(&[1, 3]), flows(&[3]), unknown].map(|it| buffer.enter(it, 0));
         for index in [4, 3, 2, 1, 0] {
-            buffer.leave(tickets[index], Box::new(index), |index, oldest| finished.push((*index, oldest)));
+            buffer.leave(tickets[index], index, |index, oldest| finished.push((index, oldest)));
         }
         assert_eq!(finished, [(1, false), (0, true), (2, true), (3, true), (4, true)]);
     }
@@ -145,9 +150,9 @@ mod tests {
     #[test]
     fn batches_that_are_too_heavy_together_go_one_by_one() {
         let buffer = ReorderBuffer::new();
-        let (ticket, _) = buffer.enter(flows(&[]), u64::MAX);
+        let ticket = buffer.enter(flows(&[]), u64::MAX);
         assert!(!buffer.has_room());
-        buffer.leave(ticket, Box::new(()), |_, _| {});
+        buffer.leave(ticket, (), |_, _| {});
         buffer.enter(flows(&[]), HEAVIEST / 2);
         assert!(buffer.has_room() && !buffer.state.lock().has_room(HEAVIEST / 2 + 1));
     }

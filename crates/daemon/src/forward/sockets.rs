@@ -10,7 +10,7 @@ use neap_core::{LinkId, Time};
 use nix::sys::epoll::{Epoll, EpollEvent, EpollFlags};
 
 use super::progress::Progress;
-use crate::sys::udp::{LISTENING, Path, SPARES, Socket};
+use crate::sys::udp::{LISTENING, Path, QUEUES, SPARES, Socket};
 
 pub(super) const SOCKETS: usize = SPARES.end as usize;
 
@@ -18,7 +18,7 @@ pub(super) const SOCKETS: usize = SPARES.end as usize;
 struct Slot {
     socket: ArcSwapOption<Socket>,
     port: AtomicU16,
-    progress: Progress,
+    progress: [Progress; QUEUES],
     /// Those of the sockets that were here before.
     drops: AtomicU64,
 }
@@ -26,22 +26,29 @@ struct Slot {
 #[derive(Default)]
 pub struct Sockets([Slot; SOCKETS]);
 
+fn drops(socket: &Socket) -> u64 {
+    (0..QUEUES).map(|queue| u64::from(socket.backlog(queue).drops)).sum()
+}
+
 impl Sockets {
-    /// Gives the socket this number, which is also its token in `epoll`. One that had it before is closed.
+    /// Gives the socket this number. One that had it before is closed. In `epoll`, all the queues are numbered in a row.
     pub(super) fn put(&self, number: u8, socket: Socket, epoll: &Epoll) -> io::Result<()> {
         let (slot, socket) = (&self.0[usize::from(number)], Arc::new(socket));
         slot.port.store(socket.port(), Relaxed);
         let old = slot.socket.swap(Some(socket.clone()));
-        slot.drops.fetch_add(old.map_or(0, |old| old.backlog().drops.into()), Relaxed);
-        Ok(epoll.add(&*socket, EpollEvent::new(EpollFlags::EPOLLIN, number.into()))?)
+        slot.drops.fetch_add(old.as_deref().map_or(0, drops), Relaxed);
+        (0..QUEUES).try_for_each(|queue| {
+            let token = usize::from(number) * QUEUES + queue;
+            Ok(epoll.add(socket.queue(queue), EpollEvent::new(EpollFlags::EPOLLIN, token as u64))?)
+        })
     }
 
     pub(super) fn get(&self, number: u8) -> Guard<Option<Arc<Socket>>> {
         self.0[usize::from(number)].socket.load()
     }
 
-    pub(super) fn progress(&self, number: u8) -> &Progress {
-        &self.0[usize::from(number)].progress
+    pub(super) fn progress(&self, number: u8, queue: usize) -> &Progress {
+        &self.0[usize::from(number)].progress[queue]
     }
 
     /// Whether sealed datagrams leave from this port.
@@ -60,14 +67,15 @@ impl Sockets {
 
     /// Datagrams that the kernel dropped before they could be read.
     pub fn drops(&self) -> u64 {
-        let present = |slot: &Slot| slot.socket.load().as_ref().map_or(0, |it| u64::from(it.backlog().drops));
+        let present = |slot: &Slot| slot.socket.load().as_deref().map_or(0, drops);
         self.0.iter().map(|slot| slot.drops.load(Relaxed) + present(slot)).sum()
     }
 
     /// Whether everything that arrived before `time`, which is past, is counted or queued.
     pub fn has_read(&self, time: Time) -> bool {
         self.0.iter().all(|Slot { socket, progress, .. }| {
-            progress.has_reached(time, || socket.load().as_ref().is_none_or(|it| it.backlog().bytes == 0))
+            let empty = socket.load().as_ref().map_or([true; QUEUES], |socket| socket.empty_queues());
+            progress.iter().zip(empty).all(|(progress, empty)| progress.has_reached(time, empty))
         })
     }
 }

@@ -26,10 +26,10 @@ use super::sockets::SOCKETS;
 use super::{Device, Plane, bump};
 use crate::secure::CounterSpan;
 use crate::sys;
-use crate::sys::udp::{BATCH, Data, PLAIN, Received, Receiver, SLOT, Socket};
+use crate::sys::udp::{BATCH, PLAIN, QUEUES, Received, Receiver, SLOT, Socket};
 
-/// Packets come from the sockets, by their numbers, and from the host. Each source has its own order.
-const HOST: usize = SOCKETS;
+/// Packets come from the sockets' queues, and from the host. Each source has its own order.
+const HOST: usize = SOCKETS * QUEUES;
 const SOURCES: usize = HOST + 1;
 /// A source's number is its token in `epoll`, and this is the pacer's.
 const PACER: usize = SOURCES;
@@ -41,7 +41,10 @@ struct Shared {
     device: Device,
     pacer: Pacer,
     states: [Mutex<ReadState>; SOURCES],
-    reorder: [ReorderBuffer<Batch>; SOURCES],
+    reorder: [ReorderBuffer<Box<Batch>>; SOURCES],
+    /// Batches that a thread finished for others.
+    #[expect(clippy::vec_box, reason = "they are large, and move often")]
+    spare: Mutex<Vec<Box<Batch>>>,
     pool: WorkerPool,
 }
 
@@ -52,7 +55,7 @@ struct ReadState {
     read_size: usize,
     /// When the socket was last seen empty. Nothing in it is older.
     empty_at: Time,
-    /// The first read since then, unless that is still to come. What waited any longer was behind other packets.
+    /// The start of the turn that first read it since then, unless that is still to come. What waited any longer was behind other packets.
     resumed_at: Option<Time>,
     /// The socket is letting in only control packets.
     shedding: bool,
@@ -66,7 +69,15 @@ pub fn run(plane: Arc<Plane>, device: Device) -> anyhow::Result<()> {
     plane.epoll.add(&pacer, EpollEvent::new(EpollFlags::EPOLLIN | EpollFlags::EPOLLET, PACER as u64))?;
     let reorder = std::array::from_fn(|_| ReorderBuffer::new());
     let pool = WorkerPool::new(thread::available_parallelism().map_or(1, usize::from));
-    let shared = Arc::new(Shared { plane, device, pacer, states: Default::default(), reorder, pool });
+    let shared = Arc::new(Shared {
+        plane,
+        device,
+        pacer,
+        states: std::array::from_fn(|_| Mutex::default()),
+        reorder,
+        spare: Mutex::default(),
+        pool,
+    });
     let mut worker = Worker::new(&shared);
     loop {
         worker.turn(!shared.pool.polls(0)).context("the TUN device was deleted")?;
@@ -77,7 +88,11 @@ fn spawn(shared: &Arc<Shared>, rank: usize) -> bool {
     let shared = shared.clone();
     let help = move || {
         let mut worker = Worker::new(&shared);
-        while shared.pool.polls(rank) || shared.pool.park(rank) {
+        let park = || {
+            shared.pacer.set_timer();
+            shared.pool.park(rank)
+        };
+        while shared.pool.polls(rank) || park() {
             // The first thread meets any error too, and reports it.
             let _ = worker.turn(false);
         }
@@ -97,6 +112,8 @@ struct Worker<'a> {
     receiver: Receiver,
     reader: Reader,
     opened: Vec<u8>,
+    /// The batch that this thread finished last, which is in its cache.
+    batch: Option<Box<Batch>>,
     switch: Switch,
     migration: Migration,
 }
@@ -109,6 +126,7 @@ impl<'a> Worker<'a> {
             receiver,
             reader,
             opened: vec![0; SLOT],
+            batch: None,
             switch: Switch::new(shared.plane.traffic.clone()),
             migration: Migration::new(sys::now()),
         }
@@ -118,30 +136,40 @@ impl<'a> Worker<'a> {
     fn turn(&mut self, waits: bool) -> io::Result<()> {
         let Shared { plane, pacer, states, reorder, pool, .. } = &**self.shared;
         let mut events = [EpollEvent::empty(); SOURCES + 1];
-        let timeout = if waits { EpollTimeout::NONE } else { EpollTimeout::ZERO };
-        let ready = match plane.epoll.wait(&mut events, timeout) {
-            Err(Errno::EINTR) => 0,
-            ready => ready?,
+        let sleeps = waits && !pacer.is_due(sys::now());
+        if sleeps {
+            pacer.set_timer();
+        }
+        let ready =
+            match plane.epoll.wait(&mut events, if sleeps { EpollTimeout::NONE } else { EpollTimeout::ZERO })
+            {
+                Err(Errno::EINTR) => 0,
+                ready => ready?,
+            };
+        let woken = sys::now();
+        let (mut now, mut worked) = (woken, false);
+        let mut record = |now: &mut Time, packets| {
+            let began = std::mem::replace(now, sys::now());
+            pool.record(*now - began, packets);
+            worked = true;
         };
-        let (mut now, mut worked) = (sys::now(), false);
-        for event in &events[..ready] {
-            let source = event.data() as usize;
-            if source == PACER {
-                pacer.serve(plane, |_| {});
-                continue;
+        let mut sources = events[..ready].iter().map(|event| event.data() as usize).filter(|&it| it != PACER);
+        loop {
+            // What has been read goes before what has not, so an overload is shed where that costs nothing.
+            while let Some(packets) = pacer.serve(now, plane) {
+                record(&mut now, packets);
             }
+            let Some(source) = sources.next() else { break };
             let (state, buffer) = (&states[source], &reorder[source]);
             let state =
                 if waits { Some(state.lock()) } else { state.try_lock().filter(|_| buffer.has_room()) };
             if let Some(state) = state {
-                let (began, packets) = (now, self.serve(source, state)?);
-                (now, worked) = (sys::now(), true);
-                pool.record(now - began, packets);
+                record(&mut now, self.serve(source, state, woken)?);
             }
         }
         pool.review(now, |rank| spawn(self.shared, rank));
         self.migration.review(now);
-        if !waits && !worked {
+        if !sleeps && !worked {
             // Any program that wants this core has more use for it.
             thread::yield_now();
         }
@@ -149,35 +177,39 @@ impl<'a> Worker<'a> {
     }
 
     /// Says how many packets there were.
-    fn serve(&mut self, source: usize, state: MutexGuard<'_, ReadState>) -> io::Result<usize> {
-        let Shared { plane, device, pacer, reorder, .. } = &**self.shared;
+    fn serve(&mut self, source: usize, state: MutexGuard<'_, ReadState>, woken: Time) -> io::Result<usize> {
+        let Shared { plane, device, pacer, reorder, spare, .. } = &**self.shared;
         let Filled { ticket, batch, packets } = match source {
             HOST => self.read_host(state)?,
-            _ => self.read_socket(source as u8, state),
+            _ => self.read_socket(source, state, woken),
         };
         self.switch.flush();
-        reorder[source].leave(ticket, batch, |batch, oldest| {
+        reorder[source].leave(ticket, batch, |mut batch, oldest| {
             let until = if oldest { batch.read_until } else { Time(0) };
             let counted = || {
                 if source != HOST {
-                    plane.sockets.progress(source as u8).end(until);
+                    plane.sockets.progress((source / QUEUES) as u8, source % QUEUES).end(until);
                 }
             };
             batch.finish(plane, device, pacer, counted);
+            if let Some(older) = self.batch.replace(batch) {
+                spare.lock().push(older);
+            }
         });
         Ok(packets)
     }
 
     /// Takes a place in the buffer for what was just read, and only then lets others read the source.
     fn enter(
-        &self,
+        &mut self,
         source: usize,
         state: MutexGuard<'_, ReadState>,
         flows: Flows,
         weight: u64,
     ) -> (Ticket, Box<Batch>) {
-        let (ticket, used) = self.shared.reorder[source].enter(flows, weight);
+        let ticket = self.shared.reorder[source].enter(flows, weight);
         drop(state);
+        let used = self.batch.take().or_else(|| self.shared.spare.lock().pop());
         (ticket, used.unwrap_or_else(|| Batch::new(&self.shared.device).into()))
     }
 
@@ -196,24 +228,24 @@ impl<'a> Worker<'a> {
         Ok(Filled { ticket, batch, packets })
     }
 
-    fn read_socket(&mut self, source: u8, mut state: MutexGuard<'_, ReadState>) -> Filled {
-        let plane = &self.shared.plane;
-        let socket = plane.sockets.get(source);
+    fn read_socket(&mut self, source: usize, mut state: MutexGuard<'_, ReadState>, woken: Time) -> Filled {
+        let (plane, number, queue) = (&self.shared.plane, (source / QUEUES) as u8, source % QUEUES);
+        let socket = plane.sockets.get(number);
         let socket = socket.as_ref().expect("it is ready");
-        plane.sockets.progress(source).begin();
+        plane.sockets.progress(number, queue).begin();
         let (before, read_size) = (sys::now(), state.read_size.max(1));
-        let emptied = self.receiver.receive(socket, source, read_size);
+        let emptied = self.receiver.receive(socket, number, queue, read_size);
         let clocks = Clocks::read(sys::unix_time, sys::now, state.empty_at);
         let longest = self.receiver.messages().map(|message| message.datagrams().len()).fold(1, usize::max);
         state.read_size = (BATCH_DATAGRAMS / longest).min(2 * read_size).min(BATCH);
-        let resumed = *state.resumed_at.get_or_insert(before);
+        let resumed = *state.resumed_at.get_or_insert(woken);
         if emptied {
             (state.empty_at, state.resumed_at) = (before, None);
         }
         if !emptied || state.shedding {
-            state.shed_if_behind(socket, if source == PLAIN { Data::Plain } else { Data::Sealed });
+            state.shed_if_behind(socket, queue);
         }
-        let weight = match source {
+        let weight = match number {
             PLAIN => 0,
             _ => state.counter_span.measure(self.receiver.messages().flat_map(Received::datagrams)),
         };
@@ -222,7 +254,7 @@ impl<'a> Worker<'a> {
         let flows =
             self.receiver.messages().map(|message| Some(hasher.hash_one(message.path.remote))).collect();
         let mut waited = Waited { overruns: state.shedding.into(), ..Waited::default() };
-        let (ticket, mut batch) = self.enter(source.into(), state, flows, weight);
+        let (ticket, mut batch) = self.enter(source, state, flows, weight);
 
         let mut latest = Time(0);
         let packets = batch.fill(plane, |filler| {
@@ -230,7 +262,7 @@ impl<'a> Worker<'a> {
                 latest = clocks.arrival(message.stamp);
                 waited.packets += 1;
                 waited.micros += (resumed - latest).0;
-                match source {
+                match number {
                     PLAIN => filler.take_plain(message, latest, &mut self.switch),
                     _ => filler.take_sealed(message, latest, &mut self.switch, &mut self.opened),
                 }
@@ -245,10 +277,10 @@ impl<'a> Worker<'a> {
 impl ReadState {
     /// A full socket drops hellos with the rest, and a quiet neighbour would then seem dead. So well before
     /// that the kernel is told to drop data, which costs us nothing, until most of the backlog is gone.
-    fn shed_if_behind(&mut self, socket: &Socket, data: Data) {
-        let backlog = socket.backlog();
+    fn shed_if_behind(&mut self, socket: &Socket, queue: usize) {
+        let backlog = socket.backlog(queue);
         let shed = backlog.bytes > backlog.limit / if self.shedding { 8 } else { 2 };
-        if shed != self.shedding && socket.refuse(shed.then_some(data)).is_ok() {
+        if shed != self.shedding && socket.refuse(queue, shed).is_ok() {
             self.shedding = shed;
         }
     }

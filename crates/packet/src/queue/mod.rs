@@ -7,6 +7,7 @@
 //! first whoever sent them, since bulk flows will make way. Otherwise a host with many games would get only as much as
 //! one with a single download.
 
+mod offer;
 mod sender;
 mod store;
 mod subqueue;
@@ -14,13 +15,13 @@ mod subqueue;
 use std::collections::VecDeque;
 
 use foldhash::HashMap;
-use neap_core::{NodeId, Queued, Rate, Span, Time};
+use neap_core::{NodeId, Queued, Rate, Span, Time, UNHINDERED};
 
+pub use self::offer::Offer;
 use self::sender::Sender;
 use self::store::Store;
+use self::subqueue::QUANTUM;
 pub use self::subqueue::{LONGEST_WAIT, STALE_AFTER};
-use self::subqueue::{QUANTUM, SubqueueId};
-use crate::Outgoing;
 
 /// What the queue holds before any sender is kept to its share of that. It never holds three times as much.
 const DEPTH: Span = Span::millis(200);
@@ -35,6 +36,8 @@ const CREDIT: Span = Span(1500);
 /// A host that keeps us waiting for longer would lower the pace. Bulk flows slow down to suit, and spare the tunnel a
 /// burst. Other traffic would be lost, so without bulk this much lateness is made up.
 const CATCH_UP: Span = Span::millis(20);
+/// The most that is released at once, so that a fast tunnel's packets are shared among threads. It fills one GSO message.
+const MOST_AT_ONCE: usize = 1 << 16;
 /// How often bulk flows are counted, and idle subqueues forgotten.
 const CENSUS: Span = Span::millis(500);
 
@@ -93,26 +96,35 @@ impl FlowQueue {
         self.store.held.packets == 0
     }
 
-    pub fn push(&mut self, now: Time, rate: Rate, packet: &Outgoing<'_>) {
+    /// Counts a packet that does not wait here, since the pace is [`UNHINDERED`].
+    pub fn count(&mut self, now: Time, rate: Rate, offer: Offer) {
+        self.note(now, rate, offer);
+    }
+
+    /// Counts a packet, and gives the sender that it is filed under.
+    fn note(&mut self, now: Time, rate: Rate, offer: Offer) -> NodeId {
         if now - self.census >= CENSUS {
             self.take_census(now);
         }
-        let (mut ingress, id, size) =
-            (packet.ingress(), SubqueueId::of(packet.inner), self.store.size_of(packet));
+        let (Offer { mut ingress, id, .. }, size) = (offer, self.store.size_of(offer.length));
         if self.subqueues >= MOST_SUBQUEUES
             && !self.senders.get(&ingress).is_some_and(|sender| sender.has(id))
         {
             ingress = NodeId(0);
         }
-        let sender = self.senders.entry(ingress).or_default();
-        let subqueue = sender.subqueue(id, || self.subqueues += 1);
+        let subqueue = self.senders.entry(ingress).or_default().subqueue(id, || self.subqueues += 1);
         self.recent += size as u64;
-        let bulk = subqueue.offered(packet.inner, size, self.recent.max(self.earlier));
+        let bulk = subqueue.offered(offer, size, self.recent.max(self.earlier));
         self.bulk_bytes += if bulk { size as u64 } else { 0 };
         let surplus = self.surplus.0 - OVERFILLS.0 * rate * (now - self.surplus.1).as_secs();
         let surplus = surplus.max(0.0) + if bulk { 0.0 } else { size as f64 };
         self.surplus = (surplus.min(2.0 * rate * OVERFILLS.1.as_secs()), now);
+        ingress
+    }
 
+    pub fn push(&mut self, now: Time, rate: Rate, offer: Offer, datagram: &[u8]) {
+        let (ingress, id, size) = (self.note(now, rate, offer), offer.id, self.store.size_of(offer.length));
+        let sender = self.senders.get_mut(&ingress).expect("it was just noted");
         let (used, depth) =
             (self.store.held.memory(), (rate * DEPTH.as_secs()).clamp(DEPTH_BYTES.0, DEPTH_BYTES.1) as usize);
         self.contenders.0 = self.contenders.0.max(self.turns.len());
@@ -122,7 +134,7 @@ impl FlowQueue {
         {
             return self.store.count_drop(size);
         }
-        sender.push(now, id, packet, &mut self.store);
+        sender.push(now, id, datagram, &mut self.store);
         if !std::mem::replace(&mut sender.in_turns, true) {
             sender.deficit = QUANTUM;
             self.turns.push_back(ingress);
@@ -132,29 +144,38 @@ impl FlowQueue {
         }
     }
 
-    /// Hands `send` the datagrams that may leave now. Returns when more may, if any are left.
-    pub fn release(&mut self, now: Time, rate: Rate, mut send: impl FnMut(&[u8])) -> Option<Time> {
+    /// Hands `send` datagrams that may leave now, and it says what each takes of the tunnel. Returns when more may, if
+    /// any are left. At [`UNHINDERED`] none are.
+    pub fn release(&mut self, now: Time, rate: Rate, mut send: impl FnMut(&[u8]) -> usize) -> Option<Time> {
         let earned = rate * (now - self.credited).as_secs();
         let late = now - std::mem::replace(&mut self.due, Time::NEVER);
         let made_up = if self.bulk_flows > 0.0 { Span::ZERO } else { late.min(CATCH_UP) };
         self.credit = (self.credit + earned).min(rate * (CREDIT + made_up).as_secs());
         self.credited = self.credited.max(now);
-        while self.credit >= 0.0 {
+        let mut released = 0;
+        while self.credit >= 0.0 && (released < MOST_AT_ONCE || rate >= UNHINDERED) {
             let slot = self.next_light(now, rate).or_else(|| self.next_in_turn(now, rate))?;
-            self.credit -= self.store.size(slot) as f64;
-            send(self.store.datagram(slot));
+            released += self.store.size(slot);
+            self.credit -= send(self.store.datagram(slot)) as f64;
         }
         (!self.is_empty()).then(|| {
-            self.due = now + Span((-1e6 * self.credit / rate).ceil() as u64).max(SLICE);
+            let wait = Span((-1e6 * self.credit / rate).ceil() as u64);
+            self.due = now + if self.credit < 0.0 { wait.max(SLICE) } else { Span::ZERO };
             self.due
         })
     }
 
+    /// What a sender may send in one turn. On a fast tunnel that is a run of packets, which the far host can take as one
+    /// frame. A round of turns lasts no longer than a [`SLICE`], unless single packets make it.
+    fn turn(&self, rate: Rate) -> i32 {
+        QUANTUM.max((rate * SLICE.as_secs()).min(1e6) as i32 / self.turns.len().max(1) as i32)
+    }
+
     fn next_light(&mut self, now: Time, rate: Rate) -> Option<usize> {
         while self.surplus.0 < rate * OVERFILLS.1.as_secs() {
-            let ingress = self.eager.pop_front()?;
+            let (ingress, turn) = (self.eager.pop_front()?, self.turn(rate));
             let sender = self.senders.get_mut(&ingress).expect("a listed sender is kept");
-            let slot = sender.next(now, rate, true, &mut self.store);
+            let slot = sender.next(now, rate, turn, true, &mut self.store);
             sender.eager = sender.has_fresh_subqueues();
             self.eager.extend(sender.eager.then_some(ingress));
             if slot.is_some() {
@@ -165,12 +186,13 @@ impl FlowQueue {
     }
 
     fn next_in_turn(&mut self, now: Time, rate: Rate) -> Option<usize> {
+        let turn = self.turn(rate);
         loop {
             let sender = self.senders.get_mut(self.turns.front()?).expect("a listed sender is kept");
             if sender.deficit <= 0 {
-                sender.deficit += QUANTUM;
+                sender.deficit += turn;
                 self.turns.rotate_left(1);
-            } else if let Some(slot) = sender.next(now, rate, false, &mut self.store) {
+            } else if let Some(slot) = sender.next(now, rate, turn, false, &mut self.store) {
                 sender.deficit -= self.store.size(slot) as i32;
                 return Some(slot);
             } else {

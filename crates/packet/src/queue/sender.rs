@@ -8,9 +8,9 @@ use std::collections::VecDeque;
 use foldhash::HashMap;
 use neap_core::{Rate, Time};
 
+use super::offer::SubqueueId;
 use super::store::{Held, Store};
-use super::subqueue::{BURST_WAIT, FEW_PACKETS, QUANTUM, Subqueue, SubqueueId};
-use crate::Outgoing;
+use super::subqueue::{BURST_WAIT, FEW_PACKETS, QUANTUM, Subqueue};
 
 /// Fresh subqueues may hold the tunnel for [`BURST_WAIT`]. From then on they yield one byte for this many of their own,
 /// to old subqueues that have waited that long for a turn.
@@ -60,9 +60,9 @@ impl Sender {
         self.held.memory() as f64 <= depths * depth as f64
     }
 
-    pub fn push(&mut self, now: Time, id: SubqueueId, packet: &Outgoing<'_>, store: &mut Store) {
+    pub fn push(&mut self, now: Time, id: SubqueueId, datagram: &[u8], store: &mut Store) {
         let (subqueue, before) = (self.subqueues.entry(id).or_default(), store.held);
-        store.push(now, packet, &mut subqueue.ends);
+        store.push(now, datagram, &mut subqueue.ends);
         subqueue.packets += 1;
         self.held.follow(before, store.held);
         if !std::mem::replace(&mut subqueue.listed, true) {
@@ -72,7 +72,15 @@ impl Sender {
     }
 
     /// The slot of the next packet to send. With `while_fresh`, it stops when no subqueue is fresh.
-    pub fn next(&mut self, now: Time, rate: Rate, while_fresh: bool, store: &mut Store) -> Option<usize> {
+    /// `turn` is how much the sender may send in one of its own.
+    pub fn next(
+        &mut self,
+        now: Time,
+        rate: Rate,
+        turn: i32,
+        while_fresh: bool,
+        store: &mut Store,
+    ) -> Option<usize> {
         while !while_fresh || self.has_fresh_subqueues() {
             let is_fresh = self.has_fresh_subqueues() && !self.old_is_starved(now);
             let id = *if is_fresh { &self.fresh } else { &self.old }.front()?;
@@ -93,7 +101,8 @@ impl Sender {
             let sparse = !id.is_tcp() && subqueue.is_sparse();
             subqueue.listed = if sparse { subqueue.packets > 0 } else { subqueue.deficit <= 0 || is_fresh };
             if subqueue.listed {
-                subqueue.deficit += if subqueue.deficit <= 0 { QUANTUM } else { 0 };
+                subqueue.deficit +=
+                    if subqueue.deficit <= 0 { QUANTUM.max(turn / (self.old.len() as i32 + 1)) } else { 0 };
                 subqueue.queued = now;
                 self.old.push_back(id);
             }

@@ -4,7 +4,7 @@ use neap_core::{Count, Time};
 use rand::rngs::SmallRng;
 use rand::{RngExt, SeedableRng};
 
-use crate::{IpPacket, Outgoing};
+use crate::{DataPacket, IpPacket};
 
 /// What a waiting packet is taken to cost in memory at the least.
 const BUFFER_BYTES: usize = 500;
@@ -31,8 +31,6 @@ impl Held {
 #[derive(Default)]
 struct Slot {
     datagram: Vec<u8>,
-    /// Where the IP packet starts.
-    inner: usize,
     since: Time,
     next: Option<usize>,
 }
@@ -66,19 +64,19 @@ impl Store {
         self.rng.random_ratio(1, 4)
     }
 
-    pub fn size_of(&self, packet: &Outgoing<'_>) -> usize {
-        packet.size() + self.overhead
+    pub fn size_of(&self, length: usize) -> usize {
+        length + self.overhead
     }
 
-    pub fn push(&mut self, now: Time, packet: &Outgoing<'_>, ends: &mut Ends) {
+    pub fn push(&mut self, now: Time, datagram: &[u8], ends: &mut Ends) {
         let number = self.free.pop().unwrap_or_else(|| {
             self.slots.push(Slot::default());
             self.slots.len() - 1
         });
         let slot = &mut self.slots[number];
         slot.datagram.clear();
-        packet.encode(&mut slot.datagram);
-        (slot.inner, slot.since, slot.next) = (packet.size() - packet.inner.bytes().len(), now, None);
+        slot.datagram.extend_from_slice(datagram);
+        (slot.since, slot.next) = (now, None);
         if let Some((_, last)) = *ends {
             self.slots[last].next = Some(number);
         }
@@ -101,13 +99,13 @@ impl Store {
 
     /// On the tunnel.
     pub fn size(&self, slot: usize) -> usize {
-        self.datagram(slot).len() + self.overhead
+        self.size_of(self.datagram(slot).len())
     }
 
     /// Says whether the packet's sender understands the mark.
     pub fn mark_congested(&mut self, slot: usize) -> bool {
-        let Slot { datagram, inner, .. } = &mut self.slots[slot];
-        IpPacket::parse(&mut datagram[*inner..]).is_ok_and(|mut ip| ip.mark_congested())
+        let packet = DataPacket::parse(&mut self.slots[slot].datagram);
+        packet.and_then(|packet| IpPacket::parse(packet.inner)).is_ok_and(|mut ip| ip.mark_congested())
     }
 
     pub fn count_drop(&mut self, size: usize) {

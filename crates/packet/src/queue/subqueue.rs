@@ -5,14 +5,10 @@
 
 use neap_core::{BULK_SHARE, Rate, Span, Time};
 
+use super::offer::Offer;
 use super::store::{Ends, Store};
-use crate::IpPacket;
-use crate::ip::QUIC_DATAGRAM;
 
-/// A sender's subqueues for TCP, and as many for the rest, so that a game never shares one with a TCP download. In an
-/// overload, flows that share a subqueue fare unequally, so there are enough for a crowd.
-const SUBQUEUES: u16 = 8192;
-/// What may be sent in one turn: a full packet.
+/// The least that may be sent in one turn: a full packet.
 pub(super) const QUANTUM: i32 = 1500;
 pub(super) const FEW_PACKETS: u64 = 8 * QUANTUM as u64;
 /// Three times CoDel's usual target and twice its interval. Tunnels cross oceans, and only bulk waits this long.
@@ -26,20 +22,6 @@ const BURST_LASTS: Span = Span::secs(1);
 pub const STALE_AFTER: Span = Span::secs(1);
 /// A subqueue is QUIC's once this many full packets have looked like it, and none has not.
 const QUIC_SCORE: u8 = 24;
-
-#[derive(Clone, Copy, PartialEq, Eq, Hash)]
-pub(super) struct SubqueueId(u16);
-
-impl SubqueueId {
-    pub fn of(packet: &IpPacket<'_>) -> Self {
-        // The low bits chose the path, so the flows on one tunnel may all have the same.
-        Self((packet.flow_hash() >> 32) as u16 % SUBQUEUES + if packet.is_tcp() { 0 } else { SUBQUEUES })
-    }
-
-    pub fn is_tcp(self) -> bool {
-        self.0 < SUBQUEUES
-    }
-}
 
 #[derive(Default)]
 pub(super) struct Subqueue {
@@ -63,21 +45,21 @@ pub(super) struct Subqueue {
 
 impl Subqueue {
     /// Counts a packet, and says whether it is bulk, given `all` the bytes that the queue was lately offered.
-    pub fn offered(&mut self, packet: &IpPacket<'_>, size: usize, all: u64) -> bool {
+    pub fn offered(&mut self, packet: Offer, size: usize, all: u64) -> bool {
         self.recent += size as u64;
-        self.elastic = packet.is_tcp() || self.looks_like_quic(packet) && (self.bulk || !self.is_sparse());
+        self.elastic = packet.id.is_tcp() || self.looks_like_quic(packet) && (self.bulk || !self.is_sparse());
         self.elastic && self.bulk || self.takes_much_of(all)
     }
 
     /// The queue may have missed the handshake. After that, all that shows is a first byte whose top bit is clear and
     /// whose low bits are scrambled (RFC 9001, 5.4): neither a constant nor a counter.
-    fn looks_like_quic(&mut self, packet: &IpPacket<'_>) -> bool {
+    fn looks_like_quic(&mut self, packet: Offer) -> bool {
         let (score, before) = &mut self.quic;
-        if let Some(&[first, ..]) = packet.udp_payload().filter(|payload| payload.len() >= QUIC_DATAGRAM) {
+        if let Some(first) = packet.first_byte {
             let scrambled = first.wrapping_sub(std::mem::replace(before, first)) % 32 > 1;
             *score = if first < 0x80 { (*score + u8::from(scrambled)).min(QUIC_SCORE) } else { 0 };
         }
-        *score >= QUIC_SCORE || packet.is_elastic()
+        *score >= QUIC_SCORE || packet.elastic
     }
 
     /// Whether it has sent only a few packets since the last census.

@@ -2,8 +2,10 @@
 
 use std::collections::BTreeSet;
 
-use neap_core::{LinkId, Span, Time};
-use neap_packet::{DataPacket, FlowQueue, IpPacket, LONGEST_WAIT, Outgoing, Output, STALE_AFTER, Switch};
+use neap_core::{LinkId, NodeId, Span, Time, UNHINDERED};
+use neap_packet::{
+    DataPacket, FlowQueue, IpPacket, LONGEST_WAIT, Offer, Outgoing, Output, STALE_AFTER, Switch,
+};
 
 use crate::common::{udp4, udp6};
 use crate::view;
@@ -53,8 +55,7 @@ impl Output for Paced {
     fn send(&mut self, _: LinkId, packet: &Outgoing<'_>) -> usize {
         let mut datagram = Vec::new();
         packet.encode(&mut datagram);
-        datagram[packet.size() - packet.inner.bytes().len() - 1] = self.2;
-        Outgoing::reread(&mut datagram, |packet| self.0.push(self.1, RATE, packet));
+        self.0.push(self.1, RATE, Offer::new(NodeId(self.2.into()), packet.size(), packet.inner), &datagram);
         packet.size() + OVERHEAD
     }
 
@@ -96,6 +97,7 @@ fn play_on_host(turn: Span, seconds: u64, flows: &[Flow]) -> (FlowQueue, Vec<Lef
                 let sent = Time(u64::from_be_bytes(inner[49..57].try_into().unwrap()));
                 let port = u16::from_be_bytes([inner[40], inner[41]]);
                 left.push(Left { port, sent, waited: now - sent, marked: inner[1] & 0x30 == 0x30 });
+                datagram.len() + OVERHEAD
             });
         }
     }
@@ -162,7 +164,10 @@ fn what_was_held_through_a_pause_is_dropped() {
         let (dropped, mut sent) = (queue.totals().dropped.packets, 0);
         let mut due = Some(Time(1_000_000) + pause);
         while let Some(now) = due {
-            due = queue.release(now, RATE, |_| sent += 1);
+            due = queue.release(now, RATE, |datagram| {
+                sent += 1;
+                datagram.len() + OVERHEAD
+            });
         }
         assert!(queue.is_empty());
         (sent, sent + queue.totals().dropped.packets - dropped)
@@ -178,6 +183,48 @@ fn only_large_tcp_flows_count_as_bulk() {
     let totals = play(2, &flows).0.totals();
     assert!((totals.bulk_flows - 2.0).abs() < 0.01, "{totals:?}");
     assert!((1_150_000..=1_200_000).contains(&totals.bulk_bytes), "{totals:?}");
+}
+
+/// Offers a tunnel a full TCP packet from each of two ports, with `give`, every two microseconds. That is 8 Gbit/s.
+fn two_fast_flows(micros: u64, mut give: impl FnMut(Time, Offer, &[u8])) {
+    let offers = [1, 2].map(|port| {
+        let mut packet = udp6(2, 3, 64, port);
+        packet[6] = TCP;
+        (
+            Offer::new(NodeId(1), 1000 - OVERHEAD, &IpPacket::parse(&mut packet).unwrap()),
+            [port as u8; 1000 - OVERHEAD],
+        )
+    });
+    for now in (0..micros).step_by(2) {
+        offers.iter().for_each(|(offer, datagram)| give(Time(now), *offer, datagram));
+    }
+}
+
+#[test]
+fn bulk_is_counted_at_any_speed_without_being_held() {
+    let mut queue = FlowQueue::new(Time(0), OVERHEAD);
+    two_fast_flows(1_000_000, |now, offer, _| queue.count(now, UNHINDERED, offer));
+    let totals = queue.totals();
+    assert!(queue.is_empty() && totals.bulk_flows == 2.0 && totals.bulk_bytes > 999_000_000, "{totals:?}");
+}
+
+#[test]
+fn a_fast_tunnel_gets_long_runs_of_a_flow_in_releases_that_threads_can_share() {
+    let (mut queue, rate, now) = (FlowQueue::new(Time(0), OVERHEAD), 1e9, Time(2000));
+    two_fast_flows(2000, |now, offer, datagram| queue.push(now, rate, offer, datagram));
+    let (mut ports, mut due) = (Vec::new(), Some(now));
+    while due == Some(now) {
+        let before = ports.len();
+        due = queue.release(now, rate, |datagram| {
+            ports.push(datagram[0]);
+            1000
+        });
+        assert!(ports.len() - before <= 66);
+    }
+    assert_eq!(ports.len(), 1501, "the credit of 1.5 ms");
+    assert!(ports.chunk_by(|a, b| a == b).count() < 15, "{ports:?}");
+
+    assert_eq!(queue.release(now + TICK, UNHINDERED, |_| 1000), None, "without a pace, all goes at once");
 }
 
 #[test]

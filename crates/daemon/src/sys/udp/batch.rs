@@ -172,22 +172,23 @@ impl Receiver {
         Self { slots: vec![0; BATCH * SLOT], batch: Headers::new().into(), count: 0, socket: 0 }
     }
 
-    /// Reads up to `most` messages, and says whether that left the socket empty. `number` goes into their paths.
+    /// Reads up to `most` messages, and says whether that left the queue empty. `number` goes into their paths.
     ///
     /// The host's longest frame comes as a full message and a short one. These are read together, so that the
     /// frame is joined again, and no second thread waits for the first to be done with their tunnel.
-    pub fn receive(&mut self, socket: &Socket, number: u8, most: usize) -> bool {
+    pub fn receive(&mut self, socket: &Socket, number: u8, queue: usize, most: usize) -> bool {
         (self.count, self.socket) = (0, number);
         let is_full = |message: Received<'_>| message.bytes.len() + message.stride > MAX_MESSAGE;
+        let socket = &socket.queues[queue];
         self.append(socket, most.min(BATCH - 1))
             || self.messages().last().is_some_and(is_full) && self.append(socket, 1)
     }
 
-    fn append(&mut self, socket: &Socket, most: usize) -> bool {
+    fn append(&mut self, socket: &UdpSocket, most: usize) -> bool {
         for (index, slot) in self.slots.chunks_exact_mut(SLOT).enumerate().skip(self.count).take(most) {
             self.batch.link(index, slot.as_mut_ptr(), SLOT, size_of::<Control>());
         }
-        let (fd, headers) = (socket.udp.as_raw_fd(), self.batch.headers[self.count..][..most].as_mut_ptr());
+        let (fd, headers) = (socket.as_raw_fd(), self.batch.headers[self.count..][..most].as_mut_ptr());
         // SAFETY: that many headers were just pointed at buffers in `self`, with their true sizes.
         let count = unsafe { libc::recvmmsg(fd, headers, most as _, 0, ptr::null_mut()) };
         let count = count.try_into().unwrap_or(0);

@@ -4,6 +4,9 @@
 //! The kernel charges a datagram to its socket until it has left the interface's queue. So each tunnel sends its data
 //! through an outlet: a further socket on the same port, which receives nothing. One that is backed up then fills only
 //! its own buffer, and never that of control packets. `journal/real-networks.md` compares this module with quinn-udp.
+//!
+//! What arrives is dealt by tunnel among a few *receive queues*, which are sockets on that port too. So threads read
+//! different neighbours side by side, and one that floods us fills only its own queue.
 
 mod batch;
 mod path;
@@ -13,6 +16,7 @@ use std::net::{Ipv4Addr, Ipv6Addr, SocketAddr, UdpSocket};
 use std::os::fd::{AsFd, AsRawFd, BorrowedFd, RawFd};
 use std::sync::OnceLock;
 
+use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::socket::{setsockopt, sockopt};
 use socket2::{Domain, SockFilter, SockRef, Type};
 
@@ -25,25 +29,29 @@ const RECEIVE_BUFFER: usize = 6 << 20;
 const SEND_BUFFER: usize = 32 << 20;
 /// Tunnels share outlets only beyond this many, which keeps the daemon within the usual 1,024 descriptors.
 const OUTLETS: usize = 256;
+/// As many as there can be forwarding threads.
+pub const QUEUES: usize = 8;
 
 /// It takes both IP versions, or on a host without IPv6 the one that there is.
 pub struct Socket {
-    udp: UdpSocket,
+    /// The first also sends control packets, and takes all multicast.
+    queues: Vec<UdpSocket>,
+    data: Data,
     address: SocketAddr,
     /// Each is opened when it is first needed.
     outlets: Box<[OnceLock<Option<UdpSocket>>]>,
 }
 
-/// How the kernel can tell data from control packets.
-#[derive(Clone, Copy)]
+/// How the kernel can tell data from control packets, and one tunnel from another.
+#[derive(Clone, Copy, PartialEq, Eq)]
 pub enum Data {
-    /// The first byte has its top bit set.
+    /// The first byte has its top bit set, and each tunnel is an interface.
     Plain,
-    /// The length is a multiple of 16.
+    /// The length is a multiple of 16, and the high half of the seventh byte is the low end of the link's number.
     Sealed,
 }
 
-/// The state of the receive queue.
+/// The state of a receive queue.
 #[derive(Clone, Copy, Default)]
 pub struct Backlog {
     pub bytes: u32,
@@ -68,62 +76,94 @@ fn open(address: SocketAddr) -> io::Result<socket2::Socket> {
         socket.set_only_v6(false)?;
         socket.set_multicast_loop_v6(false)?;
     }
+    // The kernel may ask any socket on the port whether to merge what arrives.
+    setsockopt(&socket, sockopt::UdpGroSegment, &true)?;
     // In a user namespace the host's limit cannot be overridden.
     setsockopt(&socket, sockopt::SndBufForce, &SEND_BUFFER)
         .or_else(|_| setsockopt(&socket, sockopt::SndBuf, &SEND_BUFFER))?;
     Ok(socket)
 }
 
-fn open_outlet(address: SocketAddr) -> io::Result<UdpSocket> {
-    let socket = open(address)?;
+/// Binds a further socket to a port that is ours.
+fn join(socket: socket2::Socket, address: SocketAddr) -> io::Result<UdpSocket> {
     if address.is_ipv6() {
         socket.set_multicast_all_v6(false)?;
     }
-    // Broadcasts come to every socket on the port.
-    socket.attach_filter(&[SockFilter::new(libc::BPF_RET as u16, 0, 0, 0)])?;
     socket.set_reuse_port(true)?;
     socket.bind(&address.into())?;
     Ok(socket.into())
 }
 
+fn open_outlet(address: SocketAddr) -> io::Result<UdpSocket> {
+    let socket = open(address)?;
+    // Broadcasts come to every socket on the port.
+    socket.attach_filter(&[SockFilter::new(libc::BPF_RET as u16, 0, 0, 0)])?;
+    join(socket, address)
+}
+
+fn open_queue(address: SocketAddr) -> io::Result<socket2::Socket> {
+    let socket = open(address)?;
+    setsockopt(&socket, sockopt::ReceiveTimestampns, &true)?;
+    setsockopt(&socket, sockopt::IpRecvTos, &true)?;
+    if address.is_ipv6() {
+        setsockopt(&socket, sockopt::Ipv6RecvTClass, &true)?;
+        setsockopt(&socket, sockopt::Ipv6RecvPacketInfo, &true)?;
+    } else {
+        setsockopt(&socket, sockopt::Ipv4PacketInfo, &true)?;
+    }
+    setsockopt(&socket, sockopt::RcvBufForce, &RECEIVE_BUFFER)
+        .or_else(|_| setsockopt(&socket, sockopt::RcvBuf, &RECEIVE_BUFFER))?;
+    Ok(socket)
+}
+
+/// The sockets on a port form a group, in the order of binding. This gives it the program that picks one for a datagram.
+fn steer(socket: &UdpSocket, data: Data) -> io::Result<()> {
+    use libc::{BPF_A, BPF_ABS, BPF_ALU, BPF_B, BPF_LD, BPF_MOD, BPF_RET, BPF_RSH, BPF_W};
+    let (size, at, shift) = match data {
+        Data::Plain => (BPF_W, (libc::SKF_AD_OFF + libc::SKF_AD_IFINDEX) as u32, 0),
+        Data::Sealed => (BPF_B, 6, 4),
+    };
+    let mut program = [
+        (BPF_LD | size | BPF_ABS, at),
+        (BPF_ALU | BPF_RSH, shift),
+        (BPF_ALU | BPF_MOD, QUEUES as u32),
+        (BPF_RET | BPF_A, 0),
+    ]
+    .map(|(code, k)| libc::sock_filter { code: code as u16, jt: 0, jf: 0, k });
+    let program = libc::sock_fprog { len: program.len() as u16, filter: program.as_mut_ptr() };
+    Ok(setsockopt(socket, sockopt::AttachReusePortCbpf, &program)?)
+}
+
 impl Socket {
-    pub fn bind(port: u16) -> io::Result<Self> {
+    pub fn bind(port: u16, data: Data) -> io::Result<Self> {
         let [v6, v4] = [(Ipv6Addr::UNSPECIFIED, port).into(), (Ipv4Addr::UNSPECIFIED, port).into()];
-        let (socket, address) = match open(v6) {
-            Err(error) if error.raw_os_error() == Some(libc::EAFNOSUPPORT) => (open(v4)?, v4),
+        let (first, address) = match open_queue(v6) {
+            Err(error) if error.raw_os_error() == Some(libc::EAFNOSUPPORT) => (open_queue(v4)?, v4),
             socket => (socket?, v6),
         };
-        setsockopt(&socket, sockopt::ReceiveTimestampns, &true)?;
-        setsockopt(&socket, sockopt::UdpGroSegment, &true)?;
-        setsockopt(&socket, sockopt::IpRecvTos, &true)?;
-        if address.is_ipv6() {
-            setsockopt(&socket, sockopt::Ipv6RecvTClass, &true)?;
-            setsockopt(&socket, sockopt::Ipv6RecvPacketInfo, &true)?;
-        } else {
-            setsockopt(&socket, sockopt::Ipv4PacketInfo, &true)?;
-        }
-        setsockopt(&socket, sockopt::RcvBufForce, &RECEIVE_BUFFER)
-            .or_else(|_| setsockopt(&socket, sockopt::RcvBuf, &RECEIVE_BUFFER))?;
         // The port is shared only once it is ours, so a second daemon still finds it taken.
-        socket.bind(&address.into())?;
-        socket.set_reuse_port(true)?;
-        let udp = UdpSocket::from(socket);
-        let address = udp.local_addr()?;
+        first.bind(&address.into())?;
+        first.set_reuse_port(true)?;
+        let mut queues = vec![UdpSocket::from(first)];
+        let address = queues[0].local_addr()?;
+        while queues.len() < QUEUES {
+            queues.push(join(open_queue(address)?, address)?);
+        }
+        steer(&queues[0], data)?;
+        let outlets = std::iter::repeat_with(OnceLock::new).take(OUTLETS).collect();
+        Ok(Self { queues, data, address, outlets })
+    }
 
-        // The sockets on a port form a group from when there are two. Its program picks the first for all that arrives.
-        let outlet = open_outlet(address)?;
-        let mut first = [libc::sock_filter { code: libc::BPF_RET as u16, jt: 0, jf: 0, k: 0 }];
-        setsockopt(
-            &udp,
-            sockopt::AttachReusePortCbpf,
-            &libc::sock_fprog { len: 1, filter: first.as_mut_ptr() },
-        )?;
-        let others = std::iter::repeat_with(OnceLock::new);
-        Ok(Self {
-            udp,
-            address,
-            outlets: [Some(outlet).into()].into_iter().chain(others).take(OUTLETS).collect(),
-        })
+    pub fn queue(&self, queue: usize) -> BorrowedFd<'_> {
+        self.queues[queue].as_fd()
+    }
+
+    /// Which of the queues are empty.
+    pub fn empty_queues(&self) -> [bool; QUEUES] {
+        let mut queues: [_; QUEUES] =
+            std::array::from_fn(|it| PollFd::new(self.queue(it), PollFlags::POLLIN));
+        let known = poll(&mut queues, PollTimeout::ZERO).is_ok();
+        queues.map(|queue| known && queue.any() == Some(false))
     }
 
     pub fn port(&self) -> u16 {
@@ -135,27 +175,27 @@ impl Socket {
         self.outlets[tunnel % OUTLETS]
             .get_or_init(|| open_outlet(self.address).ok())
             .as_ref()
-            .unwrap_or(&self.udp)
+            .unwrap_or(&self.queues[0])
     }
 
     /// Sends one control datagram, in fragments if it is too large for the interface.
     /// Should other tunnels' control packets have filled the buffer, it takes its tunnel's outlet.
     pub fn send_to(&self, tunnel: usize, datagram: &[u8], path: &Path) -> io::Result<()> {
-        batch::send_one(&self.udp, datagram, path).or_else(|error| match error.kind() {
+        batch::send_one(&self.queues[0], datagram, path).or_else(|error| match error.kind() {
             io::ErrorKind::WouldBlock => batch::send_one(self.outlet(tunnel), datagram, path),
             _ => Err(error),
         })
     }
 
-    /// Has the kernel drop all data, or ends that.
-    pub fn refuse(&self, data: Option<Data>) -> io::Result<()> {
+    /// Has the kernel drop all data for a queue, or ends that.
+    pub fn refuse(&self, queue: usize, refused: bool) -> io::Result<()> {
         use libc::{BPF_ABS, BPF_ALU, BPF_AND, BPF_B, BPF_JEQ, BPF_JMP, BPF_LD, BPF_LEN, BPF_RET};
         const UDP_HEADER: u32 = 8;
-        let socket = SockRef::from(&self.udp);
-        let (load, mask, value) = match data {
-            None => return socket.detach_filter(),
-            Some(Data::Plain) => (BPF_B | BPF_ABS, 0x80, 0x80),
-            Some(Data::Sealed) => (BPF_LEN, 15, UDP_HEADER),
+        let socket = SockRef::from(&self.queues[queue]);
+        let (load, mask, value) = match self.data {
+            _ if !refused => return socket.detach_filter(),
+            Data::Plain => (BPF_B | BPF_ABS, 0x80, 0x80),
+            Data::Sealed => (BPF_LEN, 15, UDP_HEADER),
         };
         let step =
             |code: u32, skip_if_false, operand| SockFilter::new(code as u16, 0, skip_if_false, operand);
@@ -169,9 +209,9 @@ impl Socket {
     }
 
     /// Reads `SO_MEMINFO`, which every kernel with UDP GRO has.
-    pub fn backlog(&self) -> Backlog {
+    pub fn backlog(&self, queue: usize) -> Backlog {
         let info: [u32; 9] =
-            option(self.udp.as_raw_fd(), libc::SOL_SOCKET, libc::SO_MEMINFO).unwrap_or_default();
+            option(self.queues[queue].as_raw_fd(), libc::SOL_SOCKET, libc::SO_MEMINFO).unwrap_or_default();
         Backlog {
             bytes: info[libc::SK_MEMINFO_RMEM_ALLOC as usize],
             limit: info[libc::SK_MEMINFO_RCVBUF as usize],
@@ -180,21 +220,13 @@ impl Socket {
     }
 }
 
-impl AsFd for Socket {
-    fn as_fd(&self) -> BorrowedFd<'_> {
-        self.udp.as_fd()
-    }
-}
-
 #[cfg(test)]
 mod tests {
-    use nix::poll::{PollFd, PollFlags, poll};
-
     use super::*;
 
     /// Sends runs to the socket itself, each through another outlet, and gives the datagrams that arrive up to one that
-    /// starts with zero.
-    fn echo(socket: &Socket, ip: &str, runs: &[(&[u8], usize)]) -> Vec<Vec<u8>> {
+    /// starts with zero. They must all come to this queue.
+    fn echo(socket: &Socket, queue: usize, ip: &str, runs: &[(&[u8], usize)]) -> Vec<Vec<u8>> {
         let to = mapped(SocketAddr::new(ip.parse().unwrap(), socket.port()));
         let path = Path { local: Some(*to.ip()), ..Path::to(to, 3) };
         for (tunnel, &(bytes, stride)) in runs.iter().enumerate() {
@@ -203,8 +235,9 @@ mod tests {
         }
         let (mut receiver, mut datagrams) = (Receiver::new(), Vec::<Vec<u8>>::new());
         while datagrams.last().is_none_or(|last| last[0] != 0) {
-            assert_eq!(poll(&mut [PollFd::new(socket.as_fd(), PollFlags::POLLIN)], 10_000_u16), Ok(1));
-            receiver.receive(socket, 3, BATCH);
+            assert_eq!(poll(&mut [PollFd::new(socket.queue(queue), PollFlags::POLLIN)], 10_000_u16), Ok(1));
+            assert!(socket.empty_queues().iter().enumerate().all(|(it, &empty)| empty == (it != queue)));
+            receiver.receive(socket, 3, queue, BATCH);
             for message in receiver.messages() {
                 assert_eq!(Path { device: None, ..message.path }, path);
                 assert_eq!((message.class, message.stamp.is_some()), (0xba, true));
@@ -217,16 +250,28 @@ mod tests {
     #[test]
     fn runs_arrive_as_their_datagrams_and_data_can_be_refused() {
         for ip in ["::1", "127.0.0.7"] {
-            let socket = Socket::bind(0).unwrap();
-            assert!(Socket::bind(socket.port()).is_err());
-            let runs: [(&[u8], _); 2] = [(&[0x80, 1, 0x80, 2, 0x80], 2), (&[0, 3], 2)];
-            socket.refuse(Some(Data::Plain)).unwrap();
-            assert_eq!(echo(&socket, ip, &runs), [[0, 3]]);
-            assert!(socket.backlog().drops > 0);
-            socket.refuse(Some(Data::Sealed)).unwrap();
-            assert_eq!(echo(&socket, ip, &[(&[4; 96], 48), (&[0; 33], 33)]), [[0; 33]]);
-            socket.refuse(None).unwrap();
-            assert_eq!(echo(&socket, ip, &runs), [&[0x80, 1][..], &[0x80, 2], &[0x80], &[0, 3]]);
+            let socket = Socket::bind(0, Data::Plain).unwrap();
+            assert!(Socket::bind(socket.port(), Data::Plain).is_err());
+            let (runs, loopback) = ([(&[0x80, 1, 0x80, 2, 0x80][..], 2), (&[0, 3], 2)], 1);
+            socket.refuse(loopback, true).unwrap();
+            assert_eq!(echo(&socket, loopback, ip, &runs), [[0, 3]]);
+            assert!(socket.backlog(loopback).drops > 0);
+            socket.refuse(loopback, false).unwrap();
+            assert_eq!(echo(&socket, loopback, ip, &runs), [&[0x80, 1][..], &[0x80, 2], &[0x80], &[0, 3]]);
+        }
+    }
+
+    #[test]
+    fn sealed_messages_go_to_the_queue_of_their_link_and_each_queue_refuses_data_by_itself() {
+        let socket = Socket::bind(0, Data::Sealed).unwrap();
+        socket.refuse(3, true).unwrap();
+        for (link, ip) in (0..20_u32).zip(["::1", "127.0.0.7"].into_iter().cycle()) {
+            let message = |first, size: usize| {
+                [&[first, 0, 0, 0][..], &(link << 20 | 0xf_ffff).to_le_bytes(), &vec![0; size - 8]].concat()
+            };
+            let (data, control, queue) = (message(4, 48), message(0, 33), link as usize % QUEUES);
+            let arrived = echo(&socket, queue, ip, &[(&data, 48), (&control, 33)]);
+            assert_eq!(arrived, [data, control][usize::from(queue == 3)..]);
         }
     }
 }

@@ -1,0 +1,46 @@
+//! What a queue needs to know of a packet. Any thread may work it out, before it takes the queue's lock.
+
+use neap_core::NodeId;
+
+use crate::IpPacket;
+use crate::ip::QUIC_DATAGRAM;
+
+/// A sender's subqueues for TCP, and as many for the rest, so that a game never shares one with a TCP download. In an
+/// overload, flows that share a subqueue fare unequally, so there are enough for a crowd.
+const SUBQUEUES: u16 = 8192;
+
+#[derive(Clone, Copy, PartialEq, Eq, Hash)]
+pub(super) struct SubqueueId(u16);
+
+impl SubqueueId {
+    pub fn is_tcp(self) -> bool {
+        self.0 < SUBQUEUES
+    }
+}
+
+#[derive(Clone, Copy)]
+pub struct Offer {
+    pub(super) ingress: NodeId,
+    pub(super) id: SubqueueId,
+    /// The datagram's length.
+    pub(super) length: usize,
+    /// The packet by itself shows that its flow is TCP or QUIC.
+    pub(super) elastic: bool,
+    /// The first byte of a UDP payload that is as long as QUIC's full ones.
+    pub(super) first_byte: Option<u8>,
+}
+
+impl Offer {
+    /// For a datagram of this length around `packet`, which came into the network at `ingress`.
+    pub fn new(ingress: NodeId, length: usize, packet: &IpPacket<'_>) -> Self {
+        // The low bits chose the path, so the flows on one tunnel may all have the same.
+        let hash = (packet.flow_hash() >> 32) as u16 % SUBQUEUES;
+        Self {
+            ingress,
+            id: SubqueueId(hash + if packet.is_tcp() { 0 } else { SUBQUEUES }),
+            length,
+            elastic: packet.is_elastic(),
+            first_byte: packet.udp_payload().filter(|it| it.len() >= QUIC_DATAGRAM).map(|it| it[0]),
+        }
+    }
+}
