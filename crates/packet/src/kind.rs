@@ -8,3 +8,4 @@ pub const LANE_OFFER: u8 = 0x72;
 pub const LANE_ANSWER: u8 = 0x73;
 pub const CONTROL_PIECE: u8 = 0x74;
 pub const DATA_PIECE: u8 = 0xf4;
+pub const BUNDLE: u8 = 0xf5;

@@ -9,7 +9,9 @@ use std::sync::Arc;
 use neap_core::wire::Padding;
 use neap_core::{Arrival, LinkId, MAX_CONTROL_PACKET, Time, UNHINDERED, can_wait, is_control};
 use neap_packet::offload::{self, Joiner};
-use neap_packet::{Fate, IpPacket, Offer, Outgoing, Output, STALE_AFTER, Switch, ecn, kind, pieces, sizing};
+use neap_packet::{
+    Fate, IpPacket, Offer, Outgoing, Output, STALE_AFTER, Switch, bundle, ecn, kind, pieces, sizing,
+};
 
 use super::outbox::Outbox;
 use super::pacer::Pacer;
@@ -221,12 +223,8 @@ impl Filler<'_> {
         }
     }
 
-    fn take_whole(
-        &mut self,
-        Origin { link, tunnel, path, class, keys, at }: Origin<'_>,
-        datagram: &mut [u8],
-        switch: &mut Switch,
-    ) {
+    fn take_whole(&mut self, origin: Origin<'_>, datagram: &mut [u8], switch: &mut Switch) {
+        let Origin { link, tunnel, path, keys, at, .. } = origin;
         // Padding and size probes have done their work by arriving.
         let padding = Padding::tag_of(datagram).map(|_| &datagram[..Padding::PREFIX]);
         if is_control(datagram) || padding.is_some() {
@@ -243,21 +241,37 @@ impl Filler<'_> {
         if self.now - at > STALE_AFTER || self.now > self.batch.good_until {
             return self.count(Fate::Stale);
         }
-        let (size, view) = (datagram.len() + tunnel.overhead(), self.snapshot.view());
-        let fate = Switch::admit(view, link, datagram).map(|packet| {
-            match self.batch.arrived.last_mut() {
-                Some((last, Arrived::Data { packets, bytes })) if *last == link => {
-                    (*packets, *bytes) = (*packets + 1, *bytes + size);
-                }
-                _ => self.batch.arrived.push((link, Arrived::Data { packets: 1, bytes: size })),
+        let size = datagram.len() + tunnel.overhead();
+        let mut admitted = false;
+        if bundle::is_bundle(datagram) && tunnel.session.is_some() {
+            for packet in bundle::split(datagram) {
+                // What is empty is counted as malformed.
+                admitted |= self.take_data(origin, packet.unwrap_or_default(), switch);
             }
-            if ecn::decapsulate(class, packet.inner) {
-                switch.transit(at, view, packet, self)
+        } else {
+            admitted = self.take_data(origin, datagram, switch);
+        }
+        match self.batch.arrived.last_mut() {
+            _ if !admitted => {}
+            Some((last, Arrived::Data { packets, bytes })) if *last == link => {
+                (*packets, *bytes) = (*packets + 1, *bytes + size);
+            }
+            _ => self.batch.arrived.push((link, Arrived::Data { packets: 1, bytes: size })),
+        }
+    }
+
+    /// Says whether the packet was of the link's epoch.
+    fn take_data(&mut self, origin: Origin<'_>, datagram: &mut [u8], switch: &mut Switch) -> bool {
+        let view = self.snapshot.view();
+        let fate = Switch::admit(view, origin.link, datagram).map(|packet| {
+            if ecn::decapsulate(origin.class, packet.inner) {
+                switch.transit(origin.at, view, packet, self)
             } else {
                 Fate::Congested
             }
         });
         self.count(fate.unwrap_or_else(|fate| fate));
+        fate.is_ok()
     }
 }
 

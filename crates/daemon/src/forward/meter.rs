@@ -50,8 +50,11 @@ impl Waits {
 
 #[derive(Default)]
 pub struct LinkMeter {
+    /// These two count what crosses the tunnel, so a bundle is one packet.
     pub sent: Counter,
     pub received: Counter,
+    /// The packets that were sent in bundles, less one for each of those.
+    pub(super) bundled: AtomicU64,
     pub backlog: Backlog,
     /// The longest datagram sent, and what each counts as beyond its length.
     longest: AtomicUsize,
@@ -59,6 +62,11 @@ pub struct LinkMeter {
 }
 
 impl LinkMeter {
+    /// With each packet of a bundle counted.
+    pub fn packets_sent(&self) -> u64 {
+        self.sent.get().packets + self.bundled.load(Relaxed)
+    }
+
     pub fn note_datagram(&self, length: usize, overhead: usize) {
         self.longest.fetch_max(length, Relaxed);
         self.overhead.store(overhead, Relaxed);

@@ -1,9 +1,10 @@
-//! Collects a batch's datagrams by link, seals those of encrypted links, and sends them in as few system calls
+//! Collects a batch's datagrams by link, bundles and seals those of encrypted links, and sends them in as few system calls
 //! as keep each link's order.
 
 use std::sync::atomic::Ordering::Relaxed;
 
 use neap_core::{LinkId, Time};
+use neap_packet::bundle::{self, Bundle};
 use neap_packet::ecn;
 
 use super::{Plane, Tunnel, Tunnels, bump};
@@ -22,22 +23,36 @@ struct LinkBuffer {
     /// As the link's meter counts them: whole, with their overhead.
     packets: usize,
     volume: usize,
+    bundled: usize,
+    /// The longest bundle that it may be sent, or zero. This is looked up once in a batch.
+    bundle_limit: Option<usize>,
+    /// The bundle that can still grow, and its packets' traffic class.
+    bundle: Option<(Bundle, u8)>,
     /// The lane that its frames were sealed with.
     lease: Option<Lease>,
+}
+
+impl LinkBuffer {
+    fn count(&mut self, volume: usize) {
+        (self.packets, self.volume) = (self.packets + 1, self.volume + volume);
+    }
 }
 
 #[derive(Default)]
 pub struct Outbox {
     /// By link. Each borrows its bytes for one batch, so memory follows the batch and not the number of links.
     buffers: Vec<LinkBuffer>,
+    /// The links that were pushed to.
+    links: Vec<LinkId>,
     spare: Vec<Vec<u8>>,
+    spare_bundles: Vec<Bundle>,
     /// Runs in the buffers: of datagrams for interfaces, and of frames that are yet to be sealed.
     plain: Vec<(LinkId, Run)>,
     frames: Vec<(LinkId, Run)>,
     /// Runs in `messages`, which only grows, so as not to be zeroed each time.
     sealed: Vec<(LinkId, Run)>,
     messages: Vec<u8>,
-    /// A datagram that is being cut.
+    /// A datagram that is being cut or bundled.
     whole: Vec<u8>,
     sender: Sender,
 }
@@ -51,6 +66,25 @@ impl Outbox {
         size: usize,
         write: impl FnOnce(&mut Vec<u8>),
     ) -> usize {
+        if tunnel.far_end.is_none() {
+            return size + tunnel.overhead();
+        }
+        if self.buffers.len() <= link.index() {
+            self.buffers.resize_with(link.index() + 1, LinkBuffer::default);
+        }
+        let limit = *self.buffers[link.index()].bundle_limit.get_or_insert_with(|| {
+            self.links.push(link);
+            tunnel.bundle_limit()
+        });
+        if bundle::is_small(size, limit) {
+            let mut whole = std::mem::take(&mut self.whole);
+            whole.clear();
+            write(&mut whole);
+            let taken = self.bundle(link, tunnel, limit, &mut whole);
+            self.whole = whole;
+            return taken;
+        }
+        self.close_bundle(link, tunnel);
         if tunnel.is_too_large(size) {
             let mut whole = std::mem::take(&mut self.whole);
             whole.clear();
@@ -71,23 +105,43 @@ impl Outbox {
                 ecn::class(&mut out[start..])
             });
         }
-        if let Some(link_buffer) =
-            self.buffers.get_mut(link.index()).filter(|link_buffer| !link_buffer.bytes.is_empty())
-        {
-            (link_buffer.packets, link_buffer.volume) =
-                (link_buffer.packets + 1, link_buffer.volume + size + tunnel.overhead());
-        }
+        self.buffers[link.index()].count(size + tunnel.overhead());
         size + tunnel.overhead()
+    }
+
+    /// Says how much more the bundle now takes of the link.
+    fn bundle(&mut self, link: LinkId, tunnel: &Tunnel, limit: usize, datagram: &mut [u8]) -> usize {
+        let class = ecn::class(datagram) & tunnel.copied;
+        let fits = |(bundle, its): &(Bundle, u8)| *its == class && bundle.has_room(datagram.len(), limit);
+        let before = match self.buffers[link.index()].bundle.as_ref().filter(|open| fits(open)) {
+            Some((bundle, _)) => bundle.datagram().len() + tunnel.overhead(),
+            None => {
+                self.close_bundle(link, tunnel);
+                0
+            }
+        };
+        let open = &mut self.buffers[link.index()].bundle;
+        let (bundle, _) = open.get_or_insert_with(|| (self.spare_bundles.pop().unwrap_or_default(), class));
+        bundle.push(datagram);
+        bundle.datagram().len() + tunnel.overhead() - before
+    }
+
+    fn close_bundle(&mut self, link: LinkId, tunnel: &Tunnel) {
+        let Some((mut bundle, class)) = self.buffers[link.index()].bundle.take() else { return };
+        tunnel.note_size(bundle.datagram().len());
+        self.append(link, tunnel, |out| {
+            out.extend_from_slice(bundle.datagram());
+            class
+        });
+        let link_buffer = &mut self.buffers[link.index()];
+        link_buffer.count(bundle.datagram().len() + tunnel.overhead());
+        link_buffer.bundled += bundle.packets() - 1;
+        bundle.clear();
+        self.spare_bundles.push(bundle);
     }
 
     /// `write` gives the datagram's traffic class.
     fn append(&mut self, link: LinkId, tunnel: &Tunnel, write: impl FnOnce(&mut Vec<u8>) -> u8) {
-        if tunnel.far_end.is_none() {
-            return;
-        }
-        if self.buffers.len() <= link.index() {
-            self.buffers.resize_with(link.index() + 1, LinkBuffer::default);
-        }
         let link_buffer = &mut self.buffers[link.index()];
         if link_buffer.bytes.is_empty() {
             link_buffer.bytes = self.spare.pop().unwrap_or_default();
@@ -110,6 +164,10 @@ impl Outbox {
 
     /// Call this once, after the last push. It seals what can have a lane, and need not wait for the batch's turn.
     pub fn seal(&mut self, plane: &Plane, tunnels: &Tunnels) {
+        for index in 0..self.links.len() {
+            let link = self.links[index];
+            self.close_bundle(link, tunnels.get(link).expect("it was pushed to by this snapshot"));
+        }
         let mut end = 0;
         for (link, run) in &self.frames {
             let link_buffer = &mut self.buffers[link.index()];
@@ -150,14 +208,14 @@ impl Outbox {
         dropped
     }
 
-    /// The links that something waits for, some more than once.
+    /// The links that something waits for.
     pub fn links(&self) -> impl Iterator<Item = LinkId> {
-        self.plain.iter().chain(&self.frames).map(|&(link, _)| link)
+        self.links.iter().copied()
     }
 
     /// Drops all that was pushed, and says how many packets that was.
     pub fn discard(&mut self) -> usize {
-        std::mem::take(self).buffers.iter().map(|link_buffer| link_buffer.packets).sum()
+        std::mem::take(self).buffers.iter().map(|it| it.packets + it.bundled).sum()
     }
 
     /// Nothing leaves after `good_until`.
@@ -169,15 +227,17 @@ impl Outbox {
         if dropped > 0 {
             bump(&plane.totals.send_drops, dropped);
         }
-        for (link, _) in self.plain.drain(..).chain(self.frames.drain(..)) {
-            let LinkBuffer { mut bytes, packets, volume, .. } =
+        self.plain.clear();
+        self.frames.clear();
+        for link in self.links.drain(..) {
+            let LinkBuffer { mut bytes, packets, volume, bundled, .. } =
                 std::mem::take(&mut self.buffers[link.index()]);
-            if let Some(tunnel) = tunnels.get(link).filter(|_| !bytes.is_empty()) {
-                // Counting next to the send keeps the counts that hellos carry close to the order on the wire.
-                tunnel.meter.sent.add(packets, volume);
-                bytes.clear();
-                self.spare.push(bytes);
-            }
+            let meter = &tunnels.get(link).expect("it was pushed to by this snapshot").meter;
+            // Counting next to the send keeps the counts that hellos carry close to the order on the wire.
+            meter.sent.add(packets, volume);
+            bump(&meter.bundled, bundled);
+            bytes.clear();
+            self.spare.push(bytes);
         }
     }
 }

@@ -9,7 +9,7 @@ use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
 use neap_core::LinkId;
 use neap_core::wire::Padding;
 use neap_packet::pieces::{self, Piece, Reassembly};
-use neap_packet::sizing;
+use neap_packet::{bundle, sizing};
 use parking_lot::Mutex;
 
 use super::{LinkMeter, OUTER_HEADERS, Plane, bump};
@@ -50,11 +50,22 @@ impl Tunnel {
         OUTER_HEADERS + if self.session.is_some() { MOST_OVERHEAD } else { 0 }
     }
 
-    /// Notes a datagram's size, and says whether it must be cut.
-    pub(super) fn is_too_large(&self, size: usize) -> bool {
+    /// The longest bundle that may be sent, or zero.
+    pub(super) fn bundle_limit(&self) -> usize {
+        let bundles = self.session.as_ref().is_some_and(|session| session.bundles());
+        if bundles { bundle::LONGEST.min(self.limit.unwrap_or(usize::MAX)) } else { 0 }
+    }
+
+    /// Has the tunnel tested for datagrams of this size.
+    pub(super) fn note_size(&self, size: usize) {
         if size > self.fragmenter.largest.load(Relaxed) {
             self.fragmenter.largest.fetch_max(size, Relaxed);
         }
+    }
+
+    /// Notes a datagram's size, and says whether it must be cut.
+    pub(super) fn is_too_large(&self, size: usize) -> bool {
+        self.note_size(size);
         self.limit.is_some_and(|limit| size > limit)
     }
 

@@ -153,7 +153,7 @@ impl Node {
         let (mut changed, mut sizes) = (false, Vec::new());
         for (link, peer) in self.peers.iter_mut() {
             let (up, mut datagrams) = (self.router.table().port(link).is_some(), Vec::new());
-            let sent = peer.meter.sent.get().packets;
+            let sent = peer.meter.packets_sent();
             if let Some((dialer, guard)) = peer.dialer_mut().zip(self.handshake_guard.as_ref()) {
                 datagrams = dialer.offer_lanes(now, guard, life, sent);
             }

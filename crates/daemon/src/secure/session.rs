@@ -8,7 +8,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicU32, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
 
 use arc_swap::ArcSwap;
 use boringtun::noise::errors::WireGuardError;
@@ -19,7 +19,9 @@ use parking_lot::{ArcMutexGuard, Mutex, RawMutex};
 /// What WireGuard adds to a frame.
 pub const SEAL: usize = 32;
 /// The library hands over only what starts like an IPv4 packet, and trims it to the length that it finds there.
-const FRAME: [u8; 4] = [0x40, 0, 0, 0];
+const FRAME: [u8; 4] = [0x40, READS_BUNDLES, 0, 0];
+/// A flag in the second byte, which release 0.1 sends as zero and ignores.
+const READS_BUNDLES: u8 = 1;
 const BLOCK: usize = 16;
 /// The most that framing and sealing add to a data packet.
 pub const MOST_OVERHEAD: usize = SEAL + FRAME.len() + BLOCK - 1;
@@ -98,6 +100,8 @@ pub struct Session {
     pub(super) inbound: ArcSwap<Vec<Lane>>,
     /// WireGuard's index of the keys that opened the main tunnel's latest message.
     pub(super) opened_with: AtomicU32,
+    /// What that message's frame said.
+    reads_bundles: AtomicBool,
     turn: AtomicUsize,
     /// Held from sealing with the main tunnel to sending. Its own lock would hold up what arrives as well.
     sending: Mutex<()>,
@@ -139,6 +143,12 @@ impl Session {
     /// How many lanes we send on.
     pub fn lanes(&self) -> usize {
         self.outbound.load().len()
+    }
+
+    /// Whether small packets are to share datagrams. They do while the link is busy enough for lanes. Below that there
+    /// is little to gain, and a path that begins to drop large packets should not take the small ones with it.
+    pub fn bundles(&self) -> bool {
+        self.reads_bundles.load(Relaxed) && self.lanes() > 0
     }
 
     /// The next lane that is free, if there is one.
@@ -188,14 +198,17 @@ impl Opener {
                 none.insert((index, lane.tunnel.lock_arc()))
             }
         };
-        let datagram = match tunnel.decapsulate(None, message, out) {
-            TunnResult::WriteToTunnelV4(frame, _) => frame.get_mut(FRAME.len()..),
+        let frame = match tunnel.decapsulate(None, message, out) {
+            TunnResult::WriteToTunnelV4(frame, _) => frame.split_at_mut_checked(FRAME.len()),
             TunnResult::Err(error) => return Err(error.into()),
             _ => None,
         };
         if index.0 & Index::LANE == 0 {
             session.opened_with.store(data.receiver_idx, Relaxed);
+            if let Some((header, _)) = &frame {
+                session.reads_bundles.store(header[1] & READS_BUNDLES != 0, Relaxed);
+            }
         }
-        Ok(datagram.map(|datagram| (data.receiver_idx, datagram)))
+        Ok(frame.map(|(_, datagram)| (data.receiver_idx, datagram)))
     }
 }
