@@ -169,7 +169,7 @@ mod tests {
     }
 
     #[test]
-    fn the_first_releases_file_opens() {
+    fn missing_and_unknown_keys_and_bad_capacities_are_passed_over() {
         let state = loaded(r#"{"version": 1, "capacity_mbit": {"wg0": 940.5, "bad": -1}, "later": 0}"#);
         assert_eq!(state, State { capacity_mbit: [("wg0".to_owned(), 940.5)].into(), ..State::default() });
     }

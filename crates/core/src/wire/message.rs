@@ -18,7 +18,7 @@ const WANT_RECORD: u8 = 4;
 const RECORD: u8 = 5;
 const CLASH: u8 = 6;
 const TRAIN_REPORT: u8 = 8;
-// Types 7 and 9 to 11 had other meanings in the first releases, and are skipped.
+// Types 7 and 9 to 11 had other meanings in 1788d2f, and are skipped.
 const SUBSCRIBE: u8 = 16;
 const MAP: u8 = 17;
 const PROBE: u8 = 18;
@@ -266,8 +266,8 @@ impl Message {
                 CENSUS => into.push(Self::Census(Census::decode(&mut body)?.into())),
                 TRAIN_REPORT => {
                     let least = body.varint::<u64>()? as Rate;
-                    let most = if body.is_empty() { 0 } else { body.varint::<u64>()? };
-                    let most = most.checked_sub(1).map_or(Rate::INFINITY, |most| most as Rate);
+                    let most =
+                        body.varint::<u64>()?.checked_sub(1).map_or(Rate::INFINITY, |most| most as Rate);
                     into.push(Self::TrainReport(Reach { least, most }));
                 }
                 _ => {}

@@ -285,12 +285,6 @@ fn what_a_later_version_adds_is_skipped() {
 }
 
 #[test]
-fn a_train_report_of_the_first_release_is_a_lower_bound() {
-    let reach = Reach { least: 300.0, most: f64::INFINITY };
-    assert_eq!(decode(&hex("08 02 ac02")), Ok(vec![Message::TrainReport(reach)]));
-}
-
-#[test]
 fn the_claims_looks_sights_and_invitations_of_earlier_releases_are_skipped() {
     let claim = "07 16 00 0009 07 0102 05 01 ac02 02 01 02 8000 7f00 8100 7e00 00";
     let bytes = hex(&format!("{claim} 09 03 0102 00 0a 06 0102 40 00 00 00 0b 04 0102 05 00 02 00"));

@@ -137,13 +137,6 @@ fn the_ideal_places_the_smallest_flow_first_and_fills_to_nine_tenths() {
 }
 
 #[test]
-fn a_report_of_the_first_release_still_opens() {
-    let report: Report = serde_json::from_str(include_str!("first-release.json")).unwrap();
-    assert_eq!((report.promises.len(), report.outage_s.all.count, report.overall), (5, 4, None));
-    assert!(report.to_string().contains("not measured"));
-}
-
-#[test]
 fn only_the_loss_field_is_taken_off_the_loss() {
     let events = ["B", "C", "D"].map(|far| set(0, "A", far, json!({"loss": 0.1, "data_loss": 0.2})));
     let report = judged(Mode::Sim, json!(events), |judge| {
