@@ -102,16 +102,22 @@ pub fn allow_open_files(needed: usize) -> Result<()> {
     Ok(setrlimit(Resource::RLIMIT_NOFILE, most, most)?)
 }
 
-/// Gives a command the priority that the package's unit gives the daemon, where that is permitted.
+/// Gives the calling thread the priority that the package's unit gives the daemon, where that is permitted.
+#[allow(unsafe_code)]
+pub fn favour_thread() {
+    // SAFETY: it takes a plain integer.
+    unsafe { libc::nice(-10) };
+}
+
+/// The same for a command.
 #[allow(unsafe_code)]
 pub fn favour(command: &mut Command) -> &mut Command {
-    // SAFETY: `nice` only makes system calls, with plain integers.
-    unsafe {
-        command.pre_exec(|| {
-            libc::nice(-10);
-            Ok(())
-        })
-    }
+    let favour = || {
+        favour_thread();
+        Ok(())
+    };
+    // SAFETY: `nice` only makes system calls.
+    unsafe { command.pre_exec(favour) }
 }
 
 /// Moves the calling process, which must have one thread, to monotonic clocks that are `lead` ahead.

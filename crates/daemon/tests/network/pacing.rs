@@ -1,5 +1,7 @@
 //! Real TCP into a narrow tunnel with a deep buffer, which is the kernel's token bucket.
 
+use neap::control::Peer;
+
 use crate::world::World;
 
 const TUNNEL_MBIT: f64 = 8.0;
@@ -29,6 +31,8 @@ fn bulk_tcp_comes_to_queue_in_the_daemon_and_not_in_the_tunnel() {
     let mut short_since = tunnel(&world).0;
     world.until("two megabytes pass with hardly a queue in the tunnel", || {
         let (passed, waiting) = tunnel(&world);
+        let Peer { capacity_mbit, pace_mbit, queue_ms, .. } = world.peers(1).remove(0);
+        eprintln!("{passed} passed, {waiting} wait; {capacity_mbit:.2?} {pace_mbit:.2?} {queue_ms:.1?}");
         if waiting > SHORT_QUEUE {
             short_since = passed;
         }

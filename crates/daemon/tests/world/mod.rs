@@ -261,7 +261,12 @@ impl World {
 impl Drop for World {
     fn drop(&mut self) {
         for node in (1..=self.namespaces.len()).filter(|_| std::thread::panicking()).take(5) {
-            eprintln!("--- node {node}: {:?}\n{}", self.status(node), self.read(node, "log"));
+            eprintln!(
+                "--- node {node}: {:?}\n{:?}\n{}",
+                self.status(node),
+                self.peers(node),
+                self.read(node, "log")
+            );
         }
     }
 }
