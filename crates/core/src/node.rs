@@ -38,6 +38,15 @@ pub(crate) struct Node<'a> {
     pub meter: &'a dyn Meter,
 }
 
+/// The mean rate of the flows that cannot be bulk, if there are any.
+pub(crate) fn typical_rate(flows: &[Flow]) -> Rate {
+    let mean = |elastic: bool| {
+        let rates = flows.iter().filter(|flow| elastic || !flow.elastic).map(|flow| flow.rate);
+        Some(rates.clone().sum::<Rate>() / rates.count() as f64).filter(|mean| mean.is_finite())
+    };
+    mean(false).or(mean(true)).unwrap_or(0.0)
+}
+
 impl Node<'_> {
     pub fn me(&self) -> NodeId {
         self.routes.me()
@@ -76,16 +85,12 @@ impl Node<'_> {
             let mut flows = self.meter.flows();
             flows.retain(|flow| flow.rate > 0.0);
             flows.sort_by(|a, b| a.dest.cmp(&b.dest).then(b.rate.total_cmp(&a.rate)).then(a.id.cmp(&b.id)));
-            let mean = |elastic: bool| {
-                let rates = flows.iter().filter(|flow| elastic || !flow.elastic).map(|flow| flow.rate);
-                Some(rates.clone().sum::<Rate>() / rates.count() as f64).filter(|mean| mean.is_finite())
-            };
-            self.scratch.typical = mean(false).or(mean(true)).unwrap_or(0.0);
+            self.scratch.typical = typical_rate(&flows);
             flows.into()
         }))
     }
 
-    /// What a new flow is expected to send: the mean of ours that cannot be bulk, if there are any.
+    /// What a new flow is expected to send, by all of ours.
     pub fn typical_rate(&mut self) -> Rate {
         self.all_flows();
         self.scratch.typical

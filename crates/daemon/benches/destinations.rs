@@ -147,7 +147,16 @@ fn be_the_neighbour(count: u16, metrics: &mpsc::Receiver<Metric>) {
         }
         if let Ok(metric) = metric {
             let (label, settle, edition) = (Label::new(0, 0), Span::ZERO, Some(EDITION));
-            let update = |id| Message::Update(Update { dest: NodeId(id), metric, label, settle, edition });
+            let update = |id| {
+                Message::Update(Update {
+                    dest: NodeId(id),
+                    metric,
+                    label,
+                    settle,
+                    after_failure: false,
+                    edition,
+                })
+            };
             puppet.say(&mut net, (FIRST_ID..FIRST_ID + count).map(update));
         }
         puppet.run(&mut net, 1);

@@ -85,7 +85,9 @@ impl Admission {
             }
         }
         self.accounts.retain(|queue, account| busy.contains(queue) && account.is_needed());
-        self.rounds.retain(|queue, _| self.accounts.contains_key(queue));
+        for (_, shedding) in self.rounds.extract_if(.., |queue, _| !self.accounts.contains_key(queue)) {
+            shedding.cancel(node);
+        }
         for queue in busy {
             self.begin_round(node, queue, false);
         }

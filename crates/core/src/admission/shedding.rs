@@ -93,9 +93,16 @@ impl Shedding {
         let Some(round) = self.round.as_mut().filter(|round| round.offers.len() < 2 * MOST_ASKED) else {
             return Err(offer);
         };
-        round.answered += round.awaited.remove(&(ingress, offer.dest)).unwrap_or(0.0);
+        round.answered += round.awaited.remove(&(ingress, offer.dest)).unwrap_or(offer.sending);
         round.offers.insert((ingress, offer.dest), offer);
         Ok(())
+    }
+
+    /// The queue has emptied or gone. Those who made offers would wait for an answer, and heed no other tunnel meanwhile.
+    pub fn cancel(self, node: &mut Node<'_>) {
+        for ((ingress, _), offer) in self.round.into_iter().flat_map(|round| round.offers) {
+            refuse(node, ingress, &offer);
+        }
     }
 
     /// `hop` describes the queue as it will be for the flows that stay.

@@ -15,6 +15,7 @@ mod negotiation;
 mod offer;
 mod plan;
 mod probes;
+mod refusals;
 mod route;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -22,15 +23,14 @@ use std::collections::{BTreeMap, BTreeSet};
 use self::negotiation::Negotiation;
 use self::plan::worth_taking;
 use self::probes::Probes;
-use self::route::Route;
-use crate::map::{Map, RECENT_MAP, length};
+use self::route::{FEW_FLOWS, Route};
+use crate::map::{Map, RECENT_MAP, Tunnel, length};
 use crate::node::Node;
 use crate::wire::{Body, Hop, Offer, Probe, Purpose, Release};
 use crate::{DetourView, Flow, LinkId, Metric, NodeId, PathId, Span, Time};
 
 /// Paths are probed this often for a route of a few flows. More flows mean more new ones, which need fresher prices.
 const SLOWEST_REFRESH: Span = Span::secs(3);
-const FEW_FLOWS: u64 = 5;
 const FASTEST_REFRESH: Span = Span::millis(500);
 /// How often a flow that could be faster looks for room, unless it is so slow that Locality is at stake.
 const REVIEW_EVERY: Span = Span::secs(8);
@@ -55,6 +55,8 @@ pub(crate) struct Context {
 struct Entry {
     route: Route,
     negotiation: Option<Negotiation>,
+    /// An overflowing tunnel that asked for an offer too late for that negotiation.
+    unanswered: Option<Tunnel>,
     next_refresh: Time,
     reviewed: Time,
     /// Its place among the timers.
@@ -80,6 +82,25 @@ fn present(node: &Node<'_>, route: &Route, flow: &Flow) -> Metric {
 }
 
 impl Entry {
+    /// Has an offer made to a tunnel that is as last reported. False if none will be made for now.
+    fn answer(&mut self, node: &mut Node<'_>, cx: &mut Context, tunnel: Tunnel) -> bool {
+        let (Self { route, negotiation, .. }, Some(&hop)) = (&mut *self, cx.probes.reports.get(tunnel))
+        else {
+            return false;
+        };
+        // A route on hold may yet be excused from an overflow, which only the survey and the owner can tell.
+        if !hop.is_overflowing() && route.is_held_on(node, &hop) {
+            return false;
+        }
+        let negotiation =
+            negotiation.get_or_insert_with(|| Negotiation::solicited_by(node, cx, route, tunnel, &hop));
+        let taken = negotiation.solicited(node, cx, route, tunnel);
+        if !taken && hop.is_overflowing() {
+            self.unanswered = Some(tunnel);
+        }
+        taken
+    }
+
     /// Does what is due. Gives the time at which there is more to do, unless the entry is no longer needed.
     fn tend(&mut self, node: &mut Node<'_>, cx: &mut Context) -> Option<Time> {
         let (now, route) = (node.now, &mut self.route);
@@ -87,7 +108,7 @@ impl Entry {
             route.expire(node);
             let flows = node.flows(route.dest);
             let period =
-                (SLOWEST_REFRESH * FEW_FLOWS / (flows.len() as u64).max(FEW_FLOWS)).max(FASTEST_REFRESH);
+                (SLOWEST_REFRESH * FEW_FLOWS as u64 / flows.len().max(FEW_FLOWS) as u64).max(FASTEST_REFRESH);
             self.next_refresh = now + period;
 
             let slowest = flows.iter().map(|flow| present(node, route, flow)).max().unwrap_or_default();
@@ -117,12 +138,16 @@ impl Entry {
             }
         }
         while let Some(negotiation) = self.negotiation.as_mut().filter(|it| it.deadline() <= now) {
-            if !negotiation.step(node, cx, route) {
+            if !negotiation.step(node, cx, &mut self.route) {
                 self.negotiation = None;
+                if let Some(tunnel) = self.unanswered.take() {
+                    self.answer(node, cx, tunnel);
+                }
             }
         }
         let negotiation = self.negotiation.as_ref().map_or(Time::NEVER, Negotiation::deadline);
-        Some(negotiation.min(self.next_refresh).min(route.finish_baseline(node)))
+        let route = self.route.finish_baseline(node).min(self.route.watch_births(node));
+        Some(negotiation.min(self.next_refresh).min(route))
     }
 }
 
@@ -143,8 +168,14 @@ impl Ingress {
         act: impl FnOnce(&mut Entry, &mut Node<'_>, &mut Context),
     ) {
         let (route, next_refresh) = (|| Route::new(dest), node.now + SLOWEST_REFRESH);
-        let new =
-            || Entry { route: route(), negotiation: None, next_refresh, reviewed: Time(0), due: Time::NEVER };
+        let new = || Entry {
+            route: route(),
+            negotiation: None,
+            unanswered: None,
+            next_refresh,
+            reviewed: Time(0),
+            due: Time::NEVER,
+        };
         let entry = self.entries.entry(dest).or_insert_with(new);
         self.timers.remove(&(entry.due, dest));
         entry.route.note_use(node);
@@ -219,15 +250,9 @@ impl Ingress {
         self.cx.probes.reports.learn(node.now, owner, hop);
         let mut taken = false;
         if node.routes.law.detours && !node.flows(dest).is_empty() {
-            self.with(node, dest, |Entry { route, negotiation, .. }, node, cx| {
-                route.excuse(node.now + (hop.window - NOTICE_TAKES));
-                // A route on hold may yet be excused from an overflow, which only the survey and the owner can tell.
-                if hop.is_overflowing() || !route.is_held_on(node, &hop) {
-                    let negotiation = negotiation.get_or_insert_with(|| {
-                        Negotiation::solicited_by(node, cx, route, (owner, hop.link), &hop)
-                    });
-                    taken = negotiation.solicited(node, cx, route, (owner, hop.link));
-                }
+            self.with(node, dest, |entry, node, cx| {
+                entry.route.excuse(node.now + (hop.window - NOTICE_TAKES));
+                taken = entry.answer(node, cx, (owner, hop.link));
             });
         }
         if !taken {

@@ -13,6 +13,7 @@ use std::sync::Arc;
 use super::Context;
 use super::plan::{Move, Planner, crosses, flow_ids};
 use super::probes::{is_same, links, steps};
+use super::refusals::Refusals;
 use super::route::{MOST_DETOURS, Route};
 use crate::admission::has_jumped;
 use crate::admission::room::FILL;
@@ -21,8 +22,10 @@ use crate::node::Node;
 use crate::wire::{Body, Claim, Class, Hop, Offer, Probe, Purpose, Release};
 use crate::{Flow, LinkId, Metric, PathId, Rate, Span, Time};
 
-/// How long each step waits for its answers, and how long after the first claim no more are sent.
+/// How long each step waits for its answers.
 const ANSWERED_WITHIN: Span = Span::secs(3);
+/// How long claims are sent while none is granted, and how long after the first grant, which must not expire.
+const SEARCH_FOR: Span = Span::secs(5);
 const CLAIMS_FOR: Span = Span::millis(1800);
 /// A path that was probed this recently is not probed again.
 const FRESH: Span = Span::millis(500);
@@ -31,8 +34,6 @@ const CORRECTED_WITHIN: Span = Span::secs(3);
 const OTHER_RELEASES_WITHIN: Span = Span::millis(50);
 /// Rounds of queries before an offer. While traffic is being lost there is only the one beside the survey.
 const MOST_QUERIES: u8 = 3;
-/// Rounds of claims. Time alone would not end them, as a refusal from this node or its site takes next to none.
-const MOST_CLAIMS: u8 = 24;
 /// A flow that finds its detour taken may accept this many times the harm at which the auction cleared.
 const TOLERANCE: f64 = 3.0;
 /// Rates are rounded up on the wire, which must not cost another flow its path.
@@ -47,7 +48,7 @@ enum Stage {
     Offering,
     Claiming {
         until: Time,
-        rounds: u8,
+        granted: bool,
     },
 }
 
@@ -58,6 +59,13 @@ struct Reroute {
     ticket: u16,
     hops: Option<Vec<Hop>>,
     granted: bool,
+}
+
+/// Whether an offer was of bulk, and its answer.
+#[derive(Clone, Copy, Debug)]
+struct Offered {
+    bulk: bool,
+    release: Option<Release>,
 }
 
 #[derive(Clone, Debug)]
@@ -71,13 +79,13 @@ pub(super) struct Negotiation {
     flows: Vec<Flow>,
     paths: BTreeMap<PathId, Vec<Step>>,
     solicitors: BTreeSet<Tunnel>,
-    /// Whether each offer was of bulk, and its answer.
-    offers: BTreeMap<Tunnel, (bool, Option<Release>)>,
+    offers: BTreeMap<Tunnel, Offered>,
     /// The offers said that the route is on hold, so a release is an excuse.
     held: bool,
     /// Traffic is being lost, and the route is excused for long enough to put a mistake right.
     hasty: bool,
     secured: Vec<(Move, Vec<Hop>)>,
+    refusals: Refusals,
 }
 
 impl Negotiation {
@@ -130,12 +138,13 @@ impl Negotiation {
             held: false,
             hasty: false,
             secured: Vec::new(),
+            refusals: Refusals::default(),
         }
     }
 
     /// When [`Self::step`] is due.
     pub fn deadline(&self) -> Time {
-        let answered = self.awaited.is_empty() && self.offers.values().all(|offer| offer.1.is_some());
+        let answered = self.awaited.is_empty() && self.offers.values().all(|offer| offer.release.is_some());
         if answered || matches!(self.stage, Stage::Claiming { .. }) && self.awaited.is_empty() {
             Time(0)
         } else {
@@ -152,7 +161,7 @@ impl Negotiation {
         tunnel: Tunnel,
     ) -> bool {
         if matches!(self.stage, Stage::Offering | Stage::Claiming { .. }) {
-            return self.offers.get(&tunnel).is_some_and(|offer| offer.1.is_none());
+            return self.offers.get(&tunnel).is_some_and(|offer| offer.release.is_none());
         }
         // The likeliest detour is queried beside the survey, which saves a round trip.
         let has_room =
@@ -174,7 +183,7 @@ impl Negotiation {
             self.deadline = self.deadline.min(now + OTHER_RELEASES_WITHIN);
         }
         let offer = self.offers.get_mut(&tunnel).filter(|_| self.stage == Stage::Offering);
-        offer.map(|offer| offer.1 = Some(release)).is_some()
+        offer.map(|offer| offer.release = Some(release)).is_some()
     }
 
     pub fn answered(&mut self, probe: &Probe) {
@@ -187,15 +196,23 @@ impl Negotiation {
             (reroute.hops, reroute.granted) = (Some(probe.hops.clone()), granted > 0.0);
         }
         let seen = steps(probe.ingress, &probe.hops);
+        let Some(first) = moves.first().cloned() else { return };
         // The map may be behind, and a node on the path already draining.
-        let as_planned = |to: &[Step]| {
-            is_same(to, &seen) && to.iter().zip(&seen).all(|(a, b)| !has_jumped(a.cost, b.cost))
-        };
-        for it in moves.into_iter().filter(|it| as_planned(&it.to)) {
-            if granted > 0.0 && (it.class == Class::Bulk || granted >= ROUNDING * it.flow.rate) {
+        let differs =
+            |(a, b): &(&Step, &Step)| (a.tunnel, a.to) != (b.tunnel, b.to) || has_jumped(a.cost, b.cost);
+        let unplanned = first.to.iter().zip(&seen).find(differs).map(|(planned, _)| planned.tunnel);
+        let (before, mut lightest) = (self.secured.len(), Rate::INFINITY);
+        for it in moves {
+            lightest = lightest.min(it.flow.rate);
+            let fits = it.class == Class::Bulk || granted >= ROUNDING * it.flow.rate;
+            if fits && granted > 0.0 && unplanned.is_none() && is_same(&it.to, &seen) {
                 granted -= it.flow.rate;
                 self.secured.push((it, probe.hops.clone()));
             }
+        }
+        if self.secured.len() == before {
+            let reached = first.to[seen.len().clamp(1, first.to.len()) - 1].tunnel;
+            self.refusals.add(unplanned.unwrap_or(reached), (first.class, first.pressing), lightest);
         }
     }
 
@@ -221,12 +238,13 @@ impl Negotiation {
             Stage::Querying(rounds) => {
                 self.query_or_offer(node, cx, route, if timed_out { u8::MAX } else { rounds })
             }
-            Stage::Offering => self.stage = Stage::Claiming { until: node.now + CLAIMS_FOR, rounds: 0 },
-            Stage::Claiming { until, rounds } => {
-                self.stage = Stage::Claiming { until, rounds: rounds + 1 };
-                // A route that has secured nothing has no grant that could expire.
-                let until = if self.secured.is_empty() { until + ANSWERED_WITHIN } else { until };
-                if node.now >= until || rounds == MOST_CLAIMS || !self.claim(node, cx, route) {
+            Stage::Offering => self.stage = Stage::Claiming { until: node.now + SEARCH_FOR, granted: false },
+            Stage::Claiming { mut until, granted } => {
+                if !granted && !self.secured.is_empty() {
+                    until = node.now + CLAIMS_FOR;
+                    self.stage = Stage::Claiming { until, granted: true };
+                }
+                if node.now >= until || !self.claim(node, cx, route) {
                     self.finish(node, cx, route);
                     return false;
                 }
@@ -284,8 +302,12 @@ impl Negotiation {
             |&tunnel| (tunnel, Offer::describing((route.dest, tunnel), reports, &self.paths, &self.flows));
         let offers: BTreeMap<_, _> = tunnels.map(describe).collect();
 
-        let mut planner =
-            Planner::new((&graph, reports), route.dest, &self.paths, self.flows.iter().copied());
+        let mut planner = Planner::new(
+            (&graph, reports, &self.refusals),
+            route.dest,
+            &self.paths,
+            self.flows.iter().copied(),
+        );
         let full = busy.iter().filter(|(_, hop)| hop.full);
         // The load may still be rising, so more is offered than seems to be needed.
         let ample = |offer: &Offer, hop: &Hop| {
@@ -310,7 +332,7 @@ impl Negotiation {
             offer.growth = self.held.then(|| route.growth(node, &self.flows, tunnel));
             offer.add_lots(tunnel, &moves);
             if !offer.lots.is_empty() {
-                self.offers.insert(tunnel, (offer.bulk, None));
+                self.offers.insert(tunnel, Offered { bulk: offer.bulk, release: None });
             }
             if !offer.lots.is_empty() || self.solicitors.contains(&tunnel) {
                 node.notify(tunnel.0, Body::Offer(offer));
@@ -328,23 +350,37 @@ impl Negotiation {
     /// Claims room for the flows that should move and have none yet. False if there are none.
     fn claim(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &Route) -> bool {
         let (graph, reports) = (self.graph(node, cx), &cx.probes.reports);
+        self.flows = node.flows(route.dest);
+        let running: BTreeSet<_> = self.flows.iter().map(|flow| flow.id).collect();
+        self.secured.retain(|(it, _)| running.contains(&it.flow.id));
         let secured: Vec<_> = self.secured.iter().map(|it| it.0.clone()).collect();
         let placed = flow_ids(&secured);
         let flows = self.flows.iter().copied().filter(|flow| !placed.contains(&flow.id));
-        let mut planner = Planner::new((&graph, reports), route.dest, &self.paths, flows);
+        let mut planner = Planner::new((&graph, reports, &self.refusals), route.dest, &self.paths, flows);
         let released = |of_bulk| {
-            let answers = self.offers.iter().filter(move |(_, offer)| offer.0 == of_bulk);
+            let answers = self.offers.iter().filter(move |(_, offer)| offer.bulk == of_bulk);
             answers.filter_map(|(&tunnel, offer)| {
-                offer.1.map(|it| (tunnel, ROUNDING * it.rate - self.relief(tunnel), it))
+                offer.release.map(|it| (tunnel, ROUNDING * it.rate - self.relief(tunnel), it))
             })
         };
         let most_harm = |tunnel, release: Release| {
             let urgent = release.price == 0.0 || reports.get(tunnel).is_some_and(Hop::is_overflowing);
             if urgent { f64::INFINITY } else { TOLERANCE * release.price }
         };
-        planner.shed(
-            released(false).map(|(tunnel, rate, it)| (tunnel, (rate, most_harm(tunnel, it)))).collect(),
-        );
+        let mut wanted: BTreeMap<_, _> =
+            released(false).map(|(tunnel, rate, it)| (tunnel, (rate, most_harm(tunnel, it)))).collect();
+        // No other change may follow for a minute. So whatever the route overfills by itself is put right by this one.
+        if self.offers.values().any(|offer| offer.release.is_some_and(|it| it.rate > 0.0)) {
+            for step in self.paths.values().flatten() {
+                let Some(hop) = reports.get(step.tunnel).filter(|hop| hop.measured) else { continue };
+                let own = Offer::describing((route.dest, step.tunnel), reports, &self.paths, &self.flows);
+                let excess = own.sending - self.relief(step.tunnel) - FILL * hop.capacity;
+                if excess > wanted.get(&step.tunnel).map_or(0.0, |it| it.0) {
+                    wanted.insert(step.tunnel, (excess, f64::INFINITY));
+                }
+            }
+        }
+        planner.shed(wanted);
         planner.spread(released(true).map(|(tunnel, rate, _)| (tunnel, rate)).collect());
         if !self.held
             && (!planner.moves.is_empty() || !secured.is_empty() || route.resting_for(node) == Span::ZERO)
@@ -394,7 +430,7 @@ impl Negotiation {
         } else {
             self.secured.clear();
         }
-        for (&tunnel, (_, release)) in &self.offers {
+        for (&tunnel, Offered { release, .. }) in &self.offers {
             let rate = self.relief(tunnel);
             if release.is_some_and(|release| rate < FILL * release.rate) {
                 node.notify(tunnel.0, Body::Amend { link: tunnel.1, dest: route.dest, rate });

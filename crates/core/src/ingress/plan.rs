@@ -7,14 +7,13 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 
 use super::probes::Reports;
+use super::refusals::{ALIKE, Refusals};
 use crate::admission::room::BULK_GAIN;
 use crate::link::{BULK_SHARE, LAST_RESORT};
 use crate::map::{Graph, Step, Tunnel, length};
 use crate::wire::{Class, Hop};
 use crate::{Flow, FlowId, Metric, NodeId, PathId, Rate};
 
-/// A search for one flow serves those that are no lighter than this share of it.
-const ALIKE: f64 = 0.9;
 /// Bulk takes a detour of up to its own delay, or this much on a shorter path.
 const BULK_DETOUR: Metric = Metric(15_000);
 /// Bulk looks first for a path that is worth this many times its own, since it can move only once a minute.
@@ -51,6 +50,7 @@ impl Move {
 pub(super) struct Planner<'a> {
     graph: &'a Graph,
     reports: &'a Reports,
+    refusals: &'a Refusals,
     dest: NodeId,
     paths: &'a BTreeMap<PathId, Vec<Step>>,
     /// The flows that are yet to be placed, the heaviest first.
@@ -75,20 +75,20 @@ pub(super) fn is_bulk(flow: &Flow, hop: &Hop) -> bool {
 
 impl<'a> Planner<'a> {
     pub fn new(
-        (graph, reports): (&'a Graph, &'a Reports),
+        (graph, reports, refusals): (&'a Graph, &'a Reports, &'a Refusals),
         dest: NodeId,
         paths: &'a BTreeMap<PathId, Vec<Step>>,
         flows: impl Iterator<Item = Flow>,
     ) -> Self {
         let flows = flows.filter(|flow| paths.contains_key(&flow.path)).collect();
-        Self { graph, reports, dest, paths, flows, added: BTreeMap::new(), moves: Vec::new() }
+        Self { graph, reports, refusals, dest, paths, flows, added: BTreeMap::new(), moves: Vec::new() }
     }
 
     /// The tunnel as it would be after the moves so far, if it has been measured.
     fn hop(&self, tunnel: Tunnel) -> Option<Hop> {
-        let (hop, added) = (self.reports.get(tunnel)?, self.added.get(&tunnel).unwrap_or(&(0.0, 0)));
+        let (hop, added) = (self.reports.at_best(tunnel)?, self.added.get(&tunnel).unwrap_or(&(0.0, 0)));
         let bulk_flows = hop.bulk_flows.saturating_add(added.1);
-        hop.measured.then_some(Hop { firm: hop.firm + added.0, bulk_flows, ..*hop })
+        hop.measured.then_some(Hop { firm: hop.firm + added.0, bulk_flows, ..hop })
     }
 
     fn search(&self, limit: Metric, admits: impl Fn(Tunnel) -> bool) -> Option<Arc<[Step]>> {
@@ -109,10 +109,9 @@ impl<'a> Planner<'a> {
     }
 
     fn has_room(&self, flow: &Flow, (pressing, gain): (bool, f64), tunnel: Tunnel) -> bool {
-        crosses(&self.paths[&flow.path], tunnel)
-            || self
-                .hop(tunnel)
-                .is_none_or(|hop| hop.room(class(flow), hop.ceiling(pressing, gain)) >= flow.rate)
+        let fits = |hop: Hop| hop.room(class(flow), hop.ceiling(pressing, gain)) >= flow.rate;
+        !self.refusals.bars(tunnel, (class(flow), pressing), flow.rate)
+            && (crosses(&self.paths[&flow.path], tunnel) || self.hop(tunnel).is_none_or(fits))
     }
 
     /// The move made last, if the flow could follow it.
@@ -210,7 +209,11 @@ impl<'a> Planner<'a> {
             let limit = length(from) + length(from).max(BULK_DETOUR);
             let (to, least_worth) =
                 [FAR_BETTER * present, BULK_GAIN * present].into_iter().find_map(|least| {
-                    let admits = |tunnel| tunnel != bottleneck && worth(tunnel).is_none_or(|it| it >= least);
+                    let admits = |tunnel| {
+                        tunnel != bottleneck
+                            && !this.refusals.bars(tunnel, (Class::Bulk, false), flow.rate)
+                            && worth(tunnel).is_none_or(|it| it >= least)
+                    };
                     Some((this.search(limit, admits)?, least))
                 })?;
             let value = to.iter().filter_map(|step| worth(step.tunnel)).fold(1e15, f64::min);

@@ -6,10 +6,12 @@ use crate::link::LAST_RESORT;
 use crate::map::{Step, Tunnel};
 use crate::node::Node;
 use crate::wire::{Hop, Message, Probe, Purpose};
-use crate::{LinkId, NodeId, PathId, Span, Time};
+use crate::{LinkId, NodeId, PathId, Rate, Span, Time};
 
 /// After this a tunnel is taken to have room again, until a probe finds otherwise.
 const REPORT_KEEPS: Span = Span::secs(5);
+/// Its capacity is remembered for longer, so that a route need not find the same narrow tunnels again after each fault.
+const CAPACITY_KEEPS: Span = Span::secs(30);
 /// A failed tunnel soon leaves the map, which also tells when it is back.
 const FAILURE_KEEPS: Span = Span::millis(1500);
 const ANSWERED_WITHIN: Span = Span::secs(8);
@@ -35,19 +37,41 @@ pub(super) fn is_same(a: &[Step], b: &[Step]) -> bool {
 
 /// The latest word on each tunnel that has been heard of lately.
 #[derive(Clone, Default)]
-pub(super) struct Reports(BTreeMap<Tunnel, (Hop, Time)>);
+pub(super) struct Reports {
+    latest: BTreeMap<Tunnel, (Hop, Time)>,
+    /// From reports that have expired.
+    capacities: BTreeMap<Tunnel, (Rate, Time)>,
+}
 
 impl Reports {
     pub fn get(&self, tunnel: Tunnel) -> Option<&Hop> {
-        self.0.get(&tunnel).map(|report| &report.0)
+        self.latest.get(&tunnel).map(|report| &report.0)
+    }
+
+    /// The latest report, or else the tunnel as it would be if empty.
+    pub fn at_best(&self, tunnel: Tunnel) -> Option<Hop> {
+        let empty =
+            |&(capacity, _): &(Rate, Time)| Hop { capacity, measured: true, ..Hop::dead(tunnel.0, tunnel.1) };
+        self.get(tunnel).copied().or_else(|| self.capacities.get(&tunnel).map(empty))
     }
 
     /// Takes a report that was made no earlier than `since`, unless a later one has overtaken it.
     pub fn learn(&mut self, since: Time, owner: NodeId, hop: Hop) {
-        if self.0.len() < MOST_REPORTS && self.0.get(&(owner, hop.link)).is_none_or(|known| known.1 <= since)
+        let tunnel = (owner, hop.link);
+        if self.latest.len() + self.capacities.len() < MOST_REPORTS
+            && self.latest.get(&tunnel).is_none_or(|known| known.1 <= since)
         {
-            self.0.insert((owner, hop.link), (hop, since));
+            self.latest.insert(tunnel, (hop, since));
+            self.capacities.remove(&tunnel);
         }
+    }
+
+    fn expire(&mut self, now: Time) {
+        let keeps = |hop: &Hop| if hop.cost < LAST_RESORT { REPORT_KEEPS } else { FAILURE_KEEPS };
+        let expired = self.latest.extract_if(.., |_, (hop, since)| now - *since >= keeps(hop));
+        let measured = expired.filter(|(_, (hop, _))| hop.measured && hop.cost.is_finite());
+        self.capacities.extend(measured.map(|(tunnel, (hop, since))| (tunnel, (hop.capacity, since))));
+        self.capacities.retain(|_, (_, since)| now - *since < CAPACITY_KEEPS);
     }
 }
 
@@ -96,7 +120,6 @@ impl Probes {
 
     pub fn expire(&mut self, now: Time) {
         self.out.retain(|_, sent| now - sent.at < ANSWERED_WITHIN);
-        let keeps = |hop: &Hop| if hop.cost < LAST_RESORT { REPORT_KEEPS } else { FAILURE_KEEPS };
-        self.reports.0.retain(|_, (hop, since)| now - *since < keeps(hop));
+        self.reports.expire(now);
     }
 }

@@ -32,6 +32,9 @@ use crate::{
 /// seconds, and the network must be steady after ten.
 pub(crate) const SETTLING: Span = Span::millis(7500);
 
+/// Windows that end this close together are taken for one piece of news.
+const SAME_NEWS: Span = Span::secs(2);
+
 /// A destination's place in this node's arrays. This node is slot 0.
 type Slot = usize;
 /// The id in a free slot.
@@ -60,6 +63,8 @@ struct Dest {
     /// Until when the route may change freely, and until when it may only take a better next hop.
     settle_until: Time,
     invited_until: Time,
+    /// The first of those, counting only paths that came back or became better.
+    mended_until: Time,
     /// The links that made those offers, by [`bit`].
     inviters: u32,
     hold_until: Time,
@@ -89,6 +94,7 @@ impl Dest {
             label: Label::UNSET,
             settle_until: Time(0),
             invited_until: Time(0),
+            mended_until: Time(0),
             inviters: 0,
             hold_until: Time(0),
             sweeps_lost: 0,
@@ -106,8 +112,9 @@ struct Peer {
     in_epoch: bool,
     /// Infinite outside an epoch, and while the link is suspended.
     cost: Metric,
-    /// The window that the link's own latest change opened.
+    /// The window that the link's own latest change opened, and the latest in which it became better.
     settle_until: Time,
+    mended_until: Time,
     outbox: Outbox,
     /// A record of which some parts have arrived.
     partial: Option<RecordPart>,
@@ -119,6 +126,7 @@ impl Peer {
             in_epoch: false,
             cost: Metric::INFINITE,
             settle_until: Time(0),
+            mended_until: Time(0),
             outbox: Outbox::new(),
             partial: None,
         }
@@ -257,6 +265,7 @@ impl Routes {
         self.table_version += 1;
         let peer = &mut self.peers[link.index()];
         (peer.in_epoch, peer.cost, peer.settle_until) = (true, cost, now + SETTLING);
+        peer.mended_until = peer.settle_until;
         peer.outbox.distance = Span(distance.0.into());
         peer.outbox.owes_end_of_table = true;
         self.send_table(now, link);
@@ -288,7 +297,7 @@ impl Routes {
         for slot in 1..self.dests.len() {
             self.dests[slot].fetching.take_if(|(from, _)| *from == link);
             if std::mem::replace(self.heard_mut(slot, link), Heard::NOTHING).metric.is_finite() {
-                self.reconsider(slot, link, Time(0), false);
+                self.reconsider(slot, link, [Time(0); 2], false);
             }
         }
     }
@@ -307,9 +316,12 @@ impl Routes {
         let peer = &mut self.peers[link.index()];
         if peer.cost != cost {
             let improved = cost < peer.cost;
+            if improved {
+                peer.mended_until = peer.settle_until;
+            }
             (peer.cost, peer.outbox.distance) = (cost, Span(distance.0.into()));
             for slot in 1..self.dests.len() {
-                self.reconsider(slot, link, Time(0), improved);
+                self.reconsider(slot, link, [Time(0); 2], improved);
             }
         }
     }
@@ -349,20 +361,28 @@ impl Routes {
         }
         let settle_until =
             if update.settle > Span::ZERO { written + update.settle.min(SETTLING) } else { Time(0) };
-        self.reconsider(slot, link, settle_until, improved);
+        let mended_until = if update.after_failure { Time(0) } else { settle_until };
+        self.reconsider(slot, link, [settle_until, mended_until], improved);
     }
 
     /// Has the destination chosen again, unless what changed about this link cannot matter to it.
     ///
-    /// A change of topology on or behind the next hop bears on the route, and opens its window. One that has `improved`
-    /// another neighbour's offer only lets the route go there, and bears on it if it does.
-    fn reconsider(&mut self, slot: Slot, link: LinkId, settle_until: Time, improved: bool) {
+    /// A change of topology on or behind the next hop bears on the route, and opens its window. Elsewhere only a mended
+    /// path can: if it has `improved` another neighbour's offer, it invites the route to go there.
+    fn reconsider(
+        &mut self,
+        slot: Slot,
+        link: LinkId,
+        [settle_until, mended_until]: [Time; 2],
+        improved: bool,
+    ) {
         let peer = &self.peers[link.index()];
         let (offered, until) =
-            (self.row(slot)[link.index()].metric + peer.cost, peer.settle_until.max(settle_until));
+            (self.row(slot)[link.index()].metric + peer.cost, peer.mended_until.max(mended_until));
         let dest = &mut self.dests[slot];
         if !dest.metric.is_finite() || self.table.next_hop(dest.id) == Some(link) {
-            dest.settle_until = dest.settle_until.max(until);
+            dest.settle_until = dest.settle_until.max(peer.settle_until).max(settle_until);
+            dest.mended_until = dest.mended_until.max(until);
         } else if offered < dest.metric {
             if improved && until >= dest.invited_until + SETTLING / 2 {
                 dest.inviters = 0;

@@ -6,7 +6,7 @@
 use std::collections::BTreeMap;
 
 use super::message_queue::MessageQueue;
-use super::{Routes, Slot};
+use super::{Routes, SAME_NEWS, Slot};
 use crate::wire::{MAX_SEGMENT, Message, Request, Update};
 use crate::{LinkId, Metric, NodeId, Span, Time};
 
@@ -267,7 +267,8 @@ impl Routes {
                 let edition =
                     (dest.announced != Metric::INFINITE && editions.remove(slot)).then_some(dest.edition);
                 let (metric, label, settle) = (dest.announced, dest.label, dest.settle_until - now);
-                Some(Update { dest: dest.id, metric, label, settle, edition })
+                let after_failure = now.max(dest.mended_until + SAME_NEWS) < dest.settle_until;
+                Some(Update { dest: dest.id, metric, label, settle, after_failure, edition })
             });
         };
         let limit = if outbox.requests.is_empty() { MAX_SEGMENT } else { MAX_SEGMENT / 2 };

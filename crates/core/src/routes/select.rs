@@ -120,9 +120,10 @@ impl Routes {
     }
 
     fn install(&mut self, slot: Slot, link: Option<LinkId>, cause: Cause) {
-        let Dest { id: dest, settle_until, invited_until, .. } = self.dests[slot];
+        let Dest { id: dest, settle_until, invited_until, mended_until, .. } = self.dests[slot];
         if cause != Cause::Better {
             self.dests[slot].settle_until = settle_until.max(invited_until);
+            self.dests[slot].mended_until = mended_until.max(invited_until);
             self.end_hold(dest);
         }
         self.table.set_next_hop(dest, link);
@@ -133,7 +134,6 @@ impl Routes {
 
     pub(super) fn select(&mut self, now: Time, slot: Slot) {
         let id = self.dests[slot].id;
-        let used = self.table.next_hop(id);
         self.repair(slot);
         let next_hop = self.table.next_hop(id);
         let (metric, natural) = next_hop.map_or((Metric::INFINITE, Label::UNSET), |link| {
@@ -141,10 +141,6 @@ impl Routes {
             (heard.metric + peer.cost, heard.label.behind(peer.outbox.distance.into()))
         });
         let dest = &mut self.dests[slot];
-        // A failure shortens no path. This one was there before, so it is no reason for others to drop their holds.
-        if used.is_some() && used != next_hop && metric < dest.metric && now >= dest.invited_until {
-            dest.settle_until = now;
-        }
         dest.metric = metric;
         self.publish(now, slot, natural);
 

@@ -122,8 +122,14 @@ mod tests {
             for (metric, steps) in
                 [(Metric(5), 1), (Metric::INFINITE, STEPS * usize::from(FORGET_RECORD + 2))]
             {
-                let update =
-                    Update { dest, metric, label: Label::new(0, 5), settle: Span::ZERO, edition: None };
+                let update = Update {
+                    dest,
+                    metric,
+                    label: Label::new(0, 5),
+                    settle: Span::ZERO,
+                    after_failure: false,
+                    edition: None,
+                };
                 routes.hear(now, link, now, update);
                 for _ in 0..steps {
                     routes.choose(now);

@@ -64,8 +64,10 @@ pub struct Update {
     pub dest: NodeId,
     pub metric: Metric,
     pub label: Label,
-    /// What is left of the settling window, in steps of 32 ms.
+    /// What is left of the settling window, in steps of 64 ms.
     pub settle: Span,
+    /// Only failures opened that window, so it is no reason to come to this route.
+    pub after_failure: bool,
     /// Given when it may differ from the last one sent.
     pub edition: Option<Edition>,
 }
@@ -94,14 +96,14 @@ pub struct RecordPart {
     pub roles: Option<Roles>,
 }
 
-const SETTLE_STEP: Span = Span::millis(32);
+const SETTLE_STEP: Span = Span::millis(64);
 
 impl Update {
     /// The longest encoding of an update.
     pub const MAX_LEN: usize = 23;
 
     fn encode(&self, out: &mut Vec<u8>) {
-        let settle = (self.settle.0 / SETTLE_STEP.0).min(255) as u8;
+        let settle = ((self.settle.0 / SETTLE_STEP.0).min(127) as u8) << 1 | u8::from(self.after_failure);
         // Infinity wraps to zero, so a retraction is short.
         let metric = u64::from(self.metric.0.wrapping_add(1));
         out.node(self.dest);
@@ -120,11 +122,14 @@ impl Update {
     fn decode(body: &mut Reader<'_>) -> Decoded<Self> {
         let (dest, word) = (body.node()?, body.varint::<u64>()?);
         let metric = Metric(u32::try_from(word >> 2).map_err(|_| Malformed::Range)?.wrapping_sub(1));
+        let label = if metric.is_finite() { body.label()? } else { Label::UNSET };
+        let settle = if word & 1 != 0 { body.u8()? } else { 0 };
         Ok(Self {
             dest,
             metric,
-            label: if metric.is_finite() { body.label()? } else { Label::UNSET },
-            settle: if word & 1 != 0 { SETTLE_STEP * body.u8()?.into() } else { Span::ZERO },
+            label,
+            settle: SETTLE_STEP * (settle >> 1).into(),
+            after_failure: settle & 1 != 0,
             edition: if word & 2 != 0 { Some(Edition(body.u32()?)) } else { None },
         })
     }

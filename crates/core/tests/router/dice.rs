@@ -245,7 +245,8 @@ impl Dice {
                     dest: self.node(),
                     metric,
                     label: if metric.is_finite() { self.label() } else { Label::UNSET },
-                    settle: Span::millis(32) * self.up_to(255),
+                    settle: Span::millis(64) * self.up_to(127),
+                    after_failure: self.up_to(1) == 1,
                     edition: self.maybe(|it| Edition(it.u32())),
                 })
             }

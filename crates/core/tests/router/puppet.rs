@@ -22,7 +22,14 @@ pub struct Puppet {
 
 pub fn update(dest: u16, metric: u32) -> Message {
     let (dest, metric) = (NodeId(dest), Metric(metric));
-    Message::Update(Update { dest, metric, label: Label::new(0, 0), settle: Span::ZERO, edition: None })
+    Message::Update(Update {
+        dest,
+        metric,
+        label: Label::new(0, 0),
+        settle: Span::ZERO,
+        after_failure: false,
+        edition: None,
+    })
 }
 
 impl Puppet {

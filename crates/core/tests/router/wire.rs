@@ -37,8 +37,14 @@ const HELLO: Hello = Hello {
     echo: None,
 };
 const ECHO: Echo = Echo { stamp: 1, arrived: 2, packets: 3, volume: 4, padding: None };
-const UPDATE: Update =
-    Update { dest: NODE, metric: Metric(100), label: Label::new(0, 5), settle: Span::ZERO, edition: None };
+const UPDATE: Update = Update {
+    dest: NODE,
+    metric: Metric(100),
+    label: Label::new(0, 5),
+    settle: Span::ZERO,
+    after_failure: false,
+    edition: None,
+};
 const HOP: Hop = Hop {
     link: LinkId(3),
     to: NODE,

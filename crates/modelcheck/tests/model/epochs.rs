@@ -99,7 +99,8 @@ impl Side {
     fn write(&mut self) {
         self.shown.written += 1;
         let (metric, label) = (Metric(self.shown.written), Label::new(0, 1));
-        let update = Update { dest: ORDINAL, metric, label, settle: Span::ZERO, edition: None };
+        let update =
+            Update { dest: ORDINAL, metric, label, settle: Span::ZERO, after_failure: false, edition: None };
         self.router.post(self.now, LINK, Message::Update(update));
         self.router.post(
             self.now,

@@ -40,7 +40,8 @@ fn moves(
     let paths = BTreeMap::from([(PathId::VECTOR, road(on))]);
     let flow =
         |(id, rate)| Flow { dest: DEST, id: FlowId(id), path: PathId::VECTOR, rate: rate * 1e6, elastic };
-    let mut planner = Planner::new((&graph, &reports), DEST, &paths, (0..).zip(rates).map(flow));
+    let refusals = Refusals::default();
+    let mut planner = Planner::new((&graph, &reports, &refusals), DEST, &paths, (0..).zip(rates).map(flow));
     plan(&mut planner);
     planner.moves.iter().map(|it| (it.flow.rate / 1e6, it.to[0].tunnel.1.0, it.pressing)).collect()
 }

@@ -1,15 +1,19 @@
 //! An ingress's paths to one destination, and the assignment of its flows to them.
 
+mod birth;
+mod hold;
+
 use std::collections::{BTreeMap, BTreeSet};
 
+pub(super) use self::birth::FEW_FLOWS;
+use self::hold::Hold;
 use super::plan::{Move, crosses};
 use super::probes::{Probes, is_same, links, steps};
 use crate::admission::has_jumped;
 use crate::link::LAST_RESORT;
 use crate::map::{Graph, Step, Tunnel, length};
 use crate::node::Node;
-use crate::routes::SETTLING;
-use crate::wire::{Growth, Hop, Purpose};
+use crate::wire::{Hop, Purpose};
 use crate::{Cause, DetourView, Detours, Event, Flow, FlowId, Metric, NodeId, PathId, Rate, Span, Time};
 
 /// Besides the vector's.
@@ -18,7 +22,6 @@ pub(super) const MOST_DETOURS: usize = 15;
 const CONFIRMED_WITHIN: Span = Span::secs(7);
 /// Probes travel with hellos if they are at least this far apart.
 const LEISURELY: Span = Span::secs(1);
-const METERED_WITHIN: Span = Span::millis(300);
 /// A detour without flows takes new ones for this long. It is dropped so much later, when the last would have shown.
 const KEPT_UNUSED: Span = Span::secs(26);
 const RETIRED_FOR: Span = Span::secs(4);
@@ -30,6 +33,8 @@ pub(super) struct Path {
     /// What the last probe to come back saw, and when that had left.
     pub hops: Vec<Hop>,
     pub confirmed: Time,
+    /// How much of this route's traffic those hops include.
+    reported: Rate,
     used: Time,
     /// What it carried just after the route's last change.
     baseline: Rate,
@@ -41,22 +46,7 @@ pub(super) struct Route {
     pub paths: BTreeMap<PathId, Path>,
     moved: BTreeMap<FlowId, PathId>,
     newborn: PathId,
-    /// Until then, a change of topology on one of the paths excuses changes.
-    excused_until: Time,
-    /// The hold as the flows have seen it: a repair of the vector ends it only if they are on the vector.
-    held_until: Time,
-    rests_until: Time,
-    changed: Time,
-    baseline_is_final: bool,
-}
-
-/// The delay that a new flow of this rate would meet on a tunnel, or cause to others, in microseconds.
-///
-/// The price begins to count where Locality's room ends, and counts in full just under where grants stop. So flows
-/// that come and go keep a full tunnel at about that level. Above it even a tunnel without a price repels them.
-fn toll(hop: &Hop, rate: Rate) -> f64 {
-    let over = |mark: f64| (Hop { firm: hop.firm + rate, ..*hop }.fullness() - mark).max(0.0);
-    hop.price * rate / 1e6 * over(0.82) / 0.04 + 1_000.0 * (over(0.88) / 0.02).powi(2)
+    hold: Hold,
 }
 
 fn nodes(steps: &[Step]) -> Vec<NodeId> {
@@ -66,17 +56,7 @@ fn nodes(steps: &[Step]) -> Vec<NodeId> {
 impl Route {
     pub fn new(dest: NodeId) -> Self {
         let paths = BTreeMap::from([(PathId::VECTOR, Path::default())]);
-        Self {
-            dest,
-            paths,
-            moved: BTreeMap::new(),
-            newborn: PathId::VECTOR,
-            excused_until: Time(0),
-            held_until: Time(0),
-            rests_until: Time(0),
-            changed: Time(0),
-            baseline_is_final: true,
-        }
+        Self { dest, paths, moved: BTreeMap::new(), newborn: PathId::VECTOR, hold: Hold::default() }
     }
 
     fn detours(&self) -> impl Iterator<Item = (PathId, &Path)> {
@@ -97,39 +77,6 @@ impl Route {
         self.detours().map(view).collect()
     }
 
-    pub fn excuse(&mut self, until: Time) {
-        self.excused_until = self.excused_until.max(until);
-    }
-
-    /// A change of topology on a path, whose window ends at `until`, bears on the route only if flows have used the
-    /// path since.
-    fn bears(&self, id: PathId, until: Time) -> bool {
-        !self.has_detours() || self.paths.get(&id).is_some_and(|path| path.used + SETTLING >= until)
-    }
-
-    /// What is left of the vector's window, if that bears on the flows.
-    fn window(&self, node: &Node<'_>) -> Span {
-        let window = node.routes.window(node.now, self.dest);
-        if self.bears(PathId::VECTOR, node.now + window) { window } else { Span::ZERO }
-    }
-
-    pub fn excused_for(&self, node: &Node<'_>) -> Span {
-        (self.excused_until - node.now).max(self.window(node))
-    }
-
-    pub fn note_use(&mut self, node: &mut Node<'_>) {
-        for flow in node.flows(self.dest) {
-            self.paths.entry(flow.path).and_modify(|path| path.used = node.now);
-        }
-        if self.paths[&PathId::VECTOR].used == node.now {
-            self.held_until = Time(0);
-        }
-    }
-
-    fn hold_left(&self, node: &Node<'_>) -> Span {
-        node.routes.hold_left(node.now, self.dest).max(self.held_until - node.now)
-    }
-
     /// Takes the map's shortest path for the vector's, if that is needed to explain why the route crosses the tunnel.
     /// False if the tunnel is on none of the paths even so.
     pub fn guess_vector(&mut self, graph: &Graph, tunnel: Tunnel) -> bool {
@@ -140,51 +87,6 @@ impl Route {
         let Some(steps) = guess.filter(|path| crosses(path, tunnel)) else { return false };
         self.paths.entry(PathId::VECTOR).and_modify(|path| (path.steps, path.hops) = (steps, Vec::new()));
         true
-    }
-
-    /// Whether the hold forbids leaving a tunnel that is in this state.
-    pub fn is_held_on(&self, node: &Node<'_>, hop: &Hop) -> bool {
-        match hop.is_overflowing() {
-            _ if self.window(node) > Span::ZERO => false,
-            true => node.now >= self.excused_until && self.hold_left(node) > Span::ZERO,
-            false => self.resting_for(node) > Span::ZERO,
-        }
-    }
-
-    /// How long a change that could wait must do so.
-    ///
-    /// A tunnel's owner can only guess that its capacity has fallen, or that new flows have filled it. In case it
-    /// guessed wrong, a change that it has excused is followed by a whole hold without any but forced ones.
-    pub fn resting_for(&self, node: &Node<'_>) -> Span {
-        self.hold_left(node).max(self.rests_until - node.now)
-    }
-
-    /// Takes leave for a change that a full tunnel forces. `grown` says that its owner has excused it.
-    pub fn permit_spill(&mut self, node: &mut Node<'_>, grown: bool) -> bool {
-        if self.window(node) == Span::ZERO {
-            if !grown && node.now >= self.excused_until {
-                return node.now >= self.held_until && node.routes.begin_hold(node.now, self.dest);
-            }
-            self.rests_until = node.now + node.routes.law.hold;
-            if node.now >= self.excused_until {
-                // Growth excuses this one change, and is too easily misjudged to wipe out the one before.
-                return true;
-            }
-        }
-        node.routes.end_hold(self.dest);
-        true
-    }
-
-    /// How much more these flows send into the tunnel than the route did at its last change.
-    ///
-    /// If that was a change of the vector alone, nothing was noted then, and only other routes' growth can count.
-    pub fn growth(&self, node: &Node<'_>, flows: &[Flow], tunnel: Tunnel) -> Growth {
-        let age = node.routes.law.hold - self.hold_left(node);
-        let noted = node.now - self.changed <= age + METERED_WITHIN;
-        let crossing = self.paths.iter().filter(|(_, path)| crosses(&path.steps, tunnel));
-        let rate = crossing.map(|(&id, path)| carried(flows, id) - path.baseline).sum();
-        let seconds = age.min(node.now - self.changed).as_secs().round() as u8;
-        Growth { rate: if noted { rate } else { 0.0 }, seconds }
     }
 
     /// Probes each path that `is_stale` by when it was last confirmed. Gives the tickets.
@@ -233,6 +135,8 @@ impl Route {
         } else {
             bore = self.abandon(node, |failed, _| failed == id);
         }
+        let flows = node.flows(self.dest);
+        self.paths.entry(id).and_modify(|path| path.reported = carried(&flows, id));
         let until = sent + hops.iter().map(|hop| hop.window).max().unwrap_or_default();
         if bore || self.bears(id, until) {
             self.excuse(until);
@@ -295,26 +199,6 @@ impl Route {
         }
     }
 
-    fn cheapest(&self, node: &mut Node<'_>) -> PathId {
-        let (typical, vector) = (node.typical_rate(), node.routes.metric(self.dest));
-        let cost = |(id, path): (&PathId, &Path)| {
-            let delay = if path.steps.is_empty() { vector } else { length(&path.steps) };
-            (delay + Metric(path.hops.iter().map(|hop| toll(hop, typical)).sum::<f64>() as u32), *id)
-        };
-        let open =
-            |&(&id, path): &(&PathId, &Path)| id == PathId::VECTOR || node.now - path.used < KEPT_UNUSED;
-        self.paths.iter().filter(open).map(cost).min().map_or(PathId::VECTOR, |cheapest| cheapest.1)
-    }
-
-    fn choose_newborn(&mut self, node: &mut Node<'_>) {
-        if self.has_detours() {
-            let cheapest = self.cheapest(node);
-            if std::mem::replace(&mut self.newborn, cheapest) != cheapest {
-                self.publish(node);
-            }
-        }
-    }
-
     fn publish(&mut self, node: &mut Node<'_>) {
         if !self.has_detours() {
             self.moved.clear();
@@ -338,11 +222,16 @@ impl Route {
             let id = known.unwrap_or_else(|| {
                 *next_id = next_id.checked_add(1).unwrap_or(1);
                 let (steps, hops) = (it.to.to_vec(), hops.clone());
-                self.paths
-                    .insert(PathId(*next_id), Path { steps, hops, confirmed: now, used: now, baseline: 0.0 });
+                self.paths.insert(
+                    PathId(*next_id),
+                    Path { steps, hops, confirmed: now, used: now, ..Path::default() },
+                );
                 PathId(*next_id)
             });
             self.moved.insert(it.flow.id, id);
+            if let Some(path) = self.paths.get_mut(&id).filter(|path| path.confirmed == now) {
+                path.reported += it.flow.rate;
+            }
             left.insert(self.paths.get(&it.flow.path).map_or(Vec::new(), |path| nodes(&path.steps)));
             joined.insert(nodes(&it.to));
         }
@@ -359,28 +248,8 @@ impl Route {
         self.retain(node, |_, path| !is_same(&path.steps, &vector));
         self.note_change(node);
     }
-
-    /// Gives the time at which to call it again. A flow that began just before the last change was not yet metered in
-    /// full, and must not pass for growth since.
-    pub fn finish_baseline(&mut self, node: &mut Node<'_>) -> Time {
-        if !self.baseline_is_final && node.now >= self.changed + METERED_WITHIN {
-            let flows = node.flows(self.dest);
-            self.paths
-                .iter_mut()
-                .for_each(|(&id, path)| path.baseline = path.baseline.max(carried(&flows, id)));
-            self.baseline_is_final = true;
-        }
-        if self.baseline_is_final { Time::NEVER } else { self.changed + METERED_WITHIN }
-    }
-
-    fn note_change(&mut self, node: &mut Node<'_>) {
-        let flows = node.flows(self.dest);
-        self.paths.iter_mut().for_each(|(&id, path)| path.baseline = carried(&flows, id));
-        (self.changed, self.baseline_is_final) = (node.now, false);
-        self.held_until = node.now + node.routes.hold_left(node.now, self.dest);
-    }
 }
 
-pub(super) fn carried(flows: &[Flow], path: PathId) -> Rate {
+fn carried(flows: &[Flow], path: PathId) -> Rate {
     flows.iter().filter(|flow| flow.path == path).map(|flow| flow.rate).sum()
 }

@@ -1,0 +1,29 @@
+//! The claims that have been refused in one negotiation, so that it does not make them again.
+//!
+//! A report of the refusing tunnel is not enough for that: its rates are rounded, and a later one may give only a
+//! lower bound of the capacity. Each refusal lowers a limit by a tenth or more, so a negotiation's claims come to an end.
+
+use std::collections::BTreeMap;
+
+use crate::Rate;
+use crate::map::Tunnel;
+use crate::wire::Class;
+
+/// What is found out for one flow serves those that are no lighter than this share of it.
+pub(super) const ALIKE: f64 = 0.9;
+
+/// The lightest flow that each tunnel has refused, by its class and whether it was pressing.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Refusals(BTreeMap<(Tunnel, Class, bool), Rate>);
+
+impl Refusals {
+    pub fn add(&mut self, tunnel: Tunnel, (class, pressing): (Class, bool), rate: Rate) {
+        // A bulk flow asks for worth, whatever its rate.
+        let rate = if class == Class::Bulk { 0.0 } else { rate };
+        self.0.entry((tunnel, class, pressing)).and_modify(|it| *it = it.min(rate)).or_insert(rate);
+    }
+
+    pub fn bars(&self, tunnel: Tunnel, (class, pressing): (Class, bool), rate: Rate) -> bool {
+        self.0.get(&(tunnel, class, pressing)).is_some_and(|&refused| rate > ALIKE * refused)
+    }
+}

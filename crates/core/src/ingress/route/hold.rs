@@ -1,0 +1,126 @@
+//! When a route may change: once in a hold, unless it is excused.
+//!
+//! The hold itself is the vector's, so that a next hop and the detours share it. There are two excuses: a *window*,
+//! after a change of topology on a path that the flows use, and *growth* by new flows at a tunnel that overflows.
+//! A change that could wait takes neither, as each rests on a guess.
+
+use super::{Route, carried};
+use crate::ingress::plan::crosses;
+use crate::map::Tunnel;
+use crate::node::Node;
+use crate::routes::SETTLING;
+use crate::wire::{Growth, Hop};
+use crate::{Flow, PathId, Span, Time};
+
+const METERED_WITHIN: Span = Span::millis(300);
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Hold {
+    /// Until then, a change of topology on one of the paths excuses changes.
+    excused_until: Time,
+    /// The hold as the flows have seen it: a repair of the vector ends it only if they are on the vector.
+    held_until: Time,
+    rests_until: Time,
+    changed: Time,
+    baseline_is_open: bool,
+}
+
+impl Route {
+    pub fn excuse(&mut self, until: Time) {
+        self.hold.excused_until = self.hold.excused_until.max(until);
+    }
+
+    /// A change of topology on a path, whose window ends at `until`, bears on the route only if flows have used the
+    /// path since.
+    pub(super) fn bears(&self, id: PathId, until: Time) -> bool {
+        !self.has_detours() || self.paths.get(&id).is_some_and(|path| path.used + SETTLING >= until)
+    }
+
+    /// What is left of the vector's window, if that bears on the flows.
+    fn window(&self, node: &Node<'_>) -> Span {
+        let window = node.routes.window(node.now, self.dest);
+        if self.bears(PathId::VECTOR, node.now + window) { window } else { Span::ZERO }
+    }
+
+    pub fn excused_for(&self, node: &Node<'_>) -> Span {
+        (self.hold.excused_until - node.now).max(self.window(node))
+    }
+
+    pub fn note_use(&mut self, node: &mut Node<'_>) {
+        for flow in node.flows(self.dest) {
+            self.paths.entry(flow.path).and_modify(|path| path.used = node.now);
+        }
+        if self.paths[&PathId::VECTOR].used == node.now {
+            self.hold.held_until = Time(0);
+        }
+    }
+
+    fn hold_left(&self, node: &Node<'_>) -> Span {
+        node.routes.hold_left(node.now, self.dest).max(self.hold.held_until - node.now)
+    }
+
+    /// Whether the hold forbids leaving a tunnel that is in this state.
+    pub fn is_held_on(&self, node: &Node<'_>, hop: &Hop) -> bool {
+        match hop.is_overflowing() {
+            _ if self.window(node) > Span::ZERO => false,
+            true => node.now >= self.hold.excused_until && self.hold_left(node) > Span::ZERO,
+            false => self.resting_for(node) > Span::ZERO,
+        }
+    }
+
+    /// How long a change that could wait must do so.
+    ///
+    /// A tunnel's owner can only guess that its capacity has fallen, or that new flows have filled it. In case it
+    /// guessed wrong, a change that it has excused is followed by a whole hold without any but forced ones.
+    pub fn resting_for(&self, node: &Node<'_>) -> Span {
+        self.hold_left(node).max(self.hold.rests_until - node.now)
+    }
+
+    /// Takes leave for a change that a full tunnel forces. `grown` says that its owner has excused it.
+    pub fn permit_spill(&mut self, node: &mut Node<'_>, grown: bool) -> bool {
+        if self.window(node) == Span::ZERO {
+            if !grown && node.now >= self.hold.excused_until {
+                return node.now >= self.hold.held_until && node.routes.begin_hold(node.now, self.dest);
+            }
+            self.hold.rests_until = node.now + node.routes.law.hold;
+            if node.now >= self.hold.excused_until {
+                // Growth excuses this one change, and is too easily misjudged to wipe out the one before.
+                return true;
+            }
+        }
+        node.routes.end_hold(self.dest);
+        true
+    }
+
+    /// How much more these flows send into the tunnel than the route did at its last change.
+    ///
+    /// If that was a change of the vector alone, nothing was noted then, and only other routes' growth can count.
+    pub fn growth(&self, node: &Node<'_>, flows: &[Flow], tunnel: Tunnel) -> Growth {
+        let age = node.routes.law.hold - self.hold_left(node);
+        let noted = node.now - self.hold.changed <= age + METERED_WITHIN;
+        let crossing = self.paths.iter().filter(|(_, path)| crosses(&path.steps, tunnel));
+        let rate = crossing.map(|(&id, path)| carried(flows, id) - path.baseline).sum();
+        let seconds = age.min(node.now - self.hold.changed).as_secs().round() as u8;
+        Growth { rate: if noted { rate } else { 0.0 }, seconds }
+    }
+
+    /// Gives the time at which to call it again. A flow that began just before the last change was not yet metered in
+    /// full, and must not pass for growth since.
+    pub fn finish_baseline(&mut self, node: &mut Node<'_>) -> Time {
+        if self.hold.baseline_is_open && node.now >= self.hold.changed + METERED_WITHIN {
+            let flows = node.flows(self.dest);
+            self.paths
+                .iter_mut()
+                .for_each(|(&id, path)| path.baseline = path.baseline.max(carried(&flows, id)));
+            self.hold.baseline_is_open = false;
+        }
+        if self.hold.baseline_is_open { self.hold.changed + METERED_WITHIN } else { Time::NEVER }
+    }
+
+    pub(super) fn note_change(&mut self, node: &mut Node<'_>) {
+        let flows = node.flows(self.dest);
+        self.paths.iter_mut().for_each(|(&id, path)| path.baseline = carried(&flows, id));
+        (self.hold.changed, self.hold.baseline_is_open) = (node.now, true);
+        self.hold.held_until = node.now + node.routes.hold_left(node.now, self.dest);
+    }
+}
