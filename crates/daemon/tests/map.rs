@@ -92,14 +92,47 @@ fn a_capacity_that_was_never_measured_is_guessed_from_its_like_and_marked() {
 }
 
 #[test]
-fn a_shared_uplink_stays_one_queue_and_parallel_tunnels_add_up() {
-    let (shared, own) = (Tunnel { uplink: Some(0), ..carrying(20.0, 50.0, true) }, carrying(1.0, 30.0, true));
-    let fleet = fleet(&FOUR, [(2, 1, shared.clone()), (2, 3, shared), (3, 4, own.clone()), (3, 4, own)]);
+fn a_shared_uplink_stays_one_queue() {
+    let shared = Tunnel { uplink: Some(0), ..carrying(20.0, 50.0, true) };
+    let fleet = fleet(&FOUR, [(2, 1, shared.clone()), (2, 3, shared), (1, 2, carrying(30.0, 90.0, true))]);
     let scenario = map::export(&fleet).scenario.resolve().unwrap();
     let params =
         |from, to| scenario.dir(from, to).map(|dir| scenario.tunnels[dir / 2].params[dir % 2]).unwrap();
     assert_eq!([params(1, 0), params(1, 2), params(0, 1)].map(|it| it.uplink), [Some(0), Some(0), None]);
-    assert_eq!(params(2, 3).rate_bps, 60e6);
+}
+
+#[test]
+fn each_direction_keeps_its_delay_rate_and_loss() {
+    let way = |out_ms, mbit, loss| Tunnel {
+        out_ms: Some(out_ms),
+        loss: Some(loss),
+        lossy: true,
+        ..carrying(1.0, mbit, true)
+    };
+    let fleet = fleet(&FOUR, [(1, 2, way(8.0, 100.0, 0.02)), (2, 1, way(2.0, 20.0, 0.1))]);
+    let scenario = map::export(&fleet).scenario.resolve().unwrap();
+    let figures = |from, to| {
+        let dir = scenario.dir(from, to).unwrap();
+        let params = scenario.tunnels[dir / 2].params[dir % 2];
+        (params.delay, params.rate_bps, (params.loss_of_data(500) * 1e3).round())
+    };
+    assert_eq!([figures(0, 1), figures(1, 0)], [(8_000_000, 100e6, 20.0), (2_000_000, 20e6, 100.0)]);
+}
+
+#[test]
+fn several_tunnels_between_two_nodes_stay_apart_with_their_own_ways_back() {
+    let way = |peer: &str, key, mbit| Tunnel {
+        peer: Some(peer.into()),
+        key: Some(key),
+        ..carrying(1.0, mbit, true)
+    };
+    let ways = [(1, 2, way("dsl", 7, 10.0)), (1, 2, way("fibre", 9, 900.0))];
+    let fleet = fleet(&FOUR, ways.into_iter().chain([(2, 1, way("x", 9, 800.0)), (2, 1, way("y", 7, 50.0))]));
+    assert!(map::tables(&fleet).contains("b (fibre)"));
+    let scenario = map::export(&fleet).scenario.resolve().unwrap();
+    let tunnels =
+        scenario.tunnels.iter().map(|it| (it.name.as_deref(), it.params.map(|way| way.rate_bps / 1e6)));
+    assert_eq!(Vec::from_iter(tunnels), [(Some("dsl"), [10.0, 50.0]), (Some("fibre"), [900.0, 800.0])]);
 }
 
 #[test]

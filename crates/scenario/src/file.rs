@@ -89,6 +89,7 @@ pub struct TunnelEntry {
     pub delay_ms: f64,
     pub delay_back_ms: Option<f64>,
     pub rate_mbit: f64,
+    pub rate_back_mbit: Option<f64>,
     /// The rate was never measured.
     pub guessed: Option<bool>,
     pub buffer_ms: Option<f64>,
@@ -178,6 +179,7 @@ pub struct EventEntry {
     pub delay_ms: Option<f64>,
     pub delay_back_ms: Option<f64>,
     pub rate_mbit: Option<f64>,
+    pub rate_back_mbit: Option<f64>,
     pub buffer_ms: Option<f64>,
     pub jitter_ms: Option<f64>,
     pub loss: Option<f64>,

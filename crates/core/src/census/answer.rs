@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use super::CensusAgent;
 use crate::admission::FILL;
 use crate::link::{Link, uplink_usage};
-use crate::wire::{FlowGroup, MAX_HOPS, NodeFacts, TunnelFacts, TunnelReading, TunnelState};
+use crate::wire::{FlowGroup, MAX_HOPS, NodeFacts, Parallel, TunnelFacts, TunnelReading, TunnelState};
 use crate::{Flow, LinkId, Span, Time, Usage};
 
 /// What a segment has left for tunnels, beside the longest header and site.
@@ -20,37 +20,43 @@ pub struct Labels {
     pub peers: BTreeMap<LinkId, String>,
 }
 
-pub(crate) fn tunnel(
-    now: Time,
-    census: &CensusAgent,
-    links: &[Option<Link>],
-    id: LinkId,
-) -> Option<TunnelFacts> {
-    let link = links[id.index()].as_ref()?;
-    let Some(usage) = link.usage(now) else {
-        let peer = census.labels.peers.get(&id).cloned().unwrap_or_default();
-        return Some(TunnelFacts {
-            link: id,
-            to: census.former.get(&id).copied(),
-            state: TunnelState::Down(peer),
-        });
+pub(crate) fn tunnels(now: Time, census: &CensusAgent, links: &[Option<Link>]) -> Vec<TunnelFacts> {
+    let present = (0..).map(LinkId).zip(links).filter_map(|(id, link)| Some((id, link.as_ref()?)));
+    let far_end = |id, link: &Link| {
+        link.epoch.as_ref().map(|epoch| epoch.port.neighbour).or(census.former.get(&id).copied())
     };
+    let mut counts = BTreeMap::<_, usize>::new();
+    present.clone().for_each(|(id, link)| *counts.entry(far_end(id, link)).or_default() += 1);
+    let facts = |(id, link): (LinkId, &Link)| {
+        let (to, peer) = (far_end(id, link), || census.labels.peers.get(&id).cloned().unwrap_or_default());
+        let state = link.usage(now).zip(link.epoch.as_ref()).map(|(usage, epoch)| {
+            let key = (epoch.port.inbound.0 ^ epoch.port.outbound.0) as u16;
+            let parallel = (counts[&to] > 1).then(|| Parallel { peer: peer(), key }.into());
+            TunnelState::Up(TunnelReading { parallel, ..reading(now, links, link, usage) })
+        });
+        TunnelFacts { link: id, to, state: state.unwrap_or_else(|| TunnelState::Down(peer())) }
+    };
+    present.map(facts).collect()
+}
+
+fn reading(now: Time, links: &[Option<Link>], link: &Link, usage: Usage) -> TunnelReading {
     let (view, shared) = (link.view(now), usage.uplink.and_then(|uplink| uplink_usage(links, now, uplink)));
     let Usage { capacity, measured, offered, .. } = shared.unwrap_or(usage);
-    let reading = TunnelReading {
+    TunnelReading {
         condition: view.condition,
         drained: view.drained,
         shunned: view.shunned_for > Span::ZERO,
         full: measured && offered > FILL * capacity,
         distance: view.distance,
+        out: view.directions.map(|it| it.out),
         queue: view.queue,
         loss: view.loss,
         load: usage.offered,
         capacity,
         measured,
         uplink: usage.uplink.map(|uplink| uplink.0),
-    };
-    Some(TunnelFacts { link: id, to: view.neighbour, state: TunnelState::Up(reading) })
+        parallel: None,
+    }
 }
 
 /// Flows to one destination are grouped within a factor of two in rate, since their sizes decide which take a detour.

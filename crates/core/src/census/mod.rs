@@ -12,7 +12,7 @@ mod round;
 use std::collections::BTreeMap;
 
 pub use self::answer::Labels;
-pub(crate) use self::answer::{flow_groups, tunnel};
+pub(crate) use self::answer::{flow_groups, tunnels};
 use self::round::Round;
 use crate::routes::{MessageQueue, Routes};
 use crate::wire::{Census, CensusBody, MAX_HOPS, Message, NodeFacts};

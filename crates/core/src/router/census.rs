@@ -3,7 +3,7 @@
 use rand::RngExt;
 
 use super::Router;
-use crate::census::{flow_groups, tunnel};
+use crate::census::{flow_groups, tunnels};
 use crate::wire::{Adjacency, NodeFacts};
 use crate::{Answers, Labels, Meter, NodeId, Time};
 
@@ -33,7 +33,7 @@ impl Router {
             drained: self.drained,
             never_transit: self.routes.never_transit,
             host_delay: self.host_delay.get(),
-            tunnels: self.link_ids().filter_map(|id| tunnel(now, &self.census, &self.links, id)).collect(),
+            tunnels: tunnels(now, &self.census, &self.links),
             flows: if flows { flow_groups(&meter.flows()) } else { Vec::new() },
         }
     }

@@ -59,7 +59,7 @@ pub enum TunnelState {
     Up(TunnelReading),
 }
 
-#[derive(Clone, Copy, Debug, Default, PartialEq)]
+#[derive(Clone, Debug, Default, PartialEq)]
 pub struct TunnelReading {
     pub condition: Condition,
     pub drained: bool,
@@ -67,6 +67,8 @@ pub struct TunnelReading {
     /// It, or its uplink, has no room left to grant.
     pub full: bool,
     pub distance: Metric,
+    /// The estimate for this direction, unless the distance stands for both.
+    pub out: Option<Metric>,
     pub queue: Span,
     /// What it loses by itself, 0 to 1.
     pub loss: f64,
@@ -76,6 +78,17 @@ pub struct TunnelReading {
     pub measured: bool,
     /// The lowest of the node's links that share this one's capacity, if any do.
     pub uplink: Option<LinkId>,
+    /// Only if the node has several tunnels to that neighbour.
+    pub parallel: Option<Box<Parallel>>,
+}
+
+/// What tells a tunnel from others between the same two nodes.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Parallel {
+    /// The name that the configuration gives the peer.
+    pub peer: String,
+    /// Both ends have the same, until the tunnel next goes down.
+    pub key: u16,
 }
 
 /// Flows of about one size that enter the overlay at a node.
@@ -121,7 +134,7 @@ impl TunnelFacts {
     pub(crate) fn most_bytes(&self) -> usize {
         match &self.state {
             TunnelState::Down(peer) => 7 + peer.len().min(MAX_NAME),
-            TunnelState::Up(_) => 26,
+            TunnelState::Up(it) => 32 + it.parallel.as_ref().map_or(0, |it| 3 + it.peer.len().min(MAX_NAME)),
         }
     }
 
@@ -146,6 +159,12 @@ impl TunnelFacts {
                 put_rate(out, it.load);
                 put_rate(out, it.capacity);
                 it.uplink.iter().for_each(|link| out.varint(link.0));
+                put_flags(out, [it.out.is_some(), it.parallel.is_some()]);
+                it.out.iter().for_each(|metric| out.varint(metric.0));
+                if let Some(Parallel { peer, key }) = it.parallel.as_deref() {
+                    put_name(out, peer);
+                    out.extend_from_slice(&key.to_be_bytes());
+                }
             }
         }
     }
@@ -171,9 +190,20 @@ impl TunnelFacts {
                 capacity: rate(body)?,
                 measured,
                 uplink: shared.then(|| link(body)).transpose()?,
+                ..TunnelReading::decode_rest(body)?
             }),
         };
         Ok(Self { link: own, to: (to != 0).then_some(NodeId(to)), state })
+    }
+}
+
+impl TunnelReading {
+    /// The fields that follow the second byte of flags.
+    fn decode_rest(body: &mut Reader<'_>) -> Decoded<Self> {
+        let [skewed, among_several] = flags(body)?;
+        let out = skewed.then(|| body.varint().map(Metric)).transpose()?;
+        let parallel = || Ok(Parallel { peer: name(body)?, key: u16::from_be_bytes(body.array()?) }.into());
+        Ok(Self { out, parallel: among_several.then(parallel).transpose()?, ..Self::default() })
     }
 }
 

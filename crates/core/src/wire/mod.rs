@@ -11,7 +11,9 @@ mod packet;
 mod padding;
 mod probe;
 
-pub use census::{Census, CensusBody, FlowGroup, NodeFacts, TunnelFacts, TunnelReading, TunnelState};
+pub use census::{
+    Census, CensusBody, FlowGroup, NodeFacts, Parallel, TunnelFacts, TunnelReading, TunnelState,
+};
 pub use clock::{ClockState, Era};
 pub use codec::Malformed;
 pub use fields::MAX_HOPS;

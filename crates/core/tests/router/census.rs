@@ -60,7 +60,7 @@ fn every_node_tells_of_its_tunnels_and_on_request_of_its_flows() {
     let ends: Vec<_> = tunnels.iter().map(|it| (it.to, matches!(it.state, TunnelState::Up(_)))).collect();
     assert_eq!(ends, [(Some(id(2)), true), (Some(id(1)), false), (None, false)]);
     assert_eq!(tunnels[2].state, TunnelState::Down("wg-new".into()));
-    let TunnelState::Up(reading) = tunnels[0].state else { unreachable!() };
+    let TunnelState::Up(reading) = &tunnels[0].state else { unreachable!() };
     assert!(
         (5_000..5_600).contains(&reading.distance.0) && (0.9e6..1.1e6).contains(&reading.load),
         "{reading:?}"
@@ -70,6 +70,22 @@ fn every_node_tells_of_its_tunnels_and_on_request_of_its_flows() {
     let to_first =
         flows.iter().filter(|it| it.dest == id(0)).map(|it| (it.elastic, it.flows, (it.rate / 1e5).round()));
     assert_eq!(to_first.collect::<Vec<_>>(), [(false, 2, 2.0), (true, 1, 1.0)]);
+}
+
+#[test]
+fn both_ends_give_each_of_several_tunnels_between_them_the_same_key() {
+    let mut net = Net::settled(&[(0, 1, 5), (0, 1, 20), (1, 2, 5)]);
+    let answers = net.census(0, false).0;
+    let keys = |node| {
+        let key = |it: &TunnelFacts| match &it.state {
+            TunnelState::Up(reading) => reading.parallel.as_ref().map(|it| it.key),
+            TunnelState::Down(_) => panic!("{it:?}"),
+        };
+        answers[&id(node)].tunnels.iter().map(key).collect::<Vec<_>>()
+    };
+    let [Some(first), Some(second)] = keys(0)[..] else { panic!("{answers:?}") };
+    assert_ne!(first, second);
+    assert_eq!(keys(1), [Some(first), Some(second), None]);
 }
 
 #[test]

@@ -5,8 +5,8 @@ use std::net::IpAddr;
 use ipnet::IpNet;
 use neap_core::wire::{
     Ack, Adjacency, Body, Car, Census, CensusBody, Claim, Class, ClockState, Detail, Echo, Era, FlowGroup,
-    Growth, Hello, Hop, Lot, MAX_HOPS, MapPart, Message, NodeFacts, Notice, Offer, Packet, Probe, Purpose,
-    Reach, RecordPart, Release, Request, TunnelFacts, TunnelReading, TunnelState, Update,
+    Growth, Hello, Hop, Lot, MAX_HOPS, MapPart, Message, NodeFacts, Notice, Offer, Packet, Parallel, Probe,
+    Purpose, Reach, RecordPart, Release, Request, TunnelFacts, TunnelReading, TunnelState, Update,
 };
 use neap_core::{Condition, Edition, Label, LinkId, MAX_NAME, Metric, NodeId, Rate, Roles, Span};
 use rand::{RngExt, SeedableRng};
@@ -200,6 +200,9 @@ impl Dice {
             capacity: it.rate(),
             measured: it.flag(),
             uplink: it.maybe(Self::link),
+            out: it.maybe(|it| Metric(it.u32())),
+            parallel: it
+                .maybe(|it| Parallel { peer: "p".repeat(it.up_to(32) as usize), key: it.u16() }.into()),
         });
         let down = TunnelState::Down("p".repeat(self.up_to(MAX_NAME as u64) as usize));
         TunnelFacts {

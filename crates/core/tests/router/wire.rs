@@ -3,8 +3,8 @@
 use neap_core::wire::{
     Ack, Adjacency, Body, Car, Census, CensusBody, Claim, Class, ClockState, Detail, Echo, Era, FlowGroup,
     Greeting, Growth, Hello, Hop, Lot, MAX_HOPS, MAX_SEGMENT, Malformed, MapPart, Message, NodeFacts, Notice,
-    Offer, Packet, Padding, Probe, Purpose, Reach, RecordPart, Release, Request, Segment, TunnelFacts,
-    TunnelReading, TunnelState, Update,
+    Offer, Packet, Padding, Parallel, Probe, Purpose, Reach, RecordPart, Release, Request, Segment,
+    TunnelFacts, TunnelReading, TunnelState, Update,
 };
 use neap_core::{
     Condition, Edition, EpochTag, Label, LinkId, MAX_CONTROL_PACKET, MAX_NAME, Metric, NodeId, Roles, Span,
@@ -99,6 +99,8 @@ fn facts() -> NodeFacts {
         capacity: 2.0,
         measured: true,
         uplink: Some(LinkId(1)),
+        out: Some(Metric(8)),
+        parallel: Some(Parallel { peer: "x".into(), key: 0x0a0b }.into()),
         ..TunnelReading::default()
     };
     let tunnels = vec![
@@ -232,7 +234,7 @@ fn messages() -> Vec<(Message, &'static str)> {
         (census(CensusBody::Question { flows: true }), "18 07 0009 0102 40 07 02"),
         (
             census(CensusBody::Answer { part: 1, last: true, facts: facts() }),
-            "18 25 0009 0102 40 07 0f 01 02 6162 05 02 03 0102 e3 09 03 64 7f00 8000 01 04 0000 00 01 77 01 0102 05 8100",
+            "18 2b 0009 0102 40 07 0f 01 02 6162 05 02 03 0102 e3 09 03 64 7f00 8000 01 03 08 01 78 0a0b 04 0000 00 01 77 01 0102 05 8100",
         ),
         (Message::TrainReport(Reach { least: 300.0, most: f64::INFINITY }), "08 03 ac02 00"),
         (Message::TrainReport(Reach { least: 300.0, most: 301.0 }), "08 04 ac02 ae02"),

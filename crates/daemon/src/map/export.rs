@@ -1,8 +1,11 @@
 //! Writes a fleet's tunnels and traffic as a scenario, and says where that departs from the fleet.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use neap_scenario::file::{FlowEntry, FlowKind, MAX_FLOWS, NodeEntry, ScenarioFile, TunnelEntry};
+use neap_scenario::file::{
+    FlowEntry, FlowKind, MAX_FLOWS, MAX_PARALLEL, NodeEntry, ScenarioFile, TunnelEntry,
+};
 
 use super::{FleetMap, NodeState, Tunnel};
 use crate::text::Plain;
@@ -34,78 +37,114 @@ fn label(text: &str) -> String {
     text[..text.floor_char_boundary(NAME_BYTES)].into()
 }
 
-/// The working directions between two nodes: from the one with the lower id, and back.
-#[derive(Default)]
-struct Pair<'a>([Vec<&'a Tunnel>; 2]);
+/// Adds the number to a name that is empty or taken.
+fn unique(mut name: String, number: usize, taken: &mut BTreeSet<String>) -> String {
+    while name.is_empty() || !taken.insert(name.clone()) {
+        name += &format!("#{number}");
+    }
+    name
+}
 
-impl Pair<'_> {
-    fn directions(&self) -> impl Iterator<Item = &Tunnel> + Clone {
-        self.0.iter().flatten().copied()
+/// One tunnel: its ends, the lower id first, and what each says of the direction that it sends in.
+struct Duplex<'a> {
+    ends: [u16; 2],
+    ways: [Option<&'a Tunnel>; 2],
+    /// It tells the tunnel from others between the same nodes.
+    name: Option<String>,
+}
+
+/// Matches the working directions from one node to another with those back: by their keys, and the rest by delay.
+fn duplexes<'a>(ends: [u16; 2], mut ways: [Vec<&'a Tunnel>; 2]) -> Vec<Duplex<'a>> {
+    let [keys, keys_back] =
+        ways.each_ref().map(|way| BTreeSet::from_iter(way.iter().filter_map(|it| it.key)));
+    let shared_key = |it: &Tunnel| it.key.filter(|key| keys.contains(key) && keys_back.contains(key));
+    for way in &mut ways {
+        way.sort_by_key(|it| (Reverse(shared_key(it)), it.delay_ms.map(|ms| (ms * 1e3) as u64)));
+    }
+    let (count, mut names) = (ways[0].len().max(ways[1].len()).min(MAX_PARALLEL), BTreeSet::new());
+    let duplex = |index: usize| {
+        let ways = ways.each_ref().map(|way| way.get(index).copied());
+        let peer = ways.iter().flatten().find_map(|it| it.peer.as_deref());
+        let name = (count > 1).then(|| unique(label(peer.unwrap_or_default()), index + 1, &mut names));
+        Duplex { ends, ways, name }
+    };
+    let mut all: Vec<_> = (0..count).map(duplex).collect();
+    all.sort_by(|a, b| a.name.cmp(&b.name));
+    all
+}
+
+impl Duplex<'_> {
+    fn each<T>(&self, figure: impl Fn(&Tunnel) -> Option<T>) -> [Option<T>; 2] {
+        self.ways.map(|way| way.and_then(&figure))
     }
 
-    fn totals(&self, figure: fn(&Tunnel) -> Option<f64>) -> [f64; 2] {
-        self.0.each_ref().map(|way| way.iter().filter_map(|it| figure(it)).sum())
-    }
-
-    /// A scenario's tunnel has one rate, so it is that of the busier direction that has been measured.
-    fn measured_mbit(&self) -> Option<f64> {
-        let (loads, capacities) = (self.totals(|it| it.load_mbit), self.totals(|it| it.capacity_mbit));
-        let known = (0..2).filter(|&way| !self.0[way].is_empty() && self.0[way].iter().all(|it| it.measured));
-        let way = known.max_by(|&a, &b| loads[a].total_cmp(&loads[b]))?;
-        // The other direction may have been seen to carry more than that.
-        Some(capacities[way])
-            .filter(|&mbit| self.0[1 - way].iter().all(|it| it.measured) || loads[1 - way] <= mbit)
+    /// A direction that has not been measured is taken to be like the other, unless it has been seen to carry more.
+    fn measured_mbit(&self) -> [Option<f64>; 2] {
+        let (own, loads) =
+            (self.each(|it| it.capacity_mbit.filter(|_| it.measured)), self.each(|it| it.load_mbit));
+        [0, 1].map(|way| own[way].or(own[1 - way].filter(|&mbit| loads[way].unwrap_or(0.0) <= mbit)))
     }
 
     fn guessed_mbit(&self, usual: f64) -> f64 {
-        let loads = self.totals(|it| it.load_mbit).map(|load| load / GUESS_FILL);
-        self.totals(|it| it.capacity_mbit).into_iter().chain(loads).fold(usual, f64::max)
+        let loads = self.each(|it| Some(it.load_mbit? / GUESS_FILL));
+        self.each(|it| it.capacity_mbit).into_iter().chain(loads).flatten().fold(usual, f64::max)
+    }
+
+    /// The two add up to the round trip, and so do the estimates round any cycle, so paths compare as in the fleet.
+    fn delays_ms(&self) -> [f64; 2] {
+        let distances = self.each(|it| it.delay_ms).into_iter().flatten();
+        let distance = distances.clone().sum::<f64>() / distances.count().max(1) as f64;
+        let [out, back] = self.each(|it| Some(it.out_ms? - it.delay_ms?));
+        let skews = out.into_iter().chain(back.map(|ms| -ms));
+        let skew = (skews.clone().sum::<f64>() / skews.count().max(1) as f64).clamp(-distance, distance);
+        [distance + skew, distance - skew]
     }
 }
 
-fn median(mut values: Vec<f64>) -> Option<f64> {
+fn median(values: impl Iterator<Item = f64>) -> Option<f64> {
+    let mut values: Vec<_> = values.collect();
     values.sort_by(f64::total_cmp);
     values.get(values.len() / 2).copied()
 }
 
-fn tunnels(nodes: &BTreeMap<u16, NodeEntry>, pairs: &BTreeMap<[u16; 2], Pair<'_>>) -> Vec<TunnelEntry> {
-    let is_local = |[a, b]: &[u16; 2]| nodes[a].site == nodes[b].site;
+fn tunnels(nodes: &BTreeMap<u16, NodeEntry>, all: &[Duplex<'_>]) -> Vec<TunnelEntry> {
+    let is_local = |it: &Duplex<'_>| nodes[&it.ends[0]].site == nodes[&it.ends[1]].site;
     let [between, within] = [false, true].map(|local| {
-        let alike = pairs.iter().filter(|(ends, _)| is_local(ends) == local);
-        median(alike.filter_map(|(_, pair)| pair.measured_mbit()).collect())
+        median(all.iter().filter(|it| is_local(it) == local).flat_map(Duplex::measured_mbit).flatten())
     });
     let mut uplinks = BTreeMap::new();
-    let entry = |(ends, pair): (&[u16; 2], &Pair<'_>)| {
-        let usual = if is_local(ends) { within.or(between) } else { between.or(within) };
-        let measured = pair.measured_mbit();
-        let rate_mbit = measured.unwrap_or_else(|| pair.guessed_mbit(usual.unwrap_or(USUAL_MBIT)));
-        let rate_mbit = tidy(rate_mbit.max(LEAST_MBIT));
-        // The directions on an uplink must agree on its rate.
-        let [uplink, uplink_back] = [0, 1].map(|way| {
-            let [Tunnel { uplink: Some(number), capacity_mbit: Some(mbit), .. }] = pair.0[way][..] else {
-                return None;
-            };
-            let name = format!("{} uplink {number}", nodes[&ends[way]].name);
-            (tidy(*mbit) == rate_mbit && *uplinks.entry(name.clone()).or_insert(rate_mbit) == rate_mbit)
-                .then_some(name)
+    let entry = |it: &Duplex<'_>| {
+        let usual = if is_local(it) { within.or(between) } else { between.or(within) };
+        let (measured, guess) = (it.measured_mbit(), it.guessed_mbit(usual.unwrap_or(USUAL_MBIT)));
+        let mut rates = measured.map(|mbit| tidy(mbit.unwrap_or(guess).max(LEAST_MBIT)));
+        let mut shared = [0, 1].map(|way| {
+            let name = format!("{} uplink {}", nodes[&it.ends[way]].name, it.ways[way]?.uplink?);
+            // The directions on an uplink must agree on its rate.
+            rates[way] = *uplinks.entry(name.clone()).or_insert(rates[way]);
+            Some(name)
         });
-        let delays = pair.0.iter().filter_map(|way| way.iter().filter_map(|it| it.delay_ms).reduce(f64::min));
         // Slighter or newer loss may yet turn out to be our own load's.
-        let losses = pair.directions().filter_map(|it| it.loss.map(|loss| if it.lossy { loss } else { 0.0 }));
-        let loss = losses.clone().sum::<f64>() / losses.count().max(1) as f64;
+        let losses = it.each(|it| it.loss.filter(|_| it.lossy)).map(|loss| loss.unwrap_or(0.0));
+        // Only the way from `a` can lose more than the other.
+        let (a, b) = if losses[0] >= losses[1] { (0, 1) } else { (1, 0) };
+        let (delays, given) = (it.delays_ms().map(tidy), |share: f64| (share > 0.0).then_some(tidy(share)));
         TunnelEntry {
-            a: nodes[&ends[0]].name.clone(),
-            b: nodes[&ends[1]].name.clone(),
-            delay_ms: tidy(delays.clone().sum::<f64>() / delays.count().max(1) as f64),
-            rate_mbit,
-            guessed: measured.is_none().then_some(true),
-            loss: (loss > 0.0).then_some(tidy(loss)),
-            uplink,
-            uplink_back,
+            a: nodes[&it.ends[a]].name.clone(),
+            b: nodes[&it.ends[b]].name.clone(),
+            name: it.name.clone(),
+            delay_ms: delays[a],
+            delay_back_ms: (delays[b] != delays[a]).then_some(delays[b]),
+            rate_mbit: rates[a],
+            rate_back_mbit: (rates[b] != rates[a]).then_some(rates[b]),
+            guessed: measured.contains(&None).then_some(true),
+            loss: given(losses[b]),
+            data_loss: given(1.0 - (1.0 - losses[a]) / (1.0 - losses[b])),
+            uplink: shared[a].take(),
+            uplink_back: shared[b].take(),
             ..TunnelEntry::default()
         }
     };
-    pairs.iter().map(entry).collect()
+    all.iter().map(entry).collect()
 }
 
 fn flows(map: &FleetMap, nodes: &BTreeMap<u16, NodeEntry>) -> Vec<FlowEntry> {
@@ -129,38 +168,32 @@ fn flows(map: &FleetMap, nodes: &BTreeMap<u16, NodeEntry>) -> Vec<FlowEntry> {
 
 /// The map must be whole, and have its flows.
 pub fn export(map: &FleetMap) -> Exported {
-    let (mut nodes, mut names) = (BTreeMap::new(), BTreeSet::from([String::new()]));
+    let (mut nodes, mut names) = (BTreeMap::new(), BTreeSet::new());
     for node in map.nodes.iter().filter(|node| node.state != NodeState::Unreachable) {
-        let mut name = label(&node.name);
-        while !names.insert(name.clone()) {
-            name += &format!("#{}", node.id);
-        }
+        let name = unique(label(&node.name), node.id.into(), &mut names);
         let (transit, drained) = (node.never_transit.then_some(false), node.drained.then_some(true));
         nodes.insert(
             node.id,
             NodeEntry { name, site: label(&node.site), transit, drained, ..NodeEntry::default() },
         );
     }
-    let mut pairs = BTreeMap::<_, Pair<'_>>::new();
+    let mut pairs = BTreeMap::<_, [Vec<_>; 2]>::new();
     for tunnel in map.tunnels.iter().filter(|it| !it.down && nodes.contains_key(&it.from_id)) {
         let from = tunnel.from_id;
         if let Some(to) = tunnel.to_id.filter(|&to| to != from && nodes.contains_key(&to)) {
-            pairs.entry([from.min(to), from.max(to)]).or_default().0[usize::from(from > to)].push(tunnel);
+            pairs.entry([from.min(to), from.max(to)]).or_default()[usize::from(from > to)].push(tunnel);
         }
     }
-    let (tunnels, flows) = (tunnels(&nodes, &pairs), flows(map, &nodes));
+    let all: Vec<_> = pairs.into_iter().flat_map(|(ends, ways)| duplexes(ends, ways)).collect();
+    let (tunnels, flows) = (tunnels(&nodes, &all), flows(map, &nodes));
     let in_state = |state| map.nodes.iter().filter(|node| node.state == state).count();
-    let drained_tunnels = pairs.values().filter(|pair| pair.directions().any(|it| it.drained)).count();
+    let drained_tunnels = all.iter().filter(|it| it.ways.iter().flatten().any(|way| way.drained)).count();
     let notes = [
         ("Tunnels whose capacity is a guess", tunnels.iter().filter(|it| it.guessed.is_some()).count()),
         ("Nodes that gave no answer, so that their flows are missing", in_state(NodeState::NotAnswering)),
         ("Unreachable nodes, left out", in_state(NodeState::Unreachable)),
         ("Tunnel directions that are down, left out", map.tunnels.iter().filter(|it| it.down).count()),
         ("Drained tunnels, written as undrained", drained_tunnels),
-        (
-            "Pairs of nodes whose several tunnels are written as one",
-            pairs.values().filter(|pair| pair.0.iter().any(|way| way.len() > 1)).count(),
-        ),
     ];
     let notes: Vec<_> =
         notes.iter().filter(|it| it.1 > 0).map(|(what, count)| format!("{what}: {count}.")).collect();

@@ -89,18 +89,25 @@ impl Findings {
         }
     }
 
-    fn tunnel(&self, from: NodeId, facts: &TunnelFacts) -> Tunnel {
+    /// `all` are its sender's.
+    fn tunnel(&self, from: NodeId, facts: &TunnelFacts, all: &[TunnelFacts]) -> Tunnel {
         let ends = self.ends(from, facts.to);
         match &facts.state {
             TunnelState::Down(peer) if facts.to.is_none() => Tunnel { to: peer.clone(), down: true, ..ends },
-            TunnelState::Down(_) => Tunnel { down: true, ..ends },
+            TunnelState::Down(peer) => {
+                let among_several = all.iter().any(|it| it.to == facts.to && it.link != facts.link);
+                Tunnel { peer: among_several.then(|| peer.clone()), down: true, ..ends }
+            }
             TunnelState::Up(it) => Tunnel {
+                peer: it.parallel.as_ref().map(|it| it.peer.clone()),
+                key: it.parallel.as_ref().map(|it| it.key),
                 down: it.condition == Condition::Suspended,
                 lossy: it.condition == Condition::Lossy,
                 full: it.full,
                 drained: it.drained,
                 shunned: it.shunned,
                 delay_ms: millis(it.distance),
+                out_ms: it.out.and_then(millis),
                 queue_ms: Some(it.queue.as_secs() * 1e3),
                 loss: Some(it.loss),
                 load_mbit: Some(it.load / MBIT),
@@ -118,7 +125,7 @@ impl Findings {
         for id in nodes.iter().map(|node| NodeId(node.id)) {
             let (facts, first) = (self.answers.get(&id).unwrap_or(&unanswered), tunnels.len());
             let listed = |it: &Adjacency| Tunnel { delay_ms: millis(it.cost), ..self.ends(id, Some(it.to)) };
-            tunnels.extend(facts.tunnels.iter().map(|it| self.tunnel(id, it)));
+            tunnels.extend(facts.tunnels.iter().map(|it| self.tunnel(id, it, &facts.tunnels)));
             tunnels.extend(self.known[&id].adjacencies.iter().map(listed));
             tunnels[first..].sort_by(|a, b| a.to.cmp(&b.to));
             flows.extend(facts.flows.iter().map(|group| Flows {

@@ -61,6 +61,12 @@ pub struct Tunnel {
     /// Missing if the tunnel has not been up since its sender started. `to` is then the peer's name.
     pub to_id: Option<u16>,
     pub to: String,
+    /// The sender's name for the tunnel, if it has several to that node.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub peer: Option<String>,
+    /// With `peer`: the same in both directions of one tunnel, while it is up.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub key: Option<u16>,
     pub down: bool,
     pub lossy: bool,
     /// It, or its uplink, has no room left to grant.
@@ -68,6 +74,9 @@ pub struct Tunnel {
     pub drained: bool,
     pub shunned: bool,
     pub delay_ms: Option<f64>,
+    /// The estimate for this direction, where the two are told apart.
+    #[serde(default, skip_serializing_if = "Option::is_none")]
+    pub out_ms: Option<f64>,
     pub queue_ms: Option<f64>,
     /// What it loses by itself, 0 to 1.
     pub loss: Option<f64>,

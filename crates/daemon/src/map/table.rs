@@ -4,8 +4,8 @@ use super::{FleetMap, Node, NodeState, Trouble, Tunnel};
 use crate::columns::{mbit, millis, or_dash, table};
 
 pub(super) const NODE_HEADINGS: [&str; 5] = ["NODE", ">ID", "SITE", ">METRIC", "STATE"];
-pub(super) const TUNNEL_HEADINGS: [&str; 9] =
-    ["FROM", "TO", ">DELAY", ">QUEUE", ">LOSS", ">LOAD", ">CAPACITY", ">USED", "STATE"];
+pub(super) const TUNNEL_HEADINGS: [&str; 10] =
+    ["FROM", "TO", ">DELAY", ">OUT", ">QUEUE", ">LOSS", ">LOAD", ">CAPACITY", ">USED", "STATE"];
 
 pub(super) fn node_row(node: &Node) -> [String; 5] {
     let state = match node.state {
@@ -23,7 +23,7 @@ pub(super) fn node_row(node: &Node) -> [String; 5] {
     [node.name.clone(), node.id.to_string(), node.site.clone(), millis(node.metric_ms), words(notes)]
 }
 
-pub(super) fn tunnel_row(it: &Tunnel) -> [String; 9] {
+pub(super) fn tunnel_row(it: &Tunnel) -> [String; 10] {
     let troubles = Trouble::ALL.map(|trouble| (it.has(trouble), trouble.word()));
     let notes = [(it.drained, "drained"), (it.shunned, "shunned"), (it.uplink.is_some(), "shared uplink")];
     // A bound that would show as zero says nothing.
@@ -31,8 +31,9 @@ pub(super) fn tunnel_row(it: &Tunnel) -> [String; 9] {
     let bound = if capacity.is_some() && !it.measured { "over " } else { "" };
     [
         it.from.clone(),
-        it.to.clone(),
+        it.peer.as_ref().map_or_else(|| it.to.clone(), |peer| format!("{} ({peer})", it.to)),
         millis(it.delay_ms),
+        or_dash(it.out_ms.map(|ms| format!("~{}", millis(Some(ms))))),
         millis(it.queue_ms),
         or_dash(it.loss.map(|loss| format!("{:.1}%", loss * 100.0))),
         mbit(it.load_mbit),

@@ -274,6 +274,7 @@ fn refuse_foreign_fields(event: &EventEntry) -> Checked<()> {
         ("delay_ms", event.delay_ms.is_some(), set),
         ("delay_back_ms", event.delay_back_ms.is_some(), set),
         ("rate_mbit", event.rate_mbit.is_some(), set),
+        ("rate_back_mbit", event.rate_back_mbit.is_some(), set),
         ("buffer_ms", event.buffer_ms.is_some(), set),
         ("jitter_ms", event.jitter_ms.is_some(), set),
         ("loss", event.loss.is_some(), set),

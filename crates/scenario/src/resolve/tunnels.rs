@@ -21,8 +21,8 @@ fn shape(params: &Params) -> Shape {
 #[derive(Default)]
 pub struct Tunnels {
     tunnels: Vec<[Params; 2]>,
-    /// For each tunnel, whether `delay_back_ms` was ever given. Until then `delay_ms` sets both directions.
-    asymmetric: Vec<bool>,
+    /// For each tunnel, whether its delay and its rate were ever given for the way back. Until then one sets both directions.
+    asymmetric: Vec<[bool; 2]>,
     by_name: BTreeMap<String, UplinkIx>,
     /// Each uplink's directions. Sorted so, they all agree if the first and the last do.
     members: Vec<BTreeSet<(Shape, DirIx)>>,
@@ -31,11 +31,12 @@ pub struct Tunnels {
 impl Tunnels {
     pub fn add(&mut self, tunnel: &TunnelEntry) -> Checked<[Params; 2]> {
         self.tunnels.push([Params::new(0, 0.0); 2]);
-        self.asymmetric.push(false);
+        self.asymmetric.push([false; 2]);
         let fields = EventEntry {
             delay_ms: Some(tunnel.delay_ms),
             delay_back_ms: tunnel.delay_back_ms,
             rate_mbit: Some(tunnel.rate_mbit),
+            rate_back_mbit: tunnel.rate_back_mbit,
             buffer_ms: tunnel.buffer_ms,
             jitter_ms: tunnel.jitter_ms,
             loss: tunnel.loss,
@@ -59,17 +60,22 @@ impl Tunnels {
         let buffer = time("buffer_ms", change.buffer_ms)?;
         let jitter = time("jitter_ms", change.jitter_ms)?;
         let rate_mbit = checked("rate_mbit", change.rate_mbit, TUNNEL_MBIT)?;
+        let rate_back = checked("rate_back_mbit", change.rate_back_mbit, TUNNEL_MBIT)?;
         let loss = checked("loss", change.loss, 0.0..=1.0)?;
         let data_loss = checked("data_loss", change.data_loss, 0.0..=1.0)?;
         let cross_mbit = checked("cross_mbit", change.cross_mbit, FLOW_MBIT)?;
         let size = |bytes: Option<u32>| bytes.map(|bytes| packet_size("max_bytes", bytes)).transpose();
         let max_bytes = change.max_bytes.map(size).transpose()?;
         let tunnel = forth / 2;
-        self.asymmetric[tunnel] |= delay_back.is_some();
+        let [delays_differ, rates_differ] = self.asymmetric[tunnel];
+        let [delays_differ, rates_differ] =
+            [delays_differ || delay_back.is_some(), rates_differ || rate_back.is_some()];
+        self.asymmetric[tunnel] = [delays_differ, rates_differ];
         for (back, name) in [(false, &change.uplink), (true, &change.uplink_back)] {
             let dir = forth ^ usize::from(back);
             let old = self.tunnels[tunnel][dir % 2];
-            let delay = if back && self.asymmetric[tunnel] { delay_back } else { delay };
+            let delay = if back && delays_differ { delay_back } else { delay };
+            let rate_mbit = if back && rates_differ { rate_back } else { rate_mbit };
             let uplink = match name {
                 Some(Some(name)) => Some(self.uplink(UPLINK_FIELDS[usize::from(back)], name)?),
                 Some(None) => None,
