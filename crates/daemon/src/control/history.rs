@@ -71,8 +71,10 @@ pub enum Event {
         condition: Condition,
         loss: f64,
     },
-    /// A step in the tunnel's distance.
+    /// A step in the tunnel's distance, or in the estimate for one direction if the two changed unequally.
     Delay {
+        #[serde(default, skip_serializing_if = "Option::is_none")]
+        direction: Option<Direction>,
         from_ms: f64,
         to_ms: f64,
     },
@@ -102,6 +104,13 @@ pub enum Event {
         count: u64,
         of: Class,
     },
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Direction {
+    Out,
+    Back,
 }
 
 /// Each class has its own rate limit and its own room, so that none crowds out another.

@@ -10,7 +10,7 @@ use neap_core::{Cause, Event, LinkId, MapSnapshot, NextHopView, NodeId, Router, 
 use neap_packet::{RateLimit, Traffic};
 
 use super::peers::Peers;
-use super::steps::{Level, Threshold};
+use super::steps::{DelayLevel, Level, Step, Threshold};
 use crate::control::history::{self as entry, Class};
 use crate::history::{Draft, DraftPath, Subject, Writer};
 use crate::sys;
@@ -47,8 +47,9 @@ struct Route {
 struct Tunnel {
     /// Tells the peer from an earlier one on the same link.
     serial: u64,
-    /// Delay, loss and capacity.
-    levels: [Level; 3],
+    delay: DelayLevel,
+    loss: Level,
+    capacity: Level,
 }
 
 struct Allowance {
@@ -259,28 +260,35 @@ impl Recorder {
         for (link, peer) in context.peers.iter() {
             let view = context.router.link_view(context.now, link);
             let Some(distance) = millis(view.distance) else { continue };
-            let values = [distance, view.loss, view.capacity.map_or(f64::INFINITY, |rate| rate / MBIT)];
-            let new =
-                || Tunnel { serial: peer.serial, levels: [distance, 0.0, f64::INFINITY].map(Level::new) };
+            let ways = view.directions.and_then(|it| Some([millis(it.out)?, millis(it.back)?]));
+            let new = || Tunnel {
+                serial: peer.serial,
+                delay: DelayLevel::new(distance),
+                loss: Level::new(0.0),
+                capacity: Level::new(f64::INFINITY),
+            };
             let tunnel = self.tunnels.entry(link).or_insert_with(new);
             if tunnel.serial != peer.serial {
                 *tunnel = new();
             }
-            type Describe = fn(f64, f64) -> entry::Event;
-            let kinds: [(Threshold, Describe); 3] = [
-                (DELAY_MS, |from_ms, to_ms| entry::Event::Delay { from_ms, to_ms }),
-                (LOSS, |from, to| entry::Event::Loss { from, to }),
-                (CAPACITY_MBIT, |from, to| {
-                    let [from_mbit, to_mbit] = [from, to].map(|mbit| mbit.is_finite().then_some(mbit));
-                    entry::Event::Capacity { from_mbit, to_mbit }
-                }),
-            ];
-            let readings = tunnel.levels.iter_mut().zip(values).zip(kinds);
-            let steps = readings.filter_map(|((level, value), (threshold, describe))| {
-                let step = level.read(self.time, value, threshold)?;
-                Some((step.began, describe(rounded(step.from), rounded(step.to))))
-            });
-            for (began, event) in steps.collect::<Vec<_>>() {
+            let mut steps = Vec::new();
+            for (direction, Step { began, from, to }) in
+                tunnel.delay.read(self.time, distance, ways, DELAY_MS)
+            {
+                steps.push((
+                    began,
+                    entry::Event::Delay { direction, from_ms: rounded(from), to_ms: rounded(to) },
+                ));
+            }
+            if let Some(Step { began, from, to }) = tunnel.loss.read(self.time, view.loss, LOSS) {
+                steps.push((began, entry::Event::Loss { from: rounded(from), to: rounded(to) }));
+            }
+            let capacity = view.capacity.map_or(f64::INFINITY, |rate| rate / MBIT);
+            if let Some(Step { began, from, to }) = tunnel.capacity.read(self.time, capacity, CAPACITY_MBIT) {
+                let [from_mbit, to_mbit] = [from, to].map(|mbit| mbit.is_finite().then_some(rounded(mbit)));
+                steps.push((began, entry::Event::Capacity { from_mbit, to_mbit }));
+            }
+            for (began, event) in steps {
                 self.note_tunnel_at(began, context, (link, view.neighbour), event);
             }
         }

@@ -2,8 +2,12 @@
 
 use jiff::Timestamp;
 
+use crate::control::history::Direction;
+
 /// A measurement that is still moving after this many readings is taken as it stands.
 const MOST_READINGS: u8 = 5;
+/// A tunnel's directions are measured anew within this many further readings of a change in its round trip.
+const SKEW_READINGS: u8 = 1;
 
 /// A step is larger than both of these: an amount, and a share of the smaller value.
 #[derive(Clone, Copy)]
@@ -16,6 +20,7 @@ impl Threshold {
     }
 }
 
+#[derive(Clone, Copy)]
 pub struct Step {
     pub began: Timestamp,
     pub from: f64,
@@ -55,6 +60,59 @@ impl Level {
     }
 }
 
+/// A tunnel's delay. Only its round trip is measured, so that decides what is a step. The estimates for its two
+/// directions, which also move when clocks do, then say where the step was.
+pub struct DelayLevel {
+    distance: Level,
+    /// Out and back, before the distance left its level.
+    ways: [f64; 2],
+    /// A step, and for how many more readings it waits.
+    pending: Option<(Step, u8)>,
+}
+
+impl DelayLevel {
+    pub fn new(distance: f64) -> Self {
+        Self { distance: Level::new(distance), ways: [distance; 2], pending: None }
+    }
+
+    /// Gives one step if both directions took it alike, and otherwise one for each that moved.
+    pub fn read(
+        &mut self,
+        time: Timestamp,
+        distance: f64,
+        ways: Option<[f64; 2]>,
+        threshold: Threshold,
+    ) -> Vec<(Option<Direction>, Step)> {
+        let ways = ways.unwrap_or([distance; 2]);
+        match self.pending.take() {
+            None => {
+                self.pending =
+                    self.distance.read(time, distance, threshold).map(|step| (step, SKEW_READINGS));
+                if self.pending.is_none() && self.distance.is_steady() {
+                    self.ways = ways;
+                }
+                Vec::new()
+            }
+            // A step that is already over is told at once.
+            Some((step, _)) if threshold.parts(step.to, distance) => vec![(None, step)],
+            Some((step, wait @ 1..)) => {
+                self.pending = Some((step, wait - 1));
+                Vec::new()
+            }
+            Some((step, 0)) => {
+                let before = std::mem::replace(&mut self.ways, ways);
+                let [out, back] = [0, 1].map(|way| Step { from: before[way], to: ways[way], ..step });
+                let unevenness = ((out.to - out.from) - (back.to - back.from)).abs();
+                if unevenness <= threshold.0.max((step.to - step.from).abs() / 2.0) {
+                    return vec![(None, step)];
+                }
+                let steps = [(Some(Direction::Out), out), (Some(Direction::Back), back)];
+                steps.into_iter().filter(|(_, it)| threshold.parts(it.from, it.to)).collect()
+            }
+        }
+    }
+}
+
 #[cfg(test)]
 mod tests {
     use super::*;
@@ -65,6 +123,22 @@ mod tests {
             level.read(Timestamp::from_second(second).unwrap(), value, Threshold(1.0, 0.2))
         };
         readings.iter().zip(0..).filter_map(read).map(|it| (it.began.as_second(), it.from, it.to)).collect()
+    }
+
+    #[test]
+    fn a_step_is_put_down_to_the_direction_that_took_it_and_a_moved_clock_is_none() {
+        let told = |readings: &[[f64; 2]]| {
+            let mut level = DelayLevel::new(35.0);
+            let settled = readings.iter().chain([&readings[readings.len() - 1]; 4]);
+            let steps = settled.flat_map(|&[out, back]| {
+                level.read(Timestamp::UNIX_EPOCH, (out + back) / 2.0, Some([out, back]), Threshold(1.0, 0.2))
+            });
+            steps.map(|(way, it)| (way, it.from, it.to)).collect::<Vec<_>>()
+        };
+        assert_eq!(told(&[[38.0, 32.0], [123.0, 117.0]]), [(None, 35.0, 120.0)]);
+        let late = [[35.0, 35.0], [77.5, 77.5], [77.5, 77.5], [35.0, 120.0]];
+        assert_eq!(told(&late), [(Some(Direction::Back), 35.0, 120.0)]);
+        assert_eq!(told(&[[35.0, 35.0], [60.0, 10.0]]), []);
     }
 
     #[test]

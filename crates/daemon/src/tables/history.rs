@@ -4,7 +4,7 @@ use jiff::tz::TimeZone;
 
 use super::host_delay;
 use crate::columns::{mbit, millis, or_dash, table};
-use crate::control::history::{Class, Entry, Event, History, Path};
+use crate::control::history::{Class, Direction, Entry, Event, History, Path};
 use crate::text::{self, Plain};
 
 pub fn history(history: &History, zone: &TimeZone) -> String {
@@ -64,8 +64,13 @@ fn event(event: &Event, dest: &str) -> String {
         Event::Up => "up".into(),
         Event::Down { reason } => format!("down: {}", text::down_reason(*reason)),
         Event::Condition { condition, loss } => text::condition(*condition, *loss),
-        Event::Delay { from_ms, to_ms } => {
-            format!("delay from {} to {}", millis(Some(*from_ms)), millis(Some(*to_ms)))
+        Event::Delay { direction, from_ms, to_ms } => {
+            let way = match direction {
+                None => "",
+                Some(Direction::Out) => " out",
+                Some(Direction::Back) => " back",
+            };
+            format!("delay{way} from {} to {}", millis(Some(*from_ms)), millis(Some(*to_ms)))
         }
         Event::Loss { from, to } => format!("loss from {} to {}", percent(from), percent(to)),
         Event::Capacity { from_mbit, to_mbit } => {
