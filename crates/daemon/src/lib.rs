@@ -21,6 +21,7 @@ pub mod config;
 pub mod control;
 mod forward;
 pub mod history;
+pub mod html;
 mod inbox;
 mod kernel;
 mod keys;

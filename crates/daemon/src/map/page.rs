@@ -5,7 +5,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use maud::{DOCTYPE, Markup, PreEscaped, html};
+use maud::{Markup, PreEscaped, html};
 
 use super::table::{NODE_HEADINGS, TUNNEL_HEADINGS, node_row, tunnel_row};
 use super::{FleetMap, Node, NodeState, Trouble, Tunnel, layout};
@@ -214,42 +214,30 @@ pub fn page(map: &FleetMap) -> String {
         ("gone", "the node is unreachable"),
         ("unknown", "no answer"),
     ];
-    let page = html! {
-        (DOCTYPE)
-        html lang="en" {
-            head {
-                meta charset="utf-8";
-                meta name="viewport" content="width=device-width";
-                meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'";
-                title { (title) }
-                style { (PreEscaped(include_str!("page.css"))) }
-            }
-            body {
-                h1 { (title) }
-                p { (map.summary()) }
-                figure { (picture(&sites, &ways)) }
-                p.key {
-                    @for (class, meaning) in key { span { i class=(class) {} (meaning) } }
-                    br; "A box is a site, and each mark in it a node. Point at a site to see its tunnels, and click for its tables."
-                }
-                @if !(troubled.is_empty() && missing.is_empty()) {
-                    h2 { "In trouble" }
-                    (table("nodes", NODE_HEADINGS, missing.iter().take(MOST_LISTED).map(|it| row(it.0, it.1))))
-                    (tunnel_table(&troubled[..troubled.len().min(MOST_LISTED)]))
-                    @if unlisted > 0 { p { (unlisted) " more are listed under their sites." } }
-                }
-                h2 { "Sites" }
-                @for (index, site) in sites.iter().enumerate() {
-                    details {
-                        summary { b { (site.name()) } " " (site.counts()) }
-                        div id={ "site" (index) } {
-                            (table("nodes", NODE_HEADINGS, site.nodes.iter().map(|node| row(site, node))))
-                            (tunnel_table(&site.tunnels))
-                        }
-                    }
+    let body = html! {
+        h1 { (title) }
+        p { (map.summary()) }
+        figure { (picture(&sites, &ways)) }
+        p.key {
+            @for (class, meaning) in key { span { i class=(class) {} (meaning) } }
+            br; "A box is a site, and each mark in it a node. Point at a site to see its tunnels, and click for its tables."
+        }
+        @if !(troubled.is_empty() && missing.is_empty()) {
+            h2 { "In trouble" }
+            (table("nodes", NODE_HEADINGS, missing.iter().take(MOST_LISTED).map(|it| row(it.0, it.1))))
+            (tunnel_table(&troubled[..troubled.len().min(MOST_LISTED)]))
+            @if unlisted > 0 { p { (unlisted) " more are listed under their sites." } }
+        }
+        h2 { "Sites" }
+        @for (index, site) in sites.iter().enumerate() {
+            details {
+                summary { b { (site.name()) } " " (site.counts()) }
+                div id={ "site" (index) } {
+                    (table("nodes", NODE_HEADINGS, site.nodes.iter().map(|node| row(site, node))))
+                    (tunnel_table(&site.tunnels))
                 }
             }
         }
     };
-    page.into_string()
+    crate::html::document(&title, include_str!("page.css"), body)
 }

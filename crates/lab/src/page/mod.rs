@@ -7,7 +7,7 @@ use std::io::{self, Read};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, Result, ensure};
-use maud::{DOCTYPE, Markup, PreEscaped, html};
+use maud::{Markup, PreEscaped, html};
 use neap_judge::report::{self, Promise, Report};
 use serde::Deserialize;
 
@@ -35,7 +35,7 @@ pub fn write(args: &Args) -> Result<()> {
     }
     let plots = plots::draw(&reports)?;
     let alone = args.out.extension().is_some_and(|extension| extension.eq_ignore_ascii_case("svg"));
-    write_file(&args.out, &if alone { plots } else { page(&reports, &plots).into_string() })
+    write_file(&args.out, &if alone { plots } else { page(&reports, &plots) })
 }
 
 fn read(path: &Path) -> Result<Report> {
@@ -84,43 +84,32 @@ fn faults(report: &Report) -> Markup {
 }
 
 /// `plots` is trusted: the plotting library has escaped the text in it.
-fn page(reports: &[Report], plots: &str) -> Markup {
+fn page(reports: &[Report], plots: &str) -> String {
     let figures: Vec<_> = reports.iter().map(Report::figures).collect();
     let row = |label: &str, cell: &dyn Fn(usize) -> Markup| {
         html! { tr { th scope="row" { (label) } @for column in 0..reports.len() { td { (cell(column)) } } } }
     };
-    html! {
-        (DOCTYPE)
-        html lang="en" {
-            head {
-                meta charset="utf-8";
-                meta name="viewport" content="width=device-width, initial-scale=1";
-                meta http-equiv="Content-Security-Policy" content="default-src 'none'; style-src 'unsafe-inline'";
-                title { (reports[0].scenario) " - neap-lab" }
-                style { (PreEscaped(include_str!("page.css"))) }
-            }
-            body {
-                h1 { (reports[0].scenario) }
-                table {
-                    tr { td {} @for report in reports { th scope="col" { (report.title()) } } }
-                    (row("result", &|column| html! { strong { (reports[column].conclusion()) } }))
-                    @for (index, promise) in reports.iter().map(|it| &it.promises).max_by_key(|all| all.len()).into_iter().flatten().enumerate() {
-                        (row(&promise.title(), &|column| {
-                            reports[column].promises.get(index).map(verdict).unwrap_or_default()
-                        }))
-                    }
-                }
-                h2 { "Over time" }
-                figure { (PreEscaped(plots)) }
-                h2 { "Figures" }
-                table {
-                    tr { td {} @for report in reports { th scope="col" { (report.title()) } } }
-                    @for (index, (label, _)) in figures[0].iter().enumerate() {
-                        (row(label, &|column| html! { (figures[column][index].1) }))
-                    }
-                    (row("faults", &|column| faults(&reports[column])))
-                }
+    let body = html! {
+        h1 { (reports[0].scenario) }
+        table {
+            tr { td {} @for report in reports { th scope="col" { (report.title()) } } }
+            (row("result", &|column| html! { strong { (reports[column].conclusion()) } }))
+            @for (index, promise) in reports.iter().map(|it| &it.promises).max_by_key(|all| all.len()).into_iter().flatten().enumerate() {
+                (row(&promise.title(), &|column| {
+                    reports[column].promises.get(index).map(verdict).unwrap_or_default()
+                }))
             }
         }
-    }
+        h2 { "Over time" }
+        figure { (PreEscaped(plots)) }
+        h2 { "Figures" }
+        table {
+            tr { td {} @for report in reports { th scope="col" { (report.title()) } } }
+            @for (index, (label, _)) in figures[0].iter().enumerate() {
+                (row(label, &|column| html! { (figures[column][index].1) }))
+            }
+            (row("faults", &|column| faults(&reports[column])))
+        }
+    };
+    neap::html::document(&format!("{} - neap-lab", reports[0].scenario), include_str!("page.css"), body)
 }
