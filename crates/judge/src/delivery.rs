@@ -18,6 +18,8 @@ const BIN: Nanos = 100 * MILLISECOND;
 const CALM_BINS: usize = (5 * SECOND / BIN) as usize;
 /// Bits are counted in thousandths, as integers, so that what is added and later taken away cancels exactly.
 const MILLIBITS: f64 = 1e3;
+/// Delays that are spread count as so many, evenly apart.
+const SPREAD_PARTS: u64 = 10;
 
 pub struct Delivery {
     mode: Mode,
@@ -93,7 +95,7 @@ impl Delivery {
     }
 
     /// The sample must lie before the end.
-    pub fn add(&mut self, sample: &Sample, best: Best) {
+    pub fn add(&mut self, sample: &Sample, spread: Nanos, best: Best) {
         let lost = sample.sent_bits - sample.delivered_bits;
         self.lost_bits += lost;
         // Fluid is sent throughout its span, a packet at one moment.
@@ -110,14 +112,19 @@ impl Delivery {
             }
         }
 
-        let Some(delay) = sample.delay else { return };
-        record(
-            &mut self.by_step[(sample.at / self.step) as usize],
-            sample,
-            delay.saturating_sub(best.delay()),
-        );
-        self.overall.add(sample, delay, best.delay());
-        self.last_minute.add(sample, delay, best.delay());
+        let Some(mean) = sample.delay else { return };
+        let parts = if spread > 0 { SPREAD_PARTS } else { 1 };
+        let part = &Sample { span: sample.span / parts, ..*sample };
+        for delay in (0..parts).map(|index| (mean + spread * (2 * index + 1) / parts).saturating_sub(spread))
+        {
+            record(
+                &mut self.by_step[(sample.at / self.step) as usize],
+                part,
+                delay.saturating_sub(best.delay()),
+            );
+            self.overall.add(part, delay, best.delay());
+            self.last_minute.add(part, delay, best.delay());
+        }
     }
 
     pub fn p99_series(&self) -> Vec<Option<f32>> {

@@ -152,6 +152,11 @@ impl<'a> Judge<'a> {
     /// A flow's loss and delay. Flows whose ends are dead or cut off are left out here. A flow's samples must come in
     /// order of time, or in [`Mode::Run`] within 5 s of it. Real TCP's delay is that of probes with no bits.
     pub fn sample(&mut self, sample: Sample) {
+        self.spread_sample(sample, 0);
+    }
+
+    /// The same for fluid whose packets' delays lie evenly within `spread` of their mean. Only percentiles see that.
+    pub fn spread_sample(&mut self, sample: Sample, spread: Nanos) {
         let Sample { flow, at, span, sent_bits, delivered_bits, .. } = sample;
         let bulk = self.scenario.flows[flow].kind == FlowKind::Bulk;
         if bulk && self.timeline.last_minute().contains(&at) {
@@ -162,7 +167,7 @@ impl<'a> Judge<'a> {
         {
             self.locality.add(&self.timeline, &sample, self.tracks[flow].paths.latest());
             if !bulk {
-                self.delivery.add(&sample, best);
+                self.delivery.add(&sample, spread, best);
                 if self.setup.mode == Mode::Sim && delivered_bits < sent_bits * (1.0 - ROUNDING) {
                     self.drops.add(flow, at, to_seconds(span) * (1.0 - delivered_bits / sent_bits));
                 }

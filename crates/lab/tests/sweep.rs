@@ -94,3 +94,26 @@ fn a_scenario_without_traffic_is_refused() {
     assert_eq!(output.status.code(), Some(2));
     assert!(String::from_utf8_lossy(&output.stderr).contains("no flow runs at time 0"));
 }
+
+#[test]
+fn a_run_that_ends_once_it_has_settled_finds_what_a_long_one_does() {
+    let [short, long] = [&[][..], &["--duration", "30"]].map(ranking);
+    for (short, long) in short.iter().zip(&long).take(4) {
+        assert_eq!(short["failure"], long["failure"]);
+        assert_near(&short["loss"], long["loss"].as_f64().unwrap());
+        assert_near(&short["added_ms"]["p99"], long["added_ms"]["p99"].as_f64().unwrap());
+    }
+    assert_eq!([&short[0]["played_s"], &long[3]["played_s"]], [15.0, 30.0], "lasting loss is played whole");
+    assert!(short[3]["played_s"].as_f64() < Some(6.0), "{}", short[3]);
+}
+
+#[test]
+fn one_of_several_tunnels_between_two_nodes_fails_by_itself() {
+    let mut scenario = scenario();
+    let spare = json!({"a": "west", "b": "east", "name": "spare", "delay_ms": 12, "rate_mbit": 100});
+    scenario["tunnels"].as_array_mut().unwrap().push(spare);
+    let harms: Vec<Value> = serde_json::from_slice(&sweep(&scenario, &["--json"]).stdout).unwrap();
+    let added = |name| &harms.iter().find(|it| it["failure"] == name).unwrap()["added_ms"]["max"];
+    assert_near(added("west - east"), 2.0);
+    assert_near(added("west - east (spare)"), 0.0);
+}

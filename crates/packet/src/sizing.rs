@@ -24,7 +24,7 @@ const EVERY: Span = Span::secs(5);
 /// How long the first try, or the last, may stay unanswered.
 const PATIENCE: Span = Span::secs(1);
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Sizing {
     /// What the tunnel carries, and a size that it does not.
     narrow: Option<(usize, usize)>,
@@ -36,6 +36,7 @@ pub struct Sizing {
     test: Option<Test>,
 }
 
+#[derive(Clone)]
 struct Test {
     tries: u8,
     last_try: Time,

@@ -187,6 +187,11 @@ impl Flow {
         }
     }
 
+    /// How many bits it puts on a tunnel for each of its own.
+    pub fn inflation(&self) -> f64 {
+        self.packet_bytes.map_or(1.0, |bytes| (bytes + TUNNEL_OVERHEAD) as f64 / bytes as f64)
+    }
+
     pub fn runs_at(&self, time: Nanos) -> bool {
         (self.start..self.stop).contains(&time)
     }

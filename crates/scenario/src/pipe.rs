@@ -59,12 +59,18 @@ impl Underlay {
         pipe
     }
 
+    /// Uplinks of their own, as full as these are now, for clones of all the pipes to [move to](Pipe::move_to).
+    pub fn fork(&self) -> Self {
+        let uplinks = (0..self.uplinks.len()).map(|uplink| Mutex::new(self.uplink(uplink).clone()));
+        Self { grain: self.grain, uplinks: uplinks.collect() }
+    }
+
     fn uplink(&self, uplink: UplinkIx) -> MutexGuard<'_, Queue> {
         self.uplinks[uplink].lock().expect("no user of the uplink has panicked")
     }
 }
 
-#[derive(Debug)]
+#[derive(Clone, Debug)]
 pub struct Pipe {
     params: Params,
     cut: bool,
@@ -82,6 +88,11 @@ impl Pipe {
     /// A pipe that is on no uplink, and carries packets.
     pub fn new(params: Params) -> Self {
         Underlay::default().pipe(params)
+    }
+
+    /// A clone shares its original's uplink, until it moves to an [`Underlay::fork`].
+    pub fn move_to(&mut self, fork: &Underlay) {
+        self.underlay = fork.clone();
     }
 
     pub fn params(&self) -> &Params {

@@ -5,6 +5,7 @@ use std::collections::BinaryHeap;
 
 use neap_scenario::Nanos;
 
+#[derive(Clone)]
 pub struct EventQueue<Task>(BinaryHeap<Reverse<(Nanos, Task)>>);
 
 impl<Task: Ord> EventQueue<Task> {

@@ -38,6 +38,7 @@ pub struct Fleet {
     /// For each direction, the sender and its number for the link.
     senders: Vec<(Place, u16)>,
     uplinks: Vec<BTreeSet<DirIx>>,
+    underlay: Underlay,
 }
 
 impl Fleet {
@@ -63,7 +64,16 @@ impl Fleet {
             let node = Node::new(at, spec.links.iter().map(link).collect(), clock);
             groups[usize::from(place.group)].add_node(node, rng.random_range(0..BOOT_SPREAD));
         }
-        Self { window, groups, places, senders, uplinks: uplink_members(scenario) }
+        Self { window, groups, places, senders, uplinks: uplink_members(scenario), underlay }
+    }
+
+    /// A copy that shares nothing.
+    pub fn fork(&self) -> Self {
+        let (mut groups, underlay) = (self.groups.clone(), self.underlay.fork());
+        let links = groups.iter_mut().flat_map(|group| &mut group.nodes).flat_map(|node| &mut node.links);
+        links.for_each(|link| link.wire.move_to(&underlay));
+        let (places, senders, uplinks) = (self.places.clone(), self.senders.clone(), self.uplinks.clone());
+        Self { window: self.window, groups, places, senders, uplinks, underlay }
     }
 
     pub fn nodes(&self) -> impl Iterator<Item = &Node> {

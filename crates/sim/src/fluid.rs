@@ -21,6 +21,7 @@ use crate::{MAX_HOPS, PACKET_BYTES, node_id};
 /// A tunnel's flows follow its shares when the part that it loses has moved by this much of itself.
 const SHARE_TOLERANCE: f64 = 0.002;
 
+#[derive(Clone)]
 pub struct Fluid<'a> {
     pub flows: Vec<Flow>,
     loads: Vec<Load>,
@@ -38,6 +39,7 @@ pub struct Fluid<'a> {
     pub changed_dirs: WorkList,
 }
 
+#[derive(Clone)]
 pub struct Flow {
     id: FlowId,
     source: u32,
@@ -98,6 +100,7 @@ impl Sum {
 }
 
 /// The flows on one direction.
+#[derive(Clone)]
 struct Load {
     /// Those whose packets fit `max_bytes`, and the others.
     sums: [Sum; 2],
@@ -125,6 +128,7 @@ impl Load {
 }
 
 /// A set of small numbers that remembers the order in which they came.
+#[derive(Clone)]
 pub struct WorkList {
     listed: Vec<bool>,
     items: Vec<u32>,
@@ -153,6 +157,11 @@ impl WorkList {
 }
 
 impl<'a> Fluid<'a> {
+    /// A copy that writes to a [`Meters::fork`].
+    pub fn fork(&self, meters: &'a Meters) -> Self {
+        Self { meters, ..self.clone() }
+    }
+
     pub fn new(scenario: &Scenario, meters: &'a Meters, rng: &mut impl Rng) -> Self {
         // Multiplying by an odd number scatters the ids, and keeps them apart.
         let scatter = rng.random::<u32>() | 1;
@@ -161,7 +170,7 @@ impl<'a> Fluid<'a> {
             let bytes = flow.tunnel_bytes(PACKET_BYTES);
             flows.push(Flow {
                 bytes,
-                inflation: bytes as f64 / flow.packet_bytes.unwrap_or(bytes) as f64,
+                inflation: flow.inflation(),
                 id: FlowId((index as u32).wrapping_mul(scatter)),
                 source: flow.from as u32,
                 path_id: None,
@@ -249,6 +258,13 @@ impl<'a> Fluid<'a> {
         let nodes = hops.iter().map(|hop| hop.node).chain([*dest]);
         hops.iter().filter_map(paced).sum::<Nanos>()
             + nodes.map(|node| self.host_waits[node as usize]).sum::<Nanos>()
+    }
+
+    /// How far its packets' waits lie either side of their mean. Those at different hops are independent.
+    pub fn spread(&self, flow: FlowIx) -> Nanos {
+        let hops = &self.flows[flow].hops;
+        let paced = |hop: &Hop| Some(self.queue(hop.dir? as DirIx).spread(hops[0].node, hop.bps as f64));
+        hops.iter().filter_map(paced).map(|spread| spread.pow(2)).sum::<Nanos>().isqrt()
     }
 
     pub fn flows_on(&self, dir: DirIx) -> &[u32] {

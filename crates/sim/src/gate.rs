@@ -5,6 +5,7 @@
 use neap_core::{NodeId, announced};
 use neap_judge::Heard;
 
+#[derive(Clone)]
 pub struct Gate {
     /// For each link, the most that has come over it.
     heard: Vec<Option<Heard>>,

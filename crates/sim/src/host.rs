@@ -40,6 +40,7 @@ pub struct Environment<'a> {
 }
 
 /// Something that a node did.
+#[derive(Clone)]
 pub enum Note {
     /// A new table, or none for a process that has ended.
     Published {
@@ -63,7 +64,7 @@ pub enum Note {
 }
 
 /// What a router says has changed in its table.
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct TableChanges {
     /// Destinations, with their new next hops.
     pub routes: Vec<(NodeIx, Option<LinkId>)>,
@@ -72,6 +73,7 @@ pub struct TableChanges {
 }
 
 /// A control packet on its way to a node.
+#[derive(Clone)]
 pub struct InFlight {
     pub to: Place,
     can_wait: bool,
@@ -90,6 +92,7 @@ enum Wake {
 }
 
 /// Aligned so that two threads never write to one cache line.
+#[derive(Clone)]
 #[repr(align(128))]
 pub struct Group {
     number: u16,

@@ -45,8 +45,9 @@ use crate::world::World;
 pub use conventions::PACKET_BYTES;
 pub use host::Prepare;
 pub use laws::LAWS;
-pub use observer::{Observation, Progress};
+pub use observer::{Observer, Progress};
 pub use trace::Trace;
+pub use world::Checkpoint;
 
 #[derive(Default)]
 pub struct Options<'a> {
@@ -62,35 +63,47 @@ pub struct Options<'a> {
 }
 
 /// Runs a scenario to its end and returns the judge's report.
-pub fn simulate(scenario: &Scenario, options: Options, progress: impl FnMut(Progress)) -> Report {
-    observe(scenario, options, &mut |_| {}, progress)
+pub fn simulate(scenario: &Scenario, options: Options, mut progress: impl FnMut(Progress)) -> Report {
+    with_world(scenario, options, |mut world| {
+        world.run(&mut progress);
+        world.finish()
+    })
 }
 
-/// The same, with an observer beside the judge.
-pub fn observe(
+/// Runs a scenario that has no events to its end, and lends the network as it is then.
+pub fn warm_up<O: Observer, T>(
     scenario: &Scenario,
     options: Options,
-    observer: &mut dyn FnMut(Observation),
-    mut progress: impl FnMut(Progress),
-) -> Report {
-    let seed = options.seed.unwrap_or(scenario.seed);
+    mut observer: O,
+    then: impl FnOnce(&Checkpoint, O) -> T,
+) -> T {
+    let setup = setup(scenario, &options);
+    with_world(scenario, options, |mut world| {
+        world.run(&mut observer);
+        then(&Checkpoint::new(world, setup), observer)
+    })
+}
+
+fn setup(scenario: &Scenario, options: &Options) -> Setup {
     let (name, law) = LAWS[options.law];
-    let mut rng = ChaCha8Rng::seed_from_u64(seed);
+    Setup {
+        mode: Mode::Sim,
+        subject: name.into(),
+        seed: options.seed.unwrap_or(scenario.seed),
+        packet_bytes: PACKET_BYTES,
+        sees_tables: true,
+        delays: if law.cost.is_none() { Delays::OneWay } else { Delays::Mean },
+    }
+}
+
+fn with_world<T>(scenario: &Scenario, options: Options, work: impl FnOnce(World) -> T) -> T {
+    let (setup, law) = (setup(scenario, &options), LAWS[options.law].1);
+    let mut rng = ChaCha8Rng::seed_from_u64(setup.seed);
     let (fleet, meters) = (Fleet::new(scenario, &mut rng), Meters::new(scenario));
     let watched = options.trace.as_ref().map(|trace| trace.watched().to_vec());
     let env = Environment { scenario, law, prepare: options.prepare, meters: &meters, watched };
     let threads = options.threads.unwrap_or_else(rayon::current_num_threads);
-    let delays = if law.cost.is_none() { Delays::OneWay } else { Delays::Mean };
-    let setup = Setup {
-        mode: Mode::Sim,
-        subject: name.into(),
-        seed,
-        packet_bytes: PACKET_BYTES,
-        sees_tables: true,
-        delays,
-    };
     WorkerPool::scope(env, fleet.groups.len(), threads, |pool| {
-        World::new(pool, fleet, Judge::new(scenario, setup), options.trace, &mut rng)
-            .run(observer, &mut progress)
+        work(World::new(pool, fleet, Judge::new(scenario, setup), options.trace, &mut rng))
     })
 }

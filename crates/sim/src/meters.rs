@@ -22,6 +22,7 @@ const FORGOTTEN_AFTER: Nanos = 300 * MILLISECOND;
 /// Nodes read it during a window and flows write it between windows, so nobody ever waits for the lock.
 pub struct Meters(RwLock<Gauges>);
 
+#[derive(Clone)]
 pub struct Gauges {
     /// For each node, by destination and flow, with the flow's path and whether it is elastic.
     pub flows: GaugeTable<(NodeId, FlowId), (PathId, bool)>,
@@ -33,6 +34,10 @@ impl Meters {
     pub fn new(scenario: &Scenario) -> Self {
         let (flows, senders) = (GaugeTable::new(scenario.nodes.len()), GaugeTable::new(scenario.dirs()));
         Self(RwLock::new(Gauges { flows, senders }))
+    }
+
+    pub fn fork(&self) -> Self {
+        Self(RwLock::new(self.read().clone()))
     }
 
     pub fn write(&self) -> RwLockWriteGuard<'_, Gauges> {
@@ -55,6 +60,7 @@ impl Meters {
 }
 
 /// The gauges of several places, each under a key and with a label.
+#[derive(Clone)]
 pub struct GaugeTable<Key, Label> {
     places: Vec<BTreeMap<Key, (Gauge, Label)>>,
     /// Gauges that have fallen silent, and when.
@@ -88,6 +94,7 @@ impl<Key: Copy + Ord, Label: Copy> GaugeTable<Key, Label> {
     }
 }
 
+#[derive(Clone)]
 struct Gauge {
     began: Nanos,
     bps: u64,

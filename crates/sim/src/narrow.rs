@@ -8,7 +8,7 @@ use smallvec::{SmallVec, smallvec};
 
 use crate::wire::HEADER_BYTES;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Narrow(Option<Box<Sizing>>);
 
 impl Narrow {

@@ -14,7 +14,7 @@ use crate::wire::Wire;
 /// How many control packets one link's socket holds for a paused process.
 const SOCKET_PACKETS: u16 = 256;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Node {
     pub at: NodeIx,
     pub router: Option<Box<Router>>,
@@ -62,6 +62,7 @@ pub struct Place {
     pub index: u16,
 }
 
+#[derive(Clone)]
 pub struct Link {
     /// The direction that leaves this node.
     pub dir: u32,
@@ -94,6 +95,7 @@ impl Link {
     }
 }
 
+#[derive(Clone)]
 pub struct Inbound {
     pub at: Nanos,
     pub link: LinkId,
@@ -106,12 +108,14 @@ impl Inbound {
     }
 }
 
+#[derive(Clone)]
 pub enum Arriving {
     Control(Control),
     /// A change in the rate at which data arrives.
     Data(Tally),
 }
 
+#[derive(Clone)]
 pub struct Control {
     pub bytes: Box<[u8]>,
     pub data_ahead: Count,

@@ -1,5 +1,7 @@
 //! What a run tells its caller on the way.
 
+use std::ops::ControlFlow;
+
 use neap_judge::{Sample, TunnelSample};
 use neap_scenario::Nanos;
 
@@ -12,8 +14,18 @@ pub enum Progress {
     Running(Nanos),
 }
 
-/// What a flow or a direction of a tunnel has carried. Each is told twice in a virtual second, as the judge is.
-pub enum Observation<'a> {
-    Flow(&'a Sample),
-    Tunnel(&'a TunnelSample),
+/// Watches a run beside the judge.
+pub trait Observer {
+    /// A break ends the scenario there.
+    fn progress(&mut self, progress: Progress) -> ControlFlow<()>;
+    /// What a flow or a direction of a tunnel has carried. Each is told twice in a virtual second.
+    fn flow(&mut self, _: &Sample) {}
+    fn tunnel(&mut self, _: &TunnelSample) {}
+}
+
+impl<F: FnMut(Progress)> Observer for F {
+    fn progress(&mut self, progress: Progress) -> ControlFlow<()> {
+        self(progress);
+        ControlFlow::Continue(())
+    }
 }

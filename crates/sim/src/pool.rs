@@ -48,12 +48,17 @@ impl<'a> WorkerPool<'a> {
         let pool = &Self { env, limit: AtomicU64::new(0), unfinished: AtomicUsize::new(0), slots };
         let threads = threads.min(groups.div_ceil(GROUPS_PER_THREAD));
         thread::scope(|scope| {
-            let _stop = Finally(|| pool.limit.store(STOPPED, Ordering::Release));
+            let _stop = Finally(|| pool.stop());
             for helper in 1..threads {
                 scope.spawn(move || pool.help(helper * groups / threads));
             }
             work(pool)
         })
+    }
+
+    /// Ends the threads. No window may follow.
+    pub fn stop(&self) {
+        self.limit.store(STOPPED, Ordering::Release);
     }
 
     /// `limit` must be later than the last.

@@ -6,13 +6,14 @@
 
 use neap_core::BULK_SHARE;
 use neap_packet::LONGEST_WAIT;
-use neap_scenario::Nanos;
+use neap_scenario::{MILLISECOND, Nanos};
 
 /// The real queue allows a burst a longer wait than a line that stands. The line of a flow lighter than this runs
 /// dry now and then, and so keeps passing for a burst: its packets wait 25 to 95 ms.
 const STANDS_FROM_BPS: f64 = 750e3;
 const STANDING_WAIT: Nanos = LONGEST_WAIT.0 * 1000;
 const BURSTY_WAIT: Nanos = 2 * STANDING_WAIT;
+const BURSTY_SPREAD: Nanos = 35 * MILLISECOND;
 
 /// The share of the pace beyond which traffic that is not bulk ceases to go first.
 const OVERFILLS: f64 = 0.97;
@@ -120,6 +121,11 @@ impl Queue {
             (true, true) => STANDING_WAIT,
             (true, false) => BURSTY_WAIT,
         }
+    }
+
+    /// How far the waits of single packets lie either side of that.
+    pub fn spread(&self, ingress: u32, bps: f64) -> Nanos {
+        if self.wait(ingress, bps) == BURSTY_WAIT { BURSTY_SPREAD } else { 0 }
     }
 }
 

@@ -24,6 +24,7 @@ pub enum Change {
     Start,
 }
 
+#[derive(Clone)]
 pub struct Sessions {
     /// The next is the last.
     to_come: Vec<(Nanos, Change, FlowIx)>,

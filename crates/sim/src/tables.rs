@@ -9,6 +9,7 @@ use neap_scenario::{DirIx, Hop, NodeIx, Scenario};
 
 const NO_ROUTE: u16 = u16::MAX;
 
+#[derive(Clone)]
 pub struct Tables<'a> {
     scenario: &'a Scenario,
     published: Vec<Option<Table>>,

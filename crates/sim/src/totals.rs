@@ -5,7 +5,7 @@ use std::collections::BTreeMap;
 use neap_core::Counters;
 use serde_json::Value;
 
-#[derive(Default)]
+#[derive(Clone, Default)]
 pub struct Totals {
     pub wakes: u64,
     /// The final counters of each process.

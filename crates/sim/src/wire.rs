@@ -6,7 +6,7 @@
 //! does.
 
 use neap_core::Count;
-use neap_scenario::{Class, Nanos, Pipe};
+use neap_scenario::{Class, Nanos, Pipe, Underlay};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, SeedableRng};
 use rand_distr::{Binomial, Distribution};
@@ -18,6 +18,7 @@ pub const HEADER_BYTES: usize = 48;
 /// The far end is told anew once its count would be off by this many packets.
 const TALLY_TOLERANCE: f64 = 0.01;
 
+#[derive(Clone)]
 pub struct Wire {
     /// All the data ever given to the wire: what fits its size limit, and what does not.
     fitting: Tally,
@@ -114,6 +115,10 @@ impl Wire {
         edit(&mut self.pipe);
         // It may be on another queue now.
         self.spilt_booked_ns = self.pipe.spilt_ns(now);
+    }
+
+    pub fn move_to(&mut self, fork: &Underlay) {
+        self.pipe.move_to(fork);
     }
 
     /// Offers a packet of the core's. Returns when it arrives, and the data that will have arrived before it.

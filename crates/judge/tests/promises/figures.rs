@@ -163,3 +163,14 @@ fn a_tunnel_that_is_given_up_again_and_again_is_many_false_downs() {
     });
     assert_eq!(report.false_downs, Some(10));
 }
+
+#[test]
+fn a_spread_of_delays_moves_the_percentiles_and_not_the_mean() {
+    let [even, spread] = [0, 20 * MS].map(|spread| {
+        let record = |judge: &mut Judge| {
+            (0..200).for_each(|at| judge.spread_sample(second(at * S, 60 * MS, 0.0), spread))
+        };
+        judged(Mode::Sim, json!([]), record).last_minute.excess_ms
+    });
+    assert_eq!([even.mean, even.p99, spread.mean, spread.p99].map(f64::round), [50.0, 50.0, 50.0, 68.0]);
+}

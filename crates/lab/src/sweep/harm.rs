@@ -1,21 +1,21 @@
 //! Simulates one failure, and compares every flow afterwards with how it fared just before.
 
 use std::cmp::Reverse;
+use std::collections::BTreeSet;
 
 use anyhow::{Result, ensure};
-use neap_scenario::{Event, FlowKind, MILLISECOND, Nanos, Network, SECOND, Scenario, to_seconds};
-use neap_sim::{Observation, Options, Progress};
+use neap_scenario::{Event, Flow, FlowKind, MILLISECOND, Nanos, Network, SECOND, Scenario};
+use neap_sim::{Checkpoint, Progress};
 use serde::Serialize;
 
 use super::failure::{Failure, tunnel_name};
+use super::recorder::{MOVED, Recorder, Totals, Window};
 
-/// By then the flows of time 0 have found their room.
-pub const FAILS_AT: Nanos = 10 * SECOND;
-/// What is judged: so long before the end, against so long before the failure.
-pub const WINDOW: Nanos = 5 * SECOND;
-const BEFORE: Nanos = 2 * SECOND;
-/// A flow is slower, and a tunnel has taken load, from so much on.
-const SLOWER: Nanos = MILLISECOND;
+/// Just after the checkpoint, so that the judge has seen the paths that the failure breaks.
+const FAILS_AT: Nanos = MILLISECOND;
+/// The ten seconds in which routes may change freely, and five to judge.
+const LONGEST: Nanos = 15 * SECOND;
+/// A tunnel has taken load from so much on.
 const GROWTH: f64 = 1.1;
 
 #[derive(Serialize)]
@@ -24,6 +24,8 @@ pub struct Harm {
     pub carried_mbit: f64,
     /// Of the steady flows whose ends are alive, those that are cut off included, 0 to 1.
     pub loss: f64,
+    /// The least and the most that any seed gave.
+    pub loss_range: [f64; 2],
     pub bulk_mbit: f64,
     /// What steady flows' delays grew by, and how many grew by a millisecond or more.
     pub added_ms: Added,
@@ -32,6 +34,8 @@ pub struct Harm {
     pub excess_p99_ms: f64,
     /// The longest that a flow was dark before it had another path.
     pub outage_s: f64,
+    /// How long after the failure the run ended.
+    pub played_s: f64,
     /// The tunnels that took load and whose rate is a guess, those that took most first.
     pub guessed: Vec<String>,
     /// The share of their traffic that bulk flows no longer deliver.
@@ -47,6 +51,35 @@ pub struct Added {
 }
 
 impl Harm {
+    /// The mean of one failure's runs with different seeds.
+    pub fn mean(runs: &[Self]) -> Self {
+        let mean = |figure: fn(&Self) -> f64| runs.iter().map(figure).sum::<f64>() / runs.len() as f64;
+        let (losses, mut listed) = (runs.iter().map(|it| it.loss), BTreeSet::new());
+        Self {
+            failure: runs[0].failure.clone(),
+            carried_mbit: runs[0].carried_mbit,
+            loss: mean(|it| it.loss),
+            loss_range: [losses.clone().fold(1.0, f64::min), losses.fold(0.0, f64::max)],
+            bulk_mbit: mean(|it| it.bulk_mbit),
+            added_ms: Added {
+                mean: mean(|it| it.added_ms.mean),
+                p99: mean(|it| it.added_ms.p99),
+                max: mean(|it| it.added_ms.max),
+            },
+            slower_flows: mean(|it| it.slower_flows as f64).round() as usize,
+            excess_p99_ms: mean(|it| it.excess_p99_ms),
+            outage_s: mean(|it| it.outage_s),
+            played_s: mean(|it| it.played_s),
+            guessed: runs
+                .iter()
+                .flat_map(|it| &it.guessed)
+                .filter(|name| listed.insert(*name))
+                .cloned()
+                .collect(),
+            bulk_shortfall: mean(|it| it.bulk_shortfall),
+        }
+    }
+
     /// Loss comes first, then bulk, then delay. Each is rounded, so that noise in one does not hide the next.
     pub fn rank(&self) -> [i64; 4] {
         let figures =
@@ -55,54 +88,30 @@ impl Harm {
     }
 }
 
-/// What a flow, or a direction of a tunnel, did in one window.
-#[derive(Clone, Copy, Default)]
-struct Totals {
-    sent_bits: f64,
-    delivered_bits: f64,
-    delays: Nanos,
-    samples: u64,
+/// The network just before any failure.
+pub struct Baseline<'a> {
+    pub scenario: &'a Scenario,
+    pub checkpoint: &'a Checkpoint<'a>,
+    pub before: Window,
+    /// By tunnel.
+    pub guessed: &'a [bool],
 }
 
-impl Totals {
-    fn delay(&self) -> Option<Nanos> {
-        self.delays.checked_div(self.samples)
-    }
-}
-
-/// `advance` is told each stretch of the scenario's time as it is played.
+/// Without a `duration` the run ends once it has settled.
 pub fn assess(
-    scenario: &Scenario,
+    baseline: &Baseline,
     failure: &Failure,
-    guessed: &[bool],
-    advance: &dyn Fn(Nanos),
+    duration: Option<Nanos>,
+    on_progress: &dyn Fn(Progress),
 ) -> Result<Harm> {
+    let &Baseline { scenario, checkpoint, ref before, guessed } = baseline;
+    let mut network = Network::new(scenario);
+    failure.actions.iter().for_each(|action| network.apply(action));
+    let is_alive = |flow: &Flow| network.is_running(flow.from) && network.is_running(flow.to);
+    let watched = duration.is_none().then(|| scenario.flows.iter().map(is_alive).collect());
+    let mut recorder = Recorder::new(scenario, watched, on_progress);
     let events = failure.actions.iter().map(|&action| Event { at: FAILS_AT, action }).collect();
-    let scenario = Scenario { events, ..scenario.clone() };
-    let windows = [FAILS_AT - BEFORE..FAILS_AT, scenario.duration - WINDOW..scenario.duration];
-    let window = |at| windows.iter().position(|window| window.contains(&at));
-    let mut flows = vec![[Totals::default(); 2]; scenario.flows.len()];
-    let mut offered_bits = vec![[0.0; 2]; scenario.dirs()];
-    let mut observe = |observation: Observation| match observation {
-        Observation::Flow(sample) => {
-            if let Some(totals) = window(sample.at).map(|window| &mut flows[sample.flow][window]) {
-                totals.sent_bits += sample.sent_bits;
-                totals.delivered_bits += sample.delivered_bits;
-                totals.delays += sample.delay.unwrap_or(0);
-                totals.samples += u64::from(sample.delay.is_some());
-            }
-        }
-        Observation::Tunnel(sample) => {
-            window(sample.at)
-                .into_iter()
-                .for_each(|window| offered_bits[sample.dir][window] += sample.offered_bits);
-        }
-    };
-    let (options, mut played) = (Options { threads: Some(1), ..Options::default() }, 0);
-    let report = neap_sim::observe(&scenario, options, &mut observe, |state| match state {
-        Progress::Converging(_) => advance(0),
-        Progress::Running(time) => advance(time - std::mem::replace(&mut played, time)),
-    });
+    let report = checkpoint.resume(events, duration.unwrap_or(LONGEST), &mut recorder);
     ensure!(
         report.invalid.is_empty(),
         "the run without {} is invalid: {}",
@@ -110,17 +119,16 @@ pub fn assess(
         report.invalid.join("; ")
     );
 
-    let after = Network::at(&scenario, FAILS_AT);
-    let alive = scenario
-        .flows
-        .iter()
-        .zip(&flows)
-        .filter(|(it, _)| after.is_running(it.from) && after.is_running(it.to));
-    let of_kind = |kind| alive.clone().filter(move |(flow, _)| flow.kind == kind).map(|(_, totals)| totals);
-    let sum = |kind, bits: fn(&[Totals; 2]) -> f64| of_kind(kind).map(bits).fold(0.0, |sum, bits| sum + bits);
+    let (after, flows) = (recorder.finish(), scenario.flows.iter().enumerate());
+    let alive = flows.filter(|(_, flow)| is_alive(flow));
+    let of_kind = |kind| {
+        let flows = alive.clone().filter(move |(_, flow)| flow.kind == kind);
+        flows.map(|(index, _)| [&before.flows[index], &after.flows[index]])
+    };
+    let sum = |kind, bits: fn([&Totals; 2]) -> f64| of_kind(kind).map(bits).fold(0.0, |sum, bits| sum + bits);
     let shortfall = |got: f64, due: f64| if due > got { 1.0 - got / due } else { 0.0 };
-    let bulk_bps = sum(FlowKind::Bulk, |it| it[1].delivered_bits) / to_seconds(WINDOW);
-    let grown = |[before, after]: &[Totals; 2]| Some(after.delay()?.saturating_sub(before.delay()?));
+    let bulk_bps = sum(FlowKind::Bulk, |it| it[1].delivered_bits) / after.span_s();
+    let grown = |[before, after]: [&Totals; 2]| Some(after.delay()?.saturating_sub(before.delay()?));
     let mut added: Vec<_> = of_kind(FlowKind::Steady).filter_map(grown).collect();
     added.sort_unstable();
     let quantile = |share: f64| {
@@ -129,39 +137,40 @@ pub fn assess(
             .map_or(0.0, |&it| it as f64 / 1e6)
     };
     let taken = |tunnel: usize| {
-        let loads = offered_bits[2 * tunnel..][..2].iter();
-        let rates = loads.map(|bits| (bits[0] / to_seconds(BEFORE), bits[1] / to_seconds(WINDOW)));
+        let rates = (2 * tunnel..2 * tunnel + 2)
+            .map(|dir| [before, &after].map(|it| it.offered_bits[dir] / it.span_s()));
         // Control packets alone must not count, so the least is a thousandth of the tunnel.
-        let least = scenario.tunnels[tunnel].params[0].rate_bps / 1e3;
-        let grown = rates.filter(|(before, after)| *after > GROWTH * before + least);
-        grown.map(|(before, after)| (Reverse((after - before) as u64), tunnel)).min()
+        let least =
+            scenario.tunnels[tunnel].params.iter().fold(f64::MAX, |least, it| least.min(it.rate_bps / 1e3));
+        let grown = rates.filter(|[before, after]| *after > GROWTH * before + least);
+        grown.map(|[before, after]| (Reverse((after - before) as u64), tunnel)).min()
     };
     let mut guessed: Vec<_> =
         (0..guessed.len()).filter(|&tunnel| guessed[tunnel]).filter_map(taken).collect();
     guessed.sort_unstable();
     let excesses =
-        report.series.excess_p99_ms.iter().skip((windows[1].start / SECOND / report.series.step_s) as usize);
+        report.series.excess_p99_ms.iter().skip((after.seconds.start / report.series.step_s) as usize);
     let excesses: Vec<_> = excesses.flatten().map(|&ms| f64::from(ms)).collect();
+    let loss = shortfall(
+        sum(FlowKind::Steady, |it| it[1].delivered_bits),
+        sum(FlowKind::Steady, |it| it[1].sent_bits),
+    );
     Ok(Harm {
         failure: failure.name.clone(),
         carried_mbit: failure.carried_bps / 1e6,
-        loss: shortfall(
-            sum(FlowKind::Steady, |it| it[1].delivered_bits),
-            sum(FlowKind::Steady, |it| it[1].sent_bits),
-        ),
+        loss,
+        loss_range: [loss; 2],
         bulk_mbit: bulk_bps / 1e6,
         added_ms: Added {
             mean: added.iter().sum::<Nanos>() as f64 / 1e6 / added.len().max(1) as f64,
             p99: quantile(0.99),
             max: quantile(1.0),
         },
-        slower_flows: added.iter().filter(|&&it| it >= SLOWER).count(),
+        slower_flows: added.iter().filter(|&&it| it >= MOVED).count(),
         excess_p99_ms: excesses.iter().fold(0.0, |sum, ms| sum + ms) / excesses.len().max(1) as f64,
         outage_s: report.outage_s.all.max,
-        guessed: guessed.into_iter().map(|(_, tunnel)| tunnel_name(&scenario, tunnel)).collect(),
-        bulk_shortfall: shortfall(
-            bulk_bps,
-            sum(FlowKind::Bulk, |it| it[0].delivered_bits) / to_seconds(BEFORE),
-        ),
+        played_s: after.seconds.end as f64,
+        guessed: guessed.into_iter().map(|(_, tunnel)| tunnel_name(scenario, tunnel)).collect(),
+        bulk_shortfall: shortfall(bulk_bps, sum(FlowKind::Bulk, |it| it[0].delivered_bits) / before.span_s()),
     })
 }

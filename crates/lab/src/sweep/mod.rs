@@ -1,22 +1,29 @@
-//! `neap-lab sweep`: fails each tunnel, node or site of a scenario in a simulation of its own, and ranks them by harm.
+//! `neap-lab sweep`: fails each tunnel, node or site of a scenario in a copy of one simulated network, and ranks them by harm.
 
 mod failure;
 mod harm;
+mod recorder;
+mod trials;
 
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::sync::Mutex;
-use std::sync::atomic::{AtomicU64, AtomicUsize, Ordering::Relaxed};
 
 use anyhow::{Context, Result, ensure};
 use neap::columns::table;
 use neap_scenario::file::ScenarioFile;
-use neap_scenario::{FlowKind, Nanos, SECOND, Scenario, from_seconds};
+use neap_scenario::{FlowKind, Nanos, SECOND, Scenario};
 
 use self::failure::Kind;
-use self::harm::{FAILS_AT, Harm, WINDOW};
-use crate::trial::{Progress, number_within};
+use self::harm::Harm;
+use self::trials::Plan;
+use crate::trial::number_within;
+
+/// By then the flows of time 0 have found their room.
+const WARM_UP: Nanos = 10 * SECOND;
+/// Where demand does not fit, chance moves one run's figures by a fifth. A small network can afford several runs.
+const MOST_SEEDS: u64 = 8;
+const TUNNELS_FOR_ONE_SEED: u64 = 2000;
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -31,17 +38,20 @@ pub struct Args {
     /// Multiply every flow's rate by this
     #[arg(long, value_name = "F", default_value_t = 1.0, value_parser = |text: &str| number_within(text, 0.001, 1000.0))]
     load: f64,
-    /// Run for this many seconds after each failure, and judge the last five
-    #[arg(long, value_name = "S", default_value_t = 15.0, value_parser = |text: &str| number_within(text, 6.0, 3600.0))]
-    duration: f64,
+    /// Run for this many seconds after each failure, and judge the last five [default: until it has settled, at most 15]
+    #[arg(long, value_name = "S", value_parser = clap::value_parser!(u64).range(6..=3600))]
+    duration: Option<u64>,
+    /// Take the mean of so many runs of each failure [default: 8, down to 1 for over 1,000 tunnels]
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u64).range(1..=1000))]
+    seeds: Option<u64>,
     /// Print JSON instead of a table
     #[arg(long)]
     json: bool,
 }
 
-/// The scenario as it is at time 0, for as long as a trial takes.
+/// The scenario as it is at time 0, until a failure may come.
 fn frozen(mut scenario: Scenario, args: &Args) -> Scenario {
-    scenario.duration = FAILS_AT + from_seconds(args.duration).max(WINDOW + SECOND);
+    scenario.duration = WARM_UP;
     scenario.events.clear();
     scenario.flows.retain(|flow| flow.runs_at(0));
     for flow in &mut scenario.flows {
@@ -57,6 +67,7 @@ fn tabulate(harms: &[Harm], has_bulk: bool) -> String {
             format!("{:.1} Mbit/s", it.carried_mbit),
             format!("{:.2}%", it.loss * 100.0),
             if has_bulk { format!("{:.1} Mbit/s", it.bulk_mbit) } else { "-".into() },
+            format!("{:.1} ms", it.excess_p99_ms),
             format!("{:.1} ms", it.added_ms.p99),
             format!("{:.1} ms", it.added_ms.max),
             it.slower_flows.to_string(),
@@ -73,6 +84,7 @@ fn tabulate(harms: &[Harm], has_bulk: bool) -> String {
         ">CARRIED",
         ">LOSS",
         ">BULK",
+        ">P99 EXCESS",
         ">P99 ADDED",
         ">MOST ADDED",
         ">SLOWER",
@@ -92,28 +104,23 @@ pub fn sweep(args: &Args) -> Result<ExitCode> {
         "{}: no flow runs at time 0; export a fleet that carries traffic",
         context()
     );
-    let mut failures = failure::busiest_first(&scenario, args.fail);
-    ensure!(!failures.is_empty(), "{}: has none of those; give --fail another value", context());
-    let all = failures.len();
-    failures.truncate(args.busiest as usize);
-    eprintln!("Trying the busiest {} of {all}, on {} threads.", failures.len(), rayon::current_num_threads());
-    failures.insert(0, failure::Failure::none());
-
-    let (progress, played, done) = (Mutex::new(Progress::start()), AtomicU64::new(0), AtomicUsize::new(0));
-    let advance = |time: Nanos| {
-        let share = played.fetch_add(time, Relaxed) as f64 / scenario.duration as f64 / failures.len() as f64;
-        let state =
-            || format!("{:.0}%, {} of {} runs done", share * 100.0, done.load(Relaxed), failures.len());
-        progress.lock().expect("showing progress does not panic").show(state);
-    };
-    let trial = |failure| {
-        harm::assess(&scenario, failure, &guessed, &advance).inspect(|_| _ = done.fetch_add(1, Relaxed))
-    };
-    // Not a parallel iterator: a thread that waits inside one run would begin another, and hold the memory of both.
-    let next = AtomicUsize::new(0);
-    let work =
-        || std::iter::from_fn(|| failures.get(next.fetch_add(1, Relaxed))).map(trial).collect::<Vec<_>>();
-    let mut harms = rayon::broadcast(|_| work()).into_iter().flatten().collect::<Result<Vec<_>>>()?;
+    let all = args.fail.failures(&scenario, None).len();
+    ensure!(all > 0, "{}: has none of those; give --fail another value", context());
+    let affordable = (TUNNELS_FOR_ONE_SEED / scenario.tunnels.len().max(1) as u64).clamp(1, MOST_SEEDS);
+    let (busiest, seeds) = (all.min(args.busiest as usize), args.seeds.unwrap_or(affordable));
+    eprintln!(
+        "Trying the busiest {busiest} of {all}. Seeds: {seeds}. Threads: {}.",
+        rayon::current_num_threads()
+    );
+    let duration = args.duration.map(|seconds| seconds * SECOND);
+    let mut harms = trials::run(Plan {
+        scenario: &scenario,
+        guessed: &guessed,
+        kind: args.fail,
+        busiest,
+        duration,
+        seeds,
+    })?;
     harms.sort_by(|a, b| b.rank().cmp(&a.rank()).then(a.failure.cmp(&b.failure)));
 
     let has_bulk = scenario.flows.iter().any(|flow| flow.kind == FlowKind::Bulk);

@@ -4,6 +4,7 @@
 //! one thread follows what they did in order of time, so tables, paths and tracers are exact. Only the loads
 //! that queues and counters see wait for the window's end.
 
+mod checkpoint;
 mod faults;
 mod follow;
 mod tracer;
@@ -13,6 +14,7 @@ use neap_scenario::{DirIx, FlowIx, MILLISECOND, Nanos, Network, NodeIx, SECOND, 
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
+pub use self::checkpoint::Checkpoint;
 use self::tracer::Tracers;
 use crate::bulk::{self, Bulk};
 use crate::fleet::Fleet;
@@ -22,7 +24,7 @@ use crate::pool::WorkerPool;
 use crate::sessions::Sessions;
 use crate::tables::Tables;
 use crate::totals::Totals;
-use crate::{Observation, PACKET_BYTES, Progress, Trace, node_id, side_stream};
+use crate::{Observer, PACKET_BYTES, Progress, Trace, node_id, side_stream};
 
 /// How often flows follow the queues, and tracers are sent.
 pub const TICK: Nanos = 10 * MILLISECOND;
@@ -99,15 +101,16 @@ impl<'a, 'o> World<'a, 'o> {
         if self.started { self.now - self.zero } else { 0 }
     }
 
-    pub fn run(
-        mut self,
-        observer: &mut dyn FnMut(Observation),
-        progress: &mut dyn FnMut(Progress),
-    ) -> Report {
-        if self.converge(progress) {
+    /// Runs from the first start to the scenario's end.
+    pub fn run(&mut self, observer: &mut dyn Observer) {
+        if self.converge(observer) {
             self.judge.converged(self.now);
         }
-        self.play(observer, progress);
+        self.sessions.begin(self.scenario, self.now);
+        self.play(observer);
+    }
+
+    pub fn finish(mut self) -> Report {
         self.compare_tables();
         if let Some(trace) = &mut self.trace {
             trace.slowest_flows(self.scenario, self.now, &self.fleet, &self.fluid);
@@ -149,7 +152,7 @@ impl<'a, 'o> World<'a, 'o> {
     }
 
     /// Runs until every node has a working route to, and the record of, every node that it can reach.
-    fn converge(&mut self, progress: &mut dyn FnMut(Progress)) -> bool {
+    fn converge(&mut self, observer: &mut dyn Observer) -> bool {
         let network = Network::new(self.scenario);
         let components = network.components();
         let count = self.scenario.nodes.len();
@@ -157,7 +160,7 @@ impl<'a, 'o> World<'a, 'o> {
         while self.now < CONVERGENCE_LIMIT {
             self.run_until(self.now + TICK);
             if self.now.is_multiple_of(PROGRESS_GAP) {
-                progress(Progress::Converging(self.now));
+                _ = observer.progress(Progress::Converging(self.now));
             }
             // Loops are looked for elsewhere. Without them, a working hop at every node makes a working path.
             let knows = |at: NodeIx, dest: NodeIx| {
@@ -194,7 +197,7 @@ impl<'a, 'o> World<'a, 'o> {
     }
 
     /// Runs the scenario from its time 0 to its end.
-    fn play(&mut self, observer: &mut dyn FnMut(Observation), progress: &mut dyn FnMut(Progress)) {
+    fn play(&mut self, observer: &mut dyn Observer) {
         (self.started, self.zero, self.sampled) = (true, self.now, self.now);
         for group in &mut self.fleet.groups {
             (group.started, group.control_bytes) = (true, 0);
@@ -204,7 +207,6 @@ impl<'a, 'o> World<'a, 'o> {
             }
         }
         let (scenario, mut bulk) = (self.scenario, Bulk::new(self.scenario));
-        self.sessions.begin(scenario, self.zero);
         let mut cues = self.cues().into_iter().peekable();
         for tick in (0..scenario.duration).step_by(TICK as usize) {
             while let Some((at, cue)) = cues.next_if(|cue| cue.0 <= tick) {
@@ -229,8 +231,8 @@ impl<'a, 'o> World<'a, 'o> {
             if let Some(trace) = self.trace.as_mut().filter(|_| tick.is_multiple_of(SECOND)) {
                 trace.links(scenario, tick, self.now, &self.fleet);
             }
-            if tick.is_multiple_of(PROGRESS_GAP) {
-                progress(Progress::Running(tick));
+            if tick.is_multiple_of(PROGRESS_GAP) && observer.progress(Progress::Running(tick)).is_break() {
+                return;
             }
         }
         for (at, cue) in cues {
@@ -242,7 +244,7 @@ impl<'a, 'o> World<'a, 'o> {
         self.sample(observer);
     }
 
-    fn act(&mut self, cue: Cue, observer: &mut dyn FnMut(Observation)) {
+    fn act(&mut self, cue: Cue, observer: &mut dyn Observer) {
         let time = self.time();
         match cue {
             Cue::Anticipate(event) => self.anticipate(self.scenario.events[event].action),
@@ -270,7 +272,7 @@ impl<'a, 'o> World<'a, 'o> {
     }
 
     /// Tells the judge what every tunnel and flow has carried since the last time.
-    fn sample(&mut self, observer: &mut dyn FnMut(Observation)) {
+    fn sample(&mut self, observer: &mut dyn Observer) {
         let (now, at, span) = (self.now, self.sampled - self.zero, self.now - self.sampled);
         if span == 0 {
             return;
@@ -285,7 +287,7 @@ impl<'a, 'o> World<'a, 'o> {
             let wire = self.fleet.wire_mut(dir);
             let (offered_bits, queue_delay) = (wire.take_offered(now), wire.pipe().queue_delay(now));
             let sample = TunnelSample { dir, at, span, offered_bits, queue_delay };
-            observer(Observation::Tunnel(&sample));
+            observer.tunnel(&sample);
             self.judge.tunnel_sample(sample);
             delays.push(wire.pipe().mean_delay(now, PACKET_BYTES));
         }
@@ -298,8 +300,9 @@ impl<'a, 'o> World<'a, 'o> {
                 let delay = if flow.running { self.delay(index, known) } else { flow.last_delay };
                 let (at, end) = (at.max(spec.start), spec.stop.min(at + span));
                 let sample = Sample { flow: index, at, span: end - at, sent_bits, delivered_bits, delay };
-                observer(Observation::Flow(&sample));
-                self.judge.sample(sample);
+                observer.flow(&sample);
+                let held_back = delivered_bits < sent_bits;
+                self.judge.spread_sample(sample, if held_back { self.fluid.spread(index) } else { 0 });
             }
         }
     }

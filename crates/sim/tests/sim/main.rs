@@ -1,5 +1,6 @@
 //! Whole networks of real routers in virtual time.
 
+mod checkpoint;
 mod health;
 mod model;
 mod pacing;
