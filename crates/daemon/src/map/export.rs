@@ -104,7 +104,7 @@ impl Duplex<'_> {
 fn median(values: impl Iterator<Item = f64>) -> Option<f64> {
     let mut values: Vec<_> = values.collect();
     values.sort_by(f64::total_cmp);
-    values.get(values.len() / 2).copied()
+    values.get(values.len().checked_sub(1)? / 2).copied()
 }
 
 fn tunnels(nodes: &BTreeMap<u16, NodeEntry>, all: &[Duplex<'_>]) -> Vec<TunnelEntry> {
