@@ -32,7 +32,8 @@ fn read<T: serde::de::DeserializeOwned>(world: &World, file: &str) -> T {
 #[test]
 fn an_overloaded_tunnel_sheds_full_size_packets_onto_a_detour_until_that_is_drained() {
     // Twelve flows of 50 packets a second, of the overlay's whole MTU: 6.6 Mbit/s on a tunnel.
-    let send = "sleep 1; iperf3 -6 -c d -u -P 12 -b 508800 -l 1272 -t 60 >/dev/null 2>&1";
+    let [server, served] = iperf3_server(5201);
+    let send = format!("sleep 1; {served}; iperf3 -6 -c d -u -P 12 -b 508800 -l 1272 -t 60 >/dev/null 2>&1");
     let ingress = script(
         "until_true shows detoured_flows '[1-9][0-9]*'; sleep 3
         neap routes --json >routes; neap why d --json >why; neap routes >routes-text; neap why d >why-text; touch shed
@@ -44,8 +45,7 @@ fn an_overloaded_tunnel_sheds_full_size_packets_onto_a_detour_until_that_is_drai
     );
     let egress = script("until_true test -e shed; neap peers --json >egress");
     let world = world(25, json!([]), json!([]));
-    let commands =
-        [("a", &*ingress), ("c", &relay), ("d", &egress), ("a", send), ("d", "iperf3 -s >/dev/null")];
+    let commands = [("a", &*ingress), ("c", &relay), ("d", &egress), ("a", &send), ("d", &server)];
     let report = world.play("neap", &commands);
     assert!(
         (0..3).all(|command| report["run"]["commands"][command]["exit_code"] == 0),

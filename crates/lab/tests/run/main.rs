@@ -16,23 +16,23 @@ use world::*;
 #[test]
 fn everyday_tools_work_across_hops_in_both_ip_versions() {
     let world = World::new(12, &CHAIN, json!([]), json!([]));
-    let tools = |version: u8| {
-        format!(
+    let [[tools4, server4], [tools6, server6]] = [4, 6].map(|version| {
+        let [server, served] = iperf3_server(5200 + version);
+        let tools = format!(
             "ping -{version} -c 3 -i 0.2 d > ping{version} && traceroute -{version} -q 1 d > trace{version} && \
-             iperf3 -{version} -c d -p 520{version} -t 1 -J > iperf{version}"
-        )
-    };
-    let report = world.play(
-        "neap",
-        &[("a", &tools(4)), ("a", &tools(6)), ("d", "iperf3 -s -1 -p 5204"), ("d", "iperf3 -s -1 -p 5206")],
-    );
+             {served} && iperf3 -{version} -c d -p 520{version} -t 1 -J > iperf{version}"
+        );
+        [tools, server]
+    });
+    let report = world.play("neap", &[("a", &tools4), ("a", &tools6), ("d", &server4), ("d", &server6)]);
     for (command, version) in [4, 6].into_iter().enumerate() {
         assert_eq!(report["run"]["commands"][command]["exit_code"], 0);
         assert!(world.read(&format!("ping{version}")).contains("3 received"));
         let trace = world.read(&format!("trace{version}"));
         let hops: Vec<_> = trace.lines().skip(1).filter_map(|line| line.split_whitespace().nth(1)).collect();
         assert_eq!(hops, ["b", "c", "d"], "{trace}");
-        let transfer = serde_json::from_str(&world.read(&format!("iperf{version}"))).unwrap();
+        let transfer: Value = serde_json::from_str(&world.read(&format!("iperf{version}"))).unwrap();
+        assert_eq!(transfer["error"], Value::Null);
         assert_within(&transfer, "/end/sum_received/bits_per_second", 1e5, 20e6);
     }
 }

@@ -120,6 +120,15 @@ pub const DIAMOND: [(&str, f64); 4] = [("ab", 2.0), ("bd", 2.0), ("ac", 20.0), (
 pub const PINNED: [(&str, &str); 2] =
     [("a", "ip route add fd00:7e::2 dev to2 metric 1"), ("c", "ip route add fd00:7e::4 dev to4 metric 1")];
 
+/// A command that serves iperf3 on a port, and one for another node that waits until it does.
+pub fn iperf3_server(port: u16) -> [String; 2] {
+    let listens = format!("until ss -Hltn sport = {port} | grep -q .; do sleep 0.1; done");
+    [
+        format!("iperf3 -s -p {port} >/dev/null & {listens}; touch listens{port}; wait"),
+        format!("until test -e listens{port}; do sleep 0.1; done"),
+    ]
+}
+
 /// Addresses on this machine that were free a moment ago.
 pub fn machines(count: usize) -> Vec<String> {
     let listeners = std::iter::repeat_with(|| TcpListener::bind("127.0.0.1:0").unwrap());
