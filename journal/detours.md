@@ -98,11 +98,6 @@ On `tidewell-sessions`, in kB/s a node. Hellos alone are 6.7, and the beats that
 
 [The hold](hold-and-excuses.md) has the rest: when a route may change twice in a minute.
 
-## A table that took 5.4 s
-
-On one network of four, `tidewell-churn` broke Safe restart: a restarted node gave up waiting for one neighbour's table after 3 s, and offered transit by the others. The wait is now 6 s, and
-that table arrives after 5.4. Why it is so slow was not found. Elsewhere it takes under a second. The guess is the stream's budget, which falls while a neighbour does not acknowledge, and outlasts the epoch.
-
 ## A negotiation that span
 
 The reference `herd` ran for ten minutes of processor time and did not end. Claims went round after round, limited only by time, and a refusal from inside the site takes almost none.

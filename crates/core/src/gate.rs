@@ -4,8 +4,8 @@ use crate::{Span, Time};
 
 /// A neighbour that has not answered by now is taken to be absent.
 const WAIT_FOR_ANSWER: Span = Span::secs(1);
-/// A neighbour that answers and then sends no table holds the node up no longer than this. Under churn a table of
-/// 900 nodes can take over 3 s, and Repair has 10.
+/// A neighbour that answers and then sends no table holds the node up no longer than this. A table usually takes under
+/// a second, but a slow or flooded tunnel needs several, and Repair has 10.
 const WAIT_FOR_TABLE: Span = Span::secs(6);
 
 /// Where one link stands.

@@ -2,8 +2,10 @@
 //!
 //! A tunnel that is slower than the budget turns a storm of news into a storm of repeats, and then delivers little but
 //! duplicates. So when repeats meet a queue, or most of what was sent brought no progress, the rate falls to below what
-//! did arrive, and then doubles its way back. Light traffic is never judged. Without a queue, nor is a time for half of
-//! which nothing arrived: that is a pause or a cut.
+//! did arrive, and then doubles its way back. Light traffic is never judged.
+//!
+//! A pause, a cut or a dead neighbour must not pass for slowness, though each brings a storm of news too. So a trial runs
+//! from a repeat to an arrival, and without a queue two in a row must fail.
 
 use crate::wire::{MAX_SEGMENT, OUTER_HEADERS};
 use crate::{Span, Time};
@@ -30,14 +32,15 @@ pub(super) struct Budget {
     trial: Option<Trial>,
 }
 
-#[derive(Clone, Copy, Debug, Hash)]
+#[derive(Clone, Copy, Debug, Default, Hash)]
 struct Trial {
     began: Time,
     sent: u64,
     arrived: u64,
-    /// When the last of that did, and the longest wait for any.
+    /// When the last of that did, and what had been sent by then.
     heard: Time,
-    longest_gap: Span,
+    sent_by_then: u64,
+    follows_failure: bool,
 }
 
 fn on_the_wire(len: usize) -> u64 {
@@ -68,16 +71,16 @@ impl Budget {
 
     pub fn spend(&mut self, now: Time, len: usize) {
         self.paid = self.paid.max(now) + Span::secs(on_the_wire(len)) / self.rate(now);
-        self.trial
-            .get_or_insert(Trial { began: now, sent: 0, arrived: 0, heard: now, longest_gap: Span::ZERO })
-            .sent += on_the_wire(len);
+        if let Some(trial) = &mut self.trial {
+            trial.sent += on_the_wire(len);
+        }
     }
 
     /// A segment was acknowledged for the first time.
     pub fn arrived(&mut self, now: Time, len: usize) {
         if let Some(trial) = &mut self.trial {
             trial.arrived += on_the_wire(len);
-            trial.longest_gap = trial.longest_gap.max(now - std::mem::replace(&mut trial.heard, now));
+            (trial.heard, trial.sent_by_then) = (now, trial.sent);
         }
     }
 
@@ -86,20 +89,30 @@ impl Budget {
         self.trial = None;
     }
 
-    /// Call this before each repeat, and before every segment while the rate is cut.
-    pub fn judge(&mut self, now: Time, rtt: Span, queue: Span) {
+    /// Call this before each segment, which may be a `repeat`.
+    pub fn judge(&mut self, now: Time, rtt: Span, queue: Span, repeat: bool) {
         let queued = queue >= FULL_QUEUE;
         let (shortest, least) =
             if queued { (SHORTEST_TRIAL / 2, TRIAL_BYTES / 2) } else { (SHORTEST_TRIAL, TRIAL_BYTES) };
-        let is_over =
-            |trial: &mut Trial| now - trial.began >= shortest + (rtt - queue) * 2 && trial.sent >= least;
-        let Some(Trial { began, sent, arrived, heard, longest_gap }) = self.trial.take_if(is_over) else {
-            return;
+        let suspect = repeat || queued && self.is_cut(now);
+        let is_over = |trial: &mut Trial| {
+            trial.heard - trial.began >= shortest + (rtt - queue) * 2 && trial.sent_by_then >= least
         };
-        let steady = longest_gap.max(now - heard) < (now - began) / 2;
-        if queued || steady && arrived < sent * 2 / 5 {
-            let delivered = (arrived as f64 / (now - began).as_secs()) as u64;
-            self.cut = Some((now, (delivered.min(self.rate(now)) * 3 / 4).max(LEAST)));
+        let mut failed = false;
+        if let Some(trial) = self.trial.take_if(is_over) {
+            failed = trial.arrived < trial.sent_by_then * 2 / 5;
+            if queued && suspect || failed && trial.follows_failure {
+                let delivered = (trial.arrived as f64 / (trial.heard - trial.began).as_secs()) as u64;
+                self.cut = Some((now, (delivered.min(self.rate(now)) * 3 / 4).max(LEAST)));
+            }
+        }
+        if suspect || failed {
+            self.trial.get_or_insert(Trial {
+                began: now,
+                heard: now,
+                follows_failure: failed,
+                ..Trial::default()
+            });
         }
     }
 }

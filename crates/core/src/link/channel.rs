@@ -88,8 +88,12 @@ impl Sender {
         if self.unacked.len() < WINDOW { self.budget.opens().max(gathered) } else { Time::NEVER }
     }
 
-    fn judge_budget(&mut self, now: Time, timing: Timing) {
-        if timing.flooded { self.budget.rest() } else { self.budget.judge(now, timing.rtt, timing.queue) }
+    fn judge_budget(&mut self, now: Time, timing: Timing, repeat: bool) {
+        if timing.flooded {
+            self.budget.rest()
+        } else {
+            self.budget.judge(now, timing.rtt, timing.queue, repeat)
+        }
     }
 
     /// When messages that can wait may ride in a segment that leaves anyway, and when they may have one of their own.
@@ -110,9 +114,7 @@ impl Sender {
 
     pub fn send(&mut self, now: Time, timing: Timing, messages: Vec<u8>) -> Segment<'_> {
         debug_assert!(!messages.is_empty() && messages.len() <= MAX_SEGMENT);
-        if self.budget.is_cut(now) {
-            self.judge_budget(now, timing);
-        }
+        self.judge_budget(now, timing, false);
         self.budget.spend(now, messages.len());
         if messages.len() < MAX_SEGMENT * 3 / 4 {
             let gap = SMALL_GAP + timing.grace / 6;
@@ -128,7 +130,7 @@ impl Sender {
     /// The oldest segment whose acknowledgement is overdue.
     pub fn retry(&mut self, now: Time, timing: Timing) -> Option<Segment<'_>> {
         let index = self.unacked.iter().position(|segment| segment.retry <= now)?;
-        self.judge_budget(now, timing);
+        self.judge_budget(now, timing, true);
         let segment = &mut self.unacked[index];
         let quick = (REPEAT / segment.retries.max(1).into()).max(QUICKEST_REPEAT);
         segment.retry =
@@ -288,6 +290,52 @@ mod tests {
                 assert!(
                     delivered > Some(expected),
                     "{delivered:?} of {rate}, {segments} segments, lossy: {lossy}"
+                );
+            }
+        }
+    }
+
+    /// Light news crosses a fast tunnel of 75 ms, which may lose one segment at 1.4 s. From 2 s on it passes nothing for so
+    /// many milliseconds, which brings a storm of news. Says whether the budget is ever cut.
+    fn is_cut_by_an_outage(lasts_ms: u64, loses_one: bool) -> bool {
+        let (mut sender, mut receiver) = (Sender::default(), Receiver::default());
+        let timing = Timing {
+            rtt: Span::millis(150),
+            queue: Span::ZERO,
+            grace: Span::ZERO,
+            lossy: false,
+            flooded: false,
+        };
+        let (mut flights, mut waiting) = (VecDeque::new(), 0);
+        (0..5000).any(|ms| {
+            let now = Time(0) + Span::millis(ms);
+            waiting += if ms == 2200 { 30 } else { 0 };
+            let segment = if sender.retry_due() <= now {
+                sender.retry(now, timing)
+            } else if waiting > 0 && sender.opens(false) <= now {
+                waiting -= 1;
+                Some(sender.send(now, timing, vec![0; MAX_SEGMENT]))
+            } else {
+                (ms % 100 == 0 && sender.opens(false) <= now).then(|| sender.send(now, timing, vec![0; 100]))
+            };
+            let lost = (2000..2000 + lasts_ms).contains(&ms) || loses_one && ms == 1400;
+            flights.extend(segment.filter(|_| !lost).map(|it| (now + timing.rtt, it.number)));
+            while let Some((_, number)) = flights.pop_front_if(|(acknowledged, _)| *acknowledged <= now) {
+                receiver.accept(now, Span::ZERO, now, Segment { number, age: Span::ZERO, messages: &[0] });
+                while receiver.pop().is_some() {}
+                assert!(sender.acknowledge(now, receiver.take_ack().unwrap()));
+            }
+            sender.budget.is_cut(now)
+        })
+    }
+
+    #[test]
+    fn an_outage_and_the_news_that_it_brings_are_not_taken_for_a_slow_tunnel() {
+        for lasts_ms in [300, 500, 700, 1000, 1500, 3000] {
+            for loses_one in [false, true] {
+                assert!(
+                    !is_cut_by_an_outage(lasts_ms, loses_one),
+                    "{lasts_ms} ms, after a loss: {loses_one}"
                 );
             }
         }
