@@ -59,10 +59,8 @@ impl Admission {
                 if !by_vector {
                     self.watch(node, &hop, &probe);
                 }
-                // Most hops have nothing to say but that they work, and refreshes are most of what detours cost.
-                if probe.purpose == Purpose::Refresh && hop.firm + hop.bulk < hop.capacity / 2.0 {
-                    hop =
-                        Hop { to: hop.to, cost: hop.cost, window: hop.window, ..Hop::dead(node.me(), link) };
+                if probe.purpose == Purpose::Refresh {
+                    hop = brief(hop);
                 }
             }
             Purpose::Trace => {
@@ -92,6 +90,9 @@ impl Admission {
                 self.accounts.entry(queue).and_modify(|account| account.amend_grant(key, claim.rate));
             }
             *hop = self.describe(node, hop.link).1;
+        } else if let Some(hop) = probe.hops.get_mut(at).filter(|hop| hop.is_unreported()) {
+            let report = brief(self.describe(node, hop.link).1);
+            *hop = Hop { window: report.window.max(hop.window), ..report };
         }
         node.send_home(probe);
     }
@@ -188,6 +189,15 @@ impl Admission {
     }
 }
 
+/// What a refresh says of a tunnel. Most have nothing to say but that they work.
+fn brief(hop: Hop) -> Hop {
+    if hop.firm + hop.bulk < hop.capacity / 2.0 {
+        Hop { cost: hop.cost, window: hop.window, ..Hop::dead(hop.to, hop.link) }
+    } else {
+        hop
+    }
+}
+
 /// What the tunnel gives the claim.
 fn granted(hop: &Hop, claim: &Claim) -> Rate {
     let most = match claim.class {
@@ -200,10 +210,12 @@ fn granted(hop: &Hop, claim: &Claim) -> Rate {
 
 /// Adds this node's hop. The destination has nothing to add, so the probe turns back just short of it.
 fn send_on(node: &mut Node<'_>, mut probe: Probe, hop: Hop) {
-    probe.hops.push(hop);
-    if probe.is_whole() || !hop.cost.is_finite() || probe.hops.len() >= MAX_HOPS {
+    if hop.to == probe.dest || !hop.cost.is_finite() || probe.hops.len() + 1 >= MAX_HOPS {
+        probe.hops.push(hop);
         node.send_home(probe);
     } else {
+        // Refreshes are most of what detours cost, and a report need not travel out as well as home.
+        probe.hops.push(if probe.purpose == Purpose::Refresh { hop.unreported() } else { hop });
         node.send_probe(hop.link, probe);
     }
 }

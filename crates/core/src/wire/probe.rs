@@ -4,6 +4,7 @@ use super::codec::{Decoded, Malformed, Reader, Writer};
 use super::fields::{link, list, put_list, put_rate, rate};
 use crate::{LinkId, Metric, NodeId, Rate, Span};
 
+const NOBODY: NodeId = NodeId(0);
 const QUEUE_STEP: Span = Span(10);
 const WINDOW_STEP: Span = Span::millis(32);
 
@@ -120,6 +121,15 @@ impl Hop {
         }
     }
 
+    /// Holds this hop's place in a probe, until its owner reports on it on the way home.
+    pub fn unreported(self) -> Self {
+        Self { window: self.window, ..Self::dead(NOBODY, self.link) }
+    }
+
+    pub fn is_unreported(&self) -> bool {
+        self.to == NOBODY
+    }
+
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
         let window = (self.window.0 / WINDOW_STEP.0).min(255) as u8;
         let blank = self.capacity == 0.0 && self.firm == 0.0;
@@ -131,11 +141,14 @@ impl Hop {
             window != 0,
             self.detail.is_some(),
             blank,
+            self.is_unreported(),
         ];
         out.push(flags.iter().rev().fold(0, |bits, &flag| bits << 1 | u8::from(flag)));
         out.varint(self.link.0);
-        out.node(self.to);
-        out.varint(self.cost.0);
+        if !self.is_unreported() {
+            out.node(self.to);
+            out.varint(self.cost.0);
+        }
         if !blank {
             put_rate(out, self.capacity);
             put_rate(out, self.firm);
@@ -160,9 +173,11 @@ impl Hop {
 
     pub(super) fn decode(body: &mut Reader<'_>) -> Decoded<Self> {
         let bits = body.u8()?;
-        let [measured, full, has_bulk, priced, settling, detailed, blank] =
-            [0, 1, 2, 3, 4, 5, 6].map(|i| bits >> i & 1 == 1);
-        let (link, to, cost) = (link(body)?, body.node()?, Metric(body.varint()?));
+        let [measured, full, has_bulk, priced, settling, detailed, blank, unreported] =
+            std::array::from_fn(|i| bits >> i & 1 == 1);
+        let link = link(body)?;
+        let (to, cost) =
+            if unreported { (NOBODY, Metric::INFINITE) } else { (body.node()?, Metric(body.varint()?)) };
         let (capacity, firm) = if blank { (0.0, 0.0) } else { (rate(body)?, rate(body)?) };
         let (bulk, bulk_flows) = if has_bulk { (rate(body)?, body.varint()?) } else { (0.0, 0) };
         let price = if priced { rate(body)? } else { 0.0 };
