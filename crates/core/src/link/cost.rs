@@ -52,11 +52,21 @@ fn apart(a: Span, b: Span) -> Span {
     Span(a.0.abs_diff(b.0))
 }
 
+/// A change of delay that is not worth following.
+fn band(least: Span) -> Span {
+    Span(300) + least / 32
+}
+
 impl Cost {
     pub fn new(now: Time, rtt: Span) -> Self {
         let (total, next_correction) = (rtt / 2, now + FIRST_CORRECTION);
         let foreign = ForeignDelay::new(total);
         Self { total, distance: total, foreign, mean: total, samples: 0, changed: now, next_correction }
+    }
+
+    /// Whether more samples like this one could change the cost.
+    pub fn is_surprised_by(&self, met: Met) -> bool {
+        apart(met.delay, self.total) > band(met.least) + met.jitter * 2
     }
 
     pub fn sample(&mut self, now: Time, met: Met) {
@@ -79,7 +89,7 @@ impl Cost {
         self.samples = (self.samples + 1).min(SLOW);
         self.mean = (self.mean * (self.samples - 1) + delay) / self.samples;
 
-        let (band, young) = (Span(300) + least / 32, now - self.changed <= YOUNG);
+        let (band, young) = (band(least), now - self.changed <= YOUNG);
         if self.mean - least < (band / 3).min(self.queue() / 2) {
             (self.distance, self.total) = (least, least);
         } else if apart(self.mean, self.total) > band + self.queue().max(jitter) / 2 {

@@ -9,6 +9,7 @@ use super::delay::Delay;
 use super::foreign::Met;
 use super::health::{Mark, Sample, Sent};
 use super::liveness::{HELLO_INTERVAL, Liveness};
+use super::rest::Rest;
 use crate::wire::{Echo, Hello};
 use crate::{Arrival, Count, Port, Span, Time};
 
@@ -26,6 +27,7 @@ pub(crate) struct Epoch {
     /// The neighbour's first full table has arrived.
     pub synced: bool,
     pub liveness: Liveness,
+    pub rest: Rest,
     pub delay: Delay,
     pub cost: Cost,
     pub arriving_train: Arrivals,
@@ -53,24 +55,28 @@ pub(crate) struct Epoch {
     load_marks: [(Time, Count, Count); 2],
 }
 
+/// Whether the hello left soon after the one that it echoes came. A long hold lets the clocks' drift into a round trip.
+pub(super) fn is_answer(hello: &Hello) -> bool {
+    hello.echo.is_some_and(|echo| Span(hello.stamp.wrapping_sub(echo.arrived).into()) <= HELLO_INTERVAL * 2)
+}
+
 /// The round trip and the outbound difference of stamps that a hello's echo gives.
 pub(super) fn round_trip(hello: &Hello, arrived: Time) -> Option<(Span, u32)> {
     let echo = hello.echo?;
     let whole = Span((arrived.0 as u32).wrapping_sub(echo.stamp).into());
     let held = Span(hello.stamp.wrapping_sub(echo.arrived).into());
-    // A long hold lets the clocks' drift into the sample.
-    (whole < LONGEST_RTT && held <= HELLO_INTERVAL * 2)
-        .then(|| (whole - held, echo.arrived.wrapping_sub(echo.stamp)))
+    (whole < LONGEST_RTT && is_answer(hello)).then(|| (whole - held, echo.arrived.wrapping_sub(echo.stamp)))
 }
 
 impl Epoch {
-    pub fn new(now: Time, port: Port, rtt: Span, outbound: u32) -> Self {
+    pub fn new(now: Time, port: Port, leads: bool, rtt: Span, outbound: u32) -> Self {
         Self {
             port,
             began: now,
             confirmed: false,
             synced: false,
             liveness: Liveness::new(now),
+            rest: Rest::new(now, leads),
             delay: Delay::new(now, rtt, outbound),
             cost: Cost::new(now, rtt),
             arriving_train: Arrivals::default(),
@@ -102,6 +108,11 @@ impl Epoch {
             || self.echoes_are_overdue(now) && (self.sending || self.receiving)
     }
 
+    /// Whether the link carries data, or is suspected of something.
+    pub fn is_watched(&self, now: Time) -> bool {
+        self.sending || self.receiving || self.liveness.is_watchful(now)
+    }
+
     /// What to tell the neighbour about a hello of its own.
     pub fn echo(&self, hello: &Hello, arrival: Arrival) -> Echo {
         Echo {
@@ -118,7 +129,7 @@ impl Epoch {
     pub fn echoes_are_overdue(&self, now: Time) -> bool {
         let patience = self.delay.rtt() + HELLO_INTERVAL * 2 + self.liveness.grace;
         let overdue = self.departures.front().is_some_and(|(oldest, _)| now - oldest.at > patience);
-        overdue && now - self.liveness.last_heard() < HELLO_INTERVAL
+        overdue && !self.rest.is_resting() && now - self.liveness.last_heard() < HELLO_INTERVAL
     }
 
     pub fn hello_leaves(&mut self, now: Time, data: Count, capacity: &Capacity) {
@@ -134,6 +145,7 @@ impl Epoch {
     /// Gives what was lost since an earlier hello, if this one tells.
     pub fn hear_hello(&mut self, hello: &Hello, arrived: Time, capacity: &mut Capacity) -> Option<Sample> {
         self.liveness.hear_promise(hello.patience, hello.grace);
+        self.rest.hear_hello(arrived, hello.patience, is_answer(hello));
         (self.neighbour_saturated, self.neighbour_drained) = (hello.saturated, hello.drained);
         self.neighbour_reads_ecn = hello.reads_ecn;
         self.neighbour_delay = hello.host_delay;
@@ -172,6 +184,9 @@ impl Epoch {
             full: capacity.may_be_full(now) || capacity.is_overloaded(),
             busy: capacity.is_busy(),
         };
+        if self.cost.is_surprised_by(met) {
+            self.rest.disturb(now);
+        }
         self.cost.sample(now, met);
     }
 

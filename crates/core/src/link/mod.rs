@@ -16,6 +16,7 @@ mod grace;
 mod health;
 mod host_delay;
 mod liveness;
+mod rest;
 
 pub(crate) use capacity::Uplinks;
 pub use capacity::{BULK_SHARE, UNHINDERED, UplinkId, Usage};
@@ -33,6 +34,7 @@ use self::clock::{Exchange, Skew};
 use self::cost::Shun;
 use self::health::{Blame, Health};
 use self::host_delay::Host;
+use self::rest::RESTING_PATIENCE;
 use crate::rivals::RivalCost;
 use crate::wire::{Echo, Greeting, Hello, OUTER_HEADERS, Packet, Padding};
 use crate::{
@@ -159,7 +161,7 @@ impl Link {
         let Some((rtt, outbound)) = sample else { return Greeted::Nothing };
         let (ours, theirs) = (self.nonce, greeting.nonce);
         let port = Port { neighbour: greeting.node, inbound: tag(ours, theirs), outbound: tag(theirs, ours) };
-        self.epoch.insert(Epoch::new(now, port, rtt, outbound)).sender =
+        self.epoch.insert(Epoch::new(now, port, ours > theirs, rtt, outbound)).sender =
             std::mem::take(&mut self.next_sender);
         self.shun.returned(now);
         // The neighbour drops our segments until this hello has begun its half of the epoch.
@@ -266,6 +268,9 @@ impl Link {
         let mut packet = Packet { tag: Some(epoch.port.outbound), ..Packet::default() };
         if let Some(hello) = &mut hello {
             hello.patience = epoch.liveness.promise(now, self.health.feared_loss());
+            if epoch.rest.hello_leaves(now, epoch::is_answer(hello)) && hello.patience == MOST_PATIENCE {
+                hello.patience = RESTING_PATIENCE;
+            }
             hello.deaf = epoch.liveness.is_deaf();
             hello.saturated = self.capacity.may_be_full(now);
             epoch.hello_leaves(now, meter.sent(id), &self.capacity);
@@ -316,7 +321,9 @@ impl Link {
     /// Queues beats and probes. False if the neighbour is gone.
     pub fn check_liveness(&mut self, now: Time, own_grace: Span) -> bool {
         let Some(epoch) = &mut self.epoch else { return false };
-        let alive = epoch.liveness.tick(now, epoch.delay.rtt(), self.health.feared_loss(), own_grace);
+        let leeway = epoch.rest.leeway(epoch.liveness.last_heard(), epoch.delay.rtt());
+        let grace = own_grace.max(epoch.liveness.grace) + leeway;
+        let alive = epoch.liveness.tick(now, epoch.delay.rtt(), self.health.feared_loss(), grace);
         if epoch.liveness.beats_owed > 0 && !epoch.liveness.is_suspended() {
             epoch.liveness.beats_owed = epoch.liveness.beats_owed.max(self.health.beats_wanted());
         }
@@ -326,6 +333,28 @@ impl Link {
             self.want_hello(now);
         }
         alive
+    }
+
+    pub fn is_resting(&self) -> bool {
+        self.epoch.as_ref().is_some_and(|epoch| epoch.rest.is_resting())
+    }
+
+    /// Wakes a resting link that needs watching, and makes its hello due. `hellos` says that the other links' are.
+    pub fn tend_rest(&mut self, now: Time, hellos: bool, network_settling: bool) {
+        let mut wanted = hellos;
+        if let Some(epoch) = &mut self.epoch {
+            // A slow host measures its delay by the hellos that it gets.
+            let slow_host = self.host.delay > Span::ZERO;
+            if network_settling || slow_host || epoch.is_watched(now) || !self.skew.is_settled(now) {
+                epoch.rest.disturb(now);
+            }
+            let woke = epoch.rest.tick(now, epoch.delay.rtt());
+            epoch.liveness.probes_owed = epoch.liveness.probes_owed.max(woke.into());
+            wanted = woke || hellos && epoch.rest.wants_hello(now);
+        }
+        if wanted {
+            self.want_hello(now);
+        }
     }
 
     /// Call this before reading the cost. Nothing outside an epoch.
@@ -363,6 +392,13 @@ impl Link {
         self.skew.get(self.epoch.as_ref().filter(|_| self.rival.is_none())?.cost.half_trip())
     }
 
+    /// What each direction is charged for being perhaps the longer one, while other links' directions are told apart.
+    /// Otherwise such a link would draw just the traffic for which half its round trip is most misleading.
+    pub fn surcharge(&self, now: Time) -> Metric {
+        let epoch = self.epoch.as_ref().filter(|_| self.rival.is_none() && self.skew.is_unknowable(now));
+        epoch.map_or(Metric::ZERO, |epoch| (epoch.cost.half_trip() / 5).into())
+    }
+
     /// What the link would cost whatever we sent, were its two directions equally long.
     fn steady_cost(&self, epoch: &Epoch, now: Time) -> Metric {
         let avoided = self.drained || epoch.neighbour_drained || self.shun.remaining(now) > Span::ZERO;
@@ -379,7 +415,7 @@ impl Link {
                 let (load, capacity) = (self.capacity.usage(now).offered, self.capacity.limit());
                 rule.cost(now, Reading { base_rtt, rtt, load, capacity })
             }
-            None => self.steady_cost(epoch, now).skewed(self.skew().unwrap_or(0)),
+            None => self.steady_cost(epoch, now).skewed(self.skew().unwrap_or(0)) + self.surcharge(now),
         }
     }
 

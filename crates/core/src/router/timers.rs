@@ -34,6 +34,10 @@ impl Router {
             traffic.advance(&mut node);
             self.stir();
         }
+        if now < self.routes.settling_until && self.links.iter().flatten().any(Link::is_resting) {
+            // A repair may be about to use a link that the same failure has taken.
+            self.next_tick = now;
+        }
         if now >= self.census.deadline() {
             self.tend_census(now, meter);
         }
@@ -126,13 +130,13 @@ impl Router {
     /// Says whether the link needs the next tick too.
     fn tick_link(&mut self, now: Time, id: LinkId, hello: bool, meter: &impl Meter) -> bool {
         let Some(link) = &mut self.links[id.index()] else { return false };
-        if hello {
-            link.want_hello(now);
+        if let Some(epoch) = &mut link.epoch {
+            let sent = meter.sent(id);
+            epoch.count(now, sent, meter.received(id));
+            link.capacity.count(now, sent, || meter.queued(id));
         }
+        link.tend_rest(now, hello, now < self.routes.settling_until);
         let Some(epoch) = &mut link.epoch else { return false };
-        let sent = meter.sent(id);
-        epoch.count(now, sent, meter.received(id));
-        link.capacity.count(now, sent, || meter.queued(id));
         let rtt = epoch.delay.rtt();
         let grace = self.grace.at(now);
         let alive = link.check_liveness(now, grace);
@@ -166,10 +170,10 @@ impl Router {
             self.routes.counters.link_suspensions += u64::from(condition == Condition::Suspended);
             self.routes.events.push_back(Event::Link { link: id, condition });
         }
-        if let Some(distance) = self.link_mut(id).and_then(|link| Some(link.epoch.as_ref()?.cost.distance()))
-        {
-            let cost = self.cost(now, id);
-            self.routes.set_skew(id, self.links[id.index()].as_ref().and_then(Link::skew).unwrap_or(0));
+        let cost = self.cost(now, id);
+        if let Some(link @ Link { epoch: Some(epoch), .. }) = &self.links[id.index()] {
+            let distance = epoch.cost.distance();
+            self.routes.set_way_back(now, id, link.skew().unwrap_or(0), link.surcharge(now));
             self.routes.set_cost(id, distance, cost);
         }
     }

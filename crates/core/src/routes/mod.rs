@@ -150,6 +150,8 @@ pub(crate) struct Routes {
     pub restless: Vec<NodeId>,
     /// The ids of destinations whose next hop has changed, for the map.
     pub rerouted: SlotSet,
+    /// Until when the latest change of topology that this node has heard of is settling.
+    pub settling_until: Time,
     /// By node id; zero for a node that is not known.
     slots: Vec<u16>,
     dests: Vec<Dest>,
@@ -182,6 +184,7 @@ impl Routes {
             counters: Counters::default(),
             restless: Vec::new(),
             rerouted: SlotSet::default(),
+            settling_until: Time(0),
             slots: Vec::new(),
             dests: vec![own],
             free_slots: Vec::new(),
@@ -308,8 +311,13 @@ impl Routes {
         peer.settle_until = peer.settle_until.max(since + SETTLING);
     }
 
-    pub fn set_skew(&mut self, link: LinkId, skew_us: i32) {
-        self.peers[link.index()].outbox.skew_us = skew_us;
+    /// The neighbour allows for the skew itself, but knows nothing of the surcharge.
+    pub fn set_way_back(&mut self, now: Time, link: LinkId, skew_us: i32, surcharge: Metric) {
+        let outbox = &mut self.peers[link.index()].outbox;
+        outbox.skew_us = skew_us;
+        if std::mem::replace(&mut outbox.surcharge, surcharge) != surcharge {
+            self.send_table(now, link);
+        }
     }
 
     pub fn set_cost(&mut self, link: LinkId, distance: Metric, cost: Metric) {
@@ -379,6 +387,7 @@ impl Routes {
         let peer = &self.peers[link.index()];
         let (offered, until) =
             (self.row(slot)[link.index()].metric + peer.cost, peer.mended_until.max(mended_until));
+        self.settling_until = self.settling_until.max(peer.settle_until).max(settle_until);
         let dest = &mut self.dests[slot];
         if !dest.metric.is_finite() || self.table.next_hop(dest.id) == Some(link) {
             dest.settle_until = dest.settle_until.max(peer.settle_until).max(settle_until);

@@ -95,6 +95,8 @@ pub(super) struct Outbox {
     pub distance: Span,
     /// How much shorter than that the way from the neighbour is, in microseconds.
     pub skew_us: i32,
+    /// What is added to every metric that the neighbour is told.
+    pub surcharge: Metric,
     repairs: SlotSet,
     news: SlotSet,
     /// Changes to routes that are far longer than the neighbour's own, and when they become news.
@@ -120,6 +122,7 @@ impl Outbox {
             due: Time::NEVER,
             distance: Span::ZERO,
             skew_us: 0,
+            surcharge: Metric::ZERO,
             repairs: SlotSet::default(),
             news: SlotSet::default(),
             asides: SlotSet::default(),
@@ -260,13 +263,15 @@ impl Routes {
         if outbox.due == Time::NEVER && outbox.leisurely.is_empty() {
             return out;
         }
+        let surcharge = outbox.surcharge;
         let updates = |out: &mut Vec<u8>, limit, slots: &mut SlotSet, editions: &mut SlotSet| {
             Update::encode_run(out, limit, || {
                 let slot = slots.pop()?;
                 let dest = &dests[slot];
                 let edition =
                     (dest.announced != Metric::INFINITE && editions.remove(slot)).then_some(dest.edition);
-                let (metric, label, settle) = (dest.announced, dest.label, dest.settle_until - now);
+                let (metric, label, settle) =
+                    (dest.announced + surcharge, dest.label, dest.settle_until - now);
                 let after_failure = now.max(dest.mended_until + SAME_NEWS) < dest.settle_until;
                 Some(Update { dest: dest.id, metric, label, settle, after_failure, edition })
             });

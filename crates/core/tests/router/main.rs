@@ -10,6 +10,7 @@ mod nonsense;
 mod puppet;
 mod records;
 mod reparse;
+mod rest;
 mod storms;
 mod wire;
 

@@ -24,6 +24,8 @@ pub struct Tunnel {
     far: Option<End>,
     pub delay: Span,
     cut: bool,
+    /// Its hellos lose what release 1788d2f neither sends nor reads.
+    old: bool,
     pub tap: Vec<Vec<u8>>,
     pub data_sent: Count,
     pub data_received: Count,
@@ -99,6 +101,15 @@ pub fn id(node: usize) -> NodeId {
 pub fn record(series: u16, count: u16) -> Record {
     let prefixes = (0..count).map(|index| format!("fd00:{series:x}:{index:x}::/48").parse().unwrap());
     Record { name: format!("node-{series}"), prefixes: prefixes.collect(), roles: None }
+}
+
+fn as_of_old(datagram: &[u8]) -> Vec<u8> {
+    let (mut packet, mut out) = (Packet::decode(datagram).expect("no padding is sent"), Vec::new());
+    if let Some(hello) = &mut packet.hello {
+        (hello.clock, hello.patience) = (None, hello.patience.min(Span::secs(2)));
+    }
+    packet.encode(&mut out);
+    out
 }
 
 fn count_packet(count: &mut Count) {
@@ -195,6 +206,15 @@ impl Net {
         }
     }
 
+    /// Has the node and its neighbours see one another as they would if it ran release 1788d2f.
+    pub fn make_old(&mut self, node: usize) {
+        for end in (0..self.nodes[node].plane.tunnels.len()).map(|link| (node, LinkId(link as u16))) {
+            for end in [Some(end), self.tunnel(end).far].into_iter().flatten() {
+                self.tunnel(end).old = true;
+            }
+        }
+    }
+
     pub fn deliver(&mut self, end: End, datagram: &[u8]) {
         let (arrival, cut) =
             (Arrival { at: self.now, data: self.tunnel(end).data_received }, self.tunnel(end).cut);
@@ -247,6 +267,9 @@ impl Net {
                 assert!(datagram.len() <= MAX_CONTROL_PACKET || Padding::tag_of(&datagram).is_some());
                 let tunnel = &mut node.plane.tunnels[link.index()];
                 tunnel.count_control(&datagram);
+                if tunnel.old {
+                    datagram = as_of_old(&datagram);
+                }
                 match tunnel.far {
                     _ if tunnel.cut => {}
                     Some(far) => self.flights.entry(now + tunnel.delay).or_default().push((far, datagram)),

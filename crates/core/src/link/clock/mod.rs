@@ -44,7 +44,7 @@ const SLACK: i64 = 500;
 /// swing, as the second is far the smaller. The rate fades, so that all clocks together cannot run away.
 const PHASE_GAIN: f64 = 0.5;
 const RATE_GAIN: f64 = 1.0 / 24.0;
-const RATE_KEPT: f64 = 1.0 - 1.0 / 256.0;
+const RATE_FADES: f64 = 1.0 / 256.0;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Clock {
@@ -75,7 +75,8 @@ impl Clock {
         if heard == 0 && self.era.is_none() || now - *self.first_heard.get_or_insert(now) < LISTENING {
             return;
         }
-        let mut neighbours: Vec<_> = links.iter().filter_map(|link| link.compare(now)).collect();
+        let mut neighbours: Vec<_> =
+            links.iter().filter_map(|link| Some(link.compare(now)?.extrapolated(self.rate))).collect();
         self.skewed |= neighbours.iter().any(|it| it.theirs.skewed) || links.iter().any(|it| it.is_clear());
         let (era, joined) = self.join(now, me, &neighbours);
         neighbours.retain(|it| it.theirs.era == era);
@@ -136,8 +137,10 @@ impl Clock {
         if count > 0 {
             let error = sum as f64 / f64::from(count);
             self.shift += PHASE_GAIN * error;
-            self.rate =
-                (self.rate * RATE_KEPT + RATE_GAIN * error / elapsed.max(1.0)).clamp(-MOST_DRIFT, MOST_DRIFT);
+            // The news from resting links is older, so the rate must follow it more slowly.
+            let age = neighbours.iter().map(|it| it.age.0 as f64).sum::<f64>() / neighbours.len() as f64;
+            let change = (RATE_GAIN * error - RATE_FADES * self.rate * elapsed) / elapsed.max(age).max(1.0);
+            self.rate = (self.rate + change).clamp(-MOST_DRIFT, MOST_DRIFT);
         }
     }
 }

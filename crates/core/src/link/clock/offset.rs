@@ -28,7 +28,7 @@ pub(super) struct Offset {
     back: u32,
     base: Span,
     began: Time,
-    updated: Time,
+    pub updated: Time,
 }
 
 impl Offset {

@@ -11,6 +11,8 @@ use crate::{Span, Time};
 const SAMPLES: i64 = 3;
 /// Clocks that have not agreed for this long leave the link with half its round trip.
 const PATIENCE: Span = Span::secs(10);
+/// A neighbour that has just started shows a virtual clock by then, if it has one.
+const CLOCK_EXPECTED_IN: Span = Span::millis(1500);
 /// A neighbour's clock that has stepped or raced is ignored for this long, and twice as long if it soon does so again.
 const FIRST_DOUBT: Span = Span::secs(4);
 const LONGEST_DOUBT: Span = Span::secs(600);
@@ -24,6 +26,8 @@ pub(super) struct Comparison {
     /// The shift with which our clock would make the two directions look alike.
     level: u32,
     pub error: i64,
+    /// How long ago that was.
+    pub age: Span,
     pub half: i64,
     /// The skew as last measured, and whether that still holds.
     pub known: Option<i64>,
@@ -31,6 +35,11 @@ pub(super) struct Comparison {
 }
 
 impl Comparison {
+    /// As it would be now, if the neighbour's virtual clock has kept up with ours, whose shift grows at this rate.
+    pub fn extrapolated(self, rate: f64) -> Self {
+        Self { level: self.level.wrapping_add_signed((rate * self.age.0 as f64) as i32), ..self }
+    }
+
     /// The skew that the link shows if our clock has this shift. It is also how far the neighbour's seems ahead.
     pub fn skew(&self, shift: u32) -> i64 {
         (self.level.wrapping_sub(shift) as i32).into()
@@ -126,6 +135,7 @@ impl Skew {
             theirs,
             level: offset.middle().wrapping_add(theirs.shift),
             error: offset.error(),
+            age: now - offset.updated,
             half: offset.half(),
             known: self.measured.map(|it| it.skew),
             settled: self.measuring.is_none(),
@@ -134,6 +144,25 @@ impl Skew {
 
     pub(super) fn is_doubted(&self, now: Time) -> bool {
         now < self.doubted_until
+    }
+
+    /// Whether it is measured, and the two clocks are as they were then.
+    pub fn is_settled(&self, now: Time) -> bool {
+        let alike = |(ours, theirs): (ClockState, ClockState)| {
+            ours.agrees_with(&theirs) && ours.skewed == theirs.skewed
+        };
+        self.measuring.is_none()
+            && self.contradicted_since.is_none()
+            && !self.is_doubted(now)
+            && self.ours.zip(self.theirs).is_some_and(alike)
+    }
+
+    /// Whether skews are in use, but the neighbour has no virtual clock to measure this one by.
+    pub fn is_unknowable(&self, now: Time) -> bool {
+        self.wanted
+            && self.theirs.is_none()
+            && self.measured.is_none()
+            && self.disagreeing_since.is_some_and(|since| now - since > CLOCK_EXPECTED_IN)
     }
 
     pub(super) fn is_heard(&self) -> bool {

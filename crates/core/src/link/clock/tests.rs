@@ -27,6 +27,8 @@ struct Net {
     hosts: Vec<Host>,
     tunnels: Vec<Tunnel>,
     rng: ChaCha8Rng,
+    /// A link that is settled is sampled only every two seconds.
+    rests: bool,
 }
 
 impl Net {
@@ -50,7 +52,7 @@ impl Net {
             Tunnel { ends, delays: [1.0 + share, 1.0 - share].map(|it| (half * it) as i64), cut: false }
         };
         let tunnels = (0..nodes + chords).map(&mut tunnel).collect();
-        Self { seconds: 0.0, hosts, tunnels, rng }
+        Self { seconds: 0.0, hosts, tunnels, rng, rests: false }
     }
 
     fn read(&self, node: usize) -> Time {
@@ -58,7 +60,7 @@ impl Net {
     }
 
     fn run(&mut self, seconds: u32) -> &mut Self {
-        for _ in 0..seconds * 5 {
+        for step in 0..seconds as usize * 5 {
             self.seconds += 0.2;
             for (index, side) in (0..self.tunnels.len()).flat_map(|index| [(index, 0), (index, 1)]) {
                 let Tunnel { ends, delays, cut } = self.tunnels[index];
@@ -71,7 +73,11 @@ impl Net {
                     Exchange { outbound, rtt: Span((out + back) as u64), base, jitter: base / 400 };
                 let theirs = self.hosts[far].links[far_link].ours;
                 let skew = &mut self.hosts[near].links[link];
-                if cut { skew.end_epoch() } else { skew.sample(now, exchange, theirs) }
+                if cut {
+                    skew.end_epoch();
+                } else if !self.rests || !skew.is_settled(now) || (step + index + 5 * side) % 10 == 0 {
+                    skew.sample(now, exchange, theirs);
+                }
             }
             for node in 0..self.hosts.len() {
                 let (now, Host { clock, links, .. }) = (self.read(node), &mut self.hosts[node]);
@@ -145,12 +151,15 @@ fn meshes() -> impl Iterator<Item = Net> {
 
 #[test]
 fn an_hour_of_drift_and_wander_changes_no_skew() {
-    let mut ring = Net::new(1, 60, 0);
-    ring.run(30).assert_best_paths(None);
-    for mut net in meshes().chain([ring]) {
-        let before = net.skews();
-        for _ in 0..360 {
-            assert_eq!(net.run(10).skews(), before, "at {:.0} s", net.seconds);
+    for rests in [false, true] {
+        let mut ring = Net::new(1, 60, 0);
+        ring.run(30).assert_best_paths(None);
+        for mut net in meshes().chain([ring]) {
+            let before = net.skews();
+            net.rests = rests;
+            for _ in 0..360 {
+                assert_eq!(net.run(10).skews(), before, "at {:.0} s, resting: {rests}", net.seconds);
+            }
         }
     }
 }

@@ -1,0 +1,89 @@
+//! Slows the hellos of a link that nothing depends on just now. Most links of a dense network carry no data.
+//!
+//! A link *rests* while both ends say that they are willing. They then take turns: one opens with a hello, the other
+//! answers it, and opens the next exchange itself. So each end sends a hello a second, and every other one that it hears
+//! has been held briefly enough to give a round trip.
+//!
+//! Invariant: a resting link only confirms what is known. Whatever could change a route wakes it, and is then measured
+//! at the full rate: data, a missing hello, an unusual round trip, or news of a failure anywhere.
+
+use super::liveness::{HELLO_INTERVAL, MOST_PATIENCE};
+use crate::{Span, Time};
+
+/// A hello says that its sender is willing by asking for this patience.
+pub(super) const RESTING_PATIENCE: Span = Span::secs(4);
+/// Longer than the corrections of a new cost take, and than the gaps in a thin flow.
+const AWAKE_FOR: Span = Span::secs(8);
+/// From answering to opening. The two ends' differ, so that two exchanges at once soon become one.
+const TURNS: [Span; 2] = [Span::millis(600), Span::millis(900)];
+/// A link with a longer round trip would take too long to be found dead.
+const LONGEST_RTT: Span = Span::millis(400);
+
+#[derive(Clone, Debug)]
+pub(crate) struct Rest {
+    awake_until: Time,
+    /// What our last hello said, unless we have woken since, and what the neighbour's said.
+    willing: [bool; 2],
+    /// When the last rest ended.
+    woke: Time,
+    turn: Span,
+    /// When our next hello is due, while the link rests.
+    due: Time,
+}
+
+impl Rest {
+    /// Exactly one end `leads`.
+    pub fn new(now: Time, leads: bool) -> Self {
+        let turn = TURNS[usize::from(leads)];
+        Self { awake_until: now + AWAKE_FOR, willing: [false; 2], woke: Time(0), turn, due: now }
+    }
+
+    pub fn is_resting(&self) -> bool {
+        self.willing == [true; 2]
+    }
+
+    /// Keeps the link awake for some seconds.
+    pub fn disturb(&mut self, now: Time) {
+        self.awake_until = now + AWAKE_FOR;
+    }
+
+    /// Call it at every tick. True if a rest has just ended, which the neighbour must be told at once.
+    pub fn tick(&mut self, now: Time, rtt: Span) -> bool {
+        if rtt > LONGEST_RTT {
+            self.disturb(now);
+        }
+        let rested = self.is_resting();
+        self.willing[0] &= now >= self.awake_until;
+        let woke = rested && !self.is_resting();
+        if woke {
+            self.woke = now;
+        }
+        woke
+    }
+
+    /// Whether the link takes part in this round of hellos.
+    pub fn wants_hello(&self, now: Time) -> bool {
+        !self.is_resting() || now >= self.due
+    }
+
+    /// Says whether the hello is to say that we are willing. It `answers` if it gives the neighbour a round trip.
+    pub fn hello_leaves(&mut self, now: Time, answers: bool) -> bool {
+        self.due = if answers { now + self.turn } else { Time::NEVER };
+        self.willing[0] = now >= self.awake_until;
+        self.willing[0]
+    }
+
+    pub fn hear_hello(&mut self, now: Time, patience: Span, answers: bool) {
+        self.willing[1] = patience > MOST_PATIENCE;
+        if !answers {
+            self.due = now;
+        }
+    }
+
+    /// How much of the silence since `heard` the rest explains.
+    pub fn leeway(&self, heard: Time, rtt: Span) -> Span {
+        // A turn, and a wait for the round of hellos before each of three hellos, less the usual wait for one.
+        let most = TURNS[1] + rtt + HELLO_INTERVAL * 5 / 2;
+        if self.is_resting() { most } else { (self.woke - heard - HELLO_INTERVAL).min(most) }
+    }
+}
