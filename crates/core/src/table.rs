@@ -73,7 +73,7 @@ pub struct Table {
     me: NodeId,
     pub(crate) transit: bool,
     pub(crate) ports: Vec<Option<Port>>,
-    /// Links whose neighbour has yet to send its table in this epoch. No waypoint leads onto them.
+    /// Links whose neighbour has yet to send its table in this epoch, or has fallen silent. No waypoint leads onto them.
     pub(crate) unheard: Vec<LinkId>,
     /// In bytes a second, for each link up to the last that has been paced. Zero is no limit.
     paces: Vec<u64>,

@@ -196,11 +196,9 @@ impl Epoch {
             self.load_marks = [(now, sent, received); 2];
             return;
         };
+        self.liveness.sent_data(sent.packets.wrapping_sub(sent_before.packets));
         if received.packets != received_before.packets {
             self.liveness.hear(now);
-        }
-        if sent.packets != sent_before.packets {
-            self.liveness.sent_data();
         }
         let [older, newer] = self.load_marks;
         if now - newer.0 >= HELLO_INTERVAL {

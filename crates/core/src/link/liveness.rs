@@ -5,6 +5,10 @@
 //! has only hellos, so a missed one is followed by a burst of probes. Either way a neighbour is given up only
 //! after so many packets have gone missing that chance cannot explain it.
 //!
+//! Long before that, a silence that is unusual for the link makes it *suspect*, and traffic goes round it where that
+//! can do no harm. What is unusual is learned: data that never pauses is missed after two ticks, and a link or host
+//! that has stalled is given that much longer.
+//!
 //! Until its packets arrive, though, a spike of delay looks just like a cut. So silence first *suspends* the link,
 //! at both ends, and routes leave it as if it were gone. The epoch ends only if the silence goes on. Otherwise the
 //! link resumes, with all that it had learned, once a hello sent since has been echoed.
@@ -27,6 +31,12 @@ const BEAT_LINGER: Span = Span::secs(2);
 const REPRIEVE: Span = Span::millis(400);
 /// Our own stall excuses no silence that was already this long, or a node that keeps stalling would never find a cut.
 const EXCUSABLE: Span = Span::secs(1);
+/// The shortest silence that is suspect. Two ticks span it, and one that runs late does not.
+const LEAST_SUSPECT: Span = Span::millis(48);
+/// The longest silence that a link has outlived is remembered, and fades by half in this time.
+const LULL_HALF_LIFE: Span = Span::secs(60);
+/// So many data packets may go to a silent neighbour before it is probed. Under [`BUSY_PACKETS`], hellos come sooner.
+const UNANSWERED: u64 = 12;
 const PROBES_PER_TICK: u8 = 2;
 /// The natural logarithm of the accepted chance of a false alarm.
 const LOG_DOUBT: f64 = -20.0;
@@ -40,11 +50,19 @@ pub(crate) struct Liveness {
     patience: Span,
     pub grace: Span,
     probing_since: Option<Time>,
+    /// Data packets sent since the neighbour was heard.
+    unanswered: u64,
+    /// How long an answer or a beat was overdue at the last tick.
+    overdue: Span,
+    /// The longest lull that has ended well, and when.
+    longest_lull: (Span, Time),
+    suspect: bool,
     /// When the present silence was found too long, and when either end last found that.
     deaf_since: Option<Time>,
     suspended_at: Option<Time>,
     promising_until: Time,
     sent_since_tick: bool,
+    sent_last_tick: u64,
     pub beats_owed: u8,
     pub probes_owed: u8,
 }
@@ -62,10 +80,15 @@ impl Liveness {
             patience: MOST_PATIENCE,
             grace: MOST_GRACE,
             probing_since: None,
+            unanswered: 0,
+            overdue: Span::ZERO,
+            longest_lull: (Span::ZERO, now),
+            suspect: false,
             deaf_since: None,
             suspended_at: None,
             promising_until: Time(0),
             sent_since_tick: false,
+            sent_last_tick: 0,
             beats_owed: 0,
             probes_owed: 0,
         }
@@ -77,6 +100,9 @@ impl Liveness {
 
     pub fn hear(&mut self, at: Time) {
         self.last_packet = self.last_packet.max(at);
+        if self.overdue >= self.usual_lull(at) && !self.is_suspended() {
+            self.longest_lull = (self.overdue, at);
+        }
         self.end_silence(at);
     }
 
@@ -90,7 +116,16 @@ impl Liveness {
     fn end_silence(&mut self, at: Time) {
         self.heard = self.heard.max(at);
         (self.probing_since, self.deaf_since) = (None, None);
-        self.probes_owed = 0;
+        (self.probes_owed, self.unanswered, self.overdue, self.suspect) = (0, 0, Span::ZERO, false);
+    }
+
+    fn usual_lull(&self, now: Time) -> Span {
+        let (lull, at) = self.longest_lull;
+        Span(lull.0 >> ((now - at).0 / LULL_HALF_LIFE.0).min(63))
+    }
+
+    pub fn is_suspect(&self) -> bool {
+        self.suspect && !self.is_suspended()
     }
 
     pub fn hear_promise(&mut self, patience: Span, grace: Span) {
@@ -127,8 +162,10 @@ impl Liveness {
     }
 
     /// Data went out, which serves as a beat.
-    pub fn sent_data(&mut self) {
-        self.sent_since_tick = true;
+    pub fn sent_data(&mut self, packets: u64) {
+        // Data that has dwindled may have stopped early in the tick.
+        self.sent_since_tick = packets > std::mem::replace(&mut self.sent_last_tick, packets) / 4;
+        self.unanswered = self.unanswered.saturating_add(packets);
     }
 
     /// Notes the link's traffic.
@@ -169,11 +206,18 @@ impl Liveness {
         if !std::mem::take(&mut self.sent_since_tick) && self.beating(now) {
             self.beats_owed = self.beats_owed.max(1);
         }
-        let silence = now - self.heard - self.grace.max(own_grace);
-        if silence < if self.patience < MOST_PATIENCE { TICK * 3 } else { HELLO_INTERVAL + TICK * 2 } {
-            return true;
+        let (grace, beats) = (self.grace.max(own_grace), self.patience < MOST_PATIENCE);
+        let silence = now - self.heard - grace;
+        if silence >= if beats { TICK * 3 } else { HELLO_INTERVAL + TICK * 2 } {
+            self.probing_since.get_or_insert(now);
+        } else if !beats && self.unanswered >= UNANSWERED && self.probing_since.is_none() {
+            // Traffic has come to an idle link, perhaps from a failure that has taken this link too.
+            (self.probing_since, self.probes_owed) = (Some(now + grace), 1);
         }
-        let probing_for = now - *self.probing_since.get_or_insert(now);
+        let probing_for = self.probing_since.filter(|&since| since <= now).map(|since| now - since);
+        self.overdue = if beats { silence } else { probing_for.unwrap_or_default() - rtt };
+        self.suspect = self.overdue >= LEAST_SUSPECT + self.usual_lull(now) * 3 / 2;
+        let Some(probing_for) = probing_for else { return true };
         self.probes_owed = PROBES_PER_TICK;
         // A probe fails if either it or its answer is lost. Allow for 10% loss that has not yet been measured.
         let failure = 1.0 - (1.0 - loss.max(0.1)).powi(2);

@@ -77,6 +77,8 @@ pub(crate) struct Review {
     /// The link failed or resumed, at this time, which is a change of topology.
     pub changed_at: Option<Time>,
     pub new_condition: Option<Condition>,
+    /// It is silent, and will be suspended if that goes on.
+    pub suspect: bool,
 }
 
 /// What kind of packet a link has written.
@@ -380,6 +382,7 @@ impl Link {
         Some(Review {
             changed_at: changed_at.max(self.failed_at.take()),
             new_condition: (condition != was).then_some(condition),
+            suspect: epoch.liveness.is_suspect(),
         })
     }
 

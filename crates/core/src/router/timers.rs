@@ -152,6 +152,9 @@ impl Router {
         }
         let watchful = epoch.liveness.is_watchful(now);
         self.refresh_cost(now, id);
+        if self.routes.is_suspect(id) {
+            meter.senders(id).iter().for_each(|sender| self.routes.endanger(sender.dest, id));
+        }
         watchful
     }
 
@@ -169,12 +172,15 @@ impl Router {
         if let Some(condition) = review.new_condition {
             self.routes.counters.link_suspensions += u64::from(condition == Condition::Suspended);
             self.routes.events.push_back(Event::Link { link: id, condition });
+            let synced = self.link_mut(id).and_then(|link| link.epoch.as_ref()).is_some_and(|it| it.synced);
+            self.routes.set_heard(id, synced && condition != Condition::Suspended);
         }
         let cost = self.cost(now, id);
         if let Some(link @ Link { epoch: Some(epoch), .. }) = &self.links[id.index()] {
             let distance = epoch.cost.distance();
             self.routes.set_way_back(now, id, link.skew().unwrap_or(0), link.surcharge(now));
             self.routes.set_cost(id, distance, cost);
+            self.routes.set_suspect(id, review.suspect);
         }
     }
 

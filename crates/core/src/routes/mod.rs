@@ -5,6 +5,7 @@
 //!
 //! Invariant: for every destination, `label` is greater than the label heard from the next hop.
 
+mod evade;
 #[cfg(feature = "sabotage")]
 pub mod exposed;
 mod message_queue;
@@ -112,6 +113,7 @@ struct Peer {
     in_epoch: bool,
     /// Infinite outside an epoch, and while the link is suspended.
     cost: Metric,
+    suspect: bool,
     /// The window that the link's own latest change opened, and the latest in which it became better.
     settle_until: Time,
     mended_until: Time,
@@ -125,6 +127,7 @@ impl Peer {
         Self {
             in_epoch: false,
             cost: Metric::INFINITE,
+            suspect: false,
             settle_until: Time(0),
             mended_until: Time(0),
             outbox: Outbox::new(),
@@ -161,6 +164,8 @@ pub(crate) struct Routes {
     heard: Vec<Heard>,
     touched: Vec<Slot>,
     starved: BTreeSet<Slot>,
+    /// Routes with traffic, and the suspect links that they use or have left.
+    evading: BTreeSet<(Slot, LinkId)>,
     pending: BTreeMap<Slot, Pending>,
     asked: BTreeMap<(Slot, LinkId), (Label, Time)>,
     sweep: sweep::Sweep,
@@ -192,6 +197,7 @@ impl Routes {
             heard: Vec::new(),
             touched: Vec::new(),
             starved: BTreeSet::new(),
+            evading: BTreeSet::new(),
             pending: BTreeMap::new(),
             asked: BTreeMap::new(),
             sweep: sweep::Sweep::default(),
@@ -295,7 +301,9 @@ impl Routes {
         self.table.unheard.retain(|&other| other != link);
         self.table.set_pace(link, None);
         self.table_version += 1;
-        self.peers[link.index()] = Peer { settle_until: since + SETTLING, ..Peer::down() };
+        let suspect = self.is_suspect(link);
+        self.peers[link.index()] = Peer { settle_until: since + SETTLING, suspect, ..Peer::down() };
+        self.set_suspect(link, false);
         self.asked.retain(|&(_, asked_of), _| asked_of != link);
         for slot in 1..self.dests.len() {
             self.dests[slot].fetching.take_if(|(from, _)| *from == link);
@@ -400,7 +408,7 @@ impl Routes {
                 (dest.invited_until, dest.inviters) =
                     (dest.invited_until.max(until), dest.inviters | bit(link));
             }
-        } else {
+        } else if !self.is_evading(slot) {
             return;
         }
         self.touch(slot);
@@ -442,7 +450,7 @@ impl Routes {
         )
     }
 
-    /// Says whether the link's neighbour has sent its whole table, as it must before detours may lead there.
+    /// Says whether the link's neighbour is heard, and has sent its whole table, as it must before detours may lead there.
     pub fn set_heard(&mut self, link: LinkId, heard: bool) {
         self.table.unheard.retain(|&other| other != link);
         self.table.unheard.extend((!heard).then_some(link));

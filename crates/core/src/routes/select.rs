@@ -45,7 +45,7 @@ impl Routes {
         metric.is_finite().then_some(Candidate { metric, link, feasible })
     }
 
-    fn candidates_at(&self, slot: Slot) -> impl Iterator<Item = Candidate> {
+    pub(super) fn candidates_at(&self, slot: Slot) -> impl Iterator<Item = Candidate> {
         (0..self.peers.len()).filter_map(move |index| self.candidate_at(slot, LinkId(index as u16)))
     }
 
@@ -56,7 +56,8 @@ impl Routes {
     /// The best route, and its gain over the one in use, if that is worth a move.
     pub fn better(&self, dest: NodeId) -> Option<(Candidate, Metric)> {
         let slot = self.slot(dest)?;
-        let (best, present) = (self.candidates_at(slot).min()?, self.dests[slot].metric);
+        let best = self.candidates_at(slot).filter(|it| !self.is_suspect(it.link)).min()?;
+        let present = self.dests[slot].metric;
         (present.is_finite() && best.metric + margin(best.metric) < present)
             .then_some((best, present - best.metric))
     }
@@ -135,6 +136,9 @@ impl Routes {
     pub(super) fn select(&mut self, now: Time, slot: Slot) {
         let id = self.dests[slot].id;
         self.repair(slot);
+        if self.evade(now, slot) {
+            return;
+        }
         let next_hop = self.table.next_hop(id);
         let (metric, natural) = next_hop.map_or((Metric::INFINITE, Label::UNSET), |link| {
             let (heard, peer) = (self.row(slot)[link.index()], &self.peers[link.index()]);
@@ -168,7 +172,8 @@ impl Routes {
         if next_hop.and_then(|link| self.candidate_at(slot, link)).is_some_and(|it| it.feasible) {
             return;
         }
-        let best = self.candidates_at(slot).filter(|candidate| candidate.feasible).min();
+        let feasible = self.candidates_at(slot).filter(|candidate| candidate.feasible);
+        let best = feasible.min_by_key(|&it| (self.is_suspect(it.link), it));
         let cause = match (next_hop, best) {
             (None, None) => return,
             (Some(_), None) => Cause::Lost,
@@ -179,6 +184,12 @@ impl Routes {
     }
 
     fn publish(&mut self, now: Time, slot: Slot, natural: Label) {
+        if self.is_evading(slot)
+            && self.dests[slot].metric.is_finite()
+            && self.dests[slot].announced.is_finite()
+        {
+            return;
+        }
         let dest = &mut self.dests[slot];
         let change = dest.metric.0.abs_diff(dest.announced.0);
         let new_seqno = self.law.floods_seqnos() && natural.seqno() > dest.label.seqno();
