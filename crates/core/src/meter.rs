@@ -32,6 +32,8 @@ pub struct Flow {
     pub rate: Rate,
     /// It is TCP or QUIC, so it slows down when it is held back.
     pub elastic: bool,
+    /// Its largest packet, sized as in [`Count`].
+    pub largest: u16,
 }
 
 /// What one ingress offers a link for one destination, be it this node or another.
@@ -69,6 +71,11 @@ pub trait Meter {
     /// The length of a datagram that counts as so many bytes on the link, or of the longest sent if that is less.
     fn datagram_length(&self, _: LinkId, counted: usize) -> usize {
         counted.saturating_sub(OUTER_HEADERS)
+    }
+
+    /// The largest packet, sized as in [`Count`], that the link carries, if it has been found to drop larger ones.
+    fn fits(&self, _: LinkId) -> Option<u16> {
+        None
     }
 
     fn waited(&self) -> Waited {

@@ -109,6 +109,11 @@ impl Table {
         *self.ports.get(link.index())?
     }
 
+    /// The same if waypoints may lead onto the link.
+    pub fn open_port(&self, link: LinkId) -> Option<Port> {
+        self.port(link).filter(|_| !self.unheard.contains(&link))
+    }
+
     /// The most data to let into the link, sized as in [`Count`](crate::Count). The rest waits in the node.
     pub fn pace(&self, link: LinkId) -> Option<Rate> {
         self.paces.get(link.index()).filter(|&&pace| pace != 0).map(|&pace| pace as Rate)

@@ -43,7 +43,8 @@ fn main() {
     }
     for (flow, number) in scenario.flows.iter().zip(0..) {
         let (dest, rate) = (id(flow.to), flow.rate_bps / 8.0);
-        let flow_seen = Flow { dest, id: FlowId(number), path: PathId::VECTOR, rate, elastic: false };
+        let flow_seen =
+            Flow { dest, id: FlowId(number), path: PathId::VECTOR, rate, elastic: false, largest: 500 };
         net.nodes[flow.from].plane.flows.push(flow_seen);
     }
     let leaf = net.add_node();

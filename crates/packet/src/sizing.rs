@@ -3,6 +3,9 @@
 //! Only a tunnel that is sending large datagrams is tested, at the size of its largest. Each try is a probe of
 //! that size with a tiny one behind it. An answer to the tiny one alone is a miss; no answer at all says nothing
 //! about size. So neither a dead tunnel nor a neighbour that knows no probes is taken for a narrow one.
+//!
+//! A few coarse sizes are tried beside it, and steps of each power of two from the largest that has passed, which
+//! close in on the exact size whatever is lost or late. A tunnel that is known to be narrow is tested with one try.
 
 use neap_core::{Span, Time};
 
@@ -18,9 +21,13 @@ const LEAST: usize = 256;
 const RUNGS: [usize; 4] = [1340, 1200, 900, SAFE];
 /// Chance explains this many misses in a row once in 4,000 tests even if half of all packets are lost.
 const MISSES: u8 = 12;
+/// The longest step is 256 bytes.
+const STEPS: u32 = 9;
 const TRIES_AT_ONCE: u8 = 4;
 const MOST_TRIES: u8 = 48;
 const EVERY: Span = Span::secs(5);
+/// A narrow tunnel that has been mended may be the only way left.
+const NARROW_EVERY: Span = Span::secs(2);
 /// How long the first try, or the last, may stay unanswered.
 const PATIENCE: Span = Span::secs(1);
 
@@ -32,6 +39,8 @@ pub struct Sizing {
     largest: usize,
     tested: usize,
     next_test: Time,
+    /// The last test changed what the tunnel is known to carry.
+    closing_in: bool,
     number: u8,
     test: Option<Test>,
 }
@@ -51,16 +60,22 @@ pub fn answer(probe: &[u8]) -> Option<[u8; HEADER]> {
 }
 
 impl Sizing {
+    /// The largest datagram that the tunnel has been seen to carry, if it drops larger ones.
+    pub fn carries(&self) -> Option<usize> {
+        self.narrow.map(|(carries, _)| carries)
+    }
+
     /// Datagrams larger than this must be cut into pieces.
     pub fn limit(&self) -> Option<usize> {
-        self.narrow.map(|(limit, _)| limit)
+        self.carries().map(|carries| RUNGS.into_iter().find(|&rung| rung <= carries).unwrap_or(LEAST))
     }
 
     /// Call this every few hundred milliseconds, with the largest datagram, uncut, since the last call.
     pub fn poll(&mut self, now: Time, largest: usize, mut send: impl FnMut(&[u8])) {
         self.largest = self.largest.max(largest);
         if self.test.is_none()
-            && self.largest > LEAST
+            // Large datagrams may have left a narrow tunnel, and would not come back untested.
+            && (self.largest > LEAST || self.narrow.is_some())
             && (now >= self.next_test || self.largest > self.tested)
         {
             self.tested = std::mem::take(&mut self.largest).max(self.narrow.map_or(0, |(_, failed)| failed));
@@ -79,10 +94,18 @@ impl Sizing {
             _ => return,
         };
         (test.tries, test.last_try) = (test.tries + tries, now);
-        let rungs =
-            RUNGS.into_iter().filter(|&rung| test.misses > 0 && test.passed < rung && rung < self.tested);
+        let known = self.narrow.filter(|_| test.misses == 0).map(|(carries, _)| carries);
+        let from = known.or((test.misses > 0).then_some(test.passed));
+        let longest = if self.closing_in || known.is_none() { STEPS } else { 1 };
+        let steps = from.into_iter().flat_map(|from| (0..=longest).map(move |power| from + (1 << power) / 2));
+        let rungs = RUNGS.into_iter().filter(|&rung| test.misses > 0 && test.passed < rung);
+        // The largest goes first, as a shallow queue may drop the end of a burst.
+        let smaller = |turn| {
+            steps.clone().filter(move |_| turn == 0).chain(rungs.clone()).filter(|&size| size < self.tested)
+        };
         let mut probe = Vec::new();
-        for size in (0..tries).flat_map(|_| [self.tested].into_iter().chain(rungs.clone()).chain([HEADER])) {
+        for size in (0..tries).flat_map(|turn| [self.tested].into_iter().chain(smaller(turn)).chain([HEADER]))
+        {
             let [high, low] = (size as u16).to_be_bytes();
             probe.clear();
             probe.extend([SIZE_PROBE, self.number, high, low]);
@@ -92,13 +115,16 @@ impl Sizing {
     }
 
     pub fn answered(&mut self, answer: &[u8]) {
+        let known = self.carries();
         let (Some(&[_, number, high, low]), Some(test)) = (answer.first_chunk(), &mut self.test) else {
             return;
         };
         match usize::from(u16::from_be_bytes([high, low])) {
             _ if number != self.number => {}
             size if size >= self.tested => (self.narrow, self.test) = (None, None),
-            HEADER if test.misses + 1 >= MISSES => {
+            HEADER if test.misses + 1 >= MISSES || known.is_some_and(|known| test.passed >= known) => {
+                self.closing_in = known != Some(test.passed);
+                self.next_test = if self.closing_in { Time(0) } else { test.last_try + NARROW_EVERY };
                 (self.narrow, self.test) = (Some((test.passed, self.tested)), None)
             }
             HEADER => test.misses += 1,

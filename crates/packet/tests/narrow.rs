@@ -103,3 +103,19 @@ proptest! {
         }
     }
 }
+
+#[test]
+fn the_exact_size_is_found_through_loss_and_then_watched_cheaply() {
+    for most in [300, 352, 511, 528, 952, 1232] {
+        let (sizing, now, mut sent) = (&mut Sizing::default(), &mut Time(0), 0);
+        probe(sizing, now, 8000, 1331, |size| {
+            sent += 1;
+            size <= most && sent % 23 != 0
+        });
+        probe(sizing, now, 3000, 1331, |size| size <= most);
+        assert_eq!(sizing.carries(), Some(most));
+        assert!(probe(sizing, now, 20_000, 0, |size| size <= most) < 20 * 2100);
+        probe(sizing, now, 2400, 0, |_| true);
+        assert_eq!(sizing.carries(), None, "it is lifted though no large datagram has been sent");
+    }
+}

@@ -431,7 +431,7 @@ impl<'a> Fluid<'a> {
         let new = (flow.path_id.unwrap_or(PathId::VECTOR), bps);
         let old = std::mem::replace(&mut flow.metered, new);
         if old != new {
-            let (key, label) = ((flow.ends().1, flow.id), (new.0, flow.tcp));
+            let (key, label) = ((flow.ends().1, flow.id), (new.0, flow.tcp, flow.bytes as u16));
             self.meters.write().flows.change(now, flow.source as usize, key, label, [old.1, bps]);
         }
     }

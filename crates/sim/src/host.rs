@@ -195,7 +195,7 @@ impl Group {
         for (number, link) in node.links.iter_mut().enumerate() {
             let id = router.add_link(local, capacities.get(number).copied().flatten());
             assert_eq!(id.index(), number, "links are numbered from zero");
-            link.heard_life = 0;
+            (link.heard_life, link.narrow) = (0, <_>::default());
             link.counts.restart(link.wire.sent(now));
         }
         node.router = Some(router);
@@ -279,8 +279,9 @@ impl Group {
                 self.notes.push((now, Note::Offered(node.at)));
             }
             let link = &mut node.links[id.index()];
-            let sizes = link.narrow.sizes(local, &self.datagram, link.wire.pipe().params().max_bytes);
-            self.control_bytes += sizes.iter().sum::<usize>() as u64;
+            let probes = link.narrow.probe((now, local), self.datagram.len(), &mut link.wire);
+            let sizes = link.narrow.sizes(&self.datagram);
+            self.control_bytes += (probes + sizes.iter().sum::<usize>()) as u64;
             let class = if is_control(&self.datagram) { Class::Control } else { Class::Data };
             let sent = sizes.into_iter().map(|size| link.wire.send(now, size, class));
             let Some((arrives, data_ahead)) = sent.reduce(Option::and).flatten() else { continue };

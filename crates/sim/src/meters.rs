@@ -24,8 +24,8 @@ pub struct Meters(RwLock<Gauges>);
 
 #[derive(Clone)]
 pub struct Gauges {
-    /// For each node, by destination and flow, with the flow's path and whether it is elastic.
-    pub flows: GaugeTable<(NodeId, FlowId), (PathId, bool)>,
+    /// For each node, by destination and flow, with the flow's path, whether it is elastic, and its packets' size.
+    pub flows: GaugeTable<(NodeId, FlowId), (PathId, bool, u16)>,
     /// For each direction, by ingress and destination.
     pub senders: GaugeTable<(NodeId, NodeId), ()>,
 }
@@ -45,7 +45,8 @@ impl Meters {
     }
 
     pub fn flows(&self, now: Nanos, node: NodeIx) -> Vec<Flow> {
-        let flow = |((dest, id), (path, elastic), rate)| Flow { dest, id, path, rate, elastic };
+        let flow =
+            |((dest, id), (path, elastic, largest), rate)| Flow { dest, id, path, rate, elastic, largest };
         self.read().flows.rates(now, node).map(flow).collect()
     }
 

@@ -1,33 +1,62 @@
-//! What the daemon does for control packets on a tunnel that drops large ones: it finds a size that passes, and cuts
-//! them to that. Its probes for that are answered at once here, and take no room.
+//! What the daemon does on a tunnel that drops large packets: it finds the size that passes, tells the core, and cuts
+//! control packets to fit. Its probes cross the wire, and their answers are taken to come back.
 
 use neap_core::Time;
 use neap_packet::pieces;
 use neap_packet::sizing::{self, Sizing};
+use neap_scenario::{Class, MILLISECOND, Nanos};
 use smallvec::{SmallVec, smallvec};
 
-use crate::wire::HEADER_BYTES;
+use crate::wire::{HEADER_BYTES, Wire};
+
+/// As in the daemon.
+const POLL_EVERY: Nanos = 150 * MILLISECOND;
+
+/// Nothing while there is nothing to find.
+#[derive(Clone, Default)]
+pub struct Narrow(Option<Box<Prober>>);
 
 #[derive(Clone, Default)]
-pub struct Narrow(Option<Box<Sizing>>);
+struct Prober {
+    sizing: Sizing,
+    largest: usize,
+    next_poll: Nanos,
+    answers: Vec<(Nanos, [u8; sizing::HEADER])>,
+}
 
 impl Narrow {
-    /// The sizes on the tunnel of the packets that carry a datagram.
-    pub fn sizes(&mut self, now: Time, datagram: &[u8], max_bytes: Option<usize>) -> SmallVec<[usize; 1]> {
-        let whole = smallvec![datagram.len() + HEADER_BYTES];
-        let Some(max_bytes) = max_bytes else {
+    /// Runs the test, as a datagram of this length is about to be sent. Gives the bytes that its probes took.
+    pub fn probe(&mut self, (now, local): (Nanos, Time), length: usize, wire: &mut Wire) -> usize {
+        if wire.pipe().params().max_bytes.is_none() && self.fits().is_none() {
             self.0 = None;
-            return whole;
-        };
-        if !neap_core::is_control(datagram) {
-            return whole;
+            return 0;
         }
-        let (sizing, mut answers) = (self.0.get_or_insert_default(), Vec::new());
-        sizing.poll(now, datagram.len(), |probe| {
-            answers.extend(sizing::answer(probe).filter(|_| probe.len() + HEADER_BYTES <= max_bytes));
-        });
-        answers.iter().for_each(|answer| sizing.answered(answer));
-        let Some(limit) = sizing.limit().filter(|&limit| datagram.len() > limit) else { return whole };
-        pieces::cut(datagram, 0, limit).map(|piece| piece.size() + HEADER_BYTES).collect()
+        let Prober { sizing, largest, next_poll, answers } = &mut **self.0.get_or_insert_default();
+        answers.extract_if(.., |answer| answer.0 <= now).for_each(|answer| sizing.answered(&answer.1));
+        *largest = length.max(*largest).max(wire.too_big_bytes().saturating_sub(HEADER_BYTES));
+        let mut bytes = 0;
+        if now >= *next_poll {
+            *next_poll = now + POLL_EVERY;
+            sizing.poll(local, std::mem::take(largest), |probe| {
+                bytes += probe.len() + HEADER_BYTES;
+                let arrives = wire.send(now, probe.len() + HEADER_BYTES, Class::Control).map(|sent| sent.0);
+                answers.extend(arrives.map(|at| at + wire.pipe().params().delay).zip(sizing::answer(probe)));
+            });
+        }
+        bytes
+    }
+
+    /// The largest packet that the tunnel has been found to carry, if it drops larger ones.
+    pub fn fits(&self) -> Option<usize> {
+        Some(self.0.as_ref()?.sizing.carries()? + HEADER_BYTES)
+    }
+
+    /// The sizes on the tunnel of the packets that carry a datagram.
+    pub fn sizes(&self, datagram: &[u8]) -> SmallVec<[usize; 1]> {
+        let limit = self.0.as_ref().and_then(|it| it.sizing.limit());
+        match limit.filter(|&limit| datagram.len() > limit && neap_core::is_control(datagram)) {
+            Some(limit) => pieces::cut(datagram, 0, limit).map(|piece| piece.size() + HEADER_BYTES).collect(),
+            None => smallvec![datagram.len() + HEADER_BYTES],
+        }
     }
 }

@@ -32,6 +32,10 @@ impl Meter for Readings<'_> {
         self.links[link.index()].counts.received.at(self.now)
     }
 
+    fn fits(&self, link: LinkId) -> Option<u16> {
+        self.links[link.index()].narrow.fits().map(|fits| fits as u16)
+    }
+
     fn waited(&self) -> Waited {
         self.waited
     }

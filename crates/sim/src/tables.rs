@@ -60,7 +60,8 @@ impl<'a> Tables<'a> {
         let old = std::mem::replace(&mut self.published[node], table);
         let mut links = (0..self.scenario.nodes[node].links.len() as u16).map(LinkId);
         old.as_ref().zip(self.table(node)).is_none_or(|(old, new)| {
-            old.transit() != new.transit() || links.any(|link| old.port(link) != new.port(link))
+            let ports = |table: &Table, link| (table.port(link), table.open_port(link));
+            old.transit() != new.transit() || links.any(|link| ports(old, link) != ports(new, link))
         })
     }
 

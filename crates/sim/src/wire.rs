@@ -97,6 +97,11 @@ impl Wire {
         plus(self.fitting.at(now), self.too_big.at(now))
     }
 
+    /// The mean size of the data that is too big for it, or zero.
+    pub fn too_big_bytes(&self) -> usize {
+        self.too_big.stream.packet_bytes.ceil() as usize
+    }
+
     pub fn set_taken(&mut self, now: Nanos, taken: bool) -> bool {
         self.book(now);
         std::mem::replace(&mut self.taken, taken) != taken

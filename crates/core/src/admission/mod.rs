@@ -66,7 +66,7 @@ impl Admission {
     fn describe(&self, node: &Node<'_>, link: LinkId) -> (Option<Queue>, Hop) {
         let mut hop = Hop { window: node.window(link), ..Hop::dead(node.me(), link) };
         if let Some(port) = node.routes.table.port(link) {
-            (hop.to, hop.cost) = (port.neighbour, node.routes.cost(link));
+            (hop.to, (hop.cost, hop.fits)) = (port.neighbour, node.routes.cost_if_fitting(link));
         }
         let views = queues(node, link).into_iter().map(|(queue, usage)| match self.accounts.get(&queue) {
             Some(account) => (Some(queue), account.describe(hop)),

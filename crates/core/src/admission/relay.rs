@@ -157,7 +157,7 @@ impl Admission {
 
     fn watch(&mut self, node: &mut Node<'_>, hop: &Hop, probe: &Probe) {
         if hop.cost.is_finite() {
-            let new = || Watchers { cost: hop.cost, until: BTreeMap::new() };
+            let new = || Watchers { cost: node.routes.cost(hop.link), until: BTreeMap::new() };
             let watchers = &mut self.watchers.entry(hop.link).or_insert_with(new).until;
             if watchers.len() < MOST_WATCHERS {
                 watchers.insert((probe.ingress, probe.back[..].into()), node.now + WATCHED_FOR);
@@ -192,7 +192,7 @@ impl Admission {
 /// What a refresh says of a tunnel. Most have nothing to say but that they work.
 fn brief(hop: Hop) -> Hop {
     if hop.firm + hop.bulk < hop.capacity / 2.0 {
-        Hop { cost: hop.cost, window: hop.window, ..Hop::dead(hop.to, hop.link) }
+        Hop { cost: hop.cost, fits: hop.fits, window: hop.window, ..Hop::dead(hop.to, hop.link) }
     } else {
         hop
     }

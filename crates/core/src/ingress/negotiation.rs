@@ -225,6 +225,7 @@ impl Negotiation {
                 let known = route.paths.iter().filter(|(_, path)| !path.steps.is_empty());
                 self.paths = known.map(|(&id, path)| (id, path.steps.clone())).collect();
                 self.flows = node.flows(route.dest);
+                self.keep_from_new_holes(node, cx, route);
                 self.stage = Stage::Rerouting;
                 self.claim_for_vector(node, cx, route);
             }
@@ -255,6 +256,17 @@ impl Negotiation {
 
     fn graph(&self, node: &Node<'_>, cx: &mut Context) -> Arc<Graph> {
         cx.map.graph(node, if self.solicitors.is_empty() { RECENT_MAP } else { FRESH_MAP })
+    }
+
+    /// When the vector leaves a hole that all of the route's flows pass, that is no repair of theirs. So they return
+    /// to it only after a hold.
+    fn keep_from_new_holes(&mut self, node: &Node<'_>, cx: &mut Context, route: &Route) {
+        if node.now - cx.map.hole_found.min(node.routes.changed(route.dest)) < node.routes.law.hold
+            && let Some(&widest) = self.graph(node, cx).holes.values().max()
+            && self.flows.iter().all(|flow| flow.largest <= widest)
+        {
+            self.flows.iter_mut().for_each(|flow| flow.largest = u16::MAX);
+        }
     }
 
     fn claim_for_vector(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &Route) {

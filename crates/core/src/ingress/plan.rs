@@ -108,16 +108,30 @@ impl<'a> Planner<'a> {
         })
     }
 
+    /// Whether the flow's packets are small enough for the tunnel. TCP's may grow at any time.
+    fn passes(&self, flow: &Flow, tunnel: Tunnel) -> bool {
+        let fits = self.reports.get(tunnel).map_or(self.graph.holes.get(&tunnel).copied(), |hop| hop.fits);
+        fits.is_none_or(|fits| flow.largest <= fits && !flow.elastic)
+    }
+
+    /// Flows of one kind that are as heavy have the same paths to choose from.
+    fn kind(&self, flow: &Flow) -> (PathId, Class, usize) {
+        (flow.path, class(flow), self.graph.holes.values().filter(|&&fits| flow.largest <= fits).count())
+    }
+
     fn has_room(&self, flow: &Flow, (pressing, gain): (bool, f64), tunnel: Tunnel) -> bool {
         let fits = |hop: Hop| hop.room(class(flow), hop.ceiling(pressing, gain)) >= flow.rate;
-        !self.refusals.bars(tunnel, (class(flow), pressing), flow.rate)
+        self.passes(flow, tunnel)
+            && !self.refusals.bars(tunnel, (class(flow), pressing), flow.rate)
             && (crosses(&self.paths[&flow.path], tunnel) || self.hop(tunnel).is_none_or(fits))
     }
 
     /// The move made last, if the flow could follow it.
     fn last_move_for(&self, flow: &Flow) -> Option<&Move> {
-        let last =
-            self.moves.last().filter(|last| (last.flow.path, last.class) == (flow.path, class(flow)))?;
+        let last = self
+            .moves
+            .last()
+            .filter(|last| (self.kind(&last.flow), last.class) == (self.kind(flow), class(flow)))?;
         let gain = last.gain() * last.flow.rate / flow.rate;
         last.to.iter().all(|step| self.has_room(flow, (last.pressing, gain), step.tunnel)).then_some(last)
     }
@@ -139,8 +153,8 @@ impl<'a> Planner<'a> {
 
     /// Takes this much off each tunnel, in as few flows as will do. No move's harm passes its tunnels' limits.
     pub fn shed(&mut self, mut wanted: BTreeMap<Tunnel, (Rate, f64)>) {
-        // For each path and class, the lightest flow that found nowhere to go, and the last that was searched for.
-        let mut stuck: BTreeMap<(PathId, Class), Rate> = BTreeMap::new();
+        // For each kind, the lightest flow that found nowhere to go, and the last that was searched for.
+        let mut stuck: BTreeMap<_, Rate> = BTreeMap::new();
         let mut searched = 0.0;
         self.place_each(|this, flow| {
             let from = &this.paths[&flow.path];
@@ -149,9 +163,7 @@ impl<'a> Planner<'a> {
                     && this.reports.get(*tunnel).is_none_or(|hop| !is_bulk(&flow, hop))
             };
             let full: Vec<_> = from.iter().map(|step| step.tunnel).filter(wants_rid).collect();
-            if full.is_empty()
-                || stuck.get(&(flow.path, class(&flow))).is_some_and(|&it| flow.rate > ALIKE * it)
-            {
+            if full.is_empty() || stuck.get(&this.kind(&flow)).is_some_and(|&it| flow.rate > ALIKE * it) {
                 return None;
             }
             let same =
@@ -161,7 +173,7 @@ impl<'a> Planner<'a> {
                 this.way_round(&flow, &full)
             });
             let Some((to, pressing)) = found else {
-                stuck.insert((flow.path, class(&flow)), flow.rate);
+                stuck.insert(this.kind(&flow), flow.rate);
                 return None;
             };
             let value = f64::from((length(&to) - length(from)).0.max(1)) * 1e6 / flow.rate;
@@ -212,6 +224,7 @@ impl<'a> Planner<'a> {
                     let admits = |tunnel| {
                         tunnel != bottleneck
                             && !this.refusals.bars(tunnel, (Class::Bulk, false), flow.rate)
+                            && this.passes(&flow, tunnel)
                             && worth(tunnel).is_none_or(|it| it >= least)
                     };
                     Some((this.search(limit, admits)?, least))
@@ -236,7 +249,7 @@ impl<'a> Planner<'a> {
         let mut stuck = BTreeSet::new();
         self.flows.reverse();
         self.place_each(|this, flow| {
-            if stuck.contains(&(flow.path, class(&flow))) {
+            if stuck.contains(&this.kind(&flow)) {
                 return None;
             }
             let present = this.length_now(&this.paths[&flow.path]);
@@ -255,7 +268,7 @@ impl<'a> Planner<'a> {
                 .or_else(|| within_bid(gain(this.graph.distance(this.dest))))
                 .or_else(|| within_bid(0.0))
             else {
-                stuck.insert((flow.path, class(&flow)));
+                stuck.insert(this.kind(&flow));
                 return None;
             };
             let (class, relieves, value) = (class(&flow), Vec::new(), gain(length(&to)));

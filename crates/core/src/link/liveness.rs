@@ -208,13 +208,12 @@ impl Liveness {
         }
         let (grace, beats) = (self.grace.max(own_grace), self.patience < MOST_PATIENCE);
         let silence = now - self.heard - grace;
-        if silence >= if beats { TICK * 3 } else { HELLO_INTERVAL + TICK * 2 } {
+        // Traffic that comes to an idle link may be fleeing a failure that has taken this link too.
+        let awaited = !beats && self.unanswered >= UNANSWERED && silence > Span::ZERO;
+        if awaited || silence >= if beats { TICK * 3 } else { HELLO_INTERVAL + TICK * 2 } {
             self.probing_since.get_or_insert(now);
-        } else if !beats && self.unanswered >= UNANSWERED && self.probing_since.is_none() {
-            // Traffic has come to an idle link, perhaps from a failure that has taken this link too.
-            (self.probing_since, self.probes_owed) = (Some(now + grace), 1);
         }
-        let probing_for = self.probing_since.filter(|&since| since <= now).map(|since| now - since);
+        let probing_for = self.probing_since.map(|since| now - since);
         self.overdue = if beats { silence } else { probing_for.unwrap_or_default() - rtt };
         self.suspect = self.overdue >= LEAST_SUSPECT + self.usual_lull(now) * 3 / 2;
         let Some(probing_for) = probing_for else { return true };

@@ -24,7 +24,7 @@ pub(crate) use clock::Clock;
 pub(crate) use cost::LAST_RESORT;
 pub(crate) use epoch::Epoch;
 pub(crate) use grace::Grace;
-pub(crate) use health::FAILED;
+pub(crate) use health::{FAILED, hole_penalty};
 pub(crate) use host_delay::HostDelay;
 pub(crate) use liveness::{HELLO_INTERVAL, MOST_PATIENCE, TICK};
 
@@ -46,6 +46,8 @@ use crate::{
 const GREETING_GAP: Span = Span::millis(10);
 /// A link whose delay more than doubles in one step, and by this much, has failed.
 const FAR_SLOWER: Metric = Metric(10_000);
+/// Unless it was full, or its delay swung as much, this recently. Then it is a queue that comes and goes.
+const STEADY_AFTER: Span = Span::secs(15);
 
 #[derive(Clone)]
 pub(crate) struct Link {
@@ -66,6 +68,7 @@ pub(crate) struct Link {
     failed_at: Option<Time>,
     /// The condition and the delay at the last review.
     reviewed: (Condition, Metric),
+    steady_at: Time,
     next_sender: Sender,
     rival: Option<RivalCost>,
 }
@@ -135,6 +138,7 @@ impl Link {
             host: Host::default(),
             failed_at: None,
             reviewed: UNREVIEWED,
+            steady_at: Time(0),
             next_sender: Sender::default(),
             rival,
         }
@@ -315,8 +319,19 @@ impl Link {
     pub fn condition(&self) -> Condition {
         match &self.epoch {
             Some(epoch) if epoch.liveness.is_suspended() => Condition::Suspended,
-            _ if self.health.is_lossy() => Condition::Lossy,
+            _ if self.health.is_lossy() || self.fits().is_some() => Condition::Lossy,
             _ => Condition::Sound,
+        }
+    }
+
+    /// The largest packet that the link carries, if it drops larger ones.
+    pub fn fits(&self) -> Option<u16> {
+        self.health.fits()
+    }
+
+    pub fn set_fits(&mut self, now: Time, fits: Option<u16>) {
+        if self.health.set_fits(fits) {
+            self.failed_at = Some(now);
         }
     }
 
@@ -366,6 +381,7 @@ impl Link {
         let delay = self.delay(epoch);
         let (was, old_delay) = std::mem::replace(&mut self.reviewed, (condition, delay));
         let ago = |span: Span| Some(Time(now.0.saturating_sub(span.0)));
+        let jumped = |from: Metric, to: Metric| to > from + from.max(FAR_SLOWER);
         let changed_at = match (was == Condition::Suspended, condition == Condition::Suspended) {
             (false, true) => {
                 self.shun.failed(now);
@@ -376,9 +392,13 @@ impl Link {
                 self.shun.returned(now);
                 Some(now)
             }
-            _ if delay > old_delay + old_delay.max(FAR_SLOWER) => ago(host_delay::NOTICED_AFTER),
+            _ if jumped(old_delay, delay) && now >= self.steady_at => ago(host_delay::NOTICED_AFTER),
             _ => None,
         };
+        let swung = old_delay.is_finite() && (jumped(old_delay, delay) || jumped(delay, old_delay));
+        if swung || self.capacity.is_congested(now) {
+            self.steady_at = now + STEADY_AFTER;
+        }
         Some(Review {
             changed_at: changed_at.max(self.failed_at.take()),
             new_condition: (condition != was).then_some(condition),

@@ -1,7 +1,7 @@
 //! The map laid out for searching, from one node's point of view.
 
 use std::cmp::Reverse;
-use std::collections::BinaryHeap;
+use std::collections::{BTreeMap, BinaryHeap};
 
 use crate::link::LAST_RESORT;
 use crate::wire::{Adjacency, MAX_HOPS};
@@ -30,6 +30,8 @@ pub(crate) struct Graph {
     starts: Vec<u32>,
     /// From `me` to each node.
     distances: Vec<Metric>,
+    /// The tunnels that drop large packets, with the largest that each carries.
+    pub holes: BTreeMap<Tunnel, u16>,
 }
 
 fn index(node: NodeId) -> usize {
@@ -73,15 +75,17 @@ impl Graph {
         (1..=count).for_each(|at| starts[at] += starts[at - 1]);
         let blank = Step { tunnel: (me, LinkId(0)), to: me, cost: Metric::INFINITE };
         let mut steps = vec![blank; starts[count] as usize];
+        let mut holes = BTreeMap::new();
         for &(node, list) in &lists {
-            for &Adjacency { link, to, cost } in usable(list) {
+            for &Adjacency { link, to, cost, fits } in usable(list) {
+                holes.extend(fits.map(|fits| ((node, link), fits)));
                 starts[index(to)] -= 1;
                 steps[starts[index(to)] as usize] = Step { tunnel: (node, link), to, cost };
             }
         }
 
         let distances = dijkstra(me, count, |node| usable(from[index(node)]).map(|it| (it.to, it.cost)));
-        Self { me, steps, starts, distances }
+        Self { me, steps, starts, distances, holes }
     }
 
     /// The length of the shortest path from each node to this one, by id.
@@ -162,6 +166,7 @@ mod tests {
                 link: LinkId(link),
                 to: NodeId(rng.random_range(1..=count)),
                 cost: Metric(rng.random_range(1..1000)),
+                fits: None,
             };
             let lists: Vec<(_, Vec<_>)> =
                 (1..=count).map(|id| (NodeId(id), (0..4).map(&mut draw).collect())).collect();

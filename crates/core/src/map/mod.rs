@@ -55,19 +55,24 @@ pub(crate) struct Map {
     /// Built when it is asked for, and whether a list has changed since.
     graph: Option<(Arc<Graph>, Time)>,
     changed: bool,
+    /// When a list last showed a new hole, and whether one has since the last hello.
+    pub hole_found: Time,
+    new_hole: bool,
 }
 
 /// FNV-1a, never zero. It spares a subscriber a list that it has.
 fn digest(list: Option<&[Adjacency]>) -> u32 {
     let Some(list) = list else { return 0 };
-    let words = list.iter().flat_map(|it| [it.link.0.into(), it.to.0.into(), it.cost.0]);
+    let words =
+        list.iter().flat_map(|it| [it.link.0.into(), it.to.0.into(), it.cost.0, it.fits.unwrap_or(0).into()]);
     words.fold(0x811c_9dc5_u32, |hash, word| (hash ^ word).wrapping_mul(0x0100_0193)).max(1)
 }
 
 /// Whether the two lists are too alike to tell the whole network.
 fn is_alike(old: &[Adjacency], new: &[Adjacency]) -> bool {
     let alike = |(a, b): (&Adjacency, &Adjacency)| {
-        (a.link, a.to) == (b.link, b.to) && a.cost.0.abs_diff(b.cost.0) <= 50 + a.cost.plain().0 / 32
+        (a.link, a.to, a.fits) == (b.link, b.to, b.fits)
+            && a.cost.0.abs_diff(b.cost.0) <= 50 + a.cost.plain().0 / 32
     };
     old.len() == new.len() && old.iter().zip(new).all(alike)
 }
@@ -102,6 +107,10 @@ impl Map {
     fn set_list(&mut self, node: NodeId, list: Option<Arc<[Adjacency]>>) {
         let origin = self.origins.entry(node).or_default();
         if origin.list != list {
+            let holes = |list: &Option<Arc<[Adjacency]>>| {
+                list.iter().flat_map(|it| it.iter()).filter(|it| it.fits.is_some()).count()
+            };
+            self.new_hole |= holes(&list) > holes(&origin.list);
             self.adjacencies += list.as_ref().map_or(0, |it| it.len());
             self.adjacencies -= std::mem::replace(&mut origin.list, list).map_or(0, |it| it.len());
             self.changed = true;
@@ -123,6 +132,9 @@ impl Map {
 
     /// Called just before hellos leave, so that what it sends shares their packets.
     pub fn tend(&mut self, now: Time, routes: &mut Routes) {
+        if std::mem::take(&mut self.new_hole) {
+            self.hole_found = now;
+        }
         let own =
             routes.adjacencies().filter(|_| routes.table.transit || routes.never_transit).take(MOST_EACH);
         let own: Vec<_> = own.map(|it| Adjacency { cost: it.cost + surcharge(routes), ..it }).collect();

@@ -47,8 +47,12 @@ mod tests {
         let mut map = Map::default();
         for (node, list) in [(1, [(4, 10), (2, 10)]), (2, [(1, 10), (3, 5_000)]), (3, [(2, 10), (4, 7_000)])]
         {
-            let list =
-                list.map(|(to, cost)| Adjacency { link: LinkId(to), to: NodeId(to), cost: Metric(cost) });
+            let list = list.map(|(to, cost)| Adjacency {
+                link: LinkId(to),
+                to: NodeId(to),
+                cost: Metric(cost),
+                fits: None,
+            });
             map.set_list(NodeId(node), Some(list.into()));
         }
         let paths = map.snapshot(NodeId(1)).paths_from(NodeId(2));

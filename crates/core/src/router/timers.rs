@@ -139,6 +139,7 @@ impl Router {
         let Some(epoch) = &mut link.epoch else { return false };
         let rtt = epoch.delay.rtt();
         let grace = self.grace.at(now);
+        link.set_fits(now, meter.fits(id));
         let alive = link.check_liveness(now, grace);
         let Some(epoch) = &mut link.epoch else { return false };
         let slack = if epoch.is_crowded(now, &link.capacity) {
@@ -178,6 +179,7 @@ impl Router {
         let cost = self.cost(now, id);
         if let Some(link @ Link { epoch: Some(epoch), .. }) = &self.links[id.index()] {
             let distance = epoch.cost.distance();
+            self.routes.set_fits(id, link.fits());
             self.routes.set_way_back(now, id, link.skew().unwrap_or(0), link.surcharge(now));
             self.routes.set_cost(id, distance, cost);
             self.routes.set_suspect(id, review.suspect);

@@ -24,6 +24,7 @@ pub(crate) use select::{margin, spans_last_resort};
 
 use self::outbox::Outbox;
 use self::request::Pending;
+use crate::link::hole_penalty;
 use crate::wire::{Adjacency, RecordPart, Update};
 use crate::{
     Counters, Detours, Edition, Event, Label, Law, LinkId, Metric, NodeId, Port, Record, Span, Table, Time,
@@ -69,6 +70,8 @@ struct Dest {
     /// The links that made those offers, by [`bit`].
     inviters: u32,
     hold_until: Time,
+    /// When the next hop last changed, for whatever cause.
+    changed: Time,
     /// Sweeps since the route was lost, and when the first of them found the retraction sent everywhere.
     sweeps_lost: u8,
     retracted_by: Time,
@@ -98,6 +101,7 @@ impl Dest {
             mended_until: Time(0),
             inviters: 0,
             hold_until: Time(0),
+            changed: Time(0),
             sweeps_lost: 0,
             retracted_by: Time::NEVER,
             edition: Edition::UNKNOWN,
@@ -114,6 +118,8 @@ struct Peer {
     /// Infinite outside an epoch, and while the link is suspended.
     cost: Metric,
     suspect: bool,
+    /// The largest packet that the link carries, if it has a hole.
+    fits: Option<u16>,
     /// The window that the link's own latest change opened, and the latest in which it became better.
     settle_until: Time,
     mended_until: Time,
@@ -128,6 +134,7 @@ impl Peer {
             in_epoch: false,
             cost: Metric::INFINITE,
             suspect: false,
+            fits: None,
             settle_until: Time(0),
             mended_until: Time(0),
             outbox: Outbox::new(),
@@ -328,6 +335,10 @@ impl Routes {
         }
     }
 
+    pub fn set_fits(&mut self, link: LinkId, fits: Option<u16>) {
+        self.peers[link.index()].fits = fits;
+    }
+
     pub fn set_cost(&mut self, link: LinkId, distance: Metric, cost: Metric) {
         let peer = &mut self.peers[link.index()];
         if peer.cost != cost {
@@ -438,6 +449,18 @@ impl Routes {
         self.peers.get(link.index()).map_or(Metric::INFINITE, |peer| peer.cost)
     }
 
+    /// What the link costs the packets that fit it, and the largest that does, if it has a hole.
+    pub fn cost_if_fitting(&self, link: LinkId) -> (Metric, Option<u16>) {
+        let fits =
+            self.peers.get(link.index()).filter(|peer| peer.cost.is_finite()).and_then(|peer| peer.fits);
+        (self.cost(link) - hole_penalty(fits), fits)
+    }
+
+    /// When the next hop last changed.
+    pub fn changed(&self, dest: NodeId) -> Time {
+        self.slot(dest).map_or(Time(0), |slot| self.dests[slot].changed)
+    }
+
     /// What is left of the window that the link's own latest change opened.
     pub fn link_window(&self, now: Time, link: LinkId) -> Span {
         self.peers.get(link.index()).map_or(Span::ZERO, |peer| peer.settle_until - now)
@@ -446,7 +469,10 @@ impl Routes {
     pub fn adjacencies(&self) -> impl Iterator<Item = Adjacency> {
         let links = (0..self.peers.len()).map(|index| LinkId(index as u16));
         links.filter(|&link| self.cost(link).is_finite() && !self.table.unheard.contains(&link)).filter_map(
-            |link| Some(Adjacency { link, to: self.table.port(link)?.neighbour, cost: self.cost(link) }),
+            |link| {
+                let (cost, fits) = self.cost_if_fitting(link);
+                Some(Adjacency { link, to: self.table.port(link)?.neighbour, cost, fits })
+            },
         )
     }
 

@@ -115,18 +115,19 @@ impl Routes {
         if !feasible || self.table.next_hop(dest) == Some(link) || !(settling || self.begin_hold(now, dest)) {
             return false;
         }
-        self.install(slot, Some(link), if settling { Cause::Settle } else { Cause::Better });
+        self.install(now, slot, Some(link), if settling { Cause::Settle } else { Cause::Better });
         self.select(now, slot);
         true
     }
 
-    fn install(&mut self, slot: Slot, link: Option<LinkId>, cause: Cause) {
+    fn install(&mut self, now: Time, slot: Slot, link: Option<LinkId>, cause: Cause) {
         let Dest { id: dest, settle_until, invited_until, mended_until, .. } = self.dests[slot];
         if cause != Cause::Better {
             self.dests[slot].settle_until = settle_until.max(invited_until);
             self.dests[slot].mended_until = mended_until.max(invited_until);
             self.end_hold(dest);
         }
+        self.dests[slot].changed = now;
         self.table.set_next_hop(dest, link);
         self.table_version += 1;
         self.rerouted.insert(dest.0.into());
@@ -135,7 +136,7 @@ impl Routes {
 
     pub(super) fn select(&mut self, now: Time, slot: Slot) {
         let id = self.dests[slot].id;
-        self.repair(slot);
+        self.repair(now, slot);
         if self.evade(now, slot) {
             return;
         }
@@ -167,7 +168,7 @@ impl Routes {
     }
 
     /// Replaces a next hop that cannot be used with the best feasible one.
-    fn repair(&mut self, slot: Slot) {
+    fn repair(&mut self, now: Time, slot: Slot) {
         let next_hop = self.table.next_hop(self.dests[slot].id);
         if next_hop.and_then(|link| self.candidate_at(slot, link)).is_some_and(|it| it.feasible) {
             return;
@@ -180,7 +181,7 @@ impl Routes {
             (None, Some(_)) => Cause::Found,
             (Some(_), Some(_)) => Cause::Repair,
         };
-        self.install(slot, best.map(|best| best.link), cause);
+        self.install(now, slot, best.map(|best| best.link), cause);
     }
 
     fn publish(&mut self, now: Time, slot: Slot, natural: Label) {

@@ -1,6 +1,6 @@
 //! The encodings that probes, notices and the map share.
 
-use super::codec::{Decoded, Malformed, Reader};
+use super::codec::{Decoded, Malformed, Reader, Writer};
 use crate::{LinkId, Rate};
 
 /// The longest path that can be probed, which is the longest that a TTL of 64 allows.
@@ -35,4 +35,16 @@ pub(super) fn list<T>(
         len @ ..=MAX_HOPS => (0..len).map(|_| item(body)).collect(),
         _ => Err(Malformed::Range),
     }
+}
+
+/// A link, and the largest packet that it carries if it has a hole.
+pub(super) fn put_sized_link(out: &mut Vec<u8>, link: LinkId, fits: Option<u16>) {
+    out.varint(u32::from(link.0) << 1 | u32::from(fits.is_some()));
+    fits.into_iter().for_each(|fits| out.varint(fits));
+}
+
+pub(super) fn sized_link(body: &mut Reader<'_>) -> Decoded<(LinkId, Option<u16>)> {
+    let number = body.varint::<u32>()?;
+    let link = LinkId(u16::try_from(number >> 1).map_err(|_| Malformed::Range)?);
+    Ok((link, (number & 1 == 1).then(|| body.varint()).transpose()?))
 }

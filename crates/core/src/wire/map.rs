@@ -1,7 +1,7 @@
 //! The messages that spread each node's list of tunnels.
 
 use super::codec::{Decoded, Reader, Writer};
-use super::fields::{link, list, put_list};
+use super::fields::{list, put_list, put_sized_link, sized_link};
 use crate::{LinkId, Metric, NodeId};
 
 /// One of a node's links that is up.
@@ -9,7 +9,10 @@ use crate::{LinkId, Metric, NodeId};
 pub struct Adjacency {
     pub link: LinkId,
     pub to: NodeId,
+    /// For packets that fit.
     pub cost: Metric,
+    /// The largest that does, if the link has a hole.
+    pub fits: Option<u16>,
 }
 
 /// A run of a node's adjacencies. A list's parts are sent in order.
@@ -26,7 +29,7 @@ impl MapPart {
         out.node(self.node);
         out.push(u8::from(self.first) | u8::from(self.last) << 1);
         put_list(out, &self.adjacencies, |it, out| {
-            out.varint(it.link.0);
+            put_sized_link(out, it.link, it.fits);
             out.node(it.to);
             out.varint(it.cost.0);
         });
@@ -34,8 +37,10 @@ impl MapPart {
 
     pub(super) fn decode(body: &mut Reader<'_>) -> Decoded<Self> {
         let (node, flags) = (body.node()?, body.u8()?);
-        let adjacencies =
-            list(body, |it| Ok(Adjacency { link: link(it)?, to: it.node()?, cost: Metric(it.varint()?) }))?;
+        let adjacencies = list(body, |it| {
+            let (link, fits) = sized_link(it)?;
+            Ok(Adjacency { link, fits, to: it.node()?, cost: Metric(it.varint()?) })
+        })?;
         Ok(Self { node, first: flags & 1 != 0, last: flags & 2 != 0, adjacencies })
     }
 }

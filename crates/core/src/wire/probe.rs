@@ -1,7 +1,7 @@
 //! The probe, which travels along a path and back, reports on each tunnel, and can reserve room.
 
 use super::codec::{Decoded, Malformed, Reader, Writer};
-use super::fields::{link, list, put_list, put_rate, rate};
+use super::fields::{link, list, put_list, put_rate, put_sized_link, rate, sized_link};
 use crate::{LinkId, Metric, NodeId, Rate, Span};
 
 const NOBODY: NodeId = NodeId(0);
@@ -70,8 +70,10 @@ pub struct Hop {
     /// The owner's number for the link.
     pub link: LinkId,
     pub to: NodeId,
-    /// The link's cost in the vector. If that is infinite, the path ends here and the rest means nothing.
+    /// What the link costs packets that fit. If that is infinite, the path ends here and the rest means nothing.
     pub cost: Metric,
+    /// The largest that does, if the link has a hole.
+    pub fits: Option<u16>,
     /// The capacity of the tunnel, or of its uplink if that has less room.
     pub capacity: Rate,
     /// If not, `capacity` is only a lower bound.
@@ -109,6 +111,7 @@ impl Hop {
             link,
             to: owner,
             cost: Metric::INFINITE,
+            fits: None,
             capacity: 0.0,
             measured: false,
             firm: 0.0,
@@ -144,7 +147,7 @@ impl Hop {
             self.is_unreported(),
         ];
         out.push(flags.iter().rev().fold(0, |bits, &flag| bits << 1 | u8::from(flag)));
-        out.varint(self.link.0);
+        put_sized_link(out, self.link, self.fits);
         if !self.is_unreported() {
             out.node(self.to);
             out.varint(self.cost.0);
@@ -175,7 +178,7 @@ impl Hop {
         let bits = body.u8()?;
         let [measured, full, has_bulk, priced, settling, detailed, blank, unreported] =
             std::array::from_fn(|i| bits >> i & 1 == 1);
-        let link = link(body)?;
+        let (link, fits) = sized_link(body)?;
         let (to, cost) =
             if unreported { (NOBODY, Metric::INFINITE) } else { (body.node()?, Metric(body.varint()?)) };
         let (capacity, firm) = if blank { (0.0, 0.0) } else { (rate(body)?, rate(body)?) };
@@ -189,7 +192,21 @@ impl Hop {
             let mut span = || body.varint::<u32>().map(|steps| QUEUE_STEP * steps.into());
             detail = Some(Detail { distance, back, queue: span()?, relay_delay: span()? });
         }
-        Ok(Self { link, to, cost, capacity, measured, firm, bulk, bulk_flows, full, price, window, detail })
+        Ok(Self {
+            link,
+            to,
+            cost,
+            fits,
+            capacity,
+            measured,
+            firm,
+            bulk,
+            bulk_flows,
+            full,
+            price,
+            window,
+            detail,
+        })
     }
 }
 

@@ -83,6 +83,7 @@ impl Dice {
             link: self.link(),
             to: self.node(),
             cost,
+            fits: self.maybe(Self::u16),
             capacity: self.rate(),
             measured: self.flag(),
             firm: self.rate(),
@@ -160,7 +161,12 @@ impl Dice {
     }
 
     pub fn map_part(&mut self) -> MapPart {
-        let adjacency = |it: &mut Self| Adjacency { link: it.link(), to: it.node(), cost: Metric(it.u32()) };
+        let adjacency = |it: &mut Self| Adjacency {
+            link: it.link(),
+            to: it.node(),
+            cost: Metric(it.u32()),
+            fits: it.maybe(Self::u16),
+        };
         let adjacencies = self.list(MAX_HOPS, adjacency);
         MapPart { node: self.node(), first: self.flag(), last: self.flag(), adjacencies }
     }

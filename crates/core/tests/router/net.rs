@@ -231,7 +231,14 @@ impl Net {
         let (count, rate) = (self.nodes.len(), 1e5);
         for (at, Node { plane, .. }) in self.nodes.iter_mut().enumerate() {
             for dest in (0..count).filter(|&dest| dest != at).map(id) {
-                let flow = |n| Flow { dest, id: FlowId(n), path: PathId::VECTOR, rate, elastic: n == 0 };
+                let flow = |n| Flow {
+                    dest,
+                    id: FlowId(n),
+                    path: PathId::VECTOR,
+                    rate,
+                    elastic: n == 0,
+                    largest: 500,
+                };
                 plane.flows.extend((0..3).map(flow));
                 plane.senders.push(Sender { ingress: id(at), dest, rate: 3.0 * rate });
             }

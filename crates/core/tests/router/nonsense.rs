@@ -290,7 +290,8 @@ fn a_flood_of_subscriptions_and_endless_lists_is_absorbed() {
     flood(|net, puppet, count| {
         let subscribe = |n| Message::Subscribe { node: NodeId(1 + (n % 65_535) as u16), digest: Some(count) };
         puppet.say(net, (0..4).chain(count * 20..count * 20 + 20).map(subscribe));
-        let adjacencies = vec![Adjacency { link: LinkId(0), to: id(1), cost: Metric(count) }; MAX_HOPS];
+        let adjacencies =
+            vec![Adjacency { link: LinkId(0), to: id(1), cost: Metric(count), fits: None }; MAX_HOPS];
         let (first, last) = (count % 100 == 0, count % 300 == 50);
         puppet.say(
             net,

@@ -49,6 +49,7 @@ const HOP: Hop = Hop {
     link: LinkId(3),
     to: NODE,
     cost: Metric(9),
+    fits: None,
     capacity: 2.0,
     measured: true,
     firm: 1.0,
@@ -196,34 +197,38 @@ fn messages() -> Vec<(Message, &'static str)> {
         (Message::Subscribe { node: NODE, digest: Some(9) }, "10 07 0102 01 00000009"),
         (Message::Subscribe { node: NODE, digest: None }, "10 03 0102 00"),
         (
-            map(true, false, vec![Adjacency { link, to: NodeId(9), cost: Metric(300) }]),
-            "11 09 0102 01 01 03 0009 ac02",
+            map(true, false, vec![Adjacency { link, to: NodeId(9), cost: Metric(300), fits: None }]),
+            "11 09 0102 01 01 06 0009 ac02",
+        ),
+        (
+            map(true, true, vec![Adjacency { link, to: NodeId(9), cost: Metric(300), fits: Some(400) }]),
+            "11 0b 0102 03 01 07 9003 0009 ac02",
         ),
         (map(false, true, Vec::new()), "11 04 0102 02 00"),
-        (outward(Purpose::Query(2.0)), "12 16 00 0009 0102 07 8000 02 01 02 00 01 01 03 0102 09 8000 7f00"),
-        (outward(Purpose::Survey), "12 14 02 0009 0102 07 02 01 02 00 01 01 03 0102 09 8000 7f00"),
-        (outward(Purpose::Refresh), "12 14 06 0009 0102 07 02 01 02 00 01 01 03 0102 09 8000 7f00"),
+        (outward(Purpose::Query(2.0)), "12 16 00 0009 0102 07 8000 02 01 02 00 01 01 06 0102 09 8000 7f00"),
+        (outward(Purpose::Survey), "12 14 02 0009 0102 07 02 01 02 00 01 01 06 0102 09 8000 7f00"),
+        (outward(Purpose::Refresh), "12 14 06 0009 0102 07 02 01 02 00 01 01 06 0102 09 8000 7f00"),
         (
             claim(Class::Steady, false),
-            "12 1b 08 0009 0102 07 8000 7f00 7e00 05 02 01 02 00 01 01 03 0102 09 8000 7f00",
+            "12 1b 08 0009 0102 07 8000 7f00 7e00 05 02 01 02 00 01 01 06 0102 09 8000 7f00",
         ),
         (
             claim(Class::Elastic, true),
-            "12 1b 0e 0009 0102 07 8000 7f00 7e00 05 02 01 02 00 01 01 03 0102 09 8000 7f00",
+            "12 1b 0e 0009 0102 07 8000 7f00 7e00 05 02 01 02 00 01 01 06 0102 09 8000 7f00",
         ),
         (
             claim(Class::Bulk, false),
-            "12 1b 10 0009 0102 07 8000 7f00 7e00 05 02 01 02 00 01 01 03 0102 09 8000 7f00",
+            "12 1b 10 0009 0102 07 8000 7f00 7e00 05 02 01 02 00 01 01 06 0102 09 8000 7f00",
         ),
         (
             Message::Probe(homeward.into()),
-            "12 27 05 0009 0102 07 00 01 ac02 02 01 03 0102 09 8000 7f00 3e 03 0102 09 8000 7f00 7e00 02 8100 02 02 04 05 06",
+            "12 27 05 0009 0102 07 00 01 ac02 02 01 06 0102 09 8000 7f00 3e 06 0102 09 8000 7f00 7e00 02 8100 02 02 04 05 06",
         ),
         (
             notice(Body::Report { hop: HOP, back: vec![link] }),
-            "13 11 0009 0102 40 00 01 03 0102 09 8000 7f00 01 03",
+            "13 11 0009 0102 40 00 01 06 0102 09 8000 7f00 01 03",
         ),
-        (notice(Body::Solicit { dest, hop: HOP }), "13 11 0009 0102 40 01 0102 01 03 0102 09 8000 7f00"),
+        (notice(Body::Solicit { dest, hop: HOP }), "13 11 0009 0102 40 01 0102 01 06 0102 09 8000 7f00"),
         (notice(Body::Offer(offer)), "13 17 0009 0102 40 02 0102 03 7e00 8100 07 7f00 09 01 8000 02 8100"),
         (notice(Body::Offer(refusal)), "13 0f 0009 0102 40 02 0102 03 0000 0000 00 00"),
         (
@@ -352,7 +357,7 @@ fn the_longest_messages_fit_a_segment() {
     // These are relayed, so whatever a neighbour can send must fit, or it would block the outbox for ever.
     // A probe grows on its way, and `a_probe_that_outgrows_a_segment_blocks_nothing` covers that.
     let (link, cost) = (LinkId(u16::MAX), Metric::INFINITE);
-    let adjacencies = vec![Adjacency { link, to: NODE, cost }; MAX_HOPS];
+    let adjacencies = vec![Adjacency { link, to: NODE, cost, fits: Some(u16::MAX) }; MAX_HOPS];
     let map = Message::Map(MapPart { node: NODE, first: true, last: true, adjacencies });
     let lots = vec![Lot { rate: 1.0, flows: u16::MAX, value: 1.0 }; MAX_HOPS];
     let offer = Offer {

@@ -59,6 +59,8 @@ pub struct LinkMeter {
     /// The longest datagram sent, and what each counts as beyond its length.
     longest: AtomicUsize,
     overhead: AtomicUsize,
+    /// The longest datagram that a broken path carries whole, or zero.
+    pub carries: AtomicUsize,
 }
 
 impl LinkMeter {
@@ -105,6 +107,11 @@ impl Meter for Meters<'_> {
     fn datagram_length(&self, link: LinkId, counted: usize) -> usize {
         let LinkMeter { longest, overhead, .. } = &*self.links[link.index()];
         counted.saturating_sub(overhead.load(Relaxed)).min(longest.load(Relaxed))
+    }
+
+    fn fits(&self, link: LinkId) -> Option<u16> {
+        let LinkMeter { carries, overhead, .. } = &*self.links[link.index()];
+        Some(carries.load(Relaxed)).filter(|&it| it > 0).map(|it| (it + overhead.load(Relaxed)) as u16)
     }
 
     fn waited(&self) -> Waited {

@@ -7,9 +7,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
 
 use neap_core::LinkId;
-use neap_core::wire::Padding;
+use neap_packet::bundle;
 use neap_packet::pieces::{self, Piece, Reassembly};
-use neap_packet::{bundle, sizing};
 use parking_lot::Mutex;
 
 use super::{LinkMeter, OUTER_HEADERS, Plane, bump};
@@ -75,10 +74,7 @@ impl Tunnel {
 
     /// Sends a control packet, at once.
     pub fn send(&self, plane: &Plane, datagram: &[u8]) {
-        // Padding that crossed a broken path in pieces would draw traffic back to it.
-        let broken =
-            Padding::tag_of(datagram).is_some() && self.limit.is_some_and(|limit| limit < sizing::SAFE);
-        if !self.is_too_large(datagram.len()) || broken {
+        if !self.is_too_large(datagram.len()) {
             return self.send_whole(plane, datagram);
         }
         for piece in self.cut(datagram) {

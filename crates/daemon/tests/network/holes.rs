@@ -39,7 +39,9 @@ fn leaves_and_returns(world: &World, rule: &str, ping: &str) {
 
     let padding = || world.status(1).unwrap().counters.protocol.padding_sent;
     let before = padding();
-    world.until("more padding has been lost", || padding() >= before + 3);
+    let is_narrow = || world.peer(1, 2).is_some_and(|peer| peer.size_limit.is_some());
+    world
+        .until("more padding has been lost, or the hole measured", || padding() >= before + 3 || is_narrow());
     world.until_data_goes_by(3);
     assert!(world.peer(1, 2).is_some_and(|peer| peer.loss > 0.5) && world.neap(1, "peers").contains("up, "));
 

@@ -13,12 +13,12 @@ use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
-use neap_core::{Detours, Flow, FlowId, LinkId, NodeId, PathId, Sender, Span, Time};
+use neap_core::{Detours, Flow, FlowId, LinkId, NodeId, PathId, Rate, Sender, Span, Time};
 use parking_lot::Mutex;
 
 use self::fragments::Fragments;
 pub use self::table::FORGET_AFTER;
-use self::table::{RateTable, Writer, drain};
+use self::table::{Entry, RateTable, Writer, drain};
 use crate::{FiveTuple, IpPacket};
 
 type FlowKey = (NodeId, FlowId);
@@ -44,6 +44,10 @@ pub struct TrafficTotals {
     /// Not recorded, since a table was full.
     pub flow_overflows: u64,
     pub sender_overflows: u64,
+}
+
+fn flow((dest, id): FlowKey, entry: &Entry<FiveTuple>, rate: Rate) -> Flow {
+    Flow { dest, id, path: entry.path(), rate, elastic: entry.is_elastic(), largest: entry.largest() }
 }
 
 impl Default for Traffic {
@@ -88,8 +92,8 @@ impl Traffic {
         self.flows.running(
             now,
             |_| true,
-            |(dest, id), entry, rate| {
-                flows.push(Flow { dest, id, path: entry.path(), rate, elastic: entry.is_elastic() });
+            |key, entry, rate| {
+                flows.push(flow(key, entry, rate));
             },
         );
         flows
@@ -105,12 +109,9 @@ impl Traffic {
         self.flows.remembered(
             now,
             |key, tuple| wanted(key.0, tuple),
-            |(dest, id), entry, rate| {
+            |key, entry, rate| {
                 let rate = rate.unwrap_or(0.0);
-                flows.push((
-                    Flow { dest, id, path: entry.path(), rate, elastic: entry.is_elastic() },
-                    entry.label,
-                ));
+                flows.push((flow(key, entry, rate), entry.label));
             },
         );
         flows

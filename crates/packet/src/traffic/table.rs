@@ -30,6 +30,7 @@ struct Run<K, L> {
     label: L,
     at: Time,
     count: Count,
+    largest: u16,
     path: PathId,
     elastic: bool,
 }
@@ -40,11 +41,16 @@ pub struct Entry<L> {
     meter: RateMeter,
     path: AtomicU16,
     elastic: AtomicBool,
+    largest: AtomicU16,
 }
 
 impl<L> Entry<L> {
     pub fn path(&self) -> PathId {
         PathId(self.path.load(Relaxed))
+    }
+
+    pub fn largest(&self) -> u16 {
+        self.largest.load(Relaxed)
     }
 
     pub fn is_elastic(&self) -> bool {
@@ -92,8 +98,13 @@ impl<K: Copy + Hash + Eq, L: Copy> RateTable<K, L> {
             Some(entry) => entry,
             None if self.admits(&run, draw) => {
                 let meter = RateMeter::new(run.at, run.count);
-                let entry =
-                    Entry { label: run.label, meter, path: run.path.0.into(), elastic: run.elastic.into() };
+                let entry = Entry {
+                    label: run.label,
+                    meter,
+                    path: run.path.0.into(),
+                    elastic: run.elastic.into(),
+                    largest: run.largest.into(),
+                };
                 match entries.try_insert(run.key, entry) {
                     Ok(_) => {
                         self.len.fetch_add(1, Relaxed);
@@ -109,6 +120,9 @@ impl<K: Copy + Hash + Eq, L: Copy> RateTable<K, L> {
         };
         entry.meter.add(run.at, run.count);
         entry.path.store(run.path.0, Relaxed);
+        if run.largest > entry.largest() {
+            entry.largest.fetch_max(run.largest, Relaxed);
+        }
         if run.elastic {
             entry.elastic.store(true, Relaxed);
         }
@@ -226,9 +240,10 @@ impl<K: Copy + Hash + Eq, L: Copy> Writer<K, L> {
         }
         let begin = || {
             let (label, elastic) = describe();
-            Run { key, label, at, count: Count::default(), path, elastic }
+            Run { key, label, at, count: Count::default(), largest: 0, path, elastic }
         };
         let run = self.run.get_or_insert_with(begin);
+        run.largest = run.largest.max(bytes.try_into().unwrap_or(u16::MAX));
         (run.at, run.count.packets, run.count.bytes) =
             (at, run.count.packets + 1, run.count.bytes + bytes as u64);
     }

@@ -205,3 +205,66 @@ fn a_size_hole_that_is_the_only_way_still_carries_routes_and_small_packets() {
     let run = Run::new(1, 100, Some(tunnels), flows, json!([set(10.0, "max_bytes", json!(400)), cut, mend]));
     assert!(run.times(25.0, &[" down "]).is_empty() && run.report.last_minute.loss == 0.0, "{}", run.report);
 }
+
+#[test]
+fn small_packets_return_to_a_size_hole_and_large_ones_stay_away() {
+    // With their headers, the second flow's packets just fit and the third's just do not.
+    let flows = json!([sized(1.0, 1200), sized(0.1, 340), sized(0.1, 341)]);
+    let run = Run::new(1, 150, None, flows, json!([set(20.0, "max_bytes", json!(400))]));
+    let returns = |flow| run.times(20.0, &[&format!(" flow {flow} "), " a f"]).iter().any(|&at| at > 25.0);
+    assert_eq!([0, 1, 2].map(returns), [false, true, false]);
+    assert_eq!(run.report.last_minute.loss, 0.0);
+}
+
+#[test]
+fn a_size_hole_is_preferred_to_a_black_hole_and_a_wide_one_to_a_narrow_one() {
+    for (field, value) in [("data_loss", 1), ("max_bytes", 400)] {
+        let wide = json!({"at_s": 10, "do": "set", "a": "s", "b": "z", "max_bytes": 576});
+        let flows = json!([sized(1.0, 1200), sized(0.1, 440)]);
+        let run = Run::new(1, 100, None, flows, json!([wide, set(20.0, field, json!(value))]));
+        assert!(run.report.outage_s.all.max < 5.0 && run.report.outage_s.dark_at_end == 0, "{}", run.report);
+    }
+}
+
+/// Two ways from `a` to `z` that both leave `a` for a node that is nearer, and busy flows both ways.
+fn busy(seed: u64, duration_s: u32, events: Value) -> Run {
+    let tunnels = json!([tunnel("a", "f", 5), tunnel("f", "z", 5), tunnel("a", "s", 6), tunnel("s", "z", 6)]);
+    Run::new(seed, duration_s, Some(tunnels), json!([flow("a", "z", 5.0), flow("z", "a", 5.0)]), events)
+}
+
+#[test]
+fn traffic_leaves_a_busy_tunnel_within_a_tenth_of_a_second_of_a_cut_and_keeps_its_hold() {
+    for seed in 0..8 {
+        let [cut, mend] = [(20, "cut"), (25, "mend")]
+            .map(|(at_s, verb)| json!({"at_s": at_s, "do": verb, "a": "a", "b": "f"}));
+        let run = busy(seed, 40, json!([cut, mend]));
+        let (left, back) = (run.takes(20.0, "s"), run.takes(20.0, "f"));
+        assert!(
+            matches!((&left[..], &back[..]), (&[left], &[back]) if left < 20.1 && back < 28.0),
+            "{left:?} {back:?}"
+        );
+    }
+}
+
+#[test]
+fn a_false_suspicion_is_one_change_that_waits_out_its_hold_and_is_not_repeated() {
+    let stall = |at_s: f64| {
+        [(at_s, "pause"), (at_s + 0.12, "resume")]
+            .map(|(at_s, verb)| json!({"at_s": at_s, "do": verb, "node": "f"}))
+    };
+    let run = busy(1, 120, [20.0, 40.0, 60.0, 85.0, 100.0].into_iter().flat_map(stall).collect());
+    let [back, left] = [" moved a f", " a s"].map(|way| run.times(10.0, &[" flow 0 ", way]));
+    assert!(matches!((&left[..], &back[..]), (&[left], &[back]) if back >= left + 60.0), "{left:?} {back:?}");
+    assert!(run.times(0.0, &["Suspended"]).is_empty());
+}
+
+#[test]
+fn a_neighbour_under_a_quota_is_never_suspected() {
+    for (seed, run_ms) in [10, 25, 50, 75].into_iter().enumerate() {
+        let tunnels = json!([tunnel("a", "z", 10), tunnel("a", "s", 6), tunnel("s", "z", 6)]);
+        let flows = json!([flow("a", "z", 5.0), flow("z", "a", 5.0)]);
+        let events = json!([{"at_s": 1, "do": "throttle", "node": "z", "run_ms": run_ms, "period_ms": 100}]);
+        let run = Run::new(seed as u64, 300, Some(tunnels), flows, events);
+        assert_eq!((run.times(0.0, &[" route "]), run.report.false_downs), (vec![], Some(0)), "{run_ms} ms");
+    }
+}

@@ -7,7 +7,7 @@ use neap_scenario::Scenario;
 use neap_sim::search::{scenario, search};
 
 /// Known faults of the core: flows that stay slow, or in full queues. No other promise may be listed.
-const KNOWN: [(&str, &[u64]); 2] = [("locality", &[88]), ("no_herding", &[40, 42, 93])];
+const KNOWN: [(&str, &[u64]); 1] = [("no_herding", &[40, 42, 93])];
 
 #[test]
 fn the_first_seeds_break_no_promise() {

@@ -31,15 +31,21 @@ fn moves(
     (on, rates, elastic): (u16, &[Rate], bool),
     plan: impl FnOnce(&mut Planner<'_>),
 ) -> Vec<(Rate, u16, bool)> {
-    let adjacency = |step: &Step| Adjacency { link: step.tunnel.1, to: step.to, cost: step.cost };
+    let adjacency = |step: &Step| Adjacency { link: step.tunnel.1, to: step.to, cost: step.cost, fits: None };
     let mut lists: BTreeMap<_, Vec<_>> = BTreeMap::new();
     (0..3).flat_map(road).for_each(|step| lists.entry(step.tunnel.0).or_default().push(adjacency(&step)));
     let graph = Graph::new(NodeId(1), lists.iter().map(|(&node, list)| (node, &list[..])));
     let mut reports = Reports::default();
     hops.into_iter().for_each(|hop| reports.learn(Time(0), NodeId(1), hop));
     let paths = BTreeMap::from([(PathId::VECTOR, road(on))]);
-    let flow =
-        |(id, rate)| Flow { dest: DEST, id: FlowId(id), path: PathId::VECTOR, rate: rate * 1e6, elastic };
+    let flow = |(id, rate)| Flow {
+        dest: DEST,
+        id: FlowId(id),
+        path: PathId::VECTOR,
+        rate: rate * 1e6,
+        elastic,
+        largest: 500,
+    };
     let refusals = Refusals::default();
     let mut planner = Planner::new((&graph, &reports, &refusals), DEST, &paths, (0..).zip(rates).map(flow));
     plan(&mut planner);

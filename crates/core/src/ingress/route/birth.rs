@@ -48,8 +48,11 @@ impl Route {
             let delay = if path.steps.is_empty() { vector } else { length(&path.steps) };
             ((overflow * 1e3) as u32, delay + Metric(tolls as u32), id)
         };
-        let open =
-            |&(&id, path): &(&PathId, &Path)| id == PathId::VECTOR || node.now - path.used < KEPT_UNUSED;
+        let open = |&(&id, path): &(&PathId, &Path)| {
+            // Nothing is known yet of a new flow's packets.
+            let whole = path.hops.iter().all(|hop| hop.fits.is_none());
+            id == PathId::VECTOR || whole && node.now - path.used < KEPT_UNUSED
+        };
         self.paths.iter().filter(open).map(cost).min().map_or(PathId::VECTOR, |cheapest| cheapest.2)
     }
 

@@ -154,7 +154,12 @@ impl Route {
         };
         let crosses =
             |path: &Path| path.steps.iter().any(|it| it.tunnel == (owner, hop.link) && failed(it, path));
-        if self.abandon(node, |_, path| crosses(path)) {
+        let flows = hop.fits.map_or(Vec::new(), |_| node.flows(self.dest));
+        let too_large = |id, path: &Path| {
+            super::plan::crosses(&path.steps, (owner, hop.link))
+                && flows.iter().any(|flow| flow.path == id && Some(flow.largest) > hop.fits)
+        };
+        if self.abandon(node, |id, path| crosses(path) || too_large(id, path)) {
             self.excuse(since + hop.window);
         }
     }

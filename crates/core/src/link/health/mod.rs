@@ -7,22 +7,26 @@
 //! - A link is *sound* until one series shows lasting loss of over 1% ([`Onset`]). Lost data, however little, calls
 //!   for a packet of padding of its size, and lost padding for more. So a hole is found that only a thin flow meets.
 //! - It is then *lossy* until it has made up for its losses with packets like the lost ones ([`Recovery`]).
+//! - A *hole* for large packets is found by the host, which probes for it. The link then has a penalty for that, and
+//!   is otherwise judged by the packets that fit.
 //!
 //! Invariants:
 //! 1. A sample that our own load explains changes nothing, and cancels the suspicion that led up to it.
 //! 2. Neither time, nor hellos, nor a new epoch make a lossy link sound.
 //! 3. Padding is sent only after data or padding was lost, or on a lossy link, and never faster than [`BUDGET`].
 
+mod estimate;
 mod onset;
+mod penalty;
 mod recovery;
 mod sample;
 
+pub(crate) use self::penalty::{FAILED, of_hole as hole_penalty};
 pub(crate) use self::sample::{Mark, Sample, Sent};
 
 use self::onset::{Finding, Onset};
 use self::recovery::Recovery;
 use self::sample::Tally;
-use super::cost::LAST_RESORT;
 use crate::{Metric, Span, Time};
 
 /// Under this share a path still has room, and Locality applies.
@@ -31,17 +35,11 @@ const TOLERATED: f64 = 0.01;
 /// second, whenever that began. Finding lesser loss that is old is no change of topology.
 const FAILURE: f64 = 0.05;
 const BLACK: f64 = 1.0 / 3.0;
-/// The penalty for total loss; 8% costs 80 ms.
-const PENALTY: f64 = 1e6;
-/// The first share makes a link a last resort. From the second on flows are as good as dark, so it costs more than
-/// several drained, shunned or very lossy links together.
+/// This share makes a link a last resort.
 const VERY_LOSSY: f64 = 0.25;
-const DARK: f64 = 0.45;
-/// A route that gains this much by a move is in effect being repaired.
-pub(crate) const FAILED: Metric = Metric(4 * LAST_RESORT.0);
 /// The most padding, in bytes a second, and the least gap between two packets of it.
 const BUDGET: u64 = 32_000;
-const LEAST_GAP: Span = Span::millis(12);
+const LEAST_GAP: Span = Span::millis(6);
 /// Each tick, while loss is likely but not yet sure: 11 kB/s.
 const MOST_BEATS: u8 = 5;
 /// Between tests of a link that loses data and passes the padding. A thin flow must still be repaired in 10 s.
@@ -83,12 +81,16 @@ pub(crate) struct Health {
     neighbour_counts_padding: bool,
     /// When the link was last cleared of loss that padding never showed, and how often in a row it has been.
     misled: Option<(Time, u32)>,
+    /// The largest packet that the link carries, if it has a hole.
+    fits: Option<u16>,
 }
 
 impl Health {
     /// If the link has just failed, gives the time of that.
     pub fn sample(&mut self, now: Time, sample: &Sample, blame: Blame) -> Option<Time> {
         self.neighbour_counts_padding = sample.padding.is_some();
+        // Data may be lost in the hole, so it can only call for padding.
+        let sample = &if self.fits.is_some() { sample.without_data() } else { *sample };
         // A full tunnel delivers something.
         if blame == Blame::FarHost || blame == Blame::Load && !sample.data.is_all_lost() {
             self.forget_suspicion();
@@ -121,6 +123,21 @@ impl Health {
             FAILURE.. => finding.changed_at,
             _ => None,
         }
+    }
+
+    /// Takes the host's word on the largest packet that the link carries. True if that is news of a failure.
+    pub fn set_fits(&mut self, fits: Option<u16>) -> bool {
+        let found = std::mem::replace(&mut self.fits, fits).is_none() && fits.is_some();
+        if found && Some(self.shape) > fits.map(usize::from) {
+            // The hole explains the loss. Whether smaller packets pass is tested next.
+            self.forget_suspicion();
+            (self.recovery, self.untested, self.padding_sent.0) = (None, true, Time(0));
+        }
+        found
+    }
+
+    pub fn fits(&self) -> Option<u16> {
+        self.fits
     }
 
     /// The worst of the series that show more loss than the cost allows for.
@@ -156,7 +173,10 @@ impl Health {
 
     /// The size that padding should have. Racing counts, or a faulty neighbour, may overstate it.
     pub fn shape(&self) -> usize {
-        self.shape
+        if self.recovery.as_ref().is_some_and(Recovery::has_proven_size) {
+            return 0;
+        }
+        self.shape.min(self.fits.map_or(usize::MAX, usize::from))
     }
 
     pub fn padding_left(&mut self, now: Time, bytes: usize) {
@@ -187,9 +207,9 @@ impl Health {
         self.recovery.as_ref().map_or(0.0, Recovery::loss)
     }
 
-    /// The same, or the share of all packets that was lately lost, however slight, if that is more.
+    /// The same with those that fall into a hole, or the share of all packets that was lately lost if that is more.
     pub fn measured_loss(&self) -> f64 {
-        self.loss().max(self.recent.share())
+        self.fits.map_or(self.loss().max(self.recent.share()), |_| 1.0)
     }
 
     /// The loss that a silence must not be taken for death at. It follows a rise before that is sure.
@@ -198,12 +218,7 @@ impl Health {
     }
 
     pub fn penalty(&self) -> Metric {
-        let last_resorts = match self.loss() {
-            DARK.. => 3 + (self.loss() * 7.0) as u32,
-            VERY_LOSSY.. => 1,
-            _ => 0,
-        };
-        Metric((self.loss() * PENALTY) as u32 + last_resorts * LAST_RESORT.0)
+        penalty::of_loss(self.loss()) + penalty::of_hole(self.fits)
     }
 }
 

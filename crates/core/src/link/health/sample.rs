@@ -79,6 +79,11 @@ pub(crate) struct Sample {
 }
 
 impl Sample {
+    /// The same with only the size left of what it says of data.
+    pub fn without_data(&self) -> Self {
+        Self { all: self.all - self.data, data: Tally::default(), ..*self }
+    }
+
     /// Itself, or equal parts of it if it is long.
     pub fn parts(self) -> impl Iterator<Item = Self> {
         let count = (self.length.0 / PART.0).clamp(1, MOST_PARTS);

@@ -4,6 +4,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use super::*;
+use crate::link::LAST_RESORT;
 
 const STEP: Span = Span::millis(200);
 
@@ -192,4 +193,40 @@ fn a_black_hole_that_becomes_mere_loss_soon_ceases_to_be_a_failure() {
     assert!(tunnel.health.penalty() > FAILED);
     assert_eq!(tunnel.until(false, 5, |shape| 0.2 * hole(shape)), None);
     assert!(tunnel.health.penalty() < FAILED);
+}
+
+#[test]
+fn loss_a_little_under_and_a_little_over_one_half_are_told_apart_in_seconds() {
+    for (loss, dark) in [(0.42, false), (0.58, true)] {
+        for seed in 0..20 {
+            let mut tunnel = Tunnel { rng: ChaCha8Rng::seed_from_u64(seed), ..Tunnel::new(&[(500, 50.0)]) };
+            (0..35).for_each(|_| tunnel.step(|shape| loss * hole(shape)));
+            assert_eq!(tunnel.health.penalty() > FAILED, dark, "{loss}, seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn slight_loss_that_turns_into_a_black_hole_is_noticed_without_data() {
+    let mut tunnel = Tunnel::new(&[(500, 1000.0)]);
+    tunnel.until(true, 6, |_| 0.05).unwrap();
+    tunnel.until(false, 4, hole);
+    assert!(tunnel.health.penalty() > FAILED);
+}
+
+#[test]
+fn a_hole_costs_more_than_heavy_loss_and_less_than_darkness_and_the_narrower_the_more() {
+    let holes = [1280, 1000, 576, 400].map(|fits| hole_penalty(Some(fits)));
+    assert!(penalty::of_loss(0.49) < holes[0] && holes.is_sorted_by(|a, b| a < b));
+    assert!(holes[3] < penalty::of_loss(0.5) && holes[3] + holes[3] < penalty::of_loss(1.0));
+}
+
+#[test]
+fn a_link_that_always_loses_just_under_one_in_a_hundred_returns_from_a_failure() {
+    let mut tunnel = Tunnel::new(&[(1200, 1000.0)]);
+    for _ in 0..10 {
+        tunnel.until(true, 1, hole).unwrap();
+        tunnel.until(false, 3, hole);
+        assert!(tunnel.until(false, 25, |_| 0.009).is_some());
+    }
 }

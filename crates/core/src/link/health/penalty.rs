@@ -1,0 +1,28 @@
+//! What loss and holes add to a link's cost.
+//!
+//! Where every path is bad, the least bad must win. So they are ranked in last resorts: loss that a flow survives,
+//! then a hole that only small packets pass, then loss that leaves flows dark. Each rank outweighs a few of the one before.
+
+use super::VERY_LOSSY;
+use crate::Metric;
+use crate::link::LAST_RESORT;
+
+/// For total loss, beside the last resorts; 8% costs 80 ms.
+const PENALTY: f64 = 1e6;
+/// A route that gains more than this by a move is in effect being repaired.
+pub(crate) const FAILED: Metric = Metric(4 * LAST_RESORT.0);
+
+pub(super) fn of_loss(loss: f64) -> Metric {
+    let last_resorts = match loss {
+        0.5.. => 8 + (loss * 16.0) as u32,
+        0.45.. => 3,
+        VERY_LOSSY.. => 1,
+        _ => 0,
+    };
+    Metric((loss * PENALTY) as u32 + last_resorts * LAST_RESORT.0)
+}
+
+/// For a link that carries only packets of up to `fits` bytes.
+pub(crate) fn of_hole(fits: Option<u16>) -> Metric {
+    Metric(fits.map_or(0, |fits| 5 + u32::from(1450_u16.saturating_sub(fits)) / 200) * LAST_RESORT.0)
+}
