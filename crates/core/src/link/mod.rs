@@ -179,11 +179,11 @@ impl Link {
         if let Some(epoch) = &mut self.epoch {
             self.echo = Some(epoch.echo(hello, arrival));
             if let Some(sample) = epoch.hear_hello(hello, arrival.at, &mut self.capacity) {
-                let blame = match self.capacity.is_congested(arrival.at) {
-                    _ if hello.overrun => Blame::FarHost,
-                    true if self.capacity.is_on_trial() => Blame::Undecided,
-                    true => Blame::Load,
-                    false => Blame::Tunnel,
+                let blame = match () {
+                    () if hello.overrun => Blame::FarHost,
+                    () if self.capacity.is_undecided(arrival.at) => Blame::Undecided,
+                    () if self.capacity.explains_loss(arrival.at) => Blame::Load,
+                    () => Blame::Tunnel,
                 };
                 self.failed_at = self.failed_at.max(self.health.sample(arrival.at, &sample, blame));
                 if self.health.beats_wanted() > 0 {

@@ -147,7 +147,7 @@ impl Router {
     /// To tell the neighbour at once, take the carrier away and poll the goodbye first.
     pub fn remove_link(&mut self, now: Time, link: LinkId) {
         self.end_epoch(now, link, DownReason::Closed);
-        self.uplinks.forget(link, &mut self.links);
+        self.uplinks.forget(now, link, &mut self.links);
         self.census.former.remove(&link);
         self.links_in_use -= usize::from(self.links.get_mut(link.index()).and_then(Option::take).is_some());
         // No route may name the link by the time that its number is used again.

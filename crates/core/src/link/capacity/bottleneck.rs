@@ -4,27 +4,25 @@
 //! plainly passes it. So the limit never rests on a train, nor for longer than a trial on one observation.
 
 use super::detector::{Detector, NOTABLE_QUEUE, Sign};
-use super::estimate::{ALIKE, GAIN, Limit, Line, ROUGHLY};
+use super::estimate::{ALIKE, GAIN, Limit, Line};
 use super::interval::Interval;
 use super::load::Load;
 use super::pace;
-use super::probe::{Passed, Probe};
+use super::probe::{Manner, Probe};
 use super::trial::{Trial, Verdict};
 use crate::wire::Reach;
 use crate::{Rate, Span, Time};
 
-/// A trial sends at least this much less than passed, so that a policer's bucket fills and the answer is plain.
-const TRIAL_CUT: f64 = 0.1;
+/// A trial needs many packets to tell that less loss than this has ended, so a probe tells instead.
+const SLIGHT_LOSS: f64 = 0.05;
 /// How long after its last sign a queue is still taken to be ours.
 const LINGER: Span = Span::millis(400);
 /// How long a queue that proved not to be ours is left alone: time for it to be taken for distance.
 const EXCUSED_FOR: Span = Span::secs(5);
 /// A trial that has had no answer for this long, beyond the round trip, is given up. A step of a probe has twice that.
 const PATIENCE: Span = Span::millis(1500);
-/// A short queue that grows again within this long of a trial is an overload.
-const WARY_FOR: Span = Span::secs(2);
 const RETRIAL: std::ops::Range<Span> = Span::secs(2)..Span::secs(30);
-/// How long a fall of the capacity is news.
+/// How long a fall of the capacity is news, and how long before it the higher load must still have passed in calm.
 const REVEALED_FOR: Span = Span::secs(3);
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -42,14 +40,18 @@ pub(super) struct Bottleneck {
     /// The limit has been seen to hold, and is no mere head start.
     seen: bool,
     /// The last probe ran into it.
-    probed: bool,
+    pub probed: bool,
+    /// What the last train showed other people to leave. It counts only beyond the reach of padding.
+    pub left: Rate,
     phase: Phase,
+    rtt: Span,
+    /// What was sent before this has been acted on, though its echoes may be yet to come.
+    pub acted_at: Time,
     /// The share of the pace that is given up because the tunnel is queueing.
     drain: f64,
     congested_until: Time,
     /// The shortest that the queue has been since it was found to be ours.
     shortest: Span,
-    wary_until: Time,
     excused_until: Time,
     /// When other people's traffic may next be put on trial, and how long the wait for that was.
     retrial: (Time, Span),
@@ -76,8 +78,9 @@ impl Bottleneck {
         matches!(self.phase, Phase::Steady)
     }
 
-    pub fn is_on_trial(&self) -> bool {
-        matches!(self.phase, Phase::Trial(_))
+    /// Whether it is being found out whose congestion it is.
+    pub fn is_diagnosing(&self) -> bool {
+        matches!(self.phase, Phase::Trial(_) | Phase::Probe(Probe { manner: Manner::Diagnosing, .. }))
     }
 
     pub fn is_shared(&self) -> bool {
@@ -86,6 +89,11 @@ impl Bottleneck {
 
     pub fn is_probing(&self) -> bool {
         matches!(self.phase, Phase::Probe(_))
+    }
+
+    /// Whether trouble is expected, so that the least of it must do for a sign.
+    pub fn is_alert(&self) -> bool {
+        matches!(self.phase, Phase::Probe(probe) if probe.manner != Manner::Confirming)
     }
 
     /// Whether the pace is emptying a queue that is ours alone.
@@ -102,10 +110,13 @@ impl Bottleneck {
         self.interrupt();
     }
 
-    /// More links turn out to share it, so a limit that one of them found was only its part.
-    pub fn widen(&mut self) {
-        self.limit = self.limit.map(|limit| Limit::exclusive(self.line.rate.max(limit.rate)));
-        self.phase = Phase::Steady;
+    /// More links turn out to share it, so a limit that one of them found was less by what the others `sent`.
+    pub fn widen(&mut self, sent: Rate) {
+        let whole = |limit: Limit| {
+            Limit::left((limit.available + sent).min(self.line.rate.max(limit.rate)), limit.rate)
+        };
+        (self.limit, self.seen) = (self.limit.map(whole).or(self.line.exactly().map(Limit::exclusive)), true);
+        self.interrupt();
     }
 
     /// Takes what a train showed.
@@ -130,7 +141,16 @@ impl Bottleneck {
         }
     }
 
-    pub fn start_probe(&mut self, now: Time, from: Limit, wanted: Rate) {
+    pub fn start_probe(&mut self, now: Time, from: Limit, offered: Rate, wanted: Rate) {
+        if !Probe::can_test(from, offered) {
+            self.limit = self.limit.and_then(|limit| match () {
+                () if limit.is_shared() => self.beside_others(limit.available),
+                // Only traffic can test so high a limit, so it is given a little more.
+                () if offered > 0.8 * limit.rate => Some(limit.raised(GAIN * limit.rate)),
+                () => Some(limit),
+            });
+            return;
+        }
         // Routes come back once a minute, so one probe must find all the room that there is. Twice a limit of our own
         // refutes it. Other people's traffic is refuted only near the line rate.
         let least = match self.limit {
@@ -139,7 +159,8 @@ impl Bottleneck {
             None => from.available,
         };
         let top = least.max(wanted.min(self.line.rate));
-        self.phase = Phase::Probe(Probe::new(now, from, top, self.probed && !from.is_shared()));
+        self.phase =
+            Phase::Probe(Probe::new(now, from, top, if self.probed { Manner::Wary } else { Manner::Bold }));
     }
 
     pub fn padding(&self, load: Load) -> Rate {
@@ -153,7 +174,7 @@ impl Bottleneck {
             Phase::Steady => {
                 usual.or(self.line.exactly().filter(|line| load.firm > 2.0 * line).map(|line| ALIKE * line))
             }
-            Phase::Trial(trial) => Some(trial.passed * (1.0 - self.drain.max(TRIAL_CUT))),
+            Phase::Trial(trial) => Some(trial.pace(self.drain)),
             Phase::Probe(probe) => usual.map(|usual| usual.max(probe.level)),
         }
     }
@@ -163,13 +184,13 @@ impl Bottleneck {
     pub fn observe(
         &mut self,
         now: Time,
-        it: Interval,
+        (it, sign): (Interval, Option<(Sign, Interval)>),
         detector: &mut Detector,
         load: Load,
         rtt: Span,
     ) -> bool {
-        let sign = detector.sign(self.is_probing(), load.bulk > 0.0);
         let mut unexplained = false;
+        self.rtt = rtt;
         match (&mut self.phase, sign) {
             (Phase::Trial(trial), _) => {
                 if let Some(verdict) = trial.observe(it, detector, self.line) {
@@ -178,13 +199,26 @@ impl Bottleneck {
                 }
             }
             (Phase::Probe(probe), Some((sign, run))) if self.limit.is_some() || is_plain(sign, &run) => {
-                let from = probe.from;
-                self.probe_congested(now, from, Self::found(from, &run, detector));
-                detector.clear();
+                let (from, diagnosing) = (probe.from, probe.manner == Manner::Diagnosing);
+                match probe.congested(now, &run, detector) {
+                    // The loss came without a queue, so it is not this one's.
+                    _ if diagnosing && detector.is_busy(&run) => self.phase = Phase::Steady,
+                    Some(limit) if diagnosing => self.accept(now, limit, &run, detector),
+                    Some(limit) => {
+                        (self.limit, self.seen, self.probed, self.phase) =
+                            (Some(limit), true, limit == from, Phase::Steady)
+                    }
+                    None => {}
+                }
+                (self.acted_at, self.congested_until) = (now, now + rtt + LINGER);
             }
-            (Phase::Probe(probe), _) if !detector.is_losing(&it) => {
-                if let Some(passed) = probe.observe(now, it, load) {
-                    self.probe_passed(passed);
+            (Phase::Probe(probe), _) => {
+                if let Some(passed) = probe.observe(now, it, detector.is_losing(&it), load) {
+                    if self.limit == Some(probe.from) {
+                        (self.limit, self.probed) = (self.beside_others(passed), false);
+                    }
+                    self.line.passed(passed);
+                    (self.phase, self.acted_at) = (Phase::Steady, now);
                 }
             }
             (Phase::Steady, Some(sign)) => unexplained = !self.believe(now, sign, detector, load),
@@ -198,30 +232,29 @@ impl Bottleneck {
             && detector.is_busy(&it)
             && it.queue + detector.noise() < self.shortest
         {
-            (self.shortest, self.congested_until) = (it.queue, now + LINGER);
+            (self.shortest, self.congested_until) = (it.queue, self.congested_until.max(now + LINGER));
         }
         let queues = self.is_congested(now) && it.queue > detector.noise();
         self.drain = if queues { pace::drain(it.queue, rtt) } else { 0.0 };
         unexplained
     }
 
-    /// The limit by one spell of congestion, on a bottleneck whose kind is known.
-    fn found(known: Limit, run: &Interval, detector: &Detector) -> Limit {
-        let passed = detector.passed(run);
-        if known.is_shared() {
-            Limit::shared(known.rate, run.offered(), passed)
-        } else {
-            Limit::exclusive(passed)
-        }
-    }
-
     /// Acts on a sign. A mere queue is believed only where the link is known to pass no more than it does.
-    fn believe(&mut self, now: Time, (sign, run): (Sign, Interval), detector: &Detector, load: Load) -> bool {
+    fn believe(
+        &mut self,
+        now: Time,
+        (sign, run): (Sign, Interval),
+        detector: &mut Detector,
+        load: Load,
+    ) -> bool {
         let passed = detector.passed(&run);
         let known = [self.line.exactly(), self.limit.map(|limit| limit.available)];
         let near = known.into_iter().flatten().any(|known| ALIKE * passed > known);
         if sign <= Sign::Growing && now < self.excused_until
-            || sign == Sign::Standing && near && load.bulk == 0.0
+            || sign == Sign::Standing
+                && near
+                && load.bulk == 0.0
+                && load.firm < self.limit.map_or(self.line.rate, |limit| limit.rate)
         {
             return true;
         } else if sign <= Sign::Growing && !near {
@@ -229,29 +262,60 @@ impl Bottleneck {
             return run.queue < NOTABLE_QUEUE;
         }
         // One trial may take noise for other people's traffic. A lasting overload is tried again, less and less often.
-        let doubted = sign == Sign::Overflowing && now >= self.retrial.0;
-        match self.limit.filter(|limit| limit.is_shared() && detector.is_busy(&run)) {
+        let doubted = sign >= Sign::Losing && now >= self.retrial.0;
+        match self.limit.filter(|limit| limit.is_shared() && !doubted) {
             Some(_) if sign == Sign::Standing => {}
-            Some(_) if doubted => self.phase = Phase::Trial(Trial::new(now, (sign, run), passed, self.limit)),
-            Some(known) => self.set_limit(now, Self::found(known, &run, detector)),
+            Some(known) => {
+                self.set_limit(now, known.found_again(run.offered(), passed.min(run.offered())), detector)
+            }
+            None if sign == Sign::Losing && run.loss() < SLIGHT_LOSS && !detector.is_busy(&run) => {
+                detector.excuse(run.loss());
+                let from = Limit::exclusive(passed);
+                // A load that is held just under a known limit could only run into that.
+                let held =
+                    self.limit.is_some_and(|limit| self.seen && near && run.offered() < limit.available);
+                if !held && Probe::can_test(from, passed) {
+                    (self.phase, self.acted_at) =
+                        (Phase::Probe(Probe::new(now, from, 0.0, Manner::Diagnosing)), now);
+                }
+            }
             None => {
                 self.phase = Phase::Trial(Trial::new(now, (sign, run), passed, self.limit));
-                if sign == Sign::Overflowing {
-                    self.set_limit(now, Limit::exclusive(passed));
+                // Routes move once, so a fall of the capacity waits until it is known how far it goes.
+                if sign == Sign::Overflowing && !self.is_shared() && (near || !self.is_measured()) {
+                    self.set_limit(now, Limit::exclusive(passed), detector);
                 }
             }
         }
         true
     }
 
-    fn set_limit(&mut self, now: Time, limit: Limit) {
-        if self.capacity() - limit.capacity() > (ALIKE - 1.0) * limit.rate {
+    /// The congestion of that `run` has answered to our load.
+    fn accept(&mut self, now: Time, limit: Limit, run: &Interval, detector: &mut Detector) {
+        // No measurement could have told of a policer, which shows no queue. Jitter may only hide one.
+        let plain = detector.noise() < NOTABLE_QUEUE / 4 || self.line.rate > 2.0 * limit.rate;
+        if self.limit.is_none() && !limit.is_shared() && !detector.is_busy(run) && plain {
+            self.revealed_until = now + REVEALED_FOR;
+        }
+        detector.excuse(0.0);
+        self.set_limit(now, limit, detector);
+        self.phase = Phase::Steady;
+    }
+
+    fn set_limit(&mut self, now: Time, limit: Limit, detector: &Detector) {
+        // Only if more than this was passing a moment ago has the underlay changed. Otherwise we were merely wrong.
+        let (carried, calm_at) = detector.carried;
+        if self.capacity().max(carried) - limit.capacity()
+            > (ALIKE - 1.0) * limit.available.max(limit.rate / 2.0)
+            && carried - limit.available > (GAIN - 1.0) / 2.0 * limit.rate
+            && now - calm_at < REVEALED_FOR
+        {
             self.revealed_until = now + REVEALED_FOR;
         }
         (self.limit, self.seen) = (Some(limit), true);
         // A queue that other people fill by themselves is the link's cost, and no longer our business.
         if limit.available > 0.0 {
-            self.congested_until = now + LINGER;
+            self.congested_until = now + self.rtt + LINGER;
         }
     }
 
@@ -260,57 +324,37 @@ impl Bottleneck {
         let wait = wait.clamp(RETRIAL.start, RETRIAL.end);
         self.retrial = (now + wait, wait);
         match verdict {
-            Verdict::Ours(limit) => {
-                self.set_limit(now, limit);
-                // A policer may have stopped the train too, but no measurement could have told of it.
-                if trial.before.is_none() && !detector.is_busy(&trial.first) && trial.sign == Sign::Losing {
-                    self.revealed_until = now + REVEALED_FOR;
-                }
-            }
-            // An overload comes back at once, and a stall does not.
+            Verdict::Ours(limit) => self.accept(now, limit, &trial.first, detector),
             Verdict::Gone => {
-                let again = trial.sign == Sign::Growing
-                    && trial.since < std::mem::replace(&mut self.wary_until, now + WARY_FOR);
                 let known = trial.before.unwrap_or(Limit::exclusive(self.line.rate.max(trial.passed)));
-                self.set_limit(now, if again { Limit::exclusive(trial.passed) } else { known });
+                self.set_limit(now, known, detector);
             }
+            Verdict::Unclear => {}
             Verdict::NotOurs(loss) => {
-                detector.own_loss = detector.own_loss.max(loss);
+                detector.excuse(loss);
                 (self.limit, self.congested_until, self.excused_until) =
                     (trial.before, now, now + EXCUSED_FOR);
                 self.revealed_until = now;
             }
         }
-        self.phase = Phase::Steady;
-        detector.clear();
+        (self.phase, self.acted_at) = (Phase::Steady, now);
     }
 
-    fn probe_congested(&mut self, now: Time, from: Limit, found: Limit) {
-        let gain = found.available - from.available > (GAIN - 1.0) * from.rate;
-        (self.limit, self.seen) = (Some(if gain || self.limit.is_none() { found } else { from }), true);
-        (self.phase, self.probed, self.congested_until) = (Phase::Steady, !gain, now + LINGER);
-    }
-
-    fn probe_passed(&mut self, passed: Passed) {
-        (self.phase, self.probed) = (Phase::Steady, false);
-        let (Passed::Top(rate) | Passed::Short(rate), before) = (passed, self.limit);
-        self.carried(rate);
-        // Where nothing more can be tested, room is given back a small step at a time.
-        if let (Passed::Short(_), Some(limit)) = (passed, self.limit)
-            && before == self.limit
-            && ROUGHLY * rate > limit.available
-        {
-            self.limit = Some(limit.raised(GAIN * limit.available));
-        }
+    /// The limit once this much has passed, and padding can show no more. Nothing unless other people are still there.
+    fn beside_others(&self, passed: Rate) -> Option<Limit> {
+        self.limit
+            .map(|limit| Limit::left(passed.max(self.left), limit.rate))
+            .filter(|it| it.is_shared() && self.is_shared())
     }
 
     /// This much has passed in calm.
     fn carried(&mut self, rate: Rate) {
         self.line.passed(rate);
-        if let Some(limit) = self.limit.filter(|limit| rate > GAIN * limit.available) {
-            let refuted =
-                if limit.is_shared() { ALIKE * rate > limit.rate } else { rate > ALIKE * limit.rate };
-            self.limit = (!refuted).then(|| limit.raised(rate));
-        }
+        self.limit = match self.limit {
+            Some(limit) if limit.is_shared() && rate > GAIN * limit.available => {
+                (ALIKE * rate < limit.rate).then(|| limit.raised(rate))
+            }
+            other => other.filter(|limit| rate < ALIKE * limit.rate),
+        };
     }
 }

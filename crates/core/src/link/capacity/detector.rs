@@ -7,9 +7,9 @@
 use std::collections::VecDeque;
 
 use super::interval::Interval;
-use crate::{Rate, Span};
+use crate::{Rate, Span, Time};
 
-const WINDOW: Span = Span::secs(1);
+const WINDOW: Span = Span::secs(2);
 /// A measurement goes back no further than this, so that it is of the present load.
 const RECENT: Span = Span::millis(330);
 /// Fewer packets cannot be what fills a link.
@@ -21,10 +21,12 @@ const LONG_QUEUE: Span = Span::millis(80);
 pub(super) const NOTABLE_QUEUE: Span = Span::millis(4);
 /// The bytes of a fair-sized packet.
 const PACKET: f64 = 500.0;
-/// In packets a second. Loss without a queue on a slower link is left to be the link's own.
-const SLOWEST_POLICER: f64 = 100.0;
-/// How long a link's own loss, and the most that it has carried, take to fade.
-const MEMORY: Span = Span::secs(10);
+/// In packets a second. With less passing, or less lost, a trial could tell nothing, and the loss is the link's own.
+const TESTABLE: (f64, f64) = (100.0, 30.0);
+/// A share of loss that is no sign, and the same during a probe. Lines lose that much by themselves.
+const SLIGHT_LOSS: (f64, f64) = (0.003, 0.01);
+/// The time over which the usual loss and load are taken.
+const MEMORY: Span = Span::secs(2);
 
 /// From the weakest to the strongest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -42,12 +44,22 @@ pub(super) enum Sign {
 #[derive(Clone, Debug, Default)]
 pub(super) struct Detector {
     window: VecDeque<Interval>,
+    /// What was sent before this has been acted on.
+    pub since: Time,
+    /// Trouble is expected, and the least of it must do.
+    pub probing: bool,
     /// The usual change of the queue between two hellos, in microseconds.
     jitter: f64,
-    /// The share of packets that is lost whatever we send.
-    pub own_loss: f64,
-    /// The most that has lately been carried in calm.
-    carried: Rate,
+    /// The share of packets that has lately been lost, and the most of that which a trial has shown not to be ours.
+    pub loss: f64,
+    own_loss: f64,
+    /// The usual load in calm, and when it was last calm.
+    pub carried: (Rate, Time),
+}
+
+/// The most that a line which has lost this share is expected to.
+fn with_margin(loss: f64) -> f64 {
+    loss + loss.min(0.1)
 }
 
 impl Detector {
@@ -60,14 +72,20 @@ impl Detector {
         Span(300) + self.jitter() * 3
     }
 
-    /// Whether more was lost than the link's own loss and chance explain.
-    pub fn is_losing(&self, it: &Interval) -> bool {
-        let expected = self.own_loss * it.packets;
-        it.lost > expected + 3.0 * expected.sqrt() + (0.002 * it.packets).max(2.0)
+    /// The packets that were lost beyond the link's own loss.
+    pub fn excess_loss(&self, it: &Interval) -> f64 {
+        it.lost - it.packets * self.own_loss.max(if self.probing { SLIGHT_LOSS.1 } else { SLIGHT_LOSS.0 })
     }
 
-    pub fn is_troubled(&self, it: &Interval) -> bool {
-        it.queue > self.noise().max(NOTABLE_QUEUE) || self.is_losing(it)
+    /// Whether that is more than chance explains.
+    pub fn is_losing(&self, it: &Interval) -> bool {
+        let excess = self.excess_loss(it);
+        excess > 3.0 * (it.lost - excess).sqrt() + 1.5
+    }
+
+    /// A trial has shown that this share is lost whatever we send. That holds for as long as the loss goes on.
+    pub fn excuse(&mut self, loss: f64) {
+        (self.loss, self.own_loss) = (self.loss.max(loss), with_margin(loss));
     }
 
     fn is_calm(&self, it: &Interval) -> bool {
@@ -80,26 +98,32 @@ impl Detector {
         queue > self.noise() && queue.as_secs() * it.delivered() > PACKET
     }
 
-    /// What the bottleneck passed, of which the link then lost its own share.
+    /// What got through. A change of the queue that may be jitter is left out.
     pub fn passed(&self, it: &Interval) -> Rate {
-        it.delivered() / (1.0 - self.own_loss.min(0.5))
+        if it.queue.max(it.queue_before) > self.noise() {
+            it.delivered()
+        } else {
+            it.arrived / it.length.as_secs()
+        }
     }
 
-    /// `ours` says that our own traffic is known to disturb the link, so that its loss is not its own.
-    pub fn observe(&mut self, it: Interval, ours: bool) {
+    /// `disturbed` says that the link is congested, or that an experiment has changed its load.
+    pub fn observe(&mut self, it: Interval, disturbed: bool, rtt: Span) {
         let fading = (it.length.as_secs() / MEMORY.as_secs()).min(1.0);
         // A queue that fills or drains keeps its direction, and jitter turns about two times in three.
         let step = |it: &Interval| it.queue.0 as f64 - it.queue_before.0 as f64;
         let (last, this) = (self.window.back().map_or(0.0, step), step(&it));
         let turn = if last * this < 0.0 { 1.75 * last.abs().min(this.abs()) } else { 0.0 };
-        self.jitter += (turn.min(5.0 * self.jitter + 300.0) - self.jitter) / 16.0;
-        if !ours && !self.is_losing(&it) {
-            self.own_loss = (self.own_loss + (it.loss() - self.own_loss) * fading).max(0.0);
+        // Packets keep their order, so hurried hellos meet less of it, and must not make it be forgotten sooner.
+        let change = turn.min(5.0 * self.jitter + 300.0 + rtt.0 as f64 / 16.0) - self.jitter;
+        self.jitter += change * if change < 0.0 { fading.min(0.1) * 0.625 } else { 0.0625 };
+        self.loss += (it.loss() - self.loss) * fading;
+        self.own_loss = self.own_loss.min(with_margin(self.loss));
+        if !disturbed && self.is_calm(&it) {
+            self.carried = (self.carried.0 + (it.offered() - self.carried.0) * fading, it.began);
         }
-        self.carried *= 1.0 - fading;
         self.window.push_back(it);
         while self.window.pop_front_if(|oldest| it.began - oldest.began > WINDOW).is_some() {}
-        self.carried = self.carried.max(self.carrying());
     }
 
     /// What is being carried in calm, if that has lasted.
@@ -107,15 +131,49 @@ impl Detector {
         self.run(RECENT, |_, it| self.is_calm(it)).map_or(0.0, |run| run.delivered().min(run.offered()))
     }
 
-    /// What came before now has been acted on.
-    pub fn clear(&mut self) {
-        self.window.clear();
+    /// Whether this link's packets met the same as another's did in its `spell` of congestion. Nothing if that
+    /// cannot be told.
+    pub fn has_felt(&self, spell: &Interval, noise: Span) -> Option<bool> {
+        let (ended, noise) = (spell.began + spell.length, noise.max(self.noise()));
+        let during =
+            || self.window.iter().filter(|it| (spell.began..=ended).contains(&(it.began + it.length)));
+        let (least, most) = (spell.queue.min(spell.queue_before), spell.queue.max(spell.queue_before));
+        if least > noise * 2 {
+            let queue = during().map(|it| it.queue).max()?;
+            return (queue < least / 2 || queue < most * 9 / 8 + noise && queue + noise > least * 7 / 8)
+                .then_some(queue >= least / 2);
+        }
+        let all = during().copied().reduce(Interval::join)?;
+        let expected = spell.loss() * all.packets;
+        (spell.length >= RECENT / 2
+            && expected > ENOUGH_PACKETS / 2.0
+            && !(0.25..0.6).contains(&(all.lost / expected))
+            && all.lost < 1.7 * expected)
+            .then_some(all.lost > expected / 2.0)
+    }
+
+    /// The last third of a second.
+    pub fn lately(&self) -> Interval {
+        let ended = self.window.back().map_or(Time(0), |it| it.began + it.length);
+        let recent = self.window.iter().filter(|it| ended - (it.began + it.length) < RECENT);
+        recent.copied().reduce(Interval::join).unwrap_or_default()
+    }
+
+    /// Whether what was sent up to then has been echoed.
+    pub fn has_seen(&self, time: Time) -> bool {
+        self.window.back().is_some_and(|it| it.began + it.length >= time)
     }
 
     /// The latest intervals that all pass `test`, joined, if they last for `least`.
     fn run(&self, least: Span, test: impl Fn(usize, &Interval) -> bool) -> Option<Interval> {
         let mut run = None::<Interval>;
-        for (_, it) in self.window.iter().enumerate().rev().take_while(|(index, it)| test(*index, it)) {
+        for (_, it) in self
+            .window
+            .iter()
+            .enumerate()
+            .rev()
+            .take_while(|(index, it)| it.began >= self.since && test(*index, it))
+        {
             let joined = *run.insert(run.map_or(*it, |later| it.join(later)));
             if joined.length >= RECENT && (joined.lost <= 0.0 || joined.lost >= ENOUGH_PACKETS) {
                 break;
@@ -127,15 +185,14 @@ impl Detector {
     /// Whether a run loses too much even without its worst interval. One burst of loss is a stall's.
     fn keeps_losing(&self, run: &Interval) -> bool {
         let parts = self.window.iter().filter(|it| it.began >= run.began && it.length < run.length);
-        let worst = parts.map(|it| it.lost - self.own_loss * it.packets).fold(0.0, f64::max);
+        let worst = parts.map(|it| self.excess_loss(it)).fold(0.0, f64::max);
         self.is_losing(&Interval { lost: run.lost - worst, ..*run })
     }
 
-    /// The strongest sign, and the time over which the bottleneck was never idle. While `probing`, trouble is
-    /// expected, and the least of it must do.
-    pub fn sign(&self, probing: bool, bulk: bool) -> Option<(Sign, Interval)> {
+    /// The strongest sign, and the time over which the bottleneck was never idle.
+    pub fn sign(&self, bulk: bool) -> Option<(Sign, Interval)> {
         let noise = self.noise();
-        let shortest = Span::millis(if probing { 40 } else { 70 });
+        let shortest = Span::millis(if self.probing { 40 } else { 70 });
         let queued = self.run(shortest, |_, it| self.is_busy(it)).and_then(|run| {
             let steady = self.run(shortest, |_, it| self.is_busy(it) && it.queue > it.queue_before);
             // A path that becomes longer does so in one step.
@@ -162,26 +219,31 @@ impl Detector {
         let least = if bulk { NOTABLE_QUEUE } else { noise.max(NOTABLE_QUEUE) };
         let standing = || self.run(RECENT, |_, it| it.queue.min(it.queue_before) > least);
         queued
-            .or_else(|| Some((Sign::Losing, self.policed(if probing { shortest } else { RECENT })?)))
+            .or_else(|| Some((Sign::Losing, self.policed(if self.probing { shortest } else { RECENT })?)))
             .or_else(|| Some((Sign::Standing, standing()?)))
     }
 
-    /// A policer loses in every interval, and passes as much in each. A host that falls behind does neither.
+    /// A policer keeps losing, and passes as much in each interval. A host that falls behind does neither.
     fn policed(&self, least: Span) -> Option<Interval> {
-        let latest = self.window.back()?.delivered();
+        let passed = |it: &Interval| it.arrived / it.length.as_secs();
+        let latest = self.window.back().filter(|it| it.lost > 0.0)?;
         let run = self.run(least, |index, it| {
-            let lost_before = index.checked_sub(1).is_some_and(|before| self.window[before].lost > 0.0);
-            lost_before && it.lost > 0.0 && (it.delivered() - latest).abs() < latest / 4.0
+            let lately = |before: &&Interval| it.began - (before.began + before.length) < RECENT / 4;
+            self.window.range(..index).rev().take_while(lately).any(|before| before.loss() > it.loss() / 8.0)
+                && (passed(it) / passed(latest) - 1.0).abs() < 0.25 + 1.0 / it.packets.sqrt()
         })?;
-        let fast = run.packets - run.lost > SLOWEST_POLICER * run.length.as_secs();
+        (self.may_be_policed(&run) && (self.probing || self.keeps_losing(&run))).then_some(run)
+    }
+
+    /// Whether this is loss that a trial is to explain, should it go on.
+    pub fn may_be_policed(&self, it: &Interval) -> bool {
         // Losing most of a load that it has been carrying, a link has failed.
-        let failed = run.loss() > 0.5 && run.offered() < 1.25 * self.carried;
-        let losing = if least < RECENT {
-            self.is_losing(&run)
-        } else {
-            self.keeps_losing(&run) && 2.0 * run.lost >= ENOUGH_PACKETS
-        };
-        (fast && !failed && losing).then_some(run)
+        let failed = it.loss() > 0.5 && it.offered() < 1.25 * self.carried.0;
+        let seconds = it.length.as_secs();
+        self.is_losing(it)
+            && !failed
+            && it.packets - it.lost > TESTABLE.0 * seconds
+            && it.lost > TESTABLE.1 * seconds
     }
 }
 
@@ -194,8 +256,8 @@ mod tests {
         let (mut detector, mut before) = (Detector::default(), 0);
         let observe = |(index, &(offered, loss, queue)): (u64, _)| {
             let queues = [std::mem::replace(&mut before, queue), queue];
-            detector.observe(Interval::example(200 * index, offered, loss, queues), false);
-            detector.sign(false, false).map(|sign| sign.0)
+            detector.observe(Interval::example(200 * index, offered, loss, queues), false, Span::ZERO);
+            detector.sign(false).map(|sign| sign.0)
         };
         (0..).zip(intervals).map(observe).collect()
     }
@@ -223,7 +285,7 @@ mod tests {
     fn loss_without_a_queue_must_be_steady_and_no_failure() {
         assert_eq!(signs(&[(1.0, 0.3, 0); 3]), [None, None, Some(Sign::Losing)]);
         assert_eq!(signs(&[(1.0, 0.1, 0), (1.0, 0.5, 0), (1.0, 0.1, 0), (1.0, 0.5, 0)]), [None; 4]);
-        let after = |load| signs(&[[(load, 0.0, 0); 3], [(1.0, 0.7, 0); 3]].concat())[5];
+        let after = |load| signs(&[&[(load, 0.0, 0); 30][..], &[(1.0, 0.7, 0); 3]].concat())[32];
         assert_eq!([after(0.2), after(1.0)], [Some(Sign::Losing), None]);
     }
 }

@@ -35,6 +35,11 @@ impl Limit {
         Self::left(offered - rate * (offered / passed - 1.0), rate)
     }
 
+    /// The limit by another spell of congestion on a bottleneck of this kind.
+    pub fn found_again(self, offered: Rate, passed: Rate) -> Self {
+        if self.is_shared() { Self::shared(self.rate, offered, passed) } else { Self::exclusive(passed) }
+    }
+
     /// So much is left of `rate`. A little of other people's traffic cannot be told from error.
     pub fn left(available: Rate, rate: Rate) -> Self {
         if rate < ALIKE * available {

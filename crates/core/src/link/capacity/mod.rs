@@ -42,7 +42,7 @@ pub(crate) use uplink::Uplinks;
 pub use usage::{UplinkId, Usage};
 
 use self::bottleneck::Bottleneck;
-use self::detector::{Detector, ENOUGH_PACKETS};
+use self::detector::{Detector, ENOUGH_PACKETS, Sign};
 use self::estimate::{ALIKE, GAIN, Limit};
 use self::interval::Interval;
 use self::load::{Load, LoadMeter};
@@ -77,9 +77,11 @@ pub(crate) struct Capacity {
     rtt: Span,
     /// Packets that have arrived, and that no hello has counted yet.
     uncounted: f64,
-    /// When an interval was last calm, and last not.
-    calm_at: Time,
-    troubled_at: Time,
+    /// When loss began that a trial is to explain.
+    losing_since: Option<Time>,
+    /// A time of congestion that other links may have shared, and when it became known.
+    spell: Option<(Sign, Interval, Time)>,
+    spell_ended: Time,
     train: Option<Train>,
     train_sender: TrainSender,
     /// Packets of padding sent, cars included, and when a probe's next is due.
@@ -141,6 +143,7 @@ impl Capacity {
         let most = if unsorted { QUEUED.1 * self.bottleneck.capacity() } else { Rate::INFINITY };
         Usage {
             capacity: self.bottleneck.capacity(),
+            line_rate: self.bottleneck.limit.map_or(self.bottleneck.line.rate, |limit| limit.rate),
             measured: self.bottleneck.is_measured(),
             measuring: self.train.is_some()
                 || !self.bottleneck.is_steady()
@@ -192,17 +195,21 @@ impl Capacity {
         self.bottleneck.limit.is_some_and(|limit| self.meter.load.firm > limit.rate)
     }
 
-    /// Whether the congestion's cause is being found out, by sending less.
-    pub fn is_on_trial(&self) -> bool {
-        self.bottleneck.is_on_trial()
+    /// Whether it is yet to be found out whose loss it is.
+    pub fn is_undecided(&self, now: Time) -> bool {
+        self.bottleneck.is_diagnosing()
+            || !self.passive
+                && !self.is_congested(now)
+                && self
+                    .losing_since
+                    .is_some_and(|since| now - since.max(self.bottleneck.acted_at + self.rtt) < SURGE)
     }
 
-    /// Whether a fair load has met a queue of late, and no calm for a while.
-    fn is_queueing(&self, now: Time) -> bool {
-        8.0 * self.meter.load.offered() > self.bottleneck.line.rate.min(self.bottleneck.capacity())
-            && self.queue > self.detector.noise()
-            && now - self.troubled_at < SURGE
-            && now - self.calm_at > SURGE
+    /// Whether our own load explains what is lost.
+    pub fn explains_loss(&self, now: Time) -> bool {
+        let overfilled =
+            |it: Limit| it.is_shared() && it.available > 0.0 && self.load().offered() > GAIN * it.available;
+        self.is_congested(now) || self.bottleneck.limit.is_some_and(overfilled)
     }
 
     /// The most that is let into the link, if it is paced.
@@ -270,6 +277,8 @@ impl Capacity {
         let (left, before) = (sample.departure.at, std::mem::replace(&mut self.queue, sample.queue));
         if self.witness.is_some_and(|at| at <= left && left - at < INTERVALS.0) && self.rise.is_none() {
             (self.witness, self.rise, self.queue) = (Some(left), Some(sample.queue - before), before);
+            // A train's own queue is neither congestion nor jitter.
+            return;
         }
         self.rtt = rtt;
         let mut it = Interval::between(self.mark.get_or_insert(sample), &sample);
@@ -284,11 +293,21 @@ impl Capacity {
             // A train overfills any shallow buffer.
             it.lost -= it.padding_lost;
         }
-        self.detector.observe(it, self.is_congested(now));
-        *if self.detector.is_troubled(&it) { &mut self.troubled_at } else { &mut self.calm_at } = now;
+        (self.detector.probing, self.detector.since) = (self.bottleneck.is_alert(), self.bottleneck.acted_at);
+        self.detector.observe(it, self.is_congested(now), rtt);
+        let losing = if self.losing_since.is_some() && it.loss() < 0.5 { self.detector.lately() } else { it };
+        self.losing_since = self.detector.may_be_policed(&losing).then(|| self.losing_since.unwrap_or(now));
+        let load = self.load();
+        let sign = self.detector.sign(load.bulk > 0.0);
+        if let Some((sign, run)) = sign
+            && (sign >= Sign::Losing || load.bulk > 0.0 || self.bottleneck.is_shared())
+            && run.began >= self.spell_ended
+            && self.spell.is_none()
+        {
+            (self.spell, self.spell_ended) = (Some((sign, run, now)), run.began + run.length);
+        }
         if self.leads() {
-            let load = self.load();
-            self.schedule.doubt = self.bottleneck.observe(now, it, &mut self.detector, load, rtt);
+            self.schedule.doubt = self.bottleneck.observe(now, (it, sign), &mut self.detector, load, rtt);
         }
     }
 }

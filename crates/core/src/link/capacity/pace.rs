@@ -27,7 +27,7 @@ pub(super) fn pace(limit: Limit, load: Load, drain: f64) -> Rate {
     // Firm traffic never yields to others: their queue would drop far less of it than the pace.
     let least = if drain == 0.0 && load.bulk == 0.0 && load.firm < 1.005 * limit.rate {
         SLACK * limit.rate
-    } else if load.firm < USABLE * limit.rate {
+    } else if load.firm < USABLE * limit.rate || limit.is_shared() {
         (SLACK * load.firm).min(USABLE * limit.rate)
     } else {
         0.0

@@ -23,7 +23,10 @@ impl Capacity {
         match self.owed_train.filter(|_| in_use && !self.is_congested(now)) {
             _ if self.passive => None,
             Some(rate) => Some(Order::measuring(rate, jitter, 1)),
-            None => self.schedule.due(now, &self.bottleneck, offered, jitter).filter(|_| self.leads()),
+            None => self
+                .schedule
+                .due(now, &self.bottleneck, (offered, self.load().firm), jitter)
+                .filter(|_| self.leads()),
         }
     }
 
@@ -40,6 +43,7 @@ impl Capacity {
         self.schedule.departed(now, &self.bottleneck, self.busy_load());
         self.owed_train = None;
         let hello = *self.hello_at.insert(now + train.lasts.unwrap_or(CLUMP / 4) / 2);
+        self.witness(hello);
         train.lasts.map(|_| hello)
     }
 
@@ -93,30 +97,37 @@ impl Capacity {
         if train.lasts.is_none() || !self.bottleneck.is_measured() || self.bottleneck.is_congested(now) {
             return;
         }
+        let (noise, offered) = (self.detector.noise(), self.load().offered());
+        let rise = self.rise.filter(|_| self.queue <= noise);
+        // A queue that the buffer cut short, or that jitter hid, would make other people's traffic seem less.
+        let whole = |rise: &Span| train.lasts.is_some_and(|lasts| *rise > noise.max(lasts * 3 / 8));
+        self.bottleneck.left = rise
+            .filter(whole)
+            .map_or(0.0, |rise| self.left_by_others(&train, rise + self.jitter()).available);
+        let left = self.left_by_others(&train, rise.unwrap_or_default() - noise);
         let doubted = match self.bottleneck.limit {
             Some(limit) => Some(limit).filter(|limit| {
-                reach.least >= GAIN * limit.available || reach.most >= ROUGHLY * limit.available
+                self.bottleneck.line.rate >= GAIN * limit.available || reach.most >= ROUGHLY * limit.available
             }),
-            None => self.suspect_others(now, &train),
+            None => {
+                // One sample of delay is only a reason to probe.
+                let needed = self.schedule.wanted(now).max(HEADROOM * offered);
+                self.schedule.checked =
+                    if left.is_shared() { needed.max(left.capacity() / HEADROOM) } else { Rate::INFINITY };
+                Some(left).filter(|left| left.is_shared() && needed > left.capacity())
+            }
         };
         match doubted {
-            Some(limit) => self.bottleneck.start_probe(now, limit, self.schedule.wanted(now)),
+            Some(limit) => self.bottleneck.start_probe(now, limit, offered, self.schedule.wanted(now)),
             None if self.bottleneck.line.rough && self.bottleneck.limit.is_none() => {}
             None => self.schedule.confirmed(&self.bottleneck, self.membership.is_none()),
         }
     }
 
-    /// What other people's traffic seems to leave, by how slowly the train's queue went, if that is too little.
-    /// One sample of delay is only a reason to probe.
-    fn suspect_others(&mut self, now: Time, train: &Train) -> Option<Limit> {
-        let (rate, offered, noise) =
-            (self.bottleneck.line.rate, self.load().offered(), self.detector.noise());
-        let met = self.witness.zip(self.rise).filter(|_| self.queue <= noise);
-        let beside = met.map_or(0.0, |(at, rise)| train.traffic_beside(rate, at, rise - noise));
-        let left = Limit::left((rate + offered - beside).clamp(offered, rate.max(offered)), rate);
-        let needed = self.schedule.wanted(now).max(HEADROOM * offered);
-        self.schedule.checked =
-            if left.is_shared() { needed.max(left.capacity() / HEADROOM) } else { Rate::INFINITY };
-        Some(left).filter(|left| left.is_shared() && needed > left.capacity())
+    /// What other people's traffic seems to leave, by how slowly the train's queue went.
+    fn left_by_others(&self, train: &Train, rise: Span) -> Limit {
+        let (rate, offered) = (self.bottleneck.line.rate, self.load().offered());
+        let beside = self.witness.map_or(0.0, |at| train.traffic_beside(rate, at, rise));
+        Limit::left((rate + offered - beside).clamp(offered, rate.max(offered)), rate)
     }
 }

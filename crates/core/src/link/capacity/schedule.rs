@@ -135,10 +135,20 @@ impl Schedule {
             && self.filling > 2.0 * self.tested_with
     }
 
-    pub fn due(&self, now: Time, bottleneck: &Bottleneck, offered: Rate, jitter: Span) -> Option<Order> {
+    pub fn due(
+        &self,
+        now: Time,
+        bottleneck: &Bottleneck,
+        (offered, firm): (Rate, Rate),
+        jitter: Span,
+    ) -> Option<Order> {
         let (line, need, asked) = (bottleneck.line, self.need(now, offered), self.asked(now, RESTS.0));
         let since = now - self.last;
-        let rested = since >= self.rest || self.has_news(bottleneck) || self.is_untested(bottleneck, offered);
+        // Traffic that is being dropped has nothing to lose by a test, and all to gain.
+        let dropping =
+            bottleneck.limit.is_some_and(|limit| firm > limit.rate) && (self.explained || !bottleneck.probed);
+        let rest = if dropping { self.rest.min(LONGEST_DOUBT) } else { self.rest };
+        let rested = since >= rest || self.has_news(bottleneck) || self.is_untested(bottleneck, offered);
         let newcomer = asked > 1.25 * offered && need > line.rate;
         // A policer's line may be a thousand times its limit.
         let rate = bottleneck.limit.map_or(line.rate, |limit| line.rate.clamp(limit.rate, 2.0 * limit.rate));

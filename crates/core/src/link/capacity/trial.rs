@@ -5,12 +5,14 @@
 //! `X`. If the line is flat, our load has nothing to do with it.
 
 use super::detector::{Detector, ENOUGH_PACKETS, Sign};
-use super::estimate::{ALIKE, Limit, Line};
+use super::estimate::{ALIKE, Limit, Line, ROUGHLY};
 use super::interval::Interval;
 use crate::{Rate, Span, Time};
 
 /// How long the lower load is watched: at least, and at most while too few packets were at stake.
-const LENGTH: std::ops::Range<Span> = Span::millis(200)..Span::millis(900);
+const LENGTH: std::ops::Range<Span> = Span::millis(200)..Span::millis(600);
+/// How much less is sent than passed. Beside other people's traffic only a deep cut eases a heavy loss.
+const CUT: (f64, f64) = (0.1, 0.25);
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Trial {
@@ -24,6 +26,8 @@ pub(super) struct Trial {
     /// The time since then, and the part of it with a queue.
     after: Option<Interval>,
     busy: Option<Interval>,
+    /// The packets since the last loss.
+    unharmed: f64,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
@@ -31,50 +35,74 @@ pub(super) enum Verdict {
     Ours(Limit),
     /// A short queue went away at once, as a stall's would have too.
     Gone,
+    /// It changed by itself meanwhile, so the two loads cannot be compared.
+    Unclear,
     /// With the share of packets that is lost whatever we send.
     NotOurs(f64),
 }
 
 impl Trial {
     pub fn new(now: Time, (sign, first): (Sign, Interval), passed: Rate, before: Option<Limit>) -> Self {
-        Self { sign, passed, before, first, since: now, after: None, busy: None }
+        Self { sign, passed, before, first, since: now, after: None, busy: None, unharmed: 0.0 }
+    }
+
+    /// The lower load, given the share that is needed to empty the queue.
+    pub fn pace(&self, drain: f64) -> Rate {
+        self.passed * (1.0 - (5.0 * self.first.loss()).max(drain).clamp(CUT.0, CUT.1))
     }
 
     pub fn observe(&mut self, it: Interval, detector: &Detector, line: Line) -> Option<Verdict> {
-        if it.began <= self.since {
+        // The pace may take a tick to hold a flood back.
+        if it.began <= self.since || it.offered() > ROUGHLY * self.passed {
             return None;
         }
         if detector.is_busy(&it) {
             it.add_to(&mut self.busy);
         }
-        let after = it.add_to(&mut self.after);
-        let at_stake = (self.first.loss() - detector.own_loss) * after.packets;
+        self.unharmed = if it.lost > 0.0 { 0.0 } else { self.unharmed + it.packets };
+        let (first, after) = (self.first, it.add_to(&mut self.after));
+        let at_stake = detector.excess_loss(&first) * after.packets / first.packets;
         let enough = self.sign != Sign::Losing || at_stake >= ENOUGH_PACKETS;
         if after.length < if enough { LENGTH.start } else { LENGTH.end } {
             return None;
         }
-        let not_ours = Verdict::NotOurs(after.loss().max(self.first.join(after).loss()));
-        let lost = after.lost - detector.own_loss * after.packets;
-        Some(match self.busy.filter(|busy| busy.length * 2 >= after.length) {
-            Some(busy) => self.solve(&busy, detector.passed(&busy), line).map_or(not_ours, Verdict::Ours),
-            // Slight loss of the link's own can pause by chance, so the packets at stake must be many.
-            None if self.sign == Sign::Losing && (!enough || lost > at_stake / 8.0) => not_ours,
-            None if self.sign <= Sign::Growing => Verdict::Gone,
-            None => Verdict::Ours(Limit::exclusive(self.passed)),
-        })
+        let (queued, busy) =
+            (detector.is_busy(&first), self.busy.filter(|busy| busy.length * 2 >= after.length));
+        // Slight loss of the link's own can pause by chance, so the packets at stake must be many.
+        let ended = (queued || at_stake >= 0.75 * ENOUGH_PACKETS)
+            && detector.excess_loss(&after) <= at_stake.max(0.0) / 8.0;
+        let limit = match busy {
+            _ if after.loss() > ROUGHLY * first.loss()
+                && after.lost > ENOUGH_PACKETS
+                && detector.is_losing(&after)
+                && after.loss() < 0.5 =>
+            {
+                return Some(Verdict::Unclear);
+            }
+            None if self.sign <= Sign::Growing => return Some(Verdict::Gone),
+            None if ended => Some(Limit::exclusive(self.passed)),
+            // Loss that stopped halfway has not eased.
+            None if after.loss() * self.unharmed > 4.0 => return Some(Verdict::Unclear),
+            _ => self.solve(&busy.unwrap_or(after), detector, line),
+        };
+        Some(limit.map_or(Verdict::NotOurs(after.loss().max(first.join(after).loss())), Verdict::Ours))
     }
 
-    /// The limit, given that the bottleneck was still busy under the lower load.
-    fn solve(&self, busy: &Interval, passed: Rate, line: Line) -> Option<Limit> {
-        let (high, low) = (self.first.offered(), busy.offered());
+    /// The limit, given that the bottleneck was still never idle under the lower load.
+    fn solve(&self, low: &Interval, detector: &Detector, line: Line) -> Option<Limit> {
+        let (high, passed) = (&self.first, detector.passed(low));
         // On a slow link a few packets either way are a large share.
-        if passed * (1.0 + 2.0 / busy.packets.min(self.first.packets)) > self.passed / ALIKE.sqrt() {
-            // As much passed as before, so nobody took up what we left.
+        let as_much = passed * (1.0 + 2.0 / low.packets.min(high.packets)) > self.passed / ALIKE.sqrt();
+        if as_much && detector.is_busy(low) {
+            // Nobody took up what we left.
             return Some(Limit::exclusive((self.passed + passed) / 2.0));
         }
-        let rate = (high - low) / (high / self.passed - low / passed);
+        let eased = high.offered() / self.passed - low.offered() / passed;
+        let variance = |it: &Interval| it.loss() / it.packets / (1.0 - it.loss()).powi(3);
+        let rate = (high.offered() - low.offered()) / eased;
         let most = line.exactly().unwrap_or(10.0 * self.passed);
-        (0.0..3.0 * most).contains(&rate).then(|| Limit::shared(line.refine(rate), low, passed))
+        (eased > 2.5 * (variance(high) + variance(low)).sqrt() && (0.0..3.0 * most).contains(&rate))
+            .then(|| Limit::shared(line.refine(rate), low.offered(), passed))
     }
 }
 

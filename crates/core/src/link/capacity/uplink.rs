@@ -6,15 +6,18 @@
 //! train, which also tells an uplink from a wide port that a narrow tunnel merely crosses. They part when either
 //! fails to, twice if it has often felt it, or when one is congested for a second and the other is not.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 
+use super::detector::Sign;
+use super::estimate::{ALIKE, ROUGHLY};
 use super::load::Load;
-use super::{Capacity, UplinkId};
+use super::{Capacity, SURGE, UplinkId};
 use crate::{LinkId, Rate, Span, Time};
 
 /// How long a test waits for the echoes, and keeps the next test waiting.
 const TEST_LASTS: Span = Span::millis(600);
-const DIFFER_FOR: Span = Span::secs(1);
+/// Two links part once so many tests in a row say so. One may be chance.
+const MISSES: u8 = 2;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Uplinks {
@@ -22,10 +25,8 @@ pub(crate) struct Uplinks {
     test: Option<(usize, Time)>,
     /// Hellos left on every link at the last tick, so the queues before a train are known.
     primed: bool,
-    /// The second link felt the first one's last train.
-    felt: BTreeSet<(usize, usize)>,
-    /// It had felt the one before too, so one miss may be chance.
-    confirmed: BTreeSet<(usize, usize)>,
+    /// The second link has felt a test of the first. With the misses that would undo that.
+    felt: BTreeMap<(usize, usize), u8>,
     groups: Vec<Vec<usize>>,
 }
 
@@ -40,14 +41,9 @@ fn at<L: AsMut<Capacity>>(links: &mut [Option<L>], index: usize) -> &mut Capacit
 impl Uplinks {
     /// Call it at every tick, between [`Capacity::count`] and [`Capacity::pace`].
     pub fn tick<L: AsMut<Capacity>>(&mut self, now: Time, links: &mut [Option<L>]) {
-        let known = self.felt.len();
-        let mut changed = self.read_test(now, links);
-        self.part_those_that_differ(now, links);
-        self.join_those_that_blame_each_other(now, links);
-        changed |= self.felt.len() != known;
-        if changed {
-            self.regroup(links);
-        }
+        self.read_test(now, links);
+        (0..links.len()).for_each(|index| self.read_spell(now, index, links));
+        self.regroup(now, links);
         self.groups.iter().for_each(|members| act_as_one(members, links));
         // Two trains at once would each pass for the other's echo.
         for (index, link) in each(links) {
@@ -65,105 +61,135 @@ impl Uplinks {
     }
 
     /// The link is about to be removed.
-    pub fn forget<L: AsMut<Capacity>>(&mut self, link: LinkId, links: &mut [Option<L>]) {
+    pub fn forget<L: AsMut<Capacity>>(&mut self, now: Time, link: LinkId, links: &mut [Option<L>]) {
         self.test.take_if(|test| test.0 == link.index());
-        self.felt.retain(|&(from, to)| from != link.index() && to != link.index());
-        self.regroup(links);
+        self.felt.retain(|&(from, to), _| from != link.index() && to != link.index());
+        self.regroup(now, links);
     }
 
-    /// Says whether a test has ended.
-    fn read_test<L: AsMut<Capacity>>(&mut self, now: Time, links: &mut [Option<L>]) -> bool {
+    fn read_test<L: AsMut<Capacity>>(&mut self, now: Time, links: &mut [Option<L>]) {
         let mut answered = || each(links).all(|(_, link)| !link.is_up() || link.rise.is_some());
         let Some((tested, _)) =
             self.test.take_if(|test| now > test.1 && (now - test.1 > TEST_LASTS || answered()))
         else {
-            return false;
+            return;
         };
         let own = at(links, tested);
-        let (Some(rise), noise, rate) = (own.rise, own.detector.noise(), own.bottleneck.line.rate) else {
-            return false;
+        // A queue that is there already may be full, or growing by itself.
+        let noise = own.detector.noise();
+        let Some(rise) = own.rise.filter(|rise| own.queue <= noise.max(*rise / 2)) else { return };
+        self.weigh(tested, links, |link| {
+            let theirs = link.rise.filter(|_| rise > noise.max(link.detector.noise()) * 2)?;
+            (theirs < rise * 3 / 2).then_some(theirs >= rise / 2)
+        });
+    }
+
+    /// No train fits into a full queue, nor shows in one that is no deeper than the jitter. But then congestion is a test.
+    fn read_spell<L: AsMut<Capacity>>(&mut self, now: Time, tested: usize, links: &mut [Option<L>]) {
+        let Some((sign, spell, known)) = links[tested].as_mut().and_then(|link| link.as_mut().spell) else {
+            return;
         };
+        let ended = spell.began + spell.length;
+        if now - known < TEST_LASTS
+            && each(links).any(|(_, link)| link.is_up() && !link.detector.has_seen(ended))
+        {
+            return;
+        }
+        let own = at(links, tested);
+        // One herd fills equal tunnels alike, but each of those passes its line rate.
+        let line = own.bottleneck.line;
+        let squeezed = ALIKE * spell.delivered() < line.rate && (line.exact || !own.detector.is_busy(&spell));
+        let (telling, noise) =
+            (squeezed && sign >= Sign::Losing || own.bottleneck.is_shared(), own.detector.noise());
+        own.spell = None;
+        if !own.leads() && !own.detector.is_busy(&spell) && !own.bottleneck.is_congested(now) {
+            // No trial would tell that this loss is the link's own, and it is to count as one miss.
+            own.detector.excuse(spell.loss());
+        }
+        let with = self.weigh(tested, links, |link| {
+            link.detector.has_felt(&spell, noise).filter(|felt| telling || !felt)
+        });
+        // A link that was congested too is as wide as the rest, unless a train has shown otherwise.
+        for index in with.into_iter().skip(1) {
+            let link = at(links, index);
+            if link.spell_ended > spell.began
+                && link.bottleneck.line.exactly().is_none_or(|rate| ROUGHLY * rate > spell.delivered())
+            {
+                self.felt.insert((index, tested), MISSES);
+            }
+        }
+    }
+
+    /// Takes a test's evidence: whether each other link has `felt` it, if that can be told. What is new is checked by a train.
+    fn weigh<L: AsMut<Capacity>>(
+        &mut self,
+        tested: usize,
+        links: &mut [Option<L>],
+        felt: impl Fn(&Capacity) -> Option<bool>,
+    ) -> Vec<usize> {
+        let rate = at(links, tested).bottleneck.line.rate;
         let (mut with, mut without) = (vec![tested], Vec::new());
         for (index, link) in each(links).filter(|(index, _)| *index != tested) {
-            match link.rise.filter(|_| rise > noise.max(link.detector.noise()) * 2) {
-                Some(theirs) if theirs < rise / 2 => without.push(index),
-                Some(theirs) if theirs < rise * 3 / 2 => {
+            match felt(link) {
+                Some(false) => without.push(index),
+                Some(true) => {
                     with.push(index);
-                    if !self.felt.insert((tested, index)) {
-                        self.confirmed.insert((tested, index));
-                    } else if !self.felt.contains(&(index, tested)) {
+                    self.felt.insert((tested, index), MISSES);
+                    if !self.felt.contains_key(&(index, tested)) {
                         link.owed_train = Some(rate);
                     }
                 }
-                _ => {}
+                None => {}
             }
         }
-        self.confirmed.retain(|pair| self.felt.contains(pair));
-        if self.confirmed.iter().any(|pair| with.contains(&pair.0) && without.contains(&pair.1)) {
-            at(links, tested).owed_train = Some(rate);
-        }
-        self.felt.retain(|pair| {
-            !(with.contains(&pair.0) && without.contains(&pair.1)) || self.confirmed.remove(pair)
+        self.felt.retain(|(from, to), evidence| {
+            if with.contains(from) && without.contains(to) {
+                *evidence -= 1;
+                at(links, tested).owed_train = Some(rate);
+            }
+            *evidence > 0
         });
-        true
+        with
     }
 
-    /// Links that fill an uplink together may each take the rest for other people's traffic, and no train fits into
-    /// their queue. So they are taken to be one if they stand in the same queue, until a train can tell.
-    fn join_those_that_blame_each_other<L: AsMut<Capacity>>(&mut self, now: Time, links: &mut [Option<L>]) {
-        let full = each(links).filter(|(_, link)| link.is_queueing(now));
-        let full: Vec<_> = full
-            .map(|(index, link)| (index, link.queue, link.detector.noise(), link.bottleneck.is_shared()))
-            .collect();
-        for &(blaming, queue, noise, _) in full.iter().filter(|link| link.3) {
-            let same = full
-                .iter()
-                .filter(|other| other.0 != blaming && other.1.0.abs_diff(queue.0) < (noise + queue / 16).0);
-            self.felt.extend(same.flat_map(|other| [(blaming, other.0), (other.0, blaming)]));
-        }
-    }
-
-    fn part_those_that_differ<L: AsMut<Capacity>>(&mut self, now: Time, links: &mut [Option<L>]) {
-        for members in &self.groups {
-            // The pace of an overloaded uplink keeps its queue empty, so any trouble is one link's own.
-            let first = at(links, members[0]);
-            if first.membership.is_some_and(|it| it.load.firm > first.bottleneck.capacity()) {
-                continue;
-            }
-            let mut lately = |index: usize| {
-                let link = at(links, index);
-                [link.calm_at, link.troubled_at].map(|at| now - at < DIFFER_FOR)
-            };
-            if members.iter().any(|&index| lately(index) == [true, false]) {
-                for odd in members
-                    .iter()
-                    .copied()
-                    .filter(|&index| lately(index) == [false, true])
-                    .collect::<Vec<_>>()
-                {
-                    self.felt.retain(|&(from, to)| from != odd && to != odd);
-                    // Its path may only have become longer.
-                    at(links, odd).owed_train = at(links, odd).bottleneck.line.exactly();
-                }
-            }
-        }
-    }
-
-    fn regroup<L: AsMut<Capacity>>(&mut self, links: &mut [Option<L>]) {
+    fn regroup<L: AsMut<Capacity>>(&mut self, now: Time, links: &mut [Option<L>]) {
         let mut groups: Vec<Vec<usize>> = Vec::new();
         for &(low, high) in
-            self.felt.iter().filter(|&&(from, to)| from < to && self.felt.contains(&(to, from)))
+            self.felt.keys().filter(|&&(from, to)| from < to && self.felt.contains_key(&(to, from)))
         {
             let joined = groups.extract_if(.., |group| group.contains(&low) || group.contains(&high));
             let members: BTreeSet<_> = joined.flatten().chain([low, high]).collect();
             groups.push(members.into_iter().collect());
         }
-        each(links).for_each(|(_, link)| link.membership = None);
+        if groups == self.groups {
+            return;
+        }
         for members in &groups {
             if !self.groups.iter().any(|old| members.iter().all(|member| old.contains(member))) {
-                members.iter().for_each(|&index| at(links, index).bottleneck.widen());
+                let lines = members.iter().map(|&index| at(links, index).bottleneck.line);
+                let line = lines.max_by_key(|line| (line.exact, line.rate as u64)).unwrap_or_default();
+                // The old group, or else the link, that carries the most knows the most.
+                let sent = |link: &Capacity, load: Load| {
+                    link.bottleneck.limit.map_or(load.offered(), |it| it.rate.min(load.offered()))
+                };
+                let parts = members.iter().filter_map(|&index| {
+                    let link = at(links, index);
+                    link.leads().then(|| (link.bottleneck, sent(link, link.load())))
+                });
+                let parts: Vec<_> = parts.collect();
+                let all: Rate = parts.iter().map(|part| part.1).sum();
+                let (mut bottleneck, own) =
+                    parts.into_iter().max_by_key(|part| part.1 as u64).unwrap_or_default();
+                bottleneck.line = line;
+                bottleneck.widen(all - own);
+                bottleneck.acted_at = now;
+                for &index in members {
+                    let link = at(links, index);
+                    (link.bottleneck, link.surge_until) = (bottleneck, now + SURGE);
+                }
             }
         }
+        each(links).for_each(|(_, link)| link.membership = None);
         self.groups = groups;
     }
 }
@@ -179,14 +205,29 @@ pub(super) struct Membership {
     pub measuring: bool,
 }
 
-/// The first link that carries a fair part of the traffic leads, and the others take what it believes.
+/// The first link that carries a fair part of the traffic leads, and the others take what it believes. The uplink
+/// drops from all alike, so one that loses clearly more than another has a loss of its own, and does not lead.
 fn act_as_one<L: AsMut<Capacity>>(members: &[usize], links: &mut [Option<L>]) {
     let load: Load = members.iter().map(|&index| at(links, index).meter.load).sum();
     let sent: u64 = members.iter().map(|&index| at(links, index).sent_in_tick).sum();
     let fair = load.offered() / (4 * members.len()) as Rate;
-    let leads = |&index: &usize| at(links, index).is_up() && at(links, index).meter.load.offered() >= fair;
-    let leader = members.iter().copied().find(leads).unwrap_or(members[0]);
-    let Capacity { bottleneck, mut schedule, train, .. } = *at(links, leader);
+    let carrying = members.iter().filter_map(|&index| {
+        let link = at(links, index);
+        (link.is_up() && link.meter.load.offered() >= fair).then_some((
+            index,
+            link.detector.loss,
+            link.rtt - link.queue,
+        ))
+    });
+    let carrying: Vec<_> = carrying.collect();
+    let least = carrying.iter().map(|it| it.1).fold(1.0, f64::min);
+    let leader = carrying
+        .iter()
+        .filter(|it| it.1 <= ROUGHLY * least + 0.005)
+        .min_by_key(|it| (it.2.0 / 8000 + 1).ilog2())
+        .map_or(members[0], |it| it.0);
+    let led = members.iter().copied().find(|&index| at(links, index).membership.is_some_and(|it| it.leads));
+    let Capacity { bottleneck, mut schedule, train, .. } = *at(links, led.unwrap_or(leader));
     members.iter().for_each(|&index| schedule.merge(&at(links, index).schedule));
     for &index in members {
         let link = at(links, index);

@@ -11,6 +11,8 @@ pub struct UplinkId(pub LinkId);
 pub struct Usage {
     /// What our traffic may use, other people's having been taken off.
     pub capacity: Rate,
+    /// The bottleneck's whole rate, other people's traffic included. It is never under `capacity`.
+    pub line_rate: Rate,
     /// If not, `capacity` is only a lower bound, and a load above it is no overload.
     pub measured: bool,
     /// A measurement is due or under way, so `capacity` may be better known in a moment.
