@@ -260,7 +260,7 @@ fn execute(command: Command) -> anyhow::Result<()> {
         Command::Run(file) => neap::run(&file.config),
         Command::Check(file) => {
             let config = Config::load(&file.config)?;
-            config.doubts().iter().for_each(warn);
+            config.warnings().iter().for_each(warn);
             let Config { name, id, peers, .. } = config;
             print(&format!(
                 "{} is valid: node {name}, id {id}, peers: {}",
@@ -293,10 +293,10 @@ fn execute(command: Command) -> anyhow::Result<()> {
             lines.fold("forgotten".into(), |all, line| all + &line)
         }),
         Command::Fleet { inventory, out } => {
-            let mut doubts = Vec::new();
+            let mut warnings = Vec::new();
             let fleet::Written { new, changed, unchanged, removed } =
-                fleet::write(&inventory, &out, &mut doubts)?;
-            doubts.iter().for_each(warn);
+                fleet::write(&inventory, &out, &mut warnings)?;
+            warnings.iter().for_each(warn);
             print(&format!("{new} new, {changed} changed, {unchanged} unchanged, {removed} removed"))
         }
         Command::Completions { shell } => {

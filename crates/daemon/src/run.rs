@@ -42,7 +42,7 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     })?;
     tracing::info!("{} (id {}) is starting on {}", Plain(&config.name), config.id, config.device);
 
-    config.doubts().iter().for_each(|doubt| tracing::warn!("{doubt}"));
+    config.warnings().iter().for_each(|warning| tracing::warn!("{warning}"));
 
     let inbox = Arc::new(Inbox::default());
     let kernel_thread = KernelThread::new(file, config.clone(), device.index()?, inbox.clone())?;

@@ -23,12 +23,12 @@ impl Desk {
     }
 
     fn write(&self, inventory: &str) -> Result<Written, String> {
-        self.write_doubting(inventory, &mut Vec::new())
+        self.write_with_warnings(inventory, &mut Vec::new())
     }
 
-    fn write_doubting(&self, inventory: &str, doubts: &mut Vec<String>) -> Result<Written, String> {
+    fn write_with_warnings(&self, inventory: &str, warnings: &mut Vec<String>) -> Result<Written, String> {
         fs::write(self.path("fleet.toml"), inventory).unwrap();
-        fleet::write(&self.path("fleet.toml"), &self.path("out"), doubts)
+        fleet::write(&self.path("fleet.toml"), &self.path("out"), warnings)
             .map_err(|error| format!("{error:#}"))
     }
 
@@ -165,27 +165,30 @@ fn nodes_with_keys_become_encrypted_peers() {
 
 #[test]
 fn a_public_or_full_network_works_and_slips_are_pointed_out() {
-    let (desk, mut doubts) = (Desk::new(), Vec::new());
-    desk.write_doubting(&example().replace("10.126.0.0/16", "203.1.0.0/30"), &mut doubts).unwrap();
-    assert_eq!(doubts, [""; 0]);
+    let (desk, mut warnings) = (Desk::new(), Vec::new());
+    desk.write_with_warnings(&example().replace("10.126.0.0/16", "203.1.0.0/30"), &mut warnings).unwrap();
+    assert_eq!(warnings, [""; 0]);
     let (first, last) = (desk.config("fra-01"), desk.config("lon-01"));
     assert_eq!(last.addresses[1].to_string(), "203.1.0.3/32");
     assert!(first.record().prefixes.into_iter().all(|prefix| last.filter.check(prefix).is_ok()));
 
     let lonely = format!("{}[[node]]\nname = 'x'\nconfig.announce = ['8.1.2.0/24']", example());
-    desk.write_doubting(&lonely, &mut doubts).unwrap();
-    assert!(doubts[0] == "x has no tunnel" && doubts[1].contains("refuse its 8.1.2.0/24"), "{doubts:?}");
+    desk.write_with_warnings(&lonely, &mut warnings).unwrap();
+    assert!(
+        warnings[0] == "x has no tunnel" && warnings[1].contains("refuse its 8.1.2.0/24"),
+        "{warnings:?}"
+    );
 }
 
 #[test]
 fn the_inventory_says_who_may_announce_what_and_duplicates_are_named() {
-    let (desk, mut doubts) = (Desk::new(), Vec::new());
+    let (desk, mut warnings) = (Desk::new(), Vec::new());
     let nodes = "[[node]]\nname = 'standby'\nconfig.announce = ['192.168.7.0/24', '10.0.0.0/8']
         [[node]]\nname = 'open'\nconfig.announce_table = 100
         [[node]]\nname = 'bound'\nconfig.announce_table = 100\nmay_announce = ['172.16.0.0/16']";
-    desk.write_doubting(&format!("{}{nodes}", example()), &mut doubts).unwrap();
+    desk.write_with_warnings(&format!("{}{nodes}", example()), &mut warnings).unwrap();
     assert_eq!(
-        doubts[1..],
+        warnings[1..],
         [
             "standby announces 10.0.0.0/8, which lies around 10.126.0.1/32 of fra-01",
             "fra-01 and standby both announce 192.168.7.0/24; each sender uses the nearest"

@@ -278,7 +278,7 @@ impl Router {
         while let Some(link) = links.get_mut(*index) {
             let id = LinkId(*index as u16);
             if let Some(link) = link {
-                let awaited = routes.is_mail_awaited(id);
+                let awaited = routes.are_messages_awaited(id);
                 let epoch = link.epoch.as_ref().filter(|_| census.has_messages(id));
                 let [census_rides, census_due] =
                     epoch.map_or([Time::NEVER; 2], |epoch| epoch.sender.spare_at());

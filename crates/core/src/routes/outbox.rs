@@ -211,7 +211,7 @@ impl Routes {
         outbox.due.min(outbox.asides_due)
     }
 
-    pub fn is_mail_awaited(&self, link: LinkId) -> bool {
+    pub fn are_messages_awaited(&self, link: LinkId) -> bool {
         !self.peers[link.index()].outbox.loose.is_empty()
     }
 

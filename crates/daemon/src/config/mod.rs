@@ -73,7 +73,7 @@ pub enum Metrics {
 
 impl Config {
     /// What is allowed, but is unlikely to do what its writer meant.
-    pub fn doubts(&self) -> Vec<String> {
+    pub fn warnings(&self) -> Vec<String> {
         let prefixes = self.record().prefixes;
         let unaccepted = prefixes.iter().find(|&&it| self.filter.check(it) == Err(Refusal::NotAccepted));
         let unaccepted = unaccepted.map(|prefix| {

@@ -34,7 +34,7 @@ pub(crate) struct DraftPath {
 }
 
 /// Completes one batch, during which no map is freed.
-pub(super) struct Editor<'a> {
+pub(super) struct EntryBuilder<'a> {
     name: &'a dyn Fn(NodeId) -> String,
     /// One failure moves hundreds of routes between the same few neighbours.
     searched: HashMap<(*const MapSnapshot, NodeId), OnwardPaths>,
@@ -43,7 +43,7 @@ pub(super) struct Editor<'a> {
 /// Bounds the memory of those searches: each has a copy of every tunnel.
 const MOST_SEARCHES: usize = 16;
 
-impl<'a> Editor<'a> {
+impl<'a> EntryBuilder<'a> {
     pub fn new(name: &'a dyn Fn(NodeId) -> String) -> Self {
         Self { name, searched: HashMap::new() }
     }

@@ -16,7 +16,7 @@ use std::time::Duration;
 use neap_core::NodeId;
 use parking_lot::Mutex;
 
-use self::draft::Editor;
+use self::draft::EntryBuilder;
 pub(crate) use self::draft::{Draft, DraftPath, Subject};
 use self::ring::Ring;
 use crate::control::Answer;
@@ -50,7 +50,7 @@ impl Archive {
             let _alive = alive;
             loop {
                 match batches.recv_timeout(RETRY_EVERY) {
-                    Ok(batch) => self.add(batch, Editor::new(&name)),
+                    Ok(batch) => self.add(batch, EntryBuilder::new(&name)),
                     Err(RecvTimeoutError::Timeout) => self.0.lock().iter_mut().for_each(Ring::save),
                     Err(RecvTimeoutError::Disconnected) => return,
                 }
@@ -59,8 +59,9 @@ impl Archive {
         Ok(Writer { batches: Some(sender), ended })
     }
 
-    fn add(&self, batch: Vec<Draft>, mut editor: Editor<'_>) {
-        let entries: Vec<(Class, _)> = batch.iter().map(|draft| (draft.class, editor.entry(draft))).collect();
+    fn add(&self, batch: Vec<Draft>, mut builder: EntryBuilder<'_>) {
+        let entries: Vec<(Class, _)> =
+            batch.iter().map(|draft| (draft.class, builder.entry(draft))).collect();
         let mut rings = self.0.lock();
         entries.iter().for_each(|(class, entry)| rings[*class as usize].push(entry));
         rings.iter_mut().for_each(Ring::save);

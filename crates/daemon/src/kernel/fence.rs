@@ -65,7 +65,7 @@ impl Fence {
     }
 
     /// Whether the notice says that someone else removed one of these routes.
-    pub fn is_robbed_by(&self, notice: &Message) -> bool {
+    pub fn is_removed_by(&self, notice: &Message) -> bool {
         matches!(notice, Message::DelRoute(route) if recognise(route).is_some_and(|it| self.present.contains_key(&it)))
     }
 

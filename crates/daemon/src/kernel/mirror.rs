@@ -58,7 +58,7 @@ impl Mirror {
         tables: &BTreeSet<u32>,
         wanted: impl Fn(&Route) -> bool,
     ) -> io::Result<bool> {
-        let (mut fresh, mut doubtful) = (Self::default(), Vec::new());
+        let (mut fresh, mut stale) = (Self::default(), Vec::new());
         for (&table, family) in tables.iter().flat_map(|table| FAMILIES.map(|family| (table, family))) {
             let mut request = RouteMessage::default();
             request.header.address_family = family;
@@ -72,14 +72,14 @@ impl Mirror {
                         it.header.address_family == family && place(it).is_some_and(|it| it.0 == table);
                 }
             })?;
-            doubtful.extend((changed || !whole || !heard_all).then_some((table, family)));
+            stale.extend((changed || !whole || !heard_all).then_some((table, family)));
         }
         for (route, alive) in std::mem::replace(&mut self.0, fresh.0) {
-            if doubtful.contains(&(route.table, family(route.prefix))) && wanted(&route) {
+            if stale.contains(&(route.table, family(route.prefix))) && wanted(&route) {
                 self.0.entry(route).or_insert(alive);
             }
         }
-        Ok(doubtful.is_empty())
+        Ok(stale.is_empty())
     }
 }
 

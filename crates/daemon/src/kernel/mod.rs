@@ -215,7 +215,7 @@ impl KernelThread {
                 self.routes.audit(now, &mut self.requests, false)?;
                 self.fence.audit(&mut self.requests)?;
                 self.raise_fence(now)?;
-                self.rules.doubt();
+                self.rules.invalidate();
                 self.route_neighbours(plane, true)?;
             }
             self.install_routes(now)?;
@@ -286,9 +286,9 @@ impl KernelThread {
             Some(notices) if noticed => notices.notices(|notice| {
                 self.subnets.notice(&notice);
                 if matches!(notice, Message::NewRule(_) | Message::DelRule(_)) {
-                    self.rules.doubt();
+                    self.rules.invalidate();
                 }
-                if self.routes.is_robbed_by(&notice) || self.fence.is_robbed_by(&notice) {
+                if self.routes.is_removed_by(&notice) || self.fence.is_removed_by(&notice) {
                     self.next_audit = self.next_audit.min(now + MEND_AFTER);
                 }
                 // One that was put back may have gone again already.
@@ -306,8 +306,8 @@ impl KernelThread {
         }
         let complete = complete && now < self.next_look;
         if !complete {
-            self.subnets.doubt();
-            self.rules.doubt();
+            self.subnets.invalidate();
+            self.rules.invalidate();
             let settled = self.interfaces.reload(&mut self.requests)? && self.notices.is_some();
             self.next_look = if settled { Time::NEVER } else { sys::now() + LOOK_EVERY };
         }
@@ -357,13 +357,14 @@ impl KernelThread {
         // Taking the device down costs it its routes and IPv6 addresses, and its MTU sizes our buffers.
         let device = interfaces.values().find(|found| found.index == self.device);
         let bare = !self.config.addresses.iter().all(|it| self.interfaces.has(self.device, it.addr()));
-        let robbed = !std::mem::replace(&mut self.bare, bare) && bare;
-        if robbed || device.is_some_and(|device| !device.running || device.mtu != u32::from(self.config.mtu))
+        let lost_address = !std::mem::replace(&mut self.bare, bare) && bare;
+        if lost_address
+            || device.is_some_and(|device| !device.running || device.mtu != u32::from(self.config.mtu))
         {
             tracing::warn!("{} was taken down or changed: setting it up again", self.config.device);
         }
         let before = self.host.interfaces.values().find(|found| found.index == self.device);
-        if device.is_some() && (robbed || before.is_some() && before != device) {
+        if device.is_some() && (lost_address || before.is_some() && before != device) {
             if let Err(error) = interfaces::set_up_device(&mut self.requests, self.device, &self.config) {
                 tracing::warn!("{error:#}");
             }

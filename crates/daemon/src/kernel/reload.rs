@@ -44,7 +44,7 @@ impl KernelThread {
         }
         // The notices of new addresses are still to come.
         self.bare |= new.addresses != self.config.addresses;
-        new.doubts().iter().for_each(|doubt| tracing::warn!("{doubt}"));
+        new.warnings().iter().for_each(|warning| tracing::warn!("{warning}"));
         self.config = Arc::new(new);
         Ok(changes)
     }

@@ -236,7 +236,7 @@ impl Routes {
     }
 
     /// Whether the notice says that someone else removed a route of ours.
-    pub fn is_robbed_by(&self, notice: &Message) -> bool {
+    pub fn is_removed_by(&self, notice: &Message) -> bool {
         let Message::DelRoute(route) = notice else { return false };
         recognise(route).is_some_and(|(table, route)| table == self.table && self.present.contains(&route))
     }

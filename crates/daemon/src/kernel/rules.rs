@@ -59,18 +59,18 @@ struct Family {
 pub struct Rules {
     families: [Family; 2],
     fenced: bool,
-    doubtful: bool,
+    stale: bool,
     next_mend: Time,
     failing: bool,
 }
 
 impl Rules {
-    pub fn doubt(&mut self) {
-        self.doubtful = true;
+    pub fn invalidate(&mut self) {
+        self.stale = true;
     }
 
     pub fn due(&self) -> Time {
-        if self.doubtful { self.next_mend } else { Time::NEVER }
+        if self.stale { self.next_mend } else { Time::NEVER }
     }
 
     pub fn is_fenced(&self) -> bool {
@@ -90,7 +90,7 @@ impl Rules {
         config: &Config,
         fenced: bool,
     ) -> io::Result<()> {
-        (self.doubtful, self.fenced) = (false, fenced);
+        (self.stale, self.fenced) = (false, fenced);
         for (family, state) in FAMILIES.into_iter().zip(&mut self.families) {
             let mut request = RuleMessage::default();
             request.header.family = family;

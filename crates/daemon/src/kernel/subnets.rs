@@ -97,15 +97,15 @@ impl Subnets {
             Message::NewRule(_) | Message::DelRule(_) => {}
             Message::DelAddress(address) if self.scope.announce_table.is_some() => {
                 self.stripped.insert(address.header.index);
-                self.doubt();
+                self.invalidate();
             }
-            _ => self.doubt(),
+            _ => self.invalidate(),
         }
     }
 
     /// Says that routes may have gone without notice. The kernel tells of an interface first and removes its routes
     /// afterwards, so that takes two reads.
-    pub fn doubt(&mut self) {
+    pub fn invalidate(&mut self) {
         self.reads_due = if self.scope.tables().is_empty() { 0 } else { 2 };
     }
 

@@ -23,7 +23,7 @@ impl Node {
         let answer = match request {
             Request::Map { local: false, flows } => return self.ask_for_census(now, flows, reply),
             Request::Why { destination, local: false, sender } => {
-                return self.inquire(now, &destination, &sender, reply);
+                return self.start_why(now, &destination, &sender, reply);
             }
             Request::Drain { peer } => self.drain(now, peer.as_deref(), true),
             Request::Undrain { peer } => self.drain(now, peer.as_deref(), false),

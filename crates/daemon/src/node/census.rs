@@ -33,10 +33,10 @@ impl Node {
 
     pub(super) fn ask_for_census(&mut self, now: Time, flows: bool, reply: SyncSender<Answer>) {
         self.census_clients.waiting.push((reply, flows));
-        self.pursue_census(now);
+        self.poll_census(now);
     }
 
-    pub(super) fn pursue_census(&mut self, now: Time) {
+    pub(super) fn poll_census(&mut self, now: Time) {
         loop {
             let CensusClients { served, waiting } = &mut self.census_clients;
             if served.is_empty() {

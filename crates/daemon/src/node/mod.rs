@@ -32,7 +32,7 @@ use self::peers::Peers;
 use self::prefixes::Conflicts;
 use self::recent::Recent;
 use self::recorder::{Context, Recorder};
-use self::why::Inquiry;
+use self::why::PendingWhy;
 use crate::config::Config;
 use crate::control::PeerState;
 use crate::forward::{Plane, Snapshot};
@@ -74,7 +74,7 @@ pub struct Node {
     recorder: Recorder,
     pub history: Arc<Archive>,
     /// Each `neap why` that waits for its traces.
-    inquiries: Vec<Inquiry>,
+    pending_whys: Vec<PendingWhy>,
     census_clients: CensusClients,
     /// By `neap drain`.
     drained: bool,
@@ -124,7 +124,7 @@ impl Node {
             recent: Recent::default(),
             recorder: Recorder::new(now, &router, writer),
             history,
-            inquiries: Vec::new(),
+            pending_whys: Vec::new(),
             census_clients: CensusClients::default(),
             drained: false,
             published_version: router.table_version(),
@@ -219,9 +219,9 @@ impl Node {
         self.tend(now);
         self.publish(now);
         self.plane.vouch(now);
-        self.pursue_inquiries(now);
+        self.poll_whys(now);
         self.transmit();
-        self.pursue_census(now);
+        self.poll_census(now);
         self.take_events(now);
         self.log.flush(now, self.plane.totals.guard_drops.load(Relaxed));
         let (recorder, context) = self.recording(now);

@@ -20,7 +20,7 @@ const LISTED: usize = 100;
 #[derive(Default)]
 pub struct Conflicts {
     /// A record has changed since they were looked for.
-    doubtful: bool,
+    stale: bool,
     present: Vec<Conflict>,
     /// What nodes announce against `may_announce`.
     forbidden: BTreeSet<(NodeId, IpNet)>,
@@ -30,8 +30,8 @@ pub struct Conflicts {
 }
 
 impl Conflicts {
-    pub fn doubt(&mut self) {
-        self.doubtful = true;
+    pub fn invalidate(&mut self) {
+        self.stale = true;
     }
 }
 
@@ -45,7 +45,7 @@ impl Node {
         record.roles.iter_mut().for_each(|roles| roles.drained = self.is_drained() || self.leaving);
         if self.router.record(self.config.id) != Some(&record) {
             self.directory.set_own_record(now, &record);
-            self.conflicts.doubt();
+            self.conflicts.invalidate();
             self.router.set_record(now, record);
         }
     }
@@ -71,7 +71,7 @@ impl Node {
         };
         let record = self.router.record(node).filter(|_| !self.forgotten.contains(&node));
         self.directory.set_record(node, record, accept);
-        self.conflicts.doubtful = true;
+        self.conflicts.stale = true;
         if let Some(record) = record {
             let prefixes = [self.directory.prefixes(node), self.directory.suspended(node)].concat();
             let known = KnownNode { name: record.name.clone(), prefixes };
@@ -89,7 +89,7 @@ impl Node {
     }
 
     pub(super) fn review_conflicts(&mut self, now: Time) {
-        if !std::mem::take(&mut self.conflicts.doubtful) {
+        if !std::mem::take(&mut self.conflicts.stale) {
             return;
         }
         let mut found = self.directory.conflicts();

@@ -31,7 +31,7 @@ struct Question {
     flows: Option<Pattern>,
 }
 
-pub struct Inquiry {
+pub struct PendingWhy {
     question: Question,
     seen: Seen,
     until: Time,
@@ -39,7 +39,7 @@ pub struct Inquiry {
 }
 
 impl Node {
-    pub(super) fn inquire(
+    pub(super) fn start_why(
         &mut self,
         now: Time,
         destination: &str,
@@ -49,30 +49,30 @@ impl Node {
         match self.question(destination, sender) {
             Ok(question) => {
                 let until = now + TRACE_WITHIN;
-                self.inquiries.push(Inquiry { question, seen: Seen::new(), until, reply });
-                self.pursue_inquiries(now);
+                self.pending_whys.push(PendingWhy { question, seen: Seen::new(), until, reply });
+                self.poll_whys(now);
             }
             Err(why) => drop(reply.send(Answer::refused(why))),
         }
     }
 
-    pub(super) fn pursue_inquiries(&mut self, now: Time) {
-        for mut inquiry in std::mem::take(&mut self.inquiries) {
+    pub(super) fn poll_whys(&mut self, now: Time) {
+        for mut pending in std::mem::take(&mut self.pending_whys) {
             let mut complete = true;
-            let dest = inquiry.question.dest;
+            let dest = pending.question.dest;
             let detours = self.detour_views(now, dest);
             let vector = self.router.table().next_hop(dest).map(|_| PathId::VECTOR);
             for path in vector.into_iter().chain(detours.iter().map(|it| it.id)) {
-                if !inquiry.seen.contains_key(&path) {
+                if !pending.seen.contains_key(&path) {
                     let hops = self.router.trace(now, dest, path);
                     complete &= hops.is_some();
-                    inquiry.seen.extend(hops.map(|hops| (path, hops)));
+                    pending.seen.extend(hops.map(|hops| (path, hops)));
                 }
             }
-            if complete || now >= inquiry.until {
-                let _ = inquiry.reply.send(self.explain(now, inquiry.question, &inquiry.seen));
+            if complete || now >= pending.until {
+                let _ = pending.reply.send(self.explain(now, pending.question, &pending.seen));
             } else {
-                self.inquiries.push(inquiry);
+                self.pending_whys.push(pending);
             }
         }
     }

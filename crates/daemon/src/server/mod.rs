@@ -36,7 +36,7 @@ pub fn listen_for_scrapers(address: SocketAddr) -> io::Result<Socket> {
 pub fn serve(mut socket: Option<Listener>, metrics: Option<Socket>, daemon: &Daemon) -> io::Result<()> {
     // Each listener has its own clients, so that scrapers cannot shut the operator out.
     let mut clients = [
-        Protocol { is_whole: |request| request.contains(&b'\n'), answer: converse },
+        Protocol { is_whole: |request| request.contains(&b'\n'), answer: serve_command },
         Protocol { is_whole: |head| head.ends_with(b"\r\n\r\n") || head.ends_with(b"\n\n"), answer: scrape },
     ]
     .map(Clients::new);
@@ -58,7 +58,7 @@ pub fn serve(mut socket: Option<Listener>, metrics: Option<Socket>, daemon: &Dae
     }
 }
 
-fn converse(stream: &Socket, request: &[u8], daemon: &Daemon) -> io::Result<()> {
+fn serve_command(stream: &Socket, request: &[u8], daemon: &Daemon) -> io::Result<()> {
     let line = request.split(|&byte| byte == b'\n').next().unwrap_or_default();
     let client = Uid::from_raw(getsockopt(stream, sockopt::PeerCredentials)?.uid());
     let mut out = BufWriter::new(stream);

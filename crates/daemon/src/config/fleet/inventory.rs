@@ -116,11 +116,11 @@ impl Index {
 }
 
 impl Source<'_> {
-    /// Each node's name and configuration. `doubts` gets what is allowed but looks like a slip.
+    /// Each node's name and configuration. `warnings` gets what is allowed but looks like a slip.
     pub(super) fn fleet(
         &self,
         ids: &mut Ids,
-        doubts: &mut Vec<String>,
+        warnings: &mut Vec<String>,
     ) -> Result<Vec<(String, String)>, Error> {
         let inventory: Inventory = toml::from_str(self.text).map_err(|error| self.syntax(&error))?;
         if inventory.node.is_empty() {
@@ -129,7 +129,7 @@ impl Source<'_> {
         let networks = self.list("networks", &inventory.networks, |text| routable(network(text)?))?;
         let mut members = self.members(&inventory, ids)?;
         self.connect(&inventory, &mut members)?;
-        doubts.extend(oddities(&members));
+        warnings.extend(oddities(&members));
         let numbering: Vec<_> = networks.iter().map(|&network| Network::new(network, &members)).collect();
         let (mut texts, mut claims) = (Vec::new(), Vec::new());
         for member in &members {
@@ -149,12 +149,12 @@ impl Source<'_> {
             texts.push(text);
             claims.push((config, granted.transpose()?));
         }
-        doubts.extend(
-            claims
-                .iter()
-                .find_map(|(config, _)| Some(format!("{}: {}", Plain(&config.name), config.doubts().pop()?))),
+        warnings.extend(
+            claims.iter().find_map(|(config, _)| {
+                Some(format!("{}: {}", Plain(&config.name), config.warnings().pop()?))
+            }),
         );
-        doubts.extend(claims::conflicts(&claims).map_err(|(id, problem)| {
+        warnings.extend(claims::conflicts(&claims).map_err(|(id, problem)| {
             let member = members.iter().find(|member| member.id == id.0);
             self.error(member.map(|member| member.node.name.span().start), problem)
         })?);

@@ -29,13 +29,13 @@ pub struct Written {
 }
 
 /// Makes `out` hold a `NAME.toml` for each node of the inventory, and keeps the nodes' ids in a file beside it.
-/// `doubts` gets what is allowed but looks like a slip.
-pub fn write(inventory: &Path, out: &Path, doubts: &mut Vec<String>) -> anyhow::Result<Written> {
+/// `warnings` gets what is allowed but looks like a slip.
+pub fn write(inventory: &Path, out: &Path, warnings: &mut Vec<String>) -> anyhow::Result<Written> {
     let text = read(inventory, "name the inventory, a TOML file")?;
     let ids_file = inventory.with_added_extension("ids");
     let known = Ids::load(&ids_file)?;
     let mut ids = known.clone().unwrap_or_default();
-    let configs = Source { file: inventory, text: &text }.fleet(&mut ids, doubts)?;
+    let configs = Source { file: inventory, text: &text }.fleet(&mut ids, warnings)?;
 
     let mut present = generated_files(out).with_context(|| format!("cannot read {}", out.display()))?;
     for (name, config) in &configs {
