@@ -288,13 +288,11 @@ fn crosses_in_pieces(world: &World, far: usize, limit: usize) {
 
 #[test]
 fn an_interface_that_drops_even_large_control_packets_is_named_and_crossed_in_pieces() {
-    let mut world = World::new(2, &[(1, 2)]);
-    world.plug(1, 2);
-    world.run(1, "tc qdisc add dev to2 root tbf rate 1gbit burst 100k limit 1m peakrate 2gbit mtu 1100");
-    let prefixes: Vec<_> = (1..=500).map(|n| format!("fd01:{n}::/64")).collect();
-    world.configure(1, &format!("announce = {prefixes:?}"));
-    (1..=2).for_each(|node| world.start(node));
-    world.converge();
+    let world = World::prepared(2, &[(1, 2)], |world| {
+        world.run(1, "tc qdisc add dev to2 root tbf rate 1gbit burst 100k limit 1m peakrate 2gbit mtu 1100");
+        let prefixes: Vec<_> = (1..=500).map(|n| format!("fd01:{n}::/64")).collect();
+        world.configure(1, &format!("announce = {prefixes:?}"));
+    });
     crosses_in_pieces(&world, 2, 900);
     assert_eq!(world.peers(2)[0].size_limit, None);
 }

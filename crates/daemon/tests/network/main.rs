@@ -104,12 +104,10 @@ fn a_killed_daemon_leaks_nothing_to_the_default_route_and_starts_again() {
 
 #[test]
 fn a_neighbour_cannot_take_the_default_route_or_the_hosts_networks() {
-    let mut world = World::new(2, &[(1, 2)]);
-    world.configure(2, "announce = ['0.0.0.0/0', '::/0', '9.9.9.9', '192.168.1.1', '192.168.2.0/24']");
-    world.run(1, "ip link add lan type veth peer name other && ip address add 192.168.1.2/24 dev lan");
-    world.plug(1, 2);
-    (1..=2).for_each(|node| world.start(node));
-    world.converge();
+    let world = World::prepared(2, &[(1, 2)], |world| {
+        world.configure(2, "announce = ['0.0.0.0/0', '::/0', '9.9.9.9', '192.168.1.1', '192.168.2.0/24']");
+        world.run(1, "ip link add lan type veth peer name other && ip address add 192.168.1.2/24 dev lan");
+    });
     let routed = || {
         let routes =
             world.run(1, "ip route show proto 78 type unicast; ip -6 route show proto 78 type unicast");
@@ -216,12 +214,10 @@ fn a_node_whose_forwarding_stalls_is_given_up_on_and_blames_nobody() {
 
 #[test]
 fn a_thousand_prefixes_are_installed_and_interfaces_are_still_followed() {
-    let mut world = World::new(2, &[(1, 2)]);
-    let prefixes: Vec<_> = (1..=1000).map(|n| format!("fd01:{n}::/32")).collect();
-    world.configure(2, &format!("announce = {prefixes:?}"));
-    world.plug(1, 2);
-    (1..=2).for_each(|node| world.start(node));
-    world.converge();
+    let world = World::prepared(2, &[(1, 2)], |world| {
+        let prefixes: Vec<_> = (1..=1000).map(|n| format!("fd01:{n}::/32")).collect();
+        world.configure(2, &format!("announce = {prefixes:?}"));
+    });
     assert_eq!(world.run(1, "ip -6 route show proto 78 root fd01::/16").lines().count(), 2000);
     world.run(1, "ip link delete to2");
     world.until("the interface is missed", || world.peers(1)[0].state == PeerState::Missing);

@@ -67,13 +67,10 @@ fn tunnels_that_are_backed_up_leave_a_healthy_one_alone() {
 
 #[test]
 fn a_slow_tunnel_stays_up_under_a_storm_of_records() {
-    let mut world = World::new(3, &[(1, 2), (2, 3)]);
-    world.plug(1, 2);
-    world.plug(2, 3);
-    world.configure(1, "announce_table = 100");
-    world.run(2, "tc qdisc add dev to3 root tbf rate 64kbit burst 3000 latency 200ms");
-    (1..=3).for_each(|node| world.start(node));
-    world.converge();
+    let world = World::prepared(3, &[(1, 2), (2, 3)], |world| {
+        world.configure(1, "announce_table = 100");
+        world.run(2, "tc qdisc add dev to3 root tbf rate 64kbit burst 3000 latency 200ms");
+    });
     let announce = |round: usize| {
         let route = |nth| format!("route add fd01:{round}:{nth}::/64 dev to2 table 100\n");
         fs::write(world.path(1, "routes"), (1..=900).map(route).collect::<String>()).unwrap();
@@ -166,15 +163,13 @@ fn a_mark_of_congestion_reaches_the_packet_inside_or_else_drops_it() {
 
 #[test]
 fn tcp_with_a_routing_header_gets_right_checksums() {
-    let mut world = World::new(2, &[(1, 2)]);
-    world.plug(1, 2);
-    fs::write(
-        world.path(2, "toml"),
-        world.read(2, "toml").replace("'fd00:9::2'", "'fd00:9::2', 'fd00:9::22'"),
-    )
-    .unwrap();
-    (1..=2).for_each(|node| world.start(node));
-    world.converge();
+    let world = World::prepared(2, &[(1, 2)], |world| {
+        fs::write(
+            world.path(2, "toml"),
+            world.read(2, "toml").replace("'fd00:9::2'", "'fd00:9::2', 'fd00:9::22'"),
+        )
+        .unwrap();
+    });
     world.run(2, "for on in all lo neap0; do echo 1 >/proc/sys/net/ipv6/conf/$on/seg6_enabled; done");
     // `IPV6_RTHDR`, with a segment routing header that goes by way of the second address.
     let header = format!("0004040101000000{:032x}fd000009{:024x}", 0, 0x22);

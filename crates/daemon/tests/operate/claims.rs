@@ -149,16 +149,14 @@ fn an_address_that_no_node_has_gets_an_error_but_one_under_repair_does_not() {
 #[test]
 fn names_and_aliases_that_are_not_utf_8_hide_no_interface() {
     let _together = together();
-    let mut world = World::new(2, &[(1, 2)]);
-    world.plug(1, 2);
-    world.run(
-        1,
-        r#"set -e; name=$(printf 'z\374rich'); ip link set to2 alias $name
+    let world = World::prepared(2, &[(1, 2)], |world| {
+        world.run(
+            1,
+            r#"set -e; name=$(printf 'z\374rich'); ip link set to2 alias $name
         ip link add $name type veth peer name other; ip address add 10.60.0.1/24 dev $name"#,
-    );
-    world.configure(2, "announce = ['10.60.0.7']");
-    (1..=2).for_each(|node| world.start(node));
-    world.converge();
+        );
+        world.configure(2, "announce = ['10.60.0.7']");
+    });
     world.ping(1, 2);
     assert!(world.neap(1, "routes").contains("10.60.0.7/32 (refused)"));
 }
@@ -166,11 +164,9 @@ fn names_and_aliases_that_are_not_utf_8_hide_no_interface() {
 #[test]
 fn a_host_with_ipv6_off_on_the_device_still_counts_its_neighbour_as_reachable() {
     let _together = together();
-    let mut world = World::new(2, &[(1, 2)]);
-    world.plug(1, 2);
-    world.run(1, "sysctl -qw net.ipv6.conf.default.disable_ipv6=1");
-    std::fs::write(world.path(1, "toml"), world.read(1, "toml").replace(", 'fd00:9::1'", "")).unwrap();
-    (1..=2).for_each(|node| world.start(node));
-    world.converge();
+    let world = World::prepared(2, &[(1, 2)], |world| {
+        world.run(1, "sysctl -qw net.ipv6.conf.default.disable_ipv6=1");
+        std::fs::write(world.path(1, "toml"), world.read(1, "toml").replace(", 'fd00:9::1'", "")).unwrap();
+    });
     world.run(1, "ping -c1 -W10 10.9.0.2");
 }

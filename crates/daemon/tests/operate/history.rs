@@ -29,14 +29,11 @@ fn await_entry(world: &World, filter: &str, what: &str, is_it: impl Fn(&Event) -
 
 /// Node 1 keeps its state, and runs `prelude` before each start.
 fn network(nodes: usize, tunnels: &[(usize, usize)], prelude: impl Fn(&World) -> String) -> World {
-    let mut world = World::new(nodes, tunnels);
-    world.keep_state(1);
-    fs::create_dir_all(world.path(1, "state").join("history-1")).unwrap();
-    fs::write(world.path(1, "prelude"), prelude(&world)).unwrap();
-    tunnels.iter().for_each(|&(a, b)| world.plug(a, b));
-    (1..=nodes).for_each(|node| world.start(node));
-    world.converge();
-    world
+    World::prepared(nodes, tunnels, |world| {
+        world.keep_state(1);
+        fs::create_dir_all(world.path(1, "state").join("history-1")).unwrap();
+        fs::write(world.path(1, "prelude"), prelude(world)).unwrap();
+    })
 }
 
 fn goes(path: &Option<Path>, nodes: &[&str]) -> bool {

@@ -35,13 +35,10 @@ fn together() -> RwLockReadGuard<'static, ()> {
 impl World {
     /// Two running neighbours, each with these lines in its configuration.
     fn pair(first: &str, second: &str) -> Self {
-        let mut world = Self::new(2, &[(1, 2)]);
-        world.configure(1, first);
-        world.configure(2, second);
-        world.plug(1, 2);
-        (1..=2).for_each(|node| world.start(node));
-        world.converge();
-        world
+        Self::prepared(2, &[(1, 2)], |world| {
+            world.configure(1, first);
+            world.configure(2, second);
+        })
     }
 
     fn reload(&self, node: usize, config: &str) -> Result<String, String> {

@@ -8,12 +8,9 @@ use neap::control::{Explanation, PeerState};
 use crate::{Load, Process, SQUARE, World, alone, together};
 
 fn with_no_transit_at_1(nodes: usize, tunnels: &[(usize, usize)]) -> World {
-    let mut world = World::new(nodes, tunnels);
-    world.configure(1, "transit = false");
-    tunnels.iter().for_each(|&(a, b)| world.plug(a, b));
-    (1..=nodes).for_each(|node| world.start(node));
-    world.converge();
-    world
+    World::prepared(nodes, tunnels, |world| {
+        world.configure(1, "transit = false");
+    })
 }
 
 /// Twelve flows that together overfill a tunnel of 10 Mbit/s.

@@ -67,8 +67,14 @@ impl World {
 
     /// A network in which every node already reaches every other.
     pub fn running(nodes: usize, tunnels: &[(usize, usize)]) -> Self {
+        Self::prepared(nodes, tunnels, |_| {})
+    }
+
+    /// The same, with `prepare` called once the tunnels are there and before the daemons start.
+    pub fn prepared(nodes: usize, tunnels: &[(usize, usize)], prepare: impl FnOnce(&Self)) -> Self {
         let mut world = Self::new(nodes, tunnels);
         tunnels.iter().for_each(|&(a, b)| world.plug(a, b));
+        prepare(&world);
         (1..=nodes).for_each(|node| world.start(node));
         world.converge();
         world
