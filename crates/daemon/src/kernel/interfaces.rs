@@ -10,10 +10,11 @@ use ipnet::IpNet;
 use neap_core::{NodeId, Span};
 use netlink_packet_route::address::{AddressAttribute, AddressHeaderFlags, AddressMessage};
 use netlink_packet_route::link::{LinkAttribute, LinkFlags, LinkLayerType, LinkMessage};
-use netlink_packet_route::route::{RouteAddress, RouteAttribute, RouteMessage, RouteType};
+use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteType};
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
 
 use super::netlink::Netlink;
+use super::route_message::place;
 use crate::config::Config;
 use crate::forward::Device;
 use crate::sys;
@@ -22,8 +23,8 @@ use crate::sys;
 const DEVICE_GROUP: u32 = 6327;
 /// Packets that the host may queue for the forwarding thread.
 const DEVICE_QUEUE: u32 = 2048;
-/// An address that takes longer than this to come into use has been removed by someone else.
-const LOCAL_WITHIN: Span = Span::secs(5);
+/// A device or an address that takes longer than this to come into use has been changed by someone else.
+const IN_USE_WITHIN: Span = Span::secs(5);
 
 /// What the daemon needs to know of an interface.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -168,7 +169,7 @@ impl Interfaces {
     }
 }
 
-/// Takes the TUN device from the addresses `old` to those of `new`.
+/// Takes the TUN device from the addresses `old` to those of `new`, and waits until packets pass.
 pub fn readdress(netlink: &mut Netlink, index: u32, old: &[IpNet], new: &Config) -> anyhow::Result<()> {
     // New ones come first, as the device would lose its IPv4 routes with its last IPv4 address.
     set_up_device(netlink, index, new)?;
@@ -178,30 +179,34 @@ pub fn readdress(netlink: &mut Netlink, index: u32, old: &[IpNet], new: &Config)
     }
     // An address can take others with it: its secondaries, and itself under a new length.
     set_up_device(netlink, index, new)?;
-    Ok(wait_until_local(netlink, index, &new.addresses)?)
+    let deadline = sys::now() + IN_USE_WITHIN;
+    while !is_in_use(netlink, index, &new.addresses)? && sys::now() < deadline {
+        std::thread::sleep(Duration::from_millis(2));
+    }
+    Ok(())
 }
 
-/// The kernel sends from a new IPv6 address at once, but takes packets for it only when a worker of its own has had
-/// the routing lock, and added the local route. Until then, every answer is lost.
-fn wait_until_local(netlink: &mut Netlink, index: u32, addresses: &[IpNet]) -> io::Result<()> {
+/// The kernel leaves two things to workers of its own, which wait for the routing lock: starting the queue of a device
+/// that has its carrier back, and the local route of a new IPv6 address. Until then it drops packets without a word.
+fn is_in_use(netlink: &mut Netlink, index: u32, addresses: &[IpNet]) -> io::Result<bool> {
+    let mut link = LinkMessage::default();
+    link.header.index = index;
+    let runs = matches!(netlink.get(Message::GetLink(link))?,
+        Some(Message::NewLink(link)) if link.header.flags.contains(LinkFlags::Running));
+
     let mut awaited: BTreeSet<_> = addresses.iter().map(IpNet::addr).filter(IpAddr::is_ipv6).collect();
     let mut request = RouteMessage::default();
     request.header.address_family = AddressFamily::Inet6;
     request.header.kind = RouteType::Local;
     request.attributes.push(RouteAttribute::Oif(index));
-    let deadline = sys::now() + LOCAL_WITHIN;
-    while !awaited.is_empty() && sys::now() < deadline {
-        std::thread::sleep(Duration::from_millis(2));
-        netlink.dump(Message::GetRoute(request.clone()), |message| {
-            let Message::NewRoute(route) = message else { return };
-            for attribute in route.attributes {
-                if let RouteAttribute::Destination(RouteAddress::Inet6(address)) = attribute {
-                    awaited.remove(&address.into());
-                }
-            }
-        })?;
-    }
-    Ok(())
+    netlink.dump(Message::GetRoute(request), |message| {
+        if let Message::NewRoute(route) = message
+            && let Some((_, prefix)) = place(&route)
+        {
+            awaited.remove(&prefix.addr());
+        }
+    })?;
+    Ok(runs && awaited.is_empty())
 }
 
 /// WireGuard interfaces have no link-local address, and others wait a second or two for theirs.

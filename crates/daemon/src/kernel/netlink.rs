@@ -101,6 +101,18 @@ impl Netlink {
         Ok(first)
     }
 
+    /// Asks for one thing.
+    pub fn get(&mut self, request: Message) -> io::Result<Option<Message>> {
+        let mut bytes = Vec::new();
+        encode(request, 0, 0, &mut bytes)?;
+        self.socket.send(&bytes, 0)?;
+        match self.read(0)?.next().map(|answer| answer.payload) {
+            Some(NetlinkPayload::InnerMessage(message)) => Ok(Some(message)),
+            Some(NetlinkPayload::Error(error)) => Err(error.to_io()),
+            _ => Ok(None),
+        }
+    }
+
     /// Returns false if the kernel says that it may have left something out. Of routes it never says so.
     pub fn dump(&mut self, request: Message, mut each: impl FnMut(Message)) -> io::Result<bool> {
         let (mut bytes, mut whole) = (Vec::new(), true);
