@@ -94,6 +94,8 @@ impl Health {
         // A full tunnel delivers something.
         if blame == Blame::FarHost || blame == Blame::Load && !sample.data.is_all_lost() {
             self.forget_suspicion();
+            // What was lost before the overload was known was ours too.
+            self.recent = Tally::default();
             return None;
         }
         self.recent = self.recent.scaled(0.98) + sample.all;
