@@ -1,7 +1,7 @@
 //! Simulates one failure, and compares every flow afterwards with how it fared just before.
 
 use std::cmp::Reverse;
-use std::collections::BTreeSet;
+use std::collections::BTreeMap;
 
 use anyhow::{Result, ensure};
 use neap_scenario::{Event, Flow, FlowKind, MILLISECOND, Nanos, Network, SECOND, Scenario};
@@ -54,7 +54,13 @@ impl Harm {
     /// The mean of one failure's runs with different seeds.
     pub fn mean(runs: &[Self]) -> Self {
         let mean = |figure: fn(&Self) -> f64| runs.iter().map(figure).sum::<f64>() / runs.len() as f64;
-        let (losses, mut listed) = (runs.iter().map(|it| it.loss), BTreeSet::new());
+        let (losses, mut counts) = (runs.iter().map(|it| it.loss), BTreeMap::<_, usize>::new());
+        // A tunnel that took load by chance in a run or two is left out.
+        let is_usual = |name: &&String| {
+            let count = counts.entry((*name).clone()).or_default();
+            *count += 1;
+            *count == runs.len().div_ceil(2)
+        };
         Self {
             failure: runs[0].failure.clone(),
             carried_mbit: runs[0].carried_mbit,
@@ -70,12 +76,7 @@ impl Harm {
             excess_p99_ms: mean(|it| it.excess_p99_ms),
             outage_s: mean(|it| it.outage_s),
             played_s: mean(|it| it.played_s),
-            guessed: runs
-                .iter()
-                .flat_map(|it| &it.guessed)
-                .filter(|name| listed.insert(*name))
-                .cloned()
-                .collect(),
+            guessed: runs.iter().flat_map(|it| &it.guessed).filter(is_usual).cloned().collect(),
             bulk_shortfall: mean(|it| it.bulk_shortfall),
         }
     }
