@@ -145,6 +145,13 @@ impl Class {
     }
 }
 
+impl Entry {
+    /// Whether it concerns the whole node.
+    pub(crate) fn is_general(&self) -> bool {
+        self.node.is_none() && self.tunnel.is_none()
+    }
+}
+
 impl Query {
     /// What concerns the whole node meets any destination and tunnel, since it explains gaps in the rest.
     pub(crate) fn admits(&self, entry: &Entry) -> bool {
@@ -163,10 +170,9 @@ impl Query {
                 .flat_map(|it| it.tunnel.iter().chain(it.nodes.first()))
                 .any(|name| same(name, wanted))
         };
-        let is_general = entry.node.is_none() && entry.tunnel.is_none();
         self.since.is_none_or(|since| entry.time >= since)
             && self.until.is_none_or(|until| entry.time <= until)
-            && (is_general
+            && (entry.is_general()
                 || self.destination.as_deref().is_none_or(is_node)
                     && self.tunnel.as_deref().is_none_or(is_tunnel))
     }

@@ -20,7 +20,7 @@ use self::draft::EntryBuilder;
 pub(crate) use self::draft::{Draft, DraftPath, Subject};
 use self::ring::Ring;
 use crate::control::Answer;
-use crate::control::history::{Class, History, Query};
+use crate::control::history::{Class, Entry, History, Query};
 
 /// Bounds the memory that waits for a stuck disk.
 const MOST_BATCHES: usize = 8;
@@ -65,6 +65,11 @@ impl Archive {
         let mut rings = self.0.lock();
         entries.iter().for_each(|(class, entry)| rings[*class as usize].push(entry));
         rings.iter_mut().for_each(Ring::save);
+    }
+
+    /// Whether any entry is about what the query names. So it may be, if the history cannot be read.
+    pub fn mentions(&self, query: &Query) -> bool {
+        !matches!(self.read(query), Answer::History(it) if it.entries.iter().all(Entry::is_general))
     }
 
     pub fn read(&self, query: &Query) -> Answer {

@@ -4,7 +4,7 @@ use std::sync::{Arc, mpsc};
 
 use nix::unistd::Uid;
 
-use crate::control::{Answer, Drained, Reloaded, Request, history};
+use crate::control::{Answer, Drained, Reloaded, Request, flows, history};
 use crate::history::Archive;
 use crate::inbox::{Command, Inbox};
 use crate::kernel::Kernel;
@@ -35,6 +35,21 @@ impl Daemon {
             match self.ask(Request::Why { destination, local: true, sender: <_>::default() }) {
                 Answer::Explained(why) => query.destination = Some(why.id.to_string()),
                 refusal => return refusal,
+            }
+        }
+        // A misspelt name must not pass for a quiet night.
+        let subjects = [(query.destination.clone(), None), (None, query.tunnel.clone())];
+        for (destination, tunnel) in subjects.into_iter().filter(|names| *names != (None, None)) {
+            let ever =
+                history::Query { destination: destination.clone(), tunnel: tunnel.clone(), ..<_>::default() };
+            let known = self.ask(Request::Flows(flows::Query {
+                destination,
+                tunnel,
+                limit: Some(0),
+                ..<_>::default()
+            }));
+            if !matches!(known, Answer::Flows(_)) && !self.history.mentions(&ever) {
+                return known;
             }
         }
         self.history.read(&query)

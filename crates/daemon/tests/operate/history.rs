@@ -85,6 +85,9 @@ fn a_repair_is_told_with_both_paths_and_outlasts_a_crash_and_a_stop() {
         assert!(text.contains(part), "{text}");
     }
     assert!(world.neap(1, "history --until 1h").contains("Nothing in the history"));
+    for misspelt in ["history nod4", "history --tunnel nod2"] {
+        assert!(world.try_neap(1, misspelt).unwrap_err().contains("`nod"));
+    }
     assert!(world.try_neap(1, "history --since soon").unwrap_err().contains("is no time"));
     assert!(world.neap(2, "history").contains("will not outlast a restart"));
 }
