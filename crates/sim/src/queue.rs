@@ -175,14 +175,13 @@ mod tests {
                         length,
                         &IpPacket::parse(&mut bytes[INNER..]).unwrap(),
                     );
-                    queue.push(now, pace, offer, &bytes);
+                    queue.push(now, pace, offer, &mut bytes);
                 }
             }
             queue.release(now, pace, |left| {
                 let port = u16::from_be_bytes(*left[INNER + 40..].first_chunk().unwrap()) - FIRST_PORT;
                 let sent = Time(u64::from_be_bytes(*left[PAYLOAD..].first_chunk().unwrap()));
                 waits[usize::from(port)].extend((now.0 >= 2_000_000).then(|| now - sent));
-                left.len() + OVERHEAD
             });
         }
         (queue, waits)

@@ -33,7 +33,7 @@ impl Backlog {
         now: Time,
         rate: Rate,
         overhead: usize,
-        offers: impl Iterator<Item = (Offer, Option<&'a [u8]>)>,
+        offers: impl Iterator<Item = (Offer, Option<&'a mut Vec<u8>>)>,
     ) -> bool {
         let mut queue = self.queue.lock();
         let queue = queue.get_or_insert_with(|| FlowQueue::new(now, overhead).into());
@@ -50,7 +50,7 @@ impl Backlog {
     }
 
     /// As [`FlowQueue::release`], for a queue that is not empty. Call [`Self::sent`] when that has been sent.
-    pub fn release(&self, now: Time, rate: Rate, send: impl FnMut(&[u8]) -> usize) -> Option<Time> {
+    pub fn release(&self, now: Time, rate: Rate, send: impl FnMut(&mut Vec<u8>)) -> Option<Time> {
         let mut queue = self.queue.lock();
         let due = queue.as_mut().and_then(|queue| queue.release(now, rate, send));
         // The last release takes over the queue's own use.
@@ -58,7 +58,40 @@ impl Backlog {
         due
     }
 
+    pub fn refund(&self, bytes: usize) {
+        self.queue.lock().iter_mut().for_each(|queue| queue.refund(bytes));
+    }
+
     pub fn sent(&self) {
         self.uses.fetch_sub(1, AcqRel);
+    }
+}
+
+/// Buffers to exchange with a queue's. The first few are in use.
+#[derive(Default)]
+pub struct Datagrams {
+    buffers: Vec<Vec<u8>>,
+    used: usize,
+}
+
+impl Datagrams {
+    /// The next one, empty.
+    pub fn add(&mut self) -> &mut Vec<u8> {
+        if self.used == self.buffers.len() {
+            self.buffers.push(Vec::new());
+        }
+        self.used += 1;
+        let buffer = &mut self.buffers[self.used - 1];
+        buffer.clear();
+        buffer
+    }
+
+    pub fn len(&self) -> usize {
+        self.used
+    }
+
+    /// Gives those that are in use, which then no longer are.
+    pub fn drain(&mut self) -> std::slice::IterMut<'_, Vec<u8>> {
+        self.buffers[..std::mem::take(&mut self.used)].iter_mut()
     }
 }

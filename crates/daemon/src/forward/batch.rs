@@ -13,6 +13,7 @@ use neap_packet::{
     Fate, IpPacket, Offer, Outgoing, Output, STALE_AFTER, Switch, bundle, ecn, kind, pieces, sizing,
 };
 
+use super::backlog::Datagrams;
 use super::outbox::Outbox;
 use super::pacer::Pacer;
 use super::{Device, Plane, Snapshot, Tunnel, bump};
@@ -30,9 +31,10 @@ pub struct Batch {
     /// After this the node has been paused, and nothing may leave by the snapshot.
     good_until: Time,
     arrived: Vec<(LinkId, Arrived)>,
-    /// Packets for the links' queues. One that has no bytes here is in the outbox, and is only to be counted.
-    offers: Vec<(LinkId, Offer, Option<Range<usize>>)>,
-    /// The bytes of those, and of the control packets.
+    /// Packets for the links' queues, and whether each is `held`. The rest are in the outbox, and only to be counted.
+    offers: Vec<(LinkId, Offer, bool)>,
+    held: Datagrams,
+    /// The control packets.
     bytes: Vec<u8>,
     outbox: Outbox,
     joiner: Joiner,
@@ -47,6 +49,7 @@ impl Batch {
             good_until: Time(0),
             arrived: Vec::new(),
             offers: Vec::new(),
+            held: Datagrams::default(),
             bytes: Vec::new(),
             outbox: Outbox::default(),
             joiner: device.joiner(),
@@ -89,8 +92,8 @@ impl Batch {
         // A queue dates its packets from now, and so drops them if a pause comes after this.
         let now = crate::sys::now();
         if now > self.good_until {
-            let held = self.offers.drain(..).filter(|(_, _, bytes)| bytes.is_some()).count();
-            bump(&plane.totals.stale_drops, self.outbox.discard() + held);
+            self.offers.clear();
+            bump(&plane.totals.stale_drops, self.outbox.discard() + self.held.drain().len());
         }
         // What an earlier batch left in a link's queue goes first.
         let mut tunnels = self.outbox.links().filter_map(|link| snapshot.tunnels.get(link));
@@ -99,9 +102,10 @@ impl Batch {
         }
         drop(tunnels);
         self.outbox.send(plane, &snapshot.tunnels, self.good_until);
+        let mut held = self.held.drain();
         for run in self.offers.chunk_by(|a, b| a.0 == b.0) {
             let offers =
-                run.iter().map(|(_, offer, bytes)| (*offer, bytes.clone().map(|it| &self.bytes[it])));
+                run.iter().map(|&(_, offer, is_held)| (offer, is_held.then(|| held.next()).flatten()));
             pacer.take(now, &snapshot, run[0].0, offers);
         }
         self.offers.clear();
@@ -291,17 +295,15 @@ impl Output for Filler<'_> {
             bump(&self.plane.totals.send_drops, 1);
             return packet.size();
         };
-        let (Batch { offers, bytes, outbox, .. }, pace) = (&mut *self.batch, self.snapshot.table.pace(link));
-        let held = pace.is_some_and(|pace| pace < UNHINDERED).then(|| {
-            let start = bytes.len();
-            packet.encode(bytes);
-            start..bytes.len()
-        });
-        if held.is_none() {
+        let (Batch { offers, held, outbox, .. }, pace) = (&mut *self.batch, self.snapshot.table.pace(link));
+        let is_held = pace.is_some_and(|pace| pace < UNHINDERED);
+        if is_held {
+            packet.encode(held.add());
+        } else {
             outbox.push(link, tunnel, packet.size(), |out| packet.encode(out));
         }
         if pace.is_some() {
-            offers.push((link, Offer::new(packet.ingress(), packet.size(), packet.inner), held));
+            offers.push((link, Offer::new(packet.ingress(), packet.size(), packet.inner), is_held));
         }
         packet.size() + tunnel.overhead()
     }

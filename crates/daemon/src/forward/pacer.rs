@@ -15,6 +15,7 @@ use neap_packet::Offer;
 use nix::sys::timerfd::{ClockId, Expiration, TimerFd, TimerFlags, TimerSetTimeFlags};
 use parking_lot::{Mutex, MutexGuard};
 
+use super::backlog::Datagrams;
 use super::meter::LinkMeter;
 use super::outbox::Outbox;
 use super::reorder::ReorderBuffer;
@@ -36,7 +37,9 @@ pub struct Pacer {
 
 #[derive(Default)]
 struct Release {
-    links: Links,
+    /// With how many of the datagrams each has.
+    links: Vec<(LinkId, Arc<LinkMeter>, usize)>,
+    datagrams: Datagrams,
     outbox: Box<Outbox>,
     by: Option<(Time, Arc<Snapshot>)>,
 }
@@ -60,9 +63,9 @@ impl Pacer {
         now: Time,
         snapshot: &Snapshot,
         link: LinkId,
-        offers: impl Iterator<Item = (Offer, Option<&'a [u8]>)>,
+        offers: impl Iterator<Item = (Offer, Option<&'a mut Vec<u8>>)>,
     ) {
-        let Some(tunnel) = snapshot.tunnels.get(link) else { return };
+        let tunnel = snapshot.tunnels.get(link).expect("they were routed by this snapshot");
         let (backlog, rate) = (&tunnel.meter.backlog, snapshot.table.pace(link).unwrap_or(UNHINDERED));
         if backlog.take(now, rate, tunnel.overhead(), offers) {
             self.waiting.lock().push((link, tunnel.meter.clone()));
@@ -92,27 +95,38 @@ impl Pacer {
         self.due.store(Time::NEVER.0, SeqCst);
         let ((good_until, snapshot), mut release) =
             (plane.load(), self.spare.lock().pop().unwrap_or_default());
-        let (now, mut packets) = (sys::now(), 0);
+        let tunnel =
+            |link, meter: &_| snapshot.tunnels.get(link).filter(|tunnel| Arc::ptr_eq(&tunnel.meter, meter));
+        let (now, Release { links, datagrams, outbox, .. }) = (sys::now(), &mut release);
         waiting.retain(|&(link, ref meter)| {
-            let tunnel = snapshot.tunnels.get(link).filter(|tunnel| Arc::ptr_eq(&tunnel.meter, meter));
-            let rate = tunnel.and(snapshot.table.pace(link)).unwrap_or(UNHINDERED);
-            let due = meter.backlog.release(now, rate, |datagram| {
-                packets += 1;
-                let write = |out: &mut Vec<u8>| out.extend_from_slice(datagram);
-                tunnel.map_or(0, |tunnel| release.outbox.push(link, tunnel, datagram.len(), write))
-            });
-            release.links.push((link, meter.clone()));
+            let rate = tunnel(link, meter).and(snapshot.table.pace(link)).unwrap_or(UNHINDERED);
+            let before = datagrams.len();
+            let due = meter.backlog.release(now, rate, |datagram| std::mem::swap(datagram, datagrams.add()));
+            links.push((link, meter.clone(), datagrams.len() - before));
             due.inspect(|due| _ = self.due.fetch_min(due.0, SeqCst)).is_some()
         });
-        let ticket = self.releases.enter(release.outbox.links().map(|link| Some(link.0.into())).collect(), 0);
+        let flows = links.iter().filter(|(_, _, count)| *count > 0).map(|(link, ..)| Some(link.0.into()));
+        let ticket = self.releases.enter(flows.collect(), 0);
         drop(waiting);
 
+        let (packets, mut datagrams) = (datagrams.len(), datagrams.drain());
+        for &(link, ref meter, count) in &*links {
+            let (tunnel, mut saved) = (tunnel(link, meter), 0);
+            for datagram in datagrams.by_ref().take(count) {
+                let Some(tunnel) = tunnel else { continue };
+                let taken = outbox.push(link, tunnel, datagram.len(), |out| out.extend_from_slice(datagram));
+                saved += datagram.len() + tunnel.overhead() - taken;
+            }
+            if saved > 0 {
+                meter.backlog.refund(saved);
+            }
+        }
         release.outbox.seal(plane, &snapshot.tunnels);
         release.by = Some((good_until, snapshot));
         self.releases.leave(ticket, release, |mut release, _| {
             let (good_until, snapshot) = release.by.take().expect("it was just set");
             release.outbox.send(plane, &snapshot.tunnels, good_until);
-            release.links.drain(..).for_each(|(_, meter)| meter.backlog.sent());
+            release.links.drain(..).for_each(|(_, meter, _)| meter.backlog.sent());
             self.spare.lock().push(release);
         });
         packets

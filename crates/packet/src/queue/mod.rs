@@ -122,7 +122,8 @@ impl FlowQueue {
         ingress
     }
 
-    pub fn push(&mut self, now: Time, rate: Rate, offer: Offer, datagram: &[u8]) {
+    /// If the datagram is kept, a used buffer takes its place.
+    pub fn push(&mut self, now: Time, rate: Rate, offer: Offer, datagram: &mut Vec<u8>) {
         let (ingress, id, size) = (self.note(now, rate, offer), offer.id, self.store.size_of(offer.length));
         let sender = self.senders.get_mut(&ingress).expect("it was just noted");
         let (used, depth) =
@@ -144,9 +145,9 @@ impl FlowQueue {
         }
     }
 
-    /// Hands `send` datagrams that may leave now, and it says what each takes of the tunnel. Returns when more may, if
+    /// Hands `send` datagrams that may leave now, which it may exchange for other buffers. Returns when more may, if
     /// any are left. At [`UNHINDERED`] none are.
-    pub fn release(&mut self, now: Time, rate: Rate, mut send: impl FnMut(&[u8]) -> usize) -> Option<Time> {
+    pub fn release(&mut self, now: Time, rate: Rate, mut send: impl FnMut(&mut Vec<u8>)) -> Option<Time> {
         let earned = rate * (now - self.credited).as_secs();
         let late = now - std::mem::replace(&mut self.due, Time::NEVER);
         let made_up = if self.bulk_flows > 0.0 { Span::ZERO } else { late.min(CATCH_UP) };
@@ -156,13 +157,19 @@ impl FlowQueue {
         while self.credit >= 0.0 && (released < MOST_AT_ONCE || rate >= UNHINDERED) {
             let slot = self.next_light(now, rate).or_else(|| self.next_in_turn(now, rate))?;
             released += self.store.size(slot);
-            self.credit -= send(self.store.datagram(slot)) as f64;
+            self.credit -= self.store.size(slot) as f64;
+            send(self.store.datagram(slot));
         }
         (!self.is_empty()).then(|| {
             let wait = Span((-1e6 * self.credit / rate).ceil() as u64);
             self.due = now + if self.credit < 0.0 { wait.max(SLICE) } else { Span::ZERO };
             self.due
         })
+    }
+
+    /// Gives credit back, for datagrams that took less of the tunnel than they would have one by one.
+    pub fn refund(&mut self, bytes: usize) {
+        self.credit += bytes as f64;
     }
 
     /// What a sender may send in one turn. On a fast tunnel that is a run of packets, which the far host can take as one

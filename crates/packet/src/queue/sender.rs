@@ -60,7 +60,7 @@ impl Sender {
         self.held.memory() as f64 <= depths * depth as f64
     }
 
-    pub fn push(&mut self, now: Time, id: SubqueueId, datagram: &[u8], store: &mut Store) {
+    pub fn push(&mut self, now: Time, id: SubqueueId, datagram: &mut Vec<u8>, store: &mut Store) {
         let (subqueue, before) = (self.subqueues.entry(id).or_default(), store.held);
         store.push(now, datagram, &mut subqueue.ends);
         subqueue.packets += 1;

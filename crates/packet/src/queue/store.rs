@@ -1,4 +1,4 @@
-//! The packets that wait, in buffers that are used again.
+//! The packets that wait. Their buffers are exchanged for used ones, so no bytes are copied under a queue's lock.
 
 use neap_core::{Count, Time};
 use rand::rngs::SmallRng;
@@ -68,14 +68,13 @@ impl Store {
         length + self.overhead
     }
 
-    pub fn push(&mut self, now: Time, datagram: &[u8], ends: &mut Ends) {
+    pub fn push(&mut self, now: Time, datagram: &mut Vec<u8>, ends: &mut Ends) {
         let number = self.free.pop().unwrap_or_else(|| {
             self.slots.push(Slot::default());
             self.slots.len() - 1
         });
         let slot = &mut self.slots[number];
-        slot.datagram.clear();
-        slot.datagram.extend_from_slice(datagram);
+        std::mem::swap(&mut slot.datagram, datagram);
         (slot.since, slot.next) = (now, None);
         if let Some((_, last)) = *ends {
             self.slots[last].next = Some(number);
@@ -93,13 +92,13 @@ impl Store {
         Some((first, self.slots[first].since))
     }
 
-    pub fn datagram(&self, slot: usize) -> &[u8] {
-        &self.slots[slot].datagram
+    pub fn datagram(&mut self, slot: usize) -> &mut Vec<u8> {
+        &mut self.slots[slot].datagram
     }
 
     /// On the tunnel.
     pub fn size(&self, slot: usize) -> usize {
-        self.size_of(self.datagram(slot).len())
+        self.size_of(self.slots[slot].datagram.len())
     }
 
     /// Says whether the packet's sender understands the mark.

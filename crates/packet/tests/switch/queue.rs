@@ -55,7 +55,12 @@ impl Output for Paced {
     fn send(&mut self, _: LinkId, packet: &Outgoing<'_>) -> usize {
         let mut datagram = Vec::new();
         packet.encode(&mut datagram);
-        self.0.push(self.1, RATE, Offer::new(NodeId(self.2.into()), packet.size(), packet.inner), &datagram);
+        self.0.push(
+            self.1,
+            RATE,
+            Offer::new(NodeId(self.2.into()), packet.size(), packet.inner),
+            &mut datagram,
+        );
         packet.size() + OVERHEAD
     }
 
@@ -92,12 +97,10 @@ fn play_on_host(turn: Span, seconds: u64, flows: &[Flow]) -> (FlowQueue, Vec<Lef
         }
         if due.is_some_and(|due| due <= now) && now.0 % turn.0 == 0 {
             due = paced.0.release(now, RATE, |datagram| {
-                let mut datagram = datagram.to_vec();
-                let inner = DataPacket::parse(&mut datagram).unwrap().inner;
+                let inner = DataPacket::parse(datagram).unwrap().inner;
                 let sent = Time(u64::from_be_bytes(inner[49..57].try_into().unwrap()));
                 let port = u16::from_be_bytes([inner[40], inner[41]]);
                 left.push(Left { port, sent, waited: now - sent, marked: inner[1] & 0x30 == 0x30 });
-                datagram.len() + OVERHEAD
             });
         }
     }
@@ -164,10 +167,7 @@ fn what_was_held_through_a_pause_is_dropped() {
         let (dropped, mut sent) = (queue.totals().dropped.packets, 0);
         let mut due = Some(Time(1_000_000) + pause);
         while let Some(now) = due {
-            due = queue.release(now, RATE, |datagram| {
-                sent += 1;
-                datagram.len() + OVERHEAD
-            });
+            due = queue.release(now, RATE, |_| sent += 1);
         }
         assert!(queue.is_empty());
         (sent, sent + queue.totals().dropped.packets - dropped)
@@ -211,20 +211,20 @@ fn bulk_is_counted_at_any_speed_without_being_held() {
 #[test]
 fn a_fast_tunnel_gets_long_runs_of_a_flow_in_releases_that_threads_can_share() {
     let (mut queue, rate, now) = (FlowQueue::new(Time(0), OVERHEAD), 1e9, Time(2000));
-    two_fast_flows(2000, |now, offer, datagram| queue.push(now, rate, offer, datagram));
+    two_fast_flows(2000, |now, offer, datagram| queue.push(now, rate, offer, &mut datagram.to_vec()));
     let (mut ports, mut due) = (Vec::new(), Some(now));
     while due == Some(now) {
         let before = ports.len();
-        due = queue.release(now, rate, |datagram| {
-            ports.push(datagram[0]);
-            1000
-        });
+        due = queue.release(now, rate, |datagram| ports.push(datagram[0]));
         assert!(ports.len() - before <= 66);
     }
     assert_eq!(ports.len(), 1501, "the credit of 1.5 ms");
     assert!(ports.chunk_by(|a, b| a == b).count() < 15, "{ports:?}");
 
-    assert_eq!(queue.release(now + TICK, UNHINDERED, |_| 1000), None, "without a pace, all goes at once");
+    queue.refund(5000);
+    queue.release(now, rate, |datagram| ports.push(datagram[0]));
+    assert_eq!(ports.len(), 1506);
+    assert_eq!(queue.release(now + TICK, UNHINDERED, |_| {}), None, "without a pace, all goes at once");
 }
 
 #[test]
