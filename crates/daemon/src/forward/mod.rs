@@ -13,6 +13,7 @@ mod pacer;
 mod pool;
 mod progress;
 mod reorder;
+mod shedding;
 mod sockets;
 mod tunnel;
 mod worker;

@@ -22,11 +22,12 @@ use super::migration::Migration;
 use super::pacer::Pacer;
 use super::pool::WorkerPool;
 use super::reorder::{Flows, ReorderBuffer, Ticket};
+use super::shedding::Backlogs;
 use super::sockets::SOCKETS;
 use super::{Device, Plane, bump};
 use crate::secure::CounterSpan;
 use crate::sys;
-use crate::sys::udp::{BATCH, PLAIN, QUEUES, Received, Receiver, SLOT, Socket};
+use crate::sys::udp::{BATCH, PLAIN, QUEUES, Received, Receiver, SLOT};
 
 /// Packets come from the sockets' queues, and from the host. Each source has its own order.
 const HOST: usize = SOCKETS * QUEUES;
@@ -45,6 +46,7 @@ struct Shared {
     /// Batches that a thread finished for others.
     #[expect(clippy::vec_box, reason = "they are large, and move often")]
     spare: Mutex<Vec<Box<Batch>>>,
+    backlogs: [Backlogs; SOCKETS],
     pool: WorkerPool,
 }
 
@@ -76,6 +78,7 @@ pub fn run(plane: Arc<Plane>, device: Device) -> anyhow::Result<()> {
         states: std::array::from_fn(|_| Mutex::default()),
         reorder,
         spare: Mutex::default(),
+        backlogs: Default::default(),
         pool,
     });
     let mut worker = Worker::new(&shared);
@@ -239,11 +242,18 @@ impl<'a> Worker<'a> {
         let longest = self.receiver.messages().map(|message| message.datagrams().len()).fold(1, usize::max);
         state.read_size = (BATCH_DATAGRAMS / longest).min(2 * read_size).min(BATCH);
         let resumed = *state.resumed_at.get_or_insert(woken);
+        let backlogs = &self.shared.backlogs[usize::from(number)];
         if emptied {
+            backlogs.emptied(queue);
             (state.empty_at, state.resumed_at) = (before, None);
         }
-        if !emptied || state.shedding {
-            state.shed_if_behind(socket, queue);
+        let last = self.receiver.messages().last().filter(|_| !emptied);
+        let shed = last.is_some_and(|last| {
+            let lag = before - clocks.arrival(last.stamp).max(resumed);
+            backlogs.is_behind(queue, socket.backlog(queue), lag, state.shedding)
+        });
+        if shed != state.shedding && socket.refuse(queue, shed).is_ok() {
+            state.shedding = shed;
         }
         let weight = match number {
             PLAIN => 0,
@@ -271,18 +281,6 @@ impl<'a> Worker<'a> {
         plane.waits.add(waited);
         batch.read_until = if emptied { before } else { latest };
         Filled { ticket, batch, packets }
-    }
-}
-
-impl ReadState {
-    /// A full socket drops hellos with the rest, and a quiet neighbour would then seem dead. So well before
-    /// that the kernel is told to drop data, which costs us nothing, until most of the backlog is gone.
-    fn shed_if_behind(&mut self, socket: &Socket, queue: usize) {
-        let backlog = socket.backlog(queue);
-        let shed = backlog.bytes > backlog.limit / if self.shedding { 8 } else { 2 };
-        if shed != self.shedding && socket.refuse(queue, shed).is_ok() {
-            self.shedding = shed;
-        }
     }
 }
 

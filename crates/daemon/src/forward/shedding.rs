@@ -1,0 +1,67 @@
+//! Decides which receive queues are to refuse data, when forwarding cannot keep up.
+//!
+//! A full queue drops hellos with the rest, and one that is far behind holds up our own. Either would end a sound
+//! tunnel. So well before that the kernel is told to drop data, which costs us nothing, until most of the backlog is gone.
+
+use std::sync::atomic::AtomicU32;
+use std::sync::atomic::Ordering::Relaxed;
+
+use neap_core::Span;
+
+use crate::sys::udp::{Backlog, QUEUES};
+
+/// Queues take turns, so one of small messages can fall this far behind the others with few bytes in it.
+const LONGEST_LAG: Span = Span::millis(100);
+/// Shedding ends at this part of what began it.
+const HYSTERESIS: u64 = 4;
+
+/// The bytes in each of a port's queues, as of its last read.
+#[derive(Default)]
+pub struct Backlogs([AtomicU32; QUEUES]);
+
+impl Backlogs {
+    /// Whether a queue is to shed. `lag` is how long what was just read from it had waited behind other packets.
+    ///
+    /// One thread may have to work off all the queues, so together they may hold only half of what each has room for.
+    /// Those that hold more than their share of that pay for it.
+    pub fn is_behind(&self, queue: usize, backlog: Backlog, lag: Span, is_shedding: bool) -> bool {
+        self.0[queue].store(backlog.bytes, Relaxed);
+        let all: u64 = self.0.iter().map(|bytes| u64::from(bytes.load(Relaxed))).sum();
+        let divisor = if is_shedding { HYSTERESIS } else { 1 };
+        let most = u64::from(backlog.limit) / 2 / divisor;
+        all > most && u64::from(backlog.bytes) > most / QUEUES as u64 || lag > LONGEST_LAG / divisor
+    }
+
+    pub fn emptied(&self, queue: usize) {
+        self.0[queue].store(0, Relaxed);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn queues_share_one_allowance_and_a_light_one_is_spared() {
+        let backlogs = Backlogs::default();
+        let behind = |queue, bytes, is_shedding| {
+            backlogs.is_behind(queue, Backlog { bytes, limit: 1600, drops: 0 }, Span::ZERO, is_shedding)
+        };
+        assert!(!behind(0, 700, false), "alone, it may have all of it");
+        assert!(behind(1, 300, false) && !behind(2, 90, false) && behind(0, 700, false));
+        [1, 2].into_iter().for_each(|queue| backlogs.emptied(queue));
+        assert!(behind(0, 300, true) && !behind(0, 200, true));
+    }
+
+    #[test]
+    fn a_queue_that_lags_sheds_however_little_it_holds() {
+        let behind = |millis, is_shedding| {
+            let backlog = Backlog { bytes: 1, limit: 1600, drops: 0 };
+            Backlogs::default().is_behind(0, backlog, Span::millis(millis), is_shedding)
+        };
+        assert_eq!(
+            [behind(90, false), behind(110, false), behind(30, true), behind(20, true)],
+            [false, true, true, false]
+        );
+    }
+}
