@@ -1,14 +1,15 @@
 //! In the first part: puts the findings of all parts in order of time, and tells the judge.
 
-use std::collections::{BTreeMap, HashSet};
+use std::collections::HashSet;
 
 use neap_judge::{Causes, Fate, Judge, Packet, Sample, TunnelSample};
 use neap_scenario::{FlowKind, MILLISECOND, Nanos, NodeIx};
 
 use super::Lab;
 use super::figures::Carried;
-use super::findings::{Finding, Logged, Outcome, Table};
+use super::findings::{Finding, Logged, Outcome};
 use super::outage_probes::HitTracker;
+use super::snapshots::Snapshots;
 use super::sys::priority;
 
 /// A probe that takes longer than this beyond its time to reach another part has made the run invalid anyway.
@@ -22,8 +23,7 @@ pub struct Collector<'a> {
     tracker: HitTracker<'a>,
     /// Probes under way that have already been counted as lost. Only their paths still matter.
     stragglers: HashSet<(u32, Nanos)>,
-    /// By time: how many parts have sent their tables, and those tables by node.
-    tables: BTreeMap<Nanos, (usize, Vec<Table>)>,
+    snapshots: Snapshots,
 }
 
 impl<'a> Collector<'a> {
@@ -35,7 +35,7 @@ impl<'a> Collector<'a> {
             carried: Carried::default(),
             tracker: HitTracker::new(&lab.scenario, &lab.probing),
             stragglers: HashSet::new(),
-            tables: BTreeMap::new(),
+            snapshots: Snapshots::default(),
         }
     }
 
@@ -89,16 +89,7 @@ impl<'a> Collector<'a> {
                 self.judge.bulk_delivered(flow as usize, time, bytes as f64 * 8.0);
             }
             Finding::Started { node } => self.judge.node_started(node as NodeIx, time),
-            Finding::Tables(share) => {
-                let (parts, tables) = self.tables.entry(time).or_default();
-                tables.resize(self.lab.scenario.nodes.len(), Vec::new());
-                share.into_iter().for_each(|(node, table)| tables[node] = table);
-                *parts += 1;
-                if *parts == self.lab.coordinator.parts() {
-                    self.judge.check_tables(time, |node, dest| tables[node].get(dest).copied().flatten());
-                    self.tables.remove(&time);
-                }
-            }
+            Finding::Tables(share) => self.snapshots.add(time, self.lab.scenario.nodes.len(), share),
         }
     }
 
@@ -161,9 +152,22 @@ impl<'a> Collector<'a> {
         }
     }
 
-    pub fn logged(&mut self, time: Nanos, logged: &Logged) {
+    /// Takes all that the daemons have logged, each one's in order, and only then has their tables checked.
+    pub fn replay(&mut self, logs: &[(Nanos, Logged)]) {
+        for (time, logged) in logs.iter().rev() {
+            if let Logged::Route { node, dest, before, .. } = *logged {
+                self.snapshots.undo(*time, node.into(), dest.into(), before);
+            }
+        }
+        for (time, tables) in std::mem::take(&mut self.snapshots).into_tables() {
+            self.judge.check_tables(time, |node, dest| tables[node].get(dest).copied().flatten());
+        }
+        logs.iter().for_each(|(time, logged)| self.logged(*time, logged));
+    }
+
+    fn logged(&mut self, time: Nanos, logged: &Logged) {
         match *logged {
-            Logged::Route { node, dest, next, moved_traffic } => {
+            Logged::Route { node, dest, next, moved_traffic, .. } => {
                 self.judge.next_hop_changed(time, node.into(), dest.into(), next, moved_traffic)
             }
             Logged::Detour { node, dest, ref paths } => {

@@ -79,6 +79,7 @@ pub enum Logged {
     Route {
         node: u16,
         dest: u16,
+        before: Option<Hop>,
         next: Option<Hop>,
         moved_traffic: bool,
     },

@@ -31,6 +31,7 @@ mod records;
 mod restarts;
 mod seating;
 mod shaper;
+mod snapshots;
 mod stays;
 mod sys;
 mod tables;

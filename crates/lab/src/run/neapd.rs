@@ -117,6 +117,7 @@ impl Insight for Neap {
             log => log?,
         };
         let (mut guard_drops, mut tunnels) = (0, HashMap::new());
+        let mut table = vec![None; lab.scenario.nodes.len()];
         let mut replay = |line: &str| -> Result<()> {
             // Older builds never say which tunnel they mean.
             let hop_to = |id: &&str| -> Result<Hop> {
@@ -138,8 +139,11 @@ impl Insight for Neap {
                 (["route", dest, _, moved, hops @ ..], _) => {
                     let (node, dest) = (node as u16, node_with_id(lab, dest.parse()?)? as u16);
                     let next = hops.first().map(hop_to).transpose()?;
+                    let before = std::mem::replace(&mut table[usize::from(dest)], next);
                     logged.push(match at {
-                        Some(at) => (at, Logged::Route { node, dest, next, moved_traffic: *moved == "1" }),
+                        Some(at) => {
+                            (at, Logged::Route { node, dest, before, next, moved_traffic: *moved == "1" })
+                        }
                         None => (0, Logged::Initial { node, dest, next }),
                     });
                 }

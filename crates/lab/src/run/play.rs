@@ -178,12 +178,13 @@ fn start_tunnels(lab: &'static Lab) -> Result<(Worker<TransportTally>, Vec<Worke
 }
 
 fn report(lab: &Lab, mut collector: Collector, results: Vec<Results>) -> Result<Report> {
-    let (mut tallies, mut spoiled) = (Vec::new(), Vec::new());
+    let (mut tallies, mut logs, mut spoiled) = (Vec::new(), Vec::new(), Vec::new());
     for Results { tally, logged, invalid } in results {
-        logged.iter().for_each(|(time, logged)| collector.logged(*time, logged));
+        logs.extend(logged);
         tallies.push(tally);
         spoiled.extend(invalid);
     }
+    collector.replay(&logs);
     let figures = RunFigures::new(lab, collector.carried, collector.causes.finish(), tallies);
     tell(&figures);
     let mut report = collector.judge.finish();
