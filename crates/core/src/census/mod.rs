@@ -154,6 +154,7 @@ impl CensusAgent {
 
     /// The answers, and whether flows were asked for, once the census is over.
     pub fn finish(&mut self, now: Time, routes: &Routes) -> Option<(Answers, bool)> {
+        self.round.as_mut()?.give_up_unreachable(routes);
         // A node that got its route meanwhile would otherwise pass for one that does not answer.
         self.round.as_mut().filter(|round| round.is_over())?.enlist(now, routes);
         self.round.take_if(|round| round.is_over()).map(|round| (round.answers, round.flows))

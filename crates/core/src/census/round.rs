@@ -59,6 +59,16 @@ impl Round {
         self.unasked.sort_by_key(|(_, it)| it.round_trip);
     }
 
+    /// Ends the last wait for nodes that have lost their route. Only the first is looked at, as any other holds it up anyway.
+    pub fn give_up_unreachable(&mut self, routes: &Routes) {
+        while let Some(first) = self.awaited.first_entry()
+            && first.get().tries == TRIES
+            && !routes.metric(*first.key()).is_finite()
+        {
+            first.remove();
+        }
+    }
+
     pub fn is_over(&self) -> bool {
         self.unasked.is_empty() && self.awaited.is_empty()
     }

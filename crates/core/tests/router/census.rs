@@ -124,6 +124,15 @@ fn a_silent_node_is_given_up_and_one_that_missed_the_question_is_asked_again() {
 }
 
 #[test]
+fn a_node_that_has_just_died_costs_only_the_first_wait() {
+    let mut net = Net::settled(&CHAIN);
+    net.set_cut(net.end(2, 3), true);
+    let (answers, took) = net.census(0, false);
+    assert_eq!(answered(&answers), [1, 2, 3]);
+    assert!(took < Span::millis(900), "{took:?}");
+}
+
+#[test]
 fn an_operator_who_asks_without_a_pause_is_always_answered() {
     let mut net = Net::settled(&[(0, 1, 1)]);
     (0..40).for_each(|_| assert_eq!(answered(&net.census(0, true).0), [1, 2]));
