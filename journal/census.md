@@ -39,13 +39,25 @@ The same runs showed a node as not answering that had merely got its route back 
 | a leaf behind one tunnel | 0.94 s | 2.06 s |
 
 The control thread then spends 1 ms, and the client's thread 50 ms on 3.6 MB of JSON. Reading and printing that took the command 0.05 to 0.14 s.
-It has not been timed on 900 real daemons. On 30 under load, asked from two nodes every 1.3 s through a kill, a pause, a cut and a restart, 102 answers in two runs took a median of
+On 900 real daemons over 18 virtual machines, under load and faults, `neap map --json` took 0.49 to 1.02 s in the 15 tries with every node up. The five with a node just dead took 0.57 to 2.43 s,
+as it was waited for twice. The second wait now ends when no missing node has a route. That saves over 0.4 s on a test's chain, and has not been timed at 900.
+
+While nobody asks there is no message and no timer: a core test watches a neighbour's link for one. On `small-quiet`, real daemons sent 2.3 kB/s each before and after a map, which cost each 0.8 kB once.
+
+On 30 under load, asked from two nodes every 1.3 s through a kill, a pause, a cut and a restart, 102 answers in two runs took a median of
 0.22 s. The slowest took 2.05 s, while the first traffic was overloading the tunnels, and 1.8 s at a kill or a pause. Nodes of 1788d2f cost both waits, 1.05 s and two round trips.
+
+## Several tunnels between two nodes
+Each end tells of its own direction, and the export must pair them. Pairing by delay fails for two providers of equal length, and a peer's name is each end's own. The epoch's two tags are known at both ends,
+so their exclusive or is the key. Only such tunnels carry it.
+
+In the judge a path was a list of nodes. It is now one of hops, each with its tunnel if that is known, so the witness and older change logs still give nodes alone. With two fifths of the tunnels doubled in
+300 schedules of the search, 17 broke a promise against 13 as drawn: herding, two flaps and one slow flow, and no loop, slow repair or early transit.
 
 ## The page
 A force layout of 60 sites piles Europe up, so sites go on a grid, in the order of two coordinates taken from delay. 900 nodes are 60 boxes of 15 marks, and
 healthy lines are faint. No script is needed, so the page can forbid all of them. Tunnels to a dead node are left out of the colours, since each of its neighbours would turn red.
-Looked at in Chromium: 30 real daemons, the bench's 901 routers, and 30 and 900 nodes with made-up trouble and with markup, escapes and 63 Ws for names.
+Looked at in Chromium: 30 and 900 real daemons, the bench's 901 routers, and 30 and 900 nodes with made-up trouble and with markup, escapes and 63 Ws for names.
 
 Sites could have come from delay, but real ones lie under 2 ms apart. A key does it, and names stand in. At first a node without the key took the site of any node
 named like it, which put `node1` in `node3`'s site. Now only one that gave no answer does.

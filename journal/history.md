@@ -41,3 +41,15 @@ JSON lines were chosen over a database or a binary ring: `jq` reads them when th
 
 The control thread only does `try_send`, of at most eight batches. A write that fails is cut back to the last whole line, stays in memory, is served from there, and is tried again every 5 s.
 A write that hangs holds the lock, so readers give up after 2 s, and so does a daemon that is stopping. `tests/operate/history.rs` has each on running daemons: a full tmpfs, a pipe that nobody reads, and 5,000 drains.
+
+## Directions
+
+With one-way metrics, a step from 35 to 120 ms in one direction showed as one from 35 to 78. Levels on the two estimates would also step whenever a clock is set or a network first shows a skew, when nothing has happened to the tunnel.
+So the round trip still decides what is a step, and the estimates, read two seconds later, say whose it was.
+
+On six real daemons, a step both ways showed as `delay from 35.23 ms to 120.14 ms`. One way it was `delay out from 35.14 ms to 120.20 ms`, and `back` at the other end. Where other tunnels are lopsided too, the estimate carries
+the clocks' offset: 24 to 109 ms. In that network the inferred paths followed each direction, with `lon > nyc > chi` out and `nyc > ams > lon > fra` back.
+
+Using it on 30 daemons found two more faults. A misspelt name looked like a quiet night, and the start of an overload showed as 34% of the tunnel's own loss.
+
+In 20 s of 46,000 drains the files grew by 112 kB and memory by 0.7 MB, and no ping from the node was lost. A cut with the disk full was repaired with one ping lost.
