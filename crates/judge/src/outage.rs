@@ -52,6 +52,15 @@ fn stands(timeline: &Timeline, track: &Track, hit: Nanos, through: Nanos) -> boo
     !dirs.any(|dir| timeline.dir_upset(dir, &(hit + 1..through + 1)))
 }
 
+/// The time of an event on the flow's working path that left it dark, in another way than by falling into a failure.
+fn struck(timeline: &Timeline, track: &Track, spell: &Spell) -> Option<Nanos> {
+    let path = track.paths.at(spell.from.checked_sub(1)?).filter(|_| !track.began_with_fall(spell))?;
+    let lately = timeline.instants[..timeline.phase(spell.from)].iter().rev().copied();
+    lately
+        .take_while(|&at| spell.from - at <= NOTICING && !track.was_dark(&(at..spell.from)))
+        .find(|&at| path.dirs().any(|dir| timeline.dir_upset(dir, &(at..at + 1))))
+}
+
 fn waits_of(timeline: &Timeline, index: FlowIx, track: &Track) -> FlowWaits {
     let flow = &timeline.scenario.flows[index];
     let connected = |at| timeline.connected(index, at);
@@ -89,7 +98,7 @@ fn waits_of(timeline: &Timeline, index: FlowIx, track: &Track) -> FlowWaits {
             let key = (part.start > from)
                 .then_some((Cause::Rejoin, part.start))
                 .or_else(|| event_within(NOTICING).filter(on_its_path))
-                .or_else(same_failure)
+                .or_else(|| same_failure().map(|key| struck(timeline, track, spell).map_or(key, event)))
                 .or_else(|| event_within(NOTICING))
                 .or_else(|| relapse().or_else(|| event_within(SETTLING)).filter(|_| !spell.starved))
                 .unwrap_or((Cause::Unexplained, from));

@@ -234,6 +234,11 @@ impl Track {
         during.min_by_key(|fall| fall.at).map(|fall| fall.failed_since)
     }
 
+    /// Whether the spell began with the flow being sent into a tunnel that had failed.
+    pub fn began_with_fall(&self, spell: &Spell) -> bool {
+        self.falls.iter().any(|fall| (spell.from..spell.from + TICK).contains(&fall.at))
+    }
+
     /// Whether the flow was without a working path for any of the time.
     pub fn was_dark(&self, during: &Range<Nanos>) -> bool {
         self.spells

@@ -252,6 +252,29 @@ fn a_return_into_a_black_hole_is_a_relapse_whatever_happens_elsewhere() {
 }
 
 #[test]
+fn a_flow_that_an_event_leaves_without_a_path_waits_for_that_event_whatever_it_then_falls_into() {
+    let longest = |upset: [&str; 2], first: &[NodeIx]| {
+        let spike = set(80, upset[0], upset[1], json!({"delay_ms": 400}));
+        let report = judged(Mode::Sim, json!([set(20, "B", "D", json!({"data_loss": 1})), spike]), |judge| {
+            for (ms, path, lit) in [
+                (0, FAST, true),
+                (20_000, FAST, false),
+                (20_500, SLOWER, true),
+                (80_200, first, false),
+                (80_300, FAST, false),
+                (81_000, SLOWER, true),
+            ] {
+                judge.flow_path(0, ms * MS, path, lit);
+            }
+        });
+        report.outage_s.all.max
+    };
+    assert_eq!(longest(["C", "D"], &[A, C]), 1.0);
+    assert_eq!(longest(["A", "D"], &[A, C]), 61.0, "the event was not on its path");
+    assert_eq!(longest(["C", "D"], FAST), 61.0, "it went dark by returning to the hole");
+}
+
+#[test]
 fn a_tunnel_that_drops_over_half_of_a_flows_packets_has_failed_for_it() {
     let leaves = |fields, at| simulated(json!([set(20, "B", "D", fields)]), &[(at, Some(SLOWER))]);
     assert_eq!(leaves(json!({"loss": 0.6}), 22_000).outage_s.all.max, 2.0);
