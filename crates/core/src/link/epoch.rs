@@ -190,6 +190,10 @@ impl Epoch {
         self.cost.sample(now, met);
     }
 
+    pub fn has_sent_data(&self) -> bool {
+        self.counted.is_some_and(|(sent, _)| sent.packets > 0)
+    }
+
     /// Reads the forwarding plane's counts.
     pub fn count(&mut self, now: Time, sent: Count, received: Count) {
         let Some((sent_before, received_before)) = self.counted.replace((sent, received)) else {

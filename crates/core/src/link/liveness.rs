@@ -37,6 +37,10 @@ const LEAST_SUSPECT: Span = Span::millis(48);
 const LULL_HALF_LIFE: Span = Span::secs(60);
 /// So many data packets may go to a silent neighbour before it is probed. Under [`BUSY_PACKETS`], hellos come sooner.
 const UNANSWERED: u64 = 12;
+/// Packets in a tick, of which chance never leaves as few as a quarter.
+const DENSE: u64 = 24;
+/// A link that has outlived a spike is not suspended by the next, if that is no longer than this.
+const LONGEST_SPIKE: Span = Span::millis(500);
 const PROBES_PER_TICK: u8 = 2;
 /// The natural logarithm of the accepted chance of a false alarm.
 const LOG_DOUBT: f64 = -20.0;
@@ -100,8 +104,8 @@ impl Liveness {
 
     pub fn hear(&mut self, at: Time) {
         self.last_packet = self.last_packet.max(at);
-        if self.overdue >= self.usual_lull(at) && !self.is_suspended() {
-            self.longest_lull = (self.overdue, at);
+        if self.overdue > self.usual_lull(at) * 3 / 4 {
+            self.longest_lull = (self.overdue.max(self.usual_lull(at)), at);
         }
         self.end_silence(at);
     }
@@ -163,8 +167,9 @@ impl Liveness {
 
     /// Data went out, which serves as a beat.
     pub fn sent_data(&mut self, packets: u64) {
-        // Data that has dwindled may have stopped early in the tick.
-        self.sent_since_tick = packets > std::mem::replace(&mut self.sent_last_tick, packets) / 4;
+        // Dense data that has dwindled may have stopped early in the tick, and would be missed before the next.
+        let before = std::mem::replace(&mut self.sent_last_tick, packets);
+        self.sent_since_tick = packets > if before >= DENSE { before / 4 } else { 0 };
         self.unanswered = self.unanswered.saturating_add(packets);
     }
 
@@ -215,14 +220,15 @@ impl Liveness {
         }
         let probing_for = self.probing_since.map(|since| now - since);
         self.overdue = if beats { silence } else { probing_for.unwrap_or_default() - rtt };
-        self.suspect = self.overdue >= LEAST_SUSPECT + self.usual_lull(now) * 3 / 2;
+        let unremarkable = self.usual_lull(now) * 3 / 2;
+        self.suspect = self.overdue >= LEAST_SUSPECT + unremarkable;
         let Some(probing_for) = probing_for else { return true };
         self.probes_owed = PROBES_PER_TICK;
         // A probe fails if either it or its answer is lost. Allow for 10% loss that has not yet been measured.
         let failure = 1.0 - (1.0 - loss.max(0.1)).powi(2);
         let answers_overdue =
             probing_for > rtt + rtt / 4 + TICK * tries(failure).div_ceil(PROBES_PER_TICK.into());
-        if silence >= self.patience || answers_overdue {
+        if (silence >= self.patience || answers_overdue) && self.overdue >= unremarkable.min(LONGEST_SPIKE) {
             self.deaf_since.get_or_insert(now);
             self.suspended_at.get_or_insert(now);
             self.probes_owed = 0;

@@ -69,6 +69,7 @@ pub(crate) struct Link {
     /// The condition and the delay at the last review.
     reviewed: (Condition, Metric),
     steady_at: Time,
+    has_carried_data: bool,
     next_sender: Sender,
     rival: Option<RivalCost>,
 }
@@ -139,6 +140,7 @@ impl Link {
             failed_at: None,
             reviewed: UNREVIEWED,
             steady_at: Time(0),
+            has_carried_data: false,
             next_sender: Sender::default(),
             rival,
         }
@@ -170,6 +172,7 @@ impl Link {
         self.epoch.insert(Epoch::new(now, port, ours > theirs, rtt, outbound)).sender =
             std::mem::take(&mut self.next_sender);
         self.shun.returned(now);
+        self.health.begin_epoch(now, self.has_carried_data);
         // The neighbour drops our segments until this hello has begun its half of the epoch.
         self.hello_due = self.hello_due.min(now);
         Greeted::EpochBegan
@@ -202,6 +205,7 @@ impl Link {
         let epoch = self.epoch.take()?;
         (self.nonce, self.neighbour_nonce, self.echo, self.hello_due) = (nonce, 0, None, now);
         self.next_sender = epoch.sender.successor();
+        self.has_carried_data |= epoch.has_sent_data();
         self.capacity.end_epoch();
         self.skew.end_epoch();
         let (condition, _) = std::mem::replace(&mut self.reviewed, UNREVIEWED);
@@ -424,7 +428,8 @@ impl Link {
 
     /// What the link would cost whatever we sent, were its two directions equally long.
     fn steady_cost(&self, epoch: &Epoch, now: Time) -> Metric {
-        let avoided = self.drained || epoch.neighbour_drained || self.shun.remaining(now) > Span::ZERO;
+        let distrusted = self.shun.remaining(now) > Span::ZERO || self.health.is_on_probation(now);
+        let avoided = self.drained || epoch.neighbour_drained || distrusted;
         self.delay(epoch) + self.health.penalty() + if avoided { LAST_RESORT } else { Metric::ZERO }
     }
 

@@ -107,6 +107,7 @@ fn as_of_old(datagram: &[u8]) -> Vec<u8> {
     let (mut packet, mut out) = (Packet::decode(datagram).expect("no padding is sent"), Vec::new());
     if let Some(hello) = &mut packet.hello {
         (hello.clock, hello.patience) = (None, hello.patience.min(Span::secs(2)));
+        hello.echo.iter_mut().for_each(|echo| echo.padding = None);
     }
     packet.encode(&mut out);
     out

@@ -226,6 +226,14 @@ fn a_size_hole_is_preferred_to_a_black_hole_and_a_wide_one_to_a_narrow_one() {
     }
 }
 
+#[test]
+fn a_black_hole_is_found_again_after_a_restart_before_traffic_meets_it() {
+    let [kill, start] =
+        [(20, "kill"), (21, "start")].map(|(at_s, verb)| json!({"at_s": at_s, "do": verb, "node": "f"}));
+    let run = Run::new(1, 40, None, json!([]), json!([set(10.0, "data_loss", json!(1)), kill, start]));
+    assert!(matches!(run.times(0.0, &["f > z Lossy"])[..], [at] if (21.0..24.0).contains(&at)));
+}
+
 /// Two ways from `a` to `z` that both leave `a` for a node that is nearer, and busy flows both ways.
 fn busy(seed: u64, duration_s: u32, events: Value) -> Run {
     let tunnels = json!([tunnel("a", "f", 5), tunnel("f", "z", 5), tunnel("a", "s", 6), tunnel("s", "z", 6)]);
@@ -266,5 +274,21 @@ fn a_neighbour_under_a_quota_is_never_suspected() {
         let events = json!([{"at_s": 1, "do": "throttle", "node": "z", "run_ms": run_ms, "period_ms": 100}]);
         let run = Run::new(seed as u64, 300, Some(tunnels), flows, events);
         assert_eq!((run.times(0.0, &[" route "]), run.report.false_downs), (vec![], Some(0)), "{run_ms} ms");
+    }
+}
+
+#[test]
+fn traffic_does_not_return_to_a_tunnel_that_has_become_a_hole_while_it_was_cut() {
+    for (field, value) in [("data_loss", 1), ("max_bytes", 400)] {
+        let [cut, mend] = [(20, "cut"), (40, "mend")]
+            .map(|(at_s, verb)| json!({"at_s": at_s, "do": verb, "a": "f", "b": "z"}));
+        let run = Run::new(
+            1,
+            60,
+            None,
+            json!([flow("a", "z", 1.0)]),
+            json!([cut, set(30.0, field, json!(value)), mend]),
+        );
+        assert!(run.times(21.0, &[" flow 0 ", " dark "]).is_empty(), "{field}");
     }
 }

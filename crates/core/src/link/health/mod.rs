@@ -13,7 +13,7 @@
 //! Invariants:
 //! 1. A sample that our own load explains changes nothing, and cancels the suspicion that led up to it.
 //! 2. Neither time, nor hellos, nor a new epoch make a lossy link sound.
-//! 3. Padding is sent only after data or padding was lost, or on a lossy link, and never faster than [`BUDGET`].
+//! 3. Padding is sent only after data or padding was lost, on a lossy link, or once in an epoch, and never faster than [`BUDGET`].
 
 mod estimate;
 mod onset;
@@ -27,6 +27,7 @@ pub(crate) use self::sample::{Mark, Sample, Sent};
 use self::onset::{Finding, Onset};
 use self::recovery::Recovery;
 use self::sample::Tally;
+use super::liveness::HELLO_INTERVAL;
 use crate::{Metric, Span, Time};
 
 /// Under this share a path still has room, and Locality applies.
@@ -37,6 +38,10 @@ const FAILURE: f64 = 0.05;
 const BLACK: f64 = 1.0 / 3.0;
 /// This share makes a link a last resort.
 const VERY_LOSSY: f64 = 0.25;
+/// A link that has carried data is a last resort in a new epoch until its test has passed, or for this long.
+const PROBATION: Span = Span::secs(3);
+/// Each epoch begins with a test, of what every IPv6 path must carry.
+const FIRST_SHAPE: usize = 1280;
 /// The most padding, in bytes a second, and the least gap between two packets of it.
 const BUDGET: u64 = 32_000;
 const LEAST_GAP: Span = Span::millis(6);
@@ -83,12 +88,16 @@ pub(crate) struct Health {
     misled: Option<(Time, u32)>,
     /// The largest packet that the link carries, if it has a hole.
     fits: Option<u16>,
+    probation_until: Time,
 }
 
 impl Health {
     /// If the link has just failed, gives the time of that.
     pub fn sample(&mut self, now: Time, sample: &Sample, blame: Blame) -> Option<Time> {
         self.neighbour_counts_padding = sample.padding.is_some();
+        if sample.padding.is_none_or(|padding| padding.packets > padding.lost) {
+            self.probation_until = Time(0);
+        }
         // Data may be lost in the hole, so it can only call for padding.
         let sample = &if self.fits.is_some() { sample.without_data() } else { *sample };
         // A full tunnel delivers something.
@@ -125,6 +134,20 @@ impl Health {
             FAILURE.. => finding.changed_at,
             _ => None,
         }
+    }
+
+    /// Anything may have happened to the tunnel while it was down, or before this node started.
+    pub fn begin_epoch(&mut self, now: Time, has_carried_data: bool) {
+        self.neighbour_counts_padding = false;
+        if !self.is_lossy() {
+            (self.shape, self.untested) = (FIRST_SHAPE, true);
+            self.padding_sent.0 = Time(0);
+            self.probation_until = if has_carried_data { now + PROBATION } else { Time(0) };
+        }
+    }
+
+    pub fn is_on_probation(&self, now: Time) -> bool {
+        now < self.probation_until
     }
 
     /// Takes the host's word on the largest packet that the link carries. True if that is news of a failure.
@@ -167,6 +190,8 @@ impl Health {
             _ if !self.neighbour_counts_padding => return Time::NEVER,
             Some(recovery) => recovery.padding_gap(),
             None if self.padding.is_suspect() => Span::ZERO,
+            // A sample may be spoilt, and its padding with it.
+            None if self.is_on_probation(self.padding_sent.0) => HELLO_INTERVAL,
             None if self.untested => BETWEEN_TESTS,
             None => return Time::NEVER,
         };
