@@ -61,6 +61,7 @@ pub(crate) struct Liveness {
     /// The longest lull that has ended well, and when.
     longest_lull: (Span, Time),
     suspect: bool,
+    missed_until: Time,
     /// When the present silence was found too long, and when either end last found that.
     deaf_since: Option<Time>,
     suspended_at: Option<Time>,
@@ -88,6 +89,7 @@ impl Liveness {
             overdue: Span::ZERO,
             longest_lull: (Span::ZERO, now),
             suspect: false,
+            missed_until: Time(0),
             deaf_since: None,
             suspended_at: None,
             promising_until: Time(0),
@@ -128,8 +130,22 @@ impl Liveness {
         Span(lull.0 >> ((now - at).0 / LULL_HALF_LIFE.0).min(63))
     }
 
-    pub fn is_suspect(&self) -> bool {
-        self.suspect && !self.is_suspended()
+    pub fn misses_neighbour(&self) -> bool {
+        self.suspect
+    }
+
+    /// The neighbour misses us, as it does when the tunnel is cut one way. It says so at every tick.
+    pub fn hear_suspicion(&mut self, at: Time) {
+        self.missed_until = at + TICK * 2;
+    }
+
+    pub fn is_suspect(&self, now: Time) -> bool {
+        (self.suspect || now < self.missed_until) && !self.is_suspended()
+    }
+
+    /// Probes until the neighbour is heard.
+    pub fn await_answer(&mut self) {
+        (self.unanswered, self.probes_owed) = (UNANSWERED, self.probes_owed.max(1));
     }
 
     pub fn hear_promise(&mut self, patience: Span, grace: Span) {
@@ -222,6 +238,7 @@ impl Liveness {
         self.overdue = if beats { silence } else { probing_for.unwrap_or_default() - rtt };
         let unremarkable = self.usual_lull(now) * 3 / 2;
         self.suspect = self.overdue >= LEAST_SUSPECT + unremarkable;
+        self.probes_owed = self.probes_owed.max(self.suspect.into());
         let Some(probing_for) = probing_for else { return true };
         self.probes_owed = PROBES_PER_TICK;
         // A probe fails if either it or its answer is lost. Allow for 10% loss that has not yet been measured.

@@ -296,6 +296,7 @@ impl Link {
             let flooded = epoch.data_rate > budget::LIGHT_DATA
                 && (epoch.neighbour_saturated || self.capacity.is_congested(now));
             let liveness = &mut epoch.liveness;
+            packet.suspects = liveness.misses_neighbour();
             packet.probe = urgent || liveness.probes_owed > 0;
             liveness.probes_owed = liveness.probes_owed.saturating_sub(1);
             liveness.beats_owed = liveness.beats_owed.saturating_sub(1);
@@ -370,7 +371,9 @@ impl Link {
                 epoch.rest.disturb(now);
             }
             let woke = epoch.rest.tick(now, epoch.delay.rtt());
-            epoch.liveness.probes_owed = epoch.liveness.probes_owed.max(woke.into());
+            if woke {
+                epoch.liveness.await_answer();
+            }
             wanted = woke || hellos && epoch.rest.wants_hello(now);
         }
         if wanted {
@@ -406,7 +409,7 @@ impl Link {
         Some(Review {
             changed_at: changed_at.max(self.failed_at.take()),
             new_condition: (condition != was).then_some(condition),
-            suspect: epoch.liveness.is_suspect(),
+            suspect: epoch.liveness.is_suspect(now),
         })
     }
 

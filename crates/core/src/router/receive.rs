@@ -37,6 +37,9 @@ impl Router {
         }
         let Some(epoch) = &mut link.epoch else { return };
         epoch.control_received += 1;
+        if packet.suspects {
+            epoch.liveness.hear_suspicion(arrival.at);
+        }
         epoch.padding_received = epoch.padding_received.wrapping_add(is_padding.into());
         if epoch.neighbour_drained != was_drained {
             self.routes.open_window(now, id);

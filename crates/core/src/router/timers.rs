@@ -154,7 +154,7 @@ impl Router {
         let watchful = epoch.liveness.is_watchful(now);
         self.refresh_cost(now, id);
         if self.routes.is_suspect(id) {
-            meter.senders(id).iter().for_each(|sender| self.routes.endanger(sender.dest, id));
+            meter.senders(id).iter().for_each(|sender| self.routes.endanger(now, sender.dest, id));
         }
         watchful
     }

@@ -3,11 +3,17 @@
 //! A stalled host looks the same, so the suspicion may be wrong, and must then break no promise. Hence:
 //!
 //! - Only routes that carry traffic leave, each to a feasible neighbour, by an ordinary change under its hold.
-//! - Nothing is announced of them until the suspicion ends, so no other node moves.
+//! - A route with no such neighbour asks for one. Those that it asks may route through it, and then leave it likewise.
+//! - No metric of these routes is announced until the suspicion ends, so no other node moves.
 //! - If the link is then suspended, it was a repair after all: the hold ends, and the route's window opens.
 
+use super::select::{Candidate, could_contend};
 use super::{Routes, Slot, Urgency};
-use crate::{LinkId, Metric, NodeId, Time};
+use crate::link::LAST_RESORT;
+use crate::{LinkId, Metric, NodeId, Span, Time};
+
+/// By then a next hop that asked for a way round has announced its failure, if there was one.
+const CONFIRMED_WITHIN: Span = Span::millis(500);
 
 /// After a false alarm the traffic stays away for a hold, so it goes only where Locality would let it stay.
 fn longest_way_round(metric: Metric) -> Metric {
@@ -19,49 +25,80 @@ impl Routes {
         self.peers[link.index()].suspect
     }
 
-    /// Call this after [`Self::set_cost`], which tells how a suspicion has ended.
-    pub fn set_suspect(&mut self, link: LinkId, suspect: bool) {
-        let peer = &mut self.peers[link.index()];
-        if !std::mem::replace(&mut peer.suspect, suspect) || suspect {
-            return;
-        }
-        let failed_until = (!peer.cost.is_finite()).then_some(peer.settle_until);
-        for (slot, _) in self.evading.extract_if(.., |it| it.1 == link).collect::<Vec<_>>() {
-            if let Some(until) = failed_until {
-                self.dests[slot].settle_until = self.dests[slot].settle_until.max(until);
-                self.end_hold(self.dests[slot].id);
-            }
-            self.touch(slot);
-        }
-        // Other routes may have passed it over meanwhile.
-        (1..self.dests.len()).for_each(|slot| self.reconsider(slot, link, [Time(0); 2], false));
-    }
-
-    /// Says that a suspect link carries traffic for `dest`.
-    pub fn endanger(&mut self, dest: NodeId, link: LinkId) {
-        if let Some(slot) = self.slot(dest).filter(|_| self.table.next_hop(dest) == Some(link)) {
-            self.evading.insert((slot, link));
-            self.touch(slot);
-        }
+    /// Whether the route would rather not use the link just now.
+    pub(super) fn avoids(&self, slot: Slot, link: LinkId) -> bool {
+        self.is_suspect(link) || self.evading.contains_key(&(slot, link))
     }
 
     pub(super) fn is_evading(&self, slot: Slot) -> bool {
         self.evading.range((slot, LinkId(0))..=(slot, LinkId(u16::MAX))).next().is_some()
     }
 
-    /// Leaves a suspect next hop if the route may, or asks for a way to. True if it has left.
+    /// Call this after [`Self::set_cost`], which tells how a suspicion has ended.
+    pub fn set_suspect(&mut self, link: LinkId, suspect: bool) {
+        let peer = &mut self.peers[link.index()];
+        if !std::mem::replace(&mut peer.suspect, suspect) || suspect {
+            return;
+        }
+        let window = (!peer.cost.is_finite()).then_some(peer.settle_until);
+        for slot in 1..self.dests.len() {
+            self.stop_evading(slot, link, window);
+            // It may have been passed over meanwhile.
+            self.reconsider(slot, link, [Time(0); 2], false);
+        }
+    }
+
+    /// Says that a suspect link carries traffic for `dest`.
+    pub fn endanger(&mut self, now: Time, dest: NodeId, link: LinkId) {
+        self.slot(dest).into_iter().for_each(|slot| self.start_evading(now, slot, link, Time::NEVER));
+    }
+
+    /// A next hop that asks us for a repair has no way of its own that it trusts.
+    pub(super) fn hear_plea(&mut self, now: Time, slot: Slot, link: LinkId) {
+        if self.row(slot)[link.index()].metric < LAST_RESORT {
+            self.start_evading(now, slot, link, now + CONFIRMED_WITHIN);
+        }
+    }
+
+    fn start_evading(&mut self, now: Time, slot: Slot, link: LinkId, until: Time) {
+        if self.table.next_hop(self.dests[slot].id) == Some(link) {
+            self.evading.entry((slot, link)).or_insert(until);
+            // The way round may be a resting link that the same failure has taken.
+            self.settling_until = self.settling_until.max(now + CONFIRMED_WITHIN);
+            self.touch(slot);
+        }
+    }
+
+    /// `window` is the end of the one that the failure opens, if there was a failure.
+    pub(super) fn stop_evading(&mut self, slot: Slot, link: LinkId, window: Option<Time>) {
+        if self.evading.remove(&(slot, link)).is_some() {
+            if let Some(until) = window {
+                self.dests[slot].settle_until = self.dests[slot].settle_until.max(until);
+                self.end_hold(self.dests[slot].id);
+            }
+            self.touch(slot);
+        }
+    }
+
+    pub(super) fn age_pleas(&mut self, now: Time) {
+        let over: Vec<_> = self.evading.iter().filter(|it| *it.1 <= now).map(|it| *it.0).collect();
+        over.into_iter().for_each(|(slot, link)| self.stop_evading(slot, link, None));
+    }
+
+    /// Leaves a next hop that is being evaded if the route may, or asks for a way to. True if it has left.
     pub(super) fn evade(&mut self, now: Time, slot: Slot) -> bool {
         let dest = self.dests[slot].id;
-        let Some(link) = self.table.next_hop(dest).filter(|&link| self.evading.contains(&(slot, link)))
-        else {
-            return false;
-        };
-        let longest = longest_way_round(self.row(slot)[link.index()].metric + self.cost(link));
-        let ways = self.candidates_at(slot).filter(|it| !self.is_suspect(it.link) && it.metric <= longest);
-        match ways.min_by_key(|it| (!it.feasible, it.metric)) {
-            Some(way) if way.feasible => return self.switch(now, dest, way.link),
-            Some(way) => self.ask_to_use(now, dest, way.link, Urgency::Repair),
-            None => {}
+        let evaded = |link: &LinkId| self.evading.contains_key(&(slot, *link));
+        let Some(link) = self.table.next_hop(dest).filter(evaded) else { return false };
+        let present = self.row(slot)[link.index()].metric + self.cost(link);
+        let is_way = |it: &Candidate| !self.avoids(slot, it.link) && it.metric <= longest_way_round(present);
+        let ways: Vec<_> = self.candidates_at(slot).filter(is_way).collect();
+        if let Some(way) = ways.iter().filter(|way| way.feasible).min() {
+            return self.switch(now, dest, way.link);
+        }
+        let best = ways.iter().min().filter(|_| self.held_for(now, dest) == Span::ZERO).map(|way| way.metric);
+        for way in ways.iter().filter(|way| best.is_some_and(|best| could_contend(way.metric, best))) {
+            self.ask_to_use(now, dest, way.link, Urgency::Repair);
         }
         false
     }

@@ -171,8 +171,8 @@ pub(crate) struct Routes {
     heard: Vec<Heard>,
     touched: Vec<Slot>,
     starved: BTreeSet<Slot>,
-    /// Routes with traffic, and the suspect links that they use or have left.
-    evading: BTreeSet<(Slot, LinkId)>,
+    /// Routes, the links that they are leaving or have left on suspicion, and until when at the latest.
+    evading: BTreeMap<(Slot, LinkId), Time>,
     pending: BTreeMap<Slot, Pending>,
     asked: BTreeMap<(Slot, LinkId), (Label, Time)>,
     sweep: sweep::Sweep,
@@ -204,7 +204,7 @@ impl Routes {
             heard: Vec::new(),
             touched: Vec::new(),
             starved: BTreeSet::new(),
-            evading: BTreeSet::new(),
+            evading: BTreeMap::new(),
             pending: BTreeMap::new(),
             asked: BTreeMap::new(),
             sweep: sweep::Sweep::default(),
@@ -389,6 +389,9 @@ impl Routes {
         let settle_until =
             if update.settle > Span::ZERO { written + update.settle.min(SETTLING) } else { Time(0) };
         let mended_until = if update.after_failure { Time(0) } else { settle_until };
+        if update.settle > Span::ZERO && !self.is_suspect(link) {
+            self.stop_evading(slot, link, Some(settle_until));
+        }
         self.reconsider(slot, link, [settle_until, mended_until], improved);
     }
 

@@ -84,6 +84,9 @@ impl Routes {
         if slot != 0 && !self.table.transit {
             return;
         }
+        if repair && relays == 0 {
+            self.hear_plea(now, slot, link);
+        }
         let dest = &self.dests[slot];
         if dest.label < bound && dest.announced.is_finite() {
             return self.peers[link.index()].outbox.mark(now, slot, urgency);
@@ -133,6 +136,7 @@ impl Routes {
 
     /// Forgets old requests, and has starved destinations ask again.
     pub(super) fn age_requests(&mut self, now: Time) {
+        self.age_pleas(now);
         self.pending.retain(|_, pending| now < pending.until);
         self.asked.retain(|_, &mut (_, at)| now - at < ASK_AGAIN);
         for slot in std::mem::take(&mut self.starved) {

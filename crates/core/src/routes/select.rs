@@ -56,7 +56,7 @@ impl Routes {
     /// The best route, and its gain over the one in use, if that is worth a move.
     pub fn better(&self, dest: NodeId) -> Option<(Candidate, Metric)> {
         let slot = self.slot(dest)?;
-        let best = self.candidates_at(slot).filter(|it| !self.is_suspect(it.link)).min()?;
+        let best = self.candidates_at(slot).filter(|it| !self.avoids(slot, it.link)).min()?;
         let present = self.dests[slot].metric;
         (present.is_finite() && best.metric + margin(best.metric) < present)
             .then_some((best, present - best.metric))
@@ -174,7 +174,7 @@ impl Routes {
             return;
         }
         let feasible = self.candidates_at(slot).filter(|candidate| candidate.feasible);
-        let best = feasible.min_by_key(|&it| (self.is_suspect(it.link), it));
+        let best = feasible.min_by_key(|&it| (self.avoids(slot, it.link), it));
         let cause = match (next_hop, best) {
             (None, None) => return,
             (Some(_), None) => Cause::Lost,

@@ -10,6 +10,8 @@ const VERSION_MASK: u8 = 0xf0;
 const PROMPT: u8 = 0x01;
 /// The sender wants an answer now: a hello if this is one, and else anything.
 const PROBE: u8 = 0x02;
+/// The sender has heard nothing for longer than is usual.
+const SUSPECTS: u8 = 0x04;
 
 const GREETING: u8 = 1;
 const HELLO: u8 = 2;
@@ -36,6 +38,7 @@ pub struct Packet<'a> {
     /// Absent until the sender is inside an epoch.
     pub tag: Option<EpochTag>,
     pub probe: bool,
+    pub suspects: bool,
     pub greeting: Option<Greeting>,
     pub hello: Option<Hello>,
     pub ack: Option<Ack>,
@@ -129,7 +132,12 @@ impl<'a> Packet<'a> {
         let deaf = self.hello.is_some_and(|hello| hello.deaf);
         let prompt = self.probe || deaf || self.greeting.is_some() || self.segment.is_some();
         out.clear();
-        out.push(VERSION | if prompt { PROMPT } else { 0 } | if self.probe { PROBE } else { 0 });
+        out.push(
+            VERSION
+                | if prompt { PROMPT } else { 0 }
+                | if self.probe { PROBE } else { 0 }
+                | if self.suspects { SUSPECTS } else { 0 },
+        );
         out.u32(self.tag.map_or(0, |tag| tag.0));
         if let Some(greeting) = self.greeting {
             out.item(GREETING, |out| {
@@ -176,7 +184,8 @@ impl<'a> Packet<'a> {
             return Err(Malformed::Range);
         }
         let tag = Some(EpochTag(reader.u32()?)).filter(|tag| tag.0 != 0);
-        let mut packet = Packet { tag, probe: first & PROBE != 0, ..Packet::default() };
+        let mut packet =
+            Packet { tag, probe: first & PROBE != 0, suspects: first & SUSPECTS != 0, ..Packet::default() };
         while !reader.is_empty() {
             let (kind, mut body) = reader.item()?;
             match kind {

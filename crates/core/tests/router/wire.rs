@@ -122,6 +122,7 @@ fn packets() -> Vec<(Packet<'static>, &'static str)> {
     vec![
         (beat(), "10 aabbccdd"),
         (Packet { probe: true, ..beat() }, "13 aabbccdd"),
+        (Packet { probe: true, suspects: true, ..beat() }, "17 aabbccdd"),
         (
             Packet { greeting, ..Packet::default() },
             "11 00000000 01 12 0102 0000000000000005 0000000000000006",

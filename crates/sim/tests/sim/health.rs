@@ -292,3 +292,27 @@ fn traffic_does_not_return_to_a_tunnel_that_has_become_a_hole_while_it_was_cut()
         assert!(run.times(21.0, &[" flow 0 ", " dark "]).is_empty(), "{field}");
     }
 }
+
+#[test]
+fn traffic_leaves_as_soon_by_a_neighbour_that_routed_through_us_and_from_a_one_way_cut() {
+    let tunnels = json!([tunnel("a", "z", 10), tunnel("a", "s", 1), tunnel("s", "z", 13)]);
+    for (seed, one_way) in (0..8).zip([false, true].repeat(4)) {
+        let cut = json!([{"at_s": 20, "do": "cut", "a": "a", "b": "z", "one_way": one_way}]);
+        let flows = json!([flow("a", "z", 5.0), flow("z", "a", 5.0)]);
+        let left = Run::new(seed, 30, Some(tunnels.clone()), flows, cut).takes(20.0, "s");
+        assert!(matches!(left[..], [at] if at < 20.14), "{left:?}, seed {seed}");
+    }
+}
+
+#[test]
+fn only_the_first_of_several_like_spikes_suspends_a_tunnel() {
+    let spike = |at_s| [set(at_s, "delay_ms", json!(305)), set(at_s + 0.3, "delay_ms", json!(5))];
+    let run = Run::new(
+        1,
+        140,
+        None,
+        json!([flow("a", "z", 1.0)]),
+        [20.0, 57.0, 94.0, 131.0].into_iter().flat_map(spike).collect(),
+    );
+    assert!(run.times(21.0, &["Suspended"]).is_empty() && run.times(20.0, &["Suspended"]).len() == 2);
+}
