@@ -11,7 +11,8 @@
 //!   is otherwise judged by the packets that fit.
 //!
 //! Invariants:
-//! 1. A sample that our own load explains changes nothing, and cancels the suspicion that led up to it.
+//! 1. A sample that our own load explains changes nothing, and cancels the suspicion that led up to it. Load
+//!    does not explain a lasting loss of over half.
 //! 2. Neither time, nor hellos, nor a new epoch make a lossy link sound.
 //! 3. Padding is sent only after data or padding was lost, on a lossy link, or once in an epoch, and never faster than [`BUDGET`].
 
@@ -42,6 +43,8 @@ const VERY_LOSSY: f64 = 0.25;
 const PROBATION: Span = Span::secs(3);
 /// Each epoch begins with a test, of what every IPv6 path must carry.
 const FIRST_SHAPE: usize = 1280;
+/// Pacing ends the loss from an overload sooner than this, so heavy loss that lasts is not ours.
+const PACED_WITHIN: Span = Span::secs(4);
 /// The most padding, in bytes a second, and the least gap between two packets of it.
 const BUDGET: u64 = 32_000;
 const LEAST_GAP: Span = Span::millis(6);
@@ -89,6 +92,8 @@ pub(crate) struct Health {
     /// The largest packet that the link carries, if it has a hole.
     fits: Option<u16>,
     probation_until: Time,
+    /// Since when every sample has lost over half, whoever is to blame.
+    dark_since: Option<Time>,
 }
 
 impl Health {
@@ -100,6 +105,10 @@ impl Health {
         }
         // Data may be lost in the hole, so it can only call for padding.
         let sample = &if self.fits.is_some() { sample.without_data() } else { *sample };
+        let dark = sample.all.share() > 0.5;
+        self.dark_since = self.dark_since.or(Some(sample.since)).filter(|_| dark);
+        let outlasted = self.dark_since.is_some_and(|since| now - since > PACED_WITHIN);
+        let blame = if outlasted && blame != Blame::FarHost { Blame::Tunnel } else { blame };
         // A full tunnel delivers something.
         if blame == Blame::FarHost || blame == Blame::Load && !sample.data.is_all_lost() {
             self.forget_suspicion();

@@ -230,3 +230,9 @@ fn a_link_that_always_loses_just_under_one_in_a_hundred_returns_from_a_failure()
         assert!(tunnel.until(false, 25, |_| 0.009).is_some());
     }
 }
+
+#[test]
+fn our_load_does_not_explain_a_lasting_loss_of_over_half() {
+    let mut tunnel = Tunnel { blame: Blame::Load, ..Tunnel::new(&[(500, 1000.0)]) };
+    assert!(tunnel.until(true, 6, |_| 0.7).is_some_and(|after| after > 4.0));
+}
