@@ -117,12 +117,12 @@ impl Routes {
         if let Some(link) = next_hop.filter(|link| self.row(slot)[link.index()].label >= needed) {
             let next_seqno =
                 Some(Label::new(bound.seqno(), 0)).filter(|label| label.origin_under().is_some());
+            let length = (self.peers[link.index()].outbox.distance.0 / LONG_LINK.0).min(MOST_RELAYS.into());
+            let relays = relays.saturating_add(length as u8);
             // Any rank of a seqno newer than ours will do, so such a request needs no help.
             let far = relays >= MOST_RELAYS && bound.seqno() <= self.dests[slot].label.seqno();
             let onward = next_seqno.filter(|_| far).map_or(needed, |label| label.min(needed));
-            let steps =
-                1 + (self.peers[link.index()].outbox.distance.0 / LONG_LINK.0).min(MOST_RELAYS.into());
-            return self.ask(now, slot, link, (onward, relays.saturating_add(steps as u8)), urgency);
+            return self.ask(now, slot, link, (onward, relays.saturating_add(1)), urgency);
         }
         let dest = &mut self.dests[slot];
         dest.label = dest.label.min(natural).min(needed);
