@@ -43,7 +43,7 @@ pub(crate) struct Epoch {
     pub neighbour_delay: Span,
     pub neighbour_saturated: bool,
     /// Data left, and arrived, in the last load interval. A flood of it can keep out even the hellos that would say so.
-    sending: bool,
+    pub sending: bool,
     receiving: bool,
     /// Its bytes a second, in the busier direction.
     pub data_rate: f64,

@@ -329,6 +329,15 @@ impl Link {
         }
     }
 
+    pub fn is_sending(&self) -> bool {
+        self.epoch.as_ref().is_some_and(|epoch| epoch.sending)
+    }
+
+    /// Tells the link that this node has traffic, which may come its way.
+    pub fn expect_data(&mut self) {
+        self.health.test_once(self.is_sending());
+    }
+
     /// The largest packet that the link carries, if it drops larger ones.
     pub fn fits(&self) -> Option<u16> {
         self.health.fits()

@@ -101,6 +101,9 @@ impl Router {
                 self.routes.me(),
                 self.links.iter_mut().flatten().map(|link| &mut link.skew),
             );
+            if self.links.iter().flatten().any(Link::is_sending) {
+                self.links.iter_mut().flatten().for_each(Link::expect_data);
+            }
             if self.host_delay.sample(now, meter.waited()) {
                 self.routes.events.push_back(Event::HostDelay(self.host_delay.get()));
             }

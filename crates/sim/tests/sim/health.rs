@@ -230,7 +230,13 @@ fn a_size_hole_is_preferred_to_a_black_hole_and_a_wide_one_to_a_narrow_one() {
 fn a_black_hole_is_found_again_after_a_restart_before_traffic_meets_it() {
     let [kill, start] =
         [(20, "kill"), (21, "start")].map(|(at_s, verb)| json!({"at_s": at_s, "do": verb, "node": "f"}));
-    let run = Run::new(1, 40, None, json!([]), json!([set(10.0, "data_loss", json!(1)), kill, start]));
+    let run = Run::new(
+        1,
+        40,
+        None,
+        json!([flow("f", "a", 1.0)]),
+        json!([set(10.0, "data_loss", json!(1)), kill, start]),
+    );
     assert!(matches!(run.times(0.0, &["f > z Lossy"])[..], [at] if (21.0..24.0).contains(&at)));
 }
 

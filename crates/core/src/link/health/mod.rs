@@ -41,7 +41,7 @@ const BLACK: f64 = 1.0 / 3.0;
 const VERY_LOSSY: f64 = 0.25;
 /// A link that has carried data is a last resort in a new epoch until its test has passed, or for this long.
 const PROBATION: Span = Span::secs(3);
-/// Each epoch begins with a test, of what every IPv6 path must carry.
+/// Each epoch has one test, with what every IPv6 path must carry.
 const FIRST_SHAPE: usize = 1280;
 /// Pacing ends the loss from an overload sooner than this, so heavy loss that lasts is not ours.
 const PACED_WITHIN: Span = Span::secs(4);
@@ -91,6 +91,7 @@ pub(crate) struct Health {
     misled: Option<(Time, u32)>,
     /// The largest packet that the link carries, if it has a hole.
     fits: Option<u16>,
+    owes_test: bool,
     probation_until: Time,
     /// Since when every sample has lost over half, whoever is to blame.
     dark_since: Option<Time>,
@@ -148,10 +149,17 @@ impl Health {
     /// Anything may have happened to the tunnel while it was down, or before this node started.
     pub fn begin_epoch(&mut self, now: Time, has_carried_data: bool) {
         self.neighbour_counts_padding = false;
-        if !self.is_lossy() {
-            (self.shape, self.untested) = (FIRST_SHAPE, true);
-            self.padding_sent.0 = Time(0);
-            self.probation_until = if has_carried_data { now + PROBATION } else { Time(0) };
+        self.owes_test = true;
+        if has_carried_data && !self.is_lossy() {
+            self.probation_until = now + PROBATION;
+            self.test_once(false);
+        }
+    }
+
+    /// Makes the epoch's test, unless it has been made or data is making it.
+    pub fn test_once(&mut self, sending: bool) {
+        if std::mem::take(&mut self.owes_test) && !sending && !self.is_lossy() {
+            (self.shape, self.untested, self.padding_sent.0) = (FIRST_SHAPE, true, Time(0));
         }
     }
 
