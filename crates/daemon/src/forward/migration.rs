@@ -17,6 +17,8 @@ use nix::unistd::Pid;
 const REVIEW_EVERY: Span = Span::millis(10);
 /// Beside one busy program a thread waits for half of the time at the most.
 const CROWDED: f64 = 0.5;
+/// Under this it has the core to itself.
+const ALONE: f64 = 0.1;
 
 /// It belongs to the thread that made it.
 pub struct Migration {
@@ -24,11 +26,18 @@ pub struct Migration {
     schedstat: Option<File>,
     reviewed: Time,
     waited: Span,
+    /// The share of the time up to the last review that it waited, if that is known.
+    share: Option<f64>,
 }
 
 impl Migration {
     pub fn new(now: Time) -> Self {
-        Self { schedstat: File::open("/proc/thread-self/schedstat").ok(), reviewed: now, waited: Span::ZERO }
+        Self {
+            schedstat: File::open("/proc/thread-self/schedstat").ok(),
+            reviewed: now,
+            waited: Span::ZERO,
+            share: None,
+        }
     }
 
     /// Call this after every turn, with no lock held.
@@ -39,12 +48,16 @@ impl Migration {
         }
     }
 
+    pub fn has_core(&self) -> bool {
+        self.share.is_some_and(|share| share < ALONE)
+    }
+
     /// Whether the thread has mostly waited for a core since the last call.
     fn is_crowded(&mut self, now: Time) -> bool {
         let elapsed = now - std::mem::replace(&mut self.reviewed, now);
         let Some(total) = self.read_waited() else { return false };
         let waited = total.0.saturating_sub(std::mem::replace(&mut self.waited, total).0);
-        waited as f64 > CROWDED * elapsed.0 as f64
+        *self.share.insert(waited as f64 / elapsed.0 as f64) > CROWDED
     }
 
     fn read_waited(&self) -> Option<Span> {
@@ -97,7 +110,7 @@ mod tests {
             done.store(true, Relaxed);
             migration.is_crowded(now())
         });
-        assert!(crowded);
+        assert!(crowded && !migration.has_core());
         assert_eq!(leave_core(), Err(nix::Error::EINVAL), "it may not go where it is not allowed");
         thread::sleep(std::time::Duration::from_secs(1));
         assert!(!migration.is_crowded(now()));

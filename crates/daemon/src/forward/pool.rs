@@ -19,14 +19,17 @@ const MEMORY: Span = Span::millis(8);
 /// The load, in cores, from which polling starts. This bounds what it can waste.
 const POLL_FROM: f64 = 0.3;
 /// The load for each thread. The rest is what keeps queues short.
-const SHARE: f64 = 0.75;
-/// A batch that took longer than this for each packet was waiting for a core, and polling would make that worse.
+const SHARE: f64 = 0.8;
+/// What a batch takes beyond this for each packet may be a wait for a core, and polling would make that worse. It never
+/// starts the polling, and adds threads only if the one that took so long had its core to itself, and a [`LONG_BATCH`].
 const SLOWEST_PACKET: Span = Span(5);
+/// A thread whose batches are shorter is keeping up, however dear their packets are.
+const LONG_BATCH: usize = 8;
 
 pub struct WorkerPool {
     most: usize,
-    /// Microseconds of work since the last review.
-    worked: AtomicU64,
+    /// Microseconds of work since the last review: up to [`SLOWEST_PACKET`], and all that counts.
+    worked: [AtomicU64; 2],
     /// The threads whose rank is under this poll. The first thread's is zero.
     polling: AtomicUsize,
     state: Mutex<State>,
@@ -36,7 +39,7 @@ pub struct WorkerPool {
 #[derive(Default)]
 struct State {
     reviewed: Time,
-    load: f64,
+    loads: [f64; 2],
     spawned: [bool; MOST_THREADS],
 }
 
@@ -45,15 +48,17 @@ impl WorkerPool {
     pub fn new(cores: usize) -> Self {
         Self {
             most: cores.saturating_sub(1).min(MOST_THREADS),
-            worked: 0.into(),
+            worked: Default::default(),
             polling: 0.into(),
             state: Mutex::default(),
             wakers: Default::default(),
         }
     }
 
-    pub fn record(&self, took: Span, packets: usize) {
-        self.worked.fetch_add(took.0.min(SLOWEST_PACKET.0 * packets as u64), Relaxed);
+    pub fn record(&self, took: Span, packets: usize, has_core: bool) {
+        let capped = took.0.min(SLOWEST_PACKET.0 * packets as u64);
+        self.worked[0].fetch_add(capped, Relaxed);
+        self.worked[1].fetch_add(if has_core && packets >= LONG_BATCH { took.0 } else { capped }, Relaxed);
     }
 
     pub fn polls(&self, rank: usize) -> bool {
@@ -67,10 +72,12 @@ impl WorkerPool {
             return;
         };
         let elapsed = now - std::mem::replace(&mut state.reviewed, now);
-        let load = self.worked.swap(0, Relaxed) as f64 / elapsed.0 as f64;
-        state.load += (load - state.load) * (elapsed.as_secs() / MEMORY.as_secs()).min(1.0);
-        let wanted =
-            if state.load < POLL_FROM { 0 } else { self.most.min((state.load / SHARE).ceil() as usize) };
+        for (load, worked) in state.loads.iter_mut().zip(&self.worked) {
+            let latest = worked.swap(0, Relaxed) as f64 / elapsed.0 as f64;
+            *load += (latest - *load) * (elapsed.as_secs() / MEMORY.as_secs()).min(1.0);
+        }
+        let [capped, load] = state.loads;
+        let wanted = if capped < POLL_FROM { 0 } else { self.most.min((load / SHARE).ceil() as usize) };
         for rank in self.polling.swap(wanted, Relaxed).max(1)..wanted {
             state.spawned[rank] = state.spawned[rank] || spawn(rank);
             self.wakers[rank].notify_one();
@@ -91,11 +98,17 @@ mod tests {
     use super::*;
 
     /// How many threads poll after 100 ms with this much work in each, and which were spawned for it.
-    fn after(pool: &WorkerPool, now: &mut Time, micros: u64, packets: usize) -> (usize, Vec<usize>) {
+    fn after(
+        pool: &WorkerPool,
+        now: &mut Time,
+        micros: u64,
+        packets: usize,
+        has_core: bool,
+    ) -> (usize, Vec<usize>) {
         let mut spawned = Vec::new();
         for _ in 0..100 {
             *now += Span::millis(1);
-            pool.record(Span(micros), packets);
+            pool.record(Span(micros), packets, has_core);
             pool.review(*now, |rank| {
                 spawned.push(rank);
                 true
@@ -107,12 +120,23 @@ mod tests {
     #[test]
     fn threads_poll_in_proportion_to_the_load_and_never_for_a_trickle() {
         let (pool, now) = (WorkerPool::new(6), &mut Time(0));
-        assert_eq!(after(&pool, now, 100, 50), (0, vec![]));
-        assert_eq!(after(&pool, now, 1000, 10), (0, vec![]), "slow, for want of a core");
-        assert_eq!(after(&pool, now, 400, 200), (1, vec![]));
-        assert_eq!(after(&pool, now, 2000, 1000), (3, vec![1, 2]));
-        assert_eq!(after(&pool, now, 0, 0), (0, vec![]));
-        assert_eq!(after(&pool, now, 5000, 3000), (5, vec![3, 4]));
-        assert_eq!(after(&WorkerPool::new(1), now, 1000, 1000), (0, vec![]));
+        assert_eq!(after(&pool, now, 100, 50, false), (0, vec![]));
+        assert_eq!(after(&pool, now, 1000, 10, false), (0, vec![]), "slow, for want of a core");
+        assert_eq!(after(&pool, now, 400, 200, false), (1, vec![]));
+        assert_eq!(after(&pool, now, 2000, 1000, false), (3, vec![1, 2]));
+        assert_eq!(after(&pool, now, 0, 0, false), (0, vec![]));
+        assert_eq!(after(&pool, now, 5000, 3000, false), (5, vec![3, 4]));
+        assert_eq!(after(&WorkerPool::new(1), now, 1000, 1000, false), (0, vec![]));
+    }
+
+    #[test]
+    fn dear_packets_get_more_threads_only_where_there_are_cores_for_them() {
+        let (pool, now) = (WorkerPool::new(6), &mut Time(0));
+        assert_eq!(after(&pool, now, 1000, 20, true).0, 0, "too few to poll for");
+        assert_eq!(after(&pool, now, 1000, 100, false).0, 1);
+        assert_eq!(after(&pool, now, 1000, 100, true).0, 2);
+        (0..10_000).for_each(|_| pool.record(Span(10), 1, true));
+        pool.review(*now + Span::millis(100), |_| true);
+        assert!(pool.polls(0) && !pool.polls(1), "it takes each packet as it comes");
     }
 }

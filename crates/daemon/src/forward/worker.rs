@@ -150,10 +150,10 @@ impl<'a> Worker<'a> {
                 ready => ready?,
             };
         let woken = sys::now();
-        let (mut now, mut worked) = (woken, false);
+        let (mut now, mut worked, has_core) = (woken, false, self.migration.has_core());
         let mut record = |now: &mut Time, packets| {
             let began = std::mem::replace(now, sys::now());
-            pool.record(*now - began, packets);
+            pool.record(*now - began, packets, has_core);
             worked = true;
         };
         let mut sources = events[..ready].iter().map(|event| event.data() as usize).filter(|&it| it != PACER);

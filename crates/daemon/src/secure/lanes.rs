@@ -18,8 +18,8 @@ use crate::keys::PublicKey;
 
 /// As many as there can be forwarding threads.
 const LANES: usize = 8;
-/// Packets a second, well under what one thread can seal.
-const BUSY: f64 = 40_000.0;
+/// Packets a second. Bundles begin with the lanes, and a thread is full with ten such links that have none.
+const BUSY: f64 = 10_000.0;
 /// An offer that is unanswered for this long is given up.
 const PATIENCE: Span = Span::secs(2);
 /// A lane is replaced at this age, or at that of the main keys if they change sooner, and used a little longer.
