@@ -32,7 +32,7 @@ use self::capacity::Capacity;
 use self::channel::{Sender, Timing};
 use self::clock::{Exchange, Skew};
 use self::cost::Shun;
-use self::health::{Blame, Health};
+use self::health::{Blame, Failure, Health};
 use self::host_delay::Host;
 use self::rest::RESTING_PATIENCE;
 use crate::rivals::RivalCost;
@@ -48,6 +48,7 @@ const GREETING_GAP: Span = Span::millis(10);
 const FAR_SLOWER: Metric = Metric(10_000);
 /// Unless it was full, or its delay swung as much, this recently. Then it is a queue that comes and goes.
 const STEADY_AFTER: Span = Span::secs(15);
+const CALM: Span = Span::millis(5);
 
 #[derive(Clone)]
 pub(crate) struct Link {
@@ -69,6 +70,8 @@ pub(crate) struct Link {
     /// The condition and the delay at the last review.
     reviewed: (Condition, Metric),
     steady_at: Time,
+    /// When a round trip last met no queue to speak of.
+    calm_at: Time,
     has_carried_data: bool,
     next_sender: Sender,
     rival: Option<RivalCost>,
@@ -140,6 +143,7 @@ impl Link {
             failed_at: None,
             reviewed: UNREVIEWED,
             steady_at: Time(0),
+            calm_at: now,
             has_carried_data: false,
             next_sender: Sender::default(),
             rival,
@@ -188,13 +192,21 @@ impl Link {
                     () if self.capacity.explains_loss(arrival.at) => Blame::Load,
                     () => Blame::Tunnel,
                 };
-                self.failed_at = self.failed_at.max(self.health.sample(arrival.at, &sample, blame));
+                let failed_at = self.health.sample(arrival.at, &sample, blame).map(|failure| match failure {
+                    Failure::Dark => arrival.at,
+                    // A queue may have been filling for long before it overflowed.
+                    Failure::Since(at) => at.min(self.calm_at),
+                });
+                self.failed_at = self.failed_at.max(failed_at);
                 if self.health.beats_wanted() > 0 {
                     epoch.liveness.beat(arrival.at);
                 }
             }
             if let Some((rtt, outbound)) = epoch::round_trip(hello, arrival.at) {
                 let (base, jitter) = (epoch.delay.base().min(rtt), epoch.delay.jitter());
+                if rtt <= base + (base / 4).max(CALM) + jitter * 4 {
+                    self.calm_at = arrival.at;
+                }
                 self.skew.sample(arrival.at, Exchange { outbound, rtt, base, jitter }, hello.clock);
             }
         }
@@ -408,7 +420,9 @@ impl Link {
                 self.shun.returned(now);
                 Some(now)
             }
-            _ if jumped(old_delay, delay) && now >= self.steady_at => ago(host_delay::NOTICED_AFTER),
+            _ if jumped(old_delay, delay) && now >= self.steady_at => {
+                ago(host_delay::NOTICED_AFTER).min(Some(self.calm_at))
+            }
             _ => None,
         };
         let swung = old_delay.is_finite() && (jumped(old_delay, delay) || jumped(delay, old_delay));

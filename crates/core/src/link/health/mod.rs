@@ -36,7 +36,9 @@ const TOLERATED: f64 = 0.01;
 /// A link that has just begun to lose the first share has failed, and the hold yields. So has one that loses the
 /// second, whenever that began. Finding lesser loss that is old is no change of topology.
 const FAILURE: f64 = 0.05;
-const BLACK: f64 = 1.0 / 3.0;
+const DARK: f64 = 0.45;
+/// A sample that loses this share hurries the next.
+const ALARMING: f64 = 1.0 / 6.0;
 /// This share makes a link a last resort.
 const VERY_LOSSY: f64 = 0.25;
 /// A link that has carried data is a last resort in a new epoch until its test has passed, or for this long.
@@ -57,6 +59,14 @@ const RELAPSE: Span = Span::secs(90);
 /// How long padding is disbelieved after it has misled. This doubles with each relapse.
 const FIRST_TERM: Span = Span::secs(30);
 const MOST_DOUBLINGS: u32 = 4;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Failure {
+    /// Flows are as good as dark, so leaving is a repair however long that has been so.
+    Dark,
+    /// The loss began no earlier than this.
+    Since(Time),
+}
 
 /// What may explain a sample's loss.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -98,8 +108,8 @@ pub(crate) struct Health {
 }
 
 impl Health {
-    /// If the link has just failed, gives the time of that.
-    pub fn sample(&mut self, now: Time, sample: &Sample, blame: Blame) -> Option<Time> {
+    /// Says if the link has just been found to have failed.
+    pub fn sample(&mut self, now: Time, sample: &Sample, blame: Blame) -> Option<Failure> {
         self.neighbour_counts_padding = sample.padding.is_some();
         if sample.padding.is_none_or(|padding| padding.packets > padding.lost) {
             self.probation_until = Time(0);
@@ -118,7 +128,7 @@ impl Health {
             return None;
         }
         self.recent = self.recent.scaled(0.98) + sample.all;
-        self.alarmed = !self.is_lossy() && sample.all.lost > 2.0 && sample.all.share() > BLACK / 2.0;
+        self.alarmed = !self.is_lossy() && sample.all.lost > 2.0 && sample.all.share() > ALARMING;
         if let Some(size) = sample.lost_size {
             let pursuing = self.untested || self.padding.is_suspect() || self.is_lossy();
             self.shape = if pursuing { self.shape.max(size) } else { size };
@@ -133,6 +143,8 @@ impl Health {
         if blame == Blame::Undecided && !sample.data.is_all_lost() {
             return None;
         }
+        // Control packets that passed say nothing of how data would have fared.
+        let known_until = if self.data.is_suspect() { self.data.sound_at() } else { now };
         self.forget_suspicion();
         if !self.is_lossy() {
             self.misled.take_if(|(cleared, _)| now - *cleared > RELAPSE);
@@ -140,8 +152,8 @@ impl Health {
         let term = self.misled.map_or(Span::ZERO, |(_, times)| FIRST_TERM * (1 << times.min(MOST_DOUBLINGS)));
         self.recovery = Some(Recovery::new(finding.seen, now + term));
         match finding.seen.share() {
-            BLACK.. => Some(now),
-            FAILURE.. => finding.changed_at,
+            DARK.. => Some(Failure::Dark),
+            FAILURE.. => finding.changed_at.map(|at| Failure::Since(at.min(known_until))),
             _ => None,
         }
     }

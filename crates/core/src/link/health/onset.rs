@@ -102,6 +102,11 @@ impl Onset {
         (self.samples, self.total) = Default::default();
     }
 
+    /// When the last sample began that showed the series to be sound.
+    pub fn sound_at(&self) -> Time {
+        self.last_sound[1].0
+    }
+
     pub fn is_suspect(&self) -> bool {
         !self.samples.is_empty()
     }

@@ -23,7 +23,7 @@ struct Tunnel {
     flows: Vec<(usize, f64)>,
     blame: Blame,
     padding_bytes: usize,
-    failures: Vec<Time>,
+    failures: Vec<Failure>,
 }
 
 fn hole(shape: Shape) -> f64 {
@@ -84,10 +84,9 @@ impl Tunnel {
 #[test]
 fn a_black_hole_fails_the_link_for_as_long_as_it_lasts_at_the_cost_of_little_padding() {
     let mut tunnel = Tunnel::new(&[(500, 1000.0)]);
-    let began = tunnel.now;
     assert_eq!(tunnel.until(true, 1, hole), Some(0.4));
     assert_eq!(tunnel.until(false, 1000, hole), None);
-    assert!(tunnel.health.penalty() > LAST_RESORT + LAST_RESORT && tunnel.failures == [began + STEP * 2]);
+    assert!(tunnel.health.penalty() > LAST_RESORT + LAST_RESORT && tunnel.failures == [Failure::Dark]);
     assert!(tunnel.padding_bytes < 260 * 1000);
     assert!(tunnel.until(false, 12, |_| 0.0).is_some());
     assert_eq!(tunnel.health.penalty(), Metric::ZERO);
@@ -235,4 +234,15 @@ fn a_link_that_always_loses_just_under_one_in_a_hundred_returns_from_a_failure()
 fn our_load_does_not_explain_a_lasting_loss_of_over_half() {
     let mut tunnel = Tunnel { blame: Blame::Load, ..Tunnel::new(&[(500, 1000.0)]) };
     assert!(tunnel.until(true, 6, |_| 0.7).is_some_and(|after| after > 4.0));
+}
+
+#[test]
+fn loss_of_data_on_a_link_that_was_idle_is_dated_from_the_last_data_that_passed() {
+    let mut tunnel = Tunnel::new(&[(500, 1000.0)]);
+    tunnel.until(true, 5, |_| 0.0);
+    let (idle_from, flows) = (tunnel.now, std::mem::take(&mut tunnel.flows));
+    tunnel.until(true, 30, |_| 0.0);
+    tunnel.flows = flows;
+    tunnel.until(true, 3, |shape| 0.2 * hole(shape)).unwrap();
+    assert!(matches!(tunnel.failures[..], [Failure::Since(at)] if at <= idle_from), "{:?}", tunnel.failures);
 }
