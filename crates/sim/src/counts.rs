@@ -120,6 +120,10 @@ impl Received {
 
     /// The count as a control packet found it, which had the data `ahead` in front of it in the tunnel.
     pub fn behind(&mut self, ahead: Count) -> Count {
+        if self.counting && minus(self.arrived_then, ahead) != Count::default() {
+            // The tally had run ahead of the truth when counting began, and would hide as much data again.
+            (self.arrived_then, self.floor) = (ahead, ahead);
+        }
         self.floor = larger(self.floor, ahead);
         self.counted(ahead)
     }
@@ -160,5 +164,19 @@ impl LinkCounts {
     pub fn restart(&mut self, sent: Count) {
         self.sent_before = sent;
         (self.received.count_then, self.received.counting) = (Count::default(), false);
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_tally_that_ran_ahead_before_an_epoch_hides_none_of_its_data() {
+        let (mut received, count) = (Received::default(), |packets| Count { packets, bytes: 500 * packets });
+        received.follow(Tally { count: count(150), ..Tally::default() });
+        received.set_counting(0, true);
+        received.follow(Tally { since: 1, count: count(100), ..Tally::default() });
+        assert_eq!([100, 110].map(|ahead| received.behind(count(ahead))), [count(0), count(10)]);
     }
 }
