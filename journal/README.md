@@ -45,6 +45,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [An unkind underlay in the tunnel model and the simulator](simulator-underlay.md)
 - [What if this fails?](sweep.md)
 - [Making and removing a thousand hosts](lab-sandbox.md)
+- [Tests that failed by chance](chance-failures.md)
 - [Shaping tunnels in user space](lab-shaper.md)
 - [The cost of a hop in the lab](cost-of-a-hop.md)
 - [One scenario on many machines](many-machines.md)

@@ -8,8 +8,6 @@ mod netns;
 
 use std::fs;
 use std::io::{Read, pipe};
-use std::os::unix::process::CommandExt;
-use std::process::Command;
 use std::time::Duration;
 
 use anyhow::{Context, Result, bail};
@@ -102,22 +100,12 @@ pub fn allow_open_files(needed: usize) -> Result<()> {
     Ok(setrlimit(Resource::RLIMIT_NOFILE, most, most)?)
 }
 
-/// Gives the calling thread the priority that the package's unit gives the daemon, where that is permitted.
+/// Gives the calling thread, and all that it starts, the priority that the package's unit gives the daemon, where that
+/// is permitted. A test that has it is not starved by other work on the machine.
 #[allow(unsafe_code)]
-pub fn favour_thread() {
-    // SAFETY: it takes a plain integer.
-    unsafe { libc::nice(-10) };
-}
-
-/// The same for a command.
-#[allow(unsafe_code)]
-pub fn favour(command: &mut Command) -> &mut Command {
-    let favour = || {
-        favour_thread();
-        Ok(())
-    };
-    // SAFETY: `nice` only makes system calls.
-    unsafe { command.pre_exec(favour) }
+pub fn favour() {
+    // SAFETY: it takes plain integers.
+    unsafe { libc::setpriority(libc::PRIO_PROCESS, 0, -10) };
 }
 
 /// Moves the calling process, which must have one thread, to monotonic clocks that are `lead` ahead.

@@ -56,8 +56,6 @@ impl Middlebox {
 
 fn pass(state: &Weak<State>, from: &UdpSocket, to: &UdpSocket, outward: bool) {
     let (server, mut buffer): (SocketAddr, _) = ("192.168.23.3:6328".parse().unwrap(), [0; 2000]);
-    // It stands for the network, which waits for no processor.
-    neap_sandbox::favour_thread();
     from.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
     while let (received, Some(state)) = (from.recv_from(&mut buffer), state.upgrade()) {
         let Ok((size, source)) = received else { continue };

@@ -21,6 +21,7 @@ pub const NEAP: &str = env!("CARGO_BIN_EXE_neap");
 ctor::declarative::ctor! {
     #[ctor(unsafe)]
     fn enter_sandbox() {
+        neap_sandbox::favour();
         if let Side::Outside(code) = neap_sandbox::enter().unwrap() {
             exit(code.into());
         }
@@ -118,7 +119,7 @@ impl World {
             command.args(["--mount", "sh", "-c", r#". "$0" && exec "$@""#]).arg(prelude).arg(NEAP);
         }
         command.args(["run", "--config"]).arg(self.path(node, "toml")).stderr(log);
-        let daemon = self.within(node, || neap_sandbox::favour(&mut command).spawn());
+        let daemon = self.within(node, || command.spawn());
         self.daemons[node] = Some(Process(daemon.unwrap()));
     }
 

@@ -24,7 +24,6 @@ fn play_over(delay: Duration, losing: Option<usize>) -> (Value, Vec<String>) {
     let both_ways = [PINNED[0], ("b", "ip route add fd00:7e::1 dev to1 metric 1")];
     let mut first = world.start("babeld-fast", &both_ways, &detour, 1);
     let second = world.start("babeld-fast", &both_ways, &machines, 2);
-    neap_sandbox::favour_thread();
     let (mut held, mut buffer, mut count) = (std::collections::VecDeque::new(), vec![0; 1 << 16], 0);
     while first.try_wait().unwrap().is_none() {
         if let Ok(length) = way.recv(&mut buffer) {

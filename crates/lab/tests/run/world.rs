@@ -24,6 +24,7 @@ impl World {
     pub fn new(seconds: u32, tunnels: &[(&str, f64)], flows: Value, events: Value) -> Self {
         let turn = File::create(Path::new(env!("CARGO_TARGET_TMPDIR")).join("lab.lock")).unwrap();
         turn.lock().unwrap();
+        neap_sandbox::favour();
         let mut names: Vec<char> = tunnels.iter().flat_map(|tunnel| tunnel.0.chars()).collect();
         names.sort_unstable();
         names.dedup();
@@ -57,7 +58,7 @@ impl World {
         let built = !daemon.starts_with("neap") || Path::new(LAB).with_file_name("neap").exists();
         assert!(built, "these tests run the daemon: use `cargo test --workspace`, or build it first");
         let mut command = Command::new(LAB);
-        neap_sandbox::favour(&mut command).current_dir(&self.directory);
+        command.current_dir(&self.directory);
         command.args(["run", "scenario.json", "--daemon"]).args(daemon.split(' '));
         command.stdout(Stdio::piped()).stderr(Stdio::piped());
         command

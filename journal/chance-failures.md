@@ -1,0 +1,39 @@
+# Tests that failed by chance
+
+**Problem.** CI failed on a commit that had passed. We ran the real-daemon test programs in loops, up to twenty at a time on 8 cores and three on 2, and read every failure.
+
+## Faults of the daemon
+
+The kernel acknowledges some changes before a worker of its own has finished them, and that worker needs the routing lock.
+
+| what was late | what happened | runs that failed, before and after |
+|---|---|---|
+| the local route of an IPv6 address, even with `nodad` | `neap reload` returned, and the next ICMP error for that address was dropped | 12 of 40, 0 of 38, side by side |
+| the queue of a persistent TUN device that has its carrier back | a restarted daemon called its neighbours reachable, and the kernel dropped the first packets | 2 of 86 whole programs; too rare to compare |
+
+Both now end in one wait in `readdress`. Our first guess for the former was the 20 ms by which prefixes are published late, but the counters showed that both packets had reached the daemon.
+Alone, the test passed 240 times, even beside loops that made interfaces. It failed only when 32 tests began together. The second cause is read from counters and from how the kernel works: 170 short runs did not bring it back.
+
+## Faults of the tests
+
+| test | cause | remedy |
+|---|---|---|
+| cross traffic's share of a full queue | Probes came every 0.8 ms, and the queue's packets take 1.6 and 9.6 ms. So the wait from a free place to our next probe stayed as it began, and our share lay anywhere from 0.24 to 0.5. A sixth of the runs failed | random arrivals, which get a quarter; the same bounds |
+| that, and others with loss under babeld | it gave up the only route when hellos were dropped | routes put in by hand |
+| no ping is lost | ping waits twice its longest round trip for the last answer, and with `-w` it may count 101 of 100 | the kernel counts |
+| a full disk | an entry from the storm passed for the repair, 2 s before the storm's last entries were written | wait for the entry that must come last |
+| a step in loss after a flood | a flood's loss that is counted once takes up to 37 s to fade | a tunnel of its own |
+| everyday tools | the client came before the server | wait for it |
+
+## Priority
+
+Beside a load of 90 on 24 cores, the daemons of the cut detour waited for a core over 80% of the time, and all twelve flows went dark. The manual asks for nice -10 on a busy host, so the tests now take it.
+We first gave it to the daemons alone. That starved the tests' own middlebox into a queue of 300 ms, which the daemon rightly paced: a test that had not failed in 22 runs failed 12 of 100. Now all of a test has the one priority.
+Running a scenario again when the lab calls it invalid was not tried. It would hide a daemon that starves itself.
+
+Priority is no help against other copies of the tests. A scenario still plays in real time, and can fail on a machine that is asked for several times its cores.
+
+## One sandbox
+
+The daemon's tests held namespaces with `unshare` and entered them with `nsenter`, because a process with threads cannot enter a user namespace. A constructor now enters the lab's sandbox before the harness starts any.
+A runner in `.cargo/config.toml` would have wrapped every test program, and taken real-time priority from the lab.
