@@ -24,7 +24,7 @@ const FULL_QUEUE: Span = Span::millis(100);
 const TRIAL_BYTES: u64 = 6 * MAX_SEGMENT as u64;
 
 #[derive(Clone, Debug, Default, Hash)]
-pub(super) struct Budget {
+pub(crate) struct Budget {
     /// When everything sent so far will have been paid for.
     paid: Time,
     /// When the rate last fell, and to what.
@@ -56,6 +56,15 @@ impl Budget {
 
     pub fn is_cut(&self, now: Time) -> bool {
         self.rate(now) < MOST
+    }
+
+    pub fn time_for(&self, now: Time, bytes: usize) -> Span {
+        Span::secs(bytes as u64) / self.rate(now)
+    }
+
+    /// What other control traffic of this many bytes should count as, so that it slows down as much as the segments.
+    pub fn weigh(&self, now: Time, bytes: usize) -> usize {
+        (bytes as u64 * MOST / self.rate(now)) as usize
     }
 
     /// When the next segment may go.

@@ -67,7 +67,7 @@ pub(crate) struct Sender {
     unacked: VecDeque<Unacked>,
     /// When the oldest segment became that.
     advanced: Time,
-    budget: Budget,
+    pub budget: Budget,
     /// When the part-filled segments so far will have been paid for, and when the next may go.
     small_paid: Time,
     small_opens: Time,

@@ -260,7 +260,7 @@ impl Link {
         if let Some(epoch) = self.epoch.as_mut().filter(|_| self.health.padding_due() <= now) {
             let length = meter.datagram_length(id, self.health.shape());
             Padding { tag: epoch.port.outbound, sender: me, number: epoch.padding_sent, length }.encode(out);
-            self.health.padding_left(now, out.len() + OUTER_HEADERS);
+            self.health.padding_left(now, epoch.sender.budget.weigh(now, out.len() + OUTER_HEADERS));
             epoch.padding_sent = epoch.padding_sent.wrapping_add(1);
             epoch.control_sent += 1;
             return Written::Padding;

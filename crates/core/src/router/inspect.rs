@@ -53,6 +53,12 @@ impl Router {
         epoch.is_some_and(|epoch| epoch.neighbour_reads_ecn)
     }
 
+    /// How long the link takes over so many bytes of control traffic, which is long only on one that has proved slow.
+    pub fn control_time(&self, now: Time, link: LinkId, bytes: usize) -> Span {
+        let epoch = self.links.get(link.index()).and_then(|link| link.as_ref()?.epoch.as_ref());
+        epoch.map_or(Span::ZERO, |epoch| epoch.sender.budget.time_for(now, bytes))
+    }
+
     /// Nothing if no neighbour announces the destination.
     pub fn route_view(&self, now: Time, dest: NodeId) -> Option<RouteView> {
         let mut candidates: Vec<_> = self.routes.candidates(dest).collect();

@@ -165,7 +165,11 @@ impl Node {
                 if let Some(tunnel) = peer.open_tunnel(up).filter(|_| largest > 0) {
                     peer.meter.note_datagram(largest, tunnel.overhead());
                 }
-                peer.sizing.poll(now, largest, |probe| datagrams.push(probe.to_vec()));
+                if now >= peer.next_sizing {
+                    peer.sizing.poll(now, largest, |probe| datagrams.push(probe.to_vec()));
+                    let bytes = datagrams.iter().map(Vec::len).sum();
+                    peer.next_sizing = now + self.router.control_time(now, link, bytes);
+                }
                 sizes.push((link, largest));
             }
             if let Some(tunnel) = (!datagrams.is_empty()).then(|| peer.open_tunnel(up)).flatten() {

@@ -42,6 +42,8 @@ pub struct Peer {
     /// The other tunnels to the same encrypted peer.
     pub siblings: Vec<LinkId>,
     pub sizing: Sizing,
+    /// When its last probes will have passed. More before then would flood a slow tunnel, and make it look narrow.
+    pub next_sizing: Time,
     /// The largest datagram that the kernel sends whole, while the tunnel has larger ones, and when to ask it again.
     pub mtu_limit: Option<usize>,
     pub next_mtu_check: Time,
@@ -169,6 +171,7 @@ impl Peers {
             way,
             siblings: Vec::new(),
             sizing: Sizing::default(),
+            next_sizing: Time(0),
             mtu_limit: None,
             next_mtu_check: now,
             copied: 0,
