@@ -81,6 +81,10 @@ impl Account {
             self.bulk = (usage.bulk, usage.bulk_flows.round(), now);
         }
         (self.usage, self.observed) = (usage, now);
+        // What has left must not linger in the mean once the ledger no longer allows for it.
+        if self.releases.is_carried_out(now) {
+            (self.firm, self.releases) = (self.firm.min(usage.offered - usage.bulk), Ledger::default());
+        }
         for ledger in [&mut self.grants, &mut self.bulk_grants, &mut self.releases, &mut self.bulk_releases] {
             ledger.expire(now);
         }
@@ -99,6 +103,10 @@ impl Account {
     pub fn growth(&self, seconds: u8) -> Rate {
         let then = self.history.iter().skip(usize::from(seconds).saturating_sub(1)).take(2);
         self.ungranted() - then.map(|then| then.1).reduce(Rate::max).unwrap_or(self.usage.capacity / 2.0)
+    }
+
+    pub fn line_rate(&self) -> Rate {
+        self.usage.line_rate
     }
 
     /// Whether a queue that is used like this needs an account even without agreements.
@@ -172,9 +180,14 @@ impl Account {
         }
     }
 
-    pub fn amend_release(&mut self, key: Key, rate: Rate) {
+    /// The ingress has moved `rate` of what was released.
+    pub fn complete_release(&mut self, now: Time, key: Key, rate: Rate) {
+        self.releases.complete(now, key);
         self.releases.amend(key, rate);
-        self.bulk_releases.amend(key, rate);
+        // That one counts flows, which a rate says nothing of unless it is zero.
+        if rate == 0.0 {
+            self.bulk_releases.amend(key, 0.0);
+        }
     }
 }
 
@@ -217,6 +230,19 @@ mod tests {
         };
         assert_eq!([after(&spells, |_, _| {}).growth(10), after(&spells, grant).growth(10)], [30.0, 10.0]);
         assert_eq!(after(&spells, |_, _| {}).growth(3), 0.0);
+    }
+
+    #[test]
+    fn load_that_came_during_a_release_shows_soon_after_it_is_carried_out() {
+        let usage = |offered| Usage { capacity: 100.0, measured: true, offered, ..Usage::default() };
+        let (mut account, key) = (Account::new(Time(0), usage(200.0)), (NodeId(1), 0));
+        account.release(Time(0), key, (113.0, 0));
+        account.complete_release(Time(200_000), key, 113.0);
+        let excess = [300, 600].map(|ms| {
+            account.observe(Time(ms * 1000), usage(117.0));
+            account.excess().round()
+        });
+        assert_eq!(excess, [0.0, 30.0]);
     }
 
     #[test]

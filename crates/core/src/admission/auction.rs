@@ -4,10 +4,10 @@ use super::room::{BULK_GAIN, FILL};
 use crate::Rate;
 use crate::wire::{Growth, Hop, Lot, Offer};
 
-/// The hold yields to new flows that have added a twentieth of the capacity. This leaves a margin for error.
+/// The hold yields to new flows that have added a twentieth of the line rate. This leaves a margin for error.
 const GROWTH_THAT_EXCUSES: f64 = 0.07;
 
-/// A share of the capacity.
+/// A sender of under this share of the capacity loses nothing by staying, as senders take equal turns.
 const SLIGHT: f64 = 0.05;
 
 #[derive(Debug, PartialEq)]
@@ -30,10 +30,11 @@ fn lots(offers: &[Offer], admit: impl Fn(&Offer) -> bool) -> Vec<(usize, Lot)> {
 /// Sheds `excess` of the firm load. Routes that are on hold come last, and only if new flows caused an overflow.
 ///
 /// `growth` is the owner's own reckoning of that, for so many seconds. It sees flows that ended, but takes a repair for growth.
+/// Both count against the whole `line_rate`, of which other people may have most.
 pub(super) fn shed(
     hop: &Hop,
     (mut excess, share): (Rate, f64),
-    growth: impl Fn(u8) -> Rate,
+    (growth, line_rate): (impl Fn(u8) -> Rate, Rate),
     offers: &[Offer],
 ) -> Outcome {
     // What has grown since a route's last change includes what other routes have since their later ones.
@@ -42,22 +43,24 @@ pub(super) fn shed(
     (1..grown.len()).for_each(|seconds| grown[seconds] += grown[seconds - 1]);
     let excused = |it: Growth| {
         hop.is_overflowing()
-            && grown[usize::from(it.seconds)] >= GROWTH_THAT_EXCUSES * hop.capacity
-            && growth(it.seconds) >= GROWTH_THAT_EXCUSES * hop.capacity
+            && grown[usize::from(it.seconds)] >= GROWTH_THAT_EXCUSES * line_rate
+            && growth(it.seconds) >= GROWTH_THAT_EXCUSES * line_rate
     };
     let mut lots = lots(offers, |offer| !offer.bulk && offer.growth.is_none_or(excused));
     let held = |at: usize| offers[at].growth.is_some();
-    lots.sort_by(|a, b| held(a.0).cmp(&held(b.0)).then(a.1.value.total_cmp(&b.1.value)));
+    let slight = |at: usize| held(at) && offers[at].sending < SLIGHT * hop.capacity;
+    let rank = |at: usize| (held(at), slight(at));
+    lots.sort_by(|a, b| rank(a.0).cmp(&rank(b.0)).then(a.1.value.total_cmp(&b.1.value)));
     if excess > 0.0 {
         excess *= share;
         // The measured load lacks what is dropped on the way, and lags behind flows that have just begun.
         let sum = |part: fn(&Offer) -> Rate| offers.iter().map(part).sum::<Rate>();
         excess += sum(|offer| offer.hidden).max(sum(|offer| offer.sending) - hop.firm);
     }
-    // Senders take equal turns, so a slight one loses nothing by staying. It keeps its hold if the overflow would go on.
+    // A slight sender keeps its hold if the overflow would go on.
     let offered: Rate = lots.iter().map(|(_, lot)| lot.rate).sum();
     if excess - offered > (1.0 - FILL) * hop.capacity {
-        lots.retain(|&(at, _)| !held(at) || offers[at].sending >= SLIGHT * hop.capacity);
+        lots.retain(|&(at, _)| !slight(at));
     }
     let mut outcome = Outcome { released: vec![(0.0, 0); offers.len()], price: 0.0, cleared: false };
     let (mut sum, mut weight) = (0.0, 0.0);
@@ -75,7 +78,7 @@ pub(super) fn shed(
 
 /// Lets bulk flows go to where they are worth more, the best first.
 ///
-/// Half of them go at most, since the rest may be limited by something else and then have all that they want.
+/// Half of them go at most, rounded up, since the rest may be limited by something else and then have all that they want.
 pub(super) fn spread(hop: &Hop, offers: &[Offer], outcome: &mut Outcome) {
     let mut lots = lots(offers, |offer| offer.bulk && offer.growth.is_none());
     lots.sort_by(|a, b| b.1.value.total_cmp(&a.1.value));
@@ -110,7 +113,7 @@ mod tests {
         let outcome = shed(
             &hop(100.0, 0),
             (13.0, 1.0),
-            |_| 10.0,
+            (|_| 10.0, 100.0),
             &[offer(20.0, 10, 5.0), offer(8.0, 1, 1.0), offer(30.0, 1, 9.0)],
         );
         assert_eq!(
@@ -121,8 +124,12 @@ mod tests {
 
     #[test]
     fn what_is_dropped_on_the_way_must_leave_too() {
-        let outcome =
-            shed(&hop(100.0, 0), (13.0, 1.0), |_| 10.0, &[Offer { hidden: 50.0, ..offer(150.0, 150, 1.0) }]);
+        let outcome = shed(
+            &hop(100.0, 0),
+            (13.0, 1.0),
+            (|_| 10.0, 100.0),
+            &[Offer { hidden: 50.0, ..offer(150.0, 150, 1.0) }],
+        );
         assert_eq!(rates(&outcome), [63.0]);
     }
 
@@ -132,7 +139,7 @@ mod tests {
             shed(
                 &hop(firm, 0),
                 (8.0, 1.0),
-                |_| 10.0,
+                (|_| 10.0, 100.0),
                 &[Offer { growth: Some(Growth { rate: growth, seconds: 9 }), ..offer(9.0, 1, 1.0) }],
             )
             .cleared
@@ -144,7 +151,7 @@ mod tests {
     fn bulk_leaves_for_a_clearly_better_tunnel_and_half_of_it_stays() {
         let leave = |flows, worths: &[f64]| {
             let offers: Vec<_> = worths.iter().map(|&it| Offer { bulk: true, ..offer(1.0, 1, it) }).collect();
-            let mut outcome = shed(&hop(0.0, flows), (0.0, 1.0), |_| 10.0, &offers);
+            let mut outcome = shed(&hop(0.0, flows), (0.0, 1.0), (|_| 10.0, 100.0), &offers);
             spread(&hop(0.0, flows), &offers, &mut outcome);
             rates(&outcome)
         };

@@ -9,8 +9,10 @@ use crate::{NodeId, Rate, Span, Time};
 
 /// Long enough for the ingress to finish, and for its traffic to show in the load. A release that is not taken up
 /// prolongs an overload, so it is trusted for less.
-const RISE_LASTS: Span = Span::millis(2500);
-const FALL_LASTS: Span = Span::millis(1500);
+pub(crate) const GRANT_LASTS: Span = Span::millis(2500);
+const RELEASE_LASTS: Span = Span::millis(1500);
+/// How long a change that has been made takes to show in the load.
+const SHOWS_WITHIN: Span = Span::millis(300);
 const MOST_ENTRIES: usize = 8192;
 
 /// An ingress, and its own name for the agreement.
@@ -22,6 +24,8 @@ struct Entry {
     change: f64,
     before: f64,
     until: Time,
+    /// When it was carried out.
+    done: Time,
 }
 
 /// Its changes are all of one sign. They may be rates, or numbers of flows.
@@ -59,7 +63,8 @@ impl Ledger {
             key,
             change,
             before,
-            until: now + if change < 0.0 { FALL_LASTS } else { RISE_LASTS },
+            until: now + if change < 0.0 { RELEASE_LASTS } else { GRANT_LASTS },
+            done: Time::NEVER,
         });
     }
 
@@ -72,6 +77,16 @@ impl Ledger {
             self.0.remove(at);
         }
         agreed - agreed.clamp(-size, size)
+    }
+
+    /// Notes that the latest agreement of that name has been carried out.
+    pub fn complete(&mut self, now: Time, key: Key) {
+        self.0.iter_mut().rfind(|entry| entry.key == key).into_iter().for_each(|entry| entry.done = now);
+    }
+
+    /// Whether there are entries, and all of them show in the load. They would now only hide what else changes.
+    pub fn is_carried_out(&self, now: Time) -> bool {
+        !self.is_empty() && self.0.iter().all(|entry| now - entry.done >= SHOWS_WITHIN)
     }
 
     pub fn expire(&mut self, now: Time) {
@@ -91,7 +106,7 @@ mod tests {
         assert_eq!([50.0, 60.0, 80.0, 90.0].map(|load| ledger.highest(load)), [80.0, 80.0, 80.0, 90.0]);
         ledger.amend((NodeId(2), 0), 5.0);
         assert_eq!(ledger.highest(50.0), 65.0);
-        ledger.expire(Time(1) + RISE_LASTS);
+        ledger.expire(Time(1) + GRANT_LASTS);
         assert_eq!(ledger.highest(50.0), 50.0);
     }
 }

@@ -18,6 +18,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use smallvec::SmallVec;
 
 use self::account::Account;
+pub(crate) use self::ledger::GRANT_LASTS;
 use self::relay::Watchers;
 pub(crate) use self::relay::has_jumped;
 pub(crate) use self::room::FILL;
@@ -125,7 +126,11 @@ impl Admission {
         if let Some(queue) = self.describe(node, offer.link).0.filter(|_| !offer.lots.is_empty()) {
             self.begin_round(node, queue, true);
         }
-        for (queue, _) in queues(node, offer.link) {
+        // The link and its uplink may both be holding a round.
+        let mut queues = queues(node, offer.link);
+        queues
+            .sort_by_key(|it| !self.rounds.get(&it.0).is_some_and(|round| round.awaits(ingress, offer.dest)));
+        for (queue, _) in queues {
             if let Some(round) = self.rounds.get_mut(&queue) {
                 let Err(unheard) = round.hear(ingress, offer) else { return };
                 offer = unheard;
@@ -134,7 +139,7 @@ impl Admission {
         shedding::refuse(node, ingress, &offer);
     }
 
-    pub fn amend_release(
+    pub fn complete_release(
         &mut self,
         node: &Node<'_>,
         link: LinkId,
@@ -143,7 +148,7 @@ impl Admission {
     ) {
         for (queue, _) in queues(node, link) {
             if let Some(account) = self.accounts.get_mut(&queue) {
-                account.amend_release((ingress, dest.0), rate);
+                account.complete_release(node.now, (ingress, dest.0), rate);
             }
         }
     }

@@ -1,7 +1,7 @@
 //! How full a tunnel may be. Its owner grants by these rules, and an ingress plans by them.
 //!
 //! The marks lie in this order, and the gaps between them are the hysteresis:
-//! Locality's 80% < [`FILL`] < [`FULL`] < [`BRIM`] < [`OVERFLOWING`].
+//! Locality's 80% < [`FILL`] < [`FULL`] < [`PREEMPT`] < [`BRIM`] < [`OVERFLOWING`].
 //! So a path that Locality says has room is granted, a grant makes no tunnel full, and traffic that is being lost
 //! only ever moves to where it will not be.
 

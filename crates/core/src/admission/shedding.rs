@@ -88,6 +88,10 @@ impl Shedding {
         });
     }
 
+    pub fn awaits(&self, ingress: NodeId, dest: NodeId) -> bool {
+        self.round.as_ref().is_some_and(|round| round.awaited.contains_key(&(ingress, dest)))
+    }
+
     /// Takes an offer, asked for or not. It is given back if there is no round, or no room in it.
     pub fn hear(&mut self, ingress: NodeId, offer: Offer) -> Result<(), Offer> {
         let Some(round) = self.round.as_mut().filter(|round| round.offers.len() < 2 * MOST_ASKED) else {
@@ -118,8 +122,12 @@ impl Shedding {
         let share =
             if last { 1.0 } else { answered / (answered + round.awaited.values().sum::<Rate>()).max(1.0) };
         let (routes, offers): (Vec<_>, Vec<_>) = std::mem::take(&mut round.offers).into_iter().unzip();
-        let mut outcome =
-            auction::shed(hop, (account.excess(), share), |seconds| account.growth(seconds), &offers);
+        let mut outcome = auction::shed(
+            hop,
+            (account.excess(), share),
+            (|seconds| account.growth(seconds), account.line_rate()),
+            &offers,
+        );
         if last {
             auction::spread(hop, &offers, &mut outcome);
         }

@@ -12,7 +12,6 @@
 //! So Locality holds within one hold. A new flow starts on the cheapest path that the route has, which is no change.
 
 mod negotiation;
-mod offer;
 mod plan;
 mod probes;
 mod refusals;
@@ -34,6 +33,8 @@ const SLOWEST_REFRESH: Span = Span::secs(3);
 const FASTEST_REFRESH: Span = Span::millis(500);
 /// How often a flow that could be faster looks for room, unless it is so slow that Locality is at stake.
 const REVIEW_EVERY: Span = Span::secs(8);
+/// Locality is at stake once a flow takes this many times the shortest path's delay.
+const URGENT: f64 = 1.8;
 /// How often the vector's paths are compared with the map's.
 const COMPARE_EVERY: Span = Span::secs(3);
 /// An owner's window was that much longer when its notice left.
@@ -93,8 +94,8 @@ impl Entry {
             return false;
         }
         let negotiation =
-            negotiation.get_or_insert_with(|| Negotiation::solicited_by(node, cx, route, tunnel, &hop));
-        let taken = negotiation.solicited(node, cx, route, tunnel);
+            negotiation.get_or_insert_with(|| Negotiation::to_relieve(node, cx, route, tunnel, &hop));
+        let taken = negotiation.hear_solicit(node, cx, route, tunnel);
         if !taken && hop.is_overflowing() {
             self.unanswered = Some(tunnel);
         }
@@ -113,7 +114,8 @@ impl Entry {
 
             let slowest = flows.iter().map(|flow| present(node, route, flow)).max().unwrap_or_default();
             let shortest = cx.map.graph(node, RECENT_MAP).distance(route.dest);
-            let (held, urgent) = (route.resting_for(node), slowest.0 / 9 > shortest.0 / 5);
+            let (held, urgent) =
+                (route.resting_for(node), f64::from(slowest.0) > URGENT * f64::from(shortest.0));
             let review =
                 shortest < worth_taking(slowest) && slowest.is_finite() && self.negotiation.is_none();
             let rested = now - self.reviewed >= if urgent { SLOWEST_REFRESH / 2 } else { REVIEW_EVERY };
@@ -235,7 +237,7 @@ impl Ingress {
         } else if self.entries.contains_key(&sent.dest) {
             self.with(node, sent.dest, |entry, node, _| {
                 sent.path.into_iter().for_each(|path| entry.route.confirm(node, path, sent.at, &probe.hops));
-                entry.negotiation.iter_mut().for_each(|negotiation| negotiation.answered(probe));
+                entry.negotiation.iter_mut().for_each(|negotiation| negotiation.hear_probe(node.now, probe));
             });
         }
     }
@@ -263,7 +265,7 @@ impl Ingress {
     pub fn hear_release(&mut self, node: &mut Node<'_>, owner: NodeId, release: Release) {
         let Release { link, dest, rate, .. } = release;
         let negotiation = self.entries.get_mut(&dest).and_then(|entry| entry.negotiation.as_mut());
-        if negotiation.is_some_and(|it| it.released(node.now, (owner, link), release)) {
+        if negotiation.is_some_and(|it| it.hear_release(node.now, (owner, link), release)) {
             self.with(node, dest, |_, _, _| {});
         } else if rate > 0.0 {
             node.notify(owner, Body::Amend { link, dest, rate: 0.0 });

@@ -9,7 +9,7 @@ use std::sync::Arc;
 use super::probes::Reports;
 use super::refusals::{ALIKE, Refusals};
 use crate::admission::room::BULK_GAIN;
-use crate::link::{BULK_SHARE, LAST_RESORT};
+use crate::link::{BULK_SHARE, LAST_RESORT, SHUNNED};
 use crate::map::{Graph, Step, Tunnel, length};
 use crate::wire::{Class, Hop};
 use crate::{Flow, FlowId, Metric, NodeId, PathId, Rate};
@@ -91,11 +91,13 @@ impl<'a> Planner<'a> {
         hop.measured.then_some(Hop { firm: hop.firm + added.0, bulk_flows, ..hop })
     }
 
-    fn search(&self, limit: Metric, admits: impl Fn(Tunnel) -> bool) -> Option<Arc<[Step]>> {
+    /// Only a `pressing` search takes shunned tunnels.
+    fn search(&self, limit: Metric, pressing: bool, admits: impl Fn(Tunnel) -> bool) -> Option<Arc<[Step]>> {
+        let dearest = if pressing { LAST_RESORT } else { SHUNNED };
         let cost = |step: &Step| {
             let (to, cost) =
                 self.reports.get(step.tunnel).map_or((step.to, step.cost), |hop| (hop.to, hop.cost));
-            (to == step.to && cost < LAST_RESORT && admits(step.tunnel)).then_some(cost)
+            (to == step.to && cost < dearest && admits(step.tunnel)).then_some(cost)
         };
         self.graph.shortest(self.dest, limit, cost).map(Into::into)
     }
@@ -120,7 +122,9 @@ impl<'a> Planner<'a> {
     }
 
     fn has_room(&self, flow: &Flow, (pressing, gain): (bool, f64), tunnel: Tunnel) -> bool {
-        let fits = |hop: Hop| hop.room(class(flow), hop.ceiling(pressing, gain)) >= flow.rate;
+        // A capacity that is only remembered may have been wrong, and a pressing flow has nothing else to try.
+        let may_differ = pressing && self.reports.get(tunnel).is_none();
+        let fits = |hop: Hop| may_differ || hop.room(class(flow), hop.ceiling(pressing, gain)) >= flow.rate;
         self.passes(flow, tunnel)
             && !self.refusals.bars(tunnel, (class(flow), pressing), flow.rate)
             && (crosses(&self.paths[&flow.path], tunnel) || self.hop(tunnel).is_none_or(fits))
@@ -151,8 +155,12 @@ impl<'a> Planner<'a> {
         self.flows = flows;
     }
 
-    /// Takes this much off each tunnel, in as few flows as will do. No move's harm passes its tunnels' limits.
-    pub fn shed(&mut self, mut wanted: BTreeMap<Tunnel, (Rate, f64)>) {
+    /// Takes this much off each tunnel. No move's harm passes its tunnels' limits.
+    ///
+    /// Flows that were offered go first, in the order in which an auction takes their `harms`. Then the heaviest.
+    pub fn shed(&mut self, mut wanted: BTreeMap<Tunnel, (Rate, f64)>, harms: &BTreeMap<FlowId, f64>) {
+        let harm = |flow: &Flow| harms.get(&flow.id).copied().unwrap_or(f64::INFINITY);
+        self.flows.sort_by(|a, b| harm(a).total_cmp(&harm(b)));
         // For each kind, the lightest flow that found nowhere to go, and the last that was searched for.
         let mut stuck: BTreeMap<_, Rate> = BTreeMap::new();
         let mut searched = 0.0;
@@ -176,7 +184,7 @@ impl<'a> Planner<'a> {
                 stuck.insert(this.kind(&flow), flow.rate);
                 return None;
             };
-            let value = f64::from((length(&to) - length(from)).0.max(1)) * 1e6 / flow.rate;
+            let value = f64::from((length(&to).plain() - length(from).plain()).0.max(1)) * 1e6 / flow.rate;
             let relieves: Vec<_> = full.into_iter().filter(|&tunnel| !crosses(&to, tunnel)).collect();
             if relieves.iter().all(|tunnel| value > wanted[tunnel].1) {
                 return None;
@@ -184,6 +192,7 @@ impl<'a> Planner<'a> {
             relieves.iter().for_each(|&tunnel| _ = wanted.entry(tunnel).and_modify(|it| it.0 -= flow.rate));
             Some(Move { flow, to, class: class(&flow), pressing, relieves, value, least_worth: 0.0 })
         });
+        self.flows.sort_by(|a, b| b.rate.total_cmp(&a.rate));
     }
 
     /// The shortest way with room round all these tunnels, or else round any one. Failing that, a flow that is being
@@ -191,7 +200,7 @@ impl<'a> Planner<'a> {
     fn way_round(&self, flow: &Flow, full: &[Tunnel]) -> Option<(Arc<[Step]>, bool)> {
         let round = |avoided: &[Tunnel], pressing| {
             let admits = |tunnel| !avoided.contains(&tunnel) && self.has_room(flow, (pressing, 0.0), tunnel);
-            Some((self.search(Metric::INFINITE, admits)?, pressing))
+            Some((self.search(Metric::INFINITE, pressing, admits)?, pressing))
         };
         let overflows = |one: &&[Tunnel]| self.reports.get(one[0]).is_some_and(Hop::is_overflowing);
         round(full, false)
@@ -227,7 +236,7 @@ impl<'a> Planner<'a> {
                             && this.passes(&flow, tunnel)
                             && worth(tunnel).is_none_or(|it| it >= least)
                     };
-                    Some((this.search(limit, admits)?, least))
+                    Some((this.search(limit, false, admits)?, least))
                 })?;
             let value = to.iter().filter_map(|step| worth(step.tunnel)).fold(1e15, f64::min);
             *wanted -= flow.rate;
@@ -255,8 +264,9 @@ impl<'a> Planner<'a> {
             let present = this.length_now(&this.paths[&flow.path]);
             let gain = |shorter: Metric| f64::from((present - shorter).0) * 1e6 / flow.rate;
             let within_bid = |bid: f64| {
-                let to =
-                    this.search(worth_taking(present), |tunnel| this.has_room(&flow, (false, bid), tunnel))?;
+                let to = this.search(worth_taking(present), false, |tunnel| {
+                    this.has_room(&flow, (false, bid), tunnel)
+                })?;
                 to.iter()
                     .all(|step| this.has_room(&flow, (false, gain(length(&to))), step.tunnel))
                     .then_some(to)
@@ -276,11 +286,6 @@ impl<'a> Planner<'a> {
         });
         self.flows.reverse();
     }
-}
-
-/// The ids of the flows that these moves are for.
-pub(super) fn flow_ids(moves: &[Move]) -> BTreeSet<FlowId> {
-    moves.iter().map(|it| it.flow.id).collect()
 }
 
 #[cfg(test)]

@@ -14,7 +14,7 @@ const REPORT_KEEPS: Span = Span::secs(5);
 const CAPACITY_KEEPS: Span = Span::secs(30);
 /// A failed tunnel soon leaves the map, which also tells when it is back.
 const FAILURE_KEEPS: Span = Span::millis(1500);
-const ANSWERED_WITHIN: Span = Span::secs(8);
+const AWAITED_FOR: Span = Span::secs(8);
 const MOST_REPORTS: usize = 1 << 16;
 
 /// The steps of a path that starts at `ingress`.
@@ -58,9 +58,8 @@ impl Reports {
     /// Takes a report that was made no earlier than `since`, unless a later one has overtaken it.
     pub fn learn(&mut self, since: Time, owner: NodeId, hop: Hop) {
         let tunnel = (owner, hop.link);
-        if self.latest.len() + self.capacities.len() < MOST_REPORTS
-            && self.latest.get(&tunnel).is_none_or(|known| known.1 <= since)
-        {
+        let has_room = self.latest.len() + self.capacities.len() < MOST_REPORTS;
+        if self.latest.get(&tunnel).map_or(has_room, |known| known.1 <= since) {
             self.latest.insert(tunnel, (hop, since));
             self.capacities.remove(&tunnel);
         }
@@ -119,7 +118,7 @@ impl Probes {
     }
 
     pub fn expire(&mut self, now: Time) {
-        self.out.retain(|_, sent| now - sent.at < ANSWERED_WITHIN);
+        self.out.retain(|_, sent| now - sent.at < AWAITED_FOR);
         self.reports.expire(now);
     }
 }

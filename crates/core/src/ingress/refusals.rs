@@ -27,3 +27,18 @@ impl Refusals {
         self.0.get(&(tunnel, class, pressing)).is_some_and(|&refused| rate > ALIKE * refused)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{LinkId, NodeId};
+
+    #[test]
+    fn a_refusal_bars_like_claims_but_not_lighter_or_more_pressing_ones() {
+        let (tunnel, mut refusals) = ((NodeId(1), LinkId(0)), Refusals::default());
+        refusals.add(tunnel, (Class::Steady, false), 10.0);
+        let claims = [(false, 20.0), (false, 9.5), (false, 8.0), (true, 20.0)];
+        let barred = claims.map(|(pressing, rate)| refusals.bars(tunnel, (Class::Steady, pressing), rate));
+        assert_eq!(barred, [true, true, false, false]);
+    }
+}

@@ -12,6 +12,8 @@ use crate::{Metric, Span, Time};
 const PER_HOP: Span = Span(20);
 /// Longer than any real path, so a link that carries it is used only if there is no other way.
 pub(crate) const LAST_RESORT: Metric = Metric(30_000_000);
+/// The same for a link that works but is shunned. Unlike the others, it may take a detour's traffic that is being lost.
+pub(crate) const SHUNNED: Metric = Metric(LAST_RESORT.0 / 2);
 /// Above any sane buffer, so that a slow link cannot hide under the ceiling from a long detour.
 const MOST_DELAY: Span = Span::secs(4);
 
@@ -26,7 +28,7 @@ const SLOW: u64 = 40;
 impl Metric {
     /// The metric without its penalties for drained and shunned links, and whether it had any.
     pub fn without_last_resorts(self) -> (Self, bool) {
-        if self.is_finite() { (Self(self.0 % LAST_RESORT.0), self >= LAST_RESORT) } else { (self, false) }
+        if self.is_finite() { (Self(self.0 % SHUNNED.0), self >= SHUNNED) } else { (self, false) }
     }
 
     /// The first of those.

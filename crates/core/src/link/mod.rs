@@ -21,7 +21,7 @@ mod rest;
 pub(crate) use capacity::Uplinks;
 pub use capacity::{BULK_SHARE, UNHINDERED, UplinkId, Usage};
 pub(crate) use clock::Clock;
-pub(crate) use cost::LAST_RESORT;
+pub(crate) use cost::{LAST_RESORT, SHUNNED};
 pub(crate) use epoch::Epoch;
 pub(crate) use grace::Grace;
 pub(crate) use health::{FAILED, hole_penalty};
@@ -454,9 +454,12 @@ impl Link {
 
     /// What the link would cost whatever we sent, were its two directions equally long.
     fn steady_cost(&self, epoch: &Epoch, now: Time) -> Metric {
-        let distrusted = self.shun.remaining(now) > Span::ZERO || self.health.is_on_probation(now);
-        let avoided = self.drained || epoch.neighbour_drained || distrusted;
-        self.delay(epoch) + self.health.penalty() + if avoided { LAST_RESORT } else { Metric::ZERO }
+        let avoidance = match () {
+            () if self.drained || epoch.neighbour_drained => LAST_RESORT,
+            () if self.shun.remaining(now) > Span::ZERO || self.health.is_on_probation(now) => SHUNNED,
+            () => Metric::ZERO,
+        };
+        self.delay(epoch) + self.health.penalty() + avoidance
     }
 
     pub fn cost(&mut self, now: Time) -> Metric {

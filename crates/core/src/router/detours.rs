@@ -83,7 +83,9 @@ impl Traffic {
             Body::Solicit { dest, hop } => self.ingress.hear_solicit(node, from, dest, hop),
             Body::Release(release) => self.ingress.hear_release(node, from, release),
             Body::Offer(offer) => self.admission.hear_offer(node, from, offer),
-            Body::Amend { link, dest, rate } => self.admission.amend_release(node, link, (from, dest), rate),
+            Body::Amend { link, dest, rate } => {
+                self.admission.complete_release(node, link, (from, dest), rate)
+            }
         }
     }
 }

@@ -1,7 +1,7 @@
 //! Repairs a destination's next hop, and decides what to announce about it.
 
 use super::{Dest, Routes, Slot, Urgency, bit};
-use crate::link::{FAILED, LAST_RESORT};
+use crate::link::{FAILED, SHUNNED};
 use crate::{Cause, Event, Label, LinkId, Metric, NodeId, Span, Time};
 
 /// The gain that an optional move must bring. The hold bounds flapping, so this need only exceed the noise.
@@ -11,7 +11,7 @@ pub(crate) fn margin(metric: Metric) -> Metric {
 
 /// Whether so large a difference between two metrics must come from a last resort.
 pub(crate) fn spans_last_resort(difference: Metric) -> bool {
-    difference.0 > LAST_RESORT.0 / 2
+    difference.0 > SHUNNED.0 / 2
 }
 
 /// A change of metric that is not worth announcing. Over 64 hops the error stays under a quarter plus 1.6 ms.

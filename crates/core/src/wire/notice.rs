@@ -1,7 +1,7 @@
 //! What a tunnel's owner and an ingress tell each other. Most notices follow the vector, and any of them may be lost.
 
 use super::codec::{Decoded, Reader, Writer};
-use super::fields::{link, list, put_list, put_rate, rate};
+use super::fields::{MAX_HOPS, link, list, put_list, put_rate, rate};
 use super::probe::Hop;
 use crate::{LinkId, NodeId, Rate};
 
@@ -24,7 +24,7 @@ pub enum Body {
     Offer(Offer),
     /// To the ingress, in answer to an offer with lots.
     Release(Release),
-    /// To the owner: of what was released, only `rate` has moved.
+    /// To the owner: of what was released, `rate` has moved, and no more will.
     Amend { link: LinkId, dest: NodeId, rate: Rate },
 }
 
@@ -45,6 +45,9 @@ pub struct Offer {
 }
 
 impl Offer {
+    /// The longest list that the wire takes.
+    pub const MOST_LOTS: usize = MAX_HOPS;
+
     pub fn none(link: LinkId, dest: NodeId) -> Self {
         Self { link, dest, bulk: false, sending: 0.0, hidden: 0.0, growth: None, lots: Vec::new() }
     }
@@ -62,7 +65,7 @@ pub struct Growth {
 pub struct Lot {
     pub rate: Rate,
     pub flows: u16,
-    /// The harm of moving one of them: the microseconds that it gains for each megabyte a second that it carries.
+    /// The harm of moving one of them: the microseconds that it adds for each megabyte a second that it carries.
     /// For bulk, the worth of the detour instead.
     pub value: f64,
 }

@@ -216,6 +216,14 @@ impl Probe {
         self.hops.last().is_some_and(|hop| hop.to == self.dest && hop.cost.is_finite())
     }
 
+    /// What the whole path has given a claim.
+    pub fn granted(&self) -> Rate {
+        match self.purpose {
+            Purpose::Reserve(claim) if self.is_whole() => claim.rate,
+            _ => 0.0,
+        }
+    }
+
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
         let kind = match self.purpose {
             Purpose::Query(_) => 0,

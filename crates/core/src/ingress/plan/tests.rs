@@ -54,13 +54,24 @@ fn moves(
 
 fn shed(firm: [Rate; 3], rates: &[Rate], wanted: Rate, most_harm: f64) -> Vec<(Rate, u16, bool)> {
     let hops = [0, 1, 2].map(|road| loaded(road, firm[usize::from(road)]));
-    moves(hops, (0, rates, false), |it| it.shed([(first(0).tunnel, (wanted * 1e6, most_harm))].into()))
+    moves(hops, (0, rates, false), |it| {
+        it.shed([(first(0).tunnel, (wanted * 1e6, most_harm))].into(), &BTreeMap::new())
+    })
 }
 
 #[test]
 fn the_heaviest_flows_leave_by_the_nearest_road_with_room_until_enough_has_gone() {
     let moves = shed([110.0, 70.0, 0.0], &[12.0, 8.0, 4.0, 1.0], 23.0, f64::INFINITY);
     assert_eq!(moves, [(12.0, 1, false), (8.0, 2, false), (4.0, 1, false)]);
+}
+
+#[test]
+fn the_flow_that_was_offered_at_the_least_harm_leaves_and_not_the_heaviest() {
+    let hops = [loaded(0, 105.0), loaded(1, 75.0), loaded(2, 0.0)];
+    let (wanted, harms) =
+        ([(first(0).tunnel, (8e6, f64::INFINITY))], [(FlowId(0), 1000.0), (FlowId(1), 250.0)]);
+    let moves = moves(hops, (0, &[30.0, 8.0], false), |it| it.shed(wanted.into(), &harms.into()));
+    assert_eq!(moves, [(8.0, 1, false)]);
 }
 
 #[test]

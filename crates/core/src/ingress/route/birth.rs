@@ -16,13 +16,17 @@ pub(in crate::ingress) const FEW_FLOWS: usize = 5;
 /// How often it chooses again between probes, while so few more could overflow a path.
 const CHOOSE_EVERY: Span = Span::millis(101);
 
+/// A tunnel's price begins to count at this fullness, just past Locality's room, and counts once for each step above it.
+const PRICED: (f64, f64) = (0.82, 0.04);
+/// From this fullness, just past where grants stop, any tunnel repels new flows: by a millisecond times the steps squared.
+const REPELLING: (f64, f64) = (0.88, 0.02);
+
 /// The delay that a new flow of this rate would meet on a tunnel, or cause to others, in microseconds. `hop` includes it.
 ///
-/// The price begins to count where Locality's room ends, and counts in full just under where grants stop. So flows
-/// that come and go keep a full tunnel at about that level. Above it even a tunnel without a price repels them.
+/// So flows that come and go keep a full tunnel at about the level at which grants stop.
 fn toll(hop: &Hop, rate: Rate) -> f64 {
-    let over = |mark: f64| (hop.fullness() - mark).max(0.0);
-    hop.price * rate / 1e6 * over(0.82) / 0.04 + 1_000.0 * (over(0.88) / 0.02).powi(2)
+    let steps = |(mark, step): (f64, f64)| (hop.fullness() - mark).max(0.0) / step;
+    hop.price * rate / 1e6 * steps(PRICED) + 1_000.0 * steps(REPELLING).powi(2)
 }
 
 impl Route {

@@ -20,7 +20,9 @@ pub(super) struct Hold {
     excused_until: Time,
     /// The hold as the flows have seen it: a repair of the vector ends it only if they are on the vector.
     held_until: Time,
+    /// See [`Route::resting_for`].
     rests_until: Time,
+    /// The last change, from which growth counts, and whether flows that began just before it are still being metered.
     changed: Time,
     baseline_is_open: bool,
 }
@@ -76,8 +78,20 @@ impl Route {
         self.hold_left(node).max(self.hold.rests_until - node.now)
     }
 
-    /// Takes leave for a change that a full tunnel forces. `grown` says that its owner has excused it.
-    pub fn permit_spill(&mut self, node: &mut Node<'_>, grown: bool) -> bool {
+    /// Spends the hold on a change that could wait. False if it must.
+    pub fn begin_shortcut(&self, node: &mut Node<'_>) -> bool {
+        self.resting_for(node) == Span::ZERO && node.routes.begin_hold(node.now, self.dest)
+    }
+
+    /// Accounts for a change that a full tunnel forces. False if the hold forbids it.
+    ///
+    /// | excuse | the hold | shortcuts |
+    /// |---|---|---|
+    /// | the vector's window | ends | may follow |
+    /// | a window that an owner reported | ends | wait for a hold |
+    /// | growth, which the owner has found if `grown` | goes on | wait for a hold |
+    /// | none | must be over, and begins | wait for it |
+    pub fn begin_spill(&mut self, node: &mut Node<'_>, grown: bool) -> bool {
         if self.window(node) == Span::ZERO {
             if !grown && node.now >= self.hold.excused_until {
                 return node.now >= self.hold.held_until && node.routes.begin_hold(node.now, self.dest);
@@ -97,7 +111,7 @@ impl Route {
     /// If that was a change of the vector alone, nothing was noted then, and only other routes' growth can count.
     pub fn growth(&self, node: &Node<'_>, flows: &[Flow], tunnel: Tunnel) -> Growth {
         let age = node.routes.law.hold - self.hold_left(node);
-        let noted = node.now - self.hold.changed <= age + METERED_WITHIN;
+        let noted = node.now - self.hold.changed <= age + METERED_WITHIN && !self.hold.baseline_is_open;
         let crossing = self.paths.iter().filter(|(_, path)| crosses(&path.steps, tunnel));
         let rate = crossing.map(|(&id, path)| carried(flows, id) - path.baseline).sum();
         let seconds = age.min(node.now - self.hold.changed).as_secs().round() as u8;

@@ -1,0 +1,209 @@
+//! The room that a negotiation asks for, round after round, and the moves that it has secured.
+//!
+//! A refusal teaches the planner, which tries the next best path. All secured flows move at one instant, and before
+//! the first grant lapses.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use super::Survey;
+use crate::admission::{GRANT_LASTS, has_jumped};
+use crate::ingress::plan::{Move, crosses};
+use crate::ingress::probes::{Probes, is_same, links, steps};
+use crate::ingress::refusals::Refusals;
+use crate::ingress::route::MOST_DETOURS;
+use crate::map::{Step, Tunnel};
+use crate::node::Node;
+use crate::wire::{Claim, Class, Hop, Probe, Purpose};
+use crate::{Flow, Rate, Span, Time};
+
+/// How long claims are sent while none is granted.
+const SEARCH_FOR: Span = Span::secs(5);
+/// How long after the first grant the flows move at the latest. The rest of its time is for the grant to come home and
+/// the traffic to arrive.
+const MOVE_WITHIN: Span = Span(GRANT_LASTS.0 - 700_000);
+/// Rates are rounded up on the wire, which must not cost another flow its path.
+pub(super) const ROUNDING: f64 = 0.99;
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Claims {
+    began: Time,
+    first_grant: Option<Time>,
+    /// By ticket, the moves that each claim of this round is for.
+    awaited: BTreeMap<u16, Vec<Move>>,
+    /// Each with what its claim saw of the path.
+    pub secured: Vec<(Move, Vec<Hop>)>,
+    pub refusals: Refusals,
+}
+
+impl Claims {
+    pub fn begin(now: Time) -> Self {
+        Self { began: now, ..Self::default() }
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        !self.awaited.is_empty()
+    }
+
+    pub fn move_by(&self) -> Time {
+        self.first_grant.map_or(Time::NEVER, |at| at + MOVE_WITHIN)
+    }
+
+    pub fn is_over(&self, now: Time) -> bool {
+        now >= self.first_grant.map_or(self.began + SEARCH_FOR, |_| self.move_by())
+    }
+
+    /// Those of the running flows that have no move yet. The moves of flows that have ended are dropped.
+    pub fn unplaced(&mut self, flows: &[Flow]) -> Vec<Flow> {
+        let running: BTreeSet<_> = flows.iter().map(|flow| flow.id).collect();
+        self.secured.retain(|(it, _)| running.contains(&it.flow.id));
+        let placed: BTreeSet<_> = self.secured.iter().map(|(it, _)| it.flow.id).collect();
+        flows.iter().copied().filter(|flow| !placed.contains(&flow.id)).collect()
+    }
+
+    /// What the secured moves take off a tunnel.
+    pub fn relief(&self, survey: &Survey, tunnel: Tunnel) -> Rate {
+        let relieves = |it: &&Move| crosses(&survey.paths[&it.flow.path], tunnel) && !crosses(&it.to, tunnel);
+        self.secured.iter().map(|it| &it.0).filter(relieves).map(|it| it.flow.rate).sum()
+    }
+
+    /// Begins a round, with as many of the moves as the route has paths for. False if that is none.
+    pub fn send(
+        &mut self,
+        node: &mut Node<'_>,
+        probes: &mut Probes,
+        survey: &Survey,
+        moves: Vec<Move>,
+    ) -> bool {
+        let mut ways: Vec<Arc<[Step]>> = survey.paths.values().map(|path| path[..].into()).collect();
+        let mut admit = |it: &Move| {
+            let known = ways.iter().any(|way| is_same(way, &it.to));
+            ways.extend((!known).then(|| Arc::clone(&it.to)));
+            ways.truncate(MOST_DETOURS + 1);
+            ways.iter().any(|way| is_same(way, &it.to))
+        };
+        self.secured.iter().for_each(|it| _ = admit(&it.0));
+        let (moves, surplus): (Vec<_>, Vec<_>) = moves.into_iter().partition(admit);
+        node.routes.counters.overflows += surplus.len() as u64;
+        let send = |batch: &[Move]| {
+            let Move { flow, to, .. } = &batch[0];
+            let claim = Purpose::Reserve(claim_for(batch, fresh(&survey.paths[&flow.path], to)));
+            (probes.send(node, (flow.dest, None), links(to), claim), batch.to_vec())
+        };
+        self.awaited = batches(&moves).map(send).collect();
+        self.is_waiting()
+    }
+
+    pub fn hear(&mut self, now: Time, probe: &Probe) {
+        let Some(moves) = self.awaited.remove(&probe.ticket) else { return };
+        let (Move { to, class, pressing, .. }, seen) = (moves[0].clone(), steps(probe.ingress, &probe.hops));
+        // The map may be behind, and a node on the path already draining.
+        let differs =
+            |(a, b): &(&Step, &Step)| (a.tunnel, a.to) != (b.tunnel, b.to) || has_jumped(a.cost, b.cost);
+        let unplanned = to.iter().zip(&seen).find(differs).map(|(planned, _)| planned.tunnel);
+        let mut granted = if unplanned.is_none() && is_same(&to, &seen) { probe.granted() } else { 0.0 };
+        let (before, least) = (self.secured.len(), lightest(&moves));
+        for it in moves {
+            if granted > 0.0 && (class == Class::Bulk || granted >= ROUNDING * it.flow.rate) {
+                granted -= it.flow.rate;
+                self.secured.push((it, probe.hops.clone()));
+            }
+        }
+        if self.secured.len() > before {
+            self.first_grant.get_or_insert(now);
+        } else {
+            let reached = to[seen.len().clamp(1, to.len()) - 1].tunnel;
+            self.refusals.add(unplanned.unwrap_or(reached), (class, pressing), least);
+        }
+    }
+}
+
+fn lightest(moves: &[Move]) -> Rate {
+    moves.iter().map(|it| it.flow.rate).fold(Rate::INFINITY, Rate::min)
+}
+
+/// A bit for each step of `to` that `from` does not have.
+pub(super) fn fresh(from: &[Step], to: &[Step]) -> u64 {
+    to.iter().rev().fold(0, |bits, step| bits << 1 | u64::from(!crosses(from, step.tunnel)))
+}
+
+/// Runs of moves that one claim can serve.
+pub(super) fn batches(moves: &[Move]) -> impl Iterator<Item = &[Move]> {
+    let kind = |it: &Move| (it.flow.path, it.class, it.pressing, it.gain() > 0.0);
+    moves.chunk_by(move |a, b| kind(a) == kind(b) && a.class != Class::Bulk && is_same(&a.to, &b.to))
+}
+
+pub(super) fn claim_for(batch: &[Move], fresh: u64) -> Claim {
+    let Move { class, pressing, least_worth, .. } = batch[0];
+    let (rate, least) = match class {
+        Class::Bulk => (least_worth.max(1.0), least_worth),
+        _ => (batch.iter().map(|it| it.flow.rate).sum(), lightest(batch)),
+    };
+    let gain = batch.iter().map(Move::gain).fold(f64::INFINITY, f64::min);
+    Claim { class, pressing, rate, least, gain, fresh }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::{FlowId, LinkId, Metric, NodeId, PathId};
+
+    const ME: NodeId = NodeId(1);
+    const DEST: NodeId = NodeId(9);
+
+    fn path(link: u16) -> Vec<Hop> {
+        vec![Hop { to: DEST, cost: Metric(10_000), ..Hop::dead(ME, LinkId(link)) }]
+    }
+
+    /// A flow of 10 leaves link 0 for the link with its own number.
+    fn spill(number: u16) -> Move {
+        let id = FlowId(number.into());
+        Move {
+            flow: Flow { dest: DEST, id, path: PathId::VECTOR, rate: 10.0, elastic: false, largest: 500 },
+            to: steps(ME, &path(number)).into(),
+            class: Class::Steady,
+            pressing: false,
+            relieves: vec![(ME, LinkId(0))],
+            value: 1.0,
+            least_worth: 0.0,
+        }
+    }
+
+    /// Two claims were sent at time 0, and these have been answered: each at a millisecond, with a rate.
+    fn after(answers: &[(u16, u64, Rate)]) -> Claims {
+        let mut claims =
+            Claims { awaited: [1, 2].map(|it| (it, vec![spill(it)])).into(), ..Claims::default() };
+        for &(ticket, ms, rate) in answers {
+            let (purpose, hops) =
+                (Purpose::Reserve(Claim { rate, ..claim_for(&[spill(ticket)], 1) }), path(ticket));
+            let (ahead, back) = (Vec::new(), Vec::new());
+            let probe = Probe { ingress: ME, dest: DEST, ticket, purpose, homeward: true, ahead, back, hops };
+            claims.hear(Time(ms * 1000), &probe);
+        }
+        claims
+    }
+
+    #[test]
+    fn a_lost_claim_does_not_outlast_the_grant_beside_it() {
+        let claims = after(&[(1, 20, 10.0)]);
+        assert!(
+            claims.is_waiting()
+                && claims.move_by() < Time(0) + GRANT_LASTS
+                && claims.is_over(claims.move_by())
+        );
+    }
+
+    #[test]
+    fn a_claim_that_waits_for_a_measurement_still_joins_the_change() {
+        let claims = after(&[(1, 20, 10.0), (2, 1300, 10.0)]);
+        assert!(claims.secured.len() == 2 && !claims.is_over(Time(1_300_000)));
+    }
+
+    #[test]
+    fn a_grant_too_small_for_any_flow_is_a_refusal_and_starts_no_clock() {
+        let claims = after(&[(1, 20, 9.0)]);
+        let barred =
+            [1, 2].map(|link| claims.refusals.bars((ME, LinkId(link)), (Class::Steady, false), 10.0));
+        assert_eq!((claims.secured.len(), claims.move_by(), barred), (0, Time::NEVER, [true, false]));
+    }
+}

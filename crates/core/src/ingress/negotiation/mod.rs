@@ -1,0 +1,294 @@
+//! How a route comes to its one change: survey, offer, claim, and then move everything at once.
+//!
+//! | stage | sends | ends when |
+//! |---|---|---|
+//! | `Surveying` | probes of the paths in use | all are back |
+//! | `Rerouting` | a claim for all that the vector carries, if it has a better next hop | that is answered |
+//! | `Querying` | probes of the likely ways round the full tunnels | the plan names no unknown tunnel, or traffic is being lost |
+//! | `Offering` | to each full tunnel, what leaving it would cost | each has said how much is to leave |
+//! | `Claiming` | claims for that much, and for any flow that a shorter path can take | nothing more can move |
+//!
+//! Any stage may time out. Then whatever has been secured moves, and the owners ask again for the rest.
+
+mod claims;
+mod offers;
+mod vector;
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::sync::Arc;
+
+use self::claims::{Claims, batches, claim_for};
+use self::offers::Offers;
+use self::vector::Reroute;
+use super::Context;
+use super::plan::Planner;
+use super::probes::links;
+use super::refusals::Refusals;
+use super::route::Route;
+use crate::admission::room::FILL;
+use crate::map::{FRESH_MAP, Graph, RECENT_MAP, Step, Tunnel};
+use crate::node::Node;
+use crate::wire::{Hop, Probe, Purpose, Release};
+use crate::{Flow, LinkId, Metric, PathId, Rate, Span, Time};
+
+/// How long each stage waits for its answers.
+const ANSWERED_WITHIN: Span = Span::secs(3);
+/// A path that was probed this recently is not probed again.
+const FRESH: Span = Span::millis(500);
+/// How long a second negotiation takes, and how long a hasty one waits for more releases after the first.
+const CORRECTED_WITHIN: Span = Span::secs(3);
+const OTHER_RELEASES_WITHIN: Span = Span::millis(50);
+const MOST_QUERY_ROUNDS: u8 = 3;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+enum Stage {
+    Surveying,
+    Rerouting,
+    Querying { rounds_left: u8 },
+    Offering,
+    Claiming,
+}
+
+/// The route's flows, and its paths as they were when the survey ended.
+#[derive(Clone, Debug, Default)]
+struct Survey {
+    flows: Vec<Flow>,
+    paths: BTreeMap<PathId, Vec<Step>>,
+}
+
+#[derive(Clone, Debug)]
+pub(super) struct Negotiation {
+    stage: Stage,
+    timeout: Time,
+    /// The tickets of the probes that the stage waits for, other than those of `claims`.
+    awaited: BTreeSet<u16>,
+    /// Traffic is being lost, and the route is excused for long enough to put a mistake right.
+    hasty: bool,
+    survey: Survey,
+    reroute: Option<Reroute>,
+    offers: Offers,
+    claims: Claims,
+}
+
+impl Negotiation {
+    /// `next_hop` is a feasible one that the vector would rather use.
+    pub fn begin(node: &mut Node<'_>, cx: &mut Context, route: &Route, next_hop: Option<LinkId>) -> Self {
+        let mut tickets = route.survey(node, &mut cx.probes, |_, age| age > FRESH);
+        let reroute = next_hop.map(|link| Reroute::explore(node, &mut cx.probes, route.dest, link));
+        tickets.extend(reroute.as_ref().map(|it| it.ticket));
+        Self { reroute, ..Self::awaiting(node, tickets) }
+    }
+
+    /// Begins for the sake of a tunnel that is in this state.
+    pub fn to_relieve(
+        node: &mut Node<'_>,
+        cx: &mut Context,
+        route: &mut Route,
+        tunnel: Tunnel,
+        hop: &Hop,
+    ) -> Self {
+        // A survey would have to cross the overflowing tunnel. While a mistake can be put right, the map will do.
+        let hasty = hop.is_overflowing() && route.excused_for(node) > CORRECTED_WITHIN;
+        if hasty && route.guess_vector(&cx.map.graph(node, FRESH_MAP), tunnel) {
+            let mut negotiation = Self { hasty, ..Self::awaiting(node, BTreeSet::new()) };
+            negotiation.offers.asked_by.insert(tunnel);
+            negotiation
+        } else {
+            Self { hasty, ..Self::begin(node, cx, route, None) }
+        }
+    }
+
+    /// Looks for shortcuts. A detour's tunnels are known, so only the vector's may need a survey.
+    pub fn review(node: &mut Node<'_>, cx: &mut Context, route: &Route) -> Self {
+        let on_vector = node.flows(route.dest).iter().any(|flow| flow.path == PathId::VECTOR);
+        let tickets =
+            route.survey(node, &mut cx.probes, |id, age| id == PathId::VECTOR && on_vector && age > FRESH);
+        Self::awaiting(node, tickets)
+    }
+
+    fn awaiting(node: &Node<'_>, awaited: BTreeSet<u16>) -> Self {
+        Self {
+            stage: Stage::Surveying,
+            timeout: node.now + ANSWERED_WITHIN,
+            awaited,
+            hasty: false,
+            survey: Survey::default(),
+            reroute: None,
+            offers: Offers::default(),
+            claims: Claims::default(),
+        }
+    }
+
+    /// When [`Self::step`] is due, which is at once if the stage has all its answers.
+    pub fn deadline(&self) -> Time {
+        match self.stage {
+            Stage::Offering if self.offers.is_waiting() => self.timeout,
+            Stage::Claiming if self.claims.is_waiting() => self.timeout.min(self.claims.move_by()),
+            _ if !self.awaited.is_empty() => self.timeout,
+            _ => Time(0),
+        }
+    }
+
+    /// Takes a tunnel's request for an offer. False if it is too late for one.
+    pub fn hear_solicit(
+        &mut self,
+        node: &mut Node<'_>,
+        cx: &mut Context,
+        route: &Route,
+        tunnel: Tunnel,
+    ) -> bool {
+        let reports = &cx.probes.reports;
+        match self.stage {
+            // Its traffic is being lost, so it cannot wait for the tunnels that asked first.
+            Stage::Offering
+                if !self.offers.has_gone_to(tunnel)
+                    && reports.get(tunnel).is_some_and(Hop::is_overflowing) =>
+            {
+                self.offers.asked_by = [tunnel].into();
+                self.query_or_offer(node, cx, route, 0);
+            }
+            Stage::Offering | Stage::Claiming => return self.offers.waits_for(tunnel),
+            // The likeliest detour is queried beside the survey, which saves a round trip.
+            Stage::Surveying if self.offers.asked_by.insert(tunnel) => {
+                let cost = |step: &Step| {
+                    let has_room = reports.get(step.tunnel).is_none_or(|hop| hop.fullness() < FILL);
+                    (step.tunnel != tunnel && has_room).then_some(step.cost)
+                };
+                if let Some(flow) = node.flows(route.dest).first()
+                    && let Some(way) =
+                        cx.map.graph(node, FRESH_MAP).shortest(route.dest, Metric::INFINITE, cost)
+                {
+                    self.query(node, cx, route, &way, flow.rate);
+                }
+            }
+            _ => _ = self.offers.asked_by.insert(tunnel),
+        }
+        true
+    }
+
+    /// False if the release answers no offer that is still open.
+    pub fn hear_release(&mut self, now: Time, tunnel: Tunnel, release: Release) -> bool {
+        let offering = self.stage == Stage::Offering;
+        if offering && self.hasty && release.rate > 0.0 {
+            self.timeout = self.timeout.min(now + OTHER_RELEASES_WITHIN);
+        }
+        offering && self.offers.hear(tunnel, release)
+    }
+
+    pub fn hear_probe(&mut self, now: Time, probe: &Probe) {
+        if self.awaited.remove(&probe.ticket) {
+            self.reroute.iter_mut().for_each(|reroute| reroute.hear(probe));
+        }
+        self.claims.hear(now, probe);
+    }
+
+    /// Goes on to the next stage. False once the negotiation is over.
+    pub fn step(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &mut Route) -> bool {
+        let timed_out = !std::mem::take(&mut self.awaited).is_empty();
+        self.timeout = node.now + ANSWERED_WITHIN;
+        match self.stage {
+            Stage::Surveying => {
+                let known = route.paths.iter().filter(|(_, path)| !path.steps.is_empty());
+                self.survey.paths = known.map(|(&id, path)| (id, path.steps.clone())).collect();
+                self.read_flows(node, cx, route);
+                let present = self.survey.paths.get(&PathId::VECTOR).map_or(&[][..], Vec::as_slice);
+                let claim = self.reroute.as_mut().and_then(|it| it.claim(node, &mut cx.probes, present));
+                self.awaited.extend(claim);
+                self.stage = Stage::Rerouting;
+            }
+            Stage::Rerouting => {
+                self.reroute.take_if(|reroute| !reroute.granted);
+                let path = self.reroute.as_ref().and_then(|reroute| reroute.path(node.me()));
+                self.survey.paths.extend(path.map(|path| (PathId::VECTOR, path)));
+                self.stage = Stage::Querying { rounds_left: MOST_QUERY_ROUNDS };
+            }
+            Stage::Querying { rounds_left } => {
+                self.query_or_offer(node, cx, route, if timed_out { 0 } else { rounds_left })
+            }
+            Stage::Offering => (self.stage, self.claims) = (Stage::Claiming, Claims::begin(node.now)),
+            Stage::Claiming => {
+                if self.claims.is_over(node.now) || !self.claim(node, cx, route) {
+                    self.finish(node, cx, route);
+                    return false;
+                }
+            }
+        }
+        true
+    }
+
+    fn graph(&self, node: &Node<'_>, cx: &mut Context) -> Arc<Graph> {
+        cx.map.graph(node, if self.offers.asked_by.is_empty() { RECENT_MAP } else { FRESH_MAP })
+    }
+
+    fn read_flows(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &Route) {
+        let mut flows = node.flows(route.dest);
+        // When the vector leaves a hole that all of the route's flows pass, that is no repair of theirs. So they return
+        // to it only after a hold.
+        if node.now - cx.map.hole_found.min(node.routes.changed(route.dest)) < node.routes.law.hold
+            && let Some(&widest) = self.graph(node, cx).holes.values().max()
+            && flows.iter().all(|flow| flow.largest <= widest)
+        {
+            flows.iter_mut().for_each(|flow| flow.largest = u16::MAX);
+        }
+        self.survey.flows = flows;
+    }
+
+    fn query(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &Route, way: &[Step], rate: Rate) {
+        if way.iter().any(|step| cx.probes.reports.get(step.tunnel).is_none()) {
+            self.awaited.insert(cx.probes.send(node, (route.dest, None), links(way), Purpose::Query(rate)));
+        }
+    }
+
+    fn query_or_offer(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &Route, rounds_left: u8) {
+        let (graph, reports, refusals) = (self.graph(node, cx), &cx.probes.reports, Refusals::default());
+        let Survey { flows, paths } = &self.survey;
+        let planner = Planner::new((&graph, reports, &refusals), route.dest, paths, flows.iter().copied());
+        let draft = self.offers.draft(node, route, (&self.survey, reports), planner);
+        if !draft.losing && rounds_left > 0 {
+            for batch in batches(&draft.moves) {
+                self.query(node, cx, route, &batch[0].to, claim_for(batch, 0).rate);
+            }
+            if !self.awaited.is_empty() {
+                return self.stage = Stage::Querying { rounds_left: rounds_left - 1 };
+            }
+        }
+        self.offers.send(node, route, &self.survey, draft);
+        self.stage = Stage::Offering;
+    }
+
+    /// Claims room for the flows that should move and have none yet. False if there are none.
+    fn claim(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &Route) -> bool {
+        self.read_flows(node, cx, route);
+        let unplaced = self.claims.unplaced(&self.survey.flows);
+        let (graph, reports) = (self.graph(node, cx), &cx.probes.reports);
+        let knowledge = (&*graph, reports, &self.claims.refusals);
+        let mut planner = Planner::new(knowledge, route.dest, &self.survey.paths, unplaced.into_iter());
+        let relief = |tunnel| self.claims.relief(&self.survey, tunnel);
+        self.offers.carry_out(&mut planner, (&self.survey, reports), relief);
+        let changing = !planner.moves.is_empty() || !self.claims.secured.is_empty();
+        if !self.offers.held && (changing || route.resting_for(node) == Span::ZERO) {
+            planner.shorten();
+        }
+        let moves = planner.moves;
+        self.claims.send(node, &mut cx.probes, &self.survey, moves)
+    }
+
+    fn finish(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &mut Route) {
+        let secured = &mut self.claims.secured;
+        // A flow whose detour has failed meanwhile was not granted the tunnels that it has left since.
+        secured.retain(|(it, _)| route.paths.contains_key(&it.flow.path));
+        let changed = match &self.reroute {
+            Some(reroute) => reroute.take(node, route),
+            None if secured.iter().any(|it| !it.0.relieves.is_empty()) => {
+                route.begin_spill(node, self.offers.held)
+            }
+            None => !secured.is_empty() && route.begin_shortcut(node),
+        };
+        if changed {
+            route.change(node, secured, &mut cx.next_path);
+        } else {
+            secured.clear();
+        }
+        self.offers.close(node, route.dest, |tunnel| self.claims.relief(&self.survey, tunnel));
+    }
+}

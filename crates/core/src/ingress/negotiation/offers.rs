@@ -1,0 +1,199 @@
+//! What a route tells the owners of the tunnels that it might leave, and what it does with their answers.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use super::Survey;
+use super::claims::ROUNDING;
+use crate::admission::room::FILL;
+use crate::ingress::plan::{Move, Planner, is_bulk};
+use crate::ingress::probes::Reports;
+use crate::ingress::route::Route;
+use crate::map::Tunnel;
+use crate::node::Node;
+use crate::wire::{Body, Class, Hop, Lot, Offer, Release};
+use crate::{Flow, FlowId, NodeId, Rate};
+
+/// Flows share a lot while their rates and their harms are within this factor of the first's.
+const SAME_LOT: f64 = 1.5;
+/// The load may still be rising, so this many times the excess is offered.
+const AMPLE: f64 = 2.0;
+/// A flow that finds its detour taken may accept this many times the harm at which the auction cleared.
+const TOLERANCE: f64 = 3.0;
+
+/// Offers that have yet to be sent, and the moves that they stand for.
+pub(super) struct Draft {
+    offers: BTreeMap<Tunnel, Offer>,
+    pub moves: Vec<Move>,
+    /// One of the tunnels overflows.
+    pub losing: bool,
+}
+
+#[derive(Clone, Debug)]
+struct Sent {
+    bulk: bool,
+    /// The flows that were offered, with their harms.
+    flows: Vec<(FlowId, f64)>,
+    release: Option<Release>,
+}
+
+#[derive(Clone, Debug, Default)]
+pub(super) struct Offers {
+    /// The tunnels that asked for one.
+    pub asked_by: BTreeSet<Tunnel>,
+    /// The offers said that the route is on hold, so a release is an excuse.
+    pub held: bool,
+    sent: BTreeMap<Tunnel, Sent>,
+}
+
+impl Offers {
+    pub fn has_gone_to(&self, tunnel: Tunnel) -> bool {
+        self.sent.contains_key(&tunnel)
+    }
+
+    pub fn waits_for(&self, tunnel: Tunnel) -> bool {
+        self.sent.get(&tunnel).is_some_and(|it| it.release.is_none())
+    }
+
+    pub fn is_waiting(&self) -> bool {
+        self.sent.values().any(|it| it.release.is_none())
+    }
+
+    pub fn hear(&mut self, tunnel: Tunnel, release: Release) -> bool {
+        self.sent.get_mut(&tunnel).map(|it| it.release = Some(release)).is_some()
+    }
+
+    /// Plans to relieve each tunnel in use that is full or crowded, as far as the hold may allow.
+    pub fn draft(
+        &mut self,
+        node: &Node<'_>,
+        route: &Route,
+        known: (&Survey, &Reports),
+        mut planner: Planner<'_>,
+    ) -> Draft {
+        let (Survey { flows, paths }, reports) = known;
+        let in_use = paths.iter().filter(|(id, _)| flows.iter().any(|flow| flow.path == **id));
+        let hops =
+            in_use.flat_map(|(_, path)| path).filter_map(|it| Some((it.tunnel, *reports.get(it.tunnel)?)));
+        let may_leave = |hop: &Hop| hop.is_overflowing() || !route.is_held_on(node, hop);
+        let busy: BTreeMap<_, _> =
+            hops.filter(|(_, hop)| (hop.full || hop.is_crowded()) && may_leave(hop)).collect();
+        self.held |= busy.values().any(|hop| route.is_held_on(node, hop));
+
+        let tunnels = busy.keys().chain(&self.asked_by).filter(|&&tunnel| !self.has_gone_to(tunnel));
+        let offers: BTreeMap<_, _> =
+            tunnels.map(|&it| (it, Offer::describing(route.dest, it, known))).collect();
+        let excess = |(tunnel, hop): (&Tunnel, &Hop)| {
+            let offer = offers.get(tunnel).filter(|_| hop.full)?;
+            let load = (hop.firm + offer.hidden).max(offer.sending);
+            Some((*tunnel, (AMPLE * (load - FILL * hop.capacity), f64::INFINITY)))
+        };
+        planner.shed(busy.iter().filter_map(excess).collect(), &BTreeMap::new());
+        let crowded = busy.iter().filter(|(_, hop)| !hop.full && !self.held);
+        planner.spread(crowded.map(|(&tunnel, hop)| (tunnel, hop.bulk)).collect());
+        Draft {
+            offers,
+            moves: planner.moves,
+            losing: busy.values().any(|hop| hop.full && hop.is_overflowing()),
+        }
+    }
+
+    pub fn send(&mut self, node: &mut Node<'_>, route: &Route, survey: &Survey, draft: Draft) {
+        for (tunnel, mut offer) in draft.offers {
+            let moves = draft.moves.iter().filter(|it| it.relieves.contains(&tunnel));
+            offer.growth = self.held.then(|| route.growth(node, &survey.flows, tunnel));
+            offer.add_lots(moves.clone());
+            if !offer.lots.is_empty() {
+                let flows = moves.map(|it| (it.flow.id, it.value)).collect();
+                self.sent.insert(tunnel, Sent { bulk: offer.bulk, flows, release: None });
+            }
+            if !offer.lots.is_empty() || self.asked_by.contains(&tunnel) {
+                node.notify(tunnel.0, Body::Offer(offer));
+            }
+        }
+    }
+
+    fn released(&self) -> impl Iterator<Item = (Tunnel, &Sent, Release)> {
+        self.sent
+            .iter()
+            .filter_map(|(&tunnel, sent)| Some((tunnel, sent, sent.release.filter(|it| it.rate > 0.0)?)))
+    }
+
+    /// Plans moves for what has been released, beyond the `relief` that each tunnel is sure of.
+    pub fn carry_out(
+        &self,
+        planner: &mut Planner<'_>,
+        known: (&Survey, &Reports),
+        relief: impl Fn(Tunnel) -> Rate,
+    ) {
+        let (mut firm, mut bulk, mut harms) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
+        for (tunnel, sent, Release { rate, price, .. }) in self.released() {
+            let rate = ROUNDING * rate - relief(tunnel);
+            if sent.bulk {
+                bulk.insert(tunnel, rate);
+            } else {
+                let urgent = price == 0.0 || known.1.get(tunnel).is_some_and(Hop::is_overflowing);
+                firm.insert(tunnel, (rate, if urgent { f64::INFINITY } else { TOLERANCE * price }));
+                harms.extend(sent.flows.iter().copied());
+            }
+        }
+        let Some((.., Release { dest, .. })) = self.released().next() else { return };
+        // No other change may follow for a minute. So whatever the route overfills by itself is put right by this one.
+        for tunnel in known.0.paths.values().flatten().map(|step| step.tunnel) {
+            let Some(hop) = known.1.get(tunnel).filter(|hop| hop.measured) else { continue };
+            let excess =
+                Offer::describing(dest, tunnel, known).sending - relief(tunnel) - FILL * hop.capacity;
+            if excess > firm.get(&tunnel).map_or(0.0, |it| it.0) {
+                firm.insert(tunnel, (excess, f64::INFINITY));
+            }
+        }
+        planner.shed(firm, &harms);
+        planner.spread(bulk);
+    }
+
+    /// Tells each owner that released anything how much has left.
+    pub fn close(&self, node: &mut Node<'_>, dest: NodeId, relief: impl Fn(Tunnel) -> Rate) {
+        for (tunnel, ..) in self.released() {
+            node.notify(tunnel.0, Body::Amend { link: tunnel.1, dest, rate: relief(tunnel) });
+        }
+    }
+}
+
+impl Offer {
+    /// An offer without lots, which says what these flows send into the tunnel.
+    fn describing(
+        dest: NodeId,
+        tunnel: Tunnel,
+        (Survey { flows, paths }, reports): (&Survey, &Reports),
+    ) -> Self {
+        let mut offer = Self::none(tunnel.1, dest);
+        for (&id, path) in paths {
+            let Some(at) = path.iter().position(|step| step.tunnel == tunnel) else { continue };
+            let is_firm =
+                |flow: &&Flow| flow.path == id && reports.get(tunnel).is_none_or(|hop| !is_bulk(flow, hop));
+            let sending: f64 = flows.iter().filter(is_firm).map(|flow| flow.rate).sum();
+            let before = path[..at].iter().filter_map(|step| reports.get(step.tunnel));
+            offer.sending += sending;
+            offer.hidden +=
+                sending * (1.0 - before.map(|hop| 1.0 / hop.fullness().max(1.0)).product::<f64>());
+        }
+        offer
+    }
+
+    fn add_lots<'a>(&mut self, moves: impl Iterator<Item = &'a Move>) {
+        let mut first = None::<&Move>;
+        for it in moves {
+            self.bulk = it.class == Class::Bulk;
+            let near = |a: f64, b: f64| a.max(b) <= SAME_LOT * a.min(b);
+            let alike =
+                first.is_some_and(|first| near(first.flow.rate, it.flow.rate) && near(first.value, it.value));
+            match self.lots.last_mut().filter(|lot| alike && !self.bulk && lot.flows < u16::MAX) {
+                Some(lot) => (lot.rate, lot.flows) = (lot.rate + it.flow.rate, lot.flows + 1),
+                None => {
+                    self.lots.push(Lot { rate: it.flow.rate, flows: 1, value: it.value });
+                    first = Some(it);
+                }
+            }
+        }
+        self.lots.truncate(Self::MOST_LOTS);
+    }
+}

@@ -1,0 +1,57 @@
+//! Room for all that the vector carries, on the way by a better next hop.
+
+use super::claims::fresh;
+use crate::ingress::probes::{Probes, links, steps};
+use crate::ingress::route::Route;
+use crate::map::Step;
+use crate::node::Node;
+use crate::wire::{Claim, Class, Hop, Probe, Purpose};
+use crate::{LinkId, NodeId, PathId};
+
+#[derive(Clone, Debug)]
+pub(super) struct Reroute {
+    dest: NodeId,
+    link: LinkId,
+    /// Of the latest probe, and what the latest to come back saw.
+    pub ticket: u16,
+    hops: Option<Vec<Hop>>,
+    pub granted: bool,
+}
+
+impl Reroute {
+    /// Asks where the next hop leads.
+    pub fn explore(node: &mut Node<'_>, probes: &mut Probes, dest: NodeId, link: LinkId) -> Self {
+        let ticket = probes.send(node, (dest, None), vec![link], Purpose::Query(0.0));
+        Self { dest, link, ticket, hops: None, granted: false }
+    }
+
+    pub fn hear(&mut self, probe: &Probe) {
+        if probe.ticket == self.ticket {
+            (self.hops, self.granted) = (Some(probe.hops.clone()), probe.granted() > 0.0);
+        }
+    }
+
+    pub fn path(&self, me: NodeId) -> Option<Vec<Step>> {
+        self.hops.as_ref().map(|hops| steps(me, hops))
+    }
+
+    /// Gives the claim's ticket, if one is needed.
+    pub fn claim(&mut self, node: &mut Node<'_>, probes: &mut Probes, present: &[Step]) -> Option<u16> {
+        // A node of an older release answers no probe, and that must not keep the vector off a better path.
+        self.granted = self.hops.is_none();
+        let (to, rate) = (self.path(node.me())?, node.vector_rate(self.dest));
+        let (class, fresh) = (Class::Steady, fresh(present, &to));
+        let claim = Claim { class, pressing: false, rate: rate.max(1.0), least: rate, gain: 0.0, fresh };
+        self.ticket = probes.send(node, (self.dest, None), links(&to), Purpose::Reserve(claim));
+        Some(self.ticket)
+    }
+
+    /// Changes the next hop, unless the hold or feasibility has come to forbid that.
+    pub fn take(&self, node: &mut Node<'_>, route: &mut Route) -> bool {
+        let switched = node.routes.switch(node.now, self.dest, self.link);
+        if switched {
+            route.confirm(node, PathId::VECTOR, node.now, self.hops.as_deref().unwrap_or_default());
+        }
+        switched
+    }
+}
