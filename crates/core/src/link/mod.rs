@@ -189,7 +189,7 @@ impl Link {
                 let blame = match () {
                     () if hello.overrun => Blame::FarHost,
                     () if self.capacity.is_undecided(arrival.at) => Blame::Undecided,
-                    () if self.capacity.explains_loss(arrival.at) => Blame::Load,
+                    () if self.capacity.may_be_full(arrival.at) => Blame::Load,
                     () => Blame::Tunnel,
                 };
                 let failed_at = self.health.sample(arrival.at, &sample, blame).map(|failure| match failure {
@@ -432,7 +432,8 @@ impl Link {
         Some(Review {
             changed_at: changed_at.max(self.failed_at.take()),
             new_condition: (condition != was).then_some(condition),
-            suspect: epoch.liveness.is_suspect(now),
+            // A queue that we have just filled is a silence too.
+            suspect: epoch.liveness.is_suspect(now) && !self.capacity.is_surging(now),
         })
     }
 

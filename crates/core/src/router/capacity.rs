@@ -3,7 +3,7 @@
 use super::Router;
 use crate::link::{Link, uplink_usage};
 use crate::wire::Message;
-use crate::{LinkId, Meter, Rate, Time, UplinkId, Usage};
+use crate::{LinkId, Meter, Rate, Span, Time, UplinkId, Usage};
 
 impl Router {
     /// Nothing unless the link is up.
@@ -25,7 +25,8 @@ impl Router {
 
     /// Sends trains, reports on the neighbours', and sets the paces. Says whether the next tick is needed too.
     pub(super) fn tick_capacities(&mut self, now: Time, meter: &impl Meter) -> bool {
-        self.uplinks.tick(now, &mut self.links);
+        let host = self.host_delay.host(now);
+        self.uplinks.tick(now, host.overrun || host.delay > Span::ZERO, &mut self.links);
         let mut active = false;
         for id in self.link_ids() {
             let Some(link) = &mut self.links[id.index()] else { continue };

@@ -13,8 +13,6 @@ use super::trial::{Trial, Verdict};
 use crate::wire::Reach;
 use crate::{Rate, Span, Time};
 
-/// A trial needs many packets to tell that less loss than this has ended, so a probe tells instead.
-const SLIGHT_LOSS: f64 = 0.05;
 /// How long after its last sign a queue is still taken to be ours.
 const LINGER: Span = Span::millis(400);
 /// How long a queue that proved not to be ours is left alone: time for it to be taken for distance.
@@ -41,8 +39,6 @@ pub(super) struct Bottleneck {
     seen: bool,
     /// The last probe ran into it.
     pub probed: bool,
-    /// What the last train showed other people to leave. It counts only beyond the reach of padding.
-    pub left: Rate,
     phase: Phase,
     rtt: Span,
     /// What was sent before this has been acted on, though its echoes may be yet to come.
@@ -70,6 +66,10 @@ impl Bottleneck {
         self.limit.map_or(self.line.rate, Limit::capacity)
     }
 
+    pub fn rate(&self) -> Rate {
+        self.limit.map_or(self.line.rate, |limit| limit.rate)
+    }
+
     pub fn is_measured(&self) -> bool {
         self.limit.is_some() || self.line.exact
     }
@@ -78,9 +78,14 @@ impl Bottleneck {
         matches!(self.phase, Phase::Steady)
     }
 
-    /// Whether it is being found out whose congestion it is.
-    pub fn is_diagnosing(&self) -> bool {
-        matches!(self.phase, Phase::Trial(_) | Phase::Probe(Probe { manner: Manner::Diagnosing, .. }))
+    pub fn is_on_trial(&self) -> bool {
+        matches!(self.phase, Phase::Trial(_))
+    }
+
+    /// While a probe tests a doubt that there is room: what there is, at the least.
+    pub fn in_doubt(&self) -> Option<Rate> {
+        let Phase::Probe(probe) = self.phase else { return None };
+        self.limit.is_none().then(|| probe.from.capacity())
     }
 
     pub fn is_shared(&self) -> bool {
@@ -143,24 +148,22 @@ impl Bottleneck {
 
     pub fn start_probe(&mut self, now: Time, from: Limit, offered: Rate, wanted: Rate) {
         if !Probe::can_test(from, offered) {
-            self.limit = self.limit.and_then(|limit| match () {
-                () if limit.is_shared() => self.beside_others(limit.available),
-                // Only traffic can test so high a limit, so it is given a little more.
-                () if offered > 0.8 * limit.rate => Some(limit.raised(GAIN * limit.rate)),
-                () => Some(limit),
-            });
+            // Only traffic can test so high a limit, so it is given a little more.
+            let filled = self.limit.filter(|limit| offered > 0.8 * limit.available);
+            self.limit = filled.map(|limit| limit.raised(GAIN * limit.available)).or(self.limit);
             return;
         }
         // Routes come back once a minute, so one probe must find all the room that there is. Twice a limit of our own
         // refutes it. Other people's traffic is refuted only near the line rate.
-        let least = match self.limit {
-            Some(limit) if limit.is_shared() => limit.rate / GAIN,
-            Some(limit) => 2.0 * limit.rate,
-            None => from.available,
+        let (least, manner) = match self.limit {
+            Some(limit) => (
+                if limit.is_shared() { limit.rate / GAIN } else { 2.0 * limit.rate },
+                if self.probed { Manner::Wary } else { Manner::Bold },
+            ),
+            None => (from.available, Manner::Exploring),
         };
-        let top = least.max(wanted.min(self.line.rate));
-        self.phase =
-            Phase::Probe(Probe::new(now, from, top, if self.probed { Manner::Wary } else { Manner::Bold }));
+        let top = least.max(wanted.min(self.line.exactly().unwrap_or(Rate::INFINITY)));
+        self.phase = Phase::Probe(Probe::new(now, from, top, manner));
     }
 
     pub fn padding(&self, load: Load) -> Rate {
@@ -170,10 +173,7 @@ impl Bottleneck {
     pub fn pace(&self, load: Load) -> Option<Rate> {
         let usual = self.limit.filter(|_| self.seen).map(|limit| pace::pace(limit, load, self.drain));
         match self.phase {
-            // A flood would keep out the hellos that are to show it. Cut to a slight overload, it still makes a sign.
-            Phase::Steady => {
-                usual.or(self.line.exactly().filter(|line| load.firm > 2.0 * line).map(|line| ALIKE * line))
-            }
+            Phase::Steady => usual,
             Phase::Trial(trial) => Some(trial.pace(self.drain)),
             Phase::Probe(probe) => usual.map(|usual| usual.max(probe.level)),
         }
@@ -198,25 +198,25 @@ impl Bottleneck {
                     self.conclude(now, verdict, &trial, detector);
                 }
             }
-            (Phase::Probe(probe), Some((sign, run))) if self.limit.is_some() || is_plain(sign, &run) => {
-                let (from, diagnosing) = (probe.from, probe.manner == Manner::Diagnosing);
-                match probe.congested(now, &run, detector) {
-                    // The loss came without a queue, so it is not this one's.
-                    _ if diagnosing && detector.is_busy(&run) => self.phase = Phase::Steady,
-                    Some(limit) if diagnosing => self.accept(now, limit, &run, detector),
-                    Some(limit) => {
-                        (self.limit, self.seen, self.probed, self.phase) =
-                            (Some(limit), true, limit == from, Phase::Steady)
-                    }
-                    None => {}
+            (Phase::Probe(probe), Some((sign, run)))
+                if is_plain(sign, &run)
+                    || self.limit.is_some() && (sign == Sign::Growing || load.bulk > 0.0) =>
+            {
+                let from = probe.from;
+                if let Some(limit) = probe.congested(now, &run, detector) {
+                    (self.limit, self.seen, self.probed, self.phase) =
+                        (Some(limit), true, limit == from, Phase::Steady);
                 }
                 (self.acted_at, self.congested_until) = (now, now + rtt + LINGER);
             }
             (Phase::Probe(probe), _) => {
-                if let Some(passed) = probe.observe(now, it, detector.is_losing(&it), load) {
-                    if self.limit == Some(probe.from) {
-                        (self.limit, self.probed) = (self.beside_others(passed), false);
-                    }
+                if it.began >= self.acted_at && probe.is_losing(it, detector) && !detector.is_losing(&it) {
+                    (self.phase, self.acted_at, self.congested_until) =
+                        (Phase::Steady, now, now + rtt + LINGER);
+                } else if let Some(passed) = probe.observe(now, it, detector.is_losing(&it), load) {
+                    // A limit that is far off is worth no more than none.
+                    let near = |it: &Limit| it.is_shared() && passed - it.available < (ALIKE - 1.0) * it.rate;
+                    (self.limit, self.probed) = (self.limit.filter(near).map(|it| it.raised(passed)), false);
                     self.line.passed(passed);
                     (self.phase, self.acted_at) = (Phase::Steady, now);
                 }
@@ -240,26 +240,22 @@ impl Bottleneck {
     }
 
     /// Acts on a sign. A mere queue is believed only where the link is known to pass no more than it does.
-    fn believe(
-        &mut self,
-        now: Time,
-        (sign, run): (Sign, Interval),
-        detector: &mut Detector,
-        load: Load,
-    ) -> bool {
+    fn believe(&mut self, now: Time, (sign, run): (Sign, Interval), detector: &Detector, load: Load) -> bool {
         let passed = detector.passed(&run);
         let known = [self.line.exactly(), self.limit.map(|limit| limit.available)];
         let near = known.into_iter().flatten().any(|known| ALIKE * passed > known);
         if sign <= Sign::Growing && now < self.excused_until
-            || sign == Sign::Standing
-                && near
-                && load.bulk == 0.0
-                && load.firm < self.limit.map_or(self.line.rate, |limit| limit.rate)
+            || sign == Sign::Standing && near && load.bulk == 0.0 && load.firm < self.rate()
         {
             return true;
         } else if sign <= Sign::Growing && !near {
             self.growing_until = if sign == Sign::Growing { now + LINGER } else { now };
             return run.queue < NOTABLE_QUEUE;
+        }
+        if sign == Sign::Growing && !self.is_shared() {
+            // Whether it is a slight overload or a stall, the pace empties the queue. If not, the queue will stand.
+            self.set_limit(now, self.limit.unwrap_or(Limit::exclusive(self.line.rate.max(passed))), detector);
+            return true;
         }
         // One trial may take noise for other people's traffic. A lasting overload is tried again, less and less often.
         let doubted = sign >= Sign::Losing && now >= self.retrial.0;
@@ -267,17 +263,6 @@ impl Bottleneck {
             Some(_) if sign == Sign::Standing => {}
             Some(known) => {
                 self.set_limit(now, known.found_again(run.offered(), passed.min(run.offered())), detector)
-            }
-            None if sign == Sign::Losing && run.loss() < SLIGHT_LOSS && !detector.is_busy(&run) => {
-                detector.excuse(run.loss());
-                let from = Limit::exclusive(passed);
-                // A load that is held just under a known limit could only run into that.
-                let held =
-                    self.limit.is_some_and(|limit| self.seen && near && run.offered() < limit.available);
-                if !held && Probe::can_test(from, passed) {
-                    (self.phase, self.acted_at) =
-                        (Phase::Probe(Probe::new(now, from, 0.0, Manner::Diagnosing)), now);
-                }
             }
             None => {
                 self.phase = Phase::Trial(Trial::new(now, (sign, run), passed, self.limit));
@@ -288,18 +273,6 @@ impl Bottleneck {
             }
         }
         true
-    }
-
-    /// The congestion of that `run` has answered to our load.
-    fn accept(&mut self, now: Time, limit: Limit, run: &Interval, detector: &mut Detector) {
-        // No measurement could have told of a policer, which shows no queue. Jitter may only hide one.
-        let plain = detector.noise() < NOTABLE_QUEUE / 4 || self.line.rate > 2.0 * limit.rate;
-        if self.limit.is_none() && !limit.is_shared() && !detector.is_busy(run) && plain {
-            self.revealed_until = now + REVEALED_FOR;
-        }
-        detector.excuse(0.0);
-        self.set_limit(now, limit, detector);
-        self.phase = Phase::Steady;
     }
 
     fn set_limit(&mut self, now: Time, limit: Limit, detector: &Detector) {
@@ -324,7 +297,14 @@ impl Bottleneck {
         let wait = wait.clamp(RETRIAL.start, RETRIAL.end);
         self.retrial = (now + wait, wait);
         match verdict {
-            Verdict::Ours(limit) => self.accept(now, limit, &trial.first, detector),
+            Verdict::Ours(limit) => {
+                // No measurement could have told of a policer, which shows no queue. Jitter may only hide one.
+                let plain = detector.noise() < NOTABLE_QUEUE / 4 || self.line.rate > 2.0 * limit.rate;
+                if self.limit.is_none() && !limit.is_shared() && !detector.is_busy(&trial.first) && plain {
+                    self.revealed_until = now + REVEALED_FOR;
+                }
+                self.set_limit(now, limit, detector);
+            }
             Verdict::Gone => {
                 let known = trial.before.unwrap_or(Limit::exclusive(self.line.rate.max(trial.passed)));
                 self.set_limit(now, known, detector);
@@ -338,13 +318,6 @@ impl Bottleneck {
             }
         }
         (self.phase, self.acted_at) = (Phase::Steady, now);
-    }
-
-    /// The limit once this much has passed, and padding can show no more. Nothing unless other people are still there.
-    fn beside_others(&self, passed: Rate) -> Option<Limit> {
-        self.limit
-            .map(|limit| Limit::left(passed.max(self.left), limit.rate))
-            .filter(|it| it.is_shared() && self.is_shared())
     }
 
     /// This much has passed in calm.

@@ -50,16 +50,11 @@ pub(super) struct Detector {
     pub probing: bool,
     /// The usual change of the queue between two hellos, in microseconds.
     jitter: f64,
-    /// The share of packets that has lately been lost, and the most of that which a trial has shown not to be ours.
+    /// The share of packets that has lately been lost, and the share that a trial has shown not to be ours.
     pub loss: f64,
     own_loss: f64,
     /// The usual load in calm, and when it was last calm.
     pub carried: (Rate, Time),
-}
-
-/// The most that a line which has lost this share is expected to.
-fn with_margin(loss: f64) -> f64 {
-    loss + loss.min(0.1)
 }
 
 impl Detector {
@@ -72,9 +67,10 @@ impl Detector {
         Span(300) + self.jitter() * 3
     }
 
-    /// The packets that were lost beyond the link's own loss.
+    /// The packets that were lost beyond the link's own loss, with a margin for its changes.
     pub fn excess_loss(&self, it: &Interval) -> f64 {
-        it.lost - it.packets * self.own_loss.max(if self.probing { SLIGHT_LOSS.1 } else { SLIGHT_LOSS.0 })
+        let own = self.own_loss + self.own_loss.min(0.1);
+        it.lost - it.packets * own.max(if self.probing { SLIGHT_LOSS.1 } else { SLIGHT_LOSS.0 })
     }
 
     /// Whether that is more than chance explains.
@@ -85,7 +81,7 @@ impl Detector {
 
     /// A trial has shown that this share is lost whatever we send. That holds for as long as the loss goes on.
     pub fn excuse(&mut self, loss: f64) {
-        (self.loss, self.own_loss) = (self.loss.max(loss), with_margin(loss));
+        (self.loss, self.own_loss) = (self.loss.max(loss), loss);
     }
 
     fn is_calm(&self, it: &Interval) -> bool {
@@ -114,11 +110,14 @@ impl Detector {
         let step = |it: &Interval| it.queue.0 as f64 - it.queue_before.0 as f64;
         let (last, this) = (self.window.back().map_or(0.0, step), step(&it));
         let turn = if last * this < 0.0 { 1.75 * last.abs().min(this.abs()) } else { 0.0 };
-        // Packets keep their order, so hurried hellos meet less of it, and must not make it be forgotten sooner.
+        // Packets keep their order, so hurried hellos and those among padding meet less of it, and must not make it be forgotten sooner.
         let change = turn.min(5.0 * self.jitter + 300.0 + rtt.0 as f64 / 16.0) - self.jitter;
-        self.jitter += change * if change < 0.0 { fading.min(0.1) * 0.625 } else { 0.0625 };
+        let forgetting = if self.probing { 0.0 } else { fading.min(0.1) * 0.625 };
+        self.jitter += change * if change < 0.0 { forgetting } else { 0.0625 };
         self.loss += (it.loss() - self.loss) * fading;
-        self.own_loss = self.own_loss.min(with_margin(self.loss));
+        if self.loss < self.own_loss / 2.0 {
+            self.own_loss = 0.0;
+        }
         if !disturbed && self.is_calm(&it) {
             self.carried = (self.carried.0 + (it.offered() - self.carried.0) * fading, it.began);
         }
@@ -145,11 +144,11 @@ impl Detector {
         }
         let all = during().copied().reduce(Interval::join)?;
         let expected = spell.loss() * all.packets;
+        let alike = (all.lost - expected).abs() < expected / 8.0 + 2.0 * expected.sqrt();
         (spell.length >= RECENT / 2
             && expected > ENOUGH_PACKETS / 2.0
-            && !(0.25..0.6).contains(&(all.lost / expected))
-            && all.lost < 1.7 * expected)
-            .then_some(all.lost > expected / 2.0)
+            && (alike || all.lost < expected / 4.0))
+            .then_some(alike)
     }
 
     /// The last third of a second.

@@ -68,8 +68,6 @@ pub(super) struct Line {
     pub rate: Rate,
     /// If not, the line is at least that fast.
     pub exact: bool,
-    /// It is exact only to a fifth or so, and wants a longer train than an idle link can send.
-    pub rough: bool,
 }
 
 impl Line {
@@ -90,14 +88,10 @@ impl Line {
     /// A `large` train is all that an idle link can send, so a rough answer from it must do.
     pub fn reported(&mut self, Reach { least, most }: Reach, large: bool) {
         if most < ALIKE * least {
-            *self = Self { rate: (least + most) / 2.0, exact: true, rough: false };
-        } else if large && most < ROUGHLY * least && (self.rough || !self.exact) {
+            *self = Self { rate: least.midpoint(most), exact: true };
+        } else if large && most < ROUGHLY * least {
             // Jitter lowers the least, and moves the most either way.
-            *self = Self {
-                rate: if self.exact { (self.rate + most) / 2.0 } else { most },
-                exact: true,
-                rough: true,
-            };
+            *self = Self { rate: self.exactly().unwrap_or(most).clamp(least, most), exact: true };
         } else if ROUGHLY * most < self.rate {
             *self = Self { rate: least, ..Self::default() };
         } else {
@@ -129,7 +123,7 @@ mod tests {
     #[test]
     fn a_rough_train_overrules_an_exact_one_only_where_it_contradicts_it() {
         let after = |least, most| {
-            let mut line = Line { rate: 100.0, exact: true, rough: false };
+            let mut line = Line { rate: 100.0, exact: true };
             line.reported(Reach { least, most }, false);
             (line.rate, line.exact)
         };

@@ -24,6 +24,7 @@
 mod bottleneck;
 mod detector;
 mod estimate;
+mod flood;
 mod interval;
 mod load;
 mod pace;
@@ -43,7 +44,8 @@ pub use usage::{UplinkId, Usage};
 
 use self::bottleneck::Bottleneck;
 use self::detector::{Detector, ENOUGH_PACKETS, Sign};
-use self::estimate::{ALIKE, GAIN, Limit};
+use self::estimate::{ALIKE, GAIN, Limit, Line};
+use self::flood::Flood;
 use self::interval::Interval;
 use self::load::{Load, LoadMeter};
 use self::schedule::Schedule;
@@ -71,6 +73,7 @@ pub(crate) struct Capacity {
     schedule: Schedule,
     detector: Detector,
     meter: LoadMeter,
+    flood: Flood,
     /// The sample that the present interval began with, and the latest queue but for a witness's.
     mark: Option<Sample>,
     queue: Span,
@@ -141,10 +144,11 @@ impl Capacity {
         // For a moment, a download that has just begun would pass for an overload.
         let unsorted = self.meter.unsorted && self.bottleneck.is_measured();
         let most = if unsorted { QUEUED.1 * self.bottleneck.capacity() } else { Rate::INFINITY };
+        let doubt = self.bottleneck.in_doubt();
         Usage {
-            capacity: self.bottleneck.capacity(),
-            line_rate: self.bottleneck.limit.map_or(self.bottleneck.line.rate, |limit| limit.rate),
-            measured: self.bottleneck.is_measured(),
+            capacity: doubt.unwrap_or(self.bottleneck.capacity()),
+            line_rate: self.bottleneck.rate(),
+            measured: self.bottleneck.is_measured() && doubt.is_none(),
             measuring: self.train.is_some()
                 || !self.bottleneck.is_steady()
                 || self.membership.is_some_and(|membership| membership.measuring)
@@ -179,15 +183,14 @@ impl Capacity {
     /// The same, or it takes about all that other people's traffic leaves, so that any queue is its doing.
     pub fn may_be_full(&self, now: Time) -> bool {
         let taken = |limit: Limit| {
-            limit.is_shared() && limit.available > 0.0 && ALIKE * self.meter.load.offered() > limit.available
+            limit.is_shared() && limit.available > 0.0 && ALIKE * self.load().offered() > limit.available
         };
         self.is_congested(now) || self.bottleneck.limit.is_some_and(taken)
     }
 
     /// Whether our own traffic keeps the bottleneck sending for most of the time, so that most hellos may queue behind it.
     pub fn is_busy(&self) -> bool {
-        let rate = self.bottleneck.limit.map_or(self.bottleneck.line.rate, |limit| limit.rate);
-        self.bottleneck.is_measured() && 2.0 * self.load().offered() > rate
+        self.bottleneck.is_measured() && 2.0 * self.load().offered() > self.bottleneck.rate()
     }
 
     /// Whether it is offered more firm load than it passes. The pace then empties a queue only slowly.
@@ -197,19 +200,12 @@ impl Capacity {
 
     /// Whether it is yet to be found out whose loss it is.
     pub fn is_undecided(&self, now: Time) -> bool {
-        self.bottleneck.is_diagnosing()
+        self.bottleneck.is_on_trial()
             || !self.passive
                 && !self.is_congested(now)
                 && self
                     .losing_since
                     .is_some_and(|since| now - since.max(self.bottleneck.acted_at + self.rtt) < SURGE)
-    }
-
-    /// Whether our own load explains what is lost.
-    pub fn explains_loss(&self, now: Time) -> bool {
-        let overfilled =
-            |it: Limit| it.is_shared() && it.available > 0.0 && self.load().offered() > GAIN * it.available;
-        self.is_congested(now) || self.bottleneck.limit.is_some_and(overfilled)
     }
 
     /// The most that is let into the link, if it is paced.
@@ -222,13 +218,18 @@ impl Capacity {
         self.paced_at().is_some_and(|pace| GAIN * self.meter.load.offered() > pace)
     }
 
+    /// Whether the load has just risen past what is known to fit.
+    pub fn is_surging(&self, now: Time) -> bool {
+        now < self.surge_until
+    }
+
     /// Whether the link needs every tick.
     pub fn is_active(&self, now: Time) -> bool {
         self.is_hurried(now) || self.train.is_some() || self.order(now).is_some()
     }
 
     fn is_hurried(&self, now: Time) -> bool {
-        now < self.surge_until
+        self.is_surging(now)
             || self.leads() && (!self.bottleneck.is_steady() || self.bottleneck.is_draining())
     }
 
@@ -239,6 +240,12 @@ impl Capacity {
         self.meter.read(now, sent, self.pace.map(|_| queued()));
         let (offered, capacity) = (self.meter.load.offered(), self.bottleneck.capacity());
         if offered > (1.25 * before).max(capacity) && self.meter.packets > BUSY && self.paced_at().is_none() {
+            self.surge_until = now + SURGE;
+        }
+        let line = Line { rate: capacity.max(BUSY * self.meter.packet_bytes), ..self.bottleneck.line };
+        let unlimited = self.bottleneck.limit.is_none() && self.meter.packets > BUSY;
+        self.flood.tick(now, self.meter.load.firm, unlimited.then_some(line), self.rtt);
+        if self.flood.pace.is_some() {
             self.surge_until = now + SURGE;
         }
         self.bottleneck.expire(now, self.rtt);
@@ -261,7 +268,7 @@ impl Capacity {
         }
         let share = |pace| self.membership.map_or(pace, |_| pace::share(pace, self.meter.load, load));
         let pace = (now < self.queued_until.max(self.surge_until) && self.is_up() && !self.passive)
-            .then(|| bottleneck.pace(load).map_or(UNHINDERED, share));
+            .then(|| bottleneck.pace(load).map(share).or(self.flood.pace).unwrap_or(UNHINDERED));
         if self.pace.is_none() && pace.is_some() {
             self.meter.start_queue(now, queued());
         }
@@ -294,6 +301,7 @@ impl Capacity {
             it.lost -= it.padding_lost;
         }
         (self.detector.probing, self.detector.since) = (self.bottleneck.is_alert(), self.bottleneck.acted_at);
+        self.flood.hear_echo(now, self.detector.is_losing(&it));
         self.detector.observe(it, self.is_congested(now), rtt);
         let losing = if self.losing_since.is_some() && it.loss() < 0.5 { self.detector.lately() } else { it };
         self.losing_since = self.detector.may_be_policed(&losing).then(|| self.losing_since.unwrap_or(now));

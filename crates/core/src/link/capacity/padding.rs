@@ -2,8 +2,7 @@
 
 use super::estimate::{GAIN, Limit, ROUGHLY};
 use super::schedule::HEADROOM;
-use super::train::Order;
-use super::train::{CAR_BYTES, PADDING, Train};
+use super::train::{CAR_BYTES, Order, PADDING, Train};
 use super::{BUSY, Capacity, INTERVALS, SURGE};
 use crate::wire::{Packet, Reach};
 use crate::{Rate, Span, Time};
@@ -23,10 +22,7 @@ impl Capacity {
         match self.owed_train.filter(|_| in_use && !self.is_congested(now)) {
             _ if self.passive => None,
             Some(rate) => Some(Order::measuring(rate, jitter, 1)),
-            None => self
-                .schedule
-                .due(now, &self.bottleneck, (offered, self.load().firm), jitter)
-                .filter(|_| self.leads()),
+            None => self.schedule.due(now, &self.bottleneck, offered, jitter).filter(|_| self.leads()),
         }
     }
 
@@ -36,15 +32,14 @@ impl Capacity {
         self.train_sender.assemble(now, order, self.load().offered().max(self.owed_train.unwrap_or(0.0)))
     }
 
-    /// Starts a train if one is due. One that measures must be `alone`, and gives the time for hellos to feel for it.
-    pub(super) fn start_train(&mut self, now: Time, alone: bool) -> Option<Time> {
+    /// Starts a train if one is due. One that measures must be `alone`. A hello follows, to feel for its queue.
+    pub(super) fn start_train(&mut self, now: Time, alone: bool) -> Option<Train> {
         let train = *self.train.insert(self.next_train(now).filter(|train| alone || train.lasts.is_none())?);
         self.train_sender.dispatch(&train);
         self.schedule.departed(now, &self.bottleneck, self.busy_load());
         self.owed_train = None;
-        let hello = *self.hello_at.insert(now + train.lasts.unwrap_or(CLUMP / 4) / 2);
-        self.witness(hello);
-        train.lasts.map(|_| hello)
+        self.witness(now + train.lasts.unwrap_or(CLUMP / 4) / 2);
+        Some(train)
     }
 
     pub(super) fn witness(&mut self, at: Time) {
@@ -90,44 +85,44 @@ impl Capacity {
             // The far host did not count the data that it dropped from among the cars.
             reach.most = Rate::INFINITY;
         }
-        let first = !self.bottleneck.line.exact;
         self.bottleneck.reported(reach, train.is_large());
-        self.bottleneck.line.rough &= first || train.is_cut_short();
         self.schedule.reported(&self.bottleneck);
-        if train.lasts.is_none() || !self.bottleneck.is_measured() || self.bottleneck.is_congested(now) {
+        if self.bottleneck.is_congested(now) {
             return;
         }
-        let (noise, offered) = (self.detector.noise(), self.load().offered());
-        let rise = self.rise.filter(|_| self.queue <= noise);
-        // A queue that the buffer cut short, or that jitter hid, would make other people's traffic seem less.
-        let whole = |rise: &Span| train.lasts.is_some_and(|lasts| *rise > noise.max(lasts * 3 / 8));
-        self.bottleneck.left = rise
-            .filter(whole)
-            .map_or(0.0, |rise| self.left_by_others(&train, rise + self.jitter()).available);
-        let left = self.left_by_others(&train, rise.unwrap_or_default() - noise);
+        let (line, offered) = (self.bottleneck.line, self.load().offered());
         let doubted = match self.bottleneck.limit {
-            Some(limit) => Some(limit).filter(|limit| {
-                self.bottleneck.line.rate >= GAIN * limit.available || reach.most >= ROUGHLY * limit.available
-            }),
-            None => {
-                // One sample of delay is only a reason to probe.
-                let needed = self.schedule.wanted(now).max(HEADROOM * offered);
-                self.schedule.checked =
-                    if left.is_shared() { needed.max(left.capacity() / HEADROOM) } else { Rate::INFINITY };
-                Some(left).filter(|left| left.is_shared() && needed > left.capacity())
+            None if !line.exact => {
+                // Through heavy jitter even a long train shows little.
+                let wanted = line.rate > 0.0 && self.schedule.asked(now, self.rtt + SURGE * 2) > line.rate;
+                (train.is_large() && wanted).then(|| Limit::exclusive(line.rate))
+            }
+            _ if train.lasts.is_none() => return,
+            None => self.suspect_others(now, &train),
+            limit => {
+                limit.filter(|it| line.rate >= GAIN * it.available || reach.most >= ROUGHLY * it.available)
             }
         };
         match doubted {
             Some(limit) => self.bottleneck.start_probe(now, limit, offered, self.schedule.wanted(now)),
-            None if self.bottleneck.line.rough && self.bottleneck.limit.is_none() => {}
-            None => self.schedule.confirmed(&self.bottleneck, self.membership.is_none()),
+            None if self.bottleneck.is_measured() => {
+                self.schedule.confirmed(&self.bottleneck, self.membership.is_none())
+            }
+            None => {}
         }
     }
 
-    /// What other people's traffic seems to leave, by how slowly the train's queue went.
-    fn left_by_others(&self, train: &Train, rise: Span) -> Limit {
-        let (rate, offered) = (self.bottleneck.line.rate, self.load().offered());
-        let beside = self.witness.map_or(0.0, |at| train.traffic_beside(rate, at, rise));
-        Limit::left((rate + offered - beside).clamp(offered, rate.max(offered)), rate)
+    /// What other people's traffic seems to leave, by how slowly the train's queue went, if that is too little.
+    /// One sample of delay is only a reason to probe.
+    fn suspect_others(&mut self, now: Time, train: &Train) -> Option<Limit> {
+        let (rate, offered, noise) =
+            (self.bottleneck.line.rate, self.load().offered(), self.detector.noise());
+        let met = self.witness.zip(self.rise).filter(|_| self.queue <= noise);
+        let beside = met.map_or(0.0, |(at, rise)| train.traffic_beside(rate, at, rise - noise));
+        let left = Limit::left((rate + offered - beside).clamp(offered, rate.max(offered)), rate);
+        let needed = self.schedule.wanted(now).max(HEADROOM * offered);
+        self.schedule.checked =
+            if left.is_shared() { needed.max(left.capacity() / HEADROOM) } else { Rate::INFINITY };
+        Some(left).filter(|left| left.is_shared() && needed > left.capacity())
     }
 }

@@ -27,8 +27,8 @@ pub(super) enum Manner {
     Wary,
     /// Congestion has been met somewhere else, and is to be found there again.
     Confirming,
-    /// There is slight loss. One step shows whether it grows with the load, and costs a merely lossy line nothing.
-    Diagnosing,
+    /// There is no limit yet, but a doubt that there is room.
+    Exploring,
 }
 
 #[derive(Clone, Copy, Debug)]
@@ -45,15 +45,24 @@ pub(super) struct Probe {
     /// When the level was set, and what has passed in calm since then.
     pub since: Time,
     calm: Option<Interval>,
+    whole: Option<Interval>,
 }
 
 impl Probe {
     pub fn new(now: Time, from: Limit, top: Rate, manner: Manner) -> Self {
-        let diagnosing = manner == Manner::Diagnosing;
-        let bucket = if from.is_shared() || diagnosing { 0.0 } else { from.rate * BUCKET.as_secs() };
-        let step = if diagnosing { STEPS.2 / 2.0 } else { STEPS.0 };
-        let mut probe =
-            Self { from, manner, level: from.available, top, step, bucket, since: now, calm: None };
+        let bucket =
+            if from.is_shared() || manner == Manner::Exploring { 0.0 } else { from.rate * BUCKET.as_secs() };
+        let mut probe = Self {
+            from,
+            manner,
+            level: from.available,
+            top,
+            step: STEPS.0,
+            bucket,
+            since: now,
+            calm: None,
+            whole: None,
+        };
         probe.climb(now);
         probe
     }
@@ -65,7 +74,8 @@ impl Probe {
 
     fn climb(&mut self, now: Time) {
         self.level += self.step * self.level.max(self.from.rate);
-        let largest = if self.manner == Manner::Bold { STEPS.2 } else { STEPS.2 / 2.0 };
+        let largest =
+            if matches!(self.manner, Manner::Bold | Manner::Exploring) { STEPS.2 } else { STEPS.2 / 2.0 };
         (self.step, self.since, self.calm) = ((self.step * STEPS.1).min(largest), now, None);
     }
 
@@ -78,7 +88,10 @@ impl Probe {
     pub fn congested(&mut self, now: Time, run: &Interval, detector: &Detector) -> Option<Limit> {
         let (from, passed) = (self.from, detector.passed(run).min(run.offered()));
         let mut found = from.found_again(run.offered(), passed);
-        if found.available < from.available && detector.is_losing(run) {
+        if found.available < from.available && !from.is_shared() && !detector.is_losing(run) {
+            // Jitter can pass for a queue. A real one would show in a trial.
+            found = from;
+        } else if found.available < from.available && detector.is_losing(run) {
             // A full buffer may drop more than its share of padding, which then overstates other people's traffic.
             found = Limit::left(passed.min(from.available), found.rate);
         }
@@ -93,6 +106,11 @@ impl Probe {
         None
     }
 
+    /// Takes every interval. Says whether there has been too much loss to go on, though too little at a time for a sign.
+    pub fn is_losing(&mut self, it: Interval, detector: &Detector) -> bool {
+        self.manner != Manner::Confirming && detector.is_losing(&it.add_to(&mut self.whole))
+    }
+
     /// Takes an interval without a sign, and gives the rate that has passed if the probe is over. Traffic that fills
     /// the level by itself is followed beyond the top.
     pub fn observe(&mut self, now: Time, it: Interval, losing: bool, load: Load) -> Option<Rate> {
@@ -105,7 +123,6 @@ impl Probe {
         let padded = offered < 0.8 * self.level;
         let at_top = match self.manner {
             _ if self.level - offered > MOST_PADDING => true,
-            Manner::Diagnosing => true,
             // What is lost when a bucket runs out is the excess, so that is kept small until it would have.
             Manner::Wary if self.bucket > 0.0 => padded && self.level > ALIKE * ALIKE * self.from.rate,
             _ => padded && self.level >= self.top,

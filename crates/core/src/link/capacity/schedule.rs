@@ -16,8 +16,6 @@ const RESTS: (Span, u64, Span) = (Span::secs(1), 4, Span::secs(30));
 const LONGEST_DOUBT: Span = Span::secs(4);
 /// The rest on a link whose line rate accounts for its capacity.
 const CONFIRMED_REST: Span = Span::secs(50);
-/// Other people's traffic is looked for again, for a large newcomer, after this long.
-const RECHECK: Span = Span::secs(300);
 /// A probe goes this far beyond what is wanted.
 pub(super) const HEADROOM: f64 = 1.2;
 /// A limit is tested for this long after anyone last wanted more.
@@ -41,9 +39,8 @@ pub(super) struct Schedule {
     pub checked: Rate,
     /// The line rate accounts for the capacity.
     explained: bool,
-    /// When the last train left, and when one last confirmed the capacity.
+    /// When the last train left.
     last: Time,
-    measured: Time,
     rest: Span,
     /// What was believed when the last train left, and what was needed.
     believed: Option<(Rate, bool)>,
@@ -122,9 +119,7 @@ impl Schedule {
     fn has_news(&self, bottleneck: &Bottleneck) -> bool {
         let ((rate, limited), scale) = (belief(bottleneck), bottleneck.limit.map_or(0.0, |limit| limit.rate));
         self.believed.is_none_or(|(before, was_limited)| {
-            limited != was_limited
-                || !bottleneck.line.rough
-                    && (rate - before).abs() > (ALIKE - 1.0) * rate.min(before).max(scale)
+            limited != was_limited || (rate - before).abs() > (ALIKE - 1.0) * rate.min(before).max(scale)
         })
     }
 
@@ -135,25 +130,17 @@ impl Schedule {
             && self.filling > 2.0 * self.tested_with
     }
 
-    pub fn due(
-        &self,
-        now: Time,
-        bottleneck: &Bottleneck,
-        (offered, firm): (Rate, Rate),
-        jitter: Span,
-    ) -> Option<Order> {
+    pub fn due(&self, now: Time, bottleneck: &Bottleneck, offered: Rate, jitter: Span) -> Option<Order> {
         let (line, need, asked) = (bottleneck.line, self.need(now, offered), self.asked(now, RESTS.0));
         let since = now - self.last;
         // Traffic that is being dropped has nothing to lose by a test, and all to gain.
-        let dropping =
-            bottleneck.limit.is_some_and(|limit| firm > limit.rate) && (self.explained || !bottleneck.probed);
+        let dropping = bottleneck.limit.is_some_and(|limit| offered > limit.rate)
+            && (self.explained || !bottleneck.probed);
         let rest = if dropping { self.rest.min(LONGEST_DOUBT) } else { self.rest };
         let rested = since >= rest || self.has_news(bottleneck) || self.is_untested(bottleneck, offered);
-        let newcomer = asked > 1.25 * offered && need > line.rate;
         // A policer's line may be a thousand times its limit.
         let rate = bottleneck.limit.map_or(line.rate, |limit| line.rate.clamp(limit.rate, 2.0 * limit.rate));
-        let measuring =
-            Order::measuring(rate, if line.exact && !line.rough { Span::ZERO } else { jitter }, self.misses);
+        let measuring = Order::measuring(rate, if line.exact { Span::ZERO } else { jitter }, self.misses);
 
         if bottleneck.is_congested(now) {
             None
@@ -167,10 +154,6 @@ impl Schedule {
             (need > line.rate && (rested || again)).then_some(order)
         } else if bottleneck.limit.is_none() && need > 0.75 * line.rate && asked.max(offered) > self.checked {
             (since > RESTS.0 / 4).then_some(measuring)
-        } else if rested
-            && (line.rough && offered > line.rate / 2.0 || newcomer && now - self.measured > RECHECK)
-        {
-            Some(measuring)
         } else {
             // Once a train has explained the capacity, the next ones need only show a gain.
             let order = if self.explained {
@@ -212,7 +195,7 @@ impl Schedule {
 
     /// A train has confirmed what was believed. Unless the link is `alone`, the next must test its uplink too.
     pub fn confirmed(&mut self, bottleneck: &Bottleneck, alone: bool) {
-        (self.rest, self.measured) = (CONFIRMED_REST, self.last);
+        self.rest = CONFIRMED_REST;
         (self.wanted_until, self.believed, self.explained) = (Time(0), Some(belief(bottleneck)), alone);
     }
 }

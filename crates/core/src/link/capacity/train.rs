@@ -81,11 +81,6 @@ impl Train {
         2 * self.cars > ALLOWANCE.0
     }
 
-    /// Whether a busier link could have sent a longer one.
-    pub fn is_cut_short(&self) -> bool {
-        self.cars <= ALLOWANCE.0
-    }
-
     pub fn is_leaving(&self) -> bool {
         self.cars_left > 0
     }

@@ -11,6 +11,8 @@ use crate::{Rate, Span, Time};
 
 /// How long the lower load is watched: at least, and at most while too few packets were at stake.
 const LENGTH: std::ops::Range<Span> = Span::millis(200)..Span::millis(600);
+/// In standard deviations.
+const SIGNIFICANT: f64 = 3.0;
 /// How much less is sent than passed. Beside other people's traffic only a deep cut eases a heavy loss.
 const CUT: (f64, f64) = (0.1, 0.25);
 
@@ -41,6 +43,12 @@ pub(super) enum Verdict {
     NotOurs(f64),
 }
 
+/// How much more of what was offered got through than in the `other`, in standard deviations of the loss.
+fn improvement(it: &Interval, other: &Interval, detector: &Detector) -> f64 {
+    let (loss, share) = (it.join(*other).loss(), |it: &Interval| detector.passed(it) / it.offered());
+    (share(it) - share(other)) / (loss * (1.0 - loss) * (1.0 / it.packets + 1.0 / other.packets)).sqrt()
+}
+
 impl Trial {
     pub fn new(now: Time, (sign, first): (Sign, Interval), passed: Rate, before: Option<Limit>) -> Self {
         Self { sign, passed, before, first, since: now, after: None, busy: None, unharmed: 0.0 }
@@ -48,7 +56,7 @@ impl Trial {
 
     /// The lower load, given the share that is needed to empty the queue.
     pub fn pace(&self, drain: f64) -> Rate {
-        self.passed * (1.0 - (5.0 * self.first.loss()).max(drain).clamp(CUT.0, CUT.1))
+        self.passed * (1.0 - (10.0 * self.first.loss()).max(drain).clamp(CUT.0, CUT.1))
     }
 
     pub fn observe(&mut self, it: Interval, detector: &Detector, line: Line) -> Option<Verdict> {
@@ -66,21 +74,15 @@ impl Trial {
         if after.length < if enough { LENGTH.start } else { LENGTH.end } {
             return None;
         }
-        let (queued, busy) =
-            (detector.is_busy(&first), self.busy.filter(|busy| busy.length * 2 >= after.length));
-        // Slight loss of the link's own can pause by chance, so the packets at stake must be many.
-        let ended = (queued || at_stake >= 0.75 * ENOUGH_PACKETS)
-            && detector.excess_loss(&after) <= at_stake.max(0.0) / 8.0;
+        let busy = self.busy.filter(|busy| busy.length * 2 >= after.length);
+        let ended = detector.excess_loss(&after) <= at_stake.max(0.0) / 8.0;
         let limit = match busy {
-            _ if after.loss() > ROUGHLY * first.loss()
-                && after.lost > ENOUGH_PACKETS
-                && detector.is_losing(&after)
-                && after.loss() < 0.5 =>
+            None if self.sign == Sign::Standing => return Some(Verdict::Gone),
+            None if ended
+                && (detector.is_busy(&first) || improvement(&after, &first, detector) > SIGNIFICANT) =>
             {
-                return Some(Verdict::Unclear);
+                Some(Limit::exclusive(self.passed))
             }
-            None if self.sign <= Sign::Growing => return Some(Verdict::Gone),
-            None if ended => Some(Limit::exclusive(self.passed)),
             // Loss that stopped halfway has not eased.
             None if after.loss() * self.unharmed > 4.0 => return Some(Verdict::Unclear),
             _ => self.solve(&busy.unwrap_or(after), detector, line),
@@ -97,11 +99,11 @@ impl Trial {
             // Nobody took up what we left.
             return Some(Limit::exclusive((self.passed + passed) / 2.0));
         }
-        let eased = high.offered() / self.passed - low.offered() / passed;
-        let variance = |it: &Interval| it.loss() / it.packets / (1.0 - it.loss()).powi(3);
-        let rate = (high.offered() - low.offered()) / eased;
+        let rate = (high.offered() - low.offered()) / (high.offered() / self.passed - low.offered() / passed);
+        // Lossy lines are far more common than other people in a queue that does not show.
+        let least = if detector.is_busy(high) { SIGNIFICANT } else { ROUGHLY * SIGNIFICANT };
         let most = line.exactly().unwrap_or(10.0 * self.passed);
-        (eased > 2.5 * (variance(high) + variance(low)).sqrt() && (0.0..3.0 * most).contains(&rate))
+        (improvement(low, high, detector) > least && (0.0..3.0 * most).contains(&rate))
             .then(|| Limit::shared(line.refine(rate), low.offered(), passed))
     }
 }
@@ -136,7 +138,7 @@ mod tests {
 
     #[test]
     fn other_peoples_traffic_is_found_with_or_without_a_train() {
-        for line in [Line::default(), Line { rate: 200e6, exact: true, rough: false }] {
+        for line in [Line::default(), Line { rate: 200e6, exact: true }] {
             let full = |load| (1.0 - 200.0 / (load + 180.0), [100, 100]);
             assert_limit(verdict(Sign::Overflowing, line, full), 20.0, 200.0);
         }
@@ -145,11 +147,7 @@ mod tests {
     #[test]
     fn a_shaper_that_lets_a_train_through_is_not_taken_for_other_people() {
         let shaper = |load| if load > 40.0 { (1.0 - 40.0 / load, [100, 100]) } else { (0.0, [100, 50]) };
-        assert_limit(
-            verdict(Sign::Overflowing, Line { rate: 1e9, exact: true, rough: false }, shaper),
-            40.0,
-            40.0,
-        );
+        assert_limit(verdict(Sign::Overflowing, Line { rate: 1e9, exact: true }, shaper), 40.0, 40.0);
     }
 
     #[test]

@@ -9,13 +9,15 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::detector::Sign;
-use super::estimate::{ALIKE, ROUGHLY};
+use super::estimate::{ALIKE, Line, ROUGHLY};
 use super::load::Load;
 use super::{Capacity, SURGE, UplinkId};
 use crate::{LinkId, Rate, Span, Time};
 
 /// How long a test waits for the echoes, and keeps the next test waiting.
 const TEST_LASTS: Span = Span::millis(600);
+/// Between the trains of a strained host, on all its links together. They cost time too, and show little then.
+const STRAINED_REST: Span = Span::secs(1);
 /// Two links part once so many tests in a row say so. One may be chance.
 const MISSES: u8 = 2;
 
@@ -25,6 +27,7 @@ pub(crate) struct Uplinks {
     test: Option<(usize, Time)>,
     /// Hellos left on every link at the last tick, so the queues before a train are known.
     primed: bool,
+    last_train: Time,
     /// The second link has felt a test of the first. With the misses that would undo that.
     felt: BTreeMap<(usize, usize), u8>,
     groups: Vec<Vec<usize>>,
@@ -39,19 +42,25 @@ fn at<L: AsMut<Capacity>>(links: &mut [Option<L>], index: usize) -> &mut Capacit
 }
 
 impl Uplinks {
-    /// Call it at every tick, between [`Capacity::count`] and [`Capacity::pace`].
-    pub fn tick<L: AsMut<Capacity>>(&mut self, now: Time, links: &mut [Option<L>]) {
+    /// Call it at every tick, between [`Capacity::count`] and [`Capacity::pace`]. A `strained` host is short of processor time.
+    pub fn tick<L: AsMut<Capacity>>(&mut self, now: Time, strained: bool, links: &mut [Option<L>]) {
         self.read_test(now, links);
         (0..links.len()).for_each(|index| self.read_spell(now, index, links));
         self.regroup(now, links);
         self.groups.iter().for_each(|members| act_as_one(members, links));
         // Two trains at once would each pass for the other's echo.
+        let may_send = |last: Time| !strained || now - last >= STRAINED_REST;
         for (index, link) in each(links) {
-            if let Some(hellos) = link.start_train(now, self.primed && self.test.is_none()) {
-                self.test = Some((index, hellos));
+            if may_send(self.last_train)
+                && let Some(train) = link.start_train(now, self.primed && self.test.is_none())
+            {
+                (self.last_train, self.test) =
+                    (now, train.lasts.and(link.witness).map(|hellos| (index, hellos)).or(self.test));
             }
         }
-        self.primed = self.test.is_none() && each(links).any(|(_, link)| link.next_train(now).is_some());
+        self.primed = may_send(self.last_train)
+            && self.test.is_none()
+            && each(links).any(|(_, link)| link.next_train(now).is_some());
         if self.primed {
             each(links).filter(|(_, link)| link.is_up()).for_each(|(_, link)| link.hello_at = Some(now));
         }
@@ -127,11 +136,13 @@ impl Uplinks {
         links: &mut [Option<L>],
         felt: impl Fn(&Capacity) -> Option<bool>,
     ) -> Vec<usize> {
-        let rate = at(links, tested).bottleneck.line.rate;
+        let Line { rate, exact, .. } = at(links, tested).bottleneck.line;
         let (mut with, mut without) = (vec![tested], Vec::new());
         for (index, link) in each(links).filter(|(index, _)| *index != tested) {
             match felt(link) {
                 Some(false) => without.push(index),
+                // It cannot be behind a narrower bottleneck than it has passed.
+                Some(true) if exact && link.bottleneck.line.rate > ROUGHLY * rate => {}
                 Some(true) => {
                     with.push(index);
                     self.felt.insert((tested, index), MISSES);
@@ -185,7 +196,8 @@ impl Uplinks {
                 bottleneck.acted_at = now;
                 for &index in members {
                     let link = at(links, index);
-                    (link.bottleneck, link.surge_until) = (bottleneck, now + SURGE);
+                    (link.bottleneck, link.surge_until, link.owed_train) =
+                        (bottleneck, now + SURGE, Some(line.rate));
                 }
             }
         }
