@@ -111,8 +111,12 @@ impl Cost {
         // The further the samples lie above their minimum, the more of it is luck.
         let noise = Span(40) + least / 128 + excess.min(Span(100));
         // On a very short link, jitter that lies inside the band can still double the delay.
-        let doubled = apart(self.mean, self.total) > (self.total + PER_HOP).max(Span(100)) * 7 / 8;
-        if doubled || excess > band || self.queue() > Span::ZERO {
+        let doubling = |delay: Span| (delay + PER_HOP).max(Span(100)) * 7 / 8;
+        let doubled = apart(self.mean, self.total) > doubling(self.total);
+        if self.queue() > Span::ZERO && excess * 3 / 2 < band.min(doubling(least)) {
+            // What a busy moment left in the cost goes now, and not by luck at any time in the next hour.
+            (self.distance, self.total) = (least, least);
+        } else if doubled || excess > band || self.queue() > Span::ZERO {
             if doubled || young && apart(self.mean, self.total) > noise {
                 self.total = self.mean;
             }
@@ -213,6 +217,17 @@ mod tests {
             let changes = changes(3600, |_| 10_000 + rng.random_range(0..2500));
             let &(at, cost) = changes.last().unwrap();
             assert!(at < 7 && cost.abs_diff(11_270) < 500, "seed {seed}: {changes:?}");
+        }
+    }
+
+    #[test]
+    fn the_noise_of_a_busy_start_leaves_the_cost_within_a_minute() {
+        for seed in 0..60 {
+            let mut rng = ChaCha8Rng::seed_from_u64(seed);
+            let changes =
+                changes(600, |second| 400 + rng.random_range(0..if second < 8 { 1200 } else { 320 }));
+            let &(at, cost) = changes.last().unwrap();
+            assert!(at < 60 && cost < 500, "seed {seed}: {changes:?}");
         }
     }
 
