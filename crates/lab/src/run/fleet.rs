@@ -85,7 +85,7 @@ impl<'a> Fleet<'a> {
             priority::start_on(cores, || command.spawn())?
                 .with_context(|| format!("cannot start {}: build or install it", program.display()))
         })?;
-        if seating::is_hub(&self.lab.scenario, node) {
+        if seating::is_heavy(&self.lab.scenario, &self.lab.division, node) {
             priority::favour_process(daemon.id());
         }
         Ok(daemon)

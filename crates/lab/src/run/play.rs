@@ -29,6 +29,8 @@ use crate::trial::Progress;
 
 /// What one thread that sends probes is given to do.
 const CLIENT_PPS: f64 = 12_000.0;
+/// How often it sends, and how often if it has more to do than that. A daemon is then woken for several packets at once.
+const CLIENT_TICKS: (Nanos, Nanos) = (250_000, MILLISECOND);
 /// Time 0 is fixed this far ahead, so that every part has heard of it when it comes.
 const NOTICE: Nanos = 200 * MILLISECOND;
 
@@ -49,7 +51,7 @@ pub fn play(
 ) -> Result<Report> {
     let Lab { scenario, clock, coordinator, .. } = lab;
     let set_up = clock.own();
-    let count = client_threads(lab);
+    let (count, tick) = client_threads(lab);
     let clients = (0..count).map(|share| Clients::new(lab, share, |node| node % count == share));
     let clients = clients.collect::<Result<Vec<_>>>()?;
     let setup = Setup {
@@ -92,7 +94,8 @@ pub fn play(
     let zero = coordinator.decide(&(), |_| Ok(clock.now() + NOTICE))?;
     clock.start_scenario(zero);
     let starts = judge.table_checks();
-    let clients: Vec<_> = clients.into_iter().map(|each| spawn("clients", move || each.run(zero))).collect();
+    let clients: Vec<_> =
+        clients.into_iter().map(|each| spawn("clients", move || each.run(zero, tick))).collect();
     let (collector, tables) = priority::start_on(&lab.seating.spare, || {
         spawn("recorder", move || Recorder::new(lab, zero).run());
         let read = |insight| spawn("tables", move || tables::read_at(lab, insight, starts, zero));
@@ -203,15 +206,18 @@ fn share_report<S: Serialize + serde::de::DeserializeOwned>(
     Ok(serde_json::from_str(&json)?)
 }
 
-/// How many threads send probes, unless the shapers do. Nothing preempts them, so they get only a share of the cores.
-fn client_threads(lab: &Lab) -> usize {
+/// How many threads send probes, unless the shapers do, and how often. Nothing preempts them, so they get only a share
+/// of the cores.
+fn client_threads(lab: &Lab) -> (usize, Nanos) {
     let Lab { scenario, division, .. } = lab;
     if lab.seating.is_seated() {
-        return 0;
+        return (0, 0);
     }
     let extra = lab.outage_probes.alert_pps(division.share());
     let probes = extra + lab.probing.peak_pps_from(scenario, |node| division.is_here(node));
-    ((probes / CLIENT_PPS).ceil() as usize).min(lab.cores / 4).min(division.nodes.len()).max(1)
+    let wanted = (probes / CLIENT_PPS).ceil() as usize;
+    let threads = wanted.min(lab.cores / 4).min(division.nodes.len()).max(1);
+    (threads, if threads < wanted { CLIENT_TICKS.1 } else { CLIENT_TICKS.0 })
 }
 
 /// Applies each event at its time and shows progress, until the end. Returns what makes the run invalid.

@@ -13,7 +13,6 @@ use super::sys::priority;
 
 /// What one shaper can carry unless it is seated. A packet that wakes an idle virtual core takes about 25 µs.
 const SHAPER_PPS: f64 = 25_000.0;
-/// A node with more than this needs more than a share of one core.
 const SEAT_PPS: f64 = 15_000.0;
 /// With more work than this, the judge needs a core of its own.
 const JUDGING_PPS: f64 = 10_000.0;
@@ -23,10 +22,10 @@ const FEWEST_CORES: usize = 4;
 /// A rough figure, used only to choose the number of threads.
 const HOPS: f64 = 4.0;
 
-/// A hub does the work of many daemons at once when routes change. It needs several cores, and comes before
-/// the others, since it would have a machine of its own.
-pub fn is_hub(scenario: &Scenario, node: NodeIx) -> bool {
-    scenario.nodes[node].links.len() >= HUB_LINKS
+/// A node with much traffic needs more than a share of one core. So does a hub, which does the work of many daemons at
+/// once when routes change. Either comes before the others, since it would have a machine of its own.
+pub fn is_heavy(scenario: &Scenario, division: &Division, node: NodeIx) -> bool {
+    scenario.nodes[node].links.len() >= HUB_LINKS || division.node_pps[node] >= SEAT_PPS
 }
 
 pub struct Seating {
@@ -58,7 +57,7 @@ impl Seating {
             possible || seated != Some(true),
             "--seated true needs root, two cores or more, and no CPU quota; leave it out"
         );
-        let fits = |&node: &NodeIx| division.node_pps[node] < SEAT_PPS && !is_hub(scenario, node);
+        let fits = |&node: &NodeIx| !is_heavy(scenario, division, node);
         // A seated daemon cannot leave a core that something else takes. Parts have their machines to themselves.
         let is_part = division.share() < 1.0;
         let suits = is_part && division.pps > SHAPER_PPS && division.nodes.iter().all(fits);
@@ -80,7 +79,7 @@ impl Seating {
             if seated {
                 shares.push((inward, division.node_pps[node]));
             } else {
-                let together = if division.node_pps[node] < SEAT_PPS { usize::MAX } else { 1 };
+                let together = if fits(&node) { usize::MAX } else { 1 };
                 shares.extend(inward.chunks(together).map(|dirs| (dirs.to_vec(), load(dirs))));
             }
         }

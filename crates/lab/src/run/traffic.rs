@@ -26,7 +26,6 @@ use super::records::{Outbox, Seen};
 use super::sys::priority;
 use super::{Lab, hosts};
 
-const TICK: Nanos = 250_000;
 /// The kernel stamps each probe as it arrives, so they can be read at leisure.
 const DRAINING: Nanos = 2 * MILLISECOND;
 /// The most regular probes in one turn.
@@ -160,7 +159,7 @@ impl<'a> Clients<'a> {
     }
 
     /// Runs on a thread of its own from time 0 to the end, and returns how late the regular probes left.
-    pub fn run(mut self, zero: Nanos) -> Lateness {
+    pub fn run(mut self, zero: Nanos, tick: Nanos) -> Lateness {
         // On two cores, the shaper and a sender that nothing preempts could leave the daemons none.
         if self.lab.cores <= 2 || !priority::real_time() {
             priority::favoured();
@@ -168,9 +167,9 @@ impl<'a> Clients<'a> {
         let clock = &self.lab.clock;
         clock.sleep_until(zero);
         while !self.lab.finished.load(Relaxed) {
-            let tick = clock.now();
+            let began = clock.now();
             self.turn(zero);
-            clock.sleep_until(tick + TICK);
+            clock.sleep_until(began + tick);
         }
         self.lateness
     }
