@@ -50,11 +50,6 @@ impl Trail {
         Self(end - Self::BYTES)
     }
 
-    /// Of the same packet behind so many more bytes.
-    pub fn behind(self, bytes: usize) -> Self {
-        Self(self.0 + bytes)
-    }
-
     fn word(self, packet: &[u8]) -> Option<u32> {
         let both = u64::from_be_bytes(*packet.get(self.0..)?.first_chunk()?);
         Some((both >> 32) as u32).filter(|&word| word == !both as u32)

@@ -27,7 +27,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::figures::ShaperTally;
 use super::findings::Finding;
-use super::in_flight::InFlight;
+use super::in_flight::{Frame, InFlight, LONGEST_FRAME};
 use super::packet::{Kind, Marker, TRIAL_FLOW, Timing, Trail, classify, classify_opened, unpadded};
 use super::parts::transport::Outgoing;
 use super::paths::Known;
@@ -141,7 +141,7 @@ impl<'a> Shaper<'a> {
         nix::sys::prctl::set_timerslack(1)?;
         let clock = &self.lab.clock;
         let mut ready = vec![EpollEvent::empty(); self.directions.len().max(1)];
-        let mut buffer = vec![0; 1 << 16];
+        let mut buffer = vec![0; LONGEST_FRAME];
         let mut last_poll = clock.now();
         while !self.lab.finished.load(Relaxed) {
             let tick = clock.now();
@@ -167,7 +167,7 @@ impl<'a> Shaper<'a> {
                     self.hold(direction, packet);
                 }
             }
-            self.deliver();
+            self.deliver(&mut buffer);
             if let Some(zero) = zero {
                 self.sample(tick, zero);
                 self.outbox.flush(tick, &self.lab.inbox);
@@ -265,15 +265,13 @@ impl<'a> Shaper<'a> {
 
         let (Ok(due), true) = (outcome, passes) else { return };
         let (direction, unread) = (&self.directions[index], now.saturating_sub(last_poll));
-        match direction.exit {
-            Some(_) => self.hold(index, InFlight { due, unread, bytes: (*frame).into() }),
-            None => self.outgoing.load(
-                now,
-                direction.dir,
-                InFlight { due, unread, bytes: frame },
-                trail.map(|trail| trail.behind(FRAME_HEADER)),
-            ),
+        let flight = InFlight { due, unread, frame: Frame::pack(frame) };
+        if direction.exit.is_some() {
+            return self.hold(index, flight);
         }
+        let path =
+            trail.and_then(|trail| Some((trail, lab.paths.nodes(trail.read(&frame[FRAME_HEADER..])?))));
+        self.outgoing.load(now, direction.dir, flight, path);
     }
 
     /// `outcome` is when it arrives, or else how the tunnel dropped it.
@@ -337,7 +335,7 @@ impl<'a> Shaper<'a> {
         in_flight.push_back(packet);
     }
 
-    fn deliver(&mut self) {
+    fn deliver(&mut self, buffer: &mut [u8]) {
         let until = self.lab.clock.now();
         while let Some(&Reverse((due, index))) = self.due.peek()
             && due <= until
@@ -345,17 +343,19 @@ impl<'a> Shaper<'a> {
             self.due.pop();
             let direction = &mut self.directions[index];
             let Some(mut exit) = direction.exit else { continue };
-            while let Some(mut packet) = direction.in_flight.pop_front_if(|packet| packet.due <= until) {
+            while let Some(packet) = direction.in_flight.pop_front_if(|packet| packet.due <= until) {
                 if self.lab.is_measured(packet.due) {
                     self.tally
                         .lateness
                         .record(self.lab.clock.now().saturating_sub(packet.due) + packet.unread);
                 }
-                if self.lab.wiretap.as_ref().is_none_or(|tap| {
-                    tap.leave(direction.dir, &mut packet.bytes[FRAME_HEADER..], &mut self.scratch)
-                }) {
+                let Some(frame) = packet.frame.unpack(buffer) else { continue };
+                let tap = self.lab.wiretap.as_ref();
+                if tap
+                    .is_none_or(|tap| tap.leave(direction.dir, &mut frame[FRAME_HEADER..], &mut self.scratch))
+                {
                     // This fails only if the interface is down, and then the packet is lost as on a real one.
-                    let _ = exit.write(&packet.bytes);
+                    let _ = exit.write(frame);
                 }
             }
             if let Some(next) = direction.in_flight.front() {

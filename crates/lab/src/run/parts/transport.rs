@@ -21,7 +21,7 @@ use super::timing::Follower;
 use super::{FIRST, PartIx};
 use crate::run::Lab;
 use crate::run::figures::TransportTally;
-use crate::run::in_flight::InFlight;
+use crate::run::in_flight::{Frame, InFlight, LONGEST_FRAME};
 use crate::run::packet::{Marker, Trail};
 use crate::run::paths::{Known, Nodes};
 use crate::run::records::{Outbox, Seen};
@@ -63,13 +63,13 @@ enum Subject {
     },
 }
 
-/// Comes before each packet.
+/// One packet.
 #[derive(Serialize, Deserialize)]
 struct Envelope {
     dir: DirIx,
     due: Nanos,
     unread: Nanos,
-    length: usize,
+    frame: Frame,
     /// A path's number means nothing in another part, so it is spelled out.
     path: Option<(Trail, Nodes)>,
 }
@@ -165,13 +165,11 @@ impl<'a> Outgoing<'a> {
     }
 
     /// Takes a packet that has entered `dir`, which leads to another part.
-    pub fn load(&mut self, now: Nanos, dir: DirIx, flight: InFlight<&[u8]>, trail: Option<Trail>) {
-        let InFlight { due, unread, bytes } = flight;
+    pub fn load(&mut self, now: Nanos, dir: DirIx, flight: InFlight, path: Option<(Trail, Nodes)>) {
+        let InFlight { due, unread, frame } = flight;
         let part = self.lab.division.part_of(self.lab.scenario.ends(dir).1);
-        let path = trail.and_then(|trail| Some((trail, self.lab.paths.nodes(trail.read(bytes)?))));
         let pending = self.pending(part, now);
-        append(&Envelope { dir, due, unread, length: bytes.len(), path }, &mut pending.datagram);
-        pending.datagram.extend_from_slice(bytes);
+        append(&Envelope { dir, due, unread, frame, path }, &mut pending.datagram);
         pending.leaves =
             pending.leaves.min(now + (due.saturating_sub(now) / WAITING_SHARE).min(LONGEST_WAIT));
         if pending.datagram.len() >= FULL {
@@ -217,6 +215,7 @@ pub struct Incoming<'a> {
     streams: HashMap<(PartIx, usize), (u64, Nanos)>,
     follower: Follower,
     known_paths: Known,
+    frame: Vec<u8>,
     outbox: Outbox,
     tally: TransportTally,
 }
@@ -229,6 +228,7 @@ impl<'a> Incoming<'a> {
             streams: HashMap::new(),
             follower: Follower::default(),
             known_paths: Known::default(),
+            frame: vec![0; LONGEST_FRAME],
             outbox: Outbox::default(),
             tally: TransportTally::default(),
         }
@@ -286,13 +286,8 @@ impl<'a> Incoming<'a> {
                 }
                 while !rest.is_empty() {
                     let (envelope, after) = postcard::take_from_bytes::<Envelope>(rest).ok()?;
-                    let (packet, after) = after.split_at_checked(envelope.length)?;
                     rest = after;
-                    self.land(
-                        envelope,
-                        Some(packet).filter(|frame| frame.len() > FRAME_HEADER)?.into(),
-                        now,
-                    )?;
+                    self.land(envelope, now)?;
                 }
                 if self.lab.is_measured(begun) {
                     self.tally.datagrams += 1;
@@ -311,20 +306,23 @@ impl<'a> Incoming<'a> {
         }
     }
 
-    fn land(&mut self, envelope: Envelope, mut bytes: Box<[u8]>, now: Nanos) -> Option<()> {
-        let (lab, Envelope { dir, due, unread, path, .. }) = (self.lab, envelope);
+    fn land(&mut self, envelope: Envelope, now: Nanos) -> Option<()> {
+        let (lab, Envelope { dir, due, unread, mut frame, path }) = (self.lab, envelope);
         let shaper = (dir < lab.scenario.dirs()).then(|| lab.seating.shaper_of(dir))?;
         if let Some((trail, nodes)) = path {
-            trail.read(&bytes)?;
-            trail.write(&mut bytes, lab.paths.name(&mut self.known_paths, &nodes)?);
-            if let Some(marker) = Marker::around(trail, &bytes) {
+            let whole = frame.unpack(&mut self.frame)?;
+            let packet = &mut whole[FRAME_HEADER..];
+            trail.read(packet)?;
+            trail.write(packet, lab.paths.name(&mut self.known_paths, &nodes)?);
+            if let Some(marker) = Marker::around(trail, packet) {
                 self.outbox.push(now, Seen::Landed { marker, arrives: due.max(now) });
             }
+            frame = Frame::pack(whole);
         }
         if lab.is_measured(due) {
             self.tally.received += 1;
             self.tally.lateness.record(now.saturating_sub(due));
         }
-        self.shapers[shaper].send((dir, InFlight { due, unread, bytes })).ok()
+        self.shapers[shaper].send((dir, InFlight { due, unread, frame })).ok()
     }
 }
