@@ -201,9 +201,7 @@ impl Epoch {
             return;
         };
         self.liveness.sent_data(sent.packets.wrapping_sub(sent_before.packets));
-        if received.packets != received_before.packets {
-            self.liveness.hear(now);
-        }
+        self.liveness.received_data(now, received.packets.wrapping_sub(received_before.packets));
         let [older, newer] = self.load_marks;
         if now - newer.0 >= HELLO_INTERVAL {
             let seconds = (now - older.0).as_secs();

@@ -41,6 +41,8 @@ const UNANSWERED: u64 = 12;
 const DENSE: u64 = 24;
 /// A link that has outlived a spike is not suspended by the next, if that is no longer than this.
 const LONGEST_SPIKE: Span = Span::millis(500);
+/// Packets in a tick, of which chance seldom leaves none.
+const STEADY: u64 = 4;
 const PROBES_PER_TICK: u8 = 2;
 /// The natural logarithm of the accepted chance of a false alarm.
 const LOG_DOUBT: f64 = -20.0;
@@ -68,6 +70,8 @@ pub(crate) struct Liveness {
     promising_until: Time,
     sent_since_tick: bool,
     sent_last_tick: u64,
+    /// The data packets in each of the last ticks in which anything was heard, roughly.
+    received_last: u64,
     pub beats_owed: u8,
     pub probes_owed: u8,
 }
@@ -95,6 +99,7 @@ impl Liveness {
             promising_until: Time(0),
             sent_since_tick: false,
             sent_last_tick: 0,
+            received_last: 0,
             beats_owed: 0,
             probes_owed: 0,
         }
@@ -189,6 +194,16 @@ impl Liveness {
         self.unanswered = self.unanswered.saturating_add(packets);
     }
 
+    /// Call it at every tick.
+    pub fn received_data(&mut self, now: Time, packets: u64) {
+        if packets > 0 {
+            self.hear(now);
+        }
+        if now - self.heard < TICK {
+            self.received_last = packets.max(self.received_last / 2);
+        }
+    }
+
     /// Notes the link's traffic.
     pub fn weigh(&mut self, now: Time, packets_per_second: f64) {
         if packets_per_second >= BUSY_PACKETS {
@@ -236,7 +251,9 @@ impl Liveness {
         }
         let probing_for = self.probing_since.map(|since| now - since);
         self.overdue = if beats { silence } else { probing_for.unwrap_or_default() - rtt };
-        let unremarkable = self.usual_lull(now) * 3 / 2;
+        // Beats and thin data leave a tick's lull, whether or not our own ticks have happened to see it.
+        let least_lull = if beats && self.received_last < STEADY { TICK } else { Span::ZERO };
+        let unremarkable = self.usual_lull(now).max(least_lull) * 3 / 2;
         self.suspect = self.overdue >= LEAST_SUSPECT + unremarkable;
         self.probes_owed = self.probes_owed.max(self.suspect.into());
         let Some(probing_for) = probing_for else { return true };

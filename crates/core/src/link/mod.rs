@@ -204,9 +204,6 @@ impl Link {
             }
             if let Some((rtt, outbound)) = epoch::round_trip(hello, arrival.at) {
                 let (base, jitter) = (epoch.delay.base().min(rtt), epoch.delay.jitter());
-                if rtt <= base + (base / 4).max(CALM) + jitter * 4 {
-                    self.calm_at = arrival.at;
-                }
                 self.skew.sample(arrival.at, Exchange { outbound, rtt, base, jitter }, hello.clock);
             }
         }
@@ -425,6 +422,10 @@ impl Link {
             }
             _ => None,
         };
+        let (rtt, base) = (epoch.delay.rtt(), epoch.delay.base());
+        if rtt <= base + (base / 4).max(CALM) + epoch.delay.jitter() * 4 {
+            self.calm_at = now;
+        }
         let swung = old_delay.is_finite() && (jumped(old_delay, delay) || jumped(delay, old_delay));
         if swung || self.capacity.is_congested(now) {
             self.steady_at = now + STEADY_AFTER;
