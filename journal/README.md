@@ -15,6 +15,7 @@ One file for each design decision: the problem, the options with their numbers, 
 ## Links
 
 - [Finding a dead neighbour in 0.2 s, on 12 kB/s](failure-detection.md)
+- [Leaving a tunnel in 70 ms, when a wrong guess is a flap](suspect-links.md)
 - [Control traffic, and the budget of the stream](control-traffic.md)
 - [A slow node must not blame its neighbours](own-stalls.md)
 - [A tunnel's own loss: evidence must be about data](holes-and-loss.md)

@@ -58,8 +58,34 @@ the route ten times. So the cost falls in steps instead, which needed no mechani
 - **Last resorts add up.** With one for each 25% of loss, three drained or mildly lossy links cost as much as a dead one, and a hole that had become 20% loss stayed "black" for
   half a minute, as its padding never sped up. From 45% a link now costs six or more, five packets of padding that pass end that, and the hold does not keep a route on such a path.
 
+## Where every path is bad
+
+Repair broke in 65 of 30,000 schedules. Sorted by cause:
+
+| cause | schedules | what was done |
+|---|---|---|
+| a hole for large packets cost the same as a black hole, or as a narrower one | 16 | the hole is measured, and ranked |
+| a hole hid behind the mean loss of packets of many sizes | 6 | the same: size probes do not depend on counts |
+| traffic went to a hole that had opened while the tunnel was down, or that a restart had made its owner forget | 13 | one packet of padding in each epoch, and a last resort until it passes |
+| loss near one half was misjudged, or blamed on our load | 13 | an estimate that is made precise there; load explains no such loss after 4 s |
+| a spike left a flow without a path, the repair tried an old failure in passing, and the judge charged the old one | 8 | the judge blames the spike |
+| others: a ring turning round across a long queue, false suspensions, a fault of the simulator | 9 | in part |
+
+**Holes.** Three ways to keep small flows on a tunnel that drops large packets were weighed, and the last was built.
+
+- *Pieces for every hole.* Least code, but on a plain tunnel a datagram must carry one whole packet, and a tunnel that drops a flow's packets has failed for it.
+- *A next hop for each size.* It doubles the vector for a rare fault.
+- *The vector leaves, and the ingress brings back what fits.* Repair still rests on the vector alone. It needs the exact size, so the size probes gained steps of each power of two, which need no
+  memory of what failed and so survive loss and delay.
+
+The return is a second change. It is free only if the leaving was a repair for that route, which the ingress knows if it has a flow that is too large. Waiting a minute in every case
+spent the hold just before the hole was mended, and counting the minute from the route's last change broke Locality when something else had moved it.
+
+**Faults on the way.** The size probes first sent their steps ahead of the large probe, which a queue of 1.5 ms then always dropped, and the hole never ended. Padding of the lost size took 12 to 20 s to clear a link at 1,280 bytes;
+a size passes or not, so after 20 it is small. A link that always loses 0.9% never earned its way back with a fine of 150.
+"Lossy after repeated cuts" was the simulator's: its running tally got 148 packets ahead, and the far end counted nothing until the truth caught up.
+
 ## What is left
 
-In 2,000 fresh schedules Repair still broke 5 times, and four were looked into. Two had a size hole that the flow's small packets would have passed, on the only path that worked for them:
-one next hop cannot suit both sizes. One had to choose between 57% and 41% loss. In one, a flow that had been repaired moved 10 s later onto a hole that no data had met yet, and was dark for 0.8 s.
-Padding sent ahead of an optional move would cure that.
+- 49% against 51% cannot be told in 10 s by any test that fits the budget for padding.
+- A hole that opens on an idle tunnel is found by the first traffic. If that flow had met the same failure before, the whole time between counts.

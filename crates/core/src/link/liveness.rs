@@ -34,7 +34,7 @@ const EXCUSABLE: Span = Span::secs(1);
 /// The shortest silence that is suspect. Two ticks span it, and one that runs late does not.
 const LEAST_SUSPECT: Span = Span::millis(48);
 /// The longest silence that a link has outlived is remembered, and fades by half in this time.
-const LULL_HALF_LIFE: Span = Span::secs(60);
+const LULL_HALF_LIFE: Span = Span::secs(300);
 /// So many data packets may go to a silent neighbour before it is probed. Under [`BUSY_PACKETS`], hellos come sooner.
 const UNANSWERED: u64 = 12;
 /// Packets in a tick, of which chance never leaves as few as a quarter.
@@ -246,18 +246,20 @@ impl Liveness {
         let silence = now - self.heard - grace;
         // Traffic that comes to an idle link may be fleeing a failure that has taken this link too.
         let awaited = !beats && self.unanswered >= UNANSWERED && silence > Span::ZERO;
-        if awaited || silence >= if beats { TICK * 3 } else { HELLO_INTERVAL + TICK * 2 } {
+        let is_late = silence >= if beats { TICK * 3 } else { HELLO_INTERVAL + TICK * 2 };
+        if awaited || is_late {
             self.probing_since.get_or_insert(now);
         }
-        let probing_for = self.probing_since.map(|since| now - since);
+        // That traffic's own queue may hold up the probes, but not the neighbour's hello.
+        let probing_for = self.probing_since.filter(|_| is_late).map(|since| now - since);
         self.overdue = if beats { silence } else { probing_for.unwrap_or_default() - rtt };
         // Beats and thin data leave a tick's lull, whether or not our own ticks have happened to see it.
         let least_lull = if beats && self.received_last < STEADY { TICK } else { Span::ZERO };
         let unremarkable = self.usual_lull(now).max(least_lull) * 3 / 2;
         self.suspect = self.overdue >= LEAST_SUSPECT + unremarkable;
-        self.probes_owed = self.probes_owed.max(self.suspect.into());
+        let probes = if self.probing_since.is_some() { PROBES_PER_TICK } else { self.suspect.into() };
+        self.probes_owed = self.probes_owed.max(probes);
         let Some(probing_for) = probing_for else { return true };
-        self.probes_owed = PROBES_PER_TICK;
         // A probe fails if either it or its answer is lost. Allow for 10% loss that has not yet been measured.
         let failure = 1.0 - (1.0 - loss.max(0.1)).powi(2);
         let answers_overdue =

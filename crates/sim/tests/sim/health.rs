@@ -322,3 +322,13 @@ fn only_the_first_of_several_like_spikes_suspends_a_tunnel() {
     );
     assert!(run.times(21.0, &["Suspended"]).is_empty() && run.times(20.0, &["Suspended"]).len() == 2);
 }
+
+#[test]
+fn a_surge_into_an_idle_tunnel_with_a_deep_queue_does_not_suspend_it() {
+    let tunnels = json!([{"a": "a", "b": "z", "delay_ms": 1, "rate_mbit": 10, "buffer_ms": 2000}]);
+    for seed in 0..20 {
+        let flows = json!([{"from": "a", "to": "z", "rate_mbit": 300, "start_s": 15}]);
+        let run = Run::new(seed, 20, Some(tunnels.clone()), flows, json!([]));
+        assert_eq!(run.report.false_downs, Some(0), "seed {seed}");
+    }
+}

@@ -1,0 +1,55 @@
+# Leaving a tunnel in 70 ms, when a wrong guess is a flap
+
+## The problem
+
+A flow was dark for 0.23 s at the median after a cut, nearly all of it the 0.2 s of silence that suspends a link. The aim was 0.1 s, and 0.3 s at p99.
+
+## The limit
+
+The last packet arrives one delay *d* after the cut, so nothing can be known at the near end sooner. A cut of one direction takes 2*d*. Then a silence must be
+told from the gaps that the link has anyway. With a thousand packets a second, loss explains no gap of even 10 ms. What does is a host that stalls, or a
+spike of delay, and neither can be told from a cut until it ends. So there is no safe threshold, only a price for being wrong.
+Our own floor is the 25 ms tick: a sender whose data stops sends a beat up to two ticks later, which gives *d* + 50 to 75 ms. Faster ticks would cost every idle daemon processor time.
+
+A tunnel that carried nothing has no gap to notice. A repair that turns to one, which the same failure took, must ask it and wait a round trip and the same 0.2 s.
+That is the tail: 0.2 + *d* for the news, and then 0.18 + 2.5 *d*.
+
+## Options
+
+| option | outage p50 and p99, `small-faults` | a stall of 120 ms at one node |
+|---|---|---|
+| suspend after 0.2 s, as before | 0.23, 0.68 s | nothing |
+| suspend as soon as the silence is unusual | 0.07, 0.37 s | 640 changes; 226 routes change twice or more |
+| go round under the hold, and announce nothing (built) | 0.07, 0.53 s | 175 changes; none twice |
+| the same, however long the way round | 0.07, 0.56 s | 178 changes |
+| beats every 10 ms | not built: 2.5 times the beats, which are already 2 of 6 kB/s | |
+
+A wrong suspension is a change out and a change back, which is a flap, and Bounded flapping outranks speed. A change under the hold cannot flap. Its price is that after a false alarm
+traffic stays away for a minute, so it goes only to a path about twice as long at most, and only for routes that carry traffic.
+
+Detours do not leave early. Their flows would fall back into the full tunnel that they had left, with their hold spent.
+
+## What each part gains
+
+Simulated, each row adding to the one before. Other work landed between the second and the third.
+
+| | `tidewell-faults` p50, p99 | `small-faults` p50, p99 | the same on real daemons |
+|---|---|---|---|
+| before | 0.228, 0.369 s | 0.227, 0.683 | 0.24, 0.58 |
+| the near end goes round; new traffic probes an idle link; waypoints stop at a suspension | 0.072, 0.348 | 0.210, 0.521 | 0.21, 0.58 |
+| with idle links resting | 0.073, 0.298 | 0.126, 0.608 | |
+| neighbours that routed through it leave too; the far end is told; a link that wakes is probed | 0.072, 0.263 | 0.072, 0.531 | 0.093, 0.586 |
+
+In the large network 98% of repairs have a feasible neighbour at once. In the small one a site often has one good tunnel, which all its nodes use, so its owner has none.
+Its request for a rank is what tells them: a next hop asks for a repair only if it has no way of its own.
+
+## What went wrong
+
+- **A link that showed no lull.** The threshold was learned from the silences seen at our ticks. When the two ends' ticks were in phase those were zero, and one lost beat moved traffic. Beats and thin data now count as a tick's lull.
+- **Our own surge looked like silence.** A probe behind a flood waits in its queue. On `elephant` the flood then left its tunnel with its hold spent, and 73 Gbit were lost. A link without beats is now suspect only if a hello is overdue as well.
+- **The first guess was that the far side of a cable cut would need announcements.** The big fault in `tidewell-faults` is 350 tunnels at random, and local repair covers it.
+
+## What is left
+
+- `small-faults` misses 0.4 s at p99, for the idle tunnels above. Flooding each suspicion would start their probes 0.15 s sooner, and is still not enough without a shorter wait for the answers.
+- A spike of 300 ms is a cut for as long as it lasts, so a p99 of 0.3 s and no suspension cannot both be had. `delay-spikes` ends no epoch. Its first spike suspends the link, and a like one later does not: 2 false downs, where there were 8.
