@@ -1,5 +1,6 @@
 //! Two routers, packet by packet: what do they take their tunnels' capacities to be?
 
+mod belief;
 mod host;
 mod noise;
 mod rig;

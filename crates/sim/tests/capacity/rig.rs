@@ -49,6 +49,14 @@ pub struct Load {
     pub window: Option<usize>,
 }
 
+pub fn tunnel(mbit: f64) -> Params {
+    Params::new(DELAY, mbit * 1e6)
+}
+
+pub fn steady(mbit: f64) -> Load {
+    Load { mbit, window: None }
+}
+
 /// A far host that can read only so many packets of data a second. One that `owns_up` says so in its hellos.
 #[derive(Clone, Copy, Debug)]
 pub struct SlowHost {
@@ -175,6 +183,11 @@ impl Pair {
 
     pub fn usage(&self, link: usize) -> Usage {
         self.routers[0].usage(self.time(), LinkId(link as u16)).unwrap_or_default()
+    }
+
+    /// The capacity that admission is told.
+    pub fn mbit(&self, link: usize) -> f64 {
+        self.usage(link).capacity * MBIT
     }
 
     pub fn set(&mut self, link: usize, edit: impl FnOnce(&mut Params)) {

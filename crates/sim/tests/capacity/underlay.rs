@@ -3,15 +3,7 @@
 use neap_core::LinkId;
 use neap_scenario::{MILLISECOND, Params, SECOND};
 
-use crate::rig::{DELAY, Load, MBIT, Pair};
-
-fn tunnel(mbit: f64) -> Params {
-    Params::new(DELAY, mbit * 1e6)
-}
-
-fn steady(mbit: f64) -> Load {
-    Load { mbit, window: None }
-}
+use crate::rig::{Load, MBIT, Pair, steady, tunnel};
 
 const BULK: Load = Load { mbit: 100.0, window: Some(120) };
 
@@ -29,10 +21,6 @@ fn loss(pair: &mut Pair, seconds: u64, demand: f64) -> f64 {
     (pair.tunnels[0].lost - before) as f64 / (100.0 * demand * seconds as f64)
 }
 
-fn capacity(pair: &Pair, link: usize) -> f64 {
-    pair.usage(link).capacity * MBIT
-}
-
 #[test]
 fn an_overload_is_known_in_a_third_of_a_second() {
     for (seed, times) in (0..).zip([1.2, 1.5, 2.0, 3.0].repeat(3)) {
@@ -40,10 +28,7 @@ fn an_overload_is_known_in_a_third_of_a_second() {
         pair.run(seed * 37 * MILLISECOND);
         pair.tunnels[0].load = steady(50.0 * times);
         let took = pair.seconds_until(5, |pair| pair.usage(0).measured);
-        assert!(
-            took < 0.45 && (capacity(&pair, 0) / 50.0 - 1.0).abs() < 0.05,
-            "{took} s at {times}, seed {seed}"
-        );
+        assert!(took < 0.45 && (pair.mbit(0) / 50.0 - 1.0).abs() < 0.05, "{took} s at {times}, seed {seed}");
         pair.run(SECOND);
         assert!(!pair.usage(0).revealed, "a first measurement is no change of the underlay");
     }
@@ -57,11 +42,7 @@ fn a_load_that_creeps_up_is_measured_before_it_overflows() {
             pair.tunnels[0].load = steady(mbit * f64::from(percent) / 100.0);
             pair.run(200 * MILLISECOND);
         }
-        assert!(
-            pair.usage(0).measured && (capacity(&pair, 0) / mbit - 1.0).abs() < 0.06,
-            "{:?}",
-            pair.usage(0)
-        );
+        assert!(pair.usage(0).measured && (pair.mbit(0) / mbit - 1.0).abs() < 0.06, "{:?}", pair.usage(0));
         let before = pair.tunnels[0].control_bytes;
         pair.run(60 * SECOND);
         assert!(pair.tunnels[0].control_bytes - before < 40_000, "once measured, it is left alone");
@@ -78,7 +59,7 @@ fn a_policer_is_kept_to_and_its_end_is_found() {
         pair.run(30 * SECOND);
         let lost = loss(&mut pair, 200, 14.4);
         assert!(
-            lost < 0.001 && (capacity(&pair, 0) - 10.0).abs() < 0.6,
+            lost < 0.001 && (pair.mbit(0) - 10.0).abs() < 0.6,
             "{lost}, {:?}, seed {seed}",
             pair.usage(0)
         );
@@ -95,7 +76,7 @@ fn other_peoples_traffic_is_left_its_room_until_it_ends() {
         pair.run(5 * SECOND);
         pair.set(0, |params| params.cross_bps = cross * 1e6);
         pair.run(15 * SECOND);
-        let (lost, total) = (loss(&mut pair, 100, 48.0), cross + 0.87 * capacity(&pair, 0));
+        let (lost, total) = (loss(&mut pair, 100, 48.0), cross + 0.87 * pair.mbit(0));
         assert!(lost < 0.001 && (80.0..95.0).contains(&total), "{lost} lost, {total} full beside {cross}");
         pair.set(0, |params| params.cross_bps = 0.0);
         let took = pair.seconds_until(100, |pair| pair.tunnels[0].load.mbit == 48.0);

@@ -163,7 +163,7 @@ impl Bottleneck {
             None => (from.available, Manner::Exploring),
         };
         let top = least.max(wanted.min(self.line.exactly().unwrap_or(Rate::INFINITY)));
-        self.phase = Phase::Probe(Probe::new(now, from, top, manner));
+        (self.phase, self.acted_at) = (Phase::Probe(Probe::new(now, from, top, manner)), now);
     }
 
     pub fn padding(&self, load: Load) -> Rate {
@@ -210,10 +210,7 @@ impl Bottleneck {
                 (self.acted_at, self.congested_until) = (now, now + rtt + LINGER);
             }
             (Phase::Probe(probe), _) => {
-                if it.began >= self.acted_at && probe.is_losing(it, detector) && !detector.is_losing(&it) {
-                    (self.phase, self.acted_at, self.congested_until) =
-                        (Phase::Steady, now, now + rtt + LINGER);
-                } else if let Some(passed) = probe.observe(now, it, detector.is_losing(&it), load) {
+                if let Some(passed) = probe.observe(now, it, detector.is_losing(&it), load) {
                     // A limit that is far off is worth no more than none.
                     let near = |it: &Limit| it.is_shared() && passed - it.available < (ALIKE - 1.0) * it.rate;
                     (self.limit, self.probed) = (self.limit.filter(near).map(|it| it.raised(passed)), false);

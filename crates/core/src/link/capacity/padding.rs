@@ -1,6 +1,6 @@
 //! Sends a link's trains, a probe's padding and the hellos that time them, and acts on a train's report.
 
-use super::estimate::{GAIN, Limit, ROUGHLY};
+use super::estimate::{GAIN, Limit};
 use super::schedule::HEADROOM;
 use super::train::{CAR_BYTES, Order, PADDING, Train};
 use super::{BUSY, Capacity, INTERVALS, SURGE};
@@ -99,9 +99,7 @@ impl Capacity {
             }
             _ if train.lasts.is_none() => return,
             None => self.suspect_others(now, &train),
-            limit => {
-                limit.filter(|it| line.rate >= GAIN * it.available || reach.most >= ROUGHLY * it.available)
-            }
+            limit => limit.filter(|limit| !line.exact || line.rate >= GAIN * limit.available),
         };
         match doubted {
             Some(limit) => self.bottleneck.start_probe(now, limit, offered, self.schedule.wanted(now)),

@@ -45,24 +45,14 @@ pub(super) struct Probe {
     /// When the level was set, and what has passed in calm since then.
     pub since: Time,
     calm: Option<Interval>,
-    whole: Option<Interval>,
 }
 
 impl Probe {
     pub fn new(now: Time, from: Limit, top: Rate, manner: Manner) -> Self {
         let bucket =
             if from.is_shared() || manner == Manner::Exploring { 0.0 } else { from.rate * BUCKET.as_secs() };
-        let mut probe = Self {
-            from,
-            manner,
-            level: from.available,
-            top,
-            step: STEPS.0,
-            bucket,
-            since: now,
-            calm: None,
-            whole: None,
-        };
+        let mut probe =
+            Self { from, manner, level: from.available, top, step: STEPS.0, bucket, since: now, calm: None };
         probe.climb(now);
         probe
     }
@@ -104,11 +94,6 @@ impl Probe {
         self.manner = Manner::Confirming;
         self.climb(now);
         None
-    }
-
-    /// Takes every interval. Says whether there has been too much loss to go on, though too little at a time for a sign.
-    pub fn is_losing(&mut self, it: Interval, detector: &Detector) -> bool {
-        self.manner != Manner::Confirming && detector.is_losing(&it.add_to(&mut self.whole))
     }
 
     /// Takes an interval without a sign, and gives the rate that has passed if the probe is over. Traffic that fills

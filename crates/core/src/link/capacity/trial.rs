@@ -76,17 +76,22 @@ impl Trial {
         }
         let busy = self.busy.filter(|busy| busy.length * 2 >= after.length);
         let ended = detector.excess_loss(&after) <= at_stake.max(0.0) / 8.0;
-        let limit = match busy {
-            None if self.sign == Sign::Standing => return Some(Verdict::Gone),
-            None if ended
-                && (detector.is_busy(&first) || improvement(&after, &first, detector) > SIGNIFICANT) =>
-            {
-                Some(Limit::exclusive(self.passed))
-            }
-            // Loss that stopped halfway has not eased.
-            None if after.loss() * self.unharmed > 4.0 => return Some(Verdict::Unclear),
-            _ => self.solve(&busy.unwrap_or(after), detector, line),
-        };
+        let limit =
+            match busy {
+                None if self.sign == Sign::Standing => return Some(Verdict::Gone),
+                None if ended
+                    && (detector.is_busy(&first) || improvement(&after, &first, detector) > SIGNIFICANT) =>
+                {
+                    Some(Limit::exclusive(self.passed))
+                }
+                // Loss that stopped halfway has not eased.
+                None if after.loss() * self.unharmed > 4.0 => return Some(Verdict::Unclear),
+                // The queue has answered, even if too few packets were lost to tell.
+                None if detector.is_busy(&first) => self
+                    .solve(&after, detector, line)
+                    .or(Some(Limit::shared(line.rate, first.offered(), self.passed))),
+                _ => self.solve(&busy.unwrap_or(after), detector, line),
+            };
         Some(limit.map_or(Verdict::NotOurs(after.loss().max(first.join(after).loss())), Verdict::Ours))
     }
 

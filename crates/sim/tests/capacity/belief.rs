@@ -1,0 +1,152 @@
+//! What routes act on once a minute must be right the first time: the limit, the blame for loss, and the excuse.
+
+use neap_core::{Condition, LinkId};
+use neap_scenario::{MILLISECOND, Params, SECOND};
+
+use crate::rig::{MBIT, Pair, steady, tunnel};
+
+fn is_revealed_within(pair: &mut Pair, seconds: u64) -> bool {
+    pair.seconds_until(seconds, |pair| pair.usage(0).revealed) < seconds as f64
+}
+
+fn is_lossy(pair: &Pair) -> bool {
+    pair.routers[0].link_view(pair.time(), LinkId(0)).condition == Condition::Lossy
+}
+
+#[test]
+fn a_fall_is_news_only_if_more_was_passing() {
+    for seed in 0..5 {
+        let beside_others = |before: f64| {
+            let mut pair = Pair::with_tunnels(seed, &[tunnel(100.0)]);
+            pair.tunnels[0].load = steady(70.0);
+            pair.run(3 * SECOND);
+            pair.tunnels[0].load = steady(before);
+            pair.run(10 * SECOND);
+            pair.set(0, |params| params.cross_bps = 70e6);
+            let early = is_revealed_within(&mut pair, 15);
+            pair.tunnels[0].load = steady(50.0);
+            let late = !early && is_revealed_within(&mut pair, 5);
+            pair.run(3 * SECOND);
+            assert!(pair.mbit(0) < 35.0, "{:?}, seed {seed}", pair.usage(0));
+            [early, late]
+        };
+        assert_eq!(
+            [beside_others(50.0), beside_others(10.0)],
+            [[true, false], [false, false]],
+            "seed {seed}"
+        );
+    }
+}
+
+#[test]
+fn no_bucket_passes_for_room() {
+    for (seed, bucket_ms) in [(1, 600), (2, 1200), (3, 2000)] {
+        let params = Params { policed: true, buffer: bucket_ms * MILLISECOND, ..tunnel(10.0) };
+        let mut pair = Pair::with_tunnels(seed, &[params]);
+        (pair.tunnels[0].load, pair.tunnels[0].demand) = (steady(14.0), Some(14.0));
+        assert!(is_revealed_within(&mut pair, 10));
+        let wrong = |pair: &Pair| !pair.usage(0).measured || (pair.mbit(0) - 10.0).abs() > 0.6;
+        assert!(pair.seconds_until(100, wrong) >= 100.0, "{:?} with {bucket_ms} ms", pair.usage(0));
+    }
+}
+
+#[test]
+fn loss_that_has_ended_neither_inflates_a_limit_nor_hides_an_overload() {
+    for seed in 0..5 {
+        let mut pair = Pair::with_tunnels(seed, &[Params { policed: true, ..tunnel(10.0) }]);
+        (pair.tunnels[0].load, pair.loss) = (steady(6.0), 0.3);
+        pair.run(5 * SECOND);
+        pair.loss = 0.0;
+        pair.run(3 * SECOND);
+        pair.tunnels[0].load = steady(12.0);
+        pair.run(3 * SECOND);
+        assert!(
+            pair.usage(0).measured && (pair.mbit(0) - 10.0).abs() < 0.5,
+            "{:?}, seed {seed}",
+            pair.usage(0)
+        );
+    }
+}
+
+#[test]
+fn our_own_overload_is_never_the_tunnel_s_loss() {
+    let shallow = Params { buffer: 6 * MILLISECOND, ..tunnel(20.0) };
+    for (params, mbit) in [
+        (Params { policed: true, ..tunnel(20.0) }, 20.6),
+        (Params { policed: true, buffer: SECOND, ..tunnel(20.0) }, 60.0),
+        (Params { cross_bps: 12e6, ..shallow }, 12.0),
+    ] {
+        for seed in 0..4 {
+            let mut pair = Pair::with_tunnels(seed, &[params]);
+            pair.tunnels[0].load = steady(mbit);
+            assert!(pair.seconds_until(10, is_lossy) >= 10.0, "{params:?}, seed {seed}");
+        }
+    }
+}
+
+#[test]
+fn a_lossy_line_is_found_lossy_and_teaches_no_limit() {
+    for (seed, loss) in (0..).zip([0.02, 0.04, 0.08].repeat(4)) {
+        let mut pair = Pair { loss, ..Pair::with_tunnels(seed, &[tunnel(100.0)]) };
+        pair.tunnels[0].load = steady(20.0);
+        let took = pair.seconds_until(10, is_lossy);
+        assert!(took < 6.0, "{took} s at {loss}, seed {seed}");
+        assert_eq!(pair.run(10 * SECOND).0, f64::INFINITY, "{loss}, seed {seed}");
+    }
+}
+
+#[test]
+fn a_flood_that_keeps_hellos_out_is_measured_all_the_same() {
+    for seed in 0..10 {
+        let mut pair = Pair { data_first: true, ..Pair::with_tunnels(seed, &[tunnel(10.0)]) };
+        pair.tunnels[0].load = steady(500.0);
+        let took = pair.seconds_until(10, |pair| pair.usage(0).measured);
+        assert!(
+            took < 3.0 && (pair.mbit(0) - 10.0).abs() < 1.0,
+            "{took} s, {:?}, seed {seed}",
+            pair.usage(0)
+        );
+    }
+}
+
+#[test]
+fn a_low_limit_is_refuted_though_trains_overfill_the_buffer() {
+    for seed in 0..5 {
+        let mut pair = Pair::with_tunnels(seed, &[Params { policed: true, ..tunnel(2.0) }]);
+        (pair.tunnels[0].load, pair.tunnels[0].demand) = (steady(4.0), Some(4.0));
+        pair.run(2 * SECOND);
+        assert!(pair.mbit(0) < 2.2);
+        pair.set(0, |params| *params = Params { buffer: MILLISECOND, ..tunnel(20.0) });
+        assert!(pair.seconds_until(60, |pair| pair.mbit(0) > 5.0) < 45.0, "seed {seed}");
+    }
+}
+
+#[test]
+fn room_that_jitter_hides_from_trains_is_proved_by_a_probe() {
+    for seed in 0..5 {
+        let mut pair = Pair::with_tunnels(seed, &[Params { jitter: 40 * MILLISECOND, ..tunnel(100.0) }]);
+        pair.run(10 * SECOND);
+        let took = (0..20).position(|_| {
+            let time = pair.time();
+            pair.routers[0].measure(time, LinkId(0), 70.0 / MBIT);
+            pair.run(SECOND / 2);
+            pair.mbit(0) >= 70.0
+        });
+        assert!(took.is_some(), "{:?}, seed {seed}", pair.usage(0));
+    }
+}
+
+#[test]
+fn tunnels_behind_one_policer_are_joined() {
+    for seed in 0..5 {
+        let mut pair =
+            Pair::with_tunnels(seed, &[Params { uplink: Some(0), policed: true, ..tunnel(20.0) }; 2]);
+        (pair.tunnels[0].load, pair.tunnels[1].load) = (steady(13.0), steady(15.3));
+        pair.run(5 * SECOND);
+        assert!(
+            pair.usage(1).uplink.is_some() && (pair.mbit(1) - 20.0).abs() < 2.5,
+            "{:?}, seed {seed}",
+            pair.usage(1)
+        );
+    }
+}
