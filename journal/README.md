@@ -5,6 +5,7 @@ One file for each design decision: the problem, the options with their numbers, 
 ## Routing
 
 - [Detours chosen at the ingress](detours.md)
+- [Why shedding stalled, and what a change must finish](negotiation.md)
 - [The hold, and what excuses a route from it](hold-and-excuses.md)
 - [Repair without asking the destination](repair-by-ranks.md)
 - [Spreading prefixes without a version number](records.md)

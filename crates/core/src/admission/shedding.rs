@@ -14,9 +14,10 @@ use crate::{NodeId, Rate, Sender, Span, Time};
 /// Senders are asked until they carry this many times the excess, so that there is a choice.
 const CHOICE: f64 = 12.0;
 const MOST_ASKED: usize = 4096;
-/// How long a round waits for answers, which is halved in an overflow, and how long between its early auctions.
+/// How long a round waits for answers. In an overflow it waits for less, and holds early auctions meanwhile.
 const ROUND: Span = Span::millis(1500);
-const EARLY_EVERY: Span = Span::millis(250);
+const ROUND_IN_OVERFLOW: Span = Span::millis(400);
+const EARLY_EVERY: Span = Span::millis(100);
 /// A sender that had nothing to offer is passed over for this long, so that the next round reaches lighter ones.
 const PASS_OVER: Span = Span::millis(1200);
 /// The rest after a round. It grows while rounds release nothing, slowly in an overflow, up to the limit for firm load or that for bulk.
@@ -112,7 +113,7 @@ impl Shedding {
     /// `hop` describes the queue as it will be for the flows that stay.
     pub fn hold_auction(&mut self, node: &mut Node<'_>, account: &mut Account, hop: &Hop) {
         let (now, Some(round)) = (node.now, &mut self.round) else { return };
-        let cut_short = hop.is_overflowing() && round.closes - now <= ROUND / 2;
+        let cut_short = hop.is_overflowing() && round.closes - now <= ROUND - ROUND_IN_OVERFLOW;
         let last = round.awaited.is_empty() || now >= round.closes || cut_short;
         round.next_auction = round.closes.min(now + EARLY_EVERY);
         if !last && !hop.is_overflowing() {

@@ -1,0 +1,56 @@
+# Why shedding stalled, and what a change must finish
+
+## The problem
+
+With detours built, 6% of the search's schedules still failed, two thirds of them by a flow left in a full queue, and the reference `herd` took 4.5 s to calm.
+Our notes blamed the hold for the first and the wire's rounding for the second. Both guesses were mostly wrong.
+
+Two ablations on the 1,328 schedules under seed 6,000 that have a heavy load on plain tunnels showed where not to look. Of 117 with a stuck flow, 101 remained with no hold on
+spills at all (and flaps rose from 31 to 106), and 97 with no shunning. So we logged every auction, claim and choice for new flows, and read forty failures one by one.
+
+## What was wrong
+
+Counts are failed schedules. Any change of timing moves them by about 5, so smaller differences mean nothing. The code around them was changing too, so compare only the two ends of a row.
+
+| fault | how it showed | fix | what it gains by itself |
+|---|---|---|---|
+| A round was dropped with its queue's account, and its offers got no answer | In `herd` the vector passes through one gateway on its way to another. 1,300 routes waited 3 s for the first, deaf to the second | a dropped round refuses its offers; an overflow that asks too late is answered next | `herd` 4.5 → 2.0 s, 3.9 → 2.4 Gbit lost |
+| A refused claim was made again | 9,000 refusals in 0.3 s | each negotiation remembers its refusals, which also ends it without a count of rounds | 13,900 → 6,700 claims, and **no** faster calm |
+| New flows went into an overflow | A tunnel that had shed one tiny flow had a price of 150 s for a large one. So they started on a path 350% full, beside one with room | least overflow first, and only then the toll | with the next row: stuck crowds 50 → 27 of 1,328 |
+| New flows were placed by a probe up to a second old, and by the node's mean flow | four births between two probes | count the route's own births since the probe, use its own mean, and choose every 0.1 s when tight | stuck 97 → 90 |
+| A change relieved one tunnel and left another of the route's at 106% | It also reset the growth that would have excused a second change | a change sheds whatever the route overfills by itself | stuck ramps 12 → 5 |
+| The search for a way ran out of time just as it found the first | one flow of 32 moved, and the hold began | the 1.8 s count from the first grant | not measured alone |
+| Each fault had the route find the same narrow tunnels again | 0.3 s for each | remember capacities for 30 s, but not for a flow with nothing else to try | stuck 98 → 90 |
+| A release hid load that was still arriving, for 1.5 s | `herd` on one network: 3.0 s | the ingress always says when it has done | 3.0 → 2.1 s, and 2.5 → 2.0 on the reference |
+| A route that was waiting for one owner ignored another's overflow | a tenth of such waits took 1.5 s | it offers at once | `tidewell-heavy` 205.8 → 203.0 Gbit lost |
+| The only way round was a shunned tunnel | 37 of 70 stuck schedules | traffic that is being lost may take one | stuck 158 → 115 of 4,500 |
+| Early auctions came every 250 ms, and a round in overflow took 750 | | 100 and 400 ms | `funnel-sessions` 2.40 → 2.07 Gbit lost at the same p99; `tidewell-heavy` 5% less |
+
+A newcomer who read only the repository found three more within ten minutes. One lost claim let flows move after their grant had lapsed. An uplink's round could swallow an offer meant for the link's.
+And the planner moved the heaviest flow, whichever the auction had chosen. That last one reads badly and measures as nothing: over 24 runs of `funnel-sessions`, p99 was 6.18 ms with the fix and 6.12 without.
+We kept it, as it can move 30 MB/s onto a far path where 8 were asked for. Their complaints also split `negotiation.rs` into one file for each stage.
+
+## A failure elsewhere is no invitation
+
+Nine routes flapped in `tidewell-faults` on one network. Each had a slightly better neighbour all along, and was waiting for room. Then something failed on that neighbour's path, it recovered, and its update came with a window.
+A failure cannot shorten a path that it is not on. So an update now says whether only failures opened its window, in the lowest bit of the settling time, and only good news invites.
+Flaps there went from 9 to 0, with no change in the search (72 and 72), and the special case for a repair that shortens a path could go. `STALE` still pays a little: 245 against 252 failures.
+
+## Tried, and no gain
+
+| | result |
+|---|---|
+| A hasty route moves as soon as anything is granted | 1.5% less loss in `herd-sessions`, none in `tidewell-heavy`, and 126 against 119 failures |
+| Every return to a mended path asks for room, however much it gains | `tidewell-day` lost 13.4 against 13.2 Gbit |
+| A round closes once its tunnel is relieved | 203.0 against 202.8 Gbit |
+| Asking senders of 5 or 30 times the excess, not 12; passing over silent ones for 0.3 s, not 1.2; no shortcuts while hasty | within 1% |
+
+The placing of new flows is on a plateau. Each cell is the geometric mean of 24 runs of `funnel-sessions`, on four networks, from 30 s on:
+
+| | p99, ms | loss, ppm | broken verdicts |
+|---|---|---|---|
+| as chosen | 6.23 | 24 | 0 |
+| prices weigh 0.4 or 0.1 times as much | 6.29, 6.33 | 22, 25 | 1, 2 |
+| prices count from 86% full, not 82% | 6.17 | 28 | 5 |
+| no headroom after overflows | 6.09 | 32 | 4 |
+| reviews every 3 s, not 8 | 6.23 | 22 | 0 |
