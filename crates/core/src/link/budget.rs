@@ -58,6 +58,11 @@ impl Budget {
         self.rate(now) < MOST
     }
 
+    /// Whether the rate has been cut, or will be unless the present trial goes better than the last.
+    pub fn seems_slow(&self, now: Time) -> bool {
+        self.is_cut(now) || self.trial.is_some_and(|trial| trial.follows_failure)
+    }
+
     pub fn time_for(&self, now: Time, bytes: usize) -> Span {
         Span::secs(bytes as u64) / self.rate(now)
     }

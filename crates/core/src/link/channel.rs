@@ -175,7 +175,7 @@ impl Sender {
 
     /// A slow tunnel may take long over what was written before it was known to be slow, so long as it gets on.
     pub fn is_stuck(&self, now: Time, rtt: Span) -> bool {
-        let (since, patience) = match self.budget.is_cut(now) {
+        let (since, patience) = match self.budget.seems_slow(now) {
             true => (self.oldest().max(self.advanced), GIVE_UP_WHEN_SLOW),
             false => (self.oldest(), GIVE_UP),
         };
