@@ -109,6 +109,12 @@ impl Budget {
         let (shortest, least) =
             if queued { (SHORTEST_TRIAL / 2, TRIAL_BYTES / 2) } else { (SHORTEST_TRIAL, TRIAL_BYTES) };
         let suspect = repeat || queued && self.is_cut(now);
+        // Small packets get through a full queue, so hellos go on showing it while no segment does.
+        if let Some(trial) =
+            self.trial.as_mut().filter(|it| queued && now - it.heard >= SHORTEST_TRIAL + rtt * 2)
+        {
+            (trial.heard, trial.sent_by_then) = (now, trial.sent);
+        }
         let is_over = |trial: &mut Trial| {
             trial.heard - trial.began >= shortest + (rtt - queue) * 2 && trial.sent_by_then >= least
         };
