@@ -104,7 +104,7 @@ impl Router {
             if self.links.iter().flatten().any(Link::is_sending) {
                 self.links.iter_mut().flatten().for_each(Link::expect_data);
             }
-            if self.host_delay.sample(now, meter.waited()) {
+            if self.host_delay.sample(now, meter.waited(), self.routes.updates_heard) {
                 self.routes.events.push_back(Event::HostDelay(self.host_delay.get()));
             }
         }

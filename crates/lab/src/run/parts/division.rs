@@ -11,7 +11,7 @@ use super::{FIRST, PartIx};
 use crate::run::probing::{self, Probing};
 
 /// Rough figures, good enough to share out work: the control packets on one direction of a tunnel,
-const CONTROL_PPS: f64 = 15.0;
+const CONTROL_PPS: f64 = 8.0;
 /// the size of a TCP segment,
 const SEGMENT_BITS: f64 = 8000.0;
 /// and what it costs to judge a probe, beside carrying it over one hop.
