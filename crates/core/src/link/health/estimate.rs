@@ -59,7 +59,7 @@ impl Estimate {
         weight(tally, self.loss.min(0.9))
     }
 
-    fn is_near_half(&self) -> bool {
+    pub fn is_near_half(&self) -> bool {
         (self.mean.share() - 0.5).abs() < 0.2
     }
 

@@ -57,7 +57,8 @@ impl Recovery {
             return false;
         }
         self.disbelieving = false;
-        self.estimate.add(witness);
+        // Data is a mix of sizes, so it only sharpens an estimate, where that matters.
+        self.estimate.add(if self.estimate.is_near_half() { witness + sample.data } else { witness });
         let (fine, enough) = self.terms;
         for (credit, tally) in self.credit.iter_mut().zip([sample.all, witness]) {
             *credit = (*credit + tally.packets - tally.lost * fine).clamp(0.0, enough);
