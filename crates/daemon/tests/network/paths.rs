@@ -26,6 +26,15 @@ impl World {
         self.run(node, "sysctl -w net.ipv4.ip_forward=1 net.ipv6.conf.all.forwarding=1");
     }
 
+    /// From its next start, the node's daemon calls this C function in place of the library's.
+    pub fn preload(&self, node: usize, function: &str) {
+        let [source, library] = ["c", "so"].map(|kind| self.path(node, kind));
+        let headers = "#include <errno.h>\n#include <sys/syscall.h>\n#include <unistd.h>\n";
+        fs::write(&source, format!("{headers}{function}")).unwrap();
+        self.run(node, &format!("cc -shared -fPIC -o {library:?} {source:?}"));
+        fs::write(self.path(node, "prelude"), format!("export LD_PRELOAD={library:?}")).unwrap();
+    }
+
     /// Adds a line to the node's last `[[peer]]`.
     fn extend_peer(&self, node: usize, line: &str) {
         fs::write(self.path(node, "toml"), format!("{}{line}\n", self.read(node, "toml"))).unwrap();
@@ -242,12 +251,10 @@ fn a_host_without_ipv6_has_ipv4_peers() {
     world.until_pinged(1, 2);
 
     // As with a kernel that was started with `ipv6.disable=1`.
-    let [source, library] = ["c", "so"].map(|kind| world.path(1, kind));
-    let code = "#include <errno.h>\n#include <sys/syscall.h>\n#include <unistd.h>\n\
-        int socket(int a, int b, int c) { return a == 10 ? errno = EAFNOSUPPORT, -1 : syscall(SYS_socket, a, b, c); }";
-    fs::write(&source, code).unwrap();
-    world.run(1, &format!("cc -shared -fPIC -o {library:?} {source:?}"));
-    fs::write(world.path(1, "prelude"), format!("export LD_PRELOAD={library:?}")).unwrap();
+    world.preload(
+        1,
+        "int socket(int a, int b, int c) { return a == 10 ? errno = EAFNOSUPPORT, -1 : syscall(SYS_socket, a, b, c); }",
+    );
     world.crash(1);
     world.start(1);
     world.converge();

@@ -49,7 +49,10 @@ fn v6(node: usize) -> String {
 
 #[test]
 fn tunnels_that_are_backed_up_leave_a_healthy_one_alone() {
-    let world = World::running(4, &[(1, 2), (1, 3), (1, 4)]);
+    // Refused `SO_SNDBUFFORCE`, as in a container, it has send buffers that fill before it holds a flood back.
+    let unforced = "int setsockopt(int s, int level, int name, void *value, int size) {
+        return level == 1 && name == 32 ? errno = EPERM, -1 : syscall(SYS_setsockopt, s, level, name, value, size); }";
+    let world = World::prepared(4, &[(1, 2), (1, 3), (1, 4)], |world| world.preload(1, unforced));
     for far in [2, 3] {
         world.run(1, &format!("tc qdisc add dev to{far} root tbf rate 8kbit burst 3000 limit 1g"));
     }

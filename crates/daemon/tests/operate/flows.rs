@@ -67,6 +67,7 @@ fn the_heaviest_flows_are_listed_where_they_enter_and_summed_at_a_relay() {
 fn why_gives_each_flow_the_path_that_its_packets_take() {
     let _alone = alone();
     let world = World::running(3, &[(1, 2), (2, 3), (1, 3)]);
+    world.route_without(1, "to2");
     world.run(1, "tc qdisc add dev to3 root tbf rate 10mbit burst 5kb latency 50ms");
     // The relay counts each flow's datagrams by their size.
     let sizes = [(5001, 1000), (5002, 800), (5003, 600)];

@@ -17,6 +17,7 @@ use std::collections::BTreeSet;
 use std::fs;
 use std::sync::{RwLock, RwLockReadGuard, RwLockWriteGuard};
 
+use neap::control::PeerState;
 use world::{NEAP, Process, World};
 
 const SQUARE: [(usize, usize); 4] = [(1, 2), (2, 3), (3, 4), (4, 1)];
@@ -56,6 +57,17 @@ impl World {
         self.crash(node);
         self.start(node);
         self.converge();
+    }
+
+    /// Has a node's routes leave one tunnel, and then gives it back. Delays here are noise, so routes stay where they are.
+    fn route_without(&self, node: usize, interface: &str) {
+        let is_up =
+            || self.peers(node).iter().any(|it| it.interface == interface && it.state == PeerState::Up);
+        self.run(node, &format!("ip link set {interface} down"));
+        self.until("it is down", || !is_up());
+        self.converge();
+        self.run(node, &format!("ip link set {interface} up"));
+        self.until("it is up again", is_up);
     }
 
     fn routes_to(&self, node: usize, prefix: &str) -> bool {

@@ -60,6 +60,7 @@ fn a_node_without_transit_is_no_last_resort_and_keeps_its_own_traffic() {
 fn a_node_without_transit_is_on_no_detour_but_takes_its_own() {
     let _alone = alone();
     let world = with_no_transit_at_1(5, &[(2, 3), (2, 1), (1, 3), (2, 4), (4, 5), (5, 3)]);
+    world.route_without(2, "to4");
     let narrow = "tc qdisc add dev to3 root tbf rate 10mbit burst 5kb latency 50ms";
     world.run(2, narrow);
     let flows = flood(&world, 2, 3);
