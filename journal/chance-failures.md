@@ -14,6 +14,18 @@ The kernel acknowledges some changes before a worker of its own has finished the
 Both now end in one wait in `readdress`. Our first guess for the former was the 20 ms by which prefixes are published late, but the counters showed that both packets had reached the daemon.
 Alone, the test passed 240 times, even beside loops that made interfaces. It failed only when 32 tests began together. The second cause is read from counters and from how the kernel works: 170 short runs did not bring it back.
 
+A storm of announcements on a tunnel of 64 kbit/s looks like loss and like a hole, and what was sent to find out kept both true. Each step, with 20 to 100 copies of the test at once:
+
+| change | runs that failed |
+|---|---|
+| none | 20 of 20 |
+| padding slows down with the budget for announcements | 3 of 24 |
+| so do size probes | 1 of 40 |
+| a link gets the longer patience after one failed trial | 2 of 160; elsewhere 7 of 218 |
+| a trial ends when a full queue passes no segment at all | there, 1 of 384 |
+
+The tunnel is still called lossy meanwhile, and the last record can take the test's whole 30 s.
+
 ## Faults of the tests
 
 | test | cause | remedy |
@@ -23,6 +35,8 @@ Alone, the test passed 240 times, even beside loops that made interfaces. It fai
 | no ping is lost | ping waits twice its longest round trip for the last answer, and with `-w` it may count 101 of 100 | the kernel counts |
 | a full disk | an entry from the storm passed for the repair, 2 s before the storm's last entries were written | wait for the entry that must come last |
 | a step in loss after a flood | a flood's loss that is counted once takes up to 37 s to fade | a tunnel of its own |
+| a narrow tunnel sheds | between namespaces three hops can seem as short as one, and the route never used that tunnel | the other way is taken down once |
+| backed-up tunnels | root's send buffers of 64 MB did not always fill before the flood was held back | the daemon is refused them |
 | everyday tools | the client came before the server | wait for it |
 
 ## Priority
