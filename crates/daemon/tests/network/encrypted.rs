@@ -231,8 +231,11 @@ fn small_packets_share_datagrams_on_a_busy_tunnel_and_keep_their_order_among_lar
         world.counters(2).delivered > world.peers(1)[0].sent_packets + 500_000
     });
     assert!(last > 0 && world.counters(2).malformed_drops == 0);
-    let (far, near) = (world.peers(2).remove(0), world.peers(1).remove(0));
-    assert!(far.received_packets <= near.sent_packets && far.received_bytes <= near.sent_bytes);
+    // A batch may arrive before its sender has counted it.
+    world.until("no more has been received than was sent", || {
+        let (far, near) = (world.peers(2).remove(0), world.peers(1).remove(0));
+        far.received_packets <= near.sent_packets && far.received_bytes <= near.sent_bytes
+    });
 }
 
 #[test]

@@ -229,7 +229,7 @@ fn data_that_sat_out_a_pause_is_dropped() {
     let counters = |node| world.counters(node);
     let (sent, delivered, stale) = (counters(1).originated, counters(2).delivered, counters(2).stale_drops);
     // The sender is paused too while its packets are queued, so that it cannot give up on the other first.
-    [2, 1].into_iter().for_each(|node| world.signal(node, Signal::SIGSTOP));
+    [2, 1].into_iter().for_each(|node| world.pause(node));
     world.run(1, "bash -c 'for n in {1..20}; do echo >/dev/udp/10.9.0.2/9; done'");
     world.signal(1, Signal::SIGCONT);
     world.until("they are sent", || counters(1).originated >= sent + 20);
@@ -263,7 +263,7 @@ fn nothing_leaves_by_the_table_from_before_a_long_pause() {
     let world = World::chain(2);
     let counters = || world.counters(1);
     let before = counters();
-    world.signal(1, Signal::SIGSTOP);
+    world.pause(1);
     // No neighbour is this patient.
     std::thread::sleep(std::time::Duration::from_millis(5500));
     world.run(1, "bash -c 'for n in {1..20}; do echo >/dev/udp/10.9.0.2/9; done'");

@@ -13,6 +13,7 @@ use std::time::{Duration, Instant};
 use neap::control::{self, DataCounters, Peer, Request, Status};
 use neap_sandbox::{Namespace, Side};
 use nix::sys::signal::{Signal, kill};
+use nix::sys::wait::{WaitPidFlag, waitpid};
 use nix::unistd::Pid;
 
 pub const NEAP: &str = env!("CARGO_BIN_EXE_neap");
@@ -125,6 +126,12 @@ impl World {
 
     pub fn signal(&self, node: usize, signal: Signal) {
         kill(Pid::from_raw(self.daemons[node].as_ref().unwrap().0.id() as i32), signal).unwrap();
+    }
+
+    /// Stops a daemon that is running, and returns once its last thread has stopped.
+    pub fn pause(&self, node: usize) {
+        self.signal(node, Signal::SIGSTOP);
+        waitpid(self.thread(node, "neap"), Some(WaitPidFlag::WUNTRACED)).unwrap();
     }
 
     pub fn thread(&self, node: usize, name: &str) -> Pid {
