@@ -1,7 +1,7 @@
 //! Keeps the limit of one bottleneck: a link's own, or an uplink that several links share.
 //!
-//! A sign of congestion leads to a trial, which alone sets a limit for good. A probe alone raises one, unless traffic
-//! plainly passes it. So the limit never rests on a train, nor for longer than a trial on one observation.
+//! A sign of congestion leads to a trial, which says what kind of bottleneck it is. A probe alone raises a limit, unless
+//! traffic plainly passes it.
 
 use super::detector::{Detector, NOTABLE_QUEUE, Sign};
 use super::estimate::{ALIKE, GAIN, Limit, Line};
@@ -211,9 +211,12 @@ impl Bottleneck {
             }
             (Phase::Probe(probe), _) => {
                 if let Some(passed) = probe.observe(now, it, detector.is_losing(&it), load) {
-                    // A limit that is far off is worth no more than none.
-                    let near = |it: &Limit| it.is_shared() && passed - it.available < (ALIKE - 1.0) * it.rate;
-                    (self.limit, self.probed) = (self.limit.filter(near).map(|it| it.raised(passed)), false);
+                    // An estimate of other people's traffic that is far off is worth no more than none.
+                    let left = |it: Limit| {
+                        if passed - it.available < (ALIKE - 1.0) * it.rate { passed } else { it.rate }
+                    };
+                    (self.limit, self.probed) =
+                        (self.limit.filter(|it| it.is_shared()).map(|it| it.raised(left(it))), false);
                     self.line.passed(passed);
                     (self.phase, self.acted_at) = (Phase::Steady, now);
                 }
@@ -322,7 +325,7 @@ impl Bottleneck {
         self.line.passed(rate);
         self.limit = match self.limit {
             Some(limit) if limit.is_shared() && rate > GAIN * limit.available => {
-                (ALIKE * rate < limit.rate).then(|| limit.raised(rate))
+                Some(limit.raised(if ALIKE * rate < limit.rate { rate } else { limit.rate }))
             }
             other => other.filter(|limit| rate < ALIKE * limit.rate),
         };

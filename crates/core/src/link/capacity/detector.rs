@@ -144,7 +144,7 @@ impl Detector {
         }
         let all = during().copied().reduce(Interval::join)?;
         let expected = spell.loss() * all.packets;
-        let alike = (all.lost - expected).abs() < expected / 8.0 + 2.0 * expected.sqrt();
+        let alike = (all.lost - expected).abs() < expected / 4.0 + 2.0 * expected.sqrt();
         (spell.length >= RECENT / 2
             && expected > ENOUGH_PACKETS / 2.0
             && (alike || all.lost < expected / 4.0))

@@ -8,18 +8,24 @@
 //! There are three experiments:
 //! - a **train** is a burst of padding, and shows the *line rate*. That is the capacity until something shows less;
 //! - a **trial** follows a sign of congestion, and sends less. It shows whose congestion it is, and sets a **limit**;
-//! - a **probe** sends more than the limit for a while, with padding if need be. It gives room back.
+//! - a **probe** sends more for a while, with padding if need be. It tests a limit, or room that trains leave in doubt.
 //!
 //! # Invariants
-//! 1. A train never sets a limit, nor raises what one leaves for us. Policers and other people's traffic let it through.
-//! 2. A limit rests on a time in which the bottleneck was never idle, and on congestion that answered to our load.
+//! A route may move once a minute. So too low a capacity costs some delay, but too high a one costs a minute of loss.
+//! 1. A train never raises what a limit leaves for us. Policers and other people's traffic let it through.
+//! 2. A limit is no more than arrived while the bottleneck was never idle. It goes only once more has passed than a
+//!    bucket can hold, and moves only on a second look.
 //! 3. A limit is tested within seconds of being set, and then at least once a minute while anyone wants more.
-//! 4. Nothing is paced until it has been congested or is offered twice its line rate. Firm traffic, which will not
-//!    slow down, is never paced to suit other people.
-//! 5. Padding is bounded, and a link that is asked for no more than it is known to carry gets none.
+//! 4. Loss is not the tunnel's own until a trial has said so, unless it is too slight to try or the tunnel has failed.
+//! 5. A fall is *revealed*, and excuses routes from their hold, only if more was passing a moment before or a
+//!    policer has been met. Otherwise the underlay has not changed, and we were merely wrong.
+//! 6. Nothing is paced until it has been congested or flooded. Firm traffic, which will not slow down, is never paced
+//!    to suit other people.
+//! 7. Padding is bounded, and a link that is asked for no more than it is known to carry gets none.
 //!
 //! Each echo ends an `interval`. The `detector` finds signs in those, and the `bottleneck` acts on them with a `trial` or
-//! a `probe`, and keeps the `estimate` and the `pace`. The `schedule` says when a `train` is due.
+//! a `probe`, and keeps the `estimate` and the `pace`. The `schedule` says when a `train` is due. If no echo comes, `flood`
+//! holds the traffic back.
 
 mod bottleneck;
 mod detector;

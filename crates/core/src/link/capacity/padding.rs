@@ -7,6 +7,8 @@ use super::{BUSY, Capacity, INTERVALS, SURGE};
 use crate::wire::{Packet, Reach};
 use crate::{Rate, Span, Time};
 
+/// A share of packets lost.
+const BLINDING: f64 = 0.25;
 /// Padding leaves in clumps this far apart.
 const CLUMP: Span = Span::millis(1);
 
@@ -102,6 +104,8 @@ impl Capacity {
             limit => limit.filter(|limit| !line.exact || line.rate >= GAIN * limit.available),
         };
         match doubted {
+            // Heavy loss of the link's own would hide what the padding does to a bottleneck, and to others behind it.
+            Some(limit) if self.detector.loss > BLINDING && offered < limit.available => {}
             Some(limit) => self.bottleneck.start_probe(now, limit, offered, self.schedule.wanted(now)),
             None if self.bottleneck.is_measured() => {
                 self.schedule.confirmed(&self.bottleneck, self.membership.is_none())

@@ -64,8 +64,7 @@ impl Probe {
 
     fn climb(&mut self, now: Time) {
         self.level += self.step * self.level.max(self.from.rate);
-        let largest =
-            if matches!(self.manner, Manner::Bold | Manner::Exploring) { STEPS.2 } else { STEPS.2 / 2.0 };
+        let largest = if self.manner == Manner::Wary { STEPS.2 / 2.0 } else { STEPS.2 };
         (self.step, self.since, self.calm) = ((self.step * STEPS.1).min(largest), now, None);
     }
 
@@ -112,11 +111,11 @@ impl Probe {
             Manner::Wary if self.bucket > 0.0 => padded && self.level > ALIKE * ALIKE * self.from.rate,
             _ => padded && self.level >= self.top,
         };
-        if calm.length < if at_top || self.manner == Manner::Confirming { LASTS.1 } else { LASTS.0 } {
+        if calm.length < if at_top { LASTS.1 } else { LASTS.0 } {
             return None;
         } else if !at_top {
             // Traffic that is being dropped anyway has nothing to lose.
-            let leap = if self.manner == Manner::Bold { 2.0 } else { 1.0 };
+            let leap = if self.manner == Manner::Wary { 1.0 } else { 2.0 };
             self.level = load.firm.clamp(self.level, leap * self.level);
             self.climb(now);
         } else if self.bucket <= 0.0 {

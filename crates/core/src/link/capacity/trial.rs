@@ -101,8 +101,12 @@ impl Trial {
         // On a slow link a few packets either way are a large share.
         let as_much = passed * (1.0 + 2.0 / low.packets.min(high.packets)) > self.passed / ALIKE.sqrt();
         if as_much && detector.is_busy(low) {
-            // Nobody took up what we left.
-            return Some(Limit::exclusive((self.passed + passed) / 2.0));
+            // Nobody took up what we left. A stall can only have made either measure less.
+            return Some(Limit::exclusive(if passed > ALIKE * self.passed {
+                passed
+            } else {
+                self.passed.midpoint(passed)
+            }));
         }
         let rate = (high.offered() - low.offered()) / (high.offered() / self.passed - low.offered() / passed);
         // Lossy lines are far more common than other people in a queue that does not show.

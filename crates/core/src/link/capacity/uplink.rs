@@ -2,9 +2,9 @@
 //!
 //! RFC 8382 groups flows whose delays vary alike. Here that would group tunnels of one size that one herd has filled,
 //! so the delay is varied on purpose: halfway through a train's passage, a hello leaves on every link. A link whose
-//! hello is held up as long as the train's own has felt it. Two links share an uplink if each has felt the other's
-//! train, which also tells an uplink from a wide port that a narrow tunnel merely crosses. They part when either
-//! fails to, twice if it has often felt it, or when one is congested for a second and the other is not.
+//! hello is held up as long as the train's own has felt it. Congestion well under the line rate is a test too, felt by
+//! the links that meet the same queue or loss meanwhile. Two links share an uplink if each has felt the other, which
+//! also tells an uplink from a wide port that a narrow tunnel merely crosses. They part after two misses in a row.
 
 use std::collections::{BTreeMap, BTreeSet};
 
