@@ -54,3 +54,6 @@ The placing of new flows is on a plateau. Each cell is the geometric mean of 24 
 | prices count from 86% full, not 82% | 6.17 | 28 | 5 |
 | no headroom after overflows | 6.09 | 32 | 4 |
 | reviews every 3 s, not 8 | 6.23 | 22 | 0 |
+
+Three schedules in 4,500 miss Locality by a bulk flow that sits in its own queue beside a larger, slightly longer path. We credited a tunnel with all that its bulk flows leave unused, and none of the three passed.
+The cause is that half of the bulk leaves at a time, and each half costs a hold. That change was undone.

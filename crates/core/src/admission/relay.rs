@@ -51,7 +51,7 @@ impl Admission {
         };
         let mut hop = self.describe(node, link).1;
         if by_vector {
-            hop.window = hop.window.max(node.routes.window(node.now, probe.dest));
+            hop.window = hop.window.max(node.routes.spill_window(node.now, probe.dest));
         }
         match probe.purpose {
             Purpose::Query(rate) => self.measure(node, link, rate),

@@ -4,7 +4,7 @@ use super::Router;
 use crate::link::Greeted;
 
 use crate::wire::{Greeting, Hello, Message, Packet, Padding};
-use crate::{Arrival, DownReason, Event, LinkId, Time};
+use crate::{Arrival, DownReason, Event, LinkId, Port, Time};
 
 /// Probes come two to a tick. Answering more would only amplify a flood.
 const MOST_BEATS_OWED: u8 = 2;
@@ -115,7 +115,12 @@ impl Router {
     fn act(&mut self, now: Time, id: LinkId, written: Time, message: Message) {
         let Self { routes, links, traffic, scratch, .. } = self;
         match message {
-            Message::Update(update) => routes.hear(now, id, written, update),
+            Message::Update(mut update) => {
+                // From a node of an older release, which has no list, that bit is part of the time.
+                let is_listed = |port: Port| traffic.ingress.cx.map.list(port.neighbour).is_some();
+                update.after_failure = update.after_failure && routes.table.port(id).is_some_and(is_listed);
+                routes.hear(now, id, written, update);
+            }
             Message::Request(request) => routes.hear_request(now, id, request),
             Message::WantRecord(node) => routes.hear_want(now, id, node),
             Message::Record(part) => routes.hear_record(now, id, part),

@@ -6,10 +6,10 @@
 //! - A route with no such neighbour asks for one. Those that it asks may route through it, and then leave it likewise.
 //! - No metric of these routes is announced until the suspicion ends, so no other node moves.
 //! - If the link is then suspended, it was a repair after all: the hold ends, and the route's window opens.
+//! - If not, the route stays where it went. But it asked for no room there, so flows may leave an overflow as after a repair.
 
-use super::select::{Candidate, could_contend};
-use super::{Routes, Slot, Urgency};
-use crate::link::LAST_RESORT;
+use super::select::{Candidate, could_contend, spans_last_resort};
+use super::{Routes, SETTLING, Slot, Urgency};
 use crate::{LinkId, Metric, NodeId, Span, Time};
 
 /// By then a next hop that asked for a way round has announced its failure, if there was one.
@@ -34,6 +34,12 @@ impl Routes {
         self.evading.range((slot, LinkId(0))..=(slot, LinkId(u16::MAX))).next().is_some()
     }
 
+    /// For how much longer flows that follow the vector may leave a full tunnel in spite of their hold.
+    pub fn spill_window(&self, now: Time, dest: NodeId) -> Span {
+        self.window(now, dest)
+            .max(self.slot(dest).map_or(Span::ZERO, |slot| self.dests[slot].evaded_until - now))
+    }
+
     /// Call this after [`Self::set_cost`], which tells how a suspicion has ended.
     pub fn set_suspect(&mut self, link: LinkId, suspect: bool) {
         let peer = &mut self.peers[link.index()];
@@ -55,7 +61,7 @@ impl Routes {
 
     /// A next hop that asks us for a repair has no way of its own that it trusts.
     pub(super) fn hear_plea(&mut self, now: Time, slot: Slot, link: LinkId) {
-        if self.row(slot)[link.index()].metric < LAST_RESORT {
+        if !spans_last_resort(self.row(slot)[link.index()].metric) {
             self.start_evading(now, slot, link, now + CONFIRMED_WITHIN);
         }
     }
@@ -94,11 +100,17 @@ impl Routes {
         let is_way = |it: &Candidate| !self.avoids(slot, it.link) && it.metric <= longest_way_round(present);
         let ways: Vec<_> = self.candidates_at(slot).filter(is_way).collect();
         if let Some(way) = ways.iter().filter(|way| way.feasible).min() {
-            return self.switch(now, dest, way.link);
+            let left = self.switch(now, dest, way.link);
+            if left {
+                self.dests[slot].evaded_until = now + SETTLING;
+            }
+            return left;
         }
         let best = ways.iter().min().filter(|_| self.held_for(now, dest) == Span::ZERO).map(|way| way.metric);
         for way in ways.iter().filter(|way| best.is_some_and(|best| could_contend(way.metric, best))) {
-            self.ask_to_use(now, dest, way.link, Urgency::Repair);
+            if !self.asked.contains_key(&(slot, way.link)) {
+                self.ask_to_use(now, dest, way.link, Urgency::Repair);
+            }
         }
         false
     }

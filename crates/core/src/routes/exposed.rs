@@ -27,6 +27,8 @@ pub enum Input {
     Switch(LinkId),
     /// Asks for the link to be made feasible.
     Ask(LinkId),
+    /// The link falls silent while it carries traffic, or is heard again.
+    Suspect(LinkId, bool),
     /// Requests expire, and a starved node asks again.
     Expire,
     /// Time passes until labels may be forgotten. Says whether all updates written so far are acknowledged.
@@ -91,7 +93,16 @@ impl RoutingLayer {
             Input::Cost(link, cost) => routes.set_cost(link, cost, cost),
             Input::Switch(link) => drop(routes.switch(now, dest, link)),
             Input::Ask(link) => routes.ask_to_use(now, dest, link, Urgency::Answer),
+            Input::Suspect(link, on) => {
+                routes.set_suspect(link, on);
+                if on {
+                    routes.endanger(now, dest, link);
+                }
+            }
             Input::Expire => {
+                for i in 0..routes.peers.len() {
+                    routes.set_suspect(LinkId(i as u16), false);
+                }
                 self.now += Span::secs(10);
                 routes.age_requests(self.now);
             }
@@ -140,8 +151,15 @@ impl Hash for RoutingLayer {
         (routes.me(), routes.table.next_hop(self.dest), routes.row(slot), &routes.starved).hash(state);
         (dest.metric, dest.announced, dest.label, dest.retracted_by == Time::NEVER).hash(state);
         for peer in &routes.peers {
-            (peer.in_epoch, peer.cost, peer.outbox.is_marked(slot), &peer.outbox.requests).hash(state);
+            (peer.in_epoch, peer.suspect, peer.cost, peer.outbox.is_marked(slot), &peer.outbox.requests)
+                .hash(state);
         }
+        routes
+            .evading
+            .iter()
+            .map(|(key, until)| (key, *until == Time::NEVER))
+            .collect::<Vec<_>>()
+            .hash(state);
         routes.pending.get(&slot).map(|it| (it.bound, it.urgency, it.relays, &it.links)).hash(state);
         routes.asked.iter().map(|(key, (bound, _))| (key, bound)).collect::<Vec<_>>().hash(state);
     }

@@ -70,6 +70,8 @@ struct Dest {
     /// The links that made those offers, by [`bit`].
     inviters: u32,
     hold_until: Time,
+    /// See [`Routes::spill_window`].
+    evaded_until: Time,
     /// When the next hop last changed, for whatever cause.
     changed: Time,
     /// Sweeps since the route was lost, and when the first of them found the retraction sent everywhere.
@@ -101,6 +103,7 @@ impl Dest {
             mended_until: Time(0),
             inviters: 0,
             hold_until: Time(0),
+            evaded_until: Time(0),
             changed: Time(0),
             sweeps_lost: 0,
             retracted_by: Time::NEVER,

@@ -110,7 +110,11 @@ impl Network {
             fresh.push(layers.number(RoutingLayer::new(id(node), id(0), links.len(), law, careless)));
             let switches = links.iter().map(|&link| Input::Switch(link));
             options.push(
-                switches.chain(links.iter().map(|&link| Input::Ask(link))).chain([Input::Expire]).collect(),
+                switches
+                    .chain(links.iter().map(|&link| Input::Ask(link)))
+                    .chain(links.iter().flat_map(|&l| [Input::Suspect(l, true), Input::Suspect(l, false)]))
+                    .chain([Input::Expire])
+                    .collect(),
             );
         }
         let (inputs, results) = Default::default();
@@ -240,6 +244,10 @@ impl Network {
             for index in 0..=self.options[node].len() {
                 let input = self.options[node].get(index).cloned().unwrap_or(Input::Wait { acknowledged });
                 if matches!(input, Input::Ask(link) if !self.layer(&state, node).offers(link)) {
+                    continue;
+                }
+                if matches!(input, Input::Suspect(link, _) if self.layer(&state, node).table().port(link).is_none())
+                {
                     continue;
                 }
                 let mut next = state;
@@ -442,4 +450,12 @@ fn deep_four_nodes() {
 #[ignore = "takes minutes and gigabytes"]
 fn deep_rings_and_diamond() {
     holds(&[bounds(DIAMOND, 1, 0), bounds(RING, 1, 1), bounds(LONG_RING, 1, 1)]);
+}
+
+#[test]
+fn requests_end_while_a_link_is_suspect() {
+    let mut network = Network::new(bounds(&[(0, 1, 1000), (1, 2, 10)], 0, 0));
+    let mut state = network.converged();
+    network.apply(&mut state, 1, Input::Suspect(LinkId(0), true));
+    network.settle(state);
 }

@@ -233,3 +233,17 @@ fn when_a_ring_heals_all_flows_are_on_the_short_way_within_ten_seconds() {
     let report = run(&scenario(110, tunnels.into(), flows.into(), events));
     assert!(report.last_minute.excess_ms.max < 1.0 && report.last_minute.moves == 0, "{report}");
 }
+
+#[test]
+fn a_false_alarm_strands_no_traffic_on_a_narrow_way_round() {
+    let tunnels = json!([
+        sized("a", "m", 5, 1000),
+        sized("m", "z", 5, 1000),
+        sized("a", "b", 6, 1000),
+        sized("b", "z", 6, 100)
+    ]);
+    let events =
+        json!([{"at_s": 30, "do": "pause", "node": "m"}, {"at_s": 30.12, "do": "resume", "node": "m"}]);
+    let report = run(&scenario(100, tunnels, vec![flow("a", "z", 10.0); 50].into(), events));
+    assert!(report.lost_gbit < 1.0, "{report}");
+}

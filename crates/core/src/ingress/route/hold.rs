@@ -40,7 +40,7 @@ impl Route {
 
     /// What is left of the vector's window, if that bears on the flows.
     fn window(&self, node: &Node<'_>) -> Span {
-        let window = node.routes.window(node.now, self.dest);
+        let window = node.routes.spill_window(node.now, self.dest);
         if self.bears(PathId::VECTOR, node.now + window) { window } else { Span::ZERO }
     }
 
