@@ -57,10 +57,16 @@ impl Batch {
         }
     }
 
-    /// Routes what `take` hands over, all by one snapshot, and seals it. Says how many packets that was.
+    /// Takes the snapshot that it is all routed by. Call this in the order of reading, so that when a pace begins no
+    /// batch goes round the queue that holds an earlier one.
+    pub fn begin(&mut self, plane: &Plane) {
+        let (good_until, snapshot) = plane.load();
+        (self.good_until, self.snapshot) = (good_until, Some(snapshot));
+    }
+
+    /// Routes what `take` hands over, and seals it. Says how many packets that was.
     pub fn fill(&mut self, plane: &Plane, take: impl FnOnce(&mut Filler<'_>)) -> usize {
-        let ((good_until, snapshot), now) = (plane.load(), crate::sys::now());
-        self.good_until = good_until;
+        let (snapshot, now) = (self.snapshot.take().expect("the batch has begun"), crate::sys::now());
         let mut filler = Filler { plane, snapshot: &snapshot, batch: self, now, packets: 0, fates: None };
         take(&mut filler);
         filler.settle_fates();

@@ -211,9 +211,11 @@ impl<'a> Worker<'a> {
         weight: u64,
     ) -> (Ticket, Box<Batch>) {
         let ticket = self.shared.reorder[source].enter(flows, weight);
-        drop(state);
         let used = self.batch.take().or_else(|| self.shared.spare.lock().pop());
-        (ticket, used.unwrap_or_else(|| Batch::new(&self.shared.device).into()))
+        let mut batch = used.unwrap_or_else(|| Batch::new(&self.shared.device).into());
+        batch.begin(&self.shared.plane);
+        drop(state);
+        (ticket, batch)
     }
 
     fn read_host(&mut self, state: MutexGuard<'_, ReadState>) -> io::Result<Filled> {

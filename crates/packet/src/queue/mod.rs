@@ -154,7 +154,7 @@ impl FlowQueue {
         self.credit = (self.credit + earned).min(rate * (CREDIT + made_up).as_secs());
         self.credited = self.credited.max(now);
         let mut released = 0;
-        while self.credit >= 0.0 && (released < MOST_AT_ONCE || rate >= UNHINDERED) {
+        while self.credit >= 0.0 && released < MOST_AT_ONCE || rate >= UNHINDERED {
             let slot = self.next_light(now, rate).or_else(|| self.next_in_turn(now, rate))?;
             released += self.store.size(slot);
             self.credit -= self.store.size(slot) as f64;

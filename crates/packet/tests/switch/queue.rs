@@ -224,7 +224,7 @@ fn a_fast_tunnel_gets_long_runs_of_a_flow_in_releases_that_threads_can_share() {
     queue.refund(5000);
     queue.release(now, rate, |datagram| ports.push(datagram[0]));
     assert_eq!(ports.len(), 1506);
-    assert_eq!(queue.release(now + TICK, UNHINDERED, |_| {}), None, "without a pace, all goes at once");
+    assert_eq!(queue.release(now, UNHINDERED, |_| {}), None, "without a pace, all goes at once");
 }
 
 #[test]
