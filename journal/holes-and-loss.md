@@ -87,5 +87,5 @@ a size passes or not, so after 20 it is small. A link that always loses 0.9% nev
 
 ## What is left
 
-- 49% against 51% cannot be told in 10 s by any test that fits the budget for padding.
+- 49% against 51% cannot be told in 10 s by any test that fits the budget for padding. Letting data sharpen the estimate shortened one such wait from 36 to 26 s, and cured none.
 - A hole that opens on an idle tunnel is found by the first traffic. If that flow had met the same failure before, the whole time between counts.

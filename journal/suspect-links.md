@@ -47,9 +47,13 @@ Its request for a rank is what tells them: a next hop asks for a repair only if 
 
 - **A link that showed no lull.** The threshold was learned from the silences seen at our ticks. When the two ends' ticks were in phase those were zero, and one lost beat moved traffic. Beats and thin data now count as a tick's lull.
 - **Our own surge looked like silence.** A probe behind a flood waits in its queue. On `elephant` the flood then left its tunnel with its hold spent, and 73 Gbit were lost. A link without beats is now suspect only if a hello is overdue as well.
+- **A false alarm was not harmless.** The move claims no room and spent the hold, so after a stall of 120 ms 500 Mbit/s sat on a way round of 100 for a minute, and 24 Gbit were lost. Checking the first link's room would not do, as the narrow
+  tunnel may be further on. Flows may now leave an overflow after such a move as they may after a repair. A stall is no event in a real run, so that case can flap, but only where traffic is being lost.
+- **Requests went back and forth** with a neighbour that had no other way, 52 in one silence, and the model check never ended. Each way is now asked once.
 - **The first guess was that the far side of a cable cut would need announcements.** The big fault in `tidewell-faults` is 350 tunnels at random, and local repair covers it.
 
 ## What is left
 
+- Other networks of the same kind miss the aims: seeds 7 and 8 of `tidewell-faults` give 0.096 and 0.107 s at the median, and 0.43 and 0.41 s at p99.
 - `small-faults` misses 0.4 s at p99, for the idle tunnels above. Flooding each suspicion would start their probes 0.15 s sooner, and is still not enough without a shorter wait for the answers.
 - A spike of 300 ms is a cut for as long as it lasts, so a p99 of 0.3 s and no suspension cannot both be had. `delay-spikes` ends no epoch. Its first spike suspends the link, and a like one later does not: 2 false downs, where there were 8.

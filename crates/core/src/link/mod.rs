@@ -305,7 +305,7 @@ impl Link {
             let flooded = epoch.data_rate > budget::LIGHT_DATA
                 && (epoch.neighbour_saturated || self.capacity.is_congested(now));
             let liveness = &mut epoch.liveness;
-            packet.suspects = liveness.misses_neighbour();
+            packet.suspects = liveness.misses_neighbour() && !self.capacity.is_surging(now);
             packet.probe = urgent || liveness.probes_owed > 0;
             liveness.probes_owed = liveness.probes_owed.saturating_sub(1);
             liveness.beats_owed = liveness.beats_owed.saturating_sub(1);
