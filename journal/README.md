@@ -62,6 +62,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Checking the promises on separate machines](separate-machines.md)
 - [Nine hundred daemons on one machine](nine-hundred-daemons.md)
 - [The herd on real daemons](real-herd.md)
+- [Real daemons at real rates and size](real-rates-and-size.md)
 - [The first working version](first-working.md)
 
 ## Designs that were replaced

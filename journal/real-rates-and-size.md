@@ -1,0 +1,70 @@
+# Real daemons at real rates and size
+
+**Problem.** The herd had run on real daemons at a fifth of its rate. Real `funnel-sessions` had three times the simulator's p99, and broke promises when
+daemons were short of CPU. At 900 daemons the peak had 50 times the simulator's moves. Nobody knew how much of that was the lab.
+
+Unless a line says otherwise, the machines are 8-core VMs of an AMD EPYC under Linux 7.3, on hosts that others share. Builds are release builds without LTO. Figures are single runs.
+The fresh network is `make.py --seed 31`. The runs that found the faults below used it too, though nothing was fitted to its layout.
+
+## First, an account of the excess
+Each probe now carries how long hosts have kept it, and the report splits the excess into path, sending, queues and hosts. A paced tunnel's queue is inside the daemon, so
+a stay in a node counts as queueing while the tunnel was sending. The recorder has the same times, but would have had to pass them from machine to machine.
+
+That settled `funnel-sessions` in one run. At scale 0.01 the p99 is 23 ms, of which the path is 3.6, against the simulator's 2.7 in all. Queues are 17: its 400 Mbit/s tunnels
+hold 400 packets a second there, and at 87% full a packet waits for several. Hosts are 12, nearly all of it the VM's, as below. Neither simulator nor daemon was wrong about that.
+
+## Faults in the product
+All four need packets and real hosts. The simulator has neither.
+
+**1. Our own queue entered the cost.** Two of four runs had 88 and 214 flaps. A tunnel that we filled to 85% or more queued for a second, by chance or after a stall of a host, with no sign of overload.
+That passed the median for other people's queues, the cost went from 13 to 79 ms, and the link counted as failed. We first meant to call any link over 80% "full". But then it could never
+see its path grow longer. A queue of ours soon runs empty and a longer path does not, so on a link over half full a rise now counts only as far as all nine recent samples show it.
+Next-hop changes after 20 s fell from about 900 to 12. Of the search's seeds 0 to 1,500, 98 failed before and after.
+
+**2. The flow queue dropped packets when it held two.** Light flows go first, so at 90% the heaviest flow can wait 100 ms while the queue as a whole is short. It was then dropped as late. One packet is over 1% of a slow flow's 10 s, so flows counted as stuck.
+A short queue now drops no steady flow's packet. That covers 9 of the 12 spells of loss in one run's log. Serving in order of arrival while all fits would also cure the wait, and was not built.
+
+**3. The start's noise stayed in short links' costs.** On 900 daemons 1,642 costs changed between 30 and 90 s, and 1,633 of those fell. The rush of the start had left 0.3 ms in them, which went by luck at any later time, or never.
+They changed 47,000 next hops, 4,400 with traffic. The next correction now removes it. In a like minute there were then 15,000 and 1,300, on more machines and with fix 4, so that is no clean comparison.
+Most of what is left is the minimum's creep, corrected on all links at 54 s. The search had 68 failures before and 67 after.
+
+**4. The host's delay fed on itself.** This was "breaks promises when short of CPU". A slow host announces that on all its links, the news costs every host CPU, and they announce in turn.
+225 daemons with 10,000 quiet flows on eight cores, for 32 to 40 s:
+
+| | moves | flaps | control, kB/s | p99 excess in the last 10 s, ms |
+|---|---|---|---|---|
+| as it was, three runs | 73,500 to 75,000 | 950 to 1,650 | 29 to 31 | 25 to 110 |
+| with two shapers that the daemons need not avoid | 63,000 | 1,937 | 36 | 21 to 96 |
+| no host delay at all | 362 | 0 | 12 | 5 to 18 |
+| **a second with over 200 updates cannot raise it**, two runs | 220, 257 | 0 | 11, 12 | 3 to 42 |
+
+We had taken it for a machine that was simply too small. The price is that a host that slows down during a storm of announcements is found only after it.
+Not built: announcing only a delay above the neighbours', which needs a new field in hellos, and ignoring just the first seconds, which would not stop a later start of the loop.
+
+## Faults in the lab
+- **It saw loops that never were.** It read 900 tables one after another while routes moved, and reported 17 unrouted pairs. Changes logged during a reading are now undone. The next run had none.
+- **It does not explain a machine that is 10 ms late.** The daemons rightly take such tunnels for far slower, and the judge, which knows of no event, counts flaps. Such runs are invalid anyway.
+
+## The herd at full rate
+3 Gbit/s in packets of 1,280 bytes is 880,000 hops a second, and eight cores carry 130,000. So the packets have 8,900 bytes, and every MTU grows to match. The queues are still the lab's, since the kernel's could not mark paths.
+This shows the control loop at real rates, with 14,000 packets a second in a tunnel. It does not show forwarding of ordinary packets at that rate.
+
+| step, with `herd-small --packet-bytes 8900` | result |
+|---|---|
+| large packets alone, at scales 0.3, 0.5 and 0.7 | valid; calm in 2.1, 2.3 and 2.5 s |
+| the same at 0.8 and 1 | both shapers were 98% busy; at 1 the run lost 60% |
+| two machines, one for each site | lost 85%, and was stopped |
+| three shapers | fine until the cut. The shaper that had the sinks then got a third of the gateways too |
+| that, a heavy node's tunnels spread over the shapers, and checksums offloaded, which was 7% of the machine | four of 42 s were valid, and calm in 2.5, 1.2, 2.4 and 2.2 s. Two of 120 s were invalid, and one of those collapsed |
+| senders that send once a millisecond, and heavy nodes favoured | two of three invalid, with the shaper 230 and 360 ms late, and one calm in 3.2 s |
+| packets held without their zeros | two valid, with the shaper at most 17 ms late; calm in 2.6 and 1.6 s |
+
+We take the last step's gain to be page faults: the cut put 60 MB into the queues at once. We did not count them. Two more runs were spoiled by our own tracing, and a dozen short trials without a cut are left out.
+
+A collapsed run sends 3 MB/s of control a node. We blamed trains, and they were a tenth of it. It is probes, on links that the stalled shaper had taught a limit. They refute it in 4 s and stop, so we left them.
+
+## What the VMs do
+- With all eight cores spinning or polling, the whole VM stops for 10 ms on a grid of 100 ms, as under a quota. Holding `/dev/cpu_dma_latency` brings that on, so seated runs are better without.
+- A kernel thread takes one core for 25 ms every 0.54 s. Seated daemons cannot leave that core.
+- A hop costs a daemon 25 µs among 96 on a quiet host, and 60 to 100 µs among 900 on busy ones. The profile is flat.
+- In every set of 20 to 33 VMs, two or more had a host that was late by 10 to 100 ms at p99. Some turned so in the middle of a run.
