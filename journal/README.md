@@ -22,6 +22,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A tunnel's own loss: evidence must be about data](holes-and-loss.md)
 - [Spikes, jitter and slow hosts](steady-cost.md)
 - [Capacity is what is left for us](capacity-left-for-us.md)
+- [A capacity must be right the first time](capacity-on-first-asking.md)
 - [Pacing, and bulk TCP in the market](pacing.md)
 - [False capacities on fast links](false-capacities-on-fast-links.md)
 
