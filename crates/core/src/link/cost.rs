@@ -20,6 +20,8 @@ const MOST_DELAY: Span = Span::secs(4);
 /// Small corrections are made this long after a large change, then at three times each earlier age.
 const FIRST_CORRECTION: Span = Span::millis(700);
 const RAREST_CORRECTION: Span = Span::secs(120);
+/// A queue in the cost may have gone, and Locality allows only 10 s beside the hold.
+const RAREST_WITH_QUEUE: Span = Span::secs(8);
 /// The queue is corrected only while the routes that a change has stirred may still move freely.
 const YOUNG: Span = Span::secs(7);
 /// Samples in the slow mean of the delay: about eight seconds.
@@ -101,7 +103,8 @@ impl Cost {
                 (self.changed, self.next_correction) = (now, now + FIRST_CORRECTION);
             }
         } else if now >= self.next_correction {
-            self.next_correction += ((self.next_correction - self.changed) * 2).min(RAREST_CORRECTION);
+            let rarest = if self.queue() > Span::ZERO { RAREST_WITH_QUEUE } else { RAREST_CORRECTION };
+            self.next_correction += ((self.next_correction - self.changed) * 2).min(rarest);
             self.correct(least, band, young);
         }
     }
@@ -117,7 +120,8 @@ impl Cost {
             // What a busy moment left in the cost goes now, and not by luck at any time in the next hour.
             (self.distance, self.total) = (least, least);
         } else if doubled || excess > band || self.queue() > Span::ZERO {
-            if doubled || young && apart(self.mean, self.total) > noise {
+            let overstated = self.total > self.mean * 4 / 3 + noise;
+            if doubled || overstated || young && apart(self.mean, self.total) > noise {
                 self.total = self.mean;
             }
             (self.distance, self.total) = (least, self.total.max(least));
@@ -228,6 +232,18 @@ mod tests {
                 changes(600, |second| 400 + rng.random_range(0..if second < 8 { 1200 } else { 320 }));
             let &(at, cost) = changes.last().unwrap();
             assert!(at < 60 && cost < 500, "seed {seed}: {changes:?}");
+        }
+    }
+
+    #[test]
+    fn a_noisy_minute_does_not_stay_in_the_cost_of_a_short_link() {
+        for seed in 0..20 {
+            let mut rng = ChaCha8Rng::seed_from_u64(seed);
+            let noise = |second| if (20..80).contains(&second) { 2600 } else { 900 };
+            let changes = changes(600, |second| 450 + rng.random_range(0..noise(second)));
+            // The mean delay is then 900 µs.
+            let standing = changes.iter().rposition(|change| change.0 < 110).unwrap();
+            assert!(changes[standing..].iter().all(|change| change.1 < 1450), "seed {seed}: {changes:?}");
         }
     }
 
