@@ -57,3 +57,17 @@ The placing of new flows is on a plateau. Each cell is the geometric mean of 24 
 
 Three schedules in 4,500 miss Locality by a bulk flow that sits in its own queue beside a larger, slightly longer path. We credited a tunnel with all that its bulk flows leave unused, and none of the three passed.
 The cause is that half of the bulk leaves at a time, and each half costs a hold. That change was undone.
+
+## A false alarm, and a mended detour
+
+Going round a [suspect tunnel](suspect-links.md) asks for no room and spends the hold. A reviewer paused a relay for 0.12 s: 500 Mbit/s sat on a way round of 100 for a minute, and 24 Gbit were lost.
+Giving the hold back would make every false alarm a flap. So the route stays, but for 7.5 s its flows may leave an overflow as after a repair. That loses 0.3 Gbit, against 0.06 with no early evasion at all.
+
+The independent check saw a route spill to a far path while its near relay was restarting, and stay there for the minute. A tunnel that has come back excuses a change onto it, so a route on hold now looks when the map shows one.
+
+| who may return early | `tidewell-faults`, one network: p99, stuck flows | `tidewell-day`: p99, stuck flows, flaps on the wire |
+|---|---|---|
+| nobody | 5.8, 0 | 5.2, 1, 0 |
+| any route that gains | 4.8, 8 | 5.3, 3, 1 |
+
+The early returners meet the vector's own, which ask nobody. Verdicts rank above a millisecond, so only a flow that is over 1.8 times as slow as the shortest path returns early, and it waits 1.2 s for the others.

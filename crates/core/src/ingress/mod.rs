@@ -18,12 +18,13 @@ mod refusals;
 mod route;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 
 use self::negotiation::Negotiation;
 use self::plan::worth_taking;
 use self::probes::Probes;
 use self::route::{FEW_FLOWS, Route};
-use crate::map::{Map, RECENT_MAP, Tunnel, length};
+use crate::map::{FRESH_MAP, Map, RECENT_MAP, Tunnel, length};
 use crate::node::Node;
 use crate::wire::{Body, Hop, Offer, Probe, Purpose, Release};
 use crate::{DetourView, Flow, LinkId, Metric, NodeId, PathId, Span, Time};
@@ -39,6 +40,9 @@ const URGENT: f64 = 1.8;
 const COMPARE_EVERY: Span = Span::secs(3);
 /// An owner's window was that much longer when its notice left.
 const NOTICE_TAKES: Span = Span::secs(1);
+/// When a route on hold may claim room on a tunnel that has come back: after the vector's traffic, which asks nobody,
+/// has returned to it, and while enough of its window is left.
+const MEND_IS_NEWS: Range<Span> = Span::millis(1200)..Span::millis(4200);
 const TRACE_KEEPS: Span = Span::secs(1);
 
 /// When a trace was asked for or answered, and the answer.
@@ -60,6 +64,7 @@ struct Entry {
     unanswered: Option<Tunnel>,
     next_refresh: Time,
     reviewed: Time,
+    mends_seen: Time,
     /// Its place among the timers.
     due: Time,
 }
@@ -122,9 +127,24 @@ impl Entry {
             if review && held == Span::ZERO && rested {
                 (self.negotiation, self.reviewed) = (Some(Negotiation::review(node, cx, route)), now);
             }
+            // A tunnel that has come back excuses a change onto it. For a small gain that is not worth the risk.
+            let ago = |span: Span| Time(now.0.saturating_sub(span.0));
+            let mended = self.mends_seen.max(ago(MEND_IS_NEWS.end))..ago(MEND_IS_NEWS.start);
+            let slow = flows.iter().rfind(|flow| present(node, route, flow) == slowest);
+            if let Some(flow) =
+                slow.filter(|_| review && urgent && held > Span::ZERO && cx.map.has_mended(mended.start))
+                && let Some(way) =
+                    cx.map.graph(node, FRESH_MAP).shortest(route.dest, worth_taking(slowest), |step| {
+                        route.may_have_room(step.tunnel, flow.rate).then_some(step.cost)
+                    })
+                && cx.map.has_mended_on(&mended, &way)
+            {
+                self.mends_seen = mended.end;
+                self.negotiation = Some(Negotiation::after_mend(node, cx, route, mended));
+            }
             // Whatever kept a slow flow off the shortest path may have passed. Asking has its tunnels measured again.
             if urgent
-                && let Some(flow) = flows.iter().rfind(|flow| present(node, route, flow) == slowest)
+                && let Some(flow) = slow
                 && let Some(way) =
                     cx.map.graph(node, RECENT_MAP).shortest(route.dest, slowest, |step| Some(step.cost))
             {
@@ -176,6 +196,7 @@ impl Ingress {
             unanswered: None,
             next_refresh,
             reviewed: Time(0),
+            mends_seen: Time(0),
             due: Time::NEVER,
         };
         let entry = self.entries.entry(dest).or_insert_with(new);

@@ -8,11 +8,12 @@ mod graph;
 mod snapshot;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
 pub(crate) use self::graph::{Graph, Step, Tunnel, length};
 pub use self::snapshot::{MapSnapshot, OnwardPaths};
-use crate::link::LAST_RESORT;
+use crate::link::{LAST_RESORT, SHUNNED};
 use crate::node::Node;
 use crate::routes::{Routes, SlotSet};
 use crate::wire::{Adjacency, MAX_HOPS, MapPart, Message};
@@ -32,6 +33,8 @@ struct Origin {
     list: Option<Arc<[Adjacency]>>,
     /// Where we have subscribed.
     source: Option<LinkId>,
+    /// When its list last gained a usable tunnel.
+    mended: Time,
 }
 
 #[derive(Clone, Default)]
@@ -55,9 +58,11 @@ pub(crate) struct Map {
     /// Built when it is asked for, and whether a list has changed since.
     graph: Option<(Arc<Graph>, Time)>,
     changed: bool,
-    /// When a list last showed a new hole, and whether one has since the last hello.
+    /// When a list last showed a new hole, and when one last gained a usable tunnel.
     pub hole_found: Time,
-    new_hole: bool,
+    mended: Time,
+    /// The time of the last hello, which is near enough for those.
+    tended: Time,
 }
 
 /// FNV-1a, never zero. It spares a subscriber a list that it has.
@@ -87,6 +92,18 @@ impl Map {
         self.origins.get(&node)?.list.as_deref()
     }
 
+    /// Whether any tunnel has come back since then.
+    pub fn has_mended(&self, since: Time) -> bool {
+        self.mended >= since
+    }
+
+    /// Whether a node on the path has had one come back.
+    pub fn has_mended_on(&self, during: &Range<Time>, path: &[Step]) -> bool {
+        path.iter().any(|step| {
+            self.origins.get(&step.tunnel.0).is_some_and(|origin| during.contains(&origin.mended))
+        })
+    }
+
     /// The map as it was at most `staleness` ago. Laying it out takes a look at every tunnel.
     pub fn graph(&mut self, node: &Node<'_>, staleness: Span) -> Arc<Graph> {
         self.graph.take_if(|(_, built)| self.changed && node.now - *built > staleness);
@@ -110,7 +127,16 @@ impl Map {
             let holes = |list: &Option<Arc<[Adjacency]>>| {
                 list.iter().flat_map(|it| it.iter()).filter(|it| it.fits.is_some()).count()
             };
-            self.new_hole |= holes(&list) > holes(&origin.list);
+            if holes(&list) > holes(&origin.list) {
+                self.hole_found = self.tended;
+            }
+            let usable = |it: &&Adjacency| it.cost < SHUNNED;
+            let known = |new: &Adjacency| {
+                origin.list.iter().flat_map(|it| it.iter()).filter(usable).any(|it| it.link == new.link)
+            };
+            if !list.iter().flat_map(|it| it.iter()).filter(usable).all(known) {
+                (origin.mended, self.mended) = (self.tended, self.tended);
+            }
             self.adjacencies += list.as_ref().map_or(0, |it| it.len());
             self.adjacencies -= std::mem::replace(&mut origin.list, list).map_or(0, |it| it.len());
             self.changed = true;
@@ -132,9 +158,7 @@ impl Map {
 
     /// Called just before hellos leave, so that what it sends shares their packets.
     pub fn tend(&mut self, now: Time, routes: &mut Routes) {
-        if std::mem::take(&mut self.new_hole) {
-            self.hole_found = now;
-        }
+        self.tended = now;
         let own =
             routes.adjacencies().filter(|_| routes.table.transit || routes.never_transit).take(MOST_EACH);
         let own: Vec<_> = own.map(|it| Adjacency { cost: it.cost + surcharge(routes), ..it }).collect();

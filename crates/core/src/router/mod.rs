@@ -252,13 +252,13 @@ impl Router {
         self.census.link_down(id, epoch.port.neighbour);
         self.routes.counters.link_downs += 1;
         self.routes.events.push_back(Event::LinkDown { link: id, neighbour: epoch.port.neighbour, reason });
-        // After a stall, greetings that waited in the socket may begin an epoch before the old ones are seen to end.
+        // Greetings that waited in the socket, through a stall or only for this turn, may begin an epoch before the
+        // old ones are seen to end. Such an epoch is no unbroken contact.
         let resumed = epoch.began < self.stalled_at && now - self.stalled_at < MOST_PATIENCE;
-        let lasts = |other: &Epoch| !resumed || other.began < self.stalled_at;
+        let woke = if resumed { self.stalled_at } else { now };
+        let lasts = |other: &Epoch| other.began < woke || epoch.began >= woke;
         if !self.links.iter().flatten().any(|link| link.epoch.as_ref().is_some_and(lasts)) {
-            if resumed {
-                self.link_ids().for_each(|other| self.end_epoch(now, other, DownReason::Paused));
-            }
+            self.link_ids().for_each(|other| self.end_epoch(now, other, DownReason::Paused));
             self.gate_closed_at = now;
             if self.routes.table.transit {
                 self.routes.set_transit(now, false);

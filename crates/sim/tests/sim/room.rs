@@ -247,3 +247,19 @@ fn a_false_alarm_strands_no_traffic_on_a_narrow_way_round() {
     let report = run(&scenario(100, tunnels, vec![flow("a", "z", 10.0); 50].into(), events));
     assert!(report.lost_gbit < 1.0, "{report}");
 }
+
+#[test]
+fn flows_on_a_far_detour_take_a_near_one_that_is_mended_without_waiting_for_their_hold() {
+    let tunnels = json!([
+        sized("a", "z", 10, 100),
+        sized("a", "b", 6, 100),
+        sized("b", "z", 6, 100),
+        sized("a", "c", 30, 100),
+        sized("c", "z", 30, 100)
+    ]);
+    let flows = vec![json!({"from": "a", "to": "z", "rate_mbit": 10, "start_s": 20}); 13];
+    let events =
+        json!([{"at_s": 5, "do": "cut", "a": "b", "b": "z"}, {"at_s": 36, "do": "mend", "a": "b", "b": "z"}]);
+    let report = run(&scenario(105, tunnels, flows.into(), events));
+    assert!(report.last_minute.excess_ms.max < 3.0, "{report}");
+}

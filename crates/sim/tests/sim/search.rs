@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Mutex;
 
 use neap_scenario::Scenario;
-use neap_sim::search::{scenario, search};
+use neap_sim::search::{Trial, scenario, search};
 
 /// Known faults of the core: flows that stay slow, or in full queues. No other promise may be listed.
 const KNOWN: [(&str, &[u64]); 1] = [("no_herding", &[40, 42, 93])];
@@ -49,4 +49,9 @@ fn drawn_scenarios_are_valid_survive_a_file_and_use_every_verb_and_field() {
 #[test]
 fn a_ring_of_ocean_tunnels_turns_round_in_time() {
     crate::run(&Scenario::from_json(include_str!("ocean-ring.json")).unwrap());
+}
+
+#[test]
+fn a_node_whose_every_epoch_ends_in_one_turn_closes_its_gate_though_a_new_one_began_in_it() {
+    assert_eq!(Trial::run(9900).failures(), []);
 }

@@ -21,7 +21,7 @@ use crate::{Flow, Rate, Span, Time};
 const SEARCH_FOR: Span = Span::secs(5);
 /// How long after the first grant the flows move at the latest. The rest of its time is for the grant to come home and
 /// the traffic to arrive.
-const MOVE_WITHIN: Span = Span(GRANT_LASTS.0 - 700_000);
+pub(super) const MOVE_WITHIN: Span = Span(GRANT_LASTS.0 - 700_000);
 /// Rates are rounded up on the wire, which must not cost another flow its path.
 pub(super) const ROUNDING: f64 = 0.99;
 

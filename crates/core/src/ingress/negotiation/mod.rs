@@ -15,9 +15,10 @@ mod offers;
 mod vector;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::ops::Range;
 use std::sync::Arc;
 
-use self::claims::{Claims, batches, claim_for};
+use self::claims::{Claims, MOVE_WITHIN, batches, claim_for};
 use self::offers::Offers;
 use self::vector::Reroute;
 use super::Context;
@@ -64,6 +65,8 @@ pub(super) struct Negotiation {
     awaited: BTreeSet<u16>,
     /// Traffic is being lost, and the route is excused for long enough to put a mistake right.
     hasty: bool,
+    /// The route is on hold, and wants a tunnel that came back in that time.
+    mended: Option<Range<Time>>,
     survey: Survey,
     reroute: Option<Reroute>,
     offers: Offers,
@@ -106,12 +109,18 @@ impl Negotiation {
         Self::awaiting(node, tickets)
     }
 
+    /// The same for a route on hold, which only a tunnel that came back `during` that time can excuse.
+    pub fn after_mend(node: &mut Node<'_>, cx: &mut Context, route: &Route, during: Range<Time>) -> Self {
+        Self { mended: Some(during), ..Self::begin(node, cx, route, None) }
+    }
+
     fn awaiting(node: &Node<'_>, awaited: BTreeSet<u16>) -> Self {
         Self {
             stage: Stage::Surveying,
             timeout: node.now + ANSWERED_WITHIN,
             awaited,
             hasty: false,
+            mended: None,
             survey: Survey::default(),
             reroute: None,
             offers: Offers::default(),
@@ -268,6 +277,9 @@ impl Negotiation {
         let changing = !planner.moves.is_empty() || !self.claims.secured.is_empty();
         if !self.offers.held && (changing || route.resting_for(node) == Span::ZERO) {
             planner.shorten();
+        } else if let Some(during) = &self.mended {
+            planner.shorten();
+            planner.moves.retain(|it| !it.relieves.is_empty() || cx.map.has_mended_on(during, &it.to));
         }
         let moves = planner.moves;
         self.claims.send(node, &mut cx.probes, &self.survey, moves)
@@ -282,7 +294,12 @@ impl Negotiation {
             None if secured.iter().any(|it| !it.0.relieves.is_empty()) => {
                 route.begin_spill(node, self.offers.held)
             }
-            None => !secured.is_empty() && route.begin_shortcut(node),
+            None if secured.is_empty() => false,
+            None => {
+                let window =
+                    secured.iter().flat_map(|it| &it.1).map(|hop| hop.window).max().unwrap_or_default();
+                route.begin_shortcut(node) || self.mended.is_some() && window > MOVE_WITHIN
+            }
         };
         if changed {
             route.change(node, secured, &mut cx.next_path);

@@ -9,11 +9,11 @@ pub(super) use self::birth::FEW_FLOWS;
 use self::hold::Hold;
 use super::plan::{Move, crosses};
 use super::probes::{Probes, is_same, links, steps};
-use crate::admission::has_jumped;
+use crate::admission::{FILL, has_jumped};
 use crate::link::LAST_RESORT;
 use crate::map::{Graph, Step, Tunnel, length};
 use crate::node::Node;
-use crate::wire::{Hop, Purpose};
+use crate::wire::{Class, Hop, Purpose};
 use crate::{Cause, DetourView, Detours, Event, Flow, FlowId, Metric, NodeId, PathId, Rate, Span, Time};
 
 /// Besides the vector's.
@@ -87,6 +87,12 @@ impl Route {
         let Some(steps) = guess.filter(|path| crosses(path, tunnel)) else { return false };
         self.paths.entry(PathId::VECTOR).and_modify(|path| (path.steps, path.hops) = (steps, Vec::new()));
         true
+    }
+
+    /// False if the last probe of one of the paths found no room on the tunnel for so much more.
+    pub fn may_have_room(&self, tunnel: Tunnel, rate: Rate) -> bool {
+        let mut hops = self.paths.values().flat_map(|path| path.steps.iter().zip(&path.hops));
+        !hops.any(|(step, hop)| step.tunnel == tunnel && hop.measured && hop.room(Class::Steady, FILL) < rate)
     }
 
     /// Probes each path that `is_stale` by when it was last confirmed. Gives the tickets.
