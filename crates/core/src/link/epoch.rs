@@ -108,11 +108,6 @@ impl Epoch {
             || self.echoes_are_overdue(now) && (self.sending || self.receiving)
     }
 
-    /// Whether the link carries data, or is suspected of something.
-    pub fn is_watched(&self, now: Time) -> bool {
-        self.sending || self.receiving || self.liveness.is_watchful(now)
-    }
-
     /// What to tell the neighbour about a hello of its own.
     pub fn echo(&self, hello: &Hello, arrival: Arrival) -> Echo {
         Echo {
@@ -202,6 +197,9 @@ impl Epoch {
         };
         self.liveness.sent_data(sent.packets.wrapping_sub(sent_before.packets));
         self.liveness.received_data(now, received.packets.wrapping_sub(received_before.packets));
+        if (sent.packets, received.packets) != (sent_before.packets, received_before.packets) {
+            self.rest.disturb(now);
+        }
         let [older, newer] = self.load_marks;
         if now - newer.0 >= HELLO_INTERVAL {
             let seconds = (now - older.0).as_secs();

@@ -19,6 +19,8 @@ use crate::{Span, Time};
 /// How often links are looked at while any of them needs it.
 pub(crate) const TICK: Span = Span::millis(25);
 pub(crate) const HELLO_INTERVAL: Span = Span::millis(200);
+/// The silence after which a link without beats is probed.
+pub(super) const PROBED_AFTER: Span = Span(HELLO_INTERVAL.0 + 2 * TICK.0);
 /// The silence that ends a link with beats and no loss. At a sudden 10% loss, chance explains it once in 10^8.
 const LEAST_PATIENCE: Span = Span::millis(200);
 /// The silence that ends a link without beats, should probes not have settled it sooner.
@@ -246,7 +248,7 @@ impl Liveness {
         let silence = now - self.heard - grace;
         // Traffic that comes to an idle link may be fleeing a failure that has taken this link too.
         let awaited = !beats && self.unanswered >= UNANSWERED && silence > Span::ZERO;
-        let is_late = silence >= if beats { TICK * 3 } else { HELLO_INTERVAL + TICK * 2 };
+        let is_late = silence >= if beats { TICK * 3 } else { PROBED_AFTER };
         if awaited || is_late {
             self.probing_since.get_or_insert(now);
         }

@@ -385,7 +385,8 @@ impl Link {
         if let Some(epoch) = &mut self.epoch {
             // A slow host measures its delay by the hellos that it gets.
             let slow_host = self.host.delay > Span::ZERO;
-            if network_settling || slow_host || epoch.is_watched(now) || !self.skew.is_settled(now) {
+            if network_settling || slow_host || epoch.liveness.is_watchful(now) || !self.skew.is_settled(now)
+            {
                 epoch.rest.disturb(now);
             }
             let woke = epoch.rest.tick(now, epoch.delay.rtt());

@@ -7,7 +7,7 @@
 //! Invariant: a resting link only confirms what is known. Whatever could change a route wakes it, and is then measured
 //! at the full rate: data, a missing hello, an unusual round trip, or news of a failure anywhere.
 
-use super::liveness::{HELLO_INTERVAL, MOST_PATIENCE};
+use super::liveness::{HELLO_INTERVAL, MOST_PATIENCE, PROBED_AFTER};
 use crate::{Span, Time};
 
 /// A hello says that its sender is willing by asking for this patience.
@@ -80,10 +80,10 @@ impl Rest {
         }
     }
 
-    /// How much of the silence since `heard` the rest explains.
+    /// How much of the silence since `heard` the rest explains. A link that wakes in a long silence is probed at once.
     pub fn leeway(&self, heard: Time, rtt: Span) -> Span {
         // A turn, and a wait for the round of hellos before each of three hellos, less the usual wait for one.
         let most = TURNS[1] + rtt + HELLO_INTERVAL * 5 / 2;
-        if self.is_resting() { most } else { (self.woke - heard - HELLO_INTERVAL).min(most) }
+        if self.is_resting() { most } else { (self.woke - heard - PROBED_AFTER).min(most) }
     }
 }
