@@ -89,4 +89,38 @@ the reference `small-peak`: the true shortest path is then overloaded by 23% ins
 begins between 1/192 and 1/256. The other three networks of that kind lose nothing with either margin.
 
 At full size the margin of 1/384 was tried on four networks of each kind. It gave 0.43 to 0.47 ms on the three quiet ones that were read, and changed p99 at peak by 0.12 ms at most. But the overload at the start of `tidewell-peak`
-lost 13 to 32% more, and `tidewell-faults` up to 28% more. Delay and loss at peak matter most, so the margin stays at 1/128.
+lost 13 to 32% more, and `tidewell-faults` up to 28% more.
+That looked like a trade-off, and the margin stayed at 1/128 for a while.
+
+It was none. The coarse margin helped only by accident: it scattered routes over tunnels that are nearly alike. The harm came from the settling window, in which a route took *any* gain at once,
+while outside it a move first claims room. So small gains now claim room in a window too. Gbit lost in the first 12 s, on the reference and seeds 7, 8 and 9:
+
+| margin | a gain is taken without a claim if it is over | `tidewell-quiet` p99, ms | `tidewell-peak` | `tidewell-skew` |
+|---|---|---|---|---|
+| 1/128 | the margin | 1.17 | 17.9, 18.1, 13.8, 10.5 | 46 |
+| 1/320 | the margin | 0.52 | 20.2, 21.0, 17.0 | |
+| 1/384 | the margin | 0.43 | 23.3, 20.5, 18.2 | |
+| 1/384 | 1/128 | 0.40 | 18.7, 20.4, 16.3 | |
+| 1/384 | 1/32 | 0.40 | 11.9, 15.0, 12.3, 8.3 | 39 |
+| 1/384 | 1/16 | 0.40 | 9.1, 11.9, 13.3, 8.2 | 32 |
+| 1/384 | **1/8** | 0.39 | 11.0, 12.6, 7.8, 6.9 | 23 |
+
+An eighth was already the rule for a move to a mended tunnel, so this removed a case. Of 1,500 seeds of the search 95 failed before, and 97 after. Over whole runs, `tidewell-faults` lost 29, 35 and 29 Gbit where it had lost 36, 45 and 35, and
+mean excess with sessions fell from 0.27 to 0.14 ms. The p99 under load did not improve: 2.01 ms against 1.94 with sessions, and 3.1, 5.1 and 6.8 against 2.7, 5.4 and 6.7 with faults. The price is in control traffic: about a tenth more under churn, for the claims.
+
+One fine margin for all moves had three more costs. Refused claims for slight gains went on for ever, at 1.3 kB/s on `tidewell-skew`. A late correction of a distance moved 5 to 16 routes with traffic
+in the last minute of a quiet network. And a route spent its hold for 0.3%. I patched the first two, with a back-off and a wider band, before seeing the one cure: **the fine margin applies only in a window**, where a move is free, and the hold is
+still spent only for 1/128.
+
+What is left of the trade-off, against the same commit without the change. We took it for the first four rows.
+
+| | coarse | fine in a window, with claims |
+|---|---|---|
+| `tidewell-quiet`, p99 in ms | 1.2 | 0.4 |
+| `tidewell-faults`, four networks: Gbit lost | 32, 40, 29, 24 | 25, 30, 23, 19 |
+| the same: mean excess | 0.32, 0.41, 0.45, 0.36 | 0.25, 0.32, 0.36, 0.28 |
+| `funnel`: mean excess | 0.15, 0.31, 0.11, 0.47 | 0.09, 0.31, 0.05, 0.45 |
+| `tidewell-faults`: p99 | 3.0, 5.1, 7.2, 4.1 | 3.3, 5.1, 7.2, 4.7 |
+| `funnel-sessions`: p99, the mean of four to six runs of each network | 5.5, 8.8, 3.0, 17.6 | 6.7, FS7, 3.0, 16.9 |
+| `small-churn`: mean excess, three runs of each | 6.9, 3.8, 5.1, 2.8 | 7.9, 4.6, 5.5, 2.9 |
+| failures in 2,000 seeds of the search | 80 | 83 |

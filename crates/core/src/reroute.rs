@@ -1,14 +1,14 @@
 //! When the vector takes a better next hop while the one in use still works.
 //!
-//! After a change of topology on its path, or one that gains it much, it does so at once, as it does a repair, and any
-//! herd is shed afterwards. Otherwise it waits for the news to settle, and for the new path to grant room for its traffic.
+//! After a change of topology it takes a far better one at once, as it does a repair, and any herd is shed
+//! afterwards. Otherwise it waits for the news to settle, and for the new path to grant room for its traffic.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::ingress::Ingress;
 use crate::map::FRESH_MAP;
 use crate::node::Node;
-use crate::routes::{Urgency, spans_last_resort};
+use crate::routes::{Urgency, margin, spans_last_resort};
 use crate::{LinkId, Metric, NodeId, Span, Time};
 
 /// How soon a route that waits to become feasible is looked at again, should no answer come.
@@ -62,8 +62,11 @@ impl Prospect {
         let (now, law) = (node.now, node.routes.law);
         let (best, gain) = node.routes.better(dest)?;
         let (settling, fleeing) = (node.routes.may_settle(now, dest), spans_last_resort(gain));
-        // A small gain can wait for room, or all would rush back to a mended tunnel and overflow it.
-        let prompt = node.routes.is_settling(now, dest) || settling && gain.0 > best.metric.plain().0 / 8;
+        if !settling && gain <= margin(best.metric) {
+            return None;
+        }
+        // A small gain can wait for room, or all would rush to the best of several like tunnels and overflow it.
+        let prompt = settling && gain.0 > best.metric.plain().0 / 8;
         let mut dwell = if prompt { Span::ZERO } else { law.dwell };
         if !best.feasible && !fleeing {
             // The neighbour may route through us, and look better only until it has heard our latest metric.
@@ -72,6 +75,7 @@ impl Prospect {
         let careful = law.detours && !prompt && !fleeing;
         let mut ready = (self.since + dwell).max(now + node.routes.held_for(now, dest));
         if careful
+            && !settling
             && now >= ready
             && ingress.cx.map.graph(node, FRESH_MAP).distance(dest) < Metric(best.metric.0 / 4 * 3)
         {

@@ -4,9 +4,14 @@ use super::{Dest, Routes, Slot, Urgency, bit};
 use crate::link::{FAILED, SHUNNED};
 use crate::{Cause, Event, Label, LinkId, Metric, NodeId, Span, Time};
 
-/// The gain that an optional move must bring. The hold bounds flapping, so this need only exceed the noise.
+/// The gain for which a route spends its hold, and with it the freedom to leave a tunnel that fills.
 pub(crate) fn margin(metric: Metric) -> Metric {
     Metric(50 + metric.plain().0 / 128)
+}
+
+/// The gain for which it moves in a settling window. That costs nothing, so this need only exceed the noise.
+fn least_gain(metric: Metric) -> Metric {
+    Metric(50 + metric.plain().0 / 384)
 }
 
 /// Whether so large a difference between two metrics must come from a last resort.
@@ -14,9 +19,9 @@ pub(crate) fn spans_last_resort(difference: Metric) -> bool {
     difference.0 > SHUNNED.0 / 2
 }
 
-/// A change of metric that is not worth announcing. Over 64 hops the error stays under a quarter plus 1.6 ms.
+/// A change of metric that is not worth announcing. Over 64 hops the error stays under an eighth plus 1.6 ms.
 fn dead_band(metric: Metric) -> u32 {
-    25 + metric.plain().0 / 256
+    25 + metric.plain().0 / 512
 }
 
 /// Whether a route is near enough to a neighbour's own for the neighbour to consider it.
@@ -53,22 +58,18 @@ impl Routes {
         self.slot(dest).into_iter().flat_map(|slot| self.candidates_at(slot))
     }
 
-    /// The best route, and its gain over the one in use, if that is worth a move.
+    /// The best route, and its gain over the one in use, if that can be worth a move.
     pub fn better(&self, dest: NodeId) -> Option<(Candidate, Metric)> {
         let slot = self.slot(dest)?;
         let best = self.candidates_at(slot).filter(|it| !self.avoids(slot, it.link)).min()?;
         let present = self.dests[slot].metric;
-        (present.is_finite() && best.metric + margin(best.metric) < present)
+        (present.is_finite() && best.metric + least_gain(best.metric) < present)
             .then_some((best, present - best.metric))
     }
 
     /// What is left of the destination's settling window.
     pub fn window(&self, now: Time, dest: NodeId) -> Span {
         self.slot(dest).map_or(Span::ZERO, |slot| self.dests[slot].settle_until - now)
-    }
-
-    pub fn is_settling(&self, now: Time, dest: NodeId) -> bool {
-        self.window(now, dest) > Span::ZERO
     }
 
     /// What is left of the hold, whether or not a window suspends it.
@@ -156,7 +157,7 @@ impl Routes {
             }
             best => {
                 self.starved.remove(&slot);
-                if best.is_some_and(|best| best.metric + margin(best.metric) < metric) {
+                if best.is_some_and(|best| best.metric + least_gain(best.metric) < metric) {
                     self.restless.push(id);
                 }
             }
