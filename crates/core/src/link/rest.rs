@@ -22,8 +22,9 @@ const LONGEST_RTT: Span = Span::millis(400);
 #[derive(Clone, Debug)]
 pub(crate) struct Rest {
     awake_until: Time,
-    /// What our last hello said, unless we have woken since, and what the neighbour's said.
+    /// What our last hello said, unless we have woken since, and what the neighbour's said, and when.
     willing: [bool; 2],
+    heard: Time,
     /// When the last rest ended.
     woke: Time,
     turn: Span,
@@ -31,11 +32,16 @@ pub(crate) struct Rest {
     due: Time,
 }
 
+/// How much longer than usual the gap between hellos can be: a turn, and two more waits for a round of hellos.
+fn longer_by(rtt: Span) -> Span {
+    TURNS[1] + rtt + HELLO_INTERVAL * 5 / 2
+}
+
 impl Rest {
     /// Exactly one end `leads`.
     pub fn new(now: Time, leads: bool) -> Self {
         let turn = TURNS[usize::from(leads)];
-        Self { awake_until: now + AWAKE_FOR, willing: [false; 2], woke: Time(0), turn, due: now }
+        Self { awake_until: now + AWAKE_FOR, willing: [false; 2], heard: now, woke: Time(0), turn, due: now }
     }
 
     pub fn is_resting(&self) -> bool {
@@ -49,7 +55,8 @@ impl Rest {
 
     /// Call it at every tick. True if a rest has just ended, which the neighbour must be told at once.
     pub fn tick(&mut self, now: Time, rtt: Span) -> bool {
-        if rtt > LONGEST_RTT {
+        // A lost hello leaves it nobody's turn, however many other packets arrive.
+        if rtt > LONGEST_RTT || now - self.heard > longer_by(rtt) + HELLO_INTERVAL {
             self.disturb(now);
         }
         let rested = self.is_resting();
@@ -74,7 +81,7 @@ impl Rest {
     }
 
     pub fn hear_hello(&mut self, now: Time, patience: Span, answers: bool) {
-        self.willing[1] = patience > MOST_PATIENCE;
+        (self.willing[1], self.heard) = (patience > MOST_PATIENCE, now);
         if !answers {
             self.due = now;
         }
@@ -82,8 +89,7 @@ impl Rest {
 
     /// How much of the silence since `heard` the rest explains. A link that wakes in a long silence is probed at once.
     pub fn leeway(&self, heard: Time, rtt: Span) -> Span {
-        // A turn, and a wait for the round of hellos before each of three hellos, less the usual wait for one.
-        let most = TURNS[1] + rtt + HELLO_INTERVAL * 5 / 2;
+        let most = longer_by(rtt);
         if self.is_resting() { most } else { (self.woke - heard - PROBED_AFTER).min(most) }
     }
 }

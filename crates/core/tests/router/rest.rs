@@ -82,3 +82,17 @@ fn a_resting_link_follows_a_change_of_delay_either_way() {
         assert_eq!(packets_a_second(&mut net), [1, 1]);
     }
 }
+
+#[test]
+fn a_lost_hello_does_not_end_the_hellos() {
+    for wait_ms in (0..2000).step_by(50) {
+        let mut net = resting(&[(0, 1, 5)]);
+        net.run(wait_ms);
+        net.set_cut(net.end(0, 1), true);
+        net.run(100);
+        net.set_cut(net.end(0, 1), false);
+        net.run(20_000);
+        net.tunnel(net.end(0, 1)).delay = Span::millis(1);
+        net.run_until(4000, |net| net.view(net.end(0, 1)).distance.0 < 4_000);
+    }
+}
