@@ -121,6 +121,7 @@ What is left of the trade-off, against the same commit without the change. We to
 | the same: mean excess | 0.32, 0.41, 0.45, 0.36 | 0.25, 0.32, 0.36, 0.28 |
 | `funnel`: mean excess | 0.15, 0.31, 0.11, 0.47 | 0.09, 0.31, 0.05, 0.45 |
 | `tidewell-faults`: p99 | 3.0, 5.1, 7.2, 4.1 | 3.3, 5.1, 7.2, 4.7 |
-| `funnel-sessions`: p99, the mean of four to six runs of each network | 5.5, 8.8, 3.0, 17.6 | 6.7, FS7, 3.0, 16.9 |
+| `funnel-sessions`: p99, the mean of four to six runs of each network | 5.5, 8.8, 3.0, 17.6 | 6.7, 11.6, 3.0, 16.9 |
+| the first two again, eight runs on a later commit. Single runs range from 3.8 to 10 on either side | 5.7, 9.9 | 6.1, 10.4 |
 | `small-churn`: mean excess, three runs of each | 6.9, 3.8, 5.1, 2.8 | 7.9, 4.6, 5.5, 2.9 |
 | failures in 2,000 seeds of the search | 80 | 83 |
