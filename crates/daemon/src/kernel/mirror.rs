@@ -2,7 +2,8 @@
 //!
 //! Notices alone will not do: the kernel removes IPv4 routes with their interface or address, and tells nobody. Nor
 //! will dumps: one of a table that changes meanwhile starts again, and silently skips routes. So a route leaves the
-//! mirror on a notice, or by its absence from a dump during which its table stood still.
+//! mirror on a notice, or by its absence from a dump during which its table stood still, or from many in a row. A notice may
+//! have been dropped, and some tables never stand still.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -19,6 +20,10 @@ use super::route_message::{FAMILIES, PROTOCOL, address, metric, place};
 
 pub const GROUPS: i32 = libc::RTMGRP_IPV4_ROUTE | libc::RTMGRP_IPV6_ROUTE;
 
+/// A dump skips routes only where one of its datagrams ends, and only if one before them goes just then. A route that
+/// keeps coming and going does that to one dump in four at most, so to this many in a row once in months.
+const GONE_AFTER_DUMPS: u8 = 12;
+
 /// One next hop of a unicast or local route.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct Route {
@@ -29,13 +34,19 @@ pub struct Route {
     pub gateway: Option<IpAddr>,
 }
 
-/// The routes, and whether the kernel takes each to be alive.
+struct Entry {
+    /// The kernel takes the route to be alive.
+    alive: bool,
+    /// How many of the latest dumps lacked it.
+    missed: u8,
+}
+
 #[derive(Default)]
-pub struct Mirror(BTreeMap<Route, bool>);
+pub struct Mirror(BTreeMap<Route, Entry>);
 
 impl Mirror {
     pub fn routes(&self) -> impl Iterator<Item = (&Route, bool)> {
-        self.0.iter().map(|(route, &alive)| (route, alive))
+        self.0.iter().map(|(route, entry)| (route, entry.alive))
     }
 
     /// Returns whether the notice was about a route that is `wanted`.
@@ -44,7 +55,7 @@ impl Mirror {
         let hops: Vec<_> = hops(message).into_iter().filter(wanted).collect();
         for &route in &hops {
             match notice {
-                Message::NewRoute(_) => self.0.insert(route, is_alive(message)),
+                Message::NewRoute(_) => self.0.insert(route, Entry { alive: is_alive(message), missed: 0 }),
                 _ => self.0.remove(&route),
             };
         }
@@ -74,9 +85,11 @@ impl Mirror {
             })?;
             stale.extend((changed || !whole || !heard_all).then_some((table, family)));
         }
-        for (route, alive) in std::mem::replace(&mut self.0, fresh.0) {
-            if stale.contains(&(route.table, family(route.prefix))) && wanted(&route) {
-                self.0.entry(route).or_insert(alive);
+        for (route, mut entry) in std::mem::replace(&mut self.0, fresh.0) {
+            entry.missed += 1;
+            let may_be_skipped = stale.contains(&(route.table, family(route.prefix)));
+            if may_be_skipped && entry.missed < GONE_AFTER_DUMPS && wanted(&route) {
+                self.0.entry(route).or_insert(entry);
             }
         }
         Ok(stale.is_empty())

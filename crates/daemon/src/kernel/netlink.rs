@@ -15,6 +15,8 @@ use netlink_sys::{Socket, SocketAddr};
 
 /// Requests per system call. If all of them fail, the errors still fit the socket's buffer.
 pub const MAX_REQUESTS: usize = 128;
+/// Notices may come faster than they are decoded. After this many at one go the rest are dropped, so that reading ends.
+const MAX_NOTICES: usize = 4096;
 
 pub struct Netlink {
     socket: Socket,
@@ -139,11 +141,13 @@ impl Netlink {
         }
     }
 
-    /// Passes on the notices that are waiting. Returns false if the kernel dropped some.
+    /// Passes on the notices that are waiting. Returns false if some were dropped.
     pub fn notices(&mut self, mut each: impl FnMut(Message)) -> io::Result<bool> {
-        let mut complete = true;
+        let (mut complete, mut count) = (true, 0);
         loop {
+            count += 1;
             match self.read(libc::MSG_DONTWAIT) {
+                Ok(_) if count > MAX_NOTICES => complete = false,
                 Ok(notices) => notices.for_each(|notice| {
                     if let NetlinkPayload::InnerMessage(message) = notice.payload {
                         each(message);

@@ -299,6 +299,13 @@ fn a_table_that_changes_while_it_is_read_withdraws_nothing() {
     }
     world.run(2, "ip route delete fd61:7::/32 table 100");
     world.until("one that does go is withdrawn", || announced() == 1001);
+
+    // The churn fills the socket of a daemon that is kept from running, so the notice of this one is dropped.
+    world.signal(2, Signal::SIGSTOP);
+    world.run(2, &batch("2000", r"route add 2a01::/32 dev lan table 100\nroute delete 2a01::/32 table 100"));
+    world.run(2, "ip route delete fd61:8::/32 table 100");
+    world.signal(2, Signal::SIGCONT);
+    world.until("so is one that goes unnoticed", || announced() == 1000);
 }
 
 #[test]
