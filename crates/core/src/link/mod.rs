@@ -404,6 +404,7 @@ impl Link {
     pub fn review(&mut self, now: Time, host: Host) -> Option<Review> {
         self.host = host;
         let (epoch, condition) = (self.epoch.as_ref()?, self.condition());
+        self.capacity.slow = epoch.sender.budget.seems_slow(now);
         let delay = self.delay(epoch);
         let (was, old_delay) = std::mem::replace(&mut self.reviewed, (condition, delay));
         let ago = |span: Span| Some(Time(now.0.saturating_sub(span.0)));

@@ -75,6 +75,8 @@ const BUSY: f64 = 100.0;
 pub(crate) struct Capacity {
     /// Only watches: no pace, padding or extra hellos.
     passive: bool,
+    /// The tunnel is too slow for its control traffic. A train would only fill the queue that it is sent to explain.
+    pub slow: bool,
     bottleneck: Bottleneck,
     schedule: Schedule,
     detector: Detector,

@@ -4,6 +4,7 @@ use super::estimate::{GAIN, Limit};
 use super::schedule::HEADROOM;
 use super::train::{CAR_BYTES, Order, PADDING, Train};
 use super::{BUSY, Capacity, INTERVALS, SURGE};
+use crate::link::budget::LIGHT_DATA;
 use crate::wire::{Packet, Reach};
 use crate::{Rate, Span, Time};
 
@@ -20,9 +21,9 @@ impl Capacity {
 
     pub(super) fn order(&self, now: Time) -> Option<Order> {
         let (offered, jitter) = (self.busy_load(), self.jitter());
-        let in_use = offered > 0.0 || self.schedule.asked(now, SURGE) > 0.0;
-        match self.owed_train.filter(|_| in_use && !self.is_congested(now)) {
-            _ if self.passive => None,
+        let needed = offered.max(self.schedule.asked(now, SURGE));
+        match self.owed_train.filter(|_| needed > 0.0 && !self.is_congested(now)) {
+            _ if self.passive || self.slow && needed < LIGHT_DATA => None,
             Some(rate) => Some(Order::measuring(rate, jitter, 1)),
             None => self.schedule.due(now, &self.bottleneck, offered, jitter).filter(|_| self.leads()),
         }
