@@ -39,9 +39,12 @@ fn leaves_and_returns(world: &World, rule: &str, ping: &str) {
 
     let padding = || world.status(1).unwrap().counters.protocol.padding_sent;
     let before = padding();
+    // A hole that has been measured gets no padding, and is watched for as long as that would take.
     let is_narrow = || world.peer(1, 2).is_some_and(|peer| peer.size_limit.is_some());
-    world
-        .until("more padding has been lost, or the hole measured", || padding() >= before + 3 || is_narrow());
+    let watched = Instant::now() + Duration::from_secs(6);
+    world.until("the hole has been tried again", || {
+        padding() >= before + 3 || is_narrow() && Instant::now() > watched
+    });
     world.until_data_goes_by(3);
     assert!(world.peer(1, 2).is_some_and(|peer| peer.loss > 0.5) && world.neap(1, "peers").contains("up, "));
 

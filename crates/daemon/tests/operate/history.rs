@@ -97,7 +97,7 @@ fn a_step_in_capacity_is_told() {
     let _alone = alone();
     let world = World::chain(2);
     world.run(1, "tc qdisc add dev to2 root tbf rate 4mbit burst 5kb latency 50ms");
-    let _flow = world.iperf3(1, 2, "10.9.0.2", 5201, "-u -b 6M -l 1000 -t 60");
+    let flow = world.iperf3(1, 2, "10.9.0.2", 5201, "-u -b 6M -l 1000 -t 60");
     let is_as_learned =
         |mbit: f64| world.peers(1)[0].capacity_mbit.is_some_and(|it| (mbit / it - 1.0).abs() < 0.2);
     await_entry(
@@ -106,6 +106,10 @@ fn a_step_in_capacity_is_told() {
         "the capacity shows",
         |event| matches!(event, Event::Capacity { to_mbit: Some(mbit), .. } if (3.0..4.5).contains(mbit) && is_as_learned(*mbit)),
     );
+    drop(flow);
+    world.run(1, "tc qdisc delete dev to2 root");
+    let _load = Load::start(&world, 1, "10.9.0.2");
+    world.until("the flood's loss is forgotten", || world.peers(1)[0].loss < 0.005);
 }
 
 #[test]
