@@ -24,7 +24,20 @@ A storm of announcements on a tunnel of 64 kbit/s looks like loss and like a hol
 | a link gets the longer patience after one failed trial | 2 of 160; elsewhere 7 of 218 |
 | a trial ends when a full queue passes no segment at all | there, 1 of 384 |
 
-The tunnel is still called lossy meanwhile, and the last record can take the test's whole 30 s.
+It still failed in 2 of 50 whole programs, and we blamed loss and holes again. Counting the tunnel's packets by kind showed 10 kB/s of trains on its 8 kB/s: the storm's queue called for a train,
+whose eight cars made the queue that called for the next. Failures were too rare to compare, so we compared the wait for the last record, which may take 30 s:
+
+| trains on a tunnel whose budget is cut | copies | median wait | longest | waits over 20 s |
+|---|---|---|---|---|
+| as on any other | 60 | 12 s | 30 s | 8 |
+| only if anything is asked of it | 80 | 10 s | 15 s | 0 |
+| only if 400 kbit/s are asked | 100 | 11 s | 15 s | 0 |
+
+The last ends the trains that were left, which did not change these waits. The tunnel is still called lossy meanwhile.
+
+A deleted route was once not withdrawn from a table that churned. A route left the mirror only on a notice, or after a dump that nothing disturbed. Churn overflows the socket for notices and disturbs
+every dump, so the route stayed for good. The test now pauses the daemon to lose the notice: 3 of 3 failed, and then 0 of 6. On a busy machine it passed either way, as the churn stalls there.
+A route now also leaves once twelve dumps in a row lack it. Working out from the order of a dump which routes it may have skipped would be exact, but leaves those at a datagram's end in doubt for good.
 
 ## Faults of the tests
 
