@@ -264,6 +264,9 @@ impl Link {
         }
         let greeting = Some(Greeting { node: me, nonce: self.nonce, echo: self.neighbour_nonce });
         let urgent = self.capacity.wants_hello(now);
+        // A resting link has few hellos, and a full one few that meet no queue.
+        let few =
+            self.is_resting() || self.epoch.as_ref().is_some_and(|it| it.is_crowded(now, &self.capacity));
         let mut hello = (urgent || now >= self.hello_due).then(|| {
             (self.hello_due, self.hello_sent) = (Time::NEVER, now);
             Hello {
@@ -277,7 +280,7 @@ impl Link {
                 host_delay: self.host.delay,
                 overrun: self.host.overrun,
                 echo: self.echo,
-                clock: self.skew.ours,
+                clock: self.skew.tell(now, few),
             }
         });
         let Some(epoch) = &mut self.epoch else {

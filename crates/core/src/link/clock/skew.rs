@@ -11,6 +11,10 @@ use crate::{Span, Time};
 const SAMPLES: i64 = 3;
 /// Clocks that have not agreed for this long leave the link with half its round trip.
 const PATIENCE: Span = Span::secs(10);
+/// Once a skew has been settled for the first span, a hello carries the clock only this often. What the neighbour
+/// said of its own stands for the first span too.
+const CLOCK_KEEPS: Span = Span::secs(3);
+const TOLD_EVERY: Span = Span::millis(900);
 /// A neighbour that has just started shows a virtual clock by then, if it has one.
 const CLOCK_EXPECTED_IN: Span = Span::millis(1500);
 /// A neighbour's clock that has stepped or raced is ignored for this long, and twice as long if it soon does so again.
@@ -55,11 +59,14 @@ struct Measured {
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Skew {
-    /// This node's clock, for the link's hellos.
-    pub ours: Option<ClockState>,
+    /// This node's clock, when a hello last carried it, and when the skew was last unsettled.
+    pub(super) ours: Option<ClockState>,
+    told: Time,
+    unsettled: Time,
     /// Whether skews are in use in the network.
     pub(super) wanted: bool,
     theirs: Option<ClockState>,
+    heard: Time,
     offset: Option<Offset>,
     /// It outlasts an epoch, as a tunnel that returns is usually as it was.
     measured: Option<Measured>,
@@ -77,17 +84,34 @@ impl Skew {
         (self.disagreeing_since, self.doubted_until, self.doubt) = (None, Time(0), Span::ZERO);
     }
 
+    /// Our clock, if the hello that is leaving is to carry it. That may be one of `few`.
+    pub fn tell(&mut self, now: Time, few: bool) -> Option<ClockState> {
+        if !self.is_settled(now) {
+            self.unsettled = now;
+        }
+        let due = few || now - self.unsettled < CLOCK_KEEPS || now - self.told >= TOLD_EVERY;
+        self.ours.filter(|_| due).inspect(|_| self.told = now)
+    }
+
     pub fn sample(&mut self, now: Time, exchange: Exchange, theirs: Option<ClockState>) {
-        self.theirs = theirs;
-        if !self.offset.get_or_insert(Offset::new(now, exchange)).sample(now, exchange) {
+        let mut offset = self.offset.unwrap_or(Offset::new(now, exchange));
+        let sound = offset.sample(now, exchange);
+        let (half, jitter) = (exchange.base.0 as i64 / 2, exchange.jitter.0 as i64);
+        let moved = self.measured.is_some_and(|it| (it.half - half).abs() > 150 + half / 32 + 2 * jitter);
+        if theirs.is_some() || self.theirs.is_none() || now - self.heard > CLOCK_KEEPS {
+            (self.theirs, self.heard) = (theirs, now);
+        } else if sound && !moved {
+            // Their shift has moved on since we heard it, so it must stay with the offset of that time.
+            return;
+        }
+        self.offset = Some(offset);
+        if !sound {
             if !self.is_doubted(now) {
                 let again = now - self.doubted_until < self.doubt * 4;
                 self.doubt = if again { (self.doubt * 2).min(LONGEST_DOUBT) } else { FIRST_DOUBT };
             }
             self.doubted_until = now + self.doubt;
         }
-        let (half, jitter) = (exchange.base.0 as i64 / 2, exchange.jitter.0 as i64);
-        let moved = self.measured.is_some_and(|it| (it.half - half).abs() > 150 + half / 32 + 2 * jitter);
         let agreed = self.ours.zip(self.compare(now)).filter(|(ours, it)| ours.agrees_with(&it.theirs));
         let Some((ours, comparison)) = agreed else {
             if now - *self.disagreeing_since.get_or_insert(now) > PATIENCE || moved {

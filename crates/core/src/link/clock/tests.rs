@@ -71,7 +71,8 @@ impl Net {
                 let outbound = self.read(far).0.wrapping_sub(now.0).wrapping_add(out as u64) as u32;
                 let exchange =
                     Exchange { outbound, rtt: Span((out + back) as u64), base, jitter: base / 400 };
-                let theirs = self.hosts[far].links[far_link].ours;
+                let far_now = self.read(far);
+                let theirs = self.hosts[far].links[far_link].tell(far_now, self.rests);
                 let skew = &mut self.hosts[near].links[link];
                 if cut {
                     skew.end_epoch();
