@@ -54,6 +54,7 @@ Its request for a rank is what tells them: a next hop asks for a repair only if 
 
 ## What is left
 
+- A later run of `small-faults` on real daemons gave 0.109 and 0.657 s, and three flaps in the tables, none on the wire. The two runs before it had none. Their cause is not known.
 - Other networks of the same kind miss the aims: seeds 7 and 8 of `tidewell-faults` give 0.096 and 0.107 s at the median, and 0.43 and 0.41 s at p99.
 - `small-faults` misses 0.4 s at p99, for the idle tunnels above. Flooding each suspicion would start their probes 0.15 s sooner, and is still not enough without a shorter wait for the answers.
 - A spike of 300 ms is a cut for as long as it lasts, so a p99 of 0.3 s and no suspension cannot both be had. `delay-spikes` ends no epoch. Its first spike suspends the link, and a like one later does not: 2 false downs, where there were 8.
