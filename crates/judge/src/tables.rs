@@ -2,17 +2,19 @@
 
 use std::ops::Range;
 
-use neap_scenario::{Hop, Nanos, Network, NodeIx};
+use neap_scenario::{Hop, Nanos, Network, NodeIx, SECOND};
 
 use crate::Mode;
 use crate::excuse::{Record, Route};
 use crate::routes::Routes;
 use crate::tally::Tally;
-use crate::terms::{READING, SETTLING};
+use crate::terms::SETTLING;
 use crate::timeline::Timeline;
 
 /// Checks of all tables lie at least this far apart for each pair of nodes: 8 s among 900 nodes.
 const GAP_PER_PAIR: Nanos = 10_000;
+/// How long it may take to read real daemons' tables, and so the least gap between two readings.
+const READING: Nanos = 2 * SECOND;
 
 /// The cycle on which the next hops lead from `start` back to it, among so many `nodes`.
 pub fn cycle(

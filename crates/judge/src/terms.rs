@@ -8,8 +8,6 @@ use crate::Mode;
 pub const SETTLING: Nanos = 10 * SECOND;
 /// How long the news of an event may take to arrive.
 pub const NOTICING: Nanos = 3 * SECOND;
-/// How long it may take to read real daemons' tables, and so the least gap between two readings.
-pub const READING: Nanos = 2 * SECOND;
 /// After a pause this long the news has spread and been acted on, and what the node knew is no better than a disk.
 pub const ABSENCE: Nanos = 2 * NOTICING;
 /// The least time between two changes of a route, unless one of them is excused.

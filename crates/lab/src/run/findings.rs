@@ -54,8 +54,8 @@ pub enum Finding {
     Started {
         node: u32,
     },
-    /// The routes of all of one part's running nodes to each destination.
-    Tables(Vec<(NodeIx, Table)>),
+    /// The routes of all of one part's running nodes to each destination, and how long reading them took.
+    Tables(Vec<(NodeIx, Table)>, Nanos),
 }
 
 /// The whole journey of a probe.

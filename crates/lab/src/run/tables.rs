@@ -25,7 +25,8 @@ pub fn read_at(lab: &Lab, insight: &dyn Insight, times: Vec<Nanos>, zero: Nanos)
         let running =
             lab.division.nodes.par_iter().filter(|&&node| networks.iter().all(|it| it.is_running(node)));
         let tables = running.map(|&node| (node, read(node)));
-        lab.inbox.post(zero + time, Finding::Tables(threads.install(|| tables.collect())));
+        let tables = threads.install(|| tables.collect());
+        lab.inbox.post(zero + time, Finding::Tables(tables, lab.clock.time().saturating_sub(time)));
     }
     Ok(())
 }
