@@ -1,5 +1,39 @@
 # Control traffic, and the budget of the stream
 
+## Where the bytes went
+
+The aim was 6 kB/s a node on `tidewell-quiet`. Each packet was counted by its kind, headers included, in kB/s a node.
+
+| | hellos | beats | refreshes of detours | the stream's headers and acknowledgements | trains |
+|---|---|---|---|---|---|
+| `tidewell-quiet` | 6.85 | 2.03 | 0 | 0 | 0 |
+| `tidewell-sessions` | 6.89 | 2.10 | 1.6 | 0.7 | 1.6, in the first minute |
+| `tidewell-skew` | 6.92 | 4.28 | 8.7 | 1.9 | 0.2 |
+
+A hello is 88 bytes, of which 53 are those of an empty packet. So no encoding could have met the aim: there had to be fewer packets.
+
+| change | `tidewell-quiet` |
+|---|---|
+| at first | 8.9 |
+| links without data rest, at one hello a second | 7.0 |
+| [the finer margin](directions.md). Routes use fewer tunnels, and more of them in both directions, which needs no beats | 6.1 |
+| a settled clock rides in one hello a second, unless the link is full | 5.8 |
+
+Skew's extra traffic is mostly no waste. Its tunnels are often used one way only, which needs beats, and it has five times the refreshes. But a refresh carried each hop's report out and then home.
+Filling them in on the way home halved those 8.7 kB/s.
+
+## Resting
+
+- **Taking turns.** Two ends that each send once a second hold an echo for up to that long, and drift of 400 ppm is then 0.4 ms of a round trip. So one end answers the other within a round of hellos, and the filters are as they were.
+- **A resting link measures nothing new.** An odd sample only wakes it. Otherwise each filter would have needed a second set of time constants.
+- **News wakes every link.** When a site dies, the way round is often an idle tunnel to the same site. At first a woken link waited for a hello to be missed, and p99 outage on `tidewell-faults` was 0.51, 0.66 and 0.49 s where it had been 0.37, 0.59 and 0.47. It is now probed at once.
+- **The virtual clocks** steer by samples that are 2 s old. They are extrapolated, and the rate follows more slowly.
+- **A slow host** measures its delay by the hellos that it gets, and one a second made that figure jump. Its links stay awake.
+- **A lost hello left it nobody's turn.** I had counted on the probes to wake the link, but on a short one they are answered within a tick. A review found it. The rest now watches for hellos itself.
+
+Sixty idle real daemons with 470 tunnels took 0.45% of a core each where they had taken 0.61%, over 120 s and side by side, and sent 1.4 kB/s instead of 6.9. On a host so busy that they waited for a core 13% of the time, they sent 6.7.
+An idle node still ticks nine times a second. Five would do, but it would then notice a surge 55 ms later.
+
 ## A table that took 5.4 s
 
 On one network of four, `tidewell-churn` broke Safe restart: a restarted node gave up waiting for one neighbour's table, which took 5.4 s where the others took under 0.7.

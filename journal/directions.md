@@ -71,6 +71,41 @@ In the simulator, on the reference network and seeds 7, 8 and 9, with a margin o
 - **A half-upgraded network can be worse than round trips**, by 18% on one of four. Offsets cancel only along links that all have skews. Turning skews off everywhere beside one old node would cure that, and lose all the other rows.
 - Control traffic on `small-skew` rose from 2.7 to 4.3 kB/s a node. Nine bytes in each hello are 0.3 of that. The rest is more packets, which I put down to beats, as a tunnel now often carries data only one way.
 
+## Beside nodes of the older release
+
+Offsets cancel only along links that all have skews. A path through an old node lacks the difference of two virtual clocks, and its own links' skews, so it
+is chosen just when those errors flatter it. The static model again, as the mean of 16 draws on `small-skew`. Each cell is p99 excess in ms over all flows / over the best path of
+upgraded nodes, for flows between such nodes.
+
+| design | 2 of 30 old | 6 | 15 | 24 |
+|---|---|---|---|---|
+| round trips everywhere | 40 / 40 | 40 / 38 | 40 / 24 | 40 / 9 |
+| half the round trip beside an old node | 14 / 10 | 28 / 20 | 34 / 19 | 39 / 7 |
+| the same, if all virtual clocks were right | 6.9 / 1.1 | 14 / 3.3 | 27 / 5.0 | 38 / 1.8 |
+| a quarter more on the way into an old node | 12 / 6.4 | 28 / 17 | 35 / 21 | 38 / 9 |
+| **a fifth more, both ways** (0.19 in the model) | 7.2 / 0.7 | 23 / 9.8 | 36 / 20 | 40 / 9 |
+| its neighbours agree on a virtual clock for it | 0.3 / 0 | 6.4 / 3.5 | 17 / 5.6 | 25 / 2.4 |
+
+The last is far the best, and was not built. The old node drops what it does not know, so its neighbours would have to agree by messages routed round it, follow its drift, and yield
+on its behalf: a second clock protocol that serves only old programs. Even that leaves links between two old nodes unmeasured, so no design gives the best paths in a half-upgraded network.
+
+The surcharge is a few lines. The way out of an old node is charged in the metrics that it is told. In the simulator, with a quarter and on four networks, p99 went from 0.1, 30, 6 and 7 ms to 0.1, 12, 6 and 7
+with 2 old nodes. With 6 it went from 30, 16, 12 and 32 to 16, 19, 25 and 32, and with 15 from 52, 43, 37 and 37 to 51, 48, 51 and 38. So it helps with a few stragglers, which may stay for weeks,
+and harms in the middle of an upgrade, which passes. That evidence is thin.
+
+## What limits `tidewell-skew`
+
+Capacity does. On the fastest one-way paths 87 to 107 tunnels would be over 90% full, by 56 to 66 Gbit/s in all. A throwaway Lagrangian relaxation priced the tunnels for 70 rounds, with each flow on its cheapest path.
+About 0.6 Gbit/s of overload was left, so its figures are a little hopeful.
+
+| network | reference | 7 | 8 | 9 |
+|---|---|---|---|---|
+| p99 excess of the placement with the least total delay, ms | 3.5 | 7.3 | 2.8 | 4.0 |
+| the report's greedy placement | 5.8 | 9.6 | 4.4 | 6.3 |
+| flows that *any* placement leaves over 4 ms, at least; p99 allows 400 | 118 | 434 | 143 | 167 |
+
+So on network 7 no router that keeps tunnels under 90% meets 4 ms. Elsewhere Neap is within about 1 ms of the least total delay. It takes minutes to get there, as each route changes once in 60 s: p99 is still over 8 ms in the second minute.
+
 ## The floor of an empty network
 
 `tidewell-quiet`, 75 s. Each fraction is of the metric, beside a constant of 25 to 50 µs.
