@@ -136,6 +136,15 @@ fn padding_of_a_tracers_size_is_no_revisit_but_a_tracer_that_arrives_after_one_i
 }
 
 #[test]
+fn a_cycle_that_a_tracer_which_arrived_cannot_have_reached_is_padding() {
+    let step = |from| Event::Tracer { from, source: A };
+    let cycle = || Run::honest().with(B, 80_300 * MS, step(C)).with(C, 80_310 * MS, step(B));
+    cycle().with(D, 80_100 * MS, step(A)).breaks(&[]);
+    cycle().breaks(&["loop freedom"]);
+    cycle().with(B, 80_100 * MS, step(A)).with(D, 80_320 * MS, step(B)).breaks(&["loop freedom"]);
+}
+
+#[test]
 fn a_slow_clock_does_not_put_a_tracer_into_the_slot_before() {
     let step = |from| Event::Tracer { from, source: A };
     // One tracer goes from `b` to `d`, and the next from `d` to `b`, whose clock is 90 ms slow.

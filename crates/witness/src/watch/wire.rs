@@ -16,7 +16,7 @@ use crate::plan::Plan;
 use crate::record::Event;
 use crate::time::{Micros, SECOND};
 
-/// Ten hellos.
+/// Ten hellos of a tunnel that carries data.
 const SILENCE: Micros = 2 * SECOND;
 const SEALED_PER_EVENT: usize = 1000;
 
