@@ -42,7 +42,7 @@ We had taken it for a machine that was simply too small. The price is that a hos
 Not built: announcing only a delay above the neighbours', which needs a new field in hellos, and ignoring just the first seconds, which would not stop a later start of the loop.
 
 ## Faults in the lab
-- **It saw loops that never were.** It read 900 tables one after another while routes moved, and reported 17 unrouted pairs. Changes logged during a reading are now undone. The next run had none.
+- **It saw loops that never were.** It read 900 tables one after another while routes moved, and reported 17 unrouted pairs. Changes logged during a reading are now undone. At first that went back 2 s, and a slower reading made three more.
 - **It does not explain a machine that is 10 ms late.** The daemons rightly take such tunnels for far slower, and the judge, which knows of no event, counts flaps. Such runs are invalid anyway.
 
 ## The herd at full rate
@@ -61,7 +61,10 @@ This shows the control loop at real rates, with 14,000 packets a second in a tun
 
 We take the last step's gain to be page faults: the cut put 60 MB into the queues at once. We did not count them. Two more runs were spoiled by our own tracing, and a dozen short trials without a cut are left out.
 
-A collapsed run sends 3 MB/s of control a node. We blamed trains, and they were a tenth of it. It is probes, on links that the stalled shaper had taught a limit. They refute it in 4 s and stop, so we left them.
+**Open: probes keep an overloaded machine so.** Five runs of 300 s on busy hosts (ffa5ae2; three of `herd-small`, two of `herd-sessions`) each overran the machine at some time, and none came back. Two had been calm for two minutes.
+Control then stays at 3.5 to 4.8 MB/s a node, as many packets as the data. We blamed trains, and they were a tenth of it. It is probes, at 250 Mbit/s each, on links that the late shaper has taught a limit. In one traced run they refuted it
+in 4 s and stopped, so we wrongly left them. Then we tried ending a probe that pads over 20 Mbit/s while either host reports a delay or an overrun. Under 12 s of eight busy processes, one pair of runs recovered with that and not without.
+The other collapsed both ways, with 0.6 against 1.6 MB/s. That is too little to build on, and it would leave a slow host's limits untested. A bound on a whole node's padding is the next thing to try.
 
 ## What the VMs do
 - With all eight cores spinning or polling, the whole VM stops for 10 ms on a grid of 100 ms, as under a quota. Holding `/dev/cpu_dma_latency` brings that on, so seated runs are better without.
