@@ -29,6 +29,7 @@ One file for each design decision: the problem, the options with their numbers, 
 ## The daemon
 
 - [The forwarding threads](forwarding.md)
+- [The roofline of a hop](roofline.md): small packets, bundles and fast paced tunnels
 - [The table of flows and senders](flow-table.md)
 - [Forwarding on a host that is short of CPU](busy-hosts.md)
 - [Encrypting on several cores with an unchanged library](encryption.md)
