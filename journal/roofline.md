@@ -53,7 +53,8 @@ At first each had the old socket's allowance, so one thread could have fallen ei
 
 - Each packet as if it went alone keeps all rates in one unit. But a tunnel's capacity in that unit would vary by up to 1.8 times with the traffic, and a limit learned from bundles would overload it later.
 - What crosses the wire keeps the capacity true. Chosen, for the link's meters and the pace. Flows and senders are still counted as if alone, which is the most that they can take on any detour.
-  So `neap flows` can add up to more than the link's load, and a full tunnel that sheds small flows frees less than it reckons. That was not tested with detours.
+  So `neap flows` can add up to more than the link's load, and a full tunnel that sheds small flows frees less than it reckons.
+  One that compares their sum with its capacity may also shed more than it must. Neither was tested with detours. Scaling them by the link's own ratio is the likely cure.
 
 Behind a token bucket of 50 Mbit/s, 45,000 packets of 100 bytes a second passed without loss; alone, 31,000 would fit. The capacity was learned as 51.
 A link bundles only while it has lanes, so quiet tunnels keep their small packets small. A relay with many links, each under 10,000 packets a second, still pays for each packet.
@@ -75,7 +76,7 @@ Eight CUBIC flows under a pace that was forced on a free line, in Gbit/s of TCP.
 
 | | a pace of 16 | a pace of 10.8, which binds |
 |---|---|---|
-| one thread queues, seals and sends | 4.6 | |
+| one thread queues, seals and sends (an earlier figure) | 4.6 | |
 | releases are sealed side by side, and turns are long | 5.4 to 6.9 | |
 | and buffers are exchanged, not copied under the lock | 11.1 to 11.8 | 9.54 to 9.58; games' p99 0.9 to 1.3 ms |
 | that, with turns of one packet | | 5.1; games' p99 8 ms |
@@ -84,7 +85,7 @@ Sealing in parallel was my whole plan, and gained little. One flow did reach 11.
 
 A link that is only watched now has its packets counted and never held. So the rule that skipped the queue above 2.5 Gbit/s is gone, and TCP is bulk at any speed.
 
-With the pace switched between none, watched and three rates every 30 ms, 7 million packets of six flows, encrypted and not, kept their order. Behind the kernel's token bucket, on a busy machine, 3 packets in some 6 million
+With the pace switched between none, watched and three rates every 30 ms, 9 million packets were offered in six flows, encrypted and not, and all that arrived were in order. Behind the kernel's token bucket, on a busy machine, 3 packets in some 6 million
 came late, and none with the kernel alone in a like number. The bucket's timer can hand packets to another core, but that was not shown to be the cause.
 
 The capacity is another matter. Behind a bucket of 6 or 9 Gbit/s it was learned. At 10 and 11 it was not within 10 s, and with a `bandwidth` hint probes raised the pace to 11.7 to 13, above the line. Games then wait 2 to 11 ms.
