@@ -71,3 +71,12 @@ The independent check saw a route spill to a far path while its near relay was r
 | any route that gains | 4.8, 8 | 5.3, 3, 1 |
 
 The early returners meet the vector's own, which ask nobody. Verdicts rank above a millisecond, so only a flow that is over 1.8 times as slow as the shortest path returns early, and it waits 1.2 s for the others.
+
+## What real machines showed
+
+The simulator's loads are exact, and its tunnels fast. The [independent check](independent-check.md), on tunnels of 10 Mbit/s, found two faults that it hid.
+
+- **Our own regression.** Forgetting a release 0.3 s after it was carried out assumed that the load follows at once. At 1,500 packets a second it does so only after a large fall, and otherwise lags by half a second.
+  So the owner shed the same excess four times, from 12.1 down to 3.3 Mbit/s of 8.2. A release now goes early only if it halves the load.
+- **A shortcut overfilled its tunnel, and was then on hold.** It was granted the room of a TCP flow that was limited by its application, and so never made way. And flows of a twelfth of the tunnel each outbid its price, though nobody else could be pushed out.
+  Bulk now counts as load on a tunnel that it does not fill, and only flows of under 3% may outbid. The three fixes were not measured apart.

@@ -84,9 +84,11 @@ impl Ledger {
         self.0.iter_mut().rfind(|entry| entry.key == key).into_iter().for_each(|entry| entry.done = now);
     }
 
-    /// Whether there are entries, and all of them show in the load. They would now only hide what else changes.
+    /// Whether all the falls show in the load, and would now only hide what else changes. The load follows at once only
+    /// if it has halved, and otherwise takes as long as an entry lasts.
     pub fn is_carried_out(&self, now: Time) -> bool {
-        !self.is_empty() && self.0.iter().all(|entry| now - entry.done >= SHOWS_WITHIN)
+        let halved = |first: &Entry| self.lowest(first.before) < first.before / 2.0;
+        self.0.front().is_some_and(halved) && self.0.iter().all(|entry| now - entry.done >= SHOWS_WITHIN)
     }
 
     pub fn expire(&mut self, now: Time) {

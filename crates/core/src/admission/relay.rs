@@ -203,7 +203,7 @@ fn granted(hop: &Hop, claim: &Claim) -> Rate {
     let most = match claim.class {
         Class::Bulk if hop.worth(hop.bulk_flows.saturating_add(1)) >= claim.least => return claim.rate,
         Class::Bulk => return 0.0,
-        class => hop.room(class, hop.ceiling(claim.pressing, claim.gain)),
+        class => hop.room(class, hop.ceiling(claim.pressing, claim.gain, claim.least)),
     };
     if most >= claim.least.min(claim.rate) && hop.cost.is_finite() { most.min(claim.rate) } else { 0.0 }
 }

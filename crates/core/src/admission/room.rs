@@ -15,6 +15,8 @@ pub(crate) const FULL: f64 = 0.92;
 /// A shortcut that gains this many times the price may fill a tunnel this far.
 const OUTBID: f64 = 1.5;
 const PREEMPT: f64 = 0.935;
+/// Only flows of under this share of the capacity may. A larger one could be left in an overflow, and on hold.
+const SMALL: f64 = 0.03;
 /// In microseconds for each percent of the capacity. A smaller gain is not worth another flow's move.
 const LEAST_PRICE: f64 = 1_000.0;
 /// Traffic that has nowhere else to go may fill a tunnel this far, whose own flows then make way.
@@ -43,18 +45,20 @@ impl Hop {
     ///
     /// Whoever comes first fills a tunnel, so a large flow with a short detour could keep out dozens of small ones with
     /// long detours. Those may overfill it a little. It then sheds again, least harm first, and its price rises to that harm.
-    pub(crate) fn ceiling(&self, pressing: bool, gain: f64) -> f64 {
+    pub(crate) fn ceiling(&self, pressing: bool, gain: f64, rate: Rate) -> f64 {
         let price = self.price.max(LEAST_PRICE * 1e8 / self.capacity);
         match () {
             () if pressing => BRIM,
-            () if gain > OUTBID * price => PREEMPT,
+            () if gain > OUTBID * price && rate < SMALL * self.capacity => PREEMPT,
             () => FILL,
         }
     }
 
-    /// How much more of such traffic fits under that ceiling.
+    /// How much more of such traffic fits under that ceiling. Bulk that leaves the tunnel part empty is limited by
+    /// something else, and would not make way.
     pub(crate) fn room(&self, class: Class, ceiling: f64) -> Rate {
-        let load = if class == Class::Steady { self.firm } else { self.firm + self.bulk };
+        let load =
+            if class == Class::Steady && self.is_crowded() { self.firm } else { self.firm + self.bulk };
         self.capacity * ceiling - load
     }
 

@@ -124,7 +124,9 @@ impl<'a> Planner<'a> {
     fn has_room(&self, flow: &Flow, (pressing, gain): (bool, f64), tunnel: Tunnel) -> bool {
         // A capacity that is only remembered may have been wrong, and a pressing flow has nothing else to try.
         let may_differ = pressing && self.reports.get(tunnel).is_none();
-        let fits = |hop: Hop| may_differ || hop.room(class(flow), hop.ceiling(pressing, gain)) >= flow.rate;
+        let fits = |hop: Hop| {
+            may_differ || hop.room(class(flow), hop.ceiling(pressing, gain, flow.rate)) >= flow.rate
+        };
         self.passes(flow, tunnel)
             && !self.refusals.bars(tunnel, (class(flow), pressing), flow.rate)
             && (crosses(&self.paths[&flow.path], tunnel) || self.hop(tunnel).is_none_or(fits))

@@ -1,25 +1,45 @@
 //! The quick, fixed part of the seeded search.
 
 use std::collections::BTreeSet;
+use std::ops::Range;
 use std::sync::Mutex;
 
 use neap_scenario::Scenario;
-use neap_sim::search::{Trial, scenario, search};
+use neap_sim::search::{scenario, search};
 
-/// Known faults of the core: flows that stay slow, or in full queues. No other promise may be listed.
-const KNOWN: [(&str, &[u64]); 1] = [("no_herding", &[40, 42, 93])];
+/// Known faults of the core, which leave a flow in a full queue. In 42 both of a route's paths are cut by turns for ten
+/// seconds, and in 93 a hole in the only way round is still believed in. No seed may be listed for one of the five promises.
+const STUCK: [u64; 2] = [42, 93];
 
-#[test]
-fn the_first_seeds_break_no_promise() {
+fn assert_none_fails(seeds: Range<u64>, counts: impl Fn(u64, &str) -> bool + Sync) {
     let failures = Mutex::new(Vec::new());
-    search(0..100, |trial| {
-        let known = |what| KNOWN.iter().any(|(name, seeds)| *name == what && seeds.contains(&trial.seed));
-        for (what, evidence) in trial.failures().into_iter().filter(|failure| !known(failure.0)) {
+    search(seeds, |trial| {
+        for (what, evidence) in trial.failures().into_iter().filter(|failure| counts(trial.seed, failure.0)) {
             failures.lock().unwrap().push(format!("{what}: {evidence}\n    {}", trial.replay_command()));
         }
     });
     let failures = failures.into_inner().unwrap();
     assert!(failures.is_empty(), "{}", failures.join("\n"));
+}
+
+#[test]
+fn the_first_seeds_break_no_promise() {
+    assert_none_fails(0..100, |seed, what| !(what == "no_herding" && STUCK.contains(&seed)));
+}
+
+/// Nothing is tuned on these. The other verdicts still fail in a few of any hundred seeds: see `docs/performance.md`.
+#[test]
+fn seeds_that_nothing_was_tuned_on_have_no_loop_unsafe_restart_or_panic() {
+    let rare = ["repair", "bounded_flapping", "locality", "no_herding"];
+    assert_none_fails(1_000_000..1_000_300, |_, what| !rare.contains(&what));
+}
+
+/// In these, new flows started in an overflow, or the only way round was shunned.
+#[test]
+fn schedules_that_once_left_flows_in_a_full_queue_do_not() {
+    for seed in [2608, 422, 861, 762] {
+        assert_none_fails(seed..seed + 1, |_, _| true);
+    }
 }
 
 #[test]
@@ -53,5 +73,5 @@ fn a_ring_of_ocean_tunnels_turns_round_in_time() {
 
 #[test]
 fn a_node_whose_every_epoch_ends_in_one_turn_closes_its_gate_though_a_new_one_began_in_it() {
-    assert_eq!(Trial::run(9900).failures(), []);
+    assert_none_fails(9900..9901, |_, _| true);
 }
