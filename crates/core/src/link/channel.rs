@@ -232,6 +232,23 @@ mod tests {
     use super::*;
     use crate::wire::OUTER_HEADERS;
 
+    /// A repeat if one is due, or else one of the `waiting` segments of this length.
+    fn poll<'a>(
+        sender: &'a mut Sender,
+        now: Time,
+        timing: Timing,
+        waiting: &mut u64,
+        len: usize,
+    ) -> Option<Segment<'a>> {
+        if sender.retry_due() <= now {
+            return sender.retry(now, timing);
+        }
+        (*waiting > 0 && sender.opens(false) <= now).then(|| {
+            *waiting -= 1;
+            sender.send(now, timing, vec![0; len])
+        })
+    }
+
     /// Has `segments` to send every second for a minute, over a tunnel of this rate with a queue of 3 kB and 200 ms, which
     /// loses one in `one_in`. Gives the bytes a second that were new to the receiver, unless the stream got stuck.
     fn storm(bytes_a_second: u64, one_in: u64, segments: u64, lossy: bool) -> Option<u64> {
@@ -248,14 +265,7 @@ mod tests {
                 flooded: false,
             };
             waiting = if now.0 % 1_000_000 == 0 { segments } else { waiting };
-            let segment = if sender.retry_due() <= now {
-                sender.retry(now, timing)
-            } else if waiting > 0 && sender.opens(false) <= now {
-                waiting -= 1;
-                Some(sender.send(now, timing, vec![0; MAX_SEGMENT]))
-            } else {
-                None
-            };
+            let segment = poll(&mut sender, now, timing, &mut waiting, MAX_SEGMENT);
             if let Some(Segment { number, messages, .. }) = segment {
                 dice = dice.wrapping_mul(6_364_136_223_846_793_005).wrapping_add(1);
                 let leaves =
@@ -310,13 +320,9 @@ mod tests {
         (0..5000).any(|ms| {
             let now = Time(0) + Span::millis(ms);
             waiting += if ms == 2200 { 30 } else { 0 };
-            let segment = if sender.retry_due() <= now {
-                sender.retry(now, timing)
-            } else if waiting > 0 && sender.opens(false) <= now {
-                waiting -= 1;
-                Some(sender.send(now, timing, vec![0; MAX_SEGMENT]))
-            } else {
-                (ms % 100 == 0 && sender.opens(false) <= now).then(|| sender.send(now, timing, vec![0; 100]))
+            let segment = match waiting {
+                0 => poll(&mut sender, now, timing, &mut (ms % 100 == 0).into(), 100),
+                _ => poll(&mut sender, now, timing, &mut waiting, MAX_SEGMENT),
             };
             let lost = (2000..2000 + lasts_ms).contains(&ms) || loses_one && ms == 1400;
             flights.extend(segment.filter(|_| !lost).map(|it| (now + timing.rtt, it.number)));
