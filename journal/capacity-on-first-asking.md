@@ -58,6 +58,8 @@ Seeds 20,000 to 26,000, of every kind and not used in tuning. Both builds are 62
 Of the 229, 59 had a wrong belief at some time, most of them only a trial's cut. We think that the added control traffic is padding on fast policed tunnels, which probes used to give up on.
 It did not rise on the reference scenarios.
 
+On real daemons at 8cc4343, one valid half hour each of `shared-uplink`, `cross-traffic` and `ramp` lost 0.0000%, and `policer` 0.0074%. None flapped or broke a promise.
+
 ## Tried and undone
 
 - **Diagnosing slight loss by sending more.** It drops no user's packet on a merely lossy line. Failures went from 274 to 278, and seeds that blamed a sound tunnel from 45 to 60: beside other people's traffic an eighth
@@ -79,3 +81,4 @@ It did not rise on the reference scenarios.
 - A policer that a restart has forgotten, or that a route left before the node had noticed it. The next retreat is not excused.
 - `an_overload_is_known_in_a_third_of_a_second` holds for its twelve seeds. Over 240, nearly a third took 0.45 to 2 s, as the rig's even arrivals keep hellos out of a full queue.
   One train misses other people's traffic in about one try of eight.
+- A lab test twice saw all twelve flows leave a slightly overloaded tunnel. 45 runs of its network and load with a release build of 8cc4343 all kept seven or eight, so the cause is unknown.
