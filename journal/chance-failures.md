@@ -39,6 +39,11 @@ A deleted route was once not withdrawn from a table that churned. A route left t
 every dump, so the route stayed for good. The test now pauses the daemon to lose the notice: 3 of 3 failed, and then 0 of 6. On a busy machine it passed either way, as the churn stalls there.
 A route now also leaves once twelve dumps in a row lack it. Working out from the order of a dump which routes it may have skipped would be exact, but leaves those at a datagram's end in doubt for good.
 
+All twelve flows sometimes left a tunnel that six overfilled, in three tests. We blamed starved daemons, and then a wrong capacity. Starving them only made it likelier, so we used that: twelve short runs at a time on a busy machine.
+The auction's inputs then showed the owner's load right, and the ingress's flows at a third to a half of their rates, rising as `x / (x + 150 ms)`. Each flow had sent a first packet and paused, as after a handshake,
+and was metered across the pause. The excess, counted in such flows, was all of them. A pause among a flow's first eight packets now starts its window anew: 38 of 84 runs moved all twelve before, and 0 of 36 after.
+The simulator could not show this, as its flows have no opening.
+
 ## Faults of the tests
 
 | test | cause | remedy |

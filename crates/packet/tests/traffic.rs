@@ -111,6 +111,17 @@ fn a_flow_that_resumes_is_not_averaged_over_its_pause() {
 }
 
 #[test]
+fn a_flow_is_not_averaged_over_the_pause_after_its_handshake() {
+    for (packets, pause_ms, gap) in [(1, 50, MS), (1, 200, MS * 20), (3, 450, MS), (6, 900, MS * 4)] {
+        let mut ingress = Ingress::new(64, None);
+        ingress.stream(1, 100, MS, packets);
+        ingress.wait(MS * pause_ms);
+        ingress.stream(1, 1000, gap, 160_000 / gap.0);
+        ingress.assert_rate(1, 1000.0 / gap.as_secs(), 0.001);
+    }
+}
+
+#[test]
 fn a_flow_runs_for_four_of_its_gaps_and_is_remembered_for_ten_seconds() {
     for (gap, runs_for) in [(MS, MS * 300), (Span::secs(2), Span::secs(8))] {
         let mut ingress = Ingress::new(64, detours(1));

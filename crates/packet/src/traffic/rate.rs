@@ -1,7 +1,8 @@
 //! Estimates the rate of one flow, or one sender, from counts that any thread may add to.
 //!
 //! The rate is the growth of the counts between two packets: the latest, and one that was the latest a while ago.
-//! So it is exact for evenly spaced packets however few they are. Only readers keep those earlier counts.
+//! So it is exact for evenly spaced packets however few they are. Readers keep those earlier counts, but for
+//! the end of a flow's opening.
 
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -14,6 +15,9 @@ const WINDOW: Span = Span::millis(500);
 const SHORTEST: Span = Span::millis(100);
 /// So many packets show a flow's rate without the pause before them.
 const ENOUGH: u64 = 16;
+/// Many flows open with a handshake of under this many packets, and a pause. Metered across that, they would seem far
+/// lighter than they are just when they overfill a tunnel, and too many would leave it.
+const OPENING: (u64, Span) = (8, Span::millis(40));
 /// A flow has stopped when it has been silent for this long, and for this many of its usual gaps.
 const SILENCE: Span = Span::millis(300);
 const GAPS: u64 = 4;
@@ -70,8 +74,12 @@ impl RateMeter {
     }
 
     pub fn add(&self, now: Time, count: Count) {
-        self.last.packets.fetch_add(count.packets, Relaxed);
-        self.last.bytes.fetch_add(count.bytes, Relaxed);
+        let packets = self.last.packets.fetch_add(count.packets, Relaxed);
+        let bytes = self.last.bytes.fetch_add(count.bytes, Relaxed);
+        if packets < OPENING.0 && now - self.last_packet() >= OPENING.1 {
+            let count = Count { packets: packets + 1, bytes: bytes + count.bytes / count.packets };
+            self.next.set(Mark { at: now, count });
+        }
         if now > self.last_packet() {
             self.last.at.store(now.0, Relaxed);
         }
@@ -85,13 +93,15 @@ impl RateMeter {
     pub fn rate(&self, now: Time, _: &mut Reader) -> Option<Rate> {
         let (mut start, next, last) = (self.start.get(), self.next.get(), self.last.get());
         let (count, silent) = (last.count, now - last.at);
-        let resumed = next.at - start.at > WINDOW * 2 && count.packets - next.count.packets >= ENOUGH;
-        if last.at - next.at >= if resumed { SHORTEST } else { WINDOW } {
+        let since = count.packets.saturating_sub(next.count.packets);
+        let opened = next.at > start.at && next.count.packets <= OPENING.0 && since >= OPENING.0 / 2;
+        let resumed = next.at - start.at > WINDOW * 2 && since >= ENOUGH;
+        if opened || last.at - next.at >= if resumed { SHORTEST } else { WINDOW } {
             start = next;
             self.start.set(next);
             self.next.set(last);
         }
-        let (span, packets) = (last.at - start.at, count.packets - start.count.packets);
+        let (span, packets) = (last.at - start.at, count.packets.saturating_sub(start.count.packets));
         if packets == 0 {
             // All that it has sent in the last second is one packet.
             return (silent < SILENCE).then_some(count.bytes as Rate);
@@ -99,6 +109,7 @@ impl RateMeter {
         let gap = span / packets;
         // A packet that is overdue lowers the rate.
         let span = (span + (silent - gap)).max(SHORTEST);
-        (silent < SILENCE.max(gap * GAPS)).then(|| (count.bytes - start.count.bytes) as f64 / span.as_secs())
+        (silent < SILENCE.max(gap * GAPS))
+            .then(|| count.bytes.saturating_sub(start.count.bytes) as f64 / span.as_secs())
     }
 }
