@@ -50,3 +50,18 @@ rate "delivered" was merely that of the light news. The guess that the cut outla
 | **the same without the rule about silence, but two must fail in a row** | right | right | right |
 
 A queue of 100 ms still cuts after one trial. The tests of slow tunnels, from 2 kB/s up, pass unchanged. The gate still waits 6 s, which a tunnel that really is slow needs.
+
+## Five thousand nodes
+
+`neap-lab generate provider --nodes N --tunnels 8N --flows 8N --load 1.3 --sessions 60 --faults 2`, for 100 s: a cut, and then a dead site. Every verdict was kept.
+
+| nodes | 1,000 | 5,000 |
+|---|---|---|
+| processor time, s | 300 | 5,040 |
+| memory, GiB | 1.6 | 40 |
+| memory for each route, kB | 1.7 | 1.7 |
+| worst outage, s | 0.30 | 0.45 |
+| control a node, in a minute with the dead site, kB/s | 11.7 | 11.5 |
+
+One node's memory grows in proportion to the network, since it has a route to every other and a map. So the simulator's, which holds them all, grows with the square. Its time lies between the two: the start
+and the dead site touch every route, and the rest is hellos. A profile showed nothing that grows faster than the routes, and no function over 7%.

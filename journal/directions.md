@@ -104,7 +104,7 @@ About 0.6 Gbit/s of overload was left, so its figures are a little hopeful.
 | the report's greedy placement | 5.8 | 9.6 | 4.4 | 6.3 |
 | flows that *any* placement leaves over 4 ms, at least; p99 allows 400 | 118 | 434 | 143 | 167 |
 
-So on network 7 no router that keeps tunnels under 90% meets 4 ms. Elsewhere Neap is within about 1 ms of the least total delay. It takes minutes to get there, as each route changes once in 60 s: p99 is still over 8 ms in the second minute.
+So on network 7 no router that keeps tunnels under 90% meets 4 ms. Neap is 0.6 to 2.2 ms above the least total delay. It takes minutes to get there, as each route changes once in 60 s: p99 is still over 8 ms in the second minute.
 
 ## The floor of an empty network
 
@@ -127,7 +127,7 @@ At full size the margin of 1/384 was tried on four networks of each kind. It gav
 lost 13 to 32% more, and `tidewell-faults` up to 28% more.
 That looked like a trade-off, and the margin stayed at 1/128 for a while.
 
-It was none. The coarse margin helped only by accident: it scattered routes over tunnels that are nearly alike. The harm came from the settling window, in which a route took *any* gain at once,
+Most of it is not. The coarse margin helped only by accident: it scattered routes over tunnels that are nearly alike. The harm came from the settling window, in which a route took *any* gain at once,
 while outside it a move first claims room. So small gains now claim room in a window too. Gbit lost in the first 12 s, on the reference and seeds 7, 8 and 9:
 
 | margin | a gain is taken without a claim if it is over | `tidewell-quiet` p99, ms | `tidewell-peak` | `tidewell-skew` |
@@ -160,3 +160,31 @@ What is left of the trade-off, against the same commit without the change. We to
 | the first two again, eight runs on a later commit. Single runs range from 3.8 to 10 on either side | 5.7, 9.9 | 6.1, 10.4 |
 | `small-churn`: mean excess, three runs of each | 6.9, 3.8, 5.1, 2.8 | 7.9, 4.6, 5.5, 2.9 |
 | failures in 2,000 seeds of the search | 80 | 83 |
+
+**The wait matters as much as the claim, and it has a price on real daemons.** A small gain also waits 0.6 s to be sure of, so routes are still scattered when a peak's traffic starts. But a chain of such waits can outlast the window,
+and its last steps then wait out a hold. I found this last. Here all 30 daemons of `small-skew` restart at once with clocks years apart, at a scale of 0.05, with two or three labs on one machine of 8 cores. Excess is from 30 to 90 s after the restart.
+
+| build | networks | p99 excess, ms | p99 of its paths alone | Gbit lost by `tidewell-peak` |
+|---|---|---|---|---|
+| the coarse margin | reference, 21, 23 | 2.8, 2.5, 2.0 | 0.5, 0.9, 0.7 | 18 |
+| **as it is** | reference, 21, 22, 23 | 9.2, 6.3, 2.6, 8.8 | 8.6, 5.3, 0.3, 8.1 | 8.7 |
+| claims, but no wait in a window | reference, 21, 23 | 2.8, 4.3, 18.7 | 0.5, 0.9, 0.9 | 20 |
+
+The second row ran on a busier machine than the others, and its first two runs were invalid for a late shaper. Three more, in which daemons waited for a core a quarter of the time, had 20 to 26 ms and broke promises.
+The simulator shows only a few late moves. Not tried: the wait only for gains under 1/32, or only for a route's first move in a window.
+
+## The last figures
+
+In the simulator, on the reference and on networks 21, 22 and 23, which were not used in tuning. p99 excess in ms, with every verdict kept.
+
+| case | |
+|---|---|
+| `small-skew`, from 30 s | 0.21, 0.24, 0.31, 0.50 |
+| ten nodes restart with clocks years off: from 70 s later | 0.18, 0.47, 0.23, 0.61 |
+| a partition of five minutes heals: the same | 0.14, 0.24, 0.23, 0.28 |
+| 12 tunnels change in one direction: the same | 0.11, 0.44, 0.79, 0.26 |
+| `tidewell-quiet` | 0.38, 0.39, 0.40, 0.44 |
+| `tidewell-skew` | 4.5, 6.5, 5.5, 5.0 |
+| its placement with the least total delay | 3.5, 4.3, 3.5, 4.0 |
+
+In an hour with drift of up to 200 ppm and wander of 4, no route changed after 68 s, when the first holds end. The hour's control bytes were -0.5, +1.2, -0.4 and +4.0% of those without drift.
