@@ -66,6 +66,55 @@ Control then stays at 3.5 to 4.8 MB/s a node, as many packets as the data. We bl
 in 4 s and stopped, so we wrongly left them. Then we tried ending a probe that pads over 20 Mbit/s while either host reports a delay or an overrun. Under 12 s of eight busy processes, one pair of runs recovered with that and not without.
 The other collapsed both ways, with 0.6 against 1.6 MB/s. That is too little to build on, and it would leave a slow host's limits untested. A bound on a whole node's padding is the next thing to try.
 
+**The last three runs miss.** On 7d8c154, 120 s each, all were invalid: the shaper's p99 was 2.2, 10.9 and 5.4 ms late. They were calm in 1.6, 10.6 and 2.4 s, with 0, 954 and 0 flaps,
+and lost 0, 0.003% and 0 in the last minute. The simulator is calm in 2.0 s. So the herd at full rate has six valid runs of about 42 s, on the reference network, and no valid long one.
+
+## 900 daemons on several machines
+Seed 31. **Every run was invalid**, since some machine's shaper was late. None shows that Neap meets the target, and none cleanly shows that it does not. Loop freedom and safe restart held in all.
+The parts are each a p99 in ms, and do not add up. The simulator ran the same seconds at full rate.
+
+| | commit | VMs | scale | s | shaper late | p99 | path | queues | hosts | moves | simulator: p99, moves | broken |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| sessions | 207ad7b | 20 | 0.01 | 130 | 17.4 | 124 | 10.8 | 43 | 105 | 98,680 | | flapping, locality, herding |
+| sessions | 207ad7b | 18 | 0.005 | 90 | 2.6 | 49 | 4.5 | 41 | 26 | 6,871 | | herding, by one flow |
+| sessions | 7a9b241 | 33 | 0.01 | 180 | 8.1 | 169 | 7.0 | 30 | 153 | 11,181 | 3.29, 1,170 | three promises |
+| sessions | 216f9fc | 20 | 0.005 | 300 | 3.0 | 97 | 5.9 | 59 | 52 | 39,710 | 3.27, 1,058 | flapping, herding |
+| **sessions** | f273469 | 16 | 0.005 | 300 | 5.2 | 68 | 5.0 | 50 | 36 | 30,716 | 3.32, 1,134 | flapping, locality, herding |
+| day | 207ad7b | 18 | 0.005 | 80 | 7.4 | 53 | 4.4 | 33 | 35 | 39,350 | | flapping; repair, by the lab's fault |
+| day | 7a9b241 | 30 | 0.005 | 120 | 10.4 | 58 | 6.0 | 32 | 39 | 34,993 | 1.46, 7,762 | three promises, not repair |
+| day | 216f9fc | 18 | 0.005 | 150 | 6.7 | 74 | 5.2 | 58 | 33 | 19,756 | 2.02, 4,230 | flapping, herding; repair, by the lab's fault |
+| **day** | f273469 | 16 | 0.005 | 420 | 10.0 | 184 | 8.9 | 79 | 126 | 52,056 | 5.15, 8,926 | flapping, repair, locality, herding |
+
+In the two last runs the packets' own sending was 3.1 and 2.5 ms, and the path's share was within twice the simulator's whole excess. The moves were 27 and 6 times the simulator's.
+The scale explains little of that: with the same scale and random arrivals, the simulator has a p99 of 6.5 ms and 1,420 moves, with 36 flaps and four stuck flows of its own.
+The last day lost 1.75%, had an outage of 69 s and 223,492 unrouted pairs. Its daemons waited for a core 26% of the time. We suspect that some did not answer when their tables were read, and **did not confirm it**.
+Two more runs were stopped, and several trials of 15 to 25 s are left out.
+
+`neap map --json` on one of 900 daemons, under the day's load, took 0.5 to 1.3 s, and up to 1.8 s just after a node was killed or paused (7a9b241).
+
+## The funnel and the herd of sessions, seed 31
+On ffa5ae2, 300 s. Three valid runs of `funnel-sessions` at scale 0.015 had a p99 of 39, 34 and 34 ms, of which the path was 2.2, 1.2 and 1.7. The simulator has 0.89.
+**All three broke a promise**, with 75, 55 and 0 flaps and 867, 5 and 1 stuck flows. Their daemons waited for a core 20, 7 and 9% of the time. At 0.025 the machine was too small, and lost 9.6%.
+Fast babeld, for 200 s, had a p99 of 106 ms and lost 2.0%. Both runs of `herd-sessions` at full rate collapsed, as above. Fast babeld's was invalid too, and lost 36%.
+
+On 7d8c154, 200 s, at scales that fit:
+- `funnel-sessions` at 0.01, with packets of 1,200 bytes. One run was valid, with 160 moves, no flap and a p99 of 53 ms, of which the path was 1.5. It had one stuck flow, so **it broke a promise too**. The other was invalid, 18 ms late, with 956 flaps and 260 stuck flows.
+- `herd-sessions` at 0.5, with large packets, was valid and broke nothing. It had 23 moves and a p99 of 10.6 ms, of which the path was 9.1. The simulator has 9.15 at full rate.
+
+## 900 quiet daemons on one machine
+**Not shown.** `tidewell-quiet`, seed 31, on 7d8c154 with LTO, on a machine of 32 cores. Builds and other labs ran on it throughout: its load was 17 before the start.
+
+| | valid | converged, s | control, kB/s | a daemon's share of a core | waited for a core | result |
+|---|---|---|---|---|---|---|
+| `--scale 0.01 --packet-bytes 1240 --duration 100` | by the lab's rule | 33 | 24.9 | 2.0% | 169% | collapsed: 25% lost, p99 2.2 s, four promises broken |
+| `--flow-share 0 --duration 90` | no, 3.6 ms late | 21 | 5.6 | 0.76% | 7.5% | no move, no flap, no false down |
+
+The target for an idle daemon is 0.5%, and both figures include the start's aftermath. A third run, with the tunnels at full rate, was stopped for lack of time.
+The first run shows that the lab calls a run valid however starved its daemons are. Whether the other work alone starved them is not known. It needs an empty machine.
+
+A rehearsal with 225 daemons on eight cores took 0.3% of a core each and 1.4 kB/s when idle. With traffic the p99 was 3 to 5 ms and control 7.5 kB/s.
+About 2 kB/s of that is the probes of packet size, every 5 s, which the simulator does not play.
+
 ## What the VMs do
 - With all eight cores spinning or polling, the whole VM stops for 10 ms on a grid of 100 ms, as under a quota. Holding `/dev/cpu_dma_latency` brings that on, so seated runs are better without.
 - A kernel thread takes one core for 25 ms every 0.54 s. Seated daemons cannot leave that core.
