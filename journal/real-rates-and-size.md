@@ -102,14 +102,14 @@ On 7d8c154, 200 s, at scales that fit:
 - `herd-sessions` at 0.5, with large packets, was valid and broke nothing. It had 23 moves and a p99 of 10.6 ms, of which the path was 9.1. The simulator has 9.15 at full rate.
 
 ## 900 quiet daemons on one machine
-**Not shown.** `tidewell-quiet`, seed 31, on 7d8c154 with LTO, on a machine of 32 cores. Builds and other labs ran on it throughout: its load was 17 before the start.
+**Not shown.** `tidewell-quiet`, seed 31, on 7d8c154 with LTO, on a machine of 32 cores. Builds and other labs ran on it too: its load was 17 before the start.
 
 | | valid | converged, s | control, kB/s | a daemon's share of a core | waited for a core | result |
 |---|---|---|---|---|---|---|
 | `--scale 0.01 --packet-bytes 1240 --duration 100` | by the lab's rule | 33 | 24.9 | 2.0% | 169% | collapsed: 25% lost, p99 2.2 s, four promises broken |
 | `--flow-share 0 --duration 90` | no, 3.6 ms late | 21 | 5.6 | 0.76% | 7.5% | no move, no flap, no false down |
 
-The target for an idle daemon is 0.5%, and both figures include the start's aftermath. A third run, with the tunnels at full rate, was stopped for lack of time.
+The target for an idle daemon is 0.5%, and both figures include the start's aftermath. A third run, with the tunnels at full rate, was not started, for lack of time.
 The first run shows that the lab calls a run valid however starved its daemons are. Whether the other work alone starved them is not known. It needs an empty machine.
 
 A rehearsal with 225 daemons on eight cores took 0.3% of a core each and 1.4 kB/s when idle. With traffic the p99 was 3 to 5 ms and control 7.5 kB/s.
