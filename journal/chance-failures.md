@@ -55,6 +55,7 @@ The simulator could not show this, as its flows have no opening.
 | a step in loss after a flood | a flood's loss that is counted once takes up to 37 s to fade | a tunnel of its own |
 | a narrow tunnel sheds | between namespaces three hops can seem as short as one, and the route never used that tunnel | the other way is taken down once |
 | backed-up tunnels | root's send buffers of 64 MB did not always fill before the flood was held back | the daemon is refused them |
+| a cut detour hits only its own flows | Seven flows come back and overflow the tunnel. In one run in eight, its queue drops packets that came 3 to 7 ms before any that waited long enough for the lab to call it crowded, so the five that stayed count as hit. Widening that excuse would loosen the judge | ask the ingress how many had left, with the same bounds; all of those must be hit |
 | everyday tools | the client came before the server | wait for it |
 
 ## Priority

@@ -87,12 +87,17 @@ fn cutting_an_encrypted_detour_brings_its_flows_back_and_breaks_no_promise() {
     let ingress = script(
         "until_true shows detoured_flows '[1-9][0-9]*'; until_true shows detours 0; until_true all_back why",
     );
-    let report = world.play("neap --encrypted", &[("a", &ingress)]);
+    let before_the_cut = script("sleep 12; neap why d --local --json >before");
+    let report = world.play("neap --encrypted", &[("a", &ingress), ("a", &before_the_cut)]);
     assert_eq!(report["run"]["commands"][0]["exit_code"], 0);
     let why: Explanation = read(&world, "why");
     assert!(why.changes[0].left == [["b", "c", "d"]] && why.paths[0].traffic.flows == 12, "{why:?}");
 
-    assert_within(&report, "/outage_s/faults/0/count", 2.0, 11.0);
+    let before: Explanation = read(&world, "before");
+    let [stayed, left] = [0, 1].map(|path| before.paths[path].traffic.flows);
+    assert!(stayed + left == 12 && (2..=11).contains(&left), "{before:?}");
+    // Those that stayed are hit too if the overflow's first drops come before the lab has seen its queue.
+    assert_within(&report, "/outage_s/faults/0/count", left as f64, 12.0);
     assert_within(&report, "/outage_s/faults/0/max", 0.01, 7.0);
     assert_within(&report, "/last_minute/moves", 2.0, 10.0);
     assert_eq!(report["outage_s"]["dark_at_end"], 0);
