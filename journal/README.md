@@ -56,7 +56,7 @@ One file for each design decision: the problem, the options with their numbers, 
 
 ## Runs
 
-- [An independent check of detours on separate machines](independent-check.md)
+- [Independent checks on separate machines](independent-check.md)
 - [Detours and capacity on real daemons](detours-on-real-daemons.md)
 - [What the core of 1788d2f scores under the new judge](baseline-1788d2f.md)
 - [What 1788d2f scores on real daemons, on an unkind underlay](released-on-real-daemons.md)

@@ -1,9 +1,106 @@
-# An independent check of detours on separate machines
+# Independent checks on separate machines
+
+## Sixteen machines
+
+A second model that had written none of Neap checked it on sixteen machines of two cores, with encrypted peers. It took the promises in [the first check's table](#what-is-promised-and-how-it-was-checked), and added what was new:
+[bundles](../docs/encryption.md#bundles) keep bytes and order and never go to an old peer; no packet goes both ways round a [suspect tunnel](../docs/health.md#a-suspect-tunnel); and a resting tunnel delays no repair.
+
+It ran one workload on three commits, once each. No run was repeated or left out. The last, 7d8c154, has the final code of the daemon.
+
+### The workload
+
+Four sites have four meshed nodes each, and fourteen tunnels of 10 to 80 ms between them. Five of those are capped at 8 or 10 Mbit/s, and two of the five share an uplink. The longest are idle until a fault.
+All 240 pairs have a light flow. 38 heavy flows overfill one tunnel and the uplink, and three TCP streams run beside them. A run sends 3.8 million such packets.
+
+| seconds | what happens |
+|---|---|
+| 12 to 75 | all sixteen are upgraded from 1788d2f |
+| 75 to 190 | nothing |
+| 190 to 370 | 300 sessions come and go, during a kill, a pause of 12 s, a one-way cut, a cut of all short ways between two sites just after that of the next best, a restart without state beside a short pause, a one-way partition, a partition, a stop, and three stalls of about 0.1 s |
+| about 386 | a power loss, and the node is back after about 15 s |
+| until 510 | nothing |
+| 512 to 557 | 50,000 small packets a second, while their receiver is killed, runs 1788d2f, is upgraded again, and has its tunnel cut |
+
+The first run differed in two ways. Its power loss lasted from 402 to 432 s, and a clash of ports in our script ended one node's sessions at 270 s.
+
+`neap-witness` made the records and gave its verdicts. A script took gaps, losses, copies and delays from them again. It also read the kernel's counters of the capped queues, and so judged Locality against paths that really had room.
+
+### Results
+
+| | 45bf21b | 073e91e | 7d8c154 |
+|---|---|---|---|
+| loop freedom | held | held | held |
+| safe restart | held | held | held |
+| repair: longest gap in a flow, s | 0.70 | 0.90 | 0.60 |
+| repair: the witness's longest wait, s | 1.27 | 1.02 | 1.05 |
+| flaps in the quiet stretches | 0 | 0 | 0 |
+| flaps that the witness charged in the upgrade | 2 | 0 | 5 |
+| flaps that it charged among the sessions | 3 | 1 | 0 |
+| Locality: flows slow for 70 s, by the witness | 11 | 5 | 0 |
+| the same by the script | 11 | 18 | 0 |
+| lost in the quiet stretches, of 1.3 to 1.5 million | 0 | 6,010 | 0 |
+| no herding | broken among the faults | broken, also under steady load | broken among the faults |
+| packets damaged, copied, misdelivered or in the clear | 0 | 0 | 0 |
+| packets that the daemons dropped to prevent a revisit | 27 | 31 | 33 |
+
+**At 7d8c154 the five promises held on upgraded nodes.** The witness's own verdict on flapping is still "broken": its five flaps are by three nodes that ran 1788d2f at the time, between 19 and 27 s.
+The quiet stretches were 104 and 97 s long, not counting the 10 s after an event. The slowest flow was over twice as slow for 60 s, which is one hold.
+
+**No herding is still missed among faults and sessions.** 24 of the 38 heavy flows lost over 1% in three spells of a minute, mostly 2 to 9%. The count leaves out the first second after each fault.
+Much of it is the next few seconds, in which a route spills two or three times. One case is the hold: a spill at 342.6 s took a tunnel where new sessions then made 10.2 to 11.4 Mbit/s of 10.3, and the route stayed until a fault at 354 s.
+
+The upgrade lost 5 to 18% of all packets for 45 s, since no detour crosses an old node and the load needs detours. The changelog warns of that.
+
+Bundles held 6.5 packets each, and the old peer got none. None of 2.25 million packets a run was damaged or copied. Up to 431 were overtaken, in the seconds in which the receiver restarted or, once, after its tunnel was mended.
+No tunnel was suspended without a fault, and the stalls caused no copy. The repair onto the longest tunnels took as long as any other, 0.3 s for most flows.
+
+### What the first two runs found
+
+| at | what | the cause, by the logs | then |
+|---|---|---|---|
+| 45bf21b | two flows inside a site took 2.5 ms beside 0.9 | a host's noisy minute stayed in a short tunnel's cost | 1b2a494 |
+| 45bf21b, 073e91e | flows took 40 ms beside 12, for 71 s | they spilled far while their near relay was upgraded, and its return did not open the hold | 637676a |
+| 45bf21b, 073e91e | a shortcut took a tunnel of 10.4 Mbit/s to 11.5, and lost 9% for a minute | it was granted the room of TCP that would not make way | fd3d6ac |
+| 073e91e | four spills left a route's own tunnel 35% full, and overfilled the detour | one excess was shed twice, onto a tunnel believed to have 13.4 Mbit/s of its 10 | fd3d6ac |
+| 073e91e | 17% loss for 23 s after a kill | the node came back without its shared uplink, and took 20 s to find it again | not seen again, and no fix is known |
+| 073e91e | a route spilled at 243 and 284 s | the second followed the mending of another tunnel on its uplink; probably a flap | the same |
+
+Of the three flaps among the sessions at 45bf21b, two follow a node's return by the logs, and so are excused. The third needs new sessions as its excuse, which the witness cannot see.
+Runs differ by timing and by machine, so one clean run does not prove those fixes.
+
+### Our own mistakes
+
+- The witness called a loop at 073e91e. The tracer had arrived in one hop. The cycle was two packets of padding on another tunnel, 280 ms later, and both daemons had counted them.
+  Since b3376cc a cycle that an arrived tracer's steps do not lead to is left out. The table has that run judged again, from the same records.
+- The script first took each tunnel's delay from one quiet moment, and blamed eight flows inside sites. These hosts vary by a millisecond, so it now takes the delay of each 10 s.
+
+The first check's three fixes to the witness were reviewed, and are sound. Taking a simple way out of a walk that revisits a node always leaves a cycle, the clocks' offset has the right sign, and the fix for a power loss charges more flows.
+
+### The tests that changed since f3cb91f
+
+Each changed or deleted test and each change to the judge was read, up to c954e89.
+
+| what | finding |
+|---|---|
+| a flood's loss is forgotten; traffic stays off a hole | Both checks had been lost, and were restored in eb569ba. |
+| heavy loss at a load that was carried is no congestion | **Weaker.** It now has 6 s of calm before the loss, where 0.6 s did. |
+| cutting an encrypted detour | It asks the ingress how many flows left, so it is as strict on shedding. It now allows the flows that stayed to be hit too. |
+| tests on real daemons | The limits are the same, but they run at nice -10, so they meet less of a busy host. |
+| the judge: a dark spell is blamed on the event on its own path | More lenient, and true to the meaning of "hit". Each spell still has 10 s. |
+| the judge: real tables are read as of one moment | As strict: later changes are undone, so a late repair does not count. |
+| the search | Stricter: two listed seeds instead of four, and 300 more for loops and restarts. |
+| three tests of release 0.1.0, and one of a meter | Deleted with what they tested. |
+
+### Not covered
+
+Interface peers, IPv6, policers, lossy tunnels, rates over 30 Mbit/s outside the test of bundles, and a loop too brief to meet a tracer. Safe restart is seen only as the time of a node's first data and the age of packets.
+
+## Twelve machines, earlier
 
 A model that had written none of Neap listed its promises from the manual, and checked them on twelve machines of two cores, with encrypted peers.
 It ran the same workload and faults once on each of six commits. No run was repeated or left out.
 
-## What is promised, and how it was checked
+### What is promised, and how it was checked
 
 | promise | where | evidence |
 |---|---|---|
@@ -18,7 +115,7 @@ It ran the same workload and faults once on each of six commits. No run was repe
 
 `neap-witness` made the records. A separate script took gaps, losses, copies, order and delays from them again, and gave the verdict on herding, which the witness lacks.
 
-## The run
+### The run
 
 Four sites, a to d, have three meshed nodes each, and ten tunnels of 10 to 80 ms between them. Five of those are capped at 8 or 10 Mbit/s, and two of the five share an uplink. There is an uncapped way round.
 Every pair has a light flow. Heavy UDP offers one tunnel and the uplink about 1.4 times their rates, and three TCP streams run beside it. A run sends 2.25 million packets.
@@ -31,7 +128,7 @@ Every pair has a light flow. Heavy UDP offers one tunnel and the uplink about 1.
 | about 340 | a power loss, and the node is back after 9 s |
 | until 420 | nothing |
 
-## Results
+### Results
 
 | commit | longest gap, s | lost from 80 to 160 s, of 430,000 | flaps that the witness charged | no herding |
 |---|---|---|---|---|
@@ -60,7 +157,7 @@ Two things break no promise. During the upgrade, about a fifth of all packets we
 
 The daemons logged one packet in all as dropped to prevent a revisit, during an upgrade.
 
-## The witness's own mistakes
+### The witness's own mistakes
 
 | it said | because | now |
 |---|---|---|
@@ -70,6 +167,6 @@ The daemons logged one packet in all as dropped to prevent a revisit, during an 
 
 In both false loops the raw record shows the tracer at its destination by a simple path, before the step that closed the cycle.
 
-## Not covered
+### Not covered
 
 Interface peers, IPv6, policers, lossy tunnels, rates over 30 Mbit/s, and a loop too brief to meet a tracer. Runs differ by timing, so one run a commit does not show that a commit fixed or caused anything.
