@@ -80,3 +80,22 @@ The simulator's loads are exact, and its tunnels fast. The [independent check](i
   So the owner shed the same excess four times, from 12.1 down to 3.3 Mbit/s of 8.2. A release now goes early only if it halves the load.
 - **A shortcut overfilled its tunnel, and was then on hold.** It was granted the room of a TCP flow that was limited by its application, and so never made way. And flows of a twelfth of the tunnel each outbid its price, though nobody else could be pushed out.
   Bulk now counts as load on a tunnel that it does not fill, and only flows of under 3% may outbid. The three fixes were not measured apart.
+
+## Where the search stands
+
+At 7d8c154, 3,655 of 100,000 seeds from 200,000 up fail, where 6,008 of 99,500 others did [before](figures-of-4f44d3f.md). Herding went from 3,887 to 2,732, flapping from 2,070 to 664, Locality from 496 to 340 and Repair from 152 to 67.
+The draws differ, and the judge changed in between, so this is no clean comparison.
+
+**Seed 300288 breaks safe restart, and is open.** A node wakes from a long pause and asks its eight neighbours for their tables. Three lie behind its shared uplink, and do not answer within the second that it waits. It opens with the other five.
+It was found after the last change to the core, and the independent check would not have covered a fix.
+
+The same networks under each version's own simulator, one run each, on three that were not used in tuning:
+
+| | `first-working` | 1788d2f | 7d8c154 |
+|---|---|---|---|
+| `tidewell-sessions`: p99 excess, ms | 5.7, 3.1, 3.8 | 7.3, 5.9, 5.4 | 3.2, 1.2, 1.7 |
+| Gbit lost | 35, 7.7, 28 | 48, 13, 42 | 6.4, 1.2, 7.0 |
+| `tidewell-faults`: Gbit lost | 58, 23, 39 | 63, 30, 54 | 19, 11, 17 |
+| p99 excess in the last minute, ms | 7.0, 5.7, 4.9 | 3.9, 2.2, 3.0 | **5.2, 5.2, 4.2** |
+
+We suspect that the last row is the hold's price, and did not measure it.

@@ -108,3 +108,38 @@ a profile, no function of f3cb91f stood out, so it is not the work for each pack
 The gap is 23 µs and not 100. The look explains a third at the most, and the rest was not found.
 
 Beside a direct BBR flow the p99 is 0.7 to 0.9 ms, against 0.43 at 1788d2f and 0.52 at f43cd03. That was seen too late to be looked into.
+
+## Beside earlier versions
+
+`scripts/bench-forwarding` at 5db97ac, on 32 cores under Linux 6.18: the median and range of three alternating runs. The star's rate rises in steps of 1.5 s, up to 250,000 apart.
+
+| encrypted | Neap | 1788d2f | wireguard-go | Nebula |
+|---|---|---|---|---|
+| star, 100 bytes, thousands a second | 1,241 (997-1,487) | 299 (299-299) | 50 (50-50) | 149 (149-199) |
+| the most delivered, with loss | 1,614 (1,399-1,675) | 389 (344-392) | 61 (61-65) | 235 (235-276) |
+| star, 60 to 300 bytes | 1,242 (998-1,247) | 50 (50-99) | 50 (25-50) | 299 (149-299) |
+| the most delivered, with loss | 1,557 (1,462-1,600) | 106 (100-111) | 64 (59-64) | 475 (224-479) |
+| one BBR flow, Gbit/s, direct | 9.7 (7.2-10.3) | 10.4 (9.3-11.4) | 4.9 (4.8-5.3) | 1.1 |
+| relayed | **8.3** (6.7-9.8) | 8.3 (8.1-8.5) | 4.4 (4.3-4.5) | 0.9 |
+| one CUBIC flow, Gbit/s, direct | 13.8 (12.7-14.6) | 13.7 (13.6-15.3) | 5.4 (5.3-5.6) | 1.1 |
+| relayed | 11.2 (9.9-11.6) | 10.0 (7.9-10.8) | 4.7 (4.4-4.7) | 1.0 |
+| detoured, Gbit/s | 11.1 (8.3-11.7) | 10.5 (9.8-10.7) | 4.8 (4.7-4.9) | 1.0 |
+| paced, Gbit/s | 9.8 (9.6-9.8) | 3.2 in the one run that paced | | |
+| p99 round trip when idle, µs, direct | 255 (233-278) | 229 (191-229) | 546 (538-546) | 398 (373-436) |
+| relayed | 358 (349-413) | 353 (348-370) | 841 (830-857) | 550 (546-586) |
+| p99 round trip beside BBR, µs, direct | **724** (701-885) | 426 (423-431) | 3,550 | 8,050 |
+| relayed | 1,100 (1,090-1,470) | 1,150 (1,120-1,490) | 6,030 | 9,160 |
+
+The aims are a million small packets and four times the better rival's, twice its TCP, and 9 Gbit/s paced. BBR falls just short, at 1.98 times direct and 1.9 relayed. The star's limit is its edges: the relay uses about half its cores.
+In the paced case the pace drifted to 11.7 to 12.1, above the line, so games waited 2 to 4 ms. Under a forced pace of 10.8, TCP had 9.6 Gbit/s and they waited 1 ms.
+
+| peers that are interfaces (`neap-plain`) | Neap | 1788d2f | `first-working` |
+|---|---|---|---|
+| star, 100 bytes, thousands a second | 993 (992-999) | 299 (299-299) | 799 (799-998) |
+| the relay's cores for that | **6.9** | 2.0 | 1.0 |
+| one BBR flow, Gbit/s, direct | 10.8 (9.3-11.0) | 10.6 (9.9-10.6) | 6.2 (5.4-6.5) |
+| relayed | 9.8 (8.6-10.6) | 9.9 (8.9-10.7) | 6.4 (5.5-6.7) |
+| one CUBIC flow, Gbit/s, direct | 15.2 (14.2-15.6) | 12.8 (10.5-14.9) | 8.9 (8.6-9.2) |
+| relayed | 11.2 (9.5-12.4) | 12.5 (8.4-13.1) | 8.3 (7.4-10.5) |
+| p99 round trip when idle, µs, relayed | 352 (343-451) | 392 (381-397) | 331 (313-344) |
+| beside BBR | 1,110 (837-1,190) | 1,030 (868-1,140) | 2,320 (1,970-2,680) |
