@@ -274,12 +274,14 @@ impl Group {
             let readings =
                 Readings { now, node: node.at, links: &node.links, waited: node.waited, meters: env.meters };
             let Some(id) = router.poll_transmit(local, &readings, &mut self.datagram) else { return };
-            let me = node_id(node.at);
+            let (me, up) = (node_id(node.at), router.table().port(id).is_some());
             if node.gate.as_mut().is_some_and(|gate| gate.first_offer(me, &self.datagram)) {
                 self.notes.push((now, Note::Offered(node.at)));
             }
             let link = &mut node.links[id.index()];
-            let probes = link.narrow.probe((now, local), self.datagram.len(), &mut link.wire);
+            // Like the daemon, it tests the size of no link that is down.
+            let probes =
+                if up { link.narrow.probe((now, local), self.datagram.len(), &mut link.wire) } else { 0 };
             let sizes = link.narrow.sizes(&self.datagram);
             self.control_bytes += (probes + sizes.iter().sum::<usize>()) as u64;
             let class = if is_control(&self.datagram) { Class::Control } else { Class::Data };

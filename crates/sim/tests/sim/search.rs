@@ -42,6 +42,12 @@ fn schedules_that_once_left_flows_in_a_full_queue_do_not() {
     }
 }
 
+/// A node resumes behind an uplink whose queue one burst of size probes would fill.
+#[test]
+fn size_probes_do_not_crowd_out_the_greetings_of_a_node_that_resumes() {
+    assert_none_fails(300_288..300_289, |_, _| true);
+}
+
 #[test]
 fn drawn_scenarios_are_valid_survive_a_file_and_use_every_verb_and_field() {
     let (mut verbs, mut fields) = (BTreeSet::new(), BTreeSet::new());
