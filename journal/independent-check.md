@@ -170,3 +170,8 @@ In both false loops the raw record shows the tracer at its destination by a simp
 ### Not covered
 
 Interface peers, IPv6, policers, lossy tunnels, rates over 30 Mbit/s, and a loop too brief to meet a tracer. Runs differ by timing, so one run a commit does not show that a commit fixed or caused anything.
+
+## A second reading of the witness's last rule
+
+The rule that ignores a cycle which an arrived tracer never came near would also have ignored a real one whose first step the capture lost. It now ignores only one step each way over one tunnel, which is what padding did.
+Loop freedom still holds under it in the records of all three runs on sixteen machines.

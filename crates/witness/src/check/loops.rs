@@ -19,7 +19,7 @@ fn has_cycle(mut steps: Vec<[usize; 2]>) -> bool {
 /// The steps that are left when those of a shortest way from `source` to `destination`, if any, are taken out.
 ///
 /// Of a tracer that arrived after a revisit, that leaves a cycle. Padding can have a tracer's size, and what it
-/// adds to an honest way is a single step, or steps both ways over a tunnel that the tracer never came near.
+/// adds to an honest way is a single step, or one step each way over a tunnel that the tracer never came near.
 fn beside_the_way(steps: &[[usize; 2]], source: usize, destination: usize) -> Vec<[usize; 2]> {
     let (mut left, mut reached_from, mut queue) = (steps.to_vec(), BTreeMap::new(), VecDeque::from([source]));
     while let Some(node) = queue.pop_front() {
@@ -31,7 +31,9 @@ fn beside_the_way(steps: &[[usize; 2]], source: usize, destination: usize) -> Ve
         }
     }
     if reached_from.contains_key(&destination) {
-        left.retain(|&[from, _]| from == source || reached_from.contains_key(&from));
+        let once = |step| steps.iter().filter(|&&other| other == step).count() == 1;
+        let near = |node| node == source || reached_from.contains_key(&node);
+        left.retain(|&[from, to]| near(from) || !(once([from, to]) && once([to, from])));
     }
     let mut node = destination;
     while let Some(&from) = reached_from.get(&node) {

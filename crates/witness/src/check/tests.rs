@@ -141,6 +141,7 @@ fn a_cycle_that_a_tracer_which_arrived_cannot_have_reached_is_padding() {
     let cycle = || Run::honest().with(B, 80_300 * MS, step(C)).with(C, 80_310 * MS, step(B));
     cycle().with(D, 80_100 * MS, step(A)).breaks(&[]);
     cycle().breaks(&["loop freedom"]);
+    cycle().with(D, 80_100 * MS, step(A)).with(B, 80_320 * MS, step(C)).breaks(&["loop freedom"]);
     cycle().with(B, 80_100 * MS, step(A)).with(D, 80_320 * MS, step(B)).breaks(&["loop freedom"]);
 }
 
