@@ -86,8 +86,10 @@ The simulator's loads are exact, and its tunnels fast. The [independent check](i
 At 7d8c154, 3,655 of 100,000 seeds from 200,000 up fail, where 6,008 of 99,500 others did [before](figures-of-4f44d3f.md). Herding went from 3,887 to 2,732, flapping from 2,070 to 664, Locality from 496 to 340 and Repair from 152 to 67.
 The draws differ, and the judge changed in between, so this is no clean comparison.
 
-**Seed 300288 breaks safe restart, and is open.** A node wakes from a long pause and asks its eight neighbours for their tables. Three lie behind its shared uplink, and do not answer within the second that it waits. It opens with the other five.
-It was found after the last change to the core, and the independent check would not have covered a fix.
+**One of them, seed 300288, broke safe restart, by a fault of the simulator.** A node woke from a long pause, and three neighbours behind its shared uplink did not answer within the second that it waits. We first blamed that wait.
+Listing each packet showed that a burst of size probes went just before every greeting, and filled the uplink's queue of 5 kB. The daemon sends no such probes on a link that is down, and now the simulator does not either.
+A second reader checked that against the daemon, and noted what remains: on a link that is up, the bursts reach about 20 kB and are paced by the link, not the uplink. They could crowd out other links' hellos.
+After that change, 3,684 of the seeds from 500,000 to 600,000 fail, and none by a loop or an unsafe restart.
 
 The same networks under each version's own simulator, one run each, on three that were not used in tuning:
 

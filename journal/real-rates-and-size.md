@@ -101,6 +101,17 @@ On 7d8c154, 200 s, at scales that fit:
 - `funnel-sessions` at 0.01, with packets of 1,200 bytes. One run was valid, with 160 moves, no flap and a p99 of 53 ms, of which the path was 1.5. It had one stuck flow, so **it broke a promise too**. The other was invalid, 18 ms late, with 956 flaps and 260 stuck flows.
 - `herd-sessions` at 0.5, with large packets, was valid and broke nothing. It had 23 moves and a p99 of 10.6 ms, of which the path was 9.1. The simulator has 9.15 at full rate.
 
+### A collapse that was no regression
+On 7d8c154, with `/dev/cpu_dma_latency` held, `funnel-sessions` at 0.01 with its own 200-byte packets lost 53% and had 11,898 flaps. `herd-sessions` at 0.1 had 1,278 flaps. Both runs were invalid, where older builds had had valid ones,
+so we suspected the new code. f3cb91f and 7d8c154 then ran in turn for 75 s on three VMs, without that hold.
+
+| | f3cb91f | 7d8c154 |
+|---|---|---|
+| `funnel-sessions`: share lost, all runs invalid | 85, 67, 78, 80% | 73, 64, 58, 76% |
+| `herd-sessions`: Gbit lost; p99 excess, ms. A star marks an invalid run | 0.48, 0.19\*; 68, 18\* | 0.24, 0.29\*; 12, 94\* |
+
+Both versions collapse alike, with daemons that wait for a core for over 120% of the time. Why that size fitted eight cores before is not known; the hosts were busier.
+
 ## 900 quiet daemons on one machine
 **Not shown.** `tidewell-quiet`, seed 31, on 7d8c154 with LTO, on a machine of 32 cores. Builds and other labs ran on it too: its load was 17 before the start.
 
