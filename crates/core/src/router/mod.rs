@@ -7,12 +7,14 @@ mod detours;
 mod exposed;
 mod inspect;
 mod receive;
+mod rotation;
 mod timers;
 
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use self::detours::Traffic;
+use self::rotation::Rotation;
 use crate::census::CensusAgent;
 use crate::link::{Clock, Epoch, Grace, HostDelay, Link, MOST_PATIENCE, TICK, Uplinks, Written};
 use crate::node::Scratch;
@@ -46,8 +48,7 @@ pub struct Router {
     stalled_at: Time,
     drained: bool,
     leaving: Option<Leaving>,
-    /// The next link to ask for a packet, and the earliest time due among those before it.
-    cursor: (usize, Time),
+    rotation: Rotation,
     /// When a link next has something to send, as of the last full look.
     send_due: Time,
     #[cfg(feature = "sabotage")]
@@ -94,7 +95,7 @@ impl Router {
             stalled_at: Time(0),
             drained: false,
             leaving: None,
-            cursor: (0, Time::NEVER),
+            rotation: Rotation::default(),
             send_due: now,
             #[cfg(feature = "sabotage")]
             ignore_gate: false,
@@ -121,7 +122,8 @@ impl Router {
 
     /// Something may have become due on some link.
     fn stir(&mut self) {
-        (self.cursor, self.send_due) = ((0, Time::NEVER), Time(0));
+        self.rotation.restart();
+        self.send_due = Time(0);
     }
 
     /// `capacity` is a head start from the configuration or the state file.
@@ -269,15 +271,21 @@ impl Router {
 
     /// Writes the next control packet over `out`. It is stamped `now`, so read the clock afresh and send it promptly.
     /// It may be [`Padding`](crate::wire::Padding), which looks like data, and may be as long.
+    ///
+    /// However slowly the host sends, this gives nothing after 2 ms and one more packet for each link. If more is
+    /// due then, so is the [`deadline`](Self::deadline).
     pub fn poll_transmit(&mut self, now: Time, meter: &impl Meter, out: &mut Vec<u8>) -> Option<LinkId> {
         if now < self.send_due {
             return None;
         }
         let me = (self.routes.me(), self.asked_grace(now));
-        let Self { links, routes, census, cursor: (index, earliest), .. } = self;
-        while let Some(link) = links.get_mut(*index) {
-            let id = LinkId(*index as u16);
-            if let Some(link) = link {
+        let Self { links, routes, census, rotation, .. } = self;
+        self.send_due = loop {
+            let id = match rotation.turn(now, links.len()) {
+                Ok(index) => LinkId(index as u16),
+                Err(next_round) => break next_round,
+            };
+            if let Some(link) = &mut links[id.index()] {
                 let awaited = routes.are_messages_awaited(id);
                 let epoch = link.epoch.as_ref().filter(|_| census.has_messages(id));
                 let [census_rides, census_due] =
@@ -296,13 +304,14 @@ impl Router {
                     routes.counters.padding_sent += u64::from(written == Written::Padding);
                     routes.counters.control_packets_sent += 1;
                     routes.counters.control_bytes_sent += out.len() as u64;
+                    rotation.sent();
                     return Some(id);
                 }
-                *earliest = due.min(*earliest);
+                rotation.pass(due);
+            } else {
+                rotation.pass(Time::NEVER);
             }
-            *index += 1;
-        }
-        (self.send_due, self.cursor) = (self.cursor.1, (0, Time::NEVER));
+        };
         None
     }
 

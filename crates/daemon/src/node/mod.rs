@@ -160,14 +160,15 @@ impl Node {
 
     /// Runs until the node has left the network, or another thread fails.
     pub fn run(mut self) -> anyhow::Result<()> {
-        let mut inputs = Inputs::default();
+        let (mut inputs, mut last_turn) = (Inputs::default(), self.started);
         while !(self.leaving && self.router.has_left()) {
             let prefixes = self.prefixes_due().min(self.next_nearest);
             self.plane.inbox.wait(self.router.deadline().min(prefixes) - sys::now());
             self.answer_at_once();
-            self.wait_for_forwarding()?;
+            self.wait_for_forwarding(last_turn)?;
             self.plane.inbox.take(&mut inputs);
-            self.turn(sys::now(), &mut inputs)?;
+            last_turn = sys::now();
+            self.turn(last_turn, &mut inputs)?;
         }
         self.remember(sys::now());
         self.recorder.stop(sys::now());
@@ -177,8 +178,9 @@ impl Node {
 
     /// Holds a due deadline back until all that arrived before it has been read.
     /// No hellos go out meanwhile, which is right: a node that does not forward should not be routed through.
-    fn wait_for_forwarding(&self) -> anyhow::Result<()> {
-        let deadline = self.router.deadline();
+    fn wait_for_forwarding(&self, last_turn: Time) -> anyhow::Result<()> {
+        // Work that the last turn left over has a deadline far in the past, and timers must not slip through with it.
+        let deadline = self.router.deadline().max(last_turn);
         if sys::now() < deadline {
             return Ok(());
         }

@@ -6,6 +6,7 @@ mod middlebox;
 mod pacing;
 mod paths;
 mod rotation;
+mod slow_host;
 mod underlay;
 #[path = "../world/mod.rs"]
 mod world;
