@@ -1,7 +1,13 @@
 //! The page, the tables and the scenario that are made of a map.
 
-use neap::map::{self, FleetMap, Flows, Node, NodeState, Tunnel};
+use std::collections::BTreeSet;
+use std::time::Duration;
+
+use neap::map::{self, Findings, FleetMap, Flows, Node, NodeState, Tunnel};
+use neap_core::wire::{NodeFacts, TunnelFacts, TunnelState};
+use neap_core::{LinkId, NodeId, Record, Router, Time};
 use neap_scenario::file::{FlowKind, MAX_FLOWS};
+use nix::time::{ClockId, clock_gettime};
 
 /// Each node is a name and a site. Ids count from 1.
 fn fleet(nodes: &[(&str, &str)], tunnels: impl IntoIterator<Item = (u16, u16, Tunnel)>) -> FleetMap {
@@ -154,4 +160,36 @@ fn flows_keep_their_total_and_only_heavy_elastic_ones_are_bulk() {
     assert!(
         flows.len() <= MAX_FLOWS && (flows.iter().map(|it| it.rate_mbit).sum::<f64>() - 6000.0).abs() < 1.0
     );
+}
+
+#[test]
+fn the_page_tells_a_drained_node_from_a_sound_one_even_if_it_has_trouble() {
+    let mut fleet = fleet(&FOUR, [(4, 1, Tunnel { full: true, ..carrying(9.0, 9.0, true) })]);
+    [2, 3].into_iter().for_each(|node| fleet.nodes[node].drained = true);
+    let page = map::page(&fleet);
+    let marks = page.split("<rect class=\"").skip(1).filter(|it| !it.starts_with("box"));
+    let marks =
+        marks.map(|it| (it.split('"').next().unwrap(), it.split('>').next().unwrap().contains("rx=")));
+    assert_eq!(Vec::from_iter(marks), [("fine", false), ("fine", false), ("drained", true), ("full", true)]);
+    assert!(page.contains("Nodes: 2, 2 drained.") && page.contains("<title>d, drained</title>"));
+}
+
+fn processor_time() -> Duration {
+    clock_gettime(ClockId::CLOCK_THREAD_CPUTIME_ID).unwrap().into()
+}
+
+/// Either half would take over ten seconds if each tunnel were compared with every other, or with every node.
+#[test]
+fn large_answers_take_time_in_proportion() {
+    let (began, count) = (processor_time(), 200_000);
+    let router = Router::new(NodeId(1), Record::default(), 0, Time(0));
+    let tunnel = TunnelFacts { link: LinkId(0), to: Some(NodeId(2)), state: TunnelState::Down("x".into()) };
+    let facts = NodeFacts { tunnels: vec![tunnel; count], ..NodeFacts::default() };
+    let answered = Findings::new(&router, &BTreeSet::new(), true, [(NodeId(1), facts)].into()).map();
+    assert_eq!(answered.tunnels.len(), count);
+
+    let down = (1, 2, Tunnel { down: true, ..Tunnel::default() });
+    let page = map::page(&fleet(&vec![("node", "site"); 60_000], vec![down; count]));
+    assert_eq!(page.matches(r#"<rect class="down""#).count(), 1);
+    assert!(processor_time() - began < Duration::from_secs(5), "{:?}", processor_time() - began);
 }

@@ -11,7 +11,9 @@ use crate::{Flow, LinkId, Span, Time, Usage};
 /// What a segment has left for tunnels, beside the longest header and site.
 const TUNNEL_BYTES: usize = 1000;
 /// The lightest groups beyond these are left out.
-const MOST_GROUPS: usize = 8192;
+pub(super) const MOST_GROUPS: usize = 8192;
+/// As many as a daemon can be configured with.
+pub(super) const MOST_TUNNELS: usize = 4096;
 
 /// What the configuration calls things. The core only passes it on.
 #[derive(Clone, Debug, Default)]
@@ -27,20 +29,24 @@ pub(crate) fn tunnels(now: Time, census: &CensusAgent, links: &[Option<Link>]) -
     };
     let mut counts = BTreeMap::<_, usize>::new();
     present.clone().for_each(|(id, link)| *counts.entry(far_end(id, link)).or_default() += 1);
+    let mut uplinks = BTreeMap::new();
     let facts = |(id, link): (LinkId, &Link)| {
         let (to, peer) = (far_end(id, link), || census.labels.peers.get(&id).cloned().unwrap_or_default());
         let state = link.usage(now).zip(link.epoch.as_ref()).map(|(usage, epoch)| {
             let key = (epoch.port.inbound.0 ^ epoch.port.outbound.0) as u16;
             let parallel = (counts[&to] > 1).then(|| Parallel { peer: peer(), key }.into());
-            TunnelState::Up(TunnelReading { parallel, ..reading(now, links, link, usage) })
+            let shared = usage
+                .uplink
+                .and_then(|id| *uplinks.entry(id).or_insert_with(|| uplink_usage(links, now, id)));
+            TunnelState::Up(TunnelReading { parallel, ..reading(now, link, usage, shared) })
         });
         TunnelFacts { link: id, to, state: state.unwrap_or_else(|| TunnelState::Down(peer())) }
     };
     present.map(facts).collect()
 }
 
-fn reading(now: Time, links: &[Option<Link>], link: &Link, usage: Usage) -> TunnelReading {
-    let (view, shared) = (link.view(now), usage.uplink.and_then(|uplink| uplink_usage(links, now, uplink)));
+fn reading(now: Time, link: &Link, usage: Usage, shared: Option<Usage>) -> TunnelReading {
+    let view = link.view(now);
     let Usage { capacity, measured, offered, .. } = shared.unwrap_or(usage);
     TunnelReading {
         condition: view.condition,

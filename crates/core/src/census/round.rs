@@ -3,6 +3,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Answers;
+use super::answer::{MOST_GROUPS, MOST_TUNNELS};
 use crate::routes::Routes;
 use crate::wire::NodeFacts;
 use crate::{NodeId, Span, Time};
@@ -40,6 +41,10 @@ pub(super) struct Round {
     active: Time,
     round_trip: Span,
     patience: Span,
+}
+
+fn entries(facts: &NodeFacts) -> usize {
+    facts.tunnels.len() + facts.flows.len()
 }
 
 impl Round {
@@ -106,20 +111,27 @@ impl Round {
         Some(node)
     }
 
-    /// An answer counts only whole, and with its parts in order.
+    /// An answer counts only whole, and with its parts in order. One that is larger than any node gives is refused at
+    /// once, so that it takes neither the time nor the room of the others.
     pub fn hear(&mut self, now: Time, from: NodeId, (part, last): (u16, bool), facts: NodeFacts) {
         let Some(Awaited { partial: (next, whole), .. }) = self.awaited.get_mut(&from) else { return };
-        let entries = self.entries + facts.tunnels.len() + facts.flows.len();
-        if entries > MOST_ENTRIES || part != 0 && part != *next {
+        if part != 0 && part != *next {
             return;
         }
-        (self.entries, self.active, *next) = (entries, now, part.wrapping_add(1));
+        self.entries -= entries(whole);
+        (self.active, *next) = (now, part.wrapping_add(1));
         if part == 0 {
             *whole = facts;
         } else {
             whole.tunnels.extend(facts.tunnels);
             whole.flows.extend(facts.flows);
         }
+        let is_oversized = whole.tunnels.len() > MOST_TUNNELS || whole.flows.len() > MOST_GROUPS;
+        if is_oversized || self.entries + entries(whole) > MOST_ENTRIES {
+            self.awaited.remove(&from);
+            return;
+        }
+        self.entries += entries(whole);
         if last {
             self.answers.insert(from, std::mem::take(whole));
             self.awaited.remove(&from);

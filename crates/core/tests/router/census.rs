@@ -172,6 +172,28 @@ fn an_answer_without_end_is_cut_off() {
     assert_eq!(answered(&net.poll_census(3).unwrap()), [1, 2, 3, 4]);
 }
 
+#[test]
+fn an_answer_larger_than_any_node_gives_is_refused_and_takes_no_others_room() {
+    for (parts, restarts, is_taken) in [(64, 1, true), (65, 1, false), (64, 300, true)] {
+        let mut net = Net::settled(&CHAIN);
+        let mut puppet = join(&mut net);
+        net.nodes[3].router.start_census(net.now, false);
+        puppet.run(&mut net, 20);
+        let Some(Message::Census(question)) =
+            puppet.heard.drain(..).find(|it| matches!(it, Message::Census(_)))
+        else {
+            panic!("it was not asked");
+        };
+        let end = CensusBody::Answer { part: parts, last: true, facts: NodeFacts::default() };
+        for body in (0..restarts).flat_map(|_| 0..parts).map(bulky).chain([end]) {
+            puppet.say(&mut net, [message(PUPPET, id(3), question.ticket, body)]);
+        }
+        puppet.run(&mut net, 200);
+        let answers = net.poll_census(3).expect("nobody is waited for");
+        assert_eq!((answers.len(), answers.contains_key(&PUPPET)), (4 + usize::from(is_taken), is_taken));
+    }
+}
+
 /// The longest that a probe takes along a chain and back, and a retraction along it, in several tries.
 fn probe_and_repair_times(middle_ms: u64, flooded: bool) -> [Span; 2] {
     let mut net = Net::settled(&[(0, 1, 5), (1, 2, middle_ms), (2, 3, 5)]);

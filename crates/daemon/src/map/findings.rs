@@ -1,6 +1,7 @@
 //! What a router knows of the fleet and what a census brought, and how that becomes a [`FleetMap`].
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::sync::OnceLock;
 
 use neap_core::wire::{Adjacency, NodeFacts, TunnelFacts, TunnelState};
 use neap_core::{Answers, Condition, Metric, NodeId, Router};
@@ -15,6 +16,8 @@ pub struct Findings {
     asked: bool,
     known: BTreeMap<NodeId, Known>,
     answers: Answers,
+    /// Made once, however many clients share the census.
+    map: OnceLock<FleetMap>,
 }
 
 struct Known {
@@ -40,7 +43,7 @@ impl Findings {
             let metric = if node == me { Metric::ZERO } else { router.metric(node) };
             (node, Known { name: record.name.clone(), metric, adjacencies: adjacencies.into() })
         });
-        Self { me, asked, known: known.collect(), answers }
+        Self { me, asked, known: known.collect(), answers, map: OnceLock::new() }
     }
 
     fn name(&self, node: NodeId) -> String {
@@ -89,13 +92,11 @@ impl Findings {
         }
     }
 
-    /// `all` are its sender's.
-    fn tunnel(&self, from: NodeId, facts: &TunnelFacts, all: &[TunnelFacts]) -> Tunnel {
+    fn tunnel(&self, from: NodeId, facts: &TunnelFacts, among_several: bool) -> Tunnel {
         let ends = self.ends(from, facts.to);
         match &facts.state {
             TunnelState::Down(peer) if facts.to.is_none() => Tunnel { to: peer.clone(), down: true, ..ends },
             TunnelState::Down(peer) => {
-                let among_several = all.iter().any(|it| it.to == facts.to && it.link != facts.link);
                 Tunnel { peer: among_several.then(|| peer.clone()), down: true, ..ends }
             }
             TunnelState::Up(it) => Tunnel {
@@ -125,7 +126,9 @@ impl Findings {
         for id in nodes.iter().map(|node| NodeId(node.id)) {
             let (facts, first) = (self.answers.get(&id).unwrap_or(&unanswered), tunnels.len());
             let listed = |it: &Adjacency| Tunnel { delay_ms: millis(it.cost), ..self.ends(id, Some(it.to)) };
-            tunnels.extend(facts.tunnels.iter().map(|it| self.tunnel(id, it, &facts.tunnels)));
+            let mut counts = BTreeMap::<_, usize>::new();
+            facts.tunnels.iter().for_each(|it| *counts.entry(it.to).or_default() += 1);
+            tunnels.extend(facts.tunnels.iter().map(|it| self.tunnel(id, it, counts[&it.to] > 1)));
             tunnels.extend(self.known[&id].adjacencies.iter().map(listed));
             tunnels[first..].sort_by(|a, b| a.to.cmp(&b.to));
             flows.extend(facts.flows.iter().map(|group| Flows {
@@ -142,6 +145,6 @@ impl Findings {
 
 impl Serialize for Findings {
     fn serialize<S: Serializer>(&self, serializer: S) -> Result<S::Ok, S::Error> {
-        self.map().serialize(serializer)
+        self.map.get_or_init(|| self.map()).serialize(serializer)
     }
 }

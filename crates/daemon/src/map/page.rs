@@ -26,6 +26,8 @@ struct Site<'a> {
     tunnels: Vec<&'a Tunnel>,
     /// Less those to unreachable nodes. One dead site has hundreds, which would hide all else.
     troubled: Vec<&'a Tunnel>,
+    /// The worst of those, by the id of its sender.
+    worst: BTreeMap<u16, Option<Trouble>>,
 }
 
 /// All the directions between two sites.
@@ -57,9 +59,10 @@ impl Site<'_> {
         match node.state {
             NodeState::Unreachable => "gone",
             NodeState::NotAnswering | NodeState::Reachable => "unknown",
-            NodeState::Up => class(
-                self.troubled.iter().filter(|it| it.from_id == node.id).filter_map(|it| it.trouble()).max(),
-            ),
+            NodeState::Up => match self.worst.get(&node.id).copied().flatten() {
+                None if node.drained => "drained",
+                worst => class(worst),
+            },
         }
     }
 
@@ -67,8 +70,10 @@ impl Site<'_> {
         let troubles: Vec<_> = self.troubled.iter().filter_map(|it| it.trouble()).collect();
         let missing = self.nodes.iter().filter(|node| node.is_missing()).count();
         let missing = if missing > 0 { format!(", {missing} without an answer") } else { String::new() };
+        let drained = self.nodes.iter().filter(|node| node.drained).count();
+        let drained = if drained > 0 { format!(", {drained} drained") } else { String::new() };
         format!(
-            "Nodes: {}{missing}. Tunnels out: {}{}.",
+            "Nodes: {}{missing}{drained}. Tunnels out: {}{}.",
             self.nodes.len(),
             self.tunnels.len(),
             counted(&troubles)
@@ -99,8 +104,10 @@ impl Site<'_> {
                         @let [x, y, size] =
                             [left + place % columns * pitch, 22.0 + (place / columns).floor() * pitch, 0.85 * pitch]
                                 .map(|it| format!("{it:.1}"));
-                        rect class=(self.node_class(node)) x=(x) y=(y) width=(size) height=(size) {
-                            title { (Plain(&node.name)) }
+                        // A round mark tells a drained node even where its trouble gives the colour.
+                        rect class=(self.node_class(node)) x=(x) y=(y) width=(size) height=(size)
+                            rx=[node.drained.then_some(&size)] {
+                            title { (Plain(&node.name)) @if node.drained { ", drained" } }
                         }
                     }
                 }
@@ -176,8 +183,9 @@ fn tunnel_table(tunnels: &[&Tunnel]) -> Markup {
 /// If the map has no node, or has been filtered.
 pub fn page(map: &FleetMap) -> String {
     let by_site = map.nodes.chunk_by(|a, b| a.site == b.site);
-    let mut sites: Vec<_> =
-        by_site.map(|nodes| Site { nodes, tunnels: Vec::new(), troubled: Vec::new() }).collect();
+    let mut sites: Vec<_> = by_site
+        .map(|nodes| Site { nodes, tunnels: Vec::new(), troubled: Vec::new(), worst: BTreeMap::new() })
+        .collect();
     let places =
         sites.iter().enumerate().flat_map(|(index, site)| site.nodes.iter().map(move |it| (it.id, index)));
     let site_of: BTreeMap<_, _> = places.collect();
@@ -191,6 +199,8 @@ pub fn page(map: &FleetMap) -> String {
             continue;
         }
         sites[from].troubled.extend(tunnel.trouble().map(|_| tunnel));
+        let worst = sites[from].worst.entry(tunnel.from_id).or_default();
+        *worst = tunnel.trouble().max(*worst);
         if let Some(&to) = tunnel.to_id.and_then(|id| site_of.get(&id)).filter(|&&to| to != from) {
             let way = ways.entry((from.min(to), from.max(to))).or_default();
             way.directions += 1;
@@ -208,6 +218,7 @@ pub fn page(map: &FleetMap) -> String {
     let title = format!("The fleet, as {} sees it", Plain(&map.seen_from));
     let key = [
         ("fine", "fine"),
+        ("drained", "drained, and round in any colour"),
         ("full", "a tunnel is full"),
         ("lossy", "lossy"),
         ("down", "down"),
