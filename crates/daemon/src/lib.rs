@@ -4,8 +4,9 @@
 //! |---|---|---|
 //! | control | `node` | runs the core, sends control packets and publishes snapshots to forward by |
 //! | forward | `forward` | reads the tunnels and the TUN device, and moves data; under load it has helpers |
-//! | kernel | `kernel` | follows interfaces and signals, reloads the configuration, installs routes and saves the state file |
+//! | kernel | `kernel` | follows interfaces, reloads the configuration, installs routes and saves the state file |
 //! | socket | `server` | serves the control socket, the metrics and systemd |
+//! | stop | `stop` | waits for SIGTERM, and bounds the time that stopping takes |
 //! | log | [`log`] | writes to standard error |
 //! | changes | `node` | writes the change log, if there is one |
 //! | history | [`history`] | completes and writes the history |
@@ -32,6 +33,7 @@ mod run;
 mod secure;
 mod server;
 mod state;
+mod stop;
 mod sys;
 pub mod tables;
 mod text;

@@ -20,6 +20,8 @@ use crate::text::Plain;
 /// Runs the daemon until SIGTERM or SIGINT. It takes over the process: its signals, its log and its panics.
 pub fn run(file: &Path) -> anyhow::Result<()> {
     kernel::signals().thread_block()?;
+    let inbox = Arc::new(Inbox::default());
+    crate::stop::on_signal(inbox.clone())?;
     let config = Arc::new(Config::load(file)?);
     // A daemon that has lost a thread must not go on looking alive to its neighbours.
     let report = panic::take_hook();
@@ -44,7 +46,6 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
 
     config.warnings().iter().for_each(|warning| tracing::warn!("{warning}"));
 
-    let inbox = Arc::new(Inbox::default());
     let kernel_thread = KernelThread::new(file, config.clone(), device.index()?, inbox.clone())?;
     // Only now does the host have the node's own addresses.
     let metrics = metrics_listener(config.metrics)?;

@@ -21,10 +21,11 @@ pub(crate) use self::draft::{Draft, DraftPath, Subject};
 use self::ring::Ring;
 use crate::control::Answer;
 use crate::control::history::{Class, Entry, History, Query};
+use crate::stop::FILE_PATIENCE;
 
 /// Bounds the memory that waits for a stuck disk.
 const MOST_BATCHES: usize = 8;
-/// How long a reader, or a daemon that is stopping, waits for the disk.
+/// How long a reader waits for the disk.
 const PATIENCE: Duration = Duration::from_secs(2);
 /// How often a disk that failed is tried again while nothing happens.
 const RETRY_EVERY: Duration = Duration::from_secs(5);
@@ -101,6 +102,6 @@ impl Writer {
 impl Drop for Writer {
     fn drop(&mut self) {
         self.batches = None;
-        let _ = self.ended.recv_timeout(PATIENCE);
+        let _ = self.ended.recv_timeout(FILE_PATIENCE);
     }
 }

@@ -51,9 +51,9 @@ const KNOWN_AFTER: Span = Span::secs(3);
 /// How often the host is looked at during a backlog of routes.
 const LOOK_EVERY: Span = Span::secs(1);
 
-/// The signals that the daemon handles. Block them before starting any thread.
+/// The signals that the kernel thread handles. Block them before starting any thread.
 pub fn signals() -> SigSet {
-    [Signal::SIGTERM, Signal::SIGINT, Signal::SIGHUP].into_iter().collect()
+    Signal::SIGHUP.into()
 }
 
 fn listen() -> std::io::Result<Netlink> {
@@ -88,7 +88,6 @@ pub struct KernelThread {
     /// The TUN device was last seen without one of its addresses.
     bare: bool,
     next_audit: Time,
-    told_to_leave: bool,
 }
 
 impl KernelThread {
@@ -135,7 +134,6 @@ impl KernelThread {
             next_audit: now + AUDIT_EVERY,
             next_look,
             bare: false,
-            told_to_leave: false,
             config,
             inbox,
             device,
@@ -323,13 +321,9 @@ impl KernelThread {
     }
 
     fn take_signals(&mut self, plane: &Plane, now: Time) -> std::io::Result<()> {
-        while let Some(signal) = self.signals.read_signal()? {
-            if signal.ssi_signo == Signal::SIGHUP as u32 {
-                // A refusal has been logged, and there is nobody else to tell.
-                let _ = self.reload(plane, now)?;
-            } else if !std::mem::replace(&mut self.told_to_leave, true) {
-                self.inbox.command(Command::Leave);
-            }
+        while self.signals.read_signal()?.is_some() {
+            // A refusal has been logged, and there is nobody else to tell.
+            let _ = self.reload(plane, now)?;
         }
         Ok(())
     }

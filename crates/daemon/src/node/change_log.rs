@@ -4,10 +4,11 @@ use std::fmt::{Arguments, Write as _};
 use std::fs::File;
 use std::io::{self, Write};
 use std::path::Path;
-use std::sync::mpsc::{self, SyncSender, TrySendError};
-use std::thread::{self, JoinHandle};
+use std::sync::mpsc::{self, Receiver, SyncSender, TrySendError};
+use std::thread;
 use std::time::Duration;
 
+use crate::stop::FILE_PATIENCE;
 use crate::sys;
 
 /// A lone change is written at once. A stream of them wakes the writer no more often than this.
@@ -21,7 +22,15 @@ pub struct ChangeLog {
     /// The time of the first line since the last flush. What changes in one turn of routing is one change.
     stamp: Option<Duration>,
     lost: u64,
-    writer: Option<(SyncSender<String>, JoinHandle<()>)>,
+    writer: Option<Writer>,
+}
+
+struct Writer {
+    batches: SyncSender<String>,
+    /// Takes the last lines, for which `batches` may have no room.
+    last: SyncSender<String>,
+    /// It closes when the thread ends.
+    ended: Receiver<()>,
 }
 
 impl ChangeLog {
@@ -31,9 +40,10 @@ impl ChangeLog {
 
     fn to(mut file: impl Write + Send + 'static) -> io::Result<Self> {
         let (sender, batches) = mpsc::sync_channel::<String>(MOST_BATCHES);
+        let ((last, last_lines), (alive, ended)) = (mpsc::sync_channel(1), mpsc::channel());
         let write = move || {
-            let mut failing = false;
-            while let Ok(mut lines) = batches.recv() {
+            let (_alive, mut failing) = (alive, false);
+            while let Ok(mut lines) = batches.recv().or_else(|_| last_lines.recv()) {
                 lines.extend(batches.try_iter());
                 let error = file.write_all(lines.as_bytes()).err();
                 if let Some(error) = error.as_ref().filter(|_| !failing) {
@@ -43,8 +53,13 @@ impl ChangeLog {
                 thread::sleep(REST);
             }
         };
-        let thread = thread::Builder::new().name("changes".into()).spawn(write)?;
-        Ok(Self { lines: String::new(), stamp: None, lost: 0, writer: Some((sender, thread)) })
+        thread::Builder::new().name("changes".into()).spawn(write)?;
+        Ok(Self {
+            lines: String::new(),
+            stamp: None,
+            lost: 0,
+            writer: Some(Writer { batches: sender, last, ended }),
+        })
     }
 
     pub fn add(&mut self, line: Arguments<'_>) {
@@ -59,8 +74,8 @@ impl ChangeLog {
     /// Hands over the lines so far, if the writer has room. Otherwise they wait for the next call.
     pub fn flush(&mut self) {
         self.stamp = None;
-        let Some((sender, _)) = self.writer.as_ref().filter(|_| !self.lines.is_empty()) else { return };
-        match sender.try_send(std::mem::take(&mut self.lines)) {
+        let Some(writer) = self.writer.as_ref().filter(|_| !self.lines.is_empty()) else { return };
+        match writer.batches.try_send(std::mem::take(&mut self.lines)) {
             Err(TrySendError::Full(lines)) => self.lines = lines,
             _ if self.lost > 0 => {
                 let lost = std::mem::take(&mut self.lost);
@@ -71,17 +86,18 @@ impl ChangeLog {
     }
 }
 
+/// Waits for what is left to be written, but not for long.
 impl Drop for ChangeLog {
     fn drop(&mut self) {
-        if let Some((sender, thread)) = self.writer.take() {
-            if self.lost > 0 {
-                let _ = sender.send(std::mem::take(&mut self.lines));
-                let lost = self.lost;
-                self.add(format_args!("lost {lost}"));
-            }
-            let _ = sender.send(std::mem::take(&mut self.lines));
-            drop(sender);
-            let _ = thread.join();
+        let Some(Writer { batches, last, ended }) = self.writer.take() else { return };
+        let (lines, lost) = (std::mem::take(&mut self.lines), self.lost);
+        if lost > 0 {
+            self.add(format_args!("lost {lost}"));
+        }
+        let _ = last.send(lines + &self.lines);
+        drop((batches, last));
+        if ended.recv_timeout(FILE_PATIENCE) == Err(mpsc::RecvTimeoutError::Timeout) {
+            tracing::warn!("change_log: its last lines are lost, as it takes no more");
         }
     }
 }

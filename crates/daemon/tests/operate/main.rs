@@ -10,6 +10,7 @@ mod map;
 mod seeing;
 mod serving;
 mod standing_aside;
+mod stopping;
 #[path = "../world/mod.rs"]
 mod world;
 

@@ -1,0 +1,30 @@
+//! The signals that stop the daemon. They have a thread of their own, since any other may be waiting for a disk or a
+//! pipe that never answers.
+
+use std::sync::Arc;
+use std::time::Duration;
+use std::{io, process, thread};
+
+use nix::sys::signal::{SigSet, Signal};
+
+use crate::inbox::{Command, Inbox};
+
+/// How long a daemon that is stopping waits for the thread that writes one of its files.
+pub const FILE_PATIENCE: Duration = Duration::from_secs(2);
+/// The process ends this long after the signal, whatever it is waiting for. The service's unit allows 10 s.
+const STOP_WITHIN: Duration = Duration::from_secs(8);
+
+/// Call it before any other thread starts, so that none of them takes these signals.
+pub fn on_signal(inbox: Arc<Inbox>) -> io::Result<()> {
+    let signals = SigSet::from_iter([Signal::SIGTERM, Signal::SIGINT]);
+    signals.thread_block()?;
+    let stop = move || {
+        signals.wait().expect("the signals are valid");
+        inbox.command(Command::Leave);
+        thread::sleep(STOP_WITHIN - Duration::from_secs(1));
+        tracing::error!("stopping is held up, as by a disk that hangs; exiting in a second regardless");
+        thread::sleep(Duration::from_secs(1));
+        process::exit(1)
+    };
+    thread::Builder::new().name("stop".into()).spawn(stop).map(drop)
+}

@@ -1,0 +1,50 @@
+//! No file that hangs keeps the daemon from stopping.
+
+use std::fs::{self, File};
+use std::io::Write;
+use std::os::unix::fs::OpenOptionsExt;
+use std::path::Path;
+
+use nix::sys::signal::Signal;
+use nix::sys::stat::Mode;
+use nix::unistd::mkfifo;
+
+use crate::{World, together};
+
+/// Makes a pipe that takes nothing more for as long as the result is kept.
+fn full_pipe(path: &Path) -> File {
+    mkfifo(path, Mode::S_IRWXU).unwrap();
+    let mut pipe = File::options().read(true).write(true).custom_flags(libc::O_NONBLOCK).open(path).unwrap();
+    while pipe.write(&[b'\n'; 4096]).is_ok() {}
+    pipe
+}
+
+#[test]
+fn a_blocked_change_log_holds_up_no_stop() {
+    let _together = together();
+    let mut pipe = None;
+    let mut world = World::prepared(2, &[(1, 2)], |world| pipe = Some(full_pipe(&world.path(1, "changes"))));
+    world.ping(1, 2);
+    world.signal(1, Signal::SIGTERM);
+    assert!(world.reap(1));
+    assert!(world.read(1, "log").contains("its last lines are lost"));
+}
+
+#[test]
+fn a_daemon_that_waits_to_open_its_change_log_or_to_read_its_state_can_be_stopped() {
+    let _together = together();
+    let mut world = World::new(2, &[]);
+    mkfifo(&world.path(1, "changes"), Mode::S_IRWXU).unwrap();
+    world.keep_state(2);
+    fs::create_dir(world.path(2, "state")).unwrap();
+    mkfifo(&world.path(2, "state").join("state.json"), Mode::S_IRWXU).unwrap();
+    for node in [1, 2] {
+        world.start(node);
+        world.until("it is starting", || world.path(node, "sock").exists());
+        world.signal(node, Signal::SIGTERM);
+    }
+    for node in [1, 2] {
+        assert!(!world.reap(node));
+        assert!(world.read(node, "log").contains("stopping is held up"));
+    }
+}
