@@ -89,11 +89,13 @@ pub struct PartTally {
     pub commands: Vec<CommandOutcome>,
 }
 
-/// One daemon's, from time 0.
+/// One daemon's. The shares are from time 0, and the start is the time until then.
 #[derive(Serialize, Deserialize)]
 pub struct Usage {
     pub cpu_percent: f64,
     pub starved_percent: f64,
+    pub start_cpu_s: f64,
+    pub start_starved_s: f64,
     pub peak_memory_mib: f64,
 }
 
@@ -192,12 +194,15 @@ pub struct PartFigures {
     pub drift_ppm: f64,
 }
 
-/// Over the nodes, from time 0.
+/// Over the nodes. The shares are from time 0.
 #[derive(Serialize)]
 pub struct DaemonFigures {
     pub cpu_percent: Spread,
     /// Time that its threads spent waiting for a core. Much of it means that the machine is too small or busy.
     pub starved_percent: Spread,
+    /// The time that it ran before time 0, and the time that it waited for a core then.
+    pub start_cpu_s: Spread,
+    pub start_starved_s: Spread,
     pub peak_memory_mib: Spread,
 }
 
@@ -316,6 +321,8 @@ impl RunFigures {
             daemon: DaemonFigures {
                 cpu_percent: daemons(|usage| usage.cpu_percent),
                 starved_percent: daemons(|usage| usage.starved_percent),
+                start_cpu_s: daemons(|usage| usage.start_cpu_s),
+                start_starved_s: daemons(|usage| usage.start_starved_s),
                 peak_memory_mib: daemons(|usage| usage.peak_memory_mib),
             },
             traffic: TrafficFigures::new(
@@ -405,11 +412,14 @@ impl std::fmt::Display for RunFigures {
             f,
             "the mean daemon took {:.2}% of a core and {:.1} MiB, and waited for a core {:.2}% of the time; \
              the worst waited {:.2}%\n\
+             before time 0 the mean daemon ran for {:.2} s, and waited for a core for {:.2} s\n\
              the lab took {:.1} of {} cores",
             daemon.cpu_percent.mean,
             daemon.peak_memory_mib.mean,
             daemon.starved_percent.mean,
             daemon.starved_percent.max,
+            daemon.start_cpu_s.mean,
+            daemon.start_starved_s.mean,
             self.lab_cores,
             self.cores
         )

@@ -103,7 +103,7 @@ impl<'a> Fleet<'a> {
         }
         for member in self.members.values_mut() {
             member.note_usage(self.lab.clock.now());
-            member.account.reset();
+            member.account.mark_time_zero();
         }
         Ok(())
     }

@@ -5,7 +5,7 @@ use std::ffi::OsString;
 use std::fs;
 use std::time::Duration;
 
-use neap_scenario::Nanos;
+use neap_scenario::{Nanos, to_seconds};
 use nix::time::clock_getcpuclockid;
 use nix::unistd::Pid;
 
@@ -23,6 +23,9 @@ pub struct Account {
     /// Ready to run, and waiting for a core.
     starved: Nanos,
     peak_kib: u64,
+    /// The same two times, until time 0.
+    start_cpu: Nanos,
+    start_starved: Nanos,
 }
 
 #[derive(Default)]
@@ -39,8 +42,9 @@ impl Account {
         self.last = Reading { wall: now, ..Reading::default() };
     }
 
-    /// Forgets the times noted so far.
-    pub fn reset(&mut self) {
+    /// Sets the times noted so far aside, as those of the start.
+    pub fn mark_time_zero(&mut self) {
+        (self.start_cpu, self.start_starved) = (self.cpu, self.starved);
         (self.wall, self.cpu, self.starved) = (0, 0, 0);
     }
 
@@ -75,6 +79,8 @@ impl Account {
         Usage {
             cpu_percent: percent(self.cpu),
             starved_percent: percent(self.starved),
+            start_cpu_s: to_seconds(self.start_cpu),
+            start_starved_s: to_seconds(self.start_starved),
             peak_memory_mib: self.peak_kib as f64 / 1024.0,
         }
     }
@@ -92,5 +98,20 @@ mod tests {
             account.add(Reading { wall, cpu: 0, starved });
         }
         assert_eq!(account.usage().starved_percent, 30.0);
+    }
+
+    #[test]
+    fn the_start_is_counted_apart() {
+        let (mut account, second) = (Account::default(), neap_scenario::SECOND);
+        let reading = |wall, cpu, waited| Reading {
+            wall: wall * second,
+            cpu: cpu * second,
+            starved: [("1".into(), waited * second)].into(),
+        };
+        account.add(reading(10, 2, 7));
+        account.mark_time_zero();
+        account.add(reading(110, 3, 12));
+        let Usage { start_cpu_s, start_starved_s, cpu_percent, starved_percent, .. } = account.usage();
+        assert_eq!([start_cpu_s, start_starved_s, cpu_percent, starved_percent], [2.0, 7.0, 1.0, 5.0]);
     }
 }
