@@ -1,4 +1,5 @@
 //! The census behind `neap map`: one node asks every other for the present state of its tunnels, and of its flows.
+//! The [`errands`] that one node asks of another travel in the same way.
 //!
 //! # Invariants
 //! 1. Nothing is sent or measured while nobody asks, and a question changes nothing in the node that answers it.
@@ -7,12 +8,15 @@
 //! 3. A relay makes one message of one, and a node answers at a bounded rate, whoever asks.
 
 mod answer;
+mod errands;
 mod round;
 
 use std::collections::BTreeMap;
 
 pub use self::answer::Labels;
 pub(crate) use self::answer::{flow_groups, tunnels};
+use self::errands::Errands;
+pub use self::errands::{ErrandId, MAX_REPLY, MAX_REQUEST};
 use self::round::Round;
 use crate::routes::{MessageQueue, Routes};
 use crate::wire::{Census, CensusBody, MAX_HOPS, Message, NodeFacts};
@@ -41,6 +45,7 @@ pub(crate) struct Question {
 #[derive(Clone, Default)]
 pub(crate) struct CensusAgent {
     pub labels: Labels,
+    pub errands: Errands,
     /// Who was last at the far end of each link that has been down.
     pub former: BTreeMap<LinkId, NodeId>,
     /// Only the links that something waits for.
@@ -106,7 +111,20 @@ impl CensusAgent {
                     round.hear(now, from, (part, last), facts);
                 }
             }
+            CensusBody::Request(request) => {
+                let taken = self.errands.hear_request(now, ErrandId { node: from, ticket }, request);
+                routes.counters.overflows += u64::from(!taken);
+                self.send_errands(routes);
+            }
+            CensusBody::Reply { part, last, bytes } => {
+                self.errands.hear_part(ErrandId { node: from, ticket }, part, last, &bytes);
+            }
         }
+    }
+
+    /// Says whether there was anything to send.
+    pub fn send_errands(&mut self, routes: &mut Routes) -> bool {
+        self.errands.take_messages(routes.me()).map(|message| self.forward(routes, message)).count() > 0
     }
 
     /// The next question that the allowance covers.

@@ -3,6 +3,7 @@
 mod capacity;
 mod census;
 mod detours;
+mod errands;
 #[cfg(feature = "sabotage")]
 mod exposed;
 mod inspect;

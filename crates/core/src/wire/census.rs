@@ -1,4 +1,4 @@
-//! The messages of a census, in which one node asks every other for the present state of its tunnels.
+//! The messages of a census, in which one node asks every other for the present state of its tunnels, and of an errand.
 
 use super::codec::{Decoded, Malformed, Reader, Writer};
 use super::fields::{link, list, put_list, put_rate, rate};
@@ -28,6 +28,14 @@ pub enum CensusBody {
         part: u16,
         last: bool,
         facts: NodeFacts,
+    },
+    /// An errand for the node's host.
+    Request(Vec<u8>),
+    /// Part zero is empty, and acknowledges the request.
+    Reply {
+        part: u16,
+        last: bool,
+        bytes: Vec<u8>,
     },
 }
 
@@ -121,6 +129,16 @@ fn name(body: &mut Reader<'_>) -> Decoded<String> {
     name.map(str::to_owned).ok_or(Malformed::Range)
 }
 
+fn put_bytes(out: &mut Vec<u8>, bytes: &[u8]) {
+    out.varint(bytes.len() as u64);
+    out.extend_from_slice(bytes);
+}
+
+fn bytes(body: &mut Reader<'_>) -> Decoded<Vec<u8>> {
+    let len = body.varint()?;
+    body.bytes(len).map(Vec::from)
+}
+
 fn put_span(out: &mut Vec<u8>, span: Span) {
     out.varint(Metric::from(span / QUEUE_STEP.0).0);
 }
@@ -208,6 +226,11 @@ impl TunnelReading {
 }
 
 impl Census {
+    /// An errand has a message type of its own, so that a node which does not know it skips it.
+    pub(super) fn is_errand(&self) -> bool {
+        matches!(self.body, CensusBody::Request(_) | CensusBody::Reply { .. })
+    }
+
     pub(super) fn encode(&self, out: &mut Vec<u8>) {
         out.node(self.from);
         out.node(self.to);
@@ -215,6 +238,15 @@ impl Census {
         out.varint(self.ticket);
         match &self.body {
             CensusBody::Question { flows } => put_flags(out, [false, *flows]),
+            CensusBody::Request(bytes) => {
+                put_flags(out, [false]);
+                put_bytes(out, bytes);
+            }
+            CensusBody::Reply { part, last, bytes } => {
+                put_flags(out, [true, *last]);
+                out.varint(*part);
+                put_bytes(out, bytes);
+            }
             CensusBody::Answer { part, last, facts } => {
                 put_flags(out, [true, *last, facts.drained, facts.never_transit]);
                 out.varint(*part);
@@ -230,7 +262,7 @@ impl Census {
         }
     }
 
-    pub(super) fn decode(reader: &mut Reader<'_>) -> Decoded<Self> {
+    pub(super) fn decode(reader: &mut Reader<'_>, is_errand: bool) -> Decoded<Self> {
         let (from, to, hops_left, ticket) = (reader.node()?, reader.node()?, reader.u8()?, reader.varint()?);
         let group = |it: &mut Reader<'_>| {
             let (dest, word) = (it.node()?, it.varint::<u32>()?);
@@ -238,6 +270,10 @@ impl Census {
             Ok(FlowGroup { dest, elastic: word & 1 == 1, flows, rate: rate(it)? })
         };
         let body = match flags(reader)? {
+            [false, _, _, _] if is_errand => CensusBody::Request(bytes(reader)?),
+            [true, last, _, _] if is_errand => {
+                CensusBody::Reply { part: reader.varint()?, last, bytes: bytes(reader)? }
+            }
             [false, flows, _, _] => CensusBody::Question { flows },
             [true, last, drained, never_transit] => CensusBody::Answer {
                 part: reader.varint()?,

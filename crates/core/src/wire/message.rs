@@ -24,6 +24,7 @@ const MAP: u8 = 17;
 const PROBE: u8 = 18;
 const NOTICE: u8 = 19;
 const CENSUS: u8 = 24;
+const ERRAND: u8 = 28;
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Message {
@@ -229,6 +230,7 @@ impl Message {
             Self::Map(part) => out.item(MAP, |out| part.encode(out)),
             Self::Probe(probe) => out.item(PROBE, |out| probe.encode(out)),
             Self::Notice(notice) => out.item(NOTICE, |out| notice.encode(out)),
+            Self::Census(errand) if errand.is_errand() => out.item(ERRAND, |out| errand.encode(out)),
             Self::Census(census) => out.item(CENSUS, |out| census.encode(out)),
             Self::TrainReport(Reach { least, most }) => out.item(TRAIN_REPORT, |out| {
                 out.varint(*least as u64);
@@ -268,7 +270,7 @@ impl Message {
                 MAP => into.push(Self::Map(MapPart::decode(&mut body)?)),
                 PROBE => into.extend(Probe::decode(&mut body)?.map(|probe| Self::Probe(probe.into()))),
                 NOTICE => into.extend(Notice::decode(&mut body)?.map(|notice| Self::Notice(notice.into()))),
-                CENSUS => into.push(Self::Census(Census::decode(&mut body)?.into())),
+                CENSUS | ERRAND => into.push(Self::Census(Census::decode(&mut body, kind == ERRAND)?.into())),
                 TRAIN_REPORT => {
                     let least = body.varint::<u64>()? as Rate;
                     let most =

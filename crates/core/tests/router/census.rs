@@ -9,7 +9,7 @@ use crate::dice::Dice;
 use crate::net::{MOST_BYTES_A_SECOND, Net, id};
 use crate::puppet::{PUPPET, Puppet, update};
 
-const CHAIN: [(usize, usize, u64); 3] = [(0, 1, 5), (1, 2, 40), (2, 3, 5)];
+pub const CHAIN: [(usize, usize, u64); 3] = [(0, 1, 5), (1, 2, 40), (2, 3, 5)];
 
 fn message(from: NodeId, to: NodeId, ticket: u16, body: CensusBody) -> Message {
     Message::Census(Census { from, to, hops_left: u8::MAX, ticket, body }.into())
@@ -30,7 +30,7 @@ fn answered(answers: &Answers) -> Vec<u16> {
 }
 
 /// The puppet beside node 3, as a node with a route and a name.
-fn join(net: &mut Net) -> Puppet {
+pub fn join(net: &mut Net) -> Puppet {
     let mut puppet = Puppet::join(net, 3);
     let (Message::Update(route), edition) = (update(PUPPET.0, 0), Edition(1)) else { unreachable!() };
     puppet.say(net, [Message::Update(Update { edition: Some(edition), ..route }), Message::EndOfTable]);

@@ -4,6 +4,7 @@ mod census;
 mod dice;
 mod directions;
 mod duplicates;
+mod errands;
 mod links;
 mod net;
 mod nonsense;

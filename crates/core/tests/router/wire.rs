@@ -242,6 +242,11 @@ fn messages() -> Vec<(Message, &'static str)> {
             census(CensusBody::Answer { part: 1, last: true, facts: facts() }),
             "18 2b 0009 0102 40 07 0f 01 02 6162 05 02 03 0102 e3 09 03 64 7f00 8000 01 03 08 01 78 0a0b 04 0000 00 01 77 01 0102 05 8100",
         ),
+        (census(CensusBody::Request(vec![0xab])), "1c 09 0009 0102 40 07 00 01 ab"),
+        (
+            census(CensusBody::Reply { part: 2, last: true, bytes: vec![0xab] }),
+            "1c 0a 0009 0102 40 07 03 02 01 ab",
+        ),
         (Message::TrainReport(Reach { least: 300.0, most: f64::INFINITY }), "08 03 ac02 00"),
         (Message::TrainReport(Reach { least: 300.0, most: 301.0 }), "08 04 ac02 ae02"),
     ]
