@@ -4,7 +4,8 @@
 //! |---|---|---|
 //! | control | `node` | runs the core, sends control packets and publishes snapshots to forward by |
 //! | forward | `forward` | reads the tunnels and the TUN device, and moves data; under load it has helpers |
-//! | kernel | `kernel` | follows interfaces, reloads the configuration, installs routes and saves the state file |
+//! | kernel | `kernel` | follows interfaces, reloads the configuration and installs routes |
+//! | state | `state` | saves the state file |
 //! | socket | `server` | serves the control socket, the metrics and systemd |
 //! | stop | `stop` | waits for SIGTERM, and bounds the time that stopping takes |
 //! | log | [`log`] | writes to standard error |
@@ -20,6 +21,7 @@
 pub mod columns;
 pub mod config;
 pub mod control;
+mod disk;
 mod forward;
 pub mod history;
 pub mod html;

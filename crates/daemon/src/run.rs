@@ -56,7 +56,8 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     let (plane, traffic) = (node.plane.clone(), node.plane.traffic.clone());
     spawn("sweep", &inbox, move |_| forward::sweep(&traffic))?;
     spawn("forward", &inbox, move |_| forward::run(plane, device))?;
-    let plane = node.plane.clone();
+    let (plane, kernel) = (node.plane.clone(), kernel_thread.shared.clone());
+    spawn("state", &inbox, move |_| kernel.store.keep_saving())?;
     spawn("kernel", &inbox, move |_| kernel_thread.run(&plane))?;
     spawn("socket", &inbox, move |_| Ok(server::serve(listener, metrics, &daemon)?))?;
     node.run()

@@ -4,13 +4,13 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
-use std::io::{self, BufReader, Read, Write};
+use std::io::{self, BufReader, Read};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow};
 use ipnet::IpNet;
 use neap_core::NodeId;
-use parking_lot::Mutex;
+use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};
 
 const FILE: &str = "state.json";
@@ -53,10 +53,6 @@ impl State {
     pub fn name(&self, node: NodeId) -> String {
         self.nodes.get(&node.to_string()).map_or_else(|| format!("node {node}"), |known| known.name.clone())
     }
-
-    fn has_drain(&self) -> bool {
-        self.drained || !self.drained_peers.is_empty()
-    }
 }
 
 #[derive(Serialize, Deserialize)]
@@ -72,6 +68,9 @@ struct Stored {
 pub struct Store {
     latest: Mutex<State>,
     disk: Option<Mutex<Disk>>,
+    /// Whether [`Self::keep_saving`] has work to do.
+    unsaved: Mutex<bool>,
+    wake: Condvar,
 }
 
 struct Disk {
@@ -89,11 +88,28 @@ impl Store {
         let latest = Mutex::new(written.clone());
         let disk =
             dir.map(|dir| Disk { dir: dir.to_owned(), id, held: hold(dir).ok(), written, failing: false });
-        Self { latest, disk: disk.map(Mutex::new) }
+        Self { latest, disk: disk.map(Mutex::new), unsaved: false.into(), wake: Condvar::new() }
     }
 
     pub fn with<T>(&self, act: impl FnOnce(&mut State) -> T) -> T {
         act(&mut self.latest.lock())
+    }
+
+    /// Has the file brought up to date, without waiting for the disk.
+    pub fn save(&self) {
+        *self.unsaved.lock() = true;
+        self.wake.notify_one();
+    }
+
+    /// The work of a thread of its own, so that a slow disk holds up no route.
+    pub fn keep_saving(&self) -> ! {
+        loop {
+            let mut unsaved = self.unsaved.lock();
+            self.wake.wait_while(&mut unsaved, |unsaved| !std::mem::take(unsaved));
+            drop(unsaved);
+            // A failure has been logged.
+            let _ = self.flush();
+        }
     }
 
     /// Fails if the next run would not have the drains that this one has.
@@ -140,15 +156,8 @@ impl Disk {
         if self.held.is_none() || !self.dir.exists() {
             self.held = Some(hold(&self.dir)?);
         }
-        // A drain is often followed by pulling the plug. Nothing else is worth waiting for the disk.
-        let durable = state.has_drain() || self.written.has_drain();
         let stored = Stored { version: VERSION, id: Some(self.id.0), state };
-        let draft = self.dir.join(FILE).with_extension("new");
-        let mut file = File::create(&draft)?;
-        file.write_all(&serde_json::to_vec_pretty(&stored)?)?;
-        durable.then(|| file.sync_all()).transpose()?;
-        fs::rename(draft, self.dir.join(FILE))?;
-        self.held.as_ref().filter(|_| durable).map(File::sync_all).transpose()?;
+        crate::disk::replace(&self.dir.join(FILE), &serde_json::to_vec_pretty(&stored)?)?;
         self.written = stored.state;
         Ok(())
     }
@@ -199,6 +208,19 @@ mod tests {
         first.flush().unwrap();
         assert!(format!("{:#}", second.flush().unwrap_err()).contains("another daemon"));
         assert_eq!([opened(&dir, 1), opened(&dir, 2)], [state, State::default()]);
+    }
+
+    #[test]
+    fn the_file_is_replaced_only_by_one_that_is_known_to_be_on_the_disk() {
+        let dir = tempfile::tempdir().unwrap();
+        let store = Store::open(Some(dir.path()), NodeId(1));
+        store.with(|state| state.guards.push("10.1.0.0/24".parse().unwrap()));
+        store.flush().unwrap();
+        // This draft can be written, but not synced.
+        std::os::unix::fs::symlink("/dev/null", dir.path().join("state.json.new")).unwrap();
+        store.with(|state| state.guards.push("10.2.0.0/24".parse().unwrap()));
+        assert!(store.flush().is_err());
+        assert_eq!(opened(dir.path(), 1).guards.len(), 1);
     }
 
     #[test]

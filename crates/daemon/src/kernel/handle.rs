@@ -5,8 +5,6 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::sync::Arc;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
 use std::sync::mpsc::{self, SyncSender};
 
 use ipnet::IpNet;
@@ -51,7 +49,6 @@ pub struct Kernel {
     pub(super) shared_addresses: Mutex<Option<BTreeSet<IpAddr>>>,
     pub faults: Mutex<Faults>,
     pub store: Store,
-    pub(super) unsaved: AtomicBool,
     pub(super) host: Mutex<Option<Host>>,
     /// The prefixes that lead into the TUN device.
     pub installed: Mutex<BTreeSet<IpNet>>,
@@ -69,7 +66,6 @@ impl Kernel {
             shared_addresses: Mutex::default(),
             faults: Mutex::default(),
             store,
-            unsaved: false.into(),
             host: Mutex::default(),
             installed: Mutex::default(),
             reloads: Mutex::default(),
@@ -87,10 +83,9 @@ impl Kernel {
         let _ = self.wake.write(1);
     }
 
-    /// Has the kernel thread write the state file.
+    /// Has the state file written, without waiting for that.
     pub fn save(&self) {
-        self.unsaved.store(true, Relaxed);
-        let _ = self.wake.write(1);
+        self.store.save();
     }
 
     /// The host's state, if it changed since the last call.

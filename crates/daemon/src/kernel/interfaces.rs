@@ -216,20 +216,6 @@ pub fn add_link_local(netlink: &mut Netlink, index: u32, id: NodeId, many: bool)
     netlink.add_address(index, IpNet::new_assert(address.into(), 64))
 }
 
-/// The device has no carrier while no daemon holds it. This makes the kernel, and other routing daemons, pass its
-/// routes by then, so that the guards behind them apply.
-pub fn tie_routes_to_carrier(device: &str) -> anyhow::Result<()> {
-    for version in ["ipv4", "ipv6"] {
-        let file = format!("/proc/sys/net/{version}/conf/{device}/ignore_routes_with_linkdown");
-        match std::fs::read_to_string(&file) {
-            Ok(value) if value.trim() == "1" => {}
-            Err(error) if error.kind() == io::ErrorKind::NotFound && version == "ipv6" => {}
-            _ => std::fs::write(&file, "1").with_context(|| format!("cannot set {file} to 1"))?,
-        }
-    }
-    Ok(())
-}
-
 /// Brings the TUN device up, with its addresses.
 pub fn set_up_device(netlink: &mut Netlink, index: u32, config: &Config) -> anyhow::Result<()> {
     let attributes = vec![

@@ -1,4 +1,4 @@
-//! The kernel thread: everything that may wait for the kernel's routing lock or for the disk.
+//! The kernel thread: everything that may wait for the kernel's routing lock.
 
 mod fence;
 mod handle;
@@ -10,6 +10,7 @@ mod reload;
 mod route_message;
 mod routes;
 mod rules;
+mod settings;
 mod subnets;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -17,7 +18,6 @@ use std::net::IpAddr;
 use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
-use std::sync::atomic::Ordering::Relaxed;
 
 use neap_core::{Span, Time};
 use neap_packet::Filter;
@@ -94,11 +94,7 @@ impl KernelThread {
     /// Sets the TUN device up, and takes a first look at the host.
     pub fn new(file: &Path, config: Arc<Config>, device: u32, inbox: Arc<Inbox>) -> anyhow::Result<Self> {
         let mut requests = Netlink::open(0)?;
-        if let Err(error) = interfaces::tie_routes_to_carrier(&config.device) {
-            tracing::warn!(
-                "while the daemon is down, overlay traffic will be dropped and not refused: {error:#}"
-            );
-        }
+        settings::apply(&config.device);
         let notices = Some(listen()?);
         let mut interfaces = Interfaces::default();
         interfaces.reload(&mut requests)?;
@@ -217,10 +213,6 @@ impl KernelThread {
                 self.route_neighbours(plane, true)?;
             }
             self.install_routes(now)?;
-            if self.shared.unsaved.swap(false, Relaxed) {
-                // A failure has been logged.
-                let _ = self.shared.store.flush();
-            }
         }
     }
 
@@ -257,7 +249,7 @@ impl KernelThread {
         self.routes.set_served(&self.subnets.served);
         self.shared.faults.lock().suspended = self.subnets.suspended();
         self.shared.store.with(|state| state.ways.clone_from(&self.subnets.ways));
-        self.shared.unsaved.store(true, Relaxed);
+        self.shared.save();
         self.review_host();
         Ok(())
     }
@@ -359,6 +351,8 @@ impl KernelThread {
         }
         let before = self.host.interfaces.values().find(|found| found.index == self.device);
         if device.is_some() && (lost_address || before.is_some() && before != device) {
+            // An MTU that was too small for IPv6 has cost the device its settings for that.
+            settings::apply(&self.config.device);
             if let Err(error) = interfaces::set_up_device(&mut self.requests, self.device, &self.config) {
                 tracing::warn!("{error:#}");
             }
@@ -385,7 +379,7 @@ impl KernelThread {
         if self.routes.backlog() == 0 {
             let guards = self.routes.guards().take(MAX_GUARDS).collect();
             self.shared.store.with(|state| state.guards = guards);
-            self.shared.unsaved.store(true, Relaxed);
+            self.shared.save();
         }
     }
 }

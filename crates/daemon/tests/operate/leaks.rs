@@ -259,6 +259,9 @@ fn the_device_outlives_the_daemon_and_so_do_firewall_rules_on_it() {
         world.ping(1, 2);
         assert!(world.attempt(2, "ping -c1 -W1 10.9.0.1").is_err());
     }
+    let believed = "sysctl -n net.ipv6.conf.neap0.accept_ra net.ipv6.conf.neap0.accept_redirects \
+                    net.ipv4.conf.neap0.accept_redirects";
+    assert_eq!(world.run(1, believed), "0\n0\n0\n");
     assert!(world.run(1, "ip -details link show neap0").contains("persist on user root"));
 }
 

@@ -90,9 +90,6 @@ fn generated_files(out: &Path) -> io::Result<BTreeMap<String, String>> {
     Ok(entries.collect::<io::Result<Vec<_>>>()?.into_iter().filter_map(generated).collect())
 }
 
-/// Whoever reads the file meanwhile sees the old text or the new.
 fn replace(file: &Path, text: &str) -> anyhow::Result<()> {
-    let draft = file.with_added_extension("new");
-    let written = fs::write(&draft, text).and_then(|()| fs::rename(&draft, file));
-    written.with_context(|| format!("cannot write {}", file.display()))
+    crate::disk::replace(file, text.as_bytes()).with_context(|| format!("cannot write {}", file.display()))
 }
