@@ -31,6 +31,10 @@ fn everyday_spellings_read_like_the_clean_file() {
         CLEAN.replace("10.0.0.1/32", " 10.0.0.1 "),
         CLEAN.replace("1 Gbit/s", "1000mbit"),
         CLEAN.replace("1 Gbit/s", "1Gbps"),
+        CLEAN.replace("1 Gbit/s", "1000 Mb/s"),
+        CLEAN.replace("1 Gbit/s", "1.0\u{a0}Gbits / sec"),
+        CLEAN.replace("1 Gbit/s", "1GBit"),
+        CLEAN.replace("wg-lon03", "wg-lon03\u{a0}"),
         format!("state_dir = \"\"\n{CLEAN}"),
     ];
     for text in variants {
@@ -73,6 +77,43 @@ fn errors_name_the_file_the_field_and_the_remedy() {
     for (text, expected) in cases {
         let error = parse(&text).unwrap_err();
         assert!(expected.iter().all(|part| error.contains(part)), "{error}");
+    }
+}
+
+#[test]
+fn a_value_that_is_not_what_it_seems_is_refused_in_words_that_fit() {
+    let cases = [
+        ("transit = no", "`true` or `false`"),
+        ("transit = False", "`true` or `false`"),
+        ("transit = 0", "`true` or `false`"),
+        ("transit = 'false'", "`true` or `false`, without quotes"),
+        ("metrics = off", "in quotes"),
+        ("site = nyc", "in quotes"),
+        ("site = 7", "in quotes"),
+        ("announce = [10.1.0.0/16]", "in quotes"),
+        ("mtu = 1,320", "without separators"),
+        ("mtu: 1320", "key = value"),
+        ("; a note", "with `#`"),
+        ("```toml", "Markdown fence"),
+        ("mtu\u{200b} = 1320", "invisible character"),
+        ("device = 'neap0\u{200b}'", "U+200B"),
+        ("device = 'ne\u{ad}ap'", "U+00AD"),
+        ("device = 'neap\u{fe0f}'", "U+FE0F"),
+        ("device = 'neap–0'", "dash"),
+        ("site = '\u{feff}fra'", "U+FEFF"),
+        ("state_dir = '/var/lib/neap\u{200e}'", "U+200E"),
+        ("announce = ['10.1.0.0/16\u{2060}']", "U+2060"),
+        ("[[peer]]\ninterface = 'wg0\u{200b}'", "U+200B"),
+        ("[[peer]]\ninterface = 'wg0'\nbandwidth = '500 MB/s'", "bytes"),
+        ("[[peer]]\ninterface = 'wg0'\nbandwidth = '1,500 Mb/s'", "comma"),
+    ];
+    for (line, expected) in cases {
+        let error = parse(&format!("name = 'a'\nid = 1\n{line}")).unwrap_err();
+        assert!(error.contains(expected) && !error.contains("float"), "{error}");
+    }
+    for site in ["zu\u{308}rich", "मुंबई", "نیم\u{200c}روز", "🏳\u{fe0f}\u{200d}🌈", "new york"]
+    {
+        assert_eq!(parse(&format!("site = '{site}'\n{CLEAN}")).unwrap().site, site);
     }
 }
 

@@ -1,7 +1,7 @@
 //! From a configuration's text to a [`Config`].
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 use std::sync::Arc;
 
 use neap_core::{MAX_PREFIXES, NodeId, Span};
@@ -12,7 +12,7 @@ use toml::Spanned;
 use super::parse_peers::RawPeer;
 use super::peer::{DEFAULT_PORT, Encryption, PeerConfig};
 use super::source::{Error, Source, Text, read};
-use super::values::{interface_name, network, node_name, prefix, routable, within};
+use super::values::{interface_name, network, node_name, path, prefix, routable, within};
 use super::{Config, DEFAULT_METRICS, DEFAULT_MTU, MAIN_TABLE, Metrics};
 use crate::keys::{PrivateKey, hide_keys};
 use crate::text::Plain;
@@ -45,9 +45,9 @@ struct RawConfig {
     transit: Option<bool>,
     #[serde(default)]
     drained: bool,
-    state_dir: Option<PathBuf>,
-    control_socket: Option<PathBuf>,
-    change_log: Option<PathBuf>,
+    state_dir: Option<Text>,
+    control_socket: Option<Text>,
+    change_log: Option<Text>,
     private_key_file: Option<Text>,
     listen_port: Option<Spanned<i64>>,
     rekey_seconds: Option<Spanned<i64>>,
@@ -93,12 +93,12 @@ impl Config {
 
 impl Source<'_> {
     fn encryption(&self, raw: &RawConfig) -> Result<Encryption, Error> {
-        let key_file = raw.private_key_file.as_ref().map(|path| {
-            self.check("private_key_file", path, |path| match path.trim() {
-                path if path.len() == 44 && hide_keys(path) != path => {
+        let key_file = raw.private_key_file.as_ref().map(|text| {
+            self.check("private_key_file", text, |text| match text.trim() {
+                text if text.len() == 44 && hide_keys(text) != text => {
                     Err("is no file's name; keep the key in a file of its own, and name that".into())
                 }
-                path => Ok(Some(PathBuf::from(path)).filter(|_| !path.is_empty())),
+                text => path(text),
             })
         });
         let key_file = key_file.transpose()?.flatten();
@@ -152,7 +152,8 @@ impl Source<'_> {
             None => "neap0".into(),
         };
         let mut seen = BTreeSet::new();
-        let path = |path: Option<PathBuf>| path.filter(|path| !path.as_os_str().is_empty());
+        let file =
+            |field, text: Option<Text>| text.map_or(Ok(None), |it| self.check(field, &it, |it| path(it)));
         let config = Config {
             encryption: self.encryption(&raw)?,
             name: self
@@ -189,9 +190,9 @@ impl Source<'_> {
             transit: raw.transit.unwrap_or(true),
             drained: raw.drained,
             copy_dscp: raw.copy_dscp.unwrap_or(true),
-            state_dir: path(raw.state_dir),
-            control_socket: path(raw.control_socket),
-            change_log: path(raw.change_log),
+            state_dir: file("state_dir", raw.state_dir)?,
+            control_socket: file("control_socket", raw.control_socket)?,
+            change_log: file("change_log", raw.change_log)?,
             peers: self.peers(&raw.peer, &device)?,
             device,
         };

@@ -9,6 +9,7 @@ use ipnet::IpNet;
 use neap_core::MAX_PREFIXES;
 use toml::Spanned;
 
+use super::values::visible;
 use crate::keys::hide_keys;
 use crate::text::Plain;
 
@@ -51,7 +52,7 @@ impl Source<'_> {
 
     /// Quotes the line, which shows the field that the parser's message leaves out.
     pub(super) fn syntax(&self, error: &toml::de::Error) -> Error {
-        let message = error.message().replace("expected i64", "expected a whole number without quotes");
+        let message = plain_words(error.message());
         // It may quote a key or a value of any length.
         let message: String = hide_keys(&message).chars().take(500).collect();
         let mut error = self.error(error.span().map(|span| span.start), Plain(&message).to_string());
@@ -71,6 +72,8 @@ impl Source<'_> {
     ) -> Result<U, Error> {
         check(value.get_ref()).map_err(|problem| {
             let shown: String = hide_keys(&value.get_ref().to_string()).chars().take(100).collect();
+            // A value that looks right would leave any other complaint a puzzle.
+            let problem = visible(shown.trim()).err().unwrap_or(problem);
             self.error(Some(value.span().start), format!("{field}: `{}` {problem}", Plain(&shown)))
         })
     }
@@ -90,6 +93,21 @@ impl Source<'_> {
     }
 }
 
+/// The parser guesses a bare word's type from its first letter, so it takes `no` for a misspelt `nan`.
+fn plain_words(message: &str) -> String {
+    let guesses =
+        ["invalid float", "invalid boolean", "string values must be quoted", "unexpected leading zero"];
+    if guesses.iter().any(|guess| message.starts_with(guess)) {
+        return "that is no value; write `true` or `false` for yes or no, digits alone for a number, \
+                and anything else in quotes"
+            .into();
+    }
+    message
+        .replace("expected i64", "expected a whole number without quotes")
+        .replace("expected a boolean", "expected `true` or `false`, without quotes")
+        .replace("expected a string", "expected text in quotes")
+}
+
 /// For the slips that the parser's own words leave a puzzle.
 fn remedy(line: &str, message: &str) -> Option<&'static str> {
     let wants_list = message.contains("expected a sequence");
@@ -102,6 +120,13 @@ fn remedy(line: &str, message: &str) -> Option<&'static str> {
         () if line.contains(['“', '”', '‘', '’']) => "retype the quotes as plain ones",
         () if line.contains('\u{a0}') => "retype the no-break space as a plain one",
         () if line.contains('\r') => "save the file with Unix or Windows line endings",
+        () if visible(line).is_err() => "retype the line, which has an invisible character",
+        () if line.starts_with("```") => "remove the Markdown fence around the text",
+        () if line.trim_start().starts_with([';', '/']) => "start a comment with `#`",
+        () if message.starts_with("key with no value") => "write each setting as key = value",
+        () if message.starts_with("unexpected key or value") => {
+            "write one value, a number without separators, and a list in brackets"
+        }
         () => return None,
     })
 }

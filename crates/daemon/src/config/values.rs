@@ -2,6 +2,7 @@
 
 use std::net::IpAddr;
 use std::ops::RangeInclusive;
+use std::path::PathBuf;
 
 use ipnet::IpNet;
 use neap_core::{MAX_NAME, Rate};
@@ -19,7 +20,7 @@ pub fn node_name(name: &str) -> Result<String, String> {
     if name.is_empty() || name.len() > MAX_NAME || name.contains(char::is_control) {
         return Err(format!("is no name; use 1 to {MAX_NAME} bytes of printable text"));
     }
-    Ok(name.into())
+    visible(name).map(Into::into)
 }
 
 pub fn interface_name(name: &str) -> Result<String, String> {
@@ -28,7 +29,34 @@ pub fn interface_name(name: &str) -> Result<String, String> {
     if matches!(name, "" | "." | "..") || name.len() >= libc::IFNAMSIZ || name.contains(forbidden) {
         return Err("is no interface name; use up to 15 bytes without spaces, `/`, `:` or `%`".into());
     }
-    Ok(name.into())
+    if name.contains(|c| matches!(c, '\u{2010}'..='\u{2015}' | '\u{2212}')) {
+        return Err("has a typographic dash; retype it as a plain `-`".into());
+    }
+    visible(name).map(Into::into)
+}
+
+/// A file's name, or nothing if the text is empty.
+pub fn path(text: &str) -> Result<Option<PathBuf>, String> {
+    Ok(Some(visible(text.trim())?).filter(|text| !text.is_empty()).map(PathBuf::from))
+}
+
+/// Refuses text that is not what it looks like, as pasted text may not be. Some scripts need invisible joiners
+/// between their letters, so those may stand between two characters that are not ASCII.
+pub fn visible(text: &str) -> Result<&str, String> {
+    // After a letter, only what cannot be printed is escaped. The others here count as marks or letters.
+    let is_invisible = |c: char| {
+        matches!(c, '\u{34f}' | '\u{115f}' | '\u{1160}' | '\u{3164}' | '\u{ffa0}')
+            || !c.is_ascii() && format!("a{c}").escape_debug().count() > 2
+    };
+    let padded: Vec<_> = format!(" {text} ").chars().collect();
+    let hidden = |it: &&[char]| {
+        let is_stray_selector = matches!(it[1], '\u{fe00}'..='\u{fe0f}') && it[0].is_ascii();
+        is_stray_selector || is_invisible(it[1]) && (it[0].is_ascii() || it[2].is_ascii())
+    };
+    match padded.windows(3).find(hidden) {
+        Some(it) => Err(format!("has the invisible character U+{:04X}; retype it", u32::from(it[1]))),
+        None => Ok(text),
+    }
 }
 
 /// An address with a length, or a host's without one.
@@ -57,16 +85,22 @@ pub fn routable(prefix: IpNet) -> Result<IpNet, String> {
 }
 
 pub fn bandwidth(value: &toml::Value) -> Result<Rate, String> {
-    let parse = |text: &str| {
-        let (number, unit) = text.split_at(text.find(char::is_alphabetic)?);
-        // "MBps" means bytes to some people and bits to others.
-        let unit = Some(unit.trim()).filter(|unit| !unit.ends_with("Bps"))?.to_lowercase();
-        let scale = ["bit/s", "bit", "bps"].iter().find_map(|suffix| unit.strip_suffix(suffix))?;
+    let text = value.as_str().unwrap_or_default();
+    let (number, unit) = text.split_at(text.find(char::is_alphabetic).unwrap_or(text.len()));
+    let unit: String = unit.split_whitespace().collect();
+    let remedy = "write one like \"500 Mbit/s\" or \"1.5 Gbit/s\", or leave it out";
+    if ["Bps", "B/", "yte"].iter().any(|bytes| unit.contains(bytes)) || unit.ends_with('B') {
+        return Err(format!("may be in bytes, and a rate is in bits; {remedy}"));
+    }
+    if number.contains(',') {
+        return Err(format!("has a comma, which may mark thousands or decimals; {remedy}"));
+    }
+    let parse = || {
+        let unit = unit.to_lowercase();
+        let bits = ["/s", "/sec", "ps"].iter().find_map(|second| unit.strip_suffix(second)).unwrap_or(&unit);
+        let scale = ["bits", "bit", "b"].iter().find_map(|suffix| bits.strip_suffix(suffix))?;
         let power = ["", "k", "m", "g", "t"].iter().position(|known| *known == scale)?;
         Some(number.trim().parse::<f64>().ok()? * 1000_f64.powi(power as i32) / 8.0)
     };
-    let rate = value.as_str().and_then(parse).filter(|rate| rate.is_finite() && *rate >= 1.0);
-    rate.ok_or_else(|| {
-        "is no bit rate; write one like \"500 Mbit/s\" or \"1 Gbit/s\", or leave it out".into()
-    })
+    parse().filter(|rate| rate.is_finite() && *rate >= 1.0).ok_or_else(|| format!("is no bit rate; {remedy}"))
 }

@@ -14,7 +14,7 @@ use super::{MARK, claims};
 use crate::config::Config;
 use crate::config::parse_peers::RawEncrypted;
 use crate::config::source::{Error, MAX_FILE_MIB, Source, Text};
-use crate::config::values::{interface_name, network, node_name, routable, within};
+use crate::config::values::{interface_name, network, node_name, routable, visible, within};
 use crate::text::Plain;
 
 const DEFAULT_INTERFACE: &str = "wg-{name}";
@@ -382,13 +382,12 @@ impl Inventory {
         let usual = || format!("{}{suffix}", self.interface.as_deref().unwrap_or(DEFAULT_INTERFACE));
         let pattern = end.interface.map_or_else(usual, str::to_owned);
         let interface = pattern.replace("{id}", &far.id.to_string()).replace("{name}", far.name);
+        let shown = Plain(&interface);
+        visible(interface.trim()).map_err(|problem| format!("needs a tunnel `{shown}`, which {problem}"))?;
         let checked = interface_name(&interface).ok().filter(|name| !name.contains(['{', '}']));
         let interface = checked.ok_or_else(|| {
             let remedy = "set interface = \"wg{id}\" at the top of the inventory";
-            format!(
-                "needs a tunnel `{}`, which is too long or no interface name; {remedy}",
-                Plain(&interface)
-            )
+            format!("needs a tunnel `{shown}`, which is too long or no interface name; {remedy}")
         })?;
         Ok(Table::from_iter([("interface".into(), interface.into())]))
     }
