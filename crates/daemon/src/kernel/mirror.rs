@@ -3,17 +3,18 @@
 //! Notices alone will not do: the kernel removes IPv4 routes with their interface or address, and tells nobody. Nor
 //! will dumps: one of a table that changes meanwhile starts again, and silently skips routes. So a route leaves the
 //! mirror on a notice, or by its absence from a dump during which its table stood still, or from many in a row. A notice may
-//! have been dropped, and some tables never stand still.
+//! have been dropped, and some tables never stand still. An IPv4 dump goes on from the prefix where it stopped, so
+//! only changes to the mirrored routes disturb it.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::IpAddr;
 
 use ipnet::IpNet;
-use netlink_packet_route::RouteNetlinkMessage as Message;
 use netlink_packet_route::route::{
     RouteAttribute, RouteFlags, RouteMessage, RouteNextHopAttribute, RouteType,
 };
+use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
 
 use super::netlink::{Netlink, family};
 use super::route_message::{FAMILIES, PROTOCOL, address, metric, place};
@@ -22,7 +23,7 @@ pub const GROUPS: i32 = libc::RTMGRP_IPV4_ROUTE | libc::RTMGRP_IPV6_ROUTE;
 
 /// A dump skips routes only where one of its datagrams ends, and only if one before them goes just then. A route that
 /// keeps coming and going does that to one dump in four at most, so to this many in a row once in months.
-const GONE_AFTER_DUMPS: u8 = 12;
+pub const GONE_AFTER_DUMPS: u8 = 12;
 
 /// One next hop of a unicast or local route.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -47,6 +48,16 @@ pub struct Mirror(BTreeMap<Route, Entry>);
 impl Mirror {
     pub fn routes(&self) -> impl Iterator<Item = (&Route, bool)> {
         self.0.iter().map(|(route, entry)| (route, entry.alive))
+    }
+
+    /// Whether the new route may have replaced a mirrored one, of which the kernel gives no other notice.
+    pub fn may_replace(&self, new: &RouteMessage) -> bool {
+        let Some((table, prefix)) = place(new) else { return false };
+        let first = Route { table, prefix, metric: metric(new), interface: None, gateway: None };
+        let from_there = self.0.range(first..).map(|(route, _)| route);
+        let mut rivals =
+            from_there.take_while(|&&it| Route { interface: None, gateway: None, ..it } == first);
+        rivals.any(|rival| !hops(new).contains(rival))
     }
 
     /// Returns whether the notice was about a route that is `wanted`.
@@ -79,8 +90,9 @@ impl Mirror {
                 netlink.dump(Message::GetRoute(request), |message| _ = fresh.notice(&message, &wanted))?;
             let heard_all = meanwhile.notices(|notice| {
                 if let Message::NewRoute(it) | Message::DelRoute(it) = &notice {
-                    changed |=
-                        it.header.address_family == family && place(it).is_some_and(|it| it.0 == table);
+                    changed |= it.header.address_family == family
+                        && place(it).is_some_and(|it| it.0 == table)
+                        && (family == AddressFamily::Inet6 || hops(it).iter().any(&wanted));
                 }
             })?;
             stale.extend((changed || !whole || !heard_all).then_some((table, family)));

@@ -8,27 +8,33 @@ use std::io;
 
 use ipnet::IpNet;
 use neap_core::{MAX_PREFIXES, Record, Span, Time};
-use neap_packet::is_default;
+use neap_packet::{Filter, is_default};
 use netlink_packet_route::RouteNetlinkMessage as Message;
 
 use super::interfaces::Interfaces;
-use super::mirror::{Mirror, Route};
+use super::mirror::{GONE_AFTER_DUMPS, Mirror, Route};
 use super::netlink::Netlink;
 use crate::config::{Config, MAIN_TABLE};
 use crate::state::Way;
+use crate::sys;
 
 const LOCAL_TABLE: u32 = libc::RT_TABLE_LOCAL as u32;
-/// Every change goes to every node, so a table that churns is read no more often than this.
-const READ_EVERY: Span = Span::secs(1);
+/// Every change goes to every node, so a table that churns is reviewed no more often than this.
+const REVIEW_EVERY: Span = Span::secs(1);
+/// The kernel gives a table only whole, and it may hold all the Internet's routes. So a read is followed by a rest of
+/// this many times the processor time that it took.
+const REST_PER_READ: u64 = 30;
 /// A network from `announce_table` whose interface has been down or gone for this long has left the overlay.
 const LAPSE: Span = Span::secs(24 * 3600);
 
 /// Which of the host's routes matter.
-#[derive(Default)]
+#[derive(Default, PartialEq)]
 struct Scope {
     /// Those of `announce` that need a way.
     announce: BTreeSet<IpNet>,
     announce_table: Option<u32>,
+    /// What this node would refuse from others, the default route above all, it does not offer them from that table.
+    filter: Filter,
 }
 
 impl Scope {
@@ -55,8 +61,12 @@ impl Scope {
         }
     }
 
+    fn lists(&self, route: &Route) -> bool {
+        Some(route.table) == self.announce_table && self.filter.check(route.prefix).is_ok()
+    }
+
     fn has(&self, route: &Route) -> bool {
-        Some(route.table) == self.announce_table || !self.reached_by(route).is_empty()
+        self.lists(route) || !self.reached_by(route).is_empty()
     }
 }
 
@@ -78,7 +88,12 @@ pub struct Subnets {
     relied_on: BTreeSet<u32>,
     /// The interfaces that have lately lost an address, and perhaps their routes with it.
     stripped: BTreeSet<u32>,
+    /// The mirror or an interface has changed since the last review.
+    changed: bool,
+    next_review: Time,
     reads_due: u8,
+    /// How many more reads may follow those, if the table does not stand still for them.
+    retries: u8,
     next_read: Time,
     overfull: bool,
 }
@@ -89,33 +104,58 @@ impl Subnets {
     }
 
     pub fn notice(&mut self, notice: &Message) {
-        match notice {
-            Message::NewRoute(_) | Message::DelRoute(_) => {
-                let matters = self.mirror.notice(notice, |route| self.scope.has(route));
-                self.reads_due = self.reads_due.max(matters.into());
+        let is_in_doubt = match notice {
+            Message::NewRoute(route) => self.mirror.may_replace(route),
+            Message::NewLink(link) | Message::DelLink(link) => {
+                self.mirror.routes().any(|(route, _)| route.interface == Some(link.header.index))
             }
-            Message::NewRule(_) | Message::DelRule(_) => {}
-            Message::DelAddress(address) if self.scope.announce_table.is_some() => {
-                self.stripped.insert(address.header.index);
-                self.invalidate();
+            Message::DelAddress(address) => {
+                self.stripped.extend(self.scope.announce_table.map(|_| address.header.index));
+                // It may have been the source of a route on any interface.
+                true
             }
-            _ => self.invalidate(),
+            _ => false,
+        };
+        if is_in_doubt {
+            self.invalidate();
         }
+        self.changed |= match notice {
+            Message::NewRoute(_) | Message::DelRoute(_) => {
+                self.mirror.notice(notice, |route| self.scope.has(route))
+            }
+            Message::NewRule(_) | Message::DelRule(_) => false,
+            _ => !self.scope.tables().is_empty(),
+        };
     }
 
     /// Says that routes may have gone without notice. The kernel tells of an interface first and removes its routes
     /// afterwards, so that takes two reads.
     pub fn invalidate(&mut self) {
-        self.reads_due = if self.scope.tables().is_empty() { 0 } else { 2 };
+        if !self.scope.tables().is_empty() {
+            (self.reads_due, self.retries) = (2, GONE_AFTER_DUMPS);
+        }
     }
 
     /// The failure of an interface does not wait its turn, as a standby may be waiting.
     pub fn due(&self, interfaces: &Interfaces) -> Time {
-        match self.reads_due {
-            _ if !self.relied_on.iter().all(|&index| interfaces.is_running(index)) => Time(0),
-            0 => self.lapsed.values().map(|&(_, since)| since + LAPSE).min().unwrap_or(Time::NEVER),
-            _ => self.next_read,
+        if !self.relied_on.iter().all(|&index| interfaces.is_running(index)) {
+            return Time(0);
         }
+        let lapses = self.lapsed.values().map(|&(_, since)| since + LAPSE);
+        let read = (self.reads_due > 0).then_some(self.next_read.max(self.next_review));
+        lapses.chain(read).chain(self.changed.then_some(self.next_review)).min().unwrap_or(Time::NEVER)
+    }
+
+    fn read(&mut self, now: Time, netlink: &mut Netlink) -> io::Result<()> {
+        let before = sys::thread_time();
+        let settled = self.mirror.read(netlink, &self.scope.tables(), |route| self.scope.has(route))?;
+        self.next_read = now + (sys::thread_time() - before) * REST_PER_READ;
+        if settled || self.reads_due > 1 || self.retries == 0 {
+            self.reads_due -= 1;
+        } else {
+            self.retries -= 1;
+        }
+        Ok(())
     }
 
     pub fn refresh(
@@ -131,10 +171,16 @@ impl Subnets {
             is_default(*it) || is_own || config.announce_via_default.contains(it)
         };
         let announce = config.announce.iter().copied().filter(|it| !exempt(it)).collect();
-        self.scope = Scope { announce, announce_table: config.announce_table };
-        let settled = self.mirror.read(netlink, &self.scope.tables(), |route| self.scope.has(route))?;
-        (self.reads_due, self.next_read) =
-            (self.reads_due.saturating_sub(1).max((!settled).into()), now + READ_EVERY);
+        let filter = config.announce_table.map(|_| config.filter.clone()).unwrap_or_default();
+        let scope = Scope { announce, announce_table: config.announce_table, filter };
+        if scope != self.scope {
+            (self.scope, self.next_read) = (scope, now);
+            (self.reads_due, self.retries) = (self.reads_due.max(1), GONE_AFTER_DUMPS);
+        }
+        if self.reads_due > 0 && now >= self.next_read {
+            self.read(now, netlink)?;
+        }
+        (self.changed, self.next_review) = (false, now + REVIEW_EVERY);
 
         // Another daemon may copy our routes into a table, and announcing those would draw traffic into a hole.
         let place = |route: &Route| (route.table, route.prefix);
@@ -219,9 +265,8 @@ impl Subnets {
         let configured: BTreeSet<_> = config.record().prefixes.into_iter().collect();
         let room = MAX_PREFIXES - configured.len();
         let mut overfull = false;
-        for (route, _) in routes.iter().filter(|(route, alive)| route.table == table && *alive) {
-            // What this node would refuse from others, the default route above all, it does not offer them.
-            if config.filter.check(route.prefix).is_ok() && !configured.contains(&route.prefix) {
+        for (route, _) in routes.iter().filter(|(route, alive)| self.scope.lists(route) && *alive) {
+            if !configured.contains(&route.prefix) {
                 self.listed.insert(route.prefix, route.interface);
                 overfull |= self.listed.len() > room && self.listed.pop_last().is_some();
             }

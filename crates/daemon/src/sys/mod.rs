@@ -12,8 +12,16 @@ use nix::time::ClockId;
 
 /// The monotonic clock. This one runs on through a suspend, which the core must see as a pause.
 pub fn now() -> Time {
-    let since_boot = ClockId::CLOCK_BOOTTIME.now().expect("Linux has this clock");
-    Time(Duration::from(since_boot).as_micros() as u64)
+    read(ClockId::CLOCK_BOOTTIME)
+}
+
+/// A clock that runs only while the calling thread does.
+pub fn thread_time() -> Time {
+    read(ClockId::CLOCK_THREAD_CPUTIME_ID)
+}
+
+fn read(clock: ClockId) -> Time {
+    Time(Duration::from(clock.now().expect("Linux has this clock")).as_micros() as u64)
 }
 
 /// The wall clock. Routing never depends on it.

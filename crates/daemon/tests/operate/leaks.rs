@@ -312,6 +312,44 @@ fn a_table_that_changes_while_it_is_read_withdraws_nothing() {
 }
 
 #[test]
+fn other_peoples_routes_and_interfaces_never_make_a_gateway_read_its_table_again() {
+    let _together = together();
+    let world = gateways(2, &format!("{LAN}\nannounce_table = 'main'"));
+    let batch = |numbers: &str, line: &str| format!("seq {numbers} | sed 's|.*|{line}|' | ip -batch -");
+    let table =
+        "seq 0 49999 | awk '{ print \"route add 20.0.\" int($1 / 256) \".\" $1 % 256 \" via 192.0.2.2\" }'";
+    world.run(2, &format!("{table} | ip -batch -; ip link add spare type veth peer name other"));
+    let thread = format!("/proc/{0}/task/{0}/schedstat", world.thread(2, "kernel"));
+    let spent = |work: &dyn Fn()| {
+        let nanos = || std::fs::read_to_string(&thread).unwrap().split(' ').next().unwrap().parse().unwrap();
+        let before: u64 = nanos();
+        work();
+        Duration::from_nanos(nanos() - before)
+    };
+    let read = spent(&|| {
+        world
+            .reload(2, &world.read(2, "toml").replace("announce = [", "announce = ['10.61.0.0/16', "))
+            .unwrap();
+    });
+    let announces = |prefix: &str| world.status(2).unwrap().prefixes.contains(&prefix.parse().unwrap());
+    // Each round takes about a second, as that is how often a change is announced.
+    let round = || {
+        world.run(2, &batch("10", r"route add 40.0.0.& via 192.0.2.2\nroute delete 40.0.0.&"));
+        world.run(2, "ip link set spare up; ip link set spare down; ip route add 10.62.0.0/16 dev lan");
+        world.until("a route is announced", || announces("10.62.0.0/16"));
+        world.run(2, "ip route delete 10.62.0.0/16");
+        world.until("it is withdrawn", || !announces("10.62.0.0/16"));
+    };
+    // Filling the table overran the notices, and the reads that follow from that may still be due.
+    world.until("changes cost less than one read", || spent(&|| (0..2).for_each(|_| round())) < read / 2);
+
+    world.run(2, "ip route add 10.62.0.0/16 dev lan");
+    world.until("a route is announced", || announces("10.62.0.0/16"));
+    world.run(2, "ip route replace blackhole 10.62.0.0/16");
+    world.until("one that is replaced is withdrawn", || !announces("10.62.0.0/16"));
+}
+
+#[test]
 fn a_gateway_refuses_a_network_that_it_has_just_lost_and_then_uses_the_standby() {
     let _together = together();
     let world = gateways(3, LAN);
