@@ -101,6 +101,11 @@ pub struct TunnelEntry {
     pub policed: Option<bool>,
     pub uplink: Option<String>,
     pub uplink_back: Option<String>,
+    pub max_pps: Option<f64>,
+    pub rate_swing: Option<f64>,
+    pub swing_ms: Option<f64>,
+    pub loss_burst_ms: Option<f64>,
+    pub cross_flows: Option<u16>,
 }
 
 #[serde_with::skip_serializing_none]
@@ -194,6 +199,13 @@ pub struct EventEntry {
     pub uplink: Option<Option<String>>,
     #[serde(default, with = "double_option")]
     pub uplink_back: Option<Option<String>>,
+    /// `null` lifts the limit.
+    #[serde(default, with = "double_option")]
+    pub max_pps: Option<Option<f64>>,
+    pub rate_swing: Option<f64>,
+    pub swing_ms: Option<f64>,
+    pub loss_burst_ms: Option<f64>,
+    pub cross_flows: Option<u16>,
     pub node: Option<String>,
     pub disk: Option<Disk>,
     pub clock_offset_s: Option<f64>,

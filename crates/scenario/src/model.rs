@@ -105,20 +105,30 @@ pub struct Tunnel {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Params {
     pub delay: Nanos,
+    /// The rate, or the least of them if it swings.
     pub rate_bps: f64,
+    /// The most packets that pass in a second, however small. Infinite if there is no such limit.
+    pub max_pps: f64,
+    /// After each `swing_period` the rate is drawn anew, from `rate_bps` up to this many times that.
+    pub rate_swing: f64,
+    pub swing_period: Nanos,
     /// The queue's depth, as time at `rate_bps`.
     pub buffer: Nanos,
     pub jitter: Nanos,
     pub loss: f64,
+    /// If not zero, `loss` is the share of the time that lies in bursts of this mean length, which lose everything.
+    pub loss_burst: Nanos,
     /// A further share that data packets lose, and control packets do not.
     pub data_loss: f64,
     /// Larger IP packets are dropped.
     pub max_bytes: Option<usize>,
     /// Other people's traffic in the same queue.
     pub cross_bps: f64,
+    /// Other people's TCP transfers in the same queue, which take what they can get.
+    pub cross_flows: u16,
     /// Whether a token bucket of `buffer` stands in place of the queue.
     pub policed: bool,
-    /// The queue that this direction shares. All who do agree on `rate_bps`, `buffer` and `policed`.
+    /// The queue that this direction shares. All who do agree on its rates, `buffer` and `policed`.
     pub uplink: Option<UplinkIx>,
 }
 
@@ -128,6 +138,11 @@ impl Params {
         Self {
             delay,
             rate_bps,
+            max_pps: f64::INFINITY,
+            rate_swing: 1.0,
+            swing_period: 2 * SECOND,
+            loss_burst: 0,
+            cross_flows: 0,
             buffer: 100 * MILLISECOND,
             jitter: 0,
             loss: 0.0,
@@ -137,6 +152,20 @@ impl Params {
             policed: false,
             uplink: None,
         }
+    }
+
+    /// Whether its rate or its loss changes with no event.
+    pub fn is_restless(&self) -> bool {
+        self.rate_swing > 1.0 || self.loses_in_bursts()
+    }
+
+    pub fn loses_in_bursts(&self) -> bool {
+        self.loss_burst > 0 && self.loss > 0.0 && self.loss < 1.0
+    }
+
+    /// How much of `rate_bps` some traffic uses up. Under `max_pps`, small packets use more than their own bits.
+    pub fn charged_bps(&self, bps: f64, pps: f64) -> f64 {
+        bps.max(pps * self.rate_bps / self.max_pps)
     }
 
     pub fn fits(&self, bytes: usize) -> bool {
@@ -176,7 +205,7 @@ pub struct Flow {
 /// What a tunnel's IPv6 and UDP headers and a daemon's own add to a packet, about.
 pub const TUNNEL_OVERHEAD: usize = 60;
 /// A full TCP segment on a tunnel with WireGuard's MTU.
-const BULK_BYTES: usize = 1420;
+pub const BULK_BYTES: usize = 1420;
 
 impl Flow {
     /// The size of the flow's packets on a tunnel, all headers included. `default` is the rig's choice of that.
@@ -204,6 +233,7 @@ pub struct Event {
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
+#[expect(clippy::large_enum_variant, reason = "events are few, and are copied freely")]
 pub enum Action {
     /// Cuts `dir`, and the opposite direction too unless `one_way`.
     Cut {
@@ -284,12 +314,22 @@ impl Scenario {
         });
         for params in self.tunnels.iter_mut().map(|tunnel| &mut tunnel.params).chain(later).flatten() {
             params.rate_bps *= factor;
+            params.max_pps *= factor;
             params.cross_bps *= factor;
         }
         for flow in &mut self.flows {
             flow.rate_bps *= factor;
         }
         self
+    }
+
+    /// Refuses a scenario that needs a model which only the simulator has.
+    pub fn check_real(&self) -> Result<(), Error> {
+        let problem = "is only simulated; remove it, or use `neap-lab sim`";
+        if self.params_ever().any(|(_, params)| params.cross_flows > 0) {
+            return Err(Error::new("cross_flows", problem));
+        }
+        Ok(())
     }
 
     /// Ends the scenario at `duration`, sooner or later than the file says. Later events are dropped.

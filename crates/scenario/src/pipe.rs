@@ -3,6 +3,8 @@
 //!
 //! A packet's fate is known when it is offered. A cut therefore drops what is offered from then on, while packets
 //! already inside still arrive.
+//!
+//! A restless direction changes with no event: its rate swings, or its loss comes in bursts.
 
 use std::sync::{Arc, Mutex, MutexGuard};
 
@@ -54,6 +56,8 @@ impl Underlay {
             own,
             underlay,
             last_arrival: 0,
+            in_burst: false,
+            wandered: 0,
         };
         pipe.join_queue(0);
         pipe
@@ -82,6 +86,9 @@ pub struct Pipe {
     own: Queue,
     underlay: Underlay,
     last_arrival: Nanos,
+    /// Whether a burst of loss was under way at the time `wandered`.
+    in_burst: bool,
+    wandered: Nanos,
 }
 
 impl Pipe {
@@ -103,8 +110,9 @@ impl Pipe {
         self.cut
     }
 
+    /// How much of the direction's rate its fluid uses up.
     pub fn fluid_bps(&self) -> f64 {
-        self.fluid_bps
+        self.params.charged_bps(self.fluid_bps, self.fluid_pps)
     }
 
     /// Changes the underlay. Queued bytes stay queued as far as the new buffer holds them.
@@ -117,6 +125,24 @@ impl Pipe {
     pub fn set_cut(&mut self, now: Nanos, cut: bool) {
         self.cut = cut;
         self.update_inflow(now);
+    }
+
+    /// Lets a restless direction change as it has by `now`, and says whether it did. A pipe that carries packets does
+    /// this by itself. One that carries fluid leaves it to its owner, who must follow the change.
+    pub fn wander(&mut self, now: Nanos, rng: &mut impl Rng) -> bool {
+        let (params, was_in_burst) = (self.params, self.in_burst);
+        let elapsed = now.saturating_sub(std::mem::replace(&mut self.wandered, now)) as f64;
+        // Bursts and the gaps between them last for exponential times, so the last state is forgotten at this rate.
+        let memory = (-elapsed / (params.loss_burst as f64 * (1.0 - params.loss))).exp();
+        self.in_burst = params.loses_in_bursts()
+            && rng.random::<f64>() < params.loss + (f64::from(was_in_burst) - params.loss) * memory;
+        self.edit_queue(|queue| queue.swing(now, &params, rng)) || self.in_burst != was_in_burst
+    }
+
+    /// The direction's parameters, with the `loss` of this moment in place of its mean.
+    fn present_params(&self) -> Params {
+        let loss = if self.params.loses_in_bursts() { f64::from(self.in_burst) } else { self.params.loss };
+        Params { loss, ..self.params }
     }
 
     /// From `now` on, data that fits `max_bytes` is offered as a fluid of this many bits and packets a second.
@@ -144,9 +170,12 @@ impl Pipe {
         if !self.params.fits(bytes) {
             return Err(Dropped::TooBig);
         }
+        if self.underlay.grain == Grain::Packets && self.params.is_restless() {
+            self.wander(now, rng);
+        }
         let passage = self.edit_queue(|queue| queue.offer(now, bytes, rng)).ok_or(Dropped::QueueFull)?;
-        let Params { delay, jitter, loss, .. } = self.params;
-        let loss = if class == Class::Data { self.params.loss_of_data(bytes) } else { loss };
+        let params @ Params { delay, jitter, loss, .. } = self.present_params();
+        let loss = if class == Class::Data { params.loss_of_data(bytes) } else { loss };
         if loss > 0.0 && rng.random::<f64>() < loss {
             return Err(Dropped::RandomLoss);
         }
@@ -170,6 +199,16 @@ impl Pipe {
         self.read_queue(Queue::load)
     }
 
+    /// The share of the queue's time that some traffic would take.
+    pub fn load_of(&self, bps: f64, pps: f64) -> f64 {
+        self.read_queue(|queue| queue.load_of(bps, pps))
+    }
+
+    /// The queue's present rate, which may have swung.
+    pub fn rate_bps(&self) -> f64 {
+        self.read_queue(Queue::rate_bps)
+    }
+
     /// Whether the queue, or the policer's bucket, is filling, overflowing or draining.
     pub fn is_busy(&self, now: Nanos) -> bool {
         self.read_queue(|queue| queue.is_busy(now))
@@ -186,22 +225,25 @@ impl Pipe {
     }
 
     /// The share of the fluid offered at `now` that will arrive. A queue that is still filling drops none.
+    /// Random loss counts at its mean, in bursts or not.
     pub fn fluid_passing(&self, now: Nanos) -> f64 {
         self.fluid_spared() / if self.overflows(now) { self.queue_load() } else { 1.0 }
     }
 
     /// The fluid's rate out over its rate in. Unlike a policer, a queue holds it to the rate while it still fills.
     pub fn fluid_onward(&self, now: Nanos) -> f64 {
-        if self.params.policed {
-            self.fluid_passing(now)
-        } else {
-            self.fluid_spared() / self.queue_load().max(1.0)
-        }
+        let is_held = !self.params.policed || self.overflows(now);
+        self.fluid_spared_now() / if is_held { self.queue_load().max(1.0) } else { 1.0 }
     }
 
-    /// The share of the fluid that is lost neither to a cut nor at random.
+    /// The share of the fluid that is lost neither to a cut nor at random, on average.
     pub fn fluid_spared(&self) -> f64 {
         if self.cut { 0.0 } else { 1.0 - self.params.loss_of_data(0) }
+    }
+
+    /// The same at this moment, which is none during a burst of loss.
+    pub fn fluid_spared_now(&self) -> f64 {
+        if self.cut { 0.0 } else { 1.0 - self.present_params().loss_of_data(0) }
     }
 
     fn join_queue(&mut self, now: Nanos) {

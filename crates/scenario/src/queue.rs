@@ -8,6 +8,9 @@
 //! between calls, and is integrated exactly. Where a packet's fate hangs on the grain that a fluid lacks, it is
 //! drawn from the stationary law of the same bottleneck under Poisson arrivals.
 //!
+//! Under a limit of packets, each packet takes at least its share of a second, and a fluid's load is that of its bits
+//! or of its packets, whichever is greater.
+//!
 //! Times may be on any one clock. A time earlier than the latest seen counts as the latest.
 
 use rand::{Rng, RngExt};
@@ -52,6 +55,11 @@ pub(crate) struct Passage {
 pub(crate) struct Queue {
     grain: Grain,
     rate_bps: f64,
+    /// The least time that a packet takes, however small.
+    least_sending_ns: f64,
+    /// Where the rate lies between its least, at 0, and its most, at 1, and when that is next drawn.
+    swung: f64,
+    next_swing: Nanos,
     buffer_ns: f64,
     policed: bool,
     inflow: Inflow,
@@ -73,12 +81,23 @@ impl Queue {
     /// Queued bytes stay queued as far as the new buffer holds them.
     pub fn reshape(&mut self, now: Nanos, params: &Params) {
         self.advance(now, self.load);
-        let kept = if self.policed == params.policed { self.rate_bps / params.rate_bps } else { 0.0 };
-        (self.rate_bps, self.buffer_ns, self.policed) =
-            (params.rate_bps, params.buffer as f64, params.policed);
+        let rate_bps = params.rate_bps * (1.0 + self.swung * (params.rate_swing - 1.0));
+        let kept = if self.policed == params.policed { self.rate_bps / rate_bps } else { 0.0 };
+        (self.rate_bps, self.buffer_ns, self.policed) = (rate_bps, params.buffer as f64, params.policed);
+        self.least_sending_ns = 1e9 / params.max_pps;
         self.backlog_ns = (self.backlog_ns * kept).min(self.buffer_ns);
         self.drawn_until = 0;
         self.replace(now, Inflow::default(), Inflow::default());
+    }
+
+    /// Draws a new rate if one is due, and says whether it was.
+    pub fn swing(&mut self, now: Nanos, params: &Params, rng: &mut impl Rng) -> bool {
+        let is_due = params.rate_swing > 1.0 && now >= self.next_swing;
+        if is_due {
+            (self.swung, self.next_swing) = (rng.random(), now + params.swing_period);
+            self.reshape(now, params);
+        }
+        is_due
     }
 
     /// One direction offers `new` from now on, in place of `old`.
@@ -90,7 +109,8 @@ impl Queue {
             fluid_pps: swap(|inflow| inflow.fluid_pps),
             cross_bps: swap(|inflow| inflow.cross_bps),
         };
-        self.load = (self.inflow.fluid_bps + self.inflow.cross_bps) / self.rate_bps;
+        let Inflow { fluid_bps, fluid_pps, cross_bps } = self.inflow;
+        self.load = self.load_of(fluid_bps + cross_bps, fluid_pps + cross_bps / self.cross_bits());
     }
 
     pub fn offer(&mut self, now: Nanos, bytes: usize, rng: &mut impl Rng) -> Option<Passage> {
@@ -123,6 +143,15 @@ impl Queue {
         self.load
     }
 
+    pub fn rate_bps(&self) -> f64 {
+        self.rate_bps
+    }
+
+    /// The share of the bottleneck's time that some traffic takes.
+    pub fn load_of(&self, bps: f64, pps: f64) -> f64 {
+        (bps / self.rate_bps).max(pps * self.least_sending_ns / 1e9)
+    }
+
     /// The mean wait of a packet that is offered at `now`.
     pub fn wait(&self, now: Nanos) -> Nanos {
         let backlog_ns = self.project(now, self.load).0;
@@ -144,11 +173,15 @@ impl Queue {
     }
 
     fn sending_ns(&self, bits: f64) -> f64 {
-        bits * 1e9 / self.rate_bps
+        (bits * 1e9 / self.rate_bps).max(self.least_sending_ns)
     }
 
     fn cross_bits(&self) -> f64 {
         CROSS_BITS.max(self.inflow.cross_bps / MOST_CROSS_PPS)
+    }
+
+    fn cross_load(&self) -> f64 {
+        self.load_of(self.inflow.cross_bps, self.inflow.cross_bps / self.cross_bits())
     }
 
     /// A queue drops whatever finds it full. A policer wants tokens for the whole packet, so small ones fare
@@ -159,14 +192,14 @@ impl Queue {
 
     /// Offers the cross traffic's packets up to `now`. Returns the load that is left to count as fluid.
     fn play_cross_traffic(&mut self, now: Nanos, rng: &mut impl Rng) -> f64 {
-        let Inflow { fluid_bps, cross_bps, .. } = self.inflow;
+        let Inflow { fluid_bps, fluid_pps, cross_bps } = self.inflow;
         if cross_bps < 1.0 {
             return self.load;
         }
         if now > self.updated + CROSS_PLAYED {
             self.advance(now - CROSS_PLAYED, self.load);
         }
-        let (load, bits) = (fluid_bps / self.rate_bps, self.cross_bits());
+        let (load, bits) = (self.load_of(fluid_bps, fluid_pps), self.cross_bits());
         let (sending_ns, mean_gap_ns) = (self.sending_ns(bits), bits * 1e9 / cross_bps);
         loop {
             let arrives = self.updated + (mean_gap_ns * rng.sample::<f64, _>(Exp1)) as Nanos;
@@ -186,8 +219,7 @@ impl Queue {
         if self.grain == Grain::Packets || self.inflow.cross_bps < 1.0 || self.load > 1.0 {
             return 0.0;
         }
-        let cross_load = self.inflow.cross_bps / self.rate_bps;
-        let unbounded = cross_load * self.sending_ns(self.cross_bits()) / (2.0 * (1.0 - self.load));
+        let unbounded = self.cross_load() * self.sending_ns(self.cross_bits()) / (2.0 * (1.0 - self.load));
         unbounded.min((self.buffer_ns - backlog_ns).max(0.0) / 2.0)
     }
 
@@ -198,7 +230,7 @@ impl Queue {
             return 0.0;
         }
         if self.updated >= self.drawn_until {
-            let busy = self.inflow.cross_bps / (self.rate_bps - self.inflow.fluid_bps);
+            let busy = self.cross_load() / (1.0 - self.load + self.cross_load());
             let wait_ns =
                 if rng.random::<f64>() < busy { mean_ns / busy * rng.sample::<f64, _>(Exp1) } else { 0.0 };
             self.drawn_ns = wait_ns.min(self.buffer_ns - self.backlog_ns);

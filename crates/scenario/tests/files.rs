@@ -252,3 +252,32 @@ fn several_tunnels_between_two_nodes_need_names_and_an_event_names_its_own() {
     let many: Vec<_> = many.iter().map(|name| Some(name.as_str())).collect();
     assert_eq!(read(&many, Some("0")), Err("tunnels[64].b".into()));
 }
+
+#[test]
+fn a_restless_tunnel_is_read_scaled_calmed_and_checked() {
+    let set = |fields: Value| {
+        let mut event = json!({"at_s": 1, "do": "set", "a": "a", "b": "b"});
+        event.as_object_mut().unwrap().extend(fields.as_object().unwrap().clone());
+        event
+    };
+    let restless =
+        set(json!({"max_pps": 900, "rate_swing": 3, "swing_ms": 500, "loss_burst_ms": 40, "cross_flows": 2}));
+    let calm = set(
+        json!({"at_s": 2, "max_pps": null, "rate_swing": 1, "swing_ms": 2000, "loss_burst_ms": 0, "cross_flows": 0}),
+    );
+    let scenario = with("/events", json!([restless, calm])).unwrap().scaled(0.5);
+    let both = |s| [0, 1].map(|dir| *Network::at(&scenario, s * SECOND).params(dir));
+    let (swing_period, loss_burst) = (500 * MILLISECOND, 40 * MILLISECOND);
+    let back = Params { max_pps: 450.0, rate_swing: 3.0, swing_period, loss_burst, ..both(0)[1] };
+    assert_eq!([both(1), both(2)], [[Params { cross_flows: 2, ..back }, back], both(0)]);
+    assert_eq!(scenario.check_real().unwrap_err().field, "cross_flows");
+
+    for (field, bad) in
+        [("max_pps", 0), ("rate_swing", 0), ("swing_ms", 1), ("loss_burst_ms", -1), ("cross_flows", 5000)]
+    {
+        assert_eq!(
+            with("/events", json!([set(json!({field: bad}))])).unwrap_err().field,
+            format!("events[0].{field}")
+        );
+    }
+}

@@ -193,3 +193,46 @@ fn directions_on_an_uplink_wait_for_each_other_and_overflow_together() {
     other.set_params(2 * SECOND, PLAIN);
     assert_eq!([&one, &other].map(Pipe::queue_load), [0.5, 1.5]);
 }
+
+/// The share of packets of `bytes`, one in each `gap`, that arrive in 100 s.
+fn passing(params: Params, bytes: usize, gap: Nanos) -> f64 {
+    let (mut pipe, mut rng, count) = (Pipe::new(params), rng(), 100 * SECOND / gap);
+    (0..count).filter_map(|index| pipe.offer(index * gap, bytes, &mut rng)).count() as f64 / count as f64
+}
+
+#[test]
+fn a_limit_of_packets_holds_small_ones_back_and_the_rate_large_ones() {
+    for policed in [false, true] {
+        let params = Params { max_pps: 2000.0, policed, ..PLAIN };
+        for (bytes, share) in [(100, 0.5), (1000, 0.25)] {
+            assert!((passing(params, bytes, MS / 4) - share).abs() < 0.001, "{bytes} bytes");
+            let mut pipe = Underlay::new(0, Grain::Fluid).pipe(params);
+            pipe.set_fluid(0, 4000.0 * 8.0 * bytes as f64, 4000.0);
+            assert_eq!(pipe.fluid_passing(SECOND), share, "{bytes} bytes as a fluid");
+        }
+    }
+}
+
+#[test]
+fn loss_in_bursts_keeps_its_mean_and_comes_in_runs_of_the_given_length() {
+    let (mut pipe, mut rng) = (Pipe::new(Params { loss: 0.1, loss_burst: 50 * MS, ..PLAIN }), rng());
+    let lost: Vec<_> = (0..1_000_000).map(|ms| pipe.offer(ms * MS, 100, &mut rng).is_none()).collect();
+    let bursts: Vec<_> = lost.chunk_by(|a, b| a == b).filter(|run| run[0]).map(<[_]>::len).collect();
+    let packets: usize = bursts.iter().sum();
+    assert!((90_000..110_000).contains(&packets), "{packets}");
+    assert!((46..55).contains(&(packets / bursts.len())), "{packets} in {}", bursts.len());
+}
+
+#[test]
+fn a_rate_swings_within_its_range_once_a_period_for_all_on_its_uplink() {
+    let params = Params { rate_swing: 3.0, swing_period: 100 * MS, ..PLAIN };
+    assert!((passing(params, 1000, MS / 4) - 0.5).abs() < 0.02, "the mean rate is twice the least");
+
+    let (underlay, mut rng) = (Underlay::new(1, Grain::Fluid), rng());
+    let mut pipes = [(); 2].map(|()| underlay.pipe(Params { uplink: Some(0), ..params }));
+    for now in (0..1000).map(|step| step * 50 * MS) {
+        let changed = pipes.each_mut().map(|pipe| pipe.wander(now, &mut rng));
+        assert_eq!(changed, [now % (100 * MS) == 0, false]);
+        assert!((8e6..24e6).contains(&pipes[0].rate_bps()) && pipes[0].rate_bps() == pipes[1].rate_bps());
+    }
+}

@@ -35,6 +35,8 @@ pub struct Fluid<'a> {
     /// Flows whose path may have changed.
     pub to_route: WorkList,
     to_rate: WorkList,
+    /// Flows whose delay may have changed.
+    pub to_time: WorkList,
     /// Directions whose load or state has changed.
     pub changed_dirs: WorkList,
 }
@@ -197,6 +199,7 @@ impl<'a> Fluid<'a> {
         Self {
             to_route: WorkList::new(flows.len()),
             to_rate: WorkList::new(flows.len()),
+            to_time: WorkList::new(flows.len()),
             changed_dirs: WorkList::new(scenario.dirs()),
             flows,
             loads: (0..scenario.dirs()).map(|_| idle()).collect(),
@@ -269,6 +272,17 @@ impl<'a> Fluid<'a> {
 
     pub fn flows_on(&self, dir: DirIx) -> &[u32] {
         &self.loads[dir].flows
+    }
+
+    /// The delay of a direction has changed.
+    pub fn retime(&mut self, dir: DirIx) {
+        self.to_time.add_all(&self.loads[dir].flows);
+    }
+
+    /// The wait inside a node has changed.
+    pub fn retime_at(&mut self, scenario: &Scenario, node: NodeIx) {
+        self.sourced[node].iter().for_each(|&(_, flow)| self.to_time.add(flow));
+        scenario.nodes[node].links.iter().for_each(|&(_, dir)| self.retime(dir ^ 1));
     }
 
     pub fn set_running(&mut self, index: FlowIx, running: bool) {
@@ -409,6 +423,7 @@ impl<'a> Fluid<'a> {
     pub fn rate_flows(&mut self, now: Nanos) {
         while let Some(index) = self.to_rate.pop() {
             self.meter_flow(now, index);
+            self.to_time.add(index as u32);
             let Flow { sent: Ramp { bps: sent_bps, .. }, inflation, bytes, lit, .. } = self.flows[index];
             let (mut onward_bps, mut kept) = (sent_bps * inflation, f64::from(lit));
             for hop in 0..self.flows[index].hops.len() {

@@ -33,6 +33,8 @@ pub type Prepare<'a> = &'a (dyn Fn(&mut Router) + Sync);
 pub struct Environment<'a> {
     pub scenario: &'a Scenario,
     pub law: Law,
+    /// Whether flows are to meet the bare tunnels: nothing is paced, and control packets take up no room.
+    pub bare: bool,
     pub prepare: Option<Prepare<'a>>,
     pub meters: &'a Meters,
     /// The watched nodes, if there is a trace.
@@ -280,9 +282,15 @@ impl Group {
             }
             let link = &mut node.links[id.index()];
             // Like the daemon, it tests the size of no link that is down.
-            let probes =
-                if up { link.narrow.probe((now, local), self.datagram.len(), &mut link.wire) } else { 0 };
-            let sizes = link.narrow.sizes(&self.datagram);
+            let probes = if up && !env.bare {
+                link.narrow.probe((now, local), self.datagram.len(), &mut link.wire)
+            } else {
+                0
+            };
+            let mut sizes = link.narrow.sizes(&self.datagram);
+            if env.bare {
+                sizes.fill(0);
+            }
             self.control_bytes += (probes + sizes.iter().sum::<usize>()) as u64;
             let class = if is_control(&self.datagram) { Class::Control } else { Class::Data };
             let sent = sizes.into_iter().map(|size| link.wire.send(now, size, class));

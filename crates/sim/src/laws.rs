@@ -4,7 +4,10 @@
 
 use neap_core::{CostRule, Law, Metric, Reading, Repair, Span, Time};
 
-pub const LAWS: [(&str, Law); 6] = [
+/// Shortest paths over tunnels as they are with no daemon in the way, as a measure of what the daemon costs.
+pub(crate) const BARE: &str = "bare";
+
+pub const LAWS: [(&str, Law); 7] = [
     ("neap", Law::NEAP),
     (
         "rfc9616",
@@ -20,6 +23,7 @@ pub const LAWS: [(&str, Law); 6] = [
     ("vector", Law { detours: false, ..Law::NEAP }),
     ("lazy-seqno", Law { repair: Repair::LazySeqno, ..Law::NEAP }),
     ("eager-seqno", Law { repair: Repair::EagerSeqno, ..Law::NEAP }),
+    (BARE, Law { detours: false, ..Law::NEAP }),
 ];
 
 /// RFC 9616, section 4, with its recommended constants: a smoothed round trip, put through a curve with flat ends.

@@ -18,7 +18,8 @@ pub enum Progress {
 pub trait Observer {
     /// A break ends the scenario there.
     fn progress(&mut self, progress: Progress) -> ControlFlow<()>;
-    /// What a flow or a direction of a tunnel has carried. Each is told twice in a virtual second.
+    /// What a flow or a direction of a tunnel has carried. Each is told twice in a virtual second, and a flow also
+    /// when its delay moves.
     fn flow(&mut self, _: &Sample) {}
     fn tunnel(&mut self, _: &TunnelSample) {}
 }

@@ -77,7 +77,7 @@ impl<'a> Trace<'a> {
             let Some(router) = &node.router else { continue };
             for (link, id) in node.links.iter().zip(0..) {
                 let (pipe, view) = (link.wire.pipe(), router.link_view(node.clock.read(now), LinkId(id)));
-                let (rate, queue) = (pipe.params().rate_bps, pipe.queue_delay(now));
+                let (rate, queue) = (pipe.rate_bps(), pipe.queue_delay(now));
                 let notable =
                     pipe.queue_load() > SHOWN_LOAD || queue > SHOWN_QUEUE || view.price > SHOWN_PRICE;
                 if notable || self.watched.contains(&at) {
@@ -138,7 +138,7 @@ impl<'a> Trace<'a> {
                 let route = describe_route(scenario, at, router, dest, Some(node.clock.read(now)));
                 let onward = hop.dir.map_or("drops".into(), |dir| {
                     let (far, pipe) = (scenario.ends(dir as usize).1, fleet.wire(dir as usize).pipe());
-                    let (percent, rate) = (100.0 * pipe.queue_load(), pipe.params().rate_bps / 1e6);
+                    let (percent, rate) = (100.0 * pipe.queue_load(), pipe.rate_bps() / 1e6);
                     format!("> {} {percent:.0}% of {rate:.0}M", scenario.nodes[far].name)
                 });
                 self.line(time, format_args!("slow   {} {onward} {route}", scenario.nodes[at].name));

@@ -6,7 +6,7 @@
 //! does.
 
 use neap_core::Count;
-use neap_scenario::{Class, Nanos, Pipe, Underlay};
+use neap_scenario::{BULK_BYTES, Class, Nanos, Pipe, Underlay};
 use rand::rngs::Xoshiro256PlusPlus;
 use rand::{Rng, SeedableRng};
 use rand_distr::{Binomial, Distribution};
@@ -23,6 +23,8 @@ pub struct Wire {
     /// All the data ever given to the wire: what fits its size limit, and what does not.
     fitting: Tally,
     too_big: Tally,
+    /// What other people's TCP transfers offer the same queue.
+    foreign: Stream,
     pipe: Pipe,
     rng: Xoshiro256PlusPlus,
     /// Whether the far end takes in the data that reaches it.
@@ -58,6 +60,7 @@ impl Wire {
         Self {
             fitting: Tally::default(),
             too_big: Tally::default(),
+            foreign: Stream::default(),
             pipe,
             rng: Xoshiro256PlusPlus::from_rng(rng),
             taken: false,
@@ -109,17 +112,27 @@ impl Wire {
 
     pub fn set_data(&mut self, now: Nanos, fitting: Stream, too_big: Stream) {
         self.book(now);
-        self.pipe.set_fluid(now, fitting.bps(), fitting.pps);
+        self.pipe.set_fluid(now, fitting.bps() + self.foreign.bps(), fitting.pps + self.foreign.pps);
         self.fitting.set_stream(now, fitting);
         self.too_big.set_stream(now, too_big);
     }
 
+    pub fn foreign_bps(&self) -> f64 {
+        self.foreign.bps()
+    }
+
+    pub fn set_foreign(&mut self, now: Nanos, bps: f64) {
+        self.foreign = Stream::new(bps, BULK_BYTES as f64);
+        self.set_data(now, self.fitting.stream, self.too_big.stream);
+    }
+
     /// Changes the underlay.
-    pub fn edit(&mut self, now: Nanos, edit: impl FnOnce(&mut Pipe)) {
+    pub fn edit<T>(&mut self, now: Nanos, edit: impl FnOnce(&mut Pipe) -> T) -> T {
         self.book(now);
-        edit(&mut self.pipe);
+        let result = edit(&mut self.pipe);
         // It may be on another queue now.
         self.spilt_booked_ns = self.pipe.spilt_ns(now);
+        result
     }
 
     pub fn move_to(&mut self, fork: &Underlay) {
@@ -129,14 +142,14 @@ impl Wire {
     /// Offers a packet of the core's. Returns when it arrives, and the data that will have arrived before it.
     pub fn send(&mut self, now: Nanos, bytes: usize, class: Class) -> Option<(Nanos, Count)> {
         self.book(now);
-        self.offered_bits += (8 * bytes) as f64;
+        self.offered_bits += self.pipe.params().charged_bps((8 * bytes) as f64, 1.0);
         let arrives = self.pipe.try_offer(now, bytes, class, &mut self.rng).ok()?;
         Some((arrives.max(now + 1), self.through))
     }
 
     /// Whether the data's losses are drawn, so that each control packet settles more than the far end expects.
     pub fn is_noisy(&self) -> bool {
-        self.fitting.stream.pps > 0.0 && (self.pipe.fluid_spared() < 1.0 || self.has_company())
+        self.fitting.stream.pps > 0.0 && (self.pipe.fluid_spared_now() < 1.0 || self.has_company())
     }
 
     /// How the fluid offered from `now` on will come out, unless the far end already expects just that.
@@ -156,7 +169,7 @@ impl Wire {
     }
 
     fn has_company(&self) -> bool {
-        self.pipe.params().cross_bps > 0.0 || self.pipe.params().uplink.is_some()
+        self.pipe.params().cross_bps > 0.0 || self.pipe.params().uplink.is_some() || self.foreign.pps > 0.0
     }
 
     fn tally(&mut self, now: Nanos, stream: Stream) -> Option<Tally> {
@@ -188,7 +201,7 @@ impl Wire {
             return;
         }
         // Alone in a queue, even arrivals lose exactly their excess. In company, chance picks who is dropped.
-        let mut spared = self.pipe.fluid_spared();
+        let mut spared = self.pipe.fluid_spared_now();
         if self.has_company() {
             spared *= (1.0 - spilt_ns / span_ns).max(0.0);
         } else {

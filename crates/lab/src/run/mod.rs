@@ -180,6 +180,7 @@ impl Lab {
 /// Forks, so no thread may have been started before. It returns in both processes, with the same exit code.
 pub fn run(args: &Args) -> Result<ExitCode> {
     let mut scenario = args.common.load()?.scaled(args.scale);
+    scenario.check_real()?;
     traffic::thin(&mut scenario, args.flow_share);
     ensure!(
         !args.encrypted || args.daemon == DaemonName::Neap,

@@ -22,20 +22,21 @@ const ROUNDING: f64 = 1e-6;
 pub struct Totals {
     pub sent_bits: f64,
     pub delivered_bits: f64,
-    delays: Nanos,
-    samples: u64,
+    /// The sum of its delays, each times the microseconds that it lasted, and the sum of those.
+    delays: u64,
+    micros: u64,
 }
 
 impl Totals {
     pub fn delay(&self) -> Option<Nanos> {
-        self.delays.checked_div(self.samples)
+        self.delays.checked_div(self.micros)
     }
 
     fn add(&mut self, other: &Self) {
         self.sent_bits += other.sent_bits;
         self.delivered_bits += other.delivered_bits;
         self.delays += other.delays;
-        self.samples += other.samples;
+        self.micros += other.micros;
     }
 }
 
@@ -126,9 +127,10 @@ impl Observer for Recorder<'_> {
     }
 
     fn flow(&mut self, sample: &Sample) {
-        let &Sample { flow, at, sent_bits, delivered_bits, delay, .. } = sample;
-        let (delays, samples) = (delay.unwrap_or(0), delay.is_some().into());
-        self.second(at).flows[flow].add(&Totals { sent_bits, delivered_bits, delays, samples });
+        let &Sample { flow, at, span, sent_bits, delivered_bits, delay } = sample;
+        let micros = delay.map_or(0, |_| span / 1000);
+        let delays = delay.unwrap_or(0) * micros;
+        self.second(at).flows[flow].add(&Totals { sent_bits, delivered_bits, delays, micros });
     }
 
     fn tunnel(&mut self, sample: &TunnelSample) {

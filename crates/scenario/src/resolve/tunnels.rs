@@ -9,13 +9,18 @@ use crate::*;
 
 const DELAY_MS: RangeInclusive<f64> = 0.0..=60_000.0;
 const TUNNEL_MBIT: RangeInclusive<f64> = 0.001..=1e7;
+const PPS: RangeInclusive<f64> = 1.0..=1e9;
+const RATE_SWING: RangeInclusive<f64> = 1.0..=1000.0;
+const SWING_MS: RangeInclusive<f64> = 10.0..=60_000.0;
+const CROSS_FLOWS: RangeInclusive<f64> = 0.0..=1000.0;
 const UPLINK_FIELDS: [&str; 2] = ["uplink", "uplink_back"];
 
-/// What the directions of an uplink must agree on: the rate's bits, the buffer and the policer.
-type Shape = (u64, Nanos, bool);
+/// What the directions of an uplink must agree on: the bits of its rates, its times, and the policer.
+type Shape = ([u64; 3], [Nanos; 2], bool);
 
 fn shape(params: &Params) -> Shape {
-    (params.rate_bps.to_bits(), params.buffer, params.policed)
+    let rates = [params.rate_bps, params.max_pps, params.rate_swing];
+    (rates.map(f64::to_bits), [params.buffer, params.swing_period], params.policed)
 }
 
 #[derive(Default)]
@@ -46,6 +51,11 @@ impl Tunnels {
             policed: tunnel.policed,
             uplink: Some(tunnel.uplink.clone()),
             uplink_back: Some(tunnel.uplink_back.clone()),
+            max_pps: Some(tunnel.max_pps),
+            rate_swing: tunnel.rate_swing,
+            swing_ms: tunnel.swing_ms,
+            loss_burst_ms: tunnel.loss_burst_ms,
+            cross_flows: tunnel.cross_flows,
             ..<_>::default()
         };
         self.update(2 * (self.tunnels.len() - 1), &fields)
@@ -64,6 +74,11 @@ impl Tunnels {
         let loss = checked("loss", change.loss, 0.0..=1.0)?;
         let data_loss = checked("data_loss", change.data_loss, 0.0..=1.0)?;
         let cross_mbit = checked("cross_mbit", change.cross_mbit, FLOW_MBIT)?;
+        checked("cross_flows", change.cross_flows.map(f64::from), CROSS_FLOWS)?;
+        let max_pps = change.max_pps.map(|pps| checked("max_pps", pps, PPS)).transpose()?;
+        let rate_swing = checked("rate_swing", change.rate_swing, RATE_SWING)?;
+        let swing_period = time("swing_ms", checked("swing_ms", change.swing_ms, SWING_MS)?)?;
+        let loss_burst = time("loss_burst_ms", change.loss_burst_ms)?;
         let size = |bytes: Option<u32>| bytes.map(|bytes| packet_size("max_bytes", bytes)).transpose();
         let max_bytes = change.max_bytes.map(size).transpose()?;
         let tunnel = forth / 2;
@@ -84,6 +99,11 @@ impl Tunnels {
             let new = Params {
                 delay: delay.unwrap_or(old.delay),
                 rate_bps: rate_mbit.map_or(old.rate_bps, |mbit| mbit * 1e6),
+                max_pps: max_pps.map_or(old.max_pps, |pps| pps.unwrap_or(f64::INFINITY)),
+                rate_swing: rate_swing.unwrap_or(old.rate_swing),
+                swing_period: swing_period.unwrap_or(old.swing_period),
+                loss_burst: loss_burst.unwrap_or(old.loss_burst),
+                cross_flows: change.cross_flows.filter(|_| !back).unwrap_or(old.cross_flows),
                 buffer: buffer.unwrap_or(old.buffer),
                 jitter: jitter.unwrap_or(old.jitter),
                 loss: loss.unwrap_or(old.loss),
@@ -112,8 +132,8 @@ impl Tunnels {
             let mut extremes = members.first().into_iter().chain(members.last());
             if let Some((_, other)) = extremes.find(|member| member.0 != shape(params)) {
                 let problem = format!(
-                    "is shared with tunnels[{}], whose `rate_mbit`, `buffer_ms` or `policed` differs; \
-                     give both the same, and change both at the same `at_s`",
+                    "is shared with tunnels[{}], whose `rate_mbit`, `max_pps`, `rate_swing`, `swing_ms`, `buffer_ms` \
+                     or `policed` differs; give both the same, and change both at the same `at_s`",
                     other / 2
                 );
                 return Err(Error::new(field, problem));

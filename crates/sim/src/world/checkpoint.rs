@@ -8,7 +8,7 @@ use neap_scenario::{Event, Nanos, Scenario};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
-use super::{Tracers, World};
+use super::{Restless, Samples, Tracers, World};
 use crate::fleet::Fleet;
 use crate::fluid::{Fluid, WorkList};
 use crate::host::Environment;
@@ -26,14 +26,15 @@ pub struct Checkpoint<'a> {
     tables: Tables<'a>,
     fluid: Fluid<'a>,
     sessions: Sessions,
+    restless: Restless,
 }
 
 impl<'a> Checkpoint<'a> {
     pub(crate) fn new(world: World<'a, '_>, setup: Setup) -> Self {
-        let World { pool, now, fleet, busy, tables, fluid, sessions, .. } = world;
+        let World { pool, now, fleet, busy, tables, fluid, sessions, restless, .. } = world;
         assert!(pool.env.scenario.events.is_empty(), "a future's judge knows of no earlier event");
         pool.stop();
-        Self { env: &pool.env, setup, now, fleet, busy, tables, fluid, sessions }
+        Self { env: &pool.env, setup, now, fleet, busy, tables, fluid, sessions, restless }
     }
 
     /// Plays on with one thread. The checkpoint is time 0 of the `events`, and the flows that run then go on.
@@ -58,7 +59,8 @@ impl<'a> Checkpoint<'a> {
                 judge: Judge::new(scenario, self.setup.clone()),
                 trace: None,
                 pool,
-                sampled: self.now,
+                samples: Samples::new(scenario, self.now),
+                restless: self.restless.clone(),
                 invalid: Vec::new(),
             };
             world.judge.converged(self.now);

@@ -1,12 +1,41 @@
-//! The scenario's events: what happens to tunnels and to processes.
+//! What happens to tunnels and to processes: the scenario's events, and the changes of restless tunnels.
+
+use std::collections::BTreeSet;
 
 use neap_core::LinkId;
-use neap_scenario::{Action, DirIx, Disk, NodeIx, Pipe};
+use neap_scenario::{Action, DirIx, Disk, NodeIx, Pipe, Scenario};
+use rand_chacha::ChaCha8Rng;
 
 use super::World;
 use crate::node::Slices;
 
+/// The directions that ever change with no event. They have random numbers of their own, and hold still until time 0,
+/// so that every law meets the same changes.
+#[derive(Clone)]
+pub struct Restless {
+    dirs: Vec<DirIx>,
+    rng: ChaCha8Rng,
+}
+
+impl Restless {
+    pub fn new(scenario: &Scenario, rng: ChaCha8Rng) -> Self {
+        let restless = scenario.params_ever().filter(|(_, params)| params.is_restless());
+        Self { dirs: restless.map(|(dir, _)| dir).collect::<BTreeSet<_>>().into_iter().collect(), rng }
+    }
+}
+
 impl World<'_, '_> {
+    /// Lets rates swing, and bursts of loss begin and end.
+    pub fn wander(&mut self) {
+        let now = self.now;
+        for index in 0..self.restless.dirs.len() {
+            let dir = self.restless.dirs[index];
+            if self.fleet.wire_mut(dir).edit(now, |pipe| pipe.wander(now, &mut self.restless.rng)) {
+                self.stir_queue(dir);
+            }
+        }
+    }
+
     pub fn apply(&mut self, action: Action) {
         let now = self.now;
         match action {
@@ -42,6 +71,7 @@ impl World<'_, '_> {
                 self.fleet[node].slices = Slices(throttle.map(|throttle| (now, throttle)));
                 self.tracers.slices[node] = self.fleet[node].slices;
                 self.fluid.host_waits[node] = throttle.map_or(0, |throttle| throttle.mean_wait());
+                self.fluid.retime_at(self.scenario, node);
                 self.with_node(node, |group, index, env| group.run_node(now, index, env));
             }
         }

@@ -30,6 +30,7 @@ impl World<'_, '_> {
             self.fluid.route(self.front, index, self.scenario, &self.tables);
             if starts {
                 self.report_path(index);
+                self.begin_samples(index);
             }
         }
     }
@@ -73,7 +74,7 @@ impl World<'_, '_> {
         }
         for (&(_, dir), link) in self.scenario.nodes[at].links.iter().zip((0..).map(LinkId)) {
             let [old, new] = [self.tables.table(at), table.as_ref()].map(|table| table?.pace(link));
-            if old != new {
+            if old != new && !self.pool.env.bare {
                 self.fluid.set_pace(dir, new.map_or(f64::INFINITY, |bytes| 8.0 * bytes));
             }
         }
@@ -241,6 +242,7 @@ impl World<'_, '_> {
             self.fluid.follow_shares(dir, wire.shares(now));
             self.fluid.follow_pace(dir);
             self.tracers.note_delay(now, dir, wire);
+            self.samples.watched.add(dir as u32);
             if wire.pipe().is_busy(now) {
                 self.busy.add(dir as u32);
             }

@@ -7,16 +7,19 @@
 mod checkpoint;
 mod faults;
 mod follow;
+mod samples;
 mod tracer;
 
-use neap_judge::{Judge, Report, Sample, TunnelSample};
-use neap_scenario::{DirIx, FlowIx, MILLISECOND, Nanos, Network, NodeIx, SECOND, Scenario};
+use neap_judge::{Judge, Report};
+use neap_scenario::{DirIx, MILLISECOND, Nanos, Network, NodeIx, SECOND, Scenario};
 use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 
 pub use self::checkpoint::Checkpoint;
+use self::faults::Restless;
+use self::samples::Samples;
 use self::tracer::Tracers;
-use crate::bulk::{self, Bulk};
+use crate::bulk::Bulk;
 use crate::fleet::Fleet;
 use crate::fluid::{Fluid, WorkList};
 use crate::host::{Environment, Group, Note};
@@ -24,12 +27,10 @@ use crate::pool::WorkerPool;
 use crate::sessions::Sessions;
 use crate::tables::Tables;
 use crate::totals::Totals;
-use crate::{Observer, PACKET_BYTES, Progress, Trace, node_id, side_stream};
+use crate::{Observer, Progress, Trace, node_id, side_stream};
 
 /// How often flows follow the queues, and tracers are sent.
 pub const TICK: Nanos = 10 * MILLISECOND;
-/// How often the judge is given every flow's delay and loss. It is also given them just before each event.
-const SAMPLE_GAP: Nanos = SECOND / 2;
 const PROGRESS_GAP: Nanos = SECOND / 10;
 /// A network that has not converged by then never will.
 const CONVERGENCE_LIMIT: Nanos = 60 * SECOND;
@@ -53,7 +54,8 @@ pub struct World<'a, 'o> {
     pub judge: Judge<'a>,
     pub trace: Option<Trace<'o>>,
     pub pool: &'a WorkerPool<'a>,
-    sampled: Nanos,
+    samples: Samples,
+    restless: Restless,
     invalid: Vec<String>,
 }
 
@@ -86,12 +88,13 @@ impl<'a, 'o> World<'a, 'o> {
             tables: Tables::new(scenario),
             fluid: Fluid::new(scenario, pool.env.meters, rng),
             sessions: Sessions::new(side_stream(rng, 2)),
+            restless: Restless::new(scenario, side_stream(rng, 3)),
             tracers: Tracers::new(scenario, &fleet, ChaCha8Rng::from_rng(rng)),
             fleet,
             judge,
             trace,
             pool,
-            sampled: 0,
+            samples: Samples::new(scenario, 0),
             invalid: Vec::new(),
         }
     }
@@ -198,7 +201,8 @@ impl<'a, 'o> World<'a, 'o> {
 
     /// Runs the scenario from its time 0 to its end.
     fn play(&mut self, observer: &mut dyn Observer) {
-        (self.started, self.zero, self.sampled) = (true, self.now, self.now);
+        (self.started, self.zero, self.samples) = (true, self.now, Samples::new(self.scenario, self.now));
+        (0..self.scenario.flows.len()).for_each(|flow| self.begin_samples(flow));
         for group in &mut self.fleet.groups {
             (group.started, group.control_bytes) = (true, 0);
             for node in &mut group.nodes {
@@ -214,19 +218,20 @@ impl<'a, 'o> World<'a, 'o> {
                 self.act(cue, observer);
                 if cues.peek().is_none_or(|next| next.0 > at) {
                     self.settle_flows();
+                    self.sample_moved(observer);
                 }
             }
             self.run_until(self.zero + tick);
             self.start_and_stop_flows();
             self.sessions.draw_arrivals(self.now, scenario, &mut self.fluid);
             self.settle_flows();
-            if tick.is_multiple_of(SAMPLE_GAP) {
-                self.sample(observer);
+            if tick.is_multiple_of(samples::GAP) {
+                self.sample_all(observer);
             }
-            if tick.is_multiple_of(bulk::STEP) {
-                bulk.step(self.now, scenario, &mut self.fluid, &self.fleet);
-            }
+            self.wander();
+            bulk.tick(tick, self.now, scenario, &mut self.fluid, &mut self.fleet);
             self.follow_queues();
+            self.sample_moved(observer);
             self.launch_tracers();
             if let Some(trace) = self.trace.as_mut().filter(|_| tick.is_multiple_of(SECOND)) {
                 trace.links(scenario, tick, self.now, &self.fleet);
@@ -239,16 +244,17 @@ impl<'a, 'o> World<'a, 'o> {
             self.run_until(self.zero + at);
             self.act(cue, observer);
             self.settle_flows();
+            self.sample_moved(observer);
         }
         self.run_until(self.zero + scenario.duration);
-        self.sample(observer);
+        self.sample_all(observer);
     }
 
     fn act(&mut self, cue: Cue, observer: &mut dyn Observer) {
         let time = self.time();
         match cue {
             Cue::Anticipate(event) => self.anticipate(self.scenario.events[event].action),
-            Cue::Sample => self.sample(observer),
+            Cue::Sample => self.sample_all(observer),
             Cue::CheckTables => {
                 self.compare_tables();
                 let works = |dir: DirIx| self.fleet.wire(dir).carries_data();
@@ -258,51 +264,6 @@ impl<'a, 'o> World<'a, 'o> {
                 let action = self.scenario.events[event].action;
                 self.trace_line(&format!("event {}", self.scenario.describe(&action)));
                 self.apply(action);
-            }
-        }
-    }
-
-    /// The flow's delay now, unless it is dark. `known` spares working out a direction's.
-    pub fn delay(&self, index: FlowIx, known: impl Fn(DirIx) -> Option<Nanos>) -> Option<Nanos> {
-        let flow = &self.fluid.flows[index];
-        let hop = |dir| {
-            known(dir).unwrap_or_else(|| self.fleet.wire(dir).pipe().mean_delay(self.front, flow.bytes))
-        };
-        flow.lit.then(|| self.fluid.wait(index) + flow.dirs().map(hop).sum::<Nanos>())
-    }
-
-    /// Tells the judge what every tunnel and flow has carried since the last time.
-    fn sample(&mut self, observer: &mut dyn Observer) {
-        let (now, at, span) = (self.now, self.sampled - self.zero, self.now - self.sampled);
-        if span == 0 {
-            return;
-        }
-        self.sampled = now;
-        self.judge.control_bytes(
-            at,
-            self.fleet.groups.iter_mut().map(|group| std::mem::take(&mut group.control_bytes)).sum(),
-        );
-        let mut delays = Vec::with_capacity(self.scenario.dirs());
-        for dir in 0..self.scenario.dirs() {
-            let wire = self.fleet.wire_mut(dir);
-            let (offered_bits, queue_delay) = (wire.take_offered(now), wire.pipe().queue_delay(now));
-            let sample = TunnelSample { dir, at, span, offered_bits, queue_delay };
-            observer.tunnel(&sample);
-            self.judge.tunnel_sample(sample);
-            delays.push(wire.pipe().mean_delay(now, PACKET_BYTES));
-        }
-        for index in 0..self.scenario.flows.len() {
-            let flow = &mut self.fluid.flows[index];
-            let (sent_bits, delivered_bits) = (flow.sent.take(now), flow.delivered.take(now));
-            if sent_bits > 0.0 {
-                let (spec, flow) = (&self.scenario.flows[index], &self.fluid.flows[index]);
-                let known = |dir: DirIx| (flow.bytes == PACKET_BYTES).then(|| delays[dir]);
-                let delay = if flow.running { self.delay(index, known) } else { flow.last_delay };
-                let (at, end) = (at.max(spec.start), spec.stop.min(at + span));
-                let sample = Sample { flow: index, at, span: end - at, sent_bits, delivered_bits, delay };
-                observer.flow(&sample);
-                let held_back = delivered_bits < sent_bits;
-                self.judge.spread_sample(sample, if held_back { self.fluid.spread(index) } else { 0 });
             }
         }
     }

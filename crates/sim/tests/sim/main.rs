@@ -2,6 +2,7 @@
 
 mod checkpoint;
 mod health;
+mod lines;
 mod model;
 mod pacing;
 mod parallel;
@@ -51,6 +52,12 @@ fn run(scenario: &Scenario) -> Report {
 fn unpaced(scenario: &Scenario) -> Report {
     let law = LAWS.iter().position(|law| law.0 == "rfc9616").unwrap();
     run_with(scenario, Options { law, ..Options::default() })
+}
+
+/// What flows get of the tunnels with no daemon in the way.
+fn bare(scenario: &Scenario) -> Report {
+    let law = LAWS.iter().position(|law| law.0 == "bare").unwrap();
+    simulate(scenario, Options { law, ..Options::default() }, |_| {})
 }
 
 fn run_with(scenario: &Scenario, options: Options) -> Report {
