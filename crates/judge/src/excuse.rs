@@ -8,6 +8,7 @@ use crate::growth::Growth;
 use crate::paths::{Bounds, Path, Search};
 use crate::room::{BIN, Fullness};
 use crate::routes::{Routes, Use};
+use crate::stalls::Stalls;
 use crate::terms::{FULL, GROWTH, NOTICING, SETTLING};
 use crate::timeline::Timeline;
 use crate::track::Track;
@@ -21,6 +22,7 @@ pub struct Record<'a> {
     bounds: &'a Bounds<'a>,
     fullness: &'a Fullness,
     tracks: &'a [Track],
+    stalls: &'a Stalls,
     /// For each destination, its flows in order of their sources.
     flows_to: Vec<Vec<FlowIx>>,
     growth: Growth,
@@ -33,6 +35,7 @@ impl<'a> Record<'a> {
         bounds: &'a Bounds,
         fullness: &'a Fullness,
         tracks: &'a [Track],
+        stalls: &'a Stalls,
     ) -> Self {
         let scenario = timeline.scenario;
         let mut flows_to = vec![Vec::new(); scenario.nodes.len()];
@@ -41,12 +44,80 @@ impl<'a> Record<'a> {
         let growth = Growth::new(timeline, fullness, tracks);
         let has_policers =
             (0..scenario.dirs()).any(|dir| timeline.all_params(dir).any(|params| params.policed));
-        Self { timeline, bounds, fullness, tracks, flows_to, growth, has_policers }
+        Self { timeline, bounds, fullness, tracks, stalls, flows_to, growth, has_policers }
     }
 
     pub fn search(&self) -> Search<'a> {
         self.bounds.search()
     }
+
+    /// Whether there was no event, drain or stall anywhere in `during` or in the 10 s before. Time 0 is an event.
+    pub fn is_calm(&self, during: &Range<Nanos>) -> bool {
+        let recently = recently(during);
+        during.start >= SETTLING
+            && self.timeline.upsets(&recently).is_empty()
+            && !self.stalls.anywhere(&recently)
+    }
+
+    /// The same for those that bear on one flow: on its ends, its best path, or a path that it used or came to use.
+    pub fn is_calm_for(&self, search: &mut Search, index: FlowIx, during: &Range<Nanos>) -> bool {
+        let (timeline, recently) = (self.timeline, recently(during));
+        let (flow, paths) = (&timeline.scenario.flows[index], &self.tracks[index].paths);
+        let upsets_a_path = |&at: &Nanos| {
+            let mut dirs =
+                paths.during(at.saturating_sub(1)..at + SETTLING).flat_map(|(_, path)| path.dirs());
+            dirs.any(|dir| timeline.dir_upset(dir, &(at..at + 1)))
+        };
+        let passed = paths.during(recently.clone()).flat_map(|(_, path)| path.nodes(timeline.scenario));
+        let disturbed = during.start < SETTLING
+            || [flow.from, flow.to].into_iter().any(|end| timeline.node_upset(end, &recently))
+            || timeline.upsets(&recently).iter().any(upsets_a_path)
+            || self.stalls.on(passed, &recently)
+            || self.best_path_is_upset(search, (flow.from, flow.to), &recently);
+        !disturbed
+    }
+
+    /// Whether an event or a drain in `during` was on what was the best path between two `ends` just before it, or just after.
+    fn best_path_is_upset(&self, search: &mut Search, ends: (NodeIx, NodeIx), during: &Range<Nanos>) -> bool {
+        let timeline = self.timeline;
+        let upsets = timeline.upsets(during);
+        let mut fastest = |below, time| {
+            search.fastest(ends, below, |dir| timeline.empty_delay(dir, timeline.packet_bytes, time))
+        };
+        let Some(first) = upsets.first() else { return false };
+        let (delay, best) =
+            fastest(Nanos::MAX, first.saturating_sub(1)).unwrap_or((Nanos::MAX, Path::default()));
+        // While nothing happens to the best path, only an event on another can make that one faster.
+        best.dirs().any(|dir| timeline.dir_upset(dir, during))
+            || upsets.iter().any(|&at| fastest(delay, at).is_some())
+    }
+
+    /// Whether a change at some moment of `when` leaves a policer that was dropping, and is not yet among those `met`.
+    pub fn retreats(
+        &self,
+        met: &mut Vec<QueueIx>,
+        given_up: impl Iterator<Item = DirIx>,
+        when: &Range<Nanos>,
+    ) -> bool {
+        let known = met.len();
+        for dir in given_up.filter(|&dir| self.timeline.params(dir, when.end).policed) {
+            let queue = self.timeline.queue(dir, when.end);
+            if self.fullness.peak(queue, &deciding(when)) > 1.0 && !met.contains(&queue) {
+                met.push(queue);
+            }
+        }
+        met.len() > known
+    }
+}
+
+/// The times at which an event may explain what happened at some moment of `when`.
+fn recently(when: &Range<Nanos>) -> Range<Nanos> {
+    (when.start + 1).saturating_sub(SETTLING)..when.end
+}
+
+/// The time in which a change at some moment of `when` was decided.
+fn deciding(when: &Range<Nanos>) -> Range<Nanos> {
+    when.start.saturating_sub(DECIDING)..when.end
 }
 
 /// One node's route to one destination, as the tables show it, or else the wire.
@@ -78,27 +149,26 @@ impl Route<'_> {
         left_and_taken: impl FnOnce() -> [Vec<DirIx>; 2],
     ) -> bool {
         let (timeline, last) = (self.record.timeline, past.last.replace(when.clone()));
-        let recently = (when.start + 1).saturating_sub(SETTLING)..when.end;
+        let recently = recently(&when);
         let plainly = when.start < SETTLING || self.is_upset(&recently);
         if plainly && !self.record.has_policers {
             return true;
         }
         let [left, taken] = left_and_taken();
         let mut given_up = left.iter().copied().filter(|dir| !taken.contains(dir));
-        let deciding = when.start.saturating_sub(DECIDING)..when.end;
-        let retreats = self.retreats(past, given_up.clone(), &deciding);
+        let retreats = self.record.retreats(&mut past.policers_met, given_up.clone(), &when);
         let has_failed = |dir| [when.start, when.end - 1].iter().any(|&at| self.has_failed(dir, at));
         plainly
             || retreats
             || left.iter().chain(&taken).any(|&dir| timeline.dir_upset(dir, &recently))
-            || self.has_grown(&left, last, &when, &deciding)
+            || self.has_grown(&left, last, &when)
             || given_up.any(has_failed)
-            || self.best_path_is_upset(search, &recently)
+            || self.record.best_path_is_upset(search, (self.node, self.dest), &recently)
     }
 
     /// Whether an event or a drain in `during` bears on the route.
     pub fn is_borne_on(&self, search: &mut Search, during: &Range<Nanos>) -> bool {
-        self.is_upset(during) || self.best_path_is_upset(search, during)
+        self.is_upset(during) || self.record.best_path_is_upset(search, (self.node, self.dest), during)
     }
 
     /// Whether one was on the route's ends, or on a path that it used then or came to use.
@@ -110,23 +180,6 @@ impl Route<'_> {
         timeline.node_upset(self.node, during)
             || timeline.node_upset(self.dest, during)
             || self.used(&(first.saturating_sub(1)..during.end)).iter().any(while_in_use)
-    }
-
-    /// Whether one was on what was the best path just before it, or just after.
-    fn best_path_is_upset(&self, search: &mut Search, during: &Range<Nanos>) -> bool {
-        let timeline = self.record.timeline;
-        let upsets = timeline.upsets(during);
-        let mut fastest = |below, time| {
-            search.fastest((self.node, self.dest), below, |dir| {
-                timeline.empty_delay(dir, timeline.packet_bytes, time)
-            })
-        };
-        let Some(first) = upsets.first() else { return false };
-        let (delay, best) =
-            fastest(Nanos::MAX, first.saturating_sub(1)).unwrap_or((Nanos::MAX, Path::default()));
-        // While nothing happens to the best path, only an event on another can make that one faster.
-        best.dirs().any(|dir| timeline.dir_upset(dir, during))
-            || upsets.iter().any(|&at| fastest(delay, at).is_some())
     }
 
     /// The flows to the destination that the route may have carried. A relay's table has no say in a detour.
@@ -157,13 +210,7 @@ impl Route<'_> {
     }
 
     /// Whether a queue that the route left or has flows on was full, and flows had added enough to it since the `last` change.
-    fn has_grown(
-        &self,
-        left: &[DirIx],
-        last: Option<Range<Nanos>>,
-        when: &Range<Nanos>,
-        deciding: &Range<Nanos>,
-    ) -> bool {
+    fn has_grown(&self, left: &[DirIx], last: Option<Range<Nanos>>, when: &Range<Nanos>) -> bool {
         let record = self.record;
         let grown = |dir: DirIx| {
             let queue = record.timeline.queue(dir, when.start);
@@ -176,7 +223,7 @@ impl Route<'_> {
                 })
             };
             // The margin is for rounding, where equal flows make up exactly enough.
-            (record.fullness.peak(queue, deciding) > FULL || just_filled())
+            (record.fullness.peak(queue, &deciding(when)) > FULL || just_filled())
                 && record.growth.between(queue, last.as_ref(), when) > GROWTH - 1e-9
         };
         left.iter().copied().any(grown)
@@ -184,7 +231,7 @@ impl Route<'_> {
     }
 
     /// Whether the direction has failed for one of the route's flows, or if it has none, for a packet of no particular flow.
-    fn has_failed(&self, dir: DirIx, at: Nanos) -> bool {
+    pub fn has_failed(&self, dir: DirIx, at: Nanos) -> bool {
         let (timeline, lately) = (self.record.timeline, at.saturating_sub(NOTICING)..at + 1);
         // The path of a dark flow is not known, so it may be any route's.
         let is_its_own = |&&index: &&FlowIx| {
@@ -202,20 +249,14 @@ impl Route<'_> {
             && timeline.has_failed(dir, sizes.max().unwrap_or(timeline.packet_bytes), at)
     }
 
-    /// Whether the route leaves, for the first time, a policer that was dropping.
-    fn retreats(
-        &self,
-        past: &mut Past,
-        given_up: impl Iterator<Item = DirIx>,
-        deciding: &Range<Nanos>,
-    ) -> bool {
-        let (timeline, known) = (self.record.timeline, past.policers_met.len());
-        for dir in given_up.filter(|&dir| timeline.params(dir, deciding.end).policed) {
-            let queue = timeline.queue(dir, deciding.end);
-            if self.record.fullness.peak(queue, deciding) > 1.0 && !past.policers_met.contains(&queue) {
-                past.policers_met.push(queue);
-            }
-        }
-        past.policers_met.len() > known
+    /// Whether a flow began in `during` that starts at the route's node or first passed through it.
+    pub fn has_new_flow(&self, during: &Range<Nanos>) -> bool {
+        let scenario = self.record.timeline.scenario;
+        self.record.flows_to[self.dest].iter().any(|&index| {
+            let flow = &scenario.flows[index];
+            let first_path = || self.record.tracks[index].paths.during(flow.start..flow.stop).next();
+            let passes = |(_, path): (_, &Path)| path.beyond(scenario, self.node).next().is_some();
+            during.contains(&flow.start) && (flow.from == self.node || first_path().is_some_and(passes))
+        })
     }
 }

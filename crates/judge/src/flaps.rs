@@ -1,9 +1,11 @@
 //! Bounded flapping: changes of a route that come too soon after the last, with neither excused.
 
+use std::collections::BTreeMap;
 use std::ops::Range;
 
 use neap_scenario::{DirIx, Nanos, NodeIx, to_seconds};
 use rayon::prelude::*;
+use smallvec::SmallVec;
 
 use crate::excuse::{Past, Record, Route};
 use crate::paths::Search;
@@ -16,6 +18,12 @@ use crate::terms::{HOLD, NOTICING};
 pub struct Flaps {
     pub flaps: Tally,
     pub excused: u64,
+    pub severe: Tally,
+}
+
+fn example(route: Route, gap: Nanos) -> String {
+    let [node, dest] = [route.node, route.dest].map(|node| &route.record.timeline.scenario.nodes[node].name);
+    format!("{node} changed its route to {dest} twice within {:.3} s", to_seconds(gap))
 }
 
 impl Flaps {
@@ -40,18 +48,54 @@ impl Flaps {
             // Packets need not show every change, so the last one may have been another, which was excused.
             let mut uncertain = || route.excuses(search, &mut before.clone(), last.start..when.end, paths);
             if gap < HOLD && (route.tables.is_some() || !uncertain()) {
-                self.flaps.add(when.end - 1, || {
-                    let nodes = &route.record.timeline.scenario.nodes;
-                    let [node, dest] = [route.node, route.dest].map(|node| &nodes[node].name);
-                    format!("{node} changed its route to {dest} twice within {:.3} s", to_seconds(gap))
-                });
+                self.flaps.add(when.end - 1, || example(route, gap));
             }
+        }
+    }
+
+    /// Finds the severe flaps among all changes of one route in the tables, which are given as to [`Self::add_route`].
+    ///
+    /// A change that flees a failed tunnel or a newly met policer does not count, unless a later one goes back there.
+    fn add_severe(
+        &mut self,
+        route: Route,
+        times: &[Nanos],
+        left_and_taken: impl Fn(usize, Option<Range<Nanos>>) -> [Vec<DirIx>; 2],
+    ) {
+        let too_soon = |first: Nanos, second: Nanos| {
+            second - first < HOLD
+                && route.record.is_calm(&(first..second + 1))
+                && !route.has_new_flow(&(first + 1..second + 1))
+        };
+        // Most routes are cleared without a look at their paths.
+        if !times.array_windows().any(|&[first, second]| too_soon(first, second)) {
+            return;
+        }
+        let (mut policers_met, mut fled, mut last_counted) = (Vec::new(), BTreeMap::new(), None);
+        for (index, &at) in times.iter().enumerate() {
+            let [left, taken] = left_and_taken(index, times[..index].last().map(|&last| last..last + 1));
+            let flees = |&dir: &DirIx| {
+                route.record.retreats(&mut policers_met, [dir].into_iter(), &(at..at + 1))
+                    || route.has_failed(dir, at)
+            };
+            let flights: Vec<_> = left.into_iter().filter(|dir| !taken.contains(dir)).filter(flees).collect();
+            if !flights.is_empty() {
+                fled.extend(flights.into_iter().map(|dir| (dir, at)));
+                continue;
+            }
+            let first = taken.iter().filter_map(|dir| fled.get(dir).copied()).chain(last_counted).max();
+            if let Some(first) = first.filter(|&first| too_soon(first, at)) {
+                self.severe.add(at, || example(route, at - first) + ", with no event anywhere");
+            }
+            last_counted = Some(at);
         }
     }
 
     fn join(mut self, other: Self) -> Self {
         self.flaps.join(other.flaps);
-        Self { flaps: self.flaps, excused: self.excused + other.excused }
+        self.severe.join(other.severe);
+        self.excused += other.excused;
+        self
     }
 
     /// Runs `judge` for each destination.
@@ -76,7 +120,9 @@ impl Flaps {
                     tables.left_and_taken(node, dest, since..at)
                 };
                 let route = Route { record, tables: Some(tables), node, dest };
-                flaps.add_route(route, search, changes.iter().map(|&(_, at)| at..at + 1), left_and_taken);
+                let times: SmallVec<[Nanos; 8]> = changes.iter().map(|change| change.1).collect();
+                flaps.add_route(route, search, times.iter().map(|&at| at..at + 1), left_and_taken);
+                flaps.add_severe(route, &times, left_and_taken);
             }
         })
     }

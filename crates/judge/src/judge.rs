@@ -13,12 +13,13 @@ use crate::flaps::Flaps;
 use crate::ideal::Ideal;
 use crate::load::Loads;
 use crate::locality::Locality;
-use crate::paths::Bounds;
-use crate::report::{self, LastMinute, Overall, Series};
+use crate::paths::{Bounds, Search};
+use crate::report::{self, LastMinute, Overall, Series, Severe};
 use crate::restart::Restarts;
 use crate::room::{Fullness, Room};
 use crate::routes::{Routes, Steered};
 use crate::sightings::{Sightings, distinct};
+use crate::stalls::Stalls;
 use crate::stuck::Drops;
 use crate::tables::Unrouted;
 use crate::tally::{Tally, flow_name, path_name};
@@ -47,6 +48,7 @@ pub struct Judge<'a> {
     sightings: Sightings,
     unrouted: Unrouted,
     restarts: Restarts<'a>,
+    stalls: Stalls,
 
     converged: Option<Nanos>,
     packets: u64,
@@ -84,6 +86,7 @@ impl<'a> Judge<'a> {
             sightings: Sightings::new(scenario),
             unrouted: Unrouted::new(setup.mode),
             restarts: Restarts::new(scenario, setup.mode),
+            stalls: Stalls::default(),
             setup,
             timeline,
             converged: None,
@@ -127,7 +130,7 @@ impl<'a> Judge<'a> {
         let (Range { start: sent, end: last_seen }, nodes) = (during, &hops(nodes)[..]);
         let probe = Packet { flow, sent, last_seen, nodes, detour: false, fate: Fate::Delivered };
         self.sightings.add(self.scenario, &probe, false);
-        self.tracks[flow].trace(&self.timeline, flow, sent, nodes);
+        self.tracks[flow].trace(&self.timeline, flow, sent..last_seen + 1, nodes);
     }
 
     /// The path of a packet of which nothing else is known. It feeds only `revisits`.
@@ -295,6 +298,14 @@ impl<'a> Judge<'a> {
         }
     }
 
+    /// The `host` stood still `during` this time, or the lab's shaper did if there is none. A stall of over 0.2 s is an
+    /// event for the severe counts, and a shorter one is ignored. The same stall may be told of many times.
+    pub fn stalled(&mut self, host: Option<NodeIx>, during: Range<Nanos>) {
+        if during.start < self.scenario.duration {
+            self.stalls.add(host, during);
+        }
+    }
+
     /// The sender of `dir` declared the tunnel dead, or suspended it. Doing one and then the other counts once.
     pub fn link_down(&mut self, dir: DirIx, at: Nanos) {
         if self.last_downs.get(&dir).is_some_and(|&last| at < last + NOTICING) {
@@ -360,20 +371,26 @@ impl<'a> Judge<'a> {
         let losses = self.delivery.losses();
         let repairs = outage::assess(timeline, &self.tracks, &losses);
 
-        let beside_room = |room: &mut Room, (flow, track): (FlowIx, &Track)| {
-            (
-                self.locality.assess(timeline, room, flow, &track.paths),
-                self.drops.assess(timeline, room, flow, track),
-            )
+        let record = Record::new(timeline, &self.bounds, &self.fullness, &self.tracks, &self.stalls);
+        let beside_room = |(room, search): &mut (Room, Search), (flow, track): (FlowIx, &Track)| {
+            let slow = self.locality.assess(timeline, room, flow, &track.paths);
+            let stuck = self.drops.assess(timeline, room, flow, track, |_| true);
+            let calm = |during: &Range<Nanos>| record.is_calm_for(search, flow, during);
+            let severe = stuck.as_ref().and_then(|_| self.drops.assess(timeline, room, flow, track, calm));
+            (slow, [stuck, severe.map(|(at, example)| (at, example + ", long after any event"))])
         };
-        let room = || Room::new(timeline, &self.fullness, self.bounds.search());
+        let room = || (Room::new(timeline, &self.fullness, self.bounds.search()), self.bounds.search());
         let (slow, stuck): (Vec<_>, Vec<_>) =
             self.tracks.par_iter().enumerate().with_min_len(256).map_init(room, beside_room).unzip();
-        let (slow_flows, mut stuck_flows) = (self.locality.sum(slow), Tally::default());
-        stuck.into_iter().flatten().for_each(|(at, example)| stuck_flows.add(at, || example));
+        let slow_flows = self.locality.sum(slow);
+        let (mut stuck_flows, mut severely_stuck) = (Tally::default(), Tally::default());
+        for [stuck, severe] in stuck {
+            stuck_flows.extend(stuck);
+            severely_stuck.extend(severe);
+        }
 
-        let record = Record::new(timeline, &self.bounds, &self.fullness, &self.tracks);
-        let Flaps { flaps, excused } = Flaps::in_tables(&record, &self.routes);
+        let Flaps { flaps, excused, severe: severe_flaps } = Flaps::in_tables(&record, &self.routes);
+        let swings = swings::count(&record, &self.tracks);
         let unrouted = self.unrouted.finish(&record, &self.routes);
         let sightings = self.sightings.finish();
         let wire_flaps = Flaps::on_the_wire(&record, &sightings);
@@ -428,6 +445,14 @@ impl<'a> Judge<'a> {
             slow_flows: slow_flows.too_long.count,
             slow_share: slow_flows.share,
             stuck_flows: stuck_flows.count,
+            severe: Some(Severe {
+                swings: swings.count,
+                flaps: seen(severe_flaps.count),
+                dark: repairs.severe.count + unrouted.count,
+                slow: slow_flows.severe.count,
+                stuck: severely_stuck.count,
+            }),
+            stalls: self.stalls.count(),
             outage_s: repairs.outages,
             rejoin_s: repairs.rejoins,
             stray_dark_s: repairs.strays,
@@ -463,11 +488,11 @@ impl<'a> Judge<'a> {
         };
         let findings = Findings {
             loops: [self.revisits, self.table_loops],
-            flaps: [flaps, wire_flaps],
-            slow_repairs: [never_converged, repairs.too_slow, unrouted],
+            flaps: [flaps, wire_flaps, swings, severe_flaps],
+            slow_repairs: [never_converged, repairs.too_slow, unrouted, repairs.severe],
             early_transit: self.early_transit,
-            slow_flows: slow_flows.too_long,
-            stuck_flows,
+            slow_flows: [slow_flows.too_long, slow_flows.severe],
+            stuck_flows: [stuck_flows, severely_stuck],
             restarts: self.restarts.count,
             judged_for_delay: slow_flows.judged,
             judged_for_loss: stuck::judged(scenario),

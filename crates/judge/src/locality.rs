@@ -5,13 +5,13 @@
 
 use std::ops::Range;
 
-use neap_scenario::{FlowIx, MILLISECOND, Nanos, SECOND, to_seconds};
+use neap_scenario::{FlowIx, FlowKind, MILLISECOND, Nanos, SECOND, to_seconds};
 use smallvec::SmallVec;
 
 use crate::paths::{Bounds, Path, PathLog};
 use crate::room::{Room, Stay, skew};
 use crate::tally::{Tally, flow_name};
-use crate::terms::{PATIENCE, SETTLING, twice_as_fast};
+use crate::terms::{PATIENCE, SETTLING, SEVERE_GAP, SEVERE_PATIENCE, twice_as_fast};
 use crate::timeline::Timeline;
 use crate::{Mode, Sample};
 
@@ -161,6 +161,7 @@ pub struct Slowness {
     slow_s: f64,
     /// When it had been slow for too long, and how.
     too_long: Option<(Nanos, String)>,
+    severe: Option<(Nanos, String)>,
     over_2x: bool,
     over_2x_any: bool,
 }
@@ -168,6 +169,7 @@ pub struct Slowness {
 #[derive(Default)]
 pub struct SlowFlows {
     pub too_long: Tally,
+    pub severe: Tally,
     pub share: f64,
     pub over_2x: u64,
     pub over_2x_any: u64,
@@ -228,15 +230,24 @@ impl Locality {
         self.flows.iter_mut().for_each(|record| record.close_before(u64::MAX, self.mode));
     }
 
-    pub fn assess(&self, timeline: &Timeline, room: &mut Room, flow: FlowIx, paths: &PathLog) -> Slowness {
-        let (record, mut slowness, mut slow_since) = (&self.flows[flow], Slowness::default(), None);
-        for &(mean, follows) in &record.suspects {
+    /// For how many seconds the flow had a path with room that took less than `below` gives. Also when that had lasted
+    /// for `patience` on end, in words.
+    fn behind(
+        &self,
+        timeline: &Timeline,
+        room: &mut Room,
+        (flow, paths): (FlowIx, &PathLog),
+        patience: Nanos,
+        below: impl Fn(&Mean) -> Nanos,
+    ) -> (f64, Option<(Nanos, String)>) {
+        let (mut slow_s, mut too_long, mut slow_since) = (0.0, None, None);
+        for &(mean, follows) in &self.flows[flow].suspects {
             let stay = mean.stay(flow);
-            let Some(other) = room.with_room(&stay, paths, mean.below(self.mode)) else {
+            let Some(other) = room.with_room(&stay, paths, below(&mean)) else {
                 slow_since = None;
                 continue;
             };
-            slowness.slow_s += if stay.during.start >= SETTLING { mean.span_s.into() } else { 0.0 };
+            slow_s += if stay.during.start >= SETTLING { mean.span_s.into() } else { 0.0 };
             // Time in which the flow's ends were apart has no samples, and ends a spell.
             let unbroken = |spell: &Range<Nanos>| {
                 follows
@@ -247,11 +258,24 @@ impl Locality {
             };
             let since = slow_since.filter(unbroken).map_or(stay.during.start, |spell| spell.start);
             slow_since = Some(since..stay.during.end);
-            if stay.during.end - since >= PATIENCE && slowness.too_long.is_none() {
+            if stay.during.end - since >= patience && too_long.is_none() {
                 let (name, since) = (flow_name(timeline.scenario, flow), to_seconds(since));
                 let example = format!("{name} had been slow since {since:.0} s, and {}", mean.beside(other));
-                slowness.too_long = Some((stay.during.end, example));
+                too_long = Some((stay.during.end, example));
             }
+        }
+        (slow_s, too_long)
+    }
+
+    pub fn assess(&self, timeline: &Timeline, room: &mut Room, flow: FlowIx, paths: &PathLog) -> Slowness {
+        let (slow_s, too_long) =
+            self.behind(timeline, room, (flow, paths), PATIENCE, |mean| mean.below(self.mode));
+        let (record, mut slowness) =
+            (&self.flows[flow], Slowness { slow_s, too_long, ..Slowness::default() });
+        if slowness.too_long.is_some() && timeline.scenario.flows[flow].kind == FlowKind::Steady {
+            let far_below =
+                |mean: &Mean| mean.below(self.mode).min((mean.delay_ns as Nanos).saturating_sub(SEVERE_GAP));
+            (_, slowness.severe) = self.behind(timeline, room, (flow, paths), SEVERE_PATIENCE, far_below);
         }
         if record.last_minute.is_telling(self.mode) {
             let mean = record.last_minute.mean();
@@ -268,7 +292,8 @@ impl Locality {
             sum.share += slowness.slow_s;
             sum.over_2x += u64::from(slowness.over_2x);
             sum.over_2x_any += u64::from(slowness.over_2x_any);
-            slowness.too_long.into_iter().for_each(|(at, example)| sum.too_long.add(at, || example));
+            sum.too_long.extend(slowness.too_long);
+            sum.severe.extend(slowness.severe);
         }
         sum.share /=
             self.flows.iter().map(|record| f64::from(record.settled_s)).sum::<f64>().max(f64::MIN_POSITIVE);

@@ -22,14 +22,33 @@ enum Cause {
     Unexplained,
 }
 
-/// One flow's waits: for each cause and its time, when the flow had a working path for good.
-type FlowWaits = BTreeMap<(Cause, Nanos), Nanos>;
+/// What one cause did to one flow.
+#[derive(Default)]
+struct Wait {
+    /// When the flow had a working path for good.
+    lit: Nanos,
+    /// For how much of the time until then it was dark.
+    dark: Nanos,
+}
+
+impl Wait {
+    /// Dark parts must come in order of their starts.
+    fn add(&mut self, part: &Range<Nanos>) {
+        self.dark += part.end.saturating_sub(part.start.max(self.lit));
+        self.lit = self.lit.max(part.end);
+    }
+}
+
+/// One flow's waits, by each cause and its time.
+type FlowWaits = BTreeMap<(Cause, Nanos), Wait>;
 
 pub struct Repairs {
     pub outages: Outages,
     pub rejoins: Waits,
     pub strays: Waits,
     pub too_slow: Tally,
+    /// Flows that one cause left dark for too long in all.
+    pub severe: Tally,
 }
 
 /// The time of the event that a spell follows.
@@ -65,7 +84,7 @@ fn waits_of(timeline: &Timeline, index: FlowIx, track: &Track) -> FlowWaits {
     let flow = &timeline.scenario.flows[index];
     let connected = |at| timeline.connected(index, at);
     let hits = track.crossed.iter().filter(|&&at| flow.runs_at(at) && connected(at));
-    let mut waits: FlowWaits = hits.map(|&at| ((Cause::Fault, at), at)).collect();
+    let mut waits: FlowWaits = hits.map(|&at| ((Cause::Fault, at), Wait { lit: at, dark: 0 })).collect();
     // By the time of a failure, the wait that began when the flow first met it.
     let mut met: BTreeMap<_, _> = waits.keys().map(|&key| (key.1, key)).collect();
     // The wait with which the latest unbroken darkness began, and when that ended.
@@ -79,7 +98,8 @@ fn waits_of(timeline: &Timeline, index: FlowIx, track: &Track) -> FlowWaits {
         let whole = timeline.connected_parts(index, began..until).into_iter().next();
         let late = |whole: &Range<Nanos>| whole.end - whole.start > SETTLING && whole.end <= from + SETTLING;
         if let Some(whole) = whole.filter(|whole| whole.start < from && late(whole)) {
-            waits.insert((Cause::Unexplained, whole.start), whole.end);
+            let wait = Wait { lit: whole.end, dark: whole.end - whole.start };
+            waits.insert((Cause::Unexplained, whole.start), wait);
         }
         let fell_into = track.fell_into(spell).filter(|&failed| failed <= from);
         for part in timeline.connected_parts(index, from..until) {
@@ -106,8 +126,7 @@ fn waits_of(timeline: &Timeline, index: FlowIx, track: &Track) -> FlowWaits {
             let (first, until) = unbroken_since.filter(|it| part.start <= it.1).unwrap_or((key, part.end));
             unbroken_since = Some((first, until.max(part.end)));
             for key in [first, key] {
-                let lit = waits.entry(key).or_default();
-                *lit = part.end.max(*lit);
+                waits.entry(key).or_default().add(&part);
             }
         }
     }
@@ -183,11 +202,15 @@ fn fault(timeline: &Timeline, losses: &Losses, at: Nanos, waits: Vec<Nanos>) -> 
 pub fn assess(timeline: &Timeline, tracks: &[Track], losses: &Losses) -> Repairs {
     let mut by_instant = vec![Vec::new(); timeline.instants.len()];
     let (mut rejoins, mut strays) = (Vec::new(), Vec::new());
-    let (mut dark_at_end, mut too_slow) = (0, Tally::default());
+    let (mut dark_at_end, mut too_slow, mut severe) = (0, Tally::default(), Tally::default());
     for (index, track) in tracks.iter().enumerate() {
         let waits = waits_of(timeline, index, track);
-        dark_at_end += usize::from(waits.values().any(|&lit| lit == timeline.scenario.duration));
-        for ((cause, at), lit) in waits {
+        dark_at_end += usize::from(waits.values().any(|wait| wait.lit == timeline.scenario.duration));
+        if let Some((&(_, at), wait)) = waits.iter().find(|(_, wait)| wait.dark > SETTLING) {
+            let (name, dark_s) = (flow_name(timeline.scenario, index), to_seconds(wait.dark));
+            severe.add(at, || format!("one failure left {name} dark for {dark_s:.3} s in all"));
+        }
+        for ((cause, at), Wait { lit, .. }) in waits {
             let wait = lit - at;
             match cause {
                 Cause::Fault => by_instant[timeline.phase(at) - 1].push(wait),
@@ -210,5 +233,5 @@ pub fn assess(timeline: &Timeline, tracks: &[Track], losses: &Losses) -> Repairs
     let instants = timeline.instants.iter().zip(by_instant);
     let faults = instants.filter_map(|(&at, waits)| fault(timeline, losses, at, waits)).collect();
     let outages = Outages { all, dark_at_end, faults };
-    Repairs { outages, rejoins: summarise(rejoins), strays: summarise(strays), too_slow }
+    Repairs { outages, rejoins: summarise(rejoins), strays: summarise(strays), too_slow, severe }
 }

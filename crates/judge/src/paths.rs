@@ -23,6 +23,12 @@ impl Path {
         self.0.iter().map(|&dir| dir as DirIx)
     }
 
+    /// The source first. An empty path has none.
+    pub fn nodes(&self, scenario: &Scenario) -> impl Iterator<Item = NodeIx> {
+        let source = self.dirs().next().map(|dir| scenario.ends(dir).0);
+        source.into_iter().chain(self.dirs().map(|dir| scenario.ends(dir).1))
+    }
+
     /// The directions from `node` on. None if the path does not leave that node.
     pub fn beyond(&self, scenario: &Scenario, node: NodeIx) -> impl Iterator<Item = DirIx> {
         self.dirs().skip_while(move |&dir| scenario.ends(dir).0 != node)

@@ -37,6 +37,11 @@ pub struct Report {
     pub slow_share: f64,
     #[serde(default)]
     pub stuck_flows: u64,
+    /// `None` in the report of a release that did not count them.
+    pub severe: Option<Severe>,
+    /// How often a host or the lab's shaper stood still for over 0.2 s.
+    #[serde(default)]
+    pub stalls: u64,
     pub outage_s: Outages,
     /// How long flows stayed dark once their ends were alive and connected again.
     pub rejoin_s: Waits,
@@ -62,6 +67,25 @@ pub struct Report {
     #[serde(default, skip_serializing_if = "Option::is_none")]
     pub run: Option<serde_json::Value>,
     pub series: Series,
+}
+
+/// The breaches that no reading of the promises would allow.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+pub struct Severe {
+    pub swings: u64,
+    pub flaps: Option<u64>,
+    pub dark: u64,
+    pub slow: u64,
+    pub stuck: u64,
+}
+
+impl Severe {
+    /// Each count that the run could see, with the name of its field.
+    pub fn counts(&self) -> impl Iterator<Item = (&'static str, u64)> + use<> {
+        let Self { swings, flaps, dark, slow, stuck } = *self;
+        let others = [("dark", dark), ("slow", slow), ("stuck", stuck)];
+        [("swings", swings)].into_iter().chain(flaps.map(|flaps| ("flaps", flaps))).chain(others)
+    }
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]

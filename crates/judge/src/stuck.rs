@@ -1,5 +1,7 @@
 //! No herding: which steady flows kept losing packets to queues, policers or pacing beside a path with room.
 
+use std::ops::Range;
+
 use neap_scenario::{FlowIx, FlowKind, Nanos, SECOND, Scenario, to_seconds};
 
 use crate::Mode;
@@ -49,17 +51,19 @@ impl Drops {
         }
     }
 
-    /// When the flow was found to be stuck, and that in words.
+    /// When the flow was found to be stuck, and that in words. Only the loss at times that `count` does.
     pub fn assess(
         &self,
         timeline: &Timeline,
         room: &mut Room,
         flow: FlowIx,
         track: &Track,
+        mut count: impl FnMut(&Range<Nanos>) -> bool,
     ) -> Option<(Nanos, String)> {
         // Most flows are cleared without a search for room.
         stuck_in(&self.bad_windows(timeline, flow, track, |_| true))?;
-        let beside_room = |stay: &Stay| room.with_room(stay, &track.paths, Nanos::MAX).is_some();
+        let beside_room =
+            |stay: &Stay| count(&stay.during) && room.with_room(stay, &track.paths, Nanos::MAX).is_some();
         let end = (stuck_in(&self.bad_windows(timeline, flow, track, beside_room))? + 1) * STUCK_WINDOW;
         let name = flow_name(timeline.scenario, flow);
         Some((

@@ -2,7 +2,7 @@
 
 use std::fmt;
 
-use crate::report::{Excess, Promise, Report, Waits};
+use crate::report::{Excess, Promise, Report, Severe, Waits};
 use crate::{Mode, Verdict};
 
 /// With more faults than this, only the worst are listed.
@@ -36,6 +36,13 @@ impl fmt::Display for Waits {
     }
 }
 
+impl fmt::Display for Severe {
+    fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
+        let counts: Vec<_> = self.counts().map(|(kind, count)| format!("{count} {kind}")).collect();
+        f.pad(&counts.join(", "))
+    }
+}
+
 impl fmt::Display for Excess {
     fn fmt(&self, f: &mut fmt::Formatter) -> fmt::Result {
         write!(f, "p50 {:.2} ms, p99 {:.2} ms, max {:.2} ms", self.p50, self.p99, self.max)
@@ -63,6 +70,10 @@ impl Report {
             ("network", format!("{size}, {} s, seed {}", self.duration_s, self.seed)),
             ("converged", after(self.converged_s)),
             ("calm", after(self.calm_after_s)),
+            (
+                "severe breaches",
+                measured(self.severe.map(|severe| format!("{severe} ({} stalls)", self.stalls))),
+            ),
             ("outage", self.outage_s.all.to_string()),
             ("rejoin", self.rejoin_s.to_string()),
             ("lost in all", format!("{:.4} Gbit", self.lost_gbit)),

@@ -18,6 +18,11 @@ impl Tally {
         }
     }
 
+    /// Adds a breach that is already in words, if there is one.
+    pub fn extend(&mut self, breach: Option<(Nanos, String)>) {
+        breach.into_iter().for_each(|(at, example)| self.add(at, || example));
+    }
+
     pub fn join(&mut self, other: Self) {
         self.count += other.count;
         self.examples.extend(other.examples.into_iter().take(EXAMPLES - self.examples.len()));

@@ -15,6 +15,14 @@ pub const HOLD: Nanos = 60 * SECOND;
 /// A flow may be slow for less than this on end. No shorter run can test flapping or Locality.
 pub const PATIENCE: Nanos = SETTLING + HOLD;
 
+/// A host or the lab's shaper that stands still for longer than this is an event for the severe counts.
+pub const STALL: Nanos = 200 * MILLISECOND;
+/// A flow's steps within this long of a move's first are that move.
+pub const ONE_MOVE: Nanos = SECOND;
+/// Slowness is severe once a flow has been over [`SEVERE_GAP`] behind for this long on end, which is two holds.
+pub const SEVERE_PATIENCE: Nanos = PATIENCE + HOLD;
+pub const SEVERE_GAP: Nanos = 3 * MILLISECOND / 2;
+
 /// A queue has room below this share of its rate.
 pub const ROOM_BELOW_LOAD: f64 = 0.8;
 /// A tunnel has room only while it loses less than this by itself.

@@ -53,6 +53,16 @@ struct Fall {
     failed_since: Nanos,
 }
 
+/// The flow went from one path on which it arrived to another, at some moment of `when` or by way of darkness that lasted so long.
+#[derive(Clone)]
+pub struct Step {
+    pub when: Range<Nanos>,
+    /// When the first packet that shows the new path was sent.
+    pub first_sent: Nanos,
+    pub left: Path,
+    pub taken: Path,
+}
+
 #[derive(Clone, Copy)]
 struct Probe {
     sent_ticks: u32,
@@ -63,6 +73,9 @@ struct Probe {
 #[derive(Clone, Default)]
 pub struct Track {
     pub paths: PathLog,
+    pub steps: Vec<Step>,
+    /// The last path on which it arrived, and the last time at which it is known to have been there.
+    last_lit: Option<(Path, Nanos)>,
     /// Until when the latest path has been checked against failures.
     checked: Nanos,
     /// The times at which something on the flow's path failed.
@@ -99,9 +112,28 @@ impl Track {
         self.falls.extend(failed_since.map(|failed_since| Fall { at, failed_since }));
     }
 
+    /// The flow took these `nodes`, passing them at some moments of `seen`. There are none if it is dark.
+    fn take_path(&mut self, timeline: &Timeline, seen: Range<Nanos>, nodes: &[Hop]) {
+        self.paths.take(timeline.scenario, seen.start, nodes);
+        let Some(path) = self.paths.latest().filter(|_| nodes.len() > 1) else { return };
+        let (last, until) = self.last_lit.get_or_insert_with(|| (path.clone(), seen.start));
+        if last != path {
+            let left = std::mem::replace(last, path.clone());
+            self.steps.push(Step {
+                when: *until..seen.end,
+                first_sent: seen.start,
+                left,
+                taken: path.clone(),
+            });
+        }
+        *until = seen.start;
+    }
+
     pub fn set_path(&mut self, timeline: &Timeline, flow: FlowIx, at: Nanos, nodes: &[Hop], arrives: bool) {
         self.check_path(timeline, flow, at);
-        self.paths.take(timeline.scenario, at, if arrives { nodes } else { &[] });
+        // The simulator tells of every change, so a flow that arrived until now was on its last path until now.
+        self.last_lit.iter_mut().filter(|_| self.open.is_none()).for_each(|(_, until)| *until = at);
+        self.take_path(timeline, at..at + 1, if arrives { nodes } else { &[] });
         if !arrives {
             self.check_fall(timeline, flow, at, nodes);
             self.open.get_or_insert(Spell::new(at, Nanos::MAX));
@@ -111,9 +143,9 @@ impl Track {
     }
 
     /// The flow is known to take this path, but not whether its packets arrive.
-    pub fn trace(&mut self, timeline: &Timeline, flow: FlowIx, at: Nanos, nodes: &[Hop]) {
-        self.check_path(timeline, flow, at);
-        self.paths.take(timeline.scenario, at, nodes);
+    pub fn trace(&mut self, timeline: &Timeline, flow: FlowIx, during: Range<Nanos>, nodes: &[Hop]) {
+        self.check_path(timeline, flow, during.start);
+        self.take_path(timeline, during, nodes);
     }
 
     /// Returns false if the packet was lost and is reported too late to be put in order.
@@ -151,7 +183,7 @@ impl Track {
                 self.spells.push(Spell::new(failed, packet.sent));
             }
             if !packet.nodes.is_empty() {
-                self.paths.take(timeline.scenario, packet.sent, packet.nodes);
+                self.take_path(timeline, packet.sent..packet.last_seen.max(packet.sent) + 1, packet.nodes);
             }
             self.last_delay = packet.last_seen.saturating_sub(packet.sent);
         }
@@ -236,7 +268,12 @@ impl Track {
 
     /// Whether the spell began with the flow being sent into a tunnel that had failed.
     pub fn began_with_fall(&self, spell: &Spell) -> bool {
-        self.falls.iter().any(|fall| (spell.from..spell.from + TICK).contains(&fall.at))
+        self.fell(&(spell.from..spell.from + TICK))
+    }
+
+    /// Whether the flow was sent into a tunnel that had failed.
+    pub fn fell(&self, during: &Range<Nanos>) -> bool {
+        self.falls.iter().any(|fall| during.contains(&fall.at))
     }
 
     /// Whether the flow was without a working path for any of the time.

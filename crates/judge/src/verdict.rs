@@ -9,11 +9,11 @@ use crate::terms::PATIENCE;
 /// The breaches of each promise, and the occasions that the run gave for them.
 pub struct Findings {
     pub loops: [Tally; 2],
-    pub flaps: [Tally; 2],
-    pub slow_repairs: [Tally; 3],
+    pub flaps: [Tally; 4],
+    pub slow_repairs: [Tally; 4],
     pub early_transit: Tally,
-    pub slow_flows: Tally,
-    pub stuck_flows: Tally,
+    pub slow_flows: [Tally; 2],
+    pub stuck_flows: [Tally; 2],
     pub restarts: u64,
     /// How many flows ran for long enough to be found slow, and to be found stuck.
     pub judged_for_delay: usize,
@@ -40,8 +40,10 @@ pub fn promises(report: &Report, findings: Findings) -> Vec<Promise> {
     let loops =
         format!("{revisits} revisits in {packets} packets{}", also(report.table_loops, "table loops"));
     let flaps = format!(
-        "{wire_flaps} flaps on the wire{}{}",
+        "{wire_flaps} flaps on the wire{}{}{}{}",
         also(report.flaps, "in the tables"),
+        also(report.severe.and_then(|severe| severe.flaps), "severe flaps"),
+        also(report.severe.map(|severe| severe.swings), "swings"),
         also(report.excused_changes, "changes excused")
     );
     let outage = &report.outage_s;
@@ -67,7 +69,7 @@ pub fn promises(report: &Report, findings: Findings) -> Vec<Promise> {
         ),
         promise("repair", findings.slow_repairs, outage.all.count > 0, repair),
         promise("safe_restart", [findings.early_transit], findings.restarts > 0, restart),
-        promise("locality", [findings.slow_flows], findings.judged_for_delay > 0, locality),
-        promise("no_herding", [findings.stuck_flows], findings.judged_for_loss > 0, herding),
+        promise("locality", findings.slow_flows, findings.judged_for_delay > 0, locality),
+        promise("no_herding", findings.stuck_flows, findings.judged_for_loss > 0, herding),
     ]
 }

@@ -9,6 +9,7 @@ use std::sync::Mutex;
 
 use anyhow::Result;
 use neap_judge::Verdict;
+use neap_judge::report::Severe;
 use neap_sim::Options;
 use neap_sim::search::{self, Trial};
 use serde::Serialize;
@@ -44,12 +45,21 @@ fn seed_range(text: &str) -> Result<Range<u64>, &'static str> {
 /// Of a long list of seeds, the summary names this many.
 const NAMED_SEEDS: usize = 10;
 
+/// The severe breaches of one kind, and the seeds that had any.
+#[derive(Default, Serialize)]
+struct Breaches {
+    count: u64,
+    seeds: BTreeSet<u64>,
+}
+
 #[derive(Default, Serialize)]
 struct Totals {
     tried: u64,
     failed: u64,
     /// For each verdict, and for panics and invalid runs, the seeds that failed so.
     failures: BTreeMap<String, BTreeSet<u64>>,
+    /// By the name of each count in a report's `severe`.
+    severe: BTreeMap<&'static str, Breaches>,
     /// For each verdict, how many seeds could have broken it and did not.
     kept: BTreeMap<String, u64>,
     packets: u64,
@@ -74,6 +84,11 @@ impl Totals {
             *self.kept.entry(promise.name.clone()).or_default() +=
                 u64::from(promise.verdict == Verdict::Kept);
         }
+        for (kind, count) in report.severe.iter().flat_map(Severe::counts) {
+            let breaches = self.severe.entry(kind).or_default();
+            breaches.count += count;
+            breaches.seeds.extend((count > 0).then_some(trial.seed));
+        }
         self.packets += report.packets;
         self.guard_drops += report.guard_drops.unwrap_or(0);
         self.false_downs.extend((report.false_downs > Some(0)).then_some(trial.seed));
@@ -91,6 +106,11 @@ impl Totals {
         };
         let mut lines = vec![format!("{failed} of {tried} schedules failed.")];
         lines.extend(self.failures.iter().map(|(what, seeds)| format!("  {what}: {}", count(seeds))));
+        lines.push("Schedules with severe breaches:".into());
+        lines.extend(self.severe.iter().map(|(kind, breaches)| match breaches.count {
+            0 => format!("  {kind}: 0"),
+            in_all => format!("  {kind}: {}, with {in_all} in all", count(&breaches.seeds)),
+        }));
         let kept: Vec<_> = self.kept.iter().map(|(name, seeds)| format!("{name} in {seeds}")).collect();
         lines.push(format!("Tested and kept: {}.", kept.join(", ")));
         lines.push(format!("{packets} tracer packets, {guard_drops} of them dropped to prevent a revisit."));
@@ -112,9 +132,10 @@ fn failure_lines(trial: &Trial, as_json: bool) -> Vec<String> {
     let (failures, Trial { seed, about, .. }, replay) = (trial.failures(), trial, trial.replay_command());
     if as_json && !failures.is_empty() {
         let failures = BTreeMap::from_iter(failures);
-        return vec![
-            json!({"seed": seed, "about": about, "replay": replay, "failures": failures}).to_string(),
-        ];
+        let severe = trial.report.as_ref().ok().and_then(|report| report.severe);
+        let line =
+            json!({"seed": seed, "about": about, "replay": replay, "failures": failures, "severe": severe});
+        return vec![line.to_string()];
     }
     failures.iter().map(|(what, evidence)| format!("{replay}  # {what}: {evidence} ({about})")).collect()
 }

@@ -34,6 +34,10 @@ fn the_search_gives_a_json_line_for_each_failed_seed_and_one_of_totals() {
     let totals = &lines.pop().unwrap()["totals"];
     assert_eq!((&totals["tried"], &totals["kept"]["loop_freedom"]), (&12.into(), &12.into()));
     assert_eq!(totals["failed"], lines.len());
+    for kind in ["swings", "flaps", "dark", "slow", "stuck"] {
+        let count: u64 = lines.iter().map(|line| line["severe"][kind].as_u64().unwrap()).sum();
+        assert_eq!(totals["severe"][kind]["count"], count);
+    }
     assert_eq!(output.status.success(), lines.is_empty());
 }
 
@@ -89,4 +93,5 @@ fn the_last_releases_scenario_plays_and_its_report_opens_whole() {
     let [old, new] =
         [stored, serde_json::to_string(&report).unwrap()].map(|text| serde_json::from_str(&text).unwrap());
     assert!(is_kept(&old, &new));
+    assert_eq!(report.severe, None, "what was not counted must not read as none found");
 }

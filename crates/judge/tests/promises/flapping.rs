@@ -6,11 +6,11 @@ fn tables(judge: &mut Judge) {
 }
 
 /// At each time in seconds, A gives D that next hop.
-fn changed(events: Value, changes: &[(u64, NodeIx)], more: impl FnOnce(&mut Judge)) -> Report {
+pub fn changed(events: Value, changes: &[(u64, NodeIx)], more: impl FnOnce(&mut Judge)) -> Report {
     changed_on(&diamond(events), changes, more)
 }
 
-fn changed_on(scenario: &Scenario, changes: &[(u64, NodeIx)], more: impl FnOnce(&mut Judge)) -> Report {
+pub fn changed_on(scenario: &Scenario, changes: &[(u64, NodeIx)], more: impl FnOnce(&mut Judge)) -> Report {
     judged_on(scenario, Mode::Sim, |judge| {
         tables(judge);
         changes.iter().for_each(|&(at, next)| judge.next_hop_changed(at * S, A, D, Some(next), true));
@@ -178,7 +178,7 @@ fn detours_and_next_hops_are_changes_of_one_route_and_one_instant_is_one_change(
 }
 
 /// Both flows send every `gap`, and take the slower path while `away` says so.
-fn on_the_wire(gap: Nanos, away: impl Fn(usize, Nanos) -> bool) -> Report {
+pub fn on_the_wire(gap: Nanos, away: impl Fn(usize, Nanos) -> bool) -> Report {
     judged(Mode::Run, json!([]), |judge| {
         for (flow, sent) in (0..200 * S / gap).flat_map(|i| [(0, i * gap), (1, i * gap + gap / 3)]) {
             judge.packet(delivered(flow, sent, if away(flow, sent) { SLOWER } else { FAST }));

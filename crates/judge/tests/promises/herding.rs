@@ -1,7 +1,7 @@
 use super::*;
 
 /// The first flow loses `loss` through each of the 10 s `windows`, on the fast path.
-fn losing(events: Value, windows: &[u64], loss: f64, more: impl FnOnce(&mut Judge)) -> Report {
+pub fn losing(events: Value, windows: &[u64], loss: f64, more: impl FnOnce(&mut Judge)) -> Report {
     judged(Mode::Sim, events, |judge| {
         judge.flow_path(0, 0, FAST, true);
         for at in 0..200 {

@@ -10,6 +10,7 @@ mod loops;
 mod parallel;
 mod repair;
 mod restart;
+mod severe;
 
 use neap_judge::*;
 use neap_scenario::{DirIx, MILLISECOND as MS, Nanos, NodeIx, SECOND as S, Scenario};

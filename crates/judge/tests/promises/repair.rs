@@ -1,11 +1,11 @@
 use super::*;
 
-fn cut() -> Value {
+pub fn cut() -> Value {
     json!([{"at_s": 20, "do": "cut", "a": "B", "b": "D"}])
 }
 
 /// The first flow takes each path from its time in ms. The second stays on the slower one.
-fn simulated(events: Value, paths: &[(Nanos, Option<&[NodeIx]>)]) -> Report {
+pub fn simulated(events: Value, paths: &[(Nanos, Option<&[NodeIx]>)]) -> Report {
     judged(Mode::Sim, events, |judge| {
         judge.flow_path(0, 0, FAST, true);
         judge.flow_path(1, 0, SLOWER, true);

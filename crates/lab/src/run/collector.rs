@@ -89,6 +89,9 @@ impl<'a> Collector<'a> {
                 self.judge.bulk_delivered(flow as usize, time, bytes as f64 * 8.0);
             }
             Finding::Started { node } => self.judge.node_started(node as NodeIx, time),
+            Finding::Stalled { host, span } => {
+                self.judge.stalled(host.map(|host| host as NodeIx), time.saturating_sub(span)..time)
+            }
             Finding::Tables(share, took) => {
                 self.snapshots.add(time, took, self.lab.scenario.nodes.len(), share)
             }

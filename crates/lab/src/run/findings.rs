@@ -54,6 +54,11 @@ pub enum Finding {
     Started {
         node: u32,
     },
+    /// This host, or else a shaper, stood still for so long until now.
+    Stalled {
+        host: Option<u32>,
+        span: Nanos,
+    },
     /// The routes of all of one part's running nodes to each destination, and how long reading them took.
     Tables(Vec<(NodeIx, Table)>, Nanos),
 }

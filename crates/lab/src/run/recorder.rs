@@ -7,6 +7,7 @@ use std::collections::HashMap;
 use std::sync::atomic::Ordering::Relaxed;
 
 use neap_judge::Fate;
+use neap_judge::terms::STALL;
 use neap_scenario::{MILLISECOND, Nanos, SECOND};
 
 use super::Lab;
@@ -105,6 +106,11 @@ impl<'a> Recorder<'a> {
             Seen::Hop { marker, dir, arrives } => {
                 let (from, to) = self.lab.scenario.ends(dir as usize);
                 let reached = self.reappeared(marker, at).unwrap_or(at);
+                // A daemon's own queues keep a probe for half as long at most, so only a stall explains such a stay.
+                let span = at.saturating_sub(reached);
+                if span > STALL {
+                    self.find(at, Finding::Stalled { host: Some(from as u32), span });
+                }
                 if let Some(dest) = self.dest(marker) {
                     self.crowding.left((marker.flow, dest), from, dir as usize, reached..at);
                 }

@@ -18,7 +18,7 @@ use std::sync::mpsc::Receiver;
 
 use anyhow::Result;
 use neap_judge::Fate;
-use neap_judge::terms::drops_most;
+use neap_judge::terms::{STALL, drops_most};
 use neap_packet::offload::FRAME_HEADER;
 use neap_scenario::{Action, Class, DirIx, Dropped, MILLISECOND, Nanos, Network, NodeIx, Pipe, SECOND};
 use nix::sys::epoll::{Epoll, EpollCreateFlags, EpollEvent, EpollFlags, EpollTimeout};
@@ -148,6 +148,10 @@ impl<'a> Shaper<'a> {
             let zero = clock.zero().filter(|&zero| zero <= tick);
             if let Some(zero) = zero {
                 self.apply_events(tick, zero);
+                let span = tick.saturating_sub(last_poll);
+                if span > STALL {
+                    self.outbox.push(tick, Finding::Stalled { host: None, span });
+                }
             }
             let count = match self.readable.wait(&mut ready, EpollTimeout::ZERO) {
                 Err(nix::Error::EINTR) => continue,

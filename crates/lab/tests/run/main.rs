@@ -164,6 +164,24 @@ fn a_stalled_shaper_makes_the_run_invalid() {
     kill(inner, Signal::SIGCONT).unwrap();
     assert_eq!(finish(lab).0, Some(2));
     assert!(world.invalid().iter().any(|reason| reason.contains("the shaper fell behind: worst")));
+    assert_within(&world.report(), "/stalls", 1.0, f64::MAX);
+}
+
+#[test]
+fn a_relay_that_stands_still_is_a_stall() {
+    let events = json!([{"at_s": 0, "do": "throttle", "node": "b", "run_ms": 100, "period_ms": 600}]);
+    let world = World::new(3, &CHAIN[..2], json!([{"from": "a", "to": "c", "rate_mbit": 0.2}]), events);
+    assert_within(&world.play("neap", &[]), "/stalls", 1.0, f64::MAX);
+}
+
+#[test]
+fn a_flow_that_is_sent_away_and_back_is_a_swing_on_the_wire() {
+    let world = World::new(17, &DIAMOND, json!([{"from": "a", "to": "d", "rate_mbit": 0.1}]), json!([]));
+    let steer =
+        "by() { ip route replace fd00:7e::4 dev $1 metric 1; }; by to2; sleep 11; by to3; sleep 2; by to2";
+    let report = world.play("babeld-fast", &[("a", steer), ("b", PINNED[1].1), PINNED[1]]);
+    // A busy machine may stall the lab, which excuses the swing.
+    assert!(report["severe"]["swings"] == 1 || report["stalls"] != 0, "{}", report["severe"]);
 }
 
 /// With routes put in by hand, the kernel relays for babeld whatever it has heard.
