@@ -1,11 +1,13 @@
 //! Whole networks of real routers in virtual time.
 
 mod checkpoint;
+mod faults;
 mod health;
 mod lines;
 mod model;
 mod pacing;
 mod parallel;
+mod rates;
 mod room;
 mod sabotage;
 mod search;

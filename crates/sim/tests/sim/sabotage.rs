@@ -1,8 +1,9 @@
 //! Each check is shown failing when the protection behind it is taken out, and passing when it is not.
 
 use neap_core::{Router, Sabotage};
+use neap_judge::report::Severe;
 use neap_judge::{Report, Verdict};
-use neap_scenario::Scenario;
+use neap_scenario::{SECOND, Scenario};
 use neap_sim::{LAWS, Options, simulate};
 use serde_json::json;
 
@@ -11,6 +12,10 @@ use crate::{flow, run, scenario, tunnel};
 fn run_without(protection: Sabotage, scenario: &Scenario) -> Report {
     let prepare = |router: &mut Router| router.sabotage(protection);
     simulate(scenario, Options { prepare: Some(&prepare), ..Options::default() }, |_| {})
+}
+
+fn severe(report: &Report) -> Severe {
+    report.severe.unwrap()
 }
 
 /// The run keeps `promise` as it is, and breaks it without the protection.
@@ -81,6 +86,18 @@ fn without_the_hold_routes_flap() {
     assert_eq!(run(&scenario).flaps, Some(0));
     let broken = run_without(Sabotage::Hold, &scenario);
     assert!(broken.flaps > Some(0) && broken.wire_flaps > 0, "{broken}");
+    assert!(severe(&broken).flaps > Some(0), "{broken}");
+}
+
+/// A brief crowd fills the short road, so old flows are shed and soon find room there again.
+#[test]
+fn without_the_hold_a_flow_swings() {
+    let tunnels = json!([tunnel("a", "b", 5), tunnel("a", "x", 20), tunnel("x", "b", 20)]);
+    let brief = json!({"from": "a", "to": "b", "rate_mbit": 1, "start_s": 20, "stop_s": 35});
+    let flows = [vec![flow("a", "b", 10.0); 7], vec![brief; 50]].concat().into();
+    let scenario = scenario(120, tunnels, flows, json!([]));
+
+    assert!(severe(&assert_rests_on(Sabotage::Hold, "bounded_flapping", &scenario)).swings > 0);
 }
 
 #[test]
@@ -103,6 +120,7 @@ fn without_requests_a_flow_stays_dark_beside_an_unfeasible_route() {
 
     let broken = assert_rests_on(Sabotage::Requests, "repair", &scenario);
     assert!(broken.outage_s.all.max > 10.0 && broken.unrouted_pairs > Some(0), "{broken}");
+    assert_eq!(Some(severe(&broken).dark - 1), broken.unrouted_pairs, "the flow counts too");
 }
 
 #[test]
@@ -112,6 +130,8 @@ fn without_costs_that_follow_delay_a_flow_stays_on_one_long_tunnel() {
 
     let broken = assert_rests_on(Sabotage::Delay, "locality", &scenario);
     assert_eq!((broken.slow_flows, broken.slow_share, broken.last_minute.over_2x), (1, 1.0, 1));
+    let for_long = run_without(Sabotage::Delay, &scenario.with_duration(135 * SECOND));
+    assert_eq!([&broken, &for_long].map(|report| severe(report).slow), [0, 1]);
 }
 
 /// Four roads of 1 Gbit/s, and a crowd of flows that needs three of them. A trickle of new flows keeps the load
@@ -129,7 +149,8 @@ fn crowd() -> Scenario {
 
 #[test]
 fn without_shedding_a_crowd_stays_in_a_full_queue() {
-    assert!(assert_rests_on(Sabotage::Shedding, "no_herding", &crowd()).stuck_flows >= 400);
+    let broken = assert_rests_on(Sabotage::Shedding, "no_herding", &crowd());
+    assert!(broken.stuck_flows >= 400 && severe(&broken).stuck >= 400, "{broken}");
 }
 
 #[test]
@@ -137,4 +158,5 @@ fn a_trickle_of_new_flows_does_not_hide_a_herd_that_follows_its_own_queues() {
     let law = LAWS.iter().position(|law| law.0 == "rfc9616").unwrap();
     let report = simulate(&crowd(), Options { law, ..Options::default() }, |_| {});
     assert!(report.broken().contains(&"bounded_flapping") && report.stuck_flows >= 400, "{report}");
+    assert!(severe(&report).swings >= 400, "{report}");
 }
