@@ -43,6 +43,7 @@ One file for each design decision: the problem, the options with their numbers, 
 ## Testing
 
 - [One judge, and what it takes on trust](judge.md)
+- [Severe breaches, and tests that do not rest on a seed](severe.md)
 - [Model-checking and abusing the core](model-check.md)
 - [What the simulator hands the core, and how it checks it](simulator-model.md)
 - [Making the simulator fast](simulator-speed.md)
