@@ -3,8 +3,8 @@
 //! It is *in use* from the first packet that it takes until it is empty and all that it held has been sent. A packet
 //! that goes round it meanwhile could overtake its flow.
 
-use std::sync::atomic::AtomicUsize;
-use std::sync::atomic::Ordering::{AcqRel, Acquire};
+use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
+use std::sync::atomic::{AtomicBool, AtomicUsize};
 
 use neap_core::{Queued, Rate, Time};
 use neap_packet::{FlowQueue, Offer};
@@ -14,6 +14,8 @@ use parking_lot::Mutex;
 pub struct Backlog {
     /// It takes no memory until the core has given the tunnel a pace.
     queue: Mutex<Option<Box<FlowQueue>>>,
+    /// The pacer has the queue in its list. This changes only under the queue's lock.
+    listed: AtomicBool,
     /// One while the queue holds packets, and one for each release that is not yet sent.
     uses: AtomicUsize,
 }
@@ -27,7 +29,7 @@ impl Backlog {
         self.queue.lock().as_ref().map(|queue| queue.totals()).unwrap_or_default()
     }
 
-    /// Queues datagrams, or only counts those that come without one. Says whether the queue has ceased to be empty.
+    /// Queues datagrams, or only counts those that come without one. Says whether the pacer must list the queue.
     pub fn take<'a>(
         &self,
         now: Time,
@@ -46,15 +48,18 @@ impl Backlog {
         }
         let filled = was_empty && !queue.is_empty();
         self.uses.fetch_add(filled.into(), AcqRel);
-        filled
+        filled && !self.listed.swap(true, Relaxed)
     }
 
-    /// As [`FlowQueue::release`], for a queue that is not empty. Call [`Self::sent`] when that has been sent.
+    /// As [`FlowQueue::release`], for a listed queue, which stays so if it is due again. Call [`Self::sent`] when that has been sent.
     pub fn release(&self, now: Time, rate: Rate, send: impl FnMut(&mut Vec<u8>)) -> Option<Time> {
         let mut queue = self.queue.lock();
-        let due = queue.as_mut().and_then(|queue| queue.release(now, rate, send));
-        // The last release takes over the queue's own use.
-        self.uses.fetch_add(due.is_some().into(), AcqRel);
+        let queue = queue.as_mut().expect("a listed queue has held packets");
+        let was_empty = queue.is_empty();
+        let due = queue.release(now, rate, send);
+        // The release that empties the queue takes over its use.
+        self.uses.fetch_add((was_empty || !queue.is_empty()).into(), AcqRel);
+        self.listed.store(due.is_some(), Relaxed);
         due
     }
 

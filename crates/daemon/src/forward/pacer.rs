@@ -25,7 +25,7 @@ use crate::sys;
 type Links = Vec<(LinkId, Arc<LinkMeter>)>;
 
 pub struct Pacer {
-    /// The links whose queues hold packets.
+    /// The links whose queues hold packets, or did a moment ago.
     waiting: Mutex<Links>,
     /// When more of those may leave. Threads that poll read this, and the timer is only for one that sleeps.
     due: AtomicU64,

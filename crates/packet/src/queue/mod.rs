@@ -6,6 +6,9 @@
 //! One thing comes before a sender's turn. While all the traffic that cannot slow down fits the pace, light flows go
 //! first whoever sent them, since bulk flows will make way. Otherwise a host with many games would get only as much as
 //! one with a single download.
+//!
+//! A queue that is served late makes up all that it owes. It sends at once what it would have sent meanwhile, and
+//! judges each packet's wait as of the time when that should have left. So a busy host does not lower the pace.
 
 mod offer;
 mod sender;
@@ -30,12 +33,13 @@ const DEPTH_BYTES: (f64, f64) = (64e3, 16e6);
 const MOST_SUBQUEUES: usize = 1 << 16;
 /// Traffic that cannot slow down overfills the pace once it has been over this share of it by this long a stretch.
 const OVERFILLS: (f64, Span) = (0.97, Span::millis(20));
-/// Packets leave this far apart at the least, which bounds wake-ups. A late one may catch up to [`CREDIT`].
+/// Packets leave this far apart at the least, which bounds wake-ups.
 const SLICE: Span = Span(400);
+/// How much of the pace may be saved up while the queue is served on time.
 const CREDIT: Span = Span(1500);
-/// A host that keeps us waiting for longer would lower the pace. Bulk flows slow down to suit, and spare the tunnel a
-/// burst. Other traffic would be lost, so without bulk this much lateness is made up.
-const CATCH_UP: Span = Span::millis(20);
+/// A queue that has emptied asks to be served once more, this much later. So it notices a stall of the host even
+/// when the packets that the stall holds up are still in the kernel.
+const WATCH: Span = Span::millis(20);
 /// The most that is released at once, so that a fast tunnel's packets are shared among threads. It fills one GSO message.
 const MOST_AT_ONCE: usize = 1 << 16;
 /// How often bulk flows are counted, and idle subqueues forgotten.
@@ -56,8 +60,11 @@ pub struct FlowQueue {
     /// Bytes that may be sent, as of `credited`. The last packet may overdraw it.
     credit: f64,
     credited: Time,
-    /// When the packets that wait were to be served next.
+    /// When the queue was to be served next.
     due: Time,
+    /// The lateness for which credit is kept beyond [`CREDIT`]. It runs down while the queue is served on time,
+    /// which leaves the host as long to read what piled up as that took to come.
+    owed: Span,
     /// When the last census was, and all the bytes offered since then and between the last two.
     census: Time,
     recent: u64,
@@ -80,6 +87,7 @@ impl FlowQueue {
             credit: 0.0,
             credited: Time(0),
             due: Time::NEVER,
+            owed: Span::ZERO,
             census: now,
             recent: 0,
             earlier: 0,
@@ -145,26 +153,38 @@ impl FlowQueue {
         }
     }
 
-    /// Hands `send` datagrams that may leave now, which it may exchange for other buffers. Returns when more may, if
-    /// any are left. At [`UNHINDERED`] none are.
+    /// Hands `send` datagrams that may leave now, which it may exchange for other buffers. Returns when to call
+    /// again, if there is a need. At [`UNHINDERED`] all leave.
     pub fn release(&mut self, now: Time, rate: Rate, mut send: impl FnMut(&mut Vec<u8>)) -> Option<Time> {
-        let earned = rate * (now - self.credited).as_secs();
-        let late = now - std::mem::replace(&mut self.due, Time::NEVER);
-        let made_up = if self.bulk_flows > 0.0 { Span::ZERO } else { late.min(CATCH_UP) };
-        self.credit = (self.credit + earned).min(rate * (CREDIT + made_up).as_secs());
-        self.credited = self.credited.max(now);
+        self.earn(now, rate);
+        self.store.stale_before = Time(now.0.saturating_sub(STALE_AFTER.0));
         let mut released = 0;
         while self.credit >= 0.0 && released < MOST_AT_ONCE || rate >= UNHINDERED {
-            let slot = self.next_light(now, rate).or_else(|| self.next_in_turn(now, rate))?;
+            let behind = Span((1e6 * self.credit / rate) as u64) - CREDIT;
+            let on_time = Time(now.0.saturating_sub(behind.0));
+            let next = self.next_light(on_time, rate).or_else(|| self.next_in_turn(on_time, rate));
+            let Some(slot) = next else { break };
             released += self.store.size(slot);
             self.credit -= self.store.size(slot) as f64;
             send(self.store.datagram(slot));
         }
-        (!self.is_empty()).then(|| {
-            let wait = Span((-1e6 * self.credit / rate).ceil() as u64);
-            self.due = now + if self.credit < 0.0 { wait.max(SLICE) } else { Span::ZERO };
-            self.due
-        })
+        self.due = match () {
+            () if rate >= UNHINDERED => Time::NEVER,
+            () if self.is_empty() && released > 0 => now + WATCH,
+            () if self.is_empty() && self.due > now => self.due,
+            () if self.is_empty() => Time::NEVER,
+            () if self.credit < 0.0 => now + Span((-1e6 * self.credit / rate).ceil() as u64).max(SLICE),
+            () => now,
+        };
+        Some(self.due).filter(|&due| due != Time::NEVER)
+    }
+
+    fn earn(&mut self, now: Time, rate: Rate) {
+        let (elapsed, late) = (now - self.credited, now - self.due);
+        // After a pause all that waited is stale, so nothing is owed.
+        self.owed = if late > STALE_AFTER { Span::ZERO } else { late.max(self.owed - (elapsed - late)) };
+        self.credit = (self.credit + rate * elapsed.as_secs()).min(rate * (CREDIT + self.owed).as_secs());
+        self.credited = self.credited.max(now);
     }
 
     /// Gives credit back, for datagrams that took less of the tunnel than they would have one by one.

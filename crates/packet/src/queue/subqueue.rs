@@ -82,7 +82,7 @@ impl Subqueue {
         loop {
             let (slot, since) = store.pop(&mut self.ends)?;
             self.packets -= 1;
-            if self.keeps(now, now - since, rate, store, slot) {
+            if since >= store.stale_before && self.keeps(now, now - since, rate, store, slot) {
                 return Some(slot);
             }
             store.count_drop(store.size(slot));
@@ -92,14 +92,14 @@ impl Subqueue {
     fn keeps(&mut self, now: Time, waited: Span, rate: Rate, store: &mut Store, slot: usize) -> bool {
         // Light flows can keep the heaviest waiting while the queue as a whole is short. Then no drop is needed.
         let short = (store.held.memory() as f64) < (FEW_PACKETS as f64).min(rate * LONGEST_WAIT.as_secs());
-        if short && !self.elastic && waited <= STALE_AFTER {
+        if short && !self.elastic {
             return true;
         }
         // Among many sparse flows each packet is alone in its subqueue, and yet waits behind all the others.
         let crowded = !self.elastic
             && waited.as_secs() * rate > FEW_PACKETS as f64
             && waited.as_secs() * if self.is_sparse() { store.blur() } else { 1.0 } > BURST_WAIT.as_secs();
-        if waited > STALE_AFTER || crowded {
+        if crowded {
             return false;
         }
         // On a slow tunnel even a lone packet waits long, and dropping it would shorten nothing.

@@ -139,6 +139,41 @@ fn a_busy_host_does_not_lower_the_pace_of_traffic_that_cannot_slow_down() {
     assert!((3950..=4003).contains(&left.len()), "{}", left.len());
 }
 
+/// Offers 10 s of a flow on a host that `runs` only in some milliseconds. Meanwhile the packets wait in the kernel,
+/// and are then read in batches. Gives the packets that were sent and dropped.
+fn play_with_stalls(protocol: u8, per_second: u64, runs: impl Fn(u64) -> bool) -> (u64, u64) {
+    let mut packet = udp6(2, 3, 64, 1);
+    packet[6] = protocol;
+    let offer = Offer::new(NodeId(1), 1000 - OVERHEAD, &IpPacket::parse(&mut packet).unwrap());
+    let (mut queue, mut due, mut read, mut sent) = (FlowQueue::new(Time(0), OVERHEAD), None, 0, 0);
+    for now in (1..100_000).map(|tick| Time(tick * TICK.0)).filter(|now| runs(now.0 / 1000)) {
+        for _ in (read..now.0 * per_second / 1_000_000).take(64) {
+            queue.push(now, RATE, offer, &mut vec![0; 1000 - OVERHEAD]);
+            (read, due) = (read + 1, Some(now));
+        }
+        while due.is_some_and(|due| due <= now) {
+            due = queue.release(now, RATE, |_| sent += 1);
+        }
+    }
+    (sent, queue.totals().dropped.packets)
+}
+
+#[test]
+fn a_host_that_ran_late_drops_nothing_that_fits_the_pace_and_sends_no_more_than_that() {
+    let hosts: [fn(u64) -> bool; 3] =
+        [|ms| ms % 100 >= 97, |ms| ms % 400 >= 390, |ms| !(3000..3800).contains(&ms)];
+    for (runs, protocol) in hosts.into_iter().flat_map(|runs| [(runs, UDP), (runs, TCP)]) {
+        // The queue must have been in use before it can notice a stall.
+        let runs = |ms| ms < 100 || runs(ms);
+        for per_second in [300, 950] {
+            let (sent, dropped) = play_with_stalls(protocol, per_second, runs);
+            assert!(dropped == 0 && sent + 25 >= 10 * per_second, "{sent} sent, {dropped} dropped");
+        }
+        let (sent, _) = play_with_stalls(protocol, 1500, runs);
+        assert!((9900..=10_003).contains(&sent), "{sent}");
+    }
+}
+
 #[test]
 fn a_lasting_overload_waits_only_briefly() {
     let (queue, left) = play(3, &[flow(UDP, 1, 1500)]);
