@@ -65,13 +65,11 @@ impl Node {
     fn try_handshake(&mut self, now: Time, message: &Handshake) -> Result<(), Refused> {
         let (plane, path) = (self.plane.clone(), message.path);
         let guard = self.handshake_guard.as_mut().ok_or(Refused::Unauthentic)?;
-        let in_budget = || {
-            let mut dialers = self.peers.iter_mut().filter_map(|(_, peer)| peer.dialer_mut());
-            let sender = dialers.find(|dialer| dialer.locator.addresses().any(|it| it == path.remote))?;
-            Some(sender.budget.allow(now))
-        };
+        let is_there = |dialer: &&mut Dialer| dialer.locator.addresses().any(|it| it == path.remote);
+        let there = self.peers.iter_mut().filter_map(|(_, peer)| peer.dialer_mut()).find(is_there);
+        let budget = there.map(|dialer| &mut dialer.budget);
         let reply = |cookie: &[u8]| sender(&plane, LinkId(0))(cookie, Path { device: None, ..path });
-        let Some(vetted) = guard.vet(now, message, in_budget, reply)? else {
+        let Some(vetted) = guard.vet(now, message, budget, reply)? else {
             bump(&plane.totals.overload_drops, 1);
             return Ok(());
         };

@@ -13,9 +13,8 @@ use std::sync::atomic::Ordering::Relaxed;
 use boringtun::noise::TunnResult;
 use boringtun::noise::errors::WireGuardError;
 use neap_core::{LinkId, Span, Time};
-use neap_packet::RateLimit;
 
-use super::handshake::{Handshake, HandshakeGuard, LONGEST, Vetted};
+use super::handshake::{Budget, Handshake, HandshakeGuard, LONGEST, Vetted};
 use super::lanes::Lanes;
 use super::locator::Locator;
 use super::pairing::{Pairing, TimerAction};
@@ -53,7 +52,7 @@ pub struct Dialer {
     pub session: Arc<Session>,
     pub locator: Locator,
     /// For handshake messages from the peer's addresses.
-    pub budget: RateLimit,
+    pub budget: Budget,
     pub handshakes: u64,
     link: LinkId,
     ours: PublicKey,
@@ -66,6 +65,8 @@ pub struct Dialer {
     progressed: Option<Time>,
     /// That was an answer of ours. Further ones put nothing off, as they may all be getting lost.
     gave_way: bool,
+    /// Our last try has not been repeated with a cookie yet.
+    may_repeat: bool,
     round_trip: Span,
     /// Whether the link is in an epoch, when it last was, and our tries since then.
     up: bool,
@@ -89,7 +90,7 @@ impl Dialer {
         let mut dialer = Self {
             session: Arc::default(),
             locator,
-            budget: RateLimit::new(20, Span::millis(100)),
+            budget: Budget::new(20, Span::millis(100)),
             handshakes: 0,
             link,
             ours: guard.key.public,
@@ -98,6 +99,7 @@ impl Dialer {
             serial: random,
             progressed: None,
             gave_way: false,
+            may_repeat: false,
             round_trip: Span::ZERO,
             up: false,
             last_up: now,
@@ -211,6 +213,7 @@ impl Dialer {
             to.into_iter().for_each(|to| transmit(initiation, to));
         }
         (self.tries, self.progressed, self.gave_way) = (self.tries + 1, Some(now), false);
+        self.may_repeat = true;
     }
 
     /// Brings the library up to date, and does what it wishes for the pairing in use.
@@ -274,6 +277,10 @@ impl Dialer {
             let accepted = matches!(result, TunnResult::WriteToNetwork(_));
             self.round_trip =
                 pairing.ring.answered(now, message.bytes(), accepted).unwrap_or(self.round_trip);
+        } else if message.is_cookie() {
+            // The library takes a cookie only for the last message that it made, so the same holds for these.
+            let delay = pairing.ring.cookie_delay(now, message.bytes());
+            self.round_trip = delay.filter(|&delay| delay < PATIENT_RETRY).unwrap_or(self.round_trip);
         }
         match result {
             TunnResult::WriteToNetwork(reply) => {
@@ -297,6 +304,12 @@ impl Dialer {
                 Err(Refused::Replayed)
             }
             TunnResult::Err(error) => Err(error.into()),
+            // A cookie is good only from the address that it came to, and the next try may take another path.
+            _ if message.is_cookie() && std::mem::take(&mut self.may_repeat) => {
+                transmit(pairing.initiate(now, Some(back.remote)), back);
+                self.progressed = Some(now);
+                Ok(false)
+            }
             _ => Ok(false),
         }
     }

@@ -1,4 +1,8 @@
 //! This node's identity, and the checks that a handshake message passes before any peer's state sees it.
+//!
+//! Each message costs the control thread a key exchange, so each address has a budget. Anyone can bear another's
+//! address, and spend that. A message over the budget is therefore answered with a cookie, and those that show one
+//! have another budget, which only the address's true holder can spend (the WireGuard paper, 5.3).
 
 use std::hash::{BuildHasher, RandomState};
 use std::net::Ipv6Addr;
@@ -16,8 +20,6 @@ use crate::sys::udp::Path;
 
 /// The size of an initiation, the longest handshake message.
 pub(super) const LONGEST: usize = 148;
-/// Past this many handshake messages in a second, a sender must first show that it receives at its address.
-const COOKIES_FROM: u64 = 1000;
 const SHARES: usize = 256;
 
 /// A message of the right size and type for a handshake, not yet authenticated.
@@ -42,12 +44,16 @@ impl Handshake {
         matches!(Tunn::parse_incoming_packet(self.bytes()), Ok(Packet::HandshakeResponse(_)))
     }
 
+    pub(super) fn is_cookie(&self) -> bool {
+        matches!(Tunn::parse_incoming_packet(self.bytes()), Ok(Packet::PacketCookieReply(_)))
+    }
+
     pub(super) fn bytes(&self) -> &[u8] {
         &self.bytes[..self.length]
     }
 }
 
-/// Lets through only what was made with our public key, or with the index of one of our handshakes. The forwarding
+/// Lets through only what was made with our public key, and of answers only those that name a tunnel of ours. The forwarding
 /// threads ask it, so junk takes neither the control thread's time nor a place in its queue.
 #[derive(Clone)]
 pub struct MacFilter(Arc<RateLimiter>);
@@ -58,13 +64,11 @@ impl MacFilter {
         message: &Handshake,
         session: impl FnOnce(LinkId) -> Option<&'a Session>,
     ) -> bool {
-        match self.0.verify_packet(None, message.bytes(), &mut []) {
-            Ok(Packet::PacketCookieReply(reply)) => {
-                let index = Index::of_keys(reply.receiver_idx);
-                session(index.link()).is_some_and(|it| it.mains.load().iter().any(|main| main.index == index))
-            }
-            other => other.is_ok(),
-        }
+        let is_ours = |index: Index| {
+            session(index.link()).is_some_and(|it| it.mains.load().iter().any(|main| main.index == index))
+        };
+        Index::of(message.bytes()).is_none_or(is_ours)
+            && self.0.verify_packet(None, message.bytes(), &mut []).is_ok()
     }
 }
 
@@ -76,15 +80,39 @@ pub enum Vetted {
     For(Index),
 }
 
+/// What a message shows of where it came from. Each kind has its own budget, which the weaker ones cannot spend.
+#[derive(Clone, Copy)]
+enum Evidence {
+    None,
+    /// A response names one of our handshakes, which is hard to guess without having seen it.
+    Index,
+    Cookie,
+}
+
+/// The handshake messages that are looked at, by their [`Evidence`].
+#[derive(Clone)]
+pub struct Budget([RateLimit; 3]);
+
+impl Budget {
+    pub(super) fn new(burst: u64, interval: Span) -> Self {
+        Self(std::array::from_fn(|_| RateLimit::new(burst, interval)))
+    }
+
+    fn allow(&mut self, now: Time, evidence: Evidence) -> bool {
+        self.0[evidence as usize].allow(now)
+    }
+}
+
 pub struct HandshakeGuard {
     pub key: PrivateKey,
     /// Its limiter has no limit, and serves the tunnels too, which would otherwise count each message again.
     pub mac_filter: MacFilter,
+    /// Its limit is zero, so it checks every message for a cookie.
     cookies: RateLimiter,
-    /// Each initiation costs the control thread a key exchange. Addresses that no peer has share this budget.
-    strangers: RateLimit,
+    /// Addresses that no peer has share this budget.
+    strangers: Budget,
     /// No one of them may take more than a tenth of it. These go by a hash of the address.
-    shares: Vec<RateLimit>,
+    shares: Vec<Budget>,
     hasher: RandomState,
 }
 
@@ -93,9 +121,9 @@ impl HandshakeGuard {
         let limiter = |limit| RateLimiter::new(&key.public.0.into(), limit);
         Self {
             mac_filter: MacFilter(limiter(u64::MAX).into()),
-            cookies: limiter(COOKIES_FROM),
-            strangers: RateLimit::new(200, Span::millis(2)),
-            shares: vec![RateLimit::new(50, Span::millis(20)); SHARES],
+            cookies: limiter(0),
+            strangers: Budget::new(200, Span::millis(2)),
+            shares: vec![Budget::new(50, Span::millis(20)); SHARES],
             hasher: RandomState::new(),
             key,
         }
@@ -112,36 +140,46 @@ impl HandshakeGuard {
         )
     }
 
-    fn allows_stranger(&mut self, now: Time, from: Ipv6Addr) -> bool {
+    fn allows_stranger(&mut self, now: Time, from: Ipv6Addr, evidence: Evidence) -> bool {
         // One IPv6 host has a whole /64 to choose from.
         let host = if from.to_ipv4_mapped().is_some() { from.to_bits() } else { from.to_bits() >> 64 };
-        self.shares[self.hasher.hash_one(host) as usize % SHARES].allow(now) && self.strangers.allow(now)
+        self.shares[self.hasher.hash_one(host) as usize % SHARES].allow(now, evidence)
+            && self.strangers.allow(now, evidence)
     }
 
-    /// `None` if there are too many handshakes to look at this one. `in_budget` asks the budget of the peer at the
-    /// sender's address, if there is one.
+    /// `None` if there are too many handshakes to look at this one. `budget` is that of the peer at the sender's
+    /// address, if there is one.
     pub fn vet(
         &mut self,
         now: Time,
         message: &Handshake,
-        in_budget: impl FnOnce() -> Option<bool>,
+        budget: Option<&mut Budget>,
         reply: impl FnOnce(&[u8]),
     ) -> Result<Option<Vetted>, Refused> {
-        self.cookies.reset_count();
-        let from = *message.path.remote.ip();
-        let packet = match self.cookies.verify_packet(Some(from.into()), message.bytes(), &mut [0; LONGEST]) {
-            Ok(packet) => packet,
-            Err(TunnResult::WriteToNetwork(cookie)) => {
-                reply(cookie);
-                return Ok(None);
-            }
+        let (from, out) = (*message.path.remote.ip(), &mut [0; LONGEST]);
+        let cookie = match self.cookies.verify_packet(Some(from.into()), message.bytes(), out) {
+            Ok(_) => None,
+            Err(TunnResult::WriteToNetwork(cookie)) => Some(&*cookie),
             Err(_) => return Err(Refused::Unauthentic),
         };
-        // Anyone can make a cookie reply, and it costs no key exchange, so it spends no budget.
-        let is_free = matches!(packet, Packet::PacketCookieReply(_));
-        if !is_free && !in_budget().unwrap_or_else(|| self.allows_stranger(now, from)) {
+        let evidence = match cookie {
+            None => Evidence::Cookie,
+            Some(_) if message.is_response() => Evidence::Index,
+            Some(_) => Evidence::None,
+        };
+        let allowed = match budget {
+            // Anyone can make a cookie reply, and it costs no key exchange, so it spends no budget.
+            _ if message.is_cookie() => true,
+            Some(budget) => budget.allow(now, evidence),
+            None => self.allows_stranger(now, from, evidence),
+        };
+        if !allowed {
+            if let Some(cookie) = cookie {
+                reply(cookie);
+            }
             return Ok(None);
         }
+        let packet = Tunn::parse_incoming_packet(message.bytes())?;
         let Packet::HandshakeInit(initiation) = packet else {
             return Ok(Index::of(message.bytes()).map(Vetted::For));
         };
@@ -158,9 +196,16 @@ mod tests {
     fn one_stranger_cannot_spend_the_budget_of_all() {
         let mut guard = HandshakeGuard::new(PrivateKey::new([1; 32]));
         let flooder = |nth: u64| Ipv6Addr::from_bits(0xfd00 << 112 | u128::from(nth));
-        let allowed = (0..20_000).filter(|&nth| guard.allows_stranger(Time(nth * 50), flooder(nth))).count();
+        let allowed = (0..20_000)
+            .filter(|&nth| guard.allows_stranger(Time(nth * 50), flooder(nth), Evidence::Cookie))
+            .count();
         assert!(allowed <= 100, "{allowed}");
         let other = |nth: u8| std::net::Ipv4Addr::new(192, 0, 2, nth).to_ipv6_mapped();
-        assert!((1..=10).filter(|&nth| guard.allows_stranger(Time(1_000_000), other(nth))).count() >= 5);
+        assert!(
+            (1..=10)
+                .filter(|&nth| guard.allows_stranger(Time(1_000_000), other(nth), Evidence::Cookie))
+                .count()
+                >= 5
+        );
     }
 }

@@ -65,6 +65,12 @@ impl Ring {
         self.begun[place(index)].take_if(|keys| keys.index == index).map(|keys| now - keys.born)
     }
 
+    /// Says how long a cookie took to come, if it answers one of our recent handshake messages.
+    pub fn cookie_delay(&self, now: Time, cookie: &[u8]) -> Option<Span> {
+        let index = index(cookie, 4);
+        self.begun[place(index)].filter(|keys| keys.index == index).map(|keys| now - keys.born)
+    }
+
     /// The peer's latest message was opened with these keys. Only that shows that our response reached it.
     pub fn opened_with(&mut self, index: u32) {
         self.theirs = index;

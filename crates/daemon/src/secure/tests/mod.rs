@@ -77,6 +77,20 @@ fn ends_that_are_sent_every_handshake_twice_join_without_echoing_each_other() {
 }
 
 #[test]
+fn junk_that_bears_the_peers_address_delays_neither_joining_nor_renewal() {
+    for_many_pairs(|pair| {
+        pair.ends[pair.rng.random_range(0..2)].is_flooded = true;
+        pair.run(REPAIR);
+        loses_nothing(pair, Span::secs(300))?;
+        if pair.longest_use < Span::secs(80) {
+            Ok(())
+        } else {
+            Err(format!("used for {:?}", pair.longest_use))
+        }
+    });
+}
+
+#[test]
 fn either_end_alone_can_renew_the_keys() {
     for_many_pairs(|pair| {
         pair.run(REPAIR);

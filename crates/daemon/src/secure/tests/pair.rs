@@ -11,7 +11,7 @@ use super::clock;
 use crate::config::Endpoint;
 use crate::keys::PrivateKey;
 use crate::secure::session::Index;
-use crate::secure::{Dialer, Handshake, HandshakeGuard, Locator, Opener, SEAL, Verdict, Vetted, frame};
+use crate::secure::{Dialer, Handshake, HandshakeGuard, Locator, Opener, SEAL, Verdict, frame};
 use crate::sys::udp::{self, LISTENING};
 
 const HELLO_EVERY: Span = Span::millis(200);
@@ -36,6 +36,8 @@ pub struct End {
     pub has_endpoint: bool,
     /// What its wall clock showed at boot.
     pub booted: Time,
+    /// Junk that bears the other end's address comes just before each of its handshake messages.
+    pub is_flooded: bool,
     guard: HandshakeGuard,
     heard: Time,
     is_heard: bool,
@@ -62,10 +64,21 @@ fn address(end: usize) -> SocketAddrV6 {
     SocketAddrV6::new(Ipv6Addr::from(end as u128 + 1), 6328, 0, 0)
 }
 
+impl End {
+    /// Takes a stranger's initiations until no more are looked at.
+    fn flood(&mut self, now: Time, from: udp::Path) {
+        let (stranger, junk) = (HandshakeGuard::new(PrivateKey::new([9; 32])), &mut [0; 148]);
+        stranger.tunnel(self.guard.key.public, Index(0)).format_handshake_initiation(junk, true);
+        let junk = Handshake::parse(from, junk).unwrap();
+        while self.guard.vet(now, &junk, Some(&mut self.dialer.budget), |_| {}).unwrap().is_some() {}
+    }
+}
+
 impl Pair {
     /// Round trips are up to 2 s, the ends start together or apart, and one in three pairs has a NAT.
     pub fn new(seed: u64) -> Self {
         let (mut rng, now) = (ChaCha8Rng::seed_from_u64(seed), Time(1_000_000_000));
+        clock::set(now, now);
         let guards = [(); 2].map(|_| HandshakeGuard::new(PrivateKey::new(rng.random())));
         let [longest, apart] =
             [[1, 150, 1000], [1, 200, 3000]].map(|millis| Span::millis(millis[rng.random_range(0..3)]));
@@ -75,6 +88,7 @@ impl Pair {
             path: Path::default(),
             paused_until: now,
             has_endpoint: true,
+            is_flooded: false,
             booted: Time(0) + Span::secs(1_800_000_000),
             guard,
             heard: Time(0),
@@ -146,12 +160,18 @@ impl Pair {
     }
 
     fn receive(&mut self, at: usize, message: &[u8]) {
-        let vetted = Index::of(message).map_or(Vetted::From(self.ends[1 - at].guard.key.public), Vetted::For);
         let (now, end, mut sent, mut keys) = (self.now, &mut self.ends[at], Vec::new(), None);
         let from = udp::Path::to(address(1 - at), LISTENING);
         let transmit = &mut |message: &[u8], _| sent.push(message.to_vec());
         let found = match Handshake::parse(from, message) {
-            Some(message) => end.dialer.shake(now, transmit, &message, vetted) == Ok(true),
+            Some(message) => {
+                if end.is_flooded {
+                    end.flood(now, from);
+                }
+                let budget = Some(&mut end.dialer.budget);
+                let vetted = end.guard.vet(now, &message, budget, |cookie| transmit(cookie, from));
+                vetted.unwrap().is_some_and(|it| end.dialer.shake(now, transmit, &message, it) == Ok(true))
+            }
             None => match Opener::default().open(&end.dialer.session, message, &mut [0; 100]) {
                 Ok(Some((index, hello))) => {
                     (end.heard, end.is_heard) = (now, hello[0] == 1);
