@@ -34,7 +34,7 @@ pub use law::Law;
 pub use link::{BULK_SHARE, UNHINDERED, UplinkId, Usage};
 pub use map::{MapSnapshot, OnwardPaths};
 pub use meter::{Arrival, Count, Flow, Meter, NoTraffic, Queued, Sender, Waited};
-pub use record::{Edition, MAX_NAME, MAX_PREFIXES, Record, Roles};
+pub use record::{Edition, MAX_FOREIGN_PREFIXES, MAX_NAME, MAX_PREFIXES, Record, Roles};
 pub use rivals::Reading;
 #[cfg(feature = "rivals")]
 pub use rivals::{CostRule, Repair};

@@ -4,6 +4,8 @@ use ipnet::IpNet;
 
 /// The most prefixes that one node may announce.
 pub const MAX_PREFIXES: usize = 1024;
+/// The most prefixes kept for all other nodes together, suspended ones included.
+pub const MAX_FOREIGN_PREFIXES: usize = 1 << 20;
 /// The longest node name, in bytes.
 pub const MAX_NAME: usize = 63;
 

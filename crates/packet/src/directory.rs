@@ -7,44 +7,22 @@
 //! A drained node serves a prefix only if no other that is reachable does.
 //! While a node has a prefix as its own address, nodes that announce it as a network do not count.
 
+mod conflicts;
+mod entry;
+
 use std::collections::{BTreeMap, BTreeSet};
-use std::net::IpAddr;
-use std::ops::Bound::{Excluded, Included};
 
 use ipnet::IpNet;
-use neap_core::{MAX_PREFIXES, Metric, NodeId, Record, Span, Time};
-use prefix_trie::joint::{JointPrefixMap, JointPrefixSet};
-use serde::{Deserialize, Serialize};
-use smallvec::SmallVec;
+use neap_core::{MAX_FOREIGN_PREFIXES, MAX_PREFIXES, Metric, NodeId, Record, Span, Time};
 
-use crate::is_default;
+pub use self::conflicts::{Conflict, ConflictKind};
+use self::entry::{Entry, Role};
+use crate::Filter;
+use crate::prefix_table::{PrefixTable, Service, Slot};
 
-const SETTLING: Span = Span::secs(8);
-const HOLD: Span = Span::secs(60);
 /// A packet that was delivered here just before its prefix was withdrawn may come back from the host. Sent on, it
 /// would start a new trail. So for this long nothing enters here for that prefix.
 const VACANCY: Span = Span::secs(2);
-
-/// The longest-prefix table of the prefixes that have a reachable node, this node's own among them.
-#[derive(Clone, Debug, Default)]
-pub struct PrefixTable {
-    /// `None` during a [`VACANCY`].
-    served: JointPrefixMap<IpNet, Option<NodeId>>,
-    /// The overlay's other prefixes.
-    unserved: JointPrefixSet<IpNet>,
-}
-
-impl PrefixTable {
-    pub fn lookup(&self, address: IpAddr) -> Option<NodeId> {
-        self.served.get_lpm(&address.into()).and_then(|(_, &node)| node)
-    }
-
-    /// Whether the address is in a prefix that a repair may bring back.
-    pub fn awaits(&self, address: IpAddr) -> bool {
-        self.unserved.get_lpm(&address.into()).is_some()
-            || matches!(self.served.get_lpm(&address.into()), Some((_, None)))
-    }
-}
 
 /// What became of a prefix.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -59,107 +37,6 @@ pub enum Change {
     Gone,
 }
 
-/// Two nodes whose prefixes are equal or overlap.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub struct Conflict {
-    pub kind: ConflictKind,
-    pub node: NodeId,
-    pub prefix: IpNet,
-    /// The first of the other nodes, and its prefix.
-    pub other: (NodeId, IpNet),
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
-#[serde(rename_all = "snake_case")]
-pub enum ConflictKind {
-    /// The prefix is the other's own address, and is refused.
-    Address,
-    /// The prefix lies around the other's, which wins while it is reachable.
-    Overlap,
-    /// Both announce it. That is how anycast and standby gateways are made.
-    Shared,
-}
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Role {
-    Address,
-    Network,
-    /// The record does not say, so it neither excludes others nor is excluded.
-    Unknown,
-}
-
-#[derive(Debug, Default)]
-struct Entry {
-    announcers: SmallVec<[(NodeId, Role); 3]>,
-    /// How many nodes have suspended it.
-    suspensions: usize,
-    reported: Option<Change>,
-    /// How many of them were reachable at the last choice.
-    reachable: usize,
-    chosen: Option<NodeId>,
-    settling_until: Time,
-    held_until: Time,
-    /// The last node to go was forgotten, and did not withdraw the prefix.
-    orphaned: bool,
-}
-
-impl Entry {
-    fn owner(&self) -> Option<NodeId> {
-        self.announcers.iter().find(|it| it.1 == Role::Address).map(|it| it.0)
-    }
-
-    /// The announcers that may serve it.
-    fn eligible(&self) -> impl Iterator<Item = NodeId> + Clone + use<'_> {
-        let owned = self.owner().is_some();
-        self.announcers.iter().filter(move |it| !owned || it.1 != Role::Network).map(|it| it.0)
-    }
-
-    fn state(&self, me: NodeId) -> Change {
-        match self.chosen {
-            Some(node) if node != me => Change::Remote,
-            None if self.suspensions > 0 && self.announcers.is_empty() => Change::Suspended,
-            None if self.orphaned || !self.announcers.is_empty() => Change::Unreachable,
-            _ => Change::Gone,
-        }
-    }
-
-    fn choose(
-        &mut self,
-        now: Time,
-        me: NodeId,
-        drained: &BTreeSet<NodeId>,
-        metric: impl Fn(NodeId) -> Metric,
-    ) -> Option<NodeId> {
-        if self.eligible().any(|node| node == me) {
-            return Some(me);
-        }
-        let mut offers: SmallVec<[_; 4]> =
-            self.eligible().map(|node| (metric(node), node)).filter(|(m, _)| m.is_finite()).collect();
-        if offers.iter().any(|offer| !drained.contains(&offer.1)) {
-            offers.retain(|offer| !drained.contains(&offer.1));
-        }
-        let reachable = offers.len();
-        if reachable > std::mem::replace(&mut self.reachable, reachable) {
-            self.settling_until = now + SETTLING;
-        }
-        let (least, nearest) = *offers.iter().min()?;
-        let Some((present, chosen)) = offers.into_iter().find(|&(_, node)| Some(node) == self.chosen) else {
-            return Some(nearest);
-        };
-        // A fifth, plus half a millisecond: well above what prices wander by, and well under the 2x of locality.
-        if present <= least + Metric(least.0 / 5 + 500) {
-            Some(chosen)
-        } else if now < self.settling_until {
-            Some(nearest)
-        } else if now >= self.held_until {
-            self.held_until = now + HOLD;
-            Some(nearest)
-        } else {
-            Some(chosen)
-        }
-    }
-}
-
 /// Keeps a [`PrefixTable`] up to date, with work in proportion to what changed.
 #[derive(Debug)]
 pub struct Directory {
@@ -167,6 +44,10 @@ pub struct Directory {
     nodes: BTreeMap<NodeId, Vec<IpNet>>,
     /// What nodes have left out since their records began to say that something is suspended.
     suspended: BTreeMap<NodeId, Vec<IpNet>>,
+    /// The same nodes, in order of how many prefixes they have suspended.
+    by_suspensions: BTreeSet<(usize, NodeId)>,
+    /// How many prefixes there are in `nodes` and `suspended` together.
+    claims: usize,
     drained: BTreeSet<NodeId>,
     entries: BTreeMap<IpNet, Entry>,
     /// The prefixes with more than one announcer.
@@ -175,6 +56,8 @@ pub struct Directory {
     vacant: BTreeMap<IpNet, Time>,
     dirty: BTreeSet<IpNet>,
     table: PrefixTable,
+    /// The table has a new filter, and [`Self::refresh`] has not yet said so.
+    refiltered: bool,
 }
 
 impl Directory {
@@ -183,12 +66,15 @@ impl Directory {
             me,
             nodes: BTreeMap::new(),
             suspended: BTreeMap::new(),
+            by_suspensions: BTreeSet::new(),
+            claims: 0,
             drained: BTreeSet::new(),
             entries: BTreeMap::new(),
             shared: BTreeSet::new(),
             vacant: BTreeMap::new(),
             dirty: BTreeSet::new(),
             table: PrefixTable::default(),
+            refiltered: false,
         }
     }
 
@@ -206,23 +92,29 @@ impl Directory {
 
     /// Whether the node announces the prefix, and no other has it as its own address.
     pub fn may_serve(&self, node: NodeId, prefix: IpNet) -> bool {
-        self.entries.get(&prefix).is_some_and(|entry| entry.eligible().any(|it| it == node))
+        self.entries.get(&prefix).is_some_and(|entry| entry.may_serve(node))
     }
 
     /// Whether any node announces the prefix, or has suspended it.
     pub fn knows(&self, prefix: IpNet) -> bool {
-        self.entries.get(&prefix).is_some_and(|entry| !entry.announcers.is_empty() || entry.suspensions > 0)
+        self.entries.get(&prefix).is_some_and(Entry::is_claimed)
     }
 
     /// Whether more than one node may serve the prefix.
     pub fn is_shared(&self, prefix: IpNet) -> bool {
-        self.entries.get(&prefix).is_some_and(|entry| entry.eligible().count() > 1)
+        self.entries.get(&prefix).is_some_and(|entry| entry.eligible().nth(1).is_some())
     }
 
     /// Like [`Self::set_record`], for a record without roles, all of which is accepted.
     pub fn set_prefixes(&mut self, node: NodeId, prefixes: Option<Vec<IpNet>>) {
         let record = prefixes.map(|prefixes| Record { prefixes, ..Record::default() });
         self.set_record(node, record.as_ref(), |_| true);
+    }
+
+    /// Takes the filter's rules for sources. Those for prefixes come with each record.
+    pub fn set_filter(&mut self, filter: &Filter) {
+        self.table.set_filter(filter);
+        self.refiltered = true;
     }
 
     /// Replaces what this node announces.
@@ -240,16 +132,9 @@ impl Directory {
         record: Option<&Record>,
         mut accept: impl FnMut(IpNet) -> bool,
     ) {
-        let mut before = self.suspended.remove(&node).unwrap_or_default();
-        let suspensions = before.len();
+        let mut before = self.take_suspended(node);
         before.extend(self.nodes.remove(&node).unwrap_or_default());
-        for (position, &prefix) in before.iter().enumerate() {
-            let entry = self.entries.entry(prefix).or_default();
-            entry.announcers.retain(|announcer| announcer.0 != node);
-            entry.suspensions -= usize::from(position < suspensions);
-            entry.orphaned = record.is_none();
-            self.dirty.insert(prefix);
-        }
+        self.release(node, &before, record.is_none());
         self.drained.remove(&node);
         let Some(record) = record else { return };
         self.drained.extend(record.roles.filter(|roles| roles.drained).map(|_| node));
@@ -265,44 +150,45 @@ impl Directory {
             prefixes.map(|(position, prefix)| (prefix, role(position, prefix))).collect();
         prefixes.sort_unstable();
         prefixes.dedup_by_key(|it| it.0);
-        for &(prefix, role) in &prefixes {
-            self.entries.entry(prefix).or_default().announcers.push((node, role));
-            self.dirty.insert(prefix);
-        }
+        prefixes.iter().for_each(|&(prefix, role)| self.claim(node, prefix, role));
         let prefixes: Vec<_> = prefixes.into_iter().map(|it| it.0).collect();
         if node != self.me && record.roles.is_some_and(|roles| roles.suspended) {
             before.retain(|&prefix| prefixes.binary_search(&prefix).is_err() && accept(prefix));
             before.truncate(MAX_PREFIXES);
-            before.iter().for_each(|&prefix| self.entries.entry(prefix).or_default().suspensions += 1);
+            before.iter().for_each(|&prefix| self.claim(node, prefix, Role::Suspended));
+            self.by_suspensions.insert((before.len(), node));
             self.suspended.insert(node, before);
         }
         self.nodes.insert(node, prefixes);
+        // The router caps what is announced, but does not see what is suspended. That gives way, the longest list first.
+        while self.claims > MAX_FOREIGN_PREFIXES + self.prefixes(self.me).len()
+            && let Some(&(_, node)) = self.by_suspensions.last()
+        {
+            let evicted = self.take_suspended(node);
+            self.release(node, &evicted, false);
+        }
     }
 
-    /// Looks at every prefix. A default route lies around everything by design, and is no conflict.
-    pub fn conflicts(&self) -> Vec<Conflict> {
-        let mut found = Vec::new();
-        for (&prefix, entry) in &self.entries {
-            let mut note = |kind, node, other| found.push(Conflict { kind, node, prefix, other });
-            if let Some(owner) = entry.owner() {
-                let takers = entry.announcers.iter().filter(|it| it.1 == Role::Network);
-                takers.for_each(|it| note(ConflictKind::Address, it.0, (owner, prefix)));
-            }
-            let Some(node) = entry.eligible().min() else { continue };
-            if let Some(other) = entry.eligible().filter(|&other| other != node).min() {
-                note(ConflictKind::Shared, node, (other, prefix));
-            }
-            if prefix.prefix_len() < prefix.max_prefix_len() && !is_default(prefix) {
-                let inside =
-                    self.entries.range((Excluded(prefix), Included(IpNet::from(prefix.broadcast()))));
-                let mut inside =
-                    inside.flat_map(|(&inner, it)| it.eligible().map(move |other| (other, inner)));
-                if let Some(other) = inside.find(|&(other, _)| entry.eligible().all(|it| it != other)) {
-                    note(ConflictKind::Overlap, node, other);
-                }
-            }
+    fn take_suspended(&mut self, node: NodeId) -> Vec<IpNet> {
+        let prefixes = self.suspended.remove(&node).unwrap_or_default();
+        self.by_suspensions.remove(&(prefixes.len(), node));
+        prefixes
+    }
+
+    fn claim(&mut self, node: NodeId, prefix: IpNet, role: Role) {
+        self.entries.entry(prefix).or_default().set_claim(node, Some(role));
+        self.dirty.insert(prefix);
+        self.claims += 1;
+    }
+
+    fn release(&mut self, node: NodeId, prefixes: &[IpNet], orphaned: bool) {
+        for &prefix in prefixes {
+            let entry = self.entries.entry(prefix).or_default();
+            entry.set_claim(node, None);
+            entry.orphaned = orphaned;
+            self.dirty.insert(prefix);
         }
-        found
+        self.claims -= prefixes.len();
     }
 
     /// Notes that `node` became reachable or unreachable.
@@ -316,7 +202,7 @@ impl Directory {
     }
 
     pub fn is_dirty(&self) -> bool {
-        !self.dirty.is_empty()
+        !self.dirty.is_empty() || self.refiltered
     }
 
     /// Brings the table up to date, and returns whether it changed.
@@ -326,54 +212,38 @@ impl Directory {
         metric: impl Fn(NodeId) -> Metric,
         mut report: impl FnMut(IpNet, Change),
     ) -> bool {
-        let mut changed = false;
+        let mut changed = std::mem::take(&mut self.refiltered);
         self.dirty.extend(self.vacant.keys());
         for prefix in std::mem::take(&mut self.dirty) {
-            let Some(entry) = self.entries.get_mut(&prefix) else { continue };
+            let entry = self.entries.entry(prefix).or_default();
             let chosen = entry.choose(now, self.me, &self.drained, &metric);
             let moved = std::mem::replace(&mut entry.chosen, chosen) != chosen;
+            let is_vacant =
+                chosen != Some(self.me) && self.vacant.get(&prefix).is_some_and(|&until| now < until);
             let state = match entry.state(self.me) {
                 // The host should refuse such a packet itself, or its connection tracking would learn the wrong way.
-                Change::Remote if self.vacant.get(&prefix).is_some_and(|&until| now < until) => {
-                    Change::Suspended
-                }
+                Change::Remote if is_vacant => Change::Suspended,
                 state => state,
             };
             let is_news = entry.reported.replace(state) != Some(state);
             if moved || is_news {
                 report(prefix, state);
             }
-            let is_over = entry.announcers.is_empty() && entry.suspensions == 0;
-            if moved || is_news || is_over {
-                changed = true;
-                match chosen {
-                    Some(node) => self.table.served.insert(prefix, Some(node)),
-                    None => self.table.served.remove(&prefix),
-                };
-                match chosen.is_none() && !is_over {
-                    true => self.table.unserved.insert(prefix),
-                    false => self.table.unserved.remove(&prefix),
-                };
-            }
-            match entry.announcers.len() {
+            let service = if is_vacant { Service::Vacant } else { chosen.map_or(Service::Lost, Service::By) };
+            let speakers = entry.speakers().filter(|&node| node != self.me).collect();
+            let is_kept = is_vacant || entry.is_claimed();
+            changed |= self.table.set(prefix, is_kept.then_some(Slot { service, speakers }));
+            match entry.announcers() {
                 0 | 1 => self.shared.remove(&prefix),
                 _ => self.shared.insert(prefix),
             };
-            if is_over {
+            if !is_vacant {
+                self.vacant.remove(&prefix);
+            }
+            if !is_kept {
                 self.entries.remove(&prefix);
             }
         }
-        self.vacant.retain(|&prefix, &mut until| {
-            let chosen = self.entries.get(&prefix).and_then(|entry| entry.chosen);
-            let is_vacant = now < until && chosen != Some(self.me);
-            let wanted = if is_vacant { Some(None) } else { chosen.map(Some) };
-            changed |= wanted
-                != match wanted {
-                    Some(node) => self.table.served.insert(prefix, node),
-                    None => self.table.served.remove(&prefix),
-                };
-            is_vacant
-        });
         changed
     }
 }

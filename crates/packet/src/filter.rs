@@ -46,8 +46,15 @@ pub const PRIVATE: [IpNet; 10] = [
 ];
 
 /// Whether a router may forward packets to the prefix.
+#[inline]
 pub fn is_routable(prefix: IpNet) -> bool {
-    !inside(prefix, &UNROUTABLE)
+    // Packets are asked this too. With shifts, the compiler can work the whole list into the code.
+    let is_inside = |network: &IpNet| match (network.addr(), prefix.addr()) {
+        (IpAddr::V4(a), IpAddr::V4(b)) => (a.to_bits() ^ b.to_bits()) >> (32 - network.prefix_len()) == 0,
+        (IpAddr::V6(a), IpAddr::V6(b)) => (a.to_bits() ^ b.to_bits()) >> (128 - network.prefix_len()) == 0,
+        _ => false,
+    };
+    !UNROUTABLE.iter().any(|network| is_inside(network) && network.prefix_len() <= prefix.prefix_len())
 }
 
 /// The longest prefix that stands for "everywhere else". VPNs write that as two /1, or as 2000::/3.
@@ -99,6 +106,10 @@ pub struct Filter {
     pub origins: Option<Arc<Origins>>,
     /// The networks on the host's other interfaces. A prefix around one is harmless, as the longer match wins.
     pub attached: Vec<IpNet>,
+    /// This node's own prefixes that lie inside one of those. Another gateway may announce them too.
+    pub served: Vec<IpNet>,
+    /// Sources that are accepted from any node.
+    pub accept_sources: Vec<IpNet>,
     /// The addresses of encrypted peers.
     pub endpoints: BTreeSet<IpAddr>,
 }
@@ -120,6 +131,11 @@ pub enum Refusal {
 }
 
 impl Filter {
+    /// The filter of a node that announces `own`.
+    pub fn announcing(self, own: &[IpNet]) -> Self {
+        Self { served: own.iter().copied().filter(|&it| inside(it, &self.attached)).collect(), ..self }
+    }
+
     /// Like [`Self::check`], and also whether it is this node's to announce.
     pub fn check_from(&self, node: NodeId, prefix: IpNet) -> Result<(), Refusal> {
         self.check(prefix)?;
@@ -133,7 +149,7 @@ impl Filter {
             Err(Refusal::NotAccepted)
         } else if inside(prefix, &self.protect) || self.protect.iter().any(|kept| prefix.contains(kept)) {
             Err(Refusal::Protected)
-        } else if inside(prefix, &self.attached) {
+        } else if inside(prefix, &self.attached) && !self.served.contains(&prefix) {
             Err(Refusal::Attached)
         } else if self.endpoints.range(prefix.network()..=prefix.broadcast()).any(|&ip| !self.is_attached(ip))
         {

@@ -8,6 +8,7 @@ use crate::ip::{IpPacket, V4_HEADER, V6_HEADER};
 use crate::is_routable;
 
 const ICMP: u8 = 1;
+const IGMP: u8 = 2;
 const ICMP_V6: u8 = 58;
 const ICMP_HEADER: usize = 8;
 const TTL: u8 = 64;
@@ -24,6 +25,27 @@ pub(crate) struct Error {
 /// With this `traceroute` lists the overlay's nodes.
 pub(crate) const TIME_EXCEEDED: Error = Error { v4: [11, 0], v6: [3, 0] };
 pub(crate) const HOST_UNREACHABLE: Error = Error { v4: [3, 1], v6: [1, 3] };
+
+/// Whether the packet tells a host of the routers, neighbours or multicast groups on its own link.
+#[inline]
+pub(crate) fn is_link_message(packet: &IpPacket<'_>) -> bool {
+    let transport = packet.transport();
+    matches!(
+        (transport.protocol, transport.bytes.first()),
+        // Redirects and router discovery.
+        (ICMP, Some(5 | 9 | 10))
+            | (IGMP, _)
+            // Multicast listeners, neighbour discovery with its inverse and secure forms, and multicast routers.
+            | (ICMP_V6, Some(130..=137 | 141..=143 | 148 | 149 | 151..=153))
+    )
+}
+
+/// Whether the packet tells why another was dropped. Any router on that one's way may send it, and nothing answers it.
+pub(crate) fn is_error(packet: &IpPacket<'_>) -> bool {
+    let transport = packet.transport();
+    let kind = (packet.is_v4(), transport.protocol, transport.bytes.first());
+    !transport.fragment && matches!(kind, (true, ICMP, Some(3 | 11 | 12)) | (false, ICMP_V6, Some(1..=4)))
+}
 
 /// Writes the answer to `dropped` over `out`, from one of `own`. Returns false if none may be sent.
 pub(crate) fn answer(error: Error, dropped: &IpPacket<'_>, own: &[IpAddr], out: &mut Vec<u8>) -> bool {

@@ -79,7 +79,7 @@ impl<'a> IpPacket<'a> {
         self.0
     }
 
-    fn is_v4(&self) -> bool {
+    pub(crate) fn is_v4(&self) -> bool {
         self.0[0] >> 4 == 4
     }
 
@@ -93,6 +93,16 @@ impl<'a> IpPacket<'a> {
 
     pub fn destination(&self) -> IpAddr {
         if self.is_v4() { self.field::<4>(16).into() } else { self.field::<16>(24).into() }
+    }
+
+    /// Both addresses, as words that are quick to compare.
+    #[inline]
+    pub(crate) fn address_words(&self) -> [u64; 4] {
+        if self.is_v4() {
+            return [u64::from_ne_bytes(self.field(12)), 0, 0, 0];
+        }
+        let bytes = self.field::<32>(8);
+        std::array::from_fn(|word| u64::from_ne_bytes(bytes.as_chunks().0[word]))
     }
 
     pub fn five_tuple(&self) -> FiveTuple {
@@ -176,6 +186,7 @@ impl<'a> IpPacket<'a> {
         bytes.first_chunk().copied().map(u16::from_be_bytes)
     }
 
+    #[inline(always)]
     pub(crate) fn transport(&self) -> Transport<'_> {
         if self.is_v4() {
             let fragment = u16::from_be_bytes(self.field(6));
@@ -187,12 +198,16 @@ impl<'a> IpPacket<'a> {
                 bytes: &self.0[start..],
             };
         }
-        let mut found = Transport {
+        let first = Transport {
             protocol: self.0[6],
             fragment: false,
             identification: 0,
             bytes: &self.0[V6_HEADER..],
         };
+        if matches!(first.protocol, TCP | UDP) { first } else { Self::skip_extensions(first) }
+    }
+
+    fn skip_extensions(mut found: Transport<'_>) -> Transport<'_> {
         while let Some(&[next, length, a, b]) = found.bytes.first_chunk() {
             let skip = match found.protocol {
                 HOP_BY_HOP | ROUTING | DESTINATION_OPTIONS => (usize::from(length) + 1) * 8,

@@ -3,6 +3,7 @@
 //! [`Switch`] takes each packet from the host or a tunnel to its fate. It knows nothing of sockets or threads,
 //! so any kind of tunnel, and any number of forwarding threads, can share it.
 
+mod border;
 pub mod bundle;
 mod directory;
 pub mod ecn;
@@ -14,16 +15,18 @@ pub mod kind;
 mod limit;
 pub mod offload;
 pub mod pieces;
+mod prefix_table;
 mod queue;
 pub mod sizing;
 mod switch;
 mod traffic;
 
-pub use directory::{Change, Conflict, ConflictKind, Directory, PrefixTable};
+pub use directory::{Change, Conflict, ConflictKind, Directory};
 pub use filter::{Filter, Origins, PRIVATE, Refusal, is_default, is_routable, longest_default, numbered};
 pub use header::{DataPacket, Header, Trail, Waypoints};
 pub use ip::{FiveTuple, IpPacket};
 pub use limit::RateLimit;
+pub use prefix_table::PrefixTable;
 pub use queue::{FlowQueue, LONGEST_WAIT, Offer, STALE_AFTER};
 pub use switch::{Fate, Outgoing, Output, Switch, View};
 pub use traffic::{FORGET_AFTER, Placement, Recorder, Traffic, TrafficTotals};

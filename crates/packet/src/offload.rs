@@ -118,9 +118,14 @@ impl Layout {
     }
 
     /// Clears the fields that [`Self::fit`] writes, and the flag that only a last segment has.
+    #[inline]
     fn blank(self, headers: &mut [u8]) {
-        let ip: &[usize] = if self.v4 { &[2, 10] } else { &[4] };
-        ip.iter().for_each(|&at| set_word(headers, at, 0));
+        if self.v4 {
+            set_word(headers, 2, 0);
+            set_word(headers, 10, 0);
+        } else {
+            set_word(headers, 4, 0);
+        }
         set_word(headers, self.transport + self.checksum_offset(), 0);
         match self.protocol {
             TCP => headers[self.transport + TCP_FLAGS] &= !PSH,
@@ -193,6 +198,8 @@ pub struct Joiner {
     open: Option<Open>,
     /// The blanked headers of the packet that may join next.
     expected: [u8; LONGEST_HEADERS],
+    /// Room for the blanked headers of the packet in hand, which need not be cleared for each.
+    blanked: [u8; LONGEST_HEADERS],
 }
 
 /// The last frame, while it may grow.
@@ -205,7 +212,7 @@ struct Open {
 impl Joiner {
     /// `udp` says whether the kernel takes frames of UDP too.
     pub fn new(udp: bool) -> Self {
-        Self { udp, bytes: Vec::new(), frames: Vec::new(), open: None, expected: [0; _] }
+        Self { udp, bytes: Vec::new(), frames: Vec::new(), open: None, expected: [0; _], blanked: [0; _] }
     }
 
     fn layout(&self, packet: &IpPacket<'_>) -> Option<Layout> {
@@ -246,7 +253,7 @@ impl Joiner {
     fn join(&mut self, layout: Layout, packet: &[u8]) -> bool {
         let (Some(open), Some(frame)) = (&mut self.open, self.frames.last_mut()) else { return false };
         let (headers, payload) = packet.split_at(layout.payload);
-        let blanked = &mut [0; LONGEST_HEADERS][..layout.payload];
+        let blanked = &mut self.blanked[..layout.payload];
         blanked.copy_from_slice(headers);
         layout.blank(blanked);
         // The kernel checks no checksum in a frame, so a damaged packet must go by itself.

@@ -8,9 +8,9 @@ use std::sync::Arc;
 
 use neap_core::{LinkId, NodeId, Span, Table, Time, Verdict};
 
+use crate::border::Border;
 use crate::{
     DataPacket, Header, IpPacket, PrefixTable, RateLimit, Recorder, Traffic, Trail, Waypoints, icmp,
-    is_routable,
 };
 
 /// The state that a batch of packets is forwarded by.
@@ -64,7 +64,7 @@ pub enum Fate {
     Originated,
     Relayed,
     Delivered,
-    /// The host's own chatter on its TUN device, such as router solicitations.
+    /// From the host, and meant only for its TUN device's own link, as a router solicitation is.
     Ignored,
     Malformed,
     /// From outside the link's present epoch.
@@ -75,6 +75,10 @@ pub enum Fate {
     Expired,
     /// For this node, but not for one of its prefixes.
     NotOurs,
+    /// For this node, but it means something only on the link where it was sent.
+    LinkLocal,
+    /// For this node, but from a source that its ingress does not speak for.
+    ForeignSource,
     /// The tunnel marked it as congested, and its sender knows no such mark.
     Congested,
 }
@@ -82,8 +86,7 @@ pub enum Fate {
 /// The little state that forwarding keeps. Each thread has its own.
 pub struct Switch {
     recorder: Recorder,
-    /// The last address looked up in this batch, and its node. Packets of one flow come in runs.
-    last_lookup: Option<(IpAddr, Option<NodeId>)>,
+    border: Border,
     errors: RateLimit,
     error: Vec<u8>,
 }
@@ -92,18 +95,12 @@ impl Switch {
     pub fn new(traffic: Arc<Traffic>) -> Self {
         // Enough for many people's `mtr` at once, and no more than about 1 Mbit/s.
         let errors = RateLimit::new(100, Span::millis(10));
-        Self { recorder: Recorder::new(traffic), last_lookup: None, errors, error: Vec::new() }
+        Self { recorder: Recorder::new(traffic), border: Border::new(), errors, error: Vec::new() }
     }
 
-    /// Ends a batch of packets, so that they all show in the [`Traffic`]. A batch must keep to one [`View`].
+    /// Ends a batch of packets, so that they all show in the [`Traffic`].
     pub fn flush(&mut self) {
         self.recorder.flush();
-        self.last_lookup = None;
-    }
-
-    fn node_of(&mut self, view: View<'_>, address: IpAddr) -> Option<NodeId> {
-        let known = self.last_lookup.filter(|(last, _)| *last == address);
-        self.last_lookup.insert(known.unwrap_or_else(|| (address, view.prefixes.lookup(address)))).1
     }
 
     /// Takes an IP packet from the host.
@@ -115,9 +112,9 @@ impl Switch {
         output: &mut impl Output,
     ) -> Fate {
         let Ok(inner) = IpPacket::parse(packet) else { return Fate::Malformed };
-        let address = inner.destination();
-        let Some(dest) = self.node_of(view, address) else {
-            return if is_routable(address.into()) { Fate::NoRoute } else { Fate::Ignored };
+        let dest = match self.border.enter(view, &inner) {
+            Ok(dest) => dest,
+            Err(fate) => return fate,
         };
         let placed = self.recorder.place(now, dest, &inner, view.table.detours(dest));
         let trail = Trail::default();
@@ -189,11 +186,15 @@ impl Switch {
                 );
                 Fate::Relayed
             }
-            // The kernel would send anything else back in, and its trail would start again.
-            Ok(None) if self.node_of(view, inner.destination()) != Some(me) => Fate::NotOurs,
             Ok(None) => {
-                output.deliver(&inner);
-                Fate::Delivered
+                let ingress = trail.nodes().next().unwrap_or(me);
+                let fate = self.border.leave(view, ingress, &inner).err().unwrap_or(Fate::Delivered);
+                match fate {
+                    Fate::Delivered => output.deliver(&inner),
+                    Fate::ForeignSource => self.recorder.note_foreign_source(ingress, inner.source()),
+                    _ => {}
+                }
+                fate
             }
             Err(fate) => fate,
         }

@@ -1,11 +1,12 @@
 //! Which prefixes are accepted, and which node serves each.
 
 use std::collections::BTreeMap;
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr};
+use std::time::{Duration, Instant};
 
 use ipnet::IpNet;
-use neap_core::{Metric, NodeId, Record, Span, Time};
-use neap_packet::{Change, Directory, Filter, Refusal};
+use neap_core::{MAX_FOREIGN_PREFIXES, MAX_PREFIXES, Metric, NodeId, Record, Roles, Span, Time};
+use neap_packet::{Change, ConflictKind, Directory, Filter, Refusal};
 use proptest::collection::vec;
 use proptest::prelude::*;
 
@@ -86,6 +87,49 @@ fn what_this_node_has_just_withdrawn_is_not_sent_to_another_until_its_packets_ar
         assert_eq!([serves(0, &own), serves(5, &[]), serves(6, &own)], [Some(1), None, Some(1)]);
         assert_eq!([serves(7, &[]), serves(8, &[]), serves(9, &[])], [None, None, Some(2)]);
     }
+}
+
+#[test]
+fn thousands_of_announcers_of_nested_prefixes_take_linear_time() {
+    let nested: Vec<_> = (8..128).map(|length| net(&format!("fd00::/{length}"))).collect();
+    let (mut directory, nodes, start) = (Directory::new(NodeId(1)), (2..8000).map(NodeId), Instant::now());
+    for _edition in 0..2 {
+        nodes.clone().for_each(|node| directory.set_prefixes(node, Some(nested.clone())));
+        directory.refresh(Time(0), |_| Metric(1), |_, _| {});
+    }
+    assert!(nodes.clone().all(|node| nested.iter().all(|&prefix| directory.may_serve(node, prefix))));
+    directory.set_prefixes(NodeId(9000), Some(vec![net("fd00::1/128")]));
+    let (shared, others): (Vec<_>, Vec<_>) =
+        directory.conflicts().into_iter().partition(|it| it.kind == ConflictKind::Shared);
+    assert_eq!(shared.len(), nested.len());
+    assert!(others.iter().map(|it| (it.prefix, it.other.0)).eq([(nested[119], NodeId(9000))]));
+    // It takes a second or two. Comparing each announcer with the others would take 10^11 steps.
+    assert!(start.elapsed() < Duration::from_secs(60), "{:?}", start.elapsed());
+}
+
+#[test]
+fn suspended_prefixes_count_against_the_cap_and_the_longest_lists_give_way() {
+    let (mut directory, mut guarded) = (Directory::new(NodeId(1)), 0_usize);
+    let suspended =
+        Record { roles: Some(Roles { suspended: true, ..Roles::default() }), ..Record::default() };
+    let last = (MAX_FOREIGN_PREFIXES / MAX_PREFIXES + 100) as u16;
+    for node in 2..=last {
+        let host = |number| IpAddr::from(Ipv4Addr::from(u32::from(node) << 16 | number as u32)).into();
+        let count = if node == 2 { 3 } else { MAX_PREFIXES };
+        directory.set_prefixes(NodeId(node), Some((0..count).map(host).collect()));
+        directory.set_record(NodeId(node), Some(&suspended), |_| true);
+        directory.refresh(
+            Time(0),
+            |_| Metric(1),
+            |_, change| match change {
+                Change::Gone => guarded -= 1,
+                _ => guarded += 1,
+            },
+        );
+        assert!(guarded <= MAX_FOREIGN_PREFIXES, "{guarded} after node {node}");
+    }
+    assert!(guarded > MAX_FOREIGN_PREFIXES - MAX_PREFIXES);
+    assert_eq!(directory.suspended(NodeId(2)).len(), 3);
 }
 
 proptest! {

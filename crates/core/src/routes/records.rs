@@ -7,10 +7,7 @@ use std::sync::Arc;
 
 use super::{Dest, Routes, Slot, Urgency};
 use crate::wire::{Message, RecordPart};
-use crate::{Edition, Event, LinkId, MAX_PREFIXES, NodeId, Record, Time};
-
-/// The most prefixes kept for all other nodes together.
-const MOST_FOREIGN_PREFIXES: usize = 1 << 20;
+use crate::{Edition, Event, LinkId, MAX_FOREIGN_PREFIXES, MAX_PREFIXES, NodeId, Record, Time};
 
 impl Dest {
     fn record(&self) -> Option<&Record> {
@@ -130,7 +127,7 @@ impl Routes {
             !self.dests[slot].has_current_record() && self.dests[slot].edition == whole.edition
         };
         let Some(slot) = self.slot(whole.node).filter(asked) else { return };
-        if self.foreign_prefixes + whole.prefixes.len() > MOST_FOREIGN_PREFIXES {
+        if self.foreign_prefixes + whole.prefixes.len() > MAX_FOREIGN_PREFIXES {
             self.counters.nonsense += 1;
             return;
         }

@@ -60,6 +60,7 @@ impl Config {
             ("copy_dscp", *copy_dscp != old.copy_dscp),
             ("rekey_seconds", encryption.rekey != old.encryption.rekey),
             ("accept", filter.accept != old.filter.accept),
+            ("accept_sources", filter.accept_sources != old.filter.accept_sources),
             ("may_announce", filter.origins != old.filter.origins),
             ("protect", filter.protect != old.filter.protect),
         ];

@@ -38,6 +38,8 @@ struct RawConfig {
     accept: Option<Vec<Text>>,
     #[serde(default)]
     protect: Vec<Text>,
+    #[serde(default)]
+    accept_sources: Vec<Text>,
     may_announce: Option<BTreeMap<Text, Vec<Text>>>,
     device: Option<Text>,
     mtu: Option<Spanned<i64>>,
@@ -183,6 +185,7 @@ impl Source<'_> {
             filter: Filter {
                 accept: raw.accept.map(|accept| self.list("accept", &accept, network)).transpose()?,
                 protect: self.list("protect", &raw.protect, network)?,
+                accept_sources: self.list("accept_sources", &raw.accept_sources, network)?,
                 origins: raw.may_announce.map(|it| self.origins(&it).map(Arc::new)).transpose()?,
                 ..Filter::default()
             },

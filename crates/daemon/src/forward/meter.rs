@@ -146,7 +146,7 @@ impl Totals {
             Fate::NoTransit => &self.no_transit_drops,
             Fate::Revisit => &self.guard_drops,
             Fate::Expired => &self.ttl_drops,
-            Fate::NotOurs => &self.not_ours_drops,
+            Fate::NotOurs | Fate::ForeignSource | Fate::LinkLocal => &self.not_ours_drops,
             Fate::Congested => &self.congestion_drops,
         };
         bump(counter, packets);

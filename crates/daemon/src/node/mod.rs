@@ -13,6 +13,7 @@ mod peers;
 mod prefixes;
 mod recent;
 mod recorder;
+mod sources;
 mod steps;
 mod why;
 
@@ -85,6 +86,7 @@ pub struct Node {
     /// A node with prefixes was lost or found since then.
     prefixes_urgent: bool,
     next_nearest: Time,
+    next_source_line: Time,
     next_save: Time,
     next_tend: Time,
     datagram: Vec<u8>,
@@ -105,6 +107,7 @@ impl Node {
         }
         let mut directory = Directory::new(config.id);
         directory.set_record(config.id, Some(&config.record()), |_| true);
+        directory.set_filter(&config.filter);
         let snapshot = Snapshot {
             table: router.table().clone(),
             prefixes: Arc::default(),
@@ -133,6 +136,7 @@ impl Node {
             prefixes_published: Time(0),
             prefixes_urgent: false,
             next_nearest: now,
+            next_source_line: now,
             next_save: now + SAVE_EVERY,
             datagram: Vec::new(),
             config,
@@ -244,13 +248,15 @@ impl Node {
         if host.config != self.config {
             self.reconfigure(now, host.config);
         }
+        let filter = host.filter.announcing(&host.record.prefixes);
         self.announce(now, host.record);
         self.peers.set_interfaces(now, &mut self.router, &host.interfaces);
-        self.set_filter(now, Filter { endpoints: self.filter.endpoints.clone(), ..host.filter });
+        self.set_filter(now, Filter { endpoints: self.filter.endpoints.clone(), ..filter });
     }
 
     fn set_filter(&mut self, now: Time, filter: Filter) {
         if filter != self.filter {
+            self.directory.set_filter(&filter);
             self.filter = filter;
             let nodes: Vec<_> = self.router.records().map(|(node, _)| node).collect();
             nodes.into_iter().for_each(|node| self.read_record(now, node));
@@ -326,6 +332,7 @@ impl Node {
             self.next_nearest = now + NEAREST_EVERY;
             self.directory.touch_shared();
             self.review_conflicts(now);
+            self.log_foreign_source(now);
         }
         let tunnels = self.peers.take_tunnels(self.handshake_guard.as_ref()).map(Arc::new);
         if let Some(tunnels) = &tunnels {

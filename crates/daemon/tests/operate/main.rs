@@ -9,6 +9,7 @@ mod leaks;
 mod map;
 mod seeing;
 mod serving;
+mod sources;
 mod standing_aside;
 mod stopping;
 #[path = "../world/mod.rs"]

@@ -9,6 +9,7 @@ mod rate;
 mod table;
 
 use std::collections::BTreeSet;
+use std::net::IpAddr;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -30,6 +31,7 @@ pub struct Traffic {
     senders: Arc<RateTable<SenderKey>>,
     fragments: Fragments,
     busy: Mutex<BTreeSet<NodeId>>,
+    foreign_source: Mutex<Option<(NodeId, IpAddr)>>,
     detoured: AtomicU64,
     fallbacks: AtomicU64,
 }
@@ -68,6 +70,7 @@ impl Traffic {
             senders: RateTable::new(limit).into(),
             fragments: Fragments::new(),
             busy: Mutex::default(),
+            foreign_source: Mutex::default(),
             detoured: 0.into(),
             fallbacks: 0.into(),
         }
@@ -140,6 +143,11 @@ impl Traffic {
         senders
     }
 
+    /// The ingress and the source of the last packet that was dropped for its source, since the last call.
+    pub fn take_foreign_source(&self) -> Option<(NodeId, IpAddr)> {
+        self.foreign_source.lock().take()
+    }
+
     /// How many flows and senders are remembered, running or not.
     pub fn sizes(&self) -> (usize, usize) {
         (self.flows.len(), self.senders.len())
@@ -208,6 +216,13 @@ impl Recorder {
     /// Counts a packet that had a detour, and `followed` it or not.
     pub fn count_detour(&mut self, followed: bool) {
         *if followed { &mut self.detoured } else { &mut self.fallbacks } += 1;
+    }
+
+    /// One example is enough, so this never waits for another thread.
+    pub fn note_foreign_source(&self, ingress: NodeId, source: IpAddr) {
+        if let Some(mut last) = self.traffic.foreign_source.try_lock() {
+            *last = Some((ingress, source));
+        }
     }
 
     /// Call it after each batch of packets.

@@ -6,6 +6,7 @@ mod common;
 mod detours;
 mod mesh;
 mod queue;
+mod sources;
 
 use std::sync::{Arc, LazyLock};
 

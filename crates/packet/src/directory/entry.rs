@@ -1,0 +1,137 @@
+//! The nodes that lay claim to one prefix, and the choice among them.
+//!
+//! Every node of a network may claim the same prefix, so nothing that is asked once for each node looks at the others.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use neap_core::{Metric, NodeId, Span, Time};
+use smallvec::SmallVec;
+
+use super::Change;
+
+const SETTLING: Span = Span::secs(8);
+const HOLD: Span = Span::secs(60);
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Role {
+    Address,
+    Network,
+    /// The record does not say, so it neither excludes others nor is excluded.
+    Unknown,
+    /// The node has lost its way there, and does not announce it for now.
+    Suspended,
+}
+
+#[derive(Debug, Default)]
+pub struct Entry {
+    claims: BTreeMap<NodeId, Role>,
+    /// How many of the claims are [`Role::Address`], and how many [`Role::Suspended`].
+    owners: u32,
+    suspensions: u32,
+    pub reported: Option<Change>,
+    /// How many announcers were reachable at the last choice.
+    reachable: usize,
+    pub chosen: Option<NodeId>,
+    settling_until: Time,
+    held_until: Time,
+    /// The last node to go was forgotten, and did not withdraw the prefix.
+    pub orphaned: bool,
+}
+
+impl Entry {
+    pub fn set_claim(&mut self, node: NodeId, role: Option<Role>) {
+        let old = match role {
+            Some(role) => self.claims.insert(node, role),
+            None => self.claims.remove(&node),
+        };
+        for (count, counted) in [(&mut self.owners, Role::Address), (&mut self.suspensions, Role::Suspended)]
+        {
+            *count = *count + u32::from(role == Some(counted)) - u32::from(old == Some(counted));
+        }
+    }
+
+    pub fn is_claimed(&self) -> bool {
+        !self.claims.is_empty()
+    }
+
+    /// How many nodes announce it, whether or not they may serve it.
+    pub fn announcers(&self) -> usize {
+        self.claims.len() - self.suspensions as usize
+    }
+
+    fn nodes_whose(&self, role: impl Fn(Role) -> bool) -> impl Iterator<Item = NodeId> {
+        self.claims.iter().filter(move |it| role(*it.1)).map(|it| *it.0)
+    }
+
+    pub fn nodes_with(&self, role: Role) -> impl Iterator<Item = NodeId> {
+        self.nodes_whose(move |it| it == role)
+    }
+
+    /// A node's own address is not for others to claim as a network.
+    fn stands(&self, role: Role) -> bool {
+        self.owners == 0 || matches!(role, Role::Address | Role::Unknown)
+    }
+
+    fn serves(&self, role: Role) -> bool {
+        role != Role::Suspended && self.stands(role)
+    }
+
+    pub fn may_serve(&self, node: NodeId) -> bool {
+        self.claims.get(&node).is_some_and(|&role| self.serves(role))
+    }
+
+    /// The nodes that may serve it, in order.
+    pub fn eligible(&self) -> impl Iterator<Item = NodeId> {
+        self.nodes_whose(|role| self.serves(role))
+    }
+
+    /// The nodes that may send from it, in order. A gateway's LAN comes back a moment before its announcement does.
+    pub fn speakers(&self) -> impl Iterator<Item = NodeId> {
+        self.nodes_whose(|role| self.stands(role))
+    }
+
+    pub fn state(&self, me: NodeId) -> Change {
+        match self.chosen {
+            Some(node) if node != me => Change::Remote,
+            None if self.suspensions > 0 && self.announcers() == 0 => Change::Suspended,
+            None if self.orphaned || self.announcers() > 0 => Change::Unreachable,
+            _ => Change::Gone,
+        }
+    }
+
+    pub fn choose(
+        &mut self,
+        now: Time,
+        me: NodeId,
+        drained: &BTreeSet<NodeId>,
+        metric: impl Fn(NodeId) -> Metric,
+    ) -> Option<NodeId> {
+        if self.may_serve(me) {
+            return Some(me);
+        }
+        let mut offers: SmallVec<[_; 4]> =
+            self.eligible().map(|node| (metric(node), node)).filter(|(m, _)| m.is_finite()).collect();
+        if offers.iter().any(|offer| !drained.contains(&offer.1)) {
+            offers.retain(|offer| !drained.contains(&offer.1));
+        }
+        let reachable = offers.len();
+        if reachable > std::mem::replace(&mut self.reachable, reachable) {
+            self.settling_until = now + SETTLING;
+        }
+        let (least, nearest) = *offers.iter().min()?;
+        let Some((present, chosen)) = offers.into_iter().find(|&(_, node)| Some(node) == self.chosen) else {
+            return Some(nearest);
+        };
+        // A fifth, plus half a millisecond: well above what prices wander by, and well under the 2x of locality.
+        if present <= least + Metric(least.0 / 5 + 500) {
+            Some(chosen)
+        } else if now < self.settling_until {
+            Some(nearest)
+        } else if now >= self.held_until {
+            self.held_until = now + HOLD;
+            Some(nearest)
+        } else {
+            Some(chosen)
+        }
+    }
+}

@@ -1,0 +1,118 @@
+//! What the forwarding threads know of addresses: which node serves each, and which nodes may send from it.
+//!
+//! A source is accepted from the nodes to which an answer could go. So no user of one node can pass for another node, or
+//! have the host answer by its default route.
+
+use std::net::IpAddr;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use ipnet::IpNet;
+use neap_core::NodeId;
+use prefix_trie::joint::{JointPrefixMap, JointPrefixSet};
+use smallvec::SmallVec;
+
+use crate::{Filter, is_default};
+
+/// Where a prefix's packets go.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub(crate) enum Service {
+    By(NodeId),
+    /// Nowhere, as this node has only just withdrawn it.
+    Vacant,
+    /// None of its nodes is reachable, so they go to a prefix around it if there is one.
+    Lost,
+}
+
+#[derive(Clone, Debug, PartialEq, Eq)]
+pub(crate) struct Slot {
+    pub service: Service,
+    /// The other nodes that may send from it, in order. They need not be reachable from here.
+    pub speakers: SmallVec<[NodeId; 4]>,
+}
+
+/// The longest-prefix table of the overlay, this node's own prefixes among them.
+#[derive(Clone, Debug, Default)]
+pub struct PrefixTable {
+    slots: JointPrefixMap<IpNet, Slot>,
+    /// The networks that the host reaches outside the overlay, though a wider prefix may cover them.
+    outside: JointPrefixSet<IpNet>,
+    /// Sources that any node may use.
+    unchecked: JointPrefixSet<IpNet>,
+    version: u64,
+}
+
+impl PrefixTable {
+    /// The node that packets for the address go to.
+    pub fn lookup(&self, address: IpAddr) -> Option<NodeId> {
+        let mut service = self.slots.get_lpm(&address.into())?.1.service;
+        if service == Service::Lost {
+            service = self.services(address).filter(|&it| it != Service::Lost).last()?;
+        }
+        if let Service::By(node) = service { Some(node) } else { None }
+    }
+
+    /// Whether the address is in a prefix that a repair may bring back.
+    pub fn awaits(&self, address: IpAddr) -> bool {
+        self.services(address).any(|it| it == Service::Lost)
+            || self.services(address).last() == Some(Service::Vacant)
+    }
+
+    /// Of each prefix around the address, the widest first.
+    fn services(&self, address: IpAddr) -> impl Iterator<Item = Service> {
+        self.slots.cover_values(&address.into()).map(|slot| slot.service)
+    }
+
+    /// Whether node `me` takes a packet with this source that entered the overlay at `ingress`.
+    pub fn accepts(&self, me: NodeId, ingress: NodeId, source: IpAddr) -> bool {
+        let source = IpNet::from(source);
+        let is_entitled = self.entitlement(ingress, source).is_some_and(|(prefix, slot)| {
+            // Two gateways to one LAN both speak for its hosts.
+            let is_ours_too = || slot.service == Service::By(me) && !is_default(prefix);
+            // The filter has already refused any single address that lies outside.
+            prefix == source || !self.outside.is_covered(&source) || is_ours_too()
+        });
+        is_entitled || self.unchecked.is_covered(&source)
+    }
+
+    /// The prefix by which the node speaks for the source. A longer one of another node overrides it while that
+    /// node is reachable, and overrides a default route even while it is not.
+    fn entitlement(&self, node: NodeId, source: IpNet) -> Option<(IpNet, &Slot)> {
+        let speaks = |(_, slot): &(IpNet, &Slot)| slot.speakers.binary_search(&node).is_ok();
+        self.slots.get_lpm(&source).filter(speaks).or_else(|| {
+            self.slots.cover(&source).fold(None, |wider, longer| {
+                let still_holds = |(wider, _): &_| longer.1.service == Service::Lost && !is_default(*wider);
+                Some(longer).filter(speaks).or(wider.filter(still_holds))
+            })
+        })
+    }
+
+    /// Says whether that is a change.
+    pub(crate) fn set(&mut self, prefix: IpNet, slot: Option<Slot>) -> bool {
+        if self.slots.get(&prefix) == slot.as_ref() {
+            return false;
+        }
+        match slot {
+            Some(slot) => self.slots.insert(prefix, slot),
+            None => self.slots.remove(&prefix),
+        };
+        self.note_change();
+        true
+    }
+
+    pub(crate) fn set_filter(&mut self, filter: &Filter) {
+        self.outside = filter.attached.iter().chain(&filter.protect).copied().collect();
+        self.unchecked = filter.accept_sources.iter().copied().collect();
+        self.note_change();
+    }
+
+    /// Two tables with the same version give the same answers.
+    pub(crate) fn version(&self) -> u64 {
+        self.version
+    }
+
+    fn note_change(&mut self) {
+        static NEXT: AtomicU64 = AtomicU64::new(1);
+        self.version = NEXT.fetch_add(1, Relaxed);
+    }
+}
