@@ -1,78 +1,69 @@
-//! How long packets lie in this node before a forwarding thread runs, as under a CPU quota. Every path through the
-//! node is that much slower, so it is part of the cost of all its links.
+//! How long packets lie in this node before a forwarding thread runs, as under a CPU quota.
 //!
-//! Control packets wait as data does, so the measurement goes on after the traffic has left. It is the median of
-//! the last few seconds' means: a single stall, however long, does not move it.
+//! Every path through a slow node is that much slower, so the delay belongs in the cost of its links. But routing's own
+//! work also makes packets wait, and a change of cost is more work for every node. Hosts that are all short of time
+//! would keep each other so. Therefore a host is *charged* for its delay only if it is far slower than its neighbours,
+//! which hear the same news and do the same work.
 //!
-//! Routing's own work must not count, or hosts that are short of time would keep each other so with the news of it. So
-//! a second in which many routes were announced to this node can show a fall, and never a rise.
+//! Control packets wait as data does, so the measurement goes on after the traffic has left.
 
 use crate::{Span, Time, Waited};
 
+/// The delay is the median of so many means of about a second. One stall, however long, does not move it.
 const SECONDS: usize = 7;
-/// How long a change takes to show.
-pub(crate) const NOTICED_AFTER: Span = Span::millis(3500);
-/// What an ordinary host takes to wake a thread. Twice this is the least change that is news.
-const ORDINARY: Span = Span(500);
-/// News costs processor time, which is just what is short. So the rest between changes doubles while they keep coming.
-const FIRST_REST: Span = Span::millis(500);
-const LONGEST_REST: Span = Span::secs(8);
-/// More updates than this in a second keep a small host busy.
-const MANY_UPDATES: u64 = 200;
+const PERIOD: Span = Span::millis(900);
+/// A host is slow if packets wait this long, beyond [`TIMES_NEIGHBOURS`] times as long as in most of its neighbours.
+const SLOW: Span = Span::millis(4);
+const TIMES_NEIGHBOURS: u64 = 4;
+/// An ordinary host takes up to this long to wake a thread, which is reported as no delay at all.
+const ORDINARY: Span = Span::millis(1);
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct HostDelay {
-    mark: Option<(Time, Waited, u64)>,
+    mark: Option<(Time, Waited)>,
     means: [Span; SECONDS],
-    delay: Span,
-    changed: Time,
-    rest: Span,
+    host: Host,
     overruns: u64,
     overrun_until: Time,
 }
 
-/// What a node's neighbours must know of its host.
+/// What a node's links must know of its host.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Host {
+    /// How long packets wait. The neighbours are told, and compare their own delays with it.
     pub delay: Span,
-    /// It has lately dropped data for want of time, which is no fault of the tunnel that brought it.
+    /// What is added to the cost of each link for that.
+    pub charge: Span,
+    /// The host has lately dropped data for want of time, which is no fault of the tunnel that brought it.
     pub overrun: bool,
 }
 
 impl HostDelay {
-    /// Says whether the delay has changed. `updates` counts all that have been heard.
-    pub fn sample(&mut self, now: Time, waited: Waited, updates: u64) -> bool {
+    /// Says whether the charge has changed. `neighbours` gives the delays that they report.
+    pub fn sample(&mut self, now: Time, waited: Waited, neighbours: impl Iterator<Item = Span>) -> bool {
         if std::mem::replace(&mut self.overruns, waited.overruns) != waited.overruns {
             self.overran(now);
         }
-        let (since, before, updates_before) = *self.mark.get_or_insert((now, waited, updates));
+        let (since, before) = *self.mark.get_or_insert((now, waited));
         let packets = waited.packets.wrapping_sub(before.packets);
-        if now - since < Span::millis(900) || packets == 0 {
+        if now - since < PERIOD || packets == 0 {
             return false;
         }
-        self.mark = Some((now, waited, updates));
-        let mean = Span(waited.micros.wrapping_sub(before.micros)) / packets;
-        if updates - updates_before > MANY_UPDATES && mean > self.delay.max(ORDINARY) {
-            return false;
-        }
+        self.mark = Some((now, waited));
         self.means.rotate_left(1);
-        self.means[SECONDS - 1] = mean;
-        let median = *self.means.clone().select_nth_unstable(SECONDS / 2).1;
-        if now - self.changed < self.rest {
-            return false;
+        self.means[SECONDS - 1] = Span(waited.micros.wrapping_sub(before.micros)) / packets;
+        let delay = *self.means.clone().select_nth_unstable(SECONDS / 2).1;
+        self.host.delay = if delay > ORDINARY { delay } else { Span::ZERO };
+
+        let mut neighbours: Vec<_> = neighbours.collect();
+        neighbours.sort_unstable_by(|a, b| b.cmp(a));
+        let upper_quartile = neighbours.get(neighbours.len() / 4).copied().unwrap_or_default();
+        let (slow, old) = (SLOW + upper_quartile * TIMES_NEIGHBOURS, self.host.charge);
+        // The charge follows only a doubling or a halving, since each change is news to the whole network.
+        if delay > slow.max(old * 2) || delay < old / 2 {
+            self.host.charge = if delay > slow / 2 { delay } else { Span::ZERO };
         }
-        let old = self.delay;
-        if median < ORDINARY {
-            self.delay = Span::ZERO;
-        } else if Span(median.0.abs_diff(self.delay.0)) > ORDINARY * 2 + median.max(self.delay) * 2 / 5 {
-            self.delay = median;
-        }
-        if self.delay != old {
-            let calm = now - self.changed > LONGEST_REST * 2;
-            self.rest = if calm { FIRST_REST } else { (self.rest * 2).clamp(FIRST_REST, LONGEST_REST) };
-            self.changed = now;
-        }
-        self.delay != old
+        self.host.charge != old
     }
 
     pub fn overran(&mut self, now: Time) {
@@ -80,11 +71,11 @@ impl HostDelay {
     }
 
     pub fn host(&self, now: Time) -> Host {
-        Host { delay: self.delay, overrun: now < self.overrun_until }
+        Host { overrun: now < self.overrun_until, ..self.host }
     }
 
-    pub fn get(&self) -> Span {
-        self.delay
+    pub fn charge(&self) -> Span {
+        self.host.charge
     }
 }
 
@@ -92,22 +83,15 @@ impl HostDelay {
 mod tests {
     use super::*;
 
-    /// The delay in milliseconds after each second, given each second's mean in microseconds.
-    fn delays(means: &[u64]) -> Vec<u64> {
-        delays_while_hearing(means, |_| 0)
-    }
-
-    /// The same, given also the updates in each second.
-    fn delays_while_hearing(means: &[u64], heard: impl Fn(u64) -> u64) -> Vec<u64> {
+    /// The charge in milliseconds after each second, given each second's mean in microseconds, and the neighbours' delays in milliseconds.
+    fn charges(means: &[u64], neighbours: &[u64]) -> Vec<u64> {
         let (mut host, mut waited, mut now) = (HostDelay::default(), Waited::default(), Time(0));
-        host.sample(now, waited, 0);
-        let mut updates = 0;
+        host.sample(now, waited, std::iter::empty());
         let second = |mean| {
-            updates += heard(now.0 / 1_000_000);
             now += Span::secs(1);
             waited = Waited { packets: waited.packets + 10, micros: waited.micros + 10 * mean, overruns: 0 };
-            host.sample(now, waited, updates);
-            host.get().0 / 1000
+            host.sample(now, waited, neighbours.iter().copied().map(Span::millis));
+            host.charge().0 / 1000
         };
         means.iter().map(second).collect()
     }
@@ -115,25 +99,22 @@ mod tests {
     #[test]
     fn a_quota_shows_in_four_seconds_holds_steady_and_ends_in_four() {
         let noisy = [28_000, 30_000, 27_000, 33_000, 21_000, 38_000, 25_000, 40, 40, 40, 40];
-        assert_eq!(delays(&noisy), [0, 0, 0, 27, 27, 27, 27, 27, 27, 27, 0]);
+        assert_eq!(charges(&noisy, &[0, 0]), [0, 0, 0, 27, 27, 27, 27, 27, 27, 27, 0]);
     }
 
     #[test]
-    fn a_host_whose_delay_swings_wildly_is_news_only_every_few_seconds() {
-        let mut delays = delays(&[[5_000; 4], [90_000; 4]].repeat(20).concat());
-        delays.dedup();
-        assert!((3..=20).contains(&delays.len()), "{delays:?}");
+    fn a_host_that_is_about_as_slow_as_its_neighbours_is_not_charged() {
+        let swinging = [[5_000; 4], [90_000; 4]].repeat(20).concat();
+        assert!(charges(&swinging, &[10, 20, 30, 40]).iter().all(|&charge| charge == 0));
     }
 
     #[test]
-    fn the_work_of_routing_raises_no_delay_and_hides_no_recovery() {
-        let means = [[30_000; 12], [40; 12]].concat();
-        let delays = delays_while_hearing(&means, |second| if (6..12).contains(&second) { 10 } else { 2000 });
-        assert_eq!(delays[..16], [0, 0, 0, 0, 0, 0, 0, 0, 0, 30, 30, 30, 30, 30, 30, 0]);
+    fn one_slow_neighbour_among_many_does_not_hide_a_slow_host() {
+        assert_eq!(charges(&[30_000; 4], &[0, 0, 0, 0, 40])[3], 30);
     }
 
     #[test]
     fn neither_one_stall_nor_an_ordinary_busy_host_counts() {
-        assert_eq!(delays(&[80, 900, 750_000, 300_000, 1200, 700, 1100, 60, 900]), [0; 9]);
+        assert_eq!(charges(&[80, 900, 750_000, 300_000, 1200, 700, 1100, 60, 900], &[0]), [0; 9]);
     }
 }

@@ -387,7 +387,7 @@ impl Link {
         let mut wanted = hellos;
         if let Some(epoch) = &mut self.epoch {
             // A slow host measures its delay by the hellos that it gets.
-            let slow_host = self.host.delay > Span::ZERO;
+            let slow_host = self.host.charge > Span::ZERO;
             if network_settling || slow_host || epoch.liveness.is_watchful(now) || !self.skew.is_settled(now)
             {
                 epoch.rest.disturb(now);
@@ -423,7 +423,7 @@ impl Link {
                 Some(now)
             }
             _ if jumped(old_delay, delay) && now >= self.steady_at => {
-                ago(host_delay::NOTICED_AFTER).min(Some(self.calm_at))
+                ago(Span::millis(3500)).min(Some(self.calm_at))
             }
             _ => None,
         };
@@ -444,7 +444,7 @@ impl Link {
     }
 
     fn delay(&self, epoch: &Epoch) -> Metric {
-        epoch.cost.total() + self.host.delay.into()
+        epoch.cost.total() + self.host.charge.into()
     }
 
     /// How much longer than half the round trip the way out is, in microseconds, if that is known and used.

@@ -32,7 +32,7 @@ impl Router {
             site: self.census.labels.site.clone(),
             drained: self.drained,
             never_transit: self.routes.never_transit,
-            host_delay: self.host_delay.get(),
+            host_delay: self.host_delay.charge(),
             tunnels: tunnels(now, &self.census, &self.links),
             flows: if flows { flow_groups(&meter.flows()) } else { Vec::new() },
         }

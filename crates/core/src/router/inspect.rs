@@ -85,9 +85,9 @@ impl Router {
         })
     }
 
-    /// How long packets lie in this node before they are forwarded. It is zero on an ordinary host.
+    /// How long packets lie in this node before they are forwarded. It is zero unless the host is far slower than its neighbours.
     pub fn host_delay(&self) -> Span {
-        self.host_delay.get()
+        self.host_delay.charge()
     }
 
     pub fn counters(&self) -> &Counters {

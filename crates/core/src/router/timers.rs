@@ -104,8 +104,9 @@ impl Router {
             if self.links.iter().flatten().any(Link::is_sending) {
                 self.links.iter_mut().flatten().for_each(Link::expect_data);
             }
-            if self.host_delay.sample(now, meter.waited(), self.routes.updates_heard) {
-                self.routes.events.push_back(Event::HostDelay(self.host_delay.get()));
+            let epochs = self.links.iter().flatten().filter_map(|link| link.epoch.as_ref());
+            if self.host_delay.sample(now, meter.waited(), epochs.map(|epoch| epoch.neighbour_delay)) {
+                self.routes.events.push_back(Event::HostDelay(self.host_delay.charge()));
             }
         }
         let mut watchful = self.is_gate_waiting() || self.leaving.is_some();

@@ -159,7 +159,6 @@ pub(crate) struct Routes {
     pub table_version: u64,
     pub events: VecDeque<Event>,
     pub counters: Counters,
-    pub updates_heard: u64,
     /// Destinations for which a better route than one in use has been seen.
     pub restless: Vec<NodeId>,
     /// The ids of destinations whose next hop has changed, for the map.
@@ -198,7 +197,6 @@ impl Routes {
             table_version: 0,
             events: VecDeque::new(),
             counters: Counters::default(),
-            updates_heard: 0,
             restless: Vec::new(),
             rerouted: SlotSet::default(),
             settling_until: Time(0),
@@ -372,7 +370,6 @@ impl Routes {
 
     /// Takes an update that left the neighbour no earlier than `written`.
     pub fn hear(&mut self, now: Time, link: LinkId, written: Time, update: Update) {
-        self.updates_heard += 1;
         let slot = match self.slot(update.dest) {
             Some(0) => return,
             Some(slot) => slot,
