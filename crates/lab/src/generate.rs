@@ -4,7 +4,7 @@ use std::io::{self, Write};
 use std::path::PathBuf;
 
 use anyhow::Result;
-use neap_scenario::generate::{Herd, Provider, Sessions};
+use neap_scenario::generate::{Herd, Provider, Sessions, on_one_host};
 
 use crate::trial::write_file;
 
@@ -62,6 +62,9 @@ pub struct Output {
     /// Turn each flow into sessions that come and go, and last this many seconds on average
     #[arg(long, value_name = "S")]
     sessions: Option<f64>,
+    /// Put all nodes on one simulated host with this many cores
+    #[arg(long, value_name = "N", value_parser = clap::value_parser!(u16).range(1..=1024))]
+    cores: Option<u16>,
     /// Write the scenario here instead of to standard output
     #[arg(long, value_name = "FILE")]
     out: Option<PathBuf>,
@@ -80,6 +83,9 @@ pub fn generate(args: Args) -> Result<()> {
     };
     if let Some(mean_s) = output.sessions {
         file.flows = Sessions { seed, duration_s, mean_s }.of(&file.flows)?;
+    }
+    if let Some(cores) = output.cores {
+        on_one_host(&mut file, cores);
     }
     // Options that are each in range can still add up to a scenario that is past a limit.
     file.resolve()?;

@@ -14,6 +14,8 @@ pub const MAX_NODES: usize = 10_000;
 pub const MAX_TUNNELS: usize = 100_000;
 /// Between one pair of nodes.
 pub const MAX_PARALLEL: usize = 64;
+/// Of one host.
+pub const MAX_BUSY_SPELLS: usize = 100;
 pub const MAX_FLOWS: usize = 500_000;
 pub const MAX_EVENTS: usize = 20_000;
 pub const MAX_DURATION_S: f64 = 86_400.0;
@@ -56,6 +58,8 @@ pub struct ScenarioFile {
     #[serde(default)]
     pub seed: u64,
     pub duration_s: f64,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub hosts: Vec<HostEntry>,
     pub nodes: Vec<NodeEntry>,
     pub tunnels: Vec<TunnelEntry>,
     #[serde(default)]
@@ -76,6 +80,30 @@ pub struct NodeEntry {
     pub transit: Option<bool>,
     #[serde(skip_serializing_if = "Option::is_none")]
     pub drained: Option<bool>,
+    #[serde(skip_serializing_if = "Option::is_none")]
+    pub host: Option<String>,
+}
+
+#[serde_with::skip_serializing_none]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, expecting = "a host object")]
+pub struct HostEntry {
+    pub name: String,
+    pub cores: u16,
+    pub speed: Option<f64>,
+    pub stall_ms: Option<f64>,
+    pub stall_every_s: Option<f64>,
+    #[serde(default, skip_serializing_if = "Vec::is_empty")]
+    pub busy: Vec<BusyEntry>,
+}
+
+#[serde_with::skip_serializing_none]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(deny_unknown_fields, expecting = "an object with `loops`")]
+pub struct BusyEntry {
+    pub loops: u16,
+    pub start_s: Option<f64>,
+    pub stop_s: Option<f64>,
 }
 
 #[serde_with::skip_serializing_none]
@@ -256,12 +284,15 @@ impl ScenarioFile {
             ("about", json(&self.about)),
             ("seed", json(&self.seed)),
             ("duration_s", json(&self.duration_s)),
+            ("hosts", list(&self.hosts)),
             ("nodes", list(&self.nodes)),
             ("tunnels", list(&self.tunnels)),
             ("flows", list(&self.flows)),
             ("events", list(&self.events)),
         ];
-        format!("{{\n{}\n}}\n", fields.map(|(key, value)| format!("  \"{key}\": {value}")).join(",\n"))
+        let given = fields.into_iter().filter(|field| field.0 != "hosts" || !self.hosts.is_empty());
+        let lines: Vec<_> = given.map(|(key, value)| format!("  \"{key}\": {value}")).collect();
+        format!("{{\n{}\n}}\n", lines.join(",\n"))
     }
 }
 

@@ -1,5 +1,6 @@
 //! A validated scenario, with names resolved to indices and times in nanoseconds.
 
+use std::ops::Range;
 use std::path::Path;
 
 use serde::{Deserialize, Serialize};
@@ -15,6 +16,8 @@ pub const SECOND: Nanos = 1_000_000_000;
 
 /// An index into [`Scenario::nodes`].
 pub type NodeIx = usize;
+/// An index into [`Scenario::hosts`].
+pub type HostIx = usize;
 /// An index into [`Scenario::tunnels`].
 pub type TunnelIx = usize;
 /// An index into [`Scenario::flows`].
@@ -66,6 +69,7 @@ pub struct Scenario {
     pub duration: Nanos,
     /// What the file's rates have been multiplied by.
     pub scale: f64,
+    pub hosts: Vec<Host>,
     pub nodes: Vec<Node>,
     pub tunnels: Vec<Tunnel>,
     /// The names of the queues that directions share, at any time.
@@ -88,6 +92,28 @@ pub struct Node {
     pub drained: bool,
     /// For each tunnel, the neighbour and the direction that leads to it, sorted.
     pub links: Vec<(NodeIx, DirIx)>,
+    /// Without one, the node's work takes no time.
+    pub host: Option<HostIx>,
+}
+
+/// A machine whose cores the daemons of some nodes share.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Host {
+    pub cores: usize,
+    /// All work takes this many times less than on an ordinary core.
+    pub speed: f64,
+    /// From time 0 the whole host stands still now and then. These are the mean length of that, which may be zero, and
+    /// the mean time in between.
+    pub stall: Nanos,
+    pub stall_gap: Nanos,
+    pub busy: Vec<Busy>,
+}
+
+/// Other programs that take all the time that they can get, each with one thread.
+#[derive(Clone, Debug, PartialEq)]
+pub struct Busy {
+    pub loops: usize,
+    pub during: Range<Nanos>,
 }
 
 #[derive(Clone, Debug, PartialEq)]
@@ -326,6 +352,9 @@ impl Scenario {
     /// Refuses a scenario that needs a model which only the simulator has.
     pub fn check_real(&self) -> Result<(), Error> {
         let problem = "is only simulated; remove it, or use `neap-lab sim`";
+        if !self.hosts.is_empty() {
+            return Err(Error::new("hosts", problem));
+        }
         if self.params_ever().any(|(_, params)| params.cross_flows > 0) {
             return Err(Error::new("cross_flows", problem));
         }

@@ -281,3 +281,33 @@ fn a_restless_tunnel_is_read_scaled_calmed_and_checked() {
         );
     }
 }
+
+#[test]
+fn hosts_are_read_written_and_checked() {
+    let read = |host: Value, name: &str| {
+        let mut file = triangle();
+        (file["hosts"], file["nodes"][1]["host"]) = (json!([{"name": "box", "cores": 1}, host]), json!(name));
+        let file = file::ScenarioFile::parse(&file.to_string()).map_err(|error| error.field)?;
+        assert_eq!(file::ScenarioFile::parse(&file.to_json()).unwrap().hosts, file.hosts);
+        file.resolve().map_err(|error| error.field)
+    };
+    let host = json!({"name": "big", "cores": 8, "stall_ms": 20, "busy": [{"loops": 3, "start_s": 1}]});
+    let scenario = read(host, "big").unwrap();
+    let busy = vec![Busy { loops: 3, during: SECOND..Nanos::MAX }];
+    let expected = Host { cores: 8, speed: 1.0, stall: 20 * MILLISECOND, stall_gap: 10 * SECOND, busy };
+    assert_eq!(scenario.hosts[1], expected);
+    assert!(scenario.nodes.iter().map(|node| node.host).eq([None, Some(1), None]));
+    assert_eq!(scenario.check_real().unwrap_err().field, "hosts");
+
+    let backwards = json!([{"loops": 1, "start_s": 2, "stop_s": 1}]);
+    for (host, name, field) in [
+        (json!({"name": "big", "cores": 1}), "other", "nodes[1].host"),
+        (json!({"name": "box", "cores": 1}), "box", "hosts[1].name"),
+        (json!({"name": "big", "cores": 0}), "big", "hosts[1].cores"),
+        (json!({"name": "big", "cores": 1, "speed": 0}), "big", "hosts[1].speed"),
+        (json!({"name": "big", "cores": 1, "stall_every_s": 0}), "big", "hosts[1].stall_every_s"),
+        (json!({"name": "big", "cores": 1, "busy": backwards}), "big", "hosts[1].busy[0].stop_s"),
+    ] {
+        assert_eq!(read(host, name).unwrap_err(), field);
+    }
+}

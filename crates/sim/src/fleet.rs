@@ -1,6 +1,6 @@
 //! All the nodes, in groups that can run side by side for a short window.
 //!
-//! No tunnel between two groups is ever shorter than a window, and no uplink serves two, so nothing that one
+//! No tunnel between two groups is ever shorter than a window, and no uplink or host serves two, so nothing that one
 //! group does in a window can reach another before it ends.
 //! The groups depend on the scenario alone, and so the results do not depend on
 //! the number of threads.
@@ -15,7 +15,7 @@ use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
 use crate::clock::Clock;
-use crate::host::{Group, Note};
+use crate::host::{Group, Machine, Note};
 use crate::node::{Link, Node, Place};
 use crate::side_stream;
 use crate::wire::Wire;
@@ -54,6 +54,7 @@ impl Fleet {
         let mut groups: Vec<_> =
             (0..count).map(|group| Box::new(Group::new(group, ChaCha8Rng::from_rng(rng)))).collect();
         let mut wires_rng = side_stream(rng, 1);
+        let (mut hosts_rng, mut machines) = (side_stream(rng, 4), vec![None; scenario.hosts.len()]);
         let underlay = Underlay::new(scenario.uplinks.len(), Grain::Fluid);
         for (at, (spec, place)) in scenario.nodes.iter().zip(&places).enumerate() {
             let clock = Clock::new(rng.random_range(0..1 << 42), spec.clock_drift_ppm);
@@ -62,7 +63,15 @@ impl Fleet {
                 Link::new(dir, senders[dir ^ 1], Wire::new(pipe, &mut wires_rng))
             };
             let node = Node::new(at, spec.links.iter().map(link).collect(), clock);
-            groups[usize::from(place.group)].add_node(node, rng.random_range(0..BOOT_SPREAD));
+            let group = &mut groups[usize::from(place.group)];
+            group.add_node(node, rng.random_range(0..BOOT_SPREAD));
+            if let Some(host) = spec.host {
+                let machine = *machines[host].get_or_insert_with(|| {
+                    group.machines.push(Machine::new(&scenario.hosts[host], &mut hosts_rng));
+                    group.machines.len() - 1
+                });
+                group.seat_last_node(machine);
+            }
         }
         Self { window, groups, places, senders, uplinks: uplink_members(scenario), underlay }
     }
@@ -184,7 +193,7 @@ fn uplink_members(scenario: &Scenario) -> Vec<BTreeSet<DirIx>> {
     members
 }
 
-/// The sets of nodes that ever share an uplink or a tunnel shorter than `window`, the largest first.
+/// The sets of nodes that ever share a host, an uplink or a tunnel shorter than `window`, the largest first.
 fn clusters(scenario: &Scenario, window: Nanos) -> Vec<Vec<NodeIx>> {
     let (count, mut first_senders) = (scenario.nodes.len(), vec![None; scenario.uplinks.len()]);
     let mut sets = UnionFind::new(count);
@@ -196,6 +205,10 @@ fn clusters(scenario: &Scenario, window: Nanos) -> Vec<Vec<NodeIx>> {
         if let Some(uplink) = params.uplink {
             sets.union(from, *first_senders[uplink].get_or_insert(from));
         }
+    }
+    let mut first_guests = vec![None; scenario.hosts.len()];
+    for (node, host) in (0..count).filter_map(|node| Some((node, scenario.nodes[node].host?))) {
+        sets.union(node, *first_guests[host].get_or_insert(node));
     }
     let mut clusters = vec![Vec::new(); count];
     (0..count).for_each(|node| clusters[sets.find(node)].push(node));

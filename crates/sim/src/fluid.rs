@@ -30,8 +30,7 @@ pub struct Fluid<'a> {
     sourced: Vec<BTreeSet<(u32, u32)>>,
     /// For each node and destination, the flows that have a hop there.
     passing: FxHashMap<(u32, u32), SmallVec<[u32; 4]>>,
-    /// For each node, how long a packet waits on average for its daemon to run.
-    pub host_waits: Vec<Nanos>,
+    pub daemons: Vec<Daemon>,
     /// Flows whose path may have changed.
     pub to_route: WorkList,
     to_rate: WorkList,
@@ -73,6 +72,24 @@ pub struct Hop {
     /// Whether a waypoint chose `dir`, and not the vector.
     pub on_detour: bool,
     pub bps: u64,
+}
+
+/// What flows meet inside one node, apart from its paces.
+#[derive(Clone, Copy, Default)]
+pub struct Daemon {
+    /// How long a packet waits on average for a throttle, and at present for the node's host.
+    pub throttle_wait: Nanos,
+    pub host_wait: Nanos,
+    /// The share of the packets that the host has no time for.
+    pub dropped: f64,
+    /// The flows that start here.
+    own: Sum,
+}
+
+impl Daemon {
+    pub fn own_pps(&self) -> f64 {
+        self.own.stream().pps
+    }
 }
 
 /// An ingress adds paths to a destination, or moves running flows. Paths are waypoints, and the vector's has none.
@@ -206,7 +223,7 @@ impl<'a> Fluid<'a> {
             meters,
             sourced: vec![BTreeSet::new(); scenario.nodes.len()],
             passing: FxHashMap::default(),
-            host_waits: vec![0; scenario.nodes.len()],
+            daemons: vec![Daemon::default(); scenario.nodes.len()],
         }
     }
 
@@ -254,13 +271,16 @@ impl<'a> Fluid<'a> {
         }
     }
 
-    /// How long the flow waits inside daemons: in front of paced tunnels, and for throttled hosts.
+    /// How long the flow waits inside daemons: in front of paced tunnels, and for their hosts.
     pub fn wait(&self, flow: FlowIx) -> Nanos {
         let Flow { hops, dest, .. } = &self.flows[flow];
         let paced = |hop: &Hop| Some(self.queue(hop.dir? as DirIx).wait(hops[0].node, hop.bps as f64));
         let nodes = hops.iter().map(|hop| hop.node).chain([*dest]);
         hops.iter().filter_map(paced).sum::<Nanos>()
-            + nodes.map(|node| self.host_waits[node as usize]).sum::<Nanos>()
+            + nodes
+                .map(|node| &self.daemons[node as usize])
+                .map(|it| it.throttle_wait + it.host_wait)
+                .sum::<Nanos>()
     }
 
     /// How far its packets' waits lie either side of their mean. Those at different hops are independent.
@@ -283,6 +303,15 @@ impl<'a> Fluid<'a> {
     pub fn retime_at(&mut self, scenario: &Scenario, node: NodeIx) {
         self.sourced[node].iter().for_each(|&(_, flow)| self.to_time.add(flow));
         scenario.nodes[node].links.iter().for_each(|&(_, dir)| self.retime(dir ^ 1));
+    }
+
+    /// Says whether the share that the node's host drops has changed. Its own flows lose that here, and others on their way in.
+    pub fn set_dropped(&mut self, node: NodeIx, share: f64) -> bool {
+        let changed = std::mem::replace(&mut self.daemons[node].dropped, share) != share;
+        if changed {
+            self.sourced[node].iter().for_each(|&(_, flow)| self.to_rate.add(flow));
+        }
+        changed
     }
 
     pub fn set_running(&mut self, index: FlowIx, running: bool) {
@@ -424,8 +453,10 @@ impl<'a> Fluid<'a> {
         while let Some(index) = self.to_rate.pop() {
             self.meter_flow(now, index);
             self.to_time.add(index as u32);
-            let Flow { sent: Ramp { bps: sent_bps, .. }, inflation, bytes, lit, .. } = self.flows[index];
-            let (mut onward_bps, mut kept) = (sent_bps * inflation, f64::from(lit));
+            let Flow { sent: Ramp { bps: sent_bps, .. }, inflation, bytes, lit, source, .. } =
+                self.flows[index];
+            let read = 1.0 - self.daemons[source as usize].dropped;
+            let (mut onward_bps, mut kept) = (read * sent_bps * inflation, read * f64::from(lit));
             for hop in 0..self.flows[index].hops.len() {
                 let Some(dir) = self.flows[index].hops[hop].dir else { break };
                 self.set_hop_rate(now, index, hop, onward_bps.round() as u64);
@@ -446,6 +477,7 @@ impl<'a> Fluid<'a> {
         let new = (flow.path_id.unwrap_or(PathId::VECTOR), bps);
         let old = std::mem::replace(&mut flow.metered, new);
         if old != new {
+            self.daemons[flow.source as usize].own.replace(old.1, bps, flow.bytes);
             let (key, label) = ((flow.ends().1, flow.id), (new.0, flow.tcp, flow.bytes as u16));
             self.meters.write().flows.change(now, flow.source as usize, key, label, [old.1, bps]);
         }

@@ -23,8 +23,26 @@ pub const LAWS: [(&str, Law); 7] = [
     ("vector", Law { detours: false, ..Law::NEAP }),
     ("lazy-seqno", Law { repair: Repair::LazySeqno, ..Law::NEAP }),
     ("eager-seqno", Law { repair: Repair::EagerSeqno, ..Law::NEAP }),
-    (BARE, Law { detours: false, ..Law::NEAP }),
+    (BARE, Law { cost: Some(|| Box::new(Distance(Span(u64::MAX)))), detours: false, ..Law::NEAP }),
 ];
+
+/// So that of two equal paths the one with fewer hops wins, as under Neap's law.
+const PER_HOP: Span = Span(20);
+
+/// Half the least round trip that a link has ever had, so that no queue or loss moves a route.
+#[derive(Clone)]
+struct Distance(Span);
+
+impl CostRule for Distance {
+    fn cost(&mut self, _: Time, reading: Reading) -> Metric {
+        self.0 = self.0.min(reading.base_rtt);
+        Metric((self.0 / 2 + PER_HOP).0 as u32)
+    }
+
+    fn duplicate(&self) -> Box<dyn CostRule> {
+        Box::new(self.clone())
+    }
+}
 
 /// RFC 9616, section 4, with its recommended constants: a smoothed round trip, put through a curve with flat ends.
 #[derive(Clone, Default)]
@@ -86,8 +104,6 @@ impl Arpanet {
     const MOST_RISE: f64 = 16.0 / 30.0;
     const MOST_FALL: f64 = 15.0 / 30.0;
     const LEAST_CHANGE: f64 = 14.0 / 30.0;
-    /// So that of two equal paths the one with fewer hops wins, as under Neap's law.
-    const PER_HOP: Span = Span(20);
 }
 
 impl CostRule for Arpanet {
@@ -105,7 +121,7 @@ impl CostRule for Arpanet {
                 self.extra_hops += change;
             }
         }
-        let hop = reading.base_rtt / 2 + Self::PER_HOP;
+        let hop = reading.base_rtt / 2 + PER_HOP;
         Metric((hop.0 as f64 * (1.0 + self.extra_hops)) as u32)
     }
 

@@ -8,6 +8,7 @@ use neap_scenario::{DirIx, Nanos, NodeIx, Throttle};
 use crate::clock::Clock;
 use crate::counts::{LinkCounts, Tally};
 use crate::gate::Gate;
+use crate::host::Seat;
 use crate::narrow::Narrow;
 use crate::wire::Wire;
 
@@ -32,11 +33,14 @@ pub struct Node {
     /// The version of the table that the rest of the simulator has seen.
     pub table_version: Option<u64>,
     pub gate: Option<Gate>,
-    /// What control packets have waited for a slice.
+    /// Its threads, if it is on a host, and what the control thread's present turn has cost so far.
+    pub seat: Option<Box<Seat>>,
+    pub work_ns: f64,
+    /// What packets have waited for a slice or a core.
     pub waited: Waited,
     pub links: Vec<Link>,
     /// By time of arrival.
-    inbox: VecDeque<Inbound>,
+    pub inbox: VecDeque<Inbound>,
     /// From a pause until the first turn after it.
     pub ports_before_pause: Option<Vec<Option<Port>>>,
     pub true_clock: Clock,
@@ -129,9 +133,13 @@ impl Node {
         Self { at, links, true_clock, ..Self::default() }
     }
 
+    pub fn is_running(&self) -> bool {
+        self.router.is_some() && !self.paused
+    }
+
     pub fn post(&mut self, inbound: Inbound) {
         // Nothing reads the sockets of a dead process either, and a start discards what they hold.
-        if (self.paused || self.router.is_none()) && matches!(inbound.what, Arriving::Control(_)) {
+        if !self.is_running() && matches!(inbound.what, Arriving::Control(_)) {
             let waiting = &mut self.links[inbound.link.index()].waiting;
             if *waiting == SOCKET_PACKETS {
                 return;

@@ -3,11 +3,15 @@
 use std::collections::BTreeMap;
 
 use neap_core::Counters;
+use neap_scenario::Nanos;
 use serde_json::Value;
 
 #[derive(Clone, Default)]
 pub struct Totals {
     pub wakes: u64,
+    /// How long the threads of nodes on hosts have had a core, and have waited for one.
+    ran: Nanos,
+    waited: Nanos,
     /// The final counters of each process.
     processes: Vec<Counters>,
 }
@@ -17,11 +21,18 @@ impl Totals {
         self.processes.push(counters.clone());
     }
 
+    pub fn add_slice(&mut self, ran: Nanos, waited: Nanos) {
+        (self.ran, self.waited) = (self.ran + ran, self.waited + waited);
+    }
+
     /// Every counter that the core has, by its own name.
     pub fn sum<'a>(all: impl Iterator<Item = &'a Self>) -> Value {
         let mut sums = BTreeMap::<String, u64>::new();
         for totals in all {
             *sums.entry("wakes".into()).or_default() += totals.wakes;
+            for (name, time) in [("cpu_us", totals.ran), ("cpu_wait_us", totals.waited)] {
+                *sums.entry(name.into()).or_default() += time / 1000;
+            }
             for counters in &totals.processes {
                 let Ok(Value::Object(fields)) = serde_json::to_value(counters) else { continue };
                 for (name, count) in fields {

@@ -29,6 +29,8 @@ pub struct Wire {
     rng: Xoshiro256PlusPlus,
     /// Whether the far end takes in the data that reaches it.
     taken: bool,
+    /// The share of that which the far end's host has time to read.
+    read: f64,
     /// When the books were last brought up to date, with `fitting` and the queue's spill at that time.
     booked: Nanos,
     fitting_booked: Count,
@@ -64,6 +66,7 @@ impl Wire {
             pipe,
             rng: Xoshiro256PlusPlus::from_rng(rng),
             taken: false,
+            read: 1.0,
             booked: 0,
             fitting_booked: Count::default(),
             spilt_booked_ns: 0.0,
@@ -92,7 +95,21 @@ impl Wire {
         if !self.taken {
             return Shares::NONE;
         }
-        Shares { kept: self.pipe.fluid_passing(now), onward: self.pipe.fluid_onward(now) }
+        Shares {
+            kept: self.read * self.pipe.fluid_passing(now),
+            onward: self.read * self.pipe.fluid_onward(now),
+        }
+    }
+
+    /// The packets of data that reach the far end's sockets in a second.
+    pub fn arriving_pps(&self, now: Nanos) -> f64 {
+        let pps = self.fitting.stream.pps;
+        if pps > 0.0 { pps * self.pipe.fluid_onward(now) } else { 0.0 }
+    }
+
+    pub fn set_read(&mut self, now: Nanos, share: f64) {
+        self.book(now);
+        self.read = share;
     }
 
     /// All the data that the wire was ever given.
@@ -149,7 +166,8 @@ impl Wire {
 
     /// Whether the data's losses are drawn, so that each control packet settles more than the far end expects.
     pub fn is_noisy(&self) -> bool {
-        self.fitting.stream.pps > 0.0 && (self.pipe.fluid_spared_now() < 1.0 || self.has_company())
+        self.fitting.stream.pps > 0.0
+            && (self.read * self.pipe.fluid_spared_now() < 1.0 || self.has_company())
     }
 
     /// How the fluid offered from `now` on will come out, unless the far end already expects just that.
@@ -201,7 +219,7 @@ impl Wire {
             return;
         }
         // Alone in a queue, even arrivals lose exactly their excess. In company, chance picks who is dropped.
-        let mut spared = self.pipe.fluid_spared_now();
+        let mut spared = self.read * self.pipe.fluid_spared_now();
         if self.has_company() {
             spared *= (1.0 - spilt_ns / span_ns).max(0.0);
         } else {

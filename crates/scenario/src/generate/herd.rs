@@ -55,6 +55,7 @@ impl Herd {
         let mut to_a_sink = |source| flow(source, sinks.choose(&mut rng).expect("a sink"), each_mbit);
         Ok(ScenarioFile {
             format: None,
+            hosts: Vec::new(),
             name: format!("herd-{senders}"),
             about: format!(
                 "{total_mbit} Mbit/s lose their tunnel, and must spread over {roads} of {ROAD_MBIT}."

@@ -10,7 +10,14 @@ pub use provider::Provider;
 pub use sessions::Sessions;
 
 use crate::Error;
-use crate::file::{EventEntry, FlowEntry, NodeEntry, TunnelEntry, Verb};
+use crate::file::{EventEntry, FlowEntry, HostEntry, NodeEntry, ScenarioFile, TunnelEntry, Verb};
+
+/// Puts all the nodes on one host, as they are in a run of the lab.
+pub fn on_one_host(file: &mut ScenarioFile, cores: u16) {
+    let host = HostEntry { name: "machine".into(), cores, ..HostEntry::default() };
+    file.nodes.iter_mut().for_each(|node| node.host = Some(host.name.clone()));
+    file.hosts = vec![host];
+}
 
 /// Rounds to four significant digits, which keeps files short.
 fn tidy(value: f64) -> f64 {

@@ -1,12 +1,13 @@
 //! Validates a [`ScenarioFile`] and turns it into a [`Scenario`].
 
+mod hosts;
 mod tunnels;
 
 use std::collections::HashMap;
-use std::ops::RangeInclusive;
+use std::ops::{Range, RangeInclusive};
 
 use self::tunnels::Tunnels;
-use crate::file::{self, EventEntry, FlowEntry, NodeEntry, ScenarioFile, TunnelEntry, Verb};
+use crate::file::{self, EventEntry, FlowEntry, HostEntry, NodeEntry, ScenarioFile, TunnelEntry, Verb};
 use crate::*;
 
 /// From an empty IPv4 datagram to the largest.
@@ -38,6 +39,15 @@ fn packet_size(field: &str, bytes: u32) -> Checked<usize> {
     within(field, bytes.into(), PACKET_BYTES).map(|bytes| bytes as usize)
 }
 
+fn lifetime(start_s: Option<f64>, stop_s: Option<f64>) -> Checked<Range<Nanos>> {
+    let start = from_seconds(within("start_s", start_s.unwrap_or(0.0), TIME_S)?);
+    let stop = stop_s.map_or(Ok(Nanos::MAX), |s| within("stop_s", s, TIME_S).map(from_seconds))?;
+    if stop <= start {
+        return Err(Error::new("stop_s", "is not after `start_s`; give a later time"));
+    }
+    Ok(start..stop)
+}
+
 /// Puts an entry's place in front of the field that its error names.
 fn entry<T>(list: &str, index: usize, result: Checked<T>) -> Checked<T> {
     result.map_err(|error| Error { field: format!("{list}[{index}].{}", error.field), ..error })
@@ -48,6 +58,9 @@ impl ScenarioFile {
         self.check_size()?;
         let duration = from_seconds(within("duration_s", self.duration_s, 0.001..=file::MAX_DURATION_S)?);
         let mut resolver = Resolver::default();
+        for (index, host) in self.hosts.iter().enumerate() {
+            entry("hosts", index, resolver.add_host(host))?;
+        }
         for (index, node) in self.nodes.iter().enumerate() {
             entry("nodes", index, resolver.add_node(node))?;
         }
@@ -72,11 +85,11 @@ impl ScenarioFile {
             }
         }
 
-        let Resolver { mut nodes, tunnels, underlay, .. } = resolver;
+        let Resolver { hosts, mut nodes, tunnels, underlay, .. } = resolver;
         let uplinks = underlay.into_uplinks();
         nodes.iter_mut().for_each(|node| node.links.sort_unstable());
         let (name, seed) = (self.name.clone(), self.seed);
-        Ok(Scenario { name, seed, duration, scale: 1.0, nodes, tunnels, uplinks, flows, events }
+        Ok(Scenario { name, seed, duration, scale: 1.0, hosts, nodes, tunnels, uplinks, flows, events }
             .with_duration(duration))
     }
 
@@ -89,6 +102,7 @@ impl ScenarioFile {
             return Err(Error::new("nodes", "is empty; list at least one node"));
         }
         for (field, count, limit) in [
+            ("hosts", self.hosts.len(), file::MAX_NODES),
             ("nodes", self.nodes.len(), file::MAX_NODES),
             ("tunnels", self.tunnels.len(), file::MAX_TUNNELS),
             ("flows", self.flows.len(), file::MAX_FLOWS),
@@ -104,6 +118,8 @@ impl ScenarioFile {
 
 #[derive(Default)]
 struct Resolver<'a> {
+    hosts: Vec<Host>,
+    hosts_by_name: HashMap<&'a str, HostIx>,
     nodes: Vec<Node>,
     tunnels: Vec<Tunnel>,
     by_name: HashMap<&'a str, NodeIx>,
@@ -115,6 +131,19 @@ struct Resolver<'a> {
 }
 
 impl<'a> Resolver<'a> {
+    fn add_host(&mut self, host: &'a HostEntry) -> Checked<()> {
+        if let Some(first) = self.hosts_by_name.insert(&host.name, self.hosts.len()) {
+            return Err(Error::new("name", format!("{:?} also names hosts[{first}]; rename one", host.name)));
+        }
+        self.hosts.push(hosts::resolve(host)?);
+        Ok(())
+    }
+
+    fn host(&self, name: &str) -> Checked<HostIx> {
+        let unknown = || Error::new("host", format!("no host is named {name:?}; use a name from `hosts`"));
+        self.hosts_by_name.get(name).copied().ok_or_else(unknown)
+    }
+
     fn add_node(&mut self, node: &'a NodeEntry) -> Checked<()> {
         let name = &node.name;
         check_name("name", name)?;
@@ -130,6 +159,7 @@ impl<'a> Resolver<'a> {
             transit,
             drained,
             links: vec![],
+            host: node.host.as_deref().map(|name| self.host(name)).transpose()?,
         });
         self.states.push(NodeState::Running);
         Ok(())
@@ -179,11 +209,7 @@ impl<'a> Resolver<'a> {
     fn flow(&self, flow: &FlowEntry) -> Checked<Flow> {
         let (from, to) = self.pair(["from", "to"], [Some(&flow.from), Some(&flow.to)])?;
         let rate_bps = within("rate_mbit", flow.rate_mbit, FLOW_MBIT)? * 1e6;
-        let start = from_seconds(within("start_s", flow.start_s.unwrap_or(0.0), TIME_S)?);
-        let stop = flow.stop_s.map_or(Ok(Nanos::MAX), |s| within("stop_s", s, TIME_S).map(from_seconds))?;
-        if stop <= start {
-            return Err(Error::new("stop_s", "is not after `start_s`; give a later time"));
-        }
+        let Range { start, end: stop } = lifetime(flow.start_s, flow.stop_s)?;
         let kind = flow.kind.unwrap_or_default();
         let only_steady =
             [("packet_bytes", flow.packet_bytes.is_some()), ("arrivals", flow.arrivals.is_some())];

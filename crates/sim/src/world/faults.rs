@@ -70,7 +70,7 @@ impl World<'_, '_> {
             Action::Throttle { node, throttle } => {
                 self.fleet[node].slices = Slices(throttle.map(|throttle| (now, throttle)));
                 self.tracers.slices[node] = self.fleet[node].slices;
-                self.fluid.host_waits[node] = throttle.map_or(0, |throttle| throttle.mean_wait());
+                self.fluid.daemons[node].throttle_wait = throttle.map_or(0, |throttle| throttle.mean_wait());
                 self.fluid.retime_at(self.scenario, node);
                 self.with_node(node, |group, index, env| group.run_node(now, index, env));
             }

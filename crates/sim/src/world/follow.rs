@@ -5,7 +5,7 @@ use neap_judge::Fate;
 use neap_scenario::{DirIx, FlowIx, FlowKind, Hop, Nanos, NodeIx};
 use smallvec::SmallVec;
 
-use super::World;
+use super::{TICK, World};
 use crate::bulk;
 use crate::counts::{Stream, Tally};
 use crate::fluid::PathChange;
@@ -49,6 +49,11 @@ impl World<'_, '_> {
                 Note::Heard(dir, heard) => self.judge.heard(dir, time, heard),
                 Note::Offered(node) => self.judge.offered_transit(node, time),
                 Note::Control { dir, arrives } => self.judge.control_packet(dir, time, arrives - self.zero),
+                Note::Stalled { node, until } => {
+                    let (name, length_ms) = (&self.scenario.nodes[node].name, (until - at) as f64 / 1e6);
+                    self.trace_line(&format!("stall {name} for {length_ms:.2}"));
+                    self.judge.stalled(Some(node), time..until - self.zero);
+                }
                 Note::Trace(line) => self.trace_line(&line),
             }
         }
@@ -225,6 +230,25 @@ impl World<'_, '_> {
             let tally = wire.next_tally(now);
             self.post_tally(dir, tally);
             self.stir_queue(dir);
+        }
+    }
+
+    /// Tells a node's host how much data it handles, and the flows what they wait and lose there.
+    pub fn follow_host(&mut self, at: NodeIx) {
+        let (now, inbound) = (self.front, self.scenario.nodes[at].links.iter().map(|link| link.1 ^ 1));
+        let arriving_pps: f64 = inbound.clone().map(|dir| self.fleet.wire(dir).arriving_pps(now)).sum();
+        let (group, index) = self.fleet.group_of(at);
+        let service = group.serve(now, index, arriving_pps + self.fluid.daemons[at].own_pps(), TICK);
+        // The chance waits of single packets are seen well enough twice a second. Only long ones are followed.
+        let last_wait = std::mem::replace(&mut self.fluid.daemons[at].host_wait, service.wait);
+        if last_wait.abs_diff(service.wait) > TICK / 2 {
+            self.fluid.retime_at(self.scenario, at);
+        }
+        if self.fluid.set_dropped(at, service.dropped) {
+            for dir in inbound {
+                self.fleet.wire_mut(dir).set_read(now, 1.0 - service.dropped);
+                self.busy.add(dir as u32);
+            }
         }
     }
 

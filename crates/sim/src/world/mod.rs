@@ -204,13 +204,15 @@ impl<'a, 'o> World<'a, 'o> {
         (self.started, self.zero, self.samples) = (true, self.now, Samples::new(self.scenario, self.now));
         (0..self.scenario.flows.len()).for_each(|flow| self.begin_samples(flow));
         for group in &mut self.fleet.groups {
-            (group.started, group.control_bytes) = (true, 0);
+            group.begin(self.now);
             for node in &mut group.nodes {
                 node.disk_at_zero = node.learned_capacities(self.now);
                 node.links.iter_mut().for_each(|link| _ = link.wire.take_offered(self.now));
             }
         }
         let (scenario, mut bulk) = (self.scenario, Bulk::new(self.scenario));
+        let hosted: Vec<_> =
+            (0..scenario.nodes.len()).filter(|&node| scenario.nodes[node].host.is_some()).collect();
         let mut cues = self.cues().into_iter().peekable();
         for tick in (0..scenario.duration).step_by(TICK as usize) {
             while let Some((at, cue)) = cues.next_if(|cue| cue.0 <= tick) {
@@ -229,6 +231,7 @@ impl<'a, 'o> World<'a, 'o> {
                 self.sample_all(observer);
             }
             self.wander();
+            hosted.iter().for_each(|&node| self.follow_host(node));
             bulk.tick(tick, self.now, scenario, &mut self.fluid, &mut self.fleet);
             self.follow_queues();
             self.sample_moved(observer);

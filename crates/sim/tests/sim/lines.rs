@@ -78,3 +78,14 @@ fn long_bursts_silence_a_tunnel_where_the_same_loss_spread_evenly_does_not() {
     };
     assert!(downs(0) == 0 && downs(1000) > 0);
 }
+
+#[test]
+fn tcp_spends_a_policer_s_bucket_and_then_keeps_to_its_rate() {
+    let policer = json!({"policed": true, "buffer_ms": 30_000});
+    let late = json!({"from": "a", "to": "b", "rate_mbit": 1000, "kind": "bulk", "start_s": 80});
+    assert_near(
+        line(policer, json!([late]), json!([])).last_minute.bulk_mbit,
+        100.0 * (30.0 + 20.0) / 60.0,
+        0.02,
+    );
+}

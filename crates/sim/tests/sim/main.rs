@@ -3,6 +3,7 @@
 mod checkpoint;
 mod faults;
 mod health;
+mod hosts;
 mod lines;
 mod model;
 mod pacing;

@@ -1,7 +1,12 @@
 //! What the daemon does around its router: hand over packets, run it, publish its table, send what it says.
 //!
 //! A [`Group`] does this for some nodes, and touches nothing else. What the rest of the simulator must know, it
-//! leaves in [`Note`]s.
+//! leaves in [`Note`]s. A node that is on a host takes its turns in [`threads`]. Any other's take no time.
+
+mod costs;
+mod machine;
+mod sockets;
+mod threads;
 
 use std::net::{IpAddr, Ipv6Addr};
 
@@ -15,6 +20,10 @@ use neap_scenario::{Class, DirIx, Nanos, NodeIx, Scenario};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
+pub use self::machine::Machine;
+use self::machine::Role;
+use self::threads::OnMachine;
+pub use self::threads::Seat;
 use crate::describe::Interests;
 use crate::event_queue::EventQueue;
 use crate::gate::Gate;
@@ -62,6 +71,11 @@ pub enum Note {
         dir: DirIx,
         arrives: Nanos,
     },
+    /// The node's host stands still.
+    Stalled {
+        node: NodeIx,
+        until: Nanos,
+    },
     Trace(String),
 }
 
@@ -91,6 +105,10 @@ enum Wake {
     Packet,
     /// A throttled node may take the turn that it had to put off.
     Slice,
+    /// A packet may have arrived for the forwarding thread of a node on a host.
+    Read,
+    /// This comes with a machine's index, in place of a node's.
+    Machine(OnMachine),
 }
 
 /// Aligned so that two threads never write to one cache line.
@@ -99,6 +117,7 @@ enum Wake {
 pub struct Group {
     number: u16,
     pub nodes: Vec<Node>,
+    pub machines: Vec<Machine>,
     events: EventQueue<(u16, Wake)>,
     rng: ChaCha8Rng,
     datagram: Vec<u8>,
@@ -107,7 +126,7 @@ pub struct Group {
     pub notes: Vec<(Nanos, Note)>,
     pub totals: Totals,
     /// Whether the scenario's time 0 has come.
-    pub started: bool,
+    started: bool,
     /// Sent since someone last took the number.
     pub control_bytes: u64,
 }
@@ -117,6 +136,7 @@ impl Group {
         Self {
             number,
             nodes: Vec::new(),
+            machines: Vec::new(),
             events: EventQueue::new(),
             rng,
             datagram: Vec::new(),
@@ -134,6 +154,14 @@ impl Group {
         self.nodes.push(node);
     }
 
+    /// The scenario's time 0 has come, or that of a future which is played from a checkpoint.
+    pub fn begin(&mut self, now: Nanos) {
+        self.control_bytes = 0;
+        if !std::mem::replace(&mut self.started, true) {
+            self.trouble_machines(now);
+        }
+    }
+
     /// Takes a packet from another group. Filing it is left to this group's own thread.
     pub fn accept(&mut self, packet: InFlight) {
         self.incoming.push(packet);
@@ -146,11 +174,13 @@ impl Group {
     pub fn run_until(&mut self, limit: Nanos, env: &Environment) {
         self.file_incoming();
         while let Some((now, (index, wake))) = self.events.next_before(limit) {
-            let node = &self.nodes[usize::from(index)];
+            let node = || &self.nodes[usize::from(index)];
             match wake {
                 Wake::FirstStart => self.start_process(now, index, &[], 0.0, env),
-                Wake::Timer if node.timer != now => {}
-                Wake::Packet if node.last_run >= now - WAKE_LATENCY => {}
+                Wake::Timer if node().timer != now => {}
+                Wake::Packet if node().last_run >= now - WAKE_LATENCY => {}
+                Wake::Read => self.wake_forwarding(now, index, env),
+                Wake::Machine(due) => self.act_on_machine(now, index, due, env),
                 _ => self.run_node(now, index, env),
             }
         }
@@ -163,7 +193,11 @@ impl Group {
     }
 
     fn file(&mut self, InFlight { to, can_wait, inbound }: InFlight) {
-        if !can_wait {
+        if self.nodes[usize::from(to.index)].seat.is_some() {
+            if matches!(inbound.what, Arriving::Control(_)) {
+                self.events.add(inbound.at, (to.index, Wake::Read));
+            }
+        } else if !can_wait {
             self.events.add(inbound.at + WAKE_LATENCY, (to.index, Wake::Packet));
         }
         self.nodes[usize::from(to.index)].post(inbound);
@@ -179,6 +213,7 @@ impl Group {
     ) {
         let node = &mut self.nodes[usize::from(index)];
         node.discard_until(now);
+        node.seat.iter_mut().for_each(|seat| seat.restart(now));
         node.clock = node.true_clock.offset(clock_offset_s);
         let (id, name, local) = (node_id(node.at), &env.scenario.nodes[node.at].name, node.clock.read(now));
         let record = Record {
@@ -217,21 +252,33 @@ impl Group {
             .push((now, Note::Published { node: node.at, table: None, changes: TableChanges::default() }));
     }
 
-    /// One turn of a node's loop, if it is running.
+    /// Has a node take a turn: at once, or on a host when its threads get a core.
     pub fn run_node(&mut self, now: Nanos, index: u16, env: &Environment) {
+        if self.nodes[usize::from(index)].seat.is_some() {
+            self.wake_forwarding(now, index, env);
+            self.wake(now, index, Role::Control, env);
+        } else if self.may_run(now, index) {
+            self.take_turn(now, index, env);
+        }
+    }
+
+    /// Whether the node's process runs just now. If only a throttle is in its way, it is run again when that allows.
+    fn may_run(&mut self, now: Nanos, index: u16) -> bool {
         let node = &mut self.nodes[usize::from(index)];
         let next_run = node.slices.next_run(now);
-        if next_run > now {
-            if std::mem::replace(&mut node.put_off_to, next_run) != next_run {
-                self.events.add(next_run, (index, Wake::Slice));
-            }
-        } else if node.router.is_some() && !node.paused {
-            self.totals.wakes += 1;
-            receive_and_advance(now, node, env.meters, &mut self.notes);
-            self.publish(now, index, env);
-            self.transmit(now, index, env);
-            self.sleep(now, index);
+        if next_run > now && std::mem::replace(&mut node.put_off_to, next_run) != next_run {
+            self.events.add(next_run, (index, Wake::Slice));
         }
+        next_run == now && node.is_running()
+    }
+
+    /// One turn of a node's loop.
+    fn take_turn(&mut self, now: Nanos, index: u16, env: &Environment) {
+        self.totals.wakes += 1;
+        receive_and_advance(now, &mut self.nodes[usize::from(index)], env.meters, &mut self.notes);
+        self.publish(now, index, env);
+        self.transmit(now, index, env);
+        self.sleep(now, index);
     }
 
     /// Takes the router's events, and a snapshot of its table if that has changed.
@@ -240,6 +287,7 @@ impl Group {
         let Some(router) = &mut node.router else { return };
         let mut changes = TableChanges::default();
         while let Some(event) = router.poll_event() {
+            node.work_ns += costs::EVENT;
             match event {
                 Event::Route { dest, .. } => {
                     changes.routes.push((node_ix(dest), router.table().next_hop(dest)))
@@ -261,6 +309,7 @@ impl Group {
         }
         if node.table_version.replace(router.table_version()) != Some(router.table_version()) {
             let table = router.table().clone();
+            node.work_ns += costs::PUBLISH;
             for (link, id) in node.links.iter_mut().zip(0..) {
                 link.counts.received.set_counting(now, table.port(LinkId(id)).is_some());
             }
@@ -279,6 +328,9 @@ impl Group {
             let (me, up) = (node_id(node.at), router.table().port(id).is_some());
             if node.gate.as_mut().is_some_and(|gate| gate.first_offer(me, &self.datagram)) {
                 self.notes.push((now, Note::Offered(node.at)));
+            }
+            if node.seat.is_some() {
+                node.work_ns += costs::SEND + costs::updates(&self.datagram);
             }
             let link = &mut node.links[id.index()];
             // Like the daemon, it tests the size of no link that is down.
@@ -336,10 +388,15 @@ fn receive_and_advance(now: Nanos, node: &mut Node, meters: &Meters, notes: &mut
     // handshake begun before the pause may be completed, table and all, by the packets that have waited.
     let mut resumed = node.ports_before_pause.take().map(|ports| (Gate::new(ports.len()), ports));
     let first_note = notes.len();
-    while let Some((arrived, link, control)) = node.next_control(now) {
+    let read_until = node.seat.as_ref().map_or(now, |seat| seat.read_until);
+    while let Some((arrived, link, control)) = node.next_control(read_until) {
         node.links[link.index()].heard_life = control.sender_life;
-        node.waited.packets += 1;
-        node.waited.micros += (node.slices.next_run(arrived) - arrived) / 1000;
+        if node.seat.is_some() {
+            node.work_ns += costs::RECEIVE + costs::updates(&control.bytes);
+        } else {
+            node.waited.packets += 1;
+            node.waited.micros += (node.slices.next_run(arrived) - arrived) / 1000;
+        }
         for gate in node.gate.iter_mut().chain(resumed.as_mut().map(|resumed| &mut resumed.0)) {
             let news = (control.receiver_life == node.life).then(|| gate.hear(link.index(), &control.bytes));
             notes.extend(

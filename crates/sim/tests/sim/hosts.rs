@@ -1,0 +1,125 @@
+//! The model of hosts, on a row of three nodes whose relay is on one, against figures worked out by hand.
+
+use neap_judge::Report;
+use neap_scenario::Scenario;
+use neap_scenario::generate::{Provider, on_one_host};
+use neap_sim::{Options, Trace, simulate};
+use serde_json::{Value, json};
+
+use crate::bare;
+
+/// `pps` packets of 125 bytes a second cross the relay, which is on a host with one core and these fields.
+fn row(fields: Value, pps: f64, events: Value) -> Scenario {
+    let mut host = json!({"name": "box", "cores": 1});
+    host.as_object_mut().unwrap().extend(fields.as_object().unwrap().clone());
+    let tunnel = |a, b| json!({"a": a, "b": b, "delay_ms": 5, "rate_mbit": 10_000});
+    let file = json!({
+        "name": "test", "seed": 1, "duration_s": 90, "hosts": [host],
+        "nodes": [{"name": "a"}, {"name": "relay", "host": "box"}, {"name": "b"}],
+        "tunnels": [tunnel("a", "relay"), tunnel("relay", "b")],
+        "flows": [{"from": "a", "to": "b", "rate_mbit": pps / 1e3, "packet_bytes": 125}],
+        "events": events,
+    });
+    Scenario::from_json(&file.to_string()).unwrap()
+}
+
+/// The share of a core for which the relay's threads ran.
+fn cpu(report: &Report) -> f64 {
+    report.sim.as_ref().unwrap()["cpu_us"].as_f64().unwrap() / 90e6
+}
+
+fn traced(scenario: &Scenario) -> (Report, String) {
+    let mut log = Vec::new();
+    let options = Options { trace: Some(Trace::new(&mut log, Vec::new())), ..Options::default() };
+    (simulate(scenario, options, |_| {}), String::from_utf8(log).unwrap())
+}
+
+#[test]
+fn a_lone_packet_costs_a_wake_up_and_packets_in_a_crowd_share_one() {
+    let cost_us = |fields, pps| {
+        let [less, more] = [pps / 2.0, pps].map(|pps| cpu(&bare(&row(json!(&fields), pps, json!([])))));
+        2e6 * (more - less) / pps
+    };
+    let (lone, crowded, slow) =
+        (cost_us(json!({}), 200.0), cost_us(json!({}), 100_000.0), cost_us(json!({"speed": 0.5}), 200.0));
+    assert!((36.0..44.0).contains(&lone) && (72.0..88.0).contains(&slow), "{lone} and {slow} µs");
+    assert!((4.9..5.2).contains(&crowded), "{crowded} µs");
+}
+
+#[test]
+fn a_host_sheds_the_data_that_it_has_no_time_for_and_still_reads_its_hellos() {
+    let report = bare(&row(json!({}), 400_000.0, json!([])));
+    let last = &report.last_minute;
+    // A core forwards half of this load, and the daemon sheds once 4,000 packets wait, which are 10 ms of it.
+    assert!((last.loss - 0.5).abs() < 0.02 && (0.5..10.0).contains(&last.excess_ms.p50), "{report}");
+    assert!(report.false_downs == Some(0) && cpu(&report) > 0.99, "{report}");
+}
+
+#[test]
+fn packets_wait_for_other_programs_while_those_run_and_the_router_measures_that() {
+    let beside = |stop_s| traced(&row(json!({"busy": [{"loops": 4, "stop_s": stop_s}]}), 200.0, json!([])));
+    let (report, log) = beside(90);
+    assert!((9.0..12.5).contains(&report.last_minute.excess_ms.p50), "four slices of 3 ms: {report}");
+    let mut told = log.lines().filter_map(|line| line.split_once("host relay delay ")?.1.parse().ok());
+    assert!(told.next_back().is_some_and(|ms: f64| (4.0..12.5).contains(&ms)), "{log}");
+    assert!(beside(20).0.last_minute.excess_ms.max < 0.5);
+}
+
+#[test]
+fn a_stall_delays_packets_for_what_is_left_of_it_and_overflows_the_sockets_of_a_busy_node() {
+    let stalling = json!({"stall_ms": 50, "stall_every_s": 1});
+    let (report, log) = traced(&row(stalling.clone(), 200.0, json!([])));
+    let stalls = log.lines().filter_map(|line| {
+        let (at_s, length_ms) = line.split_once(" stall relay for ")?;
+        Some((at_s.trim().parse::<f64>().ok()?, length_ms.parse::<f64>().ok()?))
+    });
+    let lengths_ms: Vec<_> = stalls.filter(|stall| stall.0 >= 30.0).map(|stall| stall.1).collect();
+    assert!((40..80).contains(&lengths_ms.len()), "{log}");
+    let long = log.lines().filter_map(|line| line.split_once(" stall relay for ")?.1.parse::<f64>().ok());
+    assert_eq!(report.stalls as usize, long.filter(|&ms| ms > 200.0).count());
+    let mean_ms = lengths_ms.iter().map(|ms| ms * ms / 2.0).sum::<f64>() / 60e3;
+    assert!((report.last_minute.excess_ms.mean / mean_ms - 1.0).abs() < 0.15, "{mean_ms}: {report}");
+
+    // The sockets hold 80 ms of this load.
+    let lost = lengths_ms.iter().map(|ms| (ms - 80.0).max(0.0)).sum::<f64>() / 60e3;
+    let report = bare(&row(stalling, 100_000.0, json!([])));
+    assert!((report.last_minute.loss / lost - 1.0).abs() < 0.25, "{lost}: {report}");
+}
+
+#[test]
+fn a_node_on_a_host_comes_back_from_a_restart_a_pause_and_a_throttle() {
+    let on_relay = |at_s, verb| json!({"at_s": at_s, "do": verb, "node": "relay"});
+    let throttle = |at_s, run_ms| json!({"at_s": at_s, "do": "throttle", "node": "relay", "run_ms": run_ms, "period_ms": 50});
+    let events = json!([
+        on_relay(2, "kill"),
+        on_relay(4, "start"),
+        on_relay(8, "pause"),
+        on_relay(16, "resume"),
+        throttle(20, 10),
+        throttle(25, 50)
+    ]);
+    let report = crate::run(&row(json!({}), 5000.0, events));
+    assert!(report.last_minute.loss == 0.0 && report.last_minute.excess_ms.max < 0.5, "{report}");
+}
+
+#[test]
+fn the_number_of_threads_changes_nothing_with_hosts() {
+    let provider = Provider {
+        seed: 1,
+        duration_s: 3.0,
+        nodes: 120,
+        sites: Some(20),
+        tunnels: None,
+        flows: Some(200),
+        load: 0.01,
+        faults: 0,
+        churn: 0.0,
+    };
+    let mut file = provider.generate().unwrap();
+    on_one_host(&mut file, 2);
+    file.nodes.iter_mut().skip(20).for_each(|node| node.host = None);
+    let scenario = file.resolve().unwrap();
+    let [alone, together] = [1, 4]
+        .map(|threads| simulate(&scenario, Options { threads: Some(threads), ..Options::default() }, |_| {}));
+    assert!(alone == together && cpu(&alone) > 0.0);
+}
