@@ -11,7 +11,7 @@ use anyhow::Result;
 use neap_judge::Verdict;
 use neap_judge::report::Severe;
 use neap_sim::Options;
-use neap_sim::search::{self, Trial};
+use neap_sim::search::{Family, Trial};
 use serde::Serialize;
 use serde_json::json;
 
@@ -21,6 +21,9 @@ use crate::trial::{Progress, write_file};
 #[derive(clap::Args)]
 #[command(mut_arg("trace", |trace| trace.requires("replay")))]
 pub struct Args {
+    /// What to draw: faults on still lines, or restless lines and hosts that are short of time
+    #[arg(long, value_name = "NAME", default_value = Family::Faults.name(), value_parser = Family::ALL.map(Family::name))]
+    family: String,
     /// Try each seed from A up to, but not including, B
     #[arg(long, value_name = "A..B", default_value = "0..1000", value_parser = seed_range)]
     seeds: Range<u64>,
@@ -141,8 +144,10 @@ fn failure_lines(trial: &Trial, as_json: bool) -> Vec<String> {
 }
 
 pub fn search(args: Args) -> Result<ExitCode> {
+    let family =
+        Family::ALL.into_iter().find(|it| it.name() == args.family).expect("the parser takes only these");
     if let Some(seed) = args.replay {
-        let file = search::scenario(seed);
+        let file = family.scenario(seed);
         if let Some(path) = &args.save {
             write_file(path, &file.to_json())?;
         }
@@ -152,7 +157,7 @@ pub fn search(args: Args) -> Result<ExitCode> {
     }
     let (count, shared) =
         (args.seeds.end - args.seeds.start, Mutex::new((Totals::default(), Progress::start())));
-    search::search(args.seeds, |trial| {
+    family.search(args.seeds, |trial| {
         let (totals, progress) = &mut *shared.lock().expect("no panic under the lock");
         totals.add(&trial);
         failure_lines(&trial, args.json).iter().for_each(|line| _ = writeln!(io::stdout(), "{line}"));

@@ -1,5 +1,7 @@
 //! What a daemon's work costs on an ordinary core, in nanoseconds. `journal/simulated-hosts.md` has the calibration.
 
+use super::sockets::LEAST_GAP;
+
 /// Waking a thread whose caches have gone cold, and putting it to sleep again.
 pub const WAKE: f64 = 35_000.0;
 /// Reading a data packet and sending it on.
@@ -11,11 +13,21 @@ pub const RECEIVE: f64 = 3_000.0;
 /// Writing such a packet and sending it.
 pub const SEND: f64 = 8_000.0;
 /// Each route that a packet announces, at its sender and again at its receiver.
-pub const UPDATE: f64 = 1_750.0;
+pub const UPDATE: f64 = 2_000.0;
 /// Logging and recording an event, such as a change of route.
 pub const EVENT: f64 = 5_000.0;
 /// Giving the forwarding thread a new table.
 pub const PUBLISH: f64 = 20_000.0;
+
+/// About how many control packets a link that carries data takes in a second, each way.
+const HELLOS: f64 = 10.0;
+
+/// About how much of a core a daemon needs that handles `pps` of data, while no route changes.
+pub fn steady_load(links: usize, pps: f64) -> f64 {
+    let wakes = pps.min(1e9 / LEAST_GAP as f64);
+    let hellos = HELLOS * links as f64;
+    (WAKE * (wakes + hellos + HELLOS) + FORWARD * pps + (READ + RECEIVE + SEND) * hellos) / 1e9
+}
 
 /// The routes that a packet announces.
 pub fn updates(datagram: &[u8]) -> f64 {

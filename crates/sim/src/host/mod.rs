@@ -20,6 +20,7 @@ use neap_scenario::{Class, DirIx, Nanos, NodeIx, Scenario};
 use rand::RngExt;
 use rand_chacha::ChaCha8Rng;
 
+pub use self::costs::steady_load;
 pub use self::machine::Machine;
 use self::machine::Role;
 use self::threads::OnMachine;

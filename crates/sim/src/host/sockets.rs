@@ -14,7 +14,7 @@ const STALE_AFTER: Nanos = SECOND;
 const LONGEST_LAG: Nanos = 100 * MILLISECOND;
 const HYSTERESIS: Nanos = 4;
 /// Data wakes a thread no sooner than this after its last turn, which bounds the work of simulating it.
-const LEAST_GAP: Nanos = MILLISECOND / 2;
+pub const LEAST_GAP: Nanos = MILLISECOND / 2;
 /// A flow that lost everything would count as dark, and this node has not failed.
 const MOST_DROPPED: f64 = 0.99;
 

@@ -1,10 +1,11 @@
 //! A seeded search for broken promises.
 //!
-//! Each seed stands for one scenario: a small random network, its traffic, a spell of overlapping faults, and
+//! In each [`Family`], a seed stands for one scenario: a small random network, its traffic, a spell of overlapping faults, and
 //! then enough time for every promise to be judged.
 
 mod network;
 mod random;
+mod restless;
 mod schedule;
 mod traffic;
 
@@ -17,13 +18,50 @@ use rand::SeedableRng;
 use rand_chacha::ChaCha8Rng;
 use rayon::prelude::*;
 
-use crate::{Options, simulate};
+use crate::{Options, side_stream, simulate};
 
 /// The time after the last fault. Flapping and Locality need 70 s of it, after the 10 s that a fault excuses. Some
 /// seeds get enough for a route to be held twice and for a slow cycle to show.
 const QUIET_S: [f64; 5] = [82.0, 82.0, 82.0, 82.0, 200.0];
 
-/// The scenario that a seed stands for.
+/// A kind of scenario to draw.
+#[derive(Clone, Copy, Debug, PartialEq, Eq)]
+pub enum Family {
+    /// Faults and overloads, on lines that otherwise hold still and hosts that have endless time.
+    Faults,
+    /// Restless lines, shared stages, and hosts that stall or are short of time.
+    Hosts,
+}
+
+impl Family {
+    pub const ALL: [Self; 2] = [Self::Faults, Self::Hosts];
+
+    pub fn name(self) -> &'static str {
+        match self {
+            Self::Faults => "faults",
+            Self::Hosts => "hosts",
+        }
+    }
+
+    /// The scenario that a seed stands for.
+    pub fn scenario(self, seed: u64) -> ScenarioFile {
+        match self {
+            Self::Faults => scenario(seed),
+            Self::Hosts => {
+                // The same seed of the other family has nothing in common with it.
+                let rng = &mut side_stream(&ChaCha8Rng::seed_from_u64(seed), u64::MAX);
+                ScenarioFile { name: format!("search-hosts-{seed}"), seed, ..restless::draw(rng) }
+            }
+        }
+    }
+
+    /// Tries the seeds on every core, and hands over each trial as it ends.
+    pub fn search(self, seeds: Range<u64>, each: impl Fn(Trial) + Sync) {
+        seeds.par_bridge().for_each(|seed| each(Trial::run(self, seed)));
+    }
+}
+
+/// The scenario that a seed of [`Family::Faults`] stands for.
 pub fn scenario(seed: u64) -> ScenarioFile {
     let mut rng = ChaCha8Rng::seed_from_u64(seed);
     let mut file = ScenarioFile { name: format!("search-{seed}"), seed, ..network::draw(&mut rng) };
@@ -37,6 +75,7 @@ pub fn scenario(seed: u64) -> ScenarioFile {
 
 /// What came of one seed.
 pub struct Trial {
+    pub family: Family,
     pub seed: u64,
     /// The network and the faults, in a few words.
     pub about: String,
@@ -45,14 +84,14 @@ pub struct Trial {
 }
 
 impl Trial {
-    pub fn run(seed: u64) -> Self {
-        let file = scenario(seed);
+    pub fn run(family: Family, seed: u64) -> Self {
+        let file = family.scenario(seed);
         let scenario = file.resolve().expect("a drawn scenario is valid");
         let report = catch_unwind(|| simulate(&scenario, Options::default(), |_| {})).map_err(|panic| {
             let text = panic.downcast_ref::<String>().map(String::as_str);
             text.or(panic.downcast_ref::<&str>().copied()).unwrap_or("the run panicked").to_owned()
         });
-        Self { seed, about: format!("{}, {} events", file.about, file.events.len()), report }
+        Self { family, seed, about: format!("{}, {} events", file.about, file.events.len()), report }
     }
 
     /// What went wrong: for each thing, a short name and the evidence. Empty if the seed passed.
@@ -68,11 +107,9 @@ impl Trial {
     }
 
     pub fn replay_command(&self) -> String {
-        format!("neap-lab search --replay {}", self.seed)
+        match self.family {
+            Family::Faults => format!("neap-lab search --replay {}", self.seed),
+            family => format!("neap-lab search --family {} --replay {}", family.name(), self.seed),
+        }
     }
-}
-
-/// Tries the seeds on every core, and hands over each trial as it ends.
-pub fn search(seeds: Range<u64>, each: impl Fn(Trial) + Sync) {
-    seeds.par_bridge().for_each(|seed| each(Trial::run(seed)));
 }

@@ -59,6 +59,20 @@ pub fn draw(file: &ScenarioFile, rng: &mut ChaCha8Rng) -> Vec<EventEntry> {
     schedule.events
 }
 
+/// For some seconds that end by `until_s`, the one stage that all tunnels share has only a part of its rate.
+pub fn shortage(file: &ScenarioFile, until_s: f64, rng: &mut ChaCha8Rng) -> Vec<EventEntry> {
+    let (lasts_s, part) = (spread(rng, 1.0, 15.0), rng.random_range(0.3..0.8));
+    let at = rng.random_range(0.0..until_s - lasts_s);
+    let set = |(at, part): (f64, f64)| {
+        file.tunnels.iter().map(move |tunnel| EventEntry {
+            rate_mbit: Some(round(part * tunnel.rate_mbit)),
+            max_pps: tunnel.max_pps.map(|pps| Some(round(part * pps))),
+            ..on_tunnel(at, Verb::Set, &tunnel.a, &tunnel.b)
+        })
+    };
+    [(at, part), (at + lasts_s, 1.0)].into_iter().flat_map(set).collect()
+}
+
 impl<'a> Schedule<'a> {
     fn crash(&mut self, at: f64) {
         let (node, until) = (self.any_node(), self.perhaps_until(at));

@@ -8,6 +8,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::network::two_nodes;
 use super::random::{pick, round, spread};
+use crate::PACKET_BYTES;
 
 /// A heavy steady load is this many flows at a time.
 const CROWD: usize = 32;
@@ -21,7 +22,7 @@ pub fn draw(file: &ScenarioFile, rng: &mut ChaCha8Rng) -> (Vec<FlowEntry>, Strin
     if living {
         flows = come_and_go(flows, file.duration_s, rng);
     }
-    // A policer, cross traffic or an uplink shows only under load.
+    // A tunnel that is more than a plain queue shows that only under load.
     let mut ways: Vec<_> = file.tunnels.iter().filter_map(unkind_way).collect();
     if ways.is_empty() && rng.random_bool(0.3) {
         ways.extend(file.tunnels.choose(rng).map(|tunnel| Way::new(tunnel, false)));
@@ -45,12 +46,16 @@ struct Way<'a> {
 impl<'a> Way<'a> {
     fn new(tunnel: &'a TunnelEntry, back: bool) -> Self {
         let (from, to) = if back { (&tunnel.b, &tunnel.a) } else { (&tunnel.a, &tunnel.b) };
-        Self { from, to, room_mbit: tunnel.rate_mbit - tunnel.cross_mbit.unwrap_or(0.0) }
+        let mean_mbit = tunnel.rate_mbit * (1.0 + tunnel.rate_swing.unwrap_or(1.0)) / 2.0;
+        let most_mbit = tunnel.max_pps.map_or(f64::INFINITY, |pps| pps * (8 * PACKET_BYTES) as f64 / 1e6);
+        Self { from, to, room_mbit: mean_mbit.min(most_mbit) - tunnel.cross_mbit.unwrap_or(0.0) }
     }
 }
 
 fn unkind_way(tunnel: &TunnelEntry) -> Option<Way<'_>> {
-    let forth = tunnel.policed.is_some() || tunnel.cross_mbit.is_some() || tunnel.uplink.is_some();
+    let restless = tunnel.rate_swing.is_some() || tunnel.max_pps.is_some() || tunnel.cross_flows.is_some();
+    let forth =
+        restless || tunnel.policed.is_some() || tunnel.cross_mbit.is_some() || tunnel.uplink.is_some();
     (forth || tunnel.uplink_back.is_some()).then(|| Way::new(tunnel, !forth))
 }
 
@@ -58,7 +63,7 @@ fn flow(from: &str, to: &str, rate_mbit: f64) -> FlowEntry {
     FlowEntry { from: from.into(), to: to.into(), rate_mbit: round(rate_mbit), ..FlowEntry::default() }
 }
 
-fn light(file: &ScenarioFile, rng: &mut ChaCha8Rng) -> Vec<FlowEntry> {
+pub fn light(file: &ScenarioFile, rng: &mut ChaCha8Rng) -> Vec<FlowEntry> {
     let (count, sized, random) = (file.nodes.len(), pick(rng, &[0.0, 0.5]), pick(rng, &[0.0, 0.0, 0.5]));
     let light = |_| {
         let (from, to) = two_nodes(rng, count);

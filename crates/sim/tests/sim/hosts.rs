@@ -3,6 +3,7 @@
 use neap_judge::Report;
 use neap_scenario::Scenario;
 use neap_scenario::generate::{Provider, on_one_host};
+use neap_sim::search::Family;
 use neap_sim::{Options, Trace, simulate};
 use serde_json::{Value, json};
 
@@ -122,4 +123,26 @@ fn the_number_of_threads_changes_nothing_with_hosts() {
     let [alone, together] = [1, 4]
         .map(|threads| simulate(&scenario, Options { threads: Some(threads), ..Options::default() }, |_| {}));
     assert!(alone == together && cpu(&alone) > 0.0);
+}
+
+#[test]
+fn the_search_draws_valid_scenarios_with_every_kind_of_host_and_line() {
+    let mut all = String::new();
+    for seed in 0..300 {
+        let file = Family::Hosts.scenario(seed);
+        assert_eq!(Scenario::from_json(&file.to_json()).unwrap(), file.resolve().unwrap(), "seed {seed}");
+        all += &file.to_json();
+    }
+    for field in "max_pps rate_swing loss_burst_ms cross_flows stage speed stall_ms loops".split(' ') {
+        assert!(all.contains(&format!("\"{field}\"")), "{field}");
+    }
+}
+
+#[test]
+fn random_networks_on_troubled_hosts_never_loop_restart_unsafely_or_panic() {
+    Family::Hosts.search(0..60, |trial| {
+        let is_grave = |what| ["loop_freedom", "safe_restart", "invalid", "panic"].contains(&what);
+        let grave = trial.failures().into_iter().find(|failure| is_grave(failure.0));
+        assert_eq!(grave, None, "{}", trial.replay_command());
+    });
 }

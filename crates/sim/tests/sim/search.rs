@@ -4,7 +4,7 @@ use std::collections::BTreeSet;
 use std::sync::Mutex;
 
 use neap_scenario::Scenario;
-use neap_sim::search::{scenario, search};
+use neap_sim::search::{Family, scenario};
 
 use crate::rates::{assert_rates, failures};
 
@@ -24,7 +24,7 @@ const RATES: &[(&str, f64)] = &[
 #[test]
 fn random_networks_never_loop_restart_unsafely_or_panic_and_seldom_fail_otherwise() {
     let runs = Mutex::new(Vec::new());
-    search(1_000_000..1_001_000, |trial| {
+    Family::Faults.search(1_000_000..1_001_000, |trial| {
         let failures = trial.report.as_ref().map_or(vec!["panic".into()], failures);
         runs.lock().unwrap().push((trial.replay_command(), failures));
     });
