@@ -233,6 +233,7 @@ impl<'a, 'o> World<'a, 'o> {
             self.wander();
             hosted.iter().for_each(|&node| self.follow_host(node));
             bulk.tick(tick, self.now, scenario, &mut self.fluid, &mut self.fleet);
+            self.settle_flows();
             self.follow_queues();
             self.sample_moved(observer);
             self.launch_tracers();

@@ -27,10 +27,9 @@ fn tcp_overfills_a_line_that_has_shrunk_for_one_round_trip() {
         1e3 * line(json!({"delay_ms": delay_ms, "delay_back_ms": delay_ms}), json!([bulk(), game]), shrink)
             .lost_gbit
     };
-    // Three quarters of everything is dropped until TCP hears of it, and for the tick of 10 ms in which flows follow
-    // that. Before and after, 0.2% is.
+    // Three quarters of everything is dropped until TCP hears of it. Before and after, 0.2% is.
     for delay_ms in [20, 100] {
-        assert_near(lost_mbit(delay_ms), 0.1 * (0.75e-3 * f64::from(2 * delay_ms + 10) + 0.004), 0.02);
+        assert_near(lost_mbit(delay_ms), 0.1 * (0.75e-3 * f64::from(2 * delay_ms) + 0.004), 0.02);
     }
 }
 
