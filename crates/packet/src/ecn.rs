@@ -14,6 +14,11 @@ pub fn class(datagram: &mut [u8]) -> u8 {
     DataPacket::parse(datagram).and_then(|packet| IpPacket::parse(packet.inner)).map_or(0, |ip| ip.class())
 }
 
+/// Whether the path has marked a datagram as congested.
+pub fn is_congested(outer: u8) -> bool {
+    outer & ECN == CE
+}
+
 /// Passes the outer header's mark on to the packet. False if only dropping it can (RFC 6040, figure 4).
 pub fn decapsulate(outer: u8, inner: &mut [u8]) -> bool {
     let outer = outer & ECN;

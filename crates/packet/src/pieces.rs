@@ -9,9 +9,11 @@ use crate::kind::{CONTROL_PIECE, DATA_PIECE};
 
 /// The kind, the datagram's number and length, the piece's index and the count of pieces.
 const HEADER: usize = 9;
-const MOST_PIECES: usize = 32;
-/// More than any overlay MTU with the longest trail.
-const LONGEST: usize = 10_000;
+/// No tunnel is sent a longer datagram. It is more than any overlay MTU with the longest trail.
+pub const LONGEST: usize = 10_000;
+/// No datagram is cut for a lower limit.
+pub const LEAST_LIMIT: usize = 256;
+const MOST_PIECES: usize = LONGEST.div_ceil(LEAST_LIMIT - HEADER);
 /// Datagrams that may be incomplete at once.
 const SLOTS: usize = 64;
 /// After this, a number may be that of a restarted neighbour's datagram.
@@ -39,7 +41,7 @@ impl Piece<'_> {
     }
 }
 
-/// Cuts a datagram into pieces of at most `limit` bytes, which is at least 256. Number a tunnel's datagrams in turn.
+/// Cuts a datagram into pieces of at most `limit` bytes, which is at least [`LEAST_LIMIT`]. Number a tunnel's datagrams in turn.
 pub fn cut(datagram: &[u8], number: u32, limit: usize) -> impl Iterator<Item = Piece<'_>> {
     let count = datagram.len().div_ceil(limit - HEADER);
     let size = datagram.len().div_ceil(count);

@@ -6,23 +6,26 @@
 //!
 //! A few coarse sizes are tried beside it, and steps of each power of two from the largest that has passed, which
 //! close in on the exact size whatever is lost or late. A tunnel that is known to be narrow is tested with one try.
+//!
+//! All of a node's probes share one [`ProbeBudget`], from which its tunnels are served in the order of [`Sizing::due`].
 
 use neap_core::{Span, Time};
 
 use crate::kind::{SIZE_ANSWER, SIZE_PROBE};
+use crate::pieces::{LEAST_LIMIT, LONGEST};
 
 /// The kind, the test's number and the probe's size. It is also the whole of a tiny probe, and of an answer.
 pub const HEADER: usize = 4;
 /// Every IP path should carry this much. One that does not is broken, and good only as a last resort.
 pub const SAFE: usize = 512;
-/// Routes can still be exchanged over such a path if it carries this much.
-const LEAST: usize = 256;
 /// The sizes to fall back to. Few are needed, as a datagram just over the limit is cut in halves anyway.
 const RUNGS: [usize; 4] = [1340, 1200, 900, SAFE];
 /// Chance explains this many misses in a row once in 4,000 tests even if half of all packets are lost.
 const MISSES: u8 = 12;
 /// The longest step is 256 bytes.
 const STEPS: u32 = 9;
+/// The exact size is sought only under this, so that the steps to it stay cheap.
+const EXACT_UNDER: usize = 1500;
 const TRIES_AT_ONCE: u8 = 4;
 const MOST_TRIES: u8 = 48;
 const EVERY: Span = Span::secs(5);
@@ -30,6 +33,12 @@ const EVERY: Span = Span::secs(5);
 const NARROW_EVERY: Span = Span::secs(2);
 /// How long the first try, or the last, may stay unanswered.
 const PATIENCE: Span = Span::secs(1);
+/// A node's probes take this many bytes a second at most, with their headers.
+const BUDGET: u64 = 24_000;
+/// What may be sent at once, which is more than the largest round of probes.
+const BURST_BYTES: u64 = 64_000;
+/// A smaller probe is charged as this many bytes, which bounds the number of packets too.
+const LEAST_CHARGE: usize = 200;
 
 #[derive(Clone, Default)]
 pub struct Sizing {
@@ -38,6 +47,8 @@ pub struct Sizing {
     /// The largest datagram since the last test began, and the size of that test.
     largest: usize,
     tested: usize,
+    /// The host cuts larger datagrams in any case, so they need no test.
+    ceiling: Option<usize>,
     next_test: Time,
     /// The last test changed what the tunnel is known to carry.
     closing_in: bool,
@@ -47,6 +58,7 @@ pub struct Sizing {
 
 #[derive(Clone)]
 struct Test {
+    due: Time,
     tries: u8,
     last_try: Time,
     misses: u8,
@@ -67,20 +79,41 @@ impl Sizing {
 
     /// Datagrams larger than this must be cut into pieces.
     pub fn limit(&self) -> Option<usize> {
-        self.carries().map(|carries| RUNGS.into_iter().find(|&rung| rung <= carries).unwrap_or(LEAST))
+        self.carries().map(|carries| RUNGS.into_iter().find(|&rung| rung <= carries).unwrap_or(LEAST_LIMIT))
+    }
+
+    /// When the test that is under way fell due, or else when the next one does.
+    pub fn due(&self) -> Time {
+        self.test.as_ref().map_or(self.next_test, |test| test.due)
+    }
+
+    /// Notes that a datagram of this size was sent, uncut.
+    pub fn note(&mut self, size: usize) {
+        self.largest = self.largest.max(size.min(LONGEST));
+    }
+
+    /// The largest size that the tunnel should be tested for.
+    pub fn wanted(&self) -> usize {
+        self.largest.max(self.narrow.map_or(0, |(_, failed)| failed))
+    }
+
+    pub fn set_ceiling(&mut self, ceiling: Option<usize>) {
+        self.ceiling = ceiling;
     }
 
     /// Call this every few hundred milliseconds, with the largest datagram, uncut, since the last call.
     pub fn poll(&mut self, now: Time, largest: usize, mut send: impl FnMut(&[u8])) {
-        self.largest = self.largest.max(largest);
+        self.note(largest);
+        let ceiling = self.ceiling.unwrap_or(usize::MAX);
         if self.test.is_none()
             // Large datagrams may have left a narrow tunnel, and would not come back untested.
-            && (self.largest > LEAST || self.narrow.is_some())
-            && (now >= self.next_test || self.largest > self.tested)
+            && (self.largest > LEAST_LIMIT || self.narrow.is_some())
+            && (now >= self.next_test || self.largest.min(ceiling) > self.tested)
         {
-            self.tested = std::mem::take(&mut self.largest).max(self.narrow.map_or(0, |(_, failed)| failed));
+            (self.tested, self.largest) = (self.wanted().min(ceiling), 0);
+            let due = self.next_test.min(now);
             (self.number, self.next_test) = (self.number.wrapping_add(1), now + EVERY);
-            self.test = Some(Test { tries: 0, last_try: now, misses: 0, passed: LEAST });
+            self.test = Some(Test { due, tries: 0, last_try: now, misses: 0, passed: LEAST_LIMIT });
         }
         let Some(test) = &mut self.test else { return };
         let overdue = now - test.last_try >= PATIENCE;
@@ -89,19 +122,23 @@ impl Sizing {
                 self.test.take_if(|_| overdue);
                 return;
             }
-            Test { misses: 1.., .. } => TRIES_AT_ONCE,
+            Test { misses: 1.., .. } => TRIES_AT_ONCE.min(MISSES - test.misses),
             Test { tries, .. } if tries == 0 || overdue => 1,
             _ => return,
         };
         (test.tries, test.last_try) = (test.tries + tries, now);
         let known = self.narrow.filter(|_| test.misses == 0).map(|(carries, _)| carries);
-        let from = known.or((test.misses > 0).then_some(test.passed));
+        // If a rung passes, that settles the limit, and a later test can close in. So the rungs are tried first.
+        let from = known.or((test.misses > 1 && test.passed < SAFE).then_some(test.passed));
         let longest = if self.closing_in || known.is_none() { STEPS } else { 1 };
         let steps = from.into_iter().flat_map(|from| (0..=longest).map(move |power| from + (1 << power) / 2));
+        let steps = steps.filter(|&size| size < EXACT_UNDER);
         let rungs = RUNGS.into_iter().filter(|&rung| test.misses > 0 && test.passed < rung);
         // The largest goes first, as a shallow queue may drop the end of a burst.
         let smaller = |turn| {
-            steps.clone().filter(move |_| turn == 0).chain(rungs.clone()).filter(|&size| size < self.tested)
+            // The safe size goes with every try, since to lose it by chance would make the tunnel a last resort.
+            let rungs = rungs.clone().filter(move |&rung| turn == 0 || rung == SAFE);
+            steps.clone().filter(move |_| turn == 0).chain(rungs).filter(|&size| size < self.tested)
         };
         let mut probe = Vec::new();
         for size in (0..tries).flat_map(|turn| [self.tested].into_iter().chain(smaller(turn)).chain([HEADER]))
@@ -124,11 +161,32 @@ impl Sizing {
             size if size >= self.tested => (self.narrow, self.test) = (None, None),
             HEADER if test.misses + 1 >= MISSES || known.is_some_and(|known| test.passed >= known) => {
                 self.closing_in = known != Some(test.passed);
-                self.next_test = if self.closing_in { Time(0) } else { test.last_try + NARROW_EVERY };
+                self.next_test = test.last_try + if self.closing_in { Span::ZERO } else { NARROW_EVERY };
                 (self.narrow, self.test) = (Some((test.passed, self.tested)), None)
             }
             HEADER => test.misses += 1,
             size => test.passed = test.passed.max(size),
         }
+    }
+}
+
+/// The bound on all of a node's probes.
+#[derive(Clone, Default)]
+pub struct ProbeBudget {
+    paid_until: Time,
+}
+
+impl ProbeBudget {
+    /// Polls a tunnel that adds `overhead` to each datagram, and gives its probes. If they cannot be afforded yet,
+    /// nothing changes, and the tunnels that are due later must wait too.
+    pub fn poll(&mut self, now: Time, sizing: &mut Sizing, overhead: usize) -> Option<Vec<Vec<u8>>> {
+        let (mut polled, mut probes) = (sizing.clone(), Vec::new());
+        polled.poll(now, 0, |probe| probes.push(probe.to_vec()));
+        let charge: usize = probes.iter().map(|probe| (probe.len() + overhead).max(LEAST_CHARGE)).sum();
+        let paid_until = self.paid_until.max(now) + Span::secs(charge as u64) / BUDGET;
+        (paid_until - now <= Span::secs(BURST_BYTES) / BUDGET).then(|| {
+            (self.paid_until, *sizing) = (paid_until, polled);
+            probes
+        })
     }
 }

@@ -1,8 +1,8 @@
 //! Tunnels that drop large datagrams: finding their limit, and crossing them in pieces.
 
 use neap_core::{Span, Time};
-use neap_packet::pieces::{Reassembly, cut};
-use neap_packet::sizing::{Sizing, answer};
+use neap_packet::pieces::{LEAST_LIMIT, LONGEST, Reassembly, cut};
+use neap_packet::sizing::{ProbeBudget, Sizing, answer};
 use proptest::prelude::*;
 
 /// Polls for that long over a tunnel that carries what `carries` says, and gives the bytes of probes sent.
@@ -76,9 +76,9 @@ fn pieces_have_this_layout() {
 proptest! {
     #[test]
     fn mixed_and_repeated_pieces_give_each_datagram_once(
-        datagrams in prop::collection::vec(prop::collection::vec(any::<u8>(), 513..9600), 1..4),
-        limit in 512_usize..1400,
-        order in prop::collection::vec(any::<u16>(), 200),
+        datagrams in prop::collection::vec(prop::collection::vec(any::<u8>(), 513..=LONGEST), 1..4),
+        limit in LEAST_LIMIT..1400,
+        order in prop::collection::vec(any::<u16>(), 250),
     ) {
         let all = datagrams.iter().zip(0..).flat_map(|(datagram, number)| pieces(datagram, number, limit));
         let mut all: Vec<_> = order.iter().zip(all.clone().chain(all)).collect();
@@ -117,5 +117,67 @@ fn the_exact_size_is_found_through_loss_and_then_watched_cheaply() {
         assert!(probe(sizing, now, 20_000, 0, |size| size <= most) < 20 * 2100);
         probe(sizing, now, 2400, 0, |_| true);
         assert_eq!(sizing.carries(), None, "it is lifted though no large datagram has been sent");
+    }
+}
+
+#[test]
+fn the_longest_datagram_crosses_the_narrowest_tunnel() {
+    let (mut reassembly, datagram) = (Reassembly::default(), vec![0x80; LONGEST]);
+    let add = |piece: &Vec<u8>| reassembly.add(Time(1), piece).unwrap().map(|whole| whole.to_vec());
+    assert_eq!(pieces(&datagram, 1, LEAST_LIMIT).iter().find_map(add), Some(datagram));
+}
+
+#[test]
+fn a_size_that_the_host_cuts_anyway_does_not_keep_a_tunnel_narrow() {
+    let (sizing, now) = (&mut Sizing::default(), &mut Time(0));
+    sizing.note(9000);
+    probe(sizing, now, 3000, 0, |size| size <= 1400);
+    assert_eq!(sizing.limit(), Some(1340));
+    sizing.set_ceiling(Some(1400));
+    probe(sizing, now, 3000, 0, |size| size <= 1400);
+    assert_eq!(sizing.limit(), None);
+}
+
+/// Plays a node whose tunnels all send datagrams of `largest` bytes and carry `most`, and checks its bound. Says when
+/// the last of them had a limit, if that was within two minutes.
+fn all_limits_found(tunnels: usize, largest: usize, most: usize) -> Option<Time> {
+    let (mut budget, mut sizings, mut found) =
+        (ProbeBudget::default(), vec![Sizing::default(); tunnels], None);
+    let (mut bytes_left, mut packets_left) = (64_000, 320);
+    for now in (1..600).map(|tick| Time(tick * 200_000)) {
+        (bytes_left, packets_left) =
+            ((bytes_left + 24_000 / 5).min(64_000), (packets_left + 120 / 5).min(320));
+        sizings.iter_mut().for_each(|sizing| sizing.note(largest));
+        sizings.sort_by_key(Sizing::due);
+        for sizing in &mut sizings {
+            let Some(probes) = budget.poll(now, sizing, 99) else { break };
+            for probe in probes {
+                (bytes_left, packets_left) = (bytes_left - probe.len() as i64 - 99, packets_left - 1);
+                answer(&probe)
+                    .into_iter()
+                    .filter(|_| probe.len() <= most)
+                    .for_each(|it| sizing.answered(&it));
+            }
+        }
+        assert!(bytes_left >= 0 && packets_left >= 0, "{bytes_left} and {packets_left} at {now:?}");
+        found = found.or(sizings.iter().all(|sizing| sizing.limit().is_some()).then_some(now));
+    }
+    found
+}
+
+#[test]
+fn all_tunnels_find_their_limits_within_the_nodes_budget() {
+    assert_eq!(all_limits_found(500, 1331, 1400), None);
+    for (tunnels, largest, most, seconds) in [
+        (1, 1331, 1232, 1),
+        (1, 1331, 352, 1),
+        (1, LONGEST, 1400, 6),
+        (4, 1331, 1232, 2),
+        (16, 1331, 1232, 15),
+        (16, 1331, 352, 35),
+    ] {
+        let found = all_limits_found(tunnels, largest, most);
+        eprintln!("{tunnels} tunnels that carry {most} of {largest} bytes: {found:?}");
+        assert!(found.is_some_and(|at| at <= Time(0) + Span::secs(seconds)));
     }
 }
