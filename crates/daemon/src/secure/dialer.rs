@@ -34,6 +34,8 @@ const ONE_WAY: Span = Span::secs(2);
 const NUDGE: Span = Span::secs(10);
 /// What was sealed for a key that we have given up is opened for this long after the next one took over.
 const OVERLAP: Span = Span::secs(5);
+/// The session of a peer's key that a reload has withdrawn serves for this long, so that its next key can take over.
+const GRACE: Span = Span::secs(10);
 /// Another holder of the peer's key is named after so many calls, each within [`NUDGE`] of the last.
 const DUPLICATE_CALLS: u32 = 3;
 
@@ -60,6 +62,8 @@ pub struct Dialer {
     pairings: Vec<Pairing>,
     /// When it became that.
     promoted: Time,
+    /// When our own key last changed.
+    rekeyed: Time,
     serial: u32,
     /// When a handshake last moved on. The next try is counted from then.
     progressed: Option<Time>,
@@ -96,6 +100,7 @@ impl Dialer {
             ours: guard.key.public,
             pairings: Vec::new(),
             promoted: now,
+            rekeyed: now,
             serial: random,
             progressed: None,
             gave_way: false,
@@ -116,18 +121,19 @@ impl Dialer {
         self.pairings[0].theirs
     }
 
+    /// The keys with which the peer may call.
     pub fn keys(&self) -> impl Iterator<Item = PublicKey> {
-        self.pairings.iter().map(|pairing| pairing.theirs)
+        self.pairings.iter().filter(|pairing| pairing.withdrawn.is_none()).map(|pairing| pairing.theirs)
     }
 
-    /// Follows a reload that keeps the peer's [key in use](Self::key). If ours has changed, the session that the
-    /// old one agreed serves until the new one has agreed another.
+    /// Follows a reload that keeps one of the peer's keys. Whichever end's key has changed, the session that the
+    /// old one agreed serves until the new one has agreed another, or for [`GRACE`] if the peer's was withdrawn.
     pub fn set_keys(&mut self, now: Time, guard: &HandshakeGuard, keys: &[PublicKey]) {
         if std::mem::replace(&mut self.ours, guard.key.public) != self.ours {
-            self.progressed = None;
+            (self.progressed, self.rekeyed) = (None, now);
         }
-        if self.pairings.extract_if(.., |pairing| !keys.contains(&pairing.theirs)).count() > 0 {
-            self.lanes.revoke(&self.session, self.promoted);
+        for pairing in &mut self.pairings {
+            pairing.withdrawn = pairing.withdrawn.or(Some(now)).filter(|_| !keys.contains(&pairing.theirs));
         }
         for &key in keys {
             if !self.pairings.iter().any(|pairing| (pairing.ours, pairing.theirs) == (self.ours, key)) {
@@ -144,7 +150,7 @@ impl Dialer {
             .store(Arc::new(self.pairings.iter().map(|pairing| pairing.main.clone()).collect()));
     }
 
-    /// Seals with the pairing that has the newest keys, and forgets those of a key that is no longer ours.
+    /// Seals with the pairing that has the newest keys, and forgets those whose keys are past use.
     fn promote(&mut self, now: Time) {
         let newest = |pairing: &Pairing| pairing.ring.renewed_at() > self.renewed_at();
         let (newest, count) = (self.pairings.iter().position(newest), self.pairings.len());
@@ -152,8 +158,16 @@ impl Dialer {
             self.pairings.swap(0, index);
             self.promoted = now;
             self.lanes.close(&self.session);
-        } else if now - self.promoted >= OVERLAP {
+        } else if now - self.promoted.max(self.rekeyed) >= OVERLAP {
             self.pairings.extract_if(1.., |pairing| pairing.ours != self.ours).for_each(drop);
+        }
+        let is_revoked = |pairing: &Pairing| pairing.withdrawn.is_some_and(|at| now - at >= GRACE);
+        if is_revoked(&self.pairings[0]) {
+            self.promoted = now;
+            self.lanes.close(&self.session);
+        }
+        if self.pairings.extract_if(.., |pairing| is_revoked(pairing)).count() > 0 {
+            self.lanes.revoke(&self.session, self.promoted);
         }
         if newest.is_some() || self.pairings.len() != count {
             self.publish();
@@ -188,8 +202,9 @@ impl Dialer {
     /// Both must be under 90 s. The library drops all keys, however new, when its initiations have gone unanswered for
     /// that long and the peer has sent none.
     fn must_renew(&self, now: Time, life: Span) -> bool {
-        if self.pairings[0].ours != self.ours {
-            return self.has_rested(now, PATIENT_RETRY);
+        if !self.pairings[0].is_current(self.ours) {
+            return self
+                .has_rested(now, if self.pairings[0].withdrawn.is_some() { RETRY } else { PATIENT_RETRY });
         }
         self.renewed_at().is_some_and(|at| {
             now - at >= life * if self.ours < self.key() { 4 } else { 5 } / 8
@@ -207,8 +222,8 @@ impl Dialer {
         let lost = self.is_lost(now);
         let to =
             if lost { self.locator.attempt(self.tries, self.wants_spare()) } else { self.locator.path() };
-        let count = if lost || self.pairings[0].ours != self.ours { usize::MAX } else { 1 };
-        for pairing in self.pairings.iter_mut().filter(|pairing| pairing.ours == self.ours).take(count) {
+        let count = if lost || !self.pairings[0].is_current(self.ours) { usize::MAX } else { 1 };
+        for pairing in self.pairings.iter_mut().filter(|pairing| pairing.is_current(self.ours)).take(count) {
             let initiation = pairing.initiate(now, to.map(|to| to.remote));
             to.into_iter().for_each(|to| transmit(initiation, to));
         }
@@ -261,7 +276,7 @@ impl Dialer {
     ) -> Result<bool, Refused> {
         self.catch_up(now, transmit);
         let is_for = |pairing: &&mut Pairing| match vetted {
-            Vetted::From(key) => (pairing.ours, pairing.theirs) == (self.ours, key),
+            Vetted::From(key) => pairing.is_current(self.ours) && pairing.theirs == key,
             Vetted::For(index) => pairing.main.index == index,
         };
         let pairing = self.pairings.iter_mut().find(is_for).filter(|_| self.locator.admits(&message.path));

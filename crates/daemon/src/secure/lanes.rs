@@ -167,7 +167,7 @@ mod tests {
             used.insert(Index::of(message).unwrap().0);
         }
         assert_eq!(used.len(), 20 * LANES);
-        assert!(!near.bundles(), "the far end has not said that it reads them");
+        assert!(near.bundles());
         let leases: Vec<_> = std::iter::from_fn(|| near.lease()).take(2 * LANES).collect();
         assert_eq!(leases.len(), LANES);
         ours.close(&near);

@@ -14,6 +14,8 @@ use crate::keys::PublicKey;
 pub(super) struct Pairing {
     pub ours: PublicKey,
     pub theirs: PublicKey,
+    /// When a reload took their key away. It starts no new sessions from then on.
+    pub withdrawn: Option<Time>,
     pub main: Lane,
     pub ring: Ring,
     /// Our latest initiation, and where it was last sent.
@@ -30,7 +32,12 @@ pub(super) enum TimerAction<'a> {
 impl Pairing {
     pub fn new(now: Time, guard: &HandshakeGuard, theirs: PublicKey, index: Index) -> Self {
         let main = Lane { index, born: now, tunnel: Arc::new(guard.tunnel(theirs, index).into()) };
-        Self { ours: guard.key.public, theirs, main, ring: Ring::default(), dialled: None }
+        Self { ours: guard.key.public, theirs, withdrawn: None, main, ring: Ring::default(), dialled: None }
+    }
+
+    /// Whether both keys are still configured, given our own.
+    pub fn is_current(&self, ours: PublicKey) -> bool {
+        self.ours == ours && self.withdrawn.is_none()
     }
 
     fn make_initiation(&mut self, now: Time) -> [u8; LONGEST] {

@@ -8,7 +8,7 @@
 
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
+use std::sync::atomic::{AtomicU32, AtomicUsize};
 
 use arc_swap::ArcSwap;
 use boringtun::noise::errors::WireGuardError;
@@ -20,7 +20,7 @@ use parking_lot::{ArcMutexGuard, Mutex, RawMutex};
 pub const SEAL: usize = 32;
 /// The library hands over only what starts like an IPv4 packet, and trims it to the length that it finds there.
 const FRAME: [u8; 4] = [0x40, READS_BUNDLES, 0, 0];
-/// A flag in the second byte, which release 0.1 sends as zero and ignores.
+/// A flag in the second byte, without which release 0.2 sends us no bundles.
 const READS_BUNDLES: u8 = 1;
 const BLOCK: usize = 16;
 /// The most that framing and sealing add to a data packet.
@@ -100,8 +100,6 @@ pub struct Session {
     pub(super) inbound: ArcSwap<Vec<Lane>>,
     /// WireGuard's index of the keys that opened the main tunnel's latest message.
     pub(super) opened_with: AtomicU32,
-    /// What that message's frame said.
-    reads_bundles: AtomicBool,
     turn: AtomicUsize,
     /// Held from sealing with the main tunnel to sending. Its own lock would hold up what arrives as well.
     sending: Mutex<()>,
@@ -148,7 +146,7 @@ impl Session {
     /// Whether small packets are to share datagrams. They do while the link is busy enough for lanes. Below that there
     /// is little to gain, and a path that begins to drop large packets should not take the small ones with it.
     pub fn bundles(&self) -> bool {
-        self.reads_bundles.load(Relaxed) && self.lanes() > 0
+        self.lanes() > 0
     }
 
     /// The next lane that is free, if there is one.
@@ -205,9 +203,6 @@ impl Opener {
         };
         if index.0 & Index::LANE == 0 {
             session.opened_with.store(data.receiver_idx, Relaxed);
-            if let Some((header, _)) = &frame {
-                session.reads_bundles.store(header[1] & READS_BUNDLES != 0, Relaxed);
-            }
         }
         Ok(frame.map(|(_, datagram)| (data.receiver_idx, datagram)))
     }

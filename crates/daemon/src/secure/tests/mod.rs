@@ -7,6 +7,7 @@ use neap_core::{Span, Time};
 use rand::RngExt;
 
 use self::pair::{Pair, Path};
+use crate::keys::PrivateKey;
 
 const REPAIR: Span = Span::secs(10);
 
@@ -87,6 +88,29 @@ fn junk_that_bears_the_peers_address_delays_neither_joining_nor_renewal() {
         } else {
             Err(format!("used for {:?}", pair.longest_use))
         }
+    });
+}
+
+#[test]
+fn the_steps_of_changing_a_key_lose_nothing_however_quickly_they_follow() {
+    for_many_pairs(|pair| {
+        pair.run(REPAIR);
+        let rest = |pair: &mut Pair| {
+            let longest = [1, 300_000, 3_000_000, 20_000_000][pair.rng.random_range(0..4)];
+            let span = Span(pair.rng.random_range(0..longest));
+            loses_nothing(pair, span)
+        };
+        for _ in 0..3 {
+            let (at, next) = (pair.rng.random_range(0..2), PrivateKey::new(pair.rng.random()));
+            let (old, new, other) = (pair.key(at), next.public, pair.key(1 - at));
+            pair.reload(1 - at, None, &[old, new]);
+            rest(pair)?;
+            pair.reload(at, Some(next), &[other]);
+            rest(pair)?;
+            pair.reload(1 - at, None, &[new]);
+            rest(pair)?;
+        }
+        loses_nothing(pair, Span::secs(200))
     });
 }
 

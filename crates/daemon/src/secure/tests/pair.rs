@@ -9,7 +9,7 @@ use rand_chacha::ChaCha8Rng;
 
 use super::clock;
 use crate::config::Endpoint;
-use crate::keys::PrivateKey;
+use crate::keys::{PrivateKey, PublicKey};
 use crate::secure::session::Index;
 use crate::secure::{Dialer, Handshake, HandshakeGuard, Locator, Opener, SEAL, Verdict, frame};
 use crate::sys::udp::{self, LISTENING};
@@ -122,6 +122,19 @@ impl Pair {
         (end.heard, end.is_heard) = (Time(0), false);
     }
 
+    pub fn key(&self, at: usize) -> PublicKey {
+        self.ends[at].guard.key.public
+    }
+
+    /// Reloads an end, which from then on accepts these keys, and perhaps has a new one itself.
+    pub fn reload(&mut self, at: usize, own: Option<PrivateKey>, accepted: &[PublicKey]) {
+        let end = &mut self.ends[at];
+        if let Some(own) = own {
+            end.guard = HandshakeGuard::new(own);
+        }
+        end.dialer.set_keys(self.now, &end.guard, accepted);
+    }
+
     pub fn run(&mut self, span: Span) {
         let until = self.now + span;
         loop {
@@ -170,7 +183,10 @@ impl Pair {
                 }
                 let budget = Some(&mut end.dialer.budget);
                 let vetted = end.guard.vet(now, &message, budget, |cookie| transmit(cookie, from));
-                vetted.unwrap().is_some_and(|it| end.dialer.shake(now, transmit, &message, it) == Ok(true))
+                vetted
+                    .ok()
+                    .flatten()
+                    .is_some_and(|it| end.dialer.shake(now, transmit, &message, it) == Ok(true))
             }
             None => match Opener::default().open(&end.dialer.session, message, &mut [0; 100]) {
                 Ok(Some((index, hello))) => {
