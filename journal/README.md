@@ -35,6 +35,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Encrypting on several cores with an unchanged library](encryption.md)
 - [Renewing session keys](rekeying.md)
 - [Tunnels on real networks](real-networks.md)
+- [Traffic that died while its tunnel looked sound](silent-losses.md): classes, marks, junk handshakes, size probes and keys
 - [Keeping the host's own traffic and the overlay's apart](host-safety.md)
 - [Leaks at a gateway, a device that persists, and whose a prefix is](leaks.md)
 - [Changing and questioning a running daemon](operating.md)

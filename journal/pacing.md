@@ -139,3 +139,13 @@ small bulk flows went ahead as light ones in the real queue.
 
 QUIC is told by what its packets look like, since a queue that starts late has missed the handshake. It was tested with made-up packets, and not with a real QUIC stack.
 The probes and the trial of the sections above have been [replaced](capacity-left-for-us.md).
+
+## Making up all of it
+
+A relay with 3% of a core forwarded 29 Mbit/s whole. After a dip of its tunnel it was paced, ran for a few milliseconds in every hundred, and made up 20 ms each time. It lost 80% for the remaining 40 s of the run,
+and its probes never lifted the limit. It now loses 0.8%, none of that in its queue, and the limit is gone within 5 s. Each is one run, on a busy machine.
+
+Credit alone is not enough. What waited through a stall would be dropped for its age, so a packet's wait is taken as of when it should have left. And a stall that finds the queue empty leaves its packets in the kernel.
+A socket's timestamps would show that, but the TUN device has none. So an emptied queue asks for one more turn 20 ms later, and sees how late that comes.
+
+Bulk is no longer an exception, since under a quota it would get a small part of its pace. A burst that is made up on a full line stands in that line's buffer until the pace empties it. We did not measure what that costs games.

@@ -192,7 +192,7 @@ impl Source<'_> {
             mtu: raw.mtu.map_or(Ok(DEFAULT_MTU), |mtu| self.check("mtu", &mtu, within(1280..=9000)))?,
             transit: raw.transit.unwrap_or(true),
             drained: raw.drained,
-            copy_dscp: raw.copy_dscp.unwrap_or(true),
+            copy_dscp: raw.copy_dscp.unwrap_or(false),
             state_dir: file("state_dir", raw.state_dir)?,
             control_socket: file("control_socket", raw.control_socket)?,
             change_log: file("change_log", raw.change_log)?,

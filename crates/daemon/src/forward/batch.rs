@@ -237,6 +237,10 @@ impl Filler<'_> {
         let Origin { link, tunnel, path, keys, at, .. } = origin;
         // Padding and size probes have done their work by arriving.
         let padding = Padding::tag_of(datagram).map(|_| &datagram[..Padding::PREFIX]);
+        // Padding stands in for data that does not use ECN, and must fare as that would.
+        if padding.is_some() && ecn::is_congested(origin.class) {
+            return;
+        }
         if is_control(datagram) || padding.is_some() {
             let probe = datagram.get(..sizing::HEADER).filter(|header| header[0] == kind::SIZE_PROBE);
             let datagram = padding.or(probe).unwrap_or(datagram);
@@ -270,7 +274,8 @@ impl Filler<'_> {
         }
     }
 
-    /// Says whether the packet was of the link's epoch.
+    /// Says whether the packet counts as having crossed the link in its epoch. One that is dropped for a mark of
+    /// congestion does not: the path chose that drop, so the far end must learn of it as loss.
     fn take_data(&mut self, origin: Origin<'_>, datagram: &mut [u8], switch: &mut Switch) -> bool {
         let view = self.snapshot.view();
         let fate = Switch::admit(view, origin.link, datagram).map(|packet| {
@@ -281,7 +286,7 @@ impl Filler<'_> {
             }
         });
         self.count(fate.unwrap_or_else(|fate| fate));
-        fate.is_ok()
+        fate.is_ok_and(|fate| fate != Fate::Congested)
     }
 }
 
@@ -297,7 +302,9 @@ struct Origin<'a> {
 
 impl Output for Filler<'_> {
     fn send(&mut self, link: LinkId, packet: &Outgoing<'_>) -> usize {
-        let Some(tunnel) = self.snapshot.tunnels.get(link).filter(|tunnel| tunnel.far_end.is_some()) else {
+        // Only a route with an MTU above the device's gives longer packets, and their loss is not the tunnel's.
+        let can_carry = |tunnel: &&Tunnel| tunnel.far_end.is_some() && packet.size() <= pieces::LONGEST;
+        let Some(tunnel) = self.snapshot.tunnels.get(link).filter(can_carry) else {
             bump(&self.plane.totals.send_drops, 1);
             return packet.size();
         };

@@ -5,6 +5,7 @@
 
 mod backlog;
 mod batch;
+mod classes;
 mod device;
 mod meter;
 mod migration;
@@ -30,11 +31,12 @@ use neap_core::{Span, Table, Time};
 use neap_packet::{PrefixTable, Traffic, View};
 use nix::sys::epoll::{Epoll, EpollCreateFlags};
 
+pub use self::classes::Classes;
 pub use self::device::Device;
 use self::meter::Meters;
 pub use self::meter::{LinkMeter, Totals, bump, sweep};
 use self::sockets::Sockets;
-pub use self::tunnel::{Fragmenter, Tunnel, Tunnels};
+pub use self::tunnel::{Fragmenter, Tunnel, Tunnels, overhead};
 pub use self::worker::run;
 use crate::config::Config;
 use crate::inbox::Inbox;

@@ -168,6 +168,7 @@ impl Outbox {
             let link = self.links[index];
             self.close_bundle(link, tunnels.get(link).expect("it was pushed to by this snapshot"));
         }
+        self.unmark_heavy_classes(tunnels);
         let mut end = 0;
         for (link, run) in &self.frames {
             let link_buffer = &mut self.buffers[link.index()];
@@ -186,6 +187,17 @@ impl Outbox {
                 self.sealed.push((*link, sealed));
             } else {
                 bump(&plane.totals.send_drops, run.datagrams());
+            }
+        }
+    }
+
+    fn unmark_heavy_classes(&mut self, tunnels: &Tunnels) {
+        let runs = self.plain.iter_mut().chain(&mut self.frames);
+        for (link, run) in runs.filter(|(_, run)| run.class & ecn::DSCP != 0) {
+            let tunnel = tunnels.get(*link).expect("it was pushed to by this snapshot");
+            let bytes = run.bytes.len() + run.datagrams() * tunnel.overhead();
+            if !tunnel.classes.lock().keeps_mark(crate::sys::now(), run.class & ecn::DSCP, bytes) {
+                run.class &= ecn::ECN;
             }
         }
     }

@@ -11,7 +11,7 @@ use neap_packet::bundle;
 use neap_packet::pieces::{self, Piece, Reassembly};
 use parking_lot::Mutex;
 
-use super::{LinkMeter, OUTER_HEADERS, Plane, bump};
+use super::{Classes, LinkMeter, OUTER_HEADERS, Plane, bump};
 use crate::config::PORT;
 use crate::secure::{self, Handshake, MOST_OVERHEAD, MacFilter, SEAL, Session};
 use crate::sys::udp::Path;
@@ -23,6 +23,11 @@ pub struct Fragmenter {
     pub largest: AtomicUsize,
     number: AtomicU32,
     pub(super) arriving: Mutex<Reassembly>,
+}
+
+/// What each datagram is taken to grow by on the wire.
+pub fn overhead(sealed: bool) -> usize {
+    OUTER_HEADERS + if sealed { MOST_OVERHEAD } else { 0 }
 }
 
 pub struct Tunnel {
@@ -37,6 +42,7 @@ pub struct Tunnel {
     pub limit: Option<usize>,
     /// The bits of a packet's traffic class that are copied to the outer header.
     pub copied: u8,
+    pub classes: Arc<Mutex<Classes>>,
     pub meter: Arc<LinkMeter>,
     pub fragmenter: Arc<Fragmenter>,
     /// Set once the interface has refused GSO.
@@ -44,9 +50,8 @@ pub struct Tunnel {
 }
 
 impl Tunnel {
-    /// What each datagram is taken to grow by on the wire.
     pub fn overhead(&self) -> usize {
-        OUTER_HEADERS + if self.session.is_some() { MOST_OVERHEAD } else { 0 }
+        overhead(self.session.is_some())
     }
 
     /// The longest bundle that may be sent, or zero.

@@ -21,7 +21,7 @@ const MTU_CHECK_EVERY: Span = Span::millis(500);
 const SMALLEST_LIMIT: usize = sizing::SAFE;
 
 impl Node {
-    /// Makes the peers those of `self.config`. One whose interface, or whose ends and key in use, are still there
+    /// Makes the peers those of `self.config`. One whose interface, or whose ends and one of whose keys, are still there
     /// keeps its link. Any other is told goodbye, and its link's number may be used again.
     pub(super) fn set_peers(&mut self, now: Time) {
         let config = self.config.clone();
@@ -37,7 +37,10 @@ impl Node {
         let mut staying = BTreeSet::new();
         let mut leaving = Vec::new();
         for (link, peer) in self.peers.iter_mut() {
-            let kept = wanted.get(&peer.kind.with_key(peer.dialer().map(Dialer::key)));
+            let keys = peer.dialer().map(Dialer::key).into_iter().chain(peer.kind.keys()).map(Some);
+            let is_interface = peer.dialer().is_none();
+            let kept =
+                keys.chain(is_interface.then_some(None)).find_map(|key| wanted.get(&peer.kind.with_key(key)));
             match kept.filter(|kept| staying.insert(&kept.name)) {
                 Some(kept) => {
                     peer.kind.clone_from(&kept.kind);
@@ -87,6 +90,9 @@ impl Node {
                 }
             }
         }
+        if datagram.first() == Some(&kind::SIZE_PROBE) && !self.peers.size_answers.allow(now) {
+            return;
+        }
         let peer = self.peers.get_mut(link);
         let answer = match (datagram.first(), peer.dialer_mut().zip(self.handshake_guard.as_ref())) {
             (Some(&kind::SIZE_PROBE), _) => sizing::answer(datagram).map(Vec::from),
@@ -96,9 +102,7 @@ impl Node {
             (Some(&kind::SIZE_ANSWER), _) => return self.take_size_answer(now, link, datagram),
             _ => return self.router.receive(now, link, arrival, datagram),
         };
-        if let Some((answer, tunnel)) = answer.zip(peer.open_tunnel(true)) {
-            tunnel.send_whole(&self.plane, &answer);
-        }
+        peer.send_whole(&self.plane, true, answer.as_slice());
     }
 
     fn take_size_answer(&mut self, now: Time, link: LinkId, answer: &[u8]) {
@@ -123,8 +127,9 @@ impl Node {
     }
 
     /// Has the tunnel cut what the kernel would fragment, which it does only for datagrams that are sent one by one.
-    fn check_mtu(&mut self, now: Time, link: LinkId, largest: usize) {
+    fn check_mtu(&mut self, now: Time, link: LinkId) {
         let peer = self.peers.get_mut(link);
+        let largest = peer.sizing.wanted();
         if largest <= SMALLEST_LIMIT || now < peer.next_mtu_check {
             return;
         }
@@ -134,6 +139,7 @@ impl Node {
         if std::mem::replace(&mut peer.mtu_limit, limit) == limit {
             return;
         }
+        peer.sizing.set_ceiling(limit);
         let name = Plain(&peer.name);
         match limit {
             None => self.log.link(now, format_args!("{name}: its MTU is large enough again")),
@@ -153,34 +159,39 @@ impl Node {
         self.next_tend = now + TEND_EVERY;
         self.tend_dialers(now);
         let (plane, life) = (&self.plane, self.config.encryption.rekey);
-        let (mut changed, mut sizes) = (false, Vec::new());
+        let (mut changed, mut live) = (false, Vec::new());
         for (link, peer) in self.peers.iter_mut() {
-            let (up, mut datagrams) = (self.router.table().port(link).is_some(), Vec::new());
-            let sent = peer.meter.packets_sent();
+            let (up, sent) = (self.router.table().port(link).is_some(), peer.meter.packets_sent());
             if let Some((dialer, guard)) = peer.dialer_mut().zip(self.handshake_guard.as_ref()) {
-                datagrams = dialer.offer_lanes(now, guard, life, sent);
+                let offers = dialer.offer_lanes(now, guard, life, sent);
+                peer.send_whole(plane, up, &offers);
             }
             if up {
                 let largest = peer.fragmenter.largest.swap(0, Relaxed);
-                if let Some(tunnel) = peer.open_tunnel(up).filter(|_| largest > 0) {
-                    peer.meter.note_datagram(largest, tunnel.overhead());
-                }
-                if now >= peer.next_sizing {
-                    peer.sizing.poll(now, largest, |probe| datagrams.push(probe.to_vec()));
-                    let bytes = datagrams.iter().map(Vec::len).sum();
-                    peer.next_sizing = now + self.router.control_time(now, link, bytes);
-                }
-                sizes.push((link, largest));
+                peer.meter.note_datagram(largest, peer.overhead());
+                peer.sizing.note(largest);
+                live.push(link);
             }
-            if let Some(tunnel) = (!datagrams.is_empty()).then(|| peer.open_tunnel(up)).flatten() {
-                datagrams.iter().for_each(|datagram| tunnel.send_whole(plane, datagram));
+            if self.config.copy_dscp {
+                peer.classes.lock().follow(now, self.router.usage(now, link).filter(|_| up));
             }
-            // A neighbour that would lose the marks is sent nothing that asks for them (RFC 6040, 4.3).
-            let copied = if self.config.copy_dscp { ecn::DSCP } else { 0 }
-                | if self.router.reads_ecn(link) { ecn::ECN } else { 0 };
+            let copied = ecn::ECN | if self.config.copy_dscp { ecn::DSCP } else { 0 };
             changed |= std::mem::replace(&mut peer.copied, copied) != copied;
         }
         self.peers.changed |= changed;
-        sizes.into_iter().for_each(|(link, largest)| self.check_mtu(now, link, largest));
+        live.iter().for_each(|&link| self.check_mtu(now, link));
+        self.probe_sizes(now, live);
+    }
+
+    /// Serves the links that have waited longest, as far as the node's budget goes.
+    fn probe_sizes(&mut self, now: Time, mut links: Vec<LinkId>) {
+        links.retain(|&link| now >= self.peers.get(link).next_sizing);
+        links.sort_by_key(|&link| self.peers.get(link).sizing.due());
+        for link in links {
+            let Some(probes) = self.peers.poll_size_probes(now, link) else { return };
+            let (peer, bytes) = (self.peers.get_mut(link), probes.iter().map(Vec::len).sum());
+            peer.next_sizing = now + self.router.control_time(now, link, bytes);
+            peer.send_whole(&self.plane, true, &probes);
+        }
     }
 }

@@ -5,12 +5,14 @@ use std::net::{IpAddr, Ipv6Addr, SocketAddrV6};
 use std::num::NonZero;
 use std::sync::Arc;
 
-use neap_core::{LinkId, Rate, Router, Time};
-use neap_packet::sizing::Sizing;
+use neap_core::{LinkId, Rate, Router, Span, Time};
+use neap_packet::RateLimit;
+use neap_packet::sizing::{ProbeBudget, Sizing};
+use parking_lot::Mutex;
 
 use crate::config::{Bind, PORT, PeerConfig, PeerKind};
 use crate::control::PeerState;
-use crate::forward::{Fragmenter, LinkMeter, OUTER_HEADERS, Tunnel, Tunnels};
+use crate::forward::{self, Classes, Fragmenter, LinkMeter, OUTER_HEADERS, Plane, Tunnel, Tunnels};
 use crate::kernel::Interface;
 use crate::secure::{self, Dialer, HandshakeGuard, Locator};
 use crate::state::State;
@@ -19,6 +21,9 @@ use crate::units::MBIT;
 
 /// Every interface is in this group already, so there is nothing to join.
 const ALL_NODES: Ipv6Addr = Ipv6Addr::new(0xff02, 0, 0, 0, 0, 0, 0, 1);
+/// The node answers so many size probes at once, and then one in each interval, whatever its neighbours ask.
+const SIZE_ANSWERS_AT_ONCE: u64 = 400;
+const SIZE_ANSWER_EVERY: Span = Span::millis(5);
 
 pub enum Way {
     Interface {
@@ -49,6 +54,7 @@ pub struct Peer {
     pub next_mtu_check: Time,
     /// The bits of the traffic class that its data takes outward.
     pub copied: u8,
+    pub classes: Arc<Mutex<Classes>>,
     pub fragmenter: Arc<Fragmenter>,
     pub meter: Arc<LinkMeter>,
 }
@@ -86,6 +92,7 @@ impl Peer {
             session,
             limit,
             copied: self.copied,
+            classes: self.classes.clone(),
             meter,
             fragmenter,
             no_gso: false.into(),
@@ -112,6 +119,17 @@ impl Peer {
         self.tunnel(in_epoch).filter(|_| !closed)
     }
 
+    /// Sends control datagrams that are not to be cut.
+    pub fn send_whole(&self, plane: &Plane, in_epoch: bool, datagrams: &[Vec<u8>]) {
+        if let Some(tunnel) = (!datagrams.is_empty()).then(|| self.open_tunnel(in_epoch)).flatten() {
+            datagrams.iter().for_each(|datagram| tunnel.send_whole(plane, datagram));
+        }
+    }
+
+    pub fn overhead(&self) -> usize {
+        forward::overhead(self.dialer().is_some())
+    }
+
     pub fn state(&self, in_epoch: bool) -> PeerState {
         match &self.way {
             Way::Removed | Way::Interface { found: None, .. } => PeerState::Missing,
@@ -125,13 +143,27 @@ impl Peer {
 }
 
 /// Indexed by link.
-#[derive(Default)]
 pub struct Peers {
     peers: Vec<Peer>,
     pub meters: Vec<Arc<LinkMeter>>,
     serial: u64,
     /// The forwarding plane's copy is out of date.
     pub changed: bool,
+    size_probes: ProbeBudget,
+    pub size_answers: RateLimit,
+}
+
+impl Default for Peers {
+    fn default() -> Self {
+        Self {
+            peers: Vec::new(),
+            meters: Vec::new(),
+            serial: 0,
+            changed: false,
+            size_probes: ProbeBudget::default(),
+            size_answers: RateLimit::new(SIZE_ANSWERS_AT_ONCE, SIZE_ANSWER_EVERY),
+        }
+    }
 }
 
 impl Peers {
@@ -175,6 +207,7 @@ impl Peers {
             mtu_limit: None,
             next_mtu_check: now,
             copied: 0,
+            classes: Arc::default(),
             fragmenter: Arc::default(),
             meter: meter.clone(),
         };
@@ -238,6 +271,13 @@ impl Peers {
                 }
             }
         }
+    }
+
+    /// The size probes that are due on a link, or `None` if the node cannot afford them yet.
+    pub fn poll_size_probes(&mut self, now: Time, link: LinkId) -> Option<Vec<Vec<u8>>> {
+        let peer = &mut self.peers[link.index()];
+        let overhead = peer.overhead();
+        self.size_probes.poll(now, &mut peer.sizing, overhead)
     }
 
     /// The addresses of the encrypted peers.

@@ -22,14 +22,14 @@ impl World {
     }
 }
 
-/// Node 2 drops what `rule` matches on its tunnel from node 1, which pings it with `ping`'s options.
+/// Node 2 applies `rule` to its tunnel from node 1, which pings it with `ping`'s options.
 fn leaves_and_returns(world: &World, rule: &str, ping: &str) {
     // However noisy the host, the direct tunnel is then the better one for as long as it works.
     world.neap(3, "drain");
     let _pinger = world.spawn(1, &format!("exec ping -q {ping} 10.9.0.2"));
     world.until_data_goes_by(2);
 
-    world.firewall(2, "input", &format!("iifname to1 {rule} drop"));
+    world.firewall(2, "input", &format!("iifname to1 {rule}"));
     let began = Instant::now();
     let is = |condition| world.peer(1, 2).is_some_and(|peer| peer.condition == condition);
     world.until("the tunnel is lossy", || is(Condition::Lossy));
@@ -59,16 +59,20 @@ fn leaves_and_returns(world: &World, rule: &str, ping: &str) {
 
 #[test]
 fn traffic_leaves_a_tunnel_whose_firewall_drops_only_data_until_the_rule_goes() {
-    leaves_and_returns(&World::running(3, &TRIANGLE), "udp dport 6327 @th,64,8 >= 0x80", "-i0.01");
+    leaves_and_returns(&World::running(3, &TRIANGLE), "udp dport 6327 @th,64,8 >= 0x80 drop", "-i0.01");
+}
+
+#[test]
+fn traffic_leaves_a_tunnel_that_marks_every_packet_as_congested_until_that_ends() {
+    leaves_and_returns(&encrypted_triangle(), "ip ecn set ce", "-i0.01");
 }
 
 #[test]
 fn a_thin_flow_leaves_a_tunnel_that_drops_packets_of_over_400_bytes() {
-    leaves_and_returns(&World::running(3, &TRIANGLE), "meta length > 400", "-i2 -s400");
+    leaves_and_returns(&World::running(3, &TRIANGLE), "meta length > 400 drop", "-i2 -s400");
 }
 
-#[test]
-fn traffic_leaves_an_encrypted_tunnel_that_drops_packets_of_over_400_bytes() {
+fn encrypted_triangle() -> World {
     let mut world = World::new(3, &[]);
     for (a, b) in TRIANGLE {
         world.wire(a, b);
@@ -77,7 +81,12 @@ fn traffic_leaves_an_encrypted_tunnel_that_drops_packets_of_over_400_bytes() {
     }
     (1..=3).for_each(|node| world.start(node));
     world.converge();
-    leaves_and_returns(&world, "meta length > 400", "-i0.01 -s1000");
+    world
+}
+
+#[test]
+fn traffic_leaves_an_encrypted_tunnel_that_drops_packets_of_over_400_bytes() {
+    leaves_and_returns(&encrypted_triangle(), "meta length > 400 drop", "-i0.01 -s1000");
 }
 
 #[test]

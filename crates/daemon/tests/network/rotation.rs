@@ -55,6 +55,25 @@ fn both_ends_rotate_their_keys_without_losing_a_packet() {
 }
 
 #[test]
+fn the_old_key_may_be_withdrawn_before_the_new_one_has_taken_over() {
+    let world = World::pair("");
+    for _ in 0..3 {
+        let [old, new] = world.prepare_rotation(2);
+        // No handshake message reaches node 1 while this rule stands.
+        world.firewall(1, "input", "udp dport 6328 @th,64,8 < 4 drop");
+        world.replace_key(2);
+        world.reload(2);
+        world.edit(1, &format!("public_key = '{old}'\nnext_"), "");
+        world.answers_every_ping(1, 2, 20, 57, "-q -i0.01");
+        assert_eq!(world.encryption(1).public_key, old);
+        world.run(1, "nft delete table inet t");
+        world.until_known_as(2, &new);
+    }
+    world.answers_every_ping(1, 2, 20, 57, "-q -i0.01");
+    assert_eq!([world.downs(1), world.downs(2)].concat(), [""; 0]);
+}
+
+#[test]
 fn either_key_serves_after_a_restart_until_one_is_withdrawn() {
     let mut world = World::pair("");
     let [old, new] = world.prepare_rotation(2);

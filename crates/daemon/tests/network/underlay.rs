@@ -123,7 +123,7 @@ fn pings(world: &World, address: &str, class: u8) -> bool {
 }
 
 #[test]
-fn ecn_is_copied_outward_and_so_is_dscp_unless_turned_off() {
+fn ecn_is_copied_outward_and_so_is_dscp_if_turned_on() {
     for (net, outer) in [(v4 as fn(_) -> _, "ip"), (v6, "ip6")] {
         let world = World::through_router(net);
         let leaves_with = |marks: &str| {
@@ -133,11 +133,45 @@ fn ecn_is_copied_outward_and_so_is_dscp_unless_turned_off() {
                 world.until(marks, || pings(&world, address, 0xba) && world.counted(2)[0] > 0);
             }
         };
-        leaves_with(&format!("{outer} dscp ef {outer} ecn ect0"));
-        world.configure(1, "copy_dscp = false");
-        assert!(world.reload(1).contains("changed copy_dscp"));
         leaves_with(&format!("{outer} dscp cs0 {outer} ecn ect0"));
+        world.configure(1, "copy_dscp = true");
+        assert!(world.reload(1).contains("changed copy_dscp"));
+        leaves_with(&format!("{outer} dscp ef {outer} ecn ect0"));
     }
+}
+
+#[test]
+fn a_path_that_drops_one_class_carries_that_class_inside_the_tunnel() {
+    let world = World::through_router(v4);
+    world.firewall(2, "forward", "ip dscp af21 drop");
+    world.answers_every_ping(1, 3, 50, 57, "-q -i0.02 -Q0x48");
+}
+
+#[test]
+fn a_heavy_class_that_the_line_serves_first_starves_neither_hellos_nor_unmarked_traffic() {
+    let world = World::pair("copy_dscp = true");
+    world.run(1, "tc qdisc add dev to2 root handle 1: tbf rate 20mbit burst 4k limit 1m");
+    world.run(1, "tc qdisc add dev to2 parent 1:1 pfifo_fast");
+    let _flow = world.iperf3(1, 2, "10.9.0.2", 5201, "-S 0x10 -C cubic -t 0");
+    world.until("the flow has filled the line for a while", || world.counters(2).delivered > 8000);
+    world.firewall(2, "input", "iifname to1 ip dscp 4 counter; iifname to1 ip dscp ef counter");
+    world.answers_every_ping(1, 2, 50, 57, "-q -i0.02");
+    assert_eq!((world.downs(1), world.counters(2).replay_drops), (vec![], 0));
+    assert_eq!(world.counted(2)[0], 0);
+    world
+        .until("a light class keeps its mark", || pings(&world, "10.9.0.2", 0xb8) && world.counted(2)[1] > 0);
+}
+
+#[test]
+fn a_packet_too_large_to_be_sealed_is_dropped_and_leaves_the_tunnel_sound() {
+    let world = World::pair("");
+    world.run(1, "ip route add 10.9.0.2 dev neap0 mtu 65535 table 77 && ip rule add priority 1 table 77");
+    world.until("the packet is dropped", || {
+        let _ = world.attempt(1, "ping -c1 -W0.2 -Mdo -s65480 10.9.0.2");
+        world.counters(1).send_drops > 0
+    });
+    world.answers_every_ping(1, 2, 100, 1200, "-q -i0.02");
+    assert_eq!(world.peers(1)[0].size_limit, None);
 }
 
 #[test]
