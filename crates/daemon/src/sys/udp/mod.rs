@@ -32,6 +32,9 @@ const OUTLETS: usize = 256;
 /// As many as there can be forwarding threads.
 pub const QUEUES: usize = 8;
 
+/// The firewall mark on all that the sockets send. It keeps to the low byte, as firewalls claim the bits above.
+pub const MARK: u32 = 78;
+
 /// It takes both IP versions, or on a host without IPv6 the one that there is.
 pub struct Socket {
     /// The first also sends control packets, and takes all multicast.
@@ -69,9 +72,17 @@ fn option<const N: usize>(socket: RawFd, level: libc::c_int, name: libc::c_int) 
     if result == 0 { Ok(value) } else { Err(io::Error::last_os_error()) }
 }
 
+/// A socket whose datagrams never take an exit node's route.
+fn marked(address: SocketAddr) -> io::Result<socket2::Socket> {
+    let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
+    // This fails only without CAP_NET_ADMIN, and then there is no such route either.
+    let _ = socket.set_mark(MARK);
+    Ok(socket)
+}
+
 /// A socket that is ready to be bound to `address`.
 fn open(address: SocketAddr) -> io::Result<socket2::Socket> {
-    let socket = socket2::Socket::new(Domain::for_address(address), Type::DGRAM.nonblocking(), None)?;
+    let socket = marked(address)?;
     if address.is_ipv6() {
         socket.set_only_v6(false)?;
         socket.set_multicast_loop_v6(false)?;

@@ -6,8 +6,6 @@ use std::num::NonZero;
 use std::ops::Range;
 use std::os::fd::AsRawFd;
 
-use socket2::{Domain, Type};
-
 /// The node's sockets: for the peers that are interfaces, on `listen_port`, and on ports of the kernel's choosing,
 /// from which a lost peer is called afresh.
 pub const PLAIN: u8 = 0;
@@ -60,7 +58,7 @@ impl Path {
     /// Asks the kernel, by connecting a socket that sends nothing. That does not take its routing lock.
     pub fn route(&self) -> io::Result<Route> {
         let remote = unmapped(self.remote);
-        let socket = socket2::Socket::new(Domain::for_address(remote), Type::DGRAM, None)?;
+        let socket = super::marked(remote)?;
         if self.device.is_some() {
             socket.bind_device_by_index_v4(self.device)?;
         }
