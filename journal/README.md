@@ -49,6 +49,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [What the simulator hands the core, and how it checks it](simulator-model.md)
 - [Making the simulator fast](simulator-speed.md)
 - [An unkind underlay in the tunnel model and the simulator](simulator-underlay.md)
+- [Hosts and restless lines in the simulator](simulated-hosts.md)
 - [What if this fails?](sweep.md)
 - [Making and removing a thousand hosts](lab-sandbox.md)
 - [Tests that failed by chance](chance-failures.md)

@@ -351,7 +351,7 @@ impl Scenario {
 
     /// Refuses a scenario that needs a model which only the simulator has.
     pub fn check_real(&self) -> Result<(), Error> {
-        let problem = "is only simulated; remove it, or use `neap-lab sim`";
+        let problem = "only the simulator has this; remove it, or use `neap-lab sim`";
         if !self.hosts.is_empty() {
             return Err(Error::new("hosts", problem));
         }
