@@ -186,7 +186,7 @@ impl Filler<'_> {
             return self.count(Fate::Malformed);
         }
         let origin = Origin { link, tunnel, path: message.path, class: message.class, keys: 0, at };
-        message.bytes.chunks_mut(message.stride).for_each(|datagram| self.take(origin, datagram, switch));
+        message.bytes.chunks_mut(message.stride).for_each(|datagram| self.take(&origin, datagram, switch));
     }
 
     /// `opened` has room for the longest message.
@@ -210,7 +210,7 @@ impl Filler<'_> {
             };
             match opener.open(session, message, opened) {
                 Ok(Some((keys, datagram))) => {
-                    self.take(Origin { link, tunnel, path, class, keys, at }, datagram, switch);
+                    self.take(&Origin { link, tunnel, path, class, keys, at }, datagram, switch);
                 }
                 Ok(None) => {}
                 Err(why) => {
@@ -222,7 +222,7 @@ impl Filler<'_> {
     }
 
     /// Takes a datagram that is known to be the neighbour's.
-    fn take(&mut self, origin: Origin<'_>, datagram: &mut [u8], switch: &mut Switch) {
+    fn take(&mut self, origin: &Origin<'_>, datagram: &mut [u8], switch: &mut Switch) {
         if !pieces::is_piece(datagram) {
             return self.take_whole(origin, datagram, switch);
         }
@@ -233,8 +233,8 @@ impl Filler<'_> {
         }
     }
 
-    fn take_whole(&mut self, origin: Origin<'_>, datagram: &mut [u8], switch: &mut Switch) {
-        let Origin { link, tunnel, path, keys, at, .. } = origin;
+    fn take_whole(&mut self, origin: &Origin<'_>, datagram: &mut [u8], switch: &mut Switch) {
+        let &Origin { link, tunnel, path, keys, at, .. } = origin;
         // Padding and size probes have done their work by arriving.
         let padding = Padding::tag_of(datagram).map(|_| &datagram[..Padding::PREFIX]);
         // Padding stands in for data that does not use ECN, and must fare as that would.
@@ -276,7 +276,7 @@ impl Filler<'_> {
 
     /// Says whether the packet counts as having crossed the link in its epoch. One that is dropped for a mark of
     /// congestion does not: the path chose that drop, so the far end must learn of it as loss.
-    fn take_data(&mut self, origin: Origin<'_>, datagram: &mut [u8], switch: &mut Switch) -> bool {
+    fn take_data(&mut self, origin: &Origin<'_>, datagram: &mut [u8], switch: &mut Switch) -> bool {
         let view = self.snapshot.view();
         let fate = Switch::admit(view, origin.link, datagram).map(|packet| {
             if ecn::decapsulate(origin.class, packet.inner) {
