@@ -38,26 +38,39 @@ fn index(node: NodeId) -> usize {
     node.0.into()
 }
 
-fn dijkstra<I: Iterator<Item = (NodeId, Metric)>>(
+/// For each node by its id: the length of the shortest path from `start`, and the node before it on that path.
+pub(super) fn dijkstra<I: Iterator<Item = (NodeId, Metric)>>(
     start: NodeId,
-    count: usize,
     next: impl Fn(NodeId) -> I,
-) -> Vec<Metric> {
-    let mut distances = vec![Metric::INFINITE; count];
-    distances[index(start)] = Metric::ZERO;
+) -> Vec<(Metric, Option<NodeId>)> {
+    const UNREACHED: (Metric, Option<NodeId>) = (Metric::INFINITE, None);
+    let mut tree = vec![UNREACHED; index(start) + 1];
+    tree[index(start)].0 = Metric::ZERO;
     let mut heap = BinaryHeap::from([Reverse((Metric::ZERO, start))]);
     while let Some(Reverse((distance, node))) = heap.pop() {
-        if distance > distances[index(node)] {
+        if distance > tree[index(node)].0 {
             continue;
         }
         for (to, cost) in next(node) {
-            if distance + cost < distances[index(to)] {
-                distances[index(to)] = distance + cost;
+            if tree.len() <= index(to) {
+                tree.resize(index(to) + 1, UNREACHED);
+            }
+            if distance + cost < tree[index(to)].0 {
+                tree[index(to)] = (distance + cost, Some(node));
                 heap.push(Reverse((distance + cost, to)));
             }
         }
     }
-    distances
+    tree
+}
+
+/// The lengths alone, for so many nodes.
+fn lengths(tree: Vec<(Metric, Option<NodeId>)>, count: usize) -> Vec<Metric> {
+    tree.into_iter()
+        .map(|(length, _)| length)
+        .chain(std::iter::repeat(Metric::INFINITE))
+        .take(count)
+        .collect()
 }
 
 impl Graph {
@@ -84,15 +97,14 @@ impl Graph {
             }
         }
 
-        let distances = dijkstra(me, count, |node| usable(from[index(node)]).map(|it| (it.to, it.cost)));
-        Self { me, steps, starts, distances, holes }
+        let tree = dijkstra(me, |node| usable(from[index(node)]).map(|it| (it.to, it.cost)));
+        Self { me, steps, starts, distances: lengths(tree, count), holes }
     }
 
     /// The length of the shortest path from each node to this one, by id.
     pub fn distances_back(&self) -> Vec<Metric> {
-        dijkstra(self.me, self.distances.len(), |node| {
-            self.steps_to(node).iter().map(|it| (it.tunnel.0, it.cost))
-        })
+        let tree = dijkstra(self.me, |node| self.steps_to(node).iter().map(|it| (it.tunnel.0, it.cost)));
+        lengths(tree, self.distances.len())
     }
 
     /// The length of the shortest path, whatever its load.

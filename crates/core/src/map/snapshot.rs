@@ -2,15 +2,19 @@
 
 use std::sync::Arc;
 
-use super::{Graph, Map, length};
-use crate::wire::Adjacency;
+use super::Map;
+use super::graph::dijkstra;
+use crate::link::LAST_RESORT;
+use crate::wire::{Adjacency, MAX_HOPS};
 use crate::{Metric, NodeId};
 
 /// It shares the lists with the map, so it costs a pointer for each node.
 pub struct MapSnapshot(Vec<(NodeId, Arc<[Adjacency]>)>);
 
 /// The shortest paths from one neighbour that do not come back through this node.
-pub struct OnwardPaths(Graph);
+///
+/// For each node by its id, this is the length of its path and the node before it.
+pub struct OnwardPaths(Vec<(Metric, Option<NodeId>)>);
 
 impl Map {
     pub fn snapshot(&self, me: NodeId) -> MapSnapshot {
@@ -22,7 +26,12 @@ impl Map {
 impl MapSnapshot {
     /// This takes a look at every tunnel.
     pub fn paths_from(&self, neighbour: NodeId) -> OnwardPaths {
-        OnwardPaths(Graph::new(neighbour, self.0.iter().map(|(node, list)| (*node, &list[..]))))
+        let mut lists = vec![&[][..]; self.0.last().map_or(0, |(node, _)| usize::from(node.0) + 1)];
+        self.0.iter().for_each(|(node, list)| lists[usize::from(node.0)] = list);
+        OnwardPaths(dijkstra(neighbour, |node| {
+            let list = lists.get(usize::from(node.0)).copied().unwrap_or_default();
+            list.iter().filter(|it| it.cost < LAST_RESORT).map(|it| (it.to, it.cost))
+        }))
     }
 }
 
@@ -30,10 +39,14 @@ impl OnwardPaths {
     /// The nodes after the neighbour, if the path is as long as the neighbour has `announced`. If it is not, then the
     /// map is behind or ahead of the vector, or the route is held on another path.
     pub fn to(&self, dest: NodeId, announced: Metric) -> Option<Vec<NodeId>> {
-        let path = self.0.shortest(dest, Metric::INFINITE, |step| Some(step.cost))?;
+        let &(length, _) = self.0.get(usize::from(dest.0)).filter(|(length, _)| length.is_finite())?;
+        let backwards = std::iter::successors(Some(dest), |node| self.0[usize::from(node.0)].1);
+        let mut path: Vec<_> = backwards.collect();
+        path.pop();
+        path.reverse();
         // Lists and announcements both leave out small changes.
         let slack = 80 * path.len() as u32 + announced.0 / 16;
-        (length(&path).0.abs_diff(announced.0) <= slack).then(|| path.iter().map(|step| step.to).collect())
+        (path.len() <= MAX_HOPS && length.0.abs_diff(announced.0) <= slack).then_some(path)
     }
 }
 

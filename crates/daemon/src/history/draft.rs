@@ -40,8 +40,8 @@ pub(super) struct EntryBuilder<'a> {
     searched: HashMap<(*const MapSnapshot, NodeId), OnwardPaths>,
 }
 
-/// Bounds the memory of those searches: each has a copy of every tunnel.
-const MOST_SEARCHES: usize = 16;
+/// Bounds the memory of those searches: each has eight bytes for every node.
+const MOST_SEARCHES: usize = 256;
 
 impl<'a> EntryBuilder<'a> {
     pub fn new(name: &'a dyn Fn(NodeId) -> String) -> Self {
