@@ -21,6 +21,9 @@ use crate::{LinkId, Metric, NodeId, Span, Time};
 
 /// The least time between two editions of our own list, and between two looks at which next hops have changed.
 const REST: Span = Span::secs(1);
+/// Every node hears of every edition. So one that only corrects costs waits this long for each node that there is,
+/// and all of them together then come to a bounded rate, however large the network.
+const CORRECTION_REST: Span = Span::millis(50);
 /// How stale a map may be for leaving an overload, and for anything else.
 pub(crate) const FRESH_MAP: Span = Span::millis(300);
 pub(crate) const RECENT_MAP: Span = Span::secs(4);
@@ -54,6 +57,8 @@ pub(crate) struct Map {
     unsure: BTreeSet<NodeId>,
     adjacencies: usize,
     next_edition: Time,
+    /// When our own list last changed.
+    issued: Time,
     next_look: Time,
     /// Built when it is asked for, and whether a list has changed since.
     graph: Option<(Arc<Graph>, Time)>,
@@ -73,11 +78,20 @@ fn digest(list: Option<&[Adjacency]>) -> u32 {
     words.fold(0x811c_9dc5_u32, |hash, word| (hash ^ word).wrapping_mul(0x0100_0193)).max(1)
 }
 
-/// Whether the two lists are too alike to tell the whole network.
-fn is_alike(old: &[Adjacency], new: &[Adjacency]) -> bool {
+/// A change of cost that is never worth telling the whole network.
+fn noise(cost: Metric) -> u32 {
+    50 + cost.plain().0 / 32
+}
+
+/// A change of cost that is only a correction. The probe of a detour finds the true costs meanwhile.
+fn correction(cost: Metric) -> u32 {
+    2_000 + cost.plain().0 / 8
+}
+
+/// Whether the two lists have the same tunnels, at costs that are within the `slack` of each other.
+fn is_alike(old: &[Adjacency], new: &[Adjacency], slack: fn(Metric) -> u32) -> bool {
     let alike = |(a, b): (&Adjacency, &Adjacency)| {
-        (a.link, a.to, a.fits) == (b.link, b.to, b.fits)
-            && a.cost.0.abs_diff(b.cost.0) <= 50 + a.cost.plain().0 / 32
+        (a.link, a.to, a.fits) == (b.link, b.to, b.fits) && a.cost.0.abs_diff(b.cost.0) <= slack(a.cost)
     };
     old.len() == new.len() && old.iter().zip(new).all(alike)
 }
@@ -163,9 +177,11 @@ impl Map {
             routes.adjacencies().filter(|_| routes.table.transit || routes.never_transit).take(MOST_EACH);
         let own: Vec<_> = own.map(|it| Adjacency { cost: it.cost + surcharge(routes), ..it }).collect();
         let listed = self.list(routes.me()).unwrap_or_default();
-        if now >= self.next_edition && !is_alike(listed, &own) {
+        let may_correct = now - self.issued >= CORRECTION_REST * self.origins.len() as u64;
+        if now >= self.next_edition && !is_alike(listed, &own, if may_correct { noise } else { correction }) {
             // A node that has just come back is awaited by whatever overflowed without it.
             self.next_edition = if listed.is_empty() || own.is_empty() { now } else { now + REST };
+            self.issued = now;
             self.set_list(routes.me(), Some(own.into()));
         }
         // A first subscription is sent at once. Others wait, as a next hop often changes again.
