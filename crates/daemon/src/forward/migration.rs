@@ -15,6 +15,8 @@ use nix::unistd::Pid;
 /// A few of the scheduler's slices, and a small part of what a socket holds. It also bounds the cost of
 /// moving on a host where no core is better.
 const REVIEW_EVERY: Span = Span::millis(10);
+/// A thread that has handled fewer packets is in no danger of a full socket, and looking costs as much as a packet.
+const REVIEW_AFTER_PACKETS: usize = 64;
 /// Beside one busy program a thread waits for half of the time at the most.
 const CROWDED: f64 = 0.5;
 /// Under this it has the core to itself.
@@ -25,6 +27,8 @@ pub struct Migration {
     /// The kernel's account of the thread, if it keeps one.
     schedstat: Option<File>,
     reviewed: Time,
+    /// Those that it has handled since then.
+    packets: usize,
     waited: Span,
     /// The share of the time up to the last review that it waited, if that is known.
     share: Option<f64>,
@@ -35,14 +39,17 @@ impl Migration {
         Self {
             schedstat: File::open("/proc/thread-self/schedstat").ok(),
             reviewed: now,
+            packets: 0,
             waited: Span::ZERO,
             share: None,
         }
     }
 
     /// Call this after every turn, with no lock held.
-    pub fn review(&mut self, now: Time) {
-        if now - self.reviewed >= REVIEW_EVERY && self.is_crowded(now) {
+    pub fn review(&mut self, now: Time, packets: usize) {
+        self.packets += packets;
+        if now - self.reviewed >= REVIEW_EVERY && self.packets >= REVIEW_AFTER_PACKETS && self.is_crowded(now)
+        {
             // This fails if there is no other core, and the thread then stays.
             let _ = leave_core();
         }
@@ -55,6 +62,7 @@ impl Migration {
     /// Whether the thread has mostly waited for a core since the last call.
     fn is_crowded(&mut self, now: Time) -> bool {
         let elapsed = now - std::mem::replace(&mut self.reviewed, now);
+        self.packets = 0;
         let Some(total) = self.read_waited() else { return false };
         let waited = total.0.saturating_sub(std::mem::replace(&mut self.waited, total).0);
         *self.share.insert(waited as f64 / elapsed.0 as f64) > CROWDED

@@ -150,11 +150,11 @@ impl<'a> Worker<'a> {
                 ready => ready?,
             };
         let woken = sys::now();
-        let (mut now, mut worked, has_core) = (woken, false, self.migration.has_core());
+        let (mut now, mut worked, mut handled, has_core) = (woken, false, 0, self.migration.has_core());
         let mut record = |now: &mut Time, packets| {
             let began = std::mem::replace(now, sys::now());
             pool.record(*now - began, packets, has_core);
-            worked = true;
+            (worked, handled) = (true, handled + packets);
         };
         let mut sources = events[..ready].iter().map(|event| event.data() as usize).filter(|&it| it != PACER);
         loop {
@@ -171,7 +171,7 @@ impl<'a> Worker<'a> {
             }
         }
         pool.review(now, |rank| spawn(self.shared, rank));
-        self.migration.review(now);
+        self.migration.review(now, handled);
         if !sleeps && !worked {
             // Any program that wants this core has more use for it.
             thread::yield_now();
