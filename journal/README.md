@@ -11,6 +11,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Spreading prefixes without a version number](records.md)
 - [Asking the whole fleet](census.md)
 - [The history](history.md)
+- [Finding a cause on any hop](causes.md)
+- [A safe drain](safe-drain.md)
 - [Delay in each direction, without synchronised clocks](directions.md)
 
 ## Links

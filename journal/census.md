@@ -61,3 +61,7 @@ Looked at in Chromium: 30 and 900 real daemons, the bench's 901 routers, and 30 
 
 Sites could have come from delay, but real ones lie under 2 ms apart. A key does it, and names stand in. At first a node without the key took the site of any node
 named like it, which put `node1` in `node3`'s site. Now only one that gave no answer does.
+
+## Large answers
+The asker kept up to a million entries, and one node could send them all. Each tunnel that was down was then compared with all its sender's others, on every client's thread, and the page compared each node with every troubled tunnel of its site.
+Now an answer is refused at once beyond what a node can have, both comparisons are tables, and clients of one census share one map. A test with 200,000 such tunnels and 60,000 nodes takes under a second.

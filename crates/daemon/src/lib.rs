@@ -11,6 +11,7 @@
 //! | log | [`log`] | writes to standard error |
 //! | changes | `node` | writes the change log, if there is one |
 //! | history | [`history`] | completes and writes the history |
+//! | recall | `node` | reads the history for errands |
 //!
 //! The first two never wait for the others, for the disk or for the kernel's routing lock.
 //!

@@ -1,24 +1,22 @@
 //! The `neap` command.
 
+mod drain_command;
+mod history_command;
 mod map_command;
+mod measure_command;
 
 use std::fmt::Display;
 use std::io::{self, Write};
 use std::path::PathBuf;
 use std::process::ExitCode;
-use std::time::{Duration, Instant};
 
-use anyhow::{anyhow, bail, ensure};
 use clap::{Args, CommandFactory, Parser};
 use neap::config::{Config, fleet};
 use neap::control::flows::{self, Sender};
-use neap::control::{self, Drained, Explanation, Forgotten, Reloaded, Request, metrics};
+use neap::control::{self, Explanation, Forgotten, Reloaded, Request, metrics};
 use neap::tables;
 use serde::de::DeserializeOwned;
 use tracing::Level;
-
-/// A drain is complete once nothing has passed for this long.
-const QUIET: Duration = Duration::from_secs(1);
 
 #[derive(Parser)]
 #[command(name = "neap", version, about)]
@@ -66,24 +64,20 @@ enum Command {
         #[command(flatten)]
         query: Query,
     },
-    /// Show what happened to this node's routes and tunnels
-    History(HistoryArgs),
+    /// Show what happened to this node's routes and tunnels, or on the way to a destination and back
+    History(history_command::Args),
     /// Show every node and tunnel of the fleet, with their present load and loss
     Map(map_command::Args),
+    /// Find the capacity of any tunnel now, in both directions
+    Measure(measure_command::Args),
     /// Print the Prometheus metrics
     Metrics(Socket),
     /// Read the configuration again; a bad one leaves the running one in force
     Reload(Query),
-    /// Move transit traffic away from this node, or all traffic off one tunnel
-    Drain {
-        #[command(flatten)]
-        target: Target,
-        /// Fail if traffic has not gone by then; with 0, do not wait
-        #[arg(long, value_name = "SECONDS", default_value_t = 15)]
-        wait: u32,
-    },
+    /// Move transit traffic away from this node, or all traffic off one tunnel, if it fits elsewhere
+    Drain(drain_command::Args),
     /// Let traffic back onto this node, or onto one tunnel
-    Undrain(Target),
+    Undrain(drain_command::Target),
     /// Stop refusing traffic for the prefixes of a node that is gone, on this host
     Forget {
         /// An unreachable node's name or id, or a prefix that is still guarded
@@ -123,38 +117,10 @@ struct Query {
 }
 
 #[derive(Args)]
-struct HistoryArgs {
-    /// Only the route and tunnels to this node: its name or id, or an address
-    destination: Option<String>,
-    /// Only this peer, and the routes that left or joined it
-    #[arg(long, value_name = "PEER")]
-    tunnel: Option<String>,
-    /// From this time on, such as 02:50 or "2027-01-06 02:50", or this long ago, such as 90m
-    #[arg(long, value_name = "TIME", allow_hyphen_values = true)]
-    since: Option<String>,
-    /// Up to this time
-    #[arg(long, value_name = "TIME", allow_hyphen_values = true)]
-    until: Option<String>,
-    /// Show so many of the latest entries
-    #[arg(long, value_name = "COUNT", default_value_t = 200)]
-    limit: usize,
-    #[command(flatten)]
-    query: Query,
-}
-
-#[derive(Args)]
 struct Socket {
     /// The daemon's control socket
     #[arg(long, value_name = "PATH", env = "NEAP_SOCKET", default_value = control::DEFAULT_SOCKET)]
     socket: PathBuf,
-}
-
-#[derive(Args)]
-struct Target {
-    /// A peer or its neighbour, as `neap peers` names them; without one, the whole node
-    peer: Option<String>,
-    #[command(flatten)]
-    socket: Socket,
 }
 
 impl Socket {
@@ -189,55 +155,6 @@ fn why(destination: &str, sender: &Sender, local: bool, query: &Query) -> anyhow
         return Ok(());
     }
     query.show(&request(false), |why| format!("\n{}", tables::paths(&why)))
-}
-
-fn history(args: HistoryArgs) -> anyhow::Result<()> {
-    let HistoryArgs { destination, tunnel, since, until, limit, query } = args;
-    let now = jiff::ZonedDateTime::now();
-    let time = |option, text: Option<String>, after| {
-        let parse = |text: String| {
-            neap::history::time::parse(&text, &now, after).map_err(|why| anyhow!("{option}: {text:?} {why}"))
-        };
-        text.map(parse).transpose()
-    };
-    let since = time("--since", since, None)?;
-    let until = time("--until", until, since)?;
-    ensure!(
-        since.zip(until).is_none_or(|(since, until)| since <= until),
-        "--until is before --since; swap them"
-    );
-    let request =
-        Request::History(control::history::Query { since, until, destination, tunnel, limit: Some(limit) });
-    query.show(&request, |history| tables::history(&history, now.time_zone()))
-}
-
-fn drain(Target { peer, socket }: Target, wait: Duration) -> anyhow::Result<()> {
-    let request = Request::Drain { peer };
-    let count = || socket.ask(&request).map(|drained: Drained| drained.packets);
-    let started = Instant::now();
-    let Drained { mut packets, unsaved } = socket.ask(&request)?;
-    unsaved.iter().for_each(|why| warn(format!("the drain will not outlast a restart: {why}")));
-    if wait.is_zero() {
-        return print("drained; traffic is moving away");
-    }
-    let mut last_packet = started;
-    while last_packet.elapsed() < QUIET {
-        std::thread::sleep(QUIET / 20);
-        let latest = count()?;
-        if std::mem::replace(&mut packets, latest) != latest {
-            last_packet = Instant::now();
-            if last_packet - started > wait {
-                bail!("drained, but traffic still passes after {wait:?}, and may have no other way");
-            }
-        }
-    }
-    print(&format!("drained; the last packet passed after {:.1} s", (last_packet - started).as_secs_f64()))
-}
-
-fn undrain(Target { peer, socket }: Target) -> anyhow::Result<()> {
-    let Drained { unsaved, .. } = socket.ask(&Request::Undrain { peer })?;
-    unsaved.iter().for_each(|why| warn(format!("the drain may be back after a restart: {why}")));
-    print(&tables::undrained(&socket.ask(&Request::Status)?, &socket.ask::<Vec<_>>(&Request::Peers)?))
 }
 
 fn warn(text: impl Display) {
@@ -277,16 +194,17 @@ fn execute(command: Command) -> anyhow::Result<()> {
             let request = Request::Flows(flows::Query { destination, sender, tunnel, limit: Some(limit) });
             query.show(&request, |flows| tables::flows(&flows))
         }
-        Command::History(args) => history(args),
+        Command::History(args) => history_command::history(args),
         Command::Map(args) => map_command::map(&args),
+        Command::Measure(args) => measure_command::measure(&args),
         Command::Metrics(socket) => {
             print(&metrics::render(&socket.ask(&Request::Status)?, &socket.ask::<Vec<_>>(&Request::Peers)?))
         }
         Command::Reload(query) => query.show(&Request::Reload, |Reloaded { changes }| {
             if changes.is_empty() { "nothing changed".into() } else { changes.join("\n") }
         }),
-        Command::Drain { target, wait } => drain(target, Duration::from_secs(wait.into())),
-        Command::Undrain(target) => undrain(target),
+        Command::Drain(args) => drain_command::drain(args),
+        Command::Undrain(target) => drain_command::undrain(target),
         Command::Forget { node, query } => query.show(&Request::Forget { node }, |Forgotten { prefixes }| {
             let lines =
                 prefixes.iter().map(|prefix| format!("\n{prefix} now follows the host's other routes"));

@@ -2,16 +2,12 @@
 
 use std::fs;
 use std::path::{Path, PathBuf};
-use std::time::Duration;
 
 use anyhow::Context;
-use neap::control::{self, Request};
-use neap::map::{self, Exported, FleetMap, Trouble};
+use neap::control::Request;
+use neap::map::{self, Exported, FleetMap, Trouble, survey};
 
 use crate::{Query, print, warn};
-
-/// A census ends within 10 s, and may have to wait for two others.
-const TIMEOUT: Duration = Duration::from_secs(35);
 
 #[derive(clap::Args)]
 pub struct Args {
@@ -45,9 +41,10 @@ fn write(file: &Path, text: &str) -> anyhow::Result<()> {
 }
 
 pub fn map(args: &Args) -> anyhow::Result<()> {
-    let request = Request::Map { local: args.local, flows: args.scenario.is_some() };
-    let timeout = if args.local { control::DEFAULT_TIMEOUT } else { TIMEOUT };
-    let mut fleet: FleetMap = control::ask(&args.query.socket.socket, &request, timeout)?;
+    let mut fleet: FleetMap = match args.local {
+        true => args.query.socket.ask(&Request::Map { local: true, flows: false })?,
+        false => survey::census(&args.query.socket.socket, args.scenario.is_some())?,
+    };
     if let Some(file) = &args.page {
         write(file, &map::page(&fleet))?;
     }

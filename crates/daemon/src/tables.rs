@@ -7,13 +7,14 @@ use ipnet::IpNet;
 use neap_core::{Condition, Standing};
 
 pub use self::flows::flows;
-pub use self::history::history;
+pub use self::history::{history, journey};
 use crate::columns::{mbit, millis, or_dash, table};
 use crate::control::{
     Alternative, Change, Detour, Explanation, Hop, NextHop, OwnTraffic, Peer, PeerState, Route, Status,
     TracedPath,
 };
 use crate::text::{self, Plain};
+use crate::units::excess_share;
 
 fn joined(items: impl IntoIterator<Item = String>) -> String {
     or_dash(Some(items.into_iter().collect::<Vec<_>>().join(", ")))
@@ -94,6 +95,10 @@ pub fn peers(peers: &[Peer]) -> String {
             (true, _) => format!("{state}, drained"),
             (false, true) => format!("{state}, drained at the far end"),
             (false, false) => state,
+        };
+        let state = match peer.capacity_mbit.map(|capacity| excess_share(peer.load_mbit, capacity)) {
+            Some(share) if share > 0.0 => format!("{state}, overloaded: drops {:.0}%", share * 100.0),
+            _ => state,
         };
         let state = match peer.size_limit {
             Some(limit) => format!("{state}, drops large packets (cut at {limit} bytes)"),

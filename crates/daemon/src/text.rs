@@ -9,7 +9,7 @@ pub fn cause(cause: Cause) -> &'static str {
     match cause {
         Cause::Found => "a route was found",
         Cause::Lost => "the last route was lost",
-        Cause::Repair => "the way in use was lost",
+        Cause::Repair => "the way in use was lost or fell silent",
         Cause::Settle => "a faster path, just after a change of topology",
         Cause::Better => "a faster path had room",
         Cause::Spill => "the path was overloaded",

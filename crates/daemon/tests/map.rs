@@ -3,6 +3,7 @@
 use std::collections::BTreeSet;
 use std::time::Duration;
 
+use neap::map::fit::{Demand, Drain, Fit, fit};
 use neap::map::{self, Findings, FleetMap, Flows, Node, NodeState, Tunnel};
 use neap_core::wire::{NodeFacts, TunnelFacts, TunnelState};
 use neap_core::{LinkId, NodeId, Record, Router, Time};
@@ -89,11 +90,14 @@ fn a_capacity_that_was_never_measured_is_guessed_from_its_like_and_marked() {
     let exported = map::export(&fleet);
     let rates =
         exported.scenario.tunnels.iter().map(|it| (it.a.clone() + &it.b, it.rate_mbit, it.guessed.is_some()));
-    let expected = [("ab", 100.0, false), ("ac", 500.0, true), ("bc", 100.0, true), ("cd", 9000.0, false)];
+    let expected = [("ab", 100.0, false), ("ac", 500.0, true), ("bc", 100.0, true), ("cd", 9000.0, true)];
     assert_eq!(rates.collect::<Vec<_>>(), expected.map(|it| (it.0.to_owned(), it.1, it.2)));
+    let seen = exported.scenario.tunnels.iter().map(|it| it.seen_mbit);
+    let idle = Some(0.0);
+    assert!(seen.eq([None, Some([Some(400.0), idle]), Some([Some(3.0), idle]), Some([None, idle])]));
     assert_eq!(
         exported.notes,
-        ["Tunnels whose capacity is a guess: 2.", "Tunnel directions that are down, left out: 1."]
+        ["Tunnels whose capacity is a guess: 3.", "Tunnel directions that are down, left out: 1."]
     );
 }
 
@@ -192,4 +196,65 @@ fn large_answers_take_time_in_proportion() {
     let page = map::page(&fleet(&vec![("node", "site"); 60_000], vec![down; count]));
     assert_eq!(page.matches(r#"<rect class="down""#).count(), 1);
     assert!(processor_time() - began < Duration::from_secs(5), "{:?}", processor_time() - began);
+}
+
+/// Node 2 relays 10 Mbit/s from 1 to 4, in so many flows. The ways round are by 3 and by 5, each given by its first tunnel.
+fn round_node_2(flows: u16, ways: [Tunnel; 2], change: impl FnOnce(&mut FleetMap)) -> Fit {
+    let (busy, idle, [by_3, by_5]) = (|| carrying(10.0, 100.0, true), || carrying(0.0, 100.0, true), ways);
+    let tunnels =
+        [(1, 2, busy()), (2, 4, busy()), (1, 3, by_3), (3, 4, idle()), (1, 5, by_5), (5, 4, idle())];
+    let mut fleet = fleet(&[("", ""); 5], tunnels);
+    fleet.flows = vec![Flows { from_id: 1, to_id: 4, count: flows, rate_mbit: 10.0, elastic: false }];
+    change(&mut fleet);
+    fit(&fleet, &Drain::Node(2), &[Demand { tunnel: 1, from: 1, to: 4, mbit: 10.0 }], |_| false)
+}
+
+/// Each tunnel that is short, with by how many tenths of a Mbit/s.
+fn short(fit: Fit) -> Vec<(usize, f64)> {
+    assert!(fit.stranded.is_empty());
+    fit.shortages.iter().map(|it| (it.tunnel, (it.short_mbit * 10.0).round())).collect()
+}
+
+#[test]
+fn traffic_is_split_over_the_ways_round_by_whole_flows_beside_what_they_carry() {
+    let ways = |load| [carrying(load, 7.5, true), carrying(0.0, 5.0, true)];
+    assert_eq!(short(round_node_2(10, ways(0.0), |_| {})), []);
+    assert_eq!(short(round_node_2(1, ways(0.0), |_| {})), [(2, 28.0)]);
+    assert_eq!(short(round_node_2(10, ways(3.0), |_| {})), [(4, 12.0)]);
+}
+
+#[test]
+fn an_uplink_has_its_room_once_and_gets_back_what_leaves_it() {
+    let on_uplink = |tunnels: &'static [usize], capacity| {
+        move |fleet: &mut FleetMap| {
+            for &at in tunnels {
+                (fleet.tunnels[at].uplink, fleet.tunnels[at].capacity_mbit) = (Some(0), Some(capacity));
+            }
+        }
+    };
+    let ways = || [carrying(0.0, 0.0, true), carrying(0.0, 0.0, true)];
+    assert_eq!(
+        short(round_node_2(10, ways(), on_uplink(&[2, 4], 7.5))).iter().map(|it| it.1).sum::<f64>(),
+        28.0
+    );
+    assert_eq!(short(round_node_2(10, ways(), on_uplink(&[0, 2], 10.0))), []);
+}
+
+#[test]
+fn only_bulk_that_is_held_back_now_may_slow_down() {
+    for (full, expected) in [(true, vec![]), (false, vec![(2, 28.0)])] {
+        let bulk = |fleet: &mut FleetMap| (fleet.flows[0].elastic, fleet.tunnels[0].full) = (true, full);
+        assert_eq!(
+            short(round_node_2(1, [carrying(0.0, 7.5, true), carrying(0.0, 1.0, true)], bulk)),
+            expected
+        );
+    }
+}
+
+#[test]
+fn an_idle_tunnel_is_to_be_measured_and_a_last_resort_is_no_way() {
+    let ways = || [carrying(0.0, 0.0, false), Tunnel { lossy: true, ..carrying(0.0, 100.0, true) }];
+    assert_eq!(short(round_node_2(10, ways(), |_| {})), [(2, 100.0)]);
+    let fit = round_node_2(10, ways(), |fleet| fleet.nodes[2].drained = true);
+    assert_eq!(Vec::from_iter(fit.stranded), [([1, 4], 10.0)]);
 }

@@ -19,7 +19,7 @@ fn scenario() -> Value {
         "nodes": [node("west", "w"), node("north", "w"), node("inner", "w"), node("east", "e"), node("south", "s"), node("island", "i")],
         "tunnels": [
             tunnel("west", "east", 10.0, 100.0),
-            {"a": "west", "b": "south", "delay_ms": 10, "rate_mbit": 40, "guessed": true},
+            {"a": "west", "b": "south", "delay_ms": 10, "rate_mbit": 40, "guessed": true, "seen_mbit": [35, 35]},
             tunnel("south", "east", 10.0, 1000.0),
             tunnel("island", "south", 5.0, 1000.0),
             tunnel("north", "west", 1.0, 1000.0),
@@ -116,4 +116,29 @@ fn one_of_several_tunnels_between_two_nodes_fails_by_itself() {
     let added = |name| &harms.iter().find(|it| it["failure"] == name).unwrap()["added_ms"]["max"];
     assert_near(added("west - east"), 2.0);
     assert_near(added("west - east (spare)"), 0.0);
+}
+
+#[test]
+fn a_loss_that_rests_on_a_guess_is_never_given_as_none() {
+    let row = |seen: Value, options: &[&str]| {
+        let mut scenario = scenario();
+        (scenario["tunnels"][1]["rate_mbit"], scenario["tunnels"][1]["seen_mbit"]) = (json!(1000), seen);
+        let [table, json] = [&[][..], &["--json"]].map(|more| {
+            let options = [&["--busiest", "1", "--seeds", "1"], options, more].concat();
+            String::from_utf8(sweep(&scenario, &options).stdout).unwrap()
+        });
+        let row = serde_json::from_str::<Vec<Value>>(&json).unwrap().remove(0);
+        assert_eq!(row["failure"], "west - east");
+        (table.lines().nth(1).unwrap().split_whitespace().nth(5).unwrap().to_owned(), row)
+    };
+    for seen in [json!(null), json!([30, null])] {
+        let (shown, row) = row(seen, &[]);
+        assert_eq!((shown.as_str(), &row["loss"]), ("unknown", &Value::Null));
+        assert_eq!([&row["guesses"][0]["from"], &row["guesses"][0]["to"]], ["west", "south"]);
+        assert_near(&row["guesses"][0]["mbit"], 60.0);
+    }
+    for seen in [json!([80, 0]), json!([null, 0])] {
+        assert_eq!(row(seen, &[]).0, "0.00%");
+    }
+    assert_eq!(row(json!([80, 0]), &["--load", "1.4"]).0, "unknown");
 }

@@ -120,6 +120,8 @@ pub struct TunnelEntry {
     pub rate_back_mbit: Option<f64>,
     /// The rate was never measured.
     pub guessed: Option<bool>,
+    /// With `guessed`: what is known to pass from `a` to `b`, and back. It is nothing for a direction that was measured.
+    pub seen_mbit: Option<[Option<f64>; 2]>,
     pub buffer_ms: Option<f64>,
     pub jitter_ms: Option<f64>,
     pub loss: Option<f64>,

@@ -37,6 +37,14 @@ impl Router {
         Some(NextHopView { link, neighbour, metric, announced: metric - self.routes.cost(link) })
     }
 
+    /// Whether the way to `dest` by the link has just fallen silent, on the link or further on.
+    ///
+    /// # Panics
+    /// If there has never been such a link.
+    pub fn distrusts(&self, dest: NodeId, link: LinkId) -> bool {
+        self.routes.distrusts(dest, link)
+    }
+
     pub fn map(&self) -> MapSnapshot {
         self.traffic.ingress.cx.map.snapshot(self.table().me())
     }

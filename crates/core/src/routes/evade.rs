@@ -30,6 +30,10 @@ impl Routes {
         self.is_suspect(link) || self.evading.contains_key(&(slot, link))
     }
 
+    pub fn distrusts(&self, dest: NodeId, link: LinkId) -> bool {
+        self.slot(dest).is_some_and(|slot| self.avoids(slot, link))
+    }
+
     pub(super) fn is_evading(&self, slot: Slot) -> bool {
         self.evading.range((slot, LinkId(0))..=(slot, LinkId(u16::MAX))).next().is_some()
     }

@@ -1,8 +1,13 @@
 //! The question and the answer of `neap history`. An [`Entry`] is also one line of the history's files.
 
+use ipnet::IpNet;
 use jiff::Timestamp;
 use neap_core::{Cause, Condition, DownReason};
 use serde::{Deserialize, Serialize};
+
+/// Less than these is no trouble, and no step.
+pub(crate) const LEAST_LOSS: f64 = 0.01;
+pub(crate) const LEAST_QUEUE_MS: f64 = 2.0;
 
 /// An entry must meet every condition that is given.
 #[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
@@ -34,7 +39,7 @@ pub struct Entry {
     /// The peer, if the entry is about a tunnel.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub tunnel: Option<String>,
-    /// A route's destination, or a tunnel's neighbour.
+    /// A route's destination, a tunnel's neighbour, or the node that serves a prefix.
     #[serde(skip_serializing_if = "Option::is_none")]
     pub node: Option<Named>,
     #[serde(flatten)]
@@ -83,6 +88,33 @@ pub enum Event {
         from: f64,
         to: f64,
     },
+    /// A step in how long packets wait in the tunnel, whoever fills it.
+    Queue {
+        from_ms: f64,
+        to_ms: f64,
+    },
+    /// The tunnel, or with `uplink` all that share its uplink, is offered nearly its capacity or more.
+    Overload {
+        offered_mbit: f64,
+        capacity_mbit: f64,
+        uplink: bool,
+        /// The heaviest first.
+        senders: Vec<Sender>,
+    },
+    /// `dropped` counts the packets that this node's queue for the tunnel dropped.
+    OverloadOver {
+        lasted_s: f64,
+        dropped: u64,
+    },
+    /// This node's traffic for the prefix now goes to the entry's node.
+    Anycast {
+        prefix: IpNet,
+        from: Named,
+    },
+    /// This node could not keep up with what arrived, and dropped so many packets from this time on.
+    HostDrops {
+        packets: u64,
+    },
     /// Nothing where no limit is known.
     Capacity {
         from_mbit: Option<f64>,
@@ -106,7 +138,15 @@ pub enum Event {
     },
 }
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq, Serialize, Deserialize)]
+/// All that enters the overlay at one node for another.
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct Sender {
+    pub from: Named,
+    pub to: Named,
+    pub mbit: f64,
+}
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Direction {
     Out,
@@ -121,9 +161,10 @@ pub enum Class {
     Tunnels,
     BusyRoutes,
     IdleRoutes,
+    Overloads,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
 pub struct Path {
     /// The peer that it leaves by.
     pub tunnel: Option<String>,
@@ -138,10 +179,38 @@ pub struct Path {
 }
 
 impl Class {
-    pub const ALL: [Self; 3] = [Self::Tunnels, Self::BusyRoutes, Self::IdleRoutes];
+    pub const ALL: [Self; 4] = [Self::Tunnels, Self::BusyRoutes, Self::IdleRoutes, Self::Overloads];
 
     pub fn of_route(traffic: bool) -> Self {
         if traffic { Self::BusyRoutes } else { Self::IdleRoutes }
+    }
+}
+
+impl Event {
+    /// Whether it slows or loses traffic by itself. Changes of route only follow from such events.
+    pub fn is_trouble(&self) -> bool {
+        match *self {
+            Self::Condition { condition, .. } => condition != Condition::Sound,
+            Self::Delay { from_ms, to_ms, .. } => to_ms > from_ms,
+            Self::Queue { to_ms, .. } => to_ms >= LEAST_QUEUE_MS,
+            Self::Loss { to, .. } => to >= LEAST_LOSS,
+            Self::Capacity { from_mbit, to_mbit } => {
+                from_mbit.zip(to_mbit).is_some_and(|(from, to)| to < from)
+            }
+            Self::Drain { drained } => drained,
+            Self::HostDelay { ms } => ms > 0.0,
+            Self::Down { .. } | Self::Overload { .. } | Self::Anycast { .. } | Self::HostDrops { .. } => true,
+            Self::Started { .. } | Self::Stopped => true,
+            Self::Route { .. } | Self::Detour { .. } => false,
+            Self::Up | Self::OverloadOver { .. } | Self::LeftOut { .. } => false,
+        }
+    }
+
+    /// Whether a route was driven from its path, rather than drawn to a faster one.
+    pub(crate) fn is_retreat(&self) -> bool {
+        let Self::Route { cause: Some(cause), from: Some(from), to, .. } = self else { return false };
+        let is_slower = to.as_ref().is_some_and(|to| to.metric_ms > from.metric_ms);
+        is_slower || matches!(cause, Cause::Repair | Cause::Lost)
     }
 }
 
@@ -156,13 +225,19 @@ impl Query {
     /// What concerns the whole node meets any destination and tunnel, since it explains gaps in the rest.
     pub(crate) fn admits(&self, entry: &Entry) -> bool {
         let same = |name: &String, wanted: &str| name.eq_ignore_ascii_case(wanted.trim());
+        let former = if let Event::Anycast { from, .. } = &entry.event { Some(from) } else { None };
         let is_node = |wanted: &str| {
-            entry.node.as_ref().is_some_and(|it| same(&it.name, wanted) || wanted.trim().parse() == Ok(it.id))
+            entry
+                .node
+                .iter()
+                .chain(former)
+                .any(|it| same(&it.name, wanted) || wanted.trim().parse() == Ok(it.id))
         };
         let is_tunnel = |wanted: &str| {
             let paths: Vec<_> = match &entry.event {
                 Event::Route { from, to, .. } => from.iter().chain(to).collect(),
                 Event::Detour { left, joined, .. } => left.iter().chain(joined).collect(),
+                Event::Anycast { .. } => return false,
                 _ => return entry.tunnel.iter().any(|name| same(name, wanted)) || is_node(wanted),
             };
             paths

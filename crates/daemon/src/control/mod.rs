@@ -4,6 +4,7 @@
 //! `{"error": "..."}`. The answers are what `--json` prints. Later versions add fields and never rename any.
 
 mod client;
+pub mod errand;
 mod explanation;
 pub mod flows;
 pub mod history;
@@ -24,7 +25,7 @@ use crate::map::Findings;
 /// Where the socket is unless the configuration says otherwise.
 pub const DEFAULT_SOCKET: &str = "/run/neap/control.sock";
 
-#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
 #[serde(tag = "command", rename_all = "snake_case")]
 pub enum Request {
     /// Answered with a [`Status`].
@@ -54,6 +55,8 @@ pub enum Request {
         #[serde(default)]
         flows: bool,
     },
+    /// Has the node of that id do an errand, or with none this one. Only `neap` of the same version should send it.
+    Errand { node: Option<u16>, errand: errand::Errand },
     /// Reads the configuration file again. Answered with a [`Reloaded`], once it is in force.
     Reload,
     /// Makes the node, or one peer's tunnel, a last resort. Answered with a [`Drained`].
@@ -382,6 +385,12 @@ pub(crate) enum Answer {
     Flows(flows::Flows),
     History(history::History),
     Map(Arc<Findings>),
+    Recalled(errand::Recalled),
+    Measured(errand::Measured),
+    Links(Vec<neap_core::LinkId>),
+    Senders(errand::Senders),
+    /// Another node's answer to an errand.
+    Relayed(serde_json::Value),
     Reloaded(Reloaded),
     Drained(Drained),
     Forgotten(Forgotten),

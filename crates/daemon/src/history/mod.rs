@@ -4,6 +4,8 @@
 //! each client's thread reads them. `journal/history.md` has the reasons.
 
 mod draft;
+pub mod journey;
+mod recall;
 mod ring;
 pub mod time;
 
@@ -18,8 +20,10 @@ use parking_lot::Mutex;
 
 use self::draft::EntryBuilder;
 pub(crate) use self::draft::{Draft, DraftPath, Subject};
+pub(crate) use self::recall::Present;
 use self::ring::Ring;
 use crate::control::Answer;
+use crate::control::errand::Recall;
 use crate::control::history::{Class, Entry, History, Query};
 use crate::stop::FILE_PATIENCE;
 
@@ -30,7 +34,7 @@ const PATIENCE: Duration = Duration::from_secs(2);
 /// How often a disk that failed is tried again while nothing happens.
 const RETRY_EVERY: Duration = Duration::from_secs(5);
 
-pub(crate) struct Archive(Mutex<[Ring; 3]>);
+pub(crate) struct Archive(Mutex<[Ring; Class::ALL.len()]>);
 
 /// The control thread's end. Dropping it waits for what was sent, but not for long.
 pub(crate) struct Writer {
@@ -42,7 +46,11 @@ impl Archive {
     /// The directory has the id in its name, since a disk may be cloned from another node's, or shared with it.
     pub fn new(state_dir: Option<&Path>, id: NodeId) -> Self {
         let dir = state_dir.map(|dir| dir.join(format!("history-{id}")));
-        Self(["tunnels", "busy-routes", "idle-routes"].map(|name| Ring::new(dir.as_deref(), name)).into())
+        Self(
+            ["tunnels", "busy-routes", "idle-routes", "overloads"]
+                .map(|name| Ring::new(dir.as_deref(), name))
+                .into(),
+        )
     }
 
     pub fn writer(self: Arc<Self>, name: impl Fn(NodeId) -> String + Send + 'static) -> io::Result<Writer> {
@@ -74,19 +82,37 @@ impl Archive {
     }
 
     pub fn read(&self, query: &Query) -> Answer {
-        let Some(rings) = self.0.try_lock_for(PATIENCE) else {
-            return Answer::refused("the history is waiting for its disk, or for other readers; try again");
-        };
+        self.select(|entry| query.admits(entry)).map_or_else(Answer::refused, |mut history| {
+            history.earlier = query.limit.map_or(0, |limit| history.entries.len().saturating_sub(limit));
+            history.entries.drain(..history.earlier);
+            Answer::History(history)
+        })
+    }
+
+    /// The earliest entries give way until the answer fits so many bytes.
+    pub fn recall(&self, question: &Recall, present: &Present, most_bytes: usize) -> Answer {
+        let selected = self.select(|entry| recall::may_bear_on(&question.traffic, entry));
+        selected.map_or_else(Answer::refused, |History { entries, .. }| {
+            let mut recalled = recall::recall(entries, question, present);
+            while !recalled.entries.is_empty()
+                && serde_json::to_vec(&recalled).is_ok_and(|it| it.len() > most_bytes)
+            {
+                recalled.earlier += recalled.entries.drain(..recalled.entries.len().div_ceil(4)).count();
+            }
+            Answer::Recalled(recalled)
+        })
+    }
+
+    fn select(&self, wanted: impl Fn(&Entry) -> bool) -> Result<History, String> {
+        let rings = self.0.try_lock_for(PATIENCE);
+        let rings = rings.ok_or("the history is waiting for its disk, or for other readers; try again")?;
         let mut entries = Vec::new();
         for ring in rings.iter() {
-            if let Err(error) = ring.read(|entry| entries.extend(query.admits(&entry).then_some(entry))) {
-                return Answer::refused(format_args!("cannot read the history: {error:#}"));
-            }
+            ring.read(|entry| entries.extend(wanted(&entry).then_some(entry)))
+                .map_err(|error| format!("cannot read the history: {error:#}"))?;
         }
         entries.sort_by_key(|entry| entry.time);
-        let earlier = query.limit.map_or(0, |limit| entries.len().saturating_sub(limit));
-        entries.drain(..earlier);
-        Answer::History(History { entries, earlier, unsaved: rings.iter().find_map(Ring::failure) })
+        Ok(History { entries, earlier: 0, unsaved: rings.iter().find_map(Ring::failure) })
     }
 }
 

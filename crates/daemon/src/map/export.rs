@@ -7,6 +7,8 @@ use neap_scenario::file::{
     FlowEntry, FlowKind, MAX_FLOWS, MAX_PARALLEL, NodeEntry, ScenarioFile, TunnelEntry,
 };
 
+use serde::{Deserialize, Serialize};
+
 use super::{FleetMap, NodeState, Tunnel};
 use crate::text::Plain;
 
@@ -16,7 +18,7 @@ const USUAL_MBIT: f64 = 1000.0;
 /// A guess leaves a tunnel at most this full, so that it makes up no overload.
 const GUESS_FILL: f64 = 0.8;
 /// TCP and QUIC flows under this are taken to send what they must, and not what they can.
-const LEAST_BULK_MBIT: f64 = 1.0;
+pub(super) const LEAST_BULK_MBIT: f64 = 1.0;
 /// The least rate that a scenario takes for a tunnel.
 const LEAST_MBIT: f64 = 0.001;
 /// Leaves room within a scenario's 255 bytes for an id, and an uplink's number.
@@ -26,6 +28,14 @@ pub struct Exported {
     pub scenario: ScenarioFile,
     /// What is guessed or left out. The scenario's `about` says the same.
     pub notes: Vec<String>,
+}
+
+/// What a sweep has put on one direction of a tunnel, beyond what is known to fit. The names are the scenario's.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct Guess {
+    pub from: String,
+    pub to: String,
+    pub mbit: f64,
 }
 
 fn tidy(value: f64) -> f64 {
@@ -78,11 +88,16 @@ impl Duplex<'_> {
         self.ways.map(|way| way.and_then(&figure))
     }
 
+    /// What each direction is known to carry, unless it has been measured.
+    fn seen_mbit(&self) -> [Option<f64>; 2] {
+        let seen = |it: &Tunnel| it.capacity_mbit.unwrap_or(0.0).max(it.load_mbit.unwrap_or(0.0));
+        self.ways.map(|way| way.map_or(Some(0.0), |it| (!it.measured).then(|| tidy(seen(it)))))
+    }
+
     /// A direction that has not been measured is taken to be like the other, unless it has been seen to carry more.
     fn measured_mbit(&self) -> [Option<f64>; 2] {
-        let (own, loads) =
-            (self.each(|it| it.capacity_mbit.filter(|_| it.measured)), self.each(|it| it.load_mbit));
-        [0, 1].map(|way| own[way].or(own[1 - way].filter(|&mbit| loads[way].unwrap_or(0.0) <= mbit)))
+        let (own, seen) = (self.each(|it| it.capacity_mbit.filter(|_| it.measured)), self.seen_mbit());
+        [0, 1].map(|way| own[way].or(own[1 - way].filter(|&mbit| seen[way].unwrap_or(0.0) <= mbit)))
     }
 
     fn guessed_mbit(&self, usual: f64) -> f64 {
@@ -128,6 +143,7 @@ fn tunnels(nodes: &BTreeMap<u16, NodeEntry>, all: &[Duplex<'_>]) -> Vec<TunnelEn
         // Only the way from `a` can lose more than the other.
         let (a, b) = if losses[0] >= losses[1] { (0, 1) } else { (1, 0) };
         let (delays, given) = (it.delays_ms().map(tidy), |share: f64| (share > 0.0).then_some(tidy(share)));
+        let seen = Some([a, b].map(|way| it.seen_mbit()[way])).filter(|seen| *seen != [None; 2]);
         TunnelEntry {
             a: nodes[&it.ends[a]].name.clone(),
             b: nodes[&it.ends[b]].name.clone(),
@@ -136,7 +152,8 @@ fn tunnels(nodes: &BTreeMap<u16, NodeEntry>, all: &[Duplex<'_>]) -> Vec<TunnelEn
             delay_back_ms: (delays[b] != delays[a]).then_some(delays[b]),
             rate_mbit: rates[a],
             rate_back_mbit: (rates[b] != rates[a]).then_some(rates[b]),
-            guessed: measured.contains(&None).then_some(true),
+            guessed: seen.map(|_| true),
+            seen_mbit: seen,
             loss: given(losses[b]),
             data_loss: given(1.0 - (1.0 - losses[a]) / (1.0 - losses[b])),
             uplink: shared[a].take(),
@@ -166,11 +183,18 @@ fn flows(map: &FleetMap, nodes: &BTreeMap<u16, NodeEntry>) -> Vec<FlowEntry> {
     entries.flatten().collect()
 }
 
+/// What a scenario calls each node that it holds, by id.
+pub fn scenario_names(map: &FleetMap) -> BTreeMap<u16, String> {
+    let (reachable, mut taken) =
+        (map.nodes.iter().filter(|node| node.state != NodeState::Unreachable), BTreeSet::new());
+    reachable.map(|node| (node.id, unique(label(&node.name), node.id.into(), &mut taken))).collect()
+}
+
 /// The map must be whole, and have its flows.
 pub fn export(map: &FleetMap) -> Exported {
-    let (mut nodes, mut names) = (BTreeMap::new(), BTreeSet::new());
-    for node in map.nodes.iter().filter(|node| node.state != NodeState::Unreachable) {
-        let name = unique(label(&node.name), node.id.into(), &mut names);
+    let (mut nodes, mut names) = (BTreeMap::new(), scenario_names(map));
+    for node in &map.nodes {
+        let Some(name) = names.remove(&node.id) else { continue };
         let (transit, drained) = (node.never_transit.then_some(false), node.drained.then_some(true));
         nodes.insert(
             node.id,

@@ -8,7 +8,7 @@ use neap_core::{Answers, Condition, Metric, NodeId, Router};
 use serde::{Serialize, Serializer};
 
 use super::{FleetMap, Flows, Node, NodeState, Tunnel};
-use crate::units::{MBIT, millis};
+use crate::units::{MBIT, excess_share, millis};
 
 /// Quick to gather. It is serialised as a [`FleetMap`], so that work falls to the client's thread.
 pub struct Findings {
@@ -31,6 +31,17 @@ struct Known {
 fn stem(name: &str) -> &str {
     let stem = name.trim_end_matches(|c: char| c.is_ascii_digit()).trim_end_matches(['-', '_', '.', ' ']);
     if stem.is_empty() { name } else { stem }
+}
+
+/// The tunnels are all of one sender's.
+fn note_drops(tunnels: &mut [Tunnel]) {
+    let mut loads = BTreeMap::<_, f64>::new();
+    for it in &*tunnels {
+        *loads.entry(it.uplink.or(it.link)).or_default() += it.load_mbit.unwrap_or(0.0);
+    }
+    for it in tunnels.iter_mut().filter(|it| it.measured) {
+        it.dropped = it.capacity_mbit.map(|capacity| excess_share(loads[&it.uplink.or(it.link)], capacity));
+    }
 }
 
 impl Findings {
@@ -93,7 +104,7 @@ impl Findings {
     }
 
     fn tunnel(&self, from: NodeId, facts: &TunnelFacts, among_several: bool) -> Tunnel {
-        let ends = self.ends(from, facts.to);
+        let ends = Tunnel { link: Some(facts.link.0), ..self.ends(from, facts.to) };
         match &facts.state {
             TunnelState::Down(peer) if facts.to.is_none() => Tunnel { to: peer.clone(), down: true, ..ends },
             TunnelState::Down(peer) => {
@@ -125,11 +136,16 @@ impl Findings {
         let (mut tunnels, mut flows) = (Vec::new(), Vec::new());
         for id in nodes.iter().map(|node| NodeId(node.id)) {
             let (facts, first) = (self.answers.get(&id).unwrap_or(&unanswered), tunnels.len());
-            let listed = |it: &Adjacency| Tunnel { delay_ms: millis(it.cost), ..self.ends(id, Some(it.to)) };
+            let listed = |it: &Adjacency| Tunnel {
+                link: Some(it.link.0),
+                delay_ms: millis(it.cost),
+                ..self.ends(id, Some(it.to))
+            };
             let mut counts = BTreeMap::<_, usize>::new();
             facts.tunnels.iter().for_each(|it| *counts.entry(it.to).or_default() += 1);
             tunnels.extend(facts.tunnels.iter().map(|it| self.tunnel(id, it, counts[&it.to] > 1)));
             tunnels.extend(self.known[&id].adjacencies.iter().map(listed));
+            note_drops(&mut tunnels[first..]);
             tunnels[first..].sort_by(|a, b| a.to.cmp(&b.to));
             flows.extend(facts.flows.iter().map(|group| Flows {
                 from_id: id.0,

@@ -2,15 +2,18 @@
 
 mod export;
 mod findings;
+pub mod fit;
 mod layout;
 mod page;
+pub mod survey;
 mod table;
 
 use std::collections::BTreeSet;
+use std::fmt;
 
 use serde::{Deserialize, Serialize};
 
-pub use self::export::{Exported, export};
+pub use self::export::{Exported, Guess, export, scenario_names};
 pub use self::findings::Findings;
 pub use self::page::page;
 pub use self::table::tables;
@@ -58,6 +61,8 @@ pub enum NodeState {
 pub struct Tunnel {
     pub from_id: u16,
     pub from: String,
+    /// The sender's number for the tunnel.
+    pub link: Option<u16>,
     /// Missing if the tunnel has not been up since its sender started. `to` is then the peer's name.
     pub to_id: Option<u16>,
     pub to: String,
@@ -80,6 +85,8 @@ pub struct Tunnel {
     pub queue_ms: Option<f64>,
     /// What it loses by itself, 0 to 1.
     pub loss: Option<f64>,
+    /// The share of its load, or of its uplink's, that is over a measured capacity and so is dropped.
+    pub dropped: Option<f64>,
     pub load_mbit: Option<f64>,
     pub capacity_mbit: Option<f64>,
     /// If not, the capacity is only what has been seen to pass.
@@ -140,9 +147,25 @@ impl Tunnel {
         Trouble::ALL.into_iter().find(|&trouble| self.has(trouble))
     }
 
+    /// The share of its load that does not arrive, for either reason.
+    fn lost(&self) -> Option<f64> {
+        Some(1.0 - (1.0 - self.loss?) * (1.0 - self.dropped.unwrap_or(0.0)))
+    }
+
+    /// The far node, with the sender's name for the tunnel if it has several there.
+    pub fn far_end(&self) -> String {
+        self.peer.as_ref().map_or_else(|| self.to.clone(), |peer| format!("{} ({peer})", self.to))
+    }
+
     /// Its load as a share of a measured capacity.
     fn used(&self) -> Option<f64> {
         Some(self.load_mbit? / self.capacity_mbit.filter(|_| self.measured)?)
+    }
+}
+
+impl fmt::Display for Tunnel {
+    fn fmt(&self, f: &mut fmt::Formatter<'_>) -> fmt::Result {
+        write!(f, "{} > {}", Plain(&self.from), Plain(&self.far_end()))
     }
 }
 

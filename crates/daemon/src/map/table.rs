@@ -25,17 +25,22 @@ pub(super) fn node_row(node: &Node) -> [String; 5] {
 
 pub(super) fn tunnel_row(it: &Tunnel) -> [String; 10] {
     let troubles = Trouble::ALL.map(|trouble| (it.has(trouble), trouble.word()));
-    let notes = [(it.drained, "drained"), (it.shunned, "shunned"), (it.uplink.is_some(), "shared uplink")];
+    let notes = [
+        (it.dropped > Some(0.0), "overloaded"),
+        (it.drained, "drained"),
+        (it.shunned, "shunned"),
+        (it.uplink.is_some(), "shared uplink"),
+    ];
     // A bound that would show as zero says nothing.
     let capacity = it.capacity_mbit.filter(|&mbit| it.measured || mbit >= 0.1);
     let bound = if capacity.is_some() && !it.measured { "over " } else { "" };
     [
         it.from.clone(),
-        it.peer.as_ref().map_or_else(|| it.to.clone(), |peer| format!("{} ({peer})", it.to)),
+        it.far_end(),
         millis(it.delay_ms),
         or_dash(it.out_ms.map(|ms| format!("~{}", millis(Some(ms))))),
         millis(it.queue_ms),
-        or_dash(it.loss.map(|loss| format!("{:.1}%", loss * 100.0))),
+        or_dash(it.lost().map(|loss| format!("{:.1}%", loss * 100.0))),
         mbit(it.load_mbit),
         format!("{bound}{}", mbit(capacity)),
         or_dash(it.used().filter(|used| used.is_finite()).map(|used| format!("{:.0}%", used * 100.0))),

@@ -25,6 +25,7 @@ impl Node {
             Request::Why { destination, local: false, sender } => {
                 return self.start_why(now, &destination, &sender, reply);
             }
+            Request::Errand { node, errand } => return self.start_errand(now, node, errand, reply),
             Request::Drain { peer } => self.drain(now, peer.as_deref(), true),
             Request::Undrain { peer } => self.drain(now, peer.as_deref(), false),
             Request::Forget { node } => self.forget(now, node.trim()),
@@ -50,6 +51,7 @@ impl Node {
             Request::Why { destination, sender, .. } => self.explain_locally(now, destination, sender),
             Request::Flows(query) => self.list_flows(now, query).unwrap_or_else(Answer::refused),
             Request::History(_)
+            | Request::Errand { .. }
             | Request::Reload
             | Request::Forget { .. }
             | Request::Drain { .. }

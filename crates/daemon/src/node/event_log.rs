@@ -106,8 +106,17 @@ impl EventLog {
         if self.route_lines.allow(now) { tracing::info!("{line}") } else { self.left_out += 1 }
     }
 
-    /// `traffic` says whether any was running to the destination of an [`Event::Route`].
-    pub fn event(&mut self, now: Time, event: &Event, traffic: bool, router: &Router, peers: &Peers) {
+    /// `traffic` says whether any was running to the destination of an [`Event::Route`], and `evaded` that it has
+    /// left a path which had fallen silent.
+    pub fn event(
+        &mut self,
+        now: Time,
+        event: &Event,
+        traffic: bool,
+        evaded: bool,
+        router: &Router,
+        peers: &Peers,
+    ) {
         match *event {
             Event::LinkUp { link, neighbour } => {
                 self.via(neighbour, &peers.get(link).name);
@@ -166,7 +175,8 @@ impl EventLog {
             Event::Route { dest, cause } => {
                 // Repairs and settling come by the hundred, and follow from a line about a tunnel somewhere.
                 if cause == Cause::Lost || traffic && cause == Cause::Better {
-                    let (name, why) = (node_name(router, dest), text::cause(cause));
+                    let (name, why) =
+                        (node_name(router, dest), text::cause(if evaded { Cause::Repair } else { cause }));
                     match router.table().next_hop(dest).filter(|_| cause != Cause::Lost) {
                         Some(link) => {
                             let via = &peers.get(link).name;

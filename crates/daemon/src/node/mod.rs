@@ -4,10 +4,13 @@ mod answers;
 mod census;
 mod change_log;
 mod drain;
+mod errands;
 mod event_log;
 mod flows;
 mod handshakes;
 mod links;
+mod measuring;
+mod overloads;
 mod paths;
 mod peers;
 mod prefixes;
@@ -27,6 +30,7 @@ use neap_packet::{Directory, Filter};
 
 use self::census::CensusClients;
 pub use self::change_log::ChangeLog;
+use self::errands::Errands;
 use self::event_log::EventLog;
 use self::handshakes::Spare;
 use self::peers::Peers;
@@ -77,6 +81,7 @@ pub struct Node {
     /// Each `neap why` that waits for its traces.
     pending_whys: Vec<PendingWhy>,
     census_clients: CensusClients,
+    errands: Errands,
     /// By `neap drain`.
     drained: bool,
     published_version: u64,
@@ -126,6 +131,7 @@ impl Node {
             log: EventLog::new(change_log),
             recent: Recent::default(),
             recorder: Recorder::new(now, &router, writer),
+            errands: Errands::new(history.clone())?,
             history,
             pending_whys: Vec::new(),
             census_clients: CensusClients::default(),
@@ -226,6 +232,7 @@ impl Node {
         self.publish(now);
         self.plane.vouch(now);
         self.poll_whys(now);
+        self.poll_errands(now);
         self.transmit();
         self.poll_census(now);
         self.take_events(now);
@@ -279,9 +286,11 @@ impl Node {
     fn take_events(&mut self, now: Time) {
         while let Some(event) = self.router.poll_event() {
             let traffic = matches!(event, Event::Route { dest, .. } if self.plane.traffic.is_busy(dest));
-            self.log.event(now, &event, traffic, &self.router, &self.peers);
             let (recorder, context) = self.recording(now);
-            recorder.event(context, &event);
+            let told = recorder.as_told(context, &event);
+            recorder.event(context, told.as_ref().unwrap_or(&event));
+            self.log.event(now, &event, traffic, told.is_some(), &self.router, &self.peers);
+            let event = told.unwrap_or(event);
             match event {
                 Event::Record(node) => self.read_record(now, node),
                 Event::LinkDown { link, .. } => {
@@ -309,7 +318,7 @@ impl Node {
     }
 
     fn recording(&mut self, now: Time) -> (&mut Recorder, Context<'_>) {
-        let context = Context { now, router: &self.router, peers: &self.peers, traffic: &self.plane.traffic };
+        let context = Context { now, router: &self.router, peers: &self.peers, plane: &self.plane };
         (&mut self.recorder, context)
     }
 
@@ -344,7 +353,12 @@ impl Node {
             (self.prefixes_published, self.prefixes_urgent) = (now, false);
             let report = |prefix, change| changes.push((prefix, change));
             if self.directory.refresh(now, self.router.nearness(now), report) {
-                prefixes = Some(Arc::new(self.directory.table().clone()));
+                let (old, new) = (self.plane.snapshot.load_full(), Arc::new(self.directory.table().clone()));
+                let changed: Vec<_> =
+                    changes.iter().map(|it| (it.0, self.directory.is_shared(it.0))).collect();
+                let (recorder, context) = self.recording(now);
+                recorder.note_servers(context, &changed, [&old.prefixes, &new]);
+                prefixes = Some(new);
             }
         }
         let version = self.router.table_version();

@@ -4,14 +4,18 @@
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
+use ipnet::IpNet;
 use jiff::Timestamp;
-use neap_core::{Cause, Event, LinkId, MapSnapshot, NextHopView, NodeId, Router, Span, Time};
-use neap_packet::{RateLimit, Traffic};
+use neap_core::{Cause, Condition, Event, LinkId, MapSnapshot, NextHopView, NodeId, Router, Span, Time};
+use neap_packet::{PrefixTable, RateLimit};
 
+use super::overloads::Overloads;
 use super::peers::Peers;
 use super::steps::{DelayLevel, Level, Step, Threshold};
-use crate::control::history::{self as entry, Class};
+use crate::control::history::{self as entry, Class, LEAST_LOSS, LEAST_QUEUE_MS, Named};
+use crate::forward::Plane;
 use crate::history::{Draft, DraftPath, Subject, Writer};
 use crate::sys;
 use crate::units::{MBIT, millis};
@@ -22,10 +26,12 @@ const MAP_LAG: Span = Span::secs(2);
 /// Enough for every route of a large network at once. At the lasting rate a class's files hold over half a day.
 const LIMIT: RateLimit = RateLimit::new(1000, Span::secs(5));
 const LEFT_OUT_EVERY: Span = Span::secs(10);
+const HOST_DROPS_EVERY: Span = Span::secs(10);
 
 const DELAY_MS: Threshold = Threshold(1.0, 0.2);
 const METRIC_MS: Threshold = Threshold(2.0, 0.2);
-const LOSS: Threshold = Threshold(0.01, 1.0);
+const LOSS: Threshold = Threshold(LEAST_LOSS, 1.0);
+const QUEUE_MS: Threshold = Threshold(LEAST_QUEUE_MS, 1.0);
 const CAPACITY_MBIT: Threshold = Threshold(0.0, 0.2);
 
 /// The rest of the node, as far as entries describe it.
@@ -34,7 +40,18 @@ pub struct Context<'a> {
     pub now: Time,
     pub router: &'a Router,
     pub peers: &'a Peers,
-    pub traffic: &'a Traffic,
+    pub plane: &'a Plane,
+}
+
+impl Context<'_> {
+    pub fn named(&self, node: NodeId) -> Named {
+        let name = self.router.record(node).map_or_else(|| format!("node {node}"), |it| it.name.clone());
+        Named { id: node.0, name }
+    }
+
+    fn class_of_route(&self, dest: NodeId) -> Class {
+        Class::of_route(self.plane.traffic.is_busy(dest))
+    }
 }
 
 /// A route as it was when its metric was last steady.
@@ -49,6 +66,7 @@ struct Tunnel {
     serial: u64,
     delay: DelayLevel,
     loss: Level,
+    queue: Level,
     capacity: Level,
 }
 
@@ -60,12 +78,17 @@ struct Allowance {
 
 pub struct Recorder {
     writer: Writer,
-    allowances: [Allowance; 3],
+    allowances: [Allowance; Class::ALL.len()],
     /// Each with the time at which it is handed over.
     drafts: VecDeque<(Time, Draft)>,
     /// `None` for a route that is lost.
     routes: BTreeMap<NodeId, Option<Route>>,
     tunnels: BTreeMap<LinkId, Tunnel>,
+    overloads: Overloads,
+    /// The host's count of drops at its last entry, when it was first seen to have grown, and when the next may be made.
+    host_drops: u64,
+    dropping_since: Option<Timestamp>,
+    next_host_drops: Time,
     /// As of the last look.
     map: Arc<MapSnapshot>,
     /// The time of this turn's entries.
@@ -82,7 +105,7 @@ fn metric_ms(hop: NextHopView) -> f64 {
     millis(hop.metric).unwrap_or(f64::INFINITY)
 }
 
-fn rounded(value: f64) -> f64 {
+pub fn rounded(value: f64) -> f64 {
     (value * 1e3).round() / 1e3
 }
 
@@ -110,6 +133,10 @@ impl Recorder {
             drafts: VecDeque::new(),
             routes: BTreeMap::new(),
             tunnels: BTreeMap::new(),
+            overloads: Overloads::default(),
+            host_drops: 0,
+            dropping_since: None,
+            next_host_drops: now,
             map: router.map().into(),
             time: wall_clock(),
             next_look: now,
@@ -154,12 +181,52 @@ impl Recorder {
         (link, neighbour): (LinkId, Option<NodeId>),
         event: entry::Event,
     ) {
-        if self.allow(context.now, Class::Tunnels) {
-            let draft = self.draft(Class::Tunnels, neighbour, Subject::Complete(event));
+        let class = match event {
+            entry::Event::Overload { .. }
+            | entry::Event::OverloadOver { .. }
+            | entry::Event::Queue { .. } => Class::Overloads,
+            _ => Class::Tunnels,
+        };
+        if self.allow(context.now, class) {
+            let draft = self.draft(class, neighbour, Subject::Complete(event));
             let tunnel = Some(context.peers.get(link).name.clone());
             // The neighbour's name may still be on its way.
             self.drafts.push_back((context.now + MAP_LAG, Draft { time, tunnel, ..draft }));
         }
+    }
+
+    /// Notes which of these prefixes another node now serves. One that a single node announces may merely be new, and
+    /// so counts only if it takes traffic away.
+    pub fn note_servers(
+        &mut self,
+        context: Context<'_>,
+        prefixes: &[(IpNet, bool)],
+        [old, new]: [&PrefixTable; 2],
+    ) {
+        self.time = wall_clock();
+        for &(prefix, is_shared) in prefixes {
+            // A longer prefix may hide one end.
+            let servers =
+                |address| old.lookup(address).zip(new.lookup(address)).filter(|(from, to)| from != to);
+            let Some((from, to)) = servers(prefix.network()).or_else(|| servers(prefix.broadcast())) else {
+                continue;
+            };
+            let class = context.class_of_route(from);
+            if (is_shared || class == Class::BusyRoutes) && self.allow(context.now, class) {
+                let event = entry::Event::Anycast { prefix, from: context.named(from) };
+                self.drafts.push_back((context.now, self.draft(class, Some(to), Subject::Complete(event))));
+            }
+        }
+    }
+
+    /// The event as people should read it. To the core, leaving a path that has fallen silent is an ordinary change for
+    /// the better. Call it before [`Self::event`].
+    pub fn as_told(&self, context: Context<'_>, event: &Event) -> Option<Event> {
+        let &Event::Route { dest, cause: Cause::Better | Cause::Settle } = event else { return None };
+        let (old, view) = (self.routes.get(&dest)?.as_ref()?, context.router.route_view(context.now, dest)?);
+        let is_gone = view.candidates.iter().all(|it| it.link != old.hop.link);
+        let evaded = is_gone || context.router.distrusts(dest, old.hop.link);
+        evaded.then_some(Event::Route { dest, cause: Cause::Repair })
     }
 
     pub fn event(&mut self, context: Context<'_>, event: &Event) {
@@ -177,6 +244,9 @@ impl Recorder {
                 );
             }
             Event::Link { link, condition } if context.router.table().port(link).is_some() => {
+                if condition == Condition::Suspended {
+                    self.blame_silence(&context.peers.get(link).name);
+                }
                 let loss = rounded(context.router.link_view(context.now, link).loss);
                 self.note_tunnel(context, link, entry::Event::Condition { condition, loss });
             }
@@ -198,10 +268,26 @@ impl Recorder {
         }
     }
 
+    /// A tunnel that is allowed a long silence, as just after a start, keeps its last metric meanwhile. Routes that have
+    /// just left it for a faster path were leaving a dead one.
+    fn blame_silence(&mut self, tunnel: &str) {
+        for (_, draft) in &mut self.drafts {
+            if let Subject::Route {
+                cause: Some(cause @ (Cause::Better | Cause::Settle)),
+                from: Some(from),
+                ..
+            } = &mut draft.subject
+                && from.tunnel.as_deref() == Some(tunnel)
+            {
+                *cause = Cause::Repair;
+            }
+        }
+    }
+
     fn route(&mut self, context: Context<'_>, dest: NodeId, cause: Cause) {
         let hop = context.router.next_hop_view(dest).filter(|_| cause != Cause::Lost);
         let new = hop.map(|hop| Route::new(hop, &self.map));
-        let class = Class::of_route(context.traffic.is_busy(dest));
+        let class = context.class_of_route(dest);
         // Each start finds every route, which says nothing.
         let Some(old) = self.routes.insert(dest, new) else { return };
         if !self.allow(context.now, class) {
@@ -240,10 +326,15 @@ impl Recorder {
 
     /// Ends a turn of the control loop.
     pub fn tend(&mut self, context: Context<'_>) {
+        for (link, time, event) in self.overloads.look(context, wall_clock) {
+            let neighbour = context.router.table().port(link).map(|port| port.neighbour);
+            self.note_tunnel_at(time, context, (link, neighbour), event);
+        }
         if context.now >= self.next_look {
             (self.next_look, self.time) = (context.now + LOOK_EVERY, wall_clock());
             self.look_at_tunnels(context);
             self.look_at_routes(context);
+            self.look_at_host(context);
             self.map = context.router.map().into();
             self.hand_over(context.now);
         }
@@ -265,6 +356,7 @@ impl Recorder {
                 serial: peer.serial,
                 delay: DelayLevel::new(distance),
                 loss: Level::new(0.0),
+                queue: Level::new(0.0),
                 capacity: Level::new(f64::INFINITY),
             };
             let tunnel = self.tunnels.entry(link).or_insert_with(new);
@@ -283,6 +375,11 @@ impl Recorder {
             if let Some(Step { began, from, to }) = tunnel.loss.read(self.time, view.loss, LOSS) {
                 steps.push((began, entry::Event::Loss { from: rounded(from), to: rounded(to) }));
             }
+            if let Some(Step { began, from, to }) =
+                tunnel.queue.read(self.time, view.queue.as_secs() * 1e3, QUEUE_MS)
+            {
+                steps.push((began, entry::Event::Queue { from_ms: rounded(from), to_ms: rounded(to) }));
+            }
             let capacity = view.capacity.map_or(f64::INFINITY, |rate| rate / MBIT);
             if let Some(Step { began, from, to }) = tunnel.capacity.read(self.time, capacity, CAPACITY_MBIT) {
                 let [from_mbit, to_mbit] = [from, to].map(|mbit| mbit.is_finite().then_some(rounded(mbit)));
@@ -290,6 +387,22 @@ impl Recorder {
             }
             for (began, event) in steps {
                 self.note_tunnel_at(began, context, (link, view.neighbour), event);
+            }
+        }
+    }
+
+    fn look_at_host(&mut self, context: Context<'_>) {
+        let drops = context.plane.totals.overload_drops.load(Relaxed) + context.plane.socket_drops();
+        // The count falls when a socket is closed.
+        self.host_drops = self.host_drops.min(drops);
+        self.dropping_since = self.dropping_since.or((drops > self.host_drops).then_some(self.time));
+        if let Some(time) = self.dropping_since.take_if(|_| context.now >= self.next_host_drops) {
+            self.next_host_drops = context.now + HOST_DROPS_EVERY;
+            let event =
+                entry::Event::HostDrops { packets: drops - std::mem::replace(&mut self.host_drops, drops) };
+            if self.allow(context.now, Class::Overloads) {
+                let draft = self.draft(Class::Overloads, None, Subject::Complete(event));
+                self.drafts.push_back((context.now, Draft { time, ..draft }));
             }
         }
     }
@@ -308,7 +421,7 @@ impl Recorder {
             }
         }
         for (dest, time, from, to) in changes {
-            let class = Class::of_route(context.traffic.is_busy(dest));
+            let class = context.class_of_route(dest);
             if self.allow(context.now, class) {
                 let subject = Subject::Route { cause: None, from: Some(from), to: Some(to) };
                 self.drafts

@@ -1,35 +1,83 @@
 //! The history as a table.
 
+use jiff::Timestamp;
 use jiff::tz::TimeZone;
+use neap_core::Cause;
 
-use super::host_delay;
+use super::{age, host_delay};
 use crate::columns::{mbit, millis, or_dash, table};
-use crate::control::history::{Class, Direction, Entry, Event, History, Path};
+use crate::control::history::{Class, Direction, Entry, Event, History, Path, Sender};
+use crate::history::journey::{Journey, Sighting};
 use crate::text::{self, Plain};
+use crate::units::excess_share;
 
-pub fn history(history: &History, zone: &TimeZone) -> String {
-    let row = |entry: &Entry| {
-        let node = entry.node.as_ref().map(|node| node.name.as_str());
-        let about = match (&entry.tunnel, node) {
-            (Some(tunnel), Some(node)) if tunnel != node => format!("tunnel {tunnel} ({node})"),
-            (Some(tunnel), _) => format!("tunnel {tunnel}"),
-            (None, Some(node)) => format!("route to {node}"),
-            (None, None) => "this node".into(),
-        };
-        let time = entry.time.to_zoned_datetime(zone.clone()).strftime("%F %T%.1f %Z").to_string();
-        [time, about, event(&entry.event, node.unwrap_or_default())]
-    };
+const NOTHING: &str = "Nothing in the history matches.";
+
+fn time(time: Timestamp, zone: &TimeZone) -> String {
+    time.to_zoned_datetime(zone.clone()).strftime("%F %T%.1f %Z").to_string()
+}
+
+fn about(entry: &Entry, itself: &str) -> String {
+    match (&entry.event, &entry.tunnel, entry.node.as_ref().map(|node| &node.name)) {
+        (Event::Anycast { prefix, .. }, ..) => prefix.to_string(),
+        (_, Some(tunnel), Some(node)) if tunnel != node => format!("tunnel {tunnel} ({node})"),
+        (_, Some(tunnel), _) => format!("tunnel {tunnel}"),
+        (_, None, Some(node)) => format!("route to {node}"),
+        (_, None, None) => itself.into(),
+    }
+}
+
+fn what(entry: &Entry) -> String {
+    event(&entry.event, entry.node.as_ref().map_or("", |node| &node.name))
+}
+
+/// Puts the notes on this node's own history around the parts.
+fn framed(history: &History, parts: impl IntoIterator<Item = String>) -> String {
     let earlier = match history.earlier {
         0 => None,
         count => Some(format!("{count} earlier entries match too; narrow the time, or raise --limit.")),
     };
-    let entries = match &history.entries[..] {
-        [] => "Nothing in the history matches.".into(),
-        entries => table(["TIME", "ABOUT", "WHAT"], entries.iter().map(row)),
-    };
     let unsaved =
         history.unsaved.as_ref().map(|why| format!("The latest will not outlast a restart: {}", Plain(why)));
-    earlier.into_iter().chain([entries]).chain(unsaved).collect::<Vec<_>>().join("\n\n")
+    earlier.into_iter().chain(parts).chain(unsaved).collect::<Vec<_>>().join("\n\n")
+}
+
+pub fn history(history: &History, zone: &TimeZone) -> String {
+    let row = |entry: &Entry| [time(entry.time, zone), about(entry, "this node"), what(entry)];
+    let entries = match &history.entries[..] {
+        [] => NOTHING.into(),
+        entries => table(["TIME", "ABOUT", "WHAT"], entries.iter().map(row)),
+    };
+    framed(history, [entries])
+}
+
+/// What happened on the way to a destination and back: first all that only followed or ended, and then the troubles.
+pub fn journey(own: &History, journey: &Journey, zone: &TimeZone) -> String {
+    let row = |it: &Sighting| {
+        let way = it.way.map_or("both", |way| if way == Direction::Out { "out" } else { "back" });
+        let since = if it.standing { "since " } else { "" };
+        let time = format!("{since}{}", time(it.entry.time, zone));
+        (it.entry.time, [time, way.into(), it.at.name.clone(), about(&it.entry, "the host"), what(&it.entry)])
+    };
+    let (troubles, others): (Vec<_>, Vec<_>) = journey.along.iter().partition(|it| it.trouble);
+    // Such as a tunnel to the destination that the traffic did not take.
+    let aside = own.entries.iter().filter(|entry| journey.along.iter().all(|it| it.entry != **entry));
+    let aside = aside.map(|it| {
+        (it.time, [time(it.time, zone), "-".into(), "here".into(), about(it, "the host"), what(it)])
+    });
+    let mut others: Vec<_> = others.into_iter().map(row).chain(aside).collect();
+    others.sort_by_key(|it| it.0);
+    let others = (!others.is_empty())
+        .then(|| table(["TIME", "WAY", "AT", "ABOUT", "WHAT"], others.into_iter().map(|it| it.1)));
+    let troubles = match &troubles[..] {
+        [] if journey.gaps.is_empty() => {
+            "No tunnel or host on the way, out or back, recorded any trouble.".into()
+        }
+        [] => "No trouble was found, but the answer is incomplete.".into(),
+        all => table(["TIME", "WAY", "AT", "ABOUT", "TROUBLE"], all.iter().map(|it| row(it).1)),
+    };
+    let gaps: Vec<_> = journey.gaps.iter().map(|gap| Plain(gap).to_string()).collect();
+    framed(own, others.into_iter().chain([troubles]).chain((!gaps.is_empty()).then(|| gaps.join("\n"))))
 }
 
 fn path(path: &Path, dest: &str) -> String {
@@ -53,8 +101,22 @@ fn event(event: &Event, dest: &str) -> String {
     let percent = |share: &f64| format!("{:.1}%", share * 100.0);
     let capacity = |rate: &Option<f64>| rate.map_or("no known limit".into(), |_| mbit(*rate));
     match event {
+        Event::Route { cause: None, traffic, from: Some(from), to: Some(to) }
+            if from.nodes == to.nodes || !from.complete || !to.complete =>
+        {
+            let (before, after) = (millis(from.metric_ms), millis(to.metric_ms));
+            let kept = if from.complete && to.complete { "path" } else { "next hop" };
+            let idle = if *traffic { "" } else { "; no traffic" };
+            format!("the {kept} stayed, and the metric went from {before} to {after}{idle}")
+        }
         Event::Route { cause, traffic, from, to } => {
-            let why = cause.map_or("the way by the same next hop changed", text::cause);
+            let why = match cause {
+                None => "the path changed behind the next hop",
+                Some(Cause::Better | Cause::Settle) if event.is_retreat() => {
+                    "the way in use got worse, or was drained"
+                }
+                Some(cause) => text::cause(*cause),
+            };
             let idle = if *traffic { "" } else { "; no traffic" };
             format!("{why}:{}{idle}", change(from.as_slice(), to.as_slice(), dest))
         }
@@ -73,6 +135,29 @@ fn event(event: &Event, dest: &str) -> String {
             format!("delay{way} from {} to {}", millis(Some(*from_ms)), millis(Some(*to_ms)))
         }
         Event::Loss { from, to } => format!("loss from {} to {}", percent(from), percent(to)),
+        Event::Queue { from_ms, to_ms } => {
+            format!("queue from {} to {}", millis(Some(*from_ms)), millis(Some(*to_ms)))
+        }
+        Event::Overload { offered_mbit, capacity_mbit, uplink, senders } => {
+            let (state, fate) = match excess_share(*offered_mbit, *capacity_mbit) {
+                excess if excess > 0.0 => ("overloaded", format!(", so {} is dropped", percent(&excess))),
+                _ => ("full", String::new()),
+            };
+            let sender =
+                |it: &Sender| format!("{} to {} at {}", it.from.name, it.to.name, mbit(Some(it.mbit)));
+            format!(
+                "{}{state}: offered {} of {}{fate}; heaviest: {}",
+                if *uplink { "its uplink is " } else { "" },
+                mbit(Some(*offered_mbit)),
+                mbit(Some(*capacity_mbit)),
+                super::joined(senders.iter().map(sender)),
+            )
+        }
+        Event::OverloadOver { lasted_s, dropped } => {
+            format!("has room again, after {}; packets dropped here: {dropped}", age(lasted_s.ceil()))
+        }
+        Event::Anycast { from, .. } => format!("now served by {dest}, and no longer by {}", from.name),
+        Event::HostDrops { packets } => format!("could not keep up; packets dropped: {packets}"),
         Event::Capacity { from_mbit, to_mbit } => {
             format!("capacity from {} to {}", capacity(from_mbit), capacity(to_mbit))
         }
@@ -86,6 +171,7 @@ fn event(event: &Event, dest: &str) -> String {
             let of = match of {
                 Class::Tunnels => "tunnels and this node",
                 Class::BusyRoutes => "routes with traffic",
+                Class::Overloads => "overloads",
                 Class::IdleRoutes => "routes without traffic",
             };
             format!("{count} entries about {of} came too fast to be kept")

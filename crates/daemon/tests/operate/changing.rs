@@ -93,7 +93,9 @@ fn a_drain_fails_while_traffic_has_no_other_way() {
     let _alone = alone();
     let world = World::chain(3);
     let load = Load::start(&world, 1, "10.9.0.3");
-    assert!(world.try_neap(2, "drain --wait 1").unwrap_err().contains("still passes"));
+    assert!(world.try_neap(2, "drain").unwrap_err().contains("from node1 to node3 has no other way"));
+    assert!(!world.status(2).unwrap().drained);
+    assert!(world.try_neap(2, "drain --force --wait 1").unwrap_err().contains("still passes"));
     assert!(world.try_neap(2, "drain to9").unwrap_err().contains("no peer `to9`"));
     load.assert_nothing_lost();
 }

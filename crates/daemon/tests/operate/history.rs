@@ -6,6 +6,7 @@ use neap::control::history::{Class, Entry, Event, History, Path};
 use neap::control::{self, Drained, Request};
 use neap_core::Cause;
 use nix::sys::signal::Signal;
+use serde_json::Value;
 
 use crate::{Load, SQUARE, World, alone, together};
 
@@ -227,4 +228,21 @@ fn a_disk_that_hangs_harms_no_routing_and_holds_up_no_stop() {
     world.ping(1, 2);
     world.signal(1, Signal::SIGTERM);
     assert!(world.reap(1));
+}
+
+#[test]
+fn the_last_releases_files_open_whole() {
+    let _together = together();
+    let (released, mut lines) =
+        (concat!(env!("CARGO_MANIFEST_DIR"), "/tests/released/723cb1e/history-1"), Vec::new());
+    for file in fs::read_dir(released).unwrap() {
+        let text = fs::read_to_string(file.unwrap().path()).unwrap();
+        lines.extend(text.lines().map(|line| serde_json::from_str::<Value>(line).unwrap()));
+    }
+    let world = network(2, &[(1, 2)], |world| {
+        format!("cp {released:?}/* {:?}", world.path(1, "state").join("history-1"))
+    });
+    let told: Value = serde_json::from_str(&world.neap(1, "history --json")).unwrap();
+    assert_eq!(lines.len(), 10);
+    assert!(lines.iter().all(|line| told["entries"].as_array().unwrap().contains(line)), "{told}");
 }

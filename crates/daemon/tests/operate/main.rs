@@ -1,5 +1,6 @@
 //! What an operator does to running daemons: asks, reloads, drains, and fits them in with other programs.
 
+mod causes;
 mod changing;
 mod claims;
 mod fitting_in;
@@ -7,6 +8,7 @@ mod flows;
 mod history;
 mod leaks;
 mod map;
+mod room;
 mod seeing;
 mod serving;
 mod sources;

@@ -58,7 +58,8 @@ fn a_full_tunnel_shows_and_is_exported_with_its_traffic() {
         scenario.resolve().unwrap();
         let tunnel = scenario.tunnels.iter().find(|it| it.b == "node4");
         let flows = scenario.flows.iter().filter(|it| it.from == "node2" && it.to == "node4");
-        tunnel.is_some_and(|it| it.guessed.is_none() && (1.6..2.4).contains(&it.rate_mbit))
-            && (2.8..3.6).contains(&flows.map(|it| it.rate_mbit).sum::<f64>())
+        tunnel.is_some_and(|it| {
+            it.seen_mbit.is_none_or(|seen| seen[0].is_none()) && (1.6..2.4).contains(&it.rate_mbit)
+        }) && (2.8..3.6).contains(&flows.map(|it| it.rate_mbit).sum::<f64>())
     });
 }

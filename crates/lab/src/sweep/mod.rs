@@ -11,11 +11,11 @@ use std::process::ExitCode;
 
 use anyhow::{Context, Result, ensure};
 use neap::columns::table;
-use neap_scenario::file::ScenarioFile;
+use neap_scenario::file::{ScenarioFile, TunnelEntry};
 use neap_scenario::{FlowKind, Nanos, SECOND, Scenario};
 
 use self::failure::Kind;
-use self::harm::Harm;
+use self::harm::{Guesses, Harm};
 use self::trials::Plan;
 use crate::trial::number_within;
 
@@ -65,7 +65,9 @@ fn tabulate(harms: &[Harm], has_bulk: bool) -> String {
         [
             it.failure.clone(),
             format!("{:.1} Mbit/s", it.carried_mbit),
-            format!("{:.2}%", it.loss * 100.0),
+            it.loss.map_or("unknown".into(), |loss| {
+                format!("{}{:.2}%", if it.guessed.is_empty() { "" } else { "~" }, loss * 100.0)
+            }),
             if has_bulk { format!("{:.1} Mbit/s", it.bulk_mbit) } else { "-".into() },
             format!("{:.1} ms", it.excess_p99_ms),
             format!("{:.1} ms", it.added_ms.p99),
@@ -97,7 +99,12 @@ fn tabulate(harms: &[Harm], has_bulk: bool) -> String {
 pub fn sweep(args: &Args) -> Result<ExitCode> {
     let context = || args.scenario.display().to_string();
     let file = ScenarioFile::read(&args.scenario).with_context(context)?;
-    let guessed: Vec<_> = file.tunnels.iter().map(|it| it.guessed == Some(true)).collect();
+    let seen_mbit = |it: &TunnelEntry| match it.guessed {
+        Some(true) => it.seen_mbit.unwrap_or([Some(0.0); 2]),
+        _ => [None; 2],
+    };
+    let seen_bps = file.tunnels.iter().flat_map(seen_mbit).map(|mbit| Some(mbit? * 1e6)).collect();
+    let guesses = Guesses { seen_bps, load: args.load };
     let scenario = frozen(file.resolve().with_context(context)?, args);
     ensure!(
         !scenario.flows.is_empty(),
@@ -115,7 +122,7 @@ pub fn sweep(args: &Args) -> Result<ExitCode> {
     let duration = args.duration.map(|seconds| seconds * SECOND);
     let mut harms = trials::run(Plan {
         scenario: &scenario,
-        guessed: &guessed,
+        guesses: &guesses,
         kind: args.fail,
         busiest,
         duration,
@@ -126,5 +133,10 @@ pub fn sweep(args: &Args) -> Result<ExitCode> {
     let has_bulk = scenario.flows.iter().any(|flow| flow.kind == FlowKind::Bulk);
     let text = if args.json { serde_json::to_string_pretty(&harms)? } else { tabulate(&harms, has_bulk) };
     _ = writeln!(io::stdout(), "{text}");
+    if harms.iter().any(|it| !it.guessed.is_empty()) {
+        eprintln!(
+            "Some rows rest on a guess. Give this sweep's --json to `neap measure --sweep`, and export again."
+        );
+    }
     Ok(ExitCode::SUCCESS)
 }

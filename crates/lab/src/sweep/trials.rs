@@ -8,7 +8,7 @@ use neap_scenario::{Nanos, Scenario};
 use neap_sim::{Options, Progress};
 
 use super::failure::{Failure, Kind};
-use super::harm::{self, Baseline, Harm};
+use super::harm::{self, Baseline, Guesses, Harm};
 use super::recorder::{Recorder, Window};
 use crate::trial;
 
@@ -16,7 +16,7 @@ use crate::trial;
 pub struct Plan<'a> {
     /// It ends when the failures come.
     pub scenario: &'a Scenario,
-    pub guessed: &'a [bool],
+    pub guesses: &'a Guesses,
     pub kind: Kind,
     pub busiest: usize,
     pub duration: Option<Nanos>,
@@ -41,7 +41,7 @@ pub fn run(plan: Plan) -> Result<Vec<Harm>> {
             runs[index].push(harm?);
         }
     }
-    Ok(runs.iter().map(|runs| Harm::mean(runs)).collect())
+    Ok(runs.iter().map(|runs| Harm::mean(plan.scenario, runs)).collect())
 }
 
 impl Trials<'_> {
@@ -52,7 +52,7 @@ impl Trials<'_> {
     }
 
     fn with_seed(&self, seed: u64) -> Vec<(usize, Result<Harm>)> {
-        let Plan { scenario, guessed, duration, .. } = self.plan;
+        let Plan { scenario, guesses, duration, .. } = self.plan;
         let warming = |progress| match progress {
             Progress::Converging(_) => self.show(|| "; starting the network".into()),
             Progress::Running(at) => {
@@ -65,7 +65,7 @@ impl Trials<'_> {
             options,
             Recorder::new(scenario, None, &warming),
             |checkpoint, recorder| {
-                let baseline = Baseline { scenario, checkpoint, before: recorder.finish(), guessed };
+                let baseline = Baseline { scenario, checkpoint, before: recorder.finish(), guesses };
                 let failures = self.failures.get_or_init(|| self.choose(&baseline.before));
                 let run_next = || {
                     let index = next.fetch_add(1, Relaxed);

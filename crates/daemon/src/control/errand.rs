@@ -1,0 +1,126 @@
+//! What one daemon can be asked to do for another's client. `neap history`, `drain` and `measure` are made of these.
+
+use std::path::Path;
+use std::sync::atomic::AtomicUsize;
+use std::sync::atomic::Ordering::Relaxed;
+use std::thread;
+use std::time::Duration;
+
+use ipnet::IpNet;
+use jiff::Timestamp;
+use serde::de::DeserializeOwned;
+use serde::{Deserialize, Serialize};
+
+use super::history::Entry;
+use super::{Error, Request};
+
+/// How long a daemon waits for another's reply. A measurement may have to wait its turn.
+pub const PATIENCE: Duration = Duration::from_secs(20);
+/// So many errands of one command run at once, which leaves the socket room for other clients.
+const AT_ONCE: usize = 16;
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[serde(tag = "do", rename_all = "snake_case")]
+pub enum Errand {
+    /// Answered with a [`Recalled`].
+    Recall(Recall),
+    /// Finds a link's capacity, or that it is at least so much. Answered with a [`Measured`].
+    Measure { link: u16, up_to_mbit: f64 },
+    /// Asks about room for so much more on a link of a node that takes no errands. Answered at once, with `null`.
+    Query { owner: u16, link: u16, mbit: f64 },
+    /// Answered with the numbers of the links that a peer's name, or its neighbour's, stands for.
+    Links { peer: String },
+    /// Whose traffic these links carry, or with none given, whose the node relays. Answered with [`Senders`].
+    Senders { links: Option<Vec<u16>>, limit: usize },
+}
+
+/// Asks for the part of a node's history that bears on some traffic.
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+pub struct Recall {
+    /// By the asker's clock, which shows `now` as it asks.
+    pub since: Option<Timestamp>,
+    pub until: Option<Timestamp>,
+    pub now: Timestamp,
+    pub traffic: Traffic,
+    /// So many of the latest entries are given.
+    pub limit: usize,
+}
+
+#[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
+#[serde(rename_all = "snake_case")]
+pub enum Traffic {
+    /// It entered the overlay at the node, for this prefix. Which node served that?
+    ToPrefix(IpNet),
+    /// It entered the overlay at the node, for the one with this id.
+    Entering(u16),
+    /// It followed the node's next hop to the one with this id.
+    Passing(u16),
+    /// It went on to the neighbour of this name, as on a detour.
+    Crossing(String),
+    /// It left the overlay at the node.
+    #[default]
+    Leaving,
+}
+
+/// Its times are by the asker's clock. A path is the names of the nodes after this one, as far as they are known.
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+#[serde(default)]
+pub struct Recalled {
+    pub entries: Vec<Entry>,
+    /// Troubles that began before the time that was asked about, and had not ended.
+    pub standing: Vec<Entry>,
+    /// How many entries the limit has cut off.
+    pub earlier: usize,
+    /// The ways that the traffic went on by.
+    pub next_hops: Vec<Vec<String>>,
+    pub detours: Vec<Vec<String>>,
+    /// A path that it had earlier been driven from.
+    pub former: Option<Vec<String>>,
+    /// The nodes that served the prefix, unless that was the one which does now.
+    pub servers: Vec<String>,
+}
+
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Measured {
+    pub capacity_mbit: f64,
+    /// If not, the capacity is only a lower bound.
+    pub measured: bool,
+}
+
+#[derive(Clone, Debug, Default, Serialize, Deserialize)]
+pub struct Senders {
+    /// The heaviest.
+    pub listed: Vec<Sender>,
+    /// Of all, listed or not.
+    pub mbit: f64,
+}
+
+/// All that one ingress sends into a link, for one destination.
+#[derive(Clone, Copy, Debug, Serialize, Deserialize)]
+pub struct Sender {
+    pub link: u16,
+    pub from: u16,
+    pub to: u16,
+    pub mbit: f64,
+}
+
+/// Has the daemon at `socket` put the errand to a node, or with none do it itself.
+pub fn ask<T: DeserializeOwned>(socket: &Path, node: Option<u16>, errand: Errand) -> Result<T, Error> {
+    super::ask(socket, &Request::Errand { node, errand }, PATIENCE + super::DEFAULT_TIMEOUT)
+}
+
+/// Does work that mostly waits, for several items at once. The results are in the items' order.
+pub fn for_each<T: Sync, R: Send>(items: &[T], work: impl Fn(&T) -> R + Sync) -> Vec<R> {
+    let next = AtomicUsize::new(0);
+    let take = || {
+        let index = next.fetch_add(1, Relaxed);
+        Some((index, work(items.get(index)?)))
+    };
+    let mut results: Vec<_> = thread::scope(|scope| {
+        let spawn = |_| scope.spawn(|| Vec::from_iter(std::iter::from_fn(take)));
+        let threads: Vec<_> = (0..items.len().min(AT_ONCE)).map(spawn).collect();
+        threads.into_iter().flat_map(|it| it.join().expect("the work does not panic")).collect()
+    });
+    results.sort_by_key(|it| it.0);
+    results.into_iter().map(|it| it.1).collect()
+}

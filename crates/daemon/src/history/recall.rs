@@ -1,0 +1,241 @@
+//! Picks from one node's history what bears on some traffic at some time, and works out which way that went on.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use jiff::{SignedDuration, Timestamp};
+
+use crate::control::errand::{Recall, Recalled, Traffic};
+use crate::control::history::{Entry, Event, Path};
+
+/// Clocks that seem to differ by less than this agree. The difference is then mostly the question's time on its way.
+const SAME_CLOCK: SignedDuration = SignedDuration::from_secs(2);
+/// After this long, a longer delay, a smaller capacity or another path is the usual one, and explains nothing.
+const USUAL_AFTER: SignedDuration = SignedDuration::from_hours(24);
+/// No entry says that a detour's flows have ended, so one that was last joined this long ago is taken to be over.
+const DETOUR_LASTS: SignedDuration = SignedDuration::from_mins(10);
+
+/// The node's clock and its ways to the destination, when the question came.
+pub(crate) struct Present {
+    pub time: Timestamp,
+    pub next_hop: Option<Path>,
+    pub detours: Vec<Path>,
+}
+
+/// The entries before, in and after the time that is asked about, each the earliest first.
+struct Parts<'a> {
+    before: &'a [Entry],
+    during: &'a [Entry],
+    after: &'a [Entry],
+    since: Timestamp,
+}
+
+fn is_start(entry: &Entry) -> bool {
+    matches!(entry.event, Event::Started { .. })
+}
+
+fn route(entry: &Entry) -> Option<[&Option<Path>; 2]> {
+    if let Event::Route { from, to, .. } = &entry.event { Some([from, to]) } else { None }
+}
+
+/// Whether the entry could bear on the traffic at all, which saves holding the others.
+pub(super) fn may_bear_on(traffic: &Traffic, entry: &Entry) -> bool {
+    let is_to = |dest: &u16| entry.node.as_ref().is_some_and(|it| it.id == *dest);
+    match (&entry.event, traffic) {
+        (Event::Anycast { prefix, .. }, Traffic::ToPrefix(wanted)) => prefix == wanted,
+        (Event::Route { .. }, Traffic::Entering(dest) | Traffic::Passing(dest)) => is_to(dest),
+        (Event::Detour { .. }, Traffic::Entering(dest)) => is_to(dest),
+        (Event::Anycast { .. } | Event::Route { .. } | Event::Detour { .. }, _) => false,
+        (_, Traffic::ToPrefix(_)) => false,
+        _ => true,
+    }
+}
+
+impl<'a> Parts<'a> {
+    /// The entries of the run that was going on at the start, the latest first.
+    fn leading_up(&self) -> impl Iterator<Item = &'a Entry> + use<'a> {
+        self.before.iter().rev().take_while(|it| !is_start(it))
+    }
+
+    fn is_within(&self, entry: &Entry, span: SignedDuration) -> bool {
+        self.since.duration_since(entry.time) < span
+    }
+
+    /// A start finds its routes without an entry, so the present says little about the time before one.
+    fn next_hops(&self, present: &'a Present) -> Vec<&'a Path> {
+        let changes: Vec<_> = self.during.iter().filter_map(route).flatten().flatten().collect();
+        let next = self.after.iter().find(|it| is_start(it) || route(it).is_some());
+        let at_the_end = match next.map(route) {
+            None => &present.next_hop,
+            Some(Some([from, _])) => from,
+            Some(None) if !changes.is_empty() => &None,
+            Some(None) => {
+                let last = self.leading_up().find_map(route).map(|[_, to]| to);
+                let first = self.after.iter().find_map(route).map(|[from, _]| from);
+                last.or(first).unwrap_or(&present.next_hop)
+            }
+        };
+        changes.into_iter().chain(at_the_end).collect()
+    }
+
+    fn detours(&self, present: &'a Present) -> Vec<&'a Path> {
+        let moves = |entry: &'a Entry| match &entry.event {
+            Event::Detour { left, joined, .. } => Some([left, joined]),
+            _ => None,
+        };
+        let mut paths = Vec::from_iter(&present.detours);
+        for [left, joined] in self.after.iter().rev().filter_map(moves) {
+            paths.retain(|path| joined.iter().all(|it| it.nodes != path.nodes));
+            paths.extend(left);
+        }
+        paths.extend(self.during.iter().filter_map(moves).flatten().flatten());
+        let last = self.leading_up().take_while(|it| self.is_within(it, DETOUR_LASTS)).find_map(moves);
+        paths.extend(last.into_iter().flat_map(|[_, joined]| joined));
+        paths
+    }
+
+    fn servers(&self) -> Vec<String> {
+        let change = |entry: &'a Entry| match &entry.event {
+            Event::Anycast { from, .. } => Some([&from.name, &entry.node.as_ref()?.name]),
+            _ => None,
+        };
+        let at_the_end = self.after.iter().find_map(change).map(|[from, _]| from);
+        let all = self.during.iter().filter_map(change).flatten().chain(at_the_end);
+        BTreeSet::from_iter(all).into_iter().cloned().collect()
+    }
+
+    /// The last word on each matter before the start, where that was trouble.
+    fn standing(&self) -> Vec<&'a Entry> {
+        let mut last = BTreeMap::new();
+        for entry in self.leading_up() {
+            let (matter, fades) = match entry.event {
+                Event::Up | Event::Down { .. } => ("state", false),
+                // A tunnel that comes up anew is no longer suspended, and says so if it is lossy.
+                Event::Condition { .. } if last.contains_key(&(&entry.tunnel, "state")) => continue,
+                Event::Condition { .. } => ("condition", false),
+                Event::Loss { .. } => ("loss", false),
+                Event::Queue { .. } => ("queue", false),
+                Event::Overload { .. } | Event::OverloadOver { .. } => ("load", false),
+                Event::Drain { .. } => ("drain", false),
+                Event::HostDelay { .. } => ("host", false),
+                Event::Delay { .. } => ("delay", true),
+                Event::Capacity { .. } => ("capacity", true),
+                Event::Route { cause: Some(_), .. } => ("route", true),
+                Event::Anycast { .. } => ("server", true),
+                _ => continue,
+            };
+            let is_news = !fades || self.is_within(entry, USUAL_AFTER);
+            let stands = is_news && (entry.event.is_trouble() || entry.event.is_retreat());
+            last.entry((&entry.tunnel, matter)).or_insert(stands.then_some(entry));
+        }
+        last.into_values().flatten().collect()
+    }
+}
+
+/// `entries` are those that [`may_bear_on`] the traffic, the earliest first.
+pub(super) fn recall(mut entries: Vec<Entry>, question: &Recall, present: &Present) -> Recalled {
+    let behind = question.now.duration_since(present.time);
+    if behind.abs() >= SAME_CLOCK {
+        let behind = SignedDuration::from_secs(behind.as_secs_f64().round() as i64);
+        entries.iter_mut().for_each(|it| it.time = it.time.checked_add(behind).unwrap_or(it.time));
+    }
+    let since = question.since.unwrap_or(Timestamp::MIN);
+    let (before, rest) = entries.split_at(entries.partition_point(|it| it.time < since));
+    let (during, after) =
+        rest.split_at(rest.partition_point(|it| question.until.is_none_or(|end| it.time <= end)));
+    let parts = Parts { before, during, after, since };
+
+    let next_hops = parts.next_hops(present);
+    let is_crossed = |entry: &Entry| match &question.traffic {
+        Traffic::Crossing(next) => entry.node.as_ref().is_some_and(|it| it.name == *next),
+        _ => next_hops.iter().any(|path| path.tunnel == entry.tunnel),
+    };
+    // A relay's change of metric only echoes what happened further on.
+    let is_echo = |entry: &Entry| {
+        matches!((&entry.event, &question.traffic), (Event::Route { cause: None, .. }, Traffic::Passing(_)))
+    };
+    let bears = |entry: &&Entry| (entry.tunnel.is_none() || is_crossed(entry)) && !is_echo(entry);
+    let standing: Vec<_> = parts.standing().into_iter().filter(bears).cloned().collect();
+    let during: Vec<_> = during.iter().filter(bears).collect();
+    let earlier = during.len().saturating_sub(question.limit);
+    let names =
+        |paths: &[&Path]| BTreeSet::from_iter(paths.iter().map(|it| it.nodes.clone())).into_iter().collect();
+    let is_ingress = matches!(question.traffic, Traffic::Entering(_));
+    Recalled {
+        entries: during[earlier..].iter().copied().cloned().collect(),
+        earlier,
+        next_hops: names(&next_hops),
+        detours: if is_ingress { names(&parts.detours(present)) } else { Vec::new() },
+        former: standing.iter().find_map(|it| Some(route(it)?[0].as_ref()?.nodes.clone())),
+        servers: parts.servers(),
+        standing,
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use neap_core::Cause;
+
+    use super::*;
+    use crate::control::history::Named;
+
+    fn at(second: i64) -> Timestamp {
+        Timestamp::from_second(second).unwrap()
+    }
+
+    fn by(node: &str) -> Option<Path> {
+        Some(Path { tunnel: Some(node.into()), nodes: vec![node.into()], ..Path::default() })
+    }
+
+    fn entry(second: i64, tunnel: Option<&str>, event: Event) -> Entry {
+        let node = Some(Named { id: 9, name: tunnel.unwrap_or("far").into() });
+        Entry { time: at(second), tunnel: tunnel.map(Into::into), node, event }
+    }
+
+    /// The route goes by `a`, from 100 by `b`, and from 200 by `c`. Each tunnel loses packets for a time.
+    fn history() -> Vec<Entry> {
+        let change =
+            |from, to| Event::Route { cause: Some(Cause::Repair), traffic: true, from: by(from), to: by(to) };
+        let (lossy, sound) = (Event::Loss { from: 0.0, to: 0.1 }, Event::Loss { from: 0.1, to: 0.0 });
+        vec![
+            entry(50, Some("b"), lossy.clone()),
+            entry(60, Some("a"), lossy.clone()),
+            entry(100, None, change("a", "b")),
+            entry(150, Some("b"), sound),
+            entry(155, Some("c"), lossy),
+            entry(200, None, change("b", "c")),
+        ]
+    }
+
+    /// The next hops, and the times of the standing entries and of the others.
+    fn told(entries: Vec<Entry>, since: i64, until: i64, clock_ahead: i64) -> (String, Vec<i64>, Vec<i64>) {
+        let (since, until) = (Some(at(since)), Some(at(until)));
+        let question = Recall { since, until, now: at(1000), traffic: Traffic::Passing(9), limit: 10 };
+        let present = Present { time: at(1000 + clock_ahead), next_hop: by("c"), detours: Vec::new() };
+        let Recalled { next_hops, standing, entries, .. } = recall(entries, &question, &present);
+        let [standing, entries] =
+            [standing, entries].map(|all| all.iter().map(|it| it.time.as_second()).collect());
+        (next_hops.concat().concat(), standing, entries)
+    }
+
+    #[test]
+    fn only_the_tunnels_of_that_time_count_with_the_troubles_that_they_already_had() {
+        assert_eq!(told(history(), 40, 70, 0), ("a".into(), vec![], vec![60]));
+        assert_eq!(told(history(), 110, 120, 0), ("b".into(), vec![100, 50], vec![]));
+        assert_eq!(told(history(), 160, 170, 0), ("b".into(), vec![100], vec![]));
+        assert_eq!(told(history(), 190, 210, 0), ("bc".into(), vec![100, 155], vec![200]));
+    }
+
+    #[test]
+    fn a_wrong_clock_is_allowed_for() {
+        assert_eq!(told(history(), 10, 40, 30), ("a".into(), vec![], vec![30]));
+    }
+
+    #[test]
+    fn a_restart_ends_all_troubles_and_hides_no_earlier_path() {
+        let mut entries = history();
+        entries.truncate(3);
+        entries.push(Entry { node: None, ..entry(130, None, Event::Started { version: String::new() }) });
+        assert_eq!(told(entries.clone(), 110, 120, 0).0, "b");
+        assert_eq!(told(entries, 140, 145, 0), ("c".into(), vec![], vec![]));
+    }
+}

@@ -1,0 +1,223 @@
+//! Whether the traffic that a drain would move fits on the rest of the fleet.
+//!
+//! Each demand is taken off its present path, and put back as ingresses would put it: on the shortest path that has
+//! room, whole flows at a time, and the rest on the next. The largest flows go first.
+
+use std::cmp::Reverse;
+use std::collections::{BTreeMap, BTreeSet, BinaryHeap};
+
+use super::export::LEAST_BULK_MBIT;
+use super::{FleetMap, NodeState, Tunnel};
+
+/// Traffic that has nowhere else to go is granted this share of a tunnel's capacity.
+const FILL: f64 = 0.96;
+/// Bulk that fills a tunnel takes whatever it is given, so it needs only this share of its present rate.
+const BULK_NEEDS: f64 = 0.5;
+/// A tunnel can be on a demand's present path if it carries this share of it. The two were not read at one moment.
+const CARRIES: f64 = 0.7;
+/// Less than this is rounding.
+const NOTHING_MBIT: f64 = 1e-6;
+/// What a path pays for each Mbit/s that it cannot carry, in milliseconds: more than any delay.
+const SHORTAGE_MS: f64 = 1e6;
+
+/// What is to be drained. Tunnels are given by their places in the map's list.
+pub enum Drain {
+    Node(u16),
+    Tunnels(BTreeSet<usize>),
+}
+
+/// Traffic between two nodes that must leave a tunnel.
+#[derive(Clone, Copy, Debug)]
+pub struct Demand {
+    pub tunnel: usize,
+    pub from: u16,
+    pub to: u16,
+    pub mbit: f64,
+}
+
+/// A tunnel that would get more than it is known to have room for.
+#[derive(Clone, Copy, Debug, PartialEq)]
+pub struct Shortage {
+    pub tunnel: usize,
+    /// What it would be offered, with the others on its uplink.
+    pub load_mbit: f64,
+    pub short_mbit: f64,
+    /// The capacity at which it would not be short.
+    pub needed_mbit: f64,
+}
+
+#[derive(Debug, Default)]
+pub struct Fit {
+    /// The worst first.
+    pub shortages: Vec<Shortage>,
+    /// The Mbit/s that have no other way, by their two ends.
+    pub stranded: BTreeMap<[u16; 2], f64>,
+}
+
+/// A tunnel by itself, or all that share an uplink.
+#[derive(Clone, Copy, Default)]
+struct Queue {
+    load: f64,
+    /// The load that is known to fit, and whether any more is hoped to.
+    limit: f64,
+    hopeful: bool,
+    /// The last of its tunnels that took load.
+    taker: Option<usize>,
+}
+
+struct Network<'a> {
+    tunnels: &'a [Tunnel],
+    /// The working tunnels by their sender, each with its far end.
+    leaving: BTreeMap<u16, Vec<(usize, u16)>>,
+    /// By tunnel.
+    queue_of: Vec<usize>,
+    queues: Vec<Queue>,
+    /// The size of the largest id, for tables by node.
+    ids: usize,
+}
+
+impl<'a> Network<'a> {
+    fn new(tunnels: &'a [Tunnel], is_settled: impl Fn(&Tunnel) -> bool) -> Self {
+        let (mut leaving, mut uplinks) = (BTreeMap::<_, Vec<_>>::new(), BTreeMap::new());
+        let (mut queue_of, mut queues) = (Vec::new(), vec![Queue::default(); tunnels.len()]);
+        for (index, it) in tunnels.iter().enumerate() {
+            queue_of.push(
+                it.uplink.map_or(index, |uplink| *uplinks.entry((it.from_id, uplink)).or_insert(index)),
+            );
+            let queue = &mut queues[queue_of[index]];
+            queue.load += it.load_mbit.unwrap_or(0.0);
+            // A tunnel that is already over the mark is not the drain's doing, unless it gets more.
+            queue.limit = queue.load.max(FILL * it.capacity_mbit.unwrap_or(0.0));
+            queue.hopeful |= !it.measured && !is_settled(it);
+            leaving
+                .entry(it.from_id)
+                .or_default()
+                .extend(it.to_id.filter(|_| !it.down).map(|to| (index, to)));
+        }
+        let ids = tunnels.iter().flat_map(|it| it.to_id.into_iter().chain([it.from_id])).max();
+        Self { tunnels, leaving, queue_of, queues, ids: usize::from(ids.unwrap_or(0)) + 1 }
+    }
+
+    fn room(&self, tunnel: usize) -> f64 {
+        let queue = &self.queues[self.queue_of[tunnel]];
+        if queue.hopeful { f64::INFINITY } else { queue.limit - queue.load }
+    }
+
+    fn add(&mut self, path: &[usize], mbit: f64) {
+        for &tunnel in path {
+            let queue = &mut self.queues[self.queue_of[tunnel]];
+            queue.load += mbit;
+            queue.taker = if mbit > 0.0 { Some(tunnel) } else { queue.taker };
+        }
+    }
+
+    /// The shortest path over the tunnels that have a `toll`, which adds to their delay.
+    fn shortest(&self, from: u16, to: u16, toll: impl Fn(usize) -> Option<f64>) -> Option<Vec<usize>> {
+        let mut best = vec![(u64::MAX, None); self.ids.max(usize::from(from.max(to)) + 1)];
+        best[usize::from(from)].0 = 0;
+        let mut open = BinaryHeap::from([Reverse((0, from))]);
+        while let Some(Reverse((distance, node))) = open.pop() {
+            if node == to {
+                let before = |&tunnel: &usize| best[usize::from(self.tunnels[tunnel].from_id)].1;
+                return Some(std::iter::successors(best[usize::from(to)].1, before).collect());
+            }
+            let is_news = distance == best[usize::from(node)].0;
+            for &(tunnel, next) in self.leaving.get(&node).filter(|_| is_news).into_iter().flatten() {
+                let Some(toll) = toll(tunnel) else { continue };
+                let it = &self.tunnels[tunnel];
+                let further =
+                    distance.saturating_add(((it.out_ms.or(it.delay_ms).unwrap_or(0.0) + toll) * 1e3) as u64);
+                if further < best[usize::from(next)].0 {
+                    best[usize::from(next)] = (further, Some(tunnel));
+                    open.push(Reverse((further, next)));
+                }
+            }
+        }
+        None
+    }
+
+    /// The tunnels that the demand is taken to cross now. No node knows them all.
+    fn present_path(&self, demand: &Demand) -> Vec<usize> {
+        let carries =
+            |tunnel: usize| (self.tunnels[tunnel].load_mbit? >= CARRIES * demand.mbit).then_some(0.0);
+        let crossed = &self.tunnels[demand.tunnel];
+        let before = self.shortest(demand.from, crossed.from_id, carries);
+        let after = crossed.to_id.and_then(|far| self.shortest(far, demand.to, carries));
+        before.into_iter().chain(after).flatten().chain([demand.tunnel]).collect()
+    }
+}
+
+/// Flows of one size.
+struct Lot {
+    ends: [u16; 2],
+    mbit: f64,
+    each_mbit: f64,
+}
+
+/// A tunnel that has not been measured is hoped to have room, unless it `is_settled` that no more can be shown.
+pub fn fit(map: &FleetMap, drain: &Drain, demands: &[Demand], is_settled: impl Fn(&Tunnel) -> bool) -> Fit {
+    let mut network = Network::new(&map.tunnels, is_settled);
+    let mut groups = BTreeMap::<_, Vec<_>>::new();
+    for group in map.flows.iter().filter(|it| it.rate_mbit > 0.0 && it.count > 0) {
+        groups.entry([group.from_id, group.to_id]).or_default().push(group);
+    }
+    let mut lots = Vec::new();
+    for demand in demands {
+        let (path, ends) = (network.present_path(demand), [demand.from, demand.to]);
+        network.add(&path, -demand.mbit);
+        let Some(groups) = groups.get(&ends) else {
+            lots.push(Lot { ends, mbit: demand.mbit, each_mbit: demand.mbit });
+            continue;
+        };
+        let share = demand.mbit / groups.iter().map(|it| it.rate_mbit).sum::<f64>();
+        let is_held_back = path.iter().any(|&tunnel| map.tunnels[tunnel].full);
+        for group in groups {
+            let (mbit, each_mbit) = (group.rate_mbit * share, group.rate_mbit / f64::from(group.count));
+            let needs =
+                if is_held_back && group.elastic && each_mbit >= LEAST_BULK_MBIT { BULK_NEEDS } else { 1.0 };
+            lots.push(Lot { ends, mbit: mbit * needs, each_mbit: each_mbit.min(mbit) * needs });
+        }
+    }
+    lots.sort_by(|a, b| b.each_mbit.total_cmp(&a.each_mbit));
+
+    let relays =
+        map.nodes.iter().filter(|it| !it.drained && !it.never_transit && it.state != NodeState::Unreachable);
+    let relays: BTreeSet<_> =
+        relays.map(|it| it.id).filter(|&id| !matches!(*drain, Drain::Node(it) if it == id)).collect();
+    let is_sound = |(index, it): (usize, &Tunnel)| {
+        !it.drained && !it.lossy && !matches!(drain, Drain::Tunnels(drained) if drained.contains(&index))
+    };
+    let sound: Vec<_> = map.tunnels.iter().enumerate().map(is_sound).collect();
+    let relayed: Vec<_> = map.tunnels.iter().map(|it| relays.contains(&it.from_id)).collect();
+    let mut stranded = BTreeMap::new();
+    for Lot { ends: ends @ [from, to], mut mbit, each_mbit } in lots {
+        let is_open =
+            |tunnel: usize| sound[tunnel] && (relayed[tunnel] || map.tunnels[tunnel].from_id == from);
+        while mbit > NOTHING_MBIT {
+            let least = each_mbit.min(mbit);
+            let fits =
+                |tunnel| (is_open(tunnel) && network.room(tunnel) + NOTHING_MBIT >= least).then_some(0.0);
+            let Some(path) = network.shortest(from, to, fits) else { break };
+            let room = path.iter().map(|&tunnel| network.room(tunnel)).fold(f64::INFINITY, f64::min);
+            let taken = ((room / least).floor().max(1.0) * least).min(mbit);
+            network.add(&path, taken);
+            mbit -= taken;
+        }
+        if mbit > NOTHING_MBIT {
+            let lacks =
+                |tunnel| is_open(tunnel).then(|| (mbit - network.room(tunnel)).max(0.0) * SHORTAGE_MS);
+            match network.shortest(from, to, lacks) {
+                Some(path) => network.add(&path, mbit),
+                None => *stranded.entry(ends).or_default() += mbit,
+            }
+        }
+    }
+    let shortage = |it: &Queue| {
+        let (load_mbit, short_mbit) = (it.load, it.load - it.limit);
+        let shortage = Shortage { tunnel: it.taker?, load_mbit, short_mbit, needed_mbit: load_mbit / FILL };
+        (short_mbit > NOTHING_MBIT).then_some(shortage)
+    };
+    let mut shortages: Vec<_> = network.queues.iter().filter_map(shortage).collect();
+    shortages.sort_by(|a, b| b.short_mbit.total_cmp(&a.short_mbit));
+    Fit { shortages, stranded }
+}

@@ -1,0 +1,231 @@
+//! A client's questions about the fleet's room: it takes censuses, and has tunnels measured where they say too little.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::time::Duration;
+
+use super::fit::{Demand, Drain, Fit, Shortage, fit};
+use super::{FleetMap, NodeState, Tunnel};
+use crate::columns::mbit;
+use crate::control::errand::{self, Errand, Measured, Senders};
+use crate::control::{self, DEFAULT_TIMEOUT, Error, Request, Status};
+use crate::text::Plain;
+
+/// A census ends within 10 s, and may have to wait for two others.
+const CENSUS_TIMEOUT: Duration = Duration::from_secs(35);
+/// Each round measures the paths that the one before has left as the best hope.
+const MOST_ROUNDS: usize = 8;
+/// A tunnel is measured this far beyond what it needs, as the traffic is read anew afterwards.
+const MARGIN: f64 = 1.2;
+/// How long a node that takes no errands is given to measure.
+const QUERY_TAKES: Duration = Duration::from_millis(1500);
+/// So many of the heaviest senders stand for all, at this node and at another, whose answer must be short.
+const OWN_SENDERS: usize = 2000;
+const FAR_SENDERS: usize = 400;
+/// A tunnel has taken traffic once its load is so many times what it was, and is harmed if it then loses this much more.
+const TAKEN: f64 = 1.05;
+const HARM: f64 = 0.02;
+/// A tunnel's loss takes seconds to be known, and comes and goes while its capacity is being found. Detours may end it,
+/// too. So it counts only if it shows in half of several looks.
+const LOOKS: usize = 6;
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+const MOST_LISTED: usize = 10;
+
+/// A tunnel's sender and link.
+type Key = (u16, Option<u16>);
+
+#[derive(Default)]
+pub struct Verdict {
+    pub moved_mbit: f64,
+    /// Why the traffic would not fit, in words.
+    pub obstacles: Vec<String>,
+    /// The fleet as it was, if any traffic is to move.
+    pub before: Option<FleetMap>,
+}
+
+fn key(tunnel: &Tunnel) -> Key {
+    (tunnel.from_id, tunnel.link)
+}
+
+pub fn census(socket: &Path, flows: bool) -> Result<FleetMap, Error> {
+    control::ask(socket, &Request::Map { local: false, flows }, CENSUS_TIMEOUT)
+}
+
+/// Has each tunnel measured up to its rate. A node does one at a time.
+pub fn measure<'a>(
+    socket: &Path,
+    wanted: &[(&'a Tunnel, f64)],
+) -> Vec<(&'a Tunnel, Result<Measured, Error>)> {
+    let mut by_sender = BTreeMap::<_, Vec<_>>::new();
+    wanted.iter().for_each(|it| by_sender.entry(it.0.from_id).or_default().push(*it));
+    let one = |&(tunnel, up_to_mbit): &(&'a Tunnel, f64)| {
+        let link = tunnel.link.ok_or_else(|| Error::Refused("the daemon is of an older release".into()));
+        (
+            tunnel,
+            link.and_then(|link| {
+                errand::ask(socket, Some(tunnel.from_id), Errand::Measure { link, up_to_mbit })
+            }),
+        )
+    };
+    let senders: Vec<_> = by_sender.into_values().collect();
+    errand::for_each(&senders, |tunnels| Vec::from_iter(tunnels.iter().map(one)))
+        .into_iter()
+        .flatten()
+        .collect()
+}
+
+/// The places in the map of both directions of the tunnels that this node's peer, or neighbour, of that name stands for.
+pub fn tunnels_called(socket: &Path, map: &FleetMap, me: u16, peer: &str) -> Result<BTreeSet<usize>, Error> {
+    let links: Vec<u16> = errand::ask(socket, None, Errand::Links { peer: peer.into() })?;
+    let is_out = |it: &Tunnel| it.from_id == me && it.link.is_some_and(|link| links.contains(&link));
+    let far_ends: Vec<_> = map.tunnels.iter().filter(|it| is_out(it)).map(|it| (it.to_id, it.key)).collect();
+    // Where the two ends cannot be paired, every tunnel back may be the one.
+    let is_back = |it: &Tunnel| {
+        let is_it = |&(far, key): &(Option<u16>, Option<u16>)| {
+            far == Some(it.from_id) && key.zip(it.key).is_none_or(|(ours, theirs)| ours == theirs)
+        };
+        it.to_id == Some(me) && far_ends.iter().any(is_it)
+    };
+    Ok((0..map.tunnels.len()).filter(|&at| is_out(&map.tunnels[at]) || is_back(&map.tunnels[at])).collect())
+}
+
+fn spread(map: &FleetMap, owner: u16, senders: &Senders) -> Vec<Demand> {
+    let own = map.tunnels.iter().enumerate().filter(|it| it.1.from_id == owner);
+    let places: BTreeMap<_, _> = own.map(|(at, it)| (it.link, at)).collect();
+    let scale = senders.mbit / senders.listed.iter().map(|it| it.mbit).sum::<f64>();
+    let demand = |it: &errand::Sender| {
+        Some(Demand { tunnel: *places.get(&Some(it.link))?, from: it.from, to: it.to, mbit: it.mbit * scale })
+    };
+    senders.listed.iter().filter_map(demand).collect()
+}
+
+fn relayed(socket: &Path) -> Result<Senders, Error> {
+    errand::ask(socket, None, Errand::Senders { links: None, limit: OWN_SENDERS })
+}
+
+/// If a tunnel's sender does not say whose its load is, all of that must get from one end to the other.
+fn crossing(socket: &Path, map: &FleetMap, me: u16, tunnels: &BTreeSet<usize>) -> Vec<Demand> {
+    let of_tunnel = |&tunnel: &usize| {
+        let it = &map.tunnels[tunnel];
+        let limit = if it.from_id == me { OWN_SENDERS } else { FAR_SENDERS };
+        let senders = Errand::Senders { links: Some(Vec::from_iter(it.link)), limit };
+        match (errand::ask(socket, Some(it.from_id), senders), it.to_id.zip(it.load_mbit)) {
+            (Ok(senders), _) => spread(map, it.from_id, &senders),
+            (Err(_), load) => {
+                Vec::from_iter(load.map(|(to, mbit)| Demand { tunnel, from: it.from_id, to, mbit }))
+            }
+        }
+    };
+    tunnels.iter().flat_map(of_tunnel).collect()
+}
+
+/// Finds out whether the traffic of this node, or of a peer's tunnel, fits elsewhere. What is drained already passes,
+/// unless the question is asked `anyway`.
+pub fn drain(socket: &Path, peer: Option<&str>, anyway: bool) -> Result<Verdict, Error> {
+    let Status { id: me, drained, .. } = control::ask(socket, &Request::Status, DEFAULT_TIMEOUT)?;
+    if peer.is_none() && (drained && !anyway || relayed(socket)?.listed.is_empty()) {
+        return Ok(Verdict::default());
+    }
+    // The capacity that each tunnel has been asked to show.
+    let mut asked = BTreeMap::<Key, f64>::new();
+    for round in 1.. {
+        let map = census(socket, true)?;
+        let (drain, demands) = match peer {
+            None => (Drain::Node(me), spread(&map, me, &relayed(socket)?)),
+            Some(peer) => {
+                let tunnels = tunnels_called(socket, &map, me, peer)?;
+                let moves = anyway || tunnels.iter().any(|&it| !map.tunnels[it].drained);
+                let demands = if moves { crossing(socket, &map, me, &tunnels) } else { Vec::new() };
+                (Drain::Tunnels(tunnels), demands)
+            }
+        };
+        let is_settled = |it: &Tunnel| {
+            round == MOST_ROUNDS || asked.get(&key(it)).is_some_and(|&mbit| it.capacity_mbit < Some(mbit))
+        };
+        let fit = fit(&map, &drain, &demands, is_settled);
+        let short = fit.shortages.iter().map(|it| (&map.tunnels[it.tunnel], it.needed_mbit * MARGIN));
+        let wanted: Vec<_> = short.filter(|it| !is_settled(it.0)).collect();
+        if wanted.is_empty() || !fit.stranded.is_empty() {
+            let shortages =
+                fit.shortages.iter().filter(|it| is_settled(&map.tunnels[it.tunnel])).copied().collect();
+            return Ok(Verdict {
+                moved_mbit: demands.iter().fold(0.0, |sum, it| sum + it.mbit),
+                obstacles: obstacles(&map, &Fit { shortages, ..fit }),
+                before: (!demands.is_empty()).then_some(map),
+            });
+        }
+        asked.extend(wanted.iter().map(|&(it, mbit)| (key(it), mbit)));
+        let refused: Vec<_> = measure(socket, &wanted).into_iter().filter(|it| it.1.is_err()).collect();
+        for (it, link) in refused.iter().filter_map(|(it, _)| Some((it, it.link?))) {
+            errand::ask::<()>(
+                socket,
+                None,
+                Errand::Query { owner: it.from_id, link, mbit: asked[&key(it)] },
+            )?;
+        }
+        if !refused.is_empty() {
+            std::thread::sleep(QUERY_TAKES);
+        }
+    }
+    unreachable!("all is settled in the last round")
+}
+
+fn obstacles(map: &FleetMap, fit: &Fit) -> Vec<String> {
+    let node = |id| map.nodes.iter().find(|it| it.id == id);
+    let name = |id| node(id).map_or_else(|| format!("node {id}"), |it| Plain(&it.name).to_string());
+    let stranded = fit.stranded.iter().map(|(&[from, to], &rate)| {
+        format!(
+            "{} from {} to {} has no other way that is sound and undrained",
+            mbit(Some(rate)),
+            name(from),
+            name(to)
+        )
+    });
+    let short = fit.shortages.iter().map(|&Shortage { tunnel, load_mbit, short_mbit, .. }| {
+        let it = &map.tunnels[tunnel];
+        let [load, short, capacity] = [load_mbit, short_mbit, it.capacity_mbit.unwrap_or(0.0)].map(Some).map(mbit);
+        let with = if it.uplink.is_some() { ", with the others on its uplink," } else { "" };
+        match node(it.from_id).map(|it| it.state) {
+            _ if it.measured => format!("{it} is short by {short}: it{with} would be offered {load}, and carries {capacity}"),
+            Some(NodeState::Up) => format!("{it} may be short by {short}: it{with} would be offered {load}, and only {capacity} could be shown to pass"),
+            _ => format!("{it} may be short by {short}: its sender does not answer"),
+        }
+    });
+    let rest = (fit.stranded.len() + fit.shortages.len()).saturating_sub(MOST_LISTED);
+    stranded.chain(short).take(MOST_LISTED).chain((rest > 0).then(|| format!("and {rest} more"))).collect()
+}
+
+/// A policer lets a measurement through, and shows only under the traffic itself. This watches the fleet for some
+/// seconds, and gives in words the tunnels that have taken traffic since `before` and go on losing it.
+pub fn lasting_harm(socket: &Path, before: &FleetMap) -> Result<Vec<String>, Error> {
+    let before: BTreeMap<_, _> = before.tunnels.iter().map(|it| (key(it), it)).collect();
+    // For each tunnel that has taken traffic: the most that it was offered, and its loss in each look that found harm.
+    let mut takers = BTreeMap::<Key, (f64, Vec<f64>)>::new();
+    for looks_left in (0..LOOKS).rev() {
+        std::thread::sleep(LOOK_EVERY);
+        for it in census(socket, false)?.tunnels {
+            let figures = |it: &Tunnel| it.load_mbit.zip(it.lost());
+            let was = before.get(&key(&it)).and_then(|it| figures(it));
+            let Some(((load, lost), (load_before, lost_before))) = figures(&it).zip(was) else { continue };
+            if load > TAKEN * load_before || takers.contains_key(&key(&it)) {
+                let (most, losses) = takers.entry(key(&it)).or_default();
+                *most = most.max(load);
+                losses.extend((lost > lost_before + HARM).then_some(lost));
+            }
+        }
+        let worst = takers.values().map(|it| it.1.len()).max().unwrap_or(0);
+        if worst >= LOOKS / 2 || worst + looks_left < LOOKS / 2 {
+            break;
+        }
+    }
+    let words = |(key, (load, losses)): (&Key, &(f64, Vec<f64>))| {
+        let lost = losses.iter().copied().fold(0.0, f64::max);
+        let [load, short] = [*load, load * lost].map(Some).map(mbit);
+        format!(
+            "{} is short by {short}: it was offered {load}, and lost up to {:.0}%",
+            before[key],
+            lost * 100.0
+        )
+    };
+    Ok(takers.iter().filter(|it| it.1.1.len() >= LOOKS / 2).take(MOST_LISTED).map(words).collect())
+}

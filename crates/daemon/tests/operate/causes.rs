@@ -1,0 +1,365 @@
+//! "Why was this game slow?" Each test stages one cause, and asks `neap history` at the game's ingress alone.
+//!
+//! The game runs from node 1 to node 4 and back. Node 5 is a bystander, beside node 2.
+
+use std::net::UdpSocket;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, mpsc};
+use std::time::{Duration, Instant};
+use std::{fs, thread};
+
+use jiff::{SignedDuration, Timestamp};
+use neap::control::history::Direction::{self, Back, Out};
+use neap::control::history::Event;
+use neap::history::journey::{Journey, Sighting};
+use neap_core::{Condition, DownReason};
+use nix::sys::signal::Signal;
+
+use crate::{Process, World, together};
+
+const CHAIN: [(usize, usize); 4] = [(1, 2), (2, 3), (3, 4), (2, 5)];
+/// The bystander now joins 2 and 4 too, but the game does not go that way until it must.
+const RING: [(usize, usize); 5] = [(1, 2), (2, 3), (3, 4), (2, 5), (5, 4)];
+const SERVER: &str = "10.9.0.4";
+
+struct Game<'a> {
+    world: &'a World,
+    address: &'static str,
+    since: Timestamp,
+    /// A node and tunnel that may be overloaded too, as a result.
+    narrow: Option<(u16, Option<&'static str>)>,
+    _ping: Option<Process>,
+}
+
+impl<'a> Game<'a> {
+    fn start(world: &'a World, address: &'static str) -> Self {
+        let ping = world.spawn(1, &format!("exec ping -q -i 0.004 -s 100 {address}"));
+        world.until("the game runs", || world.counters(1).delivered > 300);
+        Self { world, address, since: Timestamp::now(), narrow: None, _ping: Some(ping) }
+    }
+
+    /// A game that is over.
+    fn past(world: &'a World, since: Timestamp) -> Self {
+        Self { world, address: SERVER, since, narrow: None, _ping: None }
+    }
+
+    fn ask(&self, options: &str) -> String {
+        self.world.neap(1, &format!("history {}:9000 {options}", self.address))
+    }
+
+    fn journey(&self, time: &str) -> Journey {
+        serde_json::from_str(&self.ask(&format!("--json {time}"))).unwrap()
+    }
+
+    /// Waits for the trouble at a node and perhaps its tunnel, on one way or on any, and checks the words for it.
+    /// A busy machine may add stalls, but nothing else may be blamed.
+    #[track_caller]
+    fn blames(
+        &self,
+        place: (u16, Option<&str>),
+        way: Option<Direction>,
+        words: &str,
+        is_it: impl Fn(&Event) -> bool,
+    ) {
+        let (since, mut troubles) = (format!("--since {}", self.since), Vec::new());
+        let is_there = |it: &Sighting| (it.at.id, it.entry.tunnel.as_deref()) == place;
+        self.world.until(words, || {
+            thread::sleep(Duration::from_millis(300));
+            troubles =
+                self.journey(&since).along.into_iter().filter(|it| it.trouble && !it.standing).collect();
+            troubles.iter().any(|it| is_there(it) && is_it(&it.entry.event))
+        });
+        let text = self.ask(&since);
+        eprintln!("{text}");
+        let found = troubles.iter().find(|it| is_there(it) && is_it(&it.entry.event)).unwrap();
+        assert!(way.is_none() || found.way == way, "{found:?}");
+        let listed = text.split_once("TROUBLE").unwrap().1;
+        assert!(listed.lines().any(|it| it.contains(&format!(" node{} ", place.0)) && it.contains(words)));
+        let needs_staging = |it: &&Sighting| {
+            matches!(
+                it.entry.event,
+                Event::Overload { .. } | Event::Drain { .. } | Event::Anycast { .. } | Event::Stopped
+            )
+        };
+        let is_staged =
+            |it: &Sighting| is_there(it) || Some((it.at.id, it.entry.tunnel.as_deref())) == self.narrow;
+        assert!(troubles.iter().filter(needs_staging).all(is_staged), "{troubles:?}");
+    }
+}
+
+fn ring() -> World {
+    let world = World::running(5, &RING);
+    world.route_without(4, "to5");
+    // So that it stays so, however noisy the delays are.
+    world.neap(5, "drain --wait 0");
+    world.until("the way is by 3", || {
+        world.neap(2, "why node4").contains("All traffic, by to3")
+            && world.neap(4, "why node1").contains("All traffic, by to3")
+    });
+    world
+}
+
+fn is_loss(event: &Event) -> bool {
+    matches!(event, Event::Loss { .. })
+}
+
+#[test]
+fn loss_on_the_last_hop_is_no_change_of_path_and_stays_the_answer_while_it_lasts() {
+    let _together = together();
+    let world = World::running(5, &CHAIN);
+    let game = Game::start(&world, SERVER);
+    world.firewall(4, "input", "iifname to3 numgen random mod 100 < 8 drop");
+    game.blames((3, Some("to4")), Some(Out), "loss from", is_loss);
+    let own = || game.ask("--local");
+    world
+        .until("the ingress has seen the metric rise", || own().contains("stayed, and the metric went from"));
+    assert!(!own().contains("path changed"), "{}", own());
+
+    let is_blamed = |time: String, standing| {
+        game.journey(&time)
+            .along
+            .iter()
+            .any(|it| it.trouble && it.standing == standing && is_loss(&it.entry.event))
+    };
+    assert!(is_blamed(format!("--since {}", Timestamp::now()), true));
+    assert!(is_blamed(format!("--at {}", game.since), false));
+    assert!(game.ask("--at 1h").contains("No tunnel or host on the way"));
+}
+
+#[test]
+fn loss_on_the_way_back_and_not_that_of_a_bystander() {
+    let _together = together();
+    let world = World::running(5, &CHAIN);
+    let (game, _other) = (Game::start(&world, SERVER), world.spawn(2, "exec ping -q -i 0.004 10.9.0.5"));
+    world.firewall(5, "input", "iifname to2 numgen random mod 100 < 8 drop");
+    world.until("the bystander's loss is known", || {
+        world.neap(2, "history --tunnel to5").contains("loss from")
+    });
+    world.firewall(2, "input", "iifname to3 numgen random mod 100 < 8 drop");
+    game.blames((3, Some("to2")), Some(Back), "loss from", is_loss);
+    assert!(!game.ask("").contains("node5"));
+}
+
+/// Makes the tunnel from `owner` narrow, and overloads it from one node to another. The flood must be named first.
+fn overload(owner: usize, next: usize, from: usize, to: usize, way: Direction) {
+    let _together = together();
+    let world = World::running(5, &CHAIN);
+    world.run(owner, &format!("tc qdisc add dev to{next} root tbf rate 3mbit burst 4kb latency 50ms"));
+    let game = Game::start(&world, SERVER);
+    let flood = world.iperf3(from, to, &format!("10.9.0.{to}"), 5201, "-u -b 6M -l 1000 -t 90");
+    let words = format!("heaviest: node{from} to node{to} at ");
+    let is_whole = |event: &Event| {
+        matches!(event, Event::Overload { offered_mbit, capacity_mbit, senders, .. }
+            if *offered_mbit > 5.0 && *capacity_mbit < 4.5 && senders.len() == 2 && senders[0].mbit > 4.0)
+    };
+    game.blames((owner as u16, Some(&format!("to{next}"))), Some(way), &words, is_whole);
+    world.until("the map shows the loss", || {
+        let map = world.neap(1, "map --full");
+        let loss =
+            |line: &str| line.split_whitespace().find_map(|it| it.strip_suffix('%')?.parse::<f64>().ok());
+        map.lines().any(|line| {
+            line.contains("overloaded") && loss(line).is_some_and(|it| (35.0..75.0).contains(&it))
+        })
+    });
+    drop(flood);
+    world.until("it is over", || game.ask("").contains("has room again"));
+}
+
+#[test]
+fn a_bystander_overloads_a_middle_hop() {
+    overload(2, 3, 5, 3, Out);
+}
+
+#[test]
+fn a_bystander_overloads_the_way_back() {
+    overload(3, 2, 3, 5, Back);
+}
+
+#[test]
+fn loss_on_a_hop_that_only_a_detour_takes() {
+    let _together = together();
+    let world = World::running(4, &[(1, 4), (1, 2), (2, 3), (3, 4)]);
+    world.route_without(1, "to2");
+    world.run(1, "tc qdisc add dev to4 root tbf rate 4mbit burst 4kb latency 50ms");
+    let _flood = world.iperf3(1, 4, SERVER, 5201, "-u -b 500k -P 12 -l 500 -t 90");
+    world.until("flows are on the detour", || world.neap(1, "flows").contains("node2 > node3 > node4"));
+    world.until("the overload is over", || world.neap(1, "history --tunnel to4").contains("has room again"));
+    let game = Game { narrow: Some((1, Some("to4"))), ..Game::start(&world, SERVER) };
+    world.firewall(3, "input", "iifname to2 numgen random mod 100 < 8 drop");
+    game.blames((2, Some("to3")), Some(Out), "loss from", is_loss);
+}
+
+#[test]
+fn a_silent_cut_is_not_taken_for_a_faster_path() {
+    let _together = together();
+    let world = ring();
+    let game = Game::start(&world, SERVER);
+    world.firewall(4, "input", "iifname to3 drop");
+    world.firewall(3, "input", "iifname to4 drop");
+    let is_down = |it: &Event| *it == Event::Down { reason: DownReason::Silent };
+    game.blames((3, Some("to4")), Some(Out), "down: it went silent", is_down);
+    assert!(!game.ask(&format!("--since {}", game.since)).contains("faster path"));
+}
+
+/// With a way round of about equal length, traffic leaves before the tunnel is given up.
+#[test]
+fn a_cut_that_traffic_evades_at_once_is_not_either() {
+    let _together = together();
+    let world = World::running(4, &[(1, 2), (2, 4), (1, 3), (3, 4)]);
+    let game = Game::start(&world, SERVER);
+    // Noise moves the route now and then in its first seconds, so the relay is picked and silenced in one moment.
+    let relay = usize::from(world.peers(1).iter().max_by_key(|it| it.routes).unwrap().neighbour_id.unwrap());
+    world.pause(relay);
+    let game = Game { since: Timestamp::now() - SignedDuration::from_millis(20), ..game };
+    game.blames((1, Some(&format!("to{relay}"))), None, "down: ", |it| matches!(it, Event::Down { .. }));
+    let text = game.ask(&format!("--local --since {}", game.since));
+    assert!(text.contains(&format!("lost or fell silent: from node{relay} > ")), "{text}");
+}
+
+#[test]
+fn a_relay_crashes() {
+    let _together = together();
+    let mut world = World::prepared(5, &CHAIN, |world| world.keep_state(3));
+    let since = Game::start(&world, SERVER).since;
+    world.crash(3);
+    world.until("it is missed", || world.status(1).unwrap().reachable == 2);
+    Game::past(&world, since)
+        .blames((2, Some("to3")), Some(Out), "down: it went silent", |it| matches!(it, Event::Down { .. }));
+    assert!(world.neap(1, "history node4").contains("Nothing from node3: it is unreachable."));
+    world.start(3);
+    world.converge();
+    let game = Game::past(&world, since);
+    game.blames((3, None), None, "started", |it| matches!(it, Event::Started { .. }));
+}
+
+#[test]
+fn a_relay_is_drained() {
+    let _together = together();
+    let world = ring();
+    let game = Game::start(&world, SERVER);
+    world.neap(3, "drain --force --wait 0");
+    game.blames((3, None), None, "drained", |it| *it == Event::Drain { drained: true });
+}
+
+#[test]
+fn the_service_moves_to_another_anycast_node() {
+    let _together = together();
+    let with_service = |config: &str| config.replace("addresses = [", "addresses = ['10.9.9.9', ");
+    let world = World::running(5, &CHAIN);
+    let plain = world.read(5, "toml");
+    world.reload(5, &with_service(&plain)).unwrap();
+    world.until("5 serves it", || world.routes_to(1, "10.9.9.9"));
+    // So that 5 keeps it, however noisy the delays are.
+    world.reload(4, &format!("drained = true\n{}", with_service(&world.read(4, "toml")))).unwrap();
+    world.until("4 stands by", || world.neap(1, "why 10.9.9.9").contains("So does node4"));
+    let game = Game::start(&world, "10.9.9.9");
+    world.reload(5, &plain).unwrap();
+    let words = "now served by node4, and no longer by node5";
+    game.blames((1, None), Some(Out), words, |it| matches!(it, Event::Anycast { .. }));
+}
+
+#[test]
+fn a_relay_is_short_of_processor_time() {
+    let _together = together();
+    let world = World::running(5, &CHAIN);
+    let game = Game::start(&world, SERVER);
+    let (starving, fed) = mpsc::channel::<()>();
+    let daemon = world.thread(3, "neap");
+    thread::spawn(move || {
+        while fed.try_recv() == Err(mpsc::TryRecvError::Empty) {
+            for (signal, ms) in [(Signal::SIGSTOP, 35), (Signal::SIGCONT, 10)] {
+                let _ = nix::sys::signal::kill(daemon, signal);
+                thread::sleep(Duration::from_millis(ms));
+            }
+        }
+    });
+    game.blames((3, None), None, "for a processor", |it| matches!(it, Event::HostDelay { .. }));
+    drop(starving);
+}
+
+#[test]
+fn other_peoples_traffic_fills_a_queue_under_the_tunnel() {
+    let _together = together();
+    let world = World::prepared(5, &CHAIN, |world| {
+        world.run(2, "ip address add 192.168.23.2/24 dev to3");
+        world.run(3, "ip address add 192.168.23.3/24 dev to2");
+        world.run(2, "tc qdisc add dev to3 root tbf rate 20mbit burst 16kb latency 100ms");
+    });
+    let game = Game::start(&world, SERVER);
+    // The kernel lets each stream put only a few packets into its own host's queue.
+    let _other = world.iperf3(2, 3, "192.168.23.3", 5201, "-P 8 -t 90");
+    game.blames(
+        (2, Some("to3")),
+        None,
+        "queue from",
+        |it| matches!(it, Event::Queue { to_ms, .. } if *to_ms > 8.0),
+    );
+}
+
+#[test]
+fn a_firewall_drops_the_games_packets_and_passes_hellos() {
+    let _together = together();
+    let world = World::running(5, &CHAIN);
+    let game = Game::start(&world, SERVER);
+    world.firewall(3, "input", "iifname to2 meta l4proto udp @th,64,1 1 drop");
+    let is_lossy = |it: &Event| matches!(it, Event::Condition { condition: Condition::Lossy, .. });
+    game.blames((2, Some("to3")), Some(Out), "of some packets", is_lossy);
+}
+
+/// Passes datagrams from node 3 to node 4 and back, each after so many milliseconds, until the result is dropped.
+fn delay_line(world: &World) -> Arc<AtomicU64> {
+    let delay_ms = Arc::new(AtomicU64::new(1));
+    let (socket, alive) =
+        (world.within(3, || UdpSocket::bind("192.168.34.3:7000").unwrap()), Arc::downgrade(&delay_ms));
+    let (out, (line, waiting)) = (socket.try_clone().unwrap(), mpsc::channel::<(Instant, Vec<u8>, &str)>());
+    socket.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
+    thread::spawn(move || {
+        let mut buffer = [0; 2000];
+        while let (received, Some(delay_ms)) = (socket.recv_from(&mut buffer), alive.upgrade()) {
+            let Ok((size, from)) = received else { continue };
+            let to = if from.ip().to_string() == "192.168.34.3" {
+                "192.168.34.4:6328"
+            } else {
+                "192.168.34.3:6328"
+            };
+            line.send((
+                Instant::now() + Duration::from_millis(delay_ms.load(Relaxed)),
+                buffer[..size].into(),
+                to,
+            ))
+            .unwrap();
+        }
+    });
+    thread::spawn(move || {
+        for (due, datagram, to) in waiting {
+            thread::sleep(due.saturating_duration_since(Instant::now()));
+            let _ = out.send_to(&datagram, to);
+        }
+    });
+    delay_ms
+}
+
+#[test]
+fn the_path_under_a_tunnel_grows_longer() {
+    let _together = together();
+    let mut world = World::new(4, &CHAIN[..2]);
+    [(1, 2), (2, 3), (3, 4)].into_iter().for_each(|(a, b)| world.plug(a, b));
+    let key = |node| neap::keygen(&world.path(node, "key")).unwrap();
+    for (near, far, endpoint) in [(3, 4, "endpoint = '192.168.34.3:7000'"), (4, 3, "")] {
+        world.run(
+            near,
+            &format!("ip link set to{far} mtu 1500; ip address add 192.168.34.{near}/24 dev to{far}"),
+        );
+        let peer = format!("[[peer]]\nname = 'far'\npublic_key = '{}'\n{endpoint}\n", key(far));
+        let config = format!("private_key_file = '{near}.key'\n{}{peer}", world.read(near, "toml"));
+        fs::write(world.path(near, "toml"), config).unwrap();
+    }
+    let delay_ms = delay_line(&world);
+    (1..=4).for_each(|node| world.start(node));
+    world.converge();
+    let game = Game::start(&world, SERVER);
+    delay_ms.store(40, Relaxed);
+    let is_step = |it: &Event| matches!(it, Event::Delay { to_ms, .. } if (30.0..60.0).contains(to_ms));
+    game.blames((3, Some("far")), Some(Out), "delay ", is_step);
+}
