@@ -30,8 +30,8 @@ pub enum Errand {
     Query { owner: u16, link: u16, mbit: f64 },
     /// Answered with the numbers of the links that a peer's name, or its neighbour's, stands for.
     Links { peer: String },
-    /// Whose traffic these links carry, or with none given, whose the node relays. Answered with [`Senders`].
-    Senders { links: Option<Vec<u16>>, limit: usize },
+    /// Whose traffic this link carries, or with none given, whose the node relays. Answered with [`Senders`].
+    Senders { link: Option<u16>, limit: usize },
 }
 
 /// Asks for the part of a node's history that bears on some traffic.

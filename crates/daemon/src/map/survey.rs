@@ -100,7 +100,7 @@ fn spread(map: &FleetMap, owner: u16, senders: &Senders) -> Vec<Demand> {
 }
 
 fn relayed(socket: &Path) -> Result<Senders, Error> {
-    errand::ask(socket, None, Errand::Senders { links: None, limit: OWN_SENDERS })
+    errand::ask(socket, None, Errand::Senders { link: None, limit: OWN_SENDERS })
 }
 
 /// If a tunnel's sender does not say whose its load is, all of that must get from one end to the other.
@@ -108,7 +108,7 @@ fn crossing(socket: &Path, map: &FleetMap, me: u16, tunnels: &BTreeSet<usize>) -
     let of_tunnel = |&tunnel: &usize| {
         let it = &map.tunnels[tunnel];
         let limit = if it.from_id == me { OWN_SENDERS } else { FAR_SENDERS };
-        let senders = Errand::Senders { links: Some(Vec::from_iter(it.link)), limit };
+        let senders = Errand::Senders { link: it.link, limit };
         match (errand::ask(socket, Some(it.from_id), senders), it.to_id.zip(it.load_mbit)) {
             (Ok(senders), _) => spread(map, it.from_id, &senders),
             (Err(_), load) => {

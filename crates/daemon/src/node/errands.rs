@@ -137,7 +137,7 @@ impl Node {
             Errand::Links { peer } => {
                 (asker, self.links_called(peer.trim()).map_or_else(Answer::refused, Answer::Links))
             }
-            Errand::Senders { links, limit } => (asker, Answer::Senders(self.senders(now, links, limit))),
+            Errand::Senders { link, limit } => (asker, Answer::Senders(self.senders(now, link, limit))),
         };
         self.tell(now, asker, answer);
     }
@@ -158,11 +158,10 @@ impl Node {
         present
     }
 
-    fn senders(&self, now: Time, links: Option<Vec<u16>>, limit: usize) -> Senders {
+    fn senders(&self, now: Time, only: Option<u16>, limit: usize) -> Senders {
         let all = self.plane.traffic.all_senders(now).into_iter();
         let wanted = all.filter(|(link, it)| {
-            it.rate > 0.0
-                && links.as_ref().map_or(it.ingress != self.config.id, |links| links.contains(&link.0))
+            it.rate > 0.0 && only.map_or(it.ingress != self.config.id, |only| only == link.0)
         });
         // Whole bits a second keep the answer short.
         let sender = |(link, it): (LinkId, neap_core::Sender)| Sender {
