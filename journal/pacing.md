@@ -148,4 +148,14 @@ and its probes never lifted the limit. It now loses 0.8%, none of that in its qu
 Credit alone is not enough. What waited through a stall would be dropped for its age, so a packet's wait is taken as of when it should have left. And a stall that finds the queue empty leaves its packets in the kernel.
 A socket's timestamps would show that, but the TUN device has none. So an emptied queue asks for one more turn 20 ms later, and sees how late that comes.
 
-Bulk is no longer an exception, since under a quota it would get a small part of its pace. A burst that is made up on a full line stands in that line's buffer until the pace empties it. We did not measure what that costs games.
+We first made it all up beside bulk too, and landed that before measuring it. A full line cannot win idle time back, so the burst stood in the line's buffer.
+These are pings beside four CUBIC flows on 50 Mbit/s, with the daemon stopped for a moment after every 200 ms. Each cell is the range of three to nine runs of 20 s, on a busy machine.
+
+| beside bulk | stalls of 10 ms: median, p99 in ms | stalls of 50 ms: median, p99 | TCP with those, Mbit/s |
+|---|---|---|---|
+| 1.5 ms are made up, as in 723cb1e | 0.3-0.4, 8-10 | 0.3-0.4, 47-49 | 35 |
+| all is made up | 6.4-6.6, 18-19 | 28-29, 85-86 | 37-38 |
+| all, if any of the pace lately went unused | 0.3-0.4, 9-10 | 0.4-12, 49-90 | 34-35 |
+| **all, if 100 ms of it went unused** | 0.3-0.4, 8-11 | 0.4-0.6, 48-50 | 35 |
+
+Writing every stall off would leave bulk under a tight quota with a few percent of its pace. So at most a quarter of the time is written off, and the rest is made up.

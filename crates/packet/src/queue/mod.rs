@@ -7,9 +7,10 @@
 //! first whoever sent them, since bulk flows will make way. Otherwise a host with many games would get only as much as
 //! one with a single download.
 //!
-//! A queue that is served late makes up all that it owes. It sends at once what it would have sent meanwhile, and
-//! judges each packet's wait as of the time when that should have left. So a busy host does not lower the pace.
+//! A queue that is served late sends at once what its [`Credit`] says that it owes, and judges each packet's wait as
+//! of the time when that should have left.
 
+mod credit;
 mod offer;
 mod sender;
 mod store;
@@ -20,6 +21,7 @@ use std::collections::VecDeque;
 use foldhash::HashMap;
 use neap_core::{NodeId, Queued, Rate, Span, Time, UNHINDERED};
 
+use self::credit::Credit;
 pub use self::offer::Offer;
 use self::sender::Sender;
 use self::store::Store;
@@ -35,8 +37,6 @@ const MOST_SUBQUEUES: usize = 1 << 16;
 const OVERFILLS: (f64, Span) = (0.97, Span::millis(20));
 /// Packets leave this far apart at the least, which bounds wake-ups.
 const SLICE: Span = Span(400);
-/// How much of the pace may be saved up while the queue is served on time.
-const CREDIT: Span = Span(1500);
 /// A queue that has emptied asks to be served once more, this much later. So it notices a stall of the host even
 /// when the packets that the stall holds up are still in the kernel.
 const WATCH: Span = Span::millis(20);
@@ -57,14 +57,9 @@ pub struct FlowQueue {
     contenders: (usize, usize),
     /// The bytes by which traffic that is not bulk is ahead of the pace, as of a time.
     surplus: (f64, Time),
-    /// Bytes that may be sent, as of `credited`. The last packet may overdraw it.
-    credit: f64,
-    credited: Time,
+    credit: Credit,
     /// When the queue was to be served next.
     due: Time,
-    /// The lateness for which credit is kept beyond [`CREDIT`]. It runs down while the queue is served on time,
-    /// which leaves the host as long to read what piled up as that took to come.
-    owed: Span,
     /// When the last census was, and all the bytes offered since then and between the last two.
     census: Time,
     recent: u64,
@@ -84,10 +79,8 @@ impl FlowQueue {
             eager: VecDeque::new(),
             contenders: (1, 1),
             surplus: (0.0, now),
-            credit: 0.0,
-            credited: Time(0),
+            credit: Credit::NEW,
             due: Time::NEVER,
-            owed: Span::ZERO,
             census: now,
             recent: 0,
             earlier: 0,
@@ -156,16 +149,15 @@ impl FlowQueue {
     /// Hands `send` datagrams that may leave now, which it may exchange for other buffers. Returns when to call
     /// again, if there is a need. At [`UNHINDERED`] all leave.
     pub fn release(&mut self, now: Time, rate: Rate, mut send: impl FnMut(&mut Vec<u8>)) -> Option<Time> {
-        self.earn(now, rate);
+        self.credit.earn(now, rate, now - self.due, self.bulk_flows > 0.0);
         self.store.stale_before = Time(now.0.saturating_sub(STALE_AFTER.0));
         let mut released = 0;
-        while self.credit >= 0.0 && released < MOST_AT_ONCE || rate >= UNHINDERED {
-            let behind = Span((1e6 * self.credit / rate) as u64) - CREDIT;
-            let on_time = Time(now.0.saturating_sub(behind.0));
+        while self.credit.bytes >= 0.0 && released < MOST_AT_ONCE || rate >= UNHINDERED {
+            let on_time = Time(now.0.saturating_sub(self.credit.behind(rate).0));
             let next = self.next_light(on_time, rate).or_else(|| self.next_in_turn(on_time, rate));
             let Some(slot) = next else { break };
             released += self.store.size(slot);
-            self.credit -= self.store.size(slot) as f64;
+            self.credit.bytes -= self.store.size(slot) as f64;
             send(self.store.datagram(slot));
         }
         self.due = match () {
@@ -173,23 +165,15 @@ impl FlowQueue {
             () if self.is_empty() && released > 0 => now + WATCH,
             () if self.is_empty() && self.due > now => self.due,
             () if self.is_empty() => Time::NEVER,
-            () if self.credit < 0.0 => now + Span((-1e6 * self.credit / rate).ceil() as u64).max(SLICE),
+            () if self.credit.bytes < 0.0 => now + self.credit.wait(rate).max(SLICE),
             () => now,
         };
         Some(self.due).filter(|&due| due != Time::NEVER)
     }
 
-    fn earn(&mut self, now: Time, rate: Rate) {
-        let (elapsed, late) = (now - self.credited, now - self.due);
-        // After a pause all that waited is stale, so nothing is owed.
-        self.owed = if late > STALE_AFTER { Span::ZERO } else { late.max(self.owed - (elapsed - late)) };
-        self.credit = (self.credit + rate * elapsed.as_secs()).min(rate * (CREDIT + self.owed).as_secs());
-        self.credited = self.credited.max(now);
-    }
-
     /// Gives credit back, for datagrams that took less of the tunnel than they would have one by one.
     pub fn refund(&mut self, bytes: usize) {
-        self.credit += bytes as f64;
+        self.credit.bytes += bytes as f64;
     }
 
     /// What a sender may send in one turn. On a fast tunnel that is a run of packets, which the far host can take as one

@@ -170,8 +170,15 @@ fn a_host_that_ran_late_drops_nothing_that_fits_the_pace_and_sends_no_more_than_
             assert!(dropped == 0 && sent + 25 >= 10 * per_second, "{sent} sent, {dropped} dropped");
         }
         let (sent, _) = play_with_stalls(protocol, 1500, runs);
-        assert!((9900..=10_003).contains(&sent), "{sent}");
+        let least = if protocol == TCP { 7500 } else { 9900 };
+        assert!((least..=10_003).contains(&sent), "{sent}");
     }
+}
+
+#[test]
+fn short_stalls_put_no_burst_into_a_tunnel_that_bulk_fills() {
+    let (sent, _) = play_with_stalls(TCP, 1500, |ms| ms < 1000 || ms % 200 < 180);
+    assert!((9100..9200).contains(&sent), "{sent}");
 }
 
 #[test]
