@@ -234,6 +234,12 @@ pub fn why(why: &Explanation) -> String {
     if let Some(prefix) = why.prefix {
         opening += &format!(" It announces {prefix}.");
     }
+    if let Some((address, what)) = why.address.zip(why.diverted.as_ref()) {
+        opening += &format!(
+            "\nBut this host's own traffic for {address} does not go there: the kernel {}. See `ip route get {address}`.",
+            Plain(what)
+        );
+    }
     for other in &why.other_announcers {
         let away = other.metric_ms.map_or("unreachable".into(), |ms| format!("{} away", millis(Some(ms))));
         let drained = if other.drained { ", and drained" } else { "" };

@@ -147,7 +147,12 @@ impl Filter {
             Err(Refusal::Unroutable)
         } else if !inside(prefix, self.accept.as_deref().unwrap_or(&PRIVATE)) {
             Err(Refusal::NotAccepted)
-        } else if inside(prefix, &self.protect) || self.protect.iter().any(|kept| prefix.contains(kept)) {
+        } else if inside(prefix, &self.protect) {
+            Err(Refusal::Protected)
+        } else if is_default(prefix) {
+            // An exit node's route lies around everything, so the host makes holes in it for what must stay outside.
+            Ok(())
+        } else if self.protect.iter().any(|kept| prefix.contains(kept)) {
             Err(Refusal::Protected)
         } else if inside(prefix, &self.attached) && !self.served.contains(&prefix) {
             Err(Refusal::Attached)
@@ -157,6 +162,11 @@ impl Filter {
         } else {
             Ok(())
         }
+    }
+
+    /// The networks that an exit node's route must leave to the host.
+    pub fn holes(&self) -> impl Iterator<Item = IpNet> {
+        self.protect.iter().chain(&UNROUTABLE).copied()
     }
 
     /// Whether the host reaches the address directly, whatever the overlay announces.

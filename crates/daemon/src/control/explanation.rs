@@ -1,5 +1,7 @@
 //! The answer to `neap why`.
 
+use std::net::IpAddr;
+
 use ipnet::IpNet;
 use neap_core::{Cause, Standing};
 use serde::{Deserialize, Serialize};
@@ -17,6 +19,11 @@ pub struct Explanation {
     /// If an address was asked about: the prefix that it matched, and the other nodes that announce it.
     pub prefix: Option<IpNet>,
     pub other_announcers: Vec<Announcer>,
+    /// That address, and what the host does with its own traffic for it if that does not reach the daemon.
+    #[serde(default)]
+    pub address: Option<IpAddr>,
+    #[serde(default)]
+    pub diverted: Option<String>,
     /// Nothing if the node is unreachable.
     pub metric_ms: Option<f64>,
     /// The part of every metric that packets spend inside this node, waiting for a processor.

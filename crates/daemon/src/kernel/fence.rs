@@ -3,6 +3,8 @@
 //! [`super::rules`] send such a packet to [`TABLE`] if the host has nothing better for it. There each of the node's
 //! networks is `unreachable` from before it is announced until after it is withdrawn, so the kernel refuses the
 //! very first packet after a failure. The host's own traffic never looks there.
+//!
+//! The holes in an [`Exit`]'s default route are kept with them.
 
 use std::collections::BTreeMap;
 use std::io;
@@ -13,6 +15,7 @@ use neap_packet::is_default;
 use netlink_packet_route::RouteNetlinkMessage as Message;
 use netlink_packet_route::route::{RouteMessage, RouteType};
 
+use super::exit::Exit;
 use super::netlink::Netlink;
 use super::route_message::{FAMILIES, metric, ours, place, route_to};
 use super::routes::networks_of;
@@ -47,8 +50,9 @@ impl Fence {
     }
 
     /// Says what is needed now. Call it more often than [`LINGER`].
-    pub fn want(&mut self, now: Time, config: &Config, networks: impl Iterator<Item = IpNet>) {
+    pub fn want(&mut self, now: Time, config: &Config, networks: impl Iterator<Item = IpNet>, exit: &Exit) {
         self.add(now, networks);
+        self.wanted.extend(exit.holes.iter().map(|&place| (place, (RouteType::Throw, now))));
         if !config.announce.is_empty()
             || !config.announce_via_default.is_empty()
             || config.announce_table.is_some()

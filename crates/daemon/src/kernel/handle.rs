@@ -43,6 +43,8 @@ pub struct Faults {
 
 /// Where the two threads meet. The control thread takes no lock that is held across a system call.
 pub struct Kernel {
+    /// The TUN device's index.
+    pub device: u32,
     pub(super) wake: EventFd,
     pub(super) routes: Mutex<BTreeMap<IpNet, Change>>,
     /// The node's addresses that others have too, if that has changed.
@@ -59,8 +61,9 @@ pub struct Kernel {
 }
 
 impl Kernel {
-    pub(super) fn new(store: Store) -> nix::Result<Self> {
+    pub(super) fn new(store: Store, device: u32) -> nix::Result<Self> {
         Ok(Self {
+            device,
             wake: EventFd::from_flags(EfdFlags::EFD_NONBLOCK | EfdFlags::EFD_CLOEXEC)?,
             routes: Mutex::default(),
             shared_addresses: Mutex::default(),

@@ -90,6 +90,12 @@ impl Interfaces {
         all.filter(|address| neap_packet::is_routable(address.addr().into())).collect()
     }
 
+    /// The routable addresses on every interface but one.
+    pub fn addresses_outside(&self, except: u32) -> impl Iterator<Item = IpAddr> {
+        let others = self.0.keys().filter(move |&&index| index != except);
+        others.flat_map(|&index| self.addresses(index)).map(|address| address.addr())
+    }
+
     /// The networks on the interfaces that are down.
     pub fn dead_networks(&self) -> impl Iterator<Item = IpNet> {
         self.0.values().filter(|entry| !entry.running).flat_map(|entry| entry.addresses.keys().map(|it| it.1))

@@ -1,8 +1,10 @@
 //! The kernel thread: everything that may wait for the kernel's routing lock.
 
+mod exit;
 mod fence;
 mod handle;
 mod interfaces;
+mod lookup;
 mod mirror;
 mod neighbours;
 mod netlink;
@@ -27,10 +29,12 @@ use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::signal::{SigSet, Signal};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
 
+use self::exit::Exit;
 use self::fence::Fence;
 pub use self::handle::{Host, Kernel};
 pub use self::interfaces::Interface;
 use self::interfaces::Interfaces;
+pub use self::lookup::diversion;
 use self::neighbours::Neighbours;
 pub use self::netlink::Netlink;
 use self::routes::Routes;
@@ -80,6 +84,7 @@ pub struct KernelThread {
     /// Those that a reload added, and when.
     new_addresses: BTreeMap<IpAddr, Time>,
     subnets: Subnets,
+    exit: Exit,
     fence: Fence,
     rules: Rules,
     neighbours: Neighbours,
@@ -110,7 +115,7 @@ impl KernelThread {
         store.with(|state| state.guards = routes.guards().take(MAX_GUARDS).collect());
         let subnets = Subnets::new(store.with(|state| state.ways.clone()));
         let mut kernel_thread = Self {
-            shared: Arc::new(Kernel::new(store)?),
+            shared: Arc::new(Kernel::new(store, device)?),
             signals: SignalFd::with_flags(&signals(), SfdFlags::SFD_NONBLOCK | SfdFlags::SFD_CLOEXEC)?,
             interfaces,
             host: Host {
@@ -122,6 +127,7 @@ impl KernelThread {
             subnets,
             shared_addresses: BTreeSet::new(),
             new_addresses: BTreeMap::new(),
+            exit: Exit::default(),
             fence: Fence::default(),
             rules: Rules::default(),
             neighbours: Neighbours::default(),
@@ -138,6 +144,7 @@ impl KernelThread {
             routes,
         };
         kernel_thread.fence.audit(&mut kernel_thread.requests)?;
+        kernel_thread.exit = kernel_thread.needed_exit(&BTreeSet::new());
         kernel_thread.review_subnets(now)?;
         kernel_thread.mend_rules(now)?;
         if let Some(table) = kernel_thread.shared.faults.lock().unused_table {
@@ -186,6 +193,7 @@ impl KernelThread {
                     clients.iter().for_each(|client| drop(client.send(outcome.clone())));
                 }
             }
+            self.prepare_exit(plane, now)?;
             if now >= self.rules.due() {
                 self.mend_rules(now)?;
             }
@@ -214,6 +222,21 @@ impl KernelThread {
             }
             self.install_routes(now)?;
         }
+    }
+
+    fn needed_exit(&self, endpoints: &BTreeSet<IpAddr>) -> Exit {
+        Exit::new(self.routes.defaults(), &self.config, &self.interfaces, self.device, endpoints)
+    }
+
+    /// This comes before a default route is installed, so that the route never takes what it must not.
+    fn prepare_exit(&mut self, plane: &Plane, now: Time) -> std::io::Result<()> {
+        let exit = self.needed_exit(&plane.snapshot.load().tunnels.endpoints);
+        if exit != self.exit {
+            self.exit = exit;
+            self.raise_fence(now)?;
+            self.mend_rules(now)?;
+        }
+        Ok(())
     }
 
     fn install_routes(&mut self, now: Time) -> std::io::Result<()> {
@@ -255,13 +278,13 @@ impl KernelThread {
     }
 
     fn raise_fence(&mut self, now: Time) -> std::io::Result<()> {
-        self.fence.want(now, &self.config, self.subnets.networks());
+        self.fence.want(now, &self.config, self.subnets.networks(), &self.exit);
         self.fence.install(&mut self.requests)?;
         if self.fence.is_in_use() == self.rules.is_fenced() { Ok(()) } else { self.mend_rules(now) }
     }
 
     fn mend_rules(&mut self, now: Time) -> std::io::Result<()> {
-        self.rules.mend(now, &mut self.requests, &self.config, self.fence.is_in_use())?;
+        self.rules.mend(now, &mut self.requests, &self.config, self.fence.is_in_use(), &self.exit)?;
         let unused = self.config.table != MAIN_TABLE && !self.rules.consult_table();
         self.shared.faults.lock().unused_table = unused.then_some(self.config.table);
         Ok(())

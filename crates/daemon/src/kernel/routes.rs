@@ -8,15 +8,16 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 use std::ops::Bound::{Excluded, Included};
 
 use ipnet::IpNet;
 use neap_core::{Span, Time};
-use neap_packet::{Change, Filter, RateLimit};
+use neap_packet::{Change, Filter, RateLimit, is_default, longest_default};
 use netlink_packet_route::RouteNetlinkMessage as Message;
 use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteScope, RouteType};
 
+use super::exit::table_for;
 use super::netlink::{MAX_REQUESTS, Netlink, family};
 use super::route_message::{FAMILIES, address, metric, ours, place, route_to};
 use crate::config::MAIN_TABLE;
@@ -166,7 +167,7 @@ impl Routes {
         let before = std::mem::replace(&mut self.sources, sources);
         let routed = self.present.iter().filter(|it| it.1 == Kind::Device).map(|it| it.0);
         self.outdated.extend(routed.filter(|&it| source(&before, it) != source(&self.sources, it)));
-        self.dirty.extend(&self.outdated);
+        self.dirty.extend(self.outdated.iter().copied().chain(self.defaults()).collect::<Vec<_>>());
     }
 
     pub fn set_served(&mut self, served: &BTreeSet<IpNet>) {
@@ -203,7 +204,7 @@ impl Routes {
             netlink.dump(Message::GetRoute(ours(family)), |message| {
                 let Message::NewRoute(message) = message else { return };
                 match recognise(&message) {
-                    Some((table, route @ (prefix, kind))) if table == self.table => {
+                    Some((table, route @ (prefix, kind))) if table == table_for(prefix, self.table) => {
                         self.present.insert(route);
                         if kind == Kind::Device && !self.is_current(prefix, &message) {
                             self.outdated.insert(prefix);
@@ -238,12 +239,32 @@ impl Routes {
     /// Whether the notice says that someone else removed a route of ours.
     pub fn is_removed_by(&self, notice: &Message) -> bool {
         let Message::DelRoute(route) = notice else { return false };
-        recognise(route).is_some_and(|(table, route)| table == self.table && self.present.contains(&route))
+        recognise(route).is_some_and(|(table, route)| {
+            table == table_for(route.0, self.table) && self.present.contains(&route)
+        })
     }
 
     /// The overlay's prefixes, in order.
     pub fn guards(&self) -> impl Iterator<Item = IpNet> {
         self.wanted.keys().copied()
+    }
+
+    /// Those of them that are default routes.
+    pub fn defaults(&self) -> Vec<IpNet> {
+        let all = [IpAddr::from(Ipv4Addr::UNSPECIFIED), Ipv6Addr::UNSPECIFIED.into()].into_iter().flat_map(
+            |zero| {
+                let of_length =
+                    move |length| IpNet::new_assert(zero, 0).subnets(length).into_iter().flatten();
+                (0..=longest_default(zero.is_ipv4())).flat_map(of_length)
+            },
+        );
+        all.filter(|prefix| self.wanted.contains_key(prefix)).collect()
+    }
+
+    /// Whether the prefix leads to an exit that the host has no address for. Its traffic would take an address from
+    /// outside the overlay, and with that the host's own default route.
+    fn lacks_source(&self, prefix: IpNet) -> bool {
+        is_default(prefix) && self.table == MAIN_TABLE && source(&self.sources, prefix).is_none()
     }
 
     /// Puts back the guards of an earlier run, unless the kernel still has that run's own.
@@ -290,12 +311,14 @@ impl Routes {
         match self.wanted.get(&prefix) {
             _ if self.blocks.contains(&prefix) || self.broken.contains(&prefix) => (true, true),
             None => (self.own.contains(&prefix), false),
+            Some(_) if self.lacks_source(prefix) => (true, false),
             Some(Want::Routed) => (true, true),
             // A guard must not keep traffic from whoever serves a prefix around it, but must be there when that goes.
+            // An exit node does not count, as it would send that traffic to the Internet.
             Some(want) => std::iter::successors(Some(prefix), IpNet::supernet)
                 .find_map(|around| match self.wanted.get(&around) {
                     _ if self.served.contains(&around) => Some((self.own.contains(&prefix), false)),
-                    Some(Want::Routed) => Some((true, true)),
+                    Some(Want::Routed) if !is_default(around) => Some((true, true)),
                     _ => None,
                 })
                 .unwrap_or((true, matches!(want, Want::Lingering(_)))),
@@ -335,8 +358,9 @@ impl Routes {
             return Ok(Vec::new());
         }
         let (prefixes, changes) = self.plan();
-        let failures =
-            netlink.change(changes.iter().map(|&(route, add)| self.request(self.table, route, add)))?;
+        let failures = netlink.change(
+            changes.iter().map(|&(route, add)| self.request(table_for(route.0, self.table), route, add)),
+        )?;
         // A host without IPv6 has no use for such routes, and lacks nothing.
         let mut needless = Vec::new();
         for (position, error) in failures {
@@ -350,8 +374,11 @@ impl Routes {
                 tracing::warn!("cannot install a kernel route to {}: {error}", route.0);
             }
         }
-        let is_settled =
-            |prefix| self.is_routed(prefix) || needless.iter().any(|it: &IpNet| it.contains(&prefix));
+        let is_settled = |prefix| {
+            self.is_routed(prefix)
+                || self.lacks_source(prefix)
+                || needless.iter().any(|it: &IpNet| it.contains(&prefix))
+        };
         Ok(prefixes.into_iter().map(|prefix| (prefix, is_settled(prefix))).collect())
     }
 

@@ -1,23 +1,26 @@
 //! Our policy rules. They stand last before the main table's own, and so only decide what would otherwise take the
 //! default route.
 //!
-//! Some lead what comes out of the overlay to the [`fence`]. The others stand in for an operator's rule that looks
+//! Some lead what comes out of the overlay to the [`fence`], and some lead to an [`exit`]. The others stand in for an operator's rule that looks
 //! in `table`, in case it is deleted. That rule itself is never put back, as deleting it is how a host goes back to
 //! another daemon's routes.
 
 use std::collections::BTreeSet;
 use std::io;
+use std::net::IpAddr;
 
 use ipnet::IpNet;
 use neap_core::{Span, Time};
 use neap_packet::longest_default;
-use netlink_packet_route::rule::{RuleAction, RuleAttribute, RuleFlags, RuleMessage};
-use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
+use netlink_packet_route::rule::{RuleAction, RuleAttribute, RuleFlags, RuleMessage, RulePortRange};
+use netlink_packet_route::{AddressFamily, IpProtocol, RouteNetlinkMessage as Message};
 
+use super::exit::{self, Exit};
 use super::fence;
 use super::netlink::Netlink;
 use super::route_message::{FAMILIES, PROTOCOL};
 use crate::config::{Config, MAIN_TABLE};
+use crate::sys::udp::MARK;
 
 pub const GROUPS: i32 = libc::RTMGRP_IPV4_RULE | 1 << (libc::RTNLGRP_IPV6_RULE - 1);
 /// Just before the main table's. Rules of one priority apply in the order of their making.
@@ -30,7 +33,12 @@ const MAX_STAND_INS: usize = 256;
 struct Rule {
     table: u32,
     from_device: Option<String>,
+    from: Option<IpAddr>,
     to: Option<IpNet>,
+    /// Only for TCP connections that have their port already, as those do that the host has accepted.
+    accepted: bool,
+    /// For all but the tunnels' datagrams.
+    unmarked: bool,
     /// The table's default routes do not count.
     specific: bool,
 }
@@ -89,6 +97,7 @@ impl Rules {
         netlink: &mut Netlink,
         config: &Config,
         fenced: bool,
+        exit: &Exit,
     ) -> io::Result<()> {
         (self.stale, self.fenced) = (false, fenced);
         for (family, state) in FAMILIES.into_iter().zip(&mut self.families) {
@@ -103,7 +112,7 @@ impl Rules {
             if config.table != MAIN_TABLE {
                 state.follow(family, config.table, &found);
             }
-            let wanted = state.wanted(config, fenced);
+            let wanted = state.wanted(family, config, fenced, exit);
             let ours: Vec<_> = found.iter().filter(|it| it.ours).map(|it| &it.rule).collect();
             if ours.len() < std::mem::replace(&mut state.installed, wanted.len()) {
                 self.next_mend = now + MEND_EVERY;
@@ -148,7 +157,7 @@ impl Family {
         }
     }
 
-    fn wanted(&self, config: &Config, fenced: bool) -> Vec<Rule> {
+    fn wanted(&self, family: AddressFamily, config: &Config, fenced: bool, exit: &Exit) -> Vec<Rule> {
         let mut rules = Vec::new();
         let specific = |table| Rule { table, specific: true, ..Rule::default() };
         if fenced {
@@ -159,7 +168,16 @@ impl Family {
         }
         if !self.stand_ins.is_empty() {
             rules.push(specific(MAIN_TABLE));
-            rules.extend(self.stand_ins.iter().map(|&to| Rule { to, ..specific(config.table) }));
+            let stand_in = Rule { table: config.table, specific: !exit.serves(family), ..Rule::default() };
+            rules.extend(self.stand_ins.iter().map(|&to| Rule { to, ..stand_in.clone() }));
+        }
+        if exit.serves(family) && config.table == MAIN_TABLE {
+            rules.push(specific(MAIN_TABLE));
+            // When IPv6 meets a guard, it picks any of the host's addresses as the source and tries again.
+            let answers =
+                Rule { table: MAIN_TABLE, accepted: family == AddressFamily::Inet6, ..Rule::default() };
+            rules.extend(exit.addresses(family).map(|from| Rule { from: Some(from), ..answers.clone() }));
+            rules.push(Rule { table: exit::TABLE, unmarked: true, ..Rule::default() });
         }
         rules
     }
@@ -179,6 +197,9 @@ fn read(message: &RuleMessage) -> Found {
             }
             RuleAttribute::Priority(priority) => found.priority = priority,
             RuleAttribute::Protocol(protocol) => found.ours = u8::from(protocol) == PROTOCOL,
+            RuleAttribute::Source(address) => (found.rule.from, found.selective) = (Some(address), true),
+            RuleAttribute::SourcePortRange(_) => (found.rule.accepted, found.selective) = (true, true),
+            RuleAttribute::FwMark(_) => (found.rule.unmarked, found.selective) = (true, true),
             _ => found.selective = true,
         }
     }
@@ -190,12 +211,18 @@ fn write(family: AddressFamily, rule: &Rule) -> RuleMessage {
     let mut message = RuleMessage::default();
     (message.header.family, message.header.action) = (family, RuleAction::ToTable);
     message.header.dst_len = rule.to.map_or(0, |to| to.prefix_len());
+    message.header.src_len = rule.from.map_or(0, |from| IpNet::from(from).prefix_len());
+    message.header.flags.set(RuleFlags::Invert, rule.unmarked);
     let default = longest_default(family == AddressFamily::Inet).into();
     let attributes = [
         Some(RuleAttribute::Priority(PRIORITY)),
         Some(RuleAttribute::Protocol(PROTOCOL.into())),
         Some(RuleAttribute::Table(rule.table)),
         rule.from_device.clone().map(RuleAttribute::IifName),
+        rule.from.map(RuleAttribute::Source),
+        rule.accepted.then_some(RuleAttribute::IpProtocol(IpProtocol::Tcp)),
+        rule.accepted.then_some(RuleAttribute::SourcePortRange(RulePortRange::new(1, u16::MAX - 1))),
+        rule.unmarked.then_some(RuleAttribute::FwMark(MARK)),
         rule.to.map(|to| RuleAttribute::Destination(to.addr())),
         rule.specific.then_some(RuleAttribute::SuppressPrefixLen(default)),
     ];

@@ -40,10 +40,9 @@ impl Node {
 
     /// Follows a peer to the path of an authentic datagram, unless the way there is the overlay itself.
     pub(super) fn follow(&mut self, now: Time, link: LinkId, path: &Path, keys: Option<u32>) {
-        let (peer, ip) = (self.peers.get_mut(link), path.remote.ip().to_canonical());
-        if self.directory.table().lookup(ip).is_some_and(|node| node != self.config.id)
-            && !self.filter.is_attached(ip)
-        {
+        let ip = path.remote.ip().to_canonical();
+        let (is_nested, peer) = (self.would_nest(ip), self.peers.get_mut(link));
+        if is_nested {
             let name = Plain(&peer.name);
             return self
                 .log

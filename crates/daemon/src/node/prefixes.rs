@@ -5,7 +5,7 @@ use std::net::IpAddr;
 
 use ipnet::IpNet;
 use neap_core::{NodeId, Record, Time};
-use neap_packet::{Change, Conflict, ConflictKind, Refusal};
+use neap_packet::{Change, Conflict, ConflictKind, Refusal, is_default};
 
 use super::Node;
 use super::event_log::node_name;
@@ -77,6 +77,13 @@ impl Node {
             let known = KnownNode { name: record.name.clone(), prefixes };
             self.kernel.store.with(|state| state.nodes.insert(node.to_string(), known));
         }
+    }
+
+    /// Whether a tunnel's datagrams to the address would go into the overlay. They pass an exit node's route by.
+    pub(super) fn would_nest(&self, address: IpAddr) -> bool {
+        let server = self.directory.table().lookup(address).filter(|&node| node != self.config.id);
+        let mut prefixes = server.into_iter().flat_map(|node| self.directory.prefixes(node));
+        prefixes.any(|&it| it.contains(&address) && !is_default(it)) && !self.filter.is_attached(address)
     }
 
     /// Drops the nodes of which neither a record nor a guard is left.

@@ -1,10 +1,12 @@
 //! Answers `neap why`: finds the node that is meant, traces the paths to it, and recalls how they came about.
 
 use std::collections::BTreeMap;
+use std::net::IpAddr;
 use std::sync::mpsc::SyncSender;
 
 use ipnet::IpNet;
 use neap_core::{CandidateView, NodeId, PathId, Span, Time, wire};
+use neap_packet::is_default;
 
 use super::Node;
 use super::flows::Pattern;
@@ -27,6 +29,8 @@ const LISTED: usize = 20;
 #[derive(Clone, Copy)]
 struct Question {
     dest: NodeId,
+    /// The address that was asked about, if one was, and the prefix that it matched.
+    address: Option<IpAddr>,
     prefix: Option<IpNet>,
     flows: Option<Pattern>,
 }
@@ -85,7 +89,8 @@ impl Node {
     fn question(&self, destination: &str, sender: &Sender) -> Result<Question, String> {
         let (pattern, destination) = Pattern::parse(destination, sender)?;
         let (dest, prefix) = self.find(&destination)?;
-        Ok(Question { dest, prefix, flows: Some(pattern).filter(Pattern::picks_flows) })
+        let address = prefix.and(config::prefix(&destination).ok()).map(|it| it.addr());
+        Ok(Question { dest, address, prefix, flows: Some(pattern).filter(Pattern::picks_flows) })
     }
 
     /// Every node that has a name, this one first.
@@ -126,19 +131,38 @@ impl Node {
                     .filter(|it| it.contains(&address))
                     .map(move |&it| (node, it))
             });
-        if let Some((node, prefix)) = matches.max_by_key(|(_, prefix)| prefix.prefix_len()) {
-            return Ok((node, Some(prefix)));
-        }
-        let refused = self.router.records().find_map(|(node, record)| {
-            let prefix = record.prefixes.iter().find(|prefix| prefix.contains(&address))?;
-            let why = self.filter.check(*prefix).err()?;
-            Some(format!("{} announces {prefix}, which is refused here: {why}", Plain(&self.name(node))))
+        // A reachable exit node that does not serve the address is being kept from it by a guard.
+        let is_kept = |node, prefix| serving.is_none() && is_default(prefix) && self.routed.contains(&node);
+        let matches = matches.filter(|&(node, prefix)| !is_kept(node, prefix));
+        let found = matches.max_by_key(|(_, prefix)| prefix.prefix_len());
+        found.map(|(node, prefix)| (node, Some(prefix))).ok_or_else(|| self.explain_unserved(address))
+    }
+
+    /// Why no node gets the traffic for an address, and what becomes of it.
+    fn explain_unserved(&self, address: IpAddr) -> String {
+        let records = self.router.records().filter(|it| !self.forgotten.contains(&it.0));
+        let claims = records.flat_map(|(node, record)| {
+            let prefixes = record.prefixes.iter().chain(self.directory.suspended(node));
+            let unserved = move |it: &&IpNet| it.contains(&address) && !self.directory.may_serve(node, **it);
+            prefixes.filter(unserved).map(move |&prefix| (node, Plain(&record.name), prefix))
         });
-        Err(refused.unwrap_or_else(|| format!("no node announces {address}, so the host's own routes apply")))
+        let cause = match claims.max_by_key(|(_, _, prefix)| prefix.prefix_len()) {
+            None => format!("no node announces {address}"),
+            Some((node, name, prefix)) => match self.filter.check_from(node, prefix) {
+                Err(why) => format!("{name} announces {prefix}, which is refused here: {why}"),
+                Ok(()) => format!("{name} has lost its way to {prefix}"),
+            },
+        };
+        let is_guarded = self.directory.table().awaits(address)
+            || self.kernel.store.with(|state| state.guards.iter().any(|guard| guard.contains(&address)));
+        match is_guarded {
+            true => format!("{cause}; its traffic is refused, so that it takes no default route"),
+            false => format!("{cause}, so the host's own routes apply"),
+        }
     }
 
     fn explain(&self, now: Time, question: Question, seen: &Seen) -> Answer {
-        let Question { dest, prefix, .. } = question;
+        let Question { dest, address, prefix, .. } = question;
         let picked = question.flows.map(|pattern| self.placed_flows(now, Some(dest), pattern));
         let is_asked_for = |id: PathId| match picked.as_deref() {
             None => true,
@@ -169,6 +193,8 @@ impl Node {
             name: self.name(dest),
             local: dest == self.config.id,
             prefix,
+            address,
+            diverted: None,
             other_announcers: rivals.map(announcer).collect(),
             metric_ms: millis(self.router.metric(dest)),
             host_delay_ms: self.router.host_delay().as_secs() * 1e3,

@@ -7,7 +7,7 @@ use nix::unistd::Uid;
 use crate::control::{Answer, Drained, Reloaded, Request, flows, history};
 use crate::history::Archive;
 use crate::inbox::{Command, Inbox};
-use crate::kernel::Kernel;
+use crate::kernel::{self, Kernel};
 
 /// What clients' threads need of the daemon.
 #[derive(Clone)]
@@ -74,6 +74,11 @@ impl Daemon {
                 Answer::Drained(drained) => {
                     let unsaved = self.kernel.store.save_drains().err().map(|error| format!("{error:#}"));
                     Answer::Drained(Drained { unsaved, ..drained })
+                }
+                Answer::Explained(mut why) if !why.local => {
+                    let diversion = |address| kernel::diversion(address, self.kernel.device).ok()?;
+                    why.diverted = why.address.and_then(diversion);
+                    Answer::Explained(why)
                 }
                 answer => answer,
             },

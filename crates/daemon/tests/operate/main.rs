@@ -3,6 +3,7 @@
 mod causes;
 mod changing;
 mod claims;
+mod exits;
 mod fitting_in;
 mod flows;
 mod history;

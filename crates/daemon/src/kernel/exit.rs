@@ -1,0 +1,69 @@
+//! What a host needs in order to use an exit node, which is one that announces a default route.
+//!
+//! In the main table such a route would either lose to the host's own, or take the tunnels' datagrams too. So it goes to
+//! [`TABLE`], where [`super::rules`] look just before they would take the host's default route. They pass it by for the
+//! tunnels' datagrams, and for answers to whoever called the host outside the overlay.
+//!
+//! With a `table` of the operator's, the rules are the operator's too. The route then goes there like any other.
+
+use std::collections::BTreeSet;
+use std::net::IpAddr;
+
+use ipnet::IpNet;
+use neap_packet::is_default;
+use netlink_packet_route::AddressFamily;
+
+use super::interfaces::Interfaces;
+use super::netlink::family;
+use crate::config::{Config, MAIN_TABLE};
+
+/// The number of the UDP port for encrypted peers.
+pub const TABLE: u32 = 6328;
+/// Each takes a rule, and the kernel tries those in turn. Answers from any further address take the exit.
+const MAX_ADDRESSES: usize = 256;
+
+/// The table for the routes to a prefix, given the configured one.
+pub fn table_for(prefix: IpNet, table: u32) -> u32 {
+    if table == MAIN_TABLE && is_default(prefix) { TABLE } else { table }
+}
+
+#[derive(Clone, Default, PartialEq)]
+pub struct Exit {
+    /// The default routes that are the overlay's, whether or not their nodes are reachable.
+    defaults: Vec<IpNet>,
+    /// The host's addresses outside the overlay.
+    addresses: Vec<IpAddr>,
+    /// The tables and networks of the `throw` routes, which leave those networks to the host's other routes.
+    pub holes: Vec<(u32, IpNet)>,
+}
+
+impl Exit {
+    /// `endpoints` are the addresses of encrypted peers.
+    pub fn new(
+        defaults: Vec<IpNet>,
+        config: &Config,
+        interfaces: &Interfaces,
+        device: u32,
+        endpoints: &BTreeSet<IpAddr>,
+    ) -> Self {
+        let Some(&default) = defaults.first() else { return Self::default() };
+        let table = table_for(default, config.table);
+        let behind = config.announce.iter().filter(|&&it| is_default(it)).chain(&config.announce_via_default);
+        let mut holes: Vec<_> = behind.copied().chain(config.filter.holes()).collect();
+        if table != TABLE {
+            holes
+                .extend(interfaces.networks(device).into_iter().chain(endpoints.iter().map(|&it| it.into())));
+        }
+        holes.retain(|hole| defaults.iter().any(|default| default.contains(hole)));
+        let addresses = interfaces.addresses_outside(device).take(MAX_ADDRESSES).collect();
+        Self { defaults, addresses, holes: holes.into_iter().map(|hole| (table, hole)).collect() }
+    }
+
+    pub fn serves(&self, wanted: AddressFamily) -> bool {
+        self.defaults.iter().any(|&default| family(default) == wanted)
+    }
+
+    pub fn addresses(&self, wanted: AddressFamily) -> impl Iterator<Item = IpAddr> {
+        self.addresses.iter().copied().filter(move |&address| family(address.into()) == wanted)
+    }
+}
