@@ -179,15 +179,19 @@ impl Interfaces {
 pub fn readdress(netlink: &mut Netlink, index: u32, old: &[IpNet], new: &Config) -> anyhow::Result<()> {
     // New ones come first, as the device would lose its IPv4 routes with its last IPv4 address.
     set_up_device(netlink, index, new)?;
-    for &address in old.iter().filter(|address| !new.addresses.contains(address)) {
+    let unwanted: Vec<_> = old.iter().filter(|address| !new.addresses.contains(address)).collect();
+    for &&address in &unwanted {
         // One that someone else has removed is as good as gone.
         let _ = netlink.delete_address(index, address);
     }
-    // An address can take others with it: its secondaries, and itself under a new length.
-    set_up_device(netlink, index, new)?;
-    let deadline = sys::now() + IN_USE_WITHIN;
-    while !is_in_use(netlink, index, &new.addresses)? && sys::now() < deadline {
-        std::thread::sleep(Duration::from_millis(2));
+    if !unwanted.is_empty() {
+        // An address can take others with it: its secondaries, and itself under a new length.
+        set_up_device(netlink, index, new)?;
+    }
+    let began = sys::now();
+    while !is_in_use(netlink, index, &new.addresses)? && sys::now() - began < IN_USE_WITHIN {
+        // The longer the queue for the routing lock is, the less often we add to it.
+        std::thread::sleep(Duration::from_micros(2_000 + (sys::now() - began).0 / 4));
     }
     Ok(())
 }
@@ -195,11 +199,6 @@ pub fn readdress(netlink: &mut Netlink, index: u32, old: &[IpNet], new: &Config)
 /// The kernel leaves two things to workers of its own, which wait for the routing lock: starting the queue of a device
 /// that has its carrier back, and the local route of a new IPv6 address. Until then it drops packets without a word.
 fn is_in_use(netlink: &mut Netlink, index: u32, addresses: &[IpNet]) -> io::Result<bool> {
-    let mut link = LinkMessage::default();
-    link.header.index = index;
-    let runs = matches!(netlink.get(Message::GetLink(link))?,
-        Some(Message::NewLink(link)) if link.header.flags.contains(LinkFlags::Running));
-
     let mut awaited: BTreeSet<_> = addresses.iter().map(IpNet::addr).filter(IpAddr::is_ipv6).collect();
     let mut request = RouteMessage::default();
     request.header.address_family = AddressFamily::Inet6;
@@ -212,7 +211,12 @@ fn is_in_use(netlink: &mut Netlink, index: u32, addresses: &[IpNet]) -> io::Resu
             awaited.remove(&prefix.addr());
         }
     })?;
-    Ok(runs && awaited.is_empty())
+    // Asking for the link takes the lock too, so that comes last.
+    let mut link = LinkMessage::default();
+    link.header.index = index;
+    Ok(awaited.is_empty()
+        && matches!(netlink.get(Message::GetLink(link))?,
+            Some(Message::NewLink(link)) if link.header.flags.contains(LinkFlags::Running)))
 }
 
 /// WireGuard interfaces have no link-local address, and others wait a second or two for theirs.

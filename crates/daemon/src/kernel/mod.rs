@@ -100,13 +100,15 @@ impl KernelThread {
     pub fn new(file: &Path, config: Arc<Config>, device: u32, inbox: Arc<Inbox>) -> anyhow::Result<Self> {
         let mut requests = Netlink::open(0)?;
         settings::apply(&config.device);
-        let notices = Some(listen()?);
+        let mut notices = listen()?;
         let mut interfaces = Interfaces::default();
-        interfaces.reload(&mut requests)?;
+        let whole = interfaces.reload(&mut requests)?;
         interfaces.delete_former_device(&mut requests, device)?;
         interfaces::readdress(&mut requests, device, &interfaces.addresses(device), &config)?;
         let now = sys::now();
-        let next_look = if interfaces.reload(&mut requests)? { Time::NEVER } else { now };
+        // Reading the interfaces again would mean more waits for the routing lock.
+        let complete = notices.notices(|notice| _ = interfaces.apply(notice))? && whole;
+        let next_look = if complete || interfaces.reload(&mut requests)? { Time::NEVER } else { now };
         let mut routes = Routes::new(device, config.table);
         routes.set_addresses(&config.addresses, &BTreeSet::new());
         routes.audit(now, &mut requests, true)?;
@@ -140,7 +142,7 @@ impl KernelThread {
             inbox,
             device,
             requests,
-            notices,
+            notices: Some(notices),
             routes,
         };
         kernel_thread.fence.audit(&mut kernel_thread.requests)?;
