@@ -21,7 +21,7 @@ use crate::{LinkId, Metric, NodeId, Span, Time};
 
 /// The least time between two editions of our own list, and between two looks at which next hops have changed.
 const REST: Span = Span::secs(1);
-/// Every node hears of every edition. So one that only corrects costs waits this long for each node that there is,
+/// Every node hears of every edition. So one that only corrects costs waits about this long for each node there is,
 /// and all of them together then come to a bounded rate, however large the network.
 const CORRECTION_REST: Span = Span::millis(50);
 /// How stale a map may be for leaving an overload, and for anything else.
@@ -86,6 +86,13 @@ fn noise(cost: Metric) -> u32 {
 /// A change of cost that is only a correction. The probe of a detour finds the true costs meanwhile.
 fn correction(cost: Metric) -> u32 {
     2_000 + cost.plain().0 / 8
+}
+
+/// Between a half and one and a half times the usual rest, or nodes that started together would all correct at once.
+fn correction_rest(me: NodeId, nodes: usize) -> Span {
+    // Multiples of the golden ratio spread any run of ids evenly.
+    let share = 0x8000 + u64::from(me.0.wrapping_mul(0x9e37));
+    CORRECTION_REST * nodes as u64 * share / 0x1_0000
 }
 
 /// Whether the two lists have the same tunnels, at costs that are within the `slack` of each other.
@@ -177,7 +184,7 @@ impl Map {
             routes.adjacencies().filter(|_| routes.table.transit || routes.never_transit).take(MOST_EACH);
         let own: Vec<_> = own.map(|it| Adjacency { cost: it.cost + surcharge(routes), ..it }).collect();
         let listed = self.list(routes.me()).unwrap_or_default();
-        let may_correct = now - self.issued >= CORRECTION_REST * self.origins.len() as u64;
+        let may_correct = now - self.issued >= correction_rest(routes.me(), self.origins.len());
         if now >= self.next_edition && !is_alike(listed, &own, if may_correct { noise } else { correction }) {
             // A node that has just come back is awaited by whatever overflowed without it.
             self.next_edition = if listed.is_empty() || own.is_empty() { now } else { now + REST };
@@ -262,5 +269,19 @@ impl Map {
         } else if routes.has_leisure(link) {
             routes.post_with_hello(link, Message::Subscribe { node, digest: None });
         }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn nodes_that_started_together_correct_their_lists_at_an_even_rate() {
+        let mut by_second = BTreeMap::<u64, usize>::new();
+        for id in 1..=900 {
+            *by_second.entry(correction_rest(NodeId(id), 900).0 / 1_000_000).or_default() += 1;
+        }
+        assert!(by_second.values().all(|&lists| lists <= 25), "{by_second:?}");
     }
 }
