@@ -135,7 +135,7 @@ impl KernelThread {
             neighbours: Neighbours::default(),
             file: file.to_owned(),
             unaddressable: BTreeSet::new(),
-            next_audit: now + AUDIT_EVERY,
+            next_audit: sys::first_time(now, AUDIT_EVERY)?,
             next_look,
             bare: false,
             config,

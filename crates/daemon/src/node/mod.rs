@@ -143,7 +143,7 @@ impl Node {
             prefixes_urgent: false,
             next_nearest: now,
             next_source_line: now,
-            next_save: now + SAVE_EVERY,
+            next_save: sys::first_time(now, SAVE_EVERY)?,
             datagram: Vec::new(),
             config,
             router,

@@ -5,14 +5,20 @@ pub mod tun;
 #[allow(unsafe_code)]
 pub mod udp;
 
+use std::io;
 use std::time::{Duration, SystemTime};
 
-use neap_core::Time;
+use neap_core::{Span, Time};
 use nix::time::ClockId;
 
 /// The monotonic clock. This one runs on through a suspend, which the core must see as a pause.
 pub fn now() -> Time {
     read(ClockId::CLOCK_BOOTTIME)
+}
+
+/// When to do a chore for the first time, at random. Daemons that start together would otherwise always do it together.
+pub fn first_time(now: Time, every: Span) -> io::Result<Time> {
+    Ok(now + Span(every.0 - getrandom::u64().map_err(io::Error::other)? % (every.0 * 3 / 4)))
 }
 
 /// A clock that runs only while the calling thread does.
