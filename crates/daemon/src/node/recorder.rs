@@ -25,6 +25,10 @@ const LOOK_EVERY: Span = Span::secs(1);
 const MAP_LAG: Span = Span::secs(2);
 /// Enough for every route of a large network at once. At the lasting rate a class's files hold over half a day.
 const LIMIT: RateLimit = RateLimit::new(1000, Span::secs(5));
+/// For this long after a start, every route of a large network settles several times. Few of those without traffic are
+/// noted, as they would spend the class's whole allowance, and much CPU when it is most needed.
+const STARTING: Span = Span::secs(30);
+const WHILE_STARTING: RateLimit = RateLimit::new(50, Span::secs(1));
 const LEFT_OUT_EVERY: Span = Span::secs(10);
 const HOST_DROPS_EVERY: Span = Span::secs(10);
 
@@ -79,6 +83,8 @@ struct Allowance {
 pub struct Recorder {
     writer: Writer,
     allowances: [Allowance; Class::ALL.len()],
+    started: Time,
+    while_starting: RateLimit,
     /// Each with the time at which it is handed over.
     drafts: VecDeque<(Time, Draft)>,
     /// `None` for a route that is lost.
@@ -130,6 +136,8 @@ impl Recorder {
         let mut recorder = Self {
             writer,
             allowances: Class::ALL.map(|_| Allowance { limit: LIMIT, left_out: None }),
+            started: now,
+            while_starting: WHILE_STARTING,
             drafts: VecDeque::new(),
             routes: BTreeMap::new(),
             tunnels: BTreeMap::new(),
@@ -155,7 +163,9 @@ impl Recorder {
     }
 
     fn allow(&mut self, now: Time, class: Class) -> bool {
-        let allowed = self.allowances[class as usize].limit.allow(now);
+        let is_settling = class == Class::IdleRoutes && now - self.started < STARTING;
+        let allowed = (!is_settling || self.while_starting.allow(now))
+            && self.allowances[class as usize].limit.allow(now);
         if !allowed {
             self.leave_out(class, self.time, 1);
         }
