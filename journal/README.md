@@ -40,6 +40,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Traffic that died while its tunnel looked sound](silent-losses.md): classes, marks, junk handshakes, size probes and keys
 - [Keeping the host's own traffic and the overlay's apart](host-safety.md)
 - [Leaks at a gateway, a device that persists, and whose a prefix is](leaks.md)
+- [Which sources a node speaks for](sources.md), and many announcers of one prefix
+- [Keeping anycast connections with their node](anycast-connections.md)
 - [Exit nodes, refused prefixes, and a gateway beside a full table](exit-nodes.md)
 - [Changing and questioning a running daemon](operating.md)
 - [Import circles, and where rival laws live](layout.md)

@@ -3,7 +3,7 @@
 use std::time::{Duration, Instant};
 
 use anyhow::{Context, bail};
-use neap::control::{Drained, Request};
+use neap::control::{Connections, Drained, Request};
 use neap::map::survey::{self, Verdict};
 use neap::tables;
 
@@ -25,7 +25,7 @@ pub struct Args {
     #[command(flatten)]
     target: Target,
     /// Only say whether the traffic would fit elsewhere
-    #[arg(long, conflicts_with_all = ["force", "wait"])]
+    #[arg(long, conflicts_with_all = ["force", "wait", "connections"])]
     check: bool,
     /// Drain without asking whether the traffic fits elsewhere
     #[arg(long)]
@@ -33,9 +33,46 @@ pub struct Args {
     /// Fail if traffic has not gone by then; with 0, do not wait
     #[arg(long, value_name = "SECONDS", default_value_t = 15)]
     wait: u32,
+    /// Then wait up to this long for connections to this node's anycast addresses to end
+    #[arg(long, value_name = "SECONDS", conflicts_with = "peer")]
+    connections: Option<u32>,
 }
 
-pub fn drain(Args { target, check, force, wait }: Args) -> anyhow::Result<()> {
+pub fn drain(args: Args) -> anyhow::Result<()> {
+    move_traffic(&args)?;
+    let Args { target, check, connections, .. } = args;
+    if let Some(seconds) = connections {
+        await_connections(&target.socket, Duration::from_secs(seconds.into()))?;
+    } else if target.peer.is_none()
+        && !check
+        && let Ok(Connections { open: open @ 1.., .. }) = target.socket.ask(&Request::Connections)
+    {
+        warn(format!("{} still open; `--connections SECONDS` waits for that to end", sockets(open)));
+    }
+    Ok(())
+}
+
+fn sockets(open: usize) -> String {
+    let (plural, verb) = if open == 1 { ("", "is") } else { ("s", "are") };
+    format!("{open} TCP connection{plural} to this node's anycast addresses {verb}")
+}
+
+fn await_connections(socket: &Socket, wait: Duration) -> anyhow::Result<()> {
+    let started = Instant::now();
+    loop {
+        let left: Connections = socket.ask(&Request::Connections)?;
+        if left.have_ended() {
+            return print("all connections to this node's anycast addresses have ended");
+        }
+        match left.open {
+            _ if started.elapsed() < wait => std::thread::sleep(QUIET),
+            0 => bail!("drained, but after {wait:?} packets still come for this node's anycast addresses"),
+            open => bail!("drained, but after {wait:?} {} still open", sockets(open)),
+        }
+    }
+}
+
+fn move_traffic(&Args { ref target, check, force, wait, .. }: &Args) -> anyhow::Result<()> {
     let wait = Duration::from_secs(wait.into());
     let verdict =
         (!force).then(|| survey::drain(&target.socket.socket, target.peer.as_deref(), check)).transpose()?;
@@ -58,7 +95,7 @@ pub fn drain(Args { target, check, force, wait }: Args) -> anyhow::Result<()> {
         let harm = survey::lasting_harm(&target.socket.socket, &before)
             .context("drained, but cannot tell how the traffic fares")?;
         if !harm.is_empty() {
-            target.socket.ask::<Drained>(&Request::Undrain { peer: target.peer })?;
+            target.socket.ask::<Drained>(&Request::Undrain { peer: target.peer.clone() })?;
             bail!(
                 "the traffic did not fit elsewhere after all:\n{}\nThe drain has been undone. To keep it, add --force.",
                 harm.join("\n")

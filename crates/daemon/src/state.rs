@@ -5,11 +5,13 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read};
+use std::net::IpAddr;
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow};
 use ipnet::IpNet;
 use neap_core::NodeId;
+use neap_packet::SavedAnycast;
 use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};
 
@@ -32,6 +34,8 @@ pub struct State {
     pub nodes: BTreeMap<String, KnownNode>,
     /// The best way that the host has had to each network in `announce`.
     pub ways: BTreeMap<IpNet, Way>,
+    /// Which node has which of the connections that enter here for each anycast address.
+    pub anycast: BTreeMap<IpAddr, SavedAnycast>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -196,6 +200,10 @@ mod tests {
         let scratch = tempfile::tempdir().unwrap();
         let dir = scratch.path().join("new");
         let state = State {
+            anycast: serde_json::from_str(
+                r#"{"fd53::1": {"node": 2, "others": [{"node": 3, "open": [18446744073709551615], "other": []}]}}"#,
+            )
+            .unwrap(),
             capacity_mbit: [("wg0".to_owned(), 940.5)].into(),
             drained: true,
             drained_peers: ["wg1".to_owned()].into(),

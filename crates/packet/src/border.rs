@@ -21,8 +21,15 @@ struct Question {
     context: u64,
 }
 
-/// The node that serves the destination, or why the packet is dropped.
-type Answer = Result<NodeId, Fate>;
+/// The node that serves a packet's destination.
+#[derive(Clone, Copy)]
+pub(crate) struct Server {
+    pub node: NodeId,
+    /// The address is anycast, so a running connection may be at another node.
+    pub is_anycast: bool,
+}
+
+type Answer = Result<Server, Fate>;
 
 /// The last two answers whose addresses have the same hash.
 type Place = [Option<(Question, Answer)>; 2];
@@ -30,7 +37,7 @@ type Place = [Option<(Question, Answer)>; 2];
 pub(crate) struct Border {
     answers: Box<[Place; PLACES]>,
     /// The last destination that was searched for, with the table's version. Many sources may send to one.
-    last_lookup: Option<((u64, IpAddr), Option<NodeId>)>,
+    last_lookup: Option<((u64, IpAddr), Option<Server>)>,
 }
 
 impl Border {
@@ -49,13 +56,15 @@ impl Border {
 
     /// Whether the host is to have a packet that entered at `ingress`.
     #[inline]
-    pub fn leave(&mut self, view: View<'_>, ingress: NodeId, packet: &IpPacket<'_>) -> Result<(), Fate> {
+    pub fn leave(&mut self, view: View<'_>, ingress: NodeId, packet: &IpPacket<'_>) -> Answer {
         if icmp::is_link_message(packet) {
             return Err(Fate::LinkLocal);
         }
         match self.recall(view, Some(ingress), packet) {
-            Err(Fate::ForeignSource) if icmp::is_error(packet) => Ok(()),
-            answer => answer.map(drop),
+            Err(Fate::ForeignSource) if icmp::is_error(packet) => {
+                Ok(Server { node: view.table.me(), is_anycast: false })
+            }
+            answer => answer,
         }
     }
 
@@ -84,14 +93,14 @@ impl Border {
         }
         let key = (view.prefixes.version(), destination);
         let known = self.last_lookup.filter(|(last, _)| *last == key);
-        let node =
-            self.last_lookup.insert(known.unwrap_or_else(|| (key, view.prefixes.lookup(destination)))).1;
-        match ingress {
-            None => node.ok_or(Fate::NoRoute),
-            // The kernel would send anything else back in, and its trail would start again.
-            Some(_) if node != Some(me) => Err(Fate::NotOurs),
-            Some(ingress) if view.prefixes.accepts(me, ingress, source) => Ok(me),
-            Some(_) => Err(Fate::ForeignSource),
-        }
+        let search = || {
+            let is_anycast = view.prefixes.anycast(destination).is_some();
+            (key, view.prefixes.lookup(destination).map(|node| Server { node, is_anycast }))
+        };
+        let server = self.last_lookup.insert(known.unwrap_or_else(search)).1;
+        let Some(ingress) = ingress else { return server.ok_or(Fate::NoRoute) };
+        // The kernel would send anything else back in, and its trail would start again.
+        let server = server.filter(|it| it.node == me).ok_or(Fate::NotOurs)?;
+        if view.prefixes.accepts(me, ingress, source) { Ok(server) } else { Err(Fate::ForeignSource) }
     }
 }

@@ -1,22 +1,26 @@
 //! From addresses to nodes. The ingress looks a packet up once, and from there it is routed to a node.
 //!
-//! Of several nodes that announce a prefix the nearest serves it. Changing that choice breaks connections, so
+//! Of several nodes that announce a prefix the nearest serves it. Changing that choice may break connections, so
 //! it follows the routes' own rule: at once when the node is lost, freely for a few seconds after one appears,
 //! and otherwise only for a clear gain, at most once a minute.
 //!
 //! A drained node serves a prefix only if no other that is reachable does.
 //! While a node has a prefix as its own address, nodes that announce it as a network do not count.
 
+mod anycast;
 mod conflicts;
 mod entry;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::net::IpAddr;
 
 use ipnet::IpNet;
 use neap_core::{MAX_FOREIGN_PREFIXES, MAX_PREFIXES, Metric, NodeId, Record, Span, Time};
 
+pub(crate) use self::anycast::Anycast;
+use self::anycast::Standing;
 pub use self::conflicts::{Conflict, ConflictKind};
-use self::entry::{Entry, Role};
+use self::entry::{Entry, Role, SETTLING};
 use crate::Filter;
 use crate::prefix_table::{PrefixTable, Service, Slot};
 
@@ -54,6 +58,10 @@ pub struct Directory {
     shared: BTreeSet<IpNet>,
     /// This node's former prefixes, and when the [`VACANCY`] of each ends.
     vacant: BTreeMap<IpNet, Time>,
+    /// The anycast addresses of the last run, until their nodes have had time to be heard of.
+    restored: Vec<IpAddr>,
+    /// When another node first served a prefix.
+    first_heard: Time,
     dirty: BTreeSet<IpNet>,
     table: PrefixTable,
     /// The table has a new filter, and [`Self::refresh`] has not yet said so.
@@ -72,6 +80,8 @@ impl Directory {
             entries: BTreeMap::new(),
             shared: BTreeSet::new(),
             vacant: BTreeMap::new(),
+            restored: Vec::new(),
+            first_heard: Time::NEVER,
             dirty: BTreeSet::new(),
             table: PrefixTable::default(),
             refiltered: false,
@@ -115,6 +125,14 @@ impl Directory {
     pub fn set_filter(&mut self, filter: &Filter) {
         self.table.set_filter(filter);
         self.refiltered = true;
+    }
+
+    /// Takes up the anycast addresses of the last run, so that no connection goes to whichever node is heard of first.
+    pub fn restore(&mut self, now: Time, saved: &BTreeMap<IpAddr, crate::SavedAnycast>) {
+        for (&address, saved) in saved {
+            self.table.set_anycast(address, Some(saved.restore(now)));
+            self.restored.push(address);
+        }
     }
 
     /// Replaces what this node announces.
@@ -217,7 +235,11 @@ impl Directory {
         for prefix in std::mem::take(&mut self.dirty) {
             let entry = self.entries.entry(prefix).or_default();
             let chosen = entry.choose(now, self.me, &self.drained, &metric);
-            let moved = std::mem::replace(&mut entry.chosen, chosen) != chosen;
+            let before = std::mem::replace(&mut entry.chosen, chosen);
+            let moved = before != chosen;
+            if chosen.is_some_and(|node| node != self.me) {
+                self.first_heard = self.first_heard.min(now);
+            }
             let is_vacant =
                 chosen != Some(self.me) && self.vacant.get(&prefix).is_some_and(|&until| now < until);
             let state = match entry.state(self.me) {
@@ -243,7 +265,41 @@ impl Directory {
             if !is_kept {
                 self.entries.remove(&prefix);
             }
+            if prefix.prefix_len() == prefix.max_prefix_len() {
+                changed |= self.review_anycast(now, prefix.addr(), before.or(chosen), &metric);
+            }
+        }
+        for address in std::mem::take(&mut self.restored) {
+            match self.table.anycast(address) {
+                Some(anycast) if now < anycast.restarted_until => self.restored.push(address),
+                _ => changed |= self.review_anycast(now, address, None, &metric),
+            }
         }
         changed
+    }
+
+    /// Says whether the table changed. `former` is the address's node, in case it has only now become anycast.
+    fn review_anycast(
+        &mut self,
+        now: Time,
+        address: IpAddr,
+        former: Option<NodeId>,
+        metric: impl Fn(NodeId) -> Metric,
+    ) -> bool {
+        let known = self.table.anycast(address).cloned();
+        let Some(entry) = self.entries.get(&address.into()) else {
+            return self.table.set_anycast(address, known.filter(|it| now < it.restarted_until));
+        };
+        let new = || former.filter(|_| self.is_shared(address.into())).map(|node| Anycast::new(now, node));
+        let Some(mut anycast) = known.or_else(new) else { return false };
+        if let Some(node) = entry.chosen {
+            anycast.choose(node, now - self.first_heard < SETTLING);
+        }
+        anycast.review(now, entry.eligible(), |node| match entry.may_serve(node) {
+            true if metric(node).is_finite() => Standing::Serving,
+            false if self.nodes.contains_key(&node) => Standing::Withdrawn,
+            _ => Standing::Absent,
+        });
+        self.table.set_anycast(address, Some(anycast))
     }
 }

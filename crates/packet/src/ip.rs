@@ -26,6 +26,12 @@ const DESTINATION_OPTIONS: u8 = 60;
 const SCTP: u8 = 132;
 const UDP_LITE: u8 = 136;
 
+/// Where a TCP header has its flags, and three of them.
+pub(crate) const TCP_FLAGS: usize = 13;
+pub(crate) const FIN: u8 = 0x01;
+pub(crate) const SYN: u8 = 0x02;
+pub(crate) const RST: u8 = 0x04;
+
 /// An IP packet whose header is whole, and whose length is what the header says.
 #[derive(Debug)]
 pub struct IpPacket<'a>(&'a mut [u8]);
@@ -158,6 +164,12 @@ impl<'a> IpPacket<'a> {
 
     pub(crate) fn is_tcp(&self) -> bool {
         self.transport().protocol == TCP
+    }
+
+    /// Nothing unless it is TCP. A later fragment has no flags set.
+    pub(crate) fn tcp_flags(&self) -> Option<u8> {
+        let Transport { protocol: TCP, bytes, .. } = self.transport() else { return None };
+        Some(bytes.get(TCP_FLAGS).copied().unwrap_or(0))
     }
 
     /// Whether this packet shows that its flow slows down when it is held back: TCP, or QUIC by its usual port or by

@@ -29,7 +29,7 @@ pub use limit::RateLimit;
 pub use prefix_table::PrefixTable;
 pub use queue::{FlowQueue, LONGEST_WAIT, Offer, STALE_AFTER};
 pub use switch::{Fate, Outgoing, Output, Switch, View};
-pub use traffic::{FORGET_AFTER, Placement, Recorder, Traffic, TrafficTotals};
+pub use traffic::{Connections, FORGET_AFTER, Placement, Recorder, SavedAnycast, Traffic, TrafficTotals};
 
 /// Why a packet could not be read.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, thiserror::Error)]

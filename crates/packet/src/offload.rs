@@ -8,7 +8,7 @@ use std::ops::Range;
 use internet_checksum::{Checksum, checksum};
 
 use crate::Malformed;
-use crate::ip::{IpPacket, TCP, UDP, V4_HEADER, V6_HEADER};
+use crate::ip::{FIN, IpPacket, TCP, TCP_FLAGS, UDP, V4_HEADER, V6_HEADER};
 
 /// The size of a `virtio_net_hdr`: flags, kind, then header size, segment size, checksum start and offset.
 pub const FRAME_HEADER: usize = 10;
@@ -18,8 +18,6 @@ const TCP_V4: u8 = 1;
 const TCP_V6: u8 = 4;
 const UDP_SEGMENTS: u8 = 5;
 
-const TCP_FLAGS: usize = 13;
-const FIN: u8 = 0x01;
 const PSH: u8 = 0x08;
 const ACK: u8 = 0x10;
 const CWR: u8 = 0x80;

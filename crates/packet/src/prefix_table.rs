@@ -3,6 +3,7 @@
 //! A source is accepted from the nodes to which an answer could go. So no user of one node can pass for another node, or
 //! have the host answer by its default route.
 
+use std::collections::BTreeMap;
 use std::net::IpAddr;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -12,6 +13,7 @@ use neap_core::NodeId;
 use prefix_trie::joint::{JointPrefixMap, JointPrefixSet};
 use smallvec::SmallVec;
 
+use crate::directory::Anycast;
 use crate::{Filter, is_default};
 
 /// Where a prefix's packets go.
@@ -39,6 +41,7 @@ pub struct PrefixTable {
     outside: JointPrefixSet<IpNet>,
     /// Sources that any node may use.
     unchecked: JointPrefixSet<IpNet>,
+    anycast: BTreeMap<IpAddr, Anycast>,
     version: u64,
 }
 
@@ -95,6 +98,28 @@ impl PrefixTable {
         match slot {
             Some(slot) => self.slots.insert(prefix, slot),
             None => self.slots.remove(&prefix),
+        };
+        self.note_change();
+        true
+    }
+
+    pub(crate) fn anycast(&self, address: IpAddr) -> Option<&Anycast> {
+        self.anycast.get(&address)
+    }
+
+    /// Each anycast address, and the node that was last chosen for its new connections.
+    pub fn anycast_choices(&self) -> impl Iterator<Item = (IpAddr, NodeId)> {
+        self.anycast.iter().map(|(&address, anycast)| (address, anycast.chosen))
+    }
+
+    /// Says whether that is a change.
+    pub(crate) fn set_anycast(&mut self, address: IpAddr, anycast: Option<Anycast>) -> bool {
+        if self.anycast(address) == anycast.as_ref() {
+            return false;
+        }
+        match anycast {
+            Some(anycast) => self.anycast.insert(address, anycast),
+            None => self.anycast.remove(&address),
         };
         self.note_change();
         true

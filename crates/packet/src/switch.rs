@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use neap_core::{LinkId, NodeId, Span, Table, Time, Verdict};
 
-use crate::border::Border;
+use crate::border::{Border, Server};
 use crate::{
     DataPacket, Header, IpPacket, PrefixTable, RateLimit, Recorder, Traffic, Trail, Waypoints, icmp,
 };
@@ -113,7 +113,12 @@ impl Switch {
     ) -> Fate {
         let Ok(inner) = IpPacket::parse(packet) else { return Fate::Malformed };
         let dest = match self.border.enter(view, &inner) {
-            Ok(dest) => dest,
+            // What this node serves itself must not start a new trail to another.
+            Ok(Server { node, is_anycast: true }) if node != view.table.me() => {
+                let anycast = view.prefixes.anycast(inner.destination());
+                anycast.map_or(node, |anycast| self.recorder.anycast_node(now, anycast, node, &inner))
+            }
+            Ok(server) => server.node,
             Err(fate) => return fate,
         };
         let placed = self.recorder.place(now, dest, &inner, view.table.detours(dest));
@@ -188,13 +193,20 @@ impl Switch {
             }
             Ok(None) => {
                 let ingress = trail.nodes().next().unwrap_or(me);
-                let fate = self.border.leave(view, ingress, &inner).err().unwrap_or(Fate::Delivered);
-                match fate {
-                    Fate::Delivered => output.deliver(&inner),
-                    Fate::ForeignSource => self.recorder.note_foreign_source(ingress, inner.source()),
-                    _ => {}
+                match self.border.leave(view, ingress, &inner) {
+                    Ok(server) => {
+                        if server.is_anycast {
+                            self.recorder.note_anycast(now, &inner);
+                        }
+                        output.deliver(&inner);
+                        Fate::Delivered
+                    }
+                    Err(Fate::ForeignSource) => {
+                        self.recorder.note_foreign_source(ingress, inner.source());
+                        Fate::ForeignSource
+                    }
+                    Err(fate) => fate,
                 }
-                fate
             }
             Err(fate) => fate,
         }

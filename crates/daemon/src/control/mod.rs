@@ -4,6 +4,7 @@
 //! `{"error": "..."}`. The answers are what `--json` prints. Later versions add fields and never rename any.
 
 mod client;
+mod connections;
 pub mod errand;
 mod explanation;
 pub mod flows;
@@ -19,6 +20,7 @@ use ipnet::IpNet;
 use serde::{Deserialize, Serialize};
 
 pub use self::client::{DEFAULT_TIMEOUT, Error, ask, ask_json};
+pub use self::connections::Connections;
 pub use self::explanation::{Alternative, Announcer, Change, Explanation, Hop, Path as TracedPath};
 use crate::map::Findings;
 
@@ -57,6 +59,8 @@ pub enum Request {
     },
     /// Has the node of that id do an errand, or with none this one. Only `neap` of the same version should send it.
     Errand { node: Option<u16>, errand: errand::Errand },
+    /// Answered with [`Connections`].
+    Connections,
     /// Reads the configuration file again. Answered with a [`Reloaded`], once it is in force.
     Reload,
     /// Makes the node, or one peer's tunnel, a last resort. Answered with a [`Drained`].
@@ -220,6 +224,10 @@ pub struct DataCounters<T = u64> {
     pub ttl_drops: T,
     /// Sent to this node, for an address that is not its own.
     pub not_ours_drops: T,
+    /// For this node, from a source that the packet's ingress does not speak for.
+    pub source_drops: T,
+    /// For this node, but meant for one link.
+    pub link_local_drops: T,
     /// Marked as congested beneath the tunnel, though the packet inside takes no such mark.
     pub congestion_drops: T,
     /// From outside the tunnel's present epoch.
@@ -393,6 +401,7 @@ pub(crate) enum Answer {
     Relayed(serde_json::Value),
     Reloaded(Reloaded),
     Drained(Drained),
+    Connections(Connections),
     Forgotten(Forgotten),
     Refused(Refusal),
 }

@@ -146,7 +146,9 @@ impl Totals {
             Fate::NoTransit => &self.no_transit_drops,
             Fate::Revisit => &self.guard_drops,
             Fate::Expired => &self.ttl_drops,
-            Fate::NotOurs | Fate::ForeignSource | Fate::LinkLocal => &self.not_ours_drops,
+            Fate::NotOurs => &self.not_ours_drops,
+            Fate::ForeignSource => &self.source_drops,
+            Fate::LinkLocal => &self.link_local_drops,
             Fate::Congested => &self.congestion_drops,
         };
         bump(counter, packets);
@@ -162,6 +164,8 @@ impl Totals {
             no_transit_drops: self.no_transit_drops.load(Relaxed),
             ttl_drops: self.ttl_drops.load(Relaxed),
             not_ours_drops: self.not_ours_drops.load(Relaxed),
+            source_drops: self.source_drops.load(Relaxed),
+            link_local_drops: self.link_local_drops.load(Relaxed),
             congestion_drops: self.congestion_drops.load(Relaxed),
             stale_drops: self.stale_drops.load(Relaxed),
             malformed_drops: self.malformed_drops.load(Relaxed),

@@ -50,6 +50,7 @@ impl Node {
             Request::Map { .. } => self.local_map(now),
             Request::Why { destination, sender, .. } => self.explain_locally(now, destination, sender),
             Request::Flows(query) => self.list_flows(now, query).unwrap_or_else(Answer::refused),
+            Request::Connections => Answer::Connections(self.connections(now)),
             Request::History(_)
             | Request::Errand { .. }
             | Request::Reload

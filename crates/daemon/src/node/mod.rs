@@ -1,6 +1,7 @@
 //! The control thread: the host's side of the contract in [`Router`].
 
 mod answers;
+mod anycast;
 mod census;
 mod change_log;
 mod drain;
@@ -158,6 +159,7 @@ impl Node {
         node.set_peers(now);
         node.label_census();
         node.resume_drains(now);
+        node.resume_anycast(now);
         if let Some(host) = node.kernel.take_host() {
             node.set_host(now, host);
         }
@@ -181,6 +183,7 @@ impl Node {
             self.turn(last_turn, &mut inputs)?;
         }
         self.remember(sys::now());
+        self.remember_anycast(true);
         self.recorder.stop(sys::now());
         let _ = self.kernel.store.flush();
         Ok(())
@@ -245,6 +248,7 @@ impl Node {
         if now >= self.next_save {
             self.next_save = now + SAVE_EVERY;
             self.remember(now);
+            self.remember_anycast(false);
             self.prune_known_nodes();
             self.kernel.save();
         }
@@ -342,6 +346,7 @@ impl Node {
             self.directory.touch_shared();
             self.review_conflicts(now);
             self.log_foreign_source(now);
+            self.save_anycast();
         }
         let tunnels = self.peers.take_tunnels(self.handshake_guard.as_ref()).map(Arc::new);
         if let Some(tunnels) = &tunnels {

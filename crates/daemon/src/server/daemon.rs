@@ -80,6 +80,10 @@ impl Daemon {
                     why.diverted = why.address.and_then(diversion);
                     Answer::Explained(why)
                 }
+                Answer::Connections(connections) => connections.count_sockets().map_or_else(
+                    |error| Answer::refused(format_args!("cannot read the host's sockets: {error}")),
+                    Answer::Connections,
+                ),
                 answer => answer,
             },
         }

@@ -1,5 +1,6 @@
 //! What an operator does to running daemons: asks, reloads, drains, and fits them in with other programs.
 
+mod anycast;
 mod causes;
 mod changing;
 mod claims;

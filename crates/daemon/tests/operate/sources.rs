@@ -24,7 +24,7 @@ impl<'a> Listener<'a> {
     fn hears(&self, node: usize, source: &str) -> bool {
         let drops = || {
             let counters = self.world.counters(1);
-            counters.not_ours_drops
+            counters.source_drops + counters.link_local_drops
         };
         let (before, mut heard) = (drops(), false);
         self.world.run(node, "sysctl -qw net.ipv6.ip_nonlocal_bind=1");
@@ -55,7 +55,7 @@ fn a_node_passes_neither_for_another_nor_for_the_hosts_lan_nor_for_the_internet(
         assert!(!listener.hears(3, forged), "{forged}");
     }
     world.until("the log names the node", || world.read(1, "log").contains("entered at node3 (id 3)"));
-    assert!(world.neap(1, "metrics").contains("neap_dropped_packets_total{reason=\"not_ours\"} 5\n"));
+    assert!(world.neap(1, "metrics").contains("neap_dropped_packets_total{reason=\"source\"} 5\n"));
 
     let config = format!("accept_sources = ['2001:db8:9::/48']\n{}", world.read(1, "toml"));
     assert_eq!(world.reload(1, &config).unwrap().trim(), "changed accept_sources");

@@ -9,7 +9,8 @@ use smallvec::SmallVec;
 
 use super::Change;
 
-const SETTLING: Span = Span::secs(8);
+/// Announcers that appear together are all heard of within this time.
+pub const SETTLING: Span = Span::secs(8);
 const HOLD: Span = Span::secs(60);
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]

@@ -4,6 +4,7 @@
 //! Each thread writes through a [`Recorder`] of its own. Only a key's first packet allocates, and no packet waits for
 //! a reader. `journal/flow-table.md` has the measurements behind this.
 
+mod connections;
 mod fragments;
 mod rate;
 mod table;
@@ -17,16 +18,19 @@ use std::sync::atomic::Ordering::Relaxed;
 use neap_core::{Detours, Flow, FlowId, LinkId, NodeId, PathId, Rate, Sender, Span, Time};
 use parking_lot::Mutex;
 
+pub use self::connections::{Connections, SavedAnycast};
 use self::fragments::Fragments;
 pub use self::table::FORGET_AFTER;
 use self::table::{Entry, RateTable, Writer, drain};
-use crate::{FiveTuple, IpPacket};
+use crate::directory::Anycast;
+use crate::{FiveTuple, IpPacket, icmp};
 
 type FlowKey = (NodeId, FlowId);
 /// The link, the ingress and the destination.
 type SenderKey = (LinkId, NodeId, NodeId);
 
 pub struct Traffic {
+    pub connections: Connections,
     flows: Arc<RateTable<FlowKey, FiveTuple>>,
     senders: Arc<RateTable<SenderKey>>,
     fragments: Fragments,
@@ -61,11 +65,14 @@ impl Default for Traffic {
 impl Traffic {
     /// The flows that are all remembered, and as many senders. An eighth more are, if they are heavy.
     pub const LIMIT: usize = 1 << 16;
+    /// Connections to anycast addresses are remembered for far longer, so they have this many times the room.
+    const CONNECTIONS_PER_FLOW: usize = 4;
     /// How often [`Self::sweep`] is due.
     pub const SWEEP_EVERY: Span = Span::millis(200);
 
     pub fn with_limit(limit: usize) -> Self {
         Self {
+            connections: Connections::new(limit * Self::CONNECTIONS_PER_FLOW),
             flows: RateTable::new(limit).into(),
             senders: RateTable::new(limit).into(),
             fragments: Fragments::new(),
@@ -79,6 +86,7 @@ impl Traffic {
     /// Keeps rates fresh and makes room. It visits every entry, so it suits a thread of its own.
     pub fn sweep(&self, now: Time) {
         let mut dests = BTreeSet::new();
+        self.connections.sweep(now);
         self.flows.sweep(now, |_| {});
         self.senders.sweep(now, |(_, _, dest)| _ = dests.insert(dest));
         *self.busy.lock() = dests;
@@ -185,6 +193,36 @@ impl Recorder {
     pub fn new(traffic: Arc<Traffic>) -> Self {
         let (flows, senders) = (Writer::new(traffic.flows.clone()), Writer::new(traffic.senders.clone()));
         Self { traffic, flows, senders, detoured: 0, fallbacks: 0 }
+    }
+
+    /// The node for a packet to an anycast address, whose new connections go to `best`.
+    pub(crate) fn anycast_node(
+        &self,
+        now: Time,
+        anycast: &Anycast,
+        best: NodeId,
+        packet: &IpPacket<'_>,
+    ) -> NodeId {
+        let Traffic { connections, flows, fragments, .. } = &*self.traffic;
+        let identify = |packet: &IpPacket<'_>| {
+            let flow = fragments.flow_of(packet);
+            (flow, packet.hash_with(flow.0.into()))
+        };
+        if icmp::is_icmp(packet) {
+            // An error goes to the node whose packet it is about, or that node would never learn a path's MTU.
+            let node =
+                icmp::turn_quote(packet, &mut Vec::new()).and_then(|it| connections.peek(identify(&it).1));
+            return node.filter(|&node| anycast.keeps(now, node)).unwrap_or(best);
+        }
+        let (flow, key) = identify(packet);
+        connections.node_of(now, (key, packet), (anycast, best), |node| flows.contains((node, flow)))
+    }
+
+    /// Notes a packet that was delivered to one of this node's own anycast addresses.
+    pub(crate) fn note_anycast(&self, now: Time, packet: &IpPacket<'_>) {
+        if !icmp::is_icmp(packet) {
+            self.traffic.connections.note_served(now);
+        }
     }
 
     /// Chooses the path of a packet that enters the overlay here. Once it is sent, call [`Self::count_flow`].

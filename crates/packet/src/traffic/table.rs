@@ -84,6 +84,10 @@ impl<K: Copy + Hash + Eq, L: Copy> RateTable<K, L> {
         }
     }
 
+    pub fn contains(&self, key: K) -> bool {
+        self.entries.pin().contains_key(&key)
+    }
+
     fn last_path(&self, now: Time, key: K) -> Option<PathId> {
         self.entries.pin().get(&key).map(Entry::path).or_else(|| {
             let is_new = self.len() < self.limit && now.0 >= self.incomplete_until.load(Relaxed);

@@ -3,6 +3,7 @@
 #[path = "../common/mod.rs"]
 mod common;
 
+mod anycast;
 mod detours;
 mod mesh;
 mod queue;

@@ -1,0 +1,40 @@
+//! Connections to anycast addresses: those that enter here outlast a restart, and a drain can wait for those that end here.
+
+use neap_core::Time;
+use neap_packet::SavedAnycast;
+
+use super::Node;
+use crate::control::Connections;
+
+impl Node {
+    /// Leaves the host's sockets to be counted by another thread.
+    pub(super) fn connections(&self, now: Time) -> Connections {
+        let own = self.directory.table().anycast_choices().filter(|&(_, node)| node == self.config.id);
+        let quiet = now - self.plane.traffic.connections.last_served().max(self.started);
+        Connections {
+            addresses: own.map(|(address, _)| address).collect(),
+            open: 0,
+            quiet_s: quiet.as_secs(),
+        }
+    }
+
+    pub(super) fn resume_anycast(&mut self, now: Time) {
+        self.kernel.store.with(|state| {
+            self.directory.restore(now, &state.anycast);
+            self.plane.traffic.connections.restore(now, &state.anycast);
+        });
+    }
+
+    pub(super) fn remember_anycast(&self, is_last: bool) {
+        let saved = self.plane.traffic.connections.save(self.directory.table(), is_last);
+        self.kernel.store.with(|state| state.anycast = saved);
+    }
+
+    /// A daemon that is killed saves nothing, so the state is saved whenever an address has got another node.
+    pub(super) fn save_anycast(&self) {
+        if !self.kernel.store.with(|state| SavedAnycast::is_current(&state.anycast, self.directory.table())) {
+            self.remember_anycast(false);
+            self.kernel.save();
+        }
+    }
+}

@@ -1,0 +1,231 @@
+//! Remembers the node of each connection to an anycast address, so that a change of the best node moves only new ones.
+//!
+//! A connection is any flow but ICMP's. One that was running before the address had a second node is not in the table.
+//! It is known by not being new, and goes to the node that the address had then.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicU8, AtomicU16, AtomicU64, AtomicUsize};
+
+use foldhash::fast::RandomState;
+use neap_core::{NodeId, Span, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::directory::Anycast;
+use crate::ip::{FIN, RST, SYN};
+use crate::{IpPacket, PrefixTable};
+
+/// How long a silent connection is remembered if it is open TCP, and otherwise (as by a NAT: RFC 4787, 4.3).
+const REMEMBER_OPEN: Span = Span::secs(24 * 3600);
+const REMEMBER_OTHER: Span = Span::secs(300);
+/// Threads would fight over a connection's entry if each packet wrote its time there.
+const NOTE_EVERY: Span = Span::secs(1);
+/// A sweep keeps this part of the table free for the connections that start before the next.
+const RESERVE: usize = 8;
+/// So many addresses' connections outlast a restart.
+const SAVED_ADDRESSES: usize = 1 << 14;
+
+/// The phases of a TCP connection, in order. Other protocols stay in the first.
+const OPENING: u8 = 0;
+const OPEN: u8 = 1;
+const CLOSING: u8 = 2;
+
+struct Connection {
+    address: IpAddr,
+    node: AtomicU16,
+    phase: AtomicU8,
+    seen: AtomicU64,
+}
+
+impl Connection {
+    fn node(&self) -> NodeId {
+        NodeId(self.node.load(Relaxed))
+    }
+
+    fn seen(&self) -> Time {
+        Time(self.seen.load(Relaxed))
+    }
+
+    fn is_open(&self) -> bool {
+        self.phase.load(Relaxed) == OPEN
+    }
+
+    fn expiry(&self) -> Time {
+        self.seen() + if self.is_open() { REMEMBER_OPEN } else { REMEMBER_OTHER }
+    }
+}
+
+/// What the next run needs to know of the connections to one address.
+#[derive(Clone, Debug, PartialEq, Eq, Serialize, Deserialize)]
+pub struct SavedAnycast {
+    /// The node that was chosen. All connections but the following are there, so this is stale only once the choice changes.
+    node: u16,
+    /// The node of idle connections that were never noted, if that is another. All noted ones are then listed.
+    #[serde(skip_serializing_if = "Option::is_none")]
+    former: Option<u16>,
+    others: Vec<SavedConnections>,
+}
+
+/// The keys of one node's connections.
+#[derive(Clone, Debug, Default, PartialEq, Eq, Serialize, Deserialize)]
+struct SavedConnections {
+    node: u16,
+    open: Vec<u64>,
+    other: Vec<u64>,
+}
+
+impl SavedAnycast {
+    /// Whether these would still lead every connection to its node.
+    pub fn is_current(saved: &BTreeMap<IpAddr, Self>, table: &PrefixTable) -> bool {
+        let choices = saved.iter().map(|(&address, it)| (address, NodeId(it.node)));
+        choices.eq(table.anycast_choices().take(SAVED_ADDRESSES))
+            && saved.values().all(|it| it.former.is_none())
+    }
+
+    pub(crate) fn restore(&self, now: Time) -> Anycast {
+        let former = NodeId(self.former.unwrap_or(self.node));
+        Anycast::restored(now, NodeId(self.node), former, self.others.iter().map(|it| NodeId(it.node)))
+    }
+}
+
+pub struct Connections {
+    /// By a hash of the addresses and the flow, which is the same in every run.
+    entries: papaya::HashMap<u64, Connection, RandomState>,
+    len: AtomicUsize,
+    limit: usize,
+    last_served: AtomicU64,
+}
+
+impl Connections {
+    pub(super) fn new(limit: usize) -> Self {
+        Self { entries: papaya::HashMap::default(), len: 0.into(), limit, last_served: 0.into() }
+    }
+
+    /// The node of a packet's connection. `was_running` says whether its flow has lately been sent to a node.
+    pub(super) fn node_of(
+        &self,
+        now: Time,
+        (key, packet): (u64, &IpPacket<'_>),
+        (anycast, best): (&Anycast, NodeId),
+        was_running: impl FnOnce(NodeId) -> bool,
+    ) -> NodeId {
+        let flags = packet.tcp_flags();
+        let is_syn = flags.is_some_and(|flags| flags & SYN != 0);
+        let phase = match flags {
+            Some(flags) if flags & (FIN | RST) != 0 => CLOSING,
+            Some(_) if !is_syn => OPEN,
+            _ => OPENING,
+        };
+        let or_best = |node| if anycast.keeps(now, node) { node } else { best };
+        let entries = self.entries.pin();
+        if let Some(known) = entries.get(&key).filter(|it| !is_syn && it.seen() >= anycast.since) {
+            let node = or_best(known.node());
+            if node != known.node() || phase > known.phase.load(Relaxed) || now - known.seen() >= NOTE_EVERY {
+                known.node.store(node.0, Relaxed);
+                known.phase.fetch_max(phase, Relaxed);
+                known.seen.fetch_max(now.0, Relaxed);
+            }
+            return node;
+        }
+        let stray = if now - anycast.since < REMEMBER_OPEN { or_best(anycast.former) } else { best };
+        // With no room to remember it, a connection must start where its later packets will go.
+        if self.len.load(Relaxed) >= self.limit && !entries.contains_key(&key) {
+            return stray;
+        }
+        let node = match flags {
+            _ if is_syn => best,
+            _ if was_running(anycast.first) => or_best(anycast.first),
+            Some(_) => stray,
+            None if now < anycast.restarted_until => or_best(anycast.first),
+            None => best,
+        };
+        self.insert(key, packet.destination(), node, phase, now.max(anycast.since));
+        node
+    }
+
+    fn insert(&self, key: u64, address: IpAddr, node: NodeId, phase: u8, seen: Time) {
+        let connection =
+            Connection { address, node: node.0.into(), phase: phase.into(), seen: seen.0.into() };
+        if self.entries.pin().insert(key, connection).is_none() {
+            self.len.fetch_add(1, Relaxed);
+        }
+    }
+
+    /// The node of a connection that is known, without counting as a packet of it.
+    pub(super) fn peek(&self, key: u64) -> Option<NodeId> {
+        self.entries.pin().get(&key).map(Connection::node)
+    }
+
+    /// Forgets the silent. In a crowded table the more numerous kind also loses its oldest, so that neither a flood
+    /// of queries nor a heap of abandoned TCP connections drives the other kind out.
+    pub(super) fn sweep(&self, now: Time) {
+        let entries = self.entries.pin();
+        let forget = |key: &u64, expiry: Time| {
+            if let Ok(Some(_)) = entries.remove_if(key, |_, it| it.expiry() <= expiry) {
+                self.len.fetch_sub(1, Relaxed);
+            }
+        };
+        entries.iter().filter(|(_, it)| it.expiry() <= now).for_each(|(key, _)| forget(key, now));
+        let excess = self.len.load(Relaxed).saturating_sub(self.limit - self.limit / RESERVE);
+        if excess > 0 {
+            let mut kinds = [Vec::new(), Vec::new()];
+            entries.iter().for_each(|(&key, it)| kinds[usize::from(it.is_open())].push((it.expiry(), key)));
+            let mut crowd = kinds.into_iter().max_by_key(Vec::len).unwrap_or_default();
+            crowd.sort_unstable();
+            crowd.iter().take(excess).for_each(|(expiry, key)| forget(key, *expiry));
+        }
+    }
+
+    /// Notes a packet of a connection to one of this node's own anycast addresses.
+    pub(super) fn note_served(&self, now: Time) {
+        if now - self.last_served() >= NOTE_EVERY {
+            self.last_served.store(now.0, Relaxed);
+        }
+    }
+
+    /// The time of the last such packet, or up to a second less.
+    pub fn last_served(&self) -> Time {
+        Time(self.last_served.load(Relaxed))
+    }
+
+    /// If this `is_last`, no connection will start after it. Only then can it tell the next run that any unlisted
+    /// connection is one from before its address had a second node.
+    pub fn save(&self, table: &PrefixTable, is_last: bool) -> BTreeMap<IpAddr, SavedAnycast> {
+        let former = |anycast: &Anycast| Some(anycast.former).filter(|&it| is_last && it != anycast.chosen);
+        let mut others = BTreeMap::<_, BTreeMap<_, SavedConnections>>::new();
+        for (&key, it) in self.entries.pin().iter() {
+            let node = it.node();
+            if table
+                .anycast(it.address)
+                .is_some_and(|at| (node != at.chosen || former(at).is_some()) && it.seen() >= at.since)
+            {
+                let saved = others.entry(it.address).or_default().entry(node).or_default();
+                saved.node = node.0;
+                if it.is_open() { &mut saved.open } else { &mut saved.other }.push(key);
+            }
+        }
+        let saved = |(address, node): (IpAddr, NodeId)| {
+            let others = others.remove(&address).unwrap_or_default().into_values().collect();
+            (
+                address,
+                SavedAnycast {
+                    node: node.0,
+                    former: table.anycast(address).and_then(former).map(|it| it.0),
+                    others,
+                },
+            )
+        };
+        table.anycast_choices().take(SAVED_ADDRESSES).map(saved).collect()
+    }
+
+    /// Takes up the connections of the last run. The directory must be [given them](crate::Directory::restore) too.
+    pub fn restore(&self, now: Time, saved: &BTreeMap<IpAddr, SavedAnycast>) {
+        for (&address, anycast) in saved {
+            for SavedConnections { node, open, other } in &anycast.others {
+                let keys = open.iter().map(|key| (key, OPEN)).chain(other.iter().map(|key| (key, OPENING)));
+                keys.for_each(|(&key, phase)| self.insert(key, address, NodeId(*node), phase, now));
+            }
+        }
+    }
+}

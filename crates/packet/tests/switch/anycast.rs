@@ -1,0 +1,244 @@
+//! Which node the ingress sends a packet for an anycast address to. It is node 1 of the ring.
+
+use std::collections::BTreeMap;
+use std::net::IpAddr;
+use std::sync::Arc;
+
+use neap_core::{Metric, NodeId, Record, Roles, Span, Time};
+use neap_packet::{DataPacket, Directory, SavedAnycast, Switch, Traffic, View};
+
+use crate::mesh::{RING, Seen};
+use crate::sources::packet;
+
+const ADDRESSES: [[&str; 2]; 2] = [["10.0.0.1", "10.53.0.1"], ["fd00::1", "fd53::1"]];
+const FIN: u8 = 0x11;
+const SYN: u8 = 0x02;
+const ACK: u8 = 0x10;
+
+struct Ingress {
+    now: Time,
+    directory: Directory,
+    traffic: Arc<Traffic>,
+    switch: Switch,
+    lost: Vec<u16>,
+}
+
+impl Ingress {
+    /// These nodes have the addresses. A lower id is much nearer.
+    fn new(nodes: &[u16]) -> Self {
+        let (directory, traffic) = (Directory::new(NodeId(1)), Arc::new(Traffic::with_limit(64)));
+        let switch = Switch::new(traffic.clone());
+        let mut ingress = Self { now: Time(0), directory, traffic, switch, lost: Vec::new() };
+        nodes.iter().for_each(|&node| ingress.announce(node, false));
+        ingress
+    }
+
+    fn restored(saved: &BTreeMap<IpAddr, SavedAnycast>) -> Self {
+        let mut ingress = Self::new(&[]);
+        ingress.directory.restore(ingress.now, saved);
+        ingress.traffic.connections.restore(ingress.now, saved);
+        ingress
+    }
+
+    fn announce(&mut self, node: u16, drained: bool) {
+        let prefixes = ["10.53.0.1/32", "fd53::1/128", "10.60.0.0/16"].map(|it| it.parse().unwrap()).into();
+        let roles = Some(Roles { drained, ..Roles::default() });
+        self.directory.set_record(
+            NodeId(node),
+            Some(&Record { prefixes, roles, ..Record::default() }),
+            |_| true,
+        );
+        self.wait(0);
+    }
+
+    fn lose(&mut self, nodes: &[u16]) {
+        self.lost = nodes.into();
+        self.wait(0);
+    }
+
+    fn wait(&mut self, seconds: u64) {
+        self.now += Span::secs(seconds);
+        self.traffic.sweep(self.now);
+        self.directory.touch_shared();
+        let metric = |node: NodeId| {
+            if self.lost.contains(&node.0) { Metric::INFINITE } else { Metric(1000 << node.0) }
+        };
+        self.directory.refresh(self.now, metric, |_, _| {});
+    }
+
+    fn send(&mut self, mut inner: Vec<u8>) -> u16 {
+        let (view, mut seen) = (View { prefixes: self.directory.table(), ..RING.view(1) }, Seen::default());
+        self.switch.ingress(self.now, view, &mut inner, &mut seen);
+        self.switch.flush();
+        DataPacket::parse(&mut seen.0[0].1).unwrap().header.dest.0
+    }
+
+    /// Sends in both IP versions, which must agree.
+    fn both(&mut self, make: impl Fn(&str, &str) -> Vec<u8>) -> u16 {
+        let [v4, v6] = ADDRESSES.map(|[from, to]| self.send(make(from, to)));
+        assert_eq!(v4, v6);
+        v4
+    }
+
+    fn tcp(&mut self, port: u16, flags: u8) -> u16 {
+        let header = [&port.to_be_bytes()[..], &[0, 80], &[0; 8], &[0x50, flags], &[0; 6]].concat();
+        self.both(|from, to| packet(from, to, 6, &header))
+    }
+
+    fn udp(&mut self, port: u16) -> u16 {
+        self.both(|from, to| packet(from, to, 17, &[&port.to_be_bytes()[..], &[0, 53, 0, 8, 0, 0]].concat()))
+    }
+
+    /// The nodes of a TCP connection and a UDP flow from this port, which start now.
+    fn open(&mut self, port: u16) -> [u16; 2] {
+        let node = self.tcp(port, SYN);
+        assert_eq!(self.tcp(port, ACK), node);
+        [node, self.udp(port)]
+    }
+
+    fn running(&mut self, port: u16) -> [u16; 2] {
+        [self.tcp(port, ACK), self.udp(port)]
+    }
+}
+
+#[test]
+fn connections_stay_through_a_drain_and_an_undrain_while_new_ones_and_networks_move() {
+    let mut ingress = Ingress::new(&[2, 3]);
+    assert_eq!(ingress.open(1), [2, 2]);
+    ingress.announce(2, true);
+    assert_eq!([ingress.running(1), ingress.open(2)], [[2, 2], [3, 3]]);
+    assert_eq!(ingress.send(packet("10.0.0.1", "10.60.0.9", 6, &[0; 20])), 3);
+    ingress.announce(2, false);
+    assert_eq!([ingress.running(1), ingress.running(2), ingress.open(3)], [[2, 2], [3, 3], [2, 2]]);
+    assert_eq!([ingress.tcp(2, FIN), ingress.tcp(2, ACK), ingress.tcp(2, SYN)], [3, 3, 2]);
+}
+
+#[test]
+fn connections_from_before_the_address_had_a_second_node_stay_too() {
+    let mut ingress = Ingress::new(&[3]);
+    ingress.wait(60);
+    assert_eq!([ingress.open(1), ingress.open(2)], [[3, 3]; 2]);
+    ingress.announce(2, false);
+    assert_eq!([ingress.running(1), ingress.open(3)], [[3, 3], [2, 2]]);
+    ingress.wait(3600);
+    assert_eq!([ingress.tcp(1, ACK), ingress.tcp(2, ACK), ingress.tcp(3, ACK)], [3, 3, 2]);
+}
+
+#[test]
+fn an_ingress_that_has_just_started_takes_unknown_connections_to_be_at_the_nearest_node() {
+    let mut ingress = Ingress::new(&[3]);
+    assert_eq!(ingress.open(1), [3, 3]);
+    ingress.announce(2, false);
+    assert_eq!([ingress.running(1), ingress.running(2)], [[3, 3], [2, 2]]);
+}
+
+#[test]
+fn connections_wait_for_a_restart_but_leave_a_dead_node_and_do_not_return() {
+    let mut ingress = Ingress::new(&[2, 3]);
+    ingress.open(1);
+    ingress.lose(&[2]);
+    ingress.wait(4);
+    assert_eq!([ingress.running(1), ingress.open(2)], [[2, 2], [3, 3]]);
+    ingress.lose(&[]);
+    ingress.wait(4);
+    assert_eq!([ingress.running(1), ingress.running(2)], [[2, 2], [3, 3]]);
+    ingress.lose(&[2]);
+    ingress.wait(5);
+    assert_eq!(ingress.running(1), [3, 3]);
+    ingress.lose(&[]);
+    assert_eq!([ingress.running(1), ingress.open(3)], [[3, 3], [2, 2]]);
+}
+
+#[test]
+fn connections_leave_a_node_that_withdraws_the_address_at_once_and_for_good() {
+    let mut ingress = Ingress::new(&[2, 3]);
+    ingress.open(1);
+    ingress.directory.set_prefixes(NodeId(2), Some(Vec::new()));
+    ingress.wait(0);
+    assert_eq!(ingress.running(1), [3, 3]);
+    ingress.announce(2, false);
+    assert_eq!([ingress.running(1), ingress.open(2)], [[3, 3], [2, 2]]);
+}
+
+#[test]
+fn an_error_goes_to_the_node_of_its_connection_and_a_ping_to_the_best() {
+    let mut ingress = Ingress::new(&[2, 3]);
+    ingress.open(1);
+    ingress.announce(2, true);
+    let icmp = |kinds: [u8; 2], port: u8| {
+        move |from: &str, to: &str| {
+            let (router, protocol, kind) =
+                if to.contains(':') { ("fd00::77", 58, kinds[1]) } else { ("10.0.0.77", 1, kinds[0]) };
+            let quote = packet(to, from, 6, &[0, 80, 0, port, 0, 0, 0, 0]);
+            packet(router, to, protocol, &[&[kind, 0, 0, 0, 0, 0, 0, 0], &quote[..]].concat())
+        }
+    };
+    assert_eq!([icmp([3, 2], 1), icmp([3, 2], 9), icmp([8, 128], 1)].map(|it| ingress.both(it)), [2, 3, 3]);
+}
+
+#[test]
+fn a_flood_of_one_kind_of_connection_leaves_room_for_the_other() {
+    let mut ingress = Ingress::new(&[2, 3]);
+    ingress.announce(2, true);
+    ingress.open(1);
+    for port in 100..2000 {
+        assert_eq!(ingress.udp(port), 3);
+        ingress.wait(u64::from(port % 10 == 0));
+        ingress.udp(1);
+    }
+    ingress.announce(2, false);
+    assert_eq!([ingress.running(1), [ingress.udp(1999), ingress.udp(100)]], [[3, 3], [3, 2]]);
+    for port in 100..2000 {
+        ingress.tcp(port, ACK);
+        ingress.wait(u64::from(port % 10 == 0));
+    }
+    assert_eq!(ingress.udp(1), 3);
+}
+
+#[test]
+fn a_connection_that_finds_the_table_full_keeps_to_one_node() {
+    let mut ingress = Ingress::new(&[3]);
+    ingress.wait(60);
+    ingress.announce(2, false);
+    let nodes: Vec<_> = (0..200).map(|port| ingress.open(port)).collect();
+    assert_eq!((nodes[0], nodes[199]), ([2, 2], [3, 3]));
+    assert!((0..200).map(|port| ingress.running(port)).eq(nodes));
+}
+
+#[test]
+fn connections_outlast_a_restart_of_the_ingress_whichever_node_it_hears_of_first() {
+    let mut old = Ingress::new(&[2, 3]);
+    old.open(1);
+    let before = old.traffic.connections.save(old.directory.table(), false);
+    assert!(SavedAnycast::is_current(&before, old.directory.table()));
+    old.announce(2, true);
+    assert!(!SavedAnycast::is_current(&before, old.directory.table()));
+    let saved = old.traffic.connections.save(old.directory.table(), false);
+    old.open(2);
+    for order in [[2, 3], [3, 2]] {
+        let mut new = Ingress::restored(&saved);
+        for node in order {
+            new.announce(node, false);
+            assert_eq!([new.running(1), new.running(2)], [[2, 2], [3, 3]]);
+        }
+        new.wait(6);
+        assert_eq!([new.running(1), new.running(2), new.open(3)], [[2, 2], [3, 3], [2, 2]]);
+    }
+}
+
+#[test]
+fn an_idle_connection_from_before_the_second_node_outlasts_clean_restarts_of_the_ingress() {
+    let mut ingress = Ingress::new(&[3]);
+    ingress.open(1);
+    ingress.wait(60);
+    ingress.announce(2, false);
+    ingress.open(2);
+    for port in 3..6 {
+        let saved = ingress.traffic.connections.save(ingress.directory.table(), true);
+        ingress = Ingress::restored(&saved);
+        [2, 3].into_iter().for_each(|node| ingress.announce(node, false));
+        assert!(!SavedAnycast::is_current(&saved, ingress.directory.table()), "a kill would find it stale");
+        assert_eq!(ingress.open(port), [2, 2]);
+    }
+    assert_eq!([1, 2, 3].map(|port| ingress.tcp(port, ACK)), [3, 2, 2]);
+}
