@@ -21,6 +21,12 @@ A TCP connection has no port yet at that moment, and one that the host accepted 
 
 `neap why` had reported only what the daemon would do. It now asks the kernel too, which also catches a longer route of the host's.
 
+## A prefix that `may_announce` refuses
+
+Refusing it dropped its guard. So taking a dead node out of the inventory sent its subnet's traffic by the default route, as did adding a subnet before every node had reloaded.
+Guarding only what had once been accepted would have mended the first case alone. Now whatever passes `accept` and `protect` is guarded, whoever announces it. The price is that a slip in one node's `announce` refuses
+the others' traffic for that prefix, where it would have taken their default route, until the slip is mended. A default route is the exception, unless it was in use: one slip would otherwise cut the whole fleet off the Internet.
+
 ## 500,000 routes
 
 A dump counted as disturbed if anything in its table changed meanwhile, and a disturbed dump was repeated. Beside ten changes a second it never ended: 56% of a core, from one bounce of an unrelated interface on.

@@ -21,8 +21,8 @@ pub(crate) use self::anycast::Anycast;
 use self::anycast::Standing;
 pub use self::conflicts::{Conflict, ConflictKind};
 use self::entry::{Entry, Role, SETTLING};
-use crate::Filter;
 use crate::prefix_table::{PrefixTable, Service, Slot};
+use crate::{Filter, Refusal, is_default};
 
 /// A packet that was delivered here just before its prefix was withdrawn may come back from the host. Sent on, it
 /// would start a new trail. So for this long nothing enters here for that prefix.
@@ -35,7 +35,7 @@ pub enum Change {
     Remote,
     /// It belongs to the overlay, but no node that announces it is reachable or remembered.
     Unreachable,
-    /// It belongs to the overlay, but its node has lost the way to it.
+    /// It belongs to the overlay, but its node has lost the way to it, or may not announce it.
     Suspended,
     /// It was withdrawn, or is now this node's own.
     Gone,
@@ -46,7 +46,8 @@ pub enum Change {
 pub struct Directory {
     me: NodeId,
     nodes: BTreeMap<NodeId, Vec<IpNet>>,
-    /// What nodes have left out since their records began to say that something is suspended.
+    /// What nodes have left out since their records began to say that something is suspended, and after that
+    /// what they may not announce.
     suspended: BTreeMap<NodeId, Vec<IpNet>>,
     /// The same nodes, in order of how many prefixes they have suspended.
     by_suspensions: BTreeSet<(usize, NodeId)>,
@@ -96,8 +97,15 @@ impl Directory {
         self.nodes.get(&node).map_or(&[], Vec::as_slice)
     }
 
-    pub fn suspended(&self, node: NodeId) -> &[IpNet] {
+    /// The prefixes that are kept for the overlay on the node's word, though it does not serve them.
+    pub fn withheld(&self, node: NodeId) -> &[IpNet] {
         self.suspended.get(&node).map_or(&[], Vec::as_slice)
+    }
+
+    /// Those of them that the node has lost its way to.
+    pub fn suspended(&self, node: NodeId) -> &[IpNet] {
+        let withheld = self.withheld(node);
+        &withheld[..withheld.partition_point(|it| self.entries[it].role(node) == Some(Role::Suspended))]
     }
 
     /// Whether the node announces the prefix, and no other has it as its own address.
@@ -150,6 +158,16 @@ impl Directory {
         record: Option<&Record>,
         mut accept: impl FnMut(IpNet) -> bool,
     ) {
+        self.set_checked_record(node, record, |it| accept(it).then_some(()).ok_or(Refusal::NotAccepted));
+    }
+
+    /// The same, but a prefix that is refused only for its [`Refusal::Origin`] is [withheld](Self::withheld).
+    pub fn set_checked_record(
+        &mut self,
+        node: NodeId,
+        record: Option<&Record>,
+        mut check: impl FnMut(IpNet) -> Result<(), Refusal>,
+    ) {
         let mut before = self.take_suspended(node);
         before.extend(self.nodes.remove(&node).unwrap_or_default());
         self.release(node, &before, record.is_none());
@@ -163,19 +181,34 @@ impl Directory {
             }
             Some(_) => Role::Network,
         };
-        let prefixes = record.prefixes.iter().map(IpNet::trunc).enumerate().filter(|it| accept(it.1));
-        let mut prefixes: Vec<_> =
-            prefixes.map(|(position, prefix)| (prefix, role(position, prefix))).collect();
+        before.sort_unstable();
+        let (mut prefixes, mut withheld) = (Vec::new(), BTreeSet::new());
+        for (position, prefix) in record.prefixes.iter().map(IpNet::trunc).enumerate() {
+            match check(prefix) {
+                Ok(()) => prefixes.push((prefix, role(position, prefix))),
+                // One node's slip must not cost the others their default route.
+                Err(Refusal::Origin) if !is_default(prefix) || before.binary_search(&prefix).is_ok() => {
+                    withheld.insert((Role::Forbidden, prefix));
+                }
+                Err(_) => {}
+            }
+        }
         prefixes.sort_unstable();
         prefixes.dedup_by_key(|it| it.0);
         prefixes.iter().for_each(|&(prefix, role)| self.claim(node, prefix, role));
         let prefixes: Vec<_> = prefixes.into_iter().map(|it| it.0).collect();
         if node != self.me && record.roles.is_some_and(|roles| roles.suspended) {
-            before.retain(|&prefix| prefixes.binary_search(&prefix).is_err() && accept(prefix));
-            before.truncate(MAX_PREFIXES);
-            before.iter().for_each(|&prefix| self.claim(node, prefix, Role::Suspended));
-            self.by_suspensions.insert((before.len(), node));
-            self.suspended.insert(node, before);
+            before.retain(|prefix| prefixes.binary_search(prefix).is_err());
+            withheld.extend(before.into_iter().filter_map(|prefix| match check(prefix) {
+                Ok(()) => Some((Role::Suspended, prefix)),
+                Err(why) => (why == Refusal::Origin).then_some((Role::Forbidden, prefix)),
+            }));
+        }
+        if !withheld.is_empty() {
+            let withheld: Vec<_> = withheld.into_iter().take(MAX_PREFIXES).collect();
+            withheld.iter().for_each(|&(role, prefix)| self.claim(node, prefix, role));
+            self.by_suspensions.insert((withheld.len(), node));
+            self.suspended.insert(node, withheld.into_iter().map(|it| it.1).collect());
         }
         self.nodes.insert(node, prefixes);
         // The router caps what is announced, but does not see what is suspended. That gives way, the longest list first.

@@ -22,7 +22,8 @@ pub(crate) enum Service {
     By(NodeId),
     /// Nowhere, as this node has only just withdrawn it.
     Vacant,
-    /// None of its nodes is reachable, so they go to a prefix around it if there is one.
+    /// None of its nodes is reachable, so they go to a prefix around it if there is one. A default route
+    /// does not count, as it leads out of the overlay.
     Lost,
 }
 
@@ -48,9 +49,12 @@ pub struct PrefixTable {
 impl PrefixTable {
     /// The node that packets for the address go to.
     pub fn lookup(&self, address: IpAddr) -> Option<NodeId> {
-        let mut service = self.slots.get_lpm(&address.into())?.1.service;
+        let (lost, &Slot { mut service, .. }) = self.slots.get_lpm(&address.into())?;
         if service == Service::Lost {
-            service = self.services(address).filter(|&it| it != Service::Lost).last()?;
+            let stands_in = |&(wider, slot): &(IpNet, &Slot)| {
+                slot.service != Service::Lost && is_default(wider) == is_default(lost)
+            };
+            service = self.slots.cover(&address.into()).filter(stands_in).last()?.1.service;
         }
         if let Service::By(node) = service { Some(node) } else { None }
     }

@@ -1,6 +1,6 @@
 //! Other nodes' prefixes: which are accepted, which of them conflict, and forgetting those of a node that is gone.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 
 use ipnet::IpNet;
@@ -23,10 +23,18 @@ pub struct Conflicts {
     stale: bool,
     present: Vec<Conflict>,
     /// What nodes announce against `may_announce`.
-    forbidden: BTreeSet<(NodeId, IpNet)>,
+    forbidden: BTreeMap<NodeId, Forbidden>,
     /// Since the start. A shared prefix does not count.
     pub total: u64,
     shared_addresses: BTreeSet<IpAddr>,
+}
+
+/// It is a conflict only while its node is reachable. The record of one that has left the fleet lasts for a while.
+#[derive(Default)]
+struct Forbidden {
+    prefixes: BTreeSet<IpNet>,
+    /// Those of them that have yet to be logged and counted.
+    untold: BTreeSet<IpNet>,
 }
 
 impl Conflicts {
@@ -55,25 +63,26 @@ impl Node {
     }
 
     pub(super) fn read_record(&mut self, now: Time, node: NodeId) {
-        let forbidden = &mut self.conflicts.forbidden;
-        let of_node = (node, IpNet::default())..=(node, IpNet::from(IpAddr::from([0xff; 16])));
-        let before: BTreeSet<_> = forbidden.extract_if(of_node, |_| true).collect();
-        let accept = |prefix| {
-            let refusal = self.filter.check_from(node, prefix).err();
-            if let Some(why) = refusal {
-                let name = node_name(&self.router, node);
-                self.log.refusal(now, format_args!("refusing {prefix} from {name}: {why}"));
-            }
-            if refusal == Some(Refusal::Origin) && forbidden.insert((node, prefix)) {
-                self.conflicts.total += u64::from(!before.contains(&(node, prefix)));
-            }
-            refusal.is_none()
+        let before = self.conflicts.forbidden.remove(&node).unwrap_or_default();
+        let mut forbidden = BTreeSet::new();
+        let check = |prefix| {
+            self.filter.check_from(node, prefix).inspect_err(|&why| match why {
+                Refusal::Origin => _ = forbidden.insert(prefix),
+                _ => {
+                    let name = node_name(&self.router, node);
+                    self.log.refusal(now, format_args!("refusing {prefix} from {name}: {why}"));
+                }
+            })
         };
         let record = self.router.record(node).filter(|_| !self.forgotten.contains(&node));
-        self.directory.set_record(node, record, accept);
+        self.directory.set_checked_record(node, record, check);
+        if !forbidden.is_empty() {
+            let untold = &forbidden - &(&before.prefixes - &before.untold);
+            self.conflicts.forbidden.insert(node, Forbidden { prefixes: forbidden, untold });
+        }
         self.conflicts.stale = true;
         if let Some(record) = record {
-            let prefixes = [self.directory.prefixes(node), self.directory.suspended(node)].concat();
+            let prefixes = [self.directory.prefixes(node), self.directory.withheld(node)].concat();
             let known = KnownNode { name: record.name.clone(), prefixes };
             self.kernel.store.with(|state| state.nodes.insert(node.to_string(), known));
         }
@@ -96,6 +105,14 @@ impl Node {
     }
 
     pub(super) fn review_conflicts(&mut self, now: Time) {
+        for (&node, forbidden) in self.conflicts.forbidden.iter_mut().filter(|it| self.routed.contains(it.0))
+        {
+            for prefix in std::mem::take(&mut forbidden.untold) {
+                let name = node_name(&self.router, node);
+                self.log.refusal(now, format_args!("refusing {prefix} from {name}: {}", Refusal::Origin));
+                self.conflicts.total += 1;
+            }
+        }
         if !std::mem::take(&mut self.conflicts.stale) {
             return;
         }
@@ -127,13 +144,15 @@ impl Node {
         let Conflicts { present, forbidden, .. } = &self.conflicts;
         let (grave, shared) = present.split_at(present.partition_point(|it| it.kind != ConflictKind::Shared));
         let name = |node| node_name(&self.router, node);
+        let forbidden = forbidden.iter().filter(|it| self.routed.contains(it.0));
         let refused = forbidden
-            .iter()
-            .map(|&(node, prefix)| format!("{} announces {prefix}, but {}", name(node), Refusal::Origin));
+            .clone()
+            .flat_map(|(&node, it)| it.prefixes.iter().map(move |prefix| (node, prefix)))
+            .map(|(node, prefix)| format!("{} announces {prefix}, but {}", name(node), Refusal::Origin));
         let listed = refused.chain(grave.iter().map(|it| text::conflict(it, name))).take(LISTED).collect();
         let overlaps = grave.iter().filter(|it| it.kind == ConflictKind::Overlap).count();
         control::Conflicts {
-            refused: forbidden.len() + grave.len() - overlaps,
+            refused: forbidden.map(|(_, it)| it.prefixes.len()).sum::<usize>() + grave.len() - overlaps,
             overlaps,
             shared: shared.len(),
             listed,
@@ -190,7 +209,9 @@ impl Node {
         if !self.routed.contains(&node) {
             self.forgotten.insert(node);
             self.kernel.store.with(|state| state.nodes.remove(&node.to_string()));
-        } else if self.directory.suspended(node).is_empty() {
+        } else if self.directory.suspended(node).is_empty()
+            && !self.directory.withheld(node).iter().any(|&it| is_default(it))
+        {
             return Err("is reachable; change its configuration, or refuse a prefix with `protect`".into());
         }
         self.directory.set_record(node, Some(&Record::default()), |_| true);

@@ -84,6 +84,33 @@ fn may_announce_is_enforced() {
 }
 
 #[test]
+fn what_may_announce_refuses_takes_no_default_route_and_a_node_that_has_left_is_no_conflict() {
+    let _together = together();
+    let mut world = World::prepared(2, &[(1, 2)], |world| {
+        world.add_uplink(1);
+        world.configure(1, "may_announce = { by_id = ['10.9.0.0/16', 'fd00:9::/64'], 2 = ['10.60.0.0/16'] }");
+        world.configure(1, "accept = ['0.0.0.0/0', 'fd00::/8']");
+        world.configure(2, "announce = ['10.60.1.0/24', '10.61.0.0/24', '10.62.0.0/24', '0.0.0.0/0']");
+    });
+    let ways = |world: &World| ["10.60.1.9", "10.61.0.9", "10.62.0.9", "20.0.0.1"].map(|it| world.way(1, it));
+    world.until("they are guarded", || ways(&world) == ["overlay", "refused", "refused", "default"]);
+    let why = world.try_neap(1, "why 10.61.0.9").unwrap_err();
+    assert!(why.contains("node2 announces 10.61.0.0/24") && why.contains("`may_announce`"), "{why}");
+    assert!(why.contains("its traffic is refused"), "{why}");
+    world.reload(2, &world.read(2, "toml").replace("'10.62.0.0/24', ", "")).unwrap();
+    world.until("a slip that is mended leaves nothing", || ways(&world)[2] == "default");
+
+    world.crash(2);
+    world.until("it is unreachable", || world.status(1).unwrap().reachable == 0);
+    world.reload(1, &world.read(1, "toml").replace(", 2 = ['10.60.0.0/16']", "")).unwrap();
+    world.until("the reload has reached the kernel", || ways(&world)[0] != "overlay");
+    assert_eq!(ways(&world), ["refused", "refused", "default", "default"]);
+    assert_eq!(world.status(1).unwrap().conflicts.refused, 0);
+    world.neap(1, "forget node2");
+    world.until("the guards are lifted", || ways(&world) == ["default"; 4]);
+}
+
+#[test]
 fn a_dead_nodes_guard_never_hides_a_live_prefix_around_it() {
     let _together = together();
     let mut world = World::chain(3);

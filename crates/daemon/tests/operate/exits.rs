@@ -149,3 +149,17 @@ fn an_exit_works_from_a_table_of_the_operators_and_outlasts_its_rule() {
     world.run(1, "ip rule delete lookup 78 && ip -6 rule delete lookup 78");
     world.browses_by_the_exit();
 }
+
+#[test]
+fn an_exit_is_not_sent_what_is_meant_for_a_network_of_the_overlays() {
+    let _together = together();
+    let world = network("", "30.0.3.9");
+    world.run(3, "ip route add 10.60.0.0/24 dev to2");
+    world.reload(3, &world.read(3, "toml").replace("announce = [", "announce = ['10.60.0.0/24', ")).unwrap();
+    world.until("it is routed", || world.routes_to(1, "10.60.0.0/24"));
+    world.run(3, "ip route delete 10.60.0.0/24");
+    world.until("it is guarded", || world.way(1, "10.60.0.9") == "refused");
+    assert!(
+        world.try_neap(1, "why 10.60.0.9").unwrap_err().contains("node3 has lost its way to 10.60.0.0/24")
+    );
+}

@@ -21,12 +21,21 @@ pub enum Role {
     Unknown,
     /// The node has lost its way there, and does not announce it for now.
     Suspended,
+    /// It is not the node's to announce. Its traffic is still meant for the overlay.
+    Forbidden,
+}
+
+impl Role {
+    /// The prefix stays the overlay's, though the node does not serve it.
+    fn is_withheld(self) -> bool {
+        matches!(self, Self::Suspended | Self::Forbidden)
+    }
 }
 
 #[derive(Debug, Default)]
 pub struct Entry {
     claims: BTreeMap<NodeId, Role>,
-    /// How many of the claims are [`Role::Address`], and how many [`Role::Suspended`].
+    /// How many of the claims are [`Role::Address`], and how many are withheld.
     owners: u32,
     suspensions: u32,
     pub reported: Option<Change>,
@@ -45,10 +54,15 @@ impl Entry {
             Some(role) => self.claims.insert(node, role),
             None => self.claims.remove(&node),
         };
-        for (count, counted) in [(&mut self.owners, Role::Address), (&mut self.suspensions, Role::Suspended)]
-        {
-            *count = *count + u32::from(role == Some(counted)) - u32::from(old == Some(counted));
-        }
+        let recount = |count: u32, counts: fn(Role) -> bool| {
+            count + u32::from(role.is_some_and(counts)) - u32::from(old.is_some_and(counts))
+        };
+        self.owners = recount(self.owners, |role| role == Role::Address);
+        self.suspensions = recount(self.suspensions, Role::is_withheld);
+    }
+
+    pub fn role(&self, node: NodeId) -> Option<Role> {
+        self.claims.get(&node).copied()
     }
 
     pub fn is_claimed(&self) -> bool {
@@ -74,7 +88,7 @@ impl Entry {
     }
 
     fn serves(&self, role: Role) -> bool {
-        role != Role::Suspended && self.stands(role)
+        !role.is_withheld() && self.stands(role)
     }
 
     pub fn may_serve(&self, node: NodeId) -> bool {
@@ -88,7 +102,7 @@ impl Entry {
 
     /// The nodes that may send from it, in order. A gateway's LAN comes back a moment before its announcement does.
     pub fn speakers(&self) -> impl Iterator<Item = NodeId> {
-        self.nodes_whose(|role| self.stands(role))
+        self.nodes_whose(|role| role != Role::Forbidden && self.stands(role))
     }
 
     pub fn state(&self, me: NodeId) -> Change {
