@@ -9,6 +9,7 @@ use arc_swap::{ArcSwapOption, Guard};
 use neap_core::{LinkId, Time};
 use nix::sys::epoll::{Epoll, EpollEvent, EpollFlags};
 
+use super::meter::Counter;
 use super::progress::Progress;
 use crate::sys::udp::{LISTENING, Path, QUEUES, SPARES, Socket};
 
@@ -24,7 +25,11 @@ struct Slot {
 }
 
 #[derive(Default)]
-pub struct Sockets([Slot; SOCKETS]);
+pub struct Sockets {
+    slots: [Slot; SOCKETS],
+    /// All but data, as it is on the wire: with the tunnels' own messages, seals and headers.
+    pub control_sent: Counter,
+}
 
 fn drops(socket: &Socket) -> u64 {
     (0..QUEUES).map(|queue| u64::from(socket.backlog(queue).drops)).sum()
@@ -33,7 +38,7 @@ fn drops(socket: &Socket) -> u64 {
 impl Sockets {
     /// Gives the socket this number. One that had it before is closed. In `epoll`, all the queues are numbered in a row.
     pub(super) fn put(&self, number: u8, socket: Socket, epoll: &Epoll) -> io::Result<()> {
-        let (slot, socket) = (&self.0[usize::from(number)], Arc::new(socket));
+        let (slot, socket) = (&self.slots[usize::from(number)], Arc::new(socket));
         slot.port.store(socket.port(), Relaxed);
         let old = slot.socket.swap(Some(socket.clone()));
         slot.drops.fetch_add(old.as_deref().map_or(0, drops), Relaxed);
@@ -44,36 +49,35 @@ impl Sockets {
     }
 
     pub(super) fn get(&self, number: u8) -> Guard<Option<Arc<Socket>>> {
-        self.0[usize::from(number)].socket.load()
+        self.slots[usize::from(number)].socket.load()
     }
 
     pub(super) fn progress(&self, number: u8, queue: usize) -> &Progress {
-        &self.0[usize::from(number)].progress[queue]
+        &self.slots[usize::from(number)].progress[queue]
     }
 
     /// Whether sealed datagrams leave from this port.
     pub(super) fn seals_from(&self, port: u16) -> bool {
-        port != 0 && self.0[LISTENING.into()..].iter().any(|slot| slot.port.load(Relaxed) == port)
+        port != 0 && self.slots[LISTENING.into()..].iter().any(|slot| slot.port.load(Relaxed) == port)
     }
 
     /// Sends a control datagram.
     pub fn send(&self, link: LinkId, datagram: &[u8], path: &Path) -> io::Result<()> {
-        self.get(path.socket).as_ref().ok_or(io::ErrorKind::NotConnected)?.send_to(
-            link.index(),
-            datagram,
-            path,
-        )
+        let socket = self.get(path.socket);
+        socket.as_ref().ok_or(io::ErrorKind::NotConnected)?.send_to(link.index(), datagram, path)?;
+        self.control_sent.add(1, datagram.len() + path.headers());
+        Ok(())
     }
 
     /// Datagrams that the kernel dropped before they could be read.
     pub fn drops(&self) -> u64 {
         let present = |slot: &Slot| slot.socket.load().as_deref().map_or(0, drops);
-        self.0.iter().map(|slot| slot.drops.load(Relaxed) + present(slot)).sum()
+        self.slots.iter().map(|slot| slot.drops.load(Relaxed) + present(slot)).sum()
     }
 
     /// Whether everything that arrived before `time`, which is past, is counted or queued.
     pub fn has_read(&self, time: Time) -> bool {
-        self.0.iter().all(|Slot { socket, progress, .. }| {
+        self.slots.iter().all(|Slot { socket, progress, .. }| {
             let empty = socket.load().as_ref().map_or([true; QUEUES], |socket| socket.empty_queues());
             progress.iter().zip(empty).all(|(progress, empty)| progress.has_reached(time, empty))
         })

@@ -73,6 +73,7 @@ impl Node {
             let recorded = self.routed.iter().filter(|&&node| self.router.record(node).is_some());
             recorded.filter(|&&node| self.directory.prefixes(node).iter().all(|it| ready(node, it))).count()
         };
+        let control = self.plane.sockets.control_sent.get();
         let mut data = self.plane.totals.read();
         data.overload_drops += self.plane.socket_drops();
         let flows = self.plane.traffic.flows(now);
@@ -105,7 +106,11 @@ impl Node {
                 data,
                 flows: self.flow_counters(),
                 prefix_conflicts: self.conflicts.total,
-                protocol: self.router.counters().clone(),
+                protocol: neap_core::Counters {
+                    control_packets_sent: control.packets,
+                    control_bytes_sent: control.bytes,
+                    ..self.router.counters().clone()
+                },
             },
         }
     }

@@ -215,3 +215,24 @@ fn tcp_with_a_routing_header_gets_right_checksums() {
     assert!(world.counted(2)[0] > 0);
     assert_eq!(world.statistic(2, "TcpInCsumErrors"), 0);
 }
+
+#[test]
+fn the_count_of_control_traffic_agrees_with_the_wire() {
+    for net in [v4, v6] {
+        let mut world = World::routed();
+        world.firewall(1, "output", "udp sport 6328 counter");
+        for (node, peer) in [(1, 3), (3, 1)] {
+            world.befriend(node, peer, Some(&net(peer)));
+            world.configure(node, "rekey_seconds = 1");
+            world.start(node);
+        }
+        world.converge();
+        world.until("keys have been renewed", || world.encryption(1).handshakes > 2);
+        world.until("the counts are equal", || {
+            let counted = world.status(1).unwrap().counters.protocol;
+            let both =
+                format!("packets {} bytes {}\n", counted.control_packets_sent, counted.control_bytes_sent);
+            world.run(1, "nft list table inet t").contains(&both)
+        });
+    }
+}

@@ -51,6 +51,11 @@ impl Path {
         self.remote.ip().to_ipv4_mapped().is_some()
     }
 
+    /// The bytes of the IP and UDP headers.
+    pub fn headers(&self) -> usize {
+        if self.is_v4() { 28 } else { 48 }
+    }
+
     pub(super) fn local_v4(&self) -> Ipv4Addr {
         self.local.and_then(|local| local.to_ipv4_mapped()).unwrap_or(Ipv4Addr::UNSPECIFIED)
     }
@@ -66,12 +71,12 @@ impl Path {
             socket.bind(&SocketAddr::new(local.to_canonical(), 0).into())?;
         }
         socket.connect(&remote.into())?;
-        let (level, name, headers) = match remote {
-            SocketAddr::V4(_) => (libc::IPPROTO_IP, libc::IP_MTU, 28),
-            SocketAddr::V6(_) => (libc::IPPROTO_IPV6, libc::IPV6_MTU, 48),
+        let (level, name) = match remote {
+            SocketAddr::V4(_) => (libc::IPPROTO_IP, libc::IP_MTU),
+            SocketAddr::V6(_) => (libc::IPPROTO_IPV6, libc::IPV6_MTU),
         };
         let [mtu] = super::option(socket.as_raw_fd(), level, name)?;
         let source = std::net::UdpSocket::from(socket).local_addr()?;
-        Ok(Route { source: *mapped(source).ip(), payload: (mtu as usize).saturating_sub(headers) })
+        Ok(Route { source: *mapped(source).ip(), payload: (mtu as usize).saturating_sub(self.headers()) })
     }
 }
