@@ -1,7 +1,7 @@
 //! The header in front of every data packet on a tunnel. `docs/data-format.md` gives the layout.
 //!
 //! A relay takes one waypoint off as it joins the trail, so a packet is as large all along a detour as it would be on
-//! the last hop of a path of that length. Without waypoints the header is the one that every release reads.
+//! the last hop of a path of that length.
 
 use neap_core::{EpochTag, LinkId, NodeId};
 
@@ -10,15 +10,12 @@ use crate::Malformed;
 /// The first byte is this plus the number of waypoints.
 const DATA: u8 = 0x80;
 const FIXED: usize = 9;
-const HASH_BITS: u8 = 0x3f;
 
 /// The fixed part of the header.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Header {
     pub tag: EpochTag,
     pub dest: NodeId,
-    /// The lowest byte of the flow's hash. Six bits are sent, by which a relay of release 1788d2f splits its routes.
-    pub hash: u8,
 }
 
 impl Header {
@@ -36,7 +33,7 @@ impl Header {
         let ([t0, t1, t2, t3], [d0, d1]) = (self.tag.0.to_be_bytes(), self.dest.0.to_be_bytes());
         assert!(waypoints.len() <= Waypoints::MOST);
         let first = DATA + waypoints.len() as u8;
-        out.extend_from_slice(&[first, self.hash & HASH_BITS, t0, t1, t2, t3, d0, d1, nodes]);
+        out.extend_from_slice(&[first, 0, t0, t1, t2, t3, d0, d1, nodes]);
         out.extend_from_slice(trail.0.as_flattened());
         out.extend_from_slice(&sender.0.to_be_bytes());
         match waypoints {
@@ -119,7 +116,7 @@ pub struct DataPacket<'a> {
 impl<'a> DataPacket<'a> {
     pub fn parse(datagram: &'a mut [u8]) -> Result<Self, Malformed> {
         let (fixed, rest) = datagram.split_first_chunk_mut::<FIXED>().ok_or(Malformed::Truncated)?;
-        let [first, hash, t0, t1, t2, t3, d0, d1, nodes] = *fixed;
+        let [first, _, t0, t1, t2, t3, d0, d1, nodes] = *fixed;
         let (nodes, waypoints) = (usize::from(nodes), usize::from(first.wrapping_sub(DATA)));
         if waypoints > Waypoints::MOST {
             return Err(Malformed::Version);
@@ -133,7 +130,6 @@ impl<'a> DataPacket<'a> {
         let header = Header {
             tag: EpochTag(u32::from_be_bytes([t0, t1, t2, t3])),
             dest: NodeId(u16::from_be_bytes([d0, d1])),
-            hash: hash & HASH_BITS,
         };
         Ok(Self { header, trail: Trail(trail), waypoints: Waypoints::Carried(waypoints), inner })
     }

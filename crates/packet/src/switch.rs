@@ -123,7 +123,7 @@ impl Switch {
         };
         let placed = self.recorder.place(now, dest, &inner, view.table.detours(dest));
         let trail = Trail::default();
-        match self.next_hop(view, dest, placed.flow.0 as u8, trail, Waypoints::Chosen(placed.links)) {
+        match self.next_hop(view, dest, trail, Waypoints::Chosen(placed.links)) {
             Ok(Some((link, header, waypoints))) => {
                 let packet = Outgoing { header, inner: &inner, trail, sender: view.table.me(), waypoints };
                 let size = self.send(now, link, &packet, output);
@@ -170,7 +170,7 @@ impl Switch {
         let DataPacket { header, trail, waypoints, inner } = packet;
         let Ok(mut inner) = IpPacket::parse(inner) else { return Fate::Malformed };
         let me = view.table.me();
-        match self.next_hop(view, header.dest, header.hash, trail, waypoints) {
+        match self.next_hop(view, header.dest, trail, waypoints) {
             Ok(Some(_)) if inner.ttl() <= 1 || trail.is_full() => {
                 if self.errors.allow(now)
                     && icmp::answer(icmp::TIME_EXCEEDED, &inner, view.addresses, &mut self.error)
@@ -217,7 +217,6 @@ impl Switch {
         &mut self,
         view: View<'_>,
         dest: NodeId,
-        hash: u8,
         trail: Trail<'_>,
         waypoints: Waypoints<'a>,
     ) -> Result<Option<(LinkId, Header, Waypoints<'a>)>, Fate> {
@@ -229,7 +228,7 @@ impl Switch {
         match verdict {
             Verdict::Send { link, tag, on_detour } => {
                 let rest = rest.filter(|_| on_detour).unwrap_or(Waypoints::NONE);
-                Ok(Some((link, Header { tag, dest, hash }, rest)))
+                Ok(Some((link, Header { tag, dest }, rest)))
             }
             Verdict::Deliver => Ok(None),
             Verdict::NoRoute => Err(Fate::NoRoute),

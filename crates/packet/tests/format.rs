@@ -18,30 +18,29 @@ fn hash(mut packet: Vec<u8>) -> u64 {
 fn header_has_these_bytes() {
     let mut datagram = [0x80, 5, 0xde, 0xad, 0xbe, 0xef, 0x01, 0x02, 2, 0, 7, 0x03, 0x84, 0x45, 0x99];
     let packet = DataPacket::parse(&mut datagram).unwrap();
-    let header = Header { tag: EpochTag(0xdead_beef), dest: NodeId(258), hash: 5 };
+    let header = Header { tag: EpochTag(0xdead_beef), dest: NodeId(258) };
     assert_eq!(packet.header, header);
     assert_eq!(packet.trail.nodes().collect::<Vec<_>>(), [NodeId(7), NodeId(900)]);
     assert_eq!(packet.inner, [0x45, 0x99]);
 
     let mut out = Vec::new();
     header.encode(packet.trail, NodeId(65535), packet.waypoints, &mut out);
-    assert_eq!(out, [0x80, 5, 0xde, 0xad, 0xbe, 0xef, 0x01, 0x02, 3, 0, 7, 0x03, 0x84, 0xff, 0xff]);
+    assert_eq!(out, [0x80, 0, 0xde, 0xad, 0xbe, 0xef, 0x01, 0x02, 3, 0, 7, 0x03, 0x84, 0xff, 0xff]);
     assert_eq!(out.len(), Header::size(3));
     assert!(!neap_core::is_control(&out));
 }
 
 #[test]
 fn a_header_with_waypoints_has_these_bytes() {
-    let (header, mut out) =
-        (Header { tag: EpochTag(0xdead_beef), dest: NodeId(258), hash: 0xc5 }, Vec::new());
+    let (header, mut out) = (Header { tag: EpochTag(0xdead_beef), dest: NodeId(258) }, Vec::new());
     header.encode(Trail::default(), NodeId(7), Waypoints::Chosen(&[LinkId(3), LinkId(256)]), &mut out);
-    assert_eq!(out, [0x82, 5, 0xde, 0xad, 0xbe, 0xef, 0x01, 0x02, 1, 0, 7, 0, 3, 1, 0]);
+    assert_eq!(out, [0x82, 0, 0xde, 0xad, 0xbe, 0xef, 0x01, 0x02, 1, 0, 7, 0, 3, 1, 0]);
 
     let (packet, mut relayed) = (DataPacket::parse(&mut out).unwrap(), Vec::new());
     let (next, rest) = packet.waypoints.split_first().unwrap();
     packet.header.encode(packet.trail, NodeId(900), rest, &mut relayed);
     assert_eq!(next, LinkId(3));
-    assert_eq!(relayed, [0x81, 5, 0xde, 0xad, 0xbe, 0xef, 0x01, 0x02, 2, 0, 7, 0x03, 0x84, 1, 0]);
+    assert_eq!(relayed, [0x81, 0, 0xde, 0xad, 0xbe, 0xef, 0x01, 0x02, 2, 0, 7, 0x03, 0x84, 1, 0]);
 }
 
 #[test]
@@ -85,7 +84,7 @@ fn fragments_of_one_datagram_share_a_hash() {
 }
 
 #[test]
-fn consecutive_ports_and_hosts_spread_over_the_hash_in_the_header() {
+fn consecutive_ports_and_hosts_spread_over_the_low_bits_of_the_hash() {
     let bucket = |packet: Vec<u8>| hash(packet) as usize % 64;
     for make in [udp4, udp6] {
         let mut flows = [0; 64];
@@ -104,8 +103,8 @@ fn rate_limit_allows_a_burst_and_then_a_trickle() {
 
 proptest! {
     #[test]
-    fn headers_round_trip(tag: u32, dest: u16, hash in 0_u8..64, path in vec(any::<u16>(), 1..=255)) {
-        let header = Header { tag: EpochTag(tag), dest: NodeId(dest), hash };
+    fn headers_round_trip(tag: u32, dest: u16, path in vec(any::<u16>(), 1..=255)) {
+        let header = Header { tag: EpochTag(tag), dest: NodeId(dest) };
         let mut datagram = Vec::new();
         for &node in &path {
             let mut before = std::mem::take(&mut datagram);

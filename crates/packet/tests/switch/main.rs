@@ -27,7 +27,7 @@ fn view() -> View<'static> {
 
 fn datagram(tag: u32, dest: u8, trail: &[u8], inner: &[u8]) -> Vec<u8> {
     let trail: Vec<_> = trail.iter().flat_map(|&node| [0, node]).collect();
-    [&[0x80, 7][..], &tag.to_be_bytes(), &[0, dest, (trail.len() / 2) as u8], &trail, inner].concat()
+    [&[0x80, 0][..], &tag.to_be_bytes(), &[0, dest, (trail.len() / 2) as u8], &trail, inner].concat()
 }
 
 fn arrive_at(switch: &mut Switch, dest: u8, trail: &[u8], inner: &[u8]) -> (Fate, Vec<Sent>) {
@@ -51,7 +51,7 @@ fn answer_to(inner: &[u8]) -> Option<Vec<u8>> {
 }
 
 #[test]
-fn a_relay_lowers_the_ttl_joins_the_trail_and_keeps_the_hash() {
+fn a_relay_lowers_the_ttl_and_joins_the_trail() {
     let tag = view().table.port(TO_3).unwrap().outbound.0;
     for make in [udp4, udp6] {
         let expected = datagram(tag, 3, &[1, 2], &make(1, 3, 63, 9));
