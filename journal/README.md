@@ -43,6 +43,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Which sources a node speaks for](sources.md), and many announcers of one prefix
 - [Keeping anycast connections with their node](anycast-connections.md)
 - [Exit nodes, refused prefixes, and a gateway beside a full table](exit-nodes.md)
+- [A restart that loses nothing](restarts.md)
 - [Changing and questioning a running daemon](operating.md)
 - [Import circles, and where rival laws live](layout.md)
 

@@ -27,6 +27,7 @@ mod forward;
 pub mod history;
 pub mod html;
 mod inbox;
+mod keeper;
 mod kernel;
 mod keys;
 pub mod log;
@@ -43,6 +44,7 @@ mod text;
 mod units;
 
 pub use config::PORT;
+pub use keeper::keep;
 pub use kernel::Netlink;
 pub use keys::{PublicKey, keygen};
 pub use run::run;

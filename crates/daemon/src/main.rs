@@ -98,6 +98,9 @@ enum Command {
     /// Write the commands' man pages
     #[command(hide = true)]
     Manual { directory: PathBuf },
+    /// Hold the daemon's TUN device over a restart; the daemon starts this itself
+    #[command(hide = true)]
+    Keep,
 }
 
 #[derive(Args)]
@@ -222,6 +225,7 @@ fn execute(command: Command) -> anyhow::Result<()> {
             clap_complete::generate(shell, &mut Command::command(), "neap", &mut script);
             print(&String::from_utf8(script)?)
         }
+        Command::Keep => neap::keep(),
         Command::Manual { directory } => Ok(clap_mangen::generate_to(Command::command(), directory)?),
     }
 }

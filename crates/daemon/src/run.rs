@@ -1,6 +1,7 @@
 //! Start-up: takes what the daemon needs from the host, in an order that harms no running daemon, then starts
 //! the threads.
 
+use std::os::fd::AsFd;
 use std::path::Path;
 use std::sync::Arc;
 use std::{io, panic, process, thread};
@@ -11,6 +12,7 @@ use crate::config::{Config, DEFAULT_METRICS, Metrics, PORT};
 use crate::control::DEFAULT_SOCKET;
 use crate::forward::{self, Device};
 use crate::inbox::{Command, Inbox};
+use crate::keeper;
 use crate::kernel::{self, KernelThread};
 use crate::node::{ChangeLog, Node};
 use crate::server::{self, Claim, Daemon};
@@ -36,7 +38,7 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
         format!("cannot listen on UDP port {PORT}; is another daemon running on this host, or IPv6 disabled?")
     })?;
     let change_log = config.change_log.as_deref().map_or(Ok(None), change_log)?;
-    let device = Device::create(&config.device).with_context(|| {
+    let device = Device::create(&config.device, keeper::take_over()).with_context(|| {
         format!(
             "cannot make the TUN device {}; that needs CAP_NET_ADMIN, /dev/net/tun and a free name",
             config.device
@@ -51,6 +53,10 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     let metrics = metrics_listener(config.metrics)?;
     let node = Node::new(config.clone(), socket, inbox.clone(), kernel_thread.shared.clone(), change_log)?;
     device.persist().with_context(|| format!("cannot make {} persistent", config.device))?;
+    // A daemon that cannot start must not keep the guards from applying, so this comes after all that can fail.
+    let _keeper = keeper::start(device.as_fd()).inspect_err(|error| {
+        tracing::warn!("a restart will give programs errors for a moment: cannot start the keeper: {error}");
+    });
     let daemon =
         Daemon { inbox: inbox.clone(), kernel: kernel_thread.shared.clone(), history: node.history.clone() };
     let (plane, traffic) = (node.plane.clone(), node.plane.traffic.clone());

@@ -5,7 +5,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::{self, File};
 use std::io::{self, BufReader, Read};
-use std::net::IpAddr;
+use std::net::{IpAddr, Ipv6Addr, SocketAddrV6};
 use std::path::{Path, PathBuf};
 
 use anyhow::{Context, anyhow};
@@ -36,6 +36,14 @@ pub struct State {
     pub ways: BTreeMap<IpNet, Way>,
     /// Which node has which of the connections that enter here for each anycast address.
     pub anycast: BTreeMap<IpAddr, SavedAnycast>,
+    /// By peer, where each encrypted one last was.
+    pub paths: BTreeMap<String, KnownPath>,
+}
+
+#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+pub struct KnownPath {
+    pub remote: SocketAddrV6,
+    pub local: Option<Ipv6Addr>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -210,6 +218,7 @@ mod tests {
             guards: vec!["10.1.0.0/24".parse().unwrap()],
             nodes: [("7".into(), KnownNode { name: "lon".into(), prefixes: Vec::new() })].into(),
             ways: [("10.2.0.0/24".parse().unwrap(), Way::Direct)].into(),
+            paths: [("lon".into(), KnownPath { remote: "[fd00::1]:7".parse().unwrap(), local: None })].into(),
         };
         let [first, second] = [1, 2].map(|id| Store::open(Some(&dir), NodeId(id)));
         [&first, &second].iter().for_each(|store| store.with(|latest| *latest = state.clone()));

@@ -7,15 +7,17 @@ use std::ops::Range;
 use std::sync::Arc;
 
 use neap_core::wire::Padding;
-use neap_core::{Arrival, LinkId, MAX_CONTROL_PACKET, Time, UNHINDERED, can_wait, is_control};
+use neap_core::{Arrival, LinkId, MAX_CONTROL_PACKET, NodeId, Time, UNHINDERED, can_wait, is_control};
 use neap_packet::offload::{self, Joiner};
 use neap_packet::{
-    Fate, IpPacket, Offer, Outgoing, Output, STALE_AFTER, Switch, bundle, ecn, kind, pieces, sizing,
+    DataPacket, Fate, IpPacket, Offer, Outgoing, Output, STALE_AFTER, Switch, Waypoints, bundle, ecn, kind,
+    pieces, sizing,
 };
 
 use super::backlog::Datagrams;
 use super::outbox::Outbox;
 use super::pacer::Pacer;
+use super::waiting::{self, may_mend};
 use super::{Device, Plane, Snapshot, Tunnel, bump};
 use crate::inbox::Envelope;
 use crate::secure::{self, Handshake, Opener, Refused};
@@ -126,7 +128,7 @@ impl Batch {
 
 pub struct Filler<'a> {
     plane: &'a Plane,
-    snapshot: &'a Snapshot,
+    snapshot: &'a Arc<Snapshot>,
     batch: &'a mut Batch,
     now: Time,
     packets: usize,
@@ -155,18 +157,85 @@ impl Filler<'_> {
                 return bump(&self.plane.totals.nested_drops, 1);
             }
             let stale = self.now > self.batch.good_until;
-            let fate = if stale {
-                Fate::Stale
-            } else {
-                switch.ingress(self.now, self.snapshot.view(), packet, self)
-            };
+            let fate = if stale { Fate::Stale } else { self.ingress(packet, switch) };
             if fate == Fate::NoRoute {
+                if self.awaits_route(packet) {
+                    return self.wait(fate, true, packet);
+                }
                 switch.refuse(self.now, self.snapshot.view(), packet, self);
             }
             self.count(fate);
         });
         if split.is_err() {
             bump(&self.plane.totals.device_errors, 1);
+        }
+    }
+
+    #[inline]
+    fn ingress(&mut self, packet: &mut [u8], switch: &mut Switch) -> Fate {
+        let just_left = &self.snapshot.awaited.just_left;
+        if !just_left.is_empty() && self.node_for(packet).is_some_and(|node| just_left.contains(&node)) {
+            return Fate::NoRoute;
+        }
+        switch.ingress(self.now, self.snapshot.view(), packet, self)
+    }
+
+    #[inline]
+    fn transit(&mut self, at: Time, packet: DataPacket<'_>, switch: &mut Switch) -> Fate {
+        let just_left = &self.snapshot.awaited.just_left;
+        if !just_left.is_empty() && just_left.contains(&packet.header.dest) {
+            return Fate::NoRoute;
+        }
+        switch.transit(at, self.snapshot.view(), packet, self)
+    }
+
+    #[cold]
+    fn node_for(&self, packet: &mut [u8]) -> Option<NodeId> {
+        self.snapshot.prefixes.lookup(IpPacket::parse(packet).ok()?.destination())
+    }
+
+    /// Takes the packets that wait for a restart. Call it first, so that later ones do not overtake them.
+    pub fn take_waiting(&mut self, switch: &mut Switch) {
+        let (plane, snapshot, now) = (self.plane, self.snapshot, self.now);
+        let fates = plane.waiting.retry(now, snapshot, |packet| {
+            if packet.from_host {
+                return self.ingress(&mut packet.bytes, switch);
+            }
+            let Ok(packet) = DataPacket::parse(&mut packet.bytes) else { return Fate::Malformed };
+            // The first route to come back may lead along the trail, and the destination's own link never does.
+            let direct = snapshot.tunnels.link_to(&snapshot.table, packet.header.dest);
+            self.transit(
+                now,
+                DataPacket { waypoints: Waypoints::Chosen(direct.as_slice()), ..packet },
+                switch,
+            )
+        });
+        fates.into_iter().for_each(|fate| self.count(fate));
+    }
+
+    /// Whether a packet of the host's has no route only because of a restart. The prefixes of a node that is awaited
+    /// still lead to it, which those of any other lost node soon do not.
+    #[cold]
+    fn awaits_route(&self, packet: &mut [u8]) -> bool {
+        let Snapshot { awaited, table, .. } = &**self.snapshot;
+        let node = self.node_for(packet);
+        // A node that has restarted may find only a wider prefix of its own, as an exit node does.
+        awaited.own || node.is_some_and(|node| node != table.me()) && !awaited.nodes.is_empty()
+    }
+
+    /// The same for a datagram from a tunnel, which was not forwarded.
+    #[cold]
+    fn awaits_destination(&self, datagram: &mut [u8]) -> bool {
+        let Snapshot { awaited, table, .. } = &**self.snapshot;
+        let dest = DataPacket::parse(datagram).map(|packet| packet.header.dest);
+        dest.is_ok_and(|dest| if dest == table.me() { awaited.own } else { awaited.nodes.contains(&dest) })
+    }
+
+    #[cold]
+    fn wait(&mut self, fate: Fate, from_host: bool, bytes: &[u8]) {
+        let packet = waiting::Packet { since: self.now, fate, from_host, bytes: bytes.into() };
+        if !self.plane.waiting.add(packet, self.snapshot) {
+            self.count(fate);
         }
     }
 
@@ -280,12 +349,17 @@ impl Filler<'_> {
         let view = self.snapshot.view();
         let fate = Switch::admit(view, origin.link, datagram).map(|packet| {
             if ecn::decapsulate(origin.class, packet.inner) {
-                switch.transit(origin.at, view, packet, self)
+                self.transit(origin.at, packet, switch)
             } else {
                 Fate::Congested
             }
         });
-        self.count(fate.unwrap_or_else(|fate| fate));
+        match fate {
+            Ok(fate) if may_mend(fate) && self.awaits_destination(datagram) => {
+                self.wait(fate, false, datagram)
+            }
+            Ok(fate) | Err(fate) => self.count(fate),
+        }
         fate.is_ok_and(|fate| fate != Fate::Congested)
     }
 }

@@ -1,49 +1,56 @@
 //! The TUN device, with offloads: the host hands over and takes back up to 64 KiB of one flow at a time.
 
-use std::io;
+use std::fs::File;
+use std::io::{self, Read, Write};
 use std::ops::Range;
-use std::os::fd::{AsFd, BorrowedFd};
+use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
 use neap_packet::offload::{self, FRAME_HEADER, Joiner};
-use tun_rs::SyncDevice;
+
+use crate::sys::tun;
 
 const LONGEST_FRAME: usize = FRAME_HEADER + (1 << 16);
 /// A batch ends at this many bytes or frames.
 const BATCH_BYTES: usize = 48 << 10;
 const BATCH_FRAMES: usize = 64;
 
-pub struct Device(SyncDevice);
+pub struct Device {
+    file: File,
+    udp_offload: bool,
+}
 
 impl Device {
     /// The most packets that one frame may stand for. The kernel is told, and splits anything longer itself.
     pub const MAX_SEGMENTS: usize = 64;
 
-    /// Makes the device and leaves it down, or takes up the one that an earlier run left.
-    pub fn create(name: &str) -> io::Result<Self> {
-        crate::sys::tun::open(name, true).map(Self)
+    /// Makes the device and leaves it down, or takes up the one that an earlier run left, which may still be open as `kept`.
+    pub fn create(name: &str, kept: Option<OwnedFd>) -> io::Result<Self> {
+        let kept = kept.filter(|kept| tun::name(kept.as_fd()).is_ok_and(|it| it == name));
+        let file = kept.map_or_else(|| tun::open(name, true)?.as_fd().try_clone_to_owned(), Ok)?;
+        Ok(Self { udp_offload: tun::offload_udp(file.as_fd()), file: file.into() })
     }
 
     /// Lets the device outlive the process, so that firewall rules that hold its index go on matching.
     pub fn persist(&self) -> io::Result<()> {
-        crate::sys::tun::persist(self.as_fd())
+        tun::persist(self.as_fd())
     }
 
     pub fn index(&self) -> io::Result<u32> {
-        self.0.if_index()
+        Ok(nix::net::if_::if_nametoindex(tun::name(self.as_fd())?.as_str())?)
     }
 
     pub(super) fn joiner(&self) -> Joiner {
-        Joiner::new(self.0.udp_gso())
+        Joiner::new(self.udp_offload)
     }
 
     pub(super) fn write(&self, frame: &[u8]) -> io::Result<()> {
-        self.0.send(frame).map(drop)
+        (&self.file).write(frame).map(drop)
     }
 }
 
 impl AsFd for Device {
     fn as_fd(&self) -> BorrowedFd<'_> {
-        self.0.as_fd()
+        self.file.as_fd()
     }
 }
 
@@ -63,7 +70,7 @@ impl Reader {
         let mut end = 0;
         while end < BATCH_BYTES && self.frames.len() < BATCH_FRAMES {
             let start = end;
-            end += match device.0.recv(&mut self.bytes[start..start + LONGEST_FRAME]) {
+            end += match (&device.file).read(&mut self.bytes[start..start + LONGEST_FRAME]) {
                 Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
                 size => size?,
             };

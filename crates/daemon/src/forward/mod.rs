@@ -17,6 +17,7 @@ mod reorder;
 mod shedding;
 mod sockets;
 mod tunnel;
+mod waiting;
 mod worker;
 
 use std::io;
@@ -30,6 +31,7 @@ use arc_swap::ArcSwap;
 use neap_core::{Span, Table, Time};
 use neap_packet::{PrefixTable, Traffic, View};
 use nix::sys::epoll::{Epoll, EpollCreateFlags};
+use parking_lot::RwLock;
 
 pub use self::classes::Classes;
 pub use self::device::Device;
@@ -37,6 +39,8 @@ use self::meter::Meters;
 pub use self::meter::{LinkMeter, Totals, bump, sweep};
 use self::sockets::Sockets;
 pub use self::tunnel::{Fragmenter, Tunnel, Tunnels, overhead};
+pub use self::waiting::Awaited;
+use self::waiting::Waiting;
 pub use self::worker::run;
 use crate::config::Config;
 use crate::inbox::Inbox;
@@ -56,6 +60,9 @@ pub struct Plane {
     pub totals: Totals,
     pub traffic: Arc<Traffic>,
     pub waits: meter::Waits,
+    waiting: Waiting,
+    /// Whether the host's packets are still taken. Each batch holds this for reading until it is handed in.
+    reads_host: RwLock<bool>,
     epoll: Epoll,
 }
 
@@ -72,6 +79,8 @@ impl Plane {
             totals: Totals::default(),
             traffic: Arc::default(),
             waits: meter::Waits::default(),
+            waiting: Waiting::new()?,
+            reads_host: true.into(),
             epoll,
         })
     }
@@ -96,6 +105,13 @@ impl Plane {
     /// Says that the core has run at `now`, and that the snapshot holds all that came of it.
     pub fn vouch(&self, now: Time) {
         self.good_until.store((now + TABLE_LIFE).0, Release);
+        self.waiting.wake();
+    }
+
+    /// Leaves the host's further packets in the device, for the next daemon. Returns once the batches that are under
+    /// way, from any source, are finished.
+    pub fn leave_host(&self) {
+        *self.reads_host.write() = false;
     }
 
     /// The snapshot, and until when it is good. In this order, a new time never goes with an old table.
@@ -125,6 +141,7 @@ pub struct Snapshot {
     pub prefixes: Arc<PrefixTable>,
     pub tunnels: Arc<Tunnels>,
     pub addresses: Arc<[IpAddr]>,
+    pub awaited: Arc<Awaited>,
 }
 
 impl Snapshot {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
 
-use neap_core::LinkId;
+use neap_core::{LinkId, NodeId, Table};
 use neap_packet::bundle;
 use neap_packet::pieces::{self, Piece, Reassembly};
 use parking_lot::Mutex;
@@ -137,6 +137,12 @@ impl Tunnels {
 
     pub(super) fn get(&self, link: LinkId) -> Option<&Tunnel> {
         self.by_link.get(link.index())?.as_ref()
+    }
+
+    /// A link that is up, and has this neighbour at its far end.
+    pub fn link_to(&self, table: &Table, neighbour: NodeId) -> Option<LinkId> {
+        let mut links = self.by_link.iter().flatten().map(|tunnel| tunnel.link);
+        links.find(|&link| table.port(link).is_some_and(|port| port.neighbour == neighbour))
     }
 
     /// Whether a handshake message is worth the control thread's time.

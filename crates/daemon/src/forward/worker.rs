@@ -69,6 +69,8 @@ pub fn run(plane: Arc<Plane>, device: Device) -> anyhow::Result<()> {
     let pacer = Pacer::new()?;
     plane.epoll.add(&device, EpollEvent::new(EpollFlags::EPOLLIN, HOST as u64))?;
     plane.epoll.add(&pacer, EpollEvent::new(EpollFlags::EPOLLIN | EpollFlags::EPOLLET, PACER as u64))?;
+    let alarm = EpollEvent::new(EpollFlags::EPOLLIN | EpollFlags::EPOLLET, HOST as u64);
+    plane.epoll.add(&plane.waiting.alarm, alarm)?;
     let reorder = std::array::from_fn(|_| ReorderBuffer::new());
     let pool = WorkerPool::new(thread::available_parallelism().map_or(1, usize::from));
     let shared = Arc::new(Shared {
@@ -138,7 +140,7 @@ impl<'a> Worker<'a> {
     /// Takes a batch from each source that is ready. Only the first thread `waits`, when none polls.
     fn turn(&mut self, waits: bool) -> io::Result<()> {
         let Shared { plane, pacer, states, reorder, pool, .. } = &**self.shared;
-        let mut events = [EpollEvent::empty(); SOURCES + 1];
+        let mut events = [EpollEvent::empty(); SOURCES + 2];
         let sleeps = waits && !pacer.is_due(sys::now());
         if sleeps {
             pacer.set_timer();
@@ -182,8 +184,9 @@ impl<'a> Worker<'a> {
     /// Says how many packets there were.
     fn serve(&mut self, source: usize, state: MutexGuard<'_, ReadState>, woken: Time) -> io::Result<usize> {
         let Shared { plane, device, pacer, reorder, spare, .. } = &**self.shared;
+        let reads_host = plane.reads_host.read();
         let Filled { ticket, batch, packets } = match source {
-            HOST => self.read_host(state)?,
+            HOST => self.read_host(state, *reads_host)?,
             _ => self.read_socket(source, state, woken),
         };
         self.switch.flush();
@@ -218,9 +221,13 @@ impl<'a> Worker<'a> {
         (ticket, batch)
     }
 
-    fn read_host(&mut self, state: MutexGuard<'_, ReadState>) -> io::Result<Filled> {
+    fn read_host(&mut self, state: MutexGuard<'_, ReadState>, reads: bool) -> io::Result<Filled> {
         let Shared { plane, device, .. } = &**self.shared;
-        match self.reader.read(device) {
+        if !reads {
+            // It may have been taken out already.
+            let _ = plane.epoll.delete(device);
+        }
+        match if reads { self.reader.read(device) } else { Ok(()) } {
             Err(error) if error.raw_os_error() == Some(libc::EBADFD) => return Err(error),
             Err(_) => bump(&plane.totals.device_errors, 1),
             Ok(()) => {}
@@ -228,6 +235,7 @@ impl<'a> Worker<'a> {
         let flows = self.reader.flow_hashes().collect();
         let (ticket, mut batch) = self.enter(HOST, state, flows, 0);
         let packets = batch.fill(plane, |filler| {
+            filler.take_waiting(&mut self.switch);
             self.reader.take_frames(|frame| filler.take_frame(frame, &mut self.switch))
         });
         Ok(Filled { ticket, batch, packets })
@@ -270,6 +278,7 @@ impl<'a> Worker<'a> {
 
         let mut latest = Time(0);
         let packets = batch.fill(plane, |filler| {
+            filler.take_waiting(&mut self.switch);
             for message in self.receiver.messages() {
                 latest = clocks.arrival(message.stamp);
                 waited.packets += 1;

@@ -45,6 +45,8 @@ pub struct Faults {
 pub struct Kernel {
     /// The TUN device's index.
     pub device: u32,
+    /// The host was still routing into it when the daemon started.
+    pub restarted: bool,
     pub(super) wake: EventFd,
     pub(super) routes: Mutex<BTreeMap<IpNet, Change>>,
     /// The node's addresses that others have too, if that has changed.
@@ -61,9 +63,10 @@ pub struct Kernel {
 }
 
 impl Kernel {
-    pub(super) fn new(store: Store, device: u32) -> nix::Result<Self> {
+    pub(super) fn new(store: Store, device: u32, restarted: bool) -> nix::Result<Self> {
         Ok(Self {
             device,
+            restarted,
             wake: EventFd::from_flags(EfdFlags::EFD_NONBLOCK | EfdFlags::EFD_CLOEXEC)?,
             routes: Mutex::default(),
             shared_addresses: Mutex::default(),

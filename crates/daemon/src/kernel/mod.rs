@@ -117,7 +117,7 @@ impl KernelThread {
         store.with(|state| state.guards = routes.guards().take(MAX_GUARDS).collect());
         let subnets = Subnets::new(store.with(|state| state.ways.clone()));
         let mut kernel_thread = Self {
-            shared: Arc::new(Kernel::new(store, device)?),
+            shared: Arc::new(Kernel::new(store, device, routes.lead_into_device())?),
             signals: SignalFd::with_flags(&signals(), SfdFlags::SFD_NONBLOCK | SfdFlags::SFD_CLOEXEC)?,
             interfaces,
             host: Host {

@@ -196,7 +196,7 @@ impl Routes {
     }
 
     /// Reads back what the kernel really has, which mends routes that failed or that someone removed.
-    /// With `adopt`, guards from an earlier run are kept until they age.
+    /// With `adopt`, routes from an earlier run are kept until they age.
     pub fn audit(&mut self, now: Time, netlink: &mut Netlink, adopt: bool) -> io::Result<()> {
         self.present.clear();
         let mut strays = Vec::new();
@@ -219,7 +219,9 @@ impl Routes {
             strays.into_iter().filter(|_| adopt).map(|(table, route)| self.request(table, route, false)),
         )?;
         if adopt {
-            self.wanted.extend(self.present.iter().map(|&(prefix, _)| (prefix, Want::Guarded(now))));
+            // A prefix's route into the device comes after its guard here, and so decides.
+            let want = |kind| if kind == Kind::Device { Want::Lingering(now) } else { Want::Guarded(now) };
+            self.wanted.extend(self.present.iter().map(|&(prefix, kind)| (prefix, want(kind))));
         }
         self.dirty.extend(&self.own);
         self.dirty.extend(
@@ -247,6 +249,10 @@ impl Routes {
     /// The overlay's prefixes, in order.
     pub fn guards(&self) -> impl Iterator<Item = IpNet> {
         self.wanted.keys().copied()
+    }
+
+    pub fn lead_into_device(&self) -> bool {
+        self.present.iter().any(|&(_, kind)| kind == Kind::Device)
     }
 
     /// Those of them that are default routes.
@@ -293,7 +299,7 @@ impl Routes {
         }
         if self.is_whole(block) {
             // A guard that an earlier run left for the block would otherwise outlast a member that is withdrawn.
-            if matches!(self.wanted.get(&block), Some(Want::Guarded(_))) {
+            if matches!(self.wanted.get(&block), Some(Want::Guarded(_) | Want::Lingering(_))) {
                 self.wanted.remove(&block);
             }
             self.blocks.insert(block);

@@ -17,6 +17,7 @@ mod peers;
 mod prefixes;
 mod recent;
 mod recorder;
+mod restarts;
 mod sources;
 mod steps;
 mod why;
@@ -38,6 +39,7 @@ use self::peers::Peers;
 use self::prefixes::Conflicts;
 use self::recent::Recent;
 use self::recorder::{Context, Recorder};
+use self::restarts::Restarts;
 use self::why::PendingWhy;
 use crate::config::Config;
 use crate::control::PeerState;
@@ -83,6 +85,7 @@ pub struct Node {
     pending_whys: Vec<PendingWhy>,
     census_clients: CensusClients,
     errands: Errands,
+    restarts: Restarts,
     /// By `neap drain`.
     drained: bool,
     published_version: u64,
@@ -119,6 +122,7 @@ impl Node {
             prefixes: Arc::default(),
             tunnels: Arc::default(),
             addresses: config.addresses.iter().map(|address| address.addr()).collect(),
+            awaited: Arc::default(),
         };
         let history = Arc::new(Archive::new(config.state_dir.as_deref(), config.id));
         let names = kernel.clone();
@@ -134,6 +138,7 @@ impl Node {
             recorder: Recorder::new(now, &router, writer),
             errands: Errands::new(history.clone())?,
             history,
+            restarts: Restarts::default(),
             pending_whys: Vec::new(),
             census_clients: CensusClients::default(),
             drained: false,
@@ -160,6 +165,7 @@ impl Node {
         node.label_census();
         node.resume_drains(now);
         node.resume_anycast(now);
+        node.resume_after_restart(now);
         if let Some(host) = node.kernel.take_host() {
             node.set_host(now, host);
         }
@@ -167,6 +173,8 @@ impl Node {
             node.log.link(now, format_args!("{}: no such interface yet; waiting for it", peer.name));
         }
         node.publish(now);
+        // Packets from before the start are waiting in the device, and may be read before the first turn.
+        node.plane.vouch(now);
         Ok(node)
     }
 
@@ -182,7 +190,6 @@ impl Node {
             last_turn = sys::now();
             self.turn(last_turn, &mut inputs)?;
         }
-        self.remember(sys::now());
         self.remember_anycast(true);
         self.recorder.stop(sys::now());
         let _ = self.kernel.store.flush();
@@ -225,11 +232,17 @@ impl Node {
                     self.leaving = true;
                     self.router.leave(now);
                     self.announce_drain(now);
+                    // Packets would wait for the disk if this were left to the end.
+                    self.remember(now);
+                    self.kernel.save();
                 }
                 Command::Fail(error) => return Err(error),
             }
         }
         self.router.advance(now, &self.plane.meters(now, &self.peers.meters));
+        if self.leaving {
+            self.see_off(now);
+        }
         self.take_events(now);
         self.tend(now);
         self.publish(now);
@@ -296,8 +309,12 @@ impl Node {
             self.log.event(now, &event, traffic, told.is_some(), &self.router, &self.peers);
             let event = told.unwrap_or(event);
             match event {
-                Event::Record(node) => self.read_record(now, node),
-                Event::LinkDown { link, .. } => {
+                Event::Record(node) => {
+                    self.read_record(now, node);
+                    self.review_stopping(now, node);
+                }
+                Event::LinkDown { link, neighbour, reason } => {
+                    self.restarts.link_down(now, neighbour, reason);
                     self.peers.get_mut(link).dialer_mut().into_iter().for_each(|dialer| dialer.close_lanes());
                 }
                 Event::Detour { dest, cause, left, joined } => {
@@ -313,6 +330,7 @@ impl Node {
                             self.read_record(now, dest);
                         }
                         self.directory.touch(dest);
+                        self.review_stopping(now, dest);
                         self.prefixes_urgent |= !self.directory.prefixes(dest).is_empty();
                     }
                 }
@@ -352,12 +370,14 @@ impl Node {
         if let Some(tunnels) = &tunnels {
             self.set_filter(now, Filter { endpoints: tunnels.endpoints.clone(), ..self.filter.clone() });
         }
+        let awaited = self.take_awaited(now);
         let mut changes = Vec::new();
         let mut prefixes = None;
         if now >= self.prefixes_due() {
             (self.prefixes_published, self.prefixes_urgent) = (now, false);
             let report = |prefix, change| changes.push((prefix, change));
-            if self.directory.refresh(now, self.router.nearness(now), report) {
+            let (metric, restarts) = (self.router.nearness(now), &self.restarts);
+            if self.directory.refresh(now, move |node| restarts.nearness(node, metric(node)), report) {
                 let (old, new) = (self.plane.snapshot.load_full(), Arc::new(self.directory.table().clone()));
                 let changed: Vec<_> =
                     changes.iter().map(|it| (it.0, self.directory.is_shared(it.0))).collect();
@@ -367,7 +387,7 @@ impl Node {
             }
         }
         let version = self.router.table_version();
-        if version != self.published_version || prefixes.is_some() || tunnels.is_some() {
+        if version != self.published_version || prefixes.is_some() || tunnels.is_some() || awaited.is_some() {
             self.published_version = version;
             let old = self.plane.snapshot.load_full();
             self.plane.snapshot.store(Arc::new(Snapshot {
@@ -375,6 +395,7 @@ impl Node {
                 prefixes: prefixes.unwrap_or_else(|| old.prefixes.clone()),
                 tunnels: tunnels.unwrap_or_else(|| old.tunnels.clone()),
                 addresses: old.addresses.clone(),
+                awaited: awaited.unwrap_or_else(|| old.awaited.clone()),
             }));
         }
         if !changes.is_empty() {
@@ -398,7 +419,9 @@ impl Node {
             Some((peer.name.clone(), self.router.link_view(now, link).capacity? / MBIT))
         };
         let drained = self.peers.iter().filter(|(_, peer)| peer.drained).map(|(_, peer)| peer.name.clone());
+        let paths = self.known_paths();
         self.kernel.store.with(|state| {
+            state.paths = paths;
             state.capacity_mbit = learning.filter_map(capacity).collect();
             (state.drained, state.drained_peers) = (self.drained, drained.collect());
         });

@@ -1,6 +1,8 @@
 //! The system layer: the clock, and the only `unsafe` in the daemon.
 
 #[allow(unsafe_code)]
+pub mod descriptors;
+#[allow(unsafe_code)]
 pub mod tun;
 #[allow(unsafe_code)]
 pub mod udp;

@@ -1,5 +1,6 @@
 //! TUN devices: the daemon's own, and the ends of the lab's tunnels.
 
+use std::ffi::CStr;
 use std::io;
 use std::os::fd::{AsRawFd, BorrowedFd};
 
@@ -24,4 +25,20 @@ pub fn persist(device: BorrowedFd<'_>) -> io::Result<()> {
         Errno::result(unsafe { libc::ioctl(device.as_raw_fd(), request, libc::c_ulong::from(value)) })?;
     }
     Ok(())
+}
+
+/// Fails if the device has been deleted.
+pub fn name(device: BorrowedFd<'_>) -> io::Result<String> {
+    let mut request = [0_u8; size_of::<libc::ifreq>()];
+    // SAFETY: the kernel writes one `ifreq`, which begins with the name.
+    Errno::result(unsafe { libc::ioctl(device.as_raw_fd(), libc::TUNGETIFF, request.as_mut_ptr()) })?;
+    Ok(CStr::from_bytes_until_nul(&request).map_err(io::Error::other)?.to_string_lossy().into_owned())
+}
+
+/// Turns UDP's offloads on beside TCP's, and says whether the kernel has them. `tun-rs` knows that only of a device
+/// that it has opened itself.
+pub fn offload_udp(device: BorrowedFd<'_>) -> bool {
+    let all = libc::TUN_F_CSUM | libc::TUN_F_TSO4 | libc::TUN_F_TSO6 | libc::TUN_F_USO4 | libc::TUN_F_USO6;
+    // SAFETY: the request takes its argument by value, and touches none of our memory.
+    unsafe { libc::ioctl(device.as_raw_fd(), libc::TUNSETOFFLOAD, libc::c_ulong::from(all)) == 0 }
 }

@@ -8,7 +8,7 @@ const ANY: &str = "['0.0.0.0/0', '::/0']";
 /// Servers on the Internet.
 const SERVERS: [&str; 2] = ["20.0.0.1", "2a00::1"];
 
-fn network(client: &str, endpoint: &str) -> World {
+pub fn network(client: &str, endpoint: &str) -> World {
     let mut world = World::new(3, &[]);
     for node in [1, 3] {
         world.plug(node, 2);

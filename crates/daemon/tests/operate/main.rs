@@ -10,6 +10,7 @@ mod flows;
 mod history;
 mod leaks;
 mod map;
+mod restarts;
 mod room;
 mod seeing;
 mod serving;

@@ -229,13 +229,14 @@ impl World {
         route.map_or("refused", |route| if route.contains("neap0") { "overlay" } else { "default" })
     }
 
-    /// The same, once the kernel has seen that the daemon is dead. That takes it up to a second.
+    /// The same, once the kernel has seen that the daemon is dead. That takes it up to a second, after the
+    /// keeper's 3.5 s.
     pub fn way_once_dead(&self, node: usize, address: &str) -> &'static str {
         let (mut way, start) = ("overlay", Instant::now());
         self.until("the device's routes are dead", || {
             let asked = start.elapsed();
             way = self.way(node, address);
-            assert!(way != "overlay" || asked < Duration::from_secs(3), "still routed after {asked:?}");
+            assert!(way != "overlay" || asked < Duration::from_millis(6500), "still routed after {asked:?}");
             way != "overlay"
         });
         way

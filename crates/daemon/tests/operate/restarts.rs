@@ -1,0 +1,119 @@
+//! What programs notice of a daemon's restart.
+
+use std::collections::BTreeSet;
+use std::net::UdpSocket;
+use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::sync::{Arc, Mutex};
+use std::thread::{self, JoinHandle};
+use std::time::{Duration, Instant};
+
+use nix::sys::signal::Signal;
+use nix::sys::socket::{setsockopt, sockopt};
+
+use crate::{SQUARE, World, alone, exits};
+
+#[derive(Default)]
+struct Tally {
+    stop: AtomicBool,
+    sent: AtomicU32,
+    errors: AtomicU32,
+    arrived: Mutex<BTreeSet<u32>>,
+}
+
+/// 500 numbered datagrams a second, from a connected socket, which is told of every error.
+struct Stream {
+    name: String,
+    tally: Arc<Tally>,
+    thread: Option<JoinHandle<()>>,
+}
+
+impl Stream {
+    fn start(world: &World, from: usize, to: usize, address: &str) -> Self {
+        let sink = world.within(to, || UdpSocket::bind((address, 0)).unwrap());
+        let source = world.within(from, || UdpSocket::bind("[::]:0").unwrap());
+        source.connect(sink.local_addr().unwrap()).unwrap();
+        sink.set_nonblocking(true).unwrap();
+        // What has waited arrives all at once. In a user namespace the host's limit cannot be overridden.
+        setsockopt(&sink, sockopt::RcvBufForce, &(8 << 20))
+            .or_else(|_| setsockopt(&sink, sockopt::RcvBuf, &(8 << 20)))
+            .unwrap();
+        let tally = Arc::new(Tally::default());
+        let counts = tally.clone();
+        let run = move || {
+            let mut number = [0; 4];
+            while !counts.stop.load(Relaxed) {
+                let failed = source.send(&counts.sent.fetch_add(1, Relaxed).to_be_bytes()).is_err();
+                counts.errors.fetch_add(failed.into(), Relaxed);
+                while sink.recv(&mut number).is_ok() {
+                    counts.arrived.lock().unwrap().insert(u32::from_be_bytes(number));
+                }
+                thread::sleep(Duration::from_millis(2));
+            }
+        };
+        Self { name: format!("from {from} to {address}"), tally, thread: Some(thread::spawn(run)) }
+    }
+
+    /// Waits until it has flowed for a while, and gives the numbers up to now that never arrived.
+    fn lost(&self, world: &World) -> Vec<u32> {
+        let (sent, arrived) = (self.tally.sent.load(Relaxed), || self.tally.arrived.lock().unwrap());
+        world.until(&self.name, || arrived().range(sent..).count() > 50);
+        assert_eq!(self.tally.errors.load(Relaxed), 0, "errors {}", self.name);
+        (0..sent).filter(|number| !arrived().contains(number)).collect()
+    }
+}
+
+impl Drop for Stream {
+    fn drop(&mut self) {
+        self.tally.stop.store(true, Relaxed);
+        let _ = self.thread.take().map(JoinHandle::join);
+    }
+}
+
+/// Both ways between two nodes, over both IP versions.
+fn streams(world: &World, a: usize, b: usize) -> Vec<Stream> {
+    let ways = [(a, b), (b, a)].into_iter();
+    let ways =
+        ways.flat_map(|(from, to)| ["10.9.0.", "fd00:9::"].map(|net| (from, to, format!("{net}{to}"))));
+    ways.map(|(from, to, address)| Stream::start(world, from, to, &address)).collect()
+}
+
+fn restart_loses_nothing(mut world: World, node: usize, others: &[usize]) {
+    let streams: Vec<_> = others.iter().flat_map(|&other| streams(&world, node, other)).collect();
+    world.signal(node, Signal::SIGTERM);
+    assert!(world.reap(node));
+    world.start(node);
+    for stream in &streams {
+        assert_eq!(stream.lost(&world), [0; 0], "{}", stream.name);
+    }
+}
+
+#[test]
+fn a_restart_loses_no_packet_to_or_from_a_neighbour_or_a_node_beyond() {
+    let _alone = alone();
+    restart_loses_nothing(World::running(4, &SQUARE), 1, &[2, 3]);
+}
+
+#[test]
+fn a_restart_loses_no_packet_on_an_encrypted_tunnel_whose_far_end_must_call() {
+    let _alone = alone();
+    restart_loses_nothing(exits::network("", "30.0.3.9"), 3, &[1]);
+}
+
+#[test]
+fn a_daemon_that_is_killed_and_soon_back_gives_no_program_an_error() {
+    let _alone = alone();
+    let mut world = World::prepared(2, &[(1, 2)], |world| {
+        let config = world.read(1, "toml").replace("0.1'", "0.1/16'").replace("::1'", "::1/64'");
+        std::fs::write(world.path(1, "toml"), config).unwrap();
+    });
+    let streams = streams(&world, 1, 2);
+    let killed = Instant::now();
+    world.crash(1);
+    // The kernel acts on a lost carrier within a second.
+    world.until("it has been down for a while", || killed.elapsed() > Duration::from_secs(2));
+    let stale = streams[0].tally.sent.load(Relaxed) - 1;
+    world.start(1);
+    let lost: Vec<_> = streams.iter().map(|stream| stream.lost(&world)).collect();
+    assert!(lost[0].contains(&stale), "what waited in the device for so long was still sent");
+}

@@ -1,0 +1,39 @@
+# A restart that loses nothing
+
+A restart of 723cb1e left a node dark for about 0.1 s between neighbours 20 ms apart, and its programs got errors. The starting daemon took the last run's routes for guards and removed those into the device,
+and the device dropped whatever was sent while nobody held it.
+
+| option | verdict |
+|---|---|
+| Hand the epochs and session keys to the new daemon | No gap at all. But the library cannot export its keys, the core's state would become a format between versions, and safe restart rests on nothing heard earlier counting. Not built. |
+| Run the new daemon beside the old one | A link has one epoch, and `systemctl restart` stops before it starts. Not built. |
+| Tell each sender to pause | A far sender would wait for its own round trip, on top of the restart. Not built. |
+| Let a packet wait wherever it finds no route, for any lost node | It would cover a kill too, but every repair would end in a burst of late packets. Not built. |
+| The same, only for a node whose record says drained | A stopping daemon sets that already, so nothing changes on the wire or in the core. Chosen. |
+
+The device must stay open meanwhile. systemd's store of descriptors would do, but only under systemd, and it would keep the routes of a daemon that fails again and again alive for ever.
+Routes that ignore the carrier need no process, but never give an error, and BIRD would never withdraw them. So a keeper holds the device for 3.5 s.
+
+The old daemon delivers by its last snapshot until each neighbour has greeted it anew, which a neighbour does only after it has stopped sending.
+
+## Figures
+
+Five daemons in namespaces on a busy 32-core VM, with a delaying relay on each encrypted tunnel. One was restarted four times under seven UDP streams of 8,400 datagrams each, and TCP connections both ways. One run each.
+
+| build | round trip | lost of each stream | errors from `send`; of TCP | longest wait |
+|---|---|---|---|---|
+| 723cb1e | 20 ms | 139 to 211 | 534; 42 | |
+| this | 20 ms | 0 | 0; 0 | 148 ms |
+| this | 50 ms | 0 | 0; 0 | 301 ms |
+| this | 100 ms | 0 | 0; 0 | 557 ms |
+
+The wait is about five round trips and 45 ms: one to see the old daemon off, and the rest for the handshake, the greetings, the tables and the records. The aim was 0.3 s and one round trip, which holds up to about 60 ms.
+
+The first version lost three packets in each restart on some runs. The forwarding thread read the device's queue before the control thread had vouched for a snapshot, and dropped them as stale.
+It also refused whatever matched one of the node's own prefixes, which on an exit node is everything that it has yet to hear of.
+
+Two of 36 runs of the tests then lost packets: one packet on a square of plain tunnels, and 22 in a gap of just over a second. Neither was traced, so the causes are guesses.
+A neighbour may send a packet by another route before that is retracted too, and the only way back then lies along its trail. So packets now wait at the neighbour for 0.1 s whatever its table says, and leave by the node's own link.
+And the last sync of the state file lay in the gap, so the file is now saved when the stop begins. After both, 84 runs lost nothing.
+
+The keeper kept the mounts of `ip netns exec` alive, and with them a file system that a test of a power cut had unmounted. It now leaves them where it may.
