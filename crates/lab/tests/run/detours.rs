@@ -41,7 +41,7 @@ fn an_overloaded_tunnel_sheds_full_size_packets_onto_a_detour_until_that_is_drai
     );
     let relay = script(
         "until_true test -e shed; neap status --json >relay; grep Ip6FragCreates /proc/net/snmp6 >fragments
-        neap drain; touch drained",
+        neap drain --force; touch drained",
     );
     let egress = script("until_true test -e shed; neap peers --json >egress");
     let world = world(25, json!([]), json!([]));
