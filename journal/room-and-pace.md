@@ -86,3 +86,9 @@ Counts are of seeds `0..4800`, each against the build of its time. A difference 
 - Filler cannot refute a false limit above about 8 Mbit/s, since outlasting a possible bucket costs more than the allowance. Such a limit bounds grants for ten minutes.
 - Room on a jittery gigabit tunnel cannot be proved, since filler stops at 100 Mbit/s.
 - The patch has switches for experiments (`par!`, `on!`, `ms!`, `note!` and lines marked `DBG`), which must go. It also changes tests, which nobody else has checked.
+
+## A patch that waits for this one
+
+[Sending news with the hellos](unfinished/news-in-hellos.patch) halves control packets in a storm on 105 real daemons, from 160-170 to 80-90 a second.
+It turns `our_own_overload_is_never_the_tunnel_s_loss` red, and that is a fault of today's link: the test's third case, a 6 ms buffer beside other people's traffic,
+calls the tunnel lossy in 130 of 400 seeds, and passes only on the four that it runs.
