@@ -49,3 +49,15 @@ With those 3,000, the longest gap in the watchdog's feeding was 2 s, and no ping
 
 Suspended prefixes live only in the directory, so the router's cap missed them. The directory now counts both kinds, and drops the longest list of suspended ones first, which spares an honest gateway's few.
 After 1,572,864 had been given up, the kernel held 1,048,579 routes into the overlay and the daemon 582 MB.
+
+## Data that outruns its record
+
+In a storm of restarts on twelve machines, two nodes warned of an honest source and advised `accept_sources`. Each had restarted 2 to 4 s before, and its log named the ingress only by its id, so it had no record of it.
+The first guess was that they had dropped those packets. They had not: a node that has just restarted already held them, and the witness shows them arriving together, up to 0.45 s late. The warning was noted when a packet was first refused.
+Any other node did drop such packets, as when a node joins or announces a new prefix.
+
+| option | verdict |
+|---|---|
+| Accept whatever comes from a node with no record | It opens the check after every restart. Not built. |
+| Hold packets only from such a node | It misses a changed record, whose edition may come after the data too. Not built. |
+| **Hold every refused packet for 1 s, in 512 KiB, and warn only when one has waited in vain** | Chosen. A packet is still delivered only by a table that accepts it. |

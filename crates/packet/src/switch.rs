@@ -201,10 +201,6 @@ impl Switch {
                         output.deliver(&inner);
                         Fate::Delivered
                     }
-                    Err(Fate::ForeignSource) => {
-                        self.recorder.note_foreign_source(ingress, inner.source());
-                        Fate::ForeignSource
-                    }
                     Err(fate) => fate,
                 }
             }

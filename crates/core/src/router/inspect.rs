@@ -26,6 +26,11 @@ impl Router {
         self.routes.record(node)
     }
 
+    /// Whether the node's record is here, in the edition that its next hop last announced.
+    pub fn has_current_record(&self, node: NodeId) -> bool {
+        self.routes.has_current_record(node)
+    }
+
     /// The metric of the route in use, or infinity.
     pub fn metric(&self, dest: NodeId) -> Metric {
         self.routes.metric(dest)

@@ -41,6 +41,10 @@ impl Routes {
         self.dests[self.slot(node)?].record()
     }
 
+    pub fn has_current_record(&self, node: NodeId) -> bool {
+        self.slot(node).is_some_and(|slot| self.dests[slot].has_current_record())
+    }
+
     pub fn records(&self) -> impl Iterator<Item = (NodeId, &Record)> {
         self.dests[1..].iter().filter_map(|dest| Some((dest.id, dest.record()?)))
     }

@@ -126,6 +126,16 @@ impl Batch {
     }
 }
 
+/// Keeps an example for the log, if this packet is being dropped for its source.
+fn note_foreign_source(plane: &Plane, packet: &mut waiting::Packet) {
+    if packet.fate == Fate::ForeignSource
+        && let Ok(DataPacket { trail, inner, .. }) = DataPacket::parse(&mut packet.bytes)
+        && let Some((ingress, inner)) = trail.nodes().next().zip(IpPacket::parse(inner).ok())
+    {
+        plane.traffic.note_foreign_source(ingress, inner.source());
+    }
+}
+
 pub struct Filler<'a> {
     plane: &'a Plane,
     snapshot: &'a Arc<Snapshot>,
@@ -197,7 +207,8 @@ impl Filler<'_> {
     /// Takes the packets that wait for a restart. Call it first, so that later ones do not overtake them.
     pub fn take_waiting(&mut self, switch: &mut Switch) {
         let (plane, snapshot, now) = (self.plane, self.snapshot, self.now);
-        let fates = plane.waiting.retry(now, snapshot, |packet| {
+        let give_up = |packet: &mut _| note_foreign_source(plane, packet);
+        let fates = plane.waiting.retry(now, snapshot, give_up, |packet| {
             if packet.from_host {
                 return self.ingress(&mut packet.bytes, switch);
             }
@@ -355,7 +366,10 @@ impl Filler<'_> {
             }
         });
         match fate {
-            Ok(fate) if may_mend(fate) && self.awaits_destination(datagram) => {
+            // Data outruns the record that announces its source, which is fetched hop by hop.
+            Ok(fate)
+                if may_mend(fate) && (fate == Fate::ForeignSource || self.awaits_destination(datagram)) =>
+            {
                 self.wait(fate, false, datagram)
             }
             Ok(fate) | Err(fate) => self.count(fate),

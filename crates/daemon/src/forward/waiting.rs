@@ -1,4 +1,4 @@
-//! Packets that wait for a daemon that is restarting: this node's own, or their destination's.
+//! Packets that wait for a daemon that is restarting, this node's own or their destination's, or for their ingress's record.
 //!
 //! Each is tried again with every new snapshot, with the trail that it came with, so waiting can cause no loop.
 
@@ -17,6 +17,8 @@ use super::Snapshot;
 
 /// More than one TCP flow's window.
 const MOST_BYTES: usize = 8 << 20;
+/// Anyone can forge sources without end. Such packets must leave the rest of the room to restarts, and be quick to try again.
+const MOST_FOREIGN_BYTES: usize = 512 << 10;
 
 /// Whose restart packets may wait for.
 #[derive(Default)]
@@ -80,7 +82,8 @@ impl Waiting {
     /// Takes a packet that found no way by this snapshot. Returns false if there is no room for it.
     pub fn add(&self, packet: Packet, snapshot: &Snapshot) -> bool {
         let mut queue = self.queue.lock();
-        if queue.bytes + packet.size() > MOST_BYTES {
+        let is_foreign = packet.fate == Fate::ForeignSource && !snapshot.awaited.own;
+        if queue.bytes + packet.size() > if is_foreign { MOST_FOREIGN_BYTES } else { MOST_BYTES } {
             return false;
         }
         queue.bytes += packet.size();
@@ -95,11 +98,13 @@ impl Waiting {
     }
 
     /// Gives the packets to `forward` in order, if their fate can have changed, and returns the fates of those that
-    /// wait no longer. `forward` must leave a packet that it cannot place as it is.
+    /// wait no longer. `forward` must leave a packet that it cannot place as it is. Those that have waited in vain
+    /// are shown to `give_up`.
     pub fn retry(
         &self,
         now: Time,
         snapshot: &Arc<Snapshot>,
+        give_up: impl Fn(&mut Packet),
         mut forward: impl FnMut(&mut Packet) -> Fate,
     ) -> Vec<Fate> {
         let mut fates = Vec::new();
@@ -112,6 +117,9 @@ impl Waiting {
             if is_new { packets.len() } else { packets.iter().take_while(|it| it.has_expired(now)).count() };
         let is_done = |packet: &mut Packet| {
             let expired = packet.has_expired(now);
+            if expired {
+                give_up(packet);
+            }
             let fate = if expired { packet.fate } else { forward(packet) };
             let is_done = expired || !may_mend(fate);
             fates.extend(is_done.then_some(fate));

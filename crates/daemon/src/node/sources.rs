@@ -15,11 +15,15 @@ impl Node {
             && !self.directory.table().accepts(self.config.id, ingress, source)
         {
             self.next_source_line = now + LINE_EVERY;
-            tracing::warn!(
-                "dropping packets from {source} that entered at {}, which does not speak for that address; \
-                 if they are wanted, announce it there, or list it in `accept_sources` here",
-                node_name(&self.router, ingress)
-            );
+            let why = match self.router.has_current_record(ingress) {
+                true => {
+                    "which does not speak for that address; \
+                     if they are wanted, announce it there, or list it in `accept_sources` here"
+                }
+                false => "whose present list of prefixes has not reached this node",
+            };
+            let name = node_name(&self.router, ingress);
+            tracing::warn!("dropping packets from {source} that entered at {name}, {why}");
         }
     }
 }

@@ -5,7 +5,7 @@ use std::time::Duration;
 
 use socket2::{Domain, Protocol, Socket, Type};
 
-use crate::{World, together};
+use crate::{World, alone, together};
 
 /// A socket on a node, and the sources that it has heard from.
 struct Listener<'a> {
@@ -22,6 +22,11 @@ impl<'a> Listener<'a> {
 
     /// Sends one datagram to node 1 from any address. Says whether it was delivered, or else dropped and counted.
     fn hears(&self, node: usize, source: &str) -> bool {
+        self.hears_after(node, source, || {})
+    }
+
+    /// The same, and calls `then` once the datagram has left.
+    fn hears_after(&self, node: usize, source: &str, then: impl FnOnce()) -> bool {
         let drops = || {
             let counters = self.world.counters(1);
             counters.source_drops + counters.link_local_drops
@@ -30,6 +35,7 @@ impl<'a> Listener<'a> {
         self.world.run(node, "sysctl -qw net.ipv6.ip_nonlocal_bind=1");
         let sender = self.world.within(node, || UdpSocket::bind((source, 0)).unwrap());
         sender.send_to(b"x", (if source.contains(':') { "fd00:9::1" } else { "10.9.0.1" }, 7)).unwrap();
+        then();
         self.world.until("it arrives", || {
             heard = self.socket.recv(&mut [0]).is_ok();
             heard || drops() > before
@@ -61,6 +67,42 @@ fn a_node_passes_neither_for_another_nor_for_the_hosts_lan_nor_for_the_internet(
     assert_eq!(world.reload(1, &config).unwrap().trim(), "changed accept_sources");
     world.until("that source is let in", || listener.hears(3, "2001:db8:9::9"));
     assert!(!listener.hears(3, "fd00:9::2"));
+}
+
+const SEVENS: &str = "fd77:7777:7777:7777:7777:7777:7777";
+
+/// Has node 3 announce the first 24 addresses after [`SEVENS`], and returns once node 1 has lost a copy of that record.
+fn announce_unheard(world: &World) {
+    // Of two bytes that are half an address apart, one is among the sevens.
+    world.firewall(1, "input", "@th,1600,8 0x77 counter drop; @th,1664,8 0x77 counter drop");
+    let addresses: Vec<_> = (1..=24).map(|n| format!("{SEVENS}:{n}")).collect();
+    world.reload(3, &format!("announce = {addresses:?}\n{}", world.read(3, "toml"))).unwrap();
+    world.until("the record is lost", || world.counted(1) != [0, 0]);
+}
+
+#[test]
+fn a_packet_that_outruns_its_record_waits_for_it_and_a_forged_one_waits_in_vain() {
+    let _alone = alone();
+    let world = World::chain(3);
+    let listener = Listener::new(&world, 1);
+    announce_unheard(&world);
+    assert!(listener.hears_after(3, &format!("{SEVENS}:1"), || world.firewall(1, "input", "accept")));
+    assert!(!listener.hears(3, "fd77::99"));
+    // The log has one such line a minute, so a false one would have taken this one's place.
+    world.until("the log names the forgery", || world.read(1, "log").contains("dropping packets"));
+    let log = world.read(1, "log");
+    assert!(log.contains("from fd77::99 that entered at node3 (id 3), which does not speak"), "{log}");
+    assert_eq!(world.counters(1).source_drops, 1);
+}
+
+#[test]
+fn a_record_that_stays_away_is_not_blamed_on_the_configuration() {
+    let _together = together();
+    let world = World::chain(3);
+    announce_unheard(&world);
+    assert!(!Listener::new(&world, 1).hears(3, &format!("{SEVENS}:1")));
+    world.until("the log says why", || world.read(1, "log").contains("has not reached this node"));
+    assert!(!world.read(1, "log").contains("accept_sources"));
 }
 
 #[test]

@@ -151,6 +151,13 @@ impl Traffic {
         senders
     }
 
+    /// One example is enough, so this never waits for another thread.
+    pub fn note_foreign_source(&self, ingress: NodeId, source: IpAddr) {
+        if let Some(mut last) = self.foreign_source.try_lock() {
+            *last = Some((ingress, source));
+        }
+    }
+
     /// The ingress and the source of the last packet that was dropped for its source, since the last call.
     pub fn take_foreign_source(&self) -> Option<(NodeId, IpAddr)> {
         self.foreign_source.lock().take()
@@ -254,13 +261,6 @@ impl Recorder {
     /// Counts a packet that had a detour, and `followed` it or not.
     pub fn count_detour(&mut self, followed: bool) {
         *if followed { &mut self.detoured } else { &mut self.fallbacks } += 1;
-    }
-
-    /// One example is enough, so this never waits for another thread.
-    pub fn note_foreign_source(&self, ingress: NodeId, source: IpAddr) {
-        if let Some(mut last) = self.traffic.foreign_source.try_lock() {
-            *last = Some((ingress, source));
-        }
     }
 
     /// Call it after each batch of packets.
