@@ -5,6 +5,7 @@ mod finding;
 mod history;
 mod loops;
 mod model;
+mod queues;
 #[cfg(test)]
 pub mod tests;
 mod verdicts;

@@ -88,6 +88,26 @@ impl Run {
         )
     }
 
+    /// Replaces the flow in these seconds with 20 packets a second and no probes. `fate` takes the time of sending, and
+    /// gives the delay and the relays of a packet that arrives.
+    fn stream(mut self, seconds: Range<i64>, fate: impl Fn(Micros) -> Option<(Micros, u8)>) -> Self {
+        let during = seconds.start * SECOND..seconds.end * SECOND;
+        for record in &mut self.records {
+            record.events.retain(|(at, event)| match event {
+                Event::Sent { .. } => !during.contains(at),
+                Event::Got { sent, .. } | Event::Hop { sent, .. } => !during.contains(sent),
+                _ => true,
+            });
+        }
+        for sent in during.step_by(50 * MS as usize) {
+            self = match fate(sent) {
+                Some((delay, relays)) => self.packet(sent, delay, relays),
+                None => self.with(A, sent, Event::Sent { flow: 0 }),
+            };
+        }
+        self
+    }
+
     fn findings(&self) -> Vec<Finding> {
         all(&self.plan, &self.plan.parse_faults(&self.faults).unwrap(), &self.records)
     }
@@ -176,6 +196,45 @@ fn a_slow_repair_is_caught_unless_the_ends_were_cut_apart() {
     run.breaks(&["repair"]);
     run.faults = run.faults.replace("down", r#"sides = [["a"], ["c"]], down"#);
     assert_eq!(exit_code(&run.findings()), 3, "nothing broke, but no flow was hit");
+}
+
+/// While `b` is down, one packet in half a second arrives with so many relays, except in the `dark` seconds.
+fn thinned(relays: u8, dark: Range<i64>) -> Run {
+    let arrives = |sent| sent % (500 * MS) == 0 && !dark.contains(&(sent / SECOND));
+    Run::honest().stream(20..40, |sent| arrives(sent).then_some((60 * MS, relays)))
+}
+
+#[test]
+fn a_full_tunnel_that_is_the_only_way_is_no_darkness_though_it_drops_every_probe() {
+    let tight = |mut run: Run| {
+        run.plan.tunnels[2].tight = true;
+        run
+    };
+    thinned(1, 0..0).breaks(&["repair"]);
+    tight(thinned(1, 0..0)).breaks(&[]);
+    tight(thinned(1, 25..36)).breaks(&["repair"]);
+    tight(thinned(1, 20..31)).breaks(&["repair"]);
+}
+
+#[test]
+fn a_gap_that_ends_on_another_path_is_a_repair_though_it_began_on_a_tight_tunnel() {
+    let mut run = Run::honest().stream(10..40, |sent| match sent / MS {
+        ..20_000 => Some((20 * MS, 0)),
+        20_000..20_600 => None,
+        _ => Some((60 * MS, 1)),
+    });
+    run.plan.tunnels.push(Tunnel { ends: [A, D], tight: true });
+    let said: String = run.findings().iter().map(Finding::to_string).collect();
+    assert!(said.contains("pause at 20.0 s: p50 0.600 s"), "{said}");
+}
+
+#[test]
+fn a_tight_tunnel_excuses_only_the_losses_of_a_flow_whose_relays_show_that_it_is_there() {
+    for (relays, broken) in [(0, &[][..]), (1, &["repair"])] {
+        let mut run = thinned(relays, 0..0);
+        run.plan.tunnels.push(Tunnel { ends: [A, D], tight: true });
+        run.breaks(broken);
+    }
 }
 
 #[test]

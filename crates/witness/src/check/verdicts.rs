@@ -9,6 +9,7 @@ use neap_scenario::{Error, Nanos, to_seconds};
 use super::Finding;
 use super::history::History;
 use super::model::Model;
+use super::queues::Queues;
 use crate::time::{Micros, SECOND};
 
 /// A probe reaches a relay within this time of being sent.
@@ -44,21 +45,17 @@ fn judge(history: &History, model: &Model) -> Report {
     }
     steps.sort_by_key(|step| step.0);
 
-    let is_tight =
-        |&[a, b]: &[usize; 2]| plan.tunnels.iter().any(|it| it.tight && [[a, b], [b, a]].contains(&it.ends));
-    let mut may_queue = vec![plan.tunnels.iter().any(|tunnel| tunnel.tight); plan.flows.len()];
+    let queues = Queues::new(history);
     for (at, flow, step) in steps {
         let (spec, sent) = (plan.flows[flow], nanos(at - model.zero));
         if let Step::Probed(path) = step {
             judge.traced(flow, sent..sent + nanos(FLIGHT), path);
-            may_queue[flow] = path.array_windows().any(is_tight);
             continue;
         }
         let (arrived, offset) = (arrivals.get(&(flow, at)), model.clock_offset(spec.from, spec.to, at));
         let delay = arrived.map(|arrived| nanos(arrived - at - offset.unwrap_or(0)));
-        // The wire does not show why a packet was lost, so a tight tunnel's queue may have dropped it.
-        let lost = if may_queue[flow] { Fate::Crowded } else { Fate::Lost };
-        let (last_seen, fate) = (sent + delay.unwrap_or(0), delay.map_or(lost, |_| Fate::Delivered));
+        let lost = || if queues.may_have_dropped(flow, at) { Fate::Crowded } else { Fate::Lost };
+        let (last_seen, fate) = (sent + delay.unwrap_or(0), delay.map_or_else(lost, |_| Fate::Delivered));
         judge.packet(Packet::<usize> { flow, sent, last_seen, nodes: &[], detour: false, fate });
         if offset.is_some() || delay.is_none() {
             let span = nanos(spec.period) / Nanos::from(spec.burst);
