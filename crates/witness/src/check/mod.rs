@@ -1,6 +1,7 @@
 //! Judges the records against each promise. A check that had no evidence says so, and does not pass.
 
 mod delivery;
+mod ends;
 mod finding;
 mod history;
 mod loops;

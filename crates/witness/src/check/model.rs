@@ -21,6 +21,8 @@ struct Way {
     delay: Micros,
     /// One way, with the difference between the two ends' clocks in it, just as a flow's delay has.
     apparent: Micros,
+    /// The delay of the tunnel that joins the way's two ends, if there is one that is not `tight`.
+    direct: Option<Micros>,
 }
 
 pub struct Model {
@@ -40,7 +42,8 @@ fn measure(history: &History, [a, b]: [usize; 2], window: &Span) -> Option<[Way;
         Some(*delays.select_nth_unstable(middle).1)
     };
     let (there, back) = median([a, b]).zip(median([b, a]))?;
-    Some([there, back].map(|apparent| Way { delay: ((there + back) / 2).max(0), apparent }))
+    let delay = ((there + back) / 2).max(0);
+    Some([there, back].map(|apparent| Way { delay, apparent, direct: Some(delay) }))
 }
 
 fn fastest(nodes: usize, tunnels: impl Iterator<Item = ([usize; 2], [Way; 2])>) -> Vec<Vec<Option<Way>>> {
@@ -53,7 +56,9 @@ fn fastest(nodes: usize, tunnels: impl Iterator<Item = ([usize; 2], [Way; 2])>) 
             if let Some((a, b)) = ways[from][via].zip(ways[via][to])
                 && ways[from][to].is_none_or(|way: Way| a.delay + b.delay < way.delay)
             {
-                ways[from][to] = Some(Way { delay: a.delay + b.delay, apparent: a.apparent + b.apparent });
+                let direct = ways[from][to].and_then(|way| way.direct);
+                ways[from][to] =
+                    Some(Way { delay: a.delay + b.delay, apparent: a.apparent + b.apparent, direct });
             }
         }
     }
@@ -164,10 +169,18 @@ impl Model {
         Ok(Self { scenario, zero: run.start, ways: measured.iter().map(roomy).collect() })
     }
 
+    fn way(&self, from: usize, to: usize, at: Micros) -> Option<Way> {
+        self.ways.get(((at - self.zero) / WINDOW) as usize)?[from][to]
+    }
+
+    /// Whether a tunnel that is not `tight` joins the two, and no way is measurably faster.
+    pub fn direct_is_fastest(&self, from: usize, to: usize, at: Micros) -> bool {
+        self.way(from, to, at).is_some_and(|way| way.direct.is_some_and(|direct| direct <= way.delay + NOISE))
+    }
+
     /// How far the receiver's clock was ahead of the sender's, if a way between them shows it.
     pub fn clock_offset(&self, from: usize, to: usize, at: Micros) -> Option<Micros> {
-        let way = self.ways.get(((at - self.zero) / WINDOW) as usize)?[from][to]?;
-        Some(way.apparent - way.delay)
+        self.way(from, to, at).map(|way| way.apparent - way.delay)
     }
 
     /// The same, from the last window that shows it.

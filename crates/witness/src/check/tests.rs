@@ -276,6 +276,45 @@ fn a_slow_path_is_caught_whatever_the_clocks_say_unless_the_fast_one_is_tight() 
     }
 }
 
+/// With `a` and `d` also joined by a tunnel of `direct_ms`, the flow has so many relays and takes `quick_ms`, but three
+/// packets in four take `more_ms` longer. The way by `b` takes 2 ms.
+fn unevenly(direct_ms: Micros, relays: u8, quick_ms: Micros, more_ms: Micros) -> Run {
+    let delay = |sent| (quick_ms + if sent % (200 * MS) == 0 { 0 } else { more_ms }) * MS;
+    let mut run = Run::honest().stream(50..200, |sent| Some((delay(sent), relays)));
+    run.plan.tunnels.push(Tunnel { ends: [A, D], tight: false });
+    for record in &mut run.records {
+        for (at, event) in &mut record.events {
+            match *event {
+                Event::Beacon { from, sent } if from == B || record.node == B => *at = sent + MS,
+                Event::Got { sent, .. } if sent < 50 * SECOND => *at = sent + 2 * MS,
+                _ => {}
+            }
+        }
+        record.events.sort_by_key(|event| event.0);
+    }
+    for sent in (0..200).map(|second| second * SECOND) {
+        run.add(D, sent + direct_ms * MS, Event::Beacon { from: A, sent });
+        run.add(A, sent + direct_ms * MS, Event::Beacon { from: D, sent });
+    }
+    run
+}
+
+#[test]
+fn a_flow_on_the_fastest_tunnel_is_not_blamed_for_its_busy_hosts() {
+    unevenly(1, 0, 1, 5).breaks(&[]);
+    unevenly(3, 0, 3, 5).breaks(&[]);
+}
+
+#[test]
+fn busy_hosts_excuse_no_standing_queue_long_wait_relay_or_slower_tunnel() {
+    unevenly(1, 0, 4, 5).breaks(&["locality"]);
+    unevenly(1, 0, 1, 15).breaks(&["locality"]);
+    unevenly(1, 1, 2, 0).breaks(&[]);
+    unevenly(1, 1, 2, 5).breaks(&["locality"]);
+    unevenly(4, 0, 4, 0).breaks(&[]);
+    unevenly(4, 0, 4, 5).breaks(&["locality"]);
+}
+
 #[test]
 fn a_flow_that_delivers_nothing_is_slower_than_any_path() {
     Run::new(0..0, 100..200).breaks(&["repair", "locality"]);

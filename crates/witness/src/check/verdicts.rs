@@ -7,7 +7,8 @@ use neap_judge::{Delays, Fate, Judge, Mode, Packet, Report, Sample, Setup, Verdi
 use neap_scenario::{Error, Nanos, to_seconds};
 
 use super::Finding;
-use super::history::History;
+use super::ends::Ends;
+use super::history::{Delivery, History};
 use super::model::Model;
 use super::queues::Queues;
 use crate::time::{Micros, SECOND};
@@ -41,11 +42,11 @@ fn judge(history: &History, model: &Model) -> Report {
         steps.extend(record.paths.iter().map(|(at, path)| (*at, flow, Step::Probed(path))));
         steps.extend(record.sent.iter().map(|&at| (at, flow, Step::Sent)));
         let arrived = record.got.iter().filter(|got| got.node == plan.flows[flow].to);
-        arrivals.extend(arrived.map(|got| ((flow, got.sent), got.at)));
+        arrivals.extend(arrived.map(|got| ((flow, got.sent), got)));
     }
     steps.sort_by_key(|step| step.0);
 
-    let queues = Queues::new(history);
+    let (queues, ends) = (Queues::new(history), Ends::new(history, model));
     for (at, flow, step) in steps {
         let (spec, sent) = (plan.flows[flow], nanos(at - model.zero));
         if let Step::Probed(path) = step {
@@ -53,7 +54,8 @@ fn judge(history: &History, model: &Model) -> Report {
             continue;
         }
         let (arrived, offset) = (arrivals.get(&(flow, at)), model.clock_offset(spec.from, spec.to, at));
-        let delay = arrived.map(|arrived| nanos(arrived - at - offset.unwrap_or(0)));
+        let took = |got: &Delivery| got.at - at - offset.unwrap_or(0);
+        let delay = arrived.map(|got| nanos(took(got)));
         let lost = || if queues.may_have_dropped(flow, at) { Fate::Crowded } else { Fate::Lost };
         let (last_seen, fate) = (sent + delay.unwrap_or(0), delay.map_or_else(lost, |_| Fate::Delivered));
         judge.packet(Packet::<usize> { flow, sent, last_seen, nodes: &[], detour: false, fate });
@@ -65,7 +67,7 @@ fn judge(history: &History, model: &Model) -> Report {
                 span,
                 sent_bits: 1.0,
                 delivered_bits: f64::from(delay.is_some()),
-                delay,
+                delay: arrived.map(|got| nanos(took(got) - ends.wait(flow, got))),
             });
         }
     }
