@@ -175,3 +175,32 @@ Interface peers, IPv6, policers, lossy tunnels, rates over 30 Mbit/s, and a loop
 
 The rule that ignores a cycle which an arrived tracer never came near would also have ignored a real one whose first step the capture lost. It now ignores only one step each way over one tunnel, which is what padding did.
 Loop freedom still holds under it in the records of all three runs on sixteen machines.
+
+## Two false alarms among busy hosts
+
+Two runs of ae89289 on twelve machines, one with a storm of 72 faults, were judged again from their records.
+
+| | before | after |
+|---|---|---|
+| Repair: the longest wait in each run, s | 10.95 and 3.29 | 0.73 and 3.29 |
+| Repair: flows hit | 463 and 1,937 | 444 and 1,732 |
+| Locality: flows charged | 2 and 2 | none |
+| Locality: share of slow flow-seconds | 2.7% and 6.6% | 1.1% and 3.5% |
+| breaches found, of twelve planted in the first run's records | 12 | 12 |
+
+**Repair.** A flow lost 60% in an overfull tunnel that was its site's only way out. Its probes were lost too, so the witness kept the path from before the fault.
+
+| option | verdict |
+|---|---|
+| Forget a path that a fault has cut | Until the next probes, it would excuse losses on any path. Not built. |
+| Excuse all losses after a packet with too few relays for a way round | It cleared the flow, but also hid short outages where a fault moved a flow off a tight tunnel. The last second of a fault still gave a false alarm. |
+| **The same until the relays or the probes change, but not a gap in which a fault moved the flow** | Chosen. |
+
+**Locality.** Four flows on their direct tunnels took 3 to 4 ms more than the beacons, while an end host was busy.
+
+| option | verdict |
+|---|---|
+| Never charge a flow that is on the fastest tunnel | It would miss a standing queue in the daemon, and two of the planted breaches. Not built. |
+| Subtract what the same hosts add to their other flows | This was the first guess. One flow into a busy host had 3 ms extra and another 0.3, so the wait seems to depend on when a flow sends. Not built. |
+| Take every flow's least delay | It would miss a busy relay, which the promise counts. Not built. |
+| **On the fastest direct tunnel, forgive up to 10 ms beyond the second's quickest packet** | Chosen. A relayed flow between nearby busy hosts can still be charged wrongly. |
