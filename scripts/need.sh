@@ -38,3 +38,13 @@ need_namespaces() {
         exit 1
     fi
 }
+
+# build_commit COMMIT: builds that commit's daemon under target/, and prints its path.
+build_commit() {
+    need_compiler >&2
+    source=$PWD/target/commits/$(git rev-parse --verify "$1^{commit}") || return
+    mkdir -p "$source"
+    git archive "$1" | tar -x -C "$source"
+    cargo build --release --locked -p neap --manifest-path "$source/Cargo.toml" --target-dir "$source/target" || return
+    echo "$source/target/release/neap"
+}
