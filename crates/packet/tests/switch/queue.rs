@@ -162,7 +162,9 @@ fn play_with_stalls(protocol: u8, per_second: u64, runs: impl Fn(u64) -> bool) -
 fn a_host_that_ran_late_drops_nothing_that_fits_the_pace_and_sends_no_more_than_that() {
     let hosts: [fn(u64) -> bool; 3] =
         [|ms| ms % 100 >= 97, |ms| ms % 400 >= 390, |ms| !(3000..3800).contains(&ms)];
-    for (runs, protocol) in hosts.into_iter().flat_map(|runs| [(runs, UDP), (runs, TCP)]) {
+    // Where bulk fills the tunnel some lateness is written off. These hosts then send 9,862, 9,885 and 9,202 packets.
+    let hosts = hosts.into_iter().zip([9850, 9875, 9190]);
+    for (runs, protocol, least) in hosts.flat_map(|(runs, bulk)| [(runs, UDP, 9900), (runs, TCP, bulk)]) {
         // The queue must have been in use before it can notice a stall.
         let runs = |ms| ms < 100 || runs(ms);
         for per_second in [300, 950] {
@@ -170,7 +172,6 @@ fn a_host_that_ran_late_drops_nothing_that_fits_the_pace_and_sends_no_more_than_
             assert!(dropped == 0 && sent + 25 >= 10 * per_second, "{sent} sent, {dropped} dropped");
         }
         let (sent, _) = play_with_stalls(protocol, 1500, runs);
-        let least = if protocol == TCP { 7500 } else { 9900 };
         assert!((least..=10_003).contains(&sent), "{sent}");
     }
 }
