@@ -44,3 +44,10 @@ The price of the bound shows when all tunnels turn narrow together: the last of 
 
 A peer kept a link through a reload only if the key in use was still listed. With 2 s between the last two steps of a change of key, a tunnel went down in the fourth rotation.
 Any shared key now keeps the link, and the withdrawn key's session serves for 10 s more. Refusing such a reload was the other way, but it would have made a fleet's files depend on timing.
+
+A queue of 2.6 kB dropped the tiny probe at the end of every burst, so no try counted and the limit was never found. Each round of a search now begins with a bare try and one smaller size.
+In virtual time a limit behind such a queue is found within 3 s, and the times without one are as before.
+
+## Cookie replies
+
+Each junk handshake over its budget got a cookie, to whatever source it bore. The node now sends 2,000 a second to its peers' addresses and 2,000 to all others. One shared bound would let strangers use up the peers' share.

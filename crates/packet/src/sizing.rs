@@ -134,15 +134,25 @@ impl Sizing {
         let steps = from.into_iter().flat_map(|from| (0..=longest).map(move |power| from + (1 << power) / 2));
         let steps = steps.filter(|&size| size < EXACT_UNDER);
         let rungs = RUNGS.into_iter().filter(|&rung| test.misses > 0 && test.passed < rung);
-        // The largest goes first, as a shallow queue may drop the end of a burst.
+        // A shallow queue drops the end of a burst, and with it the tiny probe that makes a try count. So only a test's
+        // very first try leads with the smaller sizes. Later rounds begin with a bare try, and the size that is needed next.
+        let full_turn = if test.tries == tries { 0 } else { 1 };
+        let next = known.or(rungs.clone().min()).filter(|&size| size < self.tested);
         let smaller = |turn| {
             // The safe size goes with every try, since to lose it by chance would make the tunnel a last resort.
-            let rungs = rungs.clone().filter(move |&rung| turn == 0 || rung == SAFE);
-            steps.clone().filter(move |_| turn == 0).chain(rungs).filter(|&size| size < self.tested)
+            let rungs = rungs.clone().filter(move |&rung| turn == full_turn || turn > 0 && rung == SAFE);
+            steps.clone().filter(move |_| turn == full_turn).chain(rungs).filter(|&size| size < self.tested)
+        };
+        // The largest goes first, so that such a queue does not pass for a narrow place.
+        let sizes = |turn| {
+            [self.tested]
+                .into_iter()
+                .chain(smaller(turn))
+                .chain([HEADER])
+                .chain(next.filter(|_| turn < full_turn))
         };
         let mut probe = Vec::new();
-        for size in (0..tries).flat_map(|turn| [self.tested].into_iter().chain(smaller(turn)).chain([HEADER]))
-        {
+        for size in (0..tries).flat_map(sizes) {
             let [high, low] = (size as u16).to_be_bytes();
             probe.clear();
             probe.extend([SIZE_PROBE, self.number, high, low]);

@@ -181,3 +181,23 @@ fn all_tunnels_find_their_limits_within_the_nodes_budget() {
         assert!(found.is_some_and(|at| at <= Time(0) + Span::secs(seconds)));
     }
 }
+
+#[test]
+fn a_queue_that_drops_the_end_of_every_burst_hides_no_limit() {
+    // The queue takes a packet while at most 2,600 bytes are ahead of it. It lies before the narrow place, or after.
+    for (most, is_before) in [352, 528, 952, 1232].into_iter().flat_map(|it| [(it, false), (it, true)]) {
+        let (sizing, now) = (&mut Sizing::default(), &mut Time(0));
+        for (most, seconds) in [(most, 3), (most, 30), (300, 6)] {
+            for _ in 0..seconds * 5 {
+                let mut ahead = 0;
+                probe(sizing, now, 200, 1331, |size| {
+                    let is_taken = ahead <= 2600;
+                    ahead += if is_before || size <= most { size + 48 } else { 0 };
+                    is_taken && size <= most
+                });
+            }
+            let rung = [1200, 900, 512, 256].into_iter().find(|&rung| rung <= most);
+            assert_eq!(sizing.limit(), rung, "{most} after {seconds} s more; is_before: {is_before}");
+        }
+    }
+}

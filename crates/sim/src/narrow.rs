@@ -3,7 +3,7 @@
 
 use neap_core::Time;
 use neap_packet::pieces;
-use neap_packet::sizing::{self, Sizing};
+use neap_packet::sizing::{self, ProbeBudget, Sizing};
 use neap_scenario::{Class, MILLISECOND, Nanos};
 use smallvec::{SmallVec, smallvec};
 
@@ -19,29 +19,34 @@ pub struct Narrow(Option<Box<Prober>>);
 #[derive(Clone, Default)]
 struct Prober {
     sizing: Sizing,
-    largest: usize,
     next_poll: Nanos,
     answers: Vec<(Nanos, [u8; sizing::HEADER])>,
 }
 
 impl Narrow {
     /// Runs the test, as a datagram of this length is about to be sent. Gives the bytes that its probes took.
-    pub fn probe(&mut self, (now, local): (Nanos, Time), length: usize, wire: &mut Wire) -> usize {
+    pub fn probe(
+        &mut self,
+        (now, local): (Nanos, Time),
+        length: usize,
+        wire: &mut Wire,
+        budget: &mut ProbeBudget,
+    ) -> usize {
         if wire.pipe().params().max_bytes.is_none() && self.fits().is_none() {
             self.0 = None;
             return 0;
         }
-        let Prober { sizing, largest, next_poll, answers } = &mut **self.0.get_or_insert_default();
+        let Prober { sizing, next_poll, answers } = &mut **self.0.get_or_insert_default();
         answers.extract_if(.., |answer| answer.0 <= now).for_each(|answer| sizing.answered(&answer.1));
-        *largest = length.max(*largest).max(wire.too_big_bytes().saturating_sub(HEADER_BYTES));
+        sizing.note(length.max(wire.too_big_bytes().saturating_sub(HEADER_BYTES)));
         let mut bytes = 0;
         if now >= *next_poll {
             *next_poll = now + POLL_EVERY;
-            sizing.poll(local, std::mem::take(largest), |probe| {
+            for probe in budget.poll(local, sizing, HEADER_BYTES).unwrap_or_default() {
                 bytes += probe.len() + HEADER_BYTES;
                 let arrives = wire.send(now, probe.len() + HEADER_BYTES, Class::Control).map(|sent| sent.0);
-                answers.extend(arrives.map(|at| at + wire.pipe().params().delay).zip(sizing::answer(probe)));
-            });
+                answers.extend(arrives.map(|at| at + wire.pipe().params().delay).zip(sizing::answer(&probe)));
+            }
         }
         bytes
     }

@@ -3,6 +3,7 @@
 use std::collections::VecDeque;
 
 use neap_core::{Count, LinkId, Port, Rate, Router, Waited};
+use neap_packet::sizing::ProbeBudget;
 use neap_scenario::{DirIx, Nanos, NodeIx, Throttle};
 
 use crate::clock::Clock;
@@ -39,6 +40,7 @@ pub struct Node {
     /// What packets have waited for a slice or a core.
     pub waited: Waited,
     pub links: Vec<Link>,
+    pub size_probes: ProbeBudget,
     /// By time of arrival.
     pub inbox: VecDeque<Inbound>,
     /// From a pause until the first turn after it.

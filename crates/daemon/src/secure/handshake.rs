@@ -21,6 +21,9 @@ use crate::sys::udp::Path;
 /// The size of an initiation, the longest handshake message.
 pub(super) const LONGEST: usize = 148;
 const SHARES: usize = 256;
+/// So many cookie replies go out at once, and then one in each interval. Whoever forges a source chooses where they go.
+const REPLIES_AT_ONCE: u64 = 200;
+const REPLY_EVERY: Span = Span(500);
 
 /// A message of the right size and type for a handshake, not yet authenticated.
 #[derive(Clone, Copy)]
@@ -114,6 +117,8 @@ pub struct HandshakeGuard {
     /// No one of them may take more than a tenth of it. These go by a hash of the address.
     shares: Vec<Budget>,
     hasher: RandomState,
+    /// The cookie replies to other addresses, and those to peers' addresses.
+    replies: [RateLimit; 2],
 }
 
 impl HandshakeGuard {
@@ -125,6 +130,7 @@ impl HandshakeGuard {
             strangers: Budget::new(200, Span::millis(2)),
             shares: vec![Budget::new(50, Span::millis(20)); SHARES],
             hasher: RandomState::new(),
+            replies: [const { RateLimit::new(REPLIES_AT_ONCE, REPLY_EVERY) }; 2],
             key,
         }
     }
@@ -167,6 +173,7 @@ impl HandshakeGuard {
             Some(_) if message.is_response() => Evidence::Index,
             Some(_) => Evidence::None,
         };
+        let is_peers = budget.is_some();
         let allowed = match budget {
             // Anyone can make a cookie reply, and it costs no key exchange, so it spends no budget.
             _ if message.is_cookie() => true,
@@ -174,7 +181,7 @@ impl HandshakeGuard {
             None => self.allows_stranger(now, from, evidence),
         };
         if !allowed {
-            if let Some(cookie) = cookie {
+            if let Some(cookie) = cookie.filter(|_| self.replies[usize::from(is_peers)].allow(now)) {
                 reply(cookie);
             }
             return Ok(None);
@@ -191,6 +198,30 @@ impl HandshakeGuard {
 #[cfg(test)]
 mod tests {
     use super::*;
+
+    #[test]
+    fn cookie_replies_are_bounded_and_strangers_cannot_use_up_those_for_peers() {
+        let (mut guard, junk) = (HandshakeGuard::new(PrivateKey::new([1; 32])), &mut [0; LONGEST]);
+        let stranger = HandshakeGuard::new(PrivateKey::new([9; 32]));
+        stranger.tunnel(guard.key.public, Index(0)).format_handshake_initiation(junk, true);
+        let from = |nth: u64| {
+            let remote = std::net::SocketAddrV6::new(Ipv6Addr::from_bits(u128::from(nth) << 64), 7, 0, 0);
+            Handshake::parse(Path::to(remote, crate::sys::udp::LISTENING), junk).unwrap()
+        };
+        let (mut spent, mut to_strangers, mut to_peer) = (Budget::new(0, Span::secs(1)), 0, 0);
+        for nth in 0..20_000 {
+            let now = Time(nth * 50);
+            guard.vet(now, &from(nth), None, |_| to_strangers += 1).unwrap();
+            if nth % 20 == 0 {
+                guard.vet(now, &from(0), Some(&mut spent), |_| to_peer += 1).unwrap();
+            }
+        }
+        assert!((2000..=2200).contains(&to_strangers) && to_peer == 1000, "{to_strangers}, {to_peer}");
+        for nth in 20_000..40_000 {
+            guard.vet(Time(nth * 50), &from(0), Some(&mut spent), |_| to_peer += 1).unwrap();
+        }
+        assert!((3000..=3200).contains(&to_peer), "{to_peer}");
+    }
 
     #[test]
     fn one_stranger_cannot_spend_the_budget_of_all() {

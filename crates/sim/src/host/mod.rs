@@ -236,7 +236,7 @@ impl Group {
             (link.heard_life, link.narrow) = (0, <_>::default());
             link.counts.restart(link.wire.sent(now));
         }
-        node.router = Some(router);
+        (node.router, node.size_probes) = (Some(router), <_>::default());
         node.life += 1;
         node.ports_before_pause = None;
         node.gate = (node.life > 1).then(|| Gate::new(node.links.len()));
@@ -336,7 +336,7 @@ impl Group {
             let link = &mut node.links[id.index()];
             // Like the daemon, it tests the size of no link that is down.
             let probes = if up && !env.bare {
-                link.narrow.probe((now, local), self.datagram.len(), &mut link.wire)
+                link.narrow.probe((now, local), self.datagram.len(), &mut link.wire, &mut node.size_probes)
             } else {
                 0
             };
