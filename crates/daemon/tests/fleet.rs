@@ -206,6 +206,20 @@ fn the_inventory_says_who_may_announce_what_and_duplicates_are_named() {
 }
 
 #[test]
+fn an_exit_node_may_announce_its_default_routes_and_nothing_else_inside_them() {
+    let desk = Desk::new();
+    let exit = "[[node]]\nname = 'exit'\nconfig.announce = ['0.0.0.0/0', '2000::/3', '10.70.0.0/16']";
+    desk.write_with_warnings(&format!("{}{exit}", example()), &mut Vec::new()).unwrap();
+    let (origins, exit) = (desk.config("lon-01").filter.origins.unwrap(), desk.config("exit").id);
+    let allows = |prefix: &str| origins.allow(exit, prefix.parse().unwrap());
+    assert_eq!(["0.0.0.0/0", "2000::/3", "10.70.1.0/24"].map(allows), [true; 3]);
+    assert_eq!(
+        ["192.168.7.0/25", "10.126.0.1/32", "0.0.0.0/1", "2001:db8::/32", "::/0"].map(allows),
+        [false; 5]
+    );
+}
+
+#[test]
 fn the_files_of_the_last_release_open_whole() {
     let (desk, released) = (Desk::new(), PathBuf::from("tests/released/1788d2f"));
     let read = |name: &str| fs::read_to_string(released.join(name)).unwrap();

@@ -83,12 +83,15 @@ pub struct Origins {
     pub by_id: Vec<IpNet>,
     /// And all that lies inside its own.
     pub nodes: BTreeMap<NodeId, Vec<IpNet>>,
+    /// And these themselves, but nothing inside them, as an exit node its default routes.
+    pub exact: BTreeSet<(NodeId, IpNet)>,
 }
 
 impl Origins {
     pub fn allow(&self, node: NodeId, prefix: IpNet) -> bool {
         self.by_id.iter().any(|&network| numbered(network, node).map(IpNet::from) == Some(prefix))
             || self.nodes.get(&node).is_some_and(|own| inside(prefix, own))
+            || self.exact.contains(&(node, prefix))
     }
 }
 

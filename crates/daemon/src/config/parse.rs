@@ -124,19 +124,19 @@ impl Source<'_> {
     fn origins(&self, raw: &BTreeMap<Text, Vec<Text>>) -> Result<Origins, Error> {
         let mut origins = Origins::default();
         for (key, values) in raw {
-            let list = match key.get_ref().as_str() {
-                "by_id" => &mut origins.by_id,
-                _ => {
-                    let problem =
-                        "is no node's id, nor `by_id`; a key for the whole file goes above every [table]";
-                    let id = self.check("may_announce", key, |id| {
-                        within(1..=u16::MAX)(&id.parse().or(Err(problem))?)
-                    })?;
-                    origins.nodes.entry(NodeId(id)).or_default()
-                }
-            };
+            let problem = "is no node's id, nor `by_id`; a key for the whole file goes above every [table]";
+            let id = |id: &str| within(1..=u16::MAX)(&id.parse().or(Err(problem))?).map(NodeId);
+            let node = (key.get_ref() != "by_id")
+                .then(|| self.check("may_announce", key, |it| id(it)))
+                .transpose()?;
             for value in values {
-                list.push(self.check("may_announce", value, |text| network(text))?);
+                let exact = value.get_ref().trim_start().strip_prefix('=').filter(|_| node.is_some());
+                let prefix = self.check("may_announce", value, |text| network(exact.unwrap_or(text)))?;
+                match (node, exact) {
+                    (None, _) => origins.by_id.push(prefix),
+                    (Some(node), None) => origins.nodes.entry(node).or_default().push(prefix),
+                    (Some(node), Some(_)) => _ = origins.exact.insert((node, prefix)),
+                }
             }
         }
         Ok(origins)

@@ -1,10 +1,11 @@
 //! What the nodes of a fleet announce, taken together: who may announce what, and where two lay claim to the same.
 
+use std::collections::BTreeMap;
 use std::fmt::Write;
 
 use ipnet::IpNet;
 use neap_core::NodeId;
-use neap_packet::{ConflictKind, Directory, Origins};
+use neap_packet::{ConflictKind, Directory, Origins, is_default};
 
 use crate::config::Config;
 use crate::text::{self, Plain};
@@ -14,24 +15,24 @@ pub type Claim = (Config, Option<Vec<IpNet>>);
 
 /// The `[may_announce]` table that every node gets.
 pub fn table(networks: &[IpNet], claims: &[Claim]) -> String {
-    let mut origins = Origins { by_id: networks.to_vec(), ..Origins::default() };
+    let origins = Origins { by_id: networks.to_vec(), ..Origins::default() };
+    let mut lists = BTreeMap::new();
     for (config, granted) in claims {
-        let mut prefixes = config.record().prefixes;
-        prefixes.retain(|&prefix| !origins.allow(config.id, prefix));
+        let own = config.record().prefixes.into_iter().filter(|&prefix| !origins.allow(config.id, prefix));
+        // Everything lies inside an exit node's routes, and is not its own for that.
+        let mut entries: Vec<_> =
+            own.map(|it| format!("{}{it}", if is_default(it) { "=" } else { "" })).collect();
         match granted {
-            Some(granted) => prefixes.extend(granted),
+            Some(granted) => entries.extend(granted.iter().map(IpNet::to_string)),
             // What is in a kernel table is beyond the inventory's knowledge.
-            None if config.announce_table.is_some() => {
-                prefixes = vec![IpNet::V4(<_>::default()), IpNet::V6(<_>::default())]
-            }
+            None if config.announce_table.is_some() => entries = vec!["0.0.0.0/0".into(), "::/0".into()],
             None => {}
         }
-        origins.nodes.extend((!prefixes.is_empty()).then_some((config.id, prefixes)));
+        lists.extend((!entries.is_empty()).then(|| (config.id, toml::Value::from(entries))));
     }
-    let list =
-        |prefixes: &[IpNet]| toml::Value::from(prefixes.iter().map(IpNet::to_string).collect::<Vec<_>>());
-    let mut text = format!("\n[may_announce]\nby_id = {}\n", list(networks));
-    origins.nodes.iter().for_each(|(id, prefixes)| _ = writeln!(text, "{id} = {}", list(prefixes)));
+    let by_id = toml::Value::from(Vec::from_iter(networks.iter().map(IpNet::to_string)));
+    let mut text = format!("\n[may_announce]\nby_id = {by_id}\n");
+    lists.iter().for_each(|(id, list)| _ = writeln!(text, "{id} = {list}"));
     text
 }
 
