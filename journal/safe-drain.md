@@ -31,3 +31,11 @@ Now harm in three of six looks counts. Counting packets at both ends would be ex
 
 A direction that was taken to be like the other was not marked as a guess, though uplinks are often lopsided. Marking every unmeasured direction would leave fast tunnels guesses for ever, as they only get a lower bound.
 So the scenario carries that bound, and a row rests on a guess only where it puts more on a tunnel. In the case above the sweep says `unknown`. After `neap measure --sweep`, which took 1.2 s, it says 48%. That is still under the real loss, by the shaper's bucket.
+
+## Traffic that is moving as it is counted
+
+With five real daemons on one or two crowded cores, two of 48 runs of the tests got a wrong figure. Their two ways differ by less than the noise, and the route had just moved to the narrow one.
+Once the answer was "short by 4.4: offered 12.4, and carries 3.9", as what was there already did not count. Once it was "offered 16.7" of 11.2, as traffic that had just moved counted on both paths.
+A shortage now includes what is there, and stands only once two looks a second apart agree. Neither fault came again in 100 runs.
+
+In four of those the test of the policer failed for the same noise: all traffic had left the relay before it was drained, so the drain rightly succeeded.

@@ -224,6 +224,12 @@ fn traffic_is_split_over_the_ways_round_by_whole_flows_beside_what_they_carry() 
 }
 
 #[test]
+fn a_way_round_that_is_overloaded_already_is_short_by_that_too() {
+    let ways = [carrying(8.0, 5.0, true), Tunnel { down: true, ..Tunnel::default() }];
+    assert_eq!(short(round_node_2(10, ways, |_| {})), [(2, 132.0)]);
+}
+
+#[test]
 fn an_uplink_has_its_room_once_and_gets_back_what_leaves_it() {
     let on_uplink = |tunnels: &'static [usize], capacity| {
         move |fleet: &mut FleetMap| {

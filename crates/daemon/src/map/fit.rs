@@ -213,9 +213,12 @@ pub fn fit(map: &FleetMap, drain: &Drain, demands: &[Demand], is_settled: impl F
         }
     }
     let shortage = |it: &Queue| {
-        let (load_mbit, short_mbit) = (it.load, it.load - it.limit);
-        let shortage = Shortage { tunnel: it.taker?, load_mbit, short_mbit, needed_mbit: load_mbit / FILL };
-        (short_mbit > NOTHING_MBIT).then_some(shortage)
+        let (tunnel, load_mbit) = (it.taker?, it.load);
+        // One that is overloaded already is short by that too.
+        let capacity = map.tunnels[tunnel].capacity_mbit.filter(|_| map.tunnels[tunnel].measured);
+        let short_mbit = load_mbit - capacity.map_or(it.limit, |capacity| it.limit.min(FILL * capacity));
+        let shortage = Shortage { tunnel, load_mbit, short_mbit, needed_mbit: load_mbit / FILL };
+        (load_mbit - it.limit > NOTHING_MBIT).then_some(shortage)
     };
     let mut shortages: Vec<_> = network.queues.iter().filter_map(shortage).collect();
     shortages.sort_by(|a, b| b.short_mbit.total_cmp(&a.short_mbit));

@@ -29,6 +29,10 @@ const HARM: f64 = 0.02;
 /// too. So it counts only if it shows in half of several looks.
 const LOOKS: usize = 6;
 const LOOK_EVERY: Duration = Duration::from_secs(1);
+/// Traffic that has just changed its path counts on both for about this long. So a shortage stands only once two looks
+/// that far apart agree on its load, within this share.
+const RATES_LAG: Duration = Duration::from_secs(1);
+const AGREE: f64 = 0.1;
 const MOST_LISTED: usize = 10;
 
 /// A tunnel's sender and link.
@@ -128,6 +132,7 @@ pub fn drain(socket: &Path, peer: Option<&str>, anyway: bool) -> Result<Verdict,
     }
     // The capacity that each tunnel has been asked to show.
     let mut asked = BTreeMap::<Key, f64>::new();
+    let mut last_load = 0.0;
     for round in 1.. {
         let map = census(socket, true)?;
         let (drain, demands) = match peer {
@@ -146,8 +151,13 @@ pub fn drain(socket: &Path, peer: Option<&str>, anyway: bool) -> Result<Verdict,
         let short = fit.shortages.iter().map(|it| (&map.tunnels[it.tunnel], it.needed_mbit * MARGIN));
         let wanted: Vec<_> = short.filter(|it| !is_settled(it.0)).collect();
         if wanted.is_empty() || !fit.stranded.is_empty() {
-            let shortages =
+            let shortages: Vec<_> =
                 fit.shortages.iter().filter(|it| is_settled(&map.tunnels[it.tunnel])).copied().collect();
+            let load: f64 = shortages.iter().map(|it| it.load_mbit).sum();
+            if (load - std::mem::replace(&mut last_load, load)).abs() > AGREE * load && round < MOST_ROUNDS {
+                std::thread::sleep(RATES_LAG);
+                continue;
+            }
             return Ok(Verdict {
                 moved_mbit: demands.iter().fold(0.0, |sum, it| sum + it.mbit),
                 obstacles: obstacles(&map, &Fit { shortages, ..fit }),
