@@ -45,3 +45,16 @@ The steps were: the far node alone, the near one's start, a drain, an undrain, a
 The one that is lost is the idle connection from before the second node, at the kill of the client's daemon. The longest wait of a busy connection was 4.2 s.
 
 Looking a connection up costs a packet for an anycast address 360 to 470 more instructions at the ingress in bursts, which is 16 to 28% of its work there, and up to 80 more at the egress.
+
+## A kill of the client's daemon
+
+After a kill, an unlisted connection is either idle from before the second node, or has started since the last save. They are at different nodes.
+
+| option | verdict |
+|---|---|
+| Save every new connection | It writes to the disk all day. Not built. |
+| List the host's sockets when an address gets its second node | It misses what the host forwards for a LAN. Not built. |
+| Send to one node, and to the other if that resets | It must swallow resets on the packet's path. Not built. |
+| **Mirror the table in a file in memory, which the keeper holds** | Chosen. It costs a system call when a connection starts, opens, closes and is forgotten, and 32 bytes for each. |
+
+The list is then complete after any end, so an unlisted connection is an old one. A test on real daemons keeps such a connection through two kills. The run of 36 was not repeated.

@@ -37,3 +37,28 @@ A neighbour may send a packet by another route before that is retracted too, and
 And the last sync of the state file lay in the gap, so the file is now saved when the stop begins. After both, 84 runs lost nothing.
 
 The keeper kept the mounts of `ip netns exec` alive, and with them a file system that a test of a power cut had unmounted. It now leaves them where it may.
+
+## From five round trips to two
+
+The five were: seeing the old daemon off, the handshake, the greetings, the table and the records.
+
+| change | saves |
+|---|---|
+| The old daemon asks its neighbours to pause and goes on sending meanwhile. Before, it said goodbye first, which ended its own sending too | one, outbound |
+| A neighbour puts a handshake initiation into its answer, and the keeper passes it to the new daemon, which responds as it starts. The neighbour then greets first | one |
+| The keeper passes on the records. Each counts once its edition is announced afresh | one |
+| A neighbour sends what it held as soon as it has the new epoch, and the new daemon keeps that until it has the epoch too | one, inbound |
+| The keeper passes on the node's own seqno | one, if that had ever been raised |
+
+These were built together, so each saving is counted from the exchange, and only the sum was measured. Four daemons on a busy machine, longest wait of twelve streams:
+
+| build | 20 ms | 100 ms | 200 ms |
+|---|---|---|---|
+| before, on five daemons | 148 ms | 557 ms | |
+| the five changes | 128 ms | 274 ms | 511 ms |
+| and the greeting and table go ahead of the burst that was held | 124 ms | 278 ms | 490 ms |
+| and the change log's writer does not rest as the daemon stops | 77 ms | 237 ms | 439 ms |
+
+Nothing was lost in 60 restarts. Now and then one takes 60 ms longer, which at 200 ms missed the aim once in 20 runs, by 1 ms. We guess at the kernel's routing lock, which the start waits for, but did not trace it.
+
+One round trip would need own packets to leave by the last run's routes and tags. Safe restart says that nothing heard earlier counts, so that was not built, and beyond about 250 ms the aim is missed.

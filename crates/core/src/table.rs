@@ -156,6 +156,13 @@ impl Table {
         self.entry_mut(dest).next_hop = link;
     }
 
+    /// In a snapshot, lets packets for the link's neighbour take it if they have no route. They end there, so cannot loop.
+    pub fn lead_to_neighbour(&mut self, link: LinkId) {
+        if let Some(port) = self.port(link).filter(|port| self.next_hop(port.neighbour).is_none()) {
+            self.set_next_hop(port.neighbour, Some(link));
+        }
+    }
+
     /// They are only for packets that enter the overlay here. Without any, all flows follow the vector.
     pub fn detours(&self, dest: NodeId) -> Option<&Detours> {
         self.entry(dest)?.detours.as_deref()

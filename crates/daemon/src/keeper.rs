@@ -3,10 +3,11 @@
 //! Meanwhile the device keeps its carrier, so programs get no errors, and what they send waits in its queue. The next
 //! daemon takes the device over with those packets. If none comes, the keeper exits and the guards apply.
 //!
-//! A keeper outlives an upgrade, so what passes between it and a daemon must stay as it is: one byte, and the device.
+//! A keeper outlives an upgrade, so what passes between it and a daemon must stay as it is: the device and then the two
+//! files of the [`Notes`], each with one byte.
 
 use std::fs::File;
-use std::io::{self, Read};
+use std::io::{self, Read, Seek};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
@@ -19,6 +20,7 @@ use neap_packet::STALE_AFTER;
 use nix::mount::{MntFlags, MsFlags, mount, umount2};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sched::{CloneFlags, unshare};
+use nix::sys::memfd::{MFdFlags, memfd_create};
 use nix::sys::signal::SigSet;
 use nix::sys::socket::{getsockopt, sockopt};
 use nix::unistd::{Uid, chdir};
@@ -34,14 +36,45 @@ const NAME: &str = "neap/keeper";
 /// Ample for emptying the device's queue, though programs go on filling it.
 const DISCARD_FOR: Span = Span::millis(20);
 
+/// Files in memory, which the daemon writes and the keeper passes to the next one.
+pub struct Notes {
+    /// Written as the daemon stops.
+    pub bequest: File,
+    /// A mirror of the connections to anycast addresses, which is up to date whenever the daemon is killed.
+    pub connections: File,
+}
+
+impl Notes {
+    pub fn new() -> io::Result<Self> {
+        let file = |name: &str| memfd_create(name, MFdFlags::MFD_CLOEXEC).map(File::from);
+        Ok(Self { bequest: file("bequest")?, connections: file("connections")? })
+    }
+}
+
+/// What was in the last run's [`Notes`].
+pub struct Inheritance {
+    pub bequest: Vec<u8>,
+    pub connections: Vec<u8>,
+}
+
+impl Inheritance {
+    fn read([bequest, connections]: [io::Result<OwnedFd>; 2]) -> io::Result<Self> {
+        let read = |file: OwnedFd| {
+            let (mut file, mut bytes) = (File::from(file), Vec::new());
+            file.rewind().and_then(|()| file.read_to_end(&mut bytes)).map(|_| bytes)
+        };
+        Ok(Self { bequest: read(bequest?)?, connections: read(connections?)? })
+    }
+}
+
 /// Any user can call that name, or take it.
 fn is_trusted(stream: &UnixStream) -> bool {
     let user = getsockopt(stream, sockopt::PeerCredentials).map(|it| Uid::from_raw(it.uid()));
     user.is_ok_and(|user| user.is_root() || user == Uid::effective())
 }
 
-/// The device of the last run, if its keeper still has it. That keeper has then let go of it.
-pub fn take_over() -> Option<OwnedFd> {
+/// The device and the notes of the last run, if its keeper still has them. That keeper has then let go of them.
+pub fn take_over() -> Option<(OwnedFd, Option<Inheritance>)> {
     let socket = socket2::Socket::new(socket2::Domain::UNIX, socket2::Type::STREAM, None).ok()?;
     // This also bounds the wait to connect.
     socket.set_write_timeout(Some(ANSWER_WITHIN)).ok()?;
@@ -49,16 +82,18 @@ pub fn take_over() -> Option<OwnedFd> {
     socket.connect(&socket2::SockAddr::unix(format!("\0{NAME}")).ok()?).ok()?;
     let mut keeper = UnixStream::from(OwnedFd::from(socket));
     let device = descriptors::receive(keeper.as_fd()).ok()?;
+    let notes = [(); 2].map(|()| descriptors::receive(keeper.as_fd()));
     let _ = keeper.read(&mut [0]);
-    is_trusted(&keeper).then_some(device)
+    is_trusted(&keeper).then(|| (device, Inheritance::read(notes).ok()))
 }
 
 /// Starts a keeper. It takes the daemon to be gone when what this returns is closed.
-pub fn start(device: BorrowedFd<'_>) -> io::Result<UnixStream> {
+pub fn start(device: BorrowedFd<'_>, notes: &Notes) -> io::Result<UnixStream> {
     let (listener, (ours, theirs)) =
         (UnixListener::bind_addr(&SocketAddr::from_abstract_name(NAME)?)?, UnixStream::pair()?);
-    descriptors::send(ours.as_fd(), device)?;
-    descriptors::send(ours.as_fd(), listener.as_fd())?;
+    for file in [device, listener.as_fd(), notes.bequest.as_fd(), notes.connections.as_fd()] {
+        descriptors::send(ours.as_fd(), file)?;
+    }
     let mut command = Command::new("/proc/self/exe");
     command.arg0("neap").arg("keep").process_group(0);
     command.stdin(OwnedFd::from(theirs)).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
@@ -82,6 +117,7 @@ pub fn keep() -> anyhow::Result<()> {
     let mut daemon = io::stdin();
     let mut device = File::from(descriptors::receive(daemon.as_fd())?);
     let listener = UnixListener::from(descriptors::receive(daemon.as_fd())?);
+    let notes = [descriptors::receive(daemon.as_fd())?, descriptors::receive(daemon.as_fd())?];
     let _ = daemon.read(&mut [0]);
     let gone = sys::now();
     while sys::now() < gone + KEEP_FOR {
@@ -97,6 +133,7 @@ pub fn keep() -> anyhow::Result<()> {
             && device.read(&mut [0; 64]).is_ok()
         {}
         if descriptors::send(successor.as_fd(), device.as_fd()).is_ok() {
+            let _ = notes.iter().try_for_each(|file| descriptors::send(successor.as_fd(), file.as_fd()));
             // The successor waits for its connection to close, and then needs the name, and perhaps the device, free.
             drop((listener, device));
             break;

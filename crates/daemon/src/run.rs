@@ -38,7 +38,9 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
         format!("cannot listen on UDP port {PORT}; is another daemon running on this host, or IPv6 disabled?")
     })?;
     let change_log = config.change_log.as_deref().map_or(Ok(None), change_log)?;
-    let device = Device::create(&config.device, keeper::take_over()).with_context(|| {
+    let notes = Arc::new(keeper::Notes::new().context("cannot make a file in memory; allow memfd_create")?);
+    let (kept, inheritance) = keeper::take_over().unzip();
+    let device = Device::create(&config.device, kept).with_context(|| {
         format!(
             "cannot make the TUN device {}; that needs CAP_NET_ADMIN, /dev/net/tun and a free name",
             config.device
@@ -51,10 +53,11 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     let kernel_thread = KernelThread::new(file, config.clone(), device.index()?, inbox.clone())?;
     // Only now does the host have the node's own addresses.
     let metrics = metrics_listener(config.metrics)?;
-    let node = Node::new(config.clone(), socket, inbox.clone(), kernel_thread.shared.clone(), change_log)?;
+    let (kernel, handover) = (kernel_thread.shared.clone(), (inheritance.flatten(), notes.clone()));
+    let node = Node::new(config.clone(), socket, inbox.clone(), kernel, change_log, handover)?;
     device.persist().with_context(|| format!("cannot make {} persistent", config.device))?;
     // A daemon that cannot start must not keep the guards from applying, so this comes after all that can fail.
-    let _keeper = keeper::start(device.as_fd()).inspect_err(|error| {
+    let _keeper = keeper::start(device.as_fd(), &notes).inspect_err(|error| {
         tracing::warn!("a restart will give programs errors for a moment: cannot start the keeper: {error}");
     });
     let daemon =

@@ -61,6 +61,10 @@ struct Leaving {
     since: Time,
     /// When data was last sent, and the count of packets then.
     last_data: (Time, u64),
+    /// Transit has moved away, or has had its time.
+    ready: bool,
+    /// The host says when the links are to close.
+    on_cue: bool,
     closed: bool,
 }
 
@@ -227,8 +231,44 @@ impl Router {
 
     /// Starts an orderly exit: transit moves away, then the neighbours are told. Keep going until `has_left`.
     pub fn leave(&mut self, now: Time) {
-        self.leaving.get_or_insert(Leaving { since: now, last_data: (now, 0), closed: false });
+        let leaving = Leaving { since: now, last_data: (now, 0), ready: false, on_cue: false, closed: false };
+        self.leaving.get_or_insert(leaving);
         self.set_drained(now, true);
+    }
+
+    /// The same, but the links stay open until [`say_goodbye`](Self::say_goodbye).
+    pub fn leave_on_cue(&mut self, now: Time) {
+        self.leave(now);
+        self.leaving.iter_mut().for_each(|leaving| leaving.on_cue = true);
+    }
+
+    /// Whether `leave` would have closed the links by now, and they are still open.
+    pub fn awaits_goodbye(&self) -> bool {
+        self.leaving.is_some_and(|leaving| leaving.ready && !leaving.closed)
+    }
+
+    /// Closes every link of a node that is leaving.
+    pub fn say_goodbye(&mut self, now: Time) {
+        if let Some(leaving) = &mut self.leaving {
+            leaving.closed = true;
+            self.link_ids().for_each(|id| self.set_carrier(now, id, false));
+        }
+    }
+
+    /// Makes what waits for the link due now, as for a first table that packets are being held for.
+    pub fn hurry(&mut self, now: Time, link: LinkId) {
+        self.routes.hurry(now, link);
+        self.stir();
+    }
+
+    /// What the next run may [`recall`](Self::recall), so that it need not ask for records or for a newer seqno.
+    pub fn memento(&self) -> Vec<u8> {
+        self.routes.memento()
+    }
+
+    /// Takes up the last run's memento before any link is up. An empty one frees what is left of it.
+    pub fn recall(&mut self, memento: &[u8]) {
+        self.routes.recall(memento);
     }
 
     /// True at most three seconds after `leave`, once the goodbyes have been polled.

@@ -191,16 +191,16 @@ impl Router {
     }
 
     fn tick_leaving(&mut self, now: Time, meter: &impl Meter) {
-        let Some(mut leaving) = self.leaving.filter(|leaving| !leaving.closed) else { return };
+        let Some(mut leaving) = self.leaving.filter(|leaving| !leaving.ready) else { return };
         let present = self.link_ids().filter(|id| self.links[id.index()].is_some());
         let packets = present.fold(0u64, |sum, id| sum.wrapping_add(meter.sent(id).packets));
         if packets != leaving.last_data.1 {
             leaving.last_data = (now, packets);
         }
-        leaving.closed = now - leaving.last_data.0 >= LEAVE_WHEN_QUIET || now - leaving.since >= LEAVE_BY;
+        leaving.ready = now - leaving.last_data.0 >= LEAVE_WHEN_QUIET || now - leaving.since >= LEAVE_BY;
         self.leaving = Some(leaving);
-        if leaving.closed {
-            self.link_ids().for_each(|id| self.set_carrier(now, id, false));
+        if leaving.ready && !leaving.on_cue {
+            self.say_goodbye(now);
         }
     }
 }

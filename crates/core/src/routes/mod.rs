@@ -8,6 +8,7 @@
 mod evade;
 #[cfg(feature = "sabotage")]
 pub mod exposed;
+mod memento;
 mod message_queue;
 mod outbox;
 mod records;
@@ -180,6 +181,7 @@ pub(crate) struct Routes {
     asked: BTreeMap<(Slot, LinkId), (Label, Time)>,
     sweep: sweep::Sweep,
     foreign_prefixes: usize,
+    recalled: memento::Recalled,
     #[cfg(feature = "sabotage")]
     pub ignore_feasibility: bool,
     #[cfg(feature = "sabotage")]
@@ -212,6 +214,7 @@ impl Routes {
             asked: BTreeMap::new(),
             sweep: sweep::Sweep::default(),
             foreign_prefixes: 0,
+            recalled: memento::Recalled::default(),
             #[cfg(feature = "sabotage")]
             ignore_feasibility: false,
             #[cfg(feature = "sabotage")]

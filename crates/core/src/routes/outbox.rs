@@ -211,6 +211,12 @@ impl Routes {
         outbox.due.min(outbox.asides_due)
     }
 
+    pub fn hurry(&mut self, now: Time, link: LinkId) {
+        if let Some(peer) = self.peers.get_mut(link.index()).filter(|peer| peer.is_up()) {
+            peer.outbox.due = peer.outbox.due.min(now);
+        }
+    }
+
     pub fn are_messages_awaited(&self, link: LinkId) -> bool {
         !self.peers[link.index()].outbox.loose.is_empty()
     }

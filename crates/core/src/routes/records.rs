@@ -73,6 +73,7 @@ impl Routes {
         if edition != self.dests[slot].edition {
             self.adopt_edition(now, slot, edition);
         }
+        self.use_recalled_record(slot);
         let dest = &mut self.dests[slot];
         if dest.has_current_record() {
             dest.fetching = None;
@@ -131,7 +132,7 @@ impl Routes {
             !self.dests[slot].has_current_record() && self.dests[slot].edition == whole.edition
         };
         let Some(slot) = self.slot(whole.node).filter(asked) else { return };
-        if self.foreign_prefixes + whole.prefixes.len() > MAX_FOREIGN_PREFIXES {
+        if !self.has_room_for(whole.prefixes.len()) {
             self.counters.nonsense += 1;
             return;
         }
@@ -141,6 +142,10 @@ impl Routes {
             Some((whole.edition, Record { name: whole.name, prefixes: whole.prefixes, roles: whole.roles })),
         );
         self.pass_record_on(now, slot);
+    }
+
+    pub(super) fn has_room_for(&self, prefixes: usize) -> bool {
+        self.foreign_prefixes + prefixes <= MAX_FOREIGN_PREFIXES
     }
 
     pub(super) fn replace_record(&mut self, slot: Slot, new: Option<(Edition, Record)>) {

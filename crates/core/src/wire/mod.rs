@@ -9,6 +9,7 @@ mod message;
 mod notice;
 mod packet;
 mod padding;
+mod pause;
 mod probe;
 
 pub use census::{
@@ -22,6 +23,7 @@ pub use message::{Message, Reach, RecordPart, Request, Update};
 pub use notice::{Body, Growth, Lot, Notice, Offer, Release};
 pub use packet::{Ack, Car, Echo, Greeting, Hello, Packet, Segment, can_wait, is_control};
 pub use padding::Padding;
+pub use pause::Pause;
 pub use probe::{Claim, Class, Detail, Hop, Probe, Purpose};
 
 use crate::NodeId;

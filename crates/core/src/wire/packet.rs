@@ -4,10 +4,10 @@ use super::clock::ClockState;
 use super::codec::{Decoded, Malformed, Reader, Writer};
 use crate::{EpochTag, NodeId, Span};
 
-const VERSION: u8 = 0x10;
+pub(super) const VERSION: u8 = 0x10;
 const VERSION_MASK: u8 = 0xf0;
 /// The packet needs an answer or changes routes, so it should not wait for the next tick.
-const PROMPT: u8 = 0x01;
+pub(super) const PROMPT: u8 = 0x01;
 /// The sender wants an answer now: a hello if this is one, and else anything.
 const PROBE: u8 = 0x02;
 /// The sender has heard nothing for longer than is usual.

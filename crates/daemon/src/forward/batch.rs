@@ -17,7 +17,7 @@ use neap_packet::{
 use super::backlog::Datagrams;
 use super::outbox::Outbox;
 use super::pacer::Pacer;
-use super::waiting::{self, may_mend};
+use super::waiting::{self, Source, may_mend};
 use super::{Device, Plane, Snapshot, Tunnel, bump};
 use crate::inbox::Envelope;
 use crate::secure::{self, Handshake, Opener, Refused};
@@ -170,7 +170,7 @@ impl Filler<'_> {
             let fate = if stale { Fate::Stale } else { self.ingress(packet, switch) };
             if fate == Fate::NoRoute {
                 if self.awaits_route(packet) {
-                    return self.wait(fate, true, packet);
+                    return self.wait(fate, Source::Host, packet);
                 }
                 switch.refuse(self.now, self.snapshot.view(), packet, self);
             }
@@ -183,8 +183,8 @@ impl Filler<'_> {
 
     #[inline]
     fn ingress(&mut self, packet: &mut [u8], switch: &mut Switch) -> Fate {
-        let just_left = &self.snapshot.awaited.just_left;
-        if !just_left.is_empty() && self.node_for(packet).is_some_and(|node| just_left.contains(&node)) {
+        let held = &self.snapshot.awaited.held;
+        if !held.is_empty() && self.node_for(packet).is_some_and(|node| held.contains(&node)) {
             return Fate::NoRoute;
         }
         switch.ingress(self.now, self.snapshot.view(), packet, self)
@@ -192,8 +192,8 @@ impl Filler<'_> {
 
     #[inline]
     fn transit(&mut self, at: Time, packet: DataPacket<'_>, switch: &mut Switch) -> Fate {
-        let just_left = &self.snapshot.awaited.just_left;
-        if !just_left.is_empty() && just_left.contains(&packet.header.dest) {
+        let held = &self.snapshot.awaited.held;
+        if !held.is_empty() && held.contains(&packet.header.dest) {
             return Fate::NoRoute;
         }
         switch.transit(at, self.snapshot.view(), packet, self)
@@ -209,10 +209,16 @@ impl Filler<'_> {
         let (plane, snapshot, now) = (self.plane, self.snapshot, self.now);
         let give_up = |packet: &mut _| note_foreign_source(plane, packet);
         let fates = plane.waiting.retry(now, snapshot, give_up, |packet| {
-            if packet.from_host {
-                return self.ingress(&mut packet.bytes, switch);
-            }
-            let Ok(packet) = DataPacket::parse(&mut packet.bytes) else { return Fate::Malformed };
+            let admitted = match packet.source {
+                Source::Host => return self.ingress(&mut packet.bytes, switch),
+                Source::Tunnel => DataPacket::parse(&mut packet.bytes).map_err(|_| Fate::Malformed),
+                Source::Early(link) if snapshot.table.port(link).is_none() => Err(Fate::NoRoute),
+                Source::Early(link) => Switch::admit(snapshot.view(), link, &mut packet.bytes),
+            };
+            let packet = match admitted {
+                Ok(packet) => packet,
+                Err(fate) => return fate,
+            };
             // The first route to come back may lead along the trail, and the destination's own link never does.
             let direct = snapshot.tunnels.link_to(&snapshot.table, packet.header.dest);
             self.transit(
@@ -243,8 +249,8 @@ impl Filler<'_> {
     }
 
     #[cold]
-    fn wait(&mut self, fate: Fate, from_host: bool, bytes: &[u8]) {
-        let packet = waiting::Packet { since: self.now, fate, from_host, bytes: bytes.into() };
+    fn wait(&mut self, fate: Fate, source: Source, bytes: &[u8]) {
+        let packet = waiting::Packet { since: self.now, fate, source, bytes: bytes.into() };
         if !self.plane.waiting.add(packet, self.snapshot) {
             self.count(fate);
         }
@@ -370,11 +376,28 @@ impl Filler<'_> {
             Ok(fate)
                 if may_mend(fate) && (fate == Fate::ForeignSource || self.awaits_destination(datagram)) =>
             {
-                self.wait(fate, false, datagram)
+                self.wait(fate, Source::Tunnel, datagram)
             }
+            Err(Fate::Stale) if self.takes_early(origin, datagram) => return true,
             Ok(fate) | Err(fate) => self.count(fate),
         }
         fate.is_ok_and(|fate| fate != Fate::Congested)
+    }
+
+    /// A neighbour sends what it has held for a restart as soon as it has a new epoch, which is before we have it. Such
+    /// a packet waits, and is dropped then unless it has that epoch's tag.
+    #[cold]
+    fn takes_early(&mut self, origin: &Origin<'_>, datagram: &mut [u8]) -> bool {
+        let Snapshot { awaited, table, .. } = &**self.snapshot;
+        let is_ours =
+            |it: DataPacket<'_>| it.header.dest == table.me() && ecn::decapsulate(origin.class, it.inner);
+        let is_early = awaited.own
+            && table.port(origin.link).is_none()
+            && DataPacket::parse(datagram).is_ok_and(is_ours);
+        if is_early {
+            self.wait(Fate::Stale, Source::Early(origin.link), datagram);
+        }
+        is_early
     }
 }
 

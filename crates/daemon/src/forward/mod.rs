@@ -114,6 +114,11 @@ impl Plane {
         *self.reads_host.write() = false;
     }
 
+    /// Returns once no batch is being routed by an earlier snapshot.
+    pub fn await_batches(&self) {
+        drop(self.reads_host.write());
+    }
+
     /// The snapshot, and until when it is good. In this order, a new time never goes with an old table.
     fn load(&self) -> (Time, Arc<Snapshot>) {
         (Time(self.good_until.load(Acquire)), self.snapshot.load_full())

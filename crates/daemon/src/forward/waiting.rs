@@ -8,7 +8,7 @@ use std::sync::atomic::AtomicBool;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::{Arc, Weak};
 
-use neap_core::{NodeId, Time};
+use neap_core::{LinkId, NodeId, Time};
 use neap_packet::{Fate, STALE_AFTER};
 use nix::sys::eventfd::{EfdFlags, EventFd};
 use parking_lot::Mutex;
@@ -27,17 +27,28 @@ pub struct Awaited {
     pub own: bool,
     /// The nodes that have said that they may stop, until a moment after they are lost.
     pub nodes: BTreeSet<NodeId>,
-    /// Those of them that have just said goodbye to this node. Any other route to one is about to be lost too, and a
-    /// packet that took it might find that the only way back is along its trail.
-    pub just_left: BTreeSet<NodeId>,
+    /// Those of them that have asked for a pause, or have just said goodbye to this node. Any route to one is about to
+    /// be lost, and a packet that took it might find that the only way back is along its trail.
+    pub held: BTreeSet<NodeId>,
+    /// The links on which such a node has just begun a new epoch.
+    pub back: BTreeSet<LinkId>,
+}
+
+#[derive(Clone, Copy)]
+pub enum Source {
+    /// An IP packet from the host.
+    Host,
+    /// A datagram that a tunnel has admitted.
+    Tunnel,
+    /// A datagram for this node, which came with the greeting that is about to begin the link's epoch.
+    Early(LinkId),
 }
 
 pub struct Packet {
     pub since: Time,
     /// What it is counted as if it waits in vain.
     pub fate: Fate,
-    /// It is an IP packet from the host, and not a datagram from a tunnel.
-    pub from_host: bool,
+    pub source: Source,
     pub bytes: Vec<u8>,
 }
 

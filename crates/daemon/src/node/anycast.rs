@@ -1,5 +1,7 @@
 //! Connections to anycast addresses: those that enter here outlast a restart, and a drain can wait for those that end here.
 
+use std::os::unix::fs::FileExt;
+
 use neap_core::Time;
 use neap_packet::SavedAnycast;
 
@@ -18,8 +20,14 @@ impl Node {
         }
     }
 
-    pub(super) fn resume_anycast(&mut self, now: Time) {
+    /// `mirrored` is the last run's mirror of its connections, if its keeper still had it.
+    pub(super) fn resume_anycast(&mut self, now: Time, mirrored: Option<&[u8]>) {
+        let notes = self.notes.clone();
+        // The file is in memory, so this waits for no disk.
+        let write = move |offset, bytes: &[u8]| drop(notes.connections.write_all_at(bytes, offset));
+        self.plane.traffic.connections.mirror_to(write);
         self.kernel.store.with(|state| {
+            mirrored.into_iter().for_each(|mirrored| SavedAnycast::complete(&mut state.anycast, mirrored));
             self.directory.restore(now, &state.anycast);
             self.plane.traffic.connections.restore(now, &state.anycast);
         });

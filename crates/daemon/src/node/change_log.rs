@@ -43,14 +43,21 @@ impl ChangeLog {
         let ((last, last_lines), (alive, ended)) = (mpsc::sync_channel(1), mpsc::channel());
         let write = move || {
             let (_alive, mut failing) = (alive, false);
-            while let Ok(mut lines) = batches.recv().or_else(|_| last_lines.recv()) {
+            let mut last = None;
+            loop {
+                let Ok(mut lines) =
+                    batches.recv().or_else(|_| last.take().map_or_else(|| last_lines.recv(), Ok))
+                else {
+                    return;
+                };
                 lines.extend(batches.try_iter());
                 let error = file.write_all(lines.as_bytes()).err();
                 if let Some(error) = error.as_ref().filter(|_| !failing) {
                     tracing::warn!("change_log: lines are being lost: {error}");
                 }
                 failing = error.is_some();
-                thread::sleep(REST);
+                // A daemon that is stopping does not wait for the rest to end, as packets wait for its successor.
+                last = last.or_else(|| last_lines.recv_timeout(REST).ok());
             }
         };
         thread::Builder::new().name("changes".into()).spawn(write)?;

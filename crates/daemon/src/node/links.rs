@@ -4,6 +4,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
 
+use neap_core::wire::Pause;
 use neap_core::{LinkId, Span, Time};
 use neap_packet::{ecn, kind, sizing};
 
@@ -89,6 +90,10 @@ impl Node {
                     Verdict::Ignore => return,
                 }
             }
+        }
+        if let Some((_, pause)) = Pause::decode(datagram).filter(|it| self.router.table().admits(link, it.0))
+        {
+            return self.hear_pause(now, envelope, pause);
         }
         if datagram.first() == Some(&kind::SIZE_PROBE) && !self.peers.size_answers.allow(now) {
             return;

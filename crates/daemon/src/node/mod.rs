@@ -2,6 +2,7 @@
 
 mod answers;
 mod anycast;
+mod bequest;
 mod census;
 mod change_log;
 mod drain;
@@ -30,6 +31,7 @@ use std::time::Duration;
 use neap_core::{Cause, Event, NodeId, Router, Span, Time};
 use neap_packet::{Directory, Filter};
 
+use self::bequest::Bequest;
 use self::census::CensusClients;
 pub use self::change_log::ChangeLog;
 use self::errands::Errands;
@@ -46,6 +48,7 @@ use crate::control::PeerState;
 use crate::forward::{Plane, Snapshot};
 use crate::history::Archive;
 use crate::inbox::{Command, Inbox, Inputs};
+use crate::keeper::{Inheritance, Notes};
 use crate::kernel::{Host, Kernel};
 use crate::secure::HandshakeGuard;
 use crate::sys::{self, udp::Socket};
@@ -86,6 +89,7 @@ pub struct Node {
     census_clients: CensusClients,
     errands: Errands,
     restarts: Restarts,
+    notes: Arc<Notes>,
     /// By `neap drain`.
     drained: bool,
     published_version: u64,
@@ -108,6 +112,7 @@ impl Node {
         inbox: Arc<Inbox>,
         kernel: Arc<Kernel>,
         change_log: Option<ChangeLog>,
+        (inheritance, notes): (Option<Inheritance>, Arc<Notes>),
     ) -> anyhow::Result<Self> {
         let now = sys::now();
         let mut router = Router::new(config.id, config.record(), getrandom::u64()?, now);
@@ -139,6 +144,7 @@ impl Node {
             errands: Errands::new(history.clone())?,
             history,
             restarts: Restarts::default(),
+            notes,
             pending_whys: Vec::new(),
             census_clients: CensusClients::default(),
             drained: false,
@@ -164,10 +170,13 @@ impl Node {
         node.set_peers(now);
         node.label_census();
         node.resume_drains(now);
-        node.resume_anycast(now);
+        node.resume_anycast(now, inheritance.as_ref().map(|it| &it.connections[..]));
         node.resume_after_restart(now);
         if let Some(host) = node.kernel.take_host() {
             node.set_host(now, host);
+        }
+        if let Some(bequest) = inheritance.and_then(|it| Bequest::parse(&it.bequest)) {
+            node.inherit(now, &bequest);
         }
         for (_, peer) in node.peers.iter().filter(|(_, peer)| peer.state(false) == PeerState::Missing) {
             node.log.link(now, format_args!("{}: no such interface yet; waiting for it", peer.name));
@@ -190,6 +199,7 @@ impl Node {
             last_turn = sys::now();
             self.turn(last_turn, &mut inputs)?;
         }
+        let _ = self.bequest().write(&self.notes.bequest);
         self.remember_anycast(true);
         self.recorder.stop(sys::now());
         let _ = self.kernel.store.flush();
@@ -230,7 +240,7 @@ impl Node {
                 Command::Leave => {
                     tracing::info!("stopping: moving transit traffic away first");
                     self.leaving = true;
-                    self.router.leave(now);
+                    self.router.leave_on_cue(now);
                     self.announce_drain(now);
                     // Packets would wait for the disk if this were left to the end.
                     self.remember(now);
@@ -240,16 +250,16 @@ impl Node {
             }
         }
         self.router.advance(now, &self.plane.meters(now, &self.peers.meters));
-        if self.leaving {
-            self.see_off(now);
-        }
+        self.see_off(now);
         self.take_events(now);
         self.tend(now);
         self.publish(now);
         self.plane.vouch(now);
+        self.answer_pauses();
         self.poll_whys(now);
         self.poll_errands(now);
         self.transmit();
+        self.welcome_back(now);
         self.poll_census(now);
         self.take_events(now);
         self.log.flush(now, self.plane.totals.guard_drops.load(Relaxed));
@@ -313,8 +323,9 @@ impl Node {
                     self.read_record(now, node);
                     self.review_stopping(now, node);
                 }
+                Event::LinkUp { link, neighbour } => self.link_up(now, link, neighbour),
                 Event::LinkDown { link, neighbour, reason } => {
-                    self.restarts.link_down(now, neighbour, reason);
+                    self.restarts.link_down(now, link, neighbour, reason);
                     self.peers.get_mut(link).dialer_mut().into_iter().for_each(|dialer| dialer.close_lanes());
                 }
                 Event::Detour { dest, cause, left, joined } => {
@@ -390,12 +401,15 @@ impl Node {
         if version != self.published_version || prefixes.is_some() || tunnels.is_some() || awaited.is_some() {
             self.published_version = version;
             let old = self.plane.snapshot.load_full();
+            let (mut table, awaited) =
+                (self.router.table().clone(), awaited.unwrap_or_else(|| old.awaited.clone()));
+            awaited.back.iter().for_each(|&link| table.lead_to_neighbour(link));
             self.plane.snapshot.store(Arc::new(Snapshot {
-                table: self.router.table().clone(),
+                table,
                 prefixes: prefixes.unwrap_or_else(|| old.prefixes.clone()),
                 tunnels: tunnels.unwrap_or_else(|| old.tunnels.clone()),
                 addresses: old.addresses.clone(),
-                awaited: awaited.unwrap_or_else(|| old.awaited.clone()),
+                awaited,
             }));
         }
         if !changes.is_empty() {

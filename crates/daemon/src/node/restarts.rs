@@ -1,27 +1,30 @@
-//! Restarts that lose none of a node's own packets.
+//! Restarts that lose none of a node's own packets, and hold them for about two round trips.
 //!
 //! A daemon that stops has marked its record as drained, so the others know that it may be back, and their packets for
-//! it wait. It takes in all that is on its way before it exits. Its host's packets wait in the device, which the
-//! [keeper](crate::keeper) holds, and then in the next daemon until that has their routes.
+//! it wait. It asks its neighbours to [pause](Pause), and forwards until they have, so nothing is on its way when it exits.
+//! Its host's packets wait in the device, which the [keeper](crate::keeper) holds, and then in the next daemon until
+//! that has their routes. That daemon starts from a [`Bequest`].
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
 use std::time::Duration;
 
-use neap_core::wire::Packet;
+use neap_core::wire::Pause;
 use neap_core::{DownReason, LinkId, Metric, NodeId, Span, Time};
 use neap_packet::STALE_AFTER;
 
 use super::Node;
+use super::bequest::{Bequest, Call};
 use crate::forward::Awaited;
-use crate::inbox::Inputs;
+use crate::inbox::Envelope;
 use crate::state::KnownPath;
 use crate::sys::{self, udp::LISTENING, udp::Path};
 
 /// A node that has restarted has every route back within the time of a repair.
 const LEARNING: Span = Span::secs(10);
-/// How long after a round trip a neighbour's answer to our goodbye is waited for.
+/// How long after a round trip the neighbours are given to pause, and how often they are asked meanwhile.
 const ANSWER_SLACK: Span = Span::millis(150);
+const ASK_EVERY: Span = Span::millis(50);
 /// Lets the host's last packets get ahead of the goodbye, also where they queue behind a pace.
 const HEAD_START: Duration = Duration::from_millis(5);
 /// By then the nodes nearby have heard a goodbye too, and have retracted their routes.
@@ -35,15 +38,51 @@ pub struct Restarts {
     stopping: BTreeMap<NodeId, Time>,
     /// Those that have just said goodbye, and until when they count as that.
     just_left: BTreeMap<NodeId, Time>,
-    /// While this node is leaving, the links that were last up, and the longest of their round trips.
-    neighbours: BTreeSet<LinkId>,
-    round_trip: Span,
+    /// The links whose neighbour has lately asked for a pause.
+    absences: BTreeMap<LinkId, Absence>,
+    /// Those of them that are owed an answer.
+    asking: BTreeSet<LinkId>,
+    farewell: Option<Farewell>,
+}
+
+struct Absence {
+    node: NodeId,
+    stage: Stage,
+    /// When the stage is given up.
+    until: Time,
+}
+
+enum Stage {
+    /// Packets for the node wait, though its epoch goes on.
+    Paused {
+        initiation: Vec<u8>,
+    },
+    Gone,
+    /// The link has a new epoch. Its greeting and our table go first, as the burst of what has waited would delay them.
+    Greeting,
+    /// Packets for the node take the link, a round trip before its announcement can come.
+    Back,
+}
+
+/// This node's wait for its neighbours to pause.
+struct Farewell {
+    unanswered: BTreeSet<LinkId>,
+    next_ask: Time,
+    until: Time,
+    calls: Vec<Call>,
 }
 
 impl Restarts {
-    pub fn link_down(&mut self, now: Time, neighbour: NodeId, reason: DownReason) {
+    pub fn link_down(&mut self, now: Time, link: LinkId, neighbour: NodeId, reason: DownReason) {
         if reason == DownReason::Ended && self.stopping.contains_key(&neighbour) {
             self.just_left.insert(neighbour, now + NEWS_SPREADS);
+        }
+        self.advance(now, link, neighbour, Stage::Gone);
+    }
+
+    fn advance(&mut self, now: Time, link: LinkId, node: NodeId, stage: Stage) {
+        if self.absences.remove(&link).is_some_and(|absence| absence.node == node) {
+            self.absences.insert(link, Absence { node, stage, until: now + STALE_AFTER });
         }
     }
 
@@ -97,44 +136,120 @@ impl Node {
 
     /// Gives up on the nodes that have not come back. Returns whom packets may wait for, if that has changed.
     pub(super) fn take_awaited(&mut self, now: Time) -> Option<Arc<Awaited>> {
-        let Restarts { learning_until, stopping, just_left, .. } = &mut self.restarts;
+        let Restarts { learning_until, stopping, just_left, absences, .. } = &mut self.restarts;
         stopping.extract_if(.., |_, until| now >= *until).for_each(|(node, _)| self.directory.touch(node));
         just_left.retain(|&node, until| {
             now < *until && self.plane.snapshot.load().tunnels.link_to(self.router.table(), node).is_none()
         });
-        let (own, old) = (now < *learning_until, &self.plane.snapshot.load().awaited);
-        let is_same = own == old.own && stopping.keys().eq(&old.nodes) && just_left.keys().eq(&old.just_left);
-        let set = |nodes: &BTreeMap<NodeId, Time>| nodes.keys().copied().collect();
-        (!is_same).then(|| Arc::new(Awaited { own, nodes: set(stopping), just_left: set(just_left) }))
+        absences.retain(|_, absence| now < absence.until);
+        let paused = absences.values().filter(|it| matches!(it.stage, Stage::Paused { .. }));
+        let held = paused.map(|it| it.node).chain(just_left.keys().copied()).collect();
+        let back = absences.iter().filter(|it| matches!(it.1.stage, Stage::Back)).map(|it| *it.0).collect();
+        let (own, old) = (now < *learning_until, self.plane.snapshot.load());
+        let old = &old.awaited;
+        if old.own && !own {
+            self.router.recall(&[]);
+        }
+        let is_same =
+            (own, &held, &back) == (old.own, &old.held, &old.back) && stopping.keys().eq(&old.nodes);
+        (!is_same).then(|| Arc::new(Awaited { own, nodes: stopping.keys().copied().collect(), held, back }))
     }
 
-    /// Once the core has closed the last link, says goodbye, and goes on delivering by the old snapshot until each
-    /// neighbour has answered. Whatever a neighbour sent before its answer has then arrived.
-    pub(super) fn see_off(&mut self, now: Time) {
-        let links = self.peers.iter().map(|(link, _)| link);
-        let up: BTreeSet<_> = links.filter(|&link| self.router.table().port(link).is_some()).collect();
-        let distances = up.iter().map(|&link| self.router.link_view(now, link).distance);
-        let farthest = distances.filter(|it| it.is_finite()).max().unwrap_or(Metric::ZERO);
-        let mut unanswered = std::mem::replace(&mut self.restarts.neighbours, up);
-        let round_trip = std::mem::replace(&mut self.restarts.round_trip, Span(2 * u64::from(farthest.0)));
-        if !self.restarts.neighbours.is_empty() || unanswered.is_empty() {
-            return;
+    pub(super) fn link_up(&mut self, now: Time, link: LinkId, neighbour: NodeId) {
+        self.restarts.advance(now, link, neighbour, Stage::Greeting);
+        if now < self.restarts.learning_until || self.restarts.absences.contains_key(&link) {
+            self.router.hurry(now, link);
         }
-        self.plane.leave_host();
-        std::thread::sleep(HEAD_START);
-        let (deadline, mut inputs) =
-            (sys::now() + (round_trip + ANSWER_SLACK).min(STALE_AFTER), Inputs::default());
-        while !unanswered.is_empty() && sys::now() < deadline {
-            self.transmit();
-            self.plane.inbox.wait(Span::millis(1));
-            self.plane.inbox.take(&mut inputs);
-            for (envelope, datagram) in inputs.packets() {
-                if Packet::decode(datagram).is_ok_and(|packet| packet.greeting.is_some()) {
-                    unanswered.remove(&envelope.link);
+    }
+
+    /// Call it after transmitting.
+    pub(super) fn welcome_back(&mut self, now: Time) {
+        let greeted = self.restarts.absences.values_mut().filter(|it| matches!(it.stage, Stage::Greeting));
+        if greeted.map(|it| it.stage = Stage::Back).count() > 0 {
+            self.publish(now);
+            self.plane.vouch(now);
+        }
+    }
+
+    /// Takes a frame that came in the link's present epoch.
+    pub(super) fn hear_pause(&mut self, now: Time, Envelope { link, path, .. }: Envelope, pause: Pause<'_>) {
+        let Restarts { stopping, absences, asking, farewell, .. } = &mut self.restarts;
+        let Some(node) = self.router.table().port(link).map(|port| port.neighbour) else { return };
+        match (pause, farewell) {
+            (Pause::Ask, _) => {
+                asking.insert(link);
+                if !absences.get(&link).is_some_and(|it| matches!(it.stage, Stage::Paused { .. })) {
+                    let dialer = self.peers.get_mut(link).dialer_mut();
+                    let initiation = dialer.and_then(|dialer| dialer.call_ahead(now)).unwrap_or_default();
+                    let stage = Stage::Paused { initiation };
+                    absences.insert(link, Absence { node, stage, until: now + STALE_AFTER });
+                    stopping.insert(node, Time::NEVER);
                 }
             }
+            (Pause::Done { initiation }, Some(farewell)) => {
+                if farewell.unanswered.remove(&link) {
+                    farewell.calls.extend(Call::new(path, initiation));
+                }
+            }
+            (Pause::Done { .. }, None) => {}
         }
-        // This waits for the last deliveries.
-        self.plane.leave_host();
+    }
+
+    fn send_pause(&self, link: LinkId, pause: Pause<'_>) {
+        if let Some(port) = self.router.table().port(link) {
+            self.peers.get(link).send_whole(&self.plane, true, &[pause.encode(port.outbound)]);
+        }
+    }
+
+    /// Call it after publishing, so that no packet for a neighbour follows the answer.
+    pub(super) fn answer_pauses(&mut self) {
+        if !self.restarts.asking.is_empty() {
+            self.plane.await_batches();
+        }
+        for link in std::mem::take(&mut self.restarts.asking) {
+            if let Some(Absence { stage: Stage::Paused { initiation }, .. }) =
+                self.restarts.absences.get(&link)
+            {
+                self.send_pause(link, Pause::Done { initiation });
+            }
+        }
+    }
+
+    /// Once transit has moved away, has the neighbours pause, and then says goodbye. Whatever a neighbour sent before
+    /// its answer has arrived by then.
+    pub(super) fn see_off(&mut self, now: Time) {
+        if !self.router.awaits_goodbye() {
+            return;
+        }
+        let is_open = |link: &LinkId| self.router.table().open_port(*link).is_some();
+        let mut farewell = self.restarts.farewell.take().unwrap_or_else(|| {
+            let unanswered: BTreeSet<_> = self.peers.iter().map(|(link, _)| link).filter(is_open).collect();
+            let distances = unanswered.iter().map(|&link| self.router.link_view(now, link).distance);
+            let farthest = distances.filter(|it| it.is_finite()).max().unwrap_or(Metric::ZERO);
+            let until = now + (Span(2 * u64::from(farthest.0)) + ANSWER_SLACK).min(STALE_AFTER);
+            Farewell { unanswered, next_ask: now, until, calls: Vec::new() }
+        });
+        farewell.unanswered.retain(is_open);
+        if farewell.unanswered.is_empty() || now >= farewell.until {
+            self.plane.leave_host();
+            std::thread::sleep(HEAD_START);
+            self.plane.await_batches();
+            self.router.say_goodbye(now);
+        } else if now >= farewell.next_ask {
+            farewell.next_ask = now + ASK_EVERY;
+            farewell.unanswered.iter().for_each(|&link| self.send_pause(link, Pause::Ask));
+        }
+        self.restarts.farewell = Some(farewell);
+    }
+
+    pub(super) fn bequest(&mut self) -> Bequest {
+        let calls = self.restarts.farewell.take().map(|farewell| farewell.calls).unwrap_or_default();
+        Bequest { written_us: sys::now().0, calls, memento: self.router.memento() }
+    }
+
+    /// Call it once the peers know their interfaces.
+    pub(super) fn inherit(&mut self, now: Time, bequest: &Bequest) {
+        self.router.recall(&bequest.memento);
+        bequest.initiations(now).for_each(|initiation| self.handle_handshake(now, &initiation));
     }
 }

@@ -231,6 +231,13 @@ impl Dialer {
         self.may_repeat = true;
     }
 
+    /// An initiation for a peer that is about to restart, which passes it to its next run.
+    pub fn call_ahead(&mut self, now: Time) -> Option<Vec<u8>> {
+        let pairing = self.pairings.iter_mut().find(|pairing| pairing.is_current(self.ours))?;
+        (self.progressed, self.gave_way) = (Some(now), false);
+        Some(pairing.initiate(now, self.locator.path().map(|to| to.remote)).into())
+    }
+
     /// Brings the library up to date, and does what it wishes for the pairing in use.
     fn catch_up(&mut self, now: Time, transmit: Transmit<'_>) {
         let (before, opened_with) = (self.renewed_at(), self.session.opened_with.load(Relaxed));

@@ -195,3 +195,27 @@ fn the_guides_health_check_withdraws_a_dead_service_and_brings_it_back() {
     Client::to(&world, ADDRESSES[0], 2);
     assert_eq!(first.ask().unwrap(), 3);
 }
+
+#[test]
+fn a_connection_that_is_silent_from_before_the_second_node_outlasts_kills_of_the_senders_daemon() {
+    let _alone = alone();
+    let (mut world, _servers) = world();
+    let mut silent = connect(&world, 2);
+    // In its first 8 s a daemon takes unknown connections to be wherever it would send new ones.
+    world.until("it has settled", || world.status(1).unwrap().uptime_s > 9.0);
+    add_third(&world);
+    prefer(&world, 3);
+    let mut at_3 = Vec::new();
+    for _ in 0..2 {
+        at_3.extend(connect(&world, 3));
+        world.until("the choice is saved", || {
+            let state = fs::read(world.path(1, "state").join("state.json")).unwrap_or_default();
+            let state: serde_json::Value = serde_json::from_slice(&state).unwrap_or_default();
+            ADDRESSES.iter().all(|&address| state["anycast"][address]["node"] == 3)
+        });
+        at_3.extend(connect(&world, 3));
+        world.crash_and_start(1);
+    }
+    assert_at(&mut silent, 2);
+    assert_at(&mut at_3, 3);
+}

@@ -2,12 +2,10 @@
 //!
 //! The game runs from node 1 to node 4 and back. Node 5 is a bystander, beside node 2.
 
-use std::net::UdpSocket;
-use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::{Arc, mpsc};
-use std::time::{Duration, Instant};
-use std::{fs, thread};
+use std::sync::mpsc;
+use std::thread;
+use std::time::Duration;
 
 use jiff::{SignedDuration, Timestamp};
 use neap::control::history::Direction::{self, Back, Out};
@@ -307,59 +305,16 @@ fn a_firewall_drops_the_games_packets_and_passes_hellos() {
     game.blames((2, Some("to3")), Some(Out), "of some packets", is_lossy);
 }
 
-/// Passes datagrams from node 3 to node 4 and back, each after so many milliseconds, until the result is dropped.
-fn delay_line(world: &World) -> Arc<AtomicU64> {
-    let delay_ms = Arc::new(AtomicU64::new(1));
-    let (socket, alive) =
-        (world.within(3, || UdpSocket::bind("192.168.34.3:7000").unwrap()), Arc::downgrade(&delay_ms));
-    let (out, (line, waiting)) = (socket.try_clone().unwrap(), mpsc::channel::<(Instant, Vec<u8>, &str)>());
-    socket.set_read_timeout(Some(Duration::from_millis(100))).unwrap();
-    thread::spawn(move || {
-        let mut buffer = [0; 2000];
-        while let (received, Some(delay_ms)) = (socket.recv_from(&mut buffer), alive.upgrade()) {
-            let Ok((size, from)) = received else { continue };
-            let to = if from.ip().to_string() == "192.168.34.3" {
-                "192.168.34.4:6328"
-            } else {
-                "192.168.34.3:6328"
-            };
-            line.send((
-                Instant::now() + Duration::from_millis(delay_ms.load(Relaxed)),
-                buffer[..size].into(),
-                to,
-            ))
-            .unwrap();
-        }
-    });
-    thread::spawn(move || {
-        for (due, datagram, to) in waiting {
-            thread::sleep(due.saturating_duration_since(Instant::now()));
-            let _ = out.send_to(&datagram, to);
-        }
-    });
-    delay_ms
-}
-
 #[test]
 fn the_path_under_a_tunnel_grows_longer() {
     let _together = together();
     let mut world = World::new(4, &CHAIN[..2]);
-    [(1, 2), (2, 3), (3, 4)].into_iter().for_each(|(a, b)| world.plug(a, b));
-    let key = |node| neap::keygen(&world.path(node, "key")).unwrap();
-    for (near, far, endpoint) in [(3, 4, "endpoint = '192.168.34.3:7000'"), (4, 3, "")] {
-        world.run(
-            near,
-            &format!("ip link set to{far} mtu 1500; ip address add 192.168.34.{near}/24 dev to{far}"),
-        );
-        let peer = format!("[[peer]]\nname = 'far'\npublic_key = '{}'\n{endpoint}\n", key(far));
-        let config = format!("private_key_file = '{near}.key'\n{}{peer}", world.read(near, "toml"));
-        fs::write(world.path(near, "toml"), config).unwrap();
-    }
-    let delay_ms = delay_line(&world);
+    CHAIN[..2].iter().for_each(|&(a, b)| world.plug(a, b));
+    let delay_ms = world.plug_delayed(3, 4, 1);
     (1..=4).for_each(|node| world.start(node));
     world.converge();
     let game = Game::start(&world, SERVER);
     delay_ms.store(40, Relaxed);
     let is_step = |it: &Event| matches!(it, Event::Delay { to_ms, .. } if (30.0..60.0).contains(to_ms));
-    game.blames((3, Some("far")), Some(Out), "delay ", is_step);
+    game.blames((3, Some("far4")), Some(Out), "delay ", is_step);
 }

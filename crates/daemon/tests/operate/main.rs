@@ -4,6 +4,7 @@ mod anycast;
 mod causes;
 mod changing;
 mod claims;
+mod delay;
 mod exits;
 mod fitting_in;
 mod flows;

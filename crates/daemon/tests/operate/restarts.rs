@@ -9,8 +9,8 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use nix::sys::signal::Signal;
-use nix::sys::socket::{setsockopt, sockopt};
 
+use crate::delay::enlarge;
 use crate::{SQUARE, World, alone, exits};
 
 #[derive(Default)]
@@ -19,6 +19,8 @@ struct Tally {
     sent: AtomicU32,
     errors: AtomicU32,
     arrived: Mutex<BTreeSet<u32>>,
+    /// How long each datagram that arrived took.
+    delays: Mutex<Vec<Duration>>,
 }
 
 /// 500 numbered datagrams a second, from a connected socket, which is told of every error.
@@ -34,19 +36,19 @@ impl Stream {
         let source = world.within(from, || UdpSocket::bind("[::]:0").unwrap());
         source.connect(sink.local_addr().unwrap()).unwrap();
         sink.set_nonblocking(true).unwrap();
-        // What has waited arrives all at once. In a user namespace the host's limit cannot be overridden.
-        setsockopt(&sink, sockopt::RcvBufForce, &(8 << 20))
-            .or_else(|_| setsockopt(&sink, sockopt::RcvBuf, &(8 << 20)))
-            .unwrap();
+        enlarge(&sink);
         let tally = Arc::new(Tally::default());
         let counts = tally.clone();
         let run = move || {
-            let mut number = [0; 4];
+            let (mut number, mut left) = ([0; 4], Vec::new());
             while !counts.stop.load(Relaxed) {
+                left.push(Instant::now());
                 let failed = source.send(&counts.sent.fetch_add(1, Relaxed).to_be_bytes()).is_err();
                 counts.errors.fetch_add(failed.into(), Relaxed);
                 while sink.recv(&mut number).is_ok() {
-                    counts.arrived.lock().unwrap().insert(u32::from_be_bytes(number));
+                    let number = u32::from_be_bytes(number);
+                    counts.delays.lock().unwrap().push(left[number as usize].elapsed());
+                    counts.arrived.lock().unwrap().insert(number);
                 }
                 thread::sleep(Duration::from_millis(2));
             }
@@ -60,6 +62,12 @@ impl Stream {
         world.until(&self.name, || arrived().range(sent..).count() > 50);
         assert_eq!(self.tally.errors.load(Relaxed), 0, "errors {}", self.name);
         (0..sent).filter(|number| !arrived().contains(number)).collect()
+    }
+
+    /// By how much the slowest datagram took longer than the fastest.
+    fn longest_wait(&self) -> Duration {
+        let delays = self.tally.delays.lock().unwrap();
+        *delays.iter().max().unwrap() - *delays.iter().min().unwrap()
     }
 }
 
@@ -78,13 +86,31 @@ fn streams(world: &World, a: usize, b: usize) -> Vec<Stream> {
     ways.map(|(from, to, address)| Stream::start(world, from, to, &address)).collect()
 }
 
-fn restart_loses_nothing(mut world: World, node: usize, others: &[usize]) {
+/// Gives each stream's longest wait.
+fn restart_loses_nothing(mut world: World, node: usize, others: &[usize]) -> Vec<Duration> {
     let streams: Vec<_> = others.iter().flat_map(|&other| streams(&world, node, other)).collect();
     world.signal(node, Signal::SIGTERM);
     assert!(world.reap(node));
     world.start(node);
     for stream in &streams {
         assert_eq!(stream.lost(&world), [0; 0], "{}", stream.name);
+    }
+    streams.iter().map(Stream::longest_wait).collect()
+}
+
+#[test]
+fn a_restart_holds_no_packet_for_over_300_ms_beyond_a_round_trip() {
+    let _alone = alone();
+    for round_trip_ms in [20, 100, 200] {
+        let mut world = World::new(4, &[(2, 3), (3, 4)]);
+        [(2, 3), (3, 4)].into_iter().for_each(|(a, b)| world.plug(a, b));
+        let _lines = [(1, 2), (4, 1)].map(|(a, b)| world.plug_delayed(a, b, round_trip_ms / 2));
+        (1..=4).for_each(|node| world.start(node));
+        world.converge();
+        [2, 3, 4].into_iter().for_each(|other| world.ping(1, other));
+        let waits = restart_loses_nothing(world, 1, &[2, 3, 4]);
+        eprintln!("at a round trip of {round_trip_ms} ms, the streams waited {waits:.0?}");
+        assert!(waits.iter().all(|&wait| wait <= Duration::from_millis(300 + round_trip_ms)));
     }
 }
 

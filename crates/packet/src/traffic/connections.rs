@@ -12,6 +12,7 @@ use foldhash::fast::RandomState;
 use neap_core::{NodeId, Span, Time};
 use serde::{Deserialize, Serialize};
 
+use super::mirror::{Mirror, Place, Record};
 use crate::directory::Anycast;
 use crate::ip::{FIN, RST, SYN};
 use crate::{IpPacket, PrefixTable};
@@ -36,6 +37,7 @@ struct Connection {
     node: AtomicU16,
     phase: AtomicU8,
     seen: AtomicU64,
+    place: Place,
 }
 
 impl Connection {
@@ -45,6 +47,10 @@ impl Connection {
 
     fn seen(&self) -> Time {
         Time(self.seen.load(Relaxed))
+    }
+
+    fn record(&self, key: u64) -> Record {
+        Record { address: self.address, key, node: self.node(), phase: self.phase.load(Relaxed) }
     }
 
     fn is_open(&self) -> bool {
@@ -61,9 +67,12 @@ impl Connection {
 pub struct SavedAnycast {
     /// The node that was chosen. All connections but the following are there, so this is stale only once the choice changes.
     node: u16,
-    /// The node of idle connections that were never noted, if that is another. All noted ones are then listed.
+    /// The node of idle connections that were never noted, if that is another.
     #[serde(skip_serializing_if = "Option::is_none")]
     former: Option<u16>,
+    /// Every noted connection is listed, so any other is at `former`. If not, it is likelier to have started since.
+    #[serde(default)]
+    is_complete: bool,
     others: Vec<SavedConnections>,
 }
 
@@ -75,16 +84,41 @@ struct SavedConnections {
     other: Vec<u64>,
 }
 
+/// Connections by address and node.
+#[derive(Default)]
+struct Lists(BTreeMap<IpAddr, BTreeMap<NodeId, SavedConnections>>);
+
+impl Lists {
+    fn add(&mut self, &Record { address, key, node, phase }: &Record) {
+        let saved = self.0.entry(address).or_default().entry(node).or_default();
+        saved.node = node.0;
+        if phase == OPEN { &mut saved.open } else { &mut saved.other }.push(key);
+    }
+
+    fn take(&mut self, address: &IpAddr) -> Vec<SavedConnections> {
+        self.0.remove(address).unwrap_or_default().into_values().collect()
+    }
+}
+
 impl SavedAnycast {
     /// Whether these would still lead every connection to its node.
     pub fn is_current(saved: &BTreeMap<IpAddr, Self>, table: &PrefixTable) -> bool {
         let choices = saved.iter().map(|(&address, it)| (address, NodeId(it.node)));
-        choices.eq(table.anycast_choices().take(SAVED_ADDRESSES))
-            && saved.values().all(|it| it.former.is_none())
+        choices.eq(table.anycast_choices().take(SAVED_ADDRESSES)) && saved.values().all(|it| !it.is_complete)
+    }
+
+    /// Adds what the last run had [mirrored](Connections::mirror_to) by its end, however that came.
+    pub fn complete(saved: &mut BTreeMap<IpAddr, Self>, mirrored: &[u8]) {
+        let mut lists = Lists::default();
+        Record::decode_all(mirrored).for_each(|record| lists.add(&record));
+        for (address, it) in saved {
+            it.others.extend(lists.take(address));
+            it.is_complete = true;
+        }
     }
 
     pub(crate) fn restore(&self, now: Time) -> Anycast {
-        let former = NodeId(self.former.unwrap_or(self.node));
+        let former = NodeId(self.former.filter(|_| self.is_complete).unwrap_or(self.node));
         Anycast::restored(now, NodeId(self.node), former, self.others.iter().map(|it| NodeId(it.node)))
     }
 }
@@ -95,11 +129,18 @@ pub struct Connections {
     len: AtomicUsize,
     limit: usize,
     last_served: AtomicU64,
+    mirror: Mirror,
 }
 
 impl Connections {
     pub(super) fn new(limit: usize) -> Self {
-        Self { entries: papaya::HashMap::default(), len: 0.into(), limit, last_served: 0.into() }
+        let (entries, mirror) = Default::default();
+        Self { entries, len: 0.into(), limit, last_served: 0.into(), mirror }
+    }
+
+    /// Has `write` keep a copy of the table, by putting bytes at an offset. Call it once, before the first connection.
+    pub fn mirror_to(&self, write: impl Fn(u64, &[u8]) + Send + Sync + 'static) {
+        assert!(self.mirror.write.set(Box::new(write)).is_ok(), "there is a mirror already");
     }
 
     /// The node of a packet's connection. `was_running` says whether its flow has lately been sent to a node.
@@ -121,10 +162,14 @@ impl Connections {
         let entries = self.entries.pin();
         if let Some(known) = entries.get(&key).filter(|it| !is_syn && it.seen() >= anycast.since) {
             let node = or_best(known.node());
-            if node != known.node() || phase > known.phase.load(Relaxed) || now - known.seen() >= NOTE_EVERY {
+            let is_news = node != known.node() || phase > known.phase.load(Relaxed);
+            if is_news || now - known.seen() >= NOTE_EVERY {
                 known.node.store(node.0, Relaxed);
                 known.phase.fetch_max(phase, Relaxed);
                 known.seen.fetch_max(now.0, Relaxed);
+            }
+            if is_news {
+                self.mirror.set(known.place, &known.record(key));
             }
             return node;
         }
@@ -145,10 +190,13 @@ impl Connections {
     }
 
     fn insert(&self, key: u64, address: IpAddr, node: NodeId, phase: u8, seen: Time) {
+        let place = self.mirror.take_place();
         let connection =
-            Connection { address, node: node.0.into(), phase: phase.into(), seen: seen.0.into() };
-        if self.entries.pin().insert(key, connection).is_none() {
-            self.len.fetch_add(1, Relaxed);
+            Connection { address, node: node.0.into(), phase: phase.into(), seen: seen.0.into(), place };
+        self.mirror.set(place, &connection.record(key));
+        match self.entries.pin().insert(key, connection) {
+            Some(replaced) => self.mirror.free(replaced.place),
+            None => _ = self.len.fetch_add(1, Relaxed),
         }
     }
 
@@ -162,7 +210,8 @@ impl Connections {
     pub(super) fn sweep(&self, now: Time) {
         let entries = self.entries.pin();
         let forget = |key: &u64, expiry: Time| {
-            if let Ok(Some(_)) = entries.remove_if(key, |_, it| it.expiry() <= expiry) {
+            if let Ok(Some((_, gone))) = entries.remove_if(key, |_, it| it.expiry() <= expiry) {
+                self.mirror.free(gone.place);
                 self.len.fetch_sub(1, Relaxed);
             }
         };
@@ -192,29 +241,19 @@ impl Connections {
     /// If this `is_last`, no connection will start after it. Only then can it tell the next run that any unlisted
     /// connection is one from before its address had a second node.
     pub fn save(&self, table: &PrefixTable, is_last: bool) -> BTreeMap<IpAddr, SavedAnycast> {
-        let former = |anycast: &Anycast| Some(anycast.former).filter(|&it| is_last && it != anycast.chosen);
-        let mut others = BTreeMap::<_, BTreeMap<_, SavedConnections>>::new();
+        let former = |anycast: &Anycast| Some(anycast.former.0).filter(|&it| it != anycast.chosen.0);
+        let lists_all = |anycast: &Anycast| is_last && former(anycast).is_some();
+        let mut lists = Lists::default();
         for (&key, it) in self.entries.pin().iter() {
-            let node = it.node();
-            if table
-                .anycast(it.address)
-                .is_some_and(|at| (node != at.chosen || former(at).is_some()) && it.seen() >= at.since)
-            {
-                let saved = others.entry(it.address).or_default().entry(node).or_default();
-                saved.node = node.0;
-                if it.is_open() { &mut saved.open } else { &mut saved.other }.push(key);
+            let is_listed = |at: &Anycast| (it.node() != at.chosen || lists_all(at)) && it.seen() >= at.since;
+            if table.anycast(it.address).is_some_and(is_listed) {
+                lists.add(&it.record(key));
             }
         }
         let saved = |(address, node): (IpAddr, NodeId)| {
-            let others = others.remove(&address).unwrap_or_default().into_values().collect();
-            (
-                address,
-                SavedAnycast {
-                    node: node.0,
-                    former: table.anycast(address).and_then(former).map(|it| it.0),
-                    others,
-                },
-            )
+            let (anycast, others) = (table.anycast(address), lists.take(&address));
+            let (former, is_complete) = (anycast.and_then(former), anycast.is_some_and(lists_all));
+            (address, SavedAnycast { node: node.0, former, is_complete, others })
         };
         table.anycast_choices().take(SAVED_ADDRESSES).map(saved).collect()
     }

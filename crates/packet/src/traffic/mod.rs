@@ -6,6 +6,7 @@
 
 mod connections;
 mod fragments;
+mod mirror;
 mod rate;
 mod table;
 

@@ -2,7 +2,7 @@
 
 use std::collections::BTreeMap;
 use std::net::IpAddr;
-use std::sync::Arc;
+use std::sync::{Arc, Mutex};
 
 use neap_core::{Metric, NodeId, Record, Roles, Span, Time};
 use neap_packet::{DataPacket, Directory, SavedAnycast, Switch, Traffic, View};
@@ -21,6 +21,7 @@ struct Ingress {
     traffic: Arc<Traffic>,
     switch: Switch,
     lost: Vec<u16>,
+    mirror: Arc<Mutex<Vec<u8>>>,
 }
 
 impl Ingress {
@@ -28,7 +29,15 @@ impl Ingress {
     fn new(nodes: &[u16]) -> Self {
         let (directory, traffic) = (Directory::new(NodeId(1)), Arc::new(Traffic::with_limit(64)));
         let switch = Switch::new(traffic.clone());
-        let mut ingress = Self { now: Time(0), directory, traffic, switch, lost: Vec::new() };
+        let mirror = Arc::<Mutex<Vec<u8>>>::default();
+        let file = mirror.clone();
+        traffic.connections.mirror_to(move |offset, bytes| {
+            let (mut file, end) = (file.lock().unwrap(), offset as usize + bytes.len());
+            let length = file.len().max(end);
+            file.resize(length, 0);
+            file[offset as usize..end].copy_from_slice(bytes);
+        });
+        let mut ingress = Self { now: Time(0), directory, traffic, switch, lost: Vec::new(), mirror };
         nodes.iter().for_each(|&node| ingress.announce(node, false));
         ingress
     }
@@ -241,4 +250,34 @@ fn an_idle_connection_from_before_the_second_node_outlasts_clean_restarts_of_the
         assert_eq!(ingress.open(port), [2, 2]);
     }
     assert_eq!([1, 2, 3].map(|port| ingress.tcp(port, ACK)), [3, 2, 2]);
+}
+
+#[test]
+fn an_idle_connection_from_before_the_second_node_outlasts_kills_and_so_do_those_since_the_last_save() {
+    let mut ingress = Ingress::new(&[3]);
+    ingress.open(1);
+    ingress.wait(60);
+    ingress.announce(2, false);
+    for port in 2..5 {
+        let mut saved = ingress.traffic.connections.save(ingress.directory.table(), false);
+        assert_eq!([ingress.open(port), [ingress.tcp(port + 10, SYN); 2]], [[2, 2]; 2]);
+        SavedAnycast::complete(&mut saved, &ingress.mirror.lock().unwrap());
+        ingress = Ingress::restored(&saved);
+        [3, 2].into_iter().for_each(|node| ingress.announce(node, false));
+        assert_eq!(ingress.tcp(port + 10, ACK), 2);
+    }
+    ingress.wait(3600);
+    assert_eq!([1, 2, 3, 4].map(|port| ingress.tcp(port, ACK)), [3, 2, 2, 2]);
+}
+
+#[test]
+fn the_mirror_holds_only_what_the_table_does() {
+    let mut ingress = Ingress::new(&[2, 3]);
+    for port in 0..100 {
+        ingress.udp(port);
+        ingress.tcp(1, SYN);
+        ingress.wait(400);
+    }
+    let mirror = ingress.mirror.lock().unwrap();
+    assert!((1..=5 * 32).contains(&mirror.len()) && mirror.iter().all(|&byte| byte == 0), "{mirror:?}");
 }

@@ -1,0 +1,102 @@
+//! What one run passes to the next, to spare it two round trips: other nodes' records, and its own seqno.
+//!
+//! Neither is a route, so safe restart does not depend on them. A record counts only once a neighbour has announced its
+//! edition afresh, and an origin may take any seqno.
+
+use std::collections::BTreeMap;
+
+use super::{Routes, Slot};
+use crate::wire::{Message, RecordPart, Request};
+use crate::{Label, NodeId, Record};
+
+/// The last run's records, each with all its parts joined.
+#[derive(Clone, Default)]
+pub(super) struct Recalled(BTreeMap<NodeId, RecordPart>);
+
+impl Routes {
+    /// It is in the form of messages, which every later release reads.
+    pub fn memento(&self) -> Vec<u8> {
+        let mut out = Vec::new();
+        // The mildest request that only the present seqno meets.
+        let bound = Label::new(self.dests[0].label.seqno(), 1);
+        Message::Request(Request { dest: self.me(), bound, repair: false, relays: 0 }).encode(&mut out);
+        self.dests[1..].iter().flat_map(|dest| dest.record_parts()).for_each(|part| part.encode(&mut out));
+        out
+    }
+
+    /// Replaces what was recalled before. What cannot be read is left out.
+    pub fn recall(&mut self, memento: &[u8]) {
+        let (mut messages, mut records) = (Vec::new(), BTreeMap::<_, RecordPart>::new());
+        let _ = Message::decode_all(memento, &mut messages);
+        for message in messages {
+            match message {
+                Message::Request(Request { dest, bound, .. }) if dest == self.me() => {
+                    self.dests[0].label = self.dests[0].label.min(Label::new(bound.seqno(), 0));
+                }
+                Message::Record(part) => match records.get_mut(&part.node) {
+                    Some(start) => start.prefixes.extend(part.prefixes),
+                    None => _ = records.insert(part.node, part),
+                },
+                _ => {}
+            }
+        }
+        records.retain(|_, whole| whole.prefixes.len() == usize::from(whole.total));
+        self.recalled = Recalled(records);
+    }
+
+    /// Takes the last run's record for a destination, if it has the edition that has now been announced.
+    pub(super) fn use_recalled_record(&mut self, slot: Slot) {
+        let dest = &self.dests[slot];
+        let recalled = self.recalled.0.remove(&dest.id).filter(|whole| whole.edition == dest.edition);
+        if let Some(RecordPart { edition, name, prefixes, roles, .. }) = recalled
+            && self.has_room_for(prefixes.len())
+        {
+            self.replace_record(slot, Some((edition, Record { name, prefixes, roles })));
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+    use crate::wire::Update;
+    use crate::{Edition, EpochTag, Law, LinkId, Metric, Port, Span, Time};
+
+    const NOW: Time = Time(1);
+
+    /// Node 1, whose one neighbour announces nodes 2 and 3 with these editions.
+    fn hearing(memento: &[u8], editions: [u32; 2]) -> Routes {
+        let (mut routes, link) = (Routes::new(NodeId(1), Law::NEAP), LinkId(0));
+        routes.recall(memento);
+        assert_eq!(routes.records().count(), 0);
+        routes.widen();
+        let port = Port { neighbour: NodeId(2), inbound: EpochTag(1), outbound: EpochTag(1) };
+        routes.link_up(NOW, link, port, Metric(10), Metric(10));
+        for (dest, edition) in [NodeId(2), NodeId(3)].into_iter().zip(editions.map(|it| Some(Edition(it)))) {
+            let (metric, label, settle) = (Metric(5), Label::new(0, 5), Span::ZERO);
+            routes.hear(
+                NOW,
+                link,
+                NOW,
+                Update { dest, metric, label, settle, after_failure: false, edition },
+            );
+        }
+        routes.choose(NOW);
+        routes
+    }
+
+    #[test]
+    fn a_record_comes_back_only_if_its_edition_is_announced_afresh_and_the_seqno_comes_back() {
+        let mut old = hearing(&[], [7, 8]);
+        let prefixes = (0..100).map(|nth| format!("10.0.{nth}.0/24").parse().unwrap()).collect();
+        let record = Record { name: "far".into(), prefixes, roles: None };
+        for (slot, edition) in [(1, 7), (2, 8)] {
+            old.replace_record(slot, Some((Edition(edition), record.clone())));
+        }
+        old.dests[0].label = Label::new(4, 0);
+        let new = hearing(&old.memento(), [7, 9]);
+        assert_eq!([2, 3].map(|id| new.record(NodeId(id))), [Some(&record), None]);
+        assert_eq!(new.dests[0].label, Label::new(4, 0));
+        assert_eq!(hearing(&old.memento()[..400], [7, 8]).records().count(), 0, "one that is cut short");
+    }
+}

@@ -1,0 +1,62 @@
+//! What a daemon that stops leaves with the keeper, so that the next one need not ask for it.
+//!
+//! It holds no key and no route, and the next daemon does as well without it, only some round trips later.
+
+use std::fs::File;
+use std::io::{self, Write};
+use std::net::{Ipv6Addr, SocketAddrV6};
+use std::num::NonZero;
+
+use neap_core::{Span, Time};
+use serde::{Deserialize, Serialize};
+
+use crate::secure::Handshake;
+use crate::sys::udp::{LISTENING, Path};
+
+/// A peer takes answers to its last two initiations, and makes a new one every 750 ms.
+const CALL_LIFE: Span = Span::millis(700);
+
+/// In the file it is one line of JSON, and then the memento.
+#[derive(Serialize, Deserialize)]
+pub struct Bequest {
+    pub written_us: u64,
+    pub calls: Vec<Call>,
+    /// See [`neap_core::Router::memento`].
+    #[serde(skip)]
+    pub memento: Vec<u8>,
+}
+
+/// A peer's handshake initiation, and the way by which the peer would have sent it.
+#[derive(Serialize, Deserialize)]
+pub struct Call {
+    remote: SocketAddrV6,
+    local: Option<Ipv6Addr>,
+    device: Option<NonZero<u32>>,
+    initiation: Vec<u8>,
+}
+
+impl Call {
+    /// Gives nothing unless the peer calls `listen_port`, as the next daemon has none of our other ports.
+    pub fn new(Path { remote, local, device, socket }: Path, initiation: &[u8]) -> Option<Self> {
+        (socket == LISTENING).then(|| Self { remote, local, device, initiation: initiation.into() })
+    }
+}
+
+impl Bequest {
+    pub fn write(&self, mut file: &File) -> io::Result<()> {
+        file.write_all(&[&serde_json::to_vec(self)?[..], b"\n", &self.memento].concat())
+    }
+
+    pub fn parse(bytes: &[u8]) -> Option<Self> {
+        let (line, rest) = bytes.split_at(bytes.iter().position(|&byte| byte == b'\n')?);
+        Some(Self { memento: rest[1..].into(), ..serde_json::from_slice(line).ok()? })
+    }
+
+    /// Those that can still be answered.
+    pub fn initiations(&self, now: Time) -> impl Iterator<Item = Handshake> {
+        let calls = self.calls.iter().filter(move |_| now - Time(self.written_us) < CALL_LIFE);
+        calls.filter_map(|&Call { remote, local, device, ref initiation }| {
+            Handshake::parse(Path { remote, local, device, socket: LISTENING }, initiation)
+        })
+    }
+}
