@@ -27,7 +27,8 @@ One file for each design decision: the problem, the options with their numbers, 
 - [A capacity must be right the first time](capacity-on-first-asking.md)
 - [Pacing, and bulk TCP in the market](pacing.md)
 - [False capacities on fast links](false-capacities-on-fast-links.md)
-- [One model for a link: room and pace](room-and-pace.md): unfinished, and kept as a patch
+- [One model for a link: room and pace](room-and-pace.md)
+- [A route has one move, so the move must be whole](one-move.md)
 
 ## The daemon
 

@@ -1,7 +1,7 @@
-# One model for a link: room and pace (unfinished)
+# One model for a link: room and pace
 
-**This design is not in the daemon.** It is kept as [a patch](unfinished/room-and-pace.patch) against 3c4bf18. It cuts swings to a third and ends
-the collapse behind a shared stage, but it leaves more flows stuck, and it fails three fault tests and two tests of capacity.
+It was built in two attempts. The first cut swings to a third, but left more flows stuck and failed five tests, so it was not taken in. [The second](one-move.md) mended those.
+The figures here are of the first, which is called the patch. [The manual](../docs/performance.md) has today's.
 
 ## The problem
 
@@ -77,15 +77,6 @@ Counts are of seeds `0..4800`, each against the build of its time. A difference 
 - **That a small claim can always be let in.** Allowed on top of the load, small claims add up and fill the line. The allowance must be a fixed share of it.
 - **That fewer excuses would cost nothing.** The old core got some flows out of full queues by flapping. Those flows now stay for their minute.
 - **That the rewrite could land in one piece.** The allowance, the split of room from pace, and the hold can each be judged alone, and should land so.
-
-## What is left
-
-- The fault tests `full-queue-among-four` (16 of 20 draws, with 14 allowed), `full-queue-among-five` and `crowd-on-a-ladder` (1 of 20, with none allowed) fail on `no_herding`.
-  In the first, a grant that a restart made useless still holds the room.
-- Two equal uplinks that fill together can be joined wrongly, and keep a queue for some time after they part. Two tunnels behind one policer lose 30%.
-- Filler cannot refute a false limit above about 8 Mbit/s, since outlasting a possible bucket costs more than the allowance. Such a limit bounds grants for ten minutes.
-- Room on a jittery gigabit tunnel cannot be proved, since filler stops at 100 Mbit/s.
-- The patch has switches for experiments (`par!`, `on!`, `ms!`, `note!` and lines marked `DBG`), which must go. It also changes tests, which nobody else has checked.
 
 ## A patch that waits for this one
 

@@ -11,9 +11,8 @@ use crate::{Flow, LinkId, Meter, NodeId, PathId, Rate, Sender, Span, Time, Usage
 /// Reading the flows or a link's senders scans a table, so a reading serves for this long.
 const READING_KEEPS: Span = Span::millis(100);
 
-/// A capacity that traffic has just shown to have fallen is a change of topology: for as long as that is news, and
-/// for this long after.
-const REVEALED_WINDOW: Span = Span::secs(2);
+/// Routes may retreat from a policer for as long as it is news, and for this long after.
+const POLICER_WINDOW: Span = Span::secs(2);
 
 /// A refresh waits for hellos on this many hops, out and back. On any more it could come home too late.
 const LEISURELY_HOPS: usize = 9;
@@ -62,8 +61,8 @@ impl Node<'_> {
 
     /// For how much longer a change in the link excuses the routes that cross it.
     pub fn window(&self, link: LinkId) -> Span {
-        let revealed = self.usage(link).is_some_and(|usage| usage.revealed);
-        self.routes.link_window(self.now, link).max(if revealed { REVEALED_WINDOW } else { Span::ZERO })
+        let policed = self.usage(link).is_some_and(|usage| usage.policed);
+        self.routes.link_window(self.now, link).max(if policed { POLICER_WINDOW } else { Span::ZERO })
     }
 
     fn age_readings(&mut self) {

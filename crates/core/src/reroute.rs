@@ -6,6 +6,7 @@
 use std::collections::{BTreeMap, BTreeSet};
 
 use crate::ingress::Ingress;
+use crate::link::FAILED;
 use crate::map::FRESH_MAP;
 use crate::node::Node;
 use crate::routes::{Urgency, margin, spans_last_resort};
@@ -66,13 +67,13 @@ impl Prospect {
             return None;
         }
         // A small gain can wait for room, or all would rush to the best of several like tunnels and overflow it.
-        let prompt = settling && gain.0 > best.metric.plain().0 / 8;
+        let prompt = settling && gain.0 > best.metric.plain().0 / 8 || gain > FAILED;
         let mut dwell = if prompt { Span::ZERO } else { law.dwell };
         if !best.feasible && !fleeing {
             // The neighbour may route through us, and look better only until it has heard our latest metric.
             dwell = dwell.max(node.routes.echo_time(best.link));
         }
-        let careful = law.detours && !prompt && !fleeing;
+        let careful = law.detours && !prompt && !(fleeing && settling);
         let mut ready = (self.since + dwell).max(now + node.routes.held_for(now, dest));
         if careful
             && !settling

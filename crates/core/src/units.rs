@@ -65,6 +65,10 @@ impl Span {
         Self(s * 1_000_000)
     }
 
+    pub fn from_secs(seconds: f64) -> Self {
+        Self((seconds * 1e6) as u64)
+    }
+
     pub fn as_secs(self) -> f64 {
         self.0 as f64 / 1e6
     }

@@ -1,9 +1,7 @@
 //! What the owner keeps for one queue that is busy or has granted room: its load, agreements and price.
 
-use std::collections::VecDeque;
-
 use super::ledger::{Key, Ledger};
-use super::room::{FILL, FULL, OVERFLOWING};
+use super::room::{BRIM, FILL, FULL, OVERFLOWING};
 use crate::wire::{Class, Hop};
 use crate::{Rate, Span, Time, Usage};
 
@@ -21,7 +19,6 @@ const DISTINCT: Span = Span::secs(4);
 const FADING: Span = Span::secs(120);
 /// Noise and headroom together leave Locality its room.
 const MOST_MARGIN: f64 = 0.068;
-const REMEMBERED_SECONDS: usize = 64;
 /// Bulk counts as it was at its last peak for this long. BBR's flows all but pause together every 10 s.
 const LULL: Span = Span::millis(1500);
 
@@ -43,10 +40,6 @@ pub(super) struct Account {
     bulk_grants: Ledger,
     releases: Ledger,
     bulk_releases: Ledger,
-    /// All the firm load that grants have brought.
-    granted: Rate,
-    /// [`Self::ungranted`] at each second of the last hold, the latest first.
-    history: VecDeque<(Time, Rate)>,
     pub price: f64,
 }
 
@@ -85,24 +78,13 @@ impl Account {
         if self.releases.is_carried_out(now) {
             (self.firm, self.releases) = (self.firm.min(usage.offered - usage.bulk), Ledger::default());
         }
+        // A grant that shows in the load needs no more holding, and must not hide that its traffic has left again.
+        if self.grants.is_taken_up(self.firm) {
+            self.grants = Ledger::default();
+        }
         for ledger in [&mut self.grants, &mut self.bulk_grants, &mut self.releases, &mut self.bulk_releases] {
             ledger.expire(now);
         }
-        if self.history.front().is_none_or(|latest| now - latest.0 >= Span::secs(1)) {
-            self.history.push_front((now, self.ungranted()));
-            self.history.truncate(REMEMBERED_SECONDS);
-        }
-    }
-
-    /// The firm load once all agreements are carried out, less what grants have ever brought.
-    fn ungranted(&self) -> Rate {
-        self.grants.highest(self.firm) + self.releases.lowest(self.firm) - self.firm - self.granted
-    }
-
-    /// The least that flows which began and ended have added in so many seconds. Before the account, the load was under half.
-    pub fn growth(&self, seconds: u8) -> Rate {
-        let then = self.history.iter().skip(usize::from(seconds).saturating_sub(1)).take(2);
-        self.ungranted() - then.map(|then| then.1).reduce(Rate::max).unwrap_or(self.usage.capacity / 2.0)
     }
 
     pub fn line_rate(&self) -> Rate {
@@ -135,10 +117,13 @@ impl Account {
 
     /// The queue as a newcomer would find it. The link's own fields are those of `hop`.
     pub fn describe(&self, hop: Hop) -> Hop {
+        let firm = self.grants.highest(self.firm) + self.noise + self.headroom();
+        let Usage { capacity, left, measured, .. } = self.usage;
         Hop {
-            capacity: self.usage.capacity,
-            measured: self.usage.measured,
-            firm: self.grants.highest(self.firm) + self.noise + self.headroom(),
+            // A lack of room keeps newcomers out. It must not look like an overflow to those who are there.
+            capacity: self.usage.room().max(firm / BRIM).min(capacity),
+            measured: measured || left.is_some(),
+            firm,
             bulk: self.bulk.0,
             bulk_flows: self.bulk_grants.highest(self.bulk.1) as u16,
             full: self.excess() > 0.0,
@@ -151,7 +136,13 @@ impl Account {
     pub fn describe_staying(&self, hop: Hop) -> Hop {
         let (firm, bulk_flows) =
             (self.releases.lowest(self.firm), self.bulk_releases.lowest(self.bulk.1) as u16);
-        Hop { firm, bulk_flows, ..self.describe(hop) }
+        Hop {
+            firm,
+            bulk_flows,
+            capacity: self.usage.capacity,
+            measured: self.usage.measured,
+            ..self.describe(hop)
+        }
     }
 
     pub fn can_agree(&self) -> bool {
@@ -161,15 +152,12 @@ impl Account {
     pub fn grant(&mut self, now: Time, key: Key, class: Class, rate: Rate) {
         match class {
             Class::Bulk => self.bulk_grants.enter(now, key, self.bulk.1, 1.0),
-            _ => {
-                self.grants.enter(now, key, self.firm, rate);
-                self.granted += rate;
-            }
+            _ => self.grants.enter(now, key, self.firm, rate),
         }
     }
 
     pub fn amend_grant(&mut self, key: Key, rate: Rate) {
-        self.granted -= self.grants.amend(key, rate);
+        self.grants.amend(key, rate);
         self.bulk_grants.amend(key, rate);
     }
 
@@ -218,18 +206,6 @@ mod tests {
         let often = once.repeat(3);
         assert_eq!([seems(&once), seems(&often)], [80.0, 87.0]);
         assert_eq!(seems(&[&often[..], &[(80.0, 150)]].concat()), 80.0);
-    }
-
-    #[test]
-    fn what_was_granted_is_no_growth() {
-        let spells = [(70.0, 20), (100.0, 5)];
-        let grant = |account: &mut Account, now| {
-            if account.firm < 100.0 {
-                account.grant(now, (NodeId(1), 0), Class::Steady, 20.0);
-            }
-        };
-        assert_eq!([after(&spells, |_, _| {}).growth(10), after(&spells, grant).growth(10)], [30.0, 10.0]);
-        assert_eq!(after(&spells, |_, _| {}).growth(3), 0.0);
     }
 
     #[test]

@@ -1,11 +1,11 @@
 //! Which of the flows that are offered must leave a tunnel: just its excess, least harm first.
 
-use super::room::{BULK_GAIN, FILL};
+use super::room::{BULK_GAIN, FAR_GAIN, FILL};
 use crate::Rate;
 use crate::wire::{Growth, Hop, Lot, Offer};
 
 /// The hold yields to new flows that have added a twentieth of the line rate. This leaves a margin for error.
-const GROWTH_THAT_EXCUSES: f64 = 0.07;
+const GROWTH_THAT_EXCUSES: f64 = 0.06;
 
 /// A sender of under this share of the capacity loses nothing by staying, as senders take equal turns.
 const SLIGHT: f64 = 0.05;
@@ -27,25 +27,16 @@ fn lots(offers: &[Offer], admit: impl Fn(&Offer) -> bool) -> Vec<(usize, Lot)> {
         .collect()
 }
 
-/// Sheds `excess` of the firm load. Routes that are on hold come last, and only if new flows caused an overflow.
+/// Sheds `excess` of the firm load. Routes that are on hold come last, and only if their own new flows caused an overflow.
 ///
-/// `growth` is the owner's own reckoning of that, for so many seconds. It sees flows that ended, but takes a repair for growth.
-/// Both count against the whole `line_rate`, of which other people may have most.
+/// Those count against the whole `line_rate`, of which other people may have most.
 pub(super) fn shed(
     hop: &Hop,
     (mut excess, share): (Rate, f64),
-    (growth, line_rate): (impl Fn(u8) -> Rate, Rate),
+    line_rate: Rate,
     offers: &[Offer],
 ) -> Outcome {
-    // What has grown since a route's last change includes what other routes have since their later ones.
-    let mut grown = [0.0; 256];
-    offers.iter().filter_map(|offer| offer.growth).for_each(|it| grown[usize::from(it.seconds)] += it.rate);
-    (1..grown.len()).for_each(|seconds| grown[seconds] += grown[seconds - 1]);
-    let excused = |it: Growth| {
-        hop.is_overflowing()
-            && grown[usize::from(it.seconds)] >= GROWTH_THAT_EXCUSES * line_rate
-            && growth(it.seconds) >= GROWTH_THAT_EXCUSES * line_rate
-    };
+    let excused = |it: Growth| hop.is_overflowing() && it.rate >= GROWTH_THAT_EXCUSES * line_rate;
     let mut lots = lots(offers, |offer| !offer.bulk && offer.growth.is_none_or(excused));
     let held = |at: usize| offers[at].growth.is_some();
     let slight = |at: usize| held(at) && offers[at].sending < SLIGHT * hop.capacity;
@@ -78,13 +69,14 @@ pub(super) fn shed(
 
 /// Lets bulk flows go to where they are worth more, the best first.
 ///
-/// Half of them go at most, rounded up, since the rest may be limited by something else and then have all that they want.
+/// The last half go only for a far greater gain, since they may be limited by something else and then have all that they want.
 pub(super) fn spread(hop: &Hop, offers: &[Offer], outcome: &mut Outcome) {
     let mut lots = lots(offers, |offer| offer.bulk && offer.growth.is_none());
     lots.sort_by(|a, b| b.1.value.total_cmp(&a.1.value));
-    let staying = (hop.bulk_flows / 2 + 1..=hop.bulk_flows).rev();
+    let staying = (1..=hop.bulk_flows).rev();
     for ((at, lot), flows) in lots.into_iter().zip(staying) {
-        if lot.value >= BULK_GAIN * hop.worth(flows) {
+        let gain = if flows > hop.bulk_flows / 2 { BULK_GAIN } else { FAR_GAIN };
+        if lot.value >= gain * hop.worth(flows) {
             outcome.released[at] = (outcome.released[at].0 + lot.rate, outcome.released[at].1 + 1);
         }
     }
@@ -113,7 +105,7 @@ mod tests {
         let outcome = shed(
             &hop(100.0, 0),
             (13.0, 1.0),
-            (|_| 10.0, 100.0),
+            100.0,
             &[offer(20.0, 10, 5.0), offer(8.0, 1, 1.0), offer(30.0, 1, 9.0)],
         );
         assert_eq!(
@@ -124,12 +116,8 @@ mod tests {
 
     #[test]
     fn what_is_dropped_on_the_way_must_leave_too() {
-        let outcome = shed(
-            &hop(100.0, 0),
-            (13.0, 1.0),
-            (|_| 10.0, 100.0),
-            &[Offer { hidden: 50.0, ..offer(150.0, 150, 1.0) }],
-        );
+        let outcome =
+            shed(&hop(100.0, 0), (13.0, 1.0), 100.0, &[Offer { hidden: 50.0, ..offer(150.0, 150, 1.0) }]);
         assert_eq!(rates(&outcome), [63.0]);
     }
 
@@ -139,7 +127,7 @@ mod tests {
             shed(
                 &hop(firm, 0),
                 (8.0, 1.0),
-                (|_| 10.0, 100.0),
+                100.0,
                 &[Offer { growth: Some(Growth { rate: growth, seconds: 9 }), ..offer(9.0, 1, 1.0) }],
             )
             .cleared
@@ -148,14 +136,15 @@ mod tests {
     }
 
     #[test]
-    fn bulk_leaves_for_a_clearly_better_tunnel_and_half_of_it_stays() {
+    fn bulk_leaves_for_a_clearly_better_tunnel_and_half_of_it_stays_unless_that_is_far_better() {
         let leave = |flows, worths: &[f64]| {
             let offers: Vec<_> = worths.iter().map(|&it| Offer { bulk: true, ..offer(1.0, 1, it) }).collect();
-            let mut outcome = shed(&hop(0.0, flows), (0.0, 1.0), (|_| 10.0, 100.0), &offers);
+            let mut outcome = shed(&hop(0.0, flows), (0.0, 1.0), 100.0, &offers);
             spread(&hop(0.0, flows), &offers, &mut outcome);
             rates(&outcome)
         };
-        assert_eq!(leave(4, &[50.0, 900.0, 800.0, 700.0]), [0.0, 1.0, 1.0, 0.0]);
+        assert_eq!(leave(4, &[20.0, 24.0, 23.0, 22.0]), [0.0, 1.0, 1.0, 0.0]);
+        assert_eq!(leave(4, &[50.0, 900.0, 800.0, 700.0]), [0.0, 1.0, 1.0, 1.0]);
         assert_eq!([leave(1, &[110.0]), leave(1, &[200.0])], [[0.0], [1.0]]);
     }
 }

@@ -68,15 +68,13 @@ impl Ledger {
         });
     }
 
-    /// Shrinks the latest agreement of that name to this size. Gives the change that is no longer to happen.
-    pub fn amend(&mut self, key: Key, size: f64) -> f64 {
-        let Some(at) = self.0.iter().rposition(|entry| entry.key == key) else { return 0.0 };
-        let agreed = self.0[at].change;
-        self.0[at].change = agreed.clamp(-size, size);
+    /// Shrinks the latest agreement of that name to this size.
+    pub fn amend(&mut self, key: Key, size: f64) {
+        let Some(at) = self.0.iter().rposition(|entry| entry.key == key) else { return };
+        self.0[at].change = self.0[at].change.clamp(-size, size);
         if size == 0.0 {
             self.0.remove(at);
         }
-        agreed - agreed.clamp(-size, size)
     }
 
     /// Notes that the latest agreement of that name has been carried out.
@@ -89,6 +87,13 @@ impl Ledger {
     pub fn is_carried_out(&self, now: Time) -> bool {
         let halved = |first: &Entry| self.lowest(first.before) < first.before / 2.0;
         self.0.front().is_some_and(halved) && self.0.iter().all(|entry| now - entry.done >= SHOWS_WITHIN)
+    }
+
+    /// Whether this load includes nearly all of the rises.
+    pub fn is_taken_up(&self, load: Rate) -> bool {
+        self.0
+            .front()
+            .is_some_and(|first| load - first.before > 0.95 * (self.highest(first.before) - first.before))
     }
 
     pub fn expire(&mut self, now: Time) {

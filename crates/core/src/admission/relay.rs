@@ -14,7 +14,8 @@ use crate::{LinkId, Metric, NodeId, Rate, Span, Time};
 /// How long a claim waits for a measurement.
 const MEASURED_WITHIN: Span = Span::millis(1200);
 /// After this much of that wait, part of what it asks for will do.
-const WHOLE_WITHIN: Span = Span::millis(250);
+const PART_AFTER: Span = Span::millis(250);
+
 /// What the waiting claims may hold in all: some 4,000 of a few hops, or 300 of the longest.
 const MOST_WAITING_BYTES: usize = 2 << 20;
 /// How long an ingress is remembered after its last probe.
@@ -110,21 +111,24 @@ impl Admission {
     /// Lowers the probe's claim to the link's room and holds that much, or waits until `latest` to know the room.
     fn claim(&mut self, node: &mut Node<'_>, latest: Time, link: LinkId, mut probe: Probe) {
         let Purpose::Reserve(claim) = &mut probe.purpose else { return };
+        // A claim that is renewed takes the place of the earlier one.
+        for (queue, _) in queues(node, link) {
+            self.accounts.entry(queue).and_modify(|it| it.amend_grant((probe.ingress, probe.ticket), 0.0));
+        }
         self.measure(node, link, claim.rate);
         let (now, queues) = (node.now, queues(node, link));
-        let mut hop = self.describe(node, link).1;
-        if !hop.measured && granted(&hop, claim) < claim.rate {
-            let will_do = granted(&hop, claim) > 0.0 && latest - now < MEASURED_WITHIN - WHOLE_WITHIN;
+        let hop = self.describe(node, link).1;
+        let in_doubt = !hop.measured || queues.iter().any(|it| it.1.left.is_some());
+        if in_doubt && granted(&hop, claim) < claim.rate {
             let may_wait = now < latest && self.waiting_bytes < MOST_WAITING_BYTES;
+            let will_do = granted(&hop, claim) > 0.0 && latest - now < MEASURED_WITHIN - PART_AFTER;
             if may_wait && !will_do && queues.iter().any(|it| it.1.measuring) {
                 return self.wait(latest, link, probe);
             }
-            // A lower bound is no reason to go on losing traffic elsewhere.
-            if claim.pressing && !will_do {
-                hop.capacity = 2.0 * hop.capacity.max(hop.firm + claim.least);
-            }
         }
-        claim.rate = granted(&hop, claim);
+        // Flows that followed the vector off this link must not come back to it by a detour.
+        let barred = node.routes.has_left(now, probe.dest, link);
+        claim.rate = if barred { 0.0 } else { granted(&hop, claim) };
         for &(queue, usage) in &queues {
             if !self.accounts.entry(queue).or_insert_with(|| Account::new(now, usage)).can_agree() {
                 node.routes.counters.overflows += 1;
@@ -132,8 +136,8 @@ impl Admission {
             }
         }
         if claim.rate == 0.0 {
-            // The ingress is to take the capacity that refused it at its word.
-            probe.hops.push(Hop { measured: true, ..hop });
+            // Once even a bet has been refused, the ingress is to take a lower bound of the capacity at its word.
+            probe.hops.push(Hop { measured: hop.measured || claim.pressing, ..hop });
             return node.send_home(probe);
         }
         for (queue, _) in queues {

@@ -25,6 +25,10 @@ pub(crate) const BRIM: f64 = 0.96;
 pub(crate) const OVERFLOWING: f64 = 0.975;
 /// A bulk flow moves only to this many times the worth, so that TCP's own swings move nothing.
 pub(crate) const BULK_GAIN: f64 = 1.25;
+/// For this many times the worth it takes a detour of any length.
+pub(crate) const FAR_GAIN: f64 = 2.0;
+/// Traffic that is being lost may bet that a tunnel carries this many times what it is known to carry at least.
+const BET: f64 = 2.0;
 
 impl Hop {
     /// The firm load as a share of the capacity, or zero if that is not known.
@@ -48,6 +52,7 @@ impl Hop {
     pub(crate) fn ceiling(&self, pressing: bool, gain: f64, rate: Rate) -> f64 {
         let price = self.price.max(LEAST_PRICE * 1e8 / self.capacity);
         match () {
+            () if pressing && !self.measured => BET * BRIM,
             () if pressing => BRIM,
             () if gain > OUTBID * price && rate < SMALL * self.capacity => PREEMPT,
             () => FILL,

@@ -123,12 +123,7 @@ impl Shedding {
         let share =
             if last { 1.0 } else { answered / (answered + round.awaited.values().sum::<Rate>()).max(1.0) };
         let (routes, offers): (Vec<_>, Vec<_>) = std::mem::take(&mut round.offers).into_iter().unzip();
-        let mut outcome = auction::shed(
-            hop,
-            (account.excess(), share),
-            (|seconds| account.growth(seconds), account.line_rate()),
-            &offers,
-        );
+        let mut outcome = auction::shed(hop, (account.excess(), share), account.line_rate(), &offers);
         if last {
             auction::spread(hop, &offers, &mut outcome);
         }

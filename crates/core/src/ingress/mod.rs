@@ -98,6 +98,9 @@ impl Entry {
         if !hop.is_overflowing() && route.is_held_on(node, &hop) {
             return false;
         }
+        if negotiation.is_none() && hop.is_overflowing() && !route.is_held_on(node, &hop) {
+            cx.probes.reports.forget(node.now);
+        }
         let negotiation =
             negotiation.get_or_insert_with(|| Negotiation::to_relieve(node, cx, route, tunnel, &hop));
         let taken = negotiation.hear_solicit(node, cx, route, tunnel);
@@ -120,7 +123,7 @@ impl Entry {
             let slowest = flows.iter().map(|flow| present(node, route, flow)).max().unwrap_or_default();
             let shortest = cx.map.graph(node, RECENT_MAP).distance(route.dest);
             let (held, urgent) =
-                (route.resting_for(node), f64::from(slowest.0) > URGENT * f64::from(shortest.0));
+                (route.hold_left(node), f64::from(slowest.0) > URGENT * f64::from(shortest.0));
             let review =
                 shortest < worth_taking(slowest) && slowest.is_finite() && self.negotiation.is_none();
             let rested = now - self.reviewed >= if urgent { SLOWEST_REFRESH / 2 } else { REVIEW_EVERY };
@@ -240,7 +243,7 @@ impl Ingress {
     /// Has the vector take a better next hop, if the path by it grants room for the traffic.
     pub fn reroute(&mut self, node: &mut Node<'_>, dest: NodeId, link: LinkId) {
         self.with(node, dest, |entry, node, cx| {
-            if entry.negotiation.is_none() && entry.route.resting_for(node) == Span::ZERO {
+            if entry.negotiation.is_none() && entry.route.hold_left(node) == Span::ZERO {
                 entry.negotiation = Some(Negotiation::begin(node, cx, &entry.route, Some(link)));
             }
         });

@@ -8,7 +8,7 @@ use std::sync::Arc;
 
 use super::probes::Reports;
 use super::refusals::{ALIKE, Refusals};
-use crate::admission::room::BULK_GAIN;
+use crate::admission::room::{BULK_GAIN, FAR_GAIN};
 use crate::link::{BULK_SHARE, LAST_RESORT, SHUNNED};
 use crate::map::{Graph, Step, Tunnel, length};
 use crate::wire::{Class, Hop};
@@ -86,7 +86,7 @@ impl<'a> Planner<'a> {
 
     /// The tunnel as it would be after the moves so far, if it has been measured.
     fn hop(&self, tunnel: Tunnel) -> Option<Hop> {
-        let (hop, added) = (self.reports.at_best(tunnel)?, self.added.get(&tunnel).unwrap_or(&(0.0, 0)));
+        let (hop, added) = (*self.reports.get(tunnel)?, self.added.get(&tunnel).unwrap_or(&(0.0, 0)));
         let bulk_flows = hop.bulk_flows.saturating_add(added.1);
         hop.measured.then_some(Hop { firm: hop.firm + added.0, bulk_flows, ..hop })
     }
@@ -122,11 +122,7 @@ impl<'a> Planner<'a> {
     }
 
     fn has_room(&self, flow: &Flow, (pressing, gain): (bool, f64), tunnel: Tunnel) -> bool {
-        // A capacity that is only remembered may have been wrong, and a pressing flow has nothing else to try.
-        let may_differ = pressing && self.reports.get(tunnel).is_none();
-        let fits = |hop: Hop| {
-            may_differ || hop.room(class(flow), hop.ceiling(pressing, gain, flow.rate)) >= flow.rate
-        };
+        let fits = |hop: Hop| hop.room(class(flow), hop.ceiling(pressing, gain, flow.rate)) >= flow.rate;
         self.passes(flow, tunnel)
             && !self.refusals.bars(tunnel, (class(flow), pressing), flow.rate)
             && (crosses(&self.paths[&flow.path], tunnel) || self.hop(tunnel).is_none_or(fits))
@@ -229,9 +225,11 @@ impl<'a> Planner<'a> {
                 true => worth_now(tunnel),
                 false => this.hop(tunnel).map(|hop| hop.worth(hop.bulk_flows.saturating_add(1))),
             };
-            let limit = length(from) + length(from).max(BULK_DETOUR);
-            let (to, least_worth) =
-                [FAR_BETTER * present, BULK_GAIN * present].into_iter().find_map(|least| {
+            let near = length(from) + length(from).max(BULK_DETOUR);
+            let (to, least_worth) = [(FAR_BETTER, near), (BULK_GAIN, near), (FAR_GAIN, SHUNNED)]
+                .into_iter()
+                .find_map(|(gain, limit)| {
+                    let least = gain * present;
                     let admits = |tunnel| {
                         tunnel != bottleneck
                             && !this.refusals.bars(tunnel, (Class::Bulk, false), flow.rate)

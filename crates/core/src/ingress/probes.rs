@@ -6,14 +6,14 @@ use crate::link::LAST_RESORT;
 use crate::map::{Step, Tunnel};
 use crate::node::Node;
 use crate::wire::{Hop, Message, Probe, Purpose};
-use crate::{LinkId, NodeId, PathId, Rate, Span, Time};
+use crate::{LinkId, NodeId, PathId, Span, Time};
 
 /// After this a tunnel is taken to have room again, until a probe finds otherwise.
 const REPORT_KEEPS: Span = Span::secs(5);
-/// Its capacity is remembered for longer, so that a route need not find the same narrow tunnels again after each fault.
-const CAPACITY_KEEPS: Span = Span::secs(30);
 /// A failed tunnel soon leaves the map, which also tells when it is back.
 const FAILURE_KEEPS: Span = Span::millis(1500);
+/// Traffic that is being lost looks for room by no report that is older than this.
+const LATEST: Span = Span::secs(1);
 const AWAITED_FOR: Span = Span::secs(8);
 const MOST_REPORTS: usize = 1 << 16;
 
@@ -39,8 +39,6 @@ pub(super) fn is_same(a: &[Step], b: &[Step]) -> bool {
 #[derive(Clone, Default)]
 pub(super) struct Reports {
     latest: BTreeMap<Tunnel, (Hop, Time)>,
-    /// From reports that have expired.
-    capacities: BTreeMap<Tunnel, (Rate, Time)>,
 }
 
 impl Reports {
@@ -48,29 +46,23 @@ impl Reports {
         self.latest.get(&tunnel).map(|report| &report.0)
     }
 
-    /// The latest report, or else the tunnel as it would be if empty.
-    pub fn at_best(&self, tunnel: Tunnel) -> Option<Hop> {
-        let empty =
-            |&(capacity, _): &(Rate, Time)| Hop { capacity, measured: true, ..Hop::dead(tunnel.0, tunnel.1) };
-        self.get(tunnel).copied().or_else(|| self.capacities.get(&tunnel).map(empty))
-    }
-
     /// Takes a report that was made no earlier than `since`, unless a later one has overtaken it.
     pub fn learn(&mut self, since: Time, owner: NodeId, hop: Hop) {
         let tunnel = (owner, hop.link);
-        let has_room = self.latest.len() + self.capacities.len() < MOST_REPORTS;
+        let has_room = self.latest.len() < MOST_REPORTS;
         if self.latest.get(&tunnel).map_or(has_room, |known| known.1 <= since) {
             self.latest.insert(tunnel, (hop, since));
-            self.capacities.remove(&tunnel);
         }
+    }
+
+    /// Forgets all but the latest reports. Older ones may count our own grants and flows, which have gone since.
+    pub fn forget(&mut self, now: Time) {
+        self.latest.retain(|_, (_, since)| now - *since < LATEST);
     }
 
     fn expire(&mut self, now: Time) {
         let keeps = |hop: &Hop| if hop.cost < LAST_RESORT { REPORT_KEEPS } else { FAILURE_KEEPS };
-        let expired = self.latest.extract_if(.., |_, (hop, since)| now - *since >= keeps(hop));
-        let measured = expired.filter(|(_, (hop, _))| hop.measured && hop.cost.is_finite());
-        self.capacities.extend(measured.map(|(tunnel, (hop, since))| (tunnel, (hop.capacity, since))));
-        self.capacities.retain(|_, (_, since)| now - *since < CAPACITY_KEEPS);
+        self.latest.retain(|_, (hop, since)| now - *since < keeps(hop));
     }
 }
 
@@ -94,18 +86,30 @@ impl Probes {
     pub fn send(
         &mut self,
         node: &mut Node<'_>,
-        (dest, path): (NodeId, Option<PathId>),
-        mut links: Vec<LinkId>,
+        to: (NodeId, Option<PathId>),
+        links: Vec<LinkId>,
         purpose: Purpose,
     ) -> u16 {
         self.ticket = self.ticket.wrapping_add(1);
-        self.out.insert(self.ticket, Sent { dest, at: node.now, path });
+        self.send_as(self.ticket, node, to, links, purpose);
+        self.ticket
+    }
+
+    /// The same with a ticket that has been used. A claim then takes the place of the earlier one.
+    pub fn send_as(
+        &mut self,
+        ticket: u16,
+        node: &mut Node<'_>,
+        (dest, path): (NodeId, Option<PathId>),
+        mut links: Vec<LinkId>,
+        purpose: Purpose,
+    ) {
+        self.out.insert(ticket, Sent { dest, at: node.now, path });
         node.routes.counters.claims_sent += u64::from(matches!(purpose, Purpose::Reserve(_)));
         links.reverse();
-        let (ingress, ticket, back, hops) = (node.me(), self.ticket, Vec::new(), Vec::new());
+        let (ingress, back, hops) = (node.me(), Vec::new(), Vec::new());
         let probe = Probe { ingress, dest, ticket, purpose, homeward: false, ahead: links, back, hops };
         node.scratch.inbox.push_back((None, Message::Probe(probe.into())));
-        ticket
     }
 
     /// Learns from a probe that has come home, if it is one of ours.

@@ -4,8 +4,8 @@
 //! Every change of a cost is news to the whole network, and may make equal paths swap. So the cost follows a large
 //! change at once, is corrected a few times in the seconds after it, and then stands until the next one.
 
-use super::delay::RECENT;
-use super::foreign::{ForeignDelay, Met};
+use super::delay::Recent;
+use super::sample::USUAL_LENGTH;
 use crate::{Metric, Span, Time};
 
 /// Forwarding takes time too, and of two equal paths the one with fewer hops is the safer.
@@ -17,15 +17,13 @@ pub(crate) const SHUNNED: Metric = Metric(LAST_RESORT.0 / 2);
 /// Above any sane buffer, so that a slow link cannot hide under the ceiling from a long detour.
 const MOST_DELAY: Span = Span::secs(4);
 
-/// Small corrections are made this long after a large change, then at three times each earlier age.
-const FIRST_CORRECTION: Span = Span::millis(700);
-const RAREST_CORRECTION: Span = Span::secs(120);
-/// A queue in the cost may have gone, and Locality allows only 10 s beside the hold.
-const RAREST_WITH_QUEUE: Span = Span::secs(8);
-/// The queue is corrected only while the routes that a change has stirred may still move freely.
-const YOUNG: Span = Span::secs(7);
-/// Samples in the slow mean of the delay: about eight seconds.
-const SLOW: u64 = 40;
+/// A change of delay is worth following if it is this long, plus the distance divided by [`BAND_DIVISOR`].
+const BAND: Span = Span(300);
+const BAND_DIVISOR: u64 = 32;
+/// The distance, and a correction, may be this many times finer.
+const FINER: u64 = 6;
+/// The delay is the mean of up to this many samples, which take about six seconds.
+const SAMPLES: u64 = 32;
 
 impl Metric {
     /// The metric without its penalties for drained and shunned links, and whether it had any.
@@ -39,33 +37,41 @@ impl Metric {
     }
 }
 
+/// What one of our hellos met on its way out.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Met {
+    /// The delay with empty queues, and the delay that it had.
+    pub least: Span,
+    pub delay: Span,
+    pub jitter: Span,
+    /// The most delay beyond the least that our own load cannot have caused.
+    pub most_foreign: Span,
+}
+
 #[derive(Clone, Debug)]
 pub(crate) struct Cost {
     /// The delay that is announced, and the part of it that is distance.
     total: Span,
     distance: Span,
-    foreign: ForeignDelay,
-    /// The mean of the delay's samples since the last large change, or of the last [`SLOW`], and their number.
+    recent: Recent,
+    sampled: Time,
+    /// The mean of the delay since its last large change, and the number of samples since then.
     mean: Span,
     samples: u64,
-    changed: Time,
-    next_correction: Time,
 }
 
 fn apart(a: Span, b: Span) -> Span {
     Span(a.0.abs_diff(b.0))
 }
 
-/// A change of delay that is not worth following.
 fn band(least: Span) -> Span {
-    Span(300) + least / 32
+    BAND + least / BAND_DIVISOR
 }
 
 impl Cost {
     pub fn new(now: Time, rtt: Span) -> Self {
-        let (total, next_correction) = (rtt / 2, now + FIRST_CORRECTION);
-        let foreign = ForeignDelay::new(total);
-        Self { total, distance: total, foreign, mean: total, samples: 0, changed: now, next_correction }
+        let total = rtt / 2;
+        Self { total, distance: total, recent: Recent::all(total), sampled: now, mean: total, samples: 0 }
     }
 
     /// Whether more samples like this one could change the cost.
@@ -73,65 +79,48 @@ impl Cost {
         apart(met.delay, self.total) > band(met.least) + met.jitter * 2
     }
 
-    pub fn sample(&mut self, now: Time, met: Met) {
-        let Met { least, jitter, .. } = met;
-        // Under jitter a minimum creeps down for ever, and the delay is no shorter for that.
-        if apart(least, self.distance) > Span(150) + self.distance / 32 + jitter * 2 {
-            if least < self.distance {
-                self.total = least + self.queue().min(jitter);
-                (self.foreign, self.mean) = (self.foreign.limited(self.total), self.total);
-            }
-            (self.distance, self.total) = (least, self.total.max(least));
+    pub fn sample(&mut self, now: Time, Met { least, delay, jitter, most_foreign }: Met) {
+        let band = band(least);
+        if least + band + jitter * 2 < self.distance {
+            // The path has become shorter, and the earlier samples say nothing of it.
+            *self = Self::new(now, least * 2);
         }
-        let Some(delay) = self.foreign.sample(met, self.total).map(|delay| delay.max(least)) else { return };
-        if met.full {
-            self.mean = self.mean.min(self.total);
+        if now - self.sampled < USUAL_LENGTH {
+            return;
         }
-        if apart(delay, self.mean) > Span::millis(3) + least / 8 + (delay.min(self.mean) - least) {
+        // Our own load may hide a fall of the delay, but it must never pass for a rise.
+        self.recent.push(delay.min(self.total.max(least + most_foreign)));
+        let delay = self.recent.median().max(least);
+        if apart(delay, self.mean) > band * FINER + (delay.min(self.mean) - least) {
             self.samples = 0;
         }
-        self.samples = (self.samples + 1).min(SLOW);
-        self.mean = (self.mean * (self.samples - 1) + delay) / self.samples;
+        (self.sampled, self.samples) = (now, self.samples + 1);
+        let weight = self.samples.min(SAMPLES);
+        self.mean = (self.mean * (weight - 1) + delay) / weight;
 
-        let (band, young) = (band(least), now - self.changed <= YOUNG);
-        if self.mean - least < (band / 3).min(self.queue() / 2) {
-            (self.distance, self.total) = (least, least);
-        } else if apart(self.mean, self.total) > band + self.queue().max(jitter) / 2 {
-            (self.distance, self.total) = (least, delay);
-            if !young {
-                (self.mean, self.samples) = (delay, RECENT as u64);
-                (self.changed, self.next_correction) = (now, now + FIRST_CORRECTION);
+        // A queue counts once it passes the band, and until it is under half of that.
+        let (queue, counted) = (self.mean - least, self.total - self.distance);
+        let wanted = if queue > if counted > Span::ZERO || jitter > band { band / 2 } else { band } {
+            self.mean
+        } else {
+            least
+        };
+        let correcting = self.samples <= SAMPLES && self.samples.is_power_of_two();
+        let margin = match () {
+            // Under jitter the least delay creeps down for ever, and the path is no shorter for that.
+            () if wanted == least && counted == Span::ZERO => {
+                band / FINER + if correcting { Span::ZERO } else { jitter }
             }
-        } else if now >= self.next_correction {
-            let rarest = if self.queue() > Span::ZERO { RAREST_WITH_QUEUE } else { RAREST_CORRECTION };
-            self.next_correction += ((self.next_correction - self.changed) * 2).min(rarest);
-            self.correct(least, band, young);
+            () if wanted == least || correcting => band / FINER,
+            () if self.total > wanted => band / 2 + counted.max(jitter) / 3,
+            () => band + counted.max(jitter) / 2,
+        };
+        if apart(wanted, self.total) > margin {
+            self.total = wanted;
         }
-    }
-
-    fn correct(&mut self, least: Span, band: Span, young: bool) {
-        let excess = self.mean - least;
-        // The further the samples lie above their minimum, the more of it is luck.
-        let noise = Span(40) + least / 128 + excess.min(Span(100));
-        // On a very short link, jitter that lies inside the band can still double the delay.
-        let doubling = |delay: Span| (delay + PER_HOP).max(Span(100)) * 7 / 8;
-        let doubled = apart(self.mean, self.total) > doubling(self.total);
-        if self.queue() > Span::ZERO && excess * 3 / 2 < band.min(doubling(least)) {
-            // What a busy moment left in the cost goes now, and not by luck at any time in the next hour.
-            (self.distance, self.total) = (least, least);
-        } else if doubled || excess > band || self.queue() > Span::ZERO {
-            let overstated = self.total > self.mean * 4 / 3 + noise;
-            if doubled || overstated || young && apart(self.mean, self.total) > noise {
-                self.total = self.mean;
-            }
-            (self.distance, self.total) = (least, self.total.max(least));
-        } else if apart(least, self.distance) > noise {
-            (self.distance, self.total) = (least, least);
+        if self.total == wanted || apart(least, self.distance) > band + jitter * 2 {
+            self.distance = least.min(self.total);
         }
-    }
-
-    fn queue(&self) -> Span {
-        self.total - self.distance
     }
 
     pub fn half_trip(&self) -> Span {
@@ -143,7 +132,7 @@ impl Cost {
     }
 
     pub fn total(&self) -> Metric {
-        self.distance() + self.queue().min(MOST_DELAY).into()
+        self.distance() + (self.total - self.distance).min(MOST_DELAY).into()
     }
 }
 
@@ -203,10 +192,7 @@ mod tests {
                 let (now, out, back) = (Time(step * 200_000), delay(step / 5), delay(step / 5));
                 let queue = split.sample(now, Span(out + back), out as u32, false);
                 let (least, delay, jitter) = (split.base() / 2, split.one_way(queue), split.jitter());
-                cost.sample(
-                    now,
-                    Met { left: now, packets: 0, least, delay, jitter, full: false, busy: false },
-                );
+                cost.sample(now, Met { least, delay, jitter, most_foreign: delay });
                 (step / 5, cost.total().0)
             })
             .collect();

@@ -13,7 +13,7 @@ use crate::{Metric, Span, Time};
 /// How long a longer round trip must last to count as distance.
 const RISE_AFTER: Span = Span::secs(3);
 /// Samples in the running median: about two seconds of hellos.
-pub(super) const RECENT: usize = 9;
+const RECENT: usize = 9;
 const JITTER_SAMPLES: f64 = 64.0;
 /// Two cheap oscillators at opposite ends of their range.
 pub(super) const MOST_DRIFT: f64 = 500e-6;
@@ -166,14 +166,6 @@ impl Recent {
     pub fn push(&mut self, delay: Span) {
         self.0.rotate_right(1);
         self.0[0] = Metric::from(delay).0;
-    }
-
-    pub fn limit(&mut self, most: Span) {
-        self.0 = self.0.map(|delay| delay.min(Metric::from(most).0));
-    }
-
-    pub fn least(self) -> Span {
-        Span(self.0.into_iter().fold(u32::MAX, u32::min).into())
     }
 
     pub fn median(mut self) -> Span {

@@ -2,14 +2,13 @@
 
 use std::collections::VecDeque;
 
-use super::capacity::{self, Arrivals, Capacity, Departure};
+use super::capacity::{Arrivals, Capacity};
 use super::channel::{Receiver, Sender};
-use super::cost::Cost;
+use super::cost::{Cost, Met};
 use super::delay::Delay;
-use super::foreign::Met;
-use super::health::{Mark, Sample, Sent};
 use super::liveness::{HELLO_INTERVAL, Liveness};
 use super::rest::Rest;
+use super::sample::{Mark, Sample, Sampler, Sent, Verdict};
 use crate::wire::{Echo, Hello};
 use crate::{Arrival, Count, Port, Span, Time};
 
@@ -47,8 +46,11 @@ pub(crate) struct Epoch {
     receiving: bool,
     /// Its bytes a second, in the busier direction.
     pub data_rate: f64,
-    departures: VecDeque<(Sent, Departure)>,
-    mark: Option<Mark>,
+    /// When each hello left that has yet to be echoed, and what had been sent by then.
+    departures: VecDeque<(Time, Sent)>,
+    sampler: Sampler,
+    /// The outbound queue that the last timed hello met, trains aside.
+    queue: Span,
     /// The meter at the last tick.
     counted: Option<(Count, Count)>,
     /// The meter at the start of the present load interval and of the one before.
@@ -94,7 +96,8 @@ impl Epoch {
             receiving: false,
             data_rate: 0.0,
             departures: VecDeque::new(),
-            mark: None,
+            sampler: Sampler::default(),
+            queue: Span::ZERO,
             counted: None,
             load_marks: Default::default(),
         }
@@ -123,7 +126,7 @@ impl Epoch {
     /// queue or a very lossy line. That is just when measurements are needed.
     pub fn echoes_are_overdue(&self, now: Time) -> bool {
         let patience = self.delay.rtt() + HELLO_INTERVAL * 2 + self.liveness.grace;
-        let overdue = self.departures.front().is_some_and(|(oldest, _)| now - oldest.at > patience);
+        let overdue = self.departures.front().is_some_and(|(oldest, _)| now - *oldest > patience);
         overdue && !self.rest.is_resting() && now - self.liveness.last_heard() < HELLO_INTERVAL
     }
 
@@ -131,58 +134,59 @@ impl Epoch {
         if self.departures.len() == DEPARTURES {
             self.departures.pop_front();
         }
-        let departure = capacity.departure(now, data, self.control_sent);
-        let (control, padding) = (self.control_sent, self.padding_sent);
-        self.departures
-            .push_back((Sent { at: now, data, control, padding, surplus: departure.padding }, departure));
+        let sent = Sent { data, control: self.control_sent, padding: self.padding_sent, ..Sent::default() };
+        self.departures.push_back((now, capacity.complete(sent)));
     }
 
-    /// Gives what was lost since an earlier hello, if this one tells.
-    pub fn hear_hello(&mut self, hello: &Hello, arrived: Time, capacity: &mut Capacity) -> Option<Sample> {
+    /// Gives the sample that the hello's echo ends, if any, and what explains its queue and loss.
+    pub fn hear_hello(
+        &mut self,
+        hello: &Hello,
+        now: Time,
+        capacity: &mut Capacity,
+    ) -> Option<(Sample, Verdict)> {
         self.liveness.hear_promise(hello.patience, hello.grace);
-        self.rest.hear_hello(arrived, hello.patience, is_answer(hello));
+        self.rest.hear_hello(now, hello.patience, is_answer(hello));
         (self.neighbour_saturated, self.neighbour_drained) = (hello.saturated, hello.drained);
         self.neighbour_reads_ecn = hello.reads_ecn;
         self.neighbour_delay = hello.host_delay;
         // Only the first echo of a hello that we really sent in this epoch is a sample.
-        let mark = hello.echo.and_then(|echo| {
-            let index = self.departures.iter().position(|(sent, _)| sent.at.0 as u32 == echo.stamp)?;
-            let (sent, departure) = self.departures.drain(..=index).next_back()?;
-            Some((Mark(sent, echo), departure))
+        let echoed = hello.echo.and_then(|echo| {
+            let index = self.departures.iter().position(|(left, _)| left.0 as u32 == echo.stamp)?;
+            Some((self.departures.drain(..=index).next_back()?, echo))
         });
         // The outage that suspended the link says nothing of its usual delay or loss.
         let outage = self.liveness.suspended_at();
-        self.liveness.hear_verdict(arrived, hello.deaf, mark.map(|(_, departure)| departure.at));
-        let (mark, departure) = mark?;
-        if let Some(trip) = round_trip(hello, arrived).filter(|_| outage.is_none()) {
-            self.time_hello(arrived, (departure, mark.1, hello.overrun), trip, capacity);
+        self.liveness.hear_verdict(now, hello.deaf, echoed.map(|((left, _), _)| left));
+        let ((left, sent), echo) = echoed?;
+        let trip = round_trip(hello, now).filter(|_| outage.is_none());
+        let queue = trip.and_then(|(rtt, outbound)| {
+            let queue =
+                self.delay.sample(now, rtt, outbound, capacity.may_be_full(now) || self.neighbour_saturated);
+            (!capacity.hear_echo(left, queue)).then_some(queue)
+        });
+        capacity.trip_jitter = self.delay.jitter();
+        self.queue = queue.unwrap_or(self.queue);
+        let sample = self.sampler.advance(Mark { left, sent, echo, queue: self.queue });
+        let judged = sample
+            .filter(|sample| Some(sample.began) >= outage)
+            .map(|sample| (sample, capacity.observe(now, sample, hello.overrun, self.delay.rtt())));
+        if let Some(queue) = queue {
+            let (least, delay, jitter) =
+                (self.delay.base() / 2, self.delay.one_way(queue), self.delay.jitter());
+            // A link that we keep busy queues long before it is full. On any other, jitter at least is not our doing.
+            let most_foreign = match () {
+                () if capacity.may_be_full(now) || capacity.is_busy() => Span::ZERO,
+                () if capacity.is_load_light() => delay,
+                () => jitter * 2,
+            };
+            let met = Met { least, delay, jitter, most_foreign };
+            if self.cost.is_surprised_by(met) {
+                self.rest.disturb(now);
+            }
+            self.cost.sample(now, met);
         }
-        self.mark.get_or_insert(mark).advance(mark).filter(|sample| Some(sample.since) >= outage)
-    }
-
-    fn time_hello(
-        &mut self,
-        now: Time,
-        (departure, echo, overrun): (Departure, Echo, bool),
-        (rtt, outbound): (Span, u32),
-        capacity: &mut Capacity,
-    ) {
-        let queue =
-            self.delay.sample(now, rtt, outbound, capacity.may_be_full(now) || self.neighbour_saturated);
-        capacity.hear_echo(now, capacity::Sample { departure, echo, queue, overrun }, rtt);
-        let met = Met {
-            left: departure.at,
-            packets: departure.data.packets,
-            least: self.delay.base() / 2,
-            delay: self.delay.one_way(queue),
-            jitter: self.delay.jitter(),
-            full: capacity.may_be_full(now) || capacity.is_overloaded(),
-            busy: capacity.is_busy(),
-        };
-        if self.cost.is_surprised_by(met) {
-            self.rest.disturb(now);
-        }
-        self.cost.sample(now, met);
+        judged
     }
 
     pub fn has_sent_data(&self) -> bool {

@@ -69,6 +69,8 @@ pub(crate) struct Liveness {
     /// When the present silence was found too long, and when either end last found that.
     deaf_since: Option<Time>,
     suspended_at: Option<Time>,
+    /// When this end was last deaf.
+    deaf_at: Time,
     promising_until: Time,
     sent_since_tick: bool,
     sent_last_tick: u64,
@@ -98,6 +100,7 @@ impl Liveness {
             missed_until: Time(0),
             deaf_since: None,
             suspended_at: None,
+            deaf_at: Time(0),
             promising_until: Time(0),
             sent_since_tick: false,
             sent_last_tick: 0,
@@ -165,7 +168,8 @@ impl Liveness {
         if deaf {
             self.suspended_at.get_or_insert(now);
         } else {
-            self.suspended_at.take_if(|since| echoed >= Some(*since));
+            // An end that went deaf itself may now be reading hellos from before the silence.
+            self.suspended_at.take_if(|since| self.deaf_at < *since || echoed >= Some(*since));
         }
     }
 
@@ -269,7 +273,7 @@ impl Liveness {
         if (silence >= self.patience || answers_overdue) && self.overdue >= unremarkable.min(LONGEST_SPIKE) {
             self.deaf_since.get_or_insert(now);
             self.suspended_at.get_or_insert(now);
-            self.probes_owed = 0;
+            (self.probes_owed, self.deaf_at) = (0, now);
         }
         self.deaf_since.is_none_or(|since| now - since < REPRIEVE)
     }

@@ -4,6 +4,7 @@
 //! nonces, so nothing sent in an earlier epoch, or by an earlier run of either node, counts in this one. An end
 //! that leaves an epoch draws a new nonce, and the other end leaves as soon as it hears that.
 
+mod allowance;
 mod budget;
 mod capacity;
 mod channel;
@@ -11,13 +12,14 @@ mod clock;
 mod cost;
 mod delay;
 mod epoch;
-mod foreign;
 mod grace;
 mod health;
 mod host_delay;
 mod liveness;
 mod rest;
+mod sample;
 
+pub(crate) use allowance::Allowances;
 pub(crate) use capacity::Uplinks;
 pub use capacity::{BULK_SHARE, UNHINDERED, UplinkId, Usage};
 pub(crate) use clock::Clock;
@@ -32,7 +34,7 @@ use self::capacity::Capacity;
 use self::channel::{Sender, Timing};
 use self::clock::{Exchange, Skew};
 use self::cost::Shun;
-use self::health::{Blame, Failure, Health};
+use self::health::Health;
 use self::host_delay::Host;
 use self::rest::RESTING_PATIENCE;
 use crate::rivals::RivalCost;
@@ -44,11 +46,6 @@ use crate::{
 
 /// Greetings are answered at once, but no more often than this.
 const GREETING_GAP: Span = Span::millis(10);
-/// A link whose delay more than doubles in one step, and by this much, has failed.
-const FAR_SLOWER: Metric = Metric(10_000);
-/// Unless it was full, or its delay swung as much, this recently. Then it is a queue that comes and goes.
-const STEADY_AFTER: Span = Span::secs(15);
-const CALM: Span = Span::millis(5);
 
 #[derive(Clone)]
 pub(crate) struct Link {
@@ -67,17 +64,12 @@ pub(crate) struct Link {
     host: Host,
     /// When a failure began that the vector has yet to be told of.
     failed_at: Option<Time>,
-    /// The condition and the delay at the last review.
-    reviewed: (Condition, Metric),
-    steady_at: Time,
-    /// When a round trip last met no queue to speak of.
-    calm_at: Time,
+    /// The condition at the last review.
+    reviewed: Condition,
     has_carried_data: bool,
     next_sender: Sender,
     rival: Option<RivalCost>,
 }
-
-const UNREVIEWED: (Condition, Metric) = (Condition::Sound, Metric::INFINITE);
 
 /// What has happened to a link since its last review.
 pub(crate) struct Review {
@@ -130,7 +122,7 @@ impl Link {
             carrier: true,
             drained: false,
             // The rivals' costs read the tunnel's queue, which a pace would hide.
-            capacity: Capacity::new(capacity, rival.is_some()),
+            capacity: Capacity::new(now, capacity, rival.is_some()),
             skew: Skew::default(),
             nonce,
             neighbour_nonce: 0,
@@ -141,9 +133,7 @@ impl Link {
             health: Health::default(),
             host: Host::default(),
             failed_at: None,
-            reviewed: UNREVIEWED,
-            steady_at: Time(0),
-            calm_at: now,
+            reviewed: Condition::Sound,
             has_carried_data: false,
             next_sender: Sender::default(),
             rival,
@@ -185,19 +175,10 @@ impl Link {
     pub fn hear_hello(&mut self, hello: &Hello, arrival: Arrival) {
         if let Some(epoch) = &mut self.epoch {
             self.echo = Some(epoch.echo(hello, arrival));
-            if let Some(sample) = epoch.hear_hello(hello, arrival.at, &mut self.capacity) {
-                let blame = match () {
-                    () if hello.overrun => Blame::FarHost,
-                    () if self.capacity.is_undecided(arrival.at) => Blame::Undecided,
-                    () if self.capacity.may_be_full(arrival.at) => Blame::Load,
-                    () => Blame::Tunnel,
-                };
-                let failed_at = self.health.sample(arrival.at, &sample, blame).map(|failure| match failure {
-                    Failure::Dark => arrival.at,
-                    // A queue may have been filling for long before it overflowed.
-                    Failure::Since(at) => at.min(self.calm_at),
-                });
-                self.failed_at = self.failed_at.max(failed_at);
+            if let Some((sample, verdict)) = epoch.hear_hello(hello, arrival.at, &mut self.capacity) {
+                // Loss that came with more load may be that load's doing, and is then no news of the path.
+                let began = self.health.observe(arrival.at, sample, verdict);
+                self.failed_at = self.failed_at.max(began.filter(|_| self.capacity.is_load_steady()));
                 if self.health.beats_wanted() > 0 {
                     epoch.liveness.beat(arrival.at);
                 }
@@ -215,9 +196,9 @@ impl Link {
         (self.nonce, self.neighbour_nonce, self.echo, self.hello_due) = (nonce, 0, None, now);
         self.next_sender = epoch.sender.successor();
         self.has_carried_data |= epoch.has_sent_data();
-        self.capacity.end_epoch();
+        self.capacity.end_epoch(now);
         self.skew.end_epoch();
-        let (condition, _) = std::mem::replace(&mut self.reviewed, UNREVIEWED);
+        let condition = std::mem::take(&mut self.reviewed);
         // A suspension has been counted already.
         if epoch.confirmed && reason != DownReason::Paused && condition != Condition::Suspended {
             self.shun.failed(now);
@@ -232,7 +213,7 @@ impl Link {
     }
 
     /// When the link next has something to send, given that messages wait from `messages_due` on.
-    pub fn due(&self, messages_due: Time, awaited: bool) -> Time {
+    pub fn due(&self, messages_due: Time, awaited: bool, allowances: &Allowances) -> Time {
         let Some(epoch) = &self.epoch else { return self.hello_due };
         if epoch.liveness.beats_owed > 0 || epoch.liveness.probes_owed > 0 {
             return Time(0);
@@ -241,7 +222,7 @@ impl Link {
         self.hello_due
             .min(epoch.receiver.ack_due())
             .min(stream)
-            .min(self.health.padding_due())
+            .min(self.health.padding_due().max(allowances.troubled.opens()))
             .min(self.capacity.due())
     }
 
@@ -252,12 +233,15 @@ impl Link {
         (me, grace): (NodeId, Span),
         (id, meter): (LinkId, &impl Meter),
         (awaited, messages): (bool, impl FnOnce() -> Vec<u8>),
+        allowances: &mut Allowances,
         out: &mut Vec<u8>,
     ) -> Written {
-        if let Some(epoch) = self.epoch.as_mut().filter(|_| self.health.padding_due() <= now) {
+        let pads = self.health.padding_due().max(allowances.troubled.opens()) <= now && now < self.hello_due;
+        if let Some(epoch) = self.epoch.as_mut().filter(|_| pads) {
             let length = meter.datagram_length(id, self.health.shape());
             Padding { tag: epoch.port.outbound, sender: me, number: epoch.padding_sent, length }.encode(out);
             self.health.padding_left(now, epoch.sender.budget.weigh(now, out.len() + OUTER_HEADERS));
+            allowances.troubled.spend(now, out.len() + OUTER_HEADERS);
             epoch.padding_sent = epoch.padding_sent.wrapping_add(1);
             epoch.control_sent += 1;
             return Written::Padding;
@@ -356,9 +340,12 @@ impl Link {
     }
 
     pub fn set_fits(&mut self, now: Time, fits: Option<u16>) {
-        if self.health.set_fits(fits) {
+        if fits.is_some() && self.fits().is_none() {
+            // The hole explains the loss that may have passed for a limit.
+            self.capacity.set_hint(now, None);
             self.failed_at = Some(now);
         }
+        self.health.set_fits(fits);
     }
 
     /// Queues beats and probes. False if the neighbour is gone.
@@ -408,43 +395,25 @@ impl Link {
         self.host = host;
         let (epoch, condition) = (self.epoch.as_ref()?, self.condition());
         self.capacity.slow = epoch.sender.budget.seems_slow(now);
-        let delay = self.delay(epoch);
-        let (was, old_delay) = std::mem::replace(&mut self.reviewed, (condition, delay));
-        let ago = |span: Span| Some(Time(now.0.saturating_sub(span.0)));
-        let jumped = |from: Metric, to: Metric| to > from + from.max(FAR_SLOWER);
+        let was = std::mem::replace(&mut self.reviewed, condition);
         let changed_at = match (was == Condition::Suspended, condition == Condition::Suspended) {
             (false, true) => {
                 self.shun.failed(now);
                 // If it was the neighbour that noticed, it may have waited for its grace.
-                ago((now - epoch.liveness.last_heard()).max(epoch.liveness.grace))
+                Some(epoch.liveness.last_heard().min(Time(now.0.saturating_sub(epoch.liveness.grace.0))))
             }
             (true, false) => {
                 self.shun.returned(now);
                 Some(now)
             }
-            _ if jumped(old_delay, delay) && now >= self.steady_at => {
-                ago(Span::millis(3500)).min(Some(self.calm_at))
-            }
             _ => None,
         };
-        let (rtt, base) = (epoch.delay.rtt(), epoch.delay.base());
-        if rtt <= base + (base / 4).max(CALM) + epoch.delay.jitter() * 4 {
-            self.calm_at = now;
-        }
-        let swung = old_delay.is_finite() && (jumped(old_delay, delay) || jumped(delay, old_delay));
-        if swung || self.capacity.is_congested(now) {
-            self.steady_at = now + STEADY_AFTER;
-        }
         Some(Review {
             changed_at: changed_at.max(self.failed_at.take()),
             new_condition: (condition != was).then_some(condition),
             // A queue that we have just filled is a silence too.
             suspect: epoch.liveness.is_suspect(now) && !self.capacity.is_surging(now),
         })
-    }
-
-    fn delay(&self, epoch: &Epoch) -> Metric {
-        epoch.cost.total() + self.host.charge.into()
     }
 
     /// How much longer than half the round trip the way out is, in microseconds, if that is known and used.
@@ -466,7 +435,7 @@ impl Link {
             () if self.shun.remaining(now) > Span::ZERO || self.health.is_on_probation(now) => SHUNNED,
             () => Metric::ZERO,
         };
-        self.delay(epoch) + self.health.penalty() + avoidance
+        epoch.cost.total() + self.host.charge.into() + self.health.penalty() + avoidance
     }
 
     pub fn cost(&mut self, now: Time) -> Metric {

@@ -26,7 +26,8 @@ impl Router {
     /// Sends trains, reports on the neighbours', and sets the paces. Says whether the next tick is needed too.
     pub(super) fn tick_capacities(&mut self, now: Time, meter: &impl Meter) -> bool {
         let host = self.host_delay.host(now);
-        self.uplinks.tick(now, host.overrun || host.delay > Span::ZERO, &mut self.links);
+        let late = host.overrun || host.delay > Span::ZERO;
+        self.uplinks.tick(now, &mut self.allowances, late, &mut self.links);
         let mut active = false;
         for id in self.link_ids() {
             let Some(link) = &mut self.links[id.index()] else { continue };
@@ -46,7 +47,8 @@ impl Router {
 
     fn report_train(&mut self, now: Time, id: LinkId, passed_by: Time) {
         if let Some(Link { epoch: Some(epoch), capacity, .. }) = self.link_mut(id)
-            && let Some(reach) = epoch.arriving_train.report(passed_by, capacity.jitter())
+            && let Some(reach) =
+                epoch.arriving_train.report(passed_by, capacity.jitter().max(capacity.trip_jitter * 2))
         {
             self.routes.post(now, id, Message::TrainReport(reach));
         }

@@ -17,7 +17,7 @@ use rand_chacha::ChaCha8Rng;
 use self::detours::Traffic;
 use self::rotation::Rotation;
 use crate::census::CensusAgent;
-use crate::link::{Clock, Epoch, Grace, HostDelay, Link, MOST_PATIENCE, TICK, Uplinks, Written};
+use crate::link::{Allowances, Clock, Epoch, Grace, HostDelay, Link, MOST_PATIENCE, TICK, Uplinks, Written};
 use crate::node::Scratch;
 use crate::routes::Routes;
 use crate::{
@@ -34,6 +34,7 @@ pub struct Router {
     links: Vec<Option<Link>>,
     links_in_use: usize,
     uplinks: Uplinks,
+    allowances: Allowances,
     routes: Routes,
     traffic: Traffic,
     scratch: Scratch,
@@ -86,6 +87,7 @@ impl Router {
             links: Vec::new(),
             links_in_use: 0,
             uplinks: Uplinks::default(),
+            allowances: Allowances::default(),
             routes: Routes::new(id, law),
             traffic: Traffic::default(),
             scratch: Scratch::default(),
@@ -145,9 +147,9 @@ impl Router {
     }
 
     /// Replaces what is known of a link's capacity with a new head start, or with nothing.
-    pub fn set_capacity(&mut self, id: LinkId, capacity: Option<Rate>) {
+    pub fn set_capacity(&mut self, now: Time, id: LinkId, capacity: Option<Rate>) {
         if let Some(link) = self.link_mut(id) {
-            link.capacity.set_head_start(capacity);
+            link.capacity.set_hint(now, capacity);
         }
     }
 
@@ -320,7 +322,7 @@ impl Router {
             return None;
         }
         let me = (self.routes.me(), self.asked_grace(now));
-        let Self { links, routes, census, rotation, .. } = self;
+        let Self { links, routes, census, rotation, allowances, .. } = self;
         self.send_due = loop {
             let id = match rotation.turn(now, links.len()) {
                 Ok(index) => LinkId(index as u16),
@@ -331,7 +333,7 @@ impl Router {
                 let epoch = link.epoch.as_ref().filter(|_| census.has_messages(id));
                 let [census_rides, census_due] =
                     epoch.map_or([Time::NEVER; 2], |epoch| epoch.sender.spare_at());
-                let due = link.due(routes.messages_due(id).min(census_due), awaited);
+                let due = link.due(routes.messages_due(id).min(census_due), awaited, allowances);
                 if due <= now {
                     let messages = || {
                         let mut messages = routes.take_messages(now, id);
@@ -340,7 +342,7 @@ impl Router {
                         }
                         messages
                     };
-                    let written = link.transmit(now, me, (id, meter), (awaited, messages), out);
+                    let written = link.transmit(now, me, (id, meter), (awaited, messages), allowances, out);
                     routes.counters.retransmissions += u64::from(written == Written::Retransmission);
                     routes.counters.padding_sent += u64::from(written == Written::Padding);
                     routes.counters.control_packets_sent += 1;

@@ -71,6 +71,8 @@ struct Dest {
     /// The links that made those offers, by [`bit`].
     inviters: u32,
     hold_until: Time,
+    /// The next hop that the route last left outside a window. No flow goes back to it while the hold lasts.
+    left: Option<LinkId>,
     /// See [`Routes::spill_window`].
     evaded_until: Time,
     /// When the next hop last changed, for whatever cause.
@@ -104,6 +106,7 @@ impl Dest {
             mended_until: Time(0),
             inviters: 0,
             hold_until: Time(0),
+            left: None,
             evaded_until: Time(0),
             changed: Time(0),
             sweeps_lost: 0,

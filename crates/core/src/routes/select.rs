@@ -1,6 +1,6 @@
 //! Repairs a destination's next hop, and decides what to announce about it.
 
-use super::{Dest, Routes, Slot, Urgency, bit};
+use super::{Dest, Routes, SETTLING, Slot, Urgency, bit};
 use crate::link::{FAILED, SHUNNED};
 use crate::{Cause, Event, Label, LinkId, Metric, NodeId, Span, Time};
 
@@ -77,28 +77,46 @@ impl Routes {
         self.slot(dest).map_or(Span::ZERO, |slot| self.dests[slot].hold_until - now)
     }
 
-    /// Whether the next hop may change without spending the hold. Leaving a failed path is a repair, however late.
+    /// Whether the next hop may change without spending the hold.
     pub fn may_settle(&self, now: Time, dest: NodeId) -> bool {
         let Some(slot) = self.slot(dest) else { return false };
-        let Dest { settle_until, invited_until, inviters, metric, .. } = self.dests[slot];
+        let Dest { settle_until, invited_until, inviters, .. } = self.dests[slot];
         now < settle_until
             || now + STALE < invited_until
                 && self.better(dest).is_some_and(|(best, _)| inviters & bit(best.link) != 0)
-            || metric > FAILED && self.better(dest).is_some_and(|(_, gain)| gain > FAILED)
+    }
+
+    /// Whether the path in use has failed for its traffic, and there is one that has not.
+    fn is_dark(&self, dest: NodeId) -> bool {
+        self.metric(dest) > FAILED && self.better(dest).is_some_and(|(_, gain)| gain > FAILED)
+    }
+
+    /// Whether the route has left this link so lately that none of its flows may be sent back there.
+    pub fn has_left(&self, now: Time, dest: NodeId, link: LinkId) -> bool {
+        self.slot(dest).is_some_and(|slot| self.dests[slot].left == Some(link))
+            && now - self.changed(dest) < self.law.hold
+            && self.window(now, dest).max(self.link_window(now, link)) == Span::ZERO
     }
 
     /// How long the hold forbids another next hop.
     pub fn held_for(&self, now: Time, dest: NodeId) -> Span {
-        if self.may_settle(now, dest) { Span::ZERO } else { self.hold_left(now, dest) }
+        if self.may_settle(now, dest) || self.is_dark(dest) { Span::ZERO } else { self.hold_left(now, dest) }
     }
 
     /// Takes the route's one optional change, unless it has been taken.
     pub fn begin_hold(&mut self, now: Time, dest: NodeId) -> bool {
         let free = self.hold_left(now, dest) == Span::ZERO;
-        if let Some(slot) = self.slot(dest).filter(|_| free) {
-            self.dests[slot].hold_until = now + self.law.hold;
+        if free {
+            self.restart_hold(now, dest);
         }
         free
+    }
+
+    /// The route has made a change that could not wait, and the next one must wait for a whole hold.
+    pub fn restart_hold(&mut self, now: Time, dest: NodeId) {
+        if let Some(slot) = self.slot(dest) {
+            self.dests[slot].hold_until = now + self.law.hold;
+        }
     }
 
     /// The route has made a change that the hold yields to, so the one before it no longer counts.
@@ -112,11 +130,18 @@ impl Routes {
     pub fn switch(&mut self, now: Time, dest: NodeId, link: LinkId) -> bool {
         let Some(slot) = self.slot(dest) else { return false };
         let feasible = self.candidate_at(slot, link).is_some_and(|candidate| candidate.feasible);
-        let settling = self.may_settle(now, dest);
-        if !feasible || self.table.next_hop(dest) == Some(link) || !(settling || self.begin_hold(now, dest)) {
+        let (settling, old) = (self.may_settle(now, dest), self.table.next_hop(dest));
+        if !feasible || old == Some(link) || self.held_for(now, dest) > Span::ZERO {
             return false;
         }
+        if !settling {
+            self.restart_hold(now, dest);
+            if self.is_dark(dest) {
+                self.dests[slot].evaded_until = now + SETTLING;
+            }
+        }
         self.install(now, slot, Some(link), if settling { Cause::Settle } else { Cause::Better });
+        self.dests[slot].left = old.filter(|&old| !settling && !self.avoids(slot, old));
         self.select(now, slot);
         true
     }
@@ -128,7 +153,7 @@ impl Routes {
             self.dests[slot].mended_until = mended_until.max(invited_until);
             self.end_hold(dest);
         }
-        self.dests[slot].changed = now;
+        (self.dests[slot].changed, self.dests[slot].left) = (now, None);
         self.table.set_next_hop(dest, link);
         self.table_version += 1;
         self.rerouted.insert(dest.0.into());

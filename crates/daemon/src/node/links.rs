@@ -50,7 +50,7 @@ impl Node {
                     }
                     peer.name.clone_from(&kept.name);
                     if std::mem::replace(&mut peer.bandwidth, kept.bandwidth) != kept.bandwidth {
-                        self.router.set_capacity(link, kept.bandwidth);
+                        self.router.set_capacity(now, link, kept.bandwidth);
                     }
                 }
                 None => leaving.push(link),

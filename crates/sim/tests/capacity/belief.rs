@@ -5,8 +5,8 @@ use neap_scenario::{MILLISECOND, Params, SECOND};
 
 use crate::rig::{MBIT, Pair, steady, tunnel};
 
-fn is_revealed_within(pair: &mut Pair, seconds: u64) -> bool {
-    pair.seconds_until(seconds, |pair| pair.usage(0).revealed) < seconds as f64
+fn meets_policer_within(pair: &mut Pair, seconds: u64) -> bool {
+    pair.seconds_until(seconds, |pair| pair.usage(0).policed) < seconds as f64
 }
 
 fn is_lossy(pair: &Pair) -> bool {
@@ -14,27 +14,19 @@ fn is_lossy(pair: &Pair) -> bool {
 }
 
 #[test]
-fn a_fall_is_news_only_if_more_was_passing() {
-    for seed in 0..5 {
-        let beside_others = |before: f64| {
-            let mut pair = Pair::with_tunnels(seed, &[tunnel(100.0)]);
-            pair.tunnels[0].load = steady(70.0);
-            pair.run(3 * SECOND);
-            pair.tunnels[0].load = steady(before);
-            pair.run(10 * SECOND);
-            pair.set(0, |params| params.cross_bps = 70e6);
-            let early = is_revealed_within(&mut pair, 15);
-            pair.tunnels[0].load = steady(50.0);
-            let late = !early && is_revealed_within(&mut pair, 5);
-            pair.run(3 * SECOND);
-            assert!(pair.mbit(0) < 35.0, "{:?}, seed {seed}", pair.usage(0));
-            [early, late]
-        };
-        assert_eq!(
-            [beside_others(50.0), beside_others(10.0)],
-            [[true, false], [false, false]],
-            "seed {seed}"
-        );
+fn other_peoples_traffic_lowers_the_limit_and_excuses_no_route() {
+    for (seed, before) in (0..5).flat_map(|seed| [(seed, 50.0), (seed, 10.0)]) {
+        let mut pair = Pair::with_tunnels(seed, &[tunnel(100.0)]);
+        pair.tunnels[0].load = steady(70.0);
+        pair.run(3 * SECOND);
+        pair.tunnels[0].load = steady(before);
+        pair.run(10 * SECOND);
+        pair.set(0, |params| params.cross_bps = 70e6);
+        assert!(!meets_policer_within(&mut pair, 15), "seed {seed}");
+        pair.tunnels[0].load = steady(50.0);
+        assert!(!meets_policer_within(&mut pair, 5), "seed {seed}");
+        pair.run(3 * SECOND);
+        assert!(pair.mbit(0) < 35.0, "{:?}, seed {seed}", pair.usage(0));
     }
 }
 
@@ -44,7 +36,7 @@ fn no_bucket_passes_for_room() {
         let params = Params { policed: true, buffer: bucket_ms * MILLISECOND, ..tunnel(10.0) };
         let mut pair = Pair::with_tunnels(seed, &[params]);
         (pair.tunnels[0].load, pair.tunnels[0].demand) = (steady(14.0), Some(14.0));
-        assert!(is_revealed_within(&mut pair, 10));
+        assert!(meets_policer_within(&mut pair, 10));
         let wrong = |pair: &Pair| !pair.usage(0).measured || (pair.mbit(0) - 10.0).abs() > 0.6;
         assert!(pair.seconds_until(100, wrong) >= 100.0, "{:?} with {bucket_ms} ms", pair.usage(0));
     }

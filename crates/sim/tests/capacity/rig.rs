@@ -276,7 +276,7 @@ impl Pair {
             self.routers[0].measure(time, LinkId(link as u16), demand / 0.87 / MBIT);
         }
         let (usage, load) = (self.usage(link), &mut self.tunnels[link].load.mbit);
-        let room = (0.87 * usage.capacity * MBIT).min(demand);
+        let room = (0.87 * usage.room() * MBIT).min(demand);
         if usage.measured && *load > 0.92 * usage.capacity * MBIT || !usage.measuring && room > *load {
             *load = room;
         }

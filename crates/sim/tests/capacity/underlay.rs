@@ -30,7 +30,7 @@ fn an_overload_is_known_in_a_third_of_a_second() {
         let took = pair.seconds_until(5, |pair| pair.usage(0).measured);
         assert!(took < 0.45 && (pair.mbit(0) / 50.0 - 1.0).abs() < 0.05, "{took} s at {times}, seed {seed}");
         pair.run(SECOND);
-        assert!(!pair.usage(0).revealed, "a first measurement is no change of the underlay");
+        assert!(!pair.usage(0).policed, "a first measurement is no change of the underlay");
     }
 }
 
@@ -55,7 +55,7 @@ fn a_policer_is_kept_to_and_its_end_is_found() {
     for (seed, buffer_ms, later) in [(1, 100, 1000.0), (2, 10, 13.0), (3, 300, 20.0)] {
         let mut pair =
             admitted(seed, Params { policed: true, buffer: buffer_ms * MILLISECOND, ..tunnel(10.0) }, 14.4);
-        assert!(pair.seconds_until(5, |pair| pair.usage(0).revealed) < 2.0);
+        assert!(pair.seconds_until(5, |pair| pair.usage(0).policed) < 2.0);
         pair.run(30 * SECOND);
         let lost = loss(&mut pair, 200, 14.4);
         assert!(
@@ -76,7 +76,7 @@ fn other_peoples_traffic_is_left_its_room_until_it_ends() {
         pair.run(5 * SECOND);
         pair.set(0, |params| params.cross_bps = cross * 1e6);
         pair.run(15 * SECOND);
-        let (lost, total) = (loss(&mut pair, 100, 48.0), cross + 0.87 * pair.mbit(0));
+        let (lost, total) = (loss(&mut pair, 100, 48.0), cross + 0.87 * pair.usage(0).room() * MBIT);
         assert!(lost < 0.001 && (80.0..95.0).contains(&total), "{lost} lost, {total} full beside {cross}");
         pair.set(0, |params| params.cross_bps = 0.0);
         let took = pair.seconds_until(100, |pair| pair.tunnels[0].load.mbit == 48.0);

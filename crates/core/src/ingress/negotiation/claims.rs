@@ -1,7 +1,7 @@
 //! The room that a negotiation asks for, round after round, and the moves that it has secured.
 //!
 //! A refusal teaches the planner, which tries the next best path. All secured flows move at one instant, and before
-//! the first grant lapses.
+//! the first grant lapses. A search that needs longer claims the same room again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -15,10 +15,12 @@ use crate::ingress::route::MOST_DETOURS;
 use crate::map::{Step, Tunnel};
 use crate::node::Node;
 use crate::wire::{Claim, Class, Hop, Probe, Purpose};
-use crate::{Flow, Rate, Span, Time};
+use crate::{Flow, FlowId, Rate, Span, Time};
 
 /// How long claims are sent while none is granted.
 const SEARCH_FOR: Span = Span::secs(5);
+/// How long grants are renewed while more room is sought.
+const GATHER_FOR: Span = Span::secs(10);
 /// How long after the first grant the flows move at the latest. The rest of its time is for the grant to come home and
 /// the traffic to arrive.
 pub(super) const MOVE_WITHIN: Span = Span(GRANT_LASTS.0 - 700_000);
@@ -27,12 +29,18 @@ pub(super) const ROUNDING: f64 = 0.99;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Claims {
+    /// When the search began, and when its grants were last renewed.
     began: Time,
+    renewed: Time,
     first_grant: Option<Time>,
     /// By ticket, the moves that each claim of this round is for.
     awaited: BTreeMap<u16, Vec<Move>>,
     /// Each with what its claim saw of the path.
     pub secured: Vec<(Move, Vec<Hop>)>,
+    /// The ticket of the claim that secured each flow.
+    tickets: BTreeMap<FlowId, u16>,
+    /// A grant is larger than the flows that fit into it, and its rest keeps other claims out.
+    pub loose: bool,
     pub refusals: Refusals,
 }
 
@@ -50,7 +58,31 @@ impl Claims {
     }
 
     pub fn is_over(&self, now: Time) -> bool {
-        now >= self.first_grant.map_or(self.began + SEARCH_FOR, |_| self.move_by())
+        now >= self.first_grant.map_or(self.began.max(self.renewed) + SEARCH_FOR, |_| self.move_by())
+    }
+
+    /// Claims again all that has been secured. That keeps the grants from lapsing, and shrinks them to what they are for.
+    /// False if the search has gone on for too long.
+    pub fn renew(&mut self, node: &mut Node<'_>, probes: &mut Probes, survey: &Survey) -> bool {
+        if self.secured.is_empty() || node.now - self.began > GATHER_FOR {
+            return false;
+        }
+        let mut renewed = BTreeMap::<_, Vec<_>>::new();
+        for (it, _) in self.secured.drain(..) {
+            renewed.entry(self.tickets[&it.flow.id]).or_default().push(it);
+        }
+        for (ticket, batch) in renewed {
+            probes.send_as(
+                ticket,
+                node,
+                (batch[0].flow.dest, None),
+                links(&batch[0].to),
+                reserve(&batch, survey),
+            );
+            self.awaited.insert(ticket, batch);
+        }
+        (self.first_grant, self.loose, self.renewed) = (None, false, node.now);
+        true
     }
 
     /// Those of the running flows that have no move yet. The moves of flows that have ended are dropped.
@@ -87,8 +119,7 @@ impl Claims {
         node.routes.counters.overflows += surplus.len() as u64;
         let send = |batch: &[Move]| {
             let Move { flow, to, .. } = &batch[0];
-            let claim = Purpose::Reserve(claim_for(batch, fresh(&survey.paths[&flow.path], to)));
-            (probes.send(node, (flow.dest, None), links(to), claim), batch.to_vec())
+            (probes.send(node, (flow.dest, None), links(to), reserve(batch, survey)), batch.to_vec())
         };
         self.awaited = batches(&moves).map(send).collect();
         self.is_waiting()
@@ -106,16 +137,22 @@ impl Claims {
         for it in moves {
             if granted > 0.0 && (class == Class::Bulk || granted >= ROUNDING * it.flow.rate) {
                 granted -= it.flow.rate;
+                self.tickets.insert(it.flow.id, probe.ticket);
                 self.secured.push((it, probe.hops.clone()));
             }
         }
         if self.secured.len() > before {
             self.first_grant.get_or_insert(now);
+            self.loose |= granted > least / 8.0 && class != Class::Bulk;
         } else {
             let reached = to[seen.len().clamp(1, to.len()) - 1].tunnel;
             self.refusals.add(unplanned.unwrap_or(reached), (class, pressing), least);
         }
     }
+}
+
+fn reserve(batch: &[Move], survey: &Survey) -> Purpose {
+    Purpose::Reserve(claim_for(batch, fresh(&survey.paths[&batch[0].flow.path], &batch[0].to)))
 }
 
 fn lightest(moves: &[Move]) -> Rate {

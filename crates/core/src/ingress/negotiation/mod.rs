@@ -216,7 +216,7 @@ impl Negotiation {
             }
             Stage::Offering => (self.stage, self.claims) = (Stage::Claiming, Claims::begin(node.now)),
             Stage::Claiming => {
-                if self.claims.is_over(node.now) || !self.claim(node, cx, route) {
+                if !self.search_on(node, cx, route) {
                     self.finish(node, cx, route);
                     return false;
                 }
@@ -251,7 +251,8 @@ impl Negotiation {
     fn query_or_offer(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &Route, rounds_left: u8) {
         let (graph, reports, refusals) = (self.graph(node, cx), &cx.probes.reports, Refusals::default());
         let Survey { flows, paths } = &self.survey;
-        let planner = Planner::new((&graph, reports, &refusals), route.dest, paths, flows.iter().copied());
+        let movable = flows.iter().copied().filter(|flow| route.may_move(node, flow.id));
+        let planner = Planner::new((&graph, reports, &refusals), route.dest, paths, movable);
         let draft = self.offers.draft(node, route, (&self.survey, reports), planner);
         if !draft.losing && rounds_left > 0 {
             for batch in batches(&draft.moves) {
@@ -265,17 +266,37 @@ impl Negotiation {
         self.stage = Stage::Offering;
     }
 
+    /// Sends the next round of claims. False if the time has come to move.
+    fn search_on(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &Route) -> bool {
+        let renew = if self.claims.is_over(node.now) {
+            // No other change can follow one that spends the hold, so that one waits while more room is being found.
+            route.excused_for(node) == Span::ZERO
+                && self.mended.is_none()
+                && self.offers.is_losing(&cx.probes.reports)
+        } else if self.claim(node, cx, route) {
+            return true;
+        } else {
+            self.claims.loose && self.offers.is_short(|tunnel| self.claims.relief(&self.survey, tunnel))
+        };
+        renew && self.claims.renew(node, &mut cx.probes, &self.survey)
+    }
+
     /// Claims room for the flows that should move and have none yet. False if there are none.
     fn claim(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &Route) -> bool {
         self.read_flows(node, cx, route);
         let unplaced = self.claims.unplaced(&self.survey.flows);
         let (graph, reports) = (self.graph(node, cx), &cx.probes.reports);
         let knowledge = (&*graph, reports, &self.claims.refusals);
-        let mut planner = Planner::new(knowledge, route.dest, &self.survey.paths, unplaced.into_iter());
+        let mut planner = Planner::new(
+            knowledge,
+            route.dest,
+            &self.survey.paths,
+            unplaced.into_iter().filter(|flow| self.mended.is_some() || route.may_move(node, flow.id)),
+        );
         let relief = |tunnel| self.claims.relief(&self.survey, tunnel);
         self.offers.carry_out(&mut planner, (&self.survey, reports), relief);
         let changing = !planner.moves.is_empty() || !self.claims.secured.is_empty();
-        if !self.offers.held && (changing || route.resting_for(node) == Span::ZERO) {
+        if !self.offers.held && (changing || route.hold_left(node) == Span::ZERO) {
             planner.shorten();
         } else if let Some(during) = &self.mended {
             planner.shorten();

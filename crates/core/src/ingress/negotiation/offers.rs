@@ -118,6 +118,17 @@ impl Offers {
             .filter_map(|(&tunnel, sent)| Some((tunnel, sent, sent.release.filter(|it| it.rate > 0.0)?)))
     }
 
+    /// Whether a tunnel that overflows has released anything.
+    pub fn is_losing(&self, reports: &Reports) -> bool {
+        self.released()
+            .any(|(tunnel, sent, _)| !sent.bulk && reports.get(tunnel).is_none_or(Hop::is_overflowing))
+    }
+
+    /// Whether less is to leave a tunnel than it has released.
+    pub fn is_short(&self, relief: impl Fn(Tunnel) -> Rate) -> bool {
+        self.released().any(|(tunnel, sent, release)| !sent.bulk && relief(tunnel) < ROUNDING * release.rate)
+    }
+
     /// Plans moves for what has been released, beyond the `relief` that each tunnel is sure of.
     pub fn carry_out(
         &self,

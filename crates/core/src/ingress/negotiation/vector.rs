@@ -37,8 +37,7 @@ impl Reroute {
 
     /// Gives the claim's ticket, if one is needed.
     pub fn claim(&mut self, node: &mut Node<'_>, probes: &mut Probes, present: &[Step]) -> Option<u16> {
-        // A node of an older release answers no probe, and that must not keep the vector off a better path.
-        self.granted = self.hops.is_none();
+        self.granted = false;
         let (to, rate) = (self.path(node.me())?, node.vector_rate(self.dest));
         let (class, fresh) = (Class::Steady, fresh(present, &to));
         let claim = Claim { class, pressing: false, rate: rate.max(1.0), least: rate, gain: 0.0, fresh };

@@ -98,10 +98,11 @@ fn the_lightest_flows_take_a_shortcut_first_and_may_outbid_a_low_price() {
 }
 
 #[test]
-fn bulk_leaves_a_crowded_tunnel_for_a_near_road_but_not_for_a_far_one() {
-    let beside = |firm| {
-        let hops = [Hop { bulk: 99e6, bulk_flows: 3, ..loaded(0, 1.0) }, loaded(1, firm), loaded(2, 0.0)];
+fn bulk_leaves_a_crowded_tunnel_for_a_near_road_and_for_a_far_one_only_if_it_gains_much() {
+    let beside = |near, far| {
+        let hops = [Hop { bulk: 99e6, bulk_flows: 3, ..loaded(0, 1.0) }, loaded(1, near), loaded(2, far)];
         moves(hops, (0, &[33.0], true), |it| it.spread([(first(0).tunnel, 99e6)].into()))
     };
-    assert_eq!([beside(0.0), beside(95.0)], [vec![(33.0, 1, false)], vec![]]);
+    assert_eq!([beside(0.0, 0.0), beside(95.0, 0.0)], [[(33.0, 1, false)], [(33.0, 2, false)]]);
+    assert_eq!([beside(87.0, 0.0), beside(95.0, 87.0)], [vec![(33.0, 1, false)], vec![]]);
 }

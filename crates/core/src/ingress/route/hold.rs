@@ -1,8 +1,8 @@
 //! When a route may change: once in a hold, unless it is excused.
 //!
 //! The hold itself is the vector's, so that a next hop and the detours share it. There are two excuses: a *window*,
-//! after a change of topology on a path that the flows use, and *growth* by new flows at a tunnel that overflows.
-//! A change that could wait takes neither, as each rests on a guess.
+//! after a change of topology on a path that the flows use, and *growth* by the route's own new flows at a tunnel that
+//! overflows. A change that could wait takes neither. Growth never moves a flow that has moved within the hold.
 
 use super::{Route, carried};
 use crate::ingress::plan::crosses;
@@ -10,7 +10,7 @@ use crate::map::Tunnel;
 use crate::node::Node;
 use crate::routes::SETTLING;
 use crate::wire::{Growth, Hop};
-use crate::{Flow, PathId, Span, Time};
+use crate::{Flow, FlowId, PathId, Span, Time};
 
 const METERED_WITHIN: Span = Span::millis(300);
 
@@ -20,8 +20,6 @@ pub(super) struct Hold {
     excused_until: Time,
     /// The hold as the flows have seen it: a repair of the vector ends it only if they are on the vector.
     held_until: Time,
-    /// See [`Route::resting_for`].
-    rests_until: Time,
     /// The last change, from which growth counts, and whether flows that began just before it are still being metered.
     changed: Time,
     baseline_is_open: bool,
@@ -57,7 +55,7 @@ impl Route {
         }
     }
 
-    fn hold_left(&self, node: &Node<'_>) -> Span {
+    pub fn hold_left(&self, node: &Node<'_>) -> Span {
         node.routes.hold_left(node.now, self.dest).max(self.hold.held_until - node.now)
     }
 
@@ -66,49 +64,38 @@ impl Route {
         match hop.is_overflowing() {
             _ if self.window(node) > Span::ZERO => false,
             true => node.now >= self.hold.excused_until && self.hold_left(node) > Span::ZERO,
-            false => self.resting_for(node) > Span::ZERO,
+            false => self.hold_left(node) > Span::ZERO,
         }
-    }
-
-    /// How long a change that could wait must do so.
-    ///
-    /// A tunnel's owner can only guess that its capacity has fallen, or that new flows have filled it. In case it
-    /// guessed wrong, a change that it has excused is followed by a whole hold without any but forced ones.
-    pub fn resting_for(&self, node: &Node<'_>) -> Span {
-        self.hold_left(node).max(self.hold.rests_until - node.now)
     }
 
     /// Spends the hold on a change that could wait. False if it must.
     pub fn begin_shortcut(&self, node: &mut Node<'_>) -> bool {
-        self.resting_for(node) == Span::ZERO && node.routes.begin_hold(node.now, self.dest)
+        node.now >= self.hold.held_until && node.routes.begin_hold(node.now, self.dest)
     }
 
-    /// Accounts for a change that a full tunnel forces. False if the hold forbids it.
-    ///
-    /// | excuse | the hold | shortcuts |
-    /// |---|---|---|
-    /// | the vector's window | ends | may follow |
-    /// | a window that an owner reported | ends | wait for a hold |
-    /// | growth, which the owner has found if `grown` | goes on | wait for a hold |
-    /// | none | must be over, and begins | wait for it |
+    /// Accounts for a change that a full tunnel forces. False if the hold forbids it. `grown` says that the route's own
+    /// new flows have filled the tunnel.
     pub fn begin_spill(&mut self, node: &mut Node<'_>, grown: bool) -> bool {
-        if self.window(node) == Span::ZERO {
-            if !grown && node.now >= self.hold.excused_until {
-                return node.now >= self.hold.held_until && node.routes.begin_hold(node.now, self.dest);
-            }
-            self.hold.rests_until = node.now + node.routes.law.hold;
-            if node.now >= self.hold.excused_until {
-                // Growth excuses this one change, and is too easily misjudged to wipe out the one before.
-                return true;
-            }
+        let settling = node.routes.window(node.now, self.dest);
+        if settling > Span::ZERO && self.bears(PathId::VECTOR, node.now + settling) {
+            node.routes.end_hold(self.dest);
+        } else if grown || self.excused_for(node) > Span::ZERO {
+            node.routes.restart_hold(node.now, self.dest);
+        } else {
+            return self.begin_shortcut(node);
         }
-        node.routes.end_hold(self.dest);
         true
+    }
+
+    /// False if the flow has moved within the last hold and no window excuses another move. So it cannot go back.
+    pub fn may_move(&self, node: &Node<'_>, flow: FlowId) -> bool {
+        self.excused_for(node) > Span::ZERO
+            || self.moved.get(&flow).is_none_or(|(_, stays_until)| node.now >= *stays_until)
     }
 
     /// How much more these flows send into the tunnel than the route did at its last change.
     ///
-    /// If that was a change of the vector alone, nothing was noted then, and only other routes' growth can count.
+    /// If that was a change of the vector alone, nothing was noted then, and no growth counts.
     pub fn growth(&self, node: &Node<'_>, flows: &[Flow], tunnel: Tunnel) -> Growth {
         let age = node.routes.law.hold - self.hold_left(node);
         let noted = node.now - self.hold.changed <= age + METERED_WITHIN && !self.hold.baseline_is_open;

@@ -10,7 +10,7 @@ use self::hold::Hold;
 use super::plan::{Move, crosses};
 use super::probes::{Probes, is_same, links, steps};
 use crate::admission::{FILL, has_jumped};
-use crate::link::LAST_RESORT;
+use crate::link::{FAILED, LAST_RESORT};
 use crate::map::{Graph, Step, Tunnel, length};
 use crate::node::Node;
 use crate::wire::{Class, Hop, Purpose};
@@ -44,7 +44,8 @@ pub(super) struct Path {
 pub(super) struct Route {
     pub dest: NodeId,
     pub paths: BTreeMap<PathId, Path>,
-    moved: BTreeMap<FlowId, PathId>,
+    /// The path that each moved flow is on, and until when it is to stay there.
+    moved: BTreeMap<FlowId, (PathId, Time)>,
     newborn: PathId,
     hold: Hold,
 }
@@ -150,13 +151,14 @@ impl Route {
         self.choose_newborn(node);
     }
 
-    /// Leaves the detours across a tunnel if it is lost or a last resort, or has become far worse than the vector. The tunnel was as
-    /// `hop` says at some time after `since`.
+    /// Leaves the detours across a tunnel that has failed. After a change of topology, it is enough that the tunnel is a last
+    /// resort or has become far worse than the vector. It was as `hop` says at some time after `since`.
     pub fn hear_report(&mut self, node: &mut Node<'_>, since: Time, owner: NodeId, hop: &Hop) {
         let vector = node.routes.metric(self.dest);
         let failed = |step: &Step, path: &Path| {
             let jumped = hop.window > Span::ZERO && has_jumped(step.cost, hop.cost);
-            hop.cost >= LAST_RESORT || jumped && length(&path.steps) - step.cost + hop.cost > vector
+            let dearest = if hop.window > Span::ZERO { LAST_RESORT } else { FAILED };
+            hop.cost > dearest || jumped && length(&path.steps) - step.cost + hop.cost > vector
         };
         let crosses =
             |path: &Path| path.steps.iter().any(|it| it.tunnel == (owner, hop.link) && failed(it, path));
@@ -216,7 +218,7 @@ impl Route {
         }
         let detours = self.has_detours().then(|| Detours {
             paths: self.detours().map(|(id, path)| (id, links(&path.steps))).collect(),
-            moved: self.moved.iter().map(|(&flow, &path)| (flow, path)).collect(),
+            moved: self.moved.iter().map(|(&flow, &(path, _))| (flow, path)).collect(),
             newborn: self.newborn,
         });
         node.routes.set_detours(self.dest, detours);
@@ -239,7 +241,7 @@ impl Route {
                 );
                 PathId(*next_id)
             });
-            self.moved.insert(it.flow.id, id);
+            self.moved.insert(it.flow.id, (id, now + node.routes.hold_left(now, self.dest)));
             if let Some(path) = self.paths.get_mut(&id).filter(|path| path.confirmed == now) {
                 path.reported += it.flow.rate;
             }

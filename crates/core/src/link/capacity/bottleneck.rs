@@ -1,29 +1,42 @@
-//! Keeps the limit of one bottleneck: a link's own, or an uplink that several links share.
+//! Keeps what is known of one bottleneck: a link's own, or an uplink that several links share.
 //!
-//! A sign of congestion leads to a trial, which says what kind of bottleneck it is. A probe alone raises a limit, unless
-//! traffic plainly passes it.
+//! A sign of congestion leads to a trial, which sets the limit. From then on the limit lasts only as long as traffic,
+//! probes or trains keep running into it.
 
+use std::ops::Range;
+
+use super::bucket::Bucket;
 use super::detector::{Detector, NOTABLE_QUEUE, Sign};
-use super::estimate::{ALIKE, GAIN, Limit, Line};
-use super::interval::Interval;
+use super::estimate::{ALIKE, GAIN, LIGHT, Limit, Line};
 use super::load::Load;
-use super::pace;
-use super::probe::{Manner, Probe};
-use super::trial::{Trial, Verdict};
-use crate::wire::Reach;
+use super::pace::{self, LAG};
+use super::probe::Probe;
+use super::trial::{Finding, Trial};
+use crate::link::sample::Sample;
 use crate::{Rate, Span, Time};
 
 /// How long after its last sign a queue is still taken to be ours.
 const LINGER: Span = Span::millis(400);
-/// How long a queue that proved not to be ours is left alone: time for it to be taken for distance.
-const EXCUSED_FOR: Span = Span::secs(5);
-/// A trial that has had no answer for this long, beyond the round trip, is given up. A step of a probe has twice that.
-const PATIENCE: Span = Span::millis(1500);
-const RETRIAL: std::ops::Range<Span> = Span::secs(2)..Span::secs(30);
-/// How long a fall of the capacity is news, and how long before it the higher load must still have passed in calm.
-const REVEALED_FOR: Span = Span::secs(3);
+/// A trial or a probe that has lasted this long is given up. The deepest bucket is spent sooner.
+const LONGEST_TRIAL: Span = Span::secs(2);
+const LONGEST_PROBE: Span = Span::secs(15);
+/// A limit is tested again after the time for which it has stood, divided by this. So a line that has just changed is
+/// watched closely, and a steady one is seldom disturbed.
+const TESTS_IN_ITS_AGE: u64 = 4;
+pub(super) const RAREST_TEST: Span = Span::secs(30);
+/// For this long after its rate has moved, a line that carries bulk is expected to move again.
+const RESTLESS_FOR: Span = Span::secs(20);
+/// A line that has no known limit is taken to be full once it queues for this long at the most that it has passed.
+const QUEUE_AT_BOUND: Span = Span::millis(20);
+/// Congestion that a trial has put down to others is left alone for at least this long, in which a longer path comes to
+/// be taken for distance.
+const LEFT_ALONE: Span = Span::secs(5);
+/// A limit that nothing has run into for this long paces nothing, and after the second span it is forgotten.
+const PACES_FOR: Span = Span::secs(60);
+const KEPT_FOR: Span = Span::secs(600);
 
 #[derive(Clone, Copy, Debug, Default)]
+#[expect(clippy::large_enum_variant, reason = "the links of an uplink copy their bottleneck at every tick")]
 enum Phase {
     #[default]
     Steady,
@@ -35,35 +48,32 @@ enum Phase {
 pub(super) struct Bottleneck {
     pub line: Line,
     pub limit: Option<Limit>,
-    /// The limit has been seen to hold, and is no mere head start.
-    seen: bool,
-    /// The last probe ran into it.
-    pub probed: bool,
+    /// What other traffic seems to leave, by the last train or an unexplained queue. It bounds grants and nothing else.
+    pub left: Option<Rate>,
+    bucket: Bucket,
     phase: Phase,
     rtt: Span,
     /// What was sent before this has been acted on, though its echoes may be yet to come.
     pub acted_at: Time,
+    /// When traffic last ran into the limit, and when the limit last moved. A hint has not been met.
+    met_at: Option<Time>,
+    moved_at: Time,
     /// The share of the pace that is given up because the tunnel is queueing.
     drain: f64,
     congested_until: Time,
-    /// The shortest that the queue has been since it was found to be ours.
-    shortest: Span,
-    excused_until: Time,
-    /// When other people's traffic may next be put on trial, and how long the wait for that was.
-    retrial: (Time, Span),
-    pub revealed_until: Time,
-    /// A queue is growing, and it cannot yet be told whose it is.
-    pub growing_until: Time,
-}
-
-/// Whether a sign during a probe is enough to set a limit where there was none. No stall grows a queue for so long.
-fn is_plain(sign: Sign, run: &Interval) -> bool {
-    sign > Sign::Growing || sign == Sign::Growing && run.length > LINGER / 2
+    next_trial: Time,
+    /// When traffic first ran into a policer, of which no train could have told.
+    pub policed_at: Option<Time>,
 }
 
 impl Bottleneck {
     pub fn capacity(&self) -> Rate {
         self.limit.map_or(self.line.rate, Limit::capacity)
+    }
+
+    /// What grants may fill. A doubt never keeps out a light load, which can make no queue worse.
+    pub fn room(&self) -> Rate {
+        self.left.map_or(Rate::INFINITY, |left| left.max(self.line.rate / LIGHT)).min(self.capacity())
     }
 
     pub fn rate(&self) -> Rate {
@@ -74,104 +84,67 @@ impl Bottleneck {
         self.limit.is_some() || self.line.exact
     }
 
-    pub fn is_steady(&self) -> bool {
-        matches!(self.phase, Phase::Steady)
+    /// Whether the line's own rate accounts for the capacity, so that a train would show any gain.
+    pub fn is_plain(&self) -> bool {
+        self.limit.is_none_or(|limit| self.line.exact && self.line.rate < GAIN * limit.available)
     }
 
     pub fn is_on_trial(&self) -> bool {
         matches!(self.phase, Phase::Trial(_))
     }
 
-    /// While a probe tests a doubt that there is room: what there is, at the least.
-    pub fn in_doubt(&self) -> Option<Rate> {
-        let Phase::Probe(probe) = self.phase else { return None };
-        self.limit.is_none().then(|| probe.from.capacity())
-    }
-
-    pub fn is_shared(&self) -> bool {
-        self.limit.is_some_and(Limit::is_shared)
-    }
-
     pub fn is_probing(&self) -> bool {
         matches!(self.phase, Phase::Probe(_))
     }
 
-    /// Whether trouble is expected, so that the least of it must do for a sign.
-    pub fn is_alert(&self) -> bool {
-        matches!(self.phase, Phase::Probe(probe) if probe.manner != Manner::Confirming)
-    }
-
-    /// Whether the pace is emptying a queue that is ours alone.
-    pub fn is_draining(&self) -> bool {
-        self.drain > 0.0 && !self.is_shared()
+    /// Whether the pace is changing, so that hellos should be hurried.
+    pub fn is_adjusting(&self) -> bool {
+        !matches!(self.phase, Phase::Steady) || self.drain > 0.0
     }
 
     pub fn is_congested(&self, now: Time) -> bool {
-        !self.is_steady() || now < self.congested_until
+        !matches!(self.phase, Phase::Steady) || now < self.congested_until
     }
 
-    pub fn set_head_start(&mut self, capacity: Option<Rate>) {
-        (self.limit, self.seen) = (capacity.map(Limit::exclusive), false);
-        self.interrupt();
+    pub fn set_hint(&mut self, now: Time, capacity: Option<Rate>) {
+        *self =
+            Self { line: self.line, limit: capacity.map(Limit::exclusive), moved_at: now, ..Self::default() };
     }
 
-    /// More links turn out to share it, so a limit that one of them found was less by what the others `sent`.
-    pub fn widen(&mut self, sent: Rate) {
-        let whole = |limit: Limit| {
-            Limit::left((limit.available + sent).min(self.line.rate.max(limit.rate)), limit.rate)
-        };
-        (self.limit, self.seen) = (self.limit.map(whole).or(self.line.exactly().map(Limit::exclusive)), true);
-        self.interrupt();
-    }
-
-    /// Takes what a train showed.
-    pub fn reported(&mut self, reach: Reach, large: bool) {
-        self.line.reported(reach, large);
-        if let Some(limit) = self.limit.filter(|limit| limit.is_shared()) {
-            let rate = self.line.refine(limit.rate);
-            self.limit = Some(Limit::left(limit.available.min(rate), rate));
+    /// A jam on several links has ended. What passed meanwhile was only our share of it, so it goes on bounding the room
+    /// and nothing else.
+    pub fn unjam(&mut self) {
+        if !self.is_plain() {
+            self.left = self.limit.take().map(Limit::capacity);
         }
     }
 
-    /// Ends a trial or a probe without a result.
-    pub fn interrupt(&mut self) {
-        (self.phase, self.drain) = (Phase::Steady, 0.0);
+    /// A train is about to queue in a full tunnel, and the pace must make up for it.
+    pub fn expect_queue(&mut self, now: Time) {
+        self.congested_until = now + self.rtt + LINGER;
     }
 
-    pub fn expire(&mut self, now: Time, rtt: Span) {
-        if let Phase::Trial(Trial { since, .. }) | Phase::Probe(Probe { since, .. }) = self.phase
-            && now - since > rtt + PATIENCE + if self.is_probing() { PATIENCE } else { Span::ZERO }
-        {
-            self.interrupt();
+    /// Ends a trial or a probe.
+    pub fn interrupt(&mut self, now: Time) {
+        (self.phase, self.drain, self.acted_at) = (Phase::Steady, 0.0, now);
+    }
+
+    /// The load that filler is to make up.
+    pub fn filled_to(&self) -> Rate {
+        match self.phase {
+            Phase::Probe(probe) if probe.fills => probe.level,
+            _ => 0.0,
         }
     }
 
-    pub fn start_probe(&mut self, now: Time, from: Limit, offered: Rate, wanted: Rate) {
-        if !Probe::can_test(from, offered) {
-            // Only traffic can test so high a limit, so it is given a little more.
-            let filled = self.limit.filter(|limit| offered > 0.8 * limit.available);
-            self.limit = filled.map(|limit| limit.raised(GAIN * limit.available)).or(self.limit);
-            return;
-        }
-        // Routes come back once a minute, so one probe must find all the room that there is. Twice a limit of our own
-        // refutes it. Other people's traffic is refuted only near the line rate.
-        let (least, manner) = match self.limit {
-            Some(limit) => (
-                if limit.is_shared() { limit.rate / GAIN } else { 2.0 * limit.rate },
-                if self.probed { Manner::Wary } else { Manner::Bold },
-            ),
-            None => (from.available, Manner::Exploring),
-        };
-        let top = least.max(wanted.min(self.line.exactly().unwrap_or(Rate::INFINITY)));
-        (self.phase, self.acted_at) = (Phase::Probe(Probe::new(now, from, top, manner)), now);
+    /// Whether traffic has run into the limit lately enough to be held to it.
+    pub fn paces(&self, now: Time) -> bool {
+        self.met_at.is_some_and(|met| now - met < PACES_FOR)
     }
 
-    pub fn padding(&self, load: Load) -> Rate {
-        if let Phase::Probe(probe) = self.phase { probe.padding(load.offered()) } else { 0.0 }
-    }
-
-    pub fn pace(&self, load: Load) -> Option<Rate> {
-        let usual = self.limit.filter(|_| self.seen).map(|limit| pace::pace(limit, load, self.drain));
+    pub fn pace(&self, now: Time, load: Load) -> Option<Rate> {
+        let limit = self.limit.filter(|_| self.paces(now));
+        let usual = limit.and_then(|limit| pace::pace(limit, load, self.drain));
         match self.phase {
             Phase::Steady => usual,
             Phase::Trial(trial) => Some(trial.pace(self.drain)),
@@ -179,155 +152,255 @@ impl Bottleneck {
         }
     }
 
-    /// Takes the latest interval, which the detector has seen. Says whether there is a queue that only a train can
-    /// explain.
-    pub fn observe(
-        &mut self,
-        now: Time,
-        (it, sign): (Interval, Option<(Sign, Interval)>),
-        detector: &mut Detector,
-        load: Load,
-        rtt: Span,
-    ) -> bool {
-        let mut unexplained = false;
+    /// Ends what has lasted too long, and lets traffic that is held back test the limit when that is due.
+    pub fn tick(&mut self, now: Time, load: Load) {
+        let longest = if self.is_probing() { LONGEST_PROBE } else { self.rtt + LONGEST_TRIAL };
+        if self.is_adjusting() && now - self.acted_at > longest {
+            self.interrupt(now);
+        }
+        self.limit.take_if(|_| self.met_at.is_some_and(|met| now - met > KEPT_FOR));
+        let pressing = self.pace(now, load).is_some_and(|pace| GAIN * load.offered() > pace);
+        // Traffic that is being dropped has nothing to lose by a test.
+        let rarest = if load.firm > self.rate() { LEFT_ALONE } else { RAREST_TEST };
+        let rest = ((now - self.moved_at) / TESTS_IN_ITS_AGE).min(rarest);
+        // A train disturbs a steady line less, and shows as much unless a bucket or other people are in the way.
+        let needed = !self.is_plain() || load.bulk > 0.0 && now - self.moved_at < RESTLESS_FOR;
+        if !self.is_plain() && 2.0 * load.offered() < self.capacity() {
+            // Other traffic may find another limit, as larger packets do behind a limit of packets.
+            self.moved_at = now;
+        }
+        if let Some(limit) = self.limit
+            && pressing
+            && needed
+            && now - self.acted_at > rest.max(self.rtt + LAG)
+            && !self.is_adjusting()
+        {
+            self.start_probe(now, limit, None);
+        }
+    }
+
+    pub fn start_probe(&mut self, now: Time, limit: Limit, wanted: Option<Rate>) {
+        // The ramp overshoots by its rise in one round of news. A limit that has only just been found is worth more of that.
+        let step = if now - self.moved_at < LEFT_ALONE && wanted.is_none() || !self.is_measured() {
+            ALIKE
+        } else {
+            GAIN
+        } - 1.0;
+        let probe = Probe::new(limit, step / (self.rtt + LAG).as_secs(), wanted);
+        (self.phase, self.acted_at) = (Phase::Probe(probe), now);
+    }
+
+    /// Takes what a train showed: the line, and bounds on what other people leave of it, if it could tell. Gives what
+    /// is believed to pass, if only a probe can show that there is more.
+    pub fn hear_train(&mut self, now: Time, line: Line, left: Option<Range<Rate>>) -> Option<Limit> {
+        let was_plain = self.is_plain();
+        self.line = line;
+        if let Some(left) = left {
+            // One hello's delay is a rough measure. So a first suspicion leaves only half of the room that it shows,
+            // and a later train that suspects nothing gives back all that it shows.
+            let room = |rate| Limit::left(rate, line.rate).capacity();
+            self.left = match self.left {
+                _ if self.limit.is_some() || ALIKE * left.start > line.rate => None,
+                known if ALIKE * left.end < line.rate => known.or(Some(room(left.start / 2.0))),
+                known => known.map(|known| known.max(room(left.start))),
+            };
+        }
+        let Some(limit) = self.limit else {
+            let bound = (!line.exact && line.rate > 0.0).then(|| Limit::exclusive(line.rate));
+            return self.left.map(|left| Limit::left(left, line.rate)).or(bound);
+        };
+        if limit.is_shared() {
+            let rate = line.refine(limit.rate);
+            self.limit = Some(Limit::left(limit.available.min(rate), rate));
+        }
+        if self.is_plain() {
+            self.met_at = self.met_at.map(|_| now);
+        } else if was_plain && (!line.exact || line.rate > ALIKE.sqrt() * limit.rate) {
+            // No bucket is in the way, as an earlier train has shown. So this one can be believed.
+            self.limit = None;
+        }
+        self.limit.filter(|_| !self.is_plain())
+    }
+
+    /// Takes the latest sample, which the detector has seen.
+    pub fn observe(&mut self, now: Time, it: Sample, detector: &mut Detector, load: Load, rtt: Span) {
         self.rtt = rtt;
-        match (&mut self.phase, sign) {
-            (Phase::Trial(trial), _) => {
-                if let Some(verdict) = trial.observe(it, detector, self.line) {
-                    let trial = *trial;
-                    self.conclude(now, verdict, &trial, detector);
-                }
-            }
-            (Phase::Probe(probe), Some((sign, run)))
-                if is_plain(sign, &run)
-                    || self.limit.is_some() && (sign == Sign::Growing || load.bulk > 0.0) =>
+        let rate = if let Phase::Trial(trial) = self.phase {
+            trial.passed
+        } else {
+            self.limit.map_or(0.0, |it| it.available)
+        };
+        self.bucket.observe(&it, rate);
+        match (self.phase, detector.sign(load.bulk > 0.0)) {
+            (Phase::Trial(mut trial), _) => match trial.observe(it, detector, self.line) {
+                Some(finding) => self.conclude(now, finding, &trial, detector),
+                None => self.phase = Phase::Trial(trial),
+            },
+            (Phase::Probe(Probe { from, .. }), Some((sign, run)))
+                if sign > Sign::Standing || load.bulk > 0.0 =>
             {
-                let from = probe.from;
-                if let Some(limit) = probe.congested(now, &run, detector) {
-                    (self.limit, self.seen, self.probed, self.phase) =
-                        (Some(limit), true, limit == from, Phase::Steady);
+                self.interrupt(now);
+                if sign >= Sign::Losing {
+                    self.bucket.ran_dry();
                 }
-                (self.acted_at, self.congested_until) = (now, now + rtt + LINGER);
-            }
-            (Phase::Probe(probe), _) => {
-                if let Some(passed) = probe.observe(now, it, detector.is_losing(&it), load) {
-                    // An estimate of other people's traffic that is far off is worth no more than none.
-                    let left = |it: Limit| {
-                        if passed - it.available < (ALIKE - 1.0) * it.rate { passed } else { it.rate }
-                    };
-                    (self.limit, self.probed) =
-                        (self.limit.filter(|it| it.is_shared()).map(|it| it.raised(left(it))), false);
-                    self.line.passed(passed);
-                    (self.phase, self.acted_at) = (Phase::Steady, now);
+                // So short a look is rough. It may raise the limit, and a lower one would show in a trial.
+                let passed = detector.passed(&run).min(detector.passed(&it)).min(run.offered());
+                let (found, error) = (
+                    from.found_again(run.offered(), passed),
+                    GAIN - 1.0 + if sign == Sign::Losing { 2.0 / run.all.packets } else { 0.0 },
+                );
+                let known = self.limit.unwrap_or(Limit::left(from.available.max(load.offered()), from.rate));
+                if self.limit.is_some() || sign > Sign::Growing {
+                    self.meet(
+                        now,
+                        if found.available > known.available + error * from.rate { found } else { known },
+                    );
+                } else {
+                    // Delay alone sets no limit.
+                    self.left = Some(found.capacity().max(self.left.unwrap_or(self.line.rate)));
+                    self.congested_until = now + LINGER;
                 }
             }
-            (Phase::Steady, Some(sign)) => unexplained = !self.believe(now, sign, detector, load),
-            (Phase::Steady, None) if now >= self.congested_until => self.carried(detector.carrying()),
-            _ => {}
+            (Phase::Steady, Some((Sign::Standing, _)))
+                if self.drain > 0.0 && it.delivered() > GAIN.sqrt() * it.offered() => {}
+            (Phase::Steady, Some(sign)) => self.believe(now, sign, detector, load),
+            _ => self.pass(now, &it, detector, load),
         }
         // A queue that shrinks is still ours.
-        if !self.is_steady() || sign.is_some_and(|sign| sign.0 > Sign::Standing) {
-            self.shortest = it.queue;
-        } else if self.is_congested(now)
-            && detector.is_busy(&it)
-            && it.queue + detector.noise() < self.shortest
-        {
-            (self.shortest, self.congested_until) = (it.queue, self.congested_until.max(now + LINGER));
-        }
         let queues = self.is_congested(now) && it.queue > detector.noise();
-        self.drain = if queues { pace::drain(it.queue, rtt) } else { 0.0 };
-        unexplained
-    }
-
-    /// Acts on a sign. A mere queue is believed only where the link is known to pass no more than it does.
-    fn believe(&mut self, now: Time, (sign, run): (Sign, Interval), detector: &Detector, load: Load) -> bool {
-        let passed = detector.passed(&run);
-        let known = [self.line.exactly(), self.limit.map(|limit| limit.available)];
-        let near = known.into_iter().flatten().any(|known| ALIKE * passed > known);
-        if sign <= Sign::Growing && now < self.excused_until
-            || sign == Sign::Standing && near && load.bulk == 0.0 && load.firm < self.rate()
+        if queues
+            && detector.is_busy(&it)
+            && it.queue + detector.jitter() < it.queue_before
+            && self.drain > 0.0
         {
-            return true;
-        } else if sign <= Sign::Growing && !near {
-            self.growing_until = if sign == Sign::Growing { now + LINGER } else { now };
-            return run.queue < NOTABLE_QUEUE;
+            self.congested_until = self.congested_until.max(now + LINGER);
         }
-        if sign == Sign::Growing && !self.is_shared() {
-            // Whether it is a slight overload or a stall, the pace empties the queue. If not, the queue will stand.
-            self.set_limit(now, self.limit.unwrap_or(Limit::exclusive(self.line.rate.max(passed))), detector);
-            return true;
-        }
-        // One trial may take noise for other people's traffic. A lasting overload is tried again, less and less often.
-        let doubted = sign >= Sign::Losing && now >= self.retrial.0;
-        match self.limit.filter(|limit| limit.is_shared() && !doubted) {
-            Some(_) if sign == Sign::Standing => {}
-            Some(known) => {
-                self.set_limit(now, known.found_again(run.offered(), passed.min(run.offered())), detector)
-            }
-            None => {
-                self.phase = Phase::Trial(Trial::new(now, (sign, run), passed, self.limit));
-                // Routes move once, so a fall of the capacity waits until it is known how far it goes.
-                if sign == Sign::Overflowing && !self.is_shared() && (near || !self.is_measured()) {
-                    self.set_limit(now, Limit::exclusive(passed), detector);
-                }
-            }
-        }
-        true
+        let paced = self.pace(now, load).is_some() && !self.is_probing();
+        self.drain = if queues && paced { pace::drain(it.queue, rtt) } else { 0.0 };
     }
 
-    fn set_limit(&mut self, now: Time, limit: Limit, detector: &Detector) {
-        // Only if more than this was passing a moment ago has the underlay changed. Otherwise we were merely wrong.
-        let (carried, calm_at) = detector.carried;
-        if self.capacity().max(carried) - limit.capacity()
-            > (ALIKE - 1.0) * limit.available.max(limit.rate / 2.0)
-            && carried - limit.available > (GAIN - 1.0) / 2.0 * limit.rate
-            && now - calm_at < REVEALED_FOR
-        {
-            self.revealed_until = now + REVEALED_FOR;
+    /// Takes a sample without a sign. Traffic that passes a limit for longer than any bucket explains refutes it.
+    fn pass(&mut self, now: Time, it: &Sample, detector: &Detector, load: Load) {
+        let overdrawn = self.bucket.is_overdrawn() || self.limit.is_none_or(Limit::is_shared);
+        if let Phase::Probe(probe) = &mut self.phase {
+            // On a line that has just changed, TCP has more to lose by waiting than by overshooting.
+            probe.climb(it, overdrawn || now - self.moved_at < LEFT_ALONE && load.bulk > 0.0);
         }
-        (self.limit, self.seen) = (Some(limit), true);
-        // A queue that other people fill by themselves is the link's cost, and no longer our business.
-        if limit.available > 0.0 {
-            self.congested_until = now + self.rtt + LINGER;
-        }
-    }
-
-    fn conclude(&mut self, now: Time, verdict: Verdict, trial: &Trial, detector: &mut Detector) {
-        let wait = if trial.before.is_some_and(Limit::is_shared) { self.retrial.1 * 2 } else { Span::ZERO };
-        let wait = wait.clamp(RETRIAL.start, RETRIAL.end);
-        self.retrial = (now + wait, wait);
-        match verdict {
-            Verdict::Ours(limit) => {
-                // No measurement could have told of a policer, which shows no queue. Jitter may only hide one.
-                let plain = detector.noise() < NOTABLE_QUEUE / 4 || self.line.rate > 2.0 * limit.rate;
-                if self.limit.is_none() && !limit.is_shared() && !detector.is_busy(&trial.first) && plain {
-                    self.revealed_until = now + REVEALED_FOR;
-                }
-                self.set_limit(now, limit, detector);
-            }
-            Verdict::Gone => {
-                let known = trial.before.unwrap_or(Limit::exclusive(self.line.rate.max(trial.passed)));
-                self.set_limit(now, known, detector);
-            }
-            Verdict::Unclear => {}
-            Verdict::NotOurs(loss) => {
-                detector.excuse(loss);
-                (self.limit, self.congested_until, self.excused_until) =
-                    (trial.before, now, now + EXCUSED_FOR);
-                self.revealed_until = now;
-            }
-        }
-        (self.phase, self.acted_at) = (Phase::Steady, now);
-    }
-
-    /// This much has passed in calm.
-    fn carried(&mut self, rate: Rate) {
+        let Some(rate) = detector.carrying().filter(|_| now >= self.congested_until) else { return };
         self.line.passed(rate);
-        self.limit = match self.limit {
-            Some(limit) if limit.is_shared() && rate > GAIN * limit.available => {
-                Some(limit.raised(if ALIKE * rate < limit.rate { rate } else { limit.rate }))
+        if let Phase::Probe(probe) = self.phase {
+            if !probe.is_over(rate, overdrawn, self.rtt) {
+                return;
             }
-            other => other.filter(|limit| rate < ALIKE * limit.rate),
+            self.interrupt(now);
+            self.left = self.left.map(|left| left.max(Limit::left(rate, self.line.rate).capacity()));
+        }
+        let margin = |limit: &Limit| if limit.is_shared() { GAIN } else { ALIKE };
+        if let Some(limit) = self.limit.take_if(|limit| overdrawn && rate > margin(limit) * limit.available) {
+            // Other people may still take the rest of a shared line.
+            self.left = limit.is_shared().then(|| Limit::left(rate, limit.rate).capacity());
+            (self.moved_at, self.next_trial) = (now, now);
+        }
+    }
+
+    pub fn is_filled_by(&self, load: Rate) -> bool {
+        let known = [self.line.exactly(), self.limit.map(|limit| limit.available)];
+        known.into_iter().flatten().any(|known| ALIKE * load > known)
+    }
+
+    /// Acts on a sign. Delay alone is put down to our load only where the link is known to pass no more than that.
+    fn believe(&mut self, now: Time, (sign, run): (Sign, Sample), detector: &Detector, load: Load) {
+        let passed = detector.passed(&run);
+        let near = self.is_filled_by(passed);
+        let shared = self.limit.filter(|limit| limit.is_shared() && ALIKE * passed < limit.rate);
+        // An unmeasured link that queues at the most that it has ever passed need not be left to overflow.
+        let at_bound = !self.is_measured() && ALIKE * passed > self.line.rate && run.queue > QUEUE_AT_BOUND;
+        let sign = if sign == Sign::Growing && at_bound { Sign::Overflowing } else { sign };
+        if sign <= Sign::Growing
+            && load.bulk == 0.0
+            && (!near || sign == Sign::Standing && load.firm < self.rate())
+        {
+            if sign == Sign::Growing {
+                self.congested_until = now + LINGER;
+            }
+        } else if sign == Sign::Growing && near && shared.is_none() {
+            // Whether it is a slight overload or a stall, the pace empties the queue. If not, the queue will stand.
+            self.meet(
+                now,
+                self.limit
+                    .filter(|it| !it.is_shared())
+                    .map_or(Limit::exclusive(self.line.rate.max(passed)), |it| it.nudged(passed)),
+            );
+        } else if now >= self.next_trial
+            || shared.is_none() && (sign > Sign::Growing || self.limit.is_some_and(Limit::is_shared))
+        {
+            (self.phase, self.acted_at) =
+                (Phase::Trial(Trial::new(now, (sign, run), detector, self.limit)), now);
+            self.bucket.ran_dry();
+            // Routes move only once, so a fall of the capacity waits until it is known how far it goes.
+            if sign == Sign::Overflowing
+                && shared.is_none()
+                && (near || !self.is_measured() && run.offered() > ALIKE * detector.carried)
+            {
+                self.meet(now, Limit::exclusive(passed));
+            }
+        } else if let Some(shared) = shared.filter(|_| sign > Sign::Standing) {
+            // A full queue need not drop from all senders alike, so only a trial or a probe may find more room in it.
+            let found = shared.found_again(run.offered(), passed.min(run.offered()));
+            self.meet(now, if found.available < shared.available { found } else { shared });
+        }
+    }
+
+    fn conclude(&mut self, now: Time, finding: Finding, trial: &Trial, detector: &mut Detector) {
+        (self.phase, self.acted_at) = (Phase::Steady, now);
+        let jammed = detector.is_jammed();
+        match finding {
+            Finding::Ours(limit) => {
+                // A policer shows no queue. Jitter may only hide one.
+                let clear = detector.noise() < NOTABLE_QUEUE / 2 || self.line.rate > 2.0 * limit.rate;
+                if self.limit.is_none()
+                    && !limit.is_shared()
+                    && !trial.queued
+                    && clear
+                    && detector.is_losing(trial.first.all)
+                {
+                    self.policed_at = Some(now);
+                }
+                self.meet(now, limit);
+            }
+            Finding::NotOurs(_) if jammed => {
+                let rate = self.line.rate.max(ALIKE * ALIKE * trial.first.offered());
+                self.meet(now, Limit::shared(rate, trial.first.offered(), trial.passed));
+            }
+            Finding::NotOurs(loss) => {
+                detector.excuse(loss);
+                (self.limit, self.congested_until, self.policed_at) = (trial.before, now, None);
+            }
+        }
+        if !matches!(finding, Finding::Ours(limit) if !limit.is_shared()) {
+            self.next_trial = now + (now - self.moved_at).clamp(LEFT_ALONE, RAREST_TEST);
+        }
+    }
+
+    /// Traffic has run into this limit.
+    pub fn meet(&mut self, now: Time, limit: Limit) {
+        let known = self.limit.map(|limit| limit.available).or(self.line.exactly());
+        let same = known.is_some_and(|known| (known - limit.available).abs() < (ALIKE - 1.0) * limit.rate);
+        if !same || self.limit.is_none() {
+            self.bucket.forget_depth();
+        }
+        self.moved_at = if same || self.met_at.is_none() && ALIKE * limit.rate > self.line.rate {
+            self.moved_at
+        } else {
+            now
         };
+        (self.limit, self.met_at, self.congested_until) = (Some(limit), Some(now), now + self.rtt + LINGER);
+        self.acted_at = if self.is_adjusting() {
+            self.acted_at
+        } else {
+            self.acted_at.max(Time(now.0.saturating_sub(LINGER.0)))
+        };
+        // The limit is the better evidence.
+        self.left = None;
     }
 }

@@ -1,32 +1,40 @@
-//! Finds the signs of congestion in the last second's intervals.
+//! Finds the signs of congestion in the latest samples.
 //!
 //! What a link delivers says something of its capacity only while its bottleneck is never idle: from one queue to
-//! the next, or from one loss to the next. So the first interval of any trouble is left out of every measurement.
+//! the next, or from one loss to the next. So the first sample of any trouble is left out of every measurement.
 //! That also keeps a single stall, spike or outage from being a sign at all.
 
 use std::collections::VecDeque;
+use std::ops::Range;
 
-use super::interval::Interval;
+use super::estimate::ALIKE;
+use crate::link::sample::{ENOUGH_PACKETS, Sample, Tally};
 use crate::{Rate, Span, Time};
 
-const WINDOW: Span = Span::secs(2);
-/// A measurement goes back no further than this, so that it is of the present load.
-const RECENT: Span = Span::millis(330);
-/// Fewer packets cannot be what fills a link.
-pub(super) const ENOUGH_PACKETS: f64 = 16.0;
-/// Longer than a passing queue of someone else's is likely to grow.
-const LONG_QUEUE: Span = Span::millis(80);
-/// A shorter queue is not worth a measurement. TCP's own swings pass for jitter, so beside bulk flows a longer one
-/// always is.
-pub(super) const NOTABLE_QUEUE: Span = Span::millis(4);
-/// The bytes of a fair-sized packet.
-const PACKET: f64 = 500.0;
-/// In packets a second. With less passing, or less lost, a trial could tell nothing, and the loss is the link's own.
-const TESTABLE: (f64, f64) = (100.0, 30.0);
-/// A share of loss that is no sign, and the same during a probe. Lines lose that much by themselves.
-const SLIGHT_LOSS: (f64, f64) = (0.003, 0.01);
-/// The time over which the usual loss and load are taken.
+/// How long samples are kept, and the time over which the usual loss and load are taken.
 const MEMORY: Span = Span::secs(2);
+/// A measurement goes back no further than this, so that it is of the present load. Loss must last as long to be a sign.
+const RECENT: Span = Span::millis(330);
+/// A queue must grow for this long to be a sign.
+const BRIEF: Span = Span::millis(45);
+/// Delay alone is no proof of an overload until it has grown past this, which jitter and passing queues seldom do.
+const LONG_QUEUE: Span = Span::millis(120);
+/// A shorter queue is not worth a measurement.
+pub(super) const NOTABLE_QUEUE: Span = Span::millis(4);
+/// Any host delays a hello by up to this much.
+const LEAST_NOISE: Span = Span(300);
+/// A difference of this many standard deviations is no chance.
+pub(super) const SIGNIFICANT: f64 = 3.0;
+/// In packets a second. A link that passes fewer is not measured for its own traffic, and its loss is its own.
+pub(super) const BUSY: f64 = 100.0;
+/// In packets a second. If fewer are lost, a trial could tell nothing.
+const TESTABLE_LOSS: f64 = 30.0;
+/// Lines lose up to this share by themselves, so it is no sign.
+const SLIGHT_LOSS: f64 = 0.005;
+/// A queue that loses this share is overflowing.
+const HEAVY_LOSS: f64 = 0.05;
+/// The weight of one sample in the estimate of the jitter.
+const JITTER_WEIGHT: f64 = 1.0 / 16.0;
 
 /// From the weakest to the strongest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
@@ -43,18 +51,23 @@ pub(super) enum Sign {
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Detector {
-    window: VecDeque<Interval>,
+    window: VecDeque<Sample>,
     /// What was sent before this has been acted on.
     pub since: Time,
-    /// Trouble is expected, and the least of it must do.
+    /// A probe is under way, so loss is expected and a little of it is a sign.
     pub probing: bool,
     /// The usual change of the queue between two hellos, in microseconds.
     jitter: f64,
+    samples: f64,
+    /// The jitter of the whole round trip, which our own queue does not feed.
+    pub trip_jitter: Span,
     /// The share of packets that has lately been lost, and the share that a trial has shown not to be ours.
     pub loss: f64,
     own_loss: f64,
-    /// The usual load in calm, and when it was last calm.
-    pub carried: (Rate, Time),
+    /// The share that is lost while there is no queue.
+    unqueued_loss: f64,
+    /// The usual load while there is no queue or loss. It fades while there is.
+    pub carried: Rate,
 }
 
 impl Detector {
@@ -64,19 +77,18 @@ impl Detector {
 
     /// A queue up to this long may be only jitter.
     pub fn noise(&self) -> Span {
-        Span(300) + self.jitter() * 3
+        LEAST_NOISE + self.jitter() * SIGNIFICANT as u64
     }
 
     /// The packets that were lost beyond the link's own loss, with a margin for its changes.
-    pub fn excess_loss(&self, it: &Interval) -> f64 {
-        let own = self.own_loss + self.own_loss.min(0.1);
-        it.lost - it.packets * own.max(if self.probing { SLIGHT_LOSS.1 } else { SLIGHT_LOSS.0 })
+    pub fn excess_loss(&self, it: Tally) -> f64 {
+        it.lost - it.packets * (self.own_loss + self.own_loss.min(2.0 * HEAVY_LOSS)).max(SLIGHT_LOSS)
     }
 
     /// Whether that is more than chance explains.
-    pub fn is_losing(&self, it: &Interval) -> bool {
+    pub fn is_losing(&self, it: Tally) -> bool {
         let excess = self.excess_loss(it);
-        excess > 3.0 * (it.lost - excess).sqrt() + 1.5
+        excess > SIGNIFICANT * (it.lost - excess).sqrt() + 1.0
     }
 
     /// A trial has shown that this share is lost whatever we send. That holds for as long as the loss goes on.
@@ -84,18 +96,18 @@ impl Detector {
         (self.loss, self.own_loss) = (self.loss.max(loss), loss);
     }
 
-    fn is_calm(&self, it: &Interval) -> bool {
-        it.queue <= self.noise() && !self.is_losing(it)
+    pub fn is_calm(&self, it: &Sample) -> bool {
+        // Packets keep their order, so those of a dense stream are nearly all as late as jitter can make them.
+        it.queue <= self.noise() * if self.probing { 2 } else { 1 } && !self.is_losing(it.all)
     }
 
-    /// Whether a queue stood at both ends of the interval. A full link holds at least a packet.
-    pub fn is_busy(&self, it: &Interval) -> bool {
-        let queue = it.queue.min(it.queue_before);
-        queue > self.noise() && queue.as_secs() * it.delivered() > PACKET
+    /// Whether a queue stood at both ends of the sample. A full link holds at least a packet.
+    pub fn is_busy(&self, it: &Sample) -> bool {
+        it.standing() > self.noise().max(it.length / it.all.packets.max(1.0) as u64)
     }
 
     /// What got through. A change of the queue that may be jitter is left out.
-    pub fn passed(&self, it: &Interval) -> Rate {
+    pub fn passed(&self, it: &Sample) -> Rate {
         if it.queue.max(it.queue_before) > self.noise() {
             it.delivered()
         } else {
@@ -103,146 +115,145 @@ impl Detector {
         }
     }
 
-    /// `disturbed` says that the link is congested, or that an experiment has changed its load.
-    pub fn observe(&mut self, it: Interval, disturbed: bool, rtt: Span) {
+    pub fn observe(&mut self, it: Sample, rtt: Span) {
+        self.samples += 1.0;
         let fading = (it.length.as_secs() / MEMORY.as_secs()).min(1.0);
-        // A queue that fills or drains keeps its direction, and jitter turns about two times in three.
-        let step = |it: &Interval| it.queue.0 as f64 - it.queue_before.0 as f64;
+        // A queue that fills or drains keeps its direction, and jitter turns about. One turn may be a spike, so it is capped.
+        let step = |it: &Sample| it.queue.0 as f64 - it.queue_before.0 as f64;
         let (last, this) = (self.window.back().map_or(0.0, step), step(&it));
-        let turn = if last * this < 0.0 { 1.75 * last.abs().min(this.abs()) } else { 0.0 };
-        // Packets keep their order, so hurried hellos and those among padding meet less of it, and must not make it be forgotten sooner.
-        let change = turn.min(5.0 * self.jitter + 300.0 + rtt.0 as f64 / 16.0) - self.jitter;
-        let forgetting = if self.probing { 0.0 } else { fading.min(0.1) * 0.625 };
-        self.jitter += change * if change < 0.0 { forgetting } else { 0.0625 };
-        self.loss += (it.loss() - self.loss) * fading;
+        let turn = if last * this < 0.0 { 2.0 * last.abs().min(this.abs()) } else { 0.0 };
+        let change = turn.min(2.0 * self.noise().0 as f64 + JITTER_WEIGHT * rtt.0 as f64) - self.jitter;
+        // Packets keep their order, so hurried hellos meet less jitter. They must not make it be forgotten sooner.
+        self.jitter += change
+            * if change < 0.0 {
+                JITTER_WEIGHT.min(fading / 2.0) * f64::from(!self.probing)
+            } else {
+                JITTER_WEIGHT.max(2.0 / (self.samples + 2.0))
+            };
+        self.loss += (it.all.share() - self.loss) * fading;
+        if it.queue <= self.noise() + NOTABLE_QUEUE {
+            self.unqueued_loss += (it.all.share() - self.unqueued_loss) * fading / 2.0;
+        }
         if self.loss < self.own_loss / 2.0 {
             self.own_loss = 0.0;
         }
-        if !disturbed && self.is_calm(&it) {
-            self.carried = (self.carried.0 + (it.offered() - self.carried.0) * fading, it.began);
+        if self.is_calm(&it) && !self.probing {
+            self.carried += (it.offered() - self.carried) * fading;
         }
         self.window.push_back(it);
-        while self.window.pop_front_if(|oldest| it.began - oldest.began > WINDOW).is_some() {}
+        while self.window.pop_front_if(|oldest| it.began - oldest.began > MEMORY).is_some() {}
     }
 
-    /// What is being carried in calm, if that has lasted.
-    pub fn carrying(&self) -> Rate {
-        self.run(RECENT, |_, it| self.is_calm(it)).map_or(0.0, |run| run.delivered().min(run.offered()))
-    }
-
-    /// Whether this link's packets met the same as another's did in its `spell` of congestion. Nothing if that
-    /// cannot be told.
-    pub fn has_felt(&self, spell: &Interval, noise: Span) -> Option<bool> {
-        let (ended, noise) = (spell.began + spell.length, noise.max(self.noise()));
-        let during =
-            || self.window.iter().filter(|it| (spell.began..=ended).contains(&(it.began + it.length)));
-        let (least, most) = (spell.queue.min(spell.queue_before), spell.queue.max(spell.queue_before));
-        if least > noise * 2 {
-            let queue = during().map(|it| it.queue).max()?;
-            return (queue < least / 2 || queue < most * 9 / 8 + noise && queue + noise > least * 7 / 8)
-                .then_some(queue >= least / 2);
-        }
-        let all = during().copied().reduce(Interval::join)?;
-        let expected = spell.loss() * all.packets;
-        let alike = (all.lost - expected).abs() < expected / 4.0 + 2.0 * expected.sqrt();
-        (spell.length >= RECENT / 2
-            && expected > ENOUGH_PACKETS / 2.0
-            && (alike || all.lost < expected / 4.0))
-            .then_some(alike)
-    }
-
-    /// The last third of a second.
-    pub fn lately(&self) -> Interval {
-        let ended = self.window.back().map_or(Time(0), |it| it.began + it.length);
-        let recent = self.window.iter().filter(|it| ended - (it.began + it.length) < RECENT);
-        recent.copied().reduce(Interval::join).unwrap_or_default()
-    }
-
-    /// Whether what was sent up to then has been echoed.
-    pub fn has_seen(&self, time: Time) -> bool {
-        self.window.back().is_some_and(|it| it.began + it.length >= time)
-    }
-
-    /// The latest intervals that all pass `test`, joined, if they last for `least`.
-    fn run(&self, least: Span, test: impl Fn(usize, &Interval) -> bool) -> Option<Interval> {
-        let mut run = None::<Interval>;
-        for (_, it) in self
+    /// Whether a queue stands, and has brought loss with it. A path that has merely become longer loses no more than before.
+    pub fn is_jammed(&self) -> bool {
+        let queued = self
             .window
             .iter()
-            .enumerate()
             .rev()
-            .take_while(|(index, it)| it.began >= self.since && test(*index, it))
-        {
+            .take_while(|it| it.standing() > self.noise().min(self.trip_jitter * 2) + NOTABLE_QUEUE / 2);
+        let all = queued.fold(Tally::default(), |sum, it| sum + it.all);
+        all.lost > 1.0 + 2.0 * all.packets * self.unqueued_loss.max(SLIGHT_LOSS)
+    }
+
+    /// The latest sample, if a queue stood in it well above the noise.
+    pub fn standing(&self) -> Option<Sample> {
+        self.window.back().filter(|it| it.standing() > self.noise() * 2).copied()
+    }
+
+    /// The shortest and the longest queue of the last second, less and plus the noise.
+    pub fn queues_lately(&self, now: Time) -> Option<Range<Span>> {
+        let queues = self.window.iter().filter(|it| now - it.ended() < MEMORY / 2).map(|it| it.queue);
+        let covered = self.window.front().is_some_and(|oldest| now - oldest.began > MEMORY / 2);
+        (covered && queues.clone().count() > 2)
+            .then_some(queues.clone().min()? - self.noise()..queues.max()? + self.noise())
+    }
+
+    /// What has been passing without queue or loss, if that has lasted.
+    pub fn carrying(&self) -> Option<Rate> {
+        self.run(BRIEF * 2, |_, it| self.is_calm(it)).map(|run| run.delivered().min(run.offered()))
+    }
+
+    /// The latest samples that all pass `test`, joined, if they last for `least`.
+    fn run(&self, least: Span, test: impl Fn(usize, &Sample) -> bool) -> Option<Sample> {
+        let mut run = None::<Sample>;
+        let latest = self.window.iter().enumerate().rev();
+        for (_, it) in latest.take_while(|(index, it)| it.began >= self.since && test(*index, it)) {
             let joined = *run.insert(run.map_or(*it, |later| it.join(later)));
-            if joined.length >= RECENT && (joined.lost <= 0.0 || joined.lost >= ENOUGH_PACKETS) {
+            if joined.length >= RECENT && (joined.all.lost == 0.0 || joined.all.lost >= ENOUGH_PACKETS) {
                 break;
             }
         }
-        run.filter(|run| run.length >= least && run.packets >= ENOUGH_PACKETS && run.arrived > 0.0)
+        run.filter(|run| run.length >= least && run.all.packets >= ENOUGH_PACKETS && run.arrived > 0.0)
     }
 
-    /// Whether a run loses too much even without its worst interval. One burst of loss is a stall's.
-    fn keeps_losing(&self, run: &Interval) -> bool {
-        let parts = self.window.iter().filter(|it| it.began >= run.began && it.length < run.length);
-        let worst = parts.map(|it| self.excess_loss(it)).fold(0.0, f64::max);
-        self.is_losing(&Interval { lost: run.lost - worst, ..*run })
+    fn parts(&self, run: &Sample) -> impl Iterator<Item = &Sample> {
+        self.window.iter().filter(|it| it.began >= run.began)
+    }
+
+    /// Whether a run loses too much even without its worst sample. One burst of loss is a stall's.
+    fn keeps_losing(&self, run: &Sample) -> bool {
+        let parts = self.parts(run).filter(|it| it.length < run.length);
+        let worst = parts.map(|it| self.excess_loss(it.all)).fold(0.0, f64::max);
+        self.is_losing(Tally { lost: run.all.lost - worst, ..run.all })
     }
 
     /// The strongest sign, and the time over which the bottleneck was never idle.
-    pub fn sign(&self, bulk: bool) -> Option<(Sign, Interval)> {
+    pub fn sign(&self, bulk: bool) -> Option<(Sign, Sample)> {
         let noise = self.noise();
-        let shortest = Span::millis(if self.probing { 40 } else { 70 });
-        let queued = self.run(shortest, |_, it| self.is_busy(it)).and_then(|run| {
-            let steady = self.run(shortest, |_, it| self.is_busy(it) && it.queue > it.queue_before);
-            // A path that becomes longer does so in one step.
-            let grown = steady.filter(|run| {
-                let steps = self
-                    .window
-                    .iter()
-                    .filter(|it| it.began >= run.began)
-                    .map(|it| it.queue - it.queue_before);
-                let growth = run.queue - run.queue_before;
-                growth > noise && steps.max().is_some_and(|step| step * 8 < growth * 7)
-            });
-            let deep = run.queue.min(run.queue_before) > noise * 4;
-            let losing = self.keeps_losing(&run);
-            match grown {
-                _ if deep && (losing && run.loss() > 0.05 || self.is_losing(&run) && run.loss() > 0.25) => {
-                    Some((Sign::Overflowing, run))
-                }
-                Some(grown) if grown.queue > LONG_QUEUE => Some((Sign::Overflowing, grown)),
-                _ if losing && run.length >= RECENT => Some((Sign::Losing, run)),
-                _ => grown.map(|grown| (Sign::Growing, grown)),
-            }
+        let queued = self.run(BRIEF, |_, it| self.is_busy(it)).filter(|run| self.keeps_losing(run));
+        let overflowing = queued.filter(|run| run.standing() > noise * 2 && run.all.share() > HEAVY_LOSS);
+        // A path that becomes longer does so in one step, and a queue in several.
+        let rising = self.run(BRIEF, |_, it| self.is_busy(it) && it.queue > it.queue_before);
+        let grown = rising.filter(|run| {
+            let step = self.parts(run).map(|it| it.queue - it.queue_before).max().unwrap_or_default();
+            let growth = run.queue - run.queue_before;
+            growth > noise && growth.as_secs() > ALIKE * step.as_secs()
         });
+        let losing = queued.filter(|run| run.length >= RECENT).or_else(|| self.policed());
+        // TCP's own swings pass for jitter, so beside bulk flows any notable queue counts.
         let least = if bulk { NOTABLE_QUEUE } else { noise.max(NOTABLE_QUEUE) };
-        let standing = || self.run(RECENT, |_, it| it.queue.min(it.queue_before) > least);
-        queued
-            .or_else(|| Some((Sign::Losing, self.policed(if self.probing { shortest } else { RECENT })?)))
-            .or_else(|| Some((Sign::Standing, standing()?)))
+        let signs = [
+            (Sign::Overflowing, overflowing.or(grown.filter(|run| run.queue > LONG_QUEUE))),
+            (Sign::Losing, losing),
+            (Sign::Growing, grown),
+            (Sign::Standing, self.run(RECENT, |_, it| it.standing() > least)),
+        ];
+        // A trickle fills no line. Only TCP on a very slow one is worth measuring all the same.
+        let fills = |run: &Sample| {
+            bulk || run.data.packets + run.filler.packets - run.all.lost > BUSY * run.length.as_secs()
+        };
+        signs.into_iter().find_map(|(sign, run)| Some((sign, run.filter(fills)?)))
     }
 
-    /// A policer keeps losing, and passes as much in each interval. A host that falls behind does neither.
-    fn policed(&self, least: Span) -> Option<Interval> {
-        let passed = |it: &Interval| it.arrived / it.length.as_secs();
-        let latest = self.window.back().filter(|it| it.lost > 0.0)?;
-        let run = self.run(least, |index, it| {
-            let lately = |before: &&Interval| it.began - (before.began + before.length) < RECENT / 4;
-            self.window.range(..index).rev().take_while(lately).any(|before| before.loss() > it.loss() / 8.0)
-                && (passed(it) / passed(latest) - 1.0).abs() < 0.25 + 1.0 / it.packets.sqrt()
+    /// A policer keeps losing, and passes as much in each sample. A host that falls behind does neither.
+    fn policed(&self) -> Option<Sample> {
+        let passed = |it: &Sample| it.arrived / it.length.as_secs();
+        let latest = self.window.back().filter(|it| it.all.lost > 0.0)?;
+        let run = self.run(if self.probing { BRIEF } else { RECENT }, |index, it| {
+            let mut before =
+                self.window.range(..index).rev().take_while(|it2| it.began - it2.ended() < BRIEF * 2);
+            let spread = 2.0 * (ALIKE - 1.0) + 1.0 / it.all.packets.sqrt();
+            before.any(|before| before.all.share() > it.all.share() * (ALIKE - 1.0))
+                && (passed(it) / passed(latest) - 1.0).abs() < spread
         })?;
-        (self.may_be_policed(&run) && (self.probing || self.keeps_losing(&run))).then_some(run)
+        (self.is_testable(&run) && (self.probing || self.keeps_losing(&run))).then_some(run)
     }
 
-    /// Whether this is loss that a trial is to explain, should it go on.
-    pub fn may_be_policed(&self, it: &Interval) -> bool {
-        // Losing most of a load that it has been carrying, a link has failed.
-        let failed = it.loss() > 0.5 && it.offered() < 1.25 * self.carried.0;
+    /// Whether the latest loss is of a kind that a trial is to explain, should it go on.
+    pub fn awaits_trial(&self) -> bool {
+        let ended = self.window.back().map_or(Time(0), Sample::ended);
+        let lately = self.window.iter().filter(|it| ended - it.ended() < RECENT);
+        lately.copied().reduce(Sample::join).is_some_and(|it| self.is_testable(&it))
+    }
+
+    fn is_testable(&self, it: &Sample) -> bool {
+        // A link that loses most of a load that it has been carrying has failed.
+        let failed = 2.0 * it.all.share() > 1.0 && it.offered() < ALIKE * ALIKE * self.carried;
         let seconds = it.length.as_secs();
-        self.is_losing(it)
+        self.is_losing(it.all)
             && !failed
-            && it.packets - it.lost > TESTABLE.0 * seconds
-            && it.lost > TESTABLE.1 * seconds
+            && it.all.packets - it.all.lost > BUSY * seconds
+            && it.all.lost > TESTABLE_LOSS * seconds
     }
 }
 
@@ -250,15 +261,15 @@ impl Detector {
 mod tests {
     use super::*;
 
-    /// The sign after each interval, given its load, its loss and the queue at its end.
-    fn signs(intervals: &[(f64, f64, u64)]) -> Vec<Option<Sign>> {
+    /// The sign after each sample, given its load, its loss and the queue at its end.
+    fn signs(samples: &[(f64, f64, u64)]) -> Vec<Option<Sign>> {
         let (mut detector, mut before) = (Detector::default(), 0);
         let observe = |(index, &(offered, loss, queue)): (u64, _)| {
             let queues = [std::mem::replace(&mut before, queue), queue];
-            detector.observe(Interval::example(200 * index, offered, loss, queues), false, Span::ZERO);
+            detector.observe(Sample::example(200 * index, offered, loss, queues), Span::ZERO);
             detector.sign(false).map(|sign| sign.0)
         };
-        (0..).zip(intervals).map(observe).collect()
+        (0..).zip(samples).map(observe).collect()
     }
 
     #[test]
@@ -269,8 +280,8 @@ mod tests {
 
     #[test]
     fn a_queue_overflows_once_it_is_long_or_loses_much() {
-        let growing = signs(&[20, 40, 60, 90].map(|queue| (1.0, 0.0, queue)));
-        assert_eq!(growing, [None, None, Some(Sign::Growing), Some(Sign::Overflowing)]);
+        let growing = signs(&[20, 40, 60, 90, 130].map(|queue| (1.0, 0.0, queue)));
+        assert_eq!(growing, [None, None, Some(Sign::Growing), Some(Sign::Growing), Some(Sign::Overflowing)]);
         assert_eq!(signs(&[(1.0, 0.2, 20), (1.0, 0.3, 20)]), [None, Some(Sign::Overflowing)]);
     }
 

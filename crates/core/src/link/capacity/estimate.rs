@@ -9,6 +9,8 @@ pub(super) const ALIKE: f64 = 1.12;
 pub(super) const ROUGHLY: f64 = 1.5;
 /// The least gain that is not the error of a good measurement.
 pub(super) const GAIN: f64 = 1.04;
+/// A load is light if the line is this many times as fast. It makes no queue.
+pub(super) const LIGHT: f64 = 16.0;
 /// Other people's traffic needs headroom as ours does. With it counted so, admission fills the whole about as far as
 /// a link of our own.
 const OTHERS_HEADROOM: f64 = 1.1;
@@ -49,8 +51,14 @@ impl Limit {
         }
     }
 
-    pub fn raised(self, available: Rate) -> Self {
-        Self { available, rate: self.rate.max(available) }
+    /// The limit after a short queue has passed this much. A stall may have spoilt the measure, so it moves only a little.
+    pub fn nudged(self, passed: Rate) -> Self {
+        let step = GAIN.sqrt();
+        if self.is_shared() {
+            self
+        } else {
+            Self::exclusive(passed.clamp(self.rate / step, self.rate * step))
+        }
     }
 
     pub fn is_shared(self) -> bool {
@@ -85,14 +93,11 @@ impl Line {
         (self.rate, self.exact) = (self.rate.max(rate), self.exact && rate < GAIN * self.rate);
     }
 
-    /// A `large` train is all that an idle link can send, so a rough answer from it must do.
-    pub fn reported(&mut self, Reach { least, most }: Reach, large: bool) {
+    /// Takes what a train showed. Through jitter that is only a lower bound.
+    pub fn reported(&mut self, Reach { least, most }: Reach) {
         if most < ALIKE * least {
             *self = Self { rate: least.midpoint(most), exact: true };
-        } else if large && most < ROUGHLY * least {
-            // Jitter lowers the least, and moves the most either way.
-            *self = Self { rate: self.exactly().unwrap_or(most).clamp(least, most), exact: true };
-        } else if ROUGHLY * most < self.rate {
+        } else if most < ROUGHLY * least && ROUGHLY * most < self.rate {
             *self = Self { rate: least, ..Self::default() };
         } else {
             self.passed(least);
@@ -124,12 +129,12 @@ mod tests {
     fn a_rough_train_overrules_an_exact_one_only_where_it_contradicts_it() {
         let after = |least, most| {
             let mut line = Line { rate: 100.0, exact: true };
-            line.reported(Reach { least, most }, false);
+            line.reported(Reach { least, most });
             (line.rate, line.exact)
         };
         assert_eq!(after(60.0, Rate::INFINITY), (100.0, true));
         assert_eq!(after(150.0, Rate::INFINITY), (150.0, false));
-        assert_eq!(after(30.0, 60.0), (30.0, false));
+        assert_eq!([after(30.0, 40.0), after(30.0, 60.0)], [(30.0, false), (100.0, true)]);
         assert_eq!(after(49.0, 51.0), (50.0, true));
     }
 }

@@ -1,17 +1,15 @@
 //! What a link is offered, from the forwarding plane's counts.
 //!
-//! A rate is a mean over about half a second, so that packets which come at random do not pass for an overload.
-//! A change that chance cannot explain is taken at once, but for the burst in which a stalled host catches up.
+//! A rate is a mean over about half a second, so that packets which come at random do not pass for an overload. A change
+//! that chance cannot explain is taken at once if it shows twice running. The burst in which a stalled host catches up
+//! shows only once.
 
+use super::detector::SIGNIFICANT;
 use crate::{Count, Queued, Rate, Span, Time};
 
-/// A little under four ticks.
-const PERIOD: Span = Span::millis(95);
-const SMOOTHING: f64 = 0.2;
-/// In standard deviations of a count of packets.
-const SIGNIFICANT: f64 = 4.0;
-/// The longest stall whose backlog is told from new load.
-const LONGEST_LULL: Span = Span::millis(400);
+/// A little under two ticks.
+const PERIOD: Span = Span::millis(45);
+const SMOOTHED_OVER: Span = Span::millis(500);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(super) struct Load {
@@ -37,72 +35,55 @@ impl std::iter::Sum for Load {
     }
 }
 
-/// A time in which less came than before it.
-#[derive(Clone, Copy, Debug)]
-struct Lull {
-    since: Time,
-    level: Rate,
-    missing: f64,
-}
-
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct LoadMeter {
     pub load: Load,
-    /// Packets a second.
+    /// The load in the last period alone, and its packets a second.
+    pub latest: Load,
     pub packets: f64,
-    /// Their mean size.
-    pub packet_bytes: f64,
     last: Option<(Time, Count, Queued)>,
-    lull: Option<Lull>,
-    latest: Count,
-    /// The flow queue has yet to say how much of the load is bulk.
-    pub unsorted: bool,
 }
 
 impl LoadMeter {
     /// `queued` is absent while traffic does not go through the flow queue, whose counts then stand still.
     pub fn read(&mut self, now: Time, sent: Count, queued: Option<Queued>) {
         let (then, sent_before, before) = *self.last.get_or_insert((now, sent, queued.unwrap_or_default()));
-        self.latest = sent;
         if now - then < PERIOD {
             return;
         }
-        let queued = queued.unwrap_or(before);
-        (self.last, self.unsorted) = (Some((now, sent, queued)), false);
-        let rate = |count: u64, before: u64| count.wrapping_sub(before) as f64 / (now - then).as_secs();
+        let (queued, seconds) = (queued.unwrap_or(before), (now - then).as_secs());
+        self.last = Some((now, sent, queued));
+        let rate = |count: u64, before: u64| count.wrapping_sub(before) as f64 / seconds;
         let offered = rate(sent.bytes, sent_before.bytes) + rate(queued.dropped.bytes, before.dropped.bytes);
         let bulk = rate(queued.bulk_bytes, before.bulk_bytes).min(offered);
         self.packets = rate(sent.packets, sent_before.packets);
-        self.packet_bytes = rate(sent.bytes, sent_before.bytes) / self.packets.max(1.0);
+        let earlier =
+            std::mem::replace(&mut self.latest, Load { firm: offered - bulk, bulk, bulk_flows: 0.0 });
 
-        let deviation = offered.max(self.load.offered()) / (self.packets * PERIOD.as_secs()).max(1.0).sqrt();
-        let follow = |mean: &mut Rate, latest: Rate, fresh: Rate| {
-            let jumped = (fresh - *mean).abs() > SIGNIFICANT * deviation || latest == 0.0;
-            *mean = if jumped { fresh } else { *mean + (latest - *mean) * SMOOTHING };
+        let deviation = offered.max(self.load.offered()) / (self.packets * seconds).max(1.0).sqrt();
+        let follow = |mean: &mut Rate, earlier: Rate, latest: Rate| {
+            let both = mean.clamp(earlier.min(latest), earlier.max(latest));
+            let jumped = (both - *mean).abs() > SIGNIFICANT * deviation || earlier.max(latest) == 0.0;
+            let weight = (seconds / SMOOTHED_OVER.as_secs()).min(1.0);
+            *mean = if jumped {
+                both
+            } else {
+                *mean
+                    + (latest
+                        .midpoint(earlier)
+                        .clamp(*mean - SIGNIFICANT * deviation, *mean + SIGNIFICANT * deviation)
+                        - *mean)
+                        * weight
+            };
         };
-        let fresh = self.without_backlog(then, now, offered - bulk);
-        follow(&mut self.load.firm, offered - bulk, fresh);
-        follow(&mut self.load.bulk, bulk, bulk);
+        follow(&mut self.load.firm, earlier.firm, offered - bulk);
+        follow(&mut self.load.bulk, earlier.bulk, bulk);
         self.load.bulk_flows = if self.load.bulk > 0.0 { queued.bulk_flows.max(1.0) } else { 0.0 };
     }
 
-    /// The firm load of a period, less what only makes up for the lull before it.
-    fn without_backlog(&mut self, then: Time, now: Time, firm: Rate) -> Rate {
-        let lull = self.lull.take().filter(|lull| then - lull.since <= LONGEST_LULL);
-        let mut lull = lull.unwrap_or(Lull { since: then, level: self.load.firm, missing: 0.0 });
-        let length = (now - then).as_secs();
-        let late = (firm - lull.level).clamp(0.0, lull.missing / length);
-        let missed = (lull.level - firm) * length;
-        // A slight lull that chance began must not make a stall seem older than it is.
-        lull.since = if missed > lull.missing { then } else { lull.since };
-        lull.missing += missed;
-        self.lull = (lull.missing > 0.0).then_some(lull);
-        firm - late
-    }
-
     /// Traffic begins to go through the flow queue, which has counted this much in earlier spells.
-    pub fn start_queue(&mut self, now: Time, queued: Queued) {
-        (self.last, self.unsorted) = (Some((now, self.latest, queued)), true);
+    pub fn start_queue(&mut self, queued: Queued) {
+        self.last.iter_mut().for_each(|last| last.2 = queued);
     }
 }
 
@@ -110,7 +91,7 @@ impl LoadMeter {
 mod tests {
     use super::*;
 
-    /// The load after each 100 ms, given the packets of 1,000 bytes that were firm, bulk, and dropped of those.
+    /// The load after each 50 ms, given the packets of 1,000 bytes that were firm, bulk, and dropped of those.
     fn loads(periods: &[[u64; 3]]) -> Vec<Load> {
         let (mut meter, mut sent, mut queued) = (LoadMeter::default(), Count::default(), Queued::default());
         meter.read(Time(0), sent, Some(queued));
@@ -119,35 +100,34 @@ mod tests {
             sent.bytes = 1000 * sent.packets;
             queued.dropped.bytes += 1000 * dropped;
             queued.bulk_bytes += 1000 * bulk;
-            meter.read(Time(index * 100_000), sent, Some(queued));
+            meter.read(Time(index * 50_000), sent, Some(queued));
             meter.load
         };
         (1..).zip(periods).map(read).collect()
     }
 
     #[test]
-    fn a_surge_shows_at_once_with_its_drops_and_chance_does_not() {
-        let loads = loads(&[[100, 0, 0], [120, 0, 0], [300, 0, 150]]);
-        assert_eq!(loads.iter().map(|load| load.firm.round()).collect::<Vec<_>>(), [1e6, 1.04e6, 3e6]);
+    fn a_surge_shows_in_a_tenth_of_a_second_with_its_drops_and_chance_does_not() {
+        let loads =
+            loads(&[[100, 0, 0], [100, 0, 0], [120, 0, 0], [120, 0, 0], [300, 0, 150], [300, 0, 150]]);
+        assert!(loads[1].firm == 2e6 && loads[3].firm < 2.1e6 && loads[5].firm == 6e6, "{loads:?}");
     }
 
     #[test]
     fn a_host_that_catches_up_after_a_stall_is_no_surge() {
-        let last = |packets: &[u64]| {
+        let most = |packets: &[u64]| {
             let periods: Vec<_> = packets.iter().map(|&packets| [packets, 0, 0]).collect();
-            (loads(&periods).last().unwrap().firm / 1e4).round()
+            loads(&periods).iter().map(|load| load.firm / 2e4).fold(0.0, f64::max)
         };
-        assert_eq!([last(&[1000, 700, 1300]), last(&[1000, 500, 0, 2500])], [1000.0; 2]);
-        assert_eq!([last(&[1000, 700, 1800]), last(&[1000, 700, 1300, 1300])], [1500.0, 1300.0]);
-        assert!((last(&[1000, 990, 1000, 1000, 1000, 500, 1490]) - 1000.0).abs() <= 10.0);
+        assert!(most(&[1000, 1000, 700, 1300, 1000]) < 1020.0);
+        assert!(most(&[1000, 1000, 500, 0, 0, 3500, 1000, 1000]) < 1020.0);
+        assert_eq!(most(&[1000, 1000, 700, 1800, 1500]), 1500.0);
     }
 
     #[test]
     fn bulk_is_counted_apart_until_it_ends() {
-        let loads = loads(&[[100, 400, 0], [100, 0, 0]]);
-        assert_eq!(
-            loads.iter().map(|it| (it.firm.round(), it.bulk.round(), it.bulk_flows)).collect::<Vec<_>>(),
-            [(1e6, 4e6, 1.0), (1e6, 0.0, 0.0)]
-        );
+        let loads = loads(&[[100, 400, 0], [100, 400, 0], [100, 0, 0], [100, 0, 0]]);
+        let parts = |it: Load| (it.firm.round(), it.bulk.round(), it.bulk_flows);
+        assert_eq!([parts(loads[1]), parts(loads[3])], [(2e6, 8e6, 1.0), (2e6, 0.0, 0.0)]);
     }
 }

@@ -2,36 +2,29 @@
 //!
 //! # The model
 //! Somewhere along a tunnel is a **bottleneck**: a queue or a policer with a rate. Other people's traffic may share
-//! it, and so may other tunnels of this node (an **uplink**). The **capacity** is what is left for us. Beside that, a
-//! tunnel may lose packets, change its delay or stall, whatever we send.
+//! it, and so may other tunnels of this node (an **uplink**). Beside that, a tunnel may lose packets, change its delay
+//! or stall, whatever we send.
 //!
 //! There are three experiments:
-//! - a **train** is a burst of padding, and shows the *line rate*. That is the capacity until something shows less;
+//! - a **train** is a burst of padding. It shows the line's rate, and how much of that other people take;
 //! - a **trial** follows a sign of congestion, and sends less. It shows whose congestion it is, and sets a **limit**;
-//! - a **probe** sends more for a while, with padding if need be. It tests a limit, or room that trains leave in doubt.
+//! - a **probe** sends more than the limit, and either runs into it again or refutes it.
+//!
+//! They give two numbers. The **room** is what grants may promise. A route moves only once a minute, so too much room
+//! costs a minute of loss, and any doubt lowers it. The **pace** is what is let in now. Too low a pace drops traffic at
+//! once, so only congestion sets one, and traffic that it holds back keeps testing it.
 //!
 //! # Invariants
-//! A route may move once a minute. So too low a capacity costs some delay, but too high a one costs a minute of loss.
-//! 1. A train never raises what a limit leaves for us. Policers and other people's traffic let it through.
-//! 2. A limit is no more than arrived while the bottleneck was never idle. It goes only once more has passed than a
-//!    bucket can hold, and moves only on a second look.
-//! 3. A limit is tested within seconds of being set, and then at least once a minute while anyone wants more.
-//! 4. Loss is not the tunnel's own until a trial has said so, unless it is too slight to try or the tunnel has failed.
-//! 5. A fall is *revealed*, and excuses routes from their hold, only if more was passing a moment before or a
-//!    policer has been met. Otherwise the underlay has not changed, and we were merely wrong.
-//! 6. Nothing is paced until it has been congested or flooded. Firm traffic, which will not slow down, is never paced
-//!    to suit other people.
-//! 7. Padding is bounded, and a link that is asked for no more than it is known to carry gets none.
-//!
-//! Each echo ends an `interval`. The `detector` finds signs in those, and the `bottleneck` acts on them with a `trial` or
-//! a `probe`, and keeps the `estimate` and the `pace`. The `schedule` says when a `train` is due. If no echo comes, `flood`
-//! holds the traffic back.
+//! 1. A limit is no more than arrived while the bottleneck was never idle. Delay alone, far under the line's rate, sets none.
+//! 2. A limit goes once more has passed than a bucket can have held, or once a train shows that its cause has gone.
+//! 3. A queue that our load does not explain leaves no room until a train finds some. It moves no traffic.
+//! 4. Loss is not the path's own until a trial has said so, unless it is too slight to try or the tunnel has failed.
+//! 5. All padding is paid for from the node's allowance, and a link that is asked for no more than it carries gets none.
 
 mod bottleneck;
+mod bucket;
 mod detector;
 mod estimate;
-mod flood;
-mod interval;
 mod load;
 mod pace;
 mod padding;
@@ -42,34 +35,35 @@ mod trial;
 mod uplink;
 mod usage;
 
-pub(crate) use interval::{Departure, Sample};
 pub use pace::UNHINDERED;
 pub(crate) use train::Arrivals;
 pub(crate) use uplink::Uplinks;
 pub use usage::{UplinkId, Usage};
 
 use self::bottleneck::Bottleneck;
-use self::detector::{Detector, ENOUGH_PACKETS, Sign};
-use self::estimate::{ALIKE, GAIN, Limit, Line};
-use self::flood::Flood;
-use self::interval::Interval;
+use self::detector::{BUSY, Detector, NOTABLE_QUEUE};
+use self::estimate::{ALIKE, GAIN, LIGHT, Limit, Line};
 use self::load::{Load, LoadMeter};
+use self::pace::LAG;
+use self::padding::Witness;
 use self::schedule::Schedule;
-use self::train::{Train, TrainSender};
+use self::train::Train;
 use self::uplink::Membership;
-use crate::wire::Reach;
+use super::sample::{FILLER_BYTES, Sample, Sent, Verdict};
 use crate::{Count, Queued, Rate, Span, Time};
 
 /// A flow is bulk while it takes this share of a link's traffic.
 pub const BULK_SHARE: f64 = 0.01;
-/// An interval lasts for the first of these, or for the second if it has few packets.
-const INTERVALS: (Span, Span) = (Span::millis(20), Span::millis(150));
-/// How long hellos are hurried after a surge of load.
-const SURGE: Span = Span::millis(600);
-/// Traffic goes through the flow queue for this long after it last filled this share of the capacity.
-const QUEUED: (Span, f64) = (Span::secs(30), 0.8);
-/// In packets a second. Less traffic is no reason to measure a link.
-const BUSY: f64 = 100.0;
+/// How long a measurement takes to come back, beyond the round trip. Hellos are hurried for so long after a surge of load.
+const ANSWERED_WITHIN: Span = Span::millis(600);
+/// Traffic goes through the flow queue for this long after it last nearly filled the link.
+const QUEUED_FOR: Span = Span::secs(30);
+/// A link is in trouble for this long after it has queued.
+const TROUBLED_FOR: Span = Span::secs(3);
+/// A link grants nothing for this long after a queue that its own load does not explain.
+const CLOSED_FOR: Span = Span::secs(4);
+/// A link is jammed for this long after a standing queue has lost packets.
+const JAMMED_FOR: Span = Span::secs(1);
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Capacity {
@@ -81,32 +75,43 @@ pub(crate) struct Capacity {
     schedule: Schedule,
     detector: Detector,
     meter: LoadMeter,
-    flood: Flood,
-    /// The sample that the present interval began with, and the latest queue but for a witness's.
-    mark: Option<Sample>,
-    queue: Span,
     rtt: Span,
-    /// Packets that have arrived, and that no hello has counted yet.
-    uncounted: f64,
+    /// The jitter of the round trip, as the epoch measures it.
+    pub trip_jitter: Span,
+    /// When the last sample came, and whether the far host was then dropping data.
+    heard: Time,
+    overrun: bool,
     /// When loss began that a trial is to explain.
     losing_since: Option<Time>,
-    /// A time of congestion that other links may have shared, and when it became known.
-    spell: Option<(Sign, Interval, Time)>,
-    spell_ended: Time,
+    troubled_until: Time,
+    closed_until: Time,
+    jammed_until: Time,
+    /// Another link of this node is jammed, and both have been jammed together since this one was last calm.
+    beside_jam: bool,
+    shared_jam: bool,
+    /// When another link of this node last sent filler.
+    beside_filler: Option<Time>,
+    /// When this link last ran a probe, and when packets left of which it lost many more than it had been losing.
+    probed_at: Option<Time>,
+    hurt_at: Option<Time>,
+    /// The node is finding out which links share an uplink.
+    beside_test: bool,
     train: Option<Train>,
-    train_sender: TrainSender,
-    /// Packets of padding sent, cars included, and when a probe's next is due.
-    padding_sent: u64,
-    padding_at: Time,
+    trains_sent: u8,
+    /// What this link's own trains have shown, which still holds if it leaves an uplink.
+    own_line: Line,
+    witness: Witness,
+    /// Cars and filler sent so far, the filler that is paid for in this tick, and when its next packet is due.
+    filler_sent: u64,
+    filler: Rate,
+    filler_at: Time,
+    filler_until: Time,
     /// When a hello is to leave that asks for an answer at once.
     hello_at: Option<Time>,
     surge_until: Time,
     queued_until: Time,
     pace: Option<Rate>,
-    /// When a hello leaves to feel for a train, and how much longer a queue it met than the one before.
-    witness: Option<Time>,
-    rise: Option<Span>,
-    /// This link has felt another's train, at this line rate, and is to send one of its own.
+    /// This link has felt another's train, on a line of this rate, and is to send one of its own.
     owed_train: Option<Rate>,
     membership: Option<Membership>,
     /// Bytes of data: sent so far and in the last tick, and by the rest of the uplink.
@@ -116,22 +121,22 @@ pub(crate) struct Capacity {
 }
 
 impl Capacity {
-    pub fn new(head_start: Option<Rate>, passive: bool) -> Self {
+    pub fn new(now: Time, hint: Option<Rate>, passive: bool) -> Self {
         let mut capacity = Self { passive, ..Self::default() };
-        capacity.set_head_start(head_start);
+        capacity.set_hint(now, hint);
         capacity
     }
 
     /// Takes a capacity from the configuration or the state file, or none, in place of what was learned.
-    pub fn set_head_start(&mut self, capacity: Option<Rate>) {
-        self.bottleneck.set_head_start(capacity.filter(|rate| rate.is_normal() && *rate > 0.0));
+    pub fn set_hint(&mut self, now: Time, capacity: Option<Rate>) {
+        self.bottleneck.set_hint(now, capacity.filter(|rate| rate.is_normal() && *rate > 0.0));
     }
 
     /// Forgets all but what is known of the bottleneck.
-    pub fn end_epoch(&mut self) {
-        self.bottleneck.interrupt();
-        let Self { passive, bottleneck, schedule, train_sender, membership, .. } = *self;
-        *self = Self { passive, bottleneck, schedule, train_sender, membership, ..Self::default() };
+    pub fn end_epoch(&mut self, now: Time) {
+        self.bottleneck.interrupt(now);
+        let Self { passive, bottleneck, schedule, trains_sent, membership, .. } = *self;
+        *self = Self { passive, bottleneck, schedule, trains_sent, membership, ..Self::default() };
     }
 
     fn is_up(&self) -> bool {
@@ -149,20 +154,21 @@ impl Capacity {
 
     pub fn usage(&self, now: Time) -> Usage {
         let Load { bulk, bulk_flows, .. } = self.meter.load;
-        // For a moment, a download that has just begun would pass for an overload.
-        let unsorted = self.meter.unsorted && self.bottleneck.is_measured();
-        let most = if unsorted { QUEUED.1 * self.bottleneck.capacity() } else { Rate::INFINITY };
-        let doubt = self.bottleneck.in_doubt();
         Usage {
-            capacity: doubt.unwrap_or(self.bottleneck.capacity()),
+            capacity: self.bottleneck.capacity(),
+            left: if now < self.closed_until {
+                Some(0.0)
+            } else {
+                self.bottleneck.left.map(|_| self.bottleneck.room())
+            },
             line_rate: self.bottleneck.rate(),
-            measured: self.bottleneck.is_measured() && doubt.is_none(),
-            measuring: self.train.is_some()
-                || !self.bottleneck.is_steady()
-                || self.membership.is_some_and(|membership| membership.measuring)
-                || self.order(now).is_some(),
-            revealed: now < self.bottleneck.revealed_until,
-            offered: self.meter.load.offered().min(most),
+            measured: self.bottleneck.is_measured(),
+            measuring: (self.train.is_some() || self.wants_train(now))
+                && (self.bottleneck.is_measured() || self.schedule.may_show_more(self.bottleneck.line.rate))
+                || self.bottleneck.is_adjusting()
+                || self.beside_test && (self.membership.is_some() || self.bottleneck.left.is_some()),
+            policed: self.bottleneck.policed_at.is_some_and(|at| now - at < TROUBLED_FOR),
+            offered: self.meter.load.offered(),
             bulk,
             bulk_flows,
             uplink: self.membership.map(|membership| membership.id),
@@ -174,7 +180,7 @@ impl Capacity {
         self.schedule.ask(now, rate + self.load().offered() - self.meter.load.offered());
     }
 
-    /// The capacity, if sustained traffic or a head start has set it.
+    /// The capacity, if sustained traffic or a hint has set it.
     pub fn limit(&self) -> Option<Rate> {
         self.bottleneck.limit.map(Limit::capacity)
     }
@@ -183,37 +189,39 @@ impl Capacity {
         self.detector.jitter()
     }
 
-    /// Whether our own load may be what makes the tunnel queue or lose just now.
-    pub fn is_congested(&self, now: Time) -> bool {
-        self.bottleneck.is_congested(now) || now < self.bottleneck.growing_until
+    /// A delay up to this long may be chance. An idle link knows its round trip's jitter sooner than its own direction's.
+    fn noise(&self) -> Span {
+        self.detector.noise().max(self.trip_jitter * 2)
     }
 
-    /// The same, or it takes about all that other people's traffic leaves, so that any queue is its doing.
+    /// Whether our own load may be what makes the tunnel queue or lose just now.
+    pub fn is_congested(&self, now: Time) -> bool {
+        self.bottleneck.is_congested(now)
+    }
+
+    /// True if our traffic may be filling the tunnel: it is congested, or we use nearly all that other people leave.
     pub fn may_be_full(&self, now: Time) -> bool {
-        let taken = |limit: Limit| {
-            limit.is_shared() && limit.available > 0.0 && ALIKE * self.load().offered() > limit.available
-        };
-        self.is_congested(now) || self.bottleneck.limit.is_some_and(taken)
+        let taken = |limit: Limit| limit.is_shared() && ALIKE * self.load().offered() > limit.available;
+        let shares = self.beside_jam && self.detector.standing().is_some()
+            || now < self.jammed_until && !self.is_load_light();
+        self.is_congested(now)
+            || shares
+            || self.bottleneck.limit.is_some_and(taken) && self.meter.packets > BUSY
+    }
+
+    /// Whether the load is too small a part of the line to make it queue.
+    pub fn is_load_light(&self) -> bool {
+        self.load().offered() * LIGHT < self.bottleneck.line.rate || self.meter.packets < BUSY
+    }
+
+    /// Whether the load is light, or has been carried without trouble. Loss that begins then is not of our making.
+    pub fn is_load_steady(&self) -> bool {
+        self.is_load_light() || self.load().offered() < ALIKE * self.detector.carried
     }
 
     /// Whether our own traffic keeps the bottleneck sending for most of the time, so that most hellos may queue behind it.
     pub fn is_busy(&self) -> bool {
         self.bottleneck.is_measured() && 2.0 * self.load().offered() > self.bottleneck.rate()
-    }
-
-    /// Whether it is offered more firm load than it passes. The pace then empties a queue only slowly.
-    pub fn is_overloaded(&self) -> bool {
-        self.bottleneck.limit.is_some_and(|limit| self.meter.load.firm > limit.rate)
-    }
-
-    /// Whether it is yet to be found out whose loss it is.
-    pub fn is_undecided(&self, now: Time) -> bool {
-        self.bottleneck.is_on_trial()
-            || !self.passive
-                && !self.is_congested(now)
-                && self
-                    .losing_since
-                    .is_some_and(|since| now - since.max(self.bottleneck.acted_at + self.rtt) < SURGE)
     }
 
     /// The most that is let into the link, if it is paced.
@@ -233,12 +241,11 @@ impl Capacity {
 
     /// Whether the link needs every tick.
     pub fn is_active(&self, now: Time) -> bool {
-        self.is_hurried(now) || self.train.is_some() || self.order(now).is_some()
+        self.is_hurried(now) || self.train.is_some() || self.wants_train(now)
     }
 
     fn is_hurried(&self, now: Time) -> bool {
-        self.is_surging(now)
-            || self.leads() && (!self.bottleneck.is_steady() || self.bottleneck.is_draining())
+        self.is_surging(now) || self.leads() && self.bottleneck.is_adjusting()
     }
 
     /// Reads the forwarding plane's counts. Call it at every tick.
@@ -246,84 +253,102 @@ impl Capacity {
         self.sent_in_tick = self.sent.replace(sent.bytes).map_or(0, |before| sent.bytes.wrapping_sub(before));
         let before = self.meter.load.offered();
         self.meter.read(now, sent, self.pace.map(|_| queued()));
-        let (offered, capacity) = (self.meter.load.offered(), self.bottleneck.capacity());
-        if offered > (1.25 * before).max(capacity) && self.meter.packets > BUSY && self.paced_at().is_none() {
-            self.surge_until = now + SURGE;
+        let rose = self.meter.latest.offered() > (ALIKE * ALIKE * before).max(self.bottleneck.capacity());
+        if rose && self.meter.packets > BUSY && self.paced_at().is_none() || self.flood(now).is_some() {
+            // An idle link may have had no sample for long, and that silence is not the flood's.
+            self.heard = if self.is_surging(now) { self.heard } else { now };
+            self.surge_until = now + ANSWERED_WITHIN;
         }
-        let line = Line { rate: capacity.max(BUSY * self.meter.packet_bytes), ..self.bottleneck.line };
-        let unlimited = self.bottleneck.limit.is_none() && self.meter.packets > BUSY;
-        self.flood.tick(now, self.meter.load.firm, unlimited.then_some(line), self.rtt);
-        if self.flood.pace.is_some() {
-            self.surge_until = now + SURGE;
+        self.shared_jam |= self.beside_jam && now < self.jammed_until;
+        if now > self.troubled_until && !self.is_congested(now) && std::mem::take(&mut self.shared_jam) {
+            self.bottleneck.unjam();
         }
-        self.bottleneck.expire(now, self.rtt);
-        self.schedule.follow(now, &self.bottleneck, self.load().offered(), self.meter.packet_bytes);
-        if self.train.is_some_and(|train| now - train.left.1 > self.rtt + SURGE) {
-            self.hear_report(now, Reach { least: 0.0, most: Rate::INFINITY });
-        }
+        self.bottleneck.tick(now, self.load());
+        self.finish_train(now);
         if self.is_hurried(now) && !self.passive {
             self.hello_at.get_or_insert(now);
         }
     }
 
+    /// The pace for a flood that keeps out even the hellos that would measure it. It halves until they are echoed again.
+    fn flood(&self, now: Time) -> Option<Rate> {
+        let silence = now - self.heard - self.rtt - ANSWERED_WITHIN / 2;
+        let (firm, least) =
+            (self.meter.load.firm, 2.0 * self.bottleneck.rate().max(BUSY * FILLER_BYTES as f64));
+        (self.is_surging(now) && firm > least && silence > Span::ZERO)
+            .then(|| least.max(firm * (-silence.as_secs() / LAG.as_secs()).exp2()))
+    }
+
     /// Works out the pace for the forwarding plane. Call it at every tick.
     pub fn pace(&mut self, now: Time, queued: impl FnOnce() -> Queued) -> Option<Rate> {
         let (load, bottleneck) = (self.load(), &self.bottleneck);
-        if bottleneck.is_measured() && load.offered() > QUEUED.1 * bottleneck.capacity()
+        if bottleneck.is_measured() && ALIKE * ALIKE * load.offered() > bottleneck.capacity()
             || self.is_congested(now)
         {
-            self.queued_until = now + QUEUED.0;
+            self.queued_until = now + QUEUED_FOR;
         }
         let share = |pace| self.membership.map_or(pace, |_| pace::share(pace, self.meter.load, load));
         let pace = (now < self.queued_until.max(self.surge_until) && self.is_up() && !self.passive)
-            .then(|| bottleneck.pace(load).map(share).or(self.flood.pace).unwrap_or(UNHINDERED));
+            .then(|| bottleneck.pace(now, load).map(share).or(self.flood(now)).unwrap_or(UNHINDERED));
         if self.pace.is_none() && pace.is_some() {
-            self.meter.start_queue(now, queued());
+            self.meter.start_queue(queued());
         }
         self.pace = pace;
         pace
     }
 
-    pub fn departure(&self, at: Time, data: Count, control: u64) -> Departure {
-        Departure { at, data, control, padding: self.padding_sent, siblings: self.siblings_sent }
+    /// Adds its own counts to those of a hello that leaves now.
+    pub fn complete(&self, sent: Sent) -> Sent {
+        Sent { filler: self.filler_sent, siblings: self.siblings_sent, ..sent }
     }
 
-    pub fn hear_echo(&mut self, now: Time, sample: Sample, rtt: Span) {
-        let (left, before) = (sample.departure.at, std::mem::replace(&mut self.queue, sample.queue));
-        if self.witness.is_some_and(|at| at <= left && left - at < INTERVALS.0) && self.rise.is_none() {
-            (self.witness, self.rise, self.queue) = (Some(left), Some(sample.queue - before), before);
-            // A train's own queue is neither congestion nor jitter.
-            return;
+    /// Learns from a sample, and says what explains its queue and loss. `overrun` says that the far host is dropping data.
+    pub fn observe(&mut self, now: Time, mut it: Sample, overrun: bool, rtt: Span) -> Verdict {
+        (self.rtt, self.heard, self.overrun) = (rtt, now, overrun);
+        if !self.bottleneck.is_probing() {
+            // A train overfills any shallow buffer, and that is no congestion.
+            self.train.iter_mut().for_each(|train| train.counted = train.counted + it.filler);
+            it.all = it.all - it.filler;
         }
-        self.rtt = rtt;
-        let mut it = Interval::between(self.mark.get_or_insert(sample), &sample);
-        if it.length < if it.packets < ENOUGH_PACKETS { INTERVALS.1 } else { INTERVALS.0 } {
-            return;
+        if overrun && !self.detector.is_busy(&it) {
+            it.all.lost = 0.0;
         }
-        self.mark = Some(sample);
-        it.settle(&mut self.uncounted);
-        if sample.overrun && !self.detector.is_busy(&it) {
-            it.lost = 0.0;
-        } else if !self.bottleneck.is_probing() {
-            // A train overfills any shallow buffer.
-            it.lost -= it.padding_lost;
+        let queued = it.standing() > self.noise() + NOTABLE_QUEUE * 2;
+        if queued {
+            self.troubled_until = now + TROUBLED_FOR;
         }
-        (self.detector.probing, self.detector.since) = (self.bottleneck.is_alert(), self.bottleneck.acted_at);
-        self.flood.hear_echo(now, self.detector.is_losing(&it));
-        self.detector.observe(it, self.is_congested(now), rtt);
-        let losing = if self.losing_since.is_some() && it.loss() < 0.5 { self.detector.lately() } else { it };
-        self.losing_since = self.detector.may_be_policed(&losing).then(|| self.losing_since.unwrap_or(now));
+        let stands = queued && it.queue + self.detector.noise() > it.queue_before;
+        if stands && ALIKE * it.offered() < self.bottleneck.line.rate.max(BUSY * FILLER_BYTES as f64) {
+            self.closed_until = now + CLOSED_FOR;
+        }
+        (self.detector.probing, self.detector.since) =
+            (self.bottleneck.is_probing(), self.bottleneck.acted_at);
+        self.detector.trip_jitter = self.trip_jitter;
+        let filled = self.beside_filler.is_some_and(|at| it.began < at + LAG);
+        if it.all.share() > 2.0 * self.detector.loss && self.detector.is_losing(it.all) {
+            self.hurt_at = Some(it.ended());
+        }
+        self.detector.observe(it, rtt);
         let load = self.load();
-        let sign = self.detector.sign(load.bulk > 0.0);
-        if let Some((sign, run)) = sign
-            && (sign >= Sign::Losing || load.bulk > 0.0 || self.bottleneck.is_shared())
-            && run.began >= self.spell_ended
-            && self.spell.is_none()
-        {
-            (self.spell, self.spell_ended) = (Some((sign, run, now)), run.began + run.length);
-        }
         if self.leads() {
-            self.schedule.doubt = self.bottleneck.observe(now, (it, sign), &mut self.detector, load, rtt);
+            self.bottleneck.observe(now, it, &mut self.detector, load, rtt);
+        }
+        // TCP changes its rate within a round trip, so a queue beside it is watched closely.
+        if self.paced_at().is_some() && load.bulk > 0.0 && it.queue > self.detector.noise() + NOTABLE_QUEUE {
+            self.surge_until = self.surge_until.max(now + LAG);
+        }
+        if self.detector.is_jammed() {
+            self.jammed_until = now + JAMMED_FOR;
+        }
+        let losing = !self.passive && self.detector.awaits_trial();
+        self.losing_since = losing.then(|| self.losing_since.unwrap_or(now));
+        let awaited = |since: Time| now - since.max(self.bottleneck.acted_at + rtt) < ANSWERED_WITHIN;
+        match () {
+            () if overrun || it.filler.packets > 0.0 || filled && it.all.lost > 0.0 => Verdict::Unknown,
+            () if self.bottleneck.is_on_trial() => Verdict::Pending,
+            () if self.may_be_full(now) => Verdict::Congestion,
+            () if self.losing_since.is_some_and(awaited) => Verdict::Pending,
+            () => Verdict::Path,
         }
     }
 }

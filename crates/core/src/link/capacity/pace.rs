@@ -1,6 +1,6 @@
 //! How fast traffic is let into a bottleneck, so that the queue forms in this node, where light flows can pass it.
 
-use super::estimate::Limit;
+use super::estimate::{ALIKE, GAIN, Limit};
 use super::load::Load;
 use crate::{Rate, Span};
 
@@ -8,31 +8,29 @@ use crate::{Rate, Span};
 pub const UNHINDERED: Rate = 1e12;
 /// The share of a limit that is let in. The rest is for control packets and for error.
 const USABLE: f64 = 0.98;
-/// Traffic that will not slow down gets this much slack while it fits. Near the limit a pace would drop what the
-/// tunnel might have carried.
-const SLACK: f64 = 1.05;
 /// The most of the pace that is given up to empty the tunnel's queue.
-const MOST_DRAIN: f64 = 0.25;
+pub(super) const MOST_DRAIN: f64 = 0.25;
 /// How old the news of a queue is, beyond the round trip.
-const LAG: Span = Span::millis(100);
+pub(super) const LAG: Span = Span::millis(100);
 
 /// The share of the pace to give up, so that a queue of ours goes in two rounds of news.
 pub(super) fn drain(queue: Span, rtt: Span) -> f64 {
     (queue.as_secs() / (2.0 * (rtt + LAG).as_secs())).min(MOST_DRAIN)
 }
 
-pub(super) fn pace(limit: Limit, load: Load, drain: f64) -> Rate {
-    // Other people's TCP takes whatever we leave. Once next to nothing is left, bulk stops yielding and claims half.
-    let usable = USABLE * if limit.available > limit.rate / 8.0 { limit.available } else { limit.rate / 2.0 };
-    // Firm traffic never yields to others: their queue would drop far less of it than the pace.
-    let least = if drain == 0.0 && load.bulk == 0.0 && load.firm < 1.005 * limit.rate {
-        SLACK * limit.rate
-    } else if load.firm < USABLE * limit.rate || limit.is_shared() {
-        (SLACK * load.firm).min(USABLE * limit.rate)
+/// Nothing if holding traffic back would only hand its share of the line to other people.
+pub(super) fn pace(limit: Limit, load: Load, drain: f64) -> Option<Rate> {
+    let usable = USABLE * limit.available * (1.0 - drain);
+    // Traffic that will not slow down is not held back while it fits. The pace would drop what the tunnel might carry.
+    let firm = GAIN * load.firm;
+    if limit.is_shared() {
+        // A shared queue drops far less of it than the pace would, and other people's TCP takes all that bulk yields.
+        (load.bulk > 0.0 && usable > firm.max((ALIKE - 1.0) * limit.rate)).then_some(usable)
+    } else if drain == 0.0 && load.bulk == 0.0 && load.firm < limit.rate {
+        Some(GAIN * limit.rate)
     } else {
-        0.0
-    };
-    least.max(usable * (1.0 - drain))
+        Some(usable.max(if load.firm < USABLE * limit.rate { firm.min(USABLE * limit.rate) } else { 0.0 }))
+    }
 }
 
 /// One link's part of the pace of an uplink. Firm traffic goes first, and bulk flows share the rest equally.
@@ -59,20 +57,23 @@ mod tests {
     #[test]
     fn only_bulk_and_an_overload_are_held_under_the_limit() {
         let paces = [load(99.0, 0.0), load(104.0, 0.0), load(10.0, 2.0)];
-        assert_eq!(paces.map(|load| pace(Limit::exclusive(100.0), load, 0.0)), [105.0, 98.0, 98.0]);
+        assert_eq!(paces.map(|load| pace(Limit::exclusive(100.0), load, 0.0)), [104.0, 98.0, 98.0].map(Some));
     }
 
     #[test]
     fn draining_a_queue_costs_firm_traffic_that_fits_nothing() {
-        let paces = [load(80.0, 0.0), load(200.0, 0.0), load(10.0, 2.0)];
-        assert_eq!(paces.map(|load| pace(Limit::exclusive(100.0), load, 0.25)), [84.0, 73.5, 73.5]);
+        let paces = [load(75.0, 0.0), load(200.0, 0.0), load(10.0, 2.0)];
+        assert_eq!(paces.map(|load| pace(Limit::exclusive(100.0), load, 0.25)), [78.0, 73.5, 73.5].map(Some));
     }
 
     #[test]
     fn bulk_yields_to_other_people_until_little_is_left_and_firm_traffic_not_at_all() {
         let beside = |others: Rate, load| pace(Limit { available: 100.0 - others, rate: 100.0 }, load, 0.0);
-        assert_eq!([25.0, 75.0, 90.0].map(|others| beside(others, load(1.0, 2.0))), [73.5, 24.5, 49.0]);
-        assert_eq!(beside(90.0, load(60.0, 0.0)), 105.0);
+        assert_eq!(
+            [25.0, 75.0, 90.0].map(|others| beside(others, load(1.0, 2.0))),
+            [Some(73.5), Some(24.5), None]
+        );
+        assert_eq!(beside(90.0, load(60.0, 0.0)), None);
     }
 
     #[test]

@@ -1,68 +1,204 @@
-//! Sends a link's trains, a probe's padding and the hellos that time them, and acts on a train's report.
+//! Sends a link's trains, its filler and the hellos that time them, and acts on what a train shows.
 
-use super::estimate::{GAIN, Limit};
-use super::schedule::HEADROOM;
-use super::train::{CAR_BYTES, Order, PADDING, Train};
-use super::{BUSY, Capacity, INTERVALS, SURGE};
+use super::detector::{BUSY, NOTABLE_QUEUE};
+use super::estimate::{ALIKE, GAIN, Line};
+use super::schedule::Order;
+use super::train::Train;
+use super::{ANSWERED_WITHIN, Capacity};
+use crate::link::allowance::{Allowance, Allowances};
 use crate::link::budget::LIGHT_DATA;
+use crate::link::liveness::TICK;
+use crate::link::sample::{FILLER_BYTES, FILLER_PADDING};
 use crate::wire::{Packet, Reach};
 use crate::{Rate, Span, Time};
 
-/// A share of packets lost.
-const BLINDING: f64 = 0.25;
-/// Padding leaves in clumps this far apart.
+/// What the control thread can send beside its other work: 100 Mbit/s.
+const MOST_FILLER: Rate = 12.5e6;
+/// Filler leaves in clumps this far apart.
 const CLUMP: Span = Span::millis(1);
+
+/// A hello that feels for the queue of a train, on this link or another.
+#[derive(Clone, Copy, Debug, Default)]
+pub(super) struct Witness {
+    /// When it is to leave, and then when it did.
+    at: Option<Time>,
+    /// The queue that the hello before it met, and how much more it met itself.
+    pub before: Span,
+    pub rise: Option<Span>,
+}
 
 impl Capacity {
     /// The load that is a reason to measure.
-    fn busy_load(&self) -> Rate {
-        if self.meter.packets > BUSY || self.membership.is_some() { self.load().offered() } else { 0.0 }
-    }
-
-    pub(super) fn order(&self, now: Time) -> Option<Order> {
-        let (offered, jitter) = (self.busy_load(), self.jitter());
-        let needed = offered.max(self.schedule.asked(now, SURGE));
-        match self.owed_train.filter(|_| needed > 0.0 && !self.is_congested(now)) {
-            _ if self.passive || self.slow && needed < LIGHT_DATA => None,
-            Some(rate) => Some(Order::measuring(rate, jitter, 1)),
-            None => self.schedule.due(now, &self.bottleneck, offered, jitter).filter(|_| self.leads()),
+    pub(super) fn busy_load(&self) -> Rate {
+        if self.meter.packets > BUSY || self.membership.is_some() {
+            self.load().offered().max(self.meter.latest.offered() / ALIKE)
+        } else {
+            0.0
         }
     }
 
-    /// The train that could leave now.
-    pub(super) fn next_train(&self, now: Time) -> Option<Train> {
-        let order = self.order(now).filter(|_| self.is_up() && self.train.is_none())?;
-        self.train_sender.assemble(now, order, self.load().offered().max(self.owed_train.unwrap_or(0.0)))
+    pub(super) fn wants_train(&self, now: Time) -> bool {
+        let needed = self.busy_load().max(self.schedule.asked(now));
+        let owed = self.owed_train.is_some() && !self.bottleneck.is_adjusting();
+        needed > if self.slow { LIGHT_DATA } else { 0.0 }
+            && !self.passive
+            && self.is_up()
+            && self.train.is_none()
+            && self.losing_since.is_none()
+            && (now >= self.closed_until
+                || self.is_holding()
+                || self.busy_load() > self.bottleneck.line.rate / ALIKE)
+            && (self.witness.before < self.detector.noise() + NOTABLE_QUEUE * 2)
+            && (owed || self.leads() && self.schedule.is_due(now, &self.bottleneck, self.busy_load()))
     }
 
-    /// Starts a train if one is due. One that measures must be `alone`. A hello follows, to feel for its queue.
-    pub(super) fn start_train(&mut self, now: Time, alone: bool) -> Option<Train> {
-        let train = *self.train.insert(self.next_train(now).filter(|train| alone || train.lasts.is_none())?);
-        self.train_sender.dispatch(&train);
-        self.schedule.departed(now, &self.bottleneck, self.busy_load());
+    /// Whether the next train is long enough to be felt on other links, which must then listen for it.
+    pub(super) fn needs_witnesses(&self) -> bool {
+        self.bottleneck.is_measured() || self.owed_train.is_some()
+    }
+
+    /// The train to send, if the allowance that applies can pay for it.
+    fn order<'a>(
+        &self,
+        now: Time,
+        allowances: &'a mut Allowances,
+        late: bool,
+    ) -> Option<(Order, &'a mut Allowance)> {
+        let troubled = late || now < self.troubled_until;
+        let allowance = if troubled { &mut allowances.troubled } else { &mut allowances.sound };
+        let mut bottleneck = self.bottleneck;
+        bottleneck.line = self.owed_train.map_or(bottleneck.line, |rate| Line { rate, exact: true });
+        let order = self.schedule.order(
+            now,
+            &bottleneck,
+            self.busy_load(),
+            self.jitter().max(self.trip_jitter),
+            allowance.most(),
+        )?;
+        allowance.has(now, order.cars * FILLER_BYTES).then_some((order, allowance))
+    }
+
+    pub(super) fn can_afford_train(&self, now: Time, allowances: &mut Allowances) -> bool {
+        self.order(now, allowances, false).is_some()
+    }
+
+    /// Starts the train that is wanted, if the node can afford it. Gives the time at which hellos are to feel for it.
+    pub(super) fn start_train(&mut self, now: Time, allowances: &mut Allowances, late: bool) -> Option<Time> {
+        let (order, allowance) = self.order(now, allowances, late)?;
+        allowance.spend(now, order.cars * FILLER_BYTES);
+        self.trains_sent = self.trains_sent.wrapping_add(1);
+        let lasts = self.train.insert(Train::new(now, self.trains_sent, order)).lasts;
+        if self.needs_witnesses() && self.bottleneck.line.exact {
+            self.schedule.witnessed = Some(now);
+        }
+        self.schedule.departed(now, &self.bottleneck, self.busy_load(), order.cars);
         self.owed_train = None;
-        self.witness(now + train.lasts.unwrap_or(CLUMP / 4) / 2);
-        Some(train)
+        if self.is_holding() {
+            self.bottleneck.expect_queue(now);
+        }
+        self.witness(now + lasts / 2);
+        Some(now + lasts / 2)
     }
 
+    /// Has a hello leave `at`, to feel for a train.
     pub(super) fn witness(&mut self, at: Time) {
-        if self.witness.replace(at) != Some(at) {
-            (self.hello_at, self.rise) = (Some(at).filter(|_| self.is_up()), None);
+        (self.witness.at, self.witness.rise) = (Some(at), None);
+        self.hello_at = Some(at).filter(|_| self.is_up());
+    }
+
+    /// Takes the queue that a hello met. True if that hello was feeling for a train.
+    pub fn hear_echo(&mut self, left: Time, queue: Span) -> bool {
+        let Witness { at, before, rise } = &mut self.witness;
+        let feeling = rise.is_none() && at.is_some_and(|at| at <= left && left - at < TICK);
+        if feeling {
+            (*at, *rise) = (Some(left), Some(queue - *before));
+        } else if self.train.is_none_or(|train| left <= train.first.0) {
+            *before = queue;
+        }
+        feeling
+    }
+
+    pub fn hear_report(&mut self, now: Time, reach: Reach) {
+        self.train.iter_mut().for_each(|train| train.report = Some(reach));
+        self.finish_train(now);
+    }
+
+    /// Acts on the train once all its answers are in, or overdue.
+    pub(super) fn finish_train(&mut self, now: Time) {
+        let is_over = |it: &mut Train| it.is_accounted_for() || now - it.first.0 > self.rtt + ANSWERED_WITHIN;
+        let Some(train) = self.train.take_if(is_over) else { return };
+        let (mut reach, mut line, offered) = (
+            train.reach(self.meter.load.offered()),
+            self.bottleneck.line,
+            self.load().offered().max(self.meter.latest.offered()),
+        );
+        if self.overrun {
+            // The far host did not count the data that it dropped from among the cars.
+            reach.most = Rate::INFINITY;
+        }
+        line.reported(reach);
+        self.own_line.reported(reach);
+        let Witness { at, before, rise } = self.witness;
+        if before > self.detector.noise().max(train.lasts) {
+            // The train met a queue, so it cannot have found room.
+            self.bottleneck.line = line;
+        } else {
+            let met = at.zip(rise.map(|rise| before + rise)).filter(|_| line.exact);
+            let left = met.and_then(|met| train.left(line.rate, offered, met, self.noise()));
+            let wanted =
+                (ALIKE * self.schedule.asked_lately(now)).min(line.exactly().unwrap_or(Rate::INFINITY));
+            let doubted = self.bottleneck.hear_train(now, line, left).filter(|from| {
+                // Filler tests a limit that traffic comes near, and room that is asked for and that no train can show.
+                let trains_fail = self.bottleneck.left.is_some()
+                    && self.schedule.witnessed.is_some()
+                    && !self.schedule.is_fresh()
+                    || (train.is_large() || train.counted.share() > 0.25)
+                        && !line.exact
+                        && self.noise() > CLUMP;
+                let needed = self.bottleneck.limit.is_some()
+                    || trains_fail && self.schedule.asked(now) > self.bottleneck.room();
+                needed && offered + MOST_FILLER > GAIN * from.available
+            });
+            if let Some(from) = doubted.filter(|_| {
+                now >= self.troubled_until
+                    && self.load().bulk == 0.0
+                    && !self.is_holding()
+                    && !self.is_congested(now)
+            }) {
+                self.bottleneck.start_probe(now, from, Some(wanted.min(offered + MOST_FILLER)));
+            }
+        }
+        self.schedule.reported(&self.bottleneck, reach.most);
+    }
+
+    /// Pays for the filler of the next tick. A probe that the node cannot afford ends.
+    pub(super) fn buy_filler(&mut self, now: Time, allowances: &mut Allowances, late: bool) {
+        let missing = if self.leads() { self.bottleneck.filled_to() - self.load().offered() } else { 0.0 };
+        self.filler = missing.clamp(0.0, MOST_FILLER);
+        let bytes = (self.filler * TICK.as_secs()) as usize;
+        if bytes > 0 && (late || !allowances.sound.has(now, bytes)) {
+            self.bottleneck.interrupt(now);
+            self.filler = 0.0;
+        } else if bytes > 0 {
+            allowances.sound.spend(now, bytes);
+            // A host that has fallen behind does not make up for it.
+            (self.filler_at, self.filler_until) =
+                (self.filler_at.max(Time(now.0.saturating_sub(CLUMP.0))), now + TICK);
         }
     }
 
     /// When [`Self::add_padding`] or [`Self::wants_hello`] next has something.
     pub fn due(&self) -> Time {
-        let padding = if self.padding() > 0.0 { self.padding_at + CLUMP } else { Time::NEVER };
-        if self.is_leaving() { Time(0) } else { self.hello_at.unwrap_or(Time::NEVER).min(padding) }
+        if self.is_leaving() { Time(0) } else { self.hello_at.unwrap_or(Time::NEVER).min(self.filler_due()) }
+    }
+
+    fn filler_due(&self) -> Time {
+        let is_paid = self.filler > 0.0 && self.filler_at < self.filler_until && self.bottleneck.is_probing();
+        if is_paid { self.filler_at + CLUMP } else { Time::NEVER }
     }
 
     fn is_leaving(&self) -> bool {
         self.train.is_some_and(|train| train.is_leaving())
-    }
-
-    fn padding(&self) -> Rate {
-        if self.leads() { self.bottleneck.padding(self.load()) } else { 0.0 }
     }
 
     /// Whether a hello is to leave now, and ask for an answer at once. It tells the far end that a train has passed.
@@ -72,60 +208,10 @@ impl Capacity {
 
     pub fn add_padding(&mut self, now: Time, data_bytes: u64, packet: &mut Packet<'_>) {
         packet.train = self.train.as_mut().and_then(|train| train.next_car(now, data_bytes));
-        if packet.train.is_none() && self.padding() > 0.0 && self.padding_at + CLUMP <= now {
-            // A late host makes up a few clumps, and no more.
-            let from = self.padding_at.max(Time(now.0.saturating_sub(5 * CLUMP.0)));
-            self.padding_at = from + Span((1e6 * CAR_BYTES as f64 / self.padding()) as u64).min(INTERVALS.1);
-            packet.filler = Some(PADDING + 1);
+        if packet.train.is_none() && self.filler_due() <= now {
+            self.filler_at += Span::from_secs(FILLER_BYTES as f64 / self.filler).min(ANSWERED_WITHIN);
+            packet.filler = Some(FILLER_PADDING + 1);
         }
-        self.padding_sent += u64::from(packet.is_padding());
-    }
-
-    pub fn hear_report(&mut self, now: Time, reported: Reach) {
-        let Some(train) = self.train.take() else { return };
-        let mut reach = train.reach(reported, self.meter.load.offered());
-        if self.mark.is_some_and(|sample| sample.overrun) {
-            // The far host did not count the data that it dropped from among the cars.
-            reach.most = Rate::INFINITY;
-        }
-        self.bottleneck.reported(reach, train.is_large());
-        self.schedule.reported(&self.bottleneck);
-        if self.bottleneck.is_congested(now) {
-            return;
-        }
-        let (line, offered) = (self.bottleneck.line, self.load().offered());
-        let doubted = match self.bottleneck.limit {
-            None if !line.exact => {
-                // Through heavy jitter even a long train shows little.
-                let wanted = line.rate > 0.0 && self.schedule.asked(now, self.rtt + SURGE * 2) > line.rate;
-                (train.is_large() && wanted).then(|| Limit::exclusive(line.rate))
-            }
-            _ if train.lasts.is_none() => return,
-            None => self.suspect_others(now, &train),
-            limit => limit.filter(|limit| !line.exact || line.rate >= GAIN * limit.available),
-        };
-        match doubted {
-            // Heavy loss of the link's own would hide what the padding does to a bottleneck, and to others behind it.
-            Some(limit) if self.detector.loss > BLINDING && offered < limit.available => {}
-            Some(limit) => self.bottleneck.start_probe(now, limit, offered, self.schedule.wanted(now)),
-            None if self.bottleneck.is_measured() => {
-                self.schedule.confirmed(&self.bottleneck, self.membership.is_none())
-            }
-            None => {}
-        }
-    }
-
-    /// What other people's traffic seems to leave, by how slowly the train's queue went, if that is too little.
-    /// One sample of delay is only a reason to probe.
-    fn suspect_others(&mut self, now: Time, train: &Train) -> Option<Limit> {
-        let (rate, offered, noise) =
-            (self.bottleneck.line.rate, self.load().offered(), self.detector.noise());
-        let met = self.witness.zip(self.rise).filter(|_| self.queue <= noise);
-        let beside = met.map_or(0.0, |(at, rise)| train.traffic_beside(rate, at, rise - noise));
-        let left = Limit::left((rate + offered - beside).clamp(offered, rate.max(offered)), rate);
-        let needed = self.schedule.wanted(now).max(HEADROOM * offered);
-        self.schedule.checked =
-            if left.is_shared() { needed.max(left.capacity() / HEADROOM) } else { Rate::INFINITY };
-        Some(left).filter(|left| left.is_shared() && needed > left.capacity())
+        self.filler_sent += u64::from(packet.is_padding());
     }
 }

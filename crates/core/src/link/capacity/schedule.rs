@@ -1,201 +1,180 @@
 //! When a link gets a train, and how long a one.
 //!
-//! A train needs a reason: more is asked of the link than it is known to carry. It also needs a rest since the last
-//! one, unless that has brought news. The rest grows to half a minute, and that bounds both the cost of trains and
-//! the time for which a gain of capacity goes unnoticed. Only a test that bears on the present traffic earns a rest.
+//! A train needs a reason: more is wanted of the link than it is known to carry, or a limit is still in doubt. It also
+//! needs a rest since the last one, unless that has brought news. The rest grows to half a minute, which bounds both the
+//! cost of trains and the time for which a gain of capacity goes unnoticed.
 
-use super::bottleneck::Bottleneck;
-use super::estimate::{ALIKE, GAIN};
-use super::probe::MOST_PADDING;
-use super::train::{CAR_BYTES, Order};
+use super::bottleneck::{Bottleneck, RAREST_TEST};
+use super::estimate::{ALIKE, GAIN, ROUGHLY};
+use crate::link::sample::FILLER_BYTES;
 use crate::{Rate, Span, Time};
 
-/// The rest after news, its growth while nothing changes, and its most.
-const RESTS: (Span, u64, Span) = (Span::secs(1), 4, Span::secs(30));
-/// A queue that only a train can explain waits no longer than this for one.
-const LONGEST_DOUBT: Span = Span::secs(4);
-/// The rest on a link whose line rate accounts for its capacity.
-const CONFIRMED_REST: Span = Span::secs(50);
-/// A probe goes this far beyond what is wanted.
-pub(super) const HEADROOM: f64 = 1.2;
-/// A limit is tested for this long after anyone last wanted more.
-const WANTED_FOR: Span = Span::secs(300);
-/// The length of a train that only looks for a lower bound, and the longest of any, which nearly any buffer holds.
-const SHORT: Span = Span(700);
+/// The rest after a train that brought no news, and the factor by which it grows while nothing changes.
+const FIRST_REST: Span = Span::millis(250);
+const REST_GROWTH: u64 = 4;
+/// The longest rest while a mere doubt keeps out traffic that asks for room.
+const REST_IN_DOUBT: Span = Span::secs(5);
+/// A train fills the line for this long, or for so many times the jitter, within a bound that nearly any buffer holds.
+const USUAL: Span = Span::millis(6);
+const ON_A_FULL_LINE: Span = Span::millis(4);
+const TIMES_JITTER: u64 = 24;
 const LONGEST: Span = Span::millis(32);
-/// A link of up to this rate can afford a train that shows a small gain too.
-const FINE: Rate = 20e6;
-/// A train that measures has this many bytes, within these lengths. Jitter lengthens either kind.
-const MEASURING: (f64, Span, Span) = (400e3, Span::millis(3), Span::millis(6));
+/// The packets in a train. The bound doubles with each train that falls short, up to the most.
+const FEWEST_CARS: f64 = 8.0;
+const MANY_CARS: f64 = 200.0;
+const MOST_CARS: f64 = 1000.0;
+/// Other people's traffic may hide in a line that is several times what a newcomer asks for, so this many times is measured.
+const FOR_A_NEWCOMER: f64 = 4.0;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Schedule {
     /// The most that admission has lately asked for, and when.
-    asked: (Rate, Time),
-    wanted_until: Time,
-    /// A queue is unexplained.
-    pub doubt: bool,
-    /// Other people's traffic has been looked for, and leaves at least this much.
-    pub checked: Rate,
-    /// The line rate accounts for the capacity.
-    explained: bool,
-    /// When the last train left.
+    asked: Rate,
+    asked_at: Time,
+    /// When the last train left, and the last that every link of the node listened for.
     last: Time,
+    pub witnessed: Option<Time>,
     rest: Span,
-    /// What was believed when the last train left, and what was needed.
-    believed: Option<(Rate, bool)>,
+    /// The cars since the last pause of a second.
+    spent: usize,
+    /// The capacity that was believed when the last train left, and the load that it was to find room for.
+    believed: Rate,
     needed: Rate,
-    /// Trains in a row that have left the link unmeasured, and short of the need.
-    misses: u64,
-    /// The size of the packets that would fill the limit now, and of those that last tested it. It is zero where
-    /// traffic and padding together fall short.
-    filling: f64,
-    tested_with: f64,
+    /// Trains in a row that have left the link unmeasured, and short of that load.
+    misses: i32,
+    /// The most that the line can be by the last train, if that could tell.
+    most: Option<Rate>,
 }
 
-impl Order {
-    fn bounding(rate: Rate, jitter: Span) -> Self {
-        Self { bytes: rate * (jitter * 5).clamp(SHORT, LONGEST).as_secs(), lasts: None }
-    }
-
-    pub fn measuring(rate: Rate, jitter: Span, misses: u64) -> Self {
-        let usual = Span((1e6 * MEASURING.0 / rate) as u64).clamp(MEASURING.1, MEASURING.2);
-        let lasts = (usual.max(jitter * 20) * misses.max(1)).min(LONGEST);
-        Self { bytes: rate * lasts.as_secs(), lasts: Some(lasts) }
-    }
-}
-
-fn belief(bottleneck: &Bottleneck) -> (Rate, bool) {
-    (bottleneck.limit.map_or(bottleneck.line.rate, |limit| limit.available), bottleneck.limit.is_some())
+/// A train to send.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Order {
+    pub cars: usize,
+    /// The rate at which it is expected to pass.
+    pub rate: Rate,
 }
 
 impl Schedule {
     pub fn ask(&mut self, now: Time, rate: Rate) {
-        if rate >= self.asked.0 || now - self.asked.1 > RESTS.0 {
-            self.asked = (rate, now);
+        if rate >= self.asked(now) {
+            (self.asked, self.asked_at) = (rate, now);
         }
     }
 
-    /// Takes over what was asked of another link of the uplink.
-    pub fn merge(&mut self, other: &Self) {
-        if other.asked.1 > self.asked.1 {
-            self.ask(other.asked.1, other.asked.0);
+    pub fn asked(&self, now: Time) -> Rate {
+        if now - self.asked_at <= Span::secs(1) { self.asked } else { 0.0 }
+    }
+
+    /// The same over the longest rest, since an ingress that has been refused asks again only now and then.
+    pub fn asked_lately(&self, now: Time) -> Rate {
+        if now - self.asked_at <= RAREST_TEST { self.asked } else { 0.0 }
+    }
+
+    /// Takes over what has been asked of another link of the uplink.
+    pub fn merge(&mut self, now: Time, other: &Self) {
+        if other.asked_at > self.asked_at && other.asked(now) > 0.0 {
+            self.ask(other.asked_at, other.asked);
         }
     }
 
-    /// What was last asked for, if that is no longer ago than `span`.
-    pub fn asked(&self, now: Time, span: Span) -> Rate {
-        if now - self.asked.1 <= span { self.asked.0 } else { 0.0 }
-    }
-
-    /// How far it is worth probing.
-    pub fn wanted(&self, now: Time) -> Rate {
-        HEADROOM * self.asked(now, WANTED_FOR)
-    }
-
-    /// Call it at every tick.
-    pub fn follow(&mut self, now: Time, bottleneck: &Bottleneck, offered: Rate, packet_bytes: f64) {
-        self.filling = match bottleneck.limit {
-            Some(limit) if offered + MOST_PADDING < limit.available => 0.0,
-            Some(limit) if 2.0 * offered > limit.available => packet_bytes,
-            _ => CAR_BYTES as f64,
-        };
-        let wanted = self.asked(now, RESTS.0).max(offered / 0.95) > bottleneck.capacity();
-        if bottleneck.is_measured() && wanted || !bottleneck.is_steady() && bottleneck.is_draining() {
-            self.wanted_until = now + WANTED_FOR;
-        }
-        self.explained &= !self.has_news(bottleneck) && bottleneck.line.exact;
-        if !bottleneck.is_steady() {
-            (self.last, self.tested_with) = (now, self.filling);
-        }
-    }
-
-    /// The room to look for. Other people's traffic may hide in a line that is several times what a newcomer needs.
+    /// The room to look for.
     fn need(&self, now: Time, offered: Rate) -> Rate {
-        let asked = self.asked(now, RESTS.0);
-        (1.5 * offered).max(asked + 3.0 * (asked - 1.25 * offered).max(0.0))
+        (ROUGHLY * offered).max(offered + FOR_A_NEWCOMER * (self.asked(now) - ALIKE * offered))
+    }
+
+    /// Whether another train could show much more of the line.
+    pub fn may_show_more(&self, line: Rate) -> bool {
+        self.most.is_none_or(|most| most > 2.0 * ALIKE * ALIKE * line)
+    }
+
+    /// Whether the last train was sent because of news.
+    pub fn is_fresh(&self) -> bool {
+        self.rest <= FIRST_REST
+    }
+
+    fn spent(&self, now: Time) -> usize {
+        if now - self.last > Span::secs(1) { 0 } else { self.spent }
     }
 
     fn has_news(&self, bottleneck: &Bottleneck) -> bool {
-        let ((rate, limited), scale) = (belief(bottleneck), bottleneck.limit.map_or(0.0, |limit| limit.rate));
-        self.believed.is_none_or(|(before, was_limited)| {
-            limited != was_limited || (rate - before).abs() > (ALIKE - 1.0) * rate.min(before).max(scale)
-        })
+        let room = bottleneck.room();
+        (room - self.believed).abs() > (ALIKE - 1.0) * room.max(self.believed).max(bottleneck.rate() / 2.0)
     }
 
-    /// Whether traffic is held to a limit that no such traffic has tested. Hosts and middleboxes are limited in packets
-    /// a second, and then pass that many more bytes in larger ones.
-    fn is_untested(&self, bottleneck: &Bottleneck, offered: Rate) -> bool {
-        bottleneck.limit.is_some_and(|limit| ALIKE * offered > limit.available)
-            && self.filling > 2.0 * self.tested_with
-    }
-
-    pub fn due(&self, now: Time, bottleneck: &Bottleneck, offered: Rate, jitter: Span) -> Option<Order> {
-        let (line, need, asked) = (bottleneck.line, self.need(now, offered), self.asked(now, RESTS.0));
-        let since = now - self.last;
-        // Traffic that is being dropped has nothing to lose by a test, and all to gain.
-        let dropping = bottleneck.limit.is_some_and(|limit| offered > limit.rate)
-            && (self.explained || !bottleneck.probed);
-        let rest = if dropping { self.rest.min(LONGEST_DOUBT) } else { self.rest };
-        let rested = since >= rest || self.has_news(bottleneck) || self.is_untested(bottleneck, offered);
-        // A policer's line may be a thousand times its limit.
-        let rate = bottleneck.limit.map_or(line.rate, |limit| line.rate.clamp(limit.rate, 2.0 * limit.rate));
-        let measuring = Order::measuring(rate, if line.exact { Span::ZERO } else { jitter }, self.misses);
-
-        if bottleneck.is_congested(now) {
-            None
-        } else if self.doubt && since >= self.rest.min(LONGEST_DOUBT) {
-            // The link may have become far slower than was believed.
-            Some(Order::measuring(line.rate.clamp(offered, 2.0 * offered), jitter, 1))
-        } else if !bottleneck.is_measured() {
-            let again = (1..=3).contains(&self.misses) || need > 2.0 * self.needed;
-            let order =
-                if self.misses > 0 && rate > 0.0 { measuring } else { Order::bounding(1.5 * need, jitter) };
-            (need > line.rate && (rested || again)).then_some(order)
-        } else if bottleneck.limit.is_none() && need > 0.75 * line.rate && asked.max(offered) > self.checked {
-            (since > RESTS.0 / 4).then_some(measuring)
+    pub fn is_due(&self, now: Time, bottleneck: &Bottleneck, offered: Rate) -> bool {
+        let (need, asked, room) = (self.need(now, offered), self.asked(now), bottleneck.room());
+        // A load that is near a limit keeps testing it, unless the line's own rate accounts for the limit.
+        let pressing = if bottleneck.is_plain() { GAIN } else { 2.0 } * offered > bottleneck.capacity();
+        let unchecked = bottleneck.line.exact
+            && need * ALIKE * ALIKE > bottleneck.capacity()
+            && self.witnessed.is_none_or(|at| asked > 0.0 && now - at > RAREST_TEST);
+        let wanted = if bottleneck.is_measured() {
+            pressing || asked > room
         } else {
-            // Once a train has explained the capacity, the next ones need only show a gain.
-            let order = if self.explained {
-                Order::bounding((1.25 * rate).max(rate.min(FINE) * 5.0), jitter)
-            } else {
-                measuring
-            };
-            (rested && now < self.wanted_until).then_some(order)
-        }
-    }
-
-    pub fn departed(&mut self, now: Time, bottleneck: &Bottleneck, offered: Rate) {
-        self.rest = if self.has_news(bottleneck) {
-            RESTS.0
-        } else {
-            (self.rest * RESTS.1).max(RESTS.0).min(RESTS.2.max(self.rest))
+            need > bottleneck.capacity() || asked > room
         };
-        (self.last, self.believed, self.tested_with) = (now, Some(belief(bottleneck)), self.filling);
-        self.needed = if self.doubt { 0.0 } else { self.need(now, offered) };
-        self.doubt = false;
+        let rested = now - self.last >= self.rest
+            || asked > room && bottleneck.left.is_some() && now - self.last >= REST_IN_DOUBT
+            || self.has_news(bottleneck) && now - self.last >= FIRST_REST
+            || !bottleneck.is_measured() && need > 2.0 * self.needed;
+        // Links that share an uplink unawares keep congesting each other, so the train that would tell cannot wait for calm.
+        let unexplained = bottleneck.paces(now) && !bottleneck.is_plain() && !bottleneck.is_adjusting();
+        !bottleneck.is_congested(now) && rested && wanted
+            || unchecked && (unexplained || !bottleneck.is_congested(now))
     }
 
-    pub fn reported(&mut self, bottleneck: &Bottleneck) {
-        if self.explained {
-            // A line that has grown is measured at once.
-            let grown = !bottleneck.line.exact
-                || self.has_news(bottleneck)
-                || bottleneck.line.rate > GAIN * bottleneck.capacity();
-            (self.explained, self.rest, self.wanted_until) =
-                if grown { (false, Span::ZERO, self.wanted_until) } else { (true, self.rest, Time(0)) };
-        }
+    /// `most_bytes` is what the node's allowance can ever give.
+    pub fn order(
+        &self,
+        now: Time,
+        bottleneck: &Bottleneck,
+        offered: Rate,
+        jitter: Span,
+        most_bytes: f64,
+    ) -> Option<Order> {
+        // A policer's line may be a thousand times its limit.
+        let rate = match bottleneck.limit {
+            Some(limit) => bottleneck.line.rate.clamp(limit.rate, 2.0 * limit.rate),
+            None if bottleneck.line.exact => bottleneck.line.rate,
+            None => {
+                self.need(now, offered).min(self.most.unwrap_or(Rate::INFINITY)).max(bottleneck.line.rate)
+            }
+        };
+        let (growth, size) = (f64::from(self.misses).exp2(), FILLER_BYTES as f64);
+        let lasts = (jitter * TIMES_JITTER).clamp(USUAL, LONGEST.max(jitter * 2)).as_secs();
+        // A full link's own queue passes for jitter, and all that it carries would wait behind a long train.
+        let is_full = bottleneck.limit.is_some()
+            && bottleneck.is_plain()
+            && GAIN * offered > rate
+            && self.witnessed.is_some();
+        let lasts = if is_full { ON_A_FULL_LINE.as_secs() } else { lasts };
+        let jittery = jitter * TIMES_JITTER > LONGEST;
+        let most = (MANY_CARS * if jittery { growth } else { 1.0 }).max(offered * LONGEST.as_secs() / size);
+        let wanted = (rate * lasts / size).min(most).min(MOST_CARS).min(most_bytes / size).max(FEWEST_CARS);
+        let cars = wanted.min(most - self.spent(now) as f64);
+        (2.0 * cars > wanted).then_some(Order { cars: cars as usize, rate })
+    }
+
+    pub fn departed(&mut self, now: Time, bottleneck: &Bottleneck, offered: Rate, cars: usize) {
+        self.spent = self.spent(now) + cars;
+        self.rest = if self.has_news(bottleneck) {
+            FIRST_REST
+        } else {
+            (self.rest * REST_GROWTH).clamp(FIRST_REST, RAREST_TEST)
+        };
+        (self.last, self.believed, self.needed) = (now, bottleneck.room(), self.need(now, offered));
+    }
+
+    pub fn reported(&mut self, bottleneck: &Bottleneck, most: Rate) {
+        self.most = Some(2.0 * most).filter(|most| most.is_normal());
         let missed = !bottleneck.is_measured() && bottleneck.line.rate < self.needed;
-        self.misses = if missed { self.misses + 1 } else { 0 };
+        self.misses = if missed { self.misses.saturating_add(1).min(REST_GROWTH as i32) } else { 0 };
         if !bottleneck.is_measured() {
-            (self.believed, self.rest) =
-                (Some(belief(bottleneck)), if missed || self.needed == 0.0 { self.rest } else { Span::ZERO });
+            // A longer train may follow at once, while trains can still grow.
+            self.rest =
+                if !missed || bottleneck.line.rate > ALIKE * self.believed { Span::ZERO } else { self.rest };
         }
-    }
-
-    /// A train has confirmed what was believed. Unless the link is `alone`, the next must test its uplink too.
-    pub fn confirmed(&mut self, bottleneck: &Bottleneck, alone: bool) {
-        self.rest = CONFIRMED_REST;
-        (self.wanted_until, self.believed, self.explained) = (Time(0), Some(belief(bottleneck)), alone);
+        // What a train has shown is no reason for the next.
+        self.believed = bottleneck.room();
     }
 }

@@ -1,62 +1,27 @@
-//! Measures a link's line rate with a few milliseconds' worth of padding, sent back to back.
+//! Measures a link with a few milliseconds' worth of padding, sent back to back. Its packets are called cars.
 //!
-//! The far end reports the rate at which that arrives, with the data among it. The link is at least that fast. Since
+//! The far end reports the rate at which they arrive, with the data among them. The line is at least that fast. Since
 //! a bottleneck spaces the cars evenly and a stall leaves one gap, the rate without the longest gap is about the
-//! most that the link can be.
+//! most that the line can be. A hello follows the train, and the queue that it meets shows how much other traffic came
+//! in behind the cars.
 
-use crate::wire::{Car, OUTER_HEADERS, Reach};
+use std::ops::Range;
+
+use super::estimate::ALIKE;
+use super::schedule::Order;
+use crate::link::sample::{FILLER_BYTES, FILLER_PADDING, Tally};
+use crate::wire::{Car, Reach};
 use crate::{Rate, Span, Time};
 
-pub(super) const PADDING: usize = 1150;
-pub(super) const CAR_BYTES: usize = PADDING + OUTER_HEADERS + 9;
-const CARS: std::ops::RangeInclusive<usize> = 8..=1000;
-/// Hosts deliver packets in batches, so a train says nothing of rates at which it would be shorter than the first of
-/// these. It gives an upper bound only if it lasted for the second, or has so many cars that chance cannot space them.
-const SHORTEST: (Span, Span) = (Span(500), Span::millis(3));
+/// Hosts deliver packets in batches, so a train says nothing of rates at which it would be shorter than this.
+const BATCH: Span = Span(500);
+/// A train gives an upper bound only if it lasted this long, or has so many cars that chance cannot space them.
+const LONG: Span = Span::millis(3);
+const LARGE: usize = 100;
 /// No car for this long means that the train has passed, unless a hello has said so sooner.
 const PASSED: Span = Span::millis(100);
-
-/// Bounds a link's cars in any second: to a fixed number, or to this long a stretch of its own traffic if that is more.
-/// So nothing that a neighbour asks or reports makes an idle link send much.
-const ALLOWANCE: (usize, Span) = (200, Span::millis(40));
-
-/// A train to send.
-#[derive(Clone, Copy, Debug, PartialEq)]
-pub(super) struct Order {
-    pub bytes: f64,
-    /// For a train that measures: how long it is expected to fill the bottleneck.
-    pub lasts: Option<Span>,
-}
-
-/// Sends our trains.
-#[derive(Clone, Copy, Debug, Default)]
-pub(super) struct TrainSender {
-    number: u8,
-    /// The cars since the last pause of a second, and when they last left.
-    spent: (usize, Time),
-}
-
-impl TrainSender {
-    /// Nothing while the allowance leaves less than half of the train.
-    pub fn assemble(&self, now: Time, Order { bytes, lasts }: Order, traffic: Rate) -> Option<Train> {
-        let allowance = ALLOWANCE.0.max((traffic * ALLOWANCE.1.as_secs()) as usize / CAR_BYTES);
-        let wanted = (bytes as usize / CAR_BYTES).clamp(*CARS.start(), allowance.min(*CARS.end()));
-        let cars =
-            Some(wanted.min(allowance.saturating_sub(self.spent(now)))).filter(|&cars| 2 * cars > wanted)?;
-        let lasts =
-            lasts.map(|lasts| Span((lasts.0 as f64 * ((cars * CAR_BYTES) as f64 / bytes).min(2.0)) as u64));
-        Some(Train { number: self.number, cars, cars_left: cars, left: (now, now), data: (0, 0), lasts })
-    }
-
-    pub fn dispatch(&mut self, train: &Train) {
-        self.number = self.number.wrapping_add(1);
-        self.spent = (self.spent(train.left.0) + train.cars, train.left.0);
-    }
-
-    fn spent(&self, now: Time) -> usize {
-        if now - self.spent.1 > Span::secs(1) { 0 } else { self.spent.0 }
-    }
-}
+/// Stamps are no more exact than this.
+const STAMP_ERROR: Span = Span(50);
 
 /// A train of ours.
 #[derive(Clone, Copy, Debug)]
@@ -64,56 +29,74 @@ pub(super) struct Train {
     number: u8,
     cars: usize,
     cars_left: usize,
-    /// When the first car left, and the last.
-    pub left: (Time, Time),
-    /// The bytes of data that had been sent by then.
-    data: (u64, u64),
-    /// For a train that measures: how long it is expected to fill the bottleneck.
-    pub lasts: Option<Span>,
+    /// How long it is expected to fill the bottleneck.
+    pub lasts: Span,
+    /// When the first car left and when the last did, each with the bytes of data that had been sent by then.
+    pub first: (Time, u64),
+    last: (Time, u64),
+    /// The cars that samples have accounted for, and the far end's report.
+    pub counted: Tally,
+    pub report: Option<Reach>,
 }
 
 impl Train {
-    pub fn bytes(&self) -> f64 {
-        (self.cars * CAR_BYTES) as f64
+    pub fn new(now: Time, number: u8, Order { cars, rate }: Order) -> Self {
+        let lasts = Span::from_secs((cars * FILLER_BYTES) as f64 / rate).min(PASSED);
+        let (first, counted) = ((now, 0), Tally::default());
+        Self { number, cars, cars_left: cars, lasts, first, last: first, counted, report: None }
+    }
+
+    fn bytes(&self) -> f64 {
+        (self.cars * FILLER_BYTES) as f64
     }
 
     pub fn is_large(&self) -> bool {
-        2 * self.cars > ALLOWANCE.0
+        self.cars >= LARGE
     }
 
     pub fn is_leaving(&self) -> bool {
         self.cars_left > 0
     }
 
+    pub fn is_accounted_for(&self) -> bool {
+        self.report.is_some() && self.counted.packets >= self.cars as f64
+    }
+
     pub fn next_car(&mut self, now: Time, data_bytes: u64) -> Option<Car> {
         if self.cars_left == self.cars {
-            (self.left.0, self.data.0) = (now, data_bytes);
+            self.first = (now, data_bytes);
         }
         self.cars_left = self.cars_left.checked_sub(1)?;
-        (self.left.1, self.data.1) = (now, data_bytes);
-        Some(Car { train: self.number, padding: PADDING })
+        self.last = (now, data_bytes);
+        Some(Car { train: self.number, padding: FILLER_PADDING })
     }
 
-    /// The traffic that came into a queue of `rate` behind the train, if a hello that left `at` met this much more
-    /// queue than was there before. With none, the train's queue shortens by the time that passes.
-    pub fn traffic_beside(&self, rate: Rate, at: Time, queue: Span) -> Rate {
-        let (waited, lasts) = ((at - self.left.0).as_secs(), self.bytes() / rate);
-        if queue == Span::ZERO || at < self.left.1 || waited < lasts / 4.0 {
-            return 0.0;
-        }
-        rate * (1.0 - (lasts - queue.as_secs()) / waited)
+    /// Bounds on what other people leave of a line of this `rate`, of which we send `offered`. A hello that left `at`
+    /// met this `queue`, of which `noise` may have been chance. With no traffic at all, the train's queue shortens by the time
+    /// that passes. Nothing if the buffer did not hold the train.
+    pub fn left(
+        &self,
+        rate: Rate,
+        offered: Rate,
+        (at, queue): (Time, Span),
+        noise: Span,
+    ) -> Option<Range<Rate>> {
+        let (waited, lasts) = ((at - self.first.0).as_secs(), self.bytes() / rate);
+        let left = |queue: Span| (offered + rate * (lasts - queue.as_secs()) / waited).clamp(0.0, rate);
+        (at > self.last.0 && waited < lasts && queue.as_secs() < 2.0 * lasts && self.counted.lost < 2.0)
+            .then(|| left(queue)..left(queue - noise))
     }
 
-    /// What the far end's report shows of the link, given its mean load.
-    pub fn reach(&self, Reach { least, most }: Reach, load: Rate) -> Reach {
-        let took = (self.left.1 - self.left.0).as_secs();
-        // A train that arrived about as fast as this host could send it has not found the link's limit.
+    /// What the far end's report shows of the line, given the link's mean load.
+    pub fn reach(&self, load: Rate) -> Reach {
+        let Reach { least, most } = self.report.unwrap_or(Reach { least: 0.0, most: Rate::INFINITY });
+        // A train that arrived about as fast as this host could send it has not found the line's rate.
         // The mean load cannot say how fast that was: TCP comes in bursts, and may have sent nothing meanwhile.
-        let sent = self.bytes() + self.data.1.wrapping_sub(self.data.0) as f64;
-        let outran = sent > 1.25 * most * took;
-        let shortest = if self.is_large() { SHORTEST.0 * 2 } else { SHORTEST.1 };
+        let sent = self.bytes() + self.last.1.wrapping_sub(self.first.1) as f64;
+        let outran = sent > ALIKE * ALIKE * most * (self.last.0 - self.first.0).as_secs();
+        let shortest = if self.is_large() { BATCH * 2 } else { LONG };
         let long = least > 0.0 && self.bytes() > least * shortest.as_secs();
-        let least = least.min(load + self.bytes() / SHORTEST.0.as_secs());
+        let least = least.min(load + self.bytes() / BATCH.as_secs());
         Reach { least, most: if outran && long { most } else { Rate::INFINITY } }
     }
 }
@@ -138,7 +121,7 @@ impl Arrivals {
         let last = (at, data_bytes);
         match &mut self.0 {
             Some(arriving) if arriving.train == train => {
-                let bytes = data_bytes.wrapping_sub(arriving.last.1).saturating_add(CAR_BYTES as u64);
+                let bytes = data_bytes.wrapping_sub(arriving.last.1).saturating_add(FILLER_BYTES as u64);
                 arriving.gap = arriving.gap.max((at - arriving.last.0, bytes));
                 (arriving.last, arriving.bytes) = (last, arriving.bytes.saturating_add(bytes));
             }
@@ -155,7 +138,7 @@ impl Arrivals {
             return Some(Reach { least: 0.0, most: 0.0 });
         }
         let spread = last.0 - first;
-        let least = bytes as f64 / (spread + jitter + Span(50)).as_secs();
+        let least = bytes as f64 / (spread + jitter + STAMP_ERROR).as_secs();
         let even = spread > gap.0 * 2;
         let most = if even { (bytes - gap.1) as f64 / (spread - gap.0).as_secs() } else { f64::INFINITY };
         Some(Reach { least, most: most.max(least) })
@@ -168,20 +151,17 @@ mod tests {
 
     /// What ten cars show that leave `sent` microseconds apart and arrive at these times.
     fn reach(sent: u64, arrives: impl Fn(u64) -> u64) -> [f64; 2] {
-        let (mut train, mut arrivals) = (
-            TrainSender::default()
-                .assemble(Time(0), Order { bytes: 10.5 * CAR_BYTES as f64, lasts: None }, 0.0)
-                .unwrap(),
-            Arrivals::default(),
-        );
+        let (mut train, mut arrivals) =
+            (Train::new(Time(0), 0, Order { cars: 10, rate: 1e6 }), Arrivals::default());
         for index in 0..10 {
             arrivals.car(train.next_car(Time(index * sent), 0).unwrap(), Time(arrives(index)), 0);
         }
         assert!(
             train.next_car(Time(0), 0).is_none() && arrivals.report(Time(arrives(9)), Span::ZERO).is_none()
         );
-        let Reach { least, most } = train.reach(arrivals.report(Time::NEVER, Span::ZERO).unwrap(), 0.0);
-        [least, most].map(|rate| (rate / CAR_BYTES as f64).round())
+        train.report = arrivals.report(Time::NEVER, Span::ZERO);
+        let Reach { least, most } = train.reach(0.0);
+        [least, most].map(|rate| (rate / FILLER_BYTES as f64).round())
     }
 
     #[test]
@@ -204,28 +184,26 @@ mod tests {
     #[test]
     fn a_slow_sender_gives_no_upper_bound_in_a_lull_of_its_traffic_or_when_it_stalls() {
         let most = |data_per_car: u64, least: f64| {
-            let order = Order { bytes: 100.5 * CAR_BYTES as f64, lasts: None };
-            let mut train = TrainSender::default().assemble(Time(0), order, 0.0).unwrap();
+            let mut train = Train::new(Time(0), 0, Order { cars: 100, rate: 1e6 });
             (0..100).for_each(|index| _ = train.next_car(Time(index * 100), index * data_per_car));
-            let cars = 1e4 * CAR_BYTES as f64;
-            train.reach(Reach { least: least * cars, most: cars }, 5.0 * cars).most / cars
+            let cars = 1e4 * FILLER_BYTES as f64;
+            train.report = Some(Reach { least: least * cars, most: cars });
+            train.reach(5.0 * cars).most / cars
         };
         assert_eq!([most(0, 1.0), most(0, 0.7)], [f64::INFINITY; 2]);
-        assert_eq!(most(5 * CAR_BYTES as u64, 1.0), 1.0, "six times as much was sent as arrived");
+        assert_eq!(most(5 * FILLER_BYTES as u64, 1.0), 1.0, "six times as much was sent as arrived");
     }
 
     #[test]
-    fn only_a_busy_link_gets_more_than_200_cars_a_second() {
-        let cars = |traffic: Rate| {
-            let mut train_sender = TrainSender::default();
-            let orders = [(0, 50), (100, 5000), (200, 5000), (1200, 5000)].map(|(ms, cars)| {
-                let order = Order { bytes: (cars * CAR_BYTES) as f64, lasts: None };
-                train_sender
-                    .assemble(Time(ms * 1000), order, traffic)
-                    .inspect(|train| train_sender.dispatch(train))
-            });
-            orders.map(|train| train.map_or(0, |train| train.cars))
-        };
-        assert_eq!([cars(0.0), cars(40e6)], [[50, 150, 0, 200], [50, 1000, 0, 1000]]);
+    fn the_queue_behind_a_train_shows_what_others_leave_unless_cars_were_lost() {
+        let mut train = Train::new(Time(0), 0, Order { cars: 100, rate: 1.0 });
+        // The train lasts for 100 ms, and a hello follows it after 50.
+        let rate = 1e3 * FILLER_BYTES as f64;
+        let left =
+            |train: &Train, rise| train.left(rate, 0.0, (Time(50_000), Span::millis(rise)), Span::ZERO);
+        let percent = [50, 85, 100].map(|rise| (100.0 * left(&train, rise).unwrap().start / rate).round());
+        assert_eq!(percent, [100.0, 30.0, 0.0]);
+        train.counted.lost = 10.0;
+        assert_eq!(left(&train, 50), None);
     }
 }

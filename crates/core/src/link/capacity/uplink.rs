@@ -1,23 +1,23 @@
-//! Finds the links that share a bottleneck, and has one of each such uplink act for all.
+//! Shares out the node's padding, finds the links that have one bottleneck, and has one of each such uplink act for all.
 //!
 //! RFC 8382 groups flows whose delays vary alike. Here that would group tunnels of one size that one herd has filled,
 //! so the delay is varied on purpose: halfway through a train's passage, a hello leaves on every link. A link whose
-//! hello is held up as long as the train's own has felt it. Congestion well under the line rate is a test too, felt by
-//! the links that meet the same queue or loss meanwhile. Two links share an uplink if each has felt the other, which
+//! hello is held up as long as the train's own has felt it. Two links share an uplink if each has felt the other, which
 //! also tells an uplink from a wide port that a narrow tunnel merely crosses. They part after two misses in a row.
+//! Until then, each takes the other for other people's traffic.
 
+use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
 
-use super::detector::Sign;
-use super::estimate::{ALIKE, Line, ROUGHLY};
+use super::bottleneck::Bottleneck;
+use super::detector::NOTABLE_QUEUE;
+use super::estimate::{ALIKE, Limit, ROUGHLY};
 use super::load::Load;
-use super::{Capacity, SURGE, UplinkId};
-use crate::{LinkId, Rate, Span, Time};
+use super::pace::LAG;
+use super::{ANSWERED_WITHIN, Capacity, UplinkId};
+use crate::link::allowance::Allowances;
+use crate::{LinkId, Rate, Time};
 
-/// How long a test waits for the echoes, and keeps the next test waiting.
-const TEST_LASTS: Span = Span::millis(600);
-/// Between the trains of a strained host, on all its links together. They cost time too, and show little then.
-const STRAINED_REST: Span = Span::secs(1);
 /// Two links part once so many tests in a row say so. One may be chance.
 const MISSES: u8 = 2;
 
@@ -27,10 +27,21 @@ pub(crate) struct Uplinks {
     test: Option<(usize, Time)>,
     /// Hellos left on every link at the last tick, so the queues before a train are known.
     primed: bool,
-    last_train: Time,
-    /// The second link has felt a test of the first. With the misses that would undo that.
+    /// The link that sent the last train. The others have their turns first.
+    last: usize,
+    /// The second link has felt a train of the first. With the misses that would undo that.
     felt: BTreeMap<(usize, usize), u8>,
     groups: Vec<Vec<usize>>,
+}
+
+/// A link's place in an uplink.
+#[derive(Clone, Copy, Debug)]
+pub(super) struct Membership {
+    pub id: UplinkId,
+    /// All that the uplink is offered.
+    pub load: Load,
+    /// Whether this link's hellos and trains measure the uplink.
+    pub leads: bool,
 }
 
 fn each<L: AsMut<Capacity>>(links: &mut [Option<L>]) -> impl Iterator<Item = (usize, &mut Capacity)> {
@@ -42,30 +53,47 @@ fn at<L: AsMut<Capacity>>(links: &mut [Option<L>], index: usize) -> &mut Capacit
 }
 
 impl Uplinks {
-    /// Call it at every tick, between [`Capacity::count`] and [`Capacity::pace`]. A `strained` host is short of processor time.
-    pub fn tick<L: AsMut<Capacity>>(&mut self, now: Time, strained: bool, links: &mut [Option<L>]) {
+    /// Call it at every tick, between [`Capacity::count`] and [`Capacity::pace`]. `late` says that the host is short of time.
+    pub fn tick<L: AsMut<Capacity>>(
+        &mut self,
+        now: Time,
+        allowances: &mut Allowances,
+        late: bool,
+        links: &mut [Option<L>],
+    ) {
         self.read_test(now, links);
-        (0..links.len()).for_each(|index| self.read_spell(now, index, links));
-        self.regroup(now, links);
-        self.groups.iter().for_each(|members| act_as_one(members, links));
-        // Two trains at once would each pass for the other's echo.
-        let may_send = |last: Time| !strained || now - last >= STRAINED_REST;
-        for (index, link) in each(links) {
-            if may_send(self.last_train)
-                && let Some(train) = link.start_train(now, self.primed && self.test.is_none())
-            {
-                (self.last_train, self.test) =
-                    (now, train.lasts.and(link.witness).map(|hellos| (index, hellos)).or(self.test));
+        self.compare_queues(now, links);
+        self.part_by_queues(now, links);
+        let jams = each(links).filter(|(_, link)| now < link.jammed_until).count();
+        let testing = self.test.is_some()
+            || each(links).any(|(_, link)| link.owed_train.is_some() && link.busy_load() > 0.0);
+        for (_, link) in each(links) {
+            (link.beside_jam, link.beside_test) = (jams > usize::from(now < link.jammed_until), testing);
+        }
+        self.watch_probes(now, links);
+        self.groups.iter().for_each(|members| act_as_one(now, members, links));
+        let (primed, mut waiting) = (std::mem::take(&mut self.primed), false);
+        for index in (self.last + 1..links.len()).chain(0..links.len().min(self.last + 1)) {
+            let Some(link) = links[index].as_mut().map(L::as_mut) else { continue };
+            link.buy_filler(now, allowances, late);
+            if !link.wants_train(now) {
+                continue;
+            }
+            // Two trains at once would each pass for the other's echo. A late host spares itself the other links' hellos.
+            let witnessed = link.needs_witnesses() && !late;
+            if witnessed && !(primed && self.test.is_none()) {
+                waiting |= !primed && link.can_afford_train(now, allowances);
+            } else if let Some(hellos) = link.start_train(now, allowances, late) {
+                self.last = index;
+                if witnessed {
+                    self.test = Some((index, hellos));
+                    each(links).for_each(|(_, link)| link.witness(hellos));
+                }
             }
         }
-        self.primed = may_send(self.last_train)
-            && self.test.is_none()
-            && each(links).any(|(_, link)| link.next_train(now).is_some());
-        if self.primed {
+        if waiting && self.test.is_none() {
+            self.primed = true;
             each(links).filter(|(_, link)| link.is_up()).for_each(|(_, link)| link.hello_at = Some(now));
-        }
-        if let Some((_, hellos)) = self.test.filter(|test| test.1 > now) {
-            each(links).for_each(|(_, link)| link.witness(hellos));
         }
     }
 
@@ -77,90 +105,125 @@ impl Uplinks {
     }
 
     fn read_test<L: AsMut<Capacity>>(&mut self, now: Time, links: &mut [Option<L>]) {
-        let mut answered = || each(links).all(|(_, link)| !link.is_up() || link.rise.is_some());
-        let Some((tested, _)) =
-            self.test.take_if(|test| now > test.1 && (now - test.1 > TEST_LASTS || answered()))
-        else {
-            return;
-        };
+        let mut answered = || each(links).all(|(_, link)| !link.is_up() || link.witness.rise.is_some());
+        let is_over =
+            |test: &mut (usize, Time)| now > test.1 && (now - test.1 > ANSWERED_WITHIN || answered());
+        let Some((tested, _)) = self.test.take_if(is_over) else { return };
         let own = at(links, tested);
+        let (noise, before, rate) = (own.detector.noise(), own.witness.before, own.bottleneck.line.rate);
         // A queue that is there already may be full, or growing by itself.
-        let noise = own.detector.noise();
-        let Some(rise) = own.rise.filter(|rise| own.queue <= noise.max(*rise / 2)) else { return };
-        self.weigh(tested, links, |link| {
-            let theirs = link.rise.filter(|_| rise > noise.max(link.detector.noise()) * 2)?;
-            (theirs < rise * 3 / 2).then_some(theirs >= rise / 2)
-        });
-    }
-
-    /// No train fits into a full queue, nor shows in one that is no deeper than the jitter. But then congestion is a test.
-    fn read_spell<L: AsMut<Capacity>>(&mut self, now: Time, tested: usize, links: &mut [Option<L>]) {
-        let Some((sign, spell, known)) = links[tested].as_mut().and_then(|link| link.as_mut().spell) else {
-            return;
-        };
-        let ended = spell.began + spell.length;
-        if now - known < TEST_LASTS
-            && each(links).any(|(_, link)| link.is_up() && !link.detector.has_seen(ended))
-        {
-            return;
-        }
-        let own = at(links, tested);
-        // One herd fills equal tunnels alike, but each of those passes its line rate.
-        let line = own.bottleneck.line;
-        let squeezed = ALIKE * spell.delivered() < line.rate && (line.exact || !own.detector.is_busy(&spell));
-        let (telling, noise) =
-            (squeezed && sign >= Sign::Losing || own.bottleneck.is_shared(), own.detector.noise());
-        own.spell = None;
-        if !own.leads() && !own.detector.is_busy(&spell) && !own.bottleneck.is_congested(now) {
-            // No trial would tell that this loss is the link's own, and it is to count as one miss.
-            own.detector.excuse(spell.loss());
-        }
-        let with = self.weigh(tested, links, |link| {
-            link.detector.has_felt(&spell, noise).filter(|felt| telling || !felt)
-        });
-        // A link that was congested too is as wide as the rest, unless a train has shown otherwise.
-        for index in with.into_iter().skip(1) {
-            let link = at(links, index);
-            if link.spell_ended > spell.began
-                && link.bottleneck.line.exactly().is_none_or(|rate| ROUGHLY * rate > spell.delivered())
-            {
-                self.felt.insert((index, tested), MISSES);
-            }
-        }
-    }
-
-    /// Takes a test's evidence: whether each other link has `felt` it, if that can be told. What is new is checked by a train.
-    fn weigh<L: AsMut<Capacity>>(
-        &mut self,
-        tested: usize,
-        links: &mut [Option<L>],
-        felt: impl Fn(&Capacity) -> Option<bool>,
-    ) -> Vec<usize> {
-        let Line { rate, exact, .. } = at(links, tested).bottleneck.line;
+        let Some(rise) = own.witness.rise.filter(|rise| before <= noise.max(*rise * 2)) else { return };
         let (mut with, mut without) = (vec![tested], Vec::new());
         for (index, link) in each(links).filter(|(index, _)| *index != tested) {
-            match felt(link) {
-                Some(false) => without.push(index),
-                // It cannot be behind a narrower bottleneck than it has passed.
-                Some(true) if exact && link.bottleneck.line.rate > ROUGHLY * rate => {}
-                Some(true) => {
-                    with.push(index);
-                    self.felt.insert((tested, index), MISSES);
-                    if !self.felt.contains_key(&(index, tested)) {
-                        link.owed_train = Some(rate);
-                    }
-                }
-                None => {}
+            let telling = rise > noise.max(link.detector.noise()) * 2;
+            let Some(theirs) = link.witness.rise.filter(|theirs| telling && *theirs < rise + rise / 2) else {
+                continue;
+            };
+            // A link cannot be behind a narrower bottleneck than it has passed.
+            if theirs >= rise / 2 && link.bottleneck.line.rate < ROUGHLY * rate {
+                with.push(index);
+                self.felt.insert((tested, index), MISSES);
+                link.owed_train =
+                    link.owed_train.or((!self.felt.contains_key(&(index, tested))).then_some(rate));
+            } else {
+                without.push(index);
             }
         }
-        self.felt.retain(|(from, to), evidence| {
-            if with.contains(from) && without.contains(to) {
-                *evidence -= 1;
-                at(links, tested).owed_train = Some(rate);
+        for (_, misses) in
+            self.felt.iter_mut().filter(|((from, to), _)| with.contains(from) && without.contains(to))
+        {
+            *misses -= 1;
+            at(links, tested).owed_train = Some(rate);
+        }
+        self.felt.retain(|_, misses| *misses > 0);
+        self.regroup(now, links);
+    }
+
+    /// No train fits into a full queue. But a jammed link that passes far less than its line's rate shares that queue,
+    /// and does so with links that meet the same one. Equal buffers give equal queues too, so only as many are taken as
+    /// one line can have passed. A wrong choice still empties the queues, and trains then correct it.
+    fn compare_queues<L: AsMut<Capacity>>(&mut self, now: Time, links: &mut [Option<L>]) {
+        let mut queues: Vec<_> = each(links)
+            .filter(|(_, link)| link.leads())
+            .filter_map(|(index, link)| Some((index, link.detector.standing()?)))
+            .collect();
+        queues.sort_by_key(|(_, it)| Reverse(it.delivered() as u64));
+        let mut joined = BTreeSet::new();
+        for &(first, sample) in &queues {
+            let link = at(links, first);
+            let (rate, noise) =
+                (link.bottleneck.rate().max(link.bottleneck.line.rate), link.detector.noise());
+            let fits =
+                link.bottleneck.line.exactly().map_or(0.0..ROUGHLY * rate, |line| line / ALIKE..ALIKE * line);
+            let sharing =
+                link.bottleneck.limit.is_some_and(Limit::is_shared) && ALIKE * sample.delivered() < rate;
+            if !sharing || now >= link.jammed_until || joined.contains(&first) {
+                continue;
             }
-            *evidence > 0
+            let (mut others, mut delivered) = (Vec::new(), sample.delivered());
+            for &(other, it) in queues.iter().filter(|(other, _)| *other != first && !joined.contains(other))
+            {
+                let (line, apart) = (
+                    at(links, other).bottleneck.line,
+                    it.queue.max(sample.queue) - it.queue.min(sample.queue),
+                );
+                let is_own = line.exact && ALIKE * it.delivered() > line.rate;
+                let is_same = (apart - noise).as_secs() < (ALIKE - 1.0) * sample.queue.as_secs();
+                if is_same && !is_own && line.rate < ROUGHLY * rate && delivered + it.delivered() < fits.end {
+                    others.push(other);
+                    delivered += it.delivered();
+                }
+            }
+            for other in others.into_iter().filter(|_| fits.contains(&delivered)) {
+                self.felt.extend([(first, other), (other, first)].map(|pair| (pair, MISSES)));
+                joined.extend([first, other]);
+            }
+        }
+        if !joined.is_empty() {
+            self.regroup(now, links);
+        }
+    }
+
+    /// Links that share a queue meet it together, so those whose long queues are far apart do not.
+    fn part_by_queues<L: AsMut<Capacity>>(&mut self, now: Time, links: &mut [Option<L>]) {
+        let known = self.felt.len();
+        self.felt.retain(|&(from, to), _| {
+            let [a, b] = [from, to].map(|index| at(links, index).detector.queues_lately(now));
+            a.zip(b).is_none_or(|(a, b)| a.start < b.end * 2 + NOTABLE_QUEUE)
         });
-        with
+        if self.felt.len() < known {
+            self.regroup(now, links);
+        }
+    }
+
+    /// A shallow buffer or a policer delays no hello, but a probe that fills it makes the other links lose packets too.
+    /// Filler then stops at once, and links that began to lose together with the probing one share its uplink.
+    fn watch_probes<L: AsMut<Capacity>>(&mut self, now: Time, links: &mut [Option<L>]) {
+        let filling = each(links).any(|(_, link)| link.filler > 0.0);
+        let mut hurt = Vec::new();
+        for (index, link) in each(links) {
+            link.probed_at = if link.bottleneck.is_probing() { Some(now) } else { link.probed_at };
+            link.beside_filler = if filling && link.filler == 0.0 { Some(now) } else { link.beside_filler };
+            hurt.extend(link.hurt_at.filter(|&at| now - at < ANSWERED_WITHIN).map(|at| (index, at)));
+        }
+        let known = self.felt.len();
+        for &(other, other_at) in &hurt {
+            let (line, filled) = (at(links, other).bottleneck.line.rate, at(links, other).beside_filler);
+            for (index, link) in each(links).filter(|(index, _)| *index != other) {
+                if link.filler > 0.0 && filled.is_some() && other_at > link.bottleneck.acted_at {
+                    link.bottleneck.interrupt(now);
+                }
+                let is_near = |at: Time| (at - other_at).max(other_at - at) < LAG * 2;
+                let together = link.probed_at.is_some_and(is_near) && link.hurt_at.is_some_and(is_near);
+                let rate = link.bottleneck.line.rate;
+                if together && !link.bottleneck.is_plain() && line < ROUGHLY * rate && rate < ROUGHLY * line {
+                    self.felt.extend([(index, other), (other, index)].map(|pair| (pair, MISSES)));
+                }
+            }
+        }
+        if self.felt.len() > known {
+            self.regroup(now, links);
+        }
     }
 
     fn regroup<L: AsMut<Capacity>>(&mut self, now: Time, links: &mut [Option<L>]) {
@@ -175,30 +238,33 @@ impl Uplinks {
         if groups == self.groups {
             return;
         }
-        for members in &groups {
-            if !self.groups.iter().any(|old| members.iter().all(|member| old.contains(member))) {
-                let lines = members.iter().map(|&index| at(links, index).bottleneck.line);
-                let line = lines.max_by_key(|line| (line.exact, line.rate as u64)).unwrap_or_default();
-                // The old group, or else the link, that carries the most knows the most.
-                let sent = |link: &Capacity, load: Load| {
-                    link.bottleneck.limit.map_or(load.offered(), |it| it.rate.min(load.offered()))
-                };
-                let parts = members.iter().filter_map(|&index| {
-                    let link = at(links, index);
-                    link.leads().then(|| (link.bottleneck, sent(link, link.load())))
-                });
-                let parts: Vec<_> = parts.collect();
-                let all: Rate = parts.iter().map(|part| part.1).sum();
-                let (mut bottleneck, own) =
-                    parts.into_iter().max_by_key(|part| part.1 as u64).unwrap_or_default();
-                bottleneck.line = line;
-                bottleneck.widen(all - own);
-                bottleneck.acted_at = now;
-                for &index in members {
-                    let link = at(links, index);
-                    (link.bottleneck, link.surge_until, link.owed_train) =
-                        (bottleneck, now + SURGE, Some(line.rate));
-                }
+        // What several links passed together says nothing of a part of them.
+        let is_whole =
+            |old: &&Vec<usize>| groups.iter().any(|new| old.iter().all(|index| new.contains(index)));
+        for &index in self.groups.iter().filter(|old| !is_whole(old)).flatten() {
+            let Capacity { bottleneck, own_line, .. } = at(links, index);
+            if !bottleneck.line.exact {
+                *bottleneck = Bottleneck::default();
+                bottleneck.line = *own_line;
+            }
+        }
+        for members in groups.iter().filter(|members| !self.groups.contains(members)) {
+            // Each member's limit was what the others left it. Only the line is known of the whole.
+            let lines = members.iter().map(|&index| at(links, index).bottleneck.line);
+            let mut bottleneck = Bottleneck::default();
+            bottleneck.line = lines.max_by_key(|line| (line.exact, line.rate as u64)).unwrap_or_default();
+            let delivered = |link: &mut Capacity| {
+                link.detector.standing().filter(|_| link.leads()).map(|it| it.delivered())
+            };
+            if let Some(rate) =
+                members.iter().filter_map(|&index| delivered(at(links, index))).reduce(|a, b| a + b)
+                && ALIKE * rate > bottleneck.line.rate
+            {
+                bottleneck.meet(now, Limit::exclusive(rate));
+            }
+            for &index in members {
+                let link = at(links, index);
+                (link.bottleneck, link.schedule.witnessed) = (bottleneck, None);
             }
         }
         each(links).for_each(|(_, link)| link.membership = None);
@@ -206,46 +272,29 @@ impl Uplinks {
     }
 }
 
-/// A link's place in an uplink.
-#[derive(Clone, Copy, Debug)]
-pub(super) struct Membership {
-    pub id: UplinkId,
-    /// All that the uplink is offered.
-    pub load: Load,
-    /// Whether this link's hellos and trains measure the uplink.
-    pub leads: bool,
-    pub measuring: bool,
-}
-
-/// The first link that carries a fair part of the traffic leads, and the others take what it believes. The uplink
-/// drops from all alike, so one that loses clearly more than another has a loss of its own, and does not lead.
-fn act_as_one<L: AsMut<Capacity>>(members: &[usize], links: &mut [Option<L>]) {
+/// The link that carries the most leads, and the others take what it believes. Its lead must be clear before it takes over.
+fn act_as_one<L: AsMut<Capacity>>(now: Time, members: &[usize], links: &mut [Option<L>]) {
     let load: Load = members.iter().map(|&index| at(links, index).meter.load).sum();
     let sent: u64 = members.iter().map(|&index| at(links, index).sent_in_tick).sum();
-    let fair = load.offered() / (4 * members.len()) as Rate;
-    let carrying = members.iter().filter_map(|&index| {
-        let link = at(links, index);
-        (link.is_up() && link.meter.load.offered() >= fair).then_some((
-            index,
-            link.detector.loss,
-            link.rtt - link.queue,
-        ))
-    });
-    let carrying: Vec<_> = carrying.collect();
-    let least = carrying.iter().map(|it| it.1).fold(1.0, f64::min);
-    let leader = carrying
-        .iter()
-        .filter(|it| it.1 <= ROUGHLY * least + 0.005)
-        .min_by_key(|it| (it.2.0 / 8000 + 1).ilog2())
-        .map_or(members[0], |it| it.0);
     let led = members.iter().copied().find(|&index| at(links, index).membership.is_some_and(|it| it.leads));
-    let Capacity { bottleneck, mut schedule, train, .. } = *at(links, led.unwrap_or(leader));
-    members.iter().for_each(|&index| schedule.merge(&at(links, index).schedule));
+    let weight = |index: &usize| {
+        let link = at(links, *index);
+        // A link that loses more than the others has a loss of its own, unless the loss came with a queue or is yet to be tried.
+        let carried: Rate = link.meter.load.offered() * (1.0 - link.detector.loss).powi(16) + 1.0;
+        (
+            link.is_up(),
+            now < link.jammed_until || link.losing_since.is_some(),
+            (carried * if Some(*index) == led { 2.0 } else { 1.0 }) as u64,
+        )
+    };
+    let leader = members.iter().copied().max_by_key(weight).unwrap_or(members[0]);
+    let Capacity { bottleneck, mut schedule, .. } = *at(links, led.unwrap_or(leader));
+    members.iter().for_each(|&index| schedule.merge(now, &at(links, index).schedule));
     for &index in members {
         let link = at(links, index);
         (link.bottleneck, link.schedule) = (bottleneck, schedule);
         link.siblings_sent = link.siblings_sent.wrapping_add(sent - link.sent_in_tick);
         let id = UplinkId(LinkId(members[0] as u16));
-        link.membership = Some(Membership { id, load, leads: index == leader, measuring: train.is_some() });
+        link.membership = Some(Membership { id, load, leads: index == leader });
     }
 }

@@ -11,14 +11,16 @@ pub struct UplinkId(pub LinkId);
 pub struct Usage {
     /// What our traffic may use, other people's having been taken off.
     pub capacity: Rate,
+    /// What grants may fill, if other traffic or an unexplained queue leaves less than `capacity`.
+    pub left: Option<Rate>,
     /// The bottleneck's whole rate, other people's traffic included. It is never under `capacity`.
     pub line_rate: Rate,
     /// If not, `capacity` is only a lower bound, and a load above it is no overload.
     pub measured: bool,
     /// A measurement is due or under way, so `capacity` may be better known in a moment.
     pub measuring: bool,
-    /// Sustained traffic has just shown clearly less capacity than was believed: a change of the underlay.
-    pub revealed: bool,
+    /// Traffic has just run into a policer that was not known. Routes may retreat from it in spite of their hold.
+    pub policed: bool,
     /// All that is offered, with what our own queue then drops.
     pub offered: Rate,
     /// The part of `offered` that is bulk, which takes whatever it is given.
@@ -27,4 +29,11 @@ pub struct Usage {
     pub bulk_flows: f64,
     /// The link's traffic must fit this uplink too.
     pub uplink: Option<UplinkId>,
+}
+
+impl Usage {
+    /// What grants may fill.
+    pub fn room(&self) -> Rate {
+        self.capacity.min(self.left.unwrap_or(Rate::INFINITY))
+    }
 }

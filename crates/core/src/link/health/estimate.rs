@@ -5,8 +5,8 @@
 //! whether the link loses over half: where every path is bad, Repair depends on which side of that each lies.
 
 use super::onset::{SURE, weight};
-use super::sample::Tally;
 use super::{TOLERATED, VERY_LOSSY};
+use crate::link::sample::Tally;
 
 /// The mean rests on the packets since so many were lost, which makes its error a fifth, or on so many packets.
 const LOSSES_KEPT: f64 = 32.0;

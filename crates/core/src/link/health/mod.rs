@@ -20,15 +20,13 @@ mod estimate;
 mod onset;
 mod penalty;
 mod recovery;
-mod sample;
 
 pub(crate) use self::penalty::{FAILED, of_hole as hole_penalty};
-pub(crate) use self::sample::{Mark, Sample, Sent};
 
 use self::onset::{Finding, Onset};
 use self::recovery::Recovery;
-use self::sample::Tally;
 use super::liveness::HELLO_INTERVAL;
+use super::sample::{Sample, Tally, USUAL_LENGTH, Verdict};
 use crate::{Metric, Span, Time};
 
 /// Under this share a path still has room, and Locality applies.
@@ -36,7 +34,6 @@ const TOLERATED: f64 = 0.01;
 /// A link that has just begun to lose the first share has failed, and the hold yields. So has one that loses the
 /// second, whenever that began. Finding lesser loss that is old is no change of topology.
 const FAILURE: f64 = 0.05;
-const DARK: f64 = 0.45;
 /// A sample that loses this share hurries the next.
 const ALARMING: f64 = 1.0 / 6.0;
 /// This share makes a link a last resort.
@@ -60,26 +57,6 @@ const RELAPSE: Span = Span::secs(90);
 const FIRST_TERM: Span = Span::secs(30);
 const MOST_DOUBLINGS: u32 = 4;
 
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Failure {
-    /// Flows are as good as dark, so leaving is a repair however long that has been so.
-    Dark,
-    /// The loss began no earlier than this.
-    Since(Time),
-}
-
-/// What may explain a sample's loss.
-#[derive(Clone, Copy, Debug, PartialEq, Eq)]
-pub(crate) enum Blame {
-    Tunnel,
-    /// Our traffic is more than the tunnel carries.
-    Load,
-    /// That is being found out. The sample counts once the answer is no.
-    Undecided,
-    /// The host at the far end cannot keep up.
-    FarHost,
-}
-
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Health {
     /// All packets of about the last ten seconds, for people to see.
@@ -96,7 +73,8 @@ pub(crate) struct Health {
     alarmed: bool,
     /// When padding last left, and the time that the budget needs to pay for it.
     padding_sent: (Time, Span),
-    neighbour_counts_padding: bool,
+    /// Samples that are yet too short to judge by, and the strongest of their verdicts.
+    gathered: (Option<Sample>, Option<Verdict>),
     /// When the link was last cleared of loss that padding never showed, and how often in a row it has been.
     misled: Option<(Time, u32)>,
     /// The largest packet that the link carries, if it has a hole.
@@ -108,20 +86,34 @@ pub(crate) struct Health {
 }
 
 impl Health {
-    /// Says if the link has just been found to have failed.
-    pub fn sample(&mut self, now: Time, sample: &Sample, blame: Blame) -> Option<Failure> {
-        self.neighbour_counts_padding = sample.padding.is_some();
-        if sample.padding.is_none_or(|padding| padding.packets > padding.lost) {
+    /// If the link has just been found to have failed, and was surely better until then, gives the earliest time at which it did.
+    pub fn observe(&mut self, now: Time, sample: Sample, verdict: Verdict) -> Option<Time> {
+        if sample.padding.packets > sample.padding.lost {
             self.probation_until = Time(0);
         }
+        if sample.filler.packets > 0.0 {
+            return None;
+        }
+        // Hurried hellos are taken together, so that a number of samples is also a length of time.
+        let (sum, verdict) =
+            (sample.add_to(&mut self.gathered.0), self.gathered.1.map_or(verdict, |it| it.max(verdict)));
+        self.gathered = if sum.length < USUAL_LENGTH { (Some(sum), Some(verdict)) } else { (None, None) };
+        self.gathered.0.is_none().then(|| self.sample(now, &sum, verdict))?
+    }
+
+    fn sample(&mut self, now: Time, sample: &Sample, blame: Verdict) -> Option<Time> {
         // Data may be lost in the hole, so it can only call for padding.
-        let sample = &if self.fits.is_some() { sample.without_data() } else { *sample };
+        let sample = &if self.fits.is_some() {
+            Sample { all: sample.all - sample.data, data: Tally::default(), ..*sample }
+        } else {
+            *sample
+        };
         let dark = sample.all.share() > 0.5;
-        self.dark_since = self.dark_since.or(Some(sample.since)).filter(|_| dark);
+        self.dark_since = self.dark_since.or(Some(sample.began)).filter(|_| dark);
         let outlasted = self.dark_since.is_some_and(|since| now - since > PACED_WITHIN);
-        let blame = if outlasted && blame != Blame::FarHost { Blame::Tunnel } else { blame };
+        let blame = if outlasted && blame != Verdict::Unknown { Verdict::Path } else { blame };
         // A full tunnel delivers something.
-        if blame == Blame::FarHost || blame == Blame::Load && !sample.data.is_all_lost() {
+        if blame == Verdict::Unknown || blame == Verdict::Congestion && !sample.data.is_all_lost() {
             self.forget_suspicion();
             // What was lost before the overload was known was ours too.
             self.recent = Tally::default();
@@ -139,8 +131,15 @@ impl Health {
             self.misled = recovery.was_unwitnessed().then_some((now, before));
             self.forget_suspicion();
         }
-        let finding = sample.parts().find_map(|part| self.look_for_onset(&part))?;
-        if blame == Blame::Undecided && !sample.data.is_all_lost() {
+        // Where few hellos get through, a sample counts as several, or heavy loss would pass for a burst.
+        let parts = (sample.length.0 / (HELLO_INTERVAL.0 * 2)).clamp(1, 8);
+        let part = |tally: Tally| tally.scaled(1.0 / parts as f64);
+        let finding = (0..parts).find_map(|index| {
+            let (began, all, data) =
+                (sample.began + sample.length * index / parts, part(sample.all), part(sample.data));
+            self.look_for_onset(&Sample { began, all, data, padding: part(sample.padding), ..*sample })
+        })?;
+        if blame == Verdict::Pending && !sample.data.is_all_lost() {
             return None;
         }
         // Control packets that passed say nothing of how data would have fared.
@@ -151,16 +150,11 @@ impl Health {
         }
         let term = self.misled.map_or(Span::ZERO, |(_, times)| FIRST_TERM * (1 << times.min(MOST_DOUBLINGS)));
         self.recovery = Some(Recovery::new(finding.seen, now + term));
-        match finding.seen.share() {
-            DARK.. => Some(Failure::Dark),
-            FAILURE.. => finding.changed_at.map(|at| Failure::Since(at.min(known_until))),
-            _ => None,
-        }
+        finding.changed_at.filter(|_| finding.seen.share() >= FAILURE).map(|at| at.min(known_until))
     }
 
     /// Anything may have happened to the tunnel while it was down, or before this node started.
     pub fn begin_epoch(&mut self, now: Time, has_carried_data: bool) {
-        self.neighbour_counts_padding = false;
         self.owes_test = true;
         if has_carried_data && !self.is_lossy() {
             self.probation_until = now + PROBATION;
@@ -179,15 +173,14 @@ impl Health {
         now < self.probation_until
     }
 
-    /// Takes the host's word on the largest packet that the link carries. True if that is news of a failure.
-    pub fn set_fits(&mut self, fits: Option<u16>) -> bool {
+    /// Takes the host's word on the largest packet that the link carries.
+    pub fn set_fits(&mut self, fits: Option<u16>) {
         let found = std::mem::replace(&mut self.fits, fits).is_none() && fits.is_some();
         if found && Some(self.shape) > fits.map(usize::from) {
             // The hole explains the loss. Whether smaller packets pass is tested next.
             self.forget_suspicion();
             (self.recovery, self.untested, self.padding_sent.0) = (None, true, Time(0));
         }
-        found
     }
 
     pub fn fits(&self) -> Option<u16> {
@@ -198,12 +191,12 @@ impl Health {
     fn look_for_onset(&mut self, sample: &Sample) -> Option<Finding> {
         let allowed = TOLERATED.max(2.0 * self.loss());
         // Padding on a lossy link is the recovery's evidence, and moves its estimate both ways.
-        let padding = sample.padding.filter(|_| !self.is_lossy()).unwrap_or_default();
+        let padding = if self.is_lossy() { Tally::default() } else { sample.padding };
         // It is sent to find holes, and slight loss of it is not worth more.
-        let by_padding = self.padding.sample(sample.since, padding, FAILURE);
+        let by_padding = self.padding.sample(sample.began, padding, FAILURE);
         [(&mut self.all, sample.all), (&mut self.data, sample.data)]
             .into_iter()
-            .filter_map(|(onset, tally)| onset.sample(sample.since, tally, allowed))
+            .filter_map(|(onset, tally)| onset.sample(sample.began, tally, allowed))
             .chain(by_padding)
             .max_by(|a, b| a.seen.share().total_cmp(&b.seen.share()))
     }
@@ -216,7 +209,6 @@ impl Health {
     /// When the next packet of padding should leave.
     pub fn padding_due(&self) -> Time {
         let gap = match &self.recovery {
-            _ if !self.neighbour_counts_padding => return Time::NEVER,
             Some(recovery) => recovery.padding_gap(),
             None if self.padding.is_suspect() => Span::ZERO,
             // A sample may be spoilt, and its padding with it.

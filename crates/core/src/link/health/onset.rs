@@ -6,7 +6,7 @@
 
 use std::collections::VecDeque;
 
-use super::sample::Tally;
+use crate::link::sample::Tally;
 use crate::{Span, Time};
 
 /// The natural logarithm of the odds against chance: 3 packets at total loss, 24 at 20%, 2,600 at 2%.

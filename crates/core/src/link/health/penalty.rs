@@ -7,14 +7,15 @@ use super::VERY_LOSSY;
 use crate::Metric;
 use crate::link::LAST_RESORT;
 
-/// For total loss, beside the last resorts; 8% costs 80 ms.
-const PENALTY: f64 = 1e6;
+/// For total loss, beside the last resorts; 2% costs 80 ms.
+const PENALTY: f64 = 4e6;
 /// A route that gains more than this by a move is in effect being repaired.
 pub(crate) const FAILED: Metric = Metric(4 * LAST_RESORT.0);
 
 pub(super) fn of_loss(loss: f64) -> Metric {
     let last_resorts = match loss {
-        0.5.. => 8 + (loss * 16.0) as u32,
+        0.55.. => 8 + (loss * 16.0) as u32,
+        0.5.. => 5,
         0.45.. => 3,
         VERY_LOSSY.. => 1,
         _ => 0,

@@ -6,8 +6,8 @@
 //! estimate of the loss falls in steps, and the routes that gain most from the link come back first.
 
 use super::estimate::Estimate;
-use super::sample::{Sample, Tally};
 use super::{FAILURE, VERY_LOSSY};
+use crate::link::sample::{Sample, Tally};
 use crate::{Span, Time};
 
 /// The fine, and the credit that is enough. A link that loses 2% earns this by luck once in 500,000 packets.
@@ -49,8 +49,7 @@ impl Recovery {
 
     /// Says whether the link is sound again.
     pub fn sample(&mut self, now: Time, sample: &Sample) -> bool {
-        // Where padding is not counted, control packets are all there is to go by.
-        let witness = sample.padding.unwrap_or(sample.all - sample.data);
+        let witness = sample.padding;
         self.witnessed |= witness.lost > 0.0;
         if now < self.disbelieved_until && !self.witnessed {
             self.disbelieving |= witness.packets > 0.0;

@@ -1,0 +1,307 @@
+//! The one stream of measurements from which a link's capacity, health and cost are all judged.
+//!
+//! Each hello notes what had been sent before it, and its echo says what had arrived before it. Two such hellos give a
+//! [`Sample`]: what went into the tunnel between them, what came out, and the queue that each of them met.
+
+use std::ops::{Add, Sub};
+
+use crate::wire::{Echo, OUTER_HEADERS};
+use crate::{Count, Rate, Span, Time};
+
+/// The padding in a packet of a train or of filler, and the size of that packet on the tunnel.
+pub(super) const FILLER_PADDING: usize = 1150;
+pub(super) const FILLER_BYTES: usize = FILLER_PADDING + OUTER_HEADERS + 9;
+/// Fewer packets than this say little of a rate, and cannot be what fills a link.
+pub(super) const ENOUGH_PACKETS: f64 = 16.0;
+/// Hellos that are closer than this are taken together.
+const SHORTEST: Span = Span::millis(20);
+/// The same for a sample with few packets. Health and cost never judge by anything shorter.
+pub(super) const USUAL_LENGTH: Span = Span::millis(150);
+
+/// What explains the queue and the loss in a sample.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) enum Verdict {
+    /// Our load has nothing to do with it. Any loss or delay is the path's own, and with none the link is clear.
+    Path,
+    /// A trial is about to show whether the loss comes from our load.
+    Pending,
+    /// A bottleneck is full, of our traffic or of traffic that shares it.
+    Congestion,
+    /// The sample teaches nothing, because a host dropped packets or we overloaded the tunnel on purpose.
+    Unknown,
+}
+
+/// Packets, and how many of them were lost.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub(crate) struct Tally {
+    pub packets: f64,
+    pub lost: f64,
+}
+
+impl Tally {
+    pub fn share(self) -> f64 {
+        (self.lost / self.packets.max(1.0)).clamp(0.0, 1.0)
+    }
+
+    pub fn scaled(self, factor: f64) -> Self {
+        Self { packets: self.packets * factor, lost: self.lost * factor }
+    }
+
+    pub fn is_all_lost(self) -> bool {
+        self.packets > 0.0 && self.lost >= self.packets
+    }
+}
+
+impl Add for Tally {
+    type Output = Self;
+    fn add(self, other: Self) -> Self {
+        Self { packets: self.packets + other.packets, lost: self.lost + other.lost }
+    }
+}
+
+impl Sub for Tally {
+    type Output = Self;
+    fn sub(self, other: Self) -> Self {
+        self + other.scaled(-1.0)
+    }
+}
+
+/// All that has been sent in an epoch. The counts wrap.
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Sent {
+    pub data: Count,
+    /// All packets but data.
+    pub control: u64,
+    /// Those among them that look like data and test the link's health.
+    pub padding: u32,
+    /// Those among them that belong to trains or are filler.
+    pub filler: u64,
+    /// Bytes of data on the other links of the same uplink.
+    pub siblings: u64,
+}
+
+/// A hello of ours that has been echoed.
+#[derive(Clone, Copy, Debug)]
+pub(crate) struct Mark {
+    pub left: Time,
+    pub sent: Sent,
+    pub echo: Echo,
+    pub queue: Span,
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Sample {
+    pub began: Time,
+    /// By our clock, and by the far end's. They differ by the growth of the queue.
+    pub length: Span,
+    pub far_length: Span,
+    /// All packets, and three kinds among them.
+    pub all: Tally,
+    pub data: Tally,
+    pub padding: Tally,
+    pub filler: Tally,
+    /// The mean size of the data that was lost, if any was.
+    pub lost_size: Option<usize>,
+    /// Bytes of data and filler, for the whole uplink if the link shares one.
+    pub sent: f64,
+    pub arrived: f64,
+    pub queue_before: Span,
+    pub queue: Span,
+}
+
+impl Sample {
+    pub fn join(self, later: Self) -> Self {
+        Self {
+            length: self.length + later.length,
+            far_length: self.far_length + later.far_length,
+            all: self.all + later.all,
+            data: self.data + later.data,
+            padding: self.padding + later.padding,
+            filler: self.filler + later.filler,
+            lost_size: self.lost_size.max(later.lost_size),
+            sent: self.sent + later.sent,
+            arrived: self.arrived + later.arrived,
+            queue: later.queue,
+            ..self
+        }
+    }
+
+    /// Adds this sample to a sum that may be empty, and gives the sum.
+    pub fn add_to(self, sum: &mut Option<Self>) -> Self {
+        *sum.insert(sum.map_or(self, |sum| sum.join(self)))
+    }
+
+    pub fn ended(&self) -> Time {
+        self.began + self.length
+    }
+
+    pub fn offered(&self) -> Rate {
+        self.sent / self.length.as_secs()
+    }
+
+    pub fn delivered(&self) -> Rate {
+        self.arrived / self.far_length.as_secs()
+    }
+
+    /// The queue that stood at both ends of the sample.
+    pub fn standing(&self) -> Span {
+        self.queue.min(self.queue_before)
+    }
+}
+
+#[derive(Clone, Copy, Debug, Default)]
+pub(crate) struct Sampler {
+    mark: Option<Mark>,
+    /// Threads race a little in counting, so a packet can leave after a hello's count was read and still arrive before
+    /// the hello. This many have done so, and the samples that count them later have not lost them.
+    early: f64,
+}
+
+impl Sampler {
+    /// Gives the sample that ends at this mark, unless that would be too short.
+    pub fn advance(&mut self, to: Mark) -> Option<Sample> {
+        let from = *self.mark.get_or_insert(to);
+        let sent = |count: fn(Sent) -> u64| count(to.sent).wrapping_sub(count(from.sent)) as f64;
+        let echoed = |count: fn(Echo) -> u32| f64::from(count(to.echo).wrapping_sub(count(from.echo)));
+        let (length, filler) = (to.left - from.left, sent(|it| it.filler));
+        let (data, data_bytes) = (sent(|it| it.data.packets), sent(|it| it.data.bytes));
+        let packets = data + sent(|it| it.control);
+        if length < if packets < ENOUGH_PACKETS { USUAL_LENGTH } else { SHORTEST } {
+            return None;
+        }
+        let missing = packets - echoed(|it| it.packets) - self.early;
+        // The bound keeps duplicates from hiding real loss.
+        (self.mark, self.early) = (Some(to), (-missing).clamp(0.0, packets / 2.0));
+        let lost = missing.max(0.0);
+
+        // The echo counts all packets, padding by itself, and the bytes of data. Filler lost what those leave over.
+        let padding = f64::from(to.sent.padding.wrapping_sub(from.sent.padding));
+        let padding_lost = (padding - echoed(|it| it.padding.unwrap_or(0))).clamp(0.0, lost);
+        let data_arrived = echoed(|it| it.volume) * Echo::UNIT as f64;
+        let bytes_lost = Some(data_bytes - data_arrived).filter(|&bytes| bytes > OUTER_HEADERS as f64);
+        let by_bytes = bytes_lost.map_or(0.0, |bytes| (bytes / data_bytes * data).round().max(1.0));
+        let data_lost = by_bytes.min(lost - padding_lost);
+        let filler_lost = (lost - padding_lost - data_lost).min(filler);
+
+        let bytes = data_bytes + filler * FILLER_BYTES as f64;
+        // A queue treats all links of an uplink alike.
+        let scale = 1.0 + sent(|it| it.siblings) / bytes.max(1.0);
+        Some(Sample {
+            began: from.left,
+            length,
+            far_length: Span(echoed(|it| it.arrived) as u64).max(length / 2),
+            all: Tally { packets, lost },
+            data: Tally { packets: data, lost: data_lost },
+            padding: Tally { packets: padding, lost: padding_lost },
+            filler: Tally { packets: filler, lost: filler_lost },
+            lost_size: bytes_lost.filter(|_| data_lost > 0.0).map(|bytes| (bytes / data_lost) as usize),
+            sent: scale * bytes,
+            arrived: scale * (data_arrived + (filler - filler_lost) * FILLER_BYTES as f64),
+            queue_before: from.queue,
+            queue: to.queue,
+        })
+    }
+}
+
+#[cfg(test)]
+impl Sample {
+    /// 200 ms of packets of 1,000 bytes. Rates are in MB/s, and queues in ms.
+    pub fn example(began_ms: u64, offered: f64, loss: f64, queues: [u64; 2]) -> Self {
+        let ([queue_before, queue], length) = (queues.map(Span::millis), Span::millis(200));
+        let sent = offered * 2e5;
+        let all = Tally { packets: sent / 1e3, lost: loss * sent / 1e3 };
+        Self {
+            began: Time(0) + Span::millis(began_ms),
+            length,
+            far_length: length + queue - queue_before,
+            all,
+            data: all,
+            sent,
+            arrived: sent * (1.0 - loss),
+            queue_before,
+            queue,
+            ..Self::default()
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// A tunnel whose counts are all about to wrap.
+    struct Tunnel(Sampler, Mark);
+
+    impl Tunnel {
+        fn new() -> Self {
+            let (most, data) = (u32::MAX, Count { packets: u64::MAX, bytes: u64::MAX });
+            let echo = Echo { stamp: 0, arrived: most, packets: most, volume: most, padding: Some(most) };
+            let sent = Sent { data, padding: most, ..Sent::default() };
+            let mark = Mark { left: Time(0), sent, echo, queue: Span::ZERO };
+            Self(Sampler { mark: Some(mark), early: 0.0 }, mark)
+        }
+
+        /// 200 ms pass, in which the queue grows by 50 ms. Each argument is what was sent and what arrived, and data is
+        /// given as the sizes of its packets.
+        fn pass(
+            &mut self,
+            data: [&[u64]; 2],
+            other: [u32; 2],
+            padding: [u32; 2],
+            filler: [u32; 2],
+        ) -> Sample {
+            let (Mark { left, sent, echo, queue }, bytes) =
+                (&mut self.1, data.map(|it| it.iter().sum::<u64>()));
+            let control = [0, 1].map(|end| other[end] + padding[end] + filler[end]);
+            (*left, *queue) = (*left + Span::millis(200), *queue + Span::millis(50));
+            sent.data.packets = sent.data.packets.wrapping_add(data[0].len() as u64);
+            sent.data.bytes = sent.data.bytes.wrapping_add(bytes[0]);
+            sent.control += u64::from(control[0]);
+            sent.filler += u64::from(filler[0]);
+            sent.padding = sent.padding.wrapping_add(padding[0]);
+            echo.arrived = echo.arrived.wrapping_add(250_000);
+            echo.packets = echo.packets.wrapping_add(data[1].len() as u32 + control[1]);
+            echo.volume = echo.volume.wrapping_add((bytes[1] / Echo::UNIT) as u32);
+            echo.padding = echo.padding.map(|count| count.wrapping_add(padding[1]));
+            self.0.advance(self.1).unwrap()
+        }
+    }
+
+    #[test]
+    fn one_large_packet_lost_among_small_ones_is_one_packet_of_its_own_size() {
+        let it = Tunnel::new().pass([&[96, 96, 96, 1280, 96], &[96; 4]], [1, 1], [3, 1], [0, 0]);
+        assert_eq!((it.data.lost, it.lost_size, it.all.lost), (1.0, Some(1280), 3.0));
+        assert_eq!(it.padding, Tally { packets: 3.0, lost: 2.0 });
+    }
+
+    #[test]
+    fn lost_control_packets_are_no_lost_data() {
+        let it = Tunnel::new().pass([&[111, 111], &[111, 111]], [8, 5], [0, 0], [0, 0]);
+        assert_eq!((it.data.lost, it.lost_size, it.all.lost), (0.0, None, 3.0));
+        let it = Tunnel::new().pass([&[496], &[]], [8, 5], [0, 0], [0, 0]);
+        assert_eq!((it.data.lost, it.lost_size), (1.0, Some(496)));
+    }
+
+    #[test]
+    fn filler_counts_as_traffic_and_a_growing_queue_slows_the_delivery() {
+        let it = Tunnel::new().pass([&[800; 100], &[800; 80]], [0, 0], [0, 0], [50, 10]);
+        assert_eq!((it.all.share(), it.filler.lost), (0.4, 40.0));
+        assert!((it.offered() - (80e3 + 50.0 * FILLER_BYTES as f64) / 0.2).abs() < 1.0);
+        assert!((it.delivered() - (64e3 + 10.0 * FILLER_BYTES as f64) / 0.25).abs() < 1.0);
+    }
+
+    #[test]
+    fn one_link_speaks_for_its_whole_uplink() {
+        let mut tunnel = Tunnel::new();
+        tunnel.1.sent.siblings = 80_000;
+        assert_eq!(tunnel.pass([&[800; 100], &[800; 80]], [0, 0], [0, 0], [0, 0]).arrived, 128e3);
+    }
+
+    #[test]
+    fn packets_that_passed_a_hello_are_not_lost_when_they_are_counted() {
+        let mut tunnel = Tunnel::new();
+        let lost = [230, 190, 190, 185, 400, 60]
+            .map(|arrived| tunnel.pass([&[]; 2], [200, arrived], [0, 0], [0, 0]).all.lost);
+        assert_eq!(lost, [0.0, 0.0, 0.0, 5.0, 0.0, 40.0]);
+    }
+}

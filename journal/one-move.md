@@ -1,0 +1,48 @@
+# A route has one move, so the move must be whole
+
+## The problem
+
+The [new model of a link](room-and-pace.md) took away the hold's guesses, and severe stuck flows rose from 185 to 310 of 18,000 seeds. The old core had got those flows out by flapping.
+
+To find the kinds, each stuck flow was printed beside the path on which the judge saw room, with what the daemons believed of that path. Of 45 seeds:
+
+- Most were a move that fitted only in part. Grants last 2.5 s, and finding room on unmeasured gigabit tunnels or over long paths takes longer. The ingress moved what it had, and that spent the hold.
+- In several, a false suspicion of other people's traffic stood for 30 s or for good, because no later train could raise it.
+- In several, a light flow stayed on a tunnel that other people overfilled, since 16% of loss cost only 160 ms.
+- In a few, the ingress planned by reports that counted its own lapsed grants.
+- The rest were holes, stale limits, other routes' growth, and paths of over a second.
+
+## Options
+
+Each row switches one thing off in the same build, on the tuning seeds `0..9800`. Builds that should not differ gave 113 to 123 stuck and 274 to 279 for `no_herding`.
+
+| switched off | severe stuck | `no_herding` | swings | kept |
+|---|---|---|---|---|
+| nothing | 121 | 277 | 16 | |
+| renewing grants for up to 10 s before a move that spends the hold | 133 | 292 | 15 | yes |
+| letting traffic that is being lost bet on twice a lower bound | 140 | 300 | 16 | yes |
+| forgetting reports over a second old when a tunnel overflows | 125 | 303 | 20 | yes |
+| 40 ms, not 10, for each 1% of loss | 132 | 275 | 16 | yes |
+| ending a grant once it shows in the load | 123 | 275 | 17 | yes, for `full-queue-among-four`: it fails 38 of 60 draws with this, the shrinking of grants and the cure for floods below, and 49 without them |
+| excusing a spill onto a tunnel that has just come back | 131 | 285 | 16 | no: near the noise, and a third kind of negotiation |
+| putting off a trifling move for 15 s | 122 | 279 | 16 | no |
+| a verdict of its own for our overload, so that it never counts as a failure | 113 | 274 | 15 | no |
+
+On 3,000 seeds, waiting 6 s before any partial move gave 50 stuck against 43, and probing a pressed limit every 30 s rather than 4 gave 47. Giving the hold back for any change in a window gave 48 against 45.
+
+## Faults that the tests of capacity showed
+
+| fault | cure |
+|---|---|
+| A limit that was 3.5% too high stood for good, since a short queue only confirmed it. | Each short queue moves the limit by up to 2% towards what passed. |
+| Two tunnels on one uplink each found a limit, and their probes kept each other congested. Neither ever sent the train that would have joined them. | That train no longer waits for calm. |
+| A train on a full line left 30 ms of queue, since the line's own queue passed for jitter and lengthened the train. | It is 4 ms long there, and the pace makes up for it. |
+| A flood on a resting link was paced to 2 Mbit/s at once, as the silence counted from the last sample. | It counts from the surge. |
+| A claim waited a second for trains that could add only 14%, and `elephant` lost 1.85 Gbit. | It waits only if the train's upper bound leaves more to find: 0.76 Gbit. |
+
+## Wrong guesses
+
+- **That the rewrite should land in pieces.** The new link under the old hold fails half as many seeds again as either, so they went in together.
+- **That a hold spent on a trifle was a common cause.** It was in the traces, but saving the hold changed nothing: the real move then came no sooner.
+- **That a biased leader explained the slow parting of false uplinks.** Correcting its samples by the other members' loss changed not one digit.
+- **That the search would show each fix.** Kinds that fail 60% of a shrunk scenario's draws are one or two seeds in 10,000. The shrunk scenarios found them; the search only guards the rest.
