@@ -78,7 +78,7 @@ impl RoutingLayer {
                 }
             }
             Input::Send(link) => {
-                routes.peers[link.index()].outbox.release_asides(now);
+                routes.peers[link.index()].outbox.release_asides();
                 Message::decode_all(&routes.take_messages(now, link), &mut messages).expect("we wrote them");
                 // The destination ignores updates about itself.
                 let heeded = routes.table.port(link).is_some_and(|port| port.neighbour != dest);

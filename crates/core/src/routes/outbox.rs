@@ -7,6 +7,7 @@ use std::collections::BTreeMap;
 
 use super::message_queue::MessageQueue;
 use super::{Routes, SAME_NEWS, Slot};
+use crate::link::HELLO_INTERVAL;
 use crate::wire::{MAX_SEGMENT, Message, Request, Update};
 use crate::{LinkId, Metric, NodeId, Span, Time};
 
@@ -15,10 +16,10 @@ const BUSY: usize = 512;
 /// The longest encoding of a request, which is longer than that of a wish for a record.
 const REQUEST_LEN: usize = 15;
 
-/// Gathers the changes that one event causes into one packet.
-const NEWS_WAIT: Span = Span::millis(100);
+/// How long news waits for the next round of hellos, on average.
+const NEWS_WAIT: Span = Span(HELLO_INTERVAL.0 / 2);
 
-/// The same for probes and notices.
+/// Gathers the probes and notices that one event causes into one packet.
 const LOOSE_WAIT: Span = Span::millis(3);
 
 /// The wait for changes that cannot yet affect the neighbour's choice. Many are overtaken in that time.
@@ -31,6 +32,7 @@ pub(crate) enum Urgency {
     Repair,
     /// Someone is waiting for it.
     Answer,
+    /// It goes with the next hello, and so costs no packet of its own.
     News,
 }
 
@@ -91,6 +93,8 @@ impl SlotSet {
 #[derive(Clone, Debug)]
 pub(super) struct Outbox {
     pub due: Time,
+    /// When the last round of hellos left.
+    hellos_left: Time,
     /// The link's distance, which sets how long things wait.
     pub distance: Span,
     /// How much shorter than that the way from the neighbour is, in microseconds.
@@ -120,6 +124,7 @@ impl Outbox {
     pub fn new() -> Self {
         Self {
             due: Time::NEVER,
+            hellos_left: Time::NEVER,
             distance: Span::ZERO,
             skew_us: 0,
             surcharge: Metric::ZERO,
@@ -150,7 +155,9 @@ impl Outbox {
         let wait = match urgency {
             Urgency::Repair => (self.distance / 8).min(Span::millis(15)) + Span::millis(1),
             Urgency::Answer => (self.distance / 8).min(Span::millis(15)) + Span::millis(5),
-            Urgency::News => NEWS_WAIT,
+            // Routes are chosen just after the hellos have been made due.
+            Urgency::News if now == self.hellos_left => Span::ZERO,
+            Urgency::News => return,
         };
         self.due = self.due.min(now + wait);
     }
@@ -177,10 +184,9 @@ impl Outbox {
         self.asides.contains(slot)
     }
 
-    pub fn release_asides(&mut self, now: Time) {
+    pub fn release_asides(&mut self) {
         while let Some(slot) = self.asides.pop() {
             self.news.insert(slot);
-            self.due = self.due.min(now);
         }
         self.asides_due = Time::NEVER;
     }
@@ -207,8 +213,7 @@ impl Routes {
 
     /// When the link's outbox should next be emptied.
     pub fn messages_due(&self, link: LinkId) -> Time {
-        let outbox = &self.peers[link.index()].outbox;
-        outbox.due.min(outbox.asides_due)
+        self.peers[link.index()].outbox.due
     }
 
     pub fn hurry(&mut self, now: Time, link: LinkId) {
@@ -252,9 +257,14 @@ impl Routes {
 
     /// Hellos are about to leave.
     pub fn flush(&mut self, now: Time) {
-        for outbox in self.peers.iter_mut().map(|peer| &mut peer.outbox).filter(|it| !it.leisurely.is_empty())
-        {
-            outbox.due = outbox.due.min(now);
+        for outbox in self.peers.iter_mut().map(|peer| &mut peer.outbox) {
+            outbox.hellos_left = now;
+            if now >= outbox.asides_due {
+                outbox.release_asides();
+            }
+            if !outbox.news.is_empty() || !outbox.leisurely.is_empty() {
+                outbox.due = outbox.due.min(now);
+            }
         }
     }
 
@@ -263,10 +273,7 @@ impl Routes {
         let mut out = Vec::new();
         let Self { peers, dests, .. } = self;
         let outbox = &mut peers[link.index()].outbox;
-        if now >= outbox.asides_due {
-            outbox.release_asides(now);
-        }
-        if outbox.due == Time::NEVER && outbox.leisurely.is_empty() {
+        if outbox.due == Time::NEVER && outbox.news.is_empty() && outbox.leisurely.is_empty() {
             return out;
         }
         let surcharge = outbox.surcharge;
