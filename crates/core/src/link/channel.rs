@@ -6,12 +6,17 @@
 use std::collections::VecDeque;
 
 use super::budget::Budget;
+use super::liveness::{HELLO_INTERVAL, TICK};
 use crate::wire::{Ack, MAX_SEGMENT, Segment};
 use crate::{Span, Time};
 
 const WINDOW: usize = 32;
 /// An acknowledgement waits this long for a packet that is going anyway.
 const ACK_DELAY: Span = Span::millis(40);
+/// The same for a segment that can wait, which is long enough for the next hello.
+const SLOW_ACK_DELAY: Span = Span(HELLO_INTERVAL.0 + TICK.0);
+/// Such a segment may also lie unread until the receiver's next tick.
+const SLOW_RETRY_SLACK: Span = Span(SLOW_ACK_DELAY.0 * 3 / 2);
 /// Covers the acknowledgement's delay and the tick for which it may wait at either end.
 const RETRY_SLACK: Span = Span::millis(120);
 /// On a link that is lossy or overloaded, waiting a round trip each time is too slow.
@@ -31,6 +36,19 @@ const AWAITED_GAP: Span = Span::millis(12);
 
 /// What segments that can wait leave unused of each burst: 12 kB, or two part-filled segments.
 const SPARE: Span = Span::millis(60);
+
+/// The messages for one segment.
+pub(crate) struct Messages {
+    pub bytes: Vec<u8>,
+    /// Nobody is waiting for any of them, so they need neither wake the neighbour nor get a packet in return.
+    pub can_wait: bool,
+}
+
+impl Messages {
+    pub fn is_empty(&self) -> bool {
+        self.bytes.is_empty()
+    }
+}
 
 /// What the link's condition says about timing.
 #[derive(Clone, Copy, Debug)]
@@ -59,6 +77,7 @@ struct Unacked {
     written: Time,
     retry: Time,
     retries: u8,
+    can_wait: bool,
 }
 
 #[derive(Clone, Debug, Default, Hash)]
@@ -112,7 +131,8 @@ impl Sender {
             .map_or(Time::NEVER, |at| at.max(self.budget.opens()))
     }
 
-    pub fn send(&mut self, now: Time, timing: Timing, messages: Vec<u8>) -> Segment<'_> {
+    pub fn send(&mut self, now: Time, timing: Timing, messages: Messages) -> Segment<'_> {
+        let (can_wait, messages) = (messages.can_wait && !timing.lossy, messages.bytes);
         debug_assert!(!messages.is_empty() && messages.len() <= MAX_SEGMENT);
         self.judge_budget(now, timing, false);
         self.budget.spend(now, messages.len());
@@ -122,8 +142,16 @@ impl Sender {
             self.awaited_opens = now + AWAITED_GAP;
             self.small_opens = Time(self.small_paid.0.saturating_sub((gap * SMALL_BURST).0));
         }
-        let retry = now + timing.retry_after() + self.budget.slowness(now, messages.len());
-        self.unacked.push_back(Unacked { messages, written: now, retry, retries: 0 });
+        let mut retry = now + timing.retry_after() + self.budget.slowness(now, messages.len());
+        if can_wait {
+            retry += SLOW_RETRY_SLACK;
+        } else {
+            // The prompt answer to this segment covers the earlier ones, and it cannot be read before them.
+            for earlier in self.unacked.iter_mut().filter(|it| it.can_wait && !it.messages.is_empty()) {
+                (earlier.retry, earlier.can_wait) = (earlier.retry.min(retry), false);
+            }
+        }
+        self.unacked.push_back(Unacked { messages, written: now, retry, retries: 0, can_wait });
         self.segment(now, self.unacked.len() - 1)
     }
 
@@ -136,14 +164,14 @@ impl Sender {
         segment.retry =
             now + if timing.lossy && segment.retries > 0 && index < 4 { quick } else { timing.retry_after() };
         segment.retry += self.budget.slowness(now, segment.messages.len());
-        segment.retries = segment.retries.saturating_add(1);
+        (segment.retries, segment.can_wait) = (segment.retries.saturating_add(1), false);
         self.budget.spend(now, segment.messages.len());
         Some(self.segment(now, index))
     }
 
     fn segment(&self, now: Time, index: usize) -> Segment<'_> {
-        let Unacked { messages, written, .. } = &self.unacked[index];
-        Segment { number: self.first + index as u64, age: now - *written, messages }
+        let Unacked { messages, written, can_wait, .. } = &self.unacked[index];
+        Segment { number: self.first + index as u64, age: now - *written, can_wait: *can_wait, messages }
     }
 
     /// False if it acknowledges what was never sent.
@@ -194,7 +222,8 @@ pub(crate) struct Receiver {
 impl Receiver {
     /// False if the segment lies beyond the window.
     pub fn accept(&mut self, now: Time, grace: Span, written: Time, segment: Segment<'_>) -> bool {
-        self.ack_due.get_or_insert(now + ACK_DELAY + grace / 8);
+        let delay = if segment.can_wait { SLOW_ACK_DELAY } else { ACK_DELAY };
+        self.ack_due = Some(self.ack_due().min(now + delay + grace / 8));
         let Some(index) = segment.number.checked_sub(self.next) else { return true };
         if index >= WINDOW as u64 {
             return false;
@@ -245,7 +274,7 @@ mod tests {
         }
         (*waiting > 0 && sender.opens(false) <= now).then(|| {
             *waiting -= 1;
-            sender.send(now, timing, vec![0; len])
+            sender.send(now, timing, Messages { bytes: vec![0; len], can_wait: false })
         })
     }
 
@@ -276,7 +305,12 @@ mod tests {
                 }
             }
             while let Some((_, number)) = queue.pop_front_if(|(arrives, _)| *arrives <= now) {
-                receiver.accept(now, Span::ZERO, now, Segment { number, age: Span::ZERO, messages: &[0] });
+                receiver.accept(
+                    now,
+                    Span::ZERO,
+                    now,
+                    Segment { number, age: Span::ZERO, can_wait: false, messages: &[0] },
+                );
                 delivered += std::iter::from_fn(|| receiver.pop()).count();
             }
             if receiver.ack_due() <= now {
@@ -327,7 +361,12 @@ mod tests {
             let lost = (2000..2000 + lasts_ms).contains(&ms) || loses_one && ms == 1400;
             flights.extend(segment.filter(|_| !lost).map(|it| (now + timing.rtt, it.number)));
             while let Some((_, number)) = flights.pop_front_if(|(acknowledged, _)| *acknowledged <= now) {
-                receiver.accept(now, Span::ZERO, now, Segment { number, age: Span::ZERO, messages: &[0] });
+                receiver.accept(
+                    now,
+                    Span::ZERO,
+                    now,
+                    Segment { number, age: Span::ZERO, can_wait: false, messages: &[0] },
+                );
                 while receiver.pop().is_some() {}
                 assert!(sender.acknowledge(now, receiver.take_ack().unwrap()));
             }

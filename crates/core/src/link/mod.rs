@@ -22,6 +22,7 @@ mod sample;
 pub(crate) use allowance::Allowances;
 pub(crate) use capacity::Uplinks;
 pub use capacity::{BULK_SHARE, UNHINDERED, UplinkId, Usage};
+pub(crate) use channel::Messages;
 pub(crate) use clock::Clock;
 pub(crate) use cost::{LAST_RESORT, SHUNNED};
 pub(crate) use epoch::Epoch;
@@ -232,7 +233,7 @@ impl Link {
         now: Time,
         (me, grace): (NodeId, Span),
         (id, meter): (LinkId, &impl Meter),
-        (awaited, messages): (bool, impl FnOnce() -> Vec<u8>),
+        (awaited, messages): (bool, impl FnOnce() -> Messages),
         allowances: &mut Allowances,
         out: &mut Vec<u8>,
     ) -> Written {

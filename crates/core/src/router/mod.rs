@@ -17,7 +17,9 @@ use rand_chacha::ChaCha8Rng;
 use self::detours::Traffic;
 use self::rotation::Rotation;
 use crate::census::CensusAgent;
-use crate::link::{Allowances, Clock, Epoch, Grace, HostDelay, Link, MOST_PATIENCE, TICK, Uplinks, Written};
+use crate::link::{
+    Allowances, Clock, Epoch, Grace, HostDelay, Link, MOST_PATIENCE, Messages, TICK, Uplinks, Written,
+};
 use crate::node::Scratch;
 use crate::routes::Routes;
 use crate::{
@@ -336,11 +338,13 @@ impl Router {
                 let due = link.due(routes.messages_due(id).min(census_due), awaited, allowances);
                 if due <= now {
                     let messages = || {
-                        let mut messages = routes.take_messages(now, id);
-                        if census_rides <= now && (census_due <= now || !messages.is_empty()) {
-                            census.fill(id, &mut messages);
+                        let mut can_wait = routes.can_messages_wait(id);
+                        let mut bytes = routes.take_messages(now, id);
+                        if census_rides <= now && (census_due <= now || !bytes.is_empty()) {
+                            census.fill(id, &mut bytes);
+                            can_wait = false;
                         }
-                        messages
+                        Messages { bytes, can_wait }
                     };
                     let written = link.transmit(now, me, (id, meter), (awaited, messages), allowances, out);
                     routes.counters.retransmissions += u64::from(written == Written::Retransmission);

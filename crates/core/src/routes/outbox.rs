@@ -93,6 +93,8 @@ impl SlotSet {
 #[derive(Clone, Debug)]
 pub(super) struct Outbox {
     pub due: Time,
+    /// Some of what is due is more than news.
+    urgent: bool,
     /// When the last round of hellos left.
     hellos_left: Time,
     /// The link's distance, which sets how long things wait.
@@ -124,6 +126,7 @@ impl Outbox {
     pub fn new() -> Self {
         Self {
             due: Time::NEVER,
+            urgent: false,
             hellos_left: Time::NEVER,
             distance: Span::ZERO,
             skew_us: 0,
@@ -159,6 +162,7 @@ impl Outbox {
             Urgency::News if now == self.hellos_left => Span::ZERO,
             Urgency::News => return,
         };
+        self.urgent |= urgency != Urgency::News;
         self.due = self.due.min(now + wait);
     }
 
@@ -218,8 +222,13 @@ impl Routes {
 
     pub fn hurry(&mut self, now: Time, link: LinkId) {
         if let Some(peer) = self.peers.get_mut(link.index()).filter(|peer| peer.is_up()) {
-            peer.outbox.due = peer.outbox.due.min(now);
+            (peer.outbox.due, peer.outbox.urgent) = (peer.outbox.due.min(now), true);
         }
+    }
+
+    /// Whether all that waits would as well go with the next hello.
+    pub fn can_messages_wait(&self, link: LinkId) -> bool {
+        !self.peers[link.index()].outbox.urgent
     }
 
     pub fn are_messages_awaited(&self, link: LinkId) -> bool {
@@ -241,7 +250,7 @@ impl Routes {
     /// Queues a message that somebody is waiting for.
     pub fn post(&mut self, now: Time, link: LinkId, message: Message) {
         if let Some(outbox) = self.enqueue(link, message, |outbox| &mut outbox.loose) {
-            outbox.due = outbox.due.min(now + LOOSE_WAIT);
+            (outbox.due, outbox.urgent) = (outbox.due.min(now + LOOSE_WAIT), true);
         }
     }
 
@@ -317,7 +326,7 @@ impl Routes {
         let queues = [&outbox.loose, &outbox.record_parts, &outbox.leisurely];
         let queues_empty = outbox.requests.is_empty() && queues.iter().all(|queue| queue.is_empty());
         if table_sent && queues_empty && outbox.wanted_records.is_empty() && !outbox.owes_end_of_table {
-            outbox.due = Time::NEVER;
+            (outbox.due, outbox.urgent) = (Time::NEVER, false);
         }
         out
     }

@@ -111,6 +111,8 @@ pub struct Segment<'a> {
     pub number: u64,
     /// Time since the messages were written, in whole milliseconds. Not zero in a retransmission.
     pub age: Span,
+    /// It may be read at the receiver's next tick, and acknowledged with its next hello.
+    pub can_wait: bool,
     pub messages: &'a [u8],
 }
 
@@ -130,7 +132,8 @@ impl<'a> Packet<'a> {
 
     pub fn encode(&self, out: &mut Vec<u8>) {
         let deaf = self.hello.is_some_and(|hello| hello.deaf);
-        let prompt = self.probe || deaf || self.greeting.is_some() || self.segment.is_some();
+        let prompt =
+            self.probe || deaf || self.greeting.is_some() || self.segment.is_some_and(|it| !it.can_wait);
         out.clear();
         out.push(
             VERSION
@@ -197,7 +200,8 @@ impl<'a> Packet<'a> {
                 ACK => packet.ack = Some(Ack { next: body.varint()?, later: body.varint()? }),
                 SEGMENT => {
                     let (number, age) = (body.varint()?, Span::millis(1) * body.varint()?);
-                    packet.segment = Some(Segment { number, age, messages: body.0 });
+                    packet.segment =
+                        Some(Segment { number, age, can_wait: first & PROMPT == 0, messages: body.0 });
                 }
                 TRAIN => packet.train = Some(Car { train: body.u8()?, padding: body.0.len() }),
                 FILLER => packet.filler = Some(body.0.len()),

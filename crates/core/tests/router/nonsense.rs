@@ -81,8 +81,12 @@ fn talk_nonsense(seed: u64) {
         messages.retain(|message| segment_bytes(std::slice::from_ref(message)).len() <= MAX_SEGMENT);
         puppet.say(&mut net, messages);
         if dice.below(8) == 0 {
-            let segment =
-                Segment { number: dice.up_to(u64::MAX), age: Span(dice.up_to(u64::MAX)), messages: &[] };
+            let segment = Segment {
+                number: dice.up_to(u64::MAX),
+                age: Span(dice.up_to(u64::MAX)),
+                can_wait: false,
+                messages: &[],
+            };
             let frames = dice.frames(puppet.echo.map_or(0, |echo| echo.stamp));
             puppet.send(&mut net, Packet { segment: Some(segment), ..frames });
         }

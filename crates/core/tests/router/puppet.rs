@@ -68,7 +68,7 @@ impl Puppet {
     }
 
     pub fn send_segment(&mut self, net: &mut Net, messages: &[u8]) {
-        let segment = Some(Segment { number: self.next_out, age: Span::ZERO, messages });
+        let segment = Some(Segment { number: self.next_out, age: Span::ZERO, can_wait: false, messages });
         self.next_out += 1;
         self.send(net, Packet { segment, ..Packet::default() });
     }

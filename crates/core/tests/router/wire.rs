@@ -118,7 +118,7 @@ fn packets() -> Vec<(Packet<'static>, &'static str)> {
     let full = Hello { saturated: true, drained: true, echo: Some(ECHO), ..HELLO };
     let counted = Some(Echo { padding: Some(5), ..ECHO });
     let troubled = Hello { deaf: true, overrun: true, host_delay: Span(300), echo: counted, ..HELLO };
-    let segment = Some(Segment { number: 128, age: Span::millis(3), messages: &[2, 0] });
+    let segment = Some(Segment { number: 128, age: Span::millis(3), can_wait: false, messages: &[2, 0] });
     vec![
         (beat(), "10 aabbccdd"),
         (Packet { probe: true, ..beat() }, "13 aabbccdd"),
@@ -386,7 +386,12 @@ fn the_longest_segment_fits_a_packet_beside_every_other_frame() {
         greeting: Some(Greeting { node: NODE, nonce: 1, echo: 1 }),
         hello: Some(Hello { echo: Some(ECHO), clock: Some(CLOCK), ..HELLO }),
         ack: Some(Ack { next: u64::MAX, later: u32::MAX }),
-        segment: Some(Segment { number: u64::MAX, age: Span::secs(1 << 40), messages: &[0; MAX_SEGMENT] }),
+        segment: Some(Segment {
+            number: u64::MAX,
+            age: Span::secs(1 << 40),
+            can_wait: false,
+            messages: &[0; MAX_SEGMENT],
+        }),
         ..Packet::default()
     };
     assert_eq!(Packet::decode(&packet_bytes(&packet)), Ok(packet));
@@ -403,7 +408,7 @@ proptest! {
         prop_assert_eq!(decode(&bytes), Ok(messages));
 
         let messages = &bytes[..bytes.len().min(MAX_SEGMENT)];
-        let segment = Segment { number: dice.up_to(u64::MAX), age: Span::millis(dice.up_to(1 << 40)), messages };
+        let segment = Segment { number: dice.up_to(u64::MAX), age: Span::millis(dice.up_to(1 << 40)), can_wait: false, messages };
         let packet = Packet { segment: Some(segment), ..dice.frames(0) };
         let bytes = packet_bytes(&packet);
         // A full segment beside every other frame at its longest is more than a packet may be.
