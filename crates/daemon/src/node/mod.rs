@@ -56,6 +56,9 @@ use crate::units::MBIT;
 
 /// Forwarding may be this far behind without holding the core up: little beside the 200 ms that mean death.
 const TOLERATED_LAG: Span = Span::millis(10);
+/// Between looks at whether forwarding has caught up. The pause grows, since each look takes time from a host that lacks it.
+const FIRST_PAUSE: Duration = Duration::from_millis(1);
+const LONGEST_PAUSE: Duration = Duration::from_millis(16);
 /// Publishing the prefixes copies them all, so a stream of changes is gathered for this long.
 const PREFIXES_EVERY: Span = Span::millis(20);
 /// News that repairs nothing waits longer by this much for each node, or learning a network would take quadratic time.
@@ -215,13 +218,15 @@ impl Node {
             return Ok(());
         }
         let needed = Time(deadline.0.saturating_sub(TOLERATED_LAG.0));
+        let mut pause = FIRST_PAUSE;
         while !self.plane.has_read(needed) {
             if let Some(Command::Fail(error)) =
                 self.plane.inbox.take_commands(|c| matches!(c, Command::Fail(_))).pop()
             {
                 return Err(error);
             }
-            std::thread::sleep(Duration::from_millis(1));
+            std::thread::sleep(pause);
+            pause = LONGEST_PAUSE.min(pause * 2);
             self.answer_at_once();
         }
         Ok(())
