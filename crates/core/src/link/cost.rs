@@ -99,7 +99,7 @@ impl Cost {
         self.mean = (self.mean * (weight - 1) + delay) / weight;
 
         // A queue counts once it passes the band, and until it is under half of that.
-        let (queue, counted) = (self.mean - least, self.total - self.distance);
+        let (queue, counted) = (self.mean - least, self.queue());
         let wanted = if queue > if counted > Span::ZERO || jitter > band { band / 2 } else { band } {
             self.mean
         } else {
@@ -123,6 +123,11 @@ impl Cost {
         }
     }
 
+    /// The part of the announced delay that is not distance.
+    pub fn queue(&self) -> Span {
+        self.total - self.distance
+    }
+
     pub fn half_trip(&self) -> Span {
         self.distance.min(MOST_DELAY)
     }
@@ -132,7 +137,7 @@ impl Cost {
     }
 
     pub fn total(&self) -> Metric {
-        self.distance() + (self.total - self.distance).min(MOST_DELAY).into()
+        self.distance() + self.queue().min(MOST_DELAY).into()
     }
 }
 

@@ -143,6 +143,7 @@ impl Epoch {
         &mut self,
         hello: &Hello,
         now: Time,
+        lateness: Span,
         capacity: &mut Capacity,
     ) -> Option<(Sample, Verdict)> {
         self.liveness.hear_promise(hello.patience, hello.grace);
@@ -174,6 +175,8 @@ impl Epoch {
         if let Some(queue) = queue {
             let (least, delay, jitter) =
                 (self.delay.base() / 2, self.delay.one_way(queue), self.delay.jitter());
+            // News makes hosts late, so a queue that this host's lateness can explain must never become news.
+            let delay = if delay < least + lateness { delay.min(least + self.cost.queue()) } else { delay };
             // A link that we keep busy queues long before it is full. On any other, jitter at least is not our doing.
             let most_foreign = match () {
                 () if capacity.may_be_full(now) || capacity.is_busy() => Span::ZERO,

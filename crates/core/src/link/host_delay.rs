@@ -36,6 +36,8 @@ pub(crate) struct Host {
     pub charge: Span,
     /// The host has lately dropped data for want of time, which is no fault of the tunnel that brought it.
     pub overrun: bool,
+    /// About the latest that a timer has run in the last seconds. A shorter queue on a link may be the host's own doing.
+    pub lateness: Span,
 }
 
 impl HostDelay {
@@ -50,6 +52,7 @@ impl HostDelay {
             return false;
         }
         self.mark = Some((now, waited));
+        self.host.lateness = self.host.lateness * 3 / 4;
         self.means.rotate_left(1);
         self.means[SECONDS - 1] = Span(waited.micros.wrapping_sub(before.micros)) / packets;
         let delay = *self.means.clone().select_nth_unstable(SECONDS / 2).1;
@@ -64,6 +67,10 @@ impl HostDelay {
             self.host.charge = if delay > slow / 2 { delay } else { Span::ZERO };
         }
         self.host.charge != old
+    }
+
+    pub fn ran_late(&mut self, late: Span) {
+        self.host.lateness = self.host.lateness.max(late);
     }
 
     pub fn overran(&mut self, now: Time) {

@@ -176,7 +176,9 @@ impl Link {
     pub fn hear_hello(&mut self, hello: &Hello, arrival: Arrival) {
         if let Some(epoch) = &mut self.epoch {
             self.echo = Some(epoch.echo(hello, arrival));
-            if let Some((sample, verdict)) = epoch.hear_hello(hello, arrival.at, &mut self.capacity) {
+            if let Some((sample, verdict)) =
+                epoch.hear_hello(hello, arrival.at, self.host.lateness, &mut self.capacity)
+            {
                 // Loss that came with more load may be that load's doing, and is then no news of the path.
                 let began = self.health.observe(arrival.at, sample, verdict);
                 self.failed_at = self.failed_at.max(began.filter(|_| self.capacity.is_load_steady()));

@@ -69,6 +69,7 @@ impl Router {
         let late = now - self.next_tick;
         let paused = late > MOST_PATIENCE + self.grace.at(now);
         self.grace.ran_late(now, late);
+        self.host_delay.ran_late(late);
         if late <= STALL {
             return;
         }
