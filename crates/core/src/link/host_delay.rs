@@ -63,7 +63,8 @@ impl HostDelay {
         let upper_quartile = neighbours.get(neighbours.len() / 4).copied().unwrap_or_default();
         let (slow, old) = (SLOW + upper_quartile * TIMES_NEIGHBOURS, self.host.charge);
         // The charge follows only a doubling or a halving, since each change is news to the whole network.
-        if delay > slow.max(old * 2) || delay < old / 2 {
+        // It rises only if every second was slow: when all hosts become busy, the neighbours take seconds to say so.
+        if self.means.iter().all(|&mean| mean > slow.max(old * 2)) || delay < old / 2 {
             self.host.charge = if delay > slow / 2 { delay } else { Span::ZERO };
         }
         self.host.charge != old
@@ -104,9 +105,9 @@ mod tests {
     }
 
     #[test]
-    fn a_quota_shows_in_four_seconds_holds_steady_and_ends_in_four() {
-        let noisy = [28_000, 30_000, 27_000, 33_000, 21_000, 38_000, 25_000, 40, 40, 40, 40];
-        assert_eq!(charges(&noisy, &[0, 0]), [0, 0, 0, 27, 27, 27, 27, 27, 27, 27, 0]);
+    fn a_quota_shows_in_seven_seconds_holds_steady_and_ends_in_four() {
+        let noisy = [28_000, 30_000, 27_000, 33_000, 21_000, 38_000, 25_000, 29_000, 40, 40, 40, 40];
+        assert_eq!(charges(&noisy, &[0, 0]), [0, 0, 0, 0, 0, 0, 28, 28, 28, 28, 28, 0]);
     }
 
     #[test]
@@ -117,7 +118,7 @@ mod tests {
 
     #[test]
     fn one_slow_neighbour_among_many_does_not_hide_a_slow_host() {
-        assert_eq!(charges(&[30_000; 4], &[0, 0, 0, 0, 40])[3], 30);
+        assert_eq!(charges(&[30_000; 7], &[0, 0, 0, 0, 40])[6], 30);
     }
 
     #[test]
