@@ -77,9 +77,3 @@ Counts are of seeds `0..4800`, each against the build of its time. A difference 
 - **That a small claim can always be let in.** Allowed on top of the load, small claims add up and fill the line. The allowance must be a fixed share of it.
 - **That fewer excuses would cost nothing.** The old core got some flows out of full queues by flapping. Those flows now stay for their minute.
 - **That the rewrite could land in one piece.** The allowance, the split of room from pace, and the hold can each be judged alone, and should land so.
-
-## A patch that waits for this one
-
-[Sending news with the hellos](unfinished/news-in-hellos.patch) halves control packets in a storm on 105 real daemons, from 160-170 to 80-90 a second.
-It turns `our_own_overload_is_never_the_tunnel_s_loss` red, and that is a fault of today's link: the test's third case, a 6 ms buffer beside other people's traffic,
-calls the tunnel lossy in 130 of 400 seeds, and passes only on the four that it runs.
