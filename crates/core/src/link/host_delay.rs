@@ -82,6 +82,10 @@ impl HostDelay {
         Host { overrun: now < self.overrun_until, ..self.host }
     }
 
+    pub fn delay(&self) -> Span {
+        self.host.delay
+    }
+
     pub fn charge(&self) -> Span {
         self.host.charge
     }

@@ -98,9 +98,9 @@ impl Router {
         })
     }
 
-    /// How long packets lie in this node before they are forwarded. It is zero unless the host is far slower than its neighbours.
+    /// How long packets lie in this node before they are forwarded. The neighbours are told the same. It is zero on an ordinary host.
     pub fn host_delay(&self) -> Span {
-        self.host_delay.charge()
+        self.host_delay.delay()
     }
 
     pub fn counters(&self) -> &Counters {
