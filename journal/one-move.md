@@ -40,6 +40,20 @@ On 3,000 seeds, waiting 6 s before any partial move gave 50 stuck against 43, an
 | A flood on a resting link was paced to 2 Mbit/s at once, as the silence counted from the last sample. | It counts from the surge. |
 | A claim waited a second for trains that could add only 14%, and `elephant` lost 1.85 Gbit. | It waits only if the train's upper bound leaves more to find: 0.76 Gbit. |
 
+## Faults that the shrunk scenarios and real daemons showed
+
+Counts are of draws of one scenario that had a swing.
+
+| fault | cure | before, after |
+|---|---|---|
+| A tenfold overload of a shared queue was left unpaced, lost 90%, and was taken for a failure. | At most 1.6 times what gets through is sent. | `flap-own-overload`: 12 of 24, none |
+| Traffic bet on a tunnel that lost 9% to other people's overload, lost half there, and fell back. | A tunnel that loses over 5% has room for a light load only. It costs about 13 stuck seeds in 9,100, but swings rank higher. | the two `loop-` scenarios: 7 of 144, 1 |
+| A retreat from a policer sent flows back to where they had just been. | Only a window of over 2 s frees a flow that has moved. | in the search, 11 of 5,600, and 12 of 9,800 |
+| After a flood, the load took seconds to fall, since the few packets left made any change look like chance. Renewals of a grant with tiny flows went on for 10 s. A grant counted on top of load that had since left. | Each is put right. | `full-queue-among-four`: `no_herding` in 64% of draws, 44%. The old core had 38%, as it let the first half second queue up in the tunnel and not be dropped. That cause is a guess. |
+| On real daemons, 100 ms of jitter set a limit on an unmeasured link that had just gained traffic. | A queue sets such a limit only if it has doubled. | `jitter-drops-and-pads` passed 4 of 8 runs, then 14 of 14 |
+
+Keeping the hold when a detour lapses changed nothing in these. Nor did searching by our own tunnels as they are, not as last listed, or not spending the hold while flows wait to return to a hole.
+
 ## Wrong guesses
 
 - **That the rewrite should land in pieces.** The new link under the old hold fails half as many seeds again as either, so they went in together.

@@ -12,7 +12,7 @@ use crate::{Flow, LinkId, Meter, NodeId, PathId, Rate, Sender, Span, Time, Usage
 const READING_KEEPS: Span = Span::millis(100);
 
 /// Routes may retreat from a policer for as long as it is news, and for this long after.
-const POLICER_WINDOW: Span = Span::secs(2);
+pub(crate) const POLICER_WINDOW: Span = Span::secs(2);
 
 /// A refresh waits for hellos on this many hops, out and back. On any more it could come home too late.
 const LEISURELY_HOPS: usize = 9;

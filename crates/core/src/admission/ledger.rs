@@ -89,8 +89,9 @@ impl Ledger {
         self.0.front().is_some_and(halved) && self.0.iter().all(|entry| now - entry.done >= SHOWS_WITHIN)
     }
 
-    /// Whether this load includes nearly all of the rises.
-    pub fn is_taken_up(&self, load: Rate) -> bool {
+    /// Whether this load includes nearly all of the rises. They start from no more than it, whatever has left meanwhile.
+    pub fn is_taken_up(&mut self, load: Rate) -> bool {
+        self.0.iter_mut().for_each(|entry| entry.before = entry.before.min(load));
         self.0
             .front()
             .is_some_and(|first| load - first.before > 0.95 * (self.highest(first.before) - first.before))

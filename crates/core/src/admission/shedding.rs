@@ -18,7 +18,7 @@ const MOST_ASKED: usize = 4096;
 const ROUND: Span = Span::millis(1500);
 const ROUND_IN_OVERFLOW: Span = Span::millis(400);
 const EARLY_EVERY: Span = Span::millis(100);
-/// A sender that had nothing to offer is passed over for this long, so that the next round reaches lighter ones.
+/// A sender that had nothing to offer is asked last for this long, so that the next round reaches lighter ones.
 const PASS_OVER: Span = Span::millis(1200);
 /// The rest after a round. It grows while rounds release nothing, slowly in an overflow, up to the limit for firm load or that for bulk.
 const FIRST_REST: Span = Span::millis(100);
@@ -66,11 +66,8 @@ impl Shedding {
     pub fn solicit(&mut self, node: &mut Node<'_>, hop: &Hop, excess: Rate, mut senders: Vec<(Sender, Hop)>) {
         let now = node.now;
         self.passed_over.retain(|_, until| now < *until);
-        if senders.iter().all(|(sender, _)| self.passed_over.contains_key(&(sender.ingress, sender.dest))) {
-            self.passed_over.clear();
-        }
-        senders.retain(|(sender, _)| !self.passed_over.contains_key(&(sender.ingress, sender.dest)));
-        senders.sort_by(|a, b| b.0.rate.total_cmp(&a.0.rate));
+        let is_last = |sender: &Sender| self.passed_over.contains_key(&(sender.ingress, sender.dest));
+        senders.sort_by(|a, b| is_last(&a.0).cmp(&is_last(&b.0)).then(b.0.rate.total_cmp(&a.0.rate)));
         let (mut wanted, mut awaited) = (CHOICE * excess + hop.bulk, BTreeMap::new());
         for (Sender { ingress, dest, rate }, hop) in senders.into_iter().take(MOST_ASKED) {
             if wanted > 0.0 && awaited.insert((ingress, dest), rate).is_none() {

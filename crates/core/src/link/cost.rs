@@ -243,4 +243,20 @@ mod tests {
         let changes = changes(60, |second| if (20..40).contains(&second) { 40_000 } else { 5_000 });
         assert_eq!(changes, [(0, 5_020), (20, 40_020), (40, 5_020)]);
     }
+
+    /// The highest cost in ms, on a link of 6 ms whose hellos meet these delays.
+    fn highest(delays_ms: &[u64], most_foreign: Span) -> u32 {
+        let (least, mut cost) = (Span::millis(6), Cost::new(Time(0), Span::millis(12)));
+        let sample = |(step, &ms): (u64, _)| {
+            let met = Met { least, delay: Span::millis(ms), jitter: Span::ZERO, most_foreign };
+            cost.sample(Time(step * 200_000), met);
+            cost.total().0 / 1000
+        };
+        (1..).zip([6; 50].iter().chain(delays_ms)).map(sample).max().unwrap()
+    }
+
+    #[test]
+    fn our_own_queue_costs_nothing_and_other_peoples_does() {
+        assert_eq!([highest(&[40; 100], Span::ZERO), highest(&[26; 5], Span::secs(1))], [6, 26]);
+    }
 }

@@ -31,7 +31,7 @@ pub(crate) use health::{FAILED, hole_penalty};
 pub(crate) use host_delay::HostDelay;
 pub(crate) use liveness::{HELLO_INTERVAL, MOST_PATIENCE, TICK};
 
-use self::capacity::Capacity;
+use self::capacity::{Capacity, LIGHT};
 use self::channel::{Sender, Timing};
 use self::clock::{Exchange, Skew};
 use self::cost::Shun;
@@ -398,6 +398,7 @@ impl Link {
         self.host = host;
         let (epoch, condition) = (self.epoch.as_ref()?, self.condition());
         self.capacity.slow = epoch.sender.budget.seems_slow(now);
+        self.capacity.has_hole = self.health.fits().is_some();
         let was = std::mem::replace(&mut self.reviewed, condition);
         let changed_at = match (was == Condition::Suspended, condition == Condition::Suspended) {
             (false, true) => {
@@ -457,7 +458,10 @@ impl Link {
 
     /// Nothing outside an epoch.
     pub fn usage(&self, now: Time) -> Option<Usage> {
-        self.epoch.as_ref().map(|_| self.capacity.usage(now))
+        let usage = self.epoch.as_ref().map(|_| self.capacity.usage(now))?;
+        // Other people's overload looks just like loss, so a tunnel that loses much has room only for a light load.
+        let light = self.health.has_failed().then(|| usage.room().min(usage.line_rate / LIGHT));
+        Some(Usage { left: light.or(usage.left), ..usage })
     }
 
     /// Asks whether the link could carry `rate` in all. Cheap to repeat: a measurement starts only if one is due.

@@ -171,7 +171,7 @@ impl Sampler {
         }
         let missing = packets - echoed(|it| it.packets) - self.early;
         // The bound keeps duplicates from hiding real loss.
-        (self.mark, self.early) = (Some(to), (-missing).clamp(0.0, packets / 2.0));
+        (self.mark, self.early) = (Some(to), (-missing).clamp(0.0, packets / 4.0));
         let lost = missing.max(0.0);
 
         // The echo counts all packets, padding by itself, and the bytes of data. Filler lost what those leave over.
@@ -300,8 +300,8 @@ mod tests {
     #[test]
     fn packets_that_passed_a_hello_are_not_lost_when_they_are_counted() {
         let mut tunnel = Tunnel::new();
-        let lost = [230, 190, 190, 185, 400, 60]
+        let lost = [230, 190, 190, 185, 400, 140]
             .map(|arrived| tunnel.pass([&[]; 2], [200, arrived], [0, 0], [0, 0]).all.lost);
-        assert_eq!(lost, [0.0, 0.0, 0.0, 5.0, 0.0, 40.0]);
+        assert_eq!(lost, [0.0, 0.0, 0.0, 5.0, 0.0, 10.0]);
     }
 }

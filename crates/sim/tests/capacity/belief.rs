@@ -142,3 +142,16 @@ fn tunnels_behind_one_policer_are_joined() {
         );
     }
 }
+
+#[test]
+fn padding_has_one_bound_for_the_node_whatever_is_asked() {
+    let mut pair = Pair::with_tunnels(1, &[Params { jitter: 40 * MILLISECOND, ..tunnel(1000.0) }; 8]);
+    for _ in 0..120 {
+        let time = pair.time();
+        (0..8).for_each(|link| pair.routers[0].measure(time, LinkId(link), 900.0 / MBIT));
+        pair.run(SECOND / 2);
+    }
+    let sent: usize = pair.tunnels.iter().map(|tunnel| tunnel.control_bytes).sum();
+    // The allowances give 16 MB at once and 1.1 MB a second, and hellos come on top.
+    assert!((16_000_000..84_000_000).contains(&sent), "{sent}");
+}

@@ -76,7 +76,7 @@ fn other_peoples_traffic_is_left_its_room_until_it_ends() {
         pair.run(5 * SECOND);
         pair.set(0, |params| params.cross_bps = cross * 1e6);
         pair.run(15 * SECOND);
-        let (lost, total) = (loss(&mut pair, 100, 48.0), cross + 0.87 * pair.usage(0).room() * MBIT);
+        let (lost, total) = (loss(&mut pair, 100, 48.0), cross + 0.87 * pair.mbit(0));
         assert!(lost < 0.001 && (80.0..95.0).contains(&total), "{lost} lost, {total} full beside {cross}");
         pair.set(0, |params| params.cross_bps = 0.0);
         let took = pair.seconds_until(100, |pair| pair.tunnels[0].load.mbit == 48.0);

@@ -25,12 +25,12 @@ fn replay(name: &str, rates: &[(&str, f64)]) {
 
 #[test]
 fn a_crowd_of_sessions_in_a_triangle_leaves_its_full_queue() {
-    replay("crowd-in-a-triangle", &[("severe.swings", 0.035)]);
+    replay("crowd-in-a-triangle", &[]);
 }
 
 #[test]
 fn a_crowd_of_sessions_on_a_ladder_leaves_its_full_queue() {
-    replay("crowd-on-a-ladder", &[("flaps", 0.05), ("severe.swings", 0.615)]);
+    replay("crowd-on-a-ladder", &[("flaps", 0.05)]);
 }
 
 #[test]
@@ -46,13 +46,8 @@ fn flows_among_five_nodes_leave_their_full_queue() {
 /// A node resumes behind an uplink whose queue one burst of size probes would fill.
 #[test]
 fn size_probes_do_not_crowd_out_the_greetings_of_a_node_that_resumes() {
-    let beside_the_crowd = [
-        ("flaps", 0.125),
-        ("no_herding", 0.725),
-        ("severe.flaps", 0.095),
-        ("severe.stuck", 0.03),
-        ("severe.swings", 0.085),
-    ];
+    let beside_the_crowd =
+        [("flaps", 0.02), ("no_herding", 0.65), ("severe.flaps", 0.01), ("severe.stuck", 0.03)];
     replay("resume-behind-a-small-queue", &beside_the_crowd);
 }
 
@@ -64,4 +59,85 @@ fn a_node_whose_every_epoch_ends_in_one_turn_closes_its_gate_though_a_new_one_be
 #[test]
 fn a_ring_of_ocean_tunnels_turns_round_in_time() {
     replay("ocean-ring", &[]);
+}
+
+#[test]
+fn our_own_overload_is_seldom_taken_for_a_failure() {
+    replay(
+        "flap-own-overload-taken-for-failure",
+        &[
+            ("no_herding", 0.185),
+            ("flaps", 0.03),
+            ("severe.stuck", 0.1),
+            ("severe.flaps", 0.03),
+            ("severe.swings", 0.01),
+        ],
+    );
+}
+
+#[test]
+fn bulk_leaves_a_queue_of_its_own_making_for_a_path_with_room() {
+    replay("locality-bulk-in-its-own-queue", &[]);
+}
+
+#[test]
+fn a_hold_that_is_spent_on_the_second_best_path_causes_no_severe_breach() {
+    replay("locality-hold-spent-on-second-best", &[("locality", 0.765)]);
+}
+
+#[test]
+fn flows_seldom_swing_when_their_load_raises_a_tunnels_loss() {
+    replay(
+        "loop-load-raises-loss-penalty-judge-passes-it",
+        &[
+            ("no_herding", 0.13),
+            ("flaps", 0.005),
+            ("severe.stuck", 0.13),
+            ("severe.flaps", 0.02),
+            ("severe.swings", 0.015),
+        ],
+    );
+}
+
+#[test]
+fn steady_load_among_three_nodes_does_not_leave_and_return() {
+    replay("loop-three-nodes-steady-load-no-events", &[]);
+}
+
+#[test]
+fn a_tunnel_that_loses_almost_half_ranks_above_a_hole() {
+    replay(
+        "repair-49-percent-loss-ranked-below-a-hole",
+        &[("repair", 0.04), ("flaps", 0.02), ("severe.dark", 0.02)],
+    );
+}
+
+#[test]
+fn a_narrow_tunnel_finishes_its_sync() {
+    replay("repair-narrow-tunnel-never-syncs", &[]);
+}
+
+#[test]
+fn heavy_loss_of_a_thin_flow_is_found_in_time() {
+    replay("repair-thin-flow-heavy-loss-found-late", &[("repair", 0.01), ("severe.dark", 0.01)]);
+}
+
+#[test]
+fn a_capacity_that_was_put_too_low_is_corrected() {
+    replay("stuck-capacity-underestimated-for-good", &[]);
+}
+
+#[test]
+fn one_move_sheds_enough() {
+    replay("stuck-half-a-move-spends-the-hold", &[]);
+}
+
+#[test]
+fn a_hole_is_not_taken_for_a_policer() {
+    replay("stuck-hole-taken-for-policer-paces-idle-tunnel", &[]);
+}
+
+#[test]
+fn no_room_is_granted_on_a_line_that_others_fill() {
+    replay("stuck-shortcut-into-cross-traffic", &[]);
 }

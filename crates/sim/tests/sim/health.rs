@@ -334,3 +334,27 @@ fn a_surge_into_an_idle_tunnel_with_a_deep_queue_does_not_suspend_it() {
         assert_eq!(run.report.false_downs, Some(0), "seed {seed}");
     }
 }
+
+#[test]
+fn a_path_that_becomes_longer_is_left_even_if_it_is_busy() {
+    for rate in [5.0, 60.0] {
+        let t = |a, b, d| {
+            let mut t = tunnel(a, b, d);
+            t["rate_mbit"] = json!(100);
+            t
+        };
+        let roads = json!([t("a", "f", 5), t("f", "z", 5), t("a", "s", 15), t("s", "z", 15)]);
+        let events = json!([set(80.0, "delay_ms", json!(60))]);
+        let run = Run::new(1, 180, Some(roads), json!([flow("a", "z", rate)]), events);
+        assert!(run.takes(80.0, "s")[0] < 85.0, "{rate} Mbit/s");
+    }
+}
+
+#[test]
+fn the_hold_yields_to_a_black_hole_that_is_found_long_after_it_began() {
+    let [long, short] = [(0.0, 40), (20.0, 5)].map(|(at_s, ms)| set(at_s, "delay_ms", json!(ms)));
+    let events = json!([long, short, set(30.0, "data_loss", json!(1))]);
+    let late = json!([{"from": "a", "to": "z", "rate_mbit": 5, "start_s": 50}]);
+    let run = Run::new(1, 130, None, late, events);
+    assert!(matches!(run.takes(50.0, "s")[..], [at] if at < 53.0), "{:?}", run.takes(50.0, "s"));
+}

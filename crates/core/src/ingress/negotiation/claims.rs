@@ -10,7 +10,7 @@ use super::Survey;
 use crate::admission::{GRANT_LASTS, has_jumped};
 use crate::ingress::plan::{Move, crosses};
 use crate::ingress::probes::{Probes, is_same, links, steps};
-use crate::ingress::refusals::Refusals;
+use crate::ingress::refusals::{ALIKE, Refusals};
 use crate::ingress::route::MOST_DETOURS;
 use crate::map::{Step, Tunnel};
 use crate::node::Node;
@@ -143,7 +143,7 @@ impl Claims {
         }
         if self.secured.len() > before {
             self.first_grant.get_or_insert(now);
-            self.loose |= granted > least / 8.0 && class != Class::Bulk;
+            self.loose |= granted > (1.0 - ALIKE) * probe.granted() && class != Class::Bulk;
         } else {
             let reached = to[seen.len().clamp(1, to.len()) - 1].tunnel;
             self.refusals.add(unplanned.unwrap_or(reached), (class, pressing), least);

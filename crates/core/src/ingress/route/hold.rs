@@ -7,7 +7,7 @@
 use super::{Route, carried};
 use crate::ingress::plan::crosses;
 use crate::map::Tunnel;
-use crate::node::Node;
+use crate::node::{Node, POLICER_WINDOW};
 use crate::routes::SETTLING;
 use crate::wire::{Growth, Hop};
 use crate::{Flow, FlowId, PathId, Span, Time};
@@ -87,9 +87,10 @@ impl Route {
         true
     }
 
-    /// False if the flow has moved within the last hold and no window excuses another move. So it cannot go back.
+    /// False if the flow has moved within the last hold and no change of topology excuses another move. So it
+    /// cannot go back. A policer's window is too short to count.
     pub fn may_move(&self, node: &Node<'_>, flow: FlowId) -> bool {
-        self.excused_for(node) > Span::ZERO
+        self.excused_for(node) > POLICER_WINDOW
             || self.moved.get(&flow).is_none_or(|(_, stays_until)| node.now >= *stays_until)
     }
 

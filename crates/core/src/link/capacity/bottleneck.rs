@@ -15,6 +15,9 @@ use super::trial::{Finding, Trial};
 use crate::link::sample::Sample;
 use crate::{Rate, Span, Time};
 
+/// A queue that other people share is sent at most this many times what it passes of ours. So our own load never makes
+/// a tunnel lose half, and pass for one that has failed.
+const MOST_OVERLOAD: f64 = 1.6;
 /// How long after its last sign a queue is still taken to be ours.
 const LINGER: Span = Span::millis(400);
 /// A trial or a probe that has lasted this long is given up. The deepest bucket is spent sooner.
@@ -26,7 +29,7 @@ const TESTS_IN_ITS_AGE: u64 = 4;
 pub(super) const RAREST_TEST: Span = Span::secs(30);
 /// For this long after its rate has moved, a line that carries bulk is expected to move again.
 const RESTLESS_FOR: Span = Span::secs(20);
-/// A line that has no known limit is taken to be full once it queues for this long at the most that it has passed.
+/// A line that has no known limit is taken to be full once its queue has doubled to this, at the most that it has passed.
 const QUEUE_AT_BOUND: Span = Span::millis(20);
 /// Congestion that a trial has put down to others is left alone for at least this long, in which a longer path comes to
 /// be taken for distance.
@@ -51,6 +54,8 @@ pub(super) struct Bottleneck {
     /// What other traffic seems to leave, by the last train or an unexplained queue. It bounds grants and nothing else.
     pub left: Option<Rate>,
     bucket: Bucket,
+    /// What got through at the last sign of congestion, or the most that has since.
+    passed: Rate,
     phase: Phase,
     rtt: Span,
     /// What was sent before this has been acted on, though its echoes may be yet to come.
@@ -114,8 +119,8 @@ impl Bottleneck {
     /// A jam on several links has ended. What passed meanwhile was only our share of it, so it goes on bounding the room
     /// and nothing else.
     pub fn unjam(&mut self) {
-        if !self.is_plain() {
-            self.left = self.limit.take().map(Limit::capacity);
+        if let Some(limit) = self.limit.take_if(|limit| ALIKE * limit.available < self.line.rate) {
+            self.left = Some(limit.capacity());
         }
     }
 
@@ -144,7 +149,12 @@ impl Bottleneck {
 
     pub fn pace(&self, now: Time, load: Load) -> Option<Rate> {
         let limit = self.limit.filter(|_| self.paces(now));
-        let usual = limit.and_then(|limit| pace::pace(limit, load, self.drain));
+        let most = |limit: Limit| {
+            let light = self.line.rate.min(limit.rate) / LIGHT;
+            Some((MOST_OVERLOAD * self.passed.max(limit.available)).max(light))
+                .filter(|&it| it < load.offered())
+        };
+        let usual = limit.and_then(|limit| pace::pace(limit, load, self.drain).or(most(limit)));
         match self.phase {
             Phase::Steady => usual,
             Phase::Trial(trial) => Some(trial.pace(self.drain)),
@@ -231,7 +241,9 @@ impl Bottleneck {
             self.limit.map_or(0.0, |it| it.available)
         };
         self.bucket.observe(&it, rate);
-        match (self.phase, detector.sign(load.bulk > 0.0)) {
+        let sign = detector.sign(load.bulk > 0.0);
+        self.passed = sign.map_or(self.passed.max(it.delivered()), |(_, run)| detector.passed(&run));
+        match (self.phase, sign) {
             (Phase::Trial(mut trial), _) => match trial.observe(it, detector, self.line) {
                 Some(finding) => self.conclude(now, finding, &trial, detector),
                 None => self.phase = Phase::Trial(trial),
@@ -283,8 +295,13 @@ impl Bottleneck {
     fn pass(&mut self, now: Time, it: &Sample, detector: &Detector, load: Load) {
         let overdrawn = self.bucket.is_overdrawn() || self.limit.is_none_or(Limit::is_shared);
         if let Phase::Probe(probe) = &mut self.phase {
-            // On a line that has just changed, TCP has more to lose by waiting than by overshooting.
-            probe.climb(it, overdrawn || now - self.moved_at < LEFT_ALONE && load.bulk > 0.0);
+            // On a line that has just changed, TCP has more to lose by waiting than by overshooting. So has any traffic
+            // that the pace is dropping.
+            let (age, dropping) = (now - self.moved_at, load.firm > probe.level && !probe.fills);
+            probe.climb(
+                it,
+                overdrawn || age < LEFT_ALONE && load.bulk > 0.0 || age < RESTLESS_FOR && dropping,
+            );
         }
         let Some(rate) = detector.carrying().filter(|_| now >= self.congested_until) else { return };
         self.line.passed(rate);
@@ -314,7 +331,9 @@ impl Bottleneck {
         let near = self.is_filled_by(passed);
         let shared = self.limit.filter(|limit| limit.is_shared() && ALIKE * passed < limit.rate);
         // An unmeasured link that queues at the most that it has ever passed need not be left to overflow.
-        let at_bound = !self.is_measured() && ALIKE * passed > self.line.rate && run.queue > QUEUE_AT_BOUND;
+        let at_bound = !self.is_measured()
+            && ALIKE * passed > self.line.rate
+            && run.queue > QUEUE_AT_BOUND.max(run.queue_before * 2);
         let sign = if sign == Sign::Growing && at_bound { Sign::Overflowing } else { sign };
         if sign <= Sign::Growing
             && load.bulk == 0.0

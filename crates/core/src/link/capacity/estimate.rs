@@ -10,7 +10,7 @@ pub(super) const ROUGHLY: f64 = 1.5;
 /// The least gain that is not the error of a good measurement.
 pub(super) const GAIN: f64 = 1.04;
 /// A load is light if the line is this many times as fast. It makes no queue.
-pub(super) const LIGHT: f64 = 16.0;
+pub(crate) const LIGHT: f64 = 16.0;
 /// Other people's traffic needs headroom as ours does. With it counted so, admission fills the whole about as far as
 /// a link of our own.
 const OTHERS_HEADROOM: f64 = 1.1;
@@ -126,7 +126,7 @@ mod tests {
     }
 
     #[test]
-    fn a_rough_train_overrules_an_exact_one_only_where_it_contradicts_it() {
+    fn a_rough_train_overrules_an_exact_one_only_if_it_is_higher_or_far_lower() {
         let after = |least, most| {
             let mut line = Line { rate: 100.0, exact: true };
             line.reported(Reach { least, most });

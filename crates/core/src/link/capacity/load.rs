@@ -2,7 +2,7 @@
 //!
 //! A rate is a mean over about half a second, so that packets which come at random do not pass for an overload. A change
 //! that chance cannot explain is taken at once if it shows twice running. The burst in which a stalled host catches up
-//! shows only once.
+//! is no change.
 
 use super::detector::SIGNIFICANT;
 use crate::{Count, Queued, Rate, Span, Time};
@@ -42,6 +42,8 @@ pub(super) struct LoadMeter {
     pub latest: Load,
     pub packets: f64,
     last: Option<(Time, Count, Queued)>,
+    /// When the firm load last kept to its mean, that mean, and the bytes by which it has since fallen short of it.
+    lull: (Time, Rate, f64),
 }
 
 impl LoadMeter {
@@ -57,10 +59,11 @@ impl LoadMeter {
         let offered = rate(sent.bytes, sent_before.bytes) + rate(queued.dropped.bytes, before.dropped.bytes);
         let bulk = rate(queued.bulk_bytes, before.bulk_bytes).min(offered);
         self.packets = rate(sent.packets, sent_before.packets);
-        let earlier =
-            std::mem::replace(&mut self.latest, Load { firm: offered - bulk, bulk, bulk_flows: 0.0 });
+        let firm = self.without_backlog(now, seconds, offered - bulk);
+        let earlier = std::mem::replace(&mut self.latest, Load { firm, bulk, bulk_flows: 0.0 });
 
-        let deviation = offered.max(self.load.offered()) / (self.packets * seconds).max(1.0).sqrt();
+        let packet_bytes = offered / self.packets.max(1.0);
+        let deviation = (offered.max(self.load.offered()) * packet_bytes / seconds).sqrt();
         let follow = |mean: &mut Rate, earlier: Rate, latest: Rate| {
             let both = mean.clamp(earlier.min(latest), earlier.max(latest));
             let jumped = (both - *mean).abs() > SIGNIFICANT * deviation || earlier.max(latest) == 0.0;
@@ -76,9 +79,20 @@ impl LoadMeter {
                         * weight
             };
         };
-        follow(&mut self.load.firm, earlier.firm, offered - bulk);
+        follow(&mut self.load.firm, earlier.firm, firm);
         follow(&mut self.load.bulk, earlier.bulk, bulk);
         self.load.bulk_flows = if self.load.bulk > 0.0 { queued.bulk_flows.max(1.0) } else { 0.0 };
+    }
+
+    /// The firm load of a period, less what only makes up for a lull just before it.
+    fn without_backlog(&mut self, now: Time, seconds: f64, firm: Rate) -> Rate {
+        if self.lull.2 <= 0.0 || now - self.lull.0 > SMOOTHED_OVER {
+            self.lull = (now, self.load.firm, 0.0);
+        }
+        let (_, level, missing) = &mut self.lull;
+        let late = (firm - *level).min(*missing / seconds);
+        *missing -= late * seconds;
+        firm - late.max(0.0)
     }
 
     /// Traffic begins to go through the flow queue, which has counted this much in earlier spells.
@@ -122,6 +136,13 @@ mod tests {
         assert!(most(&[1000, 1000, 700, 1300, 1000]) < 1020.0);
         assert!(most(&[1000, 1000, 500, 0, 0, 3500, 1000, 1000]) < 1020.0);
         assert_eq!(most(&[1000, 1000, 700, 1800, 1500]), 1500.0);
+        for packets in
+            [&[1000, 700, 1300][..], &[1000, 500, 0, 2500], &[1000, 990, 1000, 1000, 1000, 500, 1490]]
+        {
+            let halves: Vec<_> = packets.iter().flat_map(|&packets| [[packets / 2, 0, 0]; 2]).collect();
+            let firm = loads(&halves).last().unwrap().firm;
+            assert!((firm / 1e4 - 1000.0).abs() <= 10.0, "{firm} after {packets:?}");
+        }
     }
 
     #[test]

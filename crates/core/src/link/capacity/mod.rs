@@ -35,6 +35,7 @@ mod trial;
 mod uplink;
 mod usage;
 
+pub(crate) use estimate::LIGHT;
 pub use pace::UNHINDERED;
 pub(crate) use train::Arrivals;
 pub(crate) use uplink::Uplinks;
@@ -42,7 +43,7 @@ pub use usage::{UplinkId, Usage};
 
 use self::bottleneck::Bottleneck;
 use self::detector::{BUSY, Detector, NOTABLE_QUEUE};
-use self::estimate::{ALIKE, GAIN, LIGHT, Limit, Line};
+use self::estimate::{ALIKE, GAIN, Limit, Line};
 use self::load::{Load, LoadMeter};
 use self::pace::LAG;
 use self::padding::Witness;
@@ -71,6 +72,8 @@ pub(crate) struct Capacity {
     passive: bool,
     /// The tunnel is too slow for its control traffic. A train would only fill the queue that it is sent to explain.
     pub slow: bool,
+    /// The tunnel drops large packets, so loss without a queue says nothing of its rate.
+    pub has_hole: bool,
     bottleneck: Bottleneck,
     schedule: Schedule,
     detector: Detector,
@@ -310,14 +313,15 @@ impl Capacity {
             self.train.iter_mut().for_each(|train| train.counted = train.counted + it.filler);
             it.all = it.all - it.filler;
         }
-        if overrun && !self.detector.is_busy(&it) {
+        if (overrun || self.has_hole) && !self.detector.is_busy(&it) {
             it.all.lost = 0.0;
         }
         let queued = it.standing() > self.noise() + NOTABLE_QUEUE * 2;
         if queued {
             self.troubled_until = now + TROUBLED_FOR;
         }
-        let stands = queued && it.queue + self.detector.noise() > it.queue_before;
+        // The queue that our own surge has left is explained.
+        let stands = queued && it.queue + self.detector.noise() > it.queue_before && !self.is_surging(now);
         if stands && ALIKE * it.offered() < self.bottleneck.line.rate.max(BUSY * FILLER_BYTES as f64) {
             self.closed_until = now + CLOSED_FOR;
         }

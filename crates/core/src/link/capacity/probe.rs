@@ -54,3 +54,32 @@ impl Probe {
         overdrawn && !self.fills && carrying >= self.top || has_stayed && (overdrawn || falls_short)
     }
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    /// The level after each 200 ms of a probe from 1 MB/s.
+    fn levels(wanted: Option<Rate>, offered: f64, freely: bool) -> Vec<Rate> {
+        let mut probe = Probe::new(Limit::exclusive(1e6), 0.2, wanted);
+        let climb = |_| {
+            probe.climb(&Sample::example(0, offered, 0.0, [0, 0]), freely);
+            probe.level / 1e6
+        };
+        (0..100).map(climb).collect()
+    }
+
+    #[test]
+    fn filler_climbs_in_small_steps_to_the_top_and_traffic_is_followed_beyond_it() {
+        let filled = levels(Some(2e6), 0.0, true);
+        assert!(filled[2] < 1.15 && (2.0..2.1).contains(&filled[99]), "{filled:?}");
+        assert!(levels(None, 9.0, true)[99] > 9.0);
+    }
+
+    #[test]
+    fn a_policer_is_tested_gently_and_refuted_only_by_more_than_its_bucket() {
+        assert!(levels(Some(2e6), 0.87, false).iter().all(|&level| level < 1.4));
+        let probe = Probe::new(Limit::exclusive(1e6), 0.2, None);
+        assert_eq!([false, true].map(|overdrawn| probe.is_over(2e6, overdrawn, Span::ZERO)), [false, true]);
+    }
+}

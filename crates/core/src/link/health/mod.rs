@@ -236,6 +236,11 @@ impl Health {
         self.recovery.is_some()
     }
 
+    /// Whether the link loses so much that traffic should not be brought to it.
+    pub fn has_failed(&self) -> bool {
+        self.loss() >= FAILURE
+    }
+
     /// Whether hellos should be hurried, and answered at once.
     pub fn is_alarmed(&self) -> bool {
         self.alarmed

@@ -2,6 +2,7 @@
 //!
 //! Where every path is bad, the least bad must win. So they are ranked in last resorts: loss that a flow survives,
 //! then a hole that only small packets pass, then loss that leaves flows dark. Each rank outweighs a few of the one before.
+//! A loss of 50 to 55% may be measured on a tunnel that loses just under half, so it ranks with the widest hole.
 
 use super::VERY_LOSSY;
 use crate::Metric;

@@ -214,9 +214,10 @@ fn slight_loss_that_turns_into_a_black_hole_is_noticed_without_data() {
 }
 
 #[test]
-fn a_hole_costs_more_than_heavy_loss_and_less_than_darkness_and_the_narrower_the_more() {
+fn a_hole_costs_more_than_heavy_loss_and_less_than_sure_darkness_and_the_narrower_the_more() {
     let holes = [1280, 1000, 576, 400].map(|fits| hole_penalty(Some(fits)));
     assert!(penalty::of_loss(0.49) < holes[0] && holes.is_sorted_by(|a, b| a < b));
+    assert!(penalty::of_loss(0.5) > FAILED);
     assert!(holes[3] < penalty::of_loss(0.55) && holes[3] + holes[3] < penalty::of_loss(1.0));
 }
 
