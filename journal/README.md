@@ -46,6 +46,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Keeping anycast connections with their node](anycast-connections.md)
 - [Exit nodes, refused prefixes, and a gateway beside a full table](exit-nodes.md)
 - [A restart that loses nothing](restarts.md)
+- [A fleet of two releases](mixed-fleet.md)
 - [Changing and questioning a running daemon](operating.md)
 - [Import circles, and where rival laws live](layout.md)
 

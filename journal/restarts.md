@@ -62,3 +62,9 @@ These were built together, so each saving is counted from the exchange, and only
 Nothing was lost in 60 restarts. Now and then one takes 60 ms longer, which at 200 ms missed the aim once in 20 runs, by 1 ms. We guess at the kernel's routing lock, which the start waits for, but did not trace it.
 
 One round trip would need own packets to leave by the last run's routes and tags. Safe restart says that nothing heard earlier counts, so that was not built, and beyond about 250 ms the aim is missed.
+
+## Under systemd
+
+The package ran under systemd 252 in an emulated machine, with a round trip of 100 ms. Four restarts, three reinstalls and two kills gave no program an error, and the keeper worked inside the unit's sandbox.
+Emulated, systemd took 0.6 s or more to start the next daemon, so packets waited for up to 1.5 s, and all but one of those runs lost some that had waited too long. The time on real hardware under systemd is not measured.
+systemd logs the keeper as a left-over process at each restart.
