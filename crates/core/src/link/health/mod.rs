@@ -11,7 +11,7 @@
 //!   is otherwise judged by the packets that fit.
 //!
 //! Invariants:
-//! 1. A sample that our own load explains changes nothing, and cancels the suspicion that led up to it. Load
+//! 1. A sample that our own load explains makes no link lossy, and cancels the suspicion that led up to it. Load
 //!    does not explain a lasting loss of over half.
 //! 2. Neither time, nor hellos, nor a new epoch make a lossy link sound.
 //! 3. Padding is sent only after data or padding was lost, on a lossy link, or once in an epoch, and never faster than [`BUDGET`].
@@ -114,6 +114,10 @@ impl Health {
         let blame = if outlasted && blame != Verdict::Unknown { Verdict::Path } else { blame };
         // A full tunnel delivers something.
         if blame == Verdict::Unknown || blame == Verdict::Congestion && !sample.data.is_all_lost() {
+            // Congestion cannot make a link that is dark look worse, so there it must not hide that padding passes again.
+            if let Some(recovery) = self.recovery.as_mut().filter(|it| it.loss() > 0.5) {
+                recovery.sample(now, &Sample { all: sample.padding, data: Tally::default(), ..*sample });
+            }
             self.forget_suspicion();
             // What was lost before the overload was known was ours too.
             self.recent = Tally::default();
