@@ -89,6 +89,8 @@ struct FaultEntry {
     down: Vec<String>,
     #[serde(default)]
     sides: Vec<Vec<String>>,
+    #[serde(default)]
+    busy: Vec<String>,
 }
 
 pub struct Tunnel {
@@ -129,6 +131,8 @@ pub struct Fault {
     pub during: Range<Micros>,
     pub down: Vec<usize>,
     pub sides: Vec<Vec<usize>>,
+    /// The nodes whose hosts were short of processor time.
+    pub busy: Vec<usize>,
 }
 
 impl Fault {
@@ -202,14 +206,14 @@ impl Plan {
     }
 
     pub fn parse_faults(&self, text: &str) -> Result<Vec<Fault>> {
-        let resolve = |FaultEntry { what, from, until, down, sides }| {
+        let resolve = |FaultEntry { what, from, until, down, sides, busy }| {
             ensure!(
                 0.0 <= from && from <= until && until < 1e11,
                 "{what:?} needs Unix seconds, `from` first"
             );
             let sides = sides.iter().map(|side| self.indices(side)).collect::<Result<_>>()?;
             let during = (from * 1e6) as Micros..(until * 1e6) as Micros;
-            Ok(Fault { what, during, down: self.indices(&down)?, sides })
+            Ok(Fault { what, during, down: self.indices(&down)?, sides, busy: self.indices(&busy)? })
         };
         toml::from_str::<FaultFile>(text)?.fault.into_iter().map(resolve).collect()
     }

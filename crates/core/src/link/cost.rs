@@ -258,5 +258,8 @@ mod tests {
     #[test]
     fn our_own_queue_costs_nothing_and_other_peoples_does() {
         assert_eq!([highest(&[40; 100], Span::ZERO), highest(&[26; 5], Span::secs(1))], [6, 26]);
+        // From a real tunnel that was 91% full, after its host had stalled twice.
+        let stalls = [7, 11, 8, 88, 65, 41, 24, 7, 11, 28, 8];
+        assert_eq!([highest(&stalls, Span::ZERO), highest(&stalls, Span::secs(1))], [6, 24]);
     }
 }

@@ -12,6 +12,8 @@ use crate::{Span, Time, Waited};
 /// The delay is the median of so many means of about a second. One stall, however long, does not move it.
 const SECONDS: usize = 7;
 const PERIOD: Span = Span::millis(900);
+/// The charge rises once so many medians in a row have called for it.
+const CONFIRMATIONS: u8 = 4;
 /// A host is slow if packets wait this long, beyond [`TIMES_NEIGHBOURS`] times as long as in most of its neighbours.
 const SLOW: Span = Span::millis(4);
 const TIMES_NEIGHBOURS: u64 = 4;
@@ -22,6 +24,8 @@ const ORDINARY: Span = Span::millis(1);
 pub(crate) struct HostDelay {
     mark: Option<(Time, Waited)>,
     means: [Span; SECONDS],
+    /// How many medians in a row have called for a higher charge.
+    rising: u8,
     host: Host,
     overruns: u64,
     overrun_until: Time,
@@ -63,8 +67,10 @@ impl HostDelay {
         let upper_quartile = neighbours.get(neighbours.len() / 4).copied().unwrap_or_default();
         let (slow, old) = (SLOW + upper_quartile * TIMES_NEIGHBOURS, self.host.charge);
         // The charge follows only a doubling or a halving, since each change is news to the whole network.
-        // It rises only if every second was slow: when all hosts become busy, the neighbours take seconds to say so.
-        if self.means.iter().all(|&mean| mean > slow.max(old * 2)) || delay < old / 2 {
+        // It waits before it rises: when all hosts become busy, the neighbours take seconds to say so.
+        self.rising = if delay > slow.max(old * 2) { self.rising + 1 } else { 0 };
+        if self.rising >= CONFIRMATIONS || delay < old / 2 {
+            self.rising = 0;
             self.host.charge = if delay > slow / 2 { delay } else { Span::ZERO };
         }
         self.host.charge != old
@@ -112,6 +118,12 @@ mod tests {
     fn a_quota_shows_in_seven_seconds_holds_steady_and_ends_in_four() {
         let noisy = [28_000, 30_000, 27_000, 33_000, 21_000, 38_000, 25_000, 29_000, 40, 40, 40, 40];
         assert_eq!(charges(&noisy, &[0, 0]), [0, 0, 0, 0, 0, 0, 28, 28, 28, 28, 28, 0]);
+    }
+
+    #[test]
+    fn a_quick_second_now_and_then_does_not_hide_a_slow_host() {
+        let uneven = [30_000, 30_000, 30_000, 30_000, 30_000, 30_000, 40].repeat(10);
+        assert!(charges(&uneven, &[0, 0])[6..].iter().all(|&charge| charge == 30));
     }
 
     #[test]

@@ -263,6 +263,15 @@ fn frames_have_these_bytes() {
 }
 
 #[test]
+fn a_segment_that_can_wait_does_not_wake_the_neighbour() {
+    let segment = Some(Segment { number: 1, age: Span::ZERO, can_wait: true, messages: &[2, 0] });
+    let packet = Packet { tag: Some(EpochTag(7)), segment, ..Packet::default() };
+    let bytes = packet_bytes(&packet);
+    assert!(can_wait(&bytes));
+    assert_eq!(Packet::decode(&bytes), Ok(packet));
+}
+
+#[test]
 fn messages_have_these_bytes() {
     for (message, text) in messages() {
         assert_eq!(segment_bytes(std::slice::from_ref(&message)), hex(text), "{message:?}");

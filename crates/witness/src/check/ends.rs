@@ -5,6 +5,7 @@
 //! the flow's own packets find the daemons awake, whereas a standing queue delays them all.
 //!
 //! A relay's wait would look the same and does count, so this is only for a flow on a direct tunnel that no path beats.
+//! So would a wait in the tunnel's own queue, so it is only while a fault lists one of the ends as `busy`.
 
 use std::collections::HashMap;
 
@@ -26,7 +27,11 @@ impl<'a> Ends<'a> {
         let mut least = HashMap::new();
         for (flow, (record, spec)) in history.flows.iter().zip(&history.plan.flows).enumerate() {
             for got in record.got.iter().filter(|got| got.relays == 0 && got.node == spec.to) {
-                if model.direct_is_fastest(spec.from, spec.to, got.sent) {
+                let is_busy = history.faults.iter().any(|fault| {
+                    fault.during.contains(&got.sent)
+                        && [spec.from, spec.to].iter().any(|end| fault.busy.contains(end))
+                });
+                if is_busy && model.direct_is_fastest(spec.from, spec.to, got.sent) {
                     let delay = least.entry((flow, (got.sent - model.zero) / SECOND)).or_insert(Micros::MAX);
                     *delay = (got.at - got.sent).min(*delay);
                 }

@@ -10,6 +10,8 @@ use crate::time::{Micros, SECOND};
 
 /// A fault is listed from just before it struck until just after it was undone. Its tunnels may work for this long at either end.
 const SLACK: Micros = SECOND;
+/// No queue explains a longer gap, so such gaps add up to one wait as any darkness does.
+const LONGEST_GAP: Micros = SECOND;
 
 pub struct Queues<'a> {
     history: &'a History<'a>,
@@ -18,11 +20,11 @@ pub struct Queues<'a> {
     gaps: Vec<Vec<Span>>,
 }
 
-/// The fewest hops to each node, over tunnels that are neither tight nor cut by these faults.
-fn roomy_hops(history: &History, from: usize, faults: &[usize]) -> Vec<Option<usize>> {
+/// The fewest hops to each node, over tunnels that these faults do not cut, with the tight ones or without.
+fn fewest_hops(history: &History, from: usize, faults: &[usize], with_tight: bool) -> Vec<Option<usize>> {
     let is_cut = |ends| faults.iter().any(|&index| history.faults[index].cuts(ends));
-    let roomy = history.plan.tunnels.iter().filter(|tunnel| !tunnel.tight && !is_cut(tunnel.ends));
-    let steps: Vec<_> = roomy.flat_map(|tunnel| [tunnel.ends, [tunnel.ends[1], tunnel.ends[0]]]).collect();
+    let usable = history.plan.tunnels.iter().filter(|it| (with_tight || !it.tight) && !is_cut(it.ends));
+    let steps: Vec<_> = usable.flat_map(|tunnel| [tunnel.ends, [tunnel.ends[1], tunnel.ends[0]]]).collect();
     let mut hops = vec![None; history.plan.nodes.len()];
     hops[from] = Some(0);
     for count in 0..hops.len() {
@@ -49,10 +51,15 @@ impl<'a> Queues<'a> {
                         .contains(&got.sent)
                         .then_some(index)
                 });
-                let hops = known_hops
+                let [roomy, any] = known_hops
                     .entry((spec.from, in_force.collect::<Vec<_>>()))
-                    .or_insert_with_key(|(from, faults)| roomy_hops(history, *from, faults));
-                hops[spec.to].is_none_or(|least| usize::from(got.relays) + 1 < least)
+                    .or_insert_with_key(|(from, faults)| {
+                        [false, true].map(|tight| fewest_hops(history, *from, faults, tight))
+                    });
+                // A packet that no working way explains has crossed a one-way cut.
+                let is_enough =
+                    |least: Option<usize>| least.is_some_and(|least| usize::from(got.relays) + 1 >= least);
+                is_enough(any[spec.to]) && !is_enough(roomy[spec.to])
             };
             let rounds_before = |at| record.paths.partition_point(|(sent, _)| *sent < at);
             let mut arrived: Vec<_> = record.got.iter().filter(|got| got.node == spec.to).collect();
@@ -61,9 +68,14 @@ impl<'a> Queues<'a> {
             for got in arrived {
                 let alike = last_tight.filter(|last| last.relays == got.relays);
                 // A way round may open long before the flow takes it. Its relays or its probes then show the move.
-                let stays = alike.is_some_and(|last| rounds_before(last.sent) == rounds_before(got.sent));
+                let stays = alike.is_some_and(|last| {
+                    rounds_before(last.sent) == rounds_before(got.sent)
+                        && !may_strike(history, &(last.sent..got.sent))
+                });
                 let is_tight = stays || has_no_way_round(got);
-                let gap = last_tight.map(|last| last.sent..got.sent);
+                let gap = last_tight
+                    .map(|last| last.sent..got.sent)
+                    .filter(|gap| gap.end - gap.start <= LONGEST_GAP);
                 gaps.extend(gap.filter(|gap| is_tight && alike.is_some() || !may_strike(history, gap)));
                 last_tight = is_tight.then_some(got);
             }

@@ -217,6 +217,33 @@ fn a_full_tunnel_that_is_the_only_way_is_no_darkness_though_it_drops_every_probe
 }
 
 #[test]
+fn a_packet_every_few_seconds_through_a_tight_tunnel_is_no_lasting_path() {
+    for every in [1500 * MS, 5 * SECOND] {
+        let mut run =
+            Run::honest().stream(20..40, |sent| ((sent - 20 * SECOND) % every == 0).then_some((60 * MS, 1)));
+        run.plan.tunnels[2].tight = true;
+        run.breaks(&["repair"]);
+    }
+}
+
+#[test]
+fn a_tight_tunnel_that_has_died_excuses_nothing() {
+    let arrives = |sent| sent < 45 * SECOND || sent % (500 * MS) == 0;
+    let mut run = Run::honest().stream(20..100, |sent| arrives(sent).then_some((20 * MS, 1)));
+    run.plan.tunnels[2].tight = true;
+    run.faults = run.faults.replace("}]", r#"}, { what = "kill", from = 45, until = 100, down = ["c"] }]"#);
+    run.breaks(&["repair"]);
+}
+
+#[test]
+fn crossing_a_one_way_cut_shows_no_tight_tunnel() {
+    let mut run = Run::honest().stream(20..40, |sent| (sent % (500 * MS) == 0).then_some((20 * MS, 1)));
+    run.faults =
+        r#"fault = [{ what = "one way", from = 20, until = 23, sides = [["a"], ["b", "c"]] }]"#.into();
+    run.breaks(&["repair"]);
+}
+
+#[test]
 fn a_gap_that_ends_on_another_path_is_a_repair_though_it_began_on_a_tight_tunnel() {
     let mut run = Run::honest().stream(10..40, |sent| match sent / MS {
         ..20_000 => Some((20 * MS, 0)),
@@ -277,11 +304,12 @@ fn a_slow_path_is_caught_whatever_the_clocks_say_unless_the_fast_one_is_tight() 
 }
 
 /// With `a` and `d` also joined by a tunnel of `direct_ms`, the flow has so many relays and takes `quick_ms`, but three
-/// packets in four take `more_ms` longer. The way by `b` takes 2 ms.
+/// packets in four take `more_ms` longer. The way by `b` takes 2 ms, and `d` is busy.
 fn unevenly(direct_ms: Micros, relays: u8, quick_ms: Micros, more_ms: Micros) -> Run {
     let delay = |sent| (quick_ms + if sent % (200 * MS) == 0 { 0 } else { more_ms }) * MS;
     let mut run = Run::honest().stream(50..200, |sent| Some((delay(sent), relays)));
     run.plan.tunnels.push(Tunnel { ends: [A, D], tight: false });
+    run.faults = run.faults.replace("}]", r#"}, { what = "load", from = 50, until = 200, busy = ["d"] }]"#);
     for record in &mut run.records {
         for (at, event) in &mut record.events {
             match *event {
@@ -303,6 +331,11 @@ fn unevenly(direct_ms: Micros, relays: u8, quick_ms: Micros, more_ms: Micros) ->
 fn a_flow_on_the_fastest_tunnel_is_not_blamed_for_its_busy_hosts() {
     unevenly(1, 0, 1, 5).breaks(&[]);
     unevenly(3, 0, 3, 5).breaks(&[]);
+}
+
+#[test]
+fn a_flow_between_idle_hosts_is_forgiven_nothing() {
+    Run { faults: Run::honest().faults, ..unevenly(1, 0, 1, 5) }.breaks(&["locality"]);
 }
 
 #[test]

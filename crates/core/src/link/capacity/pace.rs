@@ -62,8 +62,8 @@ mod tests {
 
     #[test]
     fn draining_a_queue_costs_firm_traffic_that_fits_nothing() {
-        let paces = [load(75.0, 0.0), load(200.0, 0.0), load(10.0, 2.0)];
-        assert_eq!(paces.map(|load| pace(Limit::exclusive(100.0), load, 0.25)), [78.0, 73.5, 73.5].map(Some));
+        let paces = [load(80.0, 0.0), load(200.0, 0.0), load(10.0, 2.0)];
+        assert_eq!(paces.map(|load| pace(Limit::exclusive(100.0), load, 0.25)), [83.2, 73.5, 73.5].map(Some));
     }
 
     #[test]

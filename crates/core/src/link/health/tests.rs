@@ -238,6 +238,15 @@ fn our_load_does_not_explain_a_lasting_loss_of_over_half() {
 }
 
 #[test]
+fn a_black_hole_in_a_working_tunnel_is_one_failure_however_long_it_lasts() {
+    let mut tunnel = Tunnel::new(&[(500, 1000.0)]);
+    assert_eq!(tunnel.until(true, 5, |_| 0.0), None);
+    assert_eq!(tunnel.until(true, 1, hole), Some(0.4));
+    assert_eq!(tunnel.until(false, 1000, hole), None);
+    assert_eq!(tunnel.failures.len(), 1);
+}
+
+#[test]
 fn loss_of_data_on_a_link_that_was_idle_is_dated_from_the_last_data_that_passed() {
     let mut tunnel = Tunnel::new(&[(500, 1000.0)]);
     tunnel.until(true, 5, |_| 0.0);
