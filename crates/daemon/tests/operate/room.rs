@@ -1,6 +1,8 @@
 //! A drain finds out first whether its traffic fits elsewhere, and any tunnel can be measured on demand.
 
 use std::fs;
+use std::sync::Arc;
+use std::sync::atomic::AtomicU64;
 
 use neap_scenario::file::ScenarioFile;
 use serde_json::{Value, json};
@@ -10,6 +12,19 @@ use crate::{Process, World, alone};
 /// Node 2 joins 1 and 4, and so does the way round by 3 and 5. That has carried nothing, and is not known to carry anything.
 fn ring(prepare: impl FnOnce(&World)) -> World {
     World::prepared(5, &[(1, 2), (2, 4), (1, 3), (3, 5), (5, 4)], prepare)
+}
+
+/// The same with 5 ms between 5 and 4. Without that the two ways differ by less than the noise, and traffic may leave
+/// node 2 by itself. The delay lasts as long as the second result.
+fn ring_with_longer_way_round(prepare: impl FnOnce(&World)) -> (World, Arc<AtomicU64>) {
+    let plain = [(1, 2), (2, 4), (1, 3), (3, 5)];
+    let mut world = World::new(5, &plain);
+    plain.into_iter().for_each(|(a, b)| world.plug(a, b));
+    let line = world.plug_delayed(5, 4, 5);
+    prepare(&world);
+    (1..=5).for_each(|node| world.start(node));
+    world.converge();
+    (world, line)
 }
 
 fn narrow(world: &World, from: usize, to: usize, mbit: u32) {
@@ -38,7 +53,7 @@ fn figure(text: &str, words: &str) -> f64 {
 #[test]
 fn a_drain_that_would_not_fit_says_where_and_changes_nothing_unless_forced() {
     let _alone = alone();
-    let world = ring(|world| narrow(world, 3, 5, 4));
+    let (world, _line) = ring_with_longer_way_round(|world| narrow(world, 3, 5, 4));
     let _flows = traffic(&world, 1, 4);
     for command in ["drain --check", "drain", "drain node4"] {
         let refusal = world.try_neap(2, command).unwrap_err();
@@ -52,7 +67,7 @@ fn a_drain_that_would_not_fit_says_where_and_changes_nothing_unless_forced() {
 #[test]
 fn a_tunnels_drain_counts_the_traffic_that_comes_the_other_way() {
     let _alone = alone();
-    let world = ring(|world| narrow(world, 5, 3, 4));
+    let (world, _line) = ring_with_longer_way_round(|world| narrow(world, 5, 3, 4));
     let _flows = traffic(&world, 4, 1);
     let refusal = world.try_neap(1, "drain to2").unwrap_err();
     assert!((5.0..9.0).contains(&figure(&refusal, "node5 > node3 is short by ")), "{refusal}");
@@ -61,7 +76,7 @@ fn a_tunnels_drain_counts_the_traffic_that_comes_the_other_way() {
 #[test]
 fn a_drain_that_fits_on_idle_tunnels_goes_ahead_and_asking_changes_nothing() {
     let _alone = alone();
-    let world = ring(|world| narrow(world, 3, 5, 30));
+    let (world, _line) = ring_with_longer_way_round(|world| narrow(world, 3, 5, 30));
     world.run(1, "tc qdisc add dev to3 root tbf rate 40mbit burst 2kb latency 100ms");
     let _flows = traffic(&world, 1, 4);
     assert!(world.neap(2, "drain --check").contains("would fit elsewhere"));
@@ -74,7 +89,7 @@ fn a_drain_that_fits_on_idle_tunnels_goes_ahead_and_asking_changes_nothing() {
 #[test]
 fn a_drain_that_meets_a_policer_is_undone() {
     let _alone = alone();
-    let world = ring(|_| {});
+    let (world, _line) = ring_with_longer_way_round(|_| {});
     world.firewall(5, "input", "iifname to3 limit rate over 900 kbytes/second burst 100 kbytes drop");
     let _flows = traffic(&world, 1, 4);
     let refusal = world.try_neap(2, "drain").unwrap_err();
