@@ -52,7 +52,24 @@ Counts are of draws of one scenario that had a swing.
 | After a flood, the load took seconds to fall, since the few packets left made any change look like chance. Renewals of a grant with tiny flows went on for 10 s. A grant counted on top of load that had since left. | Each is put right. | `full-queue-among-four`: `no_herding` in 64% of draws, 44%. The old core had 38%, as it let the first half second queue up in the tunnel and not be dropped. That cause is a guess. |
 | On real daemons, 100 ms of jitter set a limit on an unmeasured link that had just gained traffic. | A queue sets such a limit only if it has doubled. | `jitter-drops-and-pads` passed 4 of 8 runs, then 14 of 14 |
 
-Keeping the hold when a detour lapses changed nothing in these. Nor did searching by our own tunnels as they are, not as last listed, or not spending the hold while flows wait to return to a hole.
+The rule for a doubled queue still failed 1 of the next 3 real runs. It is gone: without it 26 of 26 runs lost nothing, and no simulated scenario changed.
+
+## A queue that grows slowly
+
+On `ports`, other people's traffic fills a port long before our load nears the line's rate, so the queue was left to overflow. Means of eight runs on four networks, all used in this tuning:
+
+| a trial starts when | p99 excess, ms | Gbit lost | |
+|---|---|---|---|
+| (the old core) | 37 | 0.10 | 9 swings |
+| the queue grows past 120 ms | 54 | 0.15 | |
+| it grows past 60 ms | 31 | 0.11 | 100 ms of jitter would pass for that |
+| it grows at all | 19 | 0.10 | so would any jitter. Not run on real daemons |
+| it grows in 8 samples running | 52 | 0.13 | at five hellos a second that is too late |
+| it grows in 8, 6 or 5, with a hello 25 ms after each rise | 37, 31, 31 | 0.13, 0.12, 0.10 | 6 was chosen, and 26 of 26 real runs with jitter lost nothing |
+
+## What changed nothing
+
+Keeping the hold when a detour lapses changed nothing in the shrunk scenarios. Nor did searching by our own tunnels as they are, not as last listed, or not spending the hold while flows wait to return to a hole.
 
 ## Wrong guesses
 

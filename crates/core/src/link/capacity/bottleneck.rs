@@ -29,8 +29,6 @@ const TESTS_IN_ITS_AGE: u64 = 4;
 pub(super) const RAREST_TEST: Span = Span::secs(30);
 /// For this long after its rate has moved, a line that carries bulk is expected to move again.
 const RESTLESS_FOR: Span = Span::secs(20);
-/// A line that has no known limit is taken to be full once its queue has doubled to this, at the most that it has passed.
-const QUEUE_AT_BOUND: Span = Span::millis(20);
 /// Congestion that a trial has put down to others is left alone for at least this long, in which a longer path comes to
 /// be taken for distance.
 const LEFT_ALONE: Span = Span::secs(5);
@@ -330,11 +328,6 @@ impl Bottleneck {
         let passed = detector.passed(&run);
         let near = self.is_filled_by(passed);
         let shared = self.limit.filter(|limit| limit.is_shared() && ALIKE * passed < limit.rate);
-        // An unmeasured link that queues at the most that it has ever passed need not be left to overflow.
-        let at_bound = !self.is_measured()
-            && ALIKE * passed > self.line.rate
-            && run.queue > QUEUE_AT_BOUND.max(run.queue_before * 2);
-        let sign = if sign == Sign::Growing && at_bound { Sign::Overflowing } else { sign };
         if sign <= Sign::Growing
             && load.bulk == 0.0
             && (!near || sign == Sign::Standing && load.firm < self.rate())

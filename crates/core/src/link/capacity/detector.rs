@@ -19,6 +19,8 @@ const RECENT: Span = Span::millis(330);
 const BRIEF: Span = Span::millis(45);
 /// Delay alone is no proof of an overload until it has grown past this, which jitter and passing queues seldom do.
 const LONG_QUEUE: Span = Span::millis(120);
+/// A shorter queue is proof too if it has grown in so many samples running. Jitter turns about sooner.
+const STEADY_STEPS: usize = 6;
 /// A shorter queue is not worth a measurement.
 pub(super) const NOTABLE_QUEUE: Span = Span::millis(4);
 /// Any host delays a hello by up to this much.
@@ -45,7 +47,7 @@ pub(super) enum Sign {
     Growing,
     /// A policer, a shallow buffer or a bad line.
     Losing,
-    /// A long queue that still grows, or heavy loss behind a queue.
+    /// A queue that is long or grows steadily, or heavy loss behind a queue.
     Overflowing,
 }
 
@@ -212,8 +214,11 @@ impl Detector {
         let losing = queued.filter(|run| run.length >= RECENT).or_else(|| self.policed());
         // TCP's own swings pass for jitter, so beside bulk flows any notable queue counts.
         let least = if bulk { NOTABLE_QUEUE } else { noise.max(NOTABLE_QUEUE) };
+        let is_sure = |run: &Sample| {
+            run.queue > LONG_QUEUE || run.queue > NOTABLE_QUEUE * 2 && self.parts(run).count() >= STEADY_STEPS
+        };
         let signs = [
-            (Sign::Overflowing, overflowing.or(grown.filter(|run| run.queue > LONG_QUEUE))),
+            (Sign::Overflowing, overflowing.or(grown.filter(is_sure))),
             (Sign::Losing, losing),
             (Sign::Growing, grown),
             (Sign::Standing, self.run(RECENT, |_, it| it.standing() > least)),

@@ -15,7 +15,8 @@
 //! once, so only congestion sets one, and traffic that it holds back keeps testing it.
 //!
 //! # Invariants
-//! 1. A limit is no more than arrived while the bottleneck was never idle. Delay alone, far under the line's rate, sets none.
+//! 1. A limit is no more than arrived while the bottleneck was never idle. Delay alone, far under the line's rate, sets none
+//!    unless it grows steadily.
 //! 2. A limit goes once more has passed than a bucket can have held, or once a train shows that its cause has gone.
 //! 3. A queue that our load does not explain leaves no room until a train finds some. It moves no traffic.
 //! 4. Loss is not the path's own until a trial has said so, unless it is too slight to try or the tunnel has failed.
@@ -50,6 +51,7 @@ use self::padding::Witness;
 use self::schedule::Schedule;
 use self::train::Train;
 use self::uplink::Membership;
+use super::liveness::TICK;
 use super::sample::{FILLER_BYTES, Sample, Sent, Verdict};
 use crate::{Count, Queued, Rate, Span, Time};
 
@@ -336,6 +338,11 @@ impl Capacity {
         let load = self.load();
         if self.leads() {
             self.bottleneck.observe(now, it, &mut self.detector, load, rtt);
+        }
+        let grows = self.is_congested(now) && it.queue > it.queue_before + NOTABLE_QUEUE / 8;
+        if grows && self.paced_at().is_none() && !self.is_load_light() {
+            // The next hellos tell a queue from jitter, and everyone on the link waits until they have.
+            self.hello_at.get_or_insert(now + TICK);
         }
         // TCP changes its rate within a round trip, so a queue beside it is watched closely.
         if self.paced_at().is_some() && load.bulk > 0.0 && it.queue > self.detector.noise() + NOTABLE_QUEUE {
