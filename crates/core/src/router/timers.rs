@@ -99,6 +99,7 @@ impl Router {
             self.next_hello = now + (HELLO_INTERVAL - TICK) + Span(self.rng.random_range(0..TICK.0 * 2));
             self.clock.tick(
                 now,
+                self.host_delay.host(now).lateness,
                 self.routes.me(),
                 self.links.iter_mut().flatten().map(|link| &mut link.skew),
             );

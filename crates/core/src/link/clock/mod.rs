@@ -31,6 +31,8 @@ use crate::{NodeId, Span, Time};
 
 /// A node that has just started listens for this long, so that it joins by its nearest neighbour.
 const LISTENING: Span = Span::millis(300);
+/// A late host listens for longer. A clock that is set by its noisy samples would make an even link seem skewed.
+const LISTENING_PER_LATENESS: u64 = 128;
 /// A clock that has not jumped for this long is fit to measure by.
 const STEADY_AFTER: Span = Span::millis(500);
 /// While an era is this young, clocks yield well before a delay seems negative, which keeps the figures plausible.
@@ -62,7 +64,13 @@ pub(crate) struct Clock {
 
 impl Clock {
     /// Called just before hellos leave.
-    pub fn tick<'a>(&mut self, now: Time, me: NodeId, links: impl Iterator<Item = &'a mut Skew>) {
+    pub fn tick<'a>(
+        &mut self,
+        now: Time,
+        lateness: Span,
+        me: NodeId,
+        links: impl Iterator<Item = &'a mut Skew>,
+    ) {
         let elapsed = (now - std::mem::replace(&mut self.ticked, now)).0 as f64;
         self.shift += self.rate * elapsed;
         let links: Vec<_> = links.collect();
@@ -72,7 +80,8 @@ impl Clock {
             (self.era, self.first_heard) = (None, None);
             return links.into_iter().for_each(|link| link.ours = None);
         }
-        if heard == 0 && self.era.is_none() || now - *self.first_heard.get_or_insert(now) < LISTENING {
+        let listening = (LISTENING + lateness * LISTENING_PER_LATENESS).min(OLD);
+        if self.era.is_none() && (heard == 0 || now - *self.first_heard.get_or_insert(now) < listening) {
             return;
         }
         let mut neighbours: Vec<_> =

@@ -83,7 +83,7 @@ impl Net {
             for node in 0..self.hosts.len() {
                 let (now, Host { clock, links, .. }) = (self.read(node), &mut self.hosts[node]);
                 if let Some(clock) = clock {
-                    clock.tick(now, NodeId(node as u16 + 1), links.iter_mut());
+                    clock.tick(now, Span::ZERO, NodeId(node as u16 + 1), links.iter_mut());
                 }
             }
         }
