@@ -76,6 +76,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [The figures of the first detours](figures-of-4f44d3f.md)
 - [Checking the promises on separate machines](separate-machines.md)
 - [Nine hundred daemons on one machine](nine-hundred-daemons.md)
+- [Steady on a full machine](a-full-machine.md)
 - [The herd on real daemons](real-herd.md)
 - [Real daemons at real rates and size](real-rates-and-size.md)
 - [The first working version](first-working.md)
