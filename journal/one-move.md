@@ -71,6 +71,20 @@ On `ports`, other people's traffic fills a port long before our load nears the l
 
 Keeping the hold when a detour lapses changed nothing in the shrunk scenarios. Nor did searching by our own tunnels as they are, not as last listed, or not spending the hold while flows wait to return to a hole.
 
+## What is left
+
+Of 100,000 unseen seeds, against the old core's rates on 18,000 others: swings fell from about 770 to 99, and severe flaps from 620 to 214. But severe stuck flows rose from 1,030 to 1,392,
+Locality's failures from 360 to 611, and severe slowness from 11 to 46. The kinds below come from reading a dozen to 45 traces of each count, so their shares are rough.
+
+| count | kinds |
+|---|---|
+| swings and severe flaps | Loss of our own making, behind a policer or heavy jitter, is taken for the onset of a failure and opens a window. A tunnel that bulk fills is suspended. An overloaded shared uplink makes its idle tunnels lose half. A relay changes its next hop just after an ingress has. |
+| stuck | The hold was spent, and then a ramp, another route's sessions or cross traffic filled the path. A jittery gigabit line's room cannot be proved. A limit from a passing event stands for ten minutes. A tunnel that is recovering from loss gives no room yet. Claims over paths of a second lapse. Heavy flows are kept from a hole that they would pass. |
+| slow | About a quarter are relays whose packets wait 1 to 4 ms, on paths of about a millisecond: such a host is no longer charged, as that is what made 900 daemons collapse. The rest are stale limits, flows that wait in a paced queue, and holds spent on the second-best path. |
+| dark | A tunnel that lost most of its data is tested only every 2 s, and loss near one half takes seconds to rank. |
+
+`link/` has 4,271 lines and 272 numbers, against 4,163 and 359. The aim was 3,000 and 200. One model took fewer numbers, but trains, trials, probes and uplinks each still earn their keep in the tests, and they are most of the code.
+
 ## Wrong guesses
 
 - **That the rewrite should land in pieces.** The new link under the old hold fails half as many seeds again as either, so they went in together.
