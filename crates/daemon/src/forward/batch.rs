@@ -1,4 +1,4 @@
-//! One read's packets, from when they are opened and routed to when they leave.
+//! The packets of one read or a few, from when they are opened and routed to when they leave.
 //!
 //! Filling a batch touches nothing whose order matters, so threads do that side by side. All the rest waits
 //! for [`Batch::finish`], which runs in the order of reading for each neighbour, and each of the host's flows.
@@ -17,6 +17,7 @@ use neap_packet::{
 use super::backlog::Datagrams;
 use super::outbox::Outbox;
 use super::pacer::Pacer;
+use super::sockets::Queue;
 use super::waiting::{self, Source, may_mend};
 use super::{Device, Plane, Snapshot, Tunnel, bump};
 use crate::inbox::Envelope;
@@ -40,8 +41,8 @@ pub struct Batch {
     bytes: Vec<u8>,
     outbox: Outbox,
     joiner: Joiner,
-    /// For a socket's batch: all that arrived before this is in it, or in an earlier one.
-    pub read_until: Time,
+    /// The receive queues that it was read from. All that arrived in each before this time is in it, or in an earlier one.
+    pub read_until: Vec<(Queue, Time)>,
 }
 
 impl Batch {
@@ -55,7 +56,7 @@ impl Batch {
             bytes: Vec::new(),
             outbox: Outbox::default(),
             joiner: device.joiner(),
-            read_until: Time(0),
+            read_until: Vec::new(),
         }
     }
 
@@ -66,20 +67,29 @@ impl Batch {
         (self.good_until, self.snapshot) = (good_until, Some(snapshot));
     }
 
-    /// Routes what `take` hands over, and seals it. Says how many packets that was.
+    /// Whether it has the latest snapshot, and so may take what was read since it began.
+    pub fn is_current(&self, plane: &Plane) -> bool {
+        self.snapshot.as_ref().is_some_and(|snapshot| Arc::ptr_eq(snapshot, &plane.snapshot.load()))
+    }
+
+    /// Routes what `take` hands over. Says how many packets that was.
     pub fn fill(&mut self, plane: &Plane, take: impl FnOnce(&mut Filler<'_>)) -> usize {
         let (snapshot, now) = (self.snapshot.take().expect("the batch has begun"), crate::sys::now());
         let mut filler = Filler { plane, snapshot: &snapshot, batch: self, now, packets: 0, fates: None };
         take(&mut filler);
         filler.settle_fates();
         let packets = filler.packets;
-        self.outbox.seal(plane, &snapshot.tunnels);
         self.snapshot = Some(snapshot);
         packets
     }
 
-    /// Counts and queues what arrived, calls `counted`, and sends what leaves.
-    pub fn finish(&mut self, plane: &Plane, device: &Device, pacer: &Pacer, counted: impl FnOnce()) {
+    /// Call this once, when it is filled.
+    pub fn seal(&mut self, plane: &Plane) {
+        self.outbox.seal(plane, &self.snapshot.as_ref().expect("the batch has begun").tunnels);
+    }
+
+    /// Counts and queues what arrived, and sends what leaves.
+    pub fn finish(&mut self, plane: &Plane, device: &Device, pacer: &Pacer) {
         let snapshot = self.snapshot.take().expect("the batch was filled");
         for (link, arrived) in self.arrived.drain(..) {
             let tunnel = snapshot.tunnels.get(link).expect("it arrived by this snapshot");
@@ -96,7 +106,7 @@ impl Batch {
                 }
             }
         }
-        counted();
+        self.read_until.drain(..).for_each(|(queue, until)| plane.sockets.progress(queue).end(until));
         // A queue dates its packets from now, and so drops them if a pause comes after this.
         let now = crate::sys::now();
         if now > self.good_until {

@@ -64,19 +64,24 @@ impl Reader {
         Self { bytes: vec![0; BATCH_BYTES + LONGEST_FRAME], frames: Vec::new() }
     }
 
-    /// Reads a batch. After an error it holds what came before.
-    pub fn read(&mut self, device: &Device) -> io::Result<()> {
+    /// Reads a batch, and says whether that left the device empty. After an error it holds what came before.
+    pub fn read(&mut self, device: &Device) -> io::Result<bool> {
         self.frames.clear();
         let mut end = 0;
         while end < BATCH_BYTES && self.frames.len() < BATCH_FRAMES {
             let start = end;
             end += match (&device.file).read(&mut self.bytes[start..start + LONGEST_FRAME]) {
-                Err(error) if error.kind() == io::ErrorKind::WouldBlock => break,
+                Err(error) if error.kind() == io::ErrorKind::WouldBlock => return Ok(true),
                 size => size?,
             };
             self.frames.push(start..end);
         }
-        Ok(())
+        Ok(false)
+    }
+
+    /// The size of the frames that are yet to be taken.
+    pub fn bytes(&self) -> usize {
+        self.frames.last().map_or(0, |frame| frame.end)
     }
 
     pub fn flow_hashes(&mut self) -> impl Iterator<Item = Option<u64>> {

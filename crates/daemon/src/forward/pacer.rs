@@ -18,7 +18,7 @@ use parking_lot::{Mutex, MutexGuard};
 use super::backlog::Datagrams;
 use super::meter::LinkMeter;
 use super::outbox::Outbox;
-use super::reorder::ReorderBuffer;
+use super::reorder::{Contents, Flows, ReorderBuffer};
 use super::{Plane, Snapshot};
 use crate::sys;
 
@@ -82,7 +82,7 @@ impl Pacer {
     /// Sends some of what may leave now, unless other threads are ahead. Says how many packets that was.
     pub fn serve(&self, now: Time, plane: &Plane) -> Option<usize> {
         let waiting = self.is_due(now).then(|| self.waiting.try_lock())??;
-        self.releases.has_room().then(|| self.release(plane, waiting))
+        self.releases.invites(Flows::ANY).then(|| self.release(plane, waiting))
     }
 
     /// Returns once all that was queued for links that no longer have a pace has been sent.
@@ -106,7 +106,7 @@ impl Pacer {
             due.inspect(|due| _ = self.due.fetch_min(due.0, SeqCst)).is_some()
         });
         let flows = links.iter().filter(|(_, _, count)| *count > 0).map(|(link, ..)| Some(link.0.into()));
-        let ticket = self.releases.enter(flows.collect(), 0);
+        let ticket = self.releases.enter(Contents { flows: flows.collect(), weight: 0, is_full: true });
         drop(waiting);
 
         let (packets, mut datagrams) = (datagrams.len(), datagrams.drain());
@@ -123,7 +123,7 @@ impl Pacer {
         }
         release.outbox.seal(plane, &snapshot.tunnels);
         release.by = Some((good_until, snapshot));
-        self.releases.leave(ticket, release, |mut release, _| {
+        self.releases.leave(ticket, release, |mut release| {
             let (good_until, snapshot) = release.by.take().expect("it was just set");
             release.outbox.send(plane, &snapshot.tunnels, good_until);
             release.links.drain(..).for_each(|(_, meter, _)| meter.backlog.sent());

@@ -2,6 +2,9 @@
 //!
 //! Waking a core takes about as long as a batch, and later batches wait behind a late one. So under load a few
 //! threads poll and none sleeps between batches. With less, the first thread works alone and sleeps on its sources.
+//!
+//! Being busy is not enough to call for another thread. Threads that take small packets as they come are always busy, however
+//! many there are, and fewer would do the same work in longer batches. So short batches count for little.
 
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicU64, AtomicUsize};
@@ -20,15 +23,25 @@ const MEMORY: Span = Span::millis(8);
 const POLL_FROM: f64 = 0.3;
 /// The load for each thread. The rest is what keeps queues short.
 const SHARE: f64 = 0.8;
-/// What a batch takes beyond this for each packet may be a wait for a core, and polling would make that worse. It never
-/// starts the polling, and adds threads only if the one that took so long had its core to itself, and a [`LONG_BATCH`].
+/// What a batch takes beyond this for each packet may be a wait for a core, and polling would make that worse.
 const SLOWEST_PACKET: Span = Span(5);
-/// A thread whose batches are shorter is keeping up, however dear their packets are.
-const LONG_BATCH: usize = 8;
+/// The same for a thread that has lately had its core to itself.
+const SLOWEST_PACKET_ALONE: Span = Span(15);
+/// A batch that is not full counts in proportion to its length, and wholly from this one on. So this is about the longest
+/// that small packets wait for each other before another thread starts.
+const LONG_BATCH: Span = Span(250);
+
+/// What one batch took.
+pub struct Work {
+    pub took: Span,
+    pub packets: usize,
+    /// More packets would not have made each one cheaper.
+    pub is_full: bool,
+}
 
 pub struct WorkerPool {
     most: usize,
-    /// Microseconds of work since the last review: up to [`SLOWEST_PACKET`], and all that counts.
+    /// Microseconds of work since the last review: what counts for polling, and what counts for the number of threads.
     worked: [AtomicU64; 2],
     /// The threads whose rank is under this poll. The first thread's is zero.
     polling: AtomicUsize,
@@ -55,10 +68,16 @@ impl WorkerPool {
         }
     }
 
-    pub fn record(&self, took: Span, packets: usize, has_core: bool) {
+    pub fn record(&self, Work { took, packets, is_full }: Work, has_core: bool) {
         let capped = took.0.min(SLOWEST_PACKET.0 * packets as u64);
+        let took = if has_core { took.0.min(SLOWEST_PACKET_ALONE.0 * packets as u64) } else { capped };
         self.worked[0].fetch_add(capped, Relaxed);
-        self.worked[1].fetch_add(if has_core && packets >= LONG_BATCH { took.0 } else { capped }, Relaxed);
+        self.worked[1].fetch_add(if is_full { took } else { took.min(took * took / LONG_BATCH.0) }, Relaxed);
+    }
+
+    /// How many are forwarding.
+    pub fn threads(&self) -> usize {
+        self.polling.load(Relaxed).max(1)
     }
 
     pub fn polls(&self, rank: usize) -> bool {
@@ -77,7 +96,7 @@ impl WorkerPool {
             *load += (latest - *load) * (elapsed.as_secs() / MEMORY.as_secs()).min(1.0);
         }
         let [capped, load] = state.loads;
-        let wanted = if capped < POLL_FROM { 0 } else { self.most.min((load / SHARE).ceil() as usize) };
+        let wanted = if capped < POLL_FROM { 0 } else { self.most.min((load / SHARE) as usize + 1) };
         for rank in self.polling.swap(wanted, Relaxed).max(1)..wanted {
             state.spawned[rank] = state.spawned[rank] || spawn(rank);
             self.wakers[rank].notify_one();
@@ -108,7 +127,7 @@ mod tests {
         let mut spawned = Vec::new();
         for _ in 0..100 {
             *now += Span::millis(1);
-            pool.record(Span(micros), packets, has_core);
+            pool.record(Work { took: Span(micros), packets, is_full: true }, has_core);
             pool.review(*now, |rank| {
                 spawned.push(rank);
                 true
@@ -135,8 +154,17 @@ mod tests {
         assert_eq!(after(&pool, now, 1000, 20, true).0, 0, "too few to poll for");
         assert_eq!(after(&pool, now, 1000, 100, false).0, 1);
         assert_eq!(after(&pool, now, 1000, 100, true).0, 2);
-        (0..10_000).for_each(|_| pool.record(Span(10), 1, true));
-        pool.review(*now + Span::millis(100), |_| true);
-        assert!(pool.polls(0) && !pool.polls(1), "it takes each packet as it comes");
+    }
+
+    #[test]
+    fn two_busy_threads_become_one_if_their_batches_are_short_and_three_if_they_are_long_or_full() {
+        let threads = |micros, is_full| {
+            let pool = WorkerPool::new(6);
+            let work = || Work { took: Span(micros), packets: micros as usize, is_full };
+            (0..200_000 / micros).for_each(|_| pool.record(work(), true));
+            pool.review(Time(100_000), |_| true);
+            (0..MOST_THREADS).filter(|&rank| pool.polls(rank)).count()
+        };
+        assert_eq!([threads(10, false), threads(LONG_BATCH.0, false), threads(10, true)], [1, 3, 3]);
     }
 }

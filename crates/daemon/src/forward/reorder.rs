@@ -1,11 +1,11 @@
-//! Lets several threads work on one source's batches, and finishes those that share a flow in the order of reading.
+//! Lets several threads work on batches, and finishes those that share a flow in the order of reading.
 //!
 //! No thread waits for its turn. One that is early leaves its batch in the buffer, for whoever finishes the last that
 //! it must follow. So acknowledgements, and other peers' packets, pass a bulk transfer's batches.
 
 use parking_lot::{Condvar, Mutex, MutexGuard};
 
-/// Batches that may be under way at once, which bounds memory.
+/// Batches of one flow that may be under way at once, which bounds memory.
 const DEPTH: usize = 8;
 /// What they may weigh together, as a [`crate::secure::CounterSpan`]. The rest of the 1,024 is for the network's reordering.
 const HEAVIEST: u64 = 768;
@@ -17,11 +17,29 @@ pub struct Ticket(u64);
 #[derive(Clone, Copy)]
 pub struct Flows(u64);
 
+impl Flows {
+    pub const ANY: Self = Self(u64::MAX);
+
+    pub fn one(hash: u64) -> Self {
+        Self(1 << (hash % 64))
+    }
+}
+
 /// `None` stands for a packet that may be of any flow.
 impl FromIterator<Option<u64>> for Flows {
     fn from_iter<I: IntoIterator<Item = Option<u64>>>(hashes: I) -> Self {
-        Self(hashes.into_iter().fold(0, |bits, hash| bits | hash.map_or(u64::MAX, |hash| 1 << (hash % 64))))
+        Self(hashes.into_iter().fold(0, |bits, hash| bits | hash.map_or(Self::ANY, Self::one).0))
     }
+}
+
+/// What the buffer knows of a batch.
+#[derive(Clone, Copy)]
+pub struct Contents {
+    pub flows: Flows,
+    /// How far it moves a tunnel's counter on.
+    pub weight: u64,
+    /// More packets would not have made each one cheaper.
+    pub is_full: bool,
 }
 
 pub struct ReorderBuffer<T> {
@@ -37,26 +55,34 @@ struct State<T> {
 
 struct Entry<T> {
     ticket: Ticket,
-    flows: Flows,
-    weight: u64,
+    contents: Contents,
     /// Not here while it is being filled or finished.
     batch: Option<T>,
 }
 
 impl<T> State<T> {
-    /// A batch of any weight may go alone.
-    fn has_room(&self, weight: u64) -> bool {
-        let total = self.entries.iter().fold(weight, |total, entry| total.saturating_add(entry.weight));
-        self.entries.is_empty() || self.entries.len() < DEPTH && total <= HEAVIEST
+    fn entry(&mut self, ticket: Ticket) -> &mut Entry<T> {
+        self.entries.iter_mut().find(|entry| entry.ticket == ticket).expect("it has entered")
     }
 
-    /// A batch that was handed in and follows no other, and whether it is the oldest.
-    fn take_ready(&mut self) -> Option<(Ticket, T, bool)> {
+    fn sharing(&self, flows: Flows) -> impl Iterator<Item = Contents> {
+        self.entries.iter().map(|entry| entry.contents).filter(move |it| it.flows.0 & flows.0 != 0)
+    }
+
+    /// A batch of any weight may go alone.
+    fn has_room(&self, flows: Flows, weight: u64) -> bool {
+        let add = |(count, total): (usize, u64), it: Contents| (count + 1, total.saturating_add(it.weight));
+        let (count, total) = self.sharing(flows).fold((0, weight), add);
+        count == 0 || count < DEPTH && total <= HEAVIEST
+    }
+
+    /// A batch that was handed in and follows no other.
+    fn take_ready(&mut self) -> Option<(Ticket, T)> {
         let mut ahead = 0;
-        self.entries.iter_mut().enumerate().find_map(|(index, entry)| {
-            let free = ahead & entry.flows.0 == 0;
-            ahead |= entry.flows.0;
-            Some((entry.ticket, entry.batch.take_if(|_| free)?, index == 0))
+        self.entries.iter_mut().find_map(|entry| {
+            let free = ahead & entry.contents.flows.0 == 0;
+            ahead |= entry.contents.flows.0;
+            Some((entry.ticket, entry.batch.take_if(|_| free)?))
         })
     }
 }
@@ -67,28 +93,41 @@ impl<T> ReorderBuffer<T> {
         Self { state: Mutex::new(state), room: Condvar::new() }
     }
 
-    /// Whether a batch of ordinary weight could enter at once.
-    pub fn has_room(&self) -> bool {
-        self.state.lock().has_room(HEAVIEST / DEPTH as u64)
+    /// Whether a batch of these flows is worth beginning now. Behind batches that were not full, more packets had better gather.
+    pub fn invites(&self, flows: Flows) -> bool {
+        let state = self.state.lock();
+        let is_behind = state.sharing(flows).map(|it| it.is_full).max();
+        is_behind.is_none_or(|is_behind| is_behind && state.has_room(flows, HEAVIEST / DEPTH as u64))
     }
 
     /// Takes the next entry, waiting for one if need be.
-    pub fn enter(&self, flows: Flows, weight: u64) -> Ticket {
+    pub fn enter(&self, contents: Contents) -> Ticket {
         let mut state = self.state.lock();
-        self.room.wait_while(&mut state, |state| !state.has_room(weight));
+        self.room.wait_while(&mut state, |state| !state.has_room(contents.flows, contents.weight));
         state.issued += 1;
         let ticket = Ticket(state.issued);
-        state.entries.push(Entry { ticket, flows, weight, batch: None });
+        state.entries.push(Entry { ticket, contents, batch: None });
         ticket
     }
 
-    /// Hands a batch in, and finishes all that are ready. `finish` is told whether all earlier ones are finished.
-    pub fn leave(&self, ticket: Ticket, batch: T, mut finish: impl FnMut(T, bool)) {
+    /// Adds other flows to a batch that is being filled, unless that would put them ahead of another batch, or behind one.
+    pub fn widen(&self, ticket: Ticket, more: Contents) -> bool {
         let mut state = self.state.lock();
-        let entry = state.entries.iter_mut().find(|entry| entry.ticket == ticket);
-        entry.expect("it has entered").batch = Some(batch);
-        while let Some((ticket, batch, oldest)) = state.take_ready() {
-            MutexGuard::unlocked(&mut state, || finish(batch, oldest));
+        let is_clear = state.sharing(more.flows).next().is_none();
+        if is_clear {
+            let Contents { flows, weight, is_full } = &mut state.entry(ticket).contents;
+            (flows.0, *weight, *is_full) =
+                (flows.0 | more.flows.0, more.weight.max(*weight), *is_full || more.is_full);
+        }
+        is_clear
+    }
+
+    /// Hands a batch in, and finishes all that are ready.
+    pub fn leave(&self, ticket: Ticket, batch: T, mut finish: impl FnMut(T)) {
+        let mut state = self.state.lock();
+        state.entry(ticket).batch = Some(batch);
+        while let Some((ticket, batch)) = state.take_ready() {
+            MutexGuard::unlocked(&mut state, || finish(batch));
             state.entries.retain(|entry| entry.ticket != ticket);
             self.room.notify_all();
         }
@@ -106,8 +145,8 @@ impl<T> ReorderBuffer<T> {
 mod tests {
     use super::*;
 
-    fn flows(hashes: &[u64]) -> Flows {
-        hashes.iter().copied().map(Some).collect()
+    fn flows(hashes: &[u64]) -> Contents {
+        Contents { flows: hashes.iter().copied().map(Some).collect(), weight: 0, is_full: true }
     }
 
     #[test]
@@ -119,12 +158,12 @@ mod tests {
             loop {
                 let mut source = source.lock();
                 let Some(number) = source.next() else { return };
-                let ticket = buffer.enter(flows(&flows_of(number)), number % 1000);
+                let ticket = buffer.enter(Contents { weight: number % 1000, ..flows(&flows_of(number)) });
                 drop(source);
                 if number % 7 == 0 {
                     std::thread::yield_now();
                 }
-                buffer.leave(ticket, number, |number, _| finished.lock().push(number));
+                buffer.leave(ticket, number, |number| finished.lock().push(number));
             }
         };
         std::thread::scope(|scope| (0..12).for_each(|_| drop(scope.spawn(work))));
@@ -138,22 +177,47 @@ mod tests {
     #[test]
     fn a_batch_passes_only_those_of_other_flows() {
         let (buffer, mut finished) = (ReorderBuffer::new(), Vec::new());
-        let unknown = [None].into_iter().collect();
+        let unknown = Contents { flows: [None].into_iter().collect(), ..flows(&[]) };
         let tickets =
-            [flows(&[1]), flows(&[2]), flows(&[1, 3]), flows(&[3]), unknown].map(|it| buffer.enter(it, 0));
+            [flows(&[1]), flows(&[2]), flows(&[1, 3]), flows(&[3]), unknown].map(|it| buffer.enter(it));
         for index in [4, 3, 2, 1, 0] {
-            buffer.leave(tickets[index], index, |index, oldest| finished.push((index, oldest)));
+            buffer.leave(tickets[index], index, |index| finished.push(index));
         }
-        assert_eq!(finished, [(1, false), (0, true), (2, true), (3, true), (4, true)]);
+        assert_eq!(finished, [1, 0, 2, 3, 4]);
+    }
+
+    #[test]
+    fn a_batch_takes_on_only_flows_that_no_other_has_and_later_ones_then_follow_it() {
+        let (buffer, mut finished) = (ReorderBuffer::new(), Vec::new());
+        let [first, second] = [1, 2].map(|flow| buffer.enter(flows(&[flow])));
+        assert!(!buffer.widen(first, flows(&[2])) && !buffer.widen(second, flows(&[1])));
+        assert!(buffer.widen(first, flows(&[3])));
+        let third = buffer.enter(flows(&[3]));
+        for (index, ticket) in [first, second, third].into_iter().enumerate().rev() {
+            buffer.leave(ticket, index, |index| finished.push(index));
+        }
+        assert_eq!(finished, [1, 0, 2]);
+    }
+
+    #[test]
+    fn packets_gather_behind_a_small_batch_unless_a_full_one_is_under_way_too() {
+        let (buffer, flow) = (ReorderBuffer::new(), Flows::one(1));
+        let small = Contents { is_full: false, ..flows(&[1]) };
+        let [first, second] = [flows(&[1]), small].map(|it| buffer.enter(it));
+        assert!(buffer.invites(flow));
+        buffer.leave(first, (), |_| {});
+        assert!(!buffer.invites(flow));
+        buffer.leave(second, (), |_| {});
+        assert!(buffer.invites(flow));
     }
 
     #[test]
     fn batches_that_are_too_heavy_together_go_one_by_one() {
-        let buffer = ReorderBuffer::new();
-        let ticket = buffer.enter(flows(&[]), u64::MAX);
-        assert!(!buffer.has_room());
-        buffer.leave(ticket, (), |_, _| {});
-        buffer.enter(flows(&[]), HEAVIEST / 2);
-        assert!(buffer.has_room() && !buffer.state.lock().has_room(HEAVIEST / 2 + 1));
+        let (buffer, flow) = (ReorderBuffer::new(), Flows::one(1));
+        let ticket = buffer.enter(Contents { weight: u64::MAX, ..flows(&[1]) });
+        assert!(!buffer.invites(flow) && buffer.invites(Flows::one(2)));
+        buffer.leave(ticket, (), |_| {});
+        buffer.enter(Contents { weight: HEAVIEST / 2, ..flows(&[1]) });
+        assert!(buffer.invites(flow) && !buffer.state.lock().has_room(flow, HEAVIEST / 2 + 1));
     }
 }

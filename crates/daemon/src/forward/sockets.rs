@@ -15,6 +15,21 @@ use crate::sys::udp::{LISTENING, Path, QUEUES, SPARES, Socket};
 
 pub(super) const SOCKETS: usize = SPARES.end as usize;
 
+/// A receive queue. Those of all the sockets are numbered in a row.
+#[derive(Clone, Copy)]
+pub struct Queue(pub usize);
+
+impl Queue {
+    pub fn socket(self) -> u8 {
+        (self.0 / QUEUES) as u8
+    }
+
+    /// Which of its socket's queues it is.
+    pub fn index(self) -> usize {
+        self.0 % QUEUES
+    }
+}
+
 #[derive(Default)]
 struct Slot {
     socket: ArcSwapOption<Socket>,
@@ -36,7 +51,7 @@ fn drops(socket: &Socket) -> u64 {
 }
 
 impl Sockets {
-    /// Gives the socket this number. One that had it before is closed. In `epoll`, all the queues are numbered in a row.
+    /// Gives the socket this number. One that had it before is closed. In `epoll`, each [`Queue`] has its number.
     pub(super) fn put(&self, number: u8, socket: Socket, epoll: &Epoll) -> io::Result<()> {
         let (slot, socket) = (&self.slots[usize::from(number)], Arc::new(socket));
         slot.port.store(socket.port(), Relaxed);
@@ -52,8 +67,8 @@ impl Sockets {
         self.slots[usize::from(number)].socket.load()
     }
 
-    pub(super) fn progress(&self, number: u8, queue: usize) -> &Progress {
-        &self.slots[usize::from(number)].progress[queue]
+    pub(super) fn progress(&self, queue: Queue) -> &Progress {
+        &self.slots[usize::from(queue.socket())].progress[queue.index()]
     }
 
     /// Whether sealed datagrams leave from this port.

@@ -1,9 +1,11 @@
 //! The forwarding threads. One sleeps on the sockets and the device, until the [`WorkerPool`] has it and others poll.
 //!
-//! Each takes a batch from a source under that source's lock, fills it at leisure, and hands it in to the
-//! source's [`ReorderBuffer`]. So even one flow's packets are opened and sealed on several cores, and leave in order.
+//! Each reads a source under that source's lock, fills a batch at leisure, and hands it in to a [`ReorderBuffer`]. So even
+//! one flow's packets are opened and sealed on several cores, and leave in order.
+//!
+//! A send costs about as much for many small packets as for one. So what is read from several receive queues goes into one
+//! batch, and a queue with little in it is left to fill while that batch is under way. Nothing waits for a timer.
 
-use std::hash::{BuildHasher, BuildHasherDefault, DefaultHasher};
 use std::io;
 use std::sync::Arc;
 use std::thread;
@@ -14,16 +16,16 @@ use neap_core::{Span, Time, Waited};
 use neap_packet::Switch;
 use nix::errno::Errno;
 use nix::sys::epoll::{EpollEvent, EpollFlags, EpollTimeout};
-use parking_lot::{Mutex, MutexGuard};
+use parking_lot::{Mutex, MutexGuard, RwLockReadGuard};
 
 use super::batch::Batch;
 use super::device::Reader;
 use super::migration::Migration;
 use super::pacer::Pacer;
-use super::pool::WorkerPool;
-use super::reorder::{Flows, ReorderBuffer, Ticket};
+use super::pool::{Work, WorkerPool};
+use super::reorder::{Contents, Flows, ReorderBuffer, Ticket};
 use super::shedding::Backlogs;
-use super::sockets::SOCKETS;
+use super::sockets::{Queue, SOCKETS};
 use super::{Device, Plane, bump};
 use crate::secure::CounterSpan;
 use crate::sys;
@@ -32,17 +34,22 @@ use crate::sys::udp::{BATCH, PLAIN, QUEUES, Received, Receiver, SLOT};
 /// Packets come from the sockets' queues, and from the host. Each source has its own order.
 const HOST: usize = SOCKETS * QUEUES;
 const SOURCES: usize = HOST + 1;
+const _: () = assert!(HOST <= u64::BITS as usize, "each receive queue is a flow of its own");
 /// A source's number is its token in `epoll`, and this is the pacer's.
 const PACER: usize = SOURCES;
 /// About how many datagrams to take from a socket at once. The kernel may have merged 64 into each message.
 const BATCH_DATAGRAMS: usize = 64;
+/// A read is full if it leaves something behind, or has this many bytes. These cost more to open and seal than to send.
+const FULL_BYTES: usize = 16 << 10;
 
 struct Shared {
     plane: Arc<Plane>,
     device: Device,
     pacer: Pacer,
     states: [Mutex<ReadState>; SOURCES],
-    reorder: [ReorderBuffer<Box<Batch>>; SOURCES],
+    /// Here each receive queue is one flow. A neighbour's packets may be sealed, and its hellos count those before them.
+    from_sockets: ReorderBuffer<Box<Batch>>,
+    from_host: ReorderBuffer<Box<Batch>>,
     /// Batches that a thread finished for others.
     #[expect(clippy::vec_box, reason = "they are large, and move often")]
     spare: Mutex<Vec<Box<Batch>>>,
@@ -71,14 +78,14 @@ pub fn run(plane: Arc<Plane>, device: Device) -> anyhow::Result<()> {
     plane.epoll.add(&pacer, EpollEvent::new(EpollFlags::EPOLLIN | EpollFlags::EPOLLET, PACER as u64))?;
     let alarm = EpollEvent::new(EpollFlags::EPOLLIN | EpollFlags::EPOLLET, HOST as u64);
     plane.epoll.add(&plane.waiting.alarm, alarm)?;
-    let reorder = std::array::from_fn(|_| ReorderBuffer::new());
     let pool = WorkerPool::new(thread::available_parallelism().map_or(1, usize::from));
     let shared = Arc::new(Shared {
         plane,
         device,
         pacer,
         states: std::array::from_fn(|_| Mutex::default()),
-        reorder,
+        from_sockets: ReorderBuffer::new(),
+        from_host: ReorderBuffer::new(),
         spare: Mutex::default(),
         backlogs: Default::default(),
         pool,
@@ -105,11 +112,14 @@ fn spawn(shared: &Arc<Shared>, rank: usize) -> bool {
     thread::Builder::new().name("forward+".into()).spawn(help).is_ok()
 }
 
-/// A batch that is ready to be handed in.
-struct Filled {
+/// A batch that is being filled.
+struct Open<'a> {
+    buffer: &'a ReorderBuffer<Box<Batch>>,
     ticket: Ticket,
     batch: Box<Batch>,
+    began: Time,
     packets: usize,
+    _under_way: RwLockReadGuard<'a, bool>,
 }
 
 struct Worker<'a> {
@@ -119,6 +129,9 @@ struct Worker<'a> {
     opened: Vec<u8>,
     /// The batch that this thread finished last, which is in its cache.
     batch: Option<Box<Batch>>,
+    open: Option<Open<'a>>,
+    /// The packets of this turn, or `None` while it has found nothing to do.
+    handled: Option<usize>,
     switch: Switch,
     migration: Migration,
 }
@@ -132,14 +145,16 @@ impl<'a> Worker<'a> {
             reader,
             opened: vec![0; SLOT],
             batch: None,
+            open: None,
+            handled: None,
             switch: Switch::new(shared.plane.traffic.clone()),
             migration: Migration::new(sys::now()),
         }
     }
 
-    /// Takes a batch from each source that is ready. Only the first thread `waits`, when none polls.
+    /// Reads each source that is ready. Only the first thread `waits`, when none polls.
     fn turn(&mut self, waits: bool) -> io::Result<()> {
-        let Shared { plane, pacer, states, reorder, pool, .. } = &**self.shared;
+        let Shared { plane, pacer, pool, .. } = &**self.shared;
         let mut events = [EpollEvent::empty(); SOURCES + 2];
         let sleeps = waits && !pacer.is_due(sys::now());
         if sleeps {
@@ -152,112 +167,139 @@ impl<'a> Worker<'a> {
                 ready => ready?,
             };
         let woken = sys::now();
-        let (mut now, mut worked, mut handled, has_core) = (woken, false, 0, self.migration.has_core());
-        let mut record = |now: &mut Time, packets| {
-            let began = std::mem::replace(now, sys::now());
-            pool.record(*now - began, packets, has_core);
-            (worked, handled) = (true, handled + packets);
-        };
-        let mut sources = events[..ready].iter().map(|event| event.data() as usize).filter(|&it| it != PACER);
-        loop {
+        for source in events[..ready].iter().map(|event| event.data() as usize).filter(|&it| it != PACER) {
             // What has been read goes before what has not, so an overload is shed where that costs nothing.
-            while let Some(packets) = pacer.serve(now, plane) {
-                record(&mut now, packets);
+            if self.open.is_none() {
+                self.serve_pacer();
             }
-            let Some(source) = sources.next() else { break };
-            let (state, buffer) = (&states[source], &reorder[source]);
-            let state =
-                if waits { Some(state.lock()) } else { state.try_lock().filter(|_| buffer.has_room()) };
-            if let Some(state) = state {
-                record(&mut now, self.serve(source, state, woken)?);
+            match self.claim(source, waits) {
+                Some(state) if source == HOST => self.read_host(state)?,
+                Some(state) => self.read_socket(Queue(source), state, woken),
+                None => {}
             }
         }
+        self.hand_in(false);
+        let (now, handled) = (self.serve_pacer(), self.handled.take());
         pool.review(now, |rank| spawn(self.shared, rank));
-        self.migration.review(now, handled);
-        if !sleeps && !worked {
+        self.migration.review(now, handled.unwrap_or(0));
+        if !sleeps && handled.is_none() {
             // Any program that wants this core has more use for it.
             thread::yield_now();
         }
         Ok(())
     }
 
-    /// Says how many packets there were.
-    fn serve(&mut self, source: usize, state: MutexGuard<'_, ReadState>, woken: Time) -> io::Result<usize> {
-        let Shared { plane, device, pacer, reorder, spare, .. } = &**self.shared;
-        let reads_host = plane.reads_host.read();
-        let Filled { ticket, batch, packets } = match source {
-            HOST => self.read_host(state, *reads_host)?,
-            _ => self.read_socket(source, state, woken),
+    /// Sends all that the pacer has due, and gives the time.
+    fn serve_pacer(&mut self) -> Time {
+        loop {
+            let began = sys::now();
+            let Some(packets) = self.shared.pacer.serve(began, &self.shared.plane) else { return began };
+            self.record(began, packets, true);
+        }
+    }
+
+    fn record(&mut self, began: Time, packets: usize, is_full: bool) {
+        *self.handled.get_or_insert(0) += packets;
+        self.shared
+            .pool
+            .record(Work { took: sys::now() - began, packets, is_full }, self.migration.has_core());
+    }
+
+    /// Locks a source if it is to be read now.
+    fn claim(&mut self, source: usize, waits: bool) -> Option<MutexGuard<'a, ReadState>> {
+        let Shared { states, from_sockets, from_host, .. } = &**self.shared;
+        let (buffer, flows) = match source {
+            HOST => (from_host, Flows::ANY),
+            _ => (from_sockets, Flows::one(source as u64)),
         };
+        let state = states[source].try_lock().filter(|_| buffer.invites(flows));
+        if state.is_some() || !waits {
+            return state;
+        }
+        // Whoever has the source may be waiting for the open batch.
+        self.hand_in(false);
+        Some(states[source].lock())
+    }
+
+    /// Opens a batch, with a place in the buffer for what was just read. Only then may others read the source.
+    fn begin(
+        &mut self,
+        began: Time,
+        under_way: RwLockReadGuard<'a, bool>,
+        buffer: &'a ReorderBuffer<Box<Batch>>,
+        ticket: Ticket,
+    ) {
+        let used = self.batch.take().or_else(|| self.shared.spare.lock().pop());
+        let mut batch = used.unwrap_or_else(|| Batch::new(&self.shared.device).into());
+        batch.begin(&self.shared.plane);
+        self.open = Some(Open { buffer, ticket, batch, began, packets: 0, _under_way: under_way });
+    }
+
+    /// Hands in the open batch, if there is one.
+    fn hand_in(&mut self, is_full: bool) {
+        let Shared { plane, device, pacer, spare, .. } = &**self.shared;
+        let Some(Open { buffer, ticket, mut batch, began, packets, _under_way }) = self.open.take() else {
+            return;
+        };
+        batch.seal(plane);
         self.switch.flush();
-        reorder[source].leave(ticket, batch, |mut batch, oldest| {
-            let until = if oldest { batch.read_until } else { Time(0) };
-            let counted = || {
-                if source != HOST {
-                    plane.sockets.progress((source / QUEUES) as u8, source % QUEUES).end(until);
-                }
-            };
-            batch.finish(plane, device, pacer, counted);
+        buffer.leave(ticket, batch, |mut batch| {
+            batch.finish(plane, device, pacer);
             if let Some(older) = self.batch.replace(batch) {
                 spare.lock().push(older);
             }
         });
-        Ok(packets)
+        self.record(began, packets, is_full);
     }
 
-    /// Takes a place in the buffer for what was just read, and only then lets others read the source.
-    fn enter(
-        &mut self,
-        source: usize,
-        state: MutexGuard<'_, ReadState>,
-        flows: Flows,
-        weight: u64,
-    ) -> (Ticket, Box<Batch>) {
-        let ticket = self.shared.reorder[source].enter(flows, weight);
-        let used = self.batch.take().or_else(|| self.shared.spare.lock().pop());
-        let mut batch = used.unwrap_or_else(|| Batch::new(&self.shared.device).into());
-        batch.begin(&self.shared.plane);
-        drop(state);
-        (ticket, batch)
-    }
-
-    fn read_host(&mut self, state: MutexGuard<'_, ReadState>, reads: bool) -> io::Result<Filled> {
-        let Shared { plane, device, .. } = &**self.shared;
-        if !reads {
+    fn read_host(&mut self, state: MutexGuard<'_, ReadState>) -> io::Result<()> {
+        let Shared { plane, device, from_host, .. } = &**self.shared;
+        self.hand_in(false);
+        let (began, reads) = (sys::now(), plane.reads_host.read());
+        if !*reads {
             // It may have been taken out already.
             let _ = plane.epoll.delete(device);
         }
-        match if reads { self.reader.read(device) } else { Ok(()) } {
+        let emptied = match if *reads { self.reader.read(device) } else { Ok(true) } {
             Err(error) if error.raw_os_error() == Some(libc::EBADFD) => return Err(error),
-            Err(_) => bump(&plane.totals.device_errors, 1),
-            Ok(()) => {}
-        }
-        let flows = self.reader.flow_hashes().collect();
-        let (ticket, mut batch) = self.enter(HOST, state, flows, 0);
-        let packets = batch.fill(plane, |filler| {
+            result => result.inspect_err(|_| bump(&plane.totals.device_errors, 1)).unwrap_or(true),
+        };
+        let is_full = !emptied || self.reader.bytes() >= FULL_BYTES;
+        let ticket =
+            from_host.enter(Contents { flows: self.reader.flow_hashes().collect(), weight: 0, is_full });
+        self.begin(began, reads, from_host, ticket);
+        drop(state);
+
+        let open = self.open.as_mut().expect("it has just begun");
+        open.packets = open.batch.fill(plane, |filler| {
             filler.take_waiting(&mut self.switch);
             self.reader.take_frames(|frame| filler.take_frame(frame, &mut self.switch))
         });
-        Ok(Filled { ticket, batch, packets })
+        self.hand_in(is_full);
+        Ok(())
     }
 
-    fn read_socket(&mut self, source: usize, mut state: MutexGuard<'_, ReadState>, woken: Time) -> Filled {
-        let (plane, number, queue) = (&self.shared.plane, (source / QUEUES) as u8, source % QUEUES);
+    fn read_socket(&mut self, source: Queue, mut state: MutexGuard<'_, ReadState>, woken: Time) {
+        let Shared { plane, from_sockets, backlogs, pool, .. } = &**self.shared;
+        let (number, queue) = (source.socket(), source.index());
         let socket = plane.sockets.get(number);
         let socket = socket.as_ref().expect("it is ready");
-        plane.sockets.progress(number, queue).begin();
+        plane.sockets.progress(source).begin();
         let (before, read_size) = (sys::now(), state.read_size.max(1));
         let emptied = self.receiver.receive(socket, number, queue, read_size);
         let clocks = Clocks::read(sys::unix_time, sys::now, state.empty_at);
-        let longest = self.receiver.messages().map(|message| message.datagrams().len()).fold(1, usize::max);
+        let (longest, bytes) = self.receiver.messages().fold((1, 0), |(longest, bytes), message| {
+            let bytes = bytes + message.bytes.len();
+            (message.datagrams().len().max(longest), bytes)
+        });
         state.read_size = (BATCH_DATAGRAMS / longest).min(2 * read_size).min(BATCH);
         let resumed = *state.resumed_at.get_or_insert(woken);
-        let backlogs = &self.shared.backlogs[usize::from(number)];
+        let backlogs = &backlogs[usize::from(number)];
         if emptied {
             backlogs.emptied(queue);
             (state.empty_at, state.resumed_at) = (before, None);
         }
-        let last = self.receiver.messages().last().filter(|_| !emptied);
+        let last = (!emptied).then(|| self.receiver.messages().last()).flatten();
         let shed = last.is_some_and(|last| {
             let lag = before - clocks.arrival(last.stamp).max(resumed);
             backlogs.is_behind(queue, socket.backlog(queue), lag, state.shedding)
@@ -269,15 +311,22 @@ impl<'a> Worker<'a> {
             PLAIN => 0,
             _ => state.counter_span.measure(self.receiver.messages().flat_map(Received::datagrams)),
         };
-        // A neighbour's packets all stay in order: they may be sealed, and its hellos count those before them.
-        let hasher = BuildHasherDefault::<DefaultHasher>::default();
-        let flows =
-            self.receiver.messages().map(|message| Some(hasher.hash_one(message.path.remote))).collect();
         let mut waited = Waited { overruns: state.shedding.into(), ..Waited::default() };
-        let (ticket, mut batch) = self.enter(source, state, flows, weight);
+        let is_bulk = bytes >= FULL_BYTES;
+        let contents = Contents { flows: Flows::one(source.0 as u64), weight, is_full: is_bulk || !emptied };
+        // Small packets must not wait while bulk is opened and sealed.
+        let joins = |open: &Open<'_>| {
+            !is_bulk && open.batch.is_current(plane) && open.buffer.widen(open.ticket, contents)
+        };
+        if !self.open.as_ref().is_some_and(joins) {
+            self.hand_in(false);
+            let under_way = plane.reads_host.read();
+            self.begin(before, under_way, from_sockets, from_sockets.enter(contents));
+        }
+        drop(state);
 
-        let mut latest = Time(0);
-        let packets = batch.fill(plane, |filler| {
+        let (open, mut latest) = (self.open.as_mut().expect("it has joined or begun one"), Time(0));
+        open.packets += open.batch.fill(plane, |filler| {
             filler.take_waiting(&mut self.switch);
             for message in self.receiver.messages() {
                 latest = clocks.arrival(message.stamp);
@@ -290,8 +339,11 @@ impl<'a> Worker<'a> {
             }
         });
         plane.waits.add(waited);
-        batch.read_until = if emptied { before } else { latest };
-        Filled { ticket, batch, packets }
+        open.batch.read_until.push((source, if emptied { before } else { latest }));
+        // Each thread leaves the others their share of the queues.
+        if contents.is_full || open.batch.read_until.len() * pool.threads() >= QUEUES {
+            self.hand_in(contents.is_full);
+        }
     }
 }
 
