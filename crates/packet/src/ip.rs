@@ -247,6 +247,11 @@ impl<'a> IpPacket<'a> {
         self.hash_with(if transport.fragment { 0 } else { transport.protocol_and_ports() })
     }
 
+    /// The same, but nothing for a fragment, which may be of any flow between its hosts.
+    pub fn known_flow(&self) -> Option<u64> {
+        (!self.transport().fragment).then(|| self.flow_hash())
+    }
+
     /// A hash of the addresses and `flow`.
     pub(crate) fn hash_with(&self, flow: u64) -> u64 {
         let addresses = if self.is_v4() { &self.0[12..V4_HEADER] } else { &self.0[8..V6_HEADER] };

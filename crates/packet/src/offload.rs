@@ -141,8 +141,7 @@ fn finish_checksum(transport: &mut [u8], offset: usize) {
 
 /// The hash of a frame's flow. A fragment does not show which that is.
 pub fn flow_hash(frame: &mut [u8]) -> Option<u64> {
-    let packet = IpPacket::parse(frame.get_mut(FRAME_HEADER..)?).ok()?;
-    (!packet.transport().fragment).then(|| packet.flow_hash())
+    IpPacket::parse(frame.get_mut(FRAME_HEADER..)?).ok()?.known_flow()
 }
 
 /// Gives `take` each packet that a frame stands for. They are built in place, each over the end of the last.

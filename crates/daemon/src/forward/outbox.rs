@@ -5,7 +5,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use neap_core::{LinkId, Time};
 use neap_packet::bundle::{self, Bundle};
-use neap_packet::ecn;
+use neap_packet::{DataPacket, IpPacket, ecn};
 
 use super::{Plane, Tunnel, Tunnels, bump};
 use crate::secure::{self, Lease, SEAL};
@@ -153,8 +153,12 @@ impl Outbox {
         };
         let class = class & tunnel.copied;
         let (size, end) = (link_buffer.bytes.len() - start, link_buffer.bytes.len());
-        match link_buffer.open.map(|index| &mut runs[index].1) {
-            Some(run) if run.class == class && can_extend(run, size) => run.bytes.end = end,
+        match link_buffer.open.map(|index| &mut runs[index].1).filter(|run| run.class == class) {
+            Some(run) if can_extend(run, size) => run.bytes.end = end,
+            Some(run) if tunnel.session.is_none() && can_lead(run, &mut link_buffer.bytes) => {
+                link_buffer.bytes[run.bytes.start..].rotate_right(size);
+                (run.stride, run.bytes.end) = (size, end);
+            }
             _ => {
                 link_buffer.open = (!tunnel.no_gso.load(Relaxed)).then_some(runs.len());
                 runs.push((link, Run { class, stride: size, bytes: start..end }));
@@ -313,8 +317,20 @@ fn can_extend(run: &Run, size: usize) -> bool {
         && run.datagrams() < MAX_SEGMENTS.min(MAX_MESSAGE / (run.stride + SEAL))
 }
 
+/// Whether the buffer's last datagram can go in front of the run before it: a single, shorter one of another flow. So packets
+/// of mixed sizes leave in pairs.
+fn can_lead(run: &Run, buffer: &mut [u8]) -> bool {
+    let (first, last) = buffer[run.bytes.start..].split_at_mut(run.bytes.len());
+    let flow = |datagram| IpPacket::parse(DataPacket::parse(datagram).ok()?.inner).ok()?.known_flow();
+    run.datagrams() == 1
+        && can_extend(&Run { stride: last.len(), bytes: 0..last.len(), ..*run }, first.len())
+        && flow(first).zip(flow(last)).is_some_and(|(first, last)| first != last)
+}
+
 #[cfg(test)]
 mod tests {
+    use neap_packet::kind;
+
     use super::*;
 
     #[test]
@@ -326,5 +342,24 @@ mod tests {
         assert!(!can_extend(&run(100, 260), 40));
         assert!(!can_extend(&run(100, 6400), 20));
         assert!(!can_extend(&run(1300, 65_000), 1300));
+    }
+
+    #[test]
+    fn a_longer_datagram_goes_ahead_only_of_a_lone_one_of_another_flow() {
+        let datagram = |port: u8, size: u8, more_fragments: bool| {
+            let ip = [0x45, 0, 0, size, 0, 0, u8::from(more_fragments) << 5, 0, 64, 17];
+            let mut bytes = [&[0x80, 0, 0, 0, 0, 0, 0, 2, 1, 0, 1][..], &ip, &[0; 10], &[0, port]].concat();
+            bytes.resize(11 + usize::from(size), 0);
+            bytes
+        };
+        let leads = |before: &[Vec<u8>], last: Vec<u8>| {
+            let run = Run { class: 0, stride: before[0].len(), bytes: 3..3 + before.concat().len() };
+            can_lead(&run, &mut [vec![0; 3], before.concat(), last].concat())
+        };
+        assert!(leads(&[datagram(1, 60, false)], datagram(2, 90, false)));
+        assert!(!leads(&[datagram(1, 60, false)], datagram(1, 90, false)));
+        assert!(!leads(&[datagram(1, 60, true)], datagram(1, 90, false)));
+        assert!(!leads(&[datagram(1, 60, false), datagram(3, 60, false)], datagram(2, 200, false)));
+        assert!(!leads(&[vec![kind::DATA_PIECE; 60]], datagram(2, 90, false)));
     }
 }
