@@ -35,6 +35,8 @@ pub struct Interface {
     pub running: bool,
     /// It has a link-local address to send from.
     pub addressed: bool,
+    /// That address, if it has only one. Naming it spares the kernel a search for each datagram.
+    pub source: Option<Ipv6Addr>,
 }
 
 #[derive(Default)]
@@ -153,11 +155,18 @@ impl Interfaces {
     }
 
     pub fn by_name(&self) -> BTreeMap<String, Interface> {
-        let link_local = |address| matches!(address, IpAddr::V6(address) if address.is_unicast_link_local());
         let describe = |(&index, entry): (&u32, &Entry)| {
-            let addressed =
-                entry.addresses.iter().any(|(&(address, _), &usable)| usable && link_local(address));
-            (entry.name.clone(), Interface { index, mtu: entry.mtu, running: entry.running, addressed })
+            let mut link_local =
+                entry.addresses.iter().filter_map(|(&(address, _), &usable)| match address {
+                    IpAddr::V6(address) if usable && address.is_unicast_link_local() => Some(address),
+                    _ => None,
+                });
+            let first = link_local.next();
+            let (addressed, source) = (first.is_some(), first.filter(|_| link_local.next().is_none()));
+            (
+                entry.name.clone(),
+                Interface { index, mtu: entry.mtu, running: entry.running, addressed, source },
+            )
         };
         self.0.iter().map(describe).collect()
     }

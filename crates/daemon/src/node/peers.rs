@@ -79,7 +79,7 @@ impl Peer {
                 // Outside an epoch the far end may be a new machine, so then everyone on the link is addressed.
                 let (found, ip) = ((*found)?, far_end.filter(|_| in_epoch).unwrap_or(ALL_NODES));
                 let path = Path::to(SocketAddrV6::new(ip, PORT, 0, found.index), PLAIN);
-                (Some(path), None)
+                (Some(Path { local: found.source, ..path }), None)
             }
             Way::Encrypted(dialer) => (dialer.locator.path(), Some(dialer.session.clone())),
             Way::Removed => return None,

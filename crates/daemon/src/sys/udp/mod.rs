@@ -81,11 +81,13 @@ fn marked(address: SocketAddr) -> io::Result<socket2::Socket> {
 }
 
 /// A socket that is ready to be bound to `address`.
-fn open(address: SocketAddr) -> io::Result<socket2::Socket> {
+fn open(address: SocketAddr, data: Data) -> io::Result<socket2::Socket> {
     let socket = marked(address)?;
     if address.is_ipv6() {
         socket.set_only_v6(false)?;
         socket.set_multicast_loop_v6(false)?;
+        // We follow the interfaces' addresses ourselves, so the kernel need not look up the source of each datagram.
+        socket.set_freebind_v6(data == Data::Plain)?;
     }
     // The kernel may ask any socket on the port whether to merge what arrives.
     setsockopt(&socket, sockopt::UdpGroSegment, &true)?;
@@ -105,15 +107,15 @@ fn join(socket: socket2::Socket, address: SocketAddr) -> io::Result<UdpSocket> {
     Ok(socket.into())
 }
 
-fn open_outlet(address: SocketAddr) -> io::Result<UdpSocket> {
-    let socket = open(address)?;
+fn open_outlet(address: SocketAddr, data: Data) -> io::Result<UdpSocket> {
+    let socket = open(address, data)?;
     // Broadcasts come to every socket on the port.
     socket.attach_filter(&[SockFilter::new(libc::BPF_RET as u16, 0, 0, 0)])?;
     join(socket, address)
 }
 
-fn open_queue(address: SocketAddr) -> io::Result<socket2::Socket> {
-    let socket = open(address)?;
+fn open_queue(address: SocketAddr, data: Data) -> io::Result<socket2::Socket> {
+    let socket = open(address, data)?;
     setsockopt(&socket, sockopt::ReceiveTimestampns, &true)?;
     setsockopt(&socket, sockopt::IpRecvTos, &true)?;
     if address.is_ipv6() {
@@ -148,8 +150,8 @@ fn steer(socket: &UdpSocket, data: Data) -> io::Result<()> {
 impl Socket {
     pub fn bind(port: u16, data: Data) -> io::Result<Self> {
         let [v6, v4] = [(Ipv6Addr::UNSPECIFIED, port).into(), (Ipv4Addr::UNSPECIFIED, port).into()];
-        let (first, address) = match open_queue(v6) {
-            Err(error) if error.raw_os_error() == Some(libc::EAFNOSUPPORT) => (open_queue(v4)?, v4),
+        let (first, address) = match open_queue(v6, data) {
+            Err(error) if error.raw_os_error() == Some(libc::EAFNOSUPPORT) => (open_queue(v4, data)?, v4),
             socket => (socket?, v6),
         };
         // The port is shared only once it is ours, so a second daemon still finds it taken.
@@ -158,7 +160,7 @@ impl Socket {
         let mut queues = vec![UdpSocket::from(first)];
         let address = queues[0].local_addr()?;
         while queues.len() < QUEUES {
-            queues.push(join(open_queue(address)?, address)?);
+            queues.push(join(open_queue(address, data)?, address)?);
         }
         steer(&queues[0], data)?;
         let outlets = std::iter::repeat_with(OnceLock::new).take(OUTLETS).collect();
@@ -184,7 +186,7 @@ impl Socket {
     /// The socket for the data of the tunnel with this number.
     fn outlet(&self, tunnel: usize) -> &UdpSocket {
         self.outlets[tunnel % OUTLETS]
-            .get_or_init(|| open_outlet(self.address).ok())
+            .get_or_init(|| open_outlet(self.address, self.data).ok())
             .as_ref()
             .unwrap_or(&self.queues[0])
     }
