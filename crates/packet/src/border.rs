@@ -1,7 +1,7 @@
 //! Decides whether a packet may enter the overlay from the host, or leave it for the host.
 //!
-//! Nearly all of that depends only on the packet's two addresses. Searching the prefixes for them costs as much as all
-//! the rest of forwarding, so each thread remembers its answers for as long as the [`PrefixTable`](crate::PrefixTable)
+//! Nearly all of that depends only on the packet's two addresses. Searching the prefixes for them costs more than
+//! remembering, so each thread remembers its answers for as long as the [`PrefixTable`](crate::PrefixTable)
 //! stays the same.
 
 use std::net::IpAddr;

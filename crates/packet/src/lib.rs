@@ -15,6 +15,7 @@ pub mod kind;
 mod limit;
 pub mod offload;
 pub mod pieces;
+mod prefix_map;
 mod prefix_table;
 mod queue;
 pub mod sizing;

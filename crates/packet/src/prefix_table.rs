@@ -10,11 +10,11 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use ipnet::IpNet;
 use neap_core::NodeId;
-use prefix_trie::joint::{JointPrefixMap, JointPrefixSet};
 use smallvec::SmallVec;
 
 use crate::directory::Anycast;
-use crate::{Filter, is_default};
+use crate::prefix_map::PrefixMap;
+use crate::{Filter, longest_default};
 
 /// Where a prefix's packets go.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -37,24 +37,29 @@ pub(crate) struct Slot {
 /// The longest-prefix table of the overlay, this node's own prefixes among them.
 #[derive(Clone, Debug, Default)]
 pub struct PrefixTable {
-    slots: JointPrefixMap<IpNet, Slot>,
+    slots: PrefixMap<Slot>,
     /// The networks that the host reaches outside the overlay, though a wider prefix may cover them.
-    outside: JointPrefixSet<IpNet>,
+    outside: PrefixMap<()>,
     /// Sources that any node may use.
-    unchecked: JointPrefixSet<IpNet>,
+    unchecked: PrefixMap<()>,
     anycast: BTreeMap<IpAddr, Anycast>,
     version: u64,
+}
+
+/// Whether the address's prefix of this length is a default route.
+fn is_default(address: IpAddr, length: u8) -> bool {
+    length <= longest_default(address.is_ipv4())
 }
 
 impl PrefixTable {
     /// The node that packets for the address go to.
     pub fn lookup(&self, address: IpAddr) -> Option<NodeId> {
-        let (lost, &Slot { mut service, .. }) = self.slots.get_lpm(&address.into())?;
+        let (lost, &Slot { mut service, .. }) = self.slots.longest(address)?;
         if service == Service::Lost {
-            let stands_in = |&(wider, slot): &(IpNet, &Slot)| {
-                slot.service != Service::Lost && is_default(wider) == is_default(lost)
+            let stands_in = |&(wider, slot): &(u8, &Slot)| {
+                slot.service != Service::Lost && is_default(address, wider) == is_default(address, lost)
             };
-            service = self.slots.cover(&address.into()).filter(stands_in).last()?.1.service;
+            service = self.slots.cover(address).rfind(stands_in)?.1.service;
         }
         if let Service::By(node) = service { Some(node) } else { None }
     }
@@ -67,28 +72,30 @@ impl PrefixTable {
 
     /// Of each prefix around the address, the widest first.
     fn services(&self, address: IpAddr) -> impl Iterator<Item = Service> {
-        self.slots.cover_values(&address.into()).map(|slot| slot.service)
+        self.slots.cover(address).map(|(_, slot)| slot.service)
     }
 
     /// Whether node `me` takes a packet with this source that entered the overlay at `ingress`.
     pub fn accepts(&self, me: NodeId, ingress: NodeId, source: IpAddr) -> bool {
-        let source = IpNet::from(source);
-        let is_entitled = self.entitlement(ingress, source).is_some_and(|(prefix, slot)| {
+        let is_entitled = self.entitlement(ingress, source).is_some_and(|(length, slot)| {
             // Two gateways to one LAN both speak for its hosts.
-            let is_ours_too = || slot.service == Service::By(me) && !is_default(prefix);
+            let is_ours_too = || slot.service == Service::By(me) && !is_default(source, length);
             // The filter has already refused any single address that lies outside.
-            prefix == source || !self.outside.is_covered(&source) || is_ours_too()
+            length == IpNet::from(source).prefix_len()
+                || self.outside.longest(source).is_none()
+                || is_ours_too()
         });
-        is_entitled || self.unchecked.is_covered(&source)
+        is_entitled || self.unchecked.longest(source).is_some()
     }
 
-    /// The prefix by which the node speaks for the source. A longer one of another node overrides it while that
+    /// The length of the prefix by which the node speaks for the source. A longer one of another node overrides it while that
     /// node is reachable, and overrides a default route even while it is not.
-    fn entitlement(&self, node: NodeId, source: IpNet) -> Option<(IpNet, &Slot)> {
-        let speaks = |(_, slot): &(IpNet, &Slot)| slot.speakers.binary_search(&node).is_ok();
-        self.slots.get_lpm(&source).filter(speaks).or_else(|| {
-            self.slots.cover(&source).fold(None, |wider, longer| {
-                let still_holds = |(wider, _): &_| longer.1.service == Service::Lost && !is_default(*wider);
+    fn entitlement(&self, node: NodeId, source: IpAddr) -> Option<(u8, &Slot)> {
+        let speaks = |(_, slot): &(u8, &Slot)| slot.speakers.binary_search(&node).is_ok();
+        self.slots.longest(source).filter(speaks).or_else(|| {
+            self.slots.cover(source).fold(None, |wider, longer| {
+                let still_holds =
+                    |(wider, _): &_| longer.1.service == Service::Lost && !is_default(source, *wider);
                 Some(longer).filter(speaks).or(wider.filter(still_holds))
             })
         })
@@ -96,15 +103,11 @@ impl PrefixTable {
 
     /// Says whether that is a change.
     pub(crate) fn set(&mut self, prefix: IpNet, slot: Option<Slot>) -> bool {
-        if self.slots.get(&prefix) == slot.as_ref() {
-            return false;
+        let is_change = self.slots.set(prefix, slot.clone()) != slot;
+        if is_change {
+            self.note_change();
         }
-        match slot {
-            Some(slot) => self.slots.insert(prefix, slot),
-            None => self.slots.remove(&prefix),
-        };
-        self.note_change();
-        true
+        is_change
     }
 
     pub(crate) fn anycast(&self, address: IpAddr) -> Option<&Anycast> {
