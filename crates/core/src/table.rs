@@ -156,9 +156,9 @@ impl Table {
         self.entry_mut(dest).next_hop = link;
     }
 
-    /// In a snapshot, lets packets for the link's neighbour take it if they have no route. They end there, so cannot loop.
+    /// In a snapshot, sends packets for the link's neighbour by it, whatever stale route there is. They end there, so cannot loop.
     pub fn lead_to_neighbour(&mut self, link: LinkId) {
-        if let Some(port) = self.port(link).filter(|port| self.next_hop(port.neighbour).is_none()) {
+        if let Some(port) = self.port(link) {
             self.set_next_hop(port.neighbour, Some(link));
         }
     }

@@ -415,8 +415,7 @@ impl Link {
         Some(Review {
             changed_at: changed_at.max(self.failed_at.take()),
             new_condition: (condition != was).then_some(condition),
-            // A queue that we have just filled is a silence too.
-            suspect: epoch.liveness.is_suspect(now) && !self.capacity.is_surging(now),
+            suspect: epoch.liveness.is_suspect(now),
         })
     }
 

@@ -109,6 +109,11 @@ impl Bottleneck {
         !matches!(self.phase, Phase::Steady) || now < self.congested_until
     }
 
+    /// Whether a trial has lately found that the congestion has nothing to do with our load.
+    pub fn leaves_alone(&self, now: Time) -> bool {
+        self.limit.is_none() && now < self.next_trial
+    }
+
     pub fn set_hint(&mut self, now: Time, capacity: Option<Rate>) {
         *self =
             Self { line: self.line, limit: capacity.map(Limit::exclusive), moved_at: now, ..Self::default() };
@@ -303,10 +308,12 @@ impl Bottleneck {
         }
         let Some(rate) = detector.carrying().filter(|_| now >= self.congested_until) else { return };
         self.line.passed(rate);
+        let mut firm_passed = false;
         if let Phase::Probe(probe) = self.phase {
             if !probe.is_over(rate, overdrawn, self.rtt) {
                 return;
             }
+            firm_passed = !probe.fills && load.bulk == 0.0;
             self.interrupt(now);
             self.left = self.left.map(|left| left.max(Limit::left(rate, self.line.rate).capacity()));
         }
@@ -315,6 +322,9 @@ impl Bottleneck {
             // Other people may still take the rest of a shared line.
             self.left = limit.is_shared().then(|| Limit::left(rate, limit.rate).capacity());
             (self.moved_at, self.next_trial) = (now, now);
+        } else if let Some(limit) = self.limit.as_mut().filter(|limit| firm_passed && !limit.is_shared()) {
+            // The traffic is too little to refute the limit, but all of it has passed. So the pace must not drop any.
+            *limit = Limit::exclusive(limit.rate.max(GAIN.sqrt() * rate));
         }
     }
 
@@ -381,8 +391,10 @@ impl Bottleneck {
                 self.meet(now, limit);
             }
             Finding::NotOurs(_) if jammed => {
-                let rate = self.line.rate.max(ALIKE * ALIKE * trial.first.offered());
-                self.meet(now, Limit::shared(rate, trial.first.offered(), trial.passed));
+                // A full queue may drop from one link of an uplink alone, so the others can seem to pass more than the line.
+                let guess = self.line.rate.max(ALIKE * ALIKE * trial.first.offered());
+                let rate = self.line.exactly().unwrap_or(guess);
+                self.meet(now, Limit::shared(rate, trial.first.offered(), trial.passed.min(rate)));
             }
             Finding::NotOurs(loss) => {
                 detector.excuse(loss);

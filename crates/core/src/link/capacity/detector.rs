@@ -19,8 +19,9 @@ const RECENT: Span = Span::millis(330);
 const BRIEF: Span = Span::millis(45);
 /// Delay alone is no proof of an overload until it has grown past this, which jitter and passing queues seldom do.
 const LONG_QUEUE: Span = Span::millis(120);
-/// A shorter queue is proof too if it has grown in so many samples running. Jitter turns about sooner.
-const STEADY_STEPS: usize = 6;
+/// A shorter queue is proof too if it has grown by this many times its largest step between two samples. Jitter and
+/// stalls cover their whole range in one step.
+const SMOOTH_GROWTH: u64 = 3;
 /// A shorter queue is not worth a measurement.
 pub(super) const NOTABLE_QUEUE: Span = Span::millis(4);
 /// Any host delays a hello by up to this much.
@@ -58,6 +59,8 @@ pub(super) struct Detector {
     pub since: Time,
     /// A probe is under way, so loss is expected and a little of it is a sign.
     pub probing: bool,
+    /// Our load may be what makes a short queue grow, so smooth growth is a sign.
+    pub trusts_growth: bool,
     /// The usual change of the queue between two hellos, in microseconds.
     jitter: f64,
     samples: f64,
@@ -214,11 +217,10 @@ impl Detector {
         let losing = queued.filter(|run| run.length >= RECENT).or_else(|| self.policed());
         // TCP's own swings pass for jitter, so beside bulk flows any notable queue counts.
         let least = if bulk { NOTABLE_QUEUE } else { noise.max(NOTABLE_QUEUE) };
-        let is_sure = |run: &Sample| {
-            run.queue > LONG_QUEUE || run.queue > NOTABLE_QUEUE * 2 && self.parts(run).count() >= STEADY_STEPS
-        };
+        let smooth = self.trusts_growth.then(|| self.growing_smoothly()).flatten();
+        let long = grown.filter(|run| run.queue > LONG_QUEUE);
         let signs = [
-            (Sign::Overflowing, overflowing.or(grown.filter(is_sure))),
+            (Sign::Overflowing, overflowing.or(long).or(smooth)),
             (Sign::Losing, losing),
             (Sign::Growing, grown),
             (Sign::Standing, self.run(RECENT, |_, it| it.standing() > least)),
@@ -228,6 +230,18 @@ impl Detector {
             bulk || run.data.packets + run.filler.packets - run.all.lost > BUSY * run.length.as_secs()
         };
         signs.into_iter().find_map(|(sign, run)| Some((sign, run.filter(fills)?)))
+    }
+
+    /// The shortest stretch of the latest samples in which a queue has grown too smoothly to be jitter.
+    fn growing_smoothly(&self) -> Option<Sample> {
+        let (mut joined, mut step) = (None::<Sample>, Span::ZERO);
+        let queued = self.window.iter().rev().take_while(|it| it.began >= self.since && self.is_busy(it));
+        queued.copied().find_map(|it| {
+            let run = *joined.insert(joined.map_or(it, |later| it.join(later)));
+            step = step.max(it.queue.max(it.queue_before) - it.standing());
+            let smooth = run.queue - run.queue_before > self.noise().max(step * SMOOTH_GROWTH);
+            (smooth && run.queue > NOTABLE_QUEUE * 2 && run.length >= BRIEF).then_some(run)
+        })
     }
 
     /// A policer keeps losing, and passes as much in each sample. A host that falls behind does neither.

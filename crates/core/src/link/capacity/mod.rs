@@ -51,7 +51,7 @@ use self::padding::Witness;
 use self::schedule::Schedule;
 use self::train::Train;
 use self::uplink::Membership;
-use super::liveness::TICK;
+use super::liveness::{HELLO_INTERVAL, TICK};
 use super::sample::{FILLER_BYTES, Sample, Sent, Verdict};
 use crate::{Count, Queued, Rate, Span, Time};
 
@@ -113,7 +113,9 @@ pub(crate) struct Capacity {
     filler_until: Time,
     /// When a hello is to leave that asks for an answer at once.
     hello_at: Option<Time>,
+    /// Hellos are hurried until these times: after a surge of load, and after the start of a queue.
     surge_until: Time,
+    watched_until: Time,
     queued_until: Time,
     pace: Option<Rate>,
     /// This link has felt another's train, on a line of this rate, and is to send one of its own.
@@ -250,7 +252,7 @@ impl Capacity {
     }
 
     fn is_hurried(&self, now: Time) -> bool {
-        self.is_surging(now) || self.leads() && self.bottleneck.is_adjusting()
+        self.is_surging(now) || self.leads() && (self.bottleneck.is_adjusting() || now < self.watched_until)
     }
 
     /// Reads the forwarding plane's counts. Call it at every tick.
@@ -324,12 +326,17 @@ impl Capacity {
         }
         // The queue that our own surge has left is explained.
         let stands = queued && it.queue + self.detector.noise() > it.queue_before && !self.is_surging(now);
-        if stands && ALIKE * it.offered() < self.bottleneck.line.rate.max(BUSY * FILLER_BYTES as f64) {
+        // A resting link has so few hellos that one must do. Other tunnels' paces may empty the queue before the next.
+        let glimpsed = it.length > HELLO_INTERVAL * 2 && it.queue > self.noise() + NOTABLE_QUEUE * 2;
+        if (stands || glimpsed)
+            && ALIKE * it.offered() < self.bottleneck.line.rate.max(BUSY * FILLER_BYTES as f64)
+        {
             self.closed_until = now + CLOSED_FOR;
         }
         (self.detector.probing, self.detector.since) =
             (self.bottleneck.is_probing(), self.bottleneck.acted_at);
         self.detector.trip_jitter = self.trip_jitter;
+        self.detector.trusts_growth = !self.is_load_light() && !self.bottleneck.leaves_alone(now);
         let filled = self.beside_filler.is_some_and(|at| it.began < at + LAG);
         if it.all.share() > 2.0 * self.detector.loss && self.detector.is_losing(it.all) {
             self.hurt_at = Some(it.ended());
@@ -339,10 +346,15 @@ impl Capacity {
         if self.leads() {
             self.bottleneck.observe(now, it, &mut self.detector, load, rtt);
         }
-        let grows = self.is_congested(now) && it.queue > it.queue_before + NOTABLE_QUEUE / 8;
-        if grows && self.paced_at().is_none() && !self.is_load_light() {
+        if !self.is_load_light() && it.queue > it.queue_before {
             // The next hellos tell a queue from jitter, and everyone on the link waits until they have.
-            self.hello_at.get_or_insert(now + TICK);
+            if it.queue > self.detector.noise() + NOTABLE_QUEUE / 2 {
+                self.watched_until = now + rtt + LAG;
+            }
+            let grows = it.queue > it.queue_before + NOTABLE_QUEUE / 8;
+            if grows && self.is_congested(now) && self.paced_at().is_none() {
+                self.hello_at.get_or_insert(now + TICK);
+            }
         }
         // TCP changes its rate within a round trip, so a queue beside it is watched closely.
         if self.paced_at().is_some() && load.bulk > 0.0 && it.queue > self.detector.noise() + NOTABLE_QUEUE {

@@ -72,7 +72,7 @@ impl Capacity {
             now,
             &bottleneck,
             self.busy_load(),
-            self.jitter().max(self.trip_jitter),
+            (self.jitter().max(self.trip_jitter), self.membership.is_some()),
             allowance.most(),
         )?;
         allowance.has(now, order.cars * FILLER_BYTES).then_some((order, allowance))
@@ -148,7 +148,7 @@ impl Capacity {
             let wanted =
                 (ALIKE * self.schedule.asked_lately(now)).min(line.exactly().unwrap_or(Rate::INFINITY));
             let doubted = self.bottleneck.hear_train(now, line, left).filter(|from| {
-                // Filler tests a limit that traffic comes near, and room that is asked for and that no train can show.
+                // Filler proves room that is asked for and that no train can show. Traffic tests a limit by itself.
                 let trains_fail = self.bottleneck.left.is_some()
                     && self.schedule.witnessed.is_some()
                     && !self.schedule.is_fresh()
@@ -156,6 +156,7 @@ impl Capacity {
                         && !line.exact
                         && self.noise() > CLUMP;
                 let needed = self.bottleneck.limit.is_some()
+                    && self.schedule.asked_lately(now) > self.bottleneck.room()
                     || trains_fail && self.schedule.asked(now) > self.bottleneck.room();
                 needed && offered + MOST_FILLER > GAIN * from.available
             });

@@ -123,13 +123,13 @@ impl Schedule {
             || unchecked && (unexplained || !bottleneck.is_congested(now))
     }
 
-    /// `most_bytes` is what the node's allowance can ever give.
+    /// `most_bytes` is what the node's allowance can ever give. A train on a `shared` uplink also tests who shares it.
     pub fn order(
         &self,
         now: Time,
         bottleneck: &Bottleneck,
         offered: Rate,
-        jitter: Span,
+        (jitter, shared): (Span, bool),
         most_bytes: f64,
     ) -> Option<Order> {
         // A policer's line may be a thousand times its limit.
@@ -147,7 +147,7 @@ impl Schedule {
             && bottleneck.is_plain()
             && GAIN * offered > rate
             && self.witnessed.is_some();
-        let lasts = if is_full { ON_A_FULL_LINE.as_secs() } else { lasts };
+        let lasts = if is_full { if shared { USUAL } else { ON_A_FULL_LINE }.as_secs() } else { lasts };
         let jittery = jitter * TIMES_JITTER > LONGEST;
         let most = (MANY_CARS * if jittery { growth } else { 1.0 }).max(offered * LONGEST.as_secs() / size);
         let wanted = (rate * lasts / size).min(most).min(MOST_CARS).min(most_bytes / size).max(FEWEST_CARS);
