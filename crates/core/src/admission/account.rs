@@ -1,45 +1,67 @@
-//! What the owner keeps for one queue that is busy or has granted room: its load, agreements and price.
+//! What an owner keeps for each queue that is busy or has granted room: its smoothed load, the grants and
+//! releases that have yet to show in that load, and the clearing harm of its last auction.
+//!
+//! *Firm* load is traffic that will not slow down. *Bulk* is heavy TCP or QUIC, which takes whatever it is
+//! given.
 
 use super::ledger::{Key, Ledger};
 use super::room::{BRIM, FILL, FULL, OVERFLOWING};
 use crate::wire::{Class, Hop};
 use crate::{Rate, Span, Time, Usage};
 
-/// The firm load is smoothed over this long, unless it jumps by this share of the capacity.
+/// The time over which the firm load is averaged, so that a chance burst does not make a queue full.
 const SMOOTHING: Span = Span::millis(600);
+/// A change of load by more than this share of the capacity, plus three times the noise, is real and is
+/// followed at once.
 const JUMP: f64 = 0.08;
-/// A fall that nobody agreed to frees no room until it has lasted this long. A host upstream may only have stalled.
+/// A sudden fall of the load that no release explains frees no room until it has lasted this long. A host
+/// upstream may only have stalled.
 const STALL: Span = Span::millis(500);
-/// Noise widens the gap between granting and shedding at both ends, by no more than leaves Locality its room.
+/// The most noise that is allowed for, as a share of the capacity. Grants stop earlier by the noise, and
+/// shedding starts later by it. With this bound, grants still go past the 80% that the promise of Locality
+/// counts as room.
 const MOST_NOISE: f64 = 0.04;
-/// A queue that new flows overflow again and again keeps headroom for them: this share of its capacity for each recent
-/// overflow but the first. Overflows are distinct if so far apart, and fade over so long.
+/// A queue that overflows again and again keeps headroom for the new flows that cause it: this share of its
+/// capacity for each recent overflow but the first.
 const HEADROOM: f64 = 0.06;
+/// An overflow counts as a new one if the queue has not overflowed for this long.
 const DISTINCT: Span = Span::secs(4);
+/// The time constant with which the count of overflows decays.
 const FADING: Span = Span::secs(120);
-/// Noise and headroom together leave Locality its room.
+/// The most that noise and headroom may take together, as a share of the capacity. [`FILL`] less this is just
+/// over the 80% that the promise of Locality counts as room.
 const MOST_MARGIN: f64 = 0.068;
-/// Bulk counts as it was at its last peak for this long. BBR's flows all but pause together every 10 s.
+/// The bulk load counts as it was at its last peak for this long. BBR's flows all but pause together every 10
+/// s, and that must not look like room.
 const LULL: Span = Span::millis(1500);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Account {
     usage: Usage,
+    /// The smoothed firm load.
     firm: Rate,
-    /// How far the firm load strays from that, as packets that come at random make it.
+    /// How far the measured firm load strays from `firm` on average, because packets come at random.
     noise: Rate,
     observed: Time,
-    /// When the load last bore `firm` out.
+    /// When the offered load was last not clearly under `firm`.
     upheld: Time,
-    /// The number of recent overflows, and when the queue last overflowed.
-    overflows: (f64, Time),
-    /// The bulk load and its number of flows, and when they were last seen.
-    bulk: (Rate, f64, Time),
-    /// Firm load and bulk flows that are to come, and that are to leave.
+    /// The number of recent overflows, which decays over [`FADING`].
+    overflows: f64,
+    /// When the queue was last seen to overflow.
+    overflowed: Time,
+    /// The bulk load at its last peak. See [`LULL`].
+    bulk: Rate,
+    bulk_flows: f64,
+    bulk_peaked: Time,
+    /// The firm load that has been granted room and is yet to come.
     grants: Ledger,
+    /// The number of bulk flows that are yet to come.
     bulk_grants: Ledger,
+    /// The firm load that has been released and is yet to leave.
     releases: Ledger,
+    /// The number of bulk flows that are yet to leave.
     bulk_releases: Ledger,
+    /// The mean harm of the lots that the queue's last auction released.
     pub price: f64,
 }
 
@@ -66,19 +88,22 @@ impl Account {
             self.noise +=
                 (change.abs().min(MOST_NOISE * usage.capacity) - self.noise) * (weight / 8.0).min(1.0);
         }
-        self.overflows.0 *= 1.0 - ((now - self.observed).as_secs() / FADING.as_secs()).min(1.0);
+        self.overflows *= 1.0 - ((now - self.observed).as_secs() / FADING.as_secs()).min(1.0);
         if usage.measured && self.firm > OVERFLOWING * usage.capacity {
-            self.overflows = (self.overflows.0 + f64::from(now - self.overflows.1 > DISTINCT), now);
+            self.overflows += f64::from(now - self.overflowed > DISTINCT);
+            self.overflowed = now;
         }
-        if usage.bulk >= FILL * self.bulk.0 || now - self.bulk.2 > LULL {
-            self.bulk = (usage.bulk, usage.bulk_flows.round(), now);
+        if usage.bulk >= FILL * self.bulk || now - self.bulk_peaked > LULL {
+            (self.bulk, self.bulk_flows, self.bulk_peaked) = (usage.bulk, usage.bulk_flows.round(), now);
         }
         (self.usage, self.observed) = (usage, now);
-        // What has left must not linger in the mean once the ledger no longer allows for it.
+        // Once the releases are dropped from the ledger, the load that left must not linger in the smoothed
+        // mean.
         if self.releases.is_carried_out(now) {
             (self.firm, self.releases) = (self.firm.min(usage.offered - usage.bulk), Ledger::default());
         }
-        // A grant that shows in the load needs no more holding, and must not hide that its traffic has left again.
+        // A grant whose traffic shows in the load need no longer be reserved. If it were kept, it would hide
+        // that the traffic has left again.
         if self.grants.is_taken_up(self.firm) {
             self.grants = Ledger::default();
         }
@@ -91,51 +116,54 @@ impl Account {
         self.usage.line_rate
     }
 
-    /// Whether a queue that is used like this needs an account even without agreements.
+    /// Whether a queue is busy enough to need an account even if it has made no grants.
     pub fn is_needed_for(usage: &Usage) -> bool {
         usage.measured && usage.offered > usage.capacity / 2.0
     }
 
     pub fn is_needed(&self) -> bool {
         Self::is_needed_for(&Usage { offered: self.usage.offered.max(self.firm), ..self.usage })
-            || self.bulk.0 > 0.0
+            || self.bulk > 0.0
             || !self.grants.is_empty()
             || !self.bulk_grants.is_empty()
     }
 
     fn headroom(&self) -> Rate {
         let capacity = self.usage.capacity;
-        (HEADROOM * (self.overflows.0 - 1.0) * capacity).min(MOST_MARGIN * capacity - self.noise).max(0.0)
+        (HEADROOM * (self.overflows - 1.0) * capacity).min(MOST_MARGIN * capacity - self.noise).max(0.0)
     }
 
-    /// The firm load that has yet to be released.
+    /// How much more firm load must be released to bring the queue down to [`FILL`]. It is zero unless the
+    /// queue is full.
     pub fn excess(&self) -> Rate {
         let staying = self.releases.lowest(self.firm) + self.headroom();
         let full = self.usage.measured && staying - self.noise > FULL * self.usage.capacity;
         if full { staying - FILL * self.usage.capacity } else { 0.0 }
     }
 
-    /// The queue as a newcomer would find it. The link's own fields are those of `hop`.
+    /// Fills in `hop` with the queue's figures as a newcomer would find them, with all grants counted as
+    /// load.
     pub fn describe(&self, hop: Hop) -> Hop {
         let firm = self.grants.highest(self.firm) + self.noise + self.headroom();
         let Usage { capacity, left, measured, .. } = self.usage;
         Hop {
-            // A lack of room keeps newcomers out. It must not look like an overflow to those who are there.
+            // If less than the capacity may be granted, the report gives the lower figure, to keep newcomers
+            // out. But it stays high enough that the flows already there do not take it for an overflow.
             capacity: self.usage.room().max(firm / BRIM).min(capacity),
             measured: measured || left.is_some(),
             firm,
-            bulk: self.bulk.0,
-            bulk_flows: self.bulk_grants.highest(self.bulk.1) as u16,
+            bulk: self.bulk,
+            bulk_flows: self.bulk_grants.highest(self.bulk_flows) as u16,
             full: self.excess() > 0.0,
             price: self.price,
             ..hop
         }
     }
 
-    /// The same, as it will be for the flows that stay.
+    /// Fills in `hop` with the queue's figures as they will be once all released flows have left.
     pub fn describe_staying(&self, hop: Hop) -> Hop {
         let (firm, bulk_flows) =
-            (self.releases.lowest(self.firm), self.bulk_releases.lowest(self.bulk.1) as u16);
+            (self.releases.lowest(self.firm), self.bulk_releases.lowest(self.bulk_flows) as u16);
         Hop {
             firm,
             bulk_flows,
@@ -145,13 +173,14 @@ impl Account {
         }
     }
 
+    /// Whether the ledgers have space for another grant or release.
     pub fn can_agree(&self) -> bool {
         ![&self.grants, &self.bulk_grants, &self.releases, &self.bulk_releases].iter().any(|it| it.is_full())
     }
 
     pub fn grant(&mut self, now: Time, key: Key, class: Class, rate: Rate) {
         match class {
-            Class::Bulk => self.bulk_grants.enter(now, key, self.bulk.1, 1.0),
+            Class::Bulk => self.bulk_grants.enter(now, key, self.bulk_flows, 1.0),
             _ => self.grants.enter(now, key, self.firm, rate),
         }
     }
@@ -164,15 +193,15 @@ impl Account {
     pub fn release(&mut self, now: Time, key: Key, (rate, bulk_flows): (Rate, u16)) {
         match bulk_flows {
             0 => self.releases.enter(now, key, self.firm, -rate),
-            flows => self.bulk_releases.enter(now, key, self.bulk.1, -f64::from(flows)),
+            flows => self.bulk_releases.enter(now, key, self.bulk_flows, -f64::from(flows)),
         }
     }
 
-    /// The ingress has moved `rate` of what was released.
+    /// Notes that the ingress has moved `rate` of what was released to it, and will move no more.
     pub fn complete_release(&mut self, now: Time, key: Key, rate: Rate) {
         self.releases.complete(now, key);
         self.releases.amend(key, rate);
-        // That one counts flows, which a rate says nothing of unless it is zero.
+        // The bulk ledger counts flows. A rate says nothing of their number, unless it is zero.
         if rate == 0.0 {
             self.bulk_releases.amend(key, 0.0);
         }
@@ -184,7 +213,7 @@ mod tests {
     use super::*;
     use crate::{LinkId, NodeId};
 
-    /// The account of a queue of 100 that has been offered each load for so many seconds.
+    /// The account of a queue of capacity 100 after these spells, each a load and a number of seconds.
     fn after(spells: &[(Rate, u64)], between: impl Fn(&mut Account, Time)) -> Account {
         let usage = |offered| Usage { capacity: 100.0, measured: true, offered, ..Usage::default() };
         let (mut now, mut account) = (Time(0) + FADING, Account::new(Time(0) + FADING, usage(spells[0].0)));

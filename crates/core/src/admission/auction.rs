@@ -1,25 +1,29 @@
-//! Which of the flows that are offered must leave a tunnel: just its excess, least harm first.
+//! Picks which of the offered flows must leave a tunnel: just enough to clear its excess, least harm first. A
+//! flow's *harm* is the delay that its detour adds, divided by its rate.
 
 use super::room::{BULK_GAIN, FAR_GAIN, FILL};
 use crate::Rate;
 use crate::wire::{Growth, Hop, Lot, Offer};
 
-/// The hold yields to new flows that have added a twentieth of the line rate. This leaves a margin for error.
+/// A route on hold may leave an overflow if its own new flows have added this share of the line's rate. The
+/// promise of bounded flapping allows that from 5%, and the rest is a margin for error.
 const GROWTH_THAT_EXCUSES: f64 = 0.06;
 
-/// A sender of under this share of the capacity loses nothing by staying, as senders take equal turns.
+/// A sender of under this share of the capacity loses nothing by staying in an overflow, because senders take
+/// equal turns in the queue.
 const SLIGHT: f64 = 0.05;
 
 #[derive(Debug, PartialEq)]
 pub(super) struct Outcome {
-    /// For each offer, the rate and the number of flows that are to leave.
+    /// For each offer, the rate that is to leave and, if the offer is of bulk, the number of flows.
     pub released: Vec<(Rate, u16)>,
-    /// The mean harm of what was taken, and whether that was enough.
+    /// The clearing harm: the mean harm of the released flows, weighted by their rates.
     pub price: f64,
+    /// Enough was released to clear the excess.
     pub cleared: bool,
 }
 
-/// The lots of the offers that `admit` lets in, each with the number of its offer.
+/// The lots of the offers that `admit` accepts, each with the index of its offer.
 fn lots(offers: &[Offer], admit: impl Fn(&Offer) -> bool) -> Vec<(usize, Lot)> {
     let admitted = offers.iter().enumerate().filter(|(_, offer)| admit(offer));
     admitted
@@ -27,9 +31,11 @@ fn lots(offers: &[Offer], admit: impl Fn(&Offer) -> bool) -> Vec<(usize, Lot)> {
         .collect()
 }
 
-/// Sheds `excess` of the firm load. Routes that are on hold come last, and only if their own new flows caused an overflow.
+/// Releases firm load to clear `share` of the `excess`. Routes that are on hold come last, and only if their
+/// own new flows have caused an overflow.
 ///
-/// Those count against the whole `line_rate`, of which other people may have most.
+/// That growth is measured against the whole `line_rate`, even if other people's traffic takes most of the
+/// line.
 pub(super) fn shed(
     hop: &Hop,
     (mut excess, share): (Rate, f64),
@@ -41,14 +47,16 @@ pub(super) fn shed(
     let held = |at: usize| offers[at].growth.is_some();
     let slight = |at: usize| held(at) && offers[at].sending < SLIGHT * hop.capacity;
     let rank = |at: usize| (held(at), slight(at));
-    lots.sort_by(|a, b| rank(a.0).cmp(&rank(b.0)).then(a.1.value.total_cmp(&b.1.value)));
+    lots.sort_by(|(i, a), (j, b)| rank(*i).cmp(&rank(*j)).then(a.value.total_cmp(&b.value)));
     if excess > 0.0 {
         excess *= share;
-        // The measured load lacks what is dropped on the way, and lags behind flows that have just begun.
+        // The measured load lacks what earlier tunnels drop, and lags behind flows that have just begun. The
+        // offers tell of both.
         let sum = |part: fn(&Offer) -> Rate| offers.iter().map(part).sum::<Rate>();
         excess += sum(|offer| offer.hidden).max(sum(|offer| offer.sending) - hop.firm);
     }
-    // A slight sender keeps its hold if the overflow would go on.
+    // If even all the offers together would leave the queue overflowing, slight senders on hold stay where
+    // they are.
     let offered: Rate = lots.iter().map(|(_, lot)| lot.rate).sum();
     if excess - offered > (1.0 - FILL) * hop.capacity {
         lots.retain(|&(at, _)| !slight(at));
@@ -67,17 +75,19 @@ pub(super) fn shed(
     Outcome { price: sum / weight.max(1e-9), cleared: excess <= 0.0, ..outcome }
 }
 
-/// Lets bulk flows go to where they are worth more, the best first.
+/// Releases bulk flows whose detours are worth clearly more to them than this tunnel, the best detours first.
 ///
-/// The last half go only for a far greater gain, since they may be limited by something else and then have all that they want.
+/// The last half of the flows leave only for a far greater gain, since they may be limited by something else
+/// and then already have all that they want.
 pub(super) fn spread(hop: &Hop, offers: &[Offer], outcome: &mut Outcome) {
     let mut lots = lots(offers, |offer| offer.bulk && offer.growth.is_none());
-    lots.sort_by(|a, b| b.1.value.total_cmp(&a.1.value));
+    lots.sort_by(|(_, a), (_, b)| b.value.total_cmp(&a.value));
     let staying = (1..=hop.bulk_flows).rev();
     for ((at, lot), flows) in lots.into_iter().zip(staying) {
         let gain = if flows > hop.bulk_flows / 2 { BULK_GAIN } else { FAR_GAIN };
         if lot.value >= gain * hop.worth(flows) {
-            outcome.released[at] = (outcome.released[at].0 + lot.rate, outcome.released[at].1 + 1);
+            let (rate, count) = &mut outcome.released[at];
+            (*rate, *count) = (*rate + lot.rate, *count + 1);
         }
     }
 }

@@ -1,34 +1,39 @@
 //! Changes of load that have been agreed, and may or may not show in the measured load yet.
 //!
-//! Each entry keeps the load at the time of its agreement. That load plus this entry and all later ones is what to
-//! expect however many of them have been carried out since, so nothing is counted twice or missed.
+//! Each entry keeps the load that was measured when it was agreed. That load, plus this entry's change and
+//! all later ones, is the load to expect however many of them have been carried out since. So no change is
+//! counted twice or missed.
 
 use std::collections::VecDeque;
 
 use crate::{NodeId, Rate, Span, Time};
 
-/// Long enough for the ingress to finish, and for its traffic to show in the load. A release that is not taken up
-/// prolongs an overload, so it is trusted for less.
+/// How long a grant reserves its room: long enough for the ingress to finish its negotiation, and for its
+/// traffic to show in the load.
 pub(crate) const GRANT_LASTS: Span = Span::millis(2500);
+/// How long released load is expected to leave. It is shorter than a grant, because a release that is not
+/// carried out prolongs an overload.
 const RELEASE_LASTS: Span = Span::millis(1500);
-/// How long a change that has been made takes to show in the load.
+/// How long a move that has been made takes to show in the measured load.
 const SHOWS_WITHIN: Span = Span::millis(300);
+/// Bounds the memory that other nodes can fill with claims and offers.
 const MOST_ENTRIES: usize = 8192;
 
-/// An ingress, and its own name for the agreement.
+/// Names an agreement: the ingress, and the claim's ticket for a grant or the destination's id for a release.
 pub(super) type Key = (NodeId, u16);
 
 #[derive(Clone, Copy, Debug)]
 struct Entry {
     key: Key,
     change: f64,
+    /// The measured load when the change was agreed.
     before: f64,
     until: Time,
-    /// When it was carried out.
+    /// When the ingress reported that it had carried out the change, or [`Time::NEVER`].
     done: Time,
 }
 
-/// Its changes are all of one sign. They may be rates, or numbers of flows.
+/// A list of agreed changes, which are either all rises or all falls. They may be rates or numbers of flows.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Ledger(VecDeque<Entry>);
 
@@ -45,7 +50,7 @@ impl Ledger {
         self.outcomes().fold(load, f64::max)
     }
 
-    /// The same for falls.
+    /// The load once all the falls have happened, given that it is `load` now.
     pub fn lowest(&self, load: Rate) -> Rate {
         self.outcomes().fold(load, f64::min)
     }
@@ -68,7 +73,7 @@ impl Ledger {
         });
     }
 
-    /// Shrinks the latest agreement of that name to this size.
+    /// Shrinks the latest agreement under this key to at most `size`. A size of zero removes it.
     pub fn amend(&mut self, key: Key, size: f64) {
         let Some(at) = self.0.iter().rposition(|entry| entry.key == key) else { return };
         self.0[at].change = self.0[at].change.clamp(-size, size);
@@ -77,19 +82,20 @@ impl Ledger {
         }
     }
 
-    /// Notes that the latest agreement of that name has been carried out.
+    /// Notes that the latest agreement under this key has been carried out.
     pub fn complete(&mut self, now: Time, key: Key) {
         self.0.iter_mut().rfind(|entry| entry.key == key).into_iter().for_each(|entry| entry.done = now);
     }
 
-    /// Whether all the falls show in the load, and would now only hide what else changes. The load follows at once only
-    /// if it has halved, and otherwise takes as long as an entry lasts.
+    /// Whether all the falls show in the measured load, so that keeping them would only hide other changes.
+    /// The measured load follows a fall at once only if it has halved. Smaller falls are left to expire.
     pub fn is_carried_out(&self, now: Time) -> bool {
         let halved = |first: &Entry| self.lowest(first.before) < first.before / 2.0;
         self.0.front().is_some_and(halved) && self.0.iter().all(|entry| now - entry.done >= SHOWS_WITHIN)
     }
 
-    /// Whether this load includes nearly all of the rises. They start from no more than it, whatever has left meanwhile.
+    /// Whether `load` includes nearly all of the rises. It first lowers each entry's starting load to `load`,
+    /// since other traffic may have left meanwhile.
     pub fn is_taken_up(&mut self, load: Rate) -> bool {
         self.0.iter_mut().for_each(|entry| entry.before = entry.before.min(load));
         self.0

@@ -1,8 +1,10 @@
-//! Who may come onto this node's tunnels, and who must leave them.
+//! Decides which traffic may come onto this node's tunnels, and which must leave them.
 //!
-//! Every detour onto a tunnel asks its owner first, and every flow that leaves a full one waits for its word. So
-//! however many ingresses hear the same news, the owner hands out only the room that it has and lets go of only its
-//! excess. That is why no herd can form. Repairs and new flows ask nobody, and are shed afterwards.
+//! The *owner* of a tunnel is the node that sends into it. An ingress asks the owner before it detours flows
+//! onto a tunnel, and waits for the owner's word before it takes flows off a full one. However many ingresses
+//! hear the same news, the owner grants only the room that it has and releases only its excess. So the
+//! ingresses cannot all move at once as a herd. Repairs and new flows ask nobody, and any overload that they
+//! cause is shed afterwards.
 //!
 //! Nothing here is needed for safety. Every agreement expires by itself, and a lost message costs only time.
 
@@ -28,7 +30,7 @@ use crate::node::Node;
 use crate::wire::{Class, Hop, Offer, Probe};
 use crate::{LinkId, NodeId, Rate, Time, UplinkId, Usage};
 
-/// Where traffic can pile up.
+/// A place where this node's traffic can pile up: one link, or an uplink that several links share.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Queue {
     Link(LinkId),
@@ -40,12 +42,14 @@ pub(crate) struct Admission {
     accounts: BTreeMap<Queue, Account>,
     rounds: BTreeMap<Queue, Shedding>,
     watchers: BTreeMap<LinkId, Watchers>,
-    /// Claims that wait for their link to be measured, each until then at most.
+    /// Claims that wait for their link's capacity to be measured, each with the time at which it stops
+    /// waiting.
     waiting: Vec<(Time, LinkId, Probe)>,
     waiting_bytes: usize,
 }
 
-/// The queues that the link's traffic passes. There are none if it is down.
+/// The queues that the link's traffic passes: its uplink, if it shares one, and its own. A link that is down
+/// has none.
 fn queues(node: &Node<'_>, link: LinkId) -> SmallVec<[(Queue, Usage); 2]> {
     let Some(usage) = node.usage(link) else { return SmallVec::new() };
     let uplink =
@@ -58,13 +62,14 @@ impl Admission {
         self.rounds.values().map(Shedding::deadline).min().unwrap_or(Time::NEVER)
     }
 
-    /// Whether every tick is needed.
+    /// Whether [`Self::tick`] must be called at every tick, because a claim is waiting.
     pub fn is_watchful(&self) -> bool {
         !self.waiting.is_empty()
     }
 
-    /// The link as a probe reports it, and which of its queues that describes: one that is full, or else the tightest.
-    fn describe(&self, node: &Node<'_>, link: LinkId) -> (Option<Queue>, Hop) {
+    /// Picks the queue that limits the link: one that is full, or else the one with the least room. Also
+    /// returns the link's report with that queue's figures.
+    fn tightest(&self, node: &Node<'_>, link: LinkId) -> (Option<Queue>, Hop) {
         let mut hop = Hop { window: node.window(link), ..Hop::dead(node.me(), link) };
         if let Some(port) = node.routes.table.port(link) {
             (hop.to, (hop.cost, hop.fits)) = (port.neighbour, node.routes.cost_if_fitting(link));
@@ -74,10 +79,15 @@ impl Admission {
             None => (Some(queue), Account::new(node.now, usage).describe(hop)),
         });
         let tightness = |hop: &Hop| (hop.full, hop.measured, -hop.room(Class::Elastic, room::FILL) as i64);
-        views.max_by_key(|view| tightness(&view.1)).unwrap_or((None, hop))
+        views.max_by_key(|(_, hop)| tightness(hop)).unwrap_or((None, hop))
     }
 
-    /// Follows each queue's load, and has those that are full ask for offers.
+    /// The report on the link that a probe carries.
+    fn describe(&self, node: &Node<'_>, link: LinkId) -> Hop {
+        self.tightest(node, link).1
+    }
+
+    /// Updates each queue's load, and starts a round of shedding on those that are full.
     pub fn tick(&mut self, node: &mut Node<'_>) {
         let (now, mut busy) = (node.now, BTreeSet::new());
         for (queue, usage) in node.link_ids().flat_map(|link| queues(node, link)) {
@@ -95,7 +105,8 @@ impl Admission {
         self.resume_claims(node);
     }
 
-    /// Asks for offers if the queue needs them, and has rested or is being `prompted` by one.
+    /// Asks the queue's senders for offers, if it needs them and the last round is long enough ago.
+    /// `prompted` says that an offer has come unasked, which shortens the wait.
     fn begin_round(&mut self, node: &mut Node<'_>, queue: Queue, prompted: bool) {
         let Some(account) = self.accounts.get(&queue).filter(|_| node.routes.law.detours) else { return };
         let (state, excess) = (account.describe_staying(Hop::dead(node.me(), LinkId(0))), account.excess());
@@ -104,8 +115,8 @@ impl Admission {
         }
         let mut senders = Vec::new();
         for link in node.link_ids() {
-            if queues(node, link).iter().any(|it| it.0 == queue) {
-                let hop = self.describe(node, link).1;
+            if queues(node, link).iter().any(|&(passed, _)| passed == queue) {
+                let hop = self.describe(node, link);
                 senders.extend(node.senders(link).iter().map(|&sender| (sender, hop)));
             }
         }
@@ -122,14 +133,17 @@ impl Admission {
     }
 
     pub fn hear_offer(&mut self, node: &mut Node<'_>, ingress: NodeId, mut offer: Offer) {
-        // A route that is about to spend its hold on another tunnel's account offers this one its flows unasked.
-        if let Some(queue) = self.describe(node, offer.link).0.filter(|_| !offer.lots.is_empty()) {
+        // A route that is about to start its hold for another tunnel's sake also makes this tunnel an offer,
+        // unasked. It could not move for a minute afterwards, so a round begins now.
+        if let Some(queue) = self.tightest(node, offer.link).0.filter(|_| !offer.lots.is_empty()) {
             self.begin_round(node, queue, true);
         }
-        // The link and its uplink may both be holding a round.
+        // The link and its uplink may each be running a round. One that has asked for this offer gets it
+        // first.
         let mut queues = queues(node, offer.link);
-        queues
-            .sort_by_key(|it| !self.rounds.get(&it.0).is_some_and(|round| round.awaits(ingress, offer.dest)));
+        queues.sort_by_key(|(queue, _)| {
+            !self.rounds.get(queue).is_some_and(|round| round.awaits(ingress, offer.dest))
+        });
         for (queue, _) in queues {
             if let Some(round) = self.rounds.get_mut(&queue) {
                 let Err(unheard) = round.hear(ingress, offer) else { return };

@@ -1,6 +1,8 @@
-//! Passes probes on, grants the room that they claim, and tells their ingresses when a tunnel fails.
+//! Passes probes along their paths, grants the room that they claim, and tells their ingresses when a tunnel
+//! fails.
 //!
-//! A probe in makes one probe out, and none goes further than [`MAX_HOPS`] and back.
+//! Each probe that comes in makes one go out, and none goes further than [`MAX_HOPS`] and back. So probes
+//! cannot multiply or circle.
 
 use std::collections::BTreeMap;
 
@@ -11,31 +13,37 @@ use crate::node::Node;
 use crate::wire::{Body, Claim, Class, Detail, Hop, MAX_HOPS, Probe, Purpose};
 use crate::{LinkId, Metric, NodeId, Rate, Span, Time};
 
-/// How long a claim waits for a measurement.
+/// The longest that a claim waits for its link's capacity to be measured. The ingress moves its flows 1.8 s
+/// after its first grant, so a claim that waits this long can still join that change.
 const MEASURED_WITHIN: Span = Span::millis(1200);
-/// After this much of that wait, part of what it asks for will do.
+/// A claim that has waited this long settles for part of what it asks for.
 const PART_AFTER: Span = Span::millis(250);
 
-/// What the waiting claims may hold in all: some 4,000 of a few hops, or 300 of the longest.
+/// The memory that waiting claims may take in all: enough for some 4,000 of a few hops, or 300 of the
+/// longest.
 const MOST_WAITING_BYTES: usize = 2 << 20;
-/// How long an ingress is remembered after its last probe.
+/// How long after its last probe an ingress is still told of the link's failure. The ingress itself drops a
+/// detour after 7 s without an answer.
 const WATCHED_FOR: Span = Span::secs(8);
+/// Bounds the memory that other nodes' probes can fill, for each link.
 const MOST_WATCHERS: usize = 2048;
 
-/// The ingresses whose detours cross a link, each with the way back to it, and the cost that they know it by.
+/// The ingresses whose detours cross a link, and which are to be told if it fails.
 #[derive(Clone, Debug)]
 pub(super) struct Watchers {
+    /// The link's lowest cost since it has been watched. A jump is measured from this.
     cost: Metric,
+    /// For each ingress and the links that lead back to it, when it stops being watched for.
     until: BTreeMap<(NodeId, Box<[LinkId]>), Time>,
 }
 
-/// Whether a link has become far worse than it was.
+/// Whether a link's cost has become far worse: over twice the `old` one, plus 2 ms.
 pub(crate) fn has_jumped(old: Metric, new: Metric) -> bool {
     new > old + old + Metric(2_000)
 }
 
 impl Admission {
-    /// Takes a probe on its way out, which has come to this node or starts here.
+    /// Handles a probe on its way out, which has arrived at this node or starts here.
     pub fn pass(&mut self, node: &mut Node<'_>, mut probe: Probe) {
         let relaying = !probe.hops.is_empty();
         let by_vector = probe.ahead.is_empty();
@@ -50,7 +58,7 @@ impl Admission {
             probe.hops.push(Hop { window: node.window(link), ..Hop::dead(node.me(), link) });
             return node.send_home(probe);
         };
-        let mut hop = self.describe(node, link).1;
+        let mut hop = self.describe(node, link);
         if by_vector {
             hop.window = hop.window.max(node.routes.spill_window(node.now, probe.dest));
         }
@@ -83,24 +91,24 @@ impl Admission {
         send_on(node, probe, hop);
     }
 
-    /// Takes a probe on its way home. A grant shrinks to what the whole path gave.
+    /// Handles a probe on its way home. This node's grant shrinks to what the whole path has granted.
     pub fn pass_back(&mut self, node: &mut Node<'_>, mut probe: Probe) {
         let (key, at) = ((probe.ingress, probe.ticket), probe.back.len());
         if let (Purpose::Reserve(claim), Some(hop)) = (probe.purpose, probe.hops.get_mut(at)) {
             for (queue, _) in queues(node, hop.link) {
                 self.accounts.entry(queue).and_modify(|account| account.amend_grant(key, claim.rate));
             }
-            *hop = self.describe(node, hop.link).1;
+            *hop = self.describe(node, hop.link);
         } else if let Some(hop) = probe.hops.get_mut(at).filter(|hop| hop.is_unreported()) {
-            let report = brief(self.describe(node, hop.link).1);
+            let report = brief(self.describe(node, hop.link));
             *hop = Hop { window: report.window.max(hop.window), ..report };
         }
         node.send_home(probe);
     }
 
-    /// Has the link measured, unless it is known to have room for so much more.
+    /// Asks for the link's capacity to be measured, unless it is known to have room for `rate` more.
     fn measure(&self, node: &mut Node<'_>, link: LinkId, rate: Rate) {
-        let hop = self.describe(node, link).1;
+        let hop = self.describe(node, link);
         if let Some(link) = node.links.get_mut(link.index()).and_then(Option::as_mut)
             && hop.room(Class::Elastic, FILL) < rate
         {
@@ -108,7 +116,8 @@ impl Admission {
         }
     }
 
-    /// Lowers the probe's claim to the link's room and holds that much, or waits until `latest` to know the room.
+    /// Lowers the probe's claim to the link's room, and reserves that much. If a measurement may soon show
+    /// more room, the claim waits for it, until `latest` at most.
     fn claim(&mut self, node: &mut Node<'_>, latest: Time, link: LinkId, mut probe: Probe) {
         let Purpose::Reserve(claim) = &mut probe.purpose else { return };
         // A claim that is renewed takes the place of the earlier one.
@@ -117,16 +126,17 @@ impl Admission {
         }
         self.measure(node, link, claim.rate);
         let (now, queues) = (node.now, queues(node, link));
-        let hop = self.describe(node, link).1;
-        let in_doubt = !hop.measured || queues.iter().any(|it| it.1.left.is_some());
+        let hop = self.describe(node, link);
+        let in_doubt = !hop.measured || queues.iter().any(|(_, usage)| usage.left.is_some());
         if in_doubt && granted(&hop, claim) < claim.rate {
             let may_wait = now < latest && self.waiting_bytes < MOST_WAITING_BYTES;
             let will_do = granted(&hop, claim) > 0.0 && latest - now < MEASURED_WITHIN - PART_AFTER;
-            if may_wait && !will_do && queues.iter().any(|it| it.1.measuring) {
+            if may_wait && !will_do && queues.iter().any(|(_, usage)| usage.measuring) {
                 return self.wait(latest, link, probe);
             }
         }
-        // Flows that followed the vector off this link must not come back to it by a detour.
+        // Flows that have just followed the vector off this link must not come back to it by a detour, which
+        // would be a flap.
         let barred = node.routes.has_left(now, probe.dest, link);
         claim.rate = if barred { 0.0 } else { granted(&hop, claim) };
         for &(queue, usage) in &queues {
@@ -136,7 +146,9 @@ impl Admission {
             }
         }
         if claim.rate == 0.0 {
-            // Once even a bet has been refused, the ingress is to take a lower bound of the capacity at its word.
+            // A pressing claim bets on more than the known lower bound of the capacity. If even that is
+            // refused, the bound is reported as measured, so that the ingress stops planning to use the
+            // tunnel.
             probe.hops.push(Hop { measured: hop.measured || claim.pressing, ..hop });
             return node.send_home(probe);
         }
@@ -144,7 +156,7 @@ impl Admission {
             let key = (probe.ingress, probe.ticket);
             self.accounts.entry(queue).and_modify(|account| account.grant(now, key, claim.class, claim.rate));
         }
-        send_on(node, probe, self.describe(node, link).1);
+        send_on(node, probe, self.describe(node, link));
     }
 
     fn wait(&mut self, latest: Time, link: LinkId, probe: Probe) {
@@ -171,14 +183,15 @@ impl Admission {
         }
     }
 
-    /// Tells the ingresses that use a link if it has gone down or become far worse.
+    /// Finds the links that have gone down or become far worse, and tells the ingresses whose detours cross
+    /// them.
     pub fn report_failures(&mut self, node: &mut Node<'_>) {
         let failed = |link: &LinkId, watchers: &mut Watchers| {
             watchers.cost = watchers.cost.min(node.routes.cost(*link));
             has_jumped(watchers.cost, node.routes.cost(*link))
         };
         for (link, watchers) in self.watchers.extract_if(.., failed).collect::<Vec<_>>() {
-            let hop = self.describe(node, link).1;
+            let hop = self.describe(node, link);
             for (ingress, back) in watchers.until.into_keys() {
                 node.notify(ingress, Body::Report { hop, back: back.into() });
             }
@@ -193,7 +206,8 @@ impl Admission {
     }
 }
 
-/// What a refresh says of a tunnel. Most have nothing to say but that they work.
+/// Shortens a report for a refresh probe. A tunnel under half full leaves out its load, and says only that it
+/// works.
 fn brief(hop: Hop) -> Hop {
     if hop.firm + hop.bulk < hop.capacity / 2.0 {
         Hop { cost: hop.cost, fits: hop.fits, window: hop.window, ..Hop::dead(hop.to, hop.link) }
@@ -202,7 +216,7 @@ fn brief(hop: Hop) -> Hop {
     }
 }
 
-/// What the tunnel gives the claim.
+/// The rate that the tunnel can grant to the claim. Zero is a refusal.
 fn granted(hop: &Hop, claim: &Claim) -> Rate {
     let most = match claim.class {
         Class::Bulk if hop.worth(hop.bulk_flows.saturating_add(1)) >= claim.least => return claim.rate,
@@ -212,13 +226,15 @@ fn granted(hop: &Hop, claim: &Claim) -> Rate {
     if most >= claim.least.min(claim.rate) && hop.cost.is_finite() { most.min(claim.rate) } else { 0.0 }
 }
 
-/// Adds this node's hop. The destination has nothing to add, so the probe turns back just short of it.
+/// Adds this node's report to the probe and sends it on. The destination has nothing to add, so the probe
+/// turns back at the node before it.
 fn send_on(node: &mut Node<'_>, mut probe: Probe, hop: Hop) {
     if hop.to == probe.dest || !hop.cost.is_finite() || probe.hops.len() + 1 >= MAX_HOPS {
         probe.hops.push(hop);
         node.send_home(probe);
     } else {
-        // Refreshes are most of what detours cost, and a report need not travel out as well as home.
+        // Refreshes are most of the control traffic that detours cause. Their reports are filled in on the
+        // way home, so that they travel only once.
         probe.hops.push(if probe.purpose == Purpose::Refresh { hop.unreported() } else { hop });
         node.send_probe(hop.link, probe);
     }

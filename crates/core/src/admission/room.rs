@@ -1,33 +1,43 @@
 //! How full a tunnel may be. Its owner grants by these rules, and an ingress plans by them.
 //!
 //! The marks lie in this order, and the gaps between them are the hysteresis:
-//! Locality's 80% < [`FILL`] < [`FULL`] < [`PREEMPT`] < [`BRIM`] < [`OVERFLOWING`].
-//! So a path that Locality says has room is granted, a grant makes no tunnel full, and traffic that is being lost
-//! only ever moves to where it will not be.
+//! 80% < [`FILL`] < [`FULL`] < [`PREEMPT`] < [`BRIM`] < [`OVERFLOWING`].
+//!
+//! The promise of Locality says that a path has room if it would stay under 80% full, so such a path is
+//! always granted. An ordinary grant makes no tunnel full, and traffic that is being lost moves only to where
+//! it will not be lost.
 
 use crate::Rate;
 use crate::wire::{Class, Hop};
 
-/// Grants fill a tunnel to this share of its capacity, and releases empty it to the same.
+/// Grants fill a tunnel to this share of its capacity, and releases bring a full tunnel down to it.
 pub(crate) const FILL: f64 = 0.87;
-/// Above this, the owner asks for offers.
+/// Above this share of the capacity a tunnel is full, and its owner asks its senders for offers.
 pub(crate) const FULL: f64 = 0.92;
-/// A shortcut that gains this many times the price may fill a tunnel this far.
+/// A shortcut may push into a tunnel that has no room if it gains this many times the tunnel's clearing harm.
+/// The margin keeps similar flows from displacing each other in turn.
 const OUTBID: f64 = 1.5;
+/// How far such a shortcut may fill the tunnel. It is above [`FULL`], so that the tunnel then sheds the flows
+/// that lose less by leaving.
 const PREEMPT: f64 = 0.935;
-/// Only flows of under this share of the capacity may. A larger one could be left in an overflow, and on hold.
-const SMALL: f64 = 0.03;
-/// In microseconds for each percent of the capacity. A smaller gain is not worth another flow's move.
-const LEAST_PRICE: f64 = 1_000.0;
-/// Traffic that has nowhere else to go may fill a tunnel this far, whose own flows then make way.
+/// Only a flow of under this share of the capacity may push in. A larger one could make the tunnel overflow,
+/// and would then be kept there by its hold.
+const PREEMPTING_SHARE: f64 = 0.03;
+/// A floor under the clearing harm that a shortcut must outbid, in microseconds for each percent of the
+/// capacity. A smaller gain is not worth making another flow move.
+const LEAST_HARM: f64 = 1_000.0;
+/// Traffic that is being lost and has nowhere else to go may fill a tunnel this far. The tunnel's own flows
+/// then make way.
 pub(crate) const BRIM: f64 = 0.96;
-/// Above this, traffic is lost or about to be.
+/// Above this share of the capacity, traffic is lost or about to be, since a full tunnel is paced at 98%.
 pub(crate) const OVERFLOWING: f64 = 0.975;
-/// A bulk flow moves only to this many times the worth, so that TCP's own swings move nothing.
+/// A bulk flow moves only to a path that is worth this many times its present one, so that TCP's own swings
+/// move nothing.
 pub(crate) const BULK_GAIN: f64 = 1.25;
-/// For this many times the worth it takes a detour of any length.
+/// A bulk flow takes a detour of any length if that is worth this many times its present path.
 pub(crate) const FAR_GAIN: f64 = 2.0;
-/// Traffic that is being lost may bet that a tunnel carries this many times what it is known to carry at least.
+/// Where only a lower bound of a tunnel's capacity is known, traffic that is being lost may bet that the
+/// capacity is this many times the bound.
 const BET: f64 = 2.0;
 
 impl Hop {
@@ -40,34 +50,39 @@ impl Hop {
         self.fullness() > OVERFLOWING
     }
 
-    /// Whether bulk flows take all that is left. A lone TCP flow swings between three quarters of that and all of it.
+    /// Whether bulk flows take all that the firm load leaves. Three quarters full is enough, since a lone TCP
+    /// flow swings between that and the whole capacity.
     pub(crate) fn is_crowded(&self) -> bool {
         self.measured && self.bulk_flows > 0 && self.firm + self.bulk > 0.75 * self.capacity
     }
 
-    /// How full a claim may make the tunnel.
+    /// The share of the capacity up to which a claim may fill the tunnel. `gain` is a shortcut's bid, and
+    /// `rate` is the flow's.
     ///
-    /// Whoever comes first fills a tunnel, so a large flow with a short detour could keep out dozens of small ones with
-    /// long detours. Those may overfill it a little. It then sheds again, least harm first, and its price rises to that harm.
+    /// Whoever comes first fills a tunnel, so a large flow with a short detour could keep out dozens of small
+    /// ones with long detours. Those may therefore overfill it a little. It then sheds again, least harm
+    /// first, and its clearing harm rises to that of the flows that left.
     pub(crate) fn ceiling(&self, pressing: bool, gain: f64, rate: Rate) -> f64 {
-        let price = self.price.max(LEAST_PRICE * 1e8 / self.capacity);
+        let price = self.price.max(LEAST_HARM * 1e8 / self.capacity);
         match () {
             () if pressing && !self.measured => BET * BRIM,
             () if pressing => BRIM,
-            () if gain > OUTBID * price && rate < SMALL * self.capacity => PREEMPT,
+            () if gain > OUTBID * price && rate < PREEMPTING_SHARE * self.capacity => PREEMPT,
             () => FILL,
         }
     }
 
-    /// How much more of such traffic fits under that ceiling. Bulk that leaves the tunnel part empty is limited by
-    /// something else, and would not make way.
+    /// How much more traffic of this class fits under `ceiling`. Steady traffic may displace bulk, but only
+    /// on a crowded tunnel: bulk that leaves a tunnel part empty is limited by something else, and would not
+    /// make way.
     pub(crate) fn room(&self, class: Class, ceiling: f64) -> Rate {
         let load =
             if class == Class::Steady && self.is_crowded() { self.firm } else { self.firm + self.bulk };
         self.capacity * ceiling - load
     }
 
-    /// What the tunnel is worth to the last of so many bulk flows.
+    /// The tunnel's *worth* to the last of this many bulk flows: the rate that the flow is credited with for
+    /// being there.
     ///
     /// A lone flow is credited with all that it gets, and one of several with a quarter of its share, as it mostly
     /// takes that from the others. So an idle tunnel draws a flow even from a larger one. The worth falls with the

@@ -1,7 +1,8 @@
 //! The rounds in which a full queue asks its heaviest senders for offers, and answers them.
 //!
-//! Those who answer first are the nearest, not the least harmed. So a round waits for all. While traffic is being lost
-//! it also holds early auctions, which release only as much of the excess as the answers so far stand for.
+//! The senders that answer first are the nearest, not those that a move would harm least. So a round waits
+//! for all of them before its auction. While traffic is being lost it also runs early auctions, each of which
+//! releases a share of the excess in proportion to the senders that have answered.
 
 use std::collections::BTreeMap;
 
@@ -11,19 +12,30 @@ use crate::node::Node;
 use crate::wire::{Body, Hop, Offer, Release};
 use crate::{NodeId, Rate, Sender, Span, Time};
 
-/// Senders are asked until they carry this many times the excess, so that there is a choice.
+/// The heaviest senders are asked until together they carry this many times the excess, so that the auction
+/// has a choice of cheap moves.
 const CHOICE: f64 = 12.0;
+/// Bounds the notices that one round sends.
 const MOST_ASKED: usize = 4096;
-/// How long a round waits for answers. In an overflow it waits for less, and holds early auctions meanwhile.
+/// How long a round waits for offers. A sender may need several round trips to survey its paths and find
+/// detours.
 const ROUND: Span = Span::millis(1500);
+/// How long a round waits for offers while the queue is losing traffic.
 const ROUND_IN_OVERFLOW: Span = Span::millis(400);
+/// The time between early auctions while the queue is losing traffic.
 const EARLY_EVERY: Span = Span::millis(100);
-/// A sender that had nothing to offer is asked last for this long, so that the next round reaches lighter ones.
+/// A sender that had nothing to offer is asked last for this long, so that the next round reaches lighter
+/// senders.
 const PASS_OVER: Span = Span::millis(1200);
-/// The rest after a round. It grows while rounds release nothing, slowly in an overflow, up to the limit for firm load or that for bulk.
-const FIRST_REST: Span = Span::millis(100);
-const LONGEST_REST: Span = Span::secs(2);
-const LONGEST_BULK_REST: Span = Span::secs(12);
+/// The least time between two rounds. While rounds release nothing the wait doubles, or grows by a quarter if
+/// the queue is overflowing.
+const FIRST_BACKOFF: Span = Span::millis(100);
+/// The longest wait between rounds on a full queue. It is also the shortest wait on one that is only crowded
+/// with bulk.
+const LONGEST_BACKOFF: Span = Span::secs(2);
+/// The longest wait between rounds on a queue that is only crowded with bulk, which is no overload and can
+/// last for ever.
+const LONGEST_BULK_BACKOFF: Span = Span::secs(12);
 
 /// An ingress and a destination.
 type Route = (NodeId, NodeId);
@@ -32,10 +44,12 @@ type Route = (NodeId, NodeId);
 struct Round {
     next_auction: Time,
     closes: Time,
-    /// What each sender carries that has yet to answer, and what those do that have since the last auction.
+    /// The senders that have yet to answer, each with the rate that it sends.
     awaited: BTreeMap<Route, Rate>,
+    /// The total rate of the senders that have answered since the last auction.
     answered: Rate,
     offers: BTreeMap<Route, Offer>,
+    /// Some auction of this round has released load.
     relieved: bool,
 }
 
@@ -43,8 +57,9 @@ struct Round {
 pub(super) struct Shedding {
     round: Option<Round>,
     passed_over: BTreeMap<Route, Time>,
+    /// When the last round ended.
     closed: Time,
-    rest: Span,
+    backoff: Span,
 }
 
 impl Shedding {
@@ -54,20 +69,23 @@ impl Shedding {
         self.round.as_ref().map_or(Time::NEVER, due)
     }
 
-    /// Whether a round should begin on a queue in this state.
+    /// Whether a round should begin on the queue that `hop` describes. `prompted` says that an offer has come
+    /// unasked.
     pub fn is_due(&self, now: Time, hop: &Hop, prompted: bool) -> bool {
-        let rest = if hop.full { self.rest.min(LONGEST_REST) } else { self.rest.max(LONGEST_REST) };
+        let backoff =
+            if hop.full { self.backoff.min(LONGEST_BACKOFF) } else { self.backoff.max(LONGEST_BACKOFF) };
         self.round.is_none()
             && (hop.full || hop.is_crowded())
-            && (now - self.closed >= rest || prompted && now - self.closed >= FIRST_REST)
+            && (now - self.closed >= backoff || prompted && now - self.closed >= FIRST_BACKOFF)
     }
 
-    /// Begins a round. Each sender comes with the link that it uses, as that is now.
+    /// Begins a round by asking the heaviest senders for offers. `hop` describes the queue, and each sender
+    /// comes with a report on the link that it uses.
     pub fn solicit(&mut self, node: &mut Node<'_>, hop: &Hop, excess: Rate, mut senders: Vec<(Sender, Hop)>) {
         let now = node.now;
         self.passed_over.retain(|_, until| now < *until);
         let is_last = |sender: &Sender| self.passed_over.contains_key(&(sender.ingress, sender.dest));
-        senders.sort_by(|a, b| is_last(&a.0).cmp(&is_last(&b.0)).then(b.0.rate.total_cmp(&a.0.rate)));
+        senders.sort_by(|(a, _), (b, _)| is_last(a).cmp(&is_last(b)).then(b.rate.total_cmp(&a.rate)));
         let (mut wanted, mut awaited) = (CHOICE * excess + hop.bulk, BTreeMap::new());
         for (Sender { ingress, dest, rate }, hop) in senders.into_iter().take(MOST_ASKED) {
             if wanted > 0.0 && awaited.insert((ingress, dest), rate).is_none() {
@@ -90,7 +108,8 @@ impl Shedding {
         self.round.as_ref().is_some_and(|round| round.awaited.contains_key(&(ingress, dest)))
     }
 
-    /// Takes an offer, asked for or not. It is given back if there is no round, or no room in it.
+    /// Takes an offer, whether or not it was asked for. The offer is given back if no round is running, or
+    /// the round has too many.
     pub fn hear(&mut self, ingress: NodeId, offer: Offer) -> Result<(), Offer> {
         let Some(round) = self.round.as_mut().filter(|round| round.offers.len() < 2 * MOST_ASKED) else {
             return Err(offer);
@@ -100,14 +119,16 @@ impl Shedding {
         Ok(())
     }
 
-    /// The queue has emptied or gone. Those who made offers would wait for an answer, and heed no other tunnel meanwhile.
+    /// Refuses all open offers, because the queue has emptied or gone. Their senders would otherwise wait for
+    /// an answer, and heed no other tunnel meanwhile.
     pub fn cancel(self, node: &mut Node<'_>) {
         for ((ingress, _), offer) in self.round.into_iter().flat_map(|round| round.offers) {
             refuse(node, ingress, &offer);
         }
     }
 
-    /// `hop` describes the queue as it will be for the flows that stay.
+    /// Releases load from the offers so far, if the round is over or the queue overflows. `hop` describes the
+    /// queue as it will be once the flows already released have left.
     pub fn hold_auction(&mut self, node: &mut Node<'_>, account: &mut Account, hop: &Hop) {
         let (now, Some(round)) = (node.now, &mut self.round) else { return };
         let cut_short = hop.is_overflowing() && round.closes - now <= ROUND - ROUND_IN_OVERFLOW;
@@ -128,32 +149,35 @@ impl Shedding {
             account.price = outcome.price;
         }
         let price = if outcome.cleared { outcome.price } else { 0.0 };
-        for ((route, offer), released) in routes.into_iter().zip(offers).zip(outcome.released) {
-            if released.0 > 0.0 && account.can_agree() {
-                account.release(now, (route.0, route.1.0), released);
+        for ((route @ (ingress, dest), offer), released @ (rate, _)) in
+            routes.into_iter().zip(offers).zip(outcome.released)
+        {
+            if rate > 0.0 && account.can_agree() {
+                account.release(now, (ingress, dest.0), released);
                 round.relieved = true;
-                let release = Release { link: offer.link, dest: offer.dest, rate: released.0, price };
-                node.notify(route.0, Body::Release(release));
+                let release = Release { link: offer.link, dest: offer.dest, rate, price };
+                node.notify(ingress, Body::Release(release));
             } else if !last {
                 round.offers.insert(route, offer);
             } else {
                 if offer.lots.is_empty() || offer.growth.is_some() {
                     self.passed_over.insert(route, now + PASS_OVER);
                 }
-                refuse(node, route.0, &offer);
+                refuse(node, ingress, &offer);
             }
         }
         if let Some(Round { awaited, relieved, .. }) = self.round.take_if(|_| last) {
             let silent = awaited.into_keys().filter(|_| !relieved);
             self.passed_over.extend(silent.map(|route| (route, now + ROUND + PASS_OVER)));
-            let longer = if hop.is_overflowing() { self.rest * 5 / 4 } else { self.rest * 2 };
-            self.rest = if relieved { FIRST_REST } else { longer.clamp(FIRST_REST, LONGEST_BULK_REST) };
+            let longer = if hop.is_overflowing() { self.backoff * 5 / 4 } else { self.backoff * 2 };
+            self.backoff =
+                if relieved { FIRST_BACKOFF } else { longer.clamp(FIRST_BACKOFF, LONGEST_BULK_BACKOFF) };
             self.closed = now;
         }
     }
 }
 
-/// Answers an offer of which nothing is to leave.
+/// Tells the ingress that none of the flows in its offer are to leave.
 pub(super) fn refuse(node: &mut Node<'_>, ingress: NodeId, offer: &Offer) {
     if !offer.lots.is_empty() {
         node.notify(

@@ -1,15 +1,18 @@
-//! Which of this node's own flows leave the vector's path, and by which detours.
+//! Decides which of this node's own flows leave the distance vector's path, and which detours they take.
 //!
-//! A *route* is this node's way to one destination: the vector's path, a few detours, and an assignment of its flows
-//! to them. It changes in two ways only, and these are the invariants:
+//! The *ingress* is the node at which a flow enters the overlay. A *route* is its way to one destination: the
+//! path of the distance vector ("the vector"), a few detours, and an assignment of its flows to them. A route
+//! changes in only two ways:
 //!
 //! - A [`Negotiation`] moves running flows onto tunnels that have granted them room. It moves them all at one
-//!   instant and spends the route's hold, which it shares with the vector's next hop. So flapping is bounded.
-//! - A detour that has failed or goes unconfirmed is dropped, and its flows follow the vector. So Repair needs
-//!   nothing from the map or from any other node.
+//!   instant and starts the route's *hold*: a minute without further changes, which also binds the vector's
+//!   next hop. This keeps the promise of bounded flapping.
+//! - A detour that has failed or goes unconfirmed is dropped, and its flows follow the vector. So the promise
+//!   of Repair needs nothing from the map or from any other node.
 //!
-//! A route with a flow that could be faster negotiates whenever its hold allows, and needs no other node to move.
-//! So Locality holds within one hold. A new flow starts on the cheapest path that the route has, which is no change.
+//! A route with a flow that could be faster negotiates whenever its hold allows, and needs no other node to
+//! move. So the promise of Locality is met within one hold. A new flow starts on the cheapest path that the
+//! route already has, which does not count as a change.
 
 mod negotiation;
 mod plan;
@@ -29,26 +32,39 @@ use crate::node::Node;
 use crate::wire::{Body, Hop, Offer, Probe, Purpose, Release};
 use crate::{DetourView, Flow, LinkId, Metric, NodeId, PathId, Span, Time};
 
-/// Paths are probed this often for a route of a few flows. More flows mean more new ones, which need fresher prices.
+/// How often the paths of a route with few flows are probed. A detour then survives the loss of one probe,
+/// since it is dropped only after 7 s without an answer.
 const SLOWEST_REFRESH: Span = Span::secs(3);
+/// The shortest time between probes of a path. A route with more flows is probed more often, because it gains
+/// new flows more often and needs recent loads to place them.
 const FASTEST_REFRESH: Span = Span::millis(500);
-/// How often a flow that could be faster looks for room, unless it is so slow that Locality is at stake.
+/// How often a route with a flow that could be faster looks for a shorter path with room. A route that passes
+/// [`URGENT`] looks more often.
 const REVIEW_EVERY: Span = Span::secs(8);
-/// Locality is at stake once a flow takes this many times the shortest path's delay.
+/// A flow is urgently slow once its delay is this many times the shortest path's. The promise of Locality
+/// breaks at 2, so this leaves a margin for error.
 const URGENT: f64 = 1.8;
-/// How often the vector's paths are compared with the map's.
+/// How often the vector's metrics are compared with the map's shortest paths, to find slow flows.
 const COMPARE_EVERY: Span = Span::secs(3);
-/// An owner's window was that much longer when its notice left.
+/// The time allowed for a notice to travel here. It is taken off the settling window that the notice reports,
+/// so that we never act after the window has closed.
 const NOTICE_TAKES: Span = Span::secs(1);
-/// When a route on hold may claim room on a tunnel that has come back: after the vector's traffic, which asks nobody,
-/// has returned to it, and while enough of its window is left.
+/// How long after a tunnel has come back a route on hold may claim room on it. The range starts once the
+/// vector's traffic, which asks nobody, has returned to the tunnel. It ends while enough of the settling
+/// window is left to finish the move.
 const MEND_IS_NEWS: Range<Span> = Span::millis(1200)..Span::millis(4200);
+/// How long the answer to an operator's trace is reused before the path is traced again.
 const TRACE_KEEPS: Span = Span::secs(1);
 
-/// When a trace was asked for or answered, and the answer.
-type Trace = (Time, Option<Vec<Hop>>);
+/// An operator's trace of one path.
+#[derive(Clone)]
+struct Trace {
+    /// When the probe was sent or, once there are `hops`, when it came back.
+    at: Time,
+    hops: Option<Vec<Hop>>,
+}
 
-/// What all routes share.
+/// The state that all of this node's routes share.
 #[derive(Clone, Default)]
 pub(crate) struct Context {
     pub map: Map,
@@ -56,16 +72,20 @@ pub(crate) struct Context {
     next_path: u16,
 }
 
+/// A route with its timers. Only a route that has detours, is negotiating or is on hold has an entry.
 #[derive(Clone)]
 struct Entry {
     route: Route,
     negotiation: Option<Negotiation>,
-    /// An overflowing tunnel that asked for an offer too late for that negotiation.
+    /// An overflowing tunnel whose request for an offer came too late for the running negotiation. It is
+    /// answered when that negotiation ends.
     unanswered: Option<Tunnel>,
     next_refresh: Time,
+    /// When the route last looked for shorter paths.
     reviewed: Time,
+    /// Tunnels that came back before this time have already been considered for the route.
     mends_seen: Time,
-    /// Its place among the timers.
+    /// The time under which the route is filed in [`Ingress::timers`].
     due: Time,
 }
 
@@ -78,8 +98,8 @@ pub(crate) struct Ingress {
     traces: BTreeMap<(NodeId, PathId), Trace>,
 }
 
-/// The length of the flow's path.
-fn present(node: &Node<'_>, route: &Route, flow: &Flow) -> Metric {
+/// The length of the path that the flow is on.
+fn path_length(node: &Node<'_>, route: &Route, flow: &Flow) -> Metric {
     if flow.path == PathId::VECTOR {
         node.routes.metric(route.dest)
     } else {
@@ -88,13 +108,15 @@ fn present(node: &Node<'_>, route: &Route, flow: &Flow) -> Metric {
 }
 
 impl Entry {
-    /// Has an offer made to a tunnel that is as last reported. False if none will be made for now.
+    /// Answers a tunnel's request for an offer, and starts a negotiation if none is running. Returns false if
+    /// no offer will be made for now.
     fn answer(&mut self, node: &mut Node<'_>, cx: &mut Context, tunnel: Tunnel) -> bool {
         let (Self { route, negotiation, .. }, Some(&hop)) = (&mut *self, cx.probes.reports.get(tunnel))
         else {
             return false;
         };
-        // A route on hold may yet be excused from an overflow, which only the survey and the owner can tell.
+        // A route on hold still answers an overflowing tunnel. It may turn out to be excused from the hold,
+        // which only the survey of its paths and the tunnel's owner can tell.
         if !hop.is_overflowing() && route.is_held_on(node, &hop) {
             return false;
         }
@@ -110,7 +132,8 @@ impl Entry {
         taken
     }
 
-    /// Does what is due. Gives the time at which there is more to do, unless the entry is no longer needed.
+    /// Does the route's work that is due. Returns when more is due, or `None` if the entry is no longer
+    /// needed.
     fn tend(&mut self, node: &mut Node<'_>, cx: &mut Context) -> Option<Time> {
         let (now, route) = (node.now, &mut self.route);
         if now >= self.next_refresh {
@@ -120,7 +143,7 @@ impl Entry {
                 (SLOWEST_REFRESH * FEW_FLOWS as u64 / flows.len().max(FEW_FLOWS) as u64).max(FASTEST_REFRESH);
             self.next_refresh = now + period;
 
-            let slowest = flows.iter().map(|flow| present(node, route, flow)).max().unwrap_or_default();
+            let slowest = flows.iter().map(|flow| path_length(node, route, flow)).max().unwrap_or_default();
             let shortest = cx.map.graph(node, RECENT_MAP).distance(route.dest);
             let (held, urgent) =
                 (route.hold_left(node), f64::from(slowest.0) > URGENT * f64::from(shortest.0));
@@ -130,10 +153,11 @@ impl Entry {
             if review && held == Span::ZERO && rested {
                 (self.negotiation, self.reviewed) = (Some(Negotiation::review(node, cx, route)), now);
             }
-            // A tunnel that has come back excuses a change onto it. For a small gain that is not worth the risk.
+            // A route on hold may move onto a tunnel that has just come back, since that is a change of
+            // topology. Only an urgently slow flow does so: a small gain is not worth the risk of a flap.
             let ago = |span: Span| Time(now.0.saturating_sub(span.0));
             let mended = self.mends_seen.max(ago(MEND_IS_NEWS.end))..ago(MEND_IS_NEWS.start);
-            let slow = flows.iter().rfind(|flow| present(node, route, flow) == slowest);
+            let slow = flows.iter().rfind(|flow| path_length(node, route, flow) == slowest);
             if let Some(flow) =
                 slow.filter(|_| review && urgent && held > Span::ZERO && cx.map.has_mended(mended.start))
                 && let Some(way) =
@@ -145,7 +169,8 @@ impl Entry {
                 self.mends_seen = mended.end;
                 self.negotiation = Some(Negotiation::after_mend(node, cx, route, mended));
             }
-            // Whatever kept a slow flow off the shortest path may have passed. Asking has its tunnels measured again.
+            // Whatever kept a slow flow off the shortest path may have passed. A query makes the owners along
+            // that path measure their tunnels again.
             if urgent
                 && let Some(flow) = slow
                 && let Some(way) =
@@ -178,14 +203,14 @@ impl Entry {
 
 impl Ingress {
     pub fn deadline(&self) -> Time {
-        self.timers.first().map_or(Time::NEVER, |timer| timer.0)
+        self.timers.first().map_or(Time::NEVER, |&(due, _)| due)
     }
 
     pub fn views(&self, dest: NodeId) -> Vec<DetourView> {
         self.entries.get(&dest).map_or(Vec::new(), |entry| entry.route.views())
     }
 
-    /// Acts on a route, which is made if there is none, and then does whatever that has made due.
+    /// Calls `act` on the destination's entry, creating it if need be, and then does whatever has become due.
     fn with(
         &mut self,
         node: &mut Node<'_>,
@@ -215,17 +240,18 @@ impl Ingress {
         }
     }
 
-    /// Tends the route that is most overdue. False if none is due.
+    /// Tends the route that is most overdue. Returns false if none is due.
     pub fn tend_next(&mut self, node: &mut Node<'_>) -> bool {
-        let next = self.timers.first().filter(|timer| timer.0 <= node.now).copied();
+        let next = self.timers.first().filter(|(due, _)| *due <= node.now).copied();
         next.map(|(_, dest)| self.with(node, dest, |_, _, _| {})).is_some()
     }
 
-    /// Called with every hello. Looks for flows that the vector is keeping on a slow path, as a relay's hold can.
+    /// Looks for flows that the vector keeps on a path half as long again as the map's shortest, as happens
+    /// while a relay's route is on hold. Call it with every round of hellos.
     pub fn tick(&mut self, node: &mut Node<'_>) {
         let now = node.now;
         self.cx.probes.expire(now);
-        self.traces.retain(|_, trace| now - trace.0 < TRACE_KEEPS * 2);
+        self.traces.retain(|_, trace| now - trace.at < TRACE_KEEPS * 2);
         if now < self.next_comparison || !node.routes.law.detours {
             return;
         }
@@ -240,7 +266,8 @@ impl Ingress {
         }
     }
 
-    /// Has the vector take a better next hop, if the path by it grants room for the traffic.
+    /// Starts a negotiation that makes `link` the vector's next hop, if the path through it grants room for
+    /// the traffic.
     pub fn reroute(&mut self, node: &mut Node<'_>, dest: NodeId, link: LinkId) {
         self.with(node, dest, |entry, node, cx| {
             if entry.negotiation.is_none() && entry.route.hold_left(node) == Span::ZERO {
@@ -257,7 +284,8 @@ impl Ingress {
         let Some(sent) = self.cx.probes.answered(probe) else { return };
         if probe.purpose == Purpose::Trace {
             let hops = probe.hops.iter().copied().filter(|hop| hop.cost.is_finite()).collect();
-            self.traces.extend(sent.path.map(|path| ((sent.dest, path), (node.now, Some(hops)))));
+            self.traces
+                .extend(sent.path.map(|path| ((sent.dest, path), Trace { at: node.now, hops: Some(hops) })));
         } else if self.entries.contains_key(&sent.dest) {
             self.with(node, sent.dest, |entry, node, _| {
                 sent.path.into_iter().for_each(|path| entry.route.confirm(node, path, sent.at, &probe.hops));
@@ -278,7 +306,7 @@ impl Ingress {
         if node.routes.law.detours && !node.flows(dest).is_empty() {
             self.with(node, dest, |entry, node, cx| {
                 entry.route.excuse(node.now + (hop.window - NOTICE_TAKES));
-                taken = entry.answer(node, cx, (owner, hop.link));
+                taken = entry.answer(node, cx, Tunnel { owner, link: hop.link });
             });
         }
         if !taken {
@@ -289,7 +317,7 @@ impl Ingress {
     pub fn hear_release(&mut self, node: &mut Node<'_>, owner: NodeId, release: Release) {
         let Release { link, dest, rate, .. } = release;
         let negotiation = self.entries.get_mut(&dest).and_then(|entry| entry.negotiation.as_mut());
-        if negotiation.is_some_and(|it| it.hear_release(node.now, (owner, link), release)) {
+        if negotiation.is_some_and(|it| it.hear_release(node.now, Tunnel { owner, link }, release)) {
             self.with(node, dest, |_, _, _| {});
         } else if rate > 0.0 {
             node.notify(owner, Body::Amend { link, dest, rate: 0.0 });
@@ -299,14 +327,14 @@ impl Ingress {
     /// See [`Router::trace`](crate::Router::trace).
     pub fn trace(&mut self, node: &mut Node<'_>, dest: NodeId, path: PathId) -> Option<Vec<Hop>> {
         let known =
-            self.traces.get(&(dest, path)).filter(|it| it.1.is_none() || node.now - it.0 < TRACE_KEEPS);
-        if let Some((_, hops)) = known {
+            self.traces.get(&(dest, path)).filter(|it| it.hops.is_none() || node.now - it.at < TRACE_KEEPS);
+        if let Some(Trace { hops, .. }) = known {
             return hops.clone();
         }
         let plain = Route::new(dest);
         let route = self.entries.get(&dest).map_or(&plain, |entry| &entry.route);
         route.probe(node, &mut self.cx.probes, path, Purpose::Trace);
-        self.traces.insert((dest, path), (node.now, None));
+        self.traces.insert((dest, path), Trace { at: node.now, hops: None });
         None
     }
 }

@@ -1,7 +1,8 @@
-//! Where a route's flows should go, by the map and by what is known of each tunnel's room. Nothing here sends.
+//! Plans where a route's flows should go, from the map and from what is known of each tunnel's room. Nothing
+//! here sends a message.
 //!
-//! A tunnel of which nothing is known is taken to have room. The claim that follows finds out, and the next plan
-//! is the wiser for it.
+//! A tunnel of which nothing is known is taken to have room. The claim that follows finds out whether it has,
+//! and the next plan uses the answer.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -14,37 +15,53 @@ use crate::map::{Graph, Step, Tunnel, length};
 use crate::wire::{Class, Hop};
 use crate::{Flow, FlowId, Metric, NodeId, PathId, Rate};
 
-/// Bulk takes a detour of up to its own delay, or this much on a shorter path.
+/// For a modest gain, a bulk flow takes a detour that adds at most its present delay, or this much if that is
+/// more. Without this floor, a flow inside a site could take almost no detour.
 const BULK_DETOUR: Metric = Metric(15_000);
-/// Bulk looks first for a path that is worth this many times its own, since it can move only once a minute.
+/// A bulk flow first looks for a path that is worth this many times its present one. It can move only once a
+/// minute, so it should not spend the move on the nearest small gain.
 const FAR_BETTER: f64 = 8.0;
+/// The most bulk flows that one plan searches for. Each needs up to three searches and a claim of its own.
 const MOST_BULK_MOVES: usize = 16;
 
-/// The longest path that is worth leaving one of this length for. The rest of the difference may be noise.
+/// The length that a path must be under to be worth leaving one of length `present` for. A gain of less than
+/// 150 µs plus 2% may be noise.
 pub(super) fn worth_taking(present: Metric) -> Metric {
     present - Metric(150 + present.plain().0 / 50)
 }
 
+/// A plan to put one flow on another path.
 #[derive(Clone, Debug)]
 pub(super) struct Move {
     pub flow: Flow,
     pub to: Arc<[Step]>,
     pub class: Class,
-    /// It may fill tunnels to the brim.
+    /// The flow is losing traffic and has found no ordinary room, so it may fill tunnels further than other
+    /// flows may.
     pub pressing: bool,
-    /// The tunnels that wanted it to leave. A shortcut has none.
+    /// The full tunnels that the move takes the flow off. A shortcut, which only makes the flow faster, has
+    /// none.
     pub relieves: Vec<Tunnel>,
-    /// As in [`Lot::value`](crate::wire::Lot::value).
+    /// The move's harm or, for bulk, the new path's worth, as in [`Lot::value`](crate::wire::Lot::value). For
+    /// a shortcut it is the gain, in the units of harm.
     pub value: f64,
-    /// For bulk, the least that each tunnel must be worth.
+    /// For a bulk flow, the least that each tunnel on the new path must be worth to it.
     pub least_worth: Rate,
 }
 
 impl Move {
-    /// What a shortcut bids for room.
+    /// The gain that a shortcut bids for room on a nearly full tunnel. Other moves bid nothing.
     pub fn gain(&self) -> f64 {
         if self.relieves.is_empty() { self.value } else { 0.0 }
     }
+}
+
+/// What a plan is to take off one tunnel.
+#[derive(Clone, Copy)]
+pub(super) struct Relief {
+    pub rate: Rate,
+    /// No flow is moved for this tunnel's sake at a greater harm than this.
+    pub most_harm: f64,
 }
 
 pub(super) struct Planner<'a> {
@@ -55,7 +72,7 @@ pub(super) struct Planner<'a> {
     paths: &'a BTreeMap<PathId, Vec<Step>>,
     /// The flows that are yet to be placed, the heaviest first.
     flows: Vec<Flow>,
-    /// The rate and the bulk flows that the moves so far add to each tunnel.
+    /// The firm load and the number of bulk flows that the moves so far add to each tunnel.
     added: BTreeMap<Tunnel, (Rate, u16)>,
     pub moves: Vec<Move>,
 }
@@ -84,25 +101,29 @@ impl<'a> Planner<'a> {
         Self { graph, reports, refusals, dest, paths, flows, added: BTreeMap::new(), moves: Vec::new() }
     }
 
-    /// The tunnel as it would be after the moves so far, if it has been measured.
+    /// The tunnel's report as it would be after the moves so far. `None` if its capacity has not been
+    /// measured.
     fn hop(&self, tunnel: Tunnel) -> Option<Hop> {
-        let (hop, added) = (*self.reports.get(tunnel)?, self.added.get(&tunnel).unwrap_or(&(0.0, 0)));
-        let bulk_flows = hop.bulk_flows.saturating_add(added.1);
-        hop.measured.then_some(Hop { firm: hop.firm + added.0, bulk_flows, ..hop })
+        let (hop, (firm, flows)) =
+            (*self.reports.get(tunnel)?, *self.added.get(&tunnel).unwrap_or(&(0.0, 0)));
+        let bulk_flows = hop.bulk_flows.saturating_add(flows);
+        hop.measured.then_some(Hop { firm: hop.firm + firm, bulk_flows, ..hop })
     }
 
-    /// Only a `pressing` search takes shunned tunnels.
-    fn search(&self, limit: Metric, pressing: bool, admits: impl Fn(Tunnel) -> bool) -> Option<Arc<[Step]>> {
+    /// Finds the shortest path that is shorter than `under` and crosses only tunnels that `admits` accepts.
+    /// Only a `pressing` search takes tunnels that are shunned for failing often.
+    fn search(&self, under: Metric, pressing: bool, admits: impl Fn(Tunnel) -> bool) -> Option<Arc<[Step]>> {
         let dearest = if pressing { LAST_RESORT } else { SHUNNED };
         let cost = |step: &Step| {
             let (to, cost) =
                 self.reports.get(step.tunnel).map_or((step.to, step.cost), |hop| (hop.to, hop.cost));
             (to == step.to && cost < dearest && admits(step.tunnel)).then_some(cost)
         };
-        self.graph.shortest(self.dest, limit, cost).map(Into::into)
+        self.graph.shortest(self.dest, under, cost).map(Into::into)
     }
 
-    /// The length that a search would find for the path, so that it cannot pass for a shortcut to itself.
+    /// The path's length by the same costs that a search uses. With older costs, a path could pass for a
+    /// shortcut to itself.
     fn length_now(&self, path: &[Step]) -> Metric {
         let reported = |step: &Step| self.reports.get(step.tunnel).map(|hop| hop.cost);
         path.iter().fold(Metric::ZERO, |sum, it| {
@@ -110,13 +131,14 @@ impl<'a> Planner<'a> {
         })
     }
 
-    /// Whether the flow's packets are small enough for the tunnel. TCP's may grow at any time.
+    /// Whether the flow's packets are small enough for the tunnel. An elastic flow's packets may grow at any
+    /// time, so it passes no tunnel that drops large ones.
     fn passes(&self, flow: &Flow, tunnel: Tunnel) -> bool {
         let fits = self.reports.get(tunnel).map_or(self.graph.holes.get(&tunnel).copied(), |hop| hop.fits);
         fits.is_none_or(|fits| flow.largest <= fits && !flow.elastic)
     }
 
-    /// Flows of one kind that are as heavy have the same paths to choose from.
+    /// Groups the flows that have the same paths to choose from, provided that their rates are equal.
     fn kind(&self, flow: &Flow) -> (PathId, Class, usize) {
         (flow.path, class(flow), self.graph.holes.values().filter(|&&fits| flow.largest <= fits).count())
     }
@@ -128,7 +150,7 @@ impl<'a> Planner<'a> {
             && (crosses(&self.paths[&flow.path], tunnel) || self.hop(tunnel).is_none_or(fits))
     }
 
-    /// The move made last, if the flow could follow it.
+    /// The most recent move, if it was for the same kind of flow and its path has room for this one too.
     fn last_move_for(&self, flow: &Flow) -> Option<&Move> {
         let last = self
             .moves
@@ -140,32 +162,35 @@ impl<'a> Planner<'a> {
 
     fn add(&mut self, it: Move) {
         for step in it.to.iter().filter(|step| !crosses(&self.paths[&it.flow.path], step.tunnel)) {
-            let added = self.added.entry(step.tunnel).or_default();
-            if it.class == Class::Bulk { added.1 += 1 } else { added.0 += it.flow.rate }
+            let (firm, flows) = self.added.entry(step.tunnel).or_default();
+            if it.class == Class::Bulk { *flows += 1 } else { *firm += it.flow.rate }
         }
         self.moves.push(it);
     }
 
-    /// Offers each unplaced flow to `place`, in the order of `flows`.
+    /// Calls `place` for each flow that has no move yet, in the order of `flows`, and records the moves that
+    /// it returns.
     fn place_each(&mut self, mut place: impl FnMut(&Self, Flow) -> Option<Move>) {
         let mut flows = std::mem::take(&mut self.flows);
         flows.retain(|&flow| place(self, flow).map(|it| self.add(it)).is_none());
         self.flows = flows;
     }
 
-    /// Takes this much off each tunnel. No move's harm passes its tunnels' limits.
+    /// Plans moves that take the `wanted` load off each tunnel.
     ///
-    /// Flows that were offered go first, in the order in which an auction takes their `harms`. Then the heaviest.
-    pub fn shed(&mut self, mut wanted: BTreeMap<Tunnel, (Rate, f64)>, harms: &BTreeMap<FlowId, f64>) {
+    /// Flows that have been offered go first, least of their `harms` first, which is the order in which an
+    /// auction takes them. The rest follow, heaviest first.
+    pub fn shed(&mut self, mut wanted: BTreeMap<Tunnel, Relief>, harms: &BTreeMap<FlowId, f64>) {
         let harm = |flow: &Flow| harms.get(&flow.id).copied().unwrap_or(f64::INFINITY);
         self.flows.sort_by(|a, b| harm(a).total_cmp(&harm(b)));
-        // For each kind, the lightest flow that found nowhere to go, and the last that was searched for.
+        // `stuck` has, for each kind of flow, the lightest rate that found no path. `searched` is the rate of
+        // the last search. Both spare similar flows a search of their own.
         let mut stuck: BTreeMap<_, Rate> = BTreeMap::new();
         let mut searched = 0.0;
         self.place_each(|this, flow| {
             let from = &this.paths[&flow.path];
             let wants_rid = |tunnel: &Tunnel| {
-                wanted.get(tunnel).is_some_and(|it| it.0 > 0.0)
+                wanted.get(tunnel).is_some_and(|it| it.rate > 0.0)
                     && this.reports.get(*tunnel).is_none_or(|hop| !is_bulk(&flow, hop))
             };
             let full: Vec<_> = from.iter().map(|step| step.tunnel).filter(wants_rid).collect();
@@ -184,17 +209,20 @@ impl<'a> Planner<'a> {
             };
             let value = f64::from((length(&to).plain() - length(from).plain()).0.max(1)) * 1e6 / flow.rate;
             let relieves: Vec<_> = full.into_iter().filter(|&tunnel| !crosses(&to, tunnel)).collect();
-            if relieves.iter().all(|tunnel| value > wanted[tunnel].1) {
+            if relieves.iter().all(|tunnel| value > wanted[tunnel].most_harm) {
                 return None;
             }
-            relieves.iter().for_each(|&tunnel| _ = wanted.entry(tunnel).and_modify(|it| it.0 -= flow.rate));
+            relieves
+                .iter()
+                .for_each(|&tunnel| _ = wanted.entry(tunnel).and_modify(|it| it.rate -= flow.rate));
             Some(Move { flow, to, class: class(&flow), pressing, relieves, value, least_worth: 0.0 })
         });
         self.flows.sort_by(|a, b| b.rate.total_cmp(&a.rate));
     }
 
-    /// The shortest way with room round all these tunnels, or else round any one. Failing that, a flow that is being
-    /// lost may fill others to the brim.
+    /// Finds the shortest path with room round all the `full` tunnels, or else round any one of them. Failing
+    /// that, a flow on an overflowing tunnel makes a pressing search. Returns the path, and whether it is
+    /// pressing.
     fn way_round(&self, flow: &Flow, full: &[Tunnel]) -> Option<(Arc<[Step]>, bool)> {
         let round = |avoided: &[Tunnel], pressing| {
             let admits = |tunnel| !avoided.contains(&tunnel) && self.has_room(flow, (pressing, 0.0), tunnel);
@@ -206,7 +234,8 @@ impl<'a> Planner<'a> {
             .or_else(|| full.chunks(1).filter(overflows).find_map(|one| round(one, true)))
     }
 
-    /// Takes up to this much bulk off each tunnel, to paths where it is worth clearly more.
+    /// Plans moves that take up to the `wanted` rate of bulk flows off each tunnel, to paths that are worth
+    /// clearly more to them.
     pub fn spread(&mut self, mut wanted: BTreeMap<Tunnel, Rate>) {
         let mut left: BTreeMap<Tunnel, u16> = BTreeMap::new();
         let mut tries = 0;
@@ -217,7 +246,7 @@ impl<'a> Planner<'a> {
                 Some(hop.worth(hop.bulk_flows.saturating_sub(*left.get(&tunnel).unwrap_or(&0))))
             };
             let worths = from.iter().filter_map(|step| Some((step.tunnel, worth_now(step.tunnel)?)));
-            let (bottleneck, present) = worths.min_by(|a, b| a.1.total_cmp(&b.1))?;
+            let (bottleneck, present) = worths.min_by(|(_, a), (_, b)| a.total_cmp(b))?;
             let wanted =
                 wanted.get_mut(&bottleneck).filter(|rate| **rate > 0.0 && tries < MOST_BULK_MOVES)?;
             tries += 1;
@@ -228,7 +257,7 @@ impl<'a> Planner<'a> {
             let near = length(from) + length(from).max(BULK_DETOUR);
             let (to, least_worth) = [(FAR_BETTER, near), (BULK_GAIN, near), (FAR_GAIN, SHUNNED)]
                 .into_iter()
-                .find_map(|(gain, limit)| {
+                .find_map(|(gain, under)| {
                     let least = gain * present;
                     let admits = |tunnel| {
                         tunnel != bottleneck
@@ -236,7 +265,7 @@ impl<'a> Planner<'a> {
                             && this.passes(&flow, tunnel)
                             && worth(tunnel).is_none_or(|it| it >= least)
                     };
-                    Some((this.search(limit, false, admits)?, least))
+                    Some((this.search(under, false, admits)?, least))
                 })?;
             let value = to.iter().filter_map(|step| worth(step.tunnel)).fold(1e15, f64::min);
             *wanted -= flow.rate;
@@ -253,7 +282,8 @@ impl<'a> Planner<'a> {
         });
     }
 
-    /// Moves flows to shorter paths with room, the lightest first, so that as many as possible fit.
+    /// Plans shortcuts: moves to shorter paths with room. The lightest flows go first, so that as many as
+    /// possible fit.
     pub fn shorten(&mut self) {
         let mut stuck = BTreeSet::new();
         self.flows.reverse();
@@ -272,7 +302,8 @@ impl<'a> Planner<'a> {
                     .then_some(to)
             };
             let same = this.last_move_for(&flow).filter(|last| last.relieves.is_empty());
-            // The most that it could gain is tried as its bid first, but only the path that is found can pay.
+            // The first search bids what the map's shortest path would gain. The path that it finds may gain
+            // less, so `within_bid` checks it again with its real gain. The second search bids nothing.
             let found = same.map(|last| Arc::clone(&last.to));
             let Some(to) = found
                 .or_else(|| within_bid(gain(this.graph.distance(this.dest))))

@@ -1,4 +1,4 @@
-//! The probes that this node has sent, and what recent ones said of each tunnel.
+//! The probes that this node has sent, and what recent probes and notices have said of each tunnel.
 
 use std::collections::BTreeMap;
 
@@ -8,56 +8,62 @@ use crate::node::Node;
 use crate::wire::{Hop, Message, Probe, Purpose};
 use crate::{LinkId, NodeId, PathId, Span, Time};
 
-/// After this a tunnel is taken to have room again, until a probe finds otherwise.
+/// How long a report on a tunnel is believed. After that the tunnel is taken to have room again, until a
+/// probe finds otherwise.
 const REPORT_KEEPS: Span = Span::secs(5);
-/// A failed tunnel soon leaves the map, which also tells when it is back.
+/// How long a report of a failed tunnel is believed. It can be short, because the tunnel soon leaves the map,
+/// and the map also shows when it is back.
 const FAILURE_KEEPS: Span = Span::millis(1500);
-/// Traffic that is being lost looks for room by no report that is older than this.
-const LATEST: Span = Span::secs(1);
+/// Older reports than this are dropped when a route that is losing traffic starts to look for room.
+const REPORT_KEEPS_IN_OVERFLOW: Span = Span::secs(1);
+/// How long a probe's answer is waited for. By then a detour that it was to confirm has been dropped.
 const AWAITED_FOR: Span = Span::secs(8);
+/// Bounds the memory that other nodes can fill with reports.
 const MOST_REPORTS: usize = 1 << 16;
 
-/// The steps of a path that starts at `ingress`.
+/// Turns the hops that a probe from `ingress` has collected into the steps of a path.
 pub(super) fn steps(ingress: NodeId, hops: &[Hop]) -> Vec<Step> {
     let owners = std::iter::once(ingress).chain(hops.iter().map(|hop| hop.to));
     owners
         .zip(hops)
-        .map(|(owner, hop)| Step { tunnel: (owner, hop.link), to: hop.to, cost: hop.cost })
+        .map(|(owner, hop)| Step { tunnel: Tunnel { owner, link: hop.link }, to: hop.to, cost: hop.cost })
         .collect()
 }
 
 pub(super) fn links(path: &[Step]) -> Vec<LinkId> {
-    path.iter().map(|step| step.tunnel.1).collect()
+    path.iter().map(|step| step.tunnel.link).collect()
 }
 
-/// Whether the two cross the same tunnels.
+/// Whether the two paths cross the same tunnels, whatever their costs.
 pub(super) fn is_same(a: &[Step], b: &[Step]) -> bool {
     a.iter().map(|step| (step.tunnel, step.to)).eq(b.iter().map(|step| (step.tunnel, step.to)))
 }
 
-/// The latest word on each tunnel that has been heard of lately.
+/// The latest report on each tunnel that has been heard of lately.
 #[derive(Clone, Default)]
 pub(super) struct Reports {
+    /// Each report comes with the earliest time at which it can have been made.
     latest: BTreeMap<Tunnel, (Hop, Time)>,
 }
 
 impl Reports {
     pub fn get(&self, tunnel: Tunnel) -> Option<&Hop> {
-        self.latest.get(&tunnel).map(|report| &report.0)
+        self.latest.get(&tunnel).map(|(hop, _)| hop)
     }
 
-    /// Takes a report that was made no earlier than `since`, unless a later one has overtaken it.
+    /// Stores a report that was made no earlier than `since`, unless a later one is already known.
     pub fn learn(&mut self, since: Time, owner: NodeId, hop: Hop) {
-        let tunnel = (owner, hop.link);
-        let has_room = self.latest.len() < MOST_REPORTS;
-        if self.latest.get(&tunnel).map_or(has_room, |known| known.1 <= since) {
+        let tunnel = Tunnel { owner, link: hop.link };
+        let has_space = self.latest.len() < MOST_REPORTS;
+        if self.latest.get(&tunnel).map_or(has_space, |&(_, known_since)| known_since <= since) {
             self.latest.insert(tunnel, (hop, since));
         }
     }
 
-    /// Forgets all but the latest reports. Older ones may count our own grants and flows, which have gone since.
+    /// Drops all but the most recent reports. Older ones may count grants and flows of ours that have since
+    /// gone.
     pub fn forget(&mut self, now: Time) {
-        self.latest.retain(|_, (_, since)| now - *since < LATEST);
+        self.latest.retain(|_, (_, since)| now - *since < REPORT_KEEPS_IN_OVERFLOW);
     }
 
     fn expire(&mut self, now: Time) {
@@ -66,11 +72,12 @@ impl Reports {
     }
 }
 
+/// A probe that has yet to come back.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Sent {
     pub dest: NodeId,
     pub at: Time,
-    /// The path that it is a probe of, if that is in use.
+    /// The route's path that is being probed, or `None` if the probe explores a path that is not in use.
     pub path: Option<PathId>,
 }
 
@@ -82,7 +89,7 @@ pub(super) struct Probes {
 }
 
 impl Probes {
-    /// Sends a probe along `links`, and on by the vector. Gives its ticket.
+    /// Sends a probe along `links`, and from their end along the vector. Returns its ticket.
     pub fn send(
         &mut self,
         node: &mut Node<'_>,
@@ -95,7 +102,7 @@ impl Probes {
         self.ticket
     }
 
-    /// The same with a ticket that has been used. A claim then takes the place of the earlier one.
+    /// Sends a probe under a given ticket. A claim with the ticket of an earlier claim replaces that claim.
     pub fn send_as(
         &mut self,
         ticket: u16,
@@ -112,11 +119,11 @@ impl Probes {
         node.scratch.inbox.push_back((None, Message::Probe(probe.into())));
     }
 
-    /// Learns from a probe that has come home, if it is one of ours.
+    /// Stores the reports in a probe that has come home. Returns `None` if no such probe is awaited.
     pub fn answered(&mut self, probe: &Probe) -> Option<Sent> {
         let sent = self.out.remove(&probe.ticket).filter(|sent| sent.dest == probe.dest)?;
         for (step, &hop) in steps(probe.ingress, &probe.hops).iter().zip(&probe.hops) {
-            self.reports.learn(sent.at, step.tunnel.0, hop);
+            self.reports.learn(sent.at, step.tunnel.owner, hop);
         }
         Some(sent)
     }

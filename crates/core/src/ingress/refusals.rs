@@ -1,7 +1,8 @@
 //! The claims that have been refused in one negotiation, so that it does not make them again.
 //!
-//! A report of the refusing tunnel is not enough for that: its rates are rounded, and a later one may give only a
-//! lower bound of the capacity. Each refusal lowers a limit by a tenth or more, so a negotiation's claims come to an end.
+//! The refusing tunnel's report is not enough for that: its rates are rounded, and a later report may give
+//! only a lower bound of the capacity. Each refusal lowers the rate that may be claimed of a tunnel by a
+//! tenth or more, so a negotiation's claims come to an end.
 
 use std::collections::BTreeMap;
 
@@ -9,16 +10,19 @@ use crate::Rate;
 use crate::map::Tunnel;
 use crate::wire::Class;
 
-/// What is found out for one flow serves those that are no lighter than this share of it.
+/// A refusal or a search for one flow also stands for every flow of more than this share of its rate. That
+/// saves a claim or a search for each of many similar flows.
 pub(super) const ALIKE: f64 = 0.9;
 
-/// The lightest flow that each tunnel has refused, by its class and whether it was pressing.
+/// The rate of the lightest flow that each tunnel has refused, by the claim's class and whether it was
+/// pressing.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Refusals(BTreeMap<(Tunnel, Class, bool), Rate>);
 
 impl Refusals {
     pub fn add(&mut self, tunnel: Tunnel, (class, pressing): (Class, bool), rate: Rate) {
-        // A bulk flow asks for worth, whatever its rate.
+        // A bulk flow is refused for the share of the tunnel that it would get, not for its rate. So the
+        // refusal stands for all bulk flows.
         let rate = if class == Class::Bulk { 0.0 } else { rate };
         self.0.entry((tunnel, class, pressing)).and_modify(|it| *it = it.min(rate)).or_insert(rate);
     }
@@ -35,7 +39,7 @@ mod tests {
 
     #[test]
     fn a_refusal_bars_like_claims_but_not_lighter_or_more_pressing_ones() {
-        let (tunnel, mut refusals) = ((NodeId(1), LinkId(0)), Refusals::default());
+        let (tunnel, mut refusals) = (Tunnel { owner: NodeId(1), link: LinkId(0) }, Refusals::default());
         refusals.add(tunnel, (Class::Steady, false), 10.0);
         let claims = [(false, 20.0), (false, 9.5), (false, 8.0), (true, 20.0)];
         let barred = claims.map(|(pressing, rate)| refusals.bars(tunnel, (Class::Steady, pressing), rate));

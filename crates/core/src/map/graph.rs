@@ -7,8 +7,14 @@ use crate::link::LAST_RESORT;
 use crate::wire::{Adjacency, MAX_HOPS};
 use crate::{LinkId, Metric, NodeId};
 
-/// One direction of a tunnel: its owner, and the owner's number for it.
-pub(crate) type Tunnel = (NodeId, LinkId);
+/// One direction of a tunnel.
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub(crate) struct Tunnel {
+    /// The node that sends into it.
+    pub owner: NodeId,
+    /// The owner's number for it.
+    pub link: LinkId,
+}
 
 /// One hop of a path.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -86,14 +92,15 @@ impl Graph {
             usable(list).for_each(|it| starts[index(it.to)] += 1);
         }
         (1..=count).for_each(|at| starts[at] += starts[at - 1]);
-        let blank = Step { tunnel: (me, LinkId(0)), to: me, cost: Metric::INFINITE };
+        let blank = Step { tunnel: Tunnel { owner: me, link: LinkId(0) }, to: me, cost: Metric::INFINITE };
         let mut steps = vec![blank; starts[count] as usize];
         let mut holes = BTreeMap::new();
         for &(node, list) in &lists {
             for &Adjacency { link, to, cost, fits } in usable(list) {
-                holes.extend(fits.map(|fits| ((node, link), fits)));
+                let tunnel = Tunnel { owner: node, link };
+                holes.extend(fits.map(|fits| (tunnel, fits)));
                 starts[index(to)] -= 1;
-                steps[starts[index(to)] as usize] = Step { tunnel: (node, link), to, cost };
+                steps[starts[index(to)] as usize] = Step { tunnel, to, cost };
             }
         }
 
@@ -103,7 +110,7 @@ impl Graph {
 
     /// The length of the shortest path from each node to this one, by id.
     pub fn distances_back(&self) -> Vec<Metric> {
-        let tree = dijkstra(self.me, |node| self.steps_to(node).iter().map(|it| (it.tunnel.0, it.cost)));
+        let tree = dijkstra(self.me, |node| self.steps_to(node).iter().map(|it| (it.tunnel.owner, it.cost)));
         lengths(tree, self.distances.len())
     }
 
@@ -149,7 +156,7 @@ impl Graph {
                 continue;
             }
             for step in self.steps_to(node) {
-                let (from, before) = (step.tunnel.0, self.distance(step.tunnel.0));
+                let (from, before) = (step.tunnel.owner, self.distance(step.tunnel.owner));
                 let helps =
                     |cost: &Metric| rest + *cost < onward[index(from)].0 && before + *cost + rest < limit;
                 if let Some(cost) = Some(step.cost).filter(helps).and_then(|_| cost(step)).filter(helps) {
@@ -199,7 +206,7 @@ mod tests {
                 let end = path
                     .iter()
                     .flatten()
-                    .try_fold(NodeId(1), |at, step| (step.tunnel.0 == at).then_some(step.to));
+                    .try_fold(NodeId(1), |at, step| (step.tunnel.owner == at).then_some(step.to));
                 found += usize::from(end == Some(dest));
                 assert!(path.is_none() || end == Some(dest));
             }

@@ -121,7 +121,7 @@ impl Map {
     /// Whether a node on the path has had one come back.
     pub fn has_mended_on(&self, during: &Range<Time>, path: &[Step]) -> bool {
         path.iter().any(|step| {
-            self.origins.get(&step.tunnel.0).is_some_and(|origin| during.contains(&origin.mended))
+            self.origins.get(&step.tunnel.owner).is_some_and(|origin| during.contains(&origin.mended))
         })
     }
 

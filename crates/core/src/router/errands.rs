@@ -57,7 +57,7 @@ impl Router {
         // A probe turns back at its destination.
         let path = graph.shortest(owner, Metric::INFINITE, |step| (step.to != dest).then_some(step.cost));
         let Some(path) = path.filter(|path| path.len() < MAX_HOPS) else { return };
-        let ahead = path.iter().map(|step| step.tunnel.1).chain([link]).rev().collect();
+        let ahead = path.iter().map(|step| step.tunnel.link).chain([link]).rev().collect();
         let (purpose, back, hops) = (Purpose::Query(rate), Vec::new(), Vec::new());
         let probe = Probe { ingress: node.me(), dest, ticket, purpose, homeward: false, ahead, back, hops };
         node.scratch.inbox.push_back((None, Message::Probe(probe.into())));

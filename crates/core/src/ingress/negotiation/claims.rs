@@ -1,7 +1,8 @@
 //! The room that a negotiation asks for, round after round, and the moves that it has secured.
 //!
-//! A refusal teaches the planner, which tries the next best path. All secured flows move at one instant, and before
-//! the first grant lapses. A search that needs longer claims the same room again.
+//! After a refusal the planner tries the next best path. All the flows that have a grant move at one instant,
+//! before the first grant lapses. A search that needs longer renews its grants by claiming the same room
+//! again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -17,29 +18,33 @@ use crate::node::Node;
 use crate::wire::{Claim, Class, Hop, Probe, Purpose};
 use crate::{Flow, FlowId, Rate, Span, Time};
 
-/// How long claims are sent while none is granted.
+/// How long a negotiation keeps sending claims while none is granted.
 const SEARCH_FOR: Span = Span::secs(5);
-/// How long grants are renewed while more room is sought.
+/// How long a negotiation may keep renewing its grants while it looks for more room. Its traffic is being
+/// lost meanwhile, but whatever it leaves behind would be lost for a whole hold.
 const GATHER_FOR: Span = Span::secs(10);
-/// How long after the first grant the flows move at the latest. The rest of its time is for the grant to come home and
-/// the traffic to arrive.
+/// The flows move at most this long after the first grant is heard. The other 0.7 s of the grant's life are
+/// for the grant to travel home and the traffic to reach the tunnel.
 pub(super) const MOVE_WITHIN: Span = Span(GRANT_LASTS.0 - 700_000);
-/// Rates are rounded up on the wire, which must not cost another flow its path.
+/// Rates on the wire are rounded by up to 0.4%. A grant or a relief counts as whole from this share on, so
+/// that rounding neither costs a flow its path nor moves one flow too many.
 pub(super) const ROUNDING: f64 = 0.99;
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Claims {
-    /// When the search began, and when its grants were last renewed.
+    /// When the first claims were sent.
     began: Time,
+    /// When the grants were last renewed.
     renewed: Time,
     first_grant: Option<Time>,
     /// By ticket, the moves that each claim of this round is for.
     awaited: BTreeMap<u16, Vec<Move>>,
-    /// Each with what its claim saw of the path.
+    /// The moves that have been granted room, each with the reports that its claim brought back.
     pub secured: Vec<(Move, Vec<Hop>)>,
     /// The ticket of the claim that secured each flow.
     tickets: BTreeMap<FlowId, u16>,
-    /// A grant is larger than the flows that fit into it, and its rest keeps other claims out.
+    /// Some grant is clearly larger than the flows that fit into it. The unused part keeps our other claims
+    /// out until the grant is renewed.
     pub loose: bool,
     pub refusals: Refusals,
 }
@@ -61,8 +66,8 @@ impl Claims {
         now >= self.first_grant.map_or(self.began.max(self.renewed) + SEARCH_FOR, |_| self.move_by())
     }
 
-    /// Claims again all that has been secured. That keeps the grants from lapsing, and shrinks them to what they are for.
-    /// False if the search has gone on for too long.
+    /// Claims the room for all secured moves again. That keeps the grants from lapsing, and shrinks each to
+    /// the flows that use it. Returns false if nothing is secured, or the search has gone on for too long.
     pub fn renew(&mut self, node: &mut Node<'_>, probes: &mut Probes, survey: &Survey) -> bool {
         if self.secured.is_empty() || node.now - self.began > GATHER_FOR {
             return false;
@@ -85,7 +90,8 @@ impl Claims {
         true
     }
 
-    /// Those of the running flows that have no move yet. The moves of flows that have ended are dropped.
+    /// Returns the running `flows` that have no secured move yet, and drops the moves of flows that have
+    /// ended.
     pub fn unplaced(&mut self, flows: &[Flow]) -> Vec<Flow> {
         let running: BTreeSet<_> = flows.iter().map(|flow| flow.id).collect();
         self.secured.retain(|(it, _)| running.contains(&it.flow.id));
@@ -96,10 +102,11 @@ impl Claims {
     /// What the secured moves take off a tunnel.
     pub fn relief(&self, survey: &Survey, tunnel: Tunnel) -> Rate {
         let relieves = |it: &&Move| crosses(&survey.paths[&it.flow.path], tunnel) && !crosses(&it.to, tunnel);
-        self.secured.iter().map(|it| &it.0).filter(relieves).map(|it| it.flow.rate).sum()
+        self.secured.iter().map(|(it, _)| it).filter(relieves).map(|it| it.flow.rate).sum()
     }
 
-    /// Begins a round, with as many of the moves as the route has paths for. False if that is none.
+    /// Sends a round of claims for the moves, leaving out those that would give the route too many detours.
+    /// Returns false if it sent none.
     pub fn send(
         &mut self,
         node: &mut Node<'_>,
@@ -114,7 +121,7 @@ impl Claims {
             ways.truncate(MOST_DETOURS + 1);
             ways.iter().any(|way| is_same(way, &it.to))
         };
-        self.secured.iter().for_each(|it| _ = admit(&it.0));
+        self.secured.iter().for_each(|(it, _)| _ = admit(it));
         let (moves, surplus): (Vec<_>, Vec<_>) = moves.into_iter().partition(admit);
         node.routes.counters.overflows += surplus.len() as u64;
         let send = |batch: &[Move]| {
@@ -128,7 +135,9 @@ impl Claims {
     pub fn hear(&mut self, now: Time, probe: &Probe) {
         let Some(moves) = self.awaited.remove(&probe.ticket) else { return };
         let (Move { to, class, pressing, .. }, seen) = (moves[0].clone(), steps(probe.ingress, &probe.hops));
-        // The map may be behind, and a node on the path already draining.
+        // The plan came from the map, which may be out of date: a node on the path may already be draining,
+        // for example. So a grant counts only if the probe saw the planned tunnels at about the planned
+        // costs.
         let differs =
             |(a, b): &(&Step, &Step)| (a.tunnel, a.to) != (b.tunnel, b.to) || has_jumped(a.cost, b.cost);
         let unplanned = to.iter().zip(&seen).find(differs).map(|(planned, _)| planned.tunnel);
@@ -159,12 +168,13 @@ fn lightest(moves: &[Move]) -> Rate {
     moves.iter().map(|it| it.flow.rate).fold(Rate::INFINITY, Rate::min)
 }
 
-/// A bit for each step of `to` that `from` does not have.
+/// A mask with a bit for each step of `to`, set if `from` does not cross that tunnel. Only those tunnels are
+/// asked for room.
 pub(super) fn fresh(from: &[Step], to: &[Step]) -> u64 {
     to.iter().rev().fold(0, |bits, step| bits << 1 | u64::from(!crosses(from, step.tunnel)))
 }
 
-/// Runs of moves that one claim can serve.
+/// Splits the moves into runs that can share one claim.
 pub(super) fn batches(moves: &[Move]) -> impl Iterator<Item = &[Move]> {
     let kind = |it: &Move| (it.flow.path, it.class, it.pressing, it.gain() > 0.0);
     moves.chunk_by(move |a, b| kind(a) == kind(b) && a.class != Class::Bulk && is_same(&a.to, &b.to))
@@ -192,7 +202,7 @@ mod tests {
         vec![Hop { to: DEST, cost: Metric(10_000), ..Hop::dead(ME, LinkId(link)) }]
     }
 
-    /// A flow of 10 leaves link 0 for the link with its own number.
+    /// A move of a flow of rate 10 from link 0 to link `number`.
     fn spill(number: u16) -> Move {
         let id = FlowId(number.into());
         Move {
@@ -200,13 +210,14 @@ mod tests {
             to: steps(ME, &path(number)).into(),
             class: Class::Steady,
             pressing: false,
-            relieves: vec![(ME, LinkId(0))],
+            relieves: vec![Tunnel { owner: ME, link: LinkId(0) }],
             value: 1.0,
             least_worth: 0.0,
         }
     }
 
-    /// Two claims were sent at time 0, and these have been answered: each at a millisecond, with a rate.
+    /// The state after two claims were sent at time 0. Each answer is a ticket, the millisecond of its
+    /// arrival, and the rate granted.
     fn after(answers: &[(u16, u64, Rate)]) -> Claims {
         let mut claims =
             Claims { awaited: [1, 2].map(|it| (it, vec![spill(it)])).into(), ..Claims::default() };
@@ -239,8 +250,9 @@ mod tests {
     #[test]
     fn a_grant_too_small_for_any_flow_is_a_refusal_and_starts_no_clock() {
         let claims = after(&[(1, 20, 9.0)]);
-        let barred =
-            [1, 2].map(|link| claims.refusals.bars((ME, LinkId(link)), (Class::Steady, false), 10.0));
+        let barred = [1, 2].map(|link| {
+            claims.refusals.bars(Tunnel { owner: ME, link: LinkId(link) }, (Class::Steady, false), 10.0)
+        });
         assert_eq!((claims.secured.len(), claims.move_by(), barred), (0, Time::NEVER, [true, false]));
     }
 }

@@ -1,4 +1,5 @@
-//! How a route comes to its one change: survey, offer, claim, and then move everything at once.
+//! The steps by which a route prepares a change: it surveys its paths, offers flows to full tunnels, claims
+//! room on detours, and then moves all the flows at once.
 //!
 //! | stage | sends | ends when |
 //! |---|---|---|
@@ -32,13 +33,18 @@ use crate::node::Node;
 use crate::wire::{Hop, Probe, Purpose, Release};
 use crate::{Flow, LinkId, Metric, PathId, Rate, Span, Time};
 
-/// How long each stage waits for its answers.
+/// How long each stage waits for its answers. That covers a round trip across the network, and an owner's
+/// wait of up to 1.5 s for other offers or for a measurement.
 const ANSWERED_WITHIN: Span = Span::secs(3);
-/// A path that was probed this recently is not probed again.
-const FRESH: Span = Span::millis(500);
-/// How long a second negotiation takes, and how long a hasty one waits for more releases after the first.
+/// A survey skips a path that was probed this recently.
+const SURVEY_KEEPS: Span = Span::millis(500);
+/// The time allowed for a second negotiation. A negotiation may be hasty only if the route stays excused from
+/// its hold for this long, so that a mistake can be put right.
 const CORRECTED_WITHIN: Span = Span::secs(3);
+/// After its first release, a hasty negotiation waits only this long for the other tunnels' releases, because
+/// traffic is being lost meanwhile.
 const OTHER_RELEASES_WITHIN: Span = Span::millis(50);
+/// The most rounds of queries before the offers are made. Each round costs a round trip.
 const MOST_QUERY_ROUNDS: u8 = 3;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -61,11 +67,13 @@ struct Survey {
 pub(super) struct Negotiation {
     stage: Stage,
     timeout: Time,
-    /// The tickets of the probes that the stage waits for, other than those of `claims`.
+    /// The tickets of the probes that this stage waits for. [`Claims`] keeps track of its own.
     awaited: BTreeSet<u16>,
-    /// Traffic is being lost, and the route is excused for long enough to put a mistake right.
+    /// The negotiation cuts its waits short. Traffic is being lost, and the route is excused from its hold
+    /// for long enough to put a mistake right.
     hasty: bool,
-    /// The route is on hold, and wants a tunnel that came back in that time.
+    /// Set if the route is on hold. It may then take a shortcut only over a tunnel that came back within this
+    /// time.
     mended: Option<Range<Time>>,
     survey: Survey,
     reroute: Option<Reroute>,
@@ -74,15 +82,16 @@ pub(super) struct Negotiation {
 }
 
 impl Negotiation {
-    /// `next_hop` is a feasible one that the vector would rather use.
+    /// Starts with a survey of the route's paths. `next_hop` is a feasible next hop that the vector would
+    /// rather use, if there is one.
     pub fn begin(node: &mut Node<'_>, cx: &mut Context, route: &Route, next_hop: Option<LinkId>) -> Self {
-        let mut tickets = route.survey(node, &mut cx.probes, |_, age| age > FRESH);
+        let mut tickets = route.survey(node, &mut cx.probes, |_, age| age > SURVEY_KEEPS);
         let reroute = next_hop.map(|link| Reroute::explore(node, &mut cx.probes, route.dest, link));
         tickets.extend(reroute.as_ref().map(|it| it.ticket));
         Self { reroute, ..Self::awaiting(node, tickets) }
     }
 
-    /// Begins for the sake of a tunnel that is in this state.
+    /// Starts a negotiation because a tunnel, which `hop` describes, has asked for an offer.
     pub fn to_relieve(
         node: &mut Node<'_>,
         cx: &mut Context,
@@ -90,7 +99,8 @@ impl Negotiation {
         tunnel: Tunnel,
         hop: &Hop,
     ) -> Self {
-        // A survey would have to cross the overflowing tunnel. While a mistake can be put right, the map will do.
+        // A survey would have to cross the overflowing tunnel, and be slow or lost. While a mistake can still
+        // be put right, the map's guess at the path is good enough.
         let hasty = hop.is_overflowing() && route.excused_for(node) > CORRECTED_WITHIN;
         if hasty && route.guess_vector(&cx.map.graph(node, FRESH_MAP), tunnel) {
             let mut negotiation = Self { hasty, ..Self::awaiting(node, BTreeSet::new()) };
@@ -101,15 +111,17 @@ impl Negotiation {
         }
     }
 
-    /// Looks for shortcuts. A detour's tunnels are known, so only the vector's may need a survey.
+    /// Starts a negotiation that looks for shorter paths. A detour's tunnels are known, so only the vector's
+    /// path may need a survey.
     pub fn review(node: &mut Node<'_>, cx: &mut Context, route: &Route) -> Self {
         let on_vector = node.flows(route.dest).iter().any(|flow| flow.path == PathId::VECTOR);
-        let tickets =
-            route.survey(node, &mut cx.probes, |id, age| id == PathId::VECTOR && on_vector && age > FRESH);
+        let tickets = route
+            .survey(node, &mut cx.probes, |id, age| id == PathId::VECTOR && on_vector && age > SURVEY_KEEPS);
         Self::awaiting(node, tickets)
     }
 
-    /// The same for a route on hold, which only a tunnel that came back `during` that time can excuse.
+    /// Starts a negotiation that looks for shorter paths although the route is on hold. Only a tunnel that
+    /// came back `during` the given time can excuse the change.
     pub fn after_mend(node: &mut Node<'_>, cx: &mut Context, route: &Route, during: Range<Time>) -> Self {
         Self { mended: Some(during), ..Self::begin(node, cx, route, None) }
     }
@@ -138,7 +150,7 @@ impl Negotiation {
         }
     }
 
-    /// Takes a tunnel's request for an offer. False if it is too late for one.
+    /// Takes a tunnel's request for an offer. Returns false if it comes too late for this negotiation.
     pub fn hear_solicit(
         &mut self,
         node: &mut Node<'_>,
@@ -148,7 +160,8 @@ impl Negotiation {
     ) -> bool {
         let reports = &cx.probes.reports;
         match self.stage {
-            // Its traffic is being lost, so it cannot wait for the tunnels that asked first.
+            // This tunnel is losing traffic, so its offer cannot wait until those that asked first have
+            // answered.
             Stage::Offering
                 if !self.offers.has_gone_to(tunnel)
                     && reports.get(tunnel).is_some_and(Hop::is_overflowing) =>
@@ -175,7 +188,7 @@ impl Negotiation {
         true
     }
 
-    /// False if the release answers no offer that is still open.
+    /// Takes an owner's answer to an offer. Returns false if no offer to that tunnel is open.
     pub fn hear_release(&mut self, now: Time, tunnel: Tunnel, release: Release) -> bool {
         let offering = self.stage == Stage::Offering;
         if offering && self.hasty && release.rate > 0.0 {
@@ -191,7 +204,7 @@ impl Negotiation {
         self.claims.hear(now, probe);
     }
 
-    /// Goes on to the next stage. False once the negotiation is over.
+    /// Goes on to the next stage. Returns false once the negotiation is over.
     pub fn step(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &mut Route) -> bool {
         let timed_out = !std::mem::take(&mut self.awaited).is_empty();
         self.timeout = node.now + ANSWERED_WITHIN;
@@ -231,8 +244,9 @@ impl Negotiation {
 
     fn read_flows(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &Route) {
         let mut flows = node.flows(route.dest);
-        // When the vector leaves a hole that all of the route's flows pass, that is no repair of theirs. So they return
-        // to it only after a hold.
+        // The vector leaves a tunnel that drops large packets even if all of this route's packets fit. For
+        // these flows that was no repair, so going straight back would be a flap. They count as too large for
+        // the tunnel until a hold has passed.
         if node.now - cx.map.hole_found.min(node.routes.changed(route.dest)) < node.routes.law.hold
             && let Some(&widest) = self.graph(node, cx).holes.values().max()
             && flows.iter().all(|flow| flow.largest <= widest)
@@ -266,10 +280,11 @@ impl Negotiation {
         self.stage = Stage::Offering;
     }
 
-    /// Sends the next round of claims. False if the time has come to move.
+    /// Sends the next round of claims. Returns false if the time has come to move the flows.
     fn search_on(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &Route) -> bool {
         let renew = if self.claims.is_over(node.now) {
-            // No other change can follow one that spends the hold, so that one waits while more room is being found.
+            // No other change can follow for a minute after one that starts the hold. So while traffic is
+            // being lost, such a change waits for as long as more room is being found.
             route.excused_for(node) == Span::ZERO
                 && self.mended.is_none()
                 && self.offers.is_losing(&cx.probes.reports)
@@ -281,7 +296,8 @@ impl Negotiation {
         renew && self.claims.renew(node, &mut cx.probes, &self.survey)
     }
 
-    /// Claims room for the flows that should move and have none yet. False if there are none.
+    /// Claims room for the flows that should move and have no grant yet. Returns false if there are no such
+    /// flows.
     fn claim(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &Route) -> bool {
         self.read_flows(node, cx, route);
         let unplaced = self.claims.unplaced(&self.survey.flows);
@@ -308,17 +324,18 @@ impl Negotiation {
 
     fn finish(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &mut Route) {
         let secured = &mut self.claims.secured;
-        // A flow whose detour has failed meanwhile was not granted the tunnels that it has left since.
+        // A claim leaves out the tunnels that the flow already crosses. If the flow's detour has failed
+        // since, it has left those tunnels and has no grant for them.
         secured.retain(|(it, _)| route.paths.contains_key(&it.flow.path));
         let changed = match &self.reroute {
             Some(reroute) => reroute.take(node, route),
-            None if secured.iter().any(|it| !it.0.relieves.is_empty()) => {
+            None if secured.iter().any(|(it, _)| !it.relieves.is_empty()) => {
                 route.begin_spill(node, self.offers.held)
             }
             None if secured.is_empty() => false,
             None => {
                 let window =
-                    secured.iter().flat_map(|it| &it.1).map(|hop| hop.window).max().unwrap_or_default();
+                    secured.iter().flat_map(|(_, hops)| hops).map(|hop| hop.window).max().unwrap_or_default();
                 route.begin_shortcut(node) || self.mended.is_some() && window > MOVE_WITHIN
             }
         };

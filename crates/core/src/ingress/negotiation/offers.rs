@@ -1,11 +1,12 @@
-//! What a route tells the owners of the tunnels that it might leave, and what it does with their answers.
+//! The offers in which a route tells the owners of full tunnels which flows it could move away, and the plans
+//! that it makes from their answers, the *releases*.
 
 use std::collections::{BTreeMap, BTreeSet};
 
 use super::Survey;
 use super::claims::ROUNDING;
 use crate::admission::room::FILL;
-use crate::ingress::plan::{Move, Planner, is_bulk};
+use crate::ingress::plan::{Move, Planner, Relief, is_bulk};
 use crate::ingress::probes::Reports;
 use crate::ingress::route::Route;
 use crate::map::Tunnel;
@@ -13,21 +14,24 @@ use crate::node::Node;
 use crate::wire::{Body, Class, Hop, Lot, Offer, Release};
 use crate::{Flow, FlowId, NodeId, Rate};
 
-/// Flows share a lot while their rates and their harms are within this factor of the first's.
+/// Flows share a lot, which is one entry of an offer, while their rates and harms are within this factor of
+/// the lot's first flow. That keeps an offer of thousands of flows short.
 const SAME_LOT: f64 = 1.5;
-/// The load may still be rising, so this many times the excess is offered.
+/// A route offers up to this many times a tunnel's excess, because the load may still be rising.
 const AMPLE: f64 = 2.0;
-/// A flow that finds its detour taken may accept this many times the harm at which the auction cleared.
+/// A released flow may find that its planned detour has no room left. It then takes a longer one, at up to
+/// this many times the auction's clearing harm.
 const TOLERANCE: f64 = 3.0;
 
 /// Offers that have yet to be sent, and the moves that they stand for.
 pub(super) struct Draft {
     offers: BTreeMap<Tunnel, Offer>,
     pub moves: Vec<Move>,
-    /// One of the tunnels overflows.
+    /// One of the tunnels overflows, so the offers should not wait for more queries.
     pub losing: bool,
 }
 
+/// An offer that has been sent, and the owner's answer once it has come.
 #[derive(Clone, Debug)]
 struct Sent {
     bulk: bool,
@@ -38,9 +42,10 @@ struct Sent {
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Offers {
-    /// The tunnels that asked for one.
+    /// The tunnels that have asked for an offer. They are answered even if there is nothing to offer.
     pub asked_by: BTreeSet<Tunnel>,
-    /// The offers said that the route is on hold, so a release is an excuse.
+    /// The offers said that the route is on hold. An owner releases such a route only for its own growth, so
+    /// a release excuses the change.
     pub held: bool,
     sent: BTreeMap<Tunnel, Sent>,
 }
@@ -62,7 +67,8 @@ impl Offers {
         self.sent.get_mut(&tunnel).map(|it| it.release = Some(release)).is_some()
     }
 
-    /// Plans to relieve each tunnel in use that is full or crowded, as far as the hold may allow.
+    /// Prepares an offer for each tunnel in use that is full or crowded with bulk, unless the hold is sure to
+    /// forbid leaving it.
     pub fn draft(
         &mut self,
         node: &Node<'_>,
@@ -85,7 +91,7 @@ impl Offers {
         let excess = |(tunnel, hop): (&Tunnel, &Hop)| {
             let offer = offers.get(tunnel).filter(|_| hop.full)?;
             let load = (hop.firm + offer.hidden).max(offer.sending);
-            Some((*tunnel, (AMPLE * (load - FILL * hop.capacity), f64::INFINITY)))
+            Some((*tunnel, Relief { rate: AMPLE * (load - FILL * hop.capacity), most_harm: f64::INFINITY }))
         };
         planner.shed(busy.iter().filter_map(excess).collect(), &BTreeMap::new());
         let crowded = busy.iter().filter(|(_, hop)| !hop.full && !self.held);
@@ -107,7 +113,7 @@ impl Offers {
                 self.sent.insert(tunnel, Sent { bulk: offer.bulk, flows, release: None });
             }
             if !offer.lots.is_empty() || self.asked_by.contains(&tunnel) {
-                node.notify(tunnel.0, Body::Offer(offer));
+                node.notify(tunnel.owner, Body::Offer(offer));
             }
         }
     }
@@ -118,22 +124,24 @@ impl Offers {
             .filter_map(|(&tunnel, sent)| Some((tunnel, sent, sent.release.filter(|it| it.rate > 0.0)?)))
     }
 
-    /// Whether a tunnel that overflows has released anything.
+    /// Whether a tunnel that has released firm load is overflowing, or may be for lack of a recent report.
     pub fn is_losing(&self, reports: &Reports) -> bool {
         self.released()
             .any(|(tunnel, sent, _)| !sent.bulk && reports.get(tunnel).is_none_or(Hop::is_overflowing))
     }
 
-    /// Whether less is to leave a tunnel than it has released.
+    /// Whether some tunnel's `relief`, the load that is sure to leave it, falls short of the firm load that
+    /// it has released.
     pub fn is_short(&self, relief: impl Fn(Tunnel) -> Rate) -> bool {
         self.released().any(|(tunnel, sent, release)| !sent.bulk && relief(tunnel) < ROUNDING * release.rate)
     }
 
-    /// Plans moves for what has been released, beyond the `relief` that each tunnel is sure of.
+    /// Plans moves for the load that has been released, less the `relief` that each tunnel is already sure
+    /// of.
     pub fn carry_out(
         &self,
         planner: &mut Planner<'_>,
-        known: (&Survey, &Reports),
+        known @ (survey, reports): (&Survey, &Reports),
         relief: impl Fn(Tunnel) -> Rate,
     ) {
         let (mut firm, mut bulk, mut harms) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
@@ -142,41 +150,44 @@ impl Offers {
             if sent.bulk {
                 bulk.insert(tunnel, rate);
             } else {
-                let urgent = price == 0.0 || known.1.get(tunnel).is_some_and(Hop::is_overflowing);
-                firm.insert(tunnel, (rate, if urgent { f64::INFINITY } else { TOLERANCE * price }));
+                let urgent = price == 0.0 || reports.get(tunnel).is_some_and(Hop::is_overflowing);
+                let most_harm = if urgent { f64::INFINITY } else { TOLERANCE * price };
+                firm.insert(tunnel, Relief { rate, most_harm });
                 harms.extend(sent.flows.iter().copied());
             }
         }
         let Some((.., Release { dest, .. })) = self.released().next() else { return };
-        // No other change may follow for a minute. So whatever the route overfills by itself is put right by this one.
-        for tunnel in known.0.paths.values().flatten().map(|step| step.tunnel) {
-            let Some(hop) = known.1.get(tunnel).filter(|hop| hop.measured) else { continue };
+        // No other change may follow for a minute. So this change also relieves every tunnel that the route
+        // overfills by itself, whether or not that tunnel has released anything.
+        for tunnel in survey.paths.values().flatten().map(|step| step.tunnel) {
+            let Some(hop) = reports.get(tunnel).filter(|hop| hop.measured) else { continue };
             let excess =
                 Offer::describing(dest, tunnel, known).sending - relief(tunnel) - FILL * hop.capacity;
-            if excess > firm.get(&tunnel).map_or(0.0, |it| it.0) {
-                firm.insert(tunnel, (excess, f64::INFINITY));
+            if excess > firm.get(&tunnel).map_or(0.0, |it| it.rate) {
+                firm.insert(tunnel, Relief { rate: excess, most_harm: f64::INFINITY });
             }
         }
         planner.shed(firm, &harms);
         planner.spread(bulk);
     }
 
-    /// Tells each owner that released anything how much has left.
+    /// Tells each owner that released some load how much of it has really left.
     pub fn close(&self, node: &mut Node<'_>, dest: NodeId, relief: impl Fn(Tunnel) -> Rate) {
         for (tunnel, ..) in self.released() {
-            node.notify(tunnel.0, Body::Amend { link: tunnel.1, dest, rate: relief(tunnel) });
+            node.notify(tunnel.owner, Body::Amend { link: tunnel.link, dest, rate: relief(tunnel) });
         }
     }
 }
 
 impl Offer {
-    /// An offer without lots, which says what these flows send into the tunnel.
+    /// An offer that has no lots yet. It says how much firm load the route sends towards the tunnel, and how
+    /// much of that the tunnels before it drop.
     fn describing(
         dest: NodeId,
         tunnel: Tunnel,
         (Survey { flows, paths }, reports): (&Survey, &Reports),
     ) -> Self {
-        let mut offer = Self::none(tunnel.1, dest);
+        let mut offer = Self::none(tunnel.link, dest);
         for (&id, path) in paths {
             let Some(at) = path.iter().position(|step| step.tunnel == tunnel) else { continue };
             let is_firm =

@@ -1,4 +1,5 @@
-//! Room for all that the vector carries, on the way by a better next hop.
+//! Before the distance vector takes a better next hop, claims room along the new path for all the traffic
+//! that would follow it.
 
 use super::claims::fresh;
 use crate::ingress::probes::{Probes, links, steps};
@@ -12,14 +13,15 @@ use crate::{LinkId, NodeId, PathId};
 pub(super) struct Reroute {
     dest: NodeId,
     link: LinkId,
-    /// Of the latest probe, and what the latest to come back saw.
+    /// The ticket of the latest probe along the new path.
     pub ticket: u16,
+    /// The reports in the latest probe that came back.
     hops: Option<Vec<Hop>>,
     pub granted: bool,
 }
 
 impl Reroute {
-    /// Asks where the next hop leads.
+    /// Sends a probe through `link`, to learn which tunnels the path through that next hop crosses.
     pub fn explore(node: &mut Node<'_>, probes: &mut Probes, dest: NodeId, link: LinkId) -> Self {
         let ticket = probes.send(node, (dest, None), vec![link], Purpose::Query(0.0));
         Self { dest, link, ticket, hops: None, granted: false }
@@ -35,7 +37,8 @@ impl Reroute {
         self.hops.as_ref().map(|hops| steps(me, hops))
     }
 
-    /// Gives the claim's ticket, if one is needed.
+    /// Claims room on the tunnels of the new path that the `present` path does not cross. Returns the claim's
+    /// ticket, or `None` if the new path is unknown.
     pub fn claim(&mut self, node: &mut Node<'_>, probes: &mut Probes, present: &[Step]) -> Option<u16> {
         self.granted = false;
         let (to, rate) = (self.path(node.me())?, node.vector_rate(self.dest));
@@ -45,7 +48,7 @@ impl Reroute {
         Some(self.ticket)
     }
 
-    /// Changes the next hop, unless the hold or feasibility has come to forbid that.
+    /// Changes the next hop. Returns false if the hold or the feasibility condition has come to forbid that.
     pub fn take(&self, node: &mut Node<'_>, route: &mut Route) -> bool {
         let switched = node.routes.switch(node.now, self.dest, self.link);
         if switched {

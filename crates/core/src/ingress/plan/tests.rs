@@ -9,14 +9,17 @@ const DEST: NodeId = NodeId(9);
 
 fn first(road: u16) -> Step {
     Step {
-        tunnel: (NodeId(1), LinkId(road)),
+        tunnel: Tunnel { owner: NodeId(1), link: LinkId(road) },
         to: NodeId(2 + road),
         cost: Metric(ROADS[usize::from(road)] / 2),
     }
 }
 
 fn road(road: u16) -> Vec<Step> {
-    vec![first(road), Step { tunnel: (first(road).to, LinkId(0)), to: DEST, ..first(road) }]
+    vec![
+        first(road),
+        Step { tunnel: Tunnel { owner: first(road).to, link: LinkId(0) }, to: DEST, ..first(road) },
+    ]
 }
 
 /// A tunnel of 100 MB/s with this much firm load.
@@ -31,9 +34,10 @@ fn moves(
     (on, rates, elastic): (u16, &[Rate], bool),
     plan: impl FnOnce(&mut Planner<'_>),
 ) -> Vec<(Rate, u16, bool)> {
-    let adjacency = |step: &Step| Adjacency { link: step.tunnel.1, to: step.to, cost: step.cost, fits: None };
+    let adjacency =
+        |step: &Step| Adjacency { link: step.tunnel.link, to: step.to, cost: step.cost, fits: None };
     let mut lists: BTreeMap<_, Vec<_>> = BTreeMap::new();
-    (0..3).flat_map(road).for_each(|step| lists.entry(step.tunnel.0).or_default().push(adjacency(&step)));
+    (0..3).flat_map(road).for_each(|step| lists.entry(step.tunnel.owner).or_default().push(adjacency(&step)));
     let graph = Graph::new(NodeId(1), lists.iter().map(|(&node, list)| (node, &list[..])));
     let mut reports = Reports::default();
     hops.into_iter().for_each(|hop| reports.learn(Time(0), NodeId(1), hop));
@@ -49,13 +53,13 @@ fn moves(
     let refusals = Refusals::default();
     let mut planner = Planner::new((&graph, &reports, &refusals), DEST, &paths, (0..).zip(rates).map(flow));
     plan(&mut planner);
-    planner.moves.iter().map(|it| (it.flow.rate / 1e6, it.to[0].tunnel.1.0, it.pressing)).collect()
+    planner.moves.iter().map(|it| (it.flow.rate / 1e6, it.to[0].tunnel.link.0, it.pressing)).collect()
 }
 
 fn shed(firm: [Rate; 3], rates: &[Rate], wanted: Rate, most_harm: f64) -> Vec<(Rate, u16, bool)> {
     let hops = [0, 1, 2].map(|road| loaded(road, firm[usize::from(road)]));
     moves(hops, (0, rates, false), |it| {
-        it.shed([(first(0).tunnel, (wanted * 1e6, most_harm))].into(), &BTreeMap::new())
+        it.shed([(first(0).tunnel, Relief { rate: wanted * 1e6, most_harm })].into(), &BTreeMap::new())
     })
 }
 
@@ -68,8 +72,10 @@ fn the_heaviest_flows_leave_by_the_nearest_road_with_room_until_enough_has_gone(
 #[test]
 fn the_flow_that_was_offered_at_the_least_harm_leaves_and_not_the_heaviest() {
     let hops = [loaded(0, 105.0), loaded(1, 75.0), loaded(2, 0.0)];
-    let (wanted, harms) =
-        ([(first(0).tunnel, (8e6, f64::INFINITY))], [(FlowId(0), 1000.0), (FlowId(1), 250.0)]);
+    let (wanted, harms) = (
+        [(first(0).tunnel, Relief { rate: 8e6, most_harm: f64::INFINITY })],
+        [(FlowId(0), 1000.0), (FlowId(1), 250.0)],
+    );
     let moves = moves(hops, (0, &[30.0, 8.0], false), |it| it.shed(wanted.into(), &harms.into()));
     assert_eq!(moves, [(8.0, 1, false)]);
 }

@@ -1,7 +1,8 @@
-//! Where a route's new flows start. Placing one is no change, so this alone keeps flows that come and go from
-//! overflowing a tunnel while the route is on hold.
+//! Chooses the path on which a route's new flows start. Placing a new flow does not count as a change, so
+//! this is what keeps flows that come and go from overflowing a tunnel while the route is on hold.
 //!
-//! A new flow takes the path on which it would lose least, and of those without loss the cheapest in delay and tolls.
+//! A new flow takes the path that would overflow least. Among paths that would not overflow, it takes the one
+//! with the least sum of delay and tolls. A *toll* is a penalty for a nearly full tunnel.
 
 use super::{KEPT_UNUSED, Path, Route, carried};
 use crate::admission::room::OVERFLOWING;
@@ -11,32 +12,43 @@ use crate::node::{Node, typical_rate};
 use crate::wire::Hop;
 use crate::{Flow, Metric, PathId, Rate, Span, Time};
 
-/// A route with this many flows is likely to gain another soon, and one like them.
+/// A route with at least this many flows is likely to gain another soon, and one like those that it has.
 pub(in crate::ingress) const FEW_FLOWS: usize = 5;
-/// How often it chooses again between probes, while so few more could overflow a path.
+/// How often the path for new flows is chosen again between probes, while a few more flows could overflow one
+/// of the paths. It is just longer than a reading of the flows is kept, so each choice sees new rates.
 const CHOOSE_EVERY: Span = Span::millis(101);
 
-/// A tunnel's price begins to count at this fullness, just past Locality's room, and counts once for each step above it.
-const PRICED: (f64, f64) = (0.82, 0.04);
-/// From this fullness, just past where grants stop, any tunnel repels new flows: by a millisecond times the steps squared.
-const REPELLING: (f64, f64) = (0.88, 0.02);
+/// From this fullness on, a tunnel's toll includes its clearing harm: the harm to the flows that last had to
+/// leave it. It lies just above the 80% up to which the promise of Locality says that a path has room.
+const HARM_COUNTS_FROM: f64 = 0.82;
+/// The clearing harm counts once for each step of this much fullness above [`HARM_COUNTS_FROM`].
+const HARM_STEP: f64 = 0.04;
+/// From this fullness on, every tunnel has a toll, even one that has never shed a flow. It lies just above
+/// the 87% at which grants stop.
+const REPELS_FROM: f64 = 0.88;
+/// That part of the toll is a millisecond times the square of the number of these steps above
+/// [`REPELS_FROM`].
+const REPEL_STEP: f64 = 0.02;
 
-/// The delay that a new flow of this rate would meet on a tunnel, or cause to others, in microseconds. `hop` includes it.
+/// The delay that a new flow of this rate would meet on a tunnel or cause to others, in microseconds. The
+/// load in `hop` must already include the flow.
 ///
-/// So flows that come and go keep a full tunnel at about the level at which grants stop.
+/// The tolls rise so that flows that come and go keep a full tunnel at about the level at which grants stop.
 fn toll(hop: &Hop, rate: Rate) -> f64 {
-    let steps = |(mark, step): (f64, f64)| (hop.fullness() - mark).max(0.0) / step;
-    hop.price * rate / 1e6 * steps(PRICED) + 1_000.0 * steps(REPELLING).powi(2)
+    let steps = |mark: f64, step: f64| (hop.fullness() - mark).max(0.0) / step;
+    hop.price * rate / 1e6 * steps(HARM_COUNTS_FROM, HARM_STEP)
+        + 1_000.0 * steps(REPELS_FROM, REPEL_STEP).powi(2)
 }
 
 impl Route {
-    /// The path's tunnels as last reported, with what this route has put on them since, and `more`.
+    /// The path's tunnels as last reported, with their loads raised by `more` and by what this route has put
+    /// on them since the report.
     fn hops_with(&self, path: &Path, flows: &[Flow], more: Rate) -> impl Iterator<Item = Hop> {
         let unreported: Vec<_> =
             self.paths.iter().map(|(&id, it)| (it, carried(flows, id) - it.reported)).collect();
         path.steps.iter().zip(&path.hops).map(move |(step, hop)| {
             let sharing = unreported.iter().filter(|(other, _)| crosses(&other.steps, step.tunnel));
-            Hop { firm: hop.firm + sharing.map(|it| it.1).sum::<Rate>() + more, ..*hop }
+            Hop { firm: hop.firm + sharing.map(|(_, rate)| rate).sum::<Rate>() + more, ..*hop }
         })
     }
 
@@ -53,11 +65,11 @@ impl Route {
             ((overflow * 1e3) as u32, delay + Metric(tolls as u32), id)
         };
         let open = |&(&id, path): &(&PathId, &Path)| {
-            // Nothing is known yet of a new flow's packets.
+            // The size of a new flow's packets is unknown, so it avoids a detour that drops large ones.
             let whole = path.hops.iter().all(|hop| hop.fits.is_none());
             id == PathId::VECTOR || whole && node.now - path.used < KEPT_UNUSED
         };
-        self.paths.iter().filter(open).map(cost).min().map_or(PathId::VECTOR, |cheapest| cheapest.2)
+        self.paths.iter().filter(open).map(cost).min().map_or(PathId::VECTOR, |(.., id)| id)
     }
 
     pub(super) fn choose_newborn(&mut self, node: &mut Node<'_>) {
@@ -69,7 +81,8 @@ impl Route {
         }
     }
 
-    /// Chooses again if the next probe might come too late. Gives the time at which to call it again.
+    /// Chooses the path for new flows again if a few more could overflow a path before the next probe.
+    /// Returns when to call it again.
     pub fn watch_births(&mut self, node: &mut Node<'_>) -> Time {
         let flows = node.flows(self.dest);
         let few = (FEW_FLOWS - 1) as Rate * typical_rate(&flows);

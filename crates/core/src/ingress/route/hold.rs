@@ -1,8 +1,10 @@
-//! When a route may change: once in a hold, unless it is excused.
+//! Decides when a route may change. A change starts the *hold*, a minute in which the next change needs an
+//! excuse.
 //!
-//! The hold itself is the vector's, so that a next hop and the detours share it. There are two excuses: a *window*,
-//! after a change of topology on a path that the flows use, and *growth* by the route's own new flows at a tunnel that
-//! overflows. A change that could wait takes neither. Growth never moves a flow that has moved within the hold.
+//! The hold's timer belongs to the distance vector, so that the next hop and the detours share it. There are
+//! two excuses. One is the settling *window* that follows a change of topology on a path that the flows use.
+//! The other is *growth*: the route's own new flows have made a tunnel overflow. A change that could wait
+//! uses neither excuse, and growth never moves a flow that has already moved within the hold.
 
 use super::{Route, carried};
 use crate::ingress::plan::crosses;
@@ -12,16 +14,20 @@ use crate::routes::SETTLING;
 use crate::wire::{Growth, Hop};
 use crate::{Flow, FlowId, PathId, Span, Time};
 
+/// How long the forwarding plane's meter takes to show the full rate of a new flow.
 const METERED_WITHIN: Span = Span::millis(300);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Hold {
-    /// Until then, a change of topology on one of the paths excuses changes.
+    /// Until this time, a change of topology on one of the route's paths excuses changes.
     excused_until: Time,
-    /// The hold as the flows have seen it: a repair of the vector ends it only if they are on the vector.
+    /// The end of the hold for a route whose flows are all on detours. A repair of the next hop ends the
+    /// vector's hold, but has not moved those flows, and so must not free them.
     held_until: Time,
-    /// The last change, from which growth counts, and whether flows that began just before it are still being metered.
+    /// When the route last changed. Growth is counted from then.
     changed: Time,
+    /// Flows that began just before that change are still being metered, so the paths' baselines may yet
+    /// rise.
     baseline_is_open: bool,
 }
 
@@ -30,13 +36,14 @@ impl Route {
         self.hold.excused_until = self.hold.excused_until.max(until);
     }
 
-    /// A change of topology on a path, whose window ends at `until`, bears on the route only if flows have used the
-    /// path since.
+    /// Whether a change of topology on the path, whose window ends at `until`, bears on this route. It does
+    /// only if flows have used the path since the change.
     pub(super) fn bears(&self, id: PathId, until: Time) -> bool {
         !self.has_detours() || self.paths.get(&id).is_some_and(|path| path.used + SETTLING >= until)
     }
 
-    /// What is left of the vector's window, if that bears on the flows.
+    /// What is left of the window in which flows may leave an overflow on the vector's path. It is zero if no
+    /// flow has used that path.
     fn window(&self, node: &Node<'_>) -> Span {
         let window = node.routes.spill_window(node.now, self.dest);
         if self.bears(PathId::VECTOR, node.now + window) { window } else { Span::ZERO }
@@ -59,7 +66,7 @@ impl Route {
         node.routes.hold_left(node.now, self.dest).max(self.hold.held_until - node.now)
     }
 
-    /// Whether the hold forbids leaving a tunnel that is in this state.
+    /// Whether the hold forbids the route's flows to leave the tunnel that `hop` describes.
     pub fn is_held_on(&self, node: &Node<'_>, hop: &Hop) -> bool {
         match hop.is_overflowing() {
             _ if self.window(node) > Span::ZERO => false,
@@ -68,13 +75,13 @@ impl Route {
         }
     }
 
-    /// Spends the hold on a change that could wait. False if it must.
+    /// Starts the hold for a change that could wait. Returns false if the route is already on hold.
     pub fn begin_shortcut(&self, node: &mut Node<'_>) -> bool {
         node.now >= self.hold.held_until && node.routes.begin_hold(node.now, self.dest)
     }
 
-    /// Accounts for a change that a full tunnel forces. False if the hold forbids it. `grown` says that the route's own
-    /// new flows have filled the tunnel.
+    /// Updates the hold for a move off a full tunnel. Returns false if the hold forbids the move. `grown`
+    /// says that the route's own new flows have filled the tunnel.
     pub fn begin_spill(&mut self, node: &mut Node<'_>, grown: bool) -> bool {
         let settling = node.routes.window(node.now, self.dest);
         if settling > Span::ZERO && self.bears(PathId::VECTOR, node.now + settling) {
@@ -87,8 +94,8 @@ impl Route {
         true
     }
 
-    /// False if the flow has moved within the last hold and no change of topology excuses another move. So it
-    /// cannot go back. A policer's window is too short to count.
+    /// Whether the flow may be moved. One that has moved within the hold may not, so that it cannot go back,
+    /// unless a change of topology excuses it. The short window that a new policer opens is no such excuse.
     pub fn may_move(&self, node: &Node<'_>, flow: FlowId) -> bool {
         self.excused_for(node) > POLICER_WINDOW
             || self.moved.get(&flow).is_none_or(|(_, stays_until)| node.now >= *stays_until)
@@ -96,7 +103,7 @@ impl Route {
 
     /// How much more these flows send into the tunnel than the route did at its last change.
     ///
-    /// If that was a change of the vector alone, nothing was noted then, and no growth counts.
+    /// If only the vector's next hop changed then, no baseline was noted, and the growth is given as zero.
     pub fn growth(&self, node: &Node<'_>, flows: &[Flow], tunnel: Tunnel) -> Growth {
         let age = node.routes.law.hold - self.hold_left(node);
         let noted = node.now - self.hold.changed <= age + METERED_WITHIN && !self.hold.baseline_is_open;
@@ -106,8 +113,8 @@ impl Route {
         Growth { rate: if noted { rate } else { 0.0 }, seconds }
     }
 
-    /// Gives the time at which to call it again. A flow that began just before the last change was not yet metered in
-    /// full, and must not pass for growth since.
+    /// Raises the baselines once the flows that began just before the last change are metered in full, so
+    /// that those do not pass for growth. Returns when to call it again.
     pub fn finish_baseline(&mut self, node: &mut Node<'_>) -> Time {
         if self.hold.baseline_is_open && node.now >= self.hold.changed + METERED_WITHIN {
             let flows = node.flows(self.dest);

@@ -16,27 +16,33 @@ use crate::node::Node;
 use crate::wire::{Class, Hop, Purpose};
 use crate::{Cause, DetourView, Detours, Event, Flow, FlowId, Metric, NodeId, PathId, Rate, Span, Time};
 
-/// Besides the vector's.
+/// The most paths that a route may have besides the vector's. Each one costs regular probes.
 pub(super) const MOST_DETOURS: usize = 15;
-/// A detour is dropped if no probe sent this recently has come back. Repair rests on this alone.
+/// A detour is dropped if no probe sent this recently has come back. Even if every notice of a failure is
+/// lost, its flows are then back on the vector within the 10 s that the promise of Repair allows.
 const CONFIRMED_WITHIN: Span = Span::secs(7);
-/// Probes travel with hellos if they are at least this far apart.
+/// Probes that are at least this far apart wait for hellos and share their packets. More frequent ones cannot
+/// afford the wait.
 const LEISURELY: Span = Span::secs(1);
-/// A detour without flows takes new ones for this long. It is dropped so much later, when the last would have shown.
+/// A detour without flows is still offered to new flows for this long.
 const KEPT_UNUSED: Span = Span::secs(26);
+/// After [`KEPT_UNUSED`], a detour is kept for this much longer, so that a flow that has just started on it
+/// shows in the meter before it is dropped.
 const RETIRED_FOR: Span = Span::secs(4);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Path {
-    /// The vector's are empty until it has been probed.
+    /// For the vector's path, these are empty until it has been probed.
     pub steps: Vec<Step>,
-    /// What the last probe to come back saw, and when that had left.
+    /// The reports in the last probe that came back.
     pub hops: Vec<Hop>,
+    /// When that probe was sent.
     pub confirmed: Time,
-    /// How much of this route's traffic those hops include.
+    /// How much of this route's traffic the loads in `hops` include.
     reported: Rate,
+    /// When a flow was last seen on the path.
     used: Time,
-    /// What it carried just after the route's last change.
+    /// What the path carried just after the route's last change. Growth is measured against it.
     baseline: Rate,
 }
 
@@ -46,6 +52,7 @@ pub(super) struct Route {
     pub paths: BTreeMap<PathId, Path>,
     /// The path that each moved flow is on, and until when it is to stay there.
     moved: BTreeMap<FlowId, (PathId, Time)>,
+    /// The path on which new flows start.
     newborn: PathId,
     hold: Hold,
 }
@@ -71,15 +78,15 @@ impl Route {
     pub fn views(&self) -> Vec<DetourView> {
         let view = |(id, path): (PathId, &Path)| DetourView {
             id,
-            link: path.steps[0].tunnel.1,
+            link: path.steps[0].tunnel.link,
             nodes: nodes(&path.steps),
             metric: length(&path.steps),
         };
         self.detours().map(view).collect()
     }
 
-    /// Takes the map's shortest path for the vector's, if that is needed to explain why the route crosses the tunnel.
-    /// False if the tunnel is on none of the paths even so.
+    /// Returns whether one of the route's paths crosses the tunnel. If none is known to, but the map's
+    /// shortest path does, that path is taken to be the vector's.
     pub fn guess_vector(&mut self, graph: &Graph, tunnel: Tunnel) -> bool {
         if self.paths.values().any(|path| crosses(&path.steps, tunnel)) {
             return true;
@@ -90,13 +97,14 @@ impl Route {
         true
     }
 
-    /// False if the last probe of one of the paths found no room on the tunnel for so much more.
+    /// False if the last probe of one of the route's paths found less room than `rate` on the tunnel.
     pub fn may_have_room(&self, tunnel: Tunnel, rate: Rate) -> bool {
         let mut hops = self.paths.values().flat_map(|path| path.steps.iter().zip(&path.hops));
         !hops.any(|(step, hop)| step.tunnel == tunnel && hop.measured && hop.room(Class::Steady, FILL) < rate)
     }
 
-    /// Probes each path that `is_stale` by when it was last confirmed. Gives the tickets.
+    /// Probes each path that `is_stale` picks, given its id and the time since it was confirmed. Returns the
+    /// probes' tickets.
     pub fn survey(
         &self,
         node: &mut Node<'_>,
@@ -109,11 +117,12 @@ impl Route {
         stale.into_iter().map(|(&id, _)| self.probe(node, probes, id, Purpose::Survey)).collect()
     }
 
-    /// Probes the paths, as is done once in each `period`.
+    /// Sends the regular probes that keep the paths confirmed. Call it once in each `period`.
     pub fn refresh(&self, node: &mut Node<'_>, probes: &mut Probes, period: Span) {
         let hurried = period < LEISURELY;
         for (&id, path) in &self.paths {
-            // The vector's path needs no confirming. It is probed only for its prices.
+            // The vector's path needs no confirming. It is probed only for the loads that place new flows,
+            // and so less often.
             if id != PathId::VECTOR || hurried || node.now - path.confirmed > period * 3 / 2 {
                 self.probe(node, probes, id, if hurried { Purpose::Survey } else { Purpose::Refresh });
             }
@@ -125,7 +134,8 @@ impl Route {
         probes.send(node, (self.dest, Some(id)), path.map_or(Vec::new(), |path| links(&path.steps)), purpose)
     }
 
-    /// Takes what a probe that left at `sent` saw of one of the paths.
+    /// Takes the reports in a probe of path `id` that was sent at `sent`. A detour is dropped if the probe
+    /// did not follow it to the destination.
     pub fn confirm(&mut self, node: &mut Node<'_>, id: PathId, sent: Time, hops: &[Hop]) {
         let Some(path) = self.paths.get_mut(&id).filter(|path| sent >= path.confirmed) else { return };
         let seen = steps(node.me(), hops);
@@ -135,7 +145,9 @@ impl Route {
             (path.steps, path.hops) = if whole { (seen, hops.to_vec()) } else { Default::default() };
             path.confirmed = sent;
         } else if whole && is_same(&path.steps, &seen) {
-            seen.iter().zip(hops).for_each(|(step, hop)| self.hear_report(node, sent, step.tunnel.0, hop));
+            seen.iter()
+                .zip(hops)
+                .for_each(|(step, hop)| self.hear_report(node, sent, step.tunnel.owner, hop));
             if let Some(path) = self.paths.get_mut(&id) {
                 (path.steps, path.hops, path.confirmed) = (seen, hops.to_vec(), sent);
             }
@@ -151,20 +163,21 @@ impl Route {
         self.choose_newborn(node);
     }
 
-    /// Leaves the detours across a tunnel that has failed. After a change of topology, it is enough that the tunnel is a last
-    /// resort or has become far worse than the vector. It was as `hop` says at some time after `since`.
+    /// Drops the detours that cross the reported tunnel, if it has failed or is too narrow for their flows'
+    /// packets. In a settling window, it is enough that the tunnel is a last resort, or that its cost has
+    /// jumped and makes the detour longer than the vector's path. The report was made no earlier than
+    /// `since`.
     pub fn hear_report(&mut self, node: &mut Node<'_>, since: Time, owner: NodeId, hop: &Hop) {
-        let vector = node.routes.metric(self.dest);
+        let (vector, tunnel) = (node.routes.metric(self.dest), Tunnel { owner, link: hop.link });
         let failed = |step: &Step, path: &Path| {
             let jumped = hop.window > Span::ZERO && has_jumped(step.cost, hop.cost);
             let dearest = if hop.window > Span::ZERO { LAST_RESORT } else { FAILED };
             hop.cost > dearest || jumped && length(&path.steps) - step.cost + hop.cost > vector
         };
-        let crosses =
-            |path: &Path| path.steps.iter().any(|it| it.tunnel == (owner, hop.link) && failed(it, path));
+        let crosses = |path: &Path| path.steps.iter().any(|it| it.tunnel == tunnel && failed(it, path));
         let flows = hop.fits.map_or(Vec::new(), |_| node.flows(self.dest));
         let too_large = |id, path: &Path| {
-            super::plan::crosses(&path.steps, (owner, hop.link))
+            super::plan::crosses(&path.steps, tunnel)
                 && flows.iter().any(|flow| flow.path == id && Some(flow.largest) > hop.fits)
         };
         if self.abandon(node, |id, path| crosses(path) || too_large(id, path)) {
@@ -180,16 +193,19 @@ impl Route {
         self.choose_newborn(node);
     }
 
-    /// Puts the flows of failed detours back on the vector. Like any repair, this waits for nobody. False if
-    /// no flow moved.
+    /// Drops the detours that `failed` picks, which puts their flows back on the vector. Like any repair,
+    /// this ignores the hold and asks for no room. Returns whether any flow moved.
     fn abandon(&mut self, node: &mut Node<'_>, failed: impl Fn(PathId, &Path) -> bool) -> bool {
         let lost: Vec<_> = self.detours().filter(|&(id, path)| failed(id, path)).collect();
         if lost.is_empty() {
             return false;
         }
         let flows = node.flows(self.dest);
-        let left: Vec<_> =
-            lost.iter().filter(|it| carried(&flows, it.0) > 0.0).map(|it| nodes(&it.1.steps)).collect();
+        let left: Vec<_> = lost
+            .iter()
+            .filter(|(id, _)| carried(&flows, *id) > 0.0)
+            .map(|(_, it)| nodes(&it.steps))
+            .collect();
         let moved = !left.is_empty();
         if moved {
             let joined = vec![nodes(&self.paths[&PathId::VECTOR].steps)];
@@ -224,7 +240,8 @@ impl Route {
         node.routes.set_detours(self.dest, detours);
     }
 
-    /// Makes one change of all these moves, each with what the probe that claimed its room saw.
+    /// Carries out all these moves as one change. Each move comes with the reports in the probe that claimed
+    /// its room.
     pub fn change(&mut self, node: &mut Node<'_>, moves: &[(Move, Vec<Hop>)], next_id: &mut u16) {
         let (now, before) = (node.now, node.flows(self.dest));
         let running: BTreeSet<_> = before.iter().map(|flow| flow.id).collect();
@@ -249,14 +266,14 @@ impl Route {
             joined.insert(nodes(&it.to));
         }
         if !moves.is_empty() {
-            let spilled = moves.iter().any(|it| !it.0.relieves.is_empty());
+            let spilled = moves.iter().any(|(it, _)| !it.relieves.is_empty());
             let (left, joined) = (left.into_iter().collect(), joined.into_iter().collect());
             let cause = if spilled { Cause::Spill } else { Cause::Better };
             node.routes.record_change(Event::Detour { dest: self.dest, cause, left, joined });
             self.newborn = self.cheapest(node);
             self.publish(node);
         }
-        // The vector may have come to where a detour is.
+        // The vector may now follow the same tunnels as a detour, which is then no longer needed.
         let vector = self.paths[&PathId::VECTOR].steps.clone();
         self.retain(node, |_, path| !is_same(&path.steps, &vector));
         self.note_change(node);
