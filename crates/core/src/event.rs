@@ -1,4 +1,4 @@
-//! What the core tells its host has happened.
+//! The events that the core reports to the program that runs it.
 
 use serde::{Deserialize, Serialize};
 
@@ -27,19 +27,20 @@ pub enum Event {
         dest: NodeId,
         cause: Cause,
     },
-    /// Some of this node's own flows moved between its paths to the destination. With a [`Self::Route`] for the same
-    /// destination in the same table, that is one change.
+    /// Some of this node's own flows moved between its paths to the destination. If the same version of the
+    /// table also brings a [`Self::Route`] for that destination, the two count as one change.
     Detour {
         dest: NodeId,
         cause: Cause,
-        /// The paths that flows left, and those that they joined, as the nodes after this one. The vector's path is
-        /// empty if it is not known.
+        /// The paths that flows left, each as the nodes after this one. The vector's path is empty if it is not known.
         left: Vec<Vec<NodeId>>,
+        /// The paths that flows joined, in the same form.
         joined: Vec<Vec<NodeId>>,
     },
     /// A node's record arrived, changed or was forgotten.
     Record(NodeId),
-    /// The restart gate opened or closed.
+    /// The node began (true) or ceased (false) to relay other nodes' packets, because its restart gate opened
+    /// or closed.
     Transit(bool),
     /// Another node uses this node's id. Raised at most once a minute.
     DuplicateId,
@@ -51,7 +52,7 @@ pub enum Event {
 pub enum Condition {
     #[default]
     Sound,
-    /// It loses over 1% of some shape of packet, whatever its load.
+    /// It loses over 1% of some size or kind of packet, whatever its load.
     Lossy,
     /// One end has stopped hearing the other. The link carries no routes, and its epoch ends unless that passes.
     Suspended,

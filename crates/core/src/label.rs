@@ -31,17 +31,18 @@ impl Label {
         self.0 as u32
     }
 
-    /// The natural label of a node that lies `distance` behind this one.
+    /// The label that a node would naturally take if its next hop has this label and is `distance` away.
     pub(crate) fn behind(self, distance: Metric) -> Self {
         Self(self.0.saturating_add(distance.0.max(1).into()))
     }
 
-    /// The greatest label under this one. Under rank 0 lies the next seqno.
+    /// The greatest label that is less than this one. For rank 0, that is the highest rank of the next seqno.
     pub(crate) fn just_under(self) -> Self {
         Self(self.0.saturating_sub(1))
     }
 
-    /// The oldest label under this one that an origin can take, unless the seqnos have run out.
+    /// The label with the oldest seqno that is less than this one and has rank 0, as a destination's own
+    /// label must. It is `None` if the seqnos have run out.
     pub(crate) fn origin_under(self) -> Option<Self> {
         Some(Self::new(self.just_under().seqno(), 0)).filter(|&label| label < self)
     }

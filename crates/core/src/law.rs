@@ -5,21 +5,22 @@ use crate::rivals::RivalCost;
 
 #[derive(Clone, Copy, Debug)]
 pub struct Law {
-    /// Makes one link's rule for its cost, in place of the one that ignores our own load.
+    /// Makes a rival's cost rule for one link. It replaces Neap's cost, which ignores the node's own load.
     #[cfg(feature = "rivals")]
     pub cost: Option<fn() -> RivalCost>,
     /// Whether ingresses take detours round full tunnels.
     pub detours: bool,
     /// The least time between two optional changes of a route.
     pub hold: Span,
-    /// How long a route must stay better before it is taken, outside a settling window.
+    /// How long another next hop must stay better before it is taken, unless a change of topology has just
+    /// opened a settling window.
     pub dwell: Span,
     #[cfg(feature = "rivals")]
     pub repair: crate::Repair,
 }
 
 impl Law {
-    /// The hold is a little over the promised minute, for clocks that run fast.
+    /// Neap's own rules. The hold is a little over the promised minute, to allow for clocks that run fast.
     pub const NEAP: Self = Self {
         #[cfg(feature = "rivals")]
         cost: None,
@@ -46,7 +47,7 @@ impl Law {
     }
 }
 
-/// Constant answers, by which the branches for rivals are compiled out of the daemon.
+/// Without the feature these answers are constants, so the rivals' branches are compiled out of the daemon.
 #[cfg(not(feature = "rivals"))]
 impl Law {
     pub(crate) fn rival_cost(&self) -> Option<RivalCost> {

@@ -1,8 +1,16 @@
 //! Neap's routing protocol, free of I/O: time, randomness and packets go in, and actions come out.
 //!
-//! Start at [`Router`]. Beneath it, `link` measures each tunnel and carries messages over it reliably, `routes`
-//! is the distance vector, `map` lists the network's tunnels, `admission` shares out the room on our own, `ingress`
-//! puts our own flows on detours, and [`Table`] forwards packets.
+//! Start at [`Router`]. Beneath it:
+//!
+//! - `link` measures each tunnel and carries messages over it reliably;
+//! - `routes` is the distance vector ("the vector"), which gives each destination one next hop;
+//! - `map` lists all the tunnels in the network;
+//! - `admission` shares out the room on this node's tunnels;
+//! - `ingress` puts this node's own flows on detours round full tunnels;
+//! - [`Table`] decides where each data packet goes.
+//!
+//! The *host* is the program that runs a router: the daemon or the simulator. Repair and Locality, with
+//! capitals, are two of the promises in `docs/promises.md`. `docs/developing.md` has a glossary.
 
 mod admission;
 mod census;

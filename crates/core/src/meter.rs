@@ -1,4 +1,5 @@
-//! What the forwarding plane counts for the core. All counts only grow, wrap freely and leave out control packets.
+//! What the forwarding plane counts for the core. All counts only grow, and wrap freely. Except in
+//! [`Waited`], they leave out control packets.
 
 use crate::wire::OUTER_HEADERS;
 use crate::{FlowId, LinkId, NodeId, PathId, Rate, Time};
@@ -28,7 +29,7 @@ pub struct Flow {
     pub id: FlowId,
     /// The path that its last packet took.
     pub path: PathId,
-    /// Over the last second or so, or since it began, sized as in [`Count`].
+    /// Its rate over the last second or so, or since it began. Packets are sized as in [`Count`].
     pub rate: Rate,
     /// It is TCP or QUIC, so it slows down when it is held back.
     pub elastic: bool,
@@ -36,17 +37,17 @@ pub struct Flow {
     pub largest: u16,
 }
 
-/// What one ingress offers a link for one destination, be it this node or another.
+/// The traffic that one ingress, which may be this node, offers to a link for one destination.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Sender {
     pub ingress: NodeId,
     pub dest: NodeId,
-    /// As for a [`Flow`].
+    /// Measured in the same way as [`Flow::rate`].
     pub rate: Rate,
 }
 
-/// Packets from tunnels, control included, and how long they lay in all before a forwarding thread ran.
-/// Time behind other packets is left out, since our own load causes it.
+/// The number of packets read from tunnels, control included, and the total time that they lay in the socket
+/// before a forwarding thread ran. Time spent behind other packets is left out, since our own load causes it.
 #[derive(Clone, Copy, Debug, Default)]
 pub struct Waited {
     pub packets: u64,
@@ -60,7 +61,7 @@ pub trait Meter {
     /// Data that has gone into the link, including any that the socket or the tunnel then dropped.
     fn sent(&self, link: LinkId) -> Count;
 
-    /// Asked only of a link that is paced, or is about to be.
+    /// The counts of the link's queue in the node. The core asks only about a link that is paced, or is about to be.
     fn queued(&self, _: LinkId) -> Queued {
         Queued::default()
     }
@@ -68,7 +69,8 @@ pub trait Meter {
     /// Data received from the link that [`Table::admits`](crate::Table::admits) let in.
     fn received(&self, link: LinkId) -> Count;
 
-    /// The length of a datagram that counts as so many bytes on the link, or of the longest sent if that is less.
+    /// The length of a datagram that is `counted` as this many bytes on the link. It is never more than the
+    /// longest datagram that has been sent there.
     fn datagram_length(&self, _: LinkId, counted: usize) -> usize {
         counted.saturating_sub(OUTER_HEADERS)
     }
@@ -87,7 +89,7 @@ pub trait Meter {
         Vec::new()
     }
 
-    /// Whose traffic the link is offered, in any order. Some light senders may be missing.
+    /// The senders whose traffic is offered to the link, in any order. Some light ones may be missing.
     fn senders(&self, _: LinkId) -> Vec<Sender> {
         Vec::new()
     }

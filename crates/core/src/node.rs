@@ -1,4 +1,4 @@
-//! The rest of a router, as admission and the ingress need it for one turn.
+//! [`Node`] lends the rest of a router to admission and the ingress, for the length of one call.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::sync::Arc;
@@ -8,22 +8,27 @@ use crate::routes::Routes;
 use crate::wire::{Body, MAX_HOPS, Message, Notice, Probe, Purpose};
 use crate::{Flow, LinkId, Meter, NodeId, PathId, Rate, Sender, Span, Time, Usage};
 
-/// Reading the flows or a link's senders scans a table, so a reading serves for this long.
+/// How long a reading of the flows or of a link's senders is reused. Each reading scans a table of the
+/// forwarding plane, which is too slow to do at every call.
 const READING_KEEPS: Span = Span::millis(100);
 
-/// Routes may retreat from a policer for as long as it is news, and for this long after.
+/// The settling window that a link reports while its policer is newly found. Routes may retreat from the
+/// policer in that time, in spite of their holds.
 pub(crate) const POLICER_WINDOW: Span = Span::secs(2);
 
-/// A refresh waits for hellos on this many hops, out and back. On any more it could come home too late.
+/// A refresh probe waits for a hello to travel with on its first so many hops, out and back. If it waited on
+/// more, it could come home after its detour had been dropped as unconfirmed.
 const LEISURELY_HOPS: usize = 9;
 
-/// What outlasts a turn.
+/// The state behind a [`Node`] that is kept from one call to the next.
 #[derive(Clone, Default)]
 pub(crate) struct Scratch {
-    /// Probes and notices to act on, each with the link that it came by unless it began here.
+    /// Probes and notices that wait to be handled. Each has the link that it came by, or `None` if it began
+    /// at this node.
     pub inbox: VecDeque<(Option<LinkId>, Message)>,
+    /// When the cached readings below were last thrown away.
     read: Time,
-    /// By destination, the heaviest first.
+    /// This node's running flows, sorted by destination and then heaviest first.
     flows: Option<Arc<[Flow]>>,
     typical: Rate,
     senders: BTreeMap<LinkId, Arc<[Sender]>>,
@@ -37,7 +42,8 @@ pub(crate) struct Node<'a> {
     pub meter: &'a dyn Meter,
 }
 
-/// The mean rate of the flows that cannot be bulk, if there are any.
+/// The mean rate of the flows that are not elastic, since an elastic one may be bulk and take any rate. If
+/// all are elastic, it is the mean of those.
 pub(crate) fn typical_rate(flows: &[Flow]) -> Rate {
     let mean = |elastic: bool| {
         let rates = flows.iter().filter(|flow| elastic || !flow.elastic).map(|flow| flow.rate);
@@ -59,7 +65,8 @@ impl Node<'_> {
         self.links.get(link.index())?.as_ref()?.usage(self.now)
     }
 
-    /// For how much longer a change in the link excuses the routes that cross it.
+    /// What is left of the link's settling window, in which the routes that cross it may change in spite of
+    /// their holds.
     pub fn window(&self, link: LinkId) -> Span {
         let policed = self.usage(link).is_some_and(|usage| usage.policed);
         self.routes.link_window(self.now, link).max(if policed { POLICER_WINDOW } else { Span::ZERO })
@@ -89,13 +96,13 @@ impl Node<'_> {
         }))
     }
 
-    /// What a new flow is expected to send, by all of ours.
+    /// The rate that a new flow is expected to have, judged by all of this node's flows.
     pub fn typical_rate(&mut self) -> Rate {
         self.all_flows();
         self.scratch.typical
     }
 
-    /// What the vector's next hop carries for `dest`, ours and others'.
+    /// The rate that this node sends to its next hop for `dest`, both its own traffic and what it relays.
     pub fn vector_rate(&mut self, dest: NodeId) -> Rate {
         let Some(link) = self.routes.table.next_hop(dest) else { return 0.0 };
         self.senders(link).iter().filter(|sender| sender.dest == dest).map(|sender| sender.rate).sum()

@@ -14,23 +14,23 @@ pub const MAX_NAME: usize = 63;
 pub struct Record {
     pub name: String,
     pub prefixes: Vec<IpNet>,
-    /// Optional on the wire, and dropped by a relay that does not know it.
+    /// This is optional on the wire. A relay of a release that does not know it drops it.
     pub roles: Option<Roles>,
 }
 
-/// What a record's prefixes are to their node.
+/// Says what kind of prefixes a record has, and how far other nodes should rely on them.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
 pub struct Roles {
-    /// So many of the first prefixes are the node's own addresses. The rest are networks behind it.
+    /// How many of the prefixes, from the first on, are the node's own addresses. The rest are networks behind it.
     pub addresses: u16,
-    /// Networks are missing because the node has lost its way to them. They still belong to the overlay.
+    /// The record leaves out some networks because the node has lost its way to them. They still belong to the overlay.
     pub suspended: bool,
     /// The node is drained or stopping, so a prefix that another node announces too should go there.
     pub drained: bool,
 }
 
-/// Names one version of a node's record. The origin draws a new one at every start and every change, so it
-/// needs neither a disk nor a clock. Editions have no order: a node takes the one that its next hop holds.
+/// Names one version of a node's record. The node draws a random one at every start and every change, so it
+/// needs neither a disk nor a clock. Editions have no order: every other node takes the one that its next hop has.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct Edition(pub u32);
 

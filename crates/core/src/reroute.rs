@@ -1,7 +1,8 @@
-//! When the vector takes a better next hop while the one in use still works.
+//! Decides when the distance vector takes a better next hop although the one in use still works.
 //!
-//! After a change of topology it takes a far better one at once, as it does a repair, and any herd is shed
-//! afterwards. Otherwise it waits for the news to settle, and for the new path to grant room for its traffic.
+//! Just after a change of topology, a far better next hop is taken at once, as in a repair, and any overload
+//! that results is shed afterwards. Otherwise the route waits for the news to settle, and for the new path to
+//! grant room for its traffic.
 
 use std::collections::{BTreeMap, BTreeSet};
 
@@ -12,19 +13,23 @@ use crate::node::Node;
 use crate::routes::{Urgency, margin, spans_last_resort};
 use crate::{LinkId, Metric, NodeId, Span, Time};
 
-/// How soon a route that waits to become feasible is looked at again, should no answer come.
+/// How soon a route is looked at again if it waits for a neighbour to become feasible and no answer comes.
 const ASK_AGAIN: Span = Span::millis(500);
-/// The same for one that was refused room.
+/// How long a route whose new path was refused room waits before it claims that room again.
 const CLAIM_AGAIN: Span = Span::secs(6);
-/// How long a route waits for a far shorter path that the map shows, which other nodes have yet to take.
-const PATIENCE: Span = Span::secs(4);
+/// If the map shows a path over a quarter shorter than the best on offer, the route waits up to this long for
+/// other nodes to take and announce it. Otherwise it would spend its hold on the second best.
+const WAIT_FOR_SHORTER: Span = Span::secs(4);
 
-/// A better next hop, since when it has been the best, and when to look at it again.
+/// A next hop that is better than the one in use, but has yet to be taken.
 #[derive(Clone, Copy)]
 struct Prospect {
     link: LinkId,
+    /// Since when it has been the best.
     since: Time,
+    /// When room was last claimed on the path through it.
     claimed: Option<Time>,
+    /// When to look at it again.
     due: Time,
 }
 
@@ -36,13 +41,13 @@ pub(crate) struct Rerouter {
 
 impl Rerouter {
     pub fn deadline(&self) -> Time {
-        self.timers.first().map_or(Time::NEVER, |timer| timer.0)
+        self.timers.first().map_or(Time::NEVER, |&(due, _)| due)
     }
 
-    /// Looks at one route that is restless or due. False if there is none.
+    /// Looks at one route that has just seen a better next hop, or whose timer is due. Returns false if there is none.
     pub fn tend_next(&mut self, node: &mut Node<'_>, ingress: &mut Ingress) -> bool {
         let now = node.now;
-        let due = || self.timers.first().filter(|timer| timer.0 <= now).map(|timer| timer.1);
+        let due = || self.timers.first().filter(|(due, _)| *due <= now).map(|&(_, dest)| dest);
         let Some(dest) = node.routes.restless.pop().or_else(due) else { return false };
         let known = self.prospects.remove(&dest).inspect(|it| _ = self.timers.remove(&(it.due, dest)));
         if let Some((best, _)) = node.routes.better(dest) {
@@ -58,7 +63,8 @@ impl Rerouter {
 }
 
 impl Prospect {
-    /// Gives the time at which to look again, unless the next hop has been taken.
+    /// Takes the next step towards the better next hop. Returns when to look again, or `None` if it has been
+    /// taken or is no longer worth taking.
     fn pursue(&mut self, node: &mut Node<'_>, ingress: &mut Ingress, dest: NodeId) -> Option<Time> {
         let (now, law) = (node.now, node.routes.law);
         let (best, gain) = node.routes.better(dest)?;
@@ -66,7 +72,8 @@ impl Prospect {
         if !settling && gain <= margin(best.metric) {
             return None;
         }
-        // A small gain can wait for room, or all would rush to the best of several like tunnels and overflow it.
+        // Only a large gain is taken at once. A small one waits for a grant of room, or all routes would rush
+        // to the best of several similar tunnels and overflow it.
         let prompt = settling && gain.0 > best.metric.plain().0 / 8 || gain > FAILED;
         let mut dwell = if prompt { Span::ZERO } else { law.dwell };
         if !best.feasible && !fleeing {
@@ -80,7 +87,7 @@ impl Prospect {
             && now >= ready
             && ingress.cx.map.graph(node, FRESH_MAP).distance(dest) < Metric(best.metric.0 / 4 * 3)
         {
-            ready = (self.since + PATIENCE).min(now + ASK_AGAIN);
+            ready = (self.since + WAIT_FOR_SHORTER).min(now + ASK_AGAIN);
         }
         if now < ready {
             return Some(ready);

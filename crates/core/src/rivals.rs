@@ -1,4 +1,5 @@
-//! The places at which the simulator puts a rival design in Neap's stead. The rivals themselves are in `neap-sim`.
+//! Hooks by which the simulator replaces parts of Neap with a rival design, to compare the two. The rivals
+//! themselves are in `neap-sim`.
 
 use crate::{Metric, Rate, Span, Time};
 
@@ -41,7 +42,7 @@ impl Clone for Box<dyn CostRule> {
 #[cfg(feature = "rivals")]
 pub(crate) type RivalCost = Box<dyn CostRule>;
 
-/// No link of the daemon has one.
+/// Without the feature this type has no values, so no link can have a rival's cost.
 #[cfg(not(feature = "rivals"))]
 #[derive(Clone)]
 pub(crate) enum RivalCost {}

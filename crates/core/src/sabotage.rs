@@ -17,6 +17,7 @@ pub enum Sabotage {
     Shedding,
 }
 
+/// A cost rule that gives every link the same cost.
 pub(crate) struct HopCount;
 
 impl CostRule for HopCount {

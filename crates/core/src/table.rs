@@ -1,7 +1,8 @@
 //! The forwarding table and the decision made for every data packet.
 //!
-//! Loop freedom rests on one rule here: a packet is never sent to a node on its trail. The rule needs no
-//! timing and no agreement between nodes, and holds on a detour as it does on the vector.
+//! Loop freedom rests on one rule here: a packet is never sent to a node on its *trail*, the list of visited
+//! nodes that it carries. The rule needs no timing and no agreement between nodes, and applies on a detour as
+//! it does on the distance vector's path.
 
 use std::sync::Arc;
 
@@ -21,11 +22,14 @@ pub struct Detours {
 impl Detours {
     /// The path that a flow takes now. `last` is the one that its last packet took, unless it is new.
     pub fn path_of(&self, flow: FlowId, last: Option<PathId>) -> (PathId, &[LinkId]) {
-        let id = match self.moved.binary_search_by_key(&flow, |moved| moved.0) {
+        let id = match self.moved.binary_search_by_key(&flow, |&(flow, _)| flow) {
             Ok(index) => self.moved[index].1,
             Err(_) => last.unwrap_or(self.newborn),
         };
-        self.paths.iter().find(|path| path.0 == id).map_or((PathId::VECTOR, &[]), |path| (id, &path.1))
+        self.paths
+            .iter()
+            .find(|(known, _)| *known == id)
+            .map_or((PathId::VECTOR, &[]), |(_, links)| (id, links))
     }
 }
 
@@ -48,7 +52,8 @@ pub enum Verdict {
     Send {
         link: LinkId,
         tag: EpochTag,
-        /// The link is the packet's next waypoint, and the rest go with it. If not, it loses any that it had.
+        /// True if the link is the packet's next waypoint, and its other waypoints travel on with it. If
+        /// false, the packet loses any waypoints that it had.
         on_detour: bool,
     },
     NoRoute,
@@ -64,6 +69,7 @@ struct Entry {
     detours: Option<Arc<Detours>>,
 }
 
+/// Destinations are stored in pages of this many, which snapshots share. A change then copies only one page.
 const PAGE: usize = 64;
 type Page = [Entry; PAGE];
 
@@ -75,7 +81,7 @@ pub struct Table {
     pub(crate) ports: Vec<Option<Port>>,
     /// Links whose neighbour has yet to send its table in this epoch, or has fallen silent. No waypoint leads onto them.
     pub(crate) unheard: Vec<LinkId>,
-    /// In bytes a second, for each link up to the last that has been paced. Zero is no limit.
+    /// Each link's pace in bytes a second, up to the last link that has been paced. Zero means that it is not paced.
     paces: Vec<u64>,
     pages: Vec<Option<Arc<Page>>>,
     #[cfg(feature = "sabotage")]
@@ -109,17 +115,18 @@ impl Table {
         *self.ports.get(link.index())?
     }
 
-    /// The same if waypoints may lead onto the link.
+    /// The link's port, if waypoints may lead onto the link.
     pub fn open_port(&self, link: LinkId) -> Option<Port> {
         self.port(link).filter(|_| !self.unheard.contains(&link))
     }
 
-    /// The most data to let into the link, sized as in [`Count`](crate::Count). The rest waits in the node.
+    /// The highest rate at which data may be let into the link, sized as in [`Count`](crate::Count). The rest
+    /// waits in the node.
     pub fn pace(&self, link: LinkId) -> Option<Rate> {
         self.paces.get(link.index()).filter(|&&pace| pace != 0).map(|&pace| pace as Rate)
     }
 
-    /// Says whether that is a change.
+    /// Returns whether the pace has changed.
     pub(crate) fn set_pace(&mut self, link: LinkId, pace: Option<Rate>) -> bool {
         let pace = pace.map_or(0, |pace| (pace as u64).max(1));
         if pace != 0 && self.paces.len() <= link.index() {
@@ -156,14 +163,16 @@ impl Table {
         self.entry_mut(dest).next_hop = link;
     }
 
-    /// In a snapshot, sends packets for the link's neighbour by it, whatever stale route there is. They end there, so cannot loop.
+    /// In a snapshot, routes packets for the link's neighbour over the link if they have no other route. They
+    /// end at that neighbour, so they cannot loop.
     pub fn lead_to_neighbour(&mut self, link: LinkId) {
         if let Some(port) = self.port(link) {
             self.set_next_hop(port.neighbour, Some(link));
         }
     }
 
-    /// They are only for packets that enter the overlay here. Without any, all flows follow the vector.
+    /// The detours to `dest`, which apply only to packets that enter the overlay at this node. Without any,
+    /// all flows follow the vector.
     pub fn detours(&self, dest: NodeId) -> Option<&Detours> {
         self.entry(dest)?.detours.as_deref()
     }

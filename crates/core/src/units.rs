@@ -29,16 +29,17 @@ impl LinkId {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct FlowId(pub u32);
 
-/// One of an ingress's paths to a destination. Numbers are not used again until they wrap.
+/// One of an ingress's paths to a destination. A number is not used again until the numbers wrap.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Hash, Serialize, Deserialize)]
 pub struct PathId(pub u16);
 
 impl PathId {
-    /// Wherever the next hops lead.
+    /// The distance vector's path, which goes wherever each node's next hop leads.
     pub const VECTOR: Self = Self(0);
 }
 
-/// Names a link epoch in the packets that travel inside it. The receiver chooses it, and it is never zero.
+/// Names a link's epoch, which is one spell from a handshake to a failure, in the packets that travel inside
+/// it. Each direction has its own tag, made from both ends' nonces. It is never zero.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct EpochTag(pub u32);
 
@@ -135,7 +136,7 @@ impl Metric {
         self != Self::INFINITE
     }
 
-    /// With so many microseconds more or less, unless it is infinite.
+    /// Adds `skew_us` microseconds, which may be negative. An infinite metric stays infinite.
     pub fn skewed(self, skew_us: i32) -> Self {
         if self.is_finite() { Self(self.0.saturating_add_signed(skew_us)) } else { self }
     }

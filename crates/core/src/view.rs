@@ -10,25 +10,26 @@ pub struct LinkView {
     pub neighbour: Option<NodeId>,
     /// The age of the epoch.
     pub up_for: Option<Span>,
-    /// Half the smallest recent round trip, plus the constant for a hop.
+    /// Half the smallest recent round trip, plus the 20 µs that every hop costs.
     pub distance: Metric,
-    /// Nothing while that stands for both.
+    /// The distance in each direction. It is `None` while `distance` stands for both.
     #[serde(default)]
     pub directions: Option<Directions>,
-    /// Everything that the cost has beyond the distance: other people's queues, loss, shunning and draining.
+    /// All that the link's cost has beyond its distance: other people's queues, loss, shunning and draining.
     pub price: Metric,
     /// The smoothed queueing delay towards the neighbour.
     pub queue: Span,
     pub condition: Condition,
-    /// The share of our packets that the tunnel loses by itself, 0 to 1, for the shape that fares worst.
+    /// The share of our packets that the tunnel loses whatever its load, 0 to 1, for the kind of packet that
+    /// fares worst.
     pub loss: f64,
     /// How long packets lie in the neighbour before it forwards them. It is zero on an ordinary host.
     pub neighbour_delay: Span,
-    /// All that is offered to the link.
+    /// All the traffic that is offered to the link, including any that the node's own queue drops.
     pub load: Rate,
     /// The most that is let into the link, while it is paced.
     pub pace: Option<Rate>,
-    /// Known only once the link has been full, or from a hint.
+    /// Known only once the link has been full, or from the configuration or the state file.
     pub capacity: Option<Rate>,
     /// How much longer the link is a last resort because it kept failing.
     pub shunned_for: Span,
@@ -39,12 +40,14 @@ pub struct LinkView {
 pub struct NextHopView {
     pub link: LinkId,
     pub neighbour: NodeId,
-    /// The route's metric, and the part of it that lies beyond the link.
+    /// The route's whole metric.
     pub metric: Metric,
+    /// The part of the metric that the neighbour announces, which lies beyond the link.
     pub announced: Metric,
 }
 
-/// A link's distance each way. The sum is measured. The split is an estimate, though one by which paths compare exactly.
+/// A link's distance each way. The sum is measured, but the split is an estimate. Its errors cancel between
+/// any two paths to the same node.
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]
 pub struct Directions {
     pub out: Metric,
@@ -53,7 +56,7 @@ pub struct Directions {
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct RouteView {
-    /// How much longer the hold forbids an optional change.
+    /// How much longer the route's hold forbids a change that could wait.
     pub held_for: Span,
     /// Every neighbour that announces the destination, best first.
     pub candidates: Vec<CandidateView>,
@@ -65,8 +68,9 @@ pub struct RouteView {
 #[derive(Clone, Debug, Serialize, Deserialize)]
 pub struct DetourView {
     pub id: PathId,
-    /// The first link, and the nodes after this one.
+    /// The detour's first link.
     pub link: LinkId,
+    /// The nodes on the detour after this one, in order.
     pub nodes: Vec<NodeId>,
     /// The sum of its links' costs.
     pub metric: Metric,
@@ -85,7 +89,7 @@ pub struct CandidateView {
 #[serde(rename_all = "snake_case")]
 pub enum Standing {
     InUse,
-    /// Not better by the hysteresis margin.
+    /// It is not better than the route in use by enough to be worth a change.
     Slower,
     /// Better, but not yet known to be free of loops.
     Unfeasible,
@@ -95,7 +99,7 @@ pub enum Standing {
     NoRoom,
 }
 
-/// Totals since the start.
+/// Totals since the router started.
 #[derive(Clone, Debug, Default, Serialize, Deserialize)]
 pub struct Counters {
     pub control_packets_sent: u64,
@@ -111,13 +115,13 @@ pub struct Counters {
     pub link_downs: u64,
     #[serde(default)]
     pub link_suspensions: u64,
-    /// Packets shaped like data that tested a link. They count as control packets too.
+    /// Padding packets, which are shaped like data and test a link for loss. They count as control packets too.
     #[serde(default)]
     pub padding_sent: u64,
     pub route_changes: u64,
     pub requests_sent: u64,
     pub seqno_rises: u64,
-    /// Requests for room along a path that this node began.
+    /// Claims, which ask for room along a path, that this node has sent.
     pub claims_sent: u64,
     /// Messages, grants and offers that were dropped because a queue or table was full.
     #[serde(default)]

@@ -1,8 +1,7 @@
 //! What an owner keeps for each queue that is busy or has granted room: its smoothed load, the grants and
 //! releases that have yet to show in that load, and the clearing harm of its last auction.
 //!
-//! *Firm* load is traffic that will not slow down. *Bulk* is heavy TCP or QUIC, which takes whatever it is
-//! given.
+//! *Firm* load is traffic that will not slow down. *Bulk* is heavy TCP or QUIC, which takes whatever it is given.
 
 use super::ledger::{Key, Ledger};
 use super::room::{BRIM, FILL, FULL, OVERFLOWING};
@@ -31,8 +30,8 @@ const FADING: Span = Span::secs(120);
 /// The most that noise and headroom may take together, as a share of the capacity. [`FILL`] less this is just
 /// over the 80% that the promise of Locality counts as room.
 const MOST_MARGIN: f64 = 0.068;
-/// The bulk load counts as it was at its last peak for this long. BBR's flows all but pause together every 10
-/// s, and that must not look like room.
+/// The bulk load counts as it was at its last peak for this long. BBR's flows all but pause together every 10 s,
+/// and that must not look like room.
 const LULL: Span = Span::millis(1500);
 
 #[derive(Clone, Debug, Default)]
@@ -97,8 +96,7 @@ impl Account {
             (self.bulk, self.bulk_flows, self.bulk_peaked) = (usage.bulk, usage.bulk_flows.round(), now);
         }
         (self.usage, self.observed) = (usage, now);
-        // Once the releases are dropped from the ledger, the load that left must not linger in the smoothed
-        // mean.
+        // Once the releases are dropped from the ledger, the load that left must not linger in the smoothed mean.
         if self.releases.is_carried_out(now) {
             (self.firm, self.releases) = (self.firm.min(usage.offered - usage.bulk), Ledger::default());
         }
@@ -141,8 +139,7 @@ impl Account {
         if full { staying - FILL * self.usage.capacity } else { 0.0 }
     }
 
-    /// Fills in `hop` with the queue's figures as a newcomer would find them, with all grants counted as
-    /// load.
+    /// Fills in `hop` with the queue's figures as a newcomer would find them, with all grants counted as load.
     pub fn describe(&self, hop: Hop) -> Hop {
         let firm = self.grants.highest(self.firm) + self.noise + self.headroom();
         let Usage { capacity, left, measured, .. } = self.usage;

@@ -34,8 +34,7 @@ fn lots(offers: &[Offer], admit: impl Fn(&Offer) -> bool) -> Vec<(usize, Lot)> {
 /// Releases firm load to clear `share` of the `excess`. Routes that are on hold come last, and only if their
 /// own new flows have caused an overflow.
 ///
-/// That growth is measured against the whole `line_rate`, even if other people's traffic takes most of the
-/// line.
+/// That growth is measured against the whole `line_rate`, even if other people's traffic takes most of the line.
 pub(super) fn shed(
     hop: &Hop,
     (mut excess, share): (Rate, f64),
@@ -55,8 +54,7 @@ pub(super) fn shed(
         let sum = |part: fn(&Offer) -> Rate| offers.iter().map(part).sum::<Rate>();
         excess += sum(|offer| offer.hidden).max(sum(|offer| offer.sending) - hop.firm);
     }
-    // If even all the offers together would leave the queue overflowing, slight senders on hold stay where
-    // they are.
+    // If even all the offers together would leave the queue overflowing, slight senders on hold stay where they are.
     let offered: Rate = lots.iter().map(|(_, lot)| lot.rate).sum();
     if excess - offered > (1.0 - FILL) * hop.capacity {
         lots.retain(|&(at, _)| !slight(at));

@@ -42,14 +42,12 @@ pub(crate) struct Admission {
     accounts: BTreeMap<Queue, Account>,
     rounds: BTreeMap<Queue, Shedding>,
     watchers: BTreeMap<LinkId, Watchers>,
-    /// Claims that wait for their link's capacity to be measured, each with the time at which it stops
-    /// waiting.
+    /// Claims that wait for their link's capacity to be measured, each with the time at which it stops waiting.
     waiting: Vec<(Time, LinkId, Probe)>,
     waiting_bytes: usize,
 }
 
-/// The queues that the link's traffic passes: its uplink, if it shares one, and its own. A link that is down
-/// has none.
+/// The queues that the link's traffic passes: its uplink, if it shares one, and its own. A link that is down has none.
 fn queues(node: &Node<'_>, link: LinkId) -> SmallVec<[(Queue, Usage); 2]> {
     let Some(usage) = node.usage(link) else { return SmallVec::new() };
     let uplink =
@@ -138,8 +136,7 @@ impl Admission {
         if let Some(queue) = self.tightest(node, offer.link).0.filter(|_| !offer.lots.is_empty()) {
             self.begin_round(node, queue, true);
         }
-        // The link and its uplink may each be running a round. One that has asked for this offer gets it
-        // first.
+        // The link and its uplink may each be running a round. One that has asked for this offer gets it first.
         let mut queues = queues(node, offer.link);
         queues.sort_by_key(|(queue, _)| {
             !self.rounds.get(queue).is_some_and(|round| round.awaits(ingress, offer.dest))

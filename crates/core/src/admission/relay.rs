@@ -1,5 +1,4 @@
-//! Passes probes along their paths, grants the room that they claim, and tells their ingresses when a tunnel
-//! fails.
+//! Passes probes along their paths, grants the room that they claim, and tells their ingresses when a tunnel fails.
 //!
 //! Each probe that comes in makes one go out, and none goes further than [`MAX_HOPS`] and back. So probes
 //! cannot multiply or circle.
@@ -19,8 +18,7 @@ const MEASURED_WITHIN: Span = Span::millis(1200);
 /// A claim that has waited this long settles for part of what it asks for.
 const PART_AFTER: Span = Span::millis(250);
 
-/// The memory that waiting claims may take in all: enough for some 4,000 of a few hops, or 300 of the
-/// longest.
+/// The memory that waiting claims may take in all: enough for some 4,000 of a few hops, or 300 of the longest.
 const MOST_WAITING_BYTES: usize = 2 << 20;
 /// How long after its last probe an ingress is still told of the link's failure. The ingress itself drops a
 /// detour after 7 s without an answer.
@@ -147,8 +145,7 @@ impl Admission {
         }
         if claim.rate == 0.0 {
             // A pressing claim bets on more than the known lower bound of the capacity. If even that is
-            // refused, the bound is reported as measured, so that the ingress stops planning to use the
-            // tunnel.
+            // refused, the bound is reported as measured, so that the ingress stops planning to use the tunnel.
             probe.hops.push(Hop { measured: hop.measured || claim.pressing, ..hop });
             return node.send_home(probe);
         }
@@ -183,8 +180,7 @@ impl Admission {
         }
     }
 
-    /// Finds the links that have gone down or become far worse, and tells the ingresses whose detours cross
-    /// them.
+    /// Finds the links that have gone down or become far worse, and tells the ingresses whose detours cross them.
     pub fn report_failures(&mut self, node: &mut Node<'_>) {
         let failed = |link: &LinkId, watchers: &mut Watchers| {
             watchers.cost = watchers.cost.min(node.routes.cost(*link));
@@ -206,8 +202,7 @@ impl Admission {
     }
 }
 
-/// Shortens a report for a refresh probe. A tunnel under half full leaves out its load, and says only that it
-/// works.
+/// Shortens a report for a refresh probe. A tunnel under half full leaves out its load, and says only that it works.
 fn brief(hop: Hop) -> Hop {
     if hop.firm + hop.bulk < hop.capacity / 2.0 {
         Hop { cost: hop.cost, fits: hop.fits, window: hop.window, ..Hop::dead(hop.to, hop.link) }

@@ -73,8 +73,7 @@ impl Hop {
     }
 
     /// How much more traffic of this class fits under `ceiling`. Steady traffic may displace bulk, but only
-    /// on a crowded tunnel: bulk that leaves a tunnel part empty is limited by something else, and would not
-    /// make way.
+    /// on a crowded tunnel: bulk that leaves a tunnel part empty is limited by something else, and would not make way.
     pub(crate) fn room(&self, class: Class, ceiling: f64) -> Rate {
         let load =
             if class == Class::Steady && self.is_crowded() { self.firm } else { self.firm + self.bulk };

@@ -17,21 +17,18 @@ use crate::{NodeId, Rate, Sender, Span, Time};
 const CHOICE: f64 = 12.0;
 /// Bounds the notices that one round sends.
 const MOST_ASKED: usize = 4096;
-/// How long a round waits for offers. A sender may need several round trips to survey its paths and find
-/// detours.
+/// How long a round waits for offers. A sender may need several round trips to survey its paths and find detours.
 const ROUND: Span = Span::millis(1500);
 /// How long a round waits for offers while the queue is losing traffic.
 const ROUND_IN_OVERFLOW: Span = Span::millis(400);
 /// The time between early auctions while the queue is losing traffic.
 const EARLY_EVERY: Span = Span::millis(100);
-/// A sender that had nothing to offer is asked last for this long, so that the next round reaches lighter
-/// senders.
+/// A sender that had nothing to offer is asked last for this long, so that the next round reaches lighter senders.
 const PASS_OVER: Span = Span::millis(1200);
 /// The least time between two rounds. While rounds release nothing the wait doubles, or grows by a quarter if
 /// the queue is overflowing.
 const FIRST_BACKOFF: Span = Span::millis(100);
-/// The longest wait between rounds on a full queue. It is also the shortest wait on one that is only crowded
-/// with bulk.
+/// The longest wait between rounds on a full queue. It is also the shortest wait on one that is only crowded with bulk.
 const LONGEST_BACKOFF: Span = Span::secs(2);
 /// The longest wait between rounds on a queue that is only crowded with bulk, which is no overload and can
 /// last for ever.
@@ -69,8 +66,7 @@ impl Shedding {
         self.round.as_ref().map_or(Time::NEVER, due)
     }
 
-    /// Whether a round should begin on the queue that `hop` describes. `prompted` says that an offer has come
-    /// unasked.
+    /// Whether a round should begin on the queue that `hop` describes. `prompted` says that an offer has come unasked.
     pub fn is_due(&self, now: Time, hop: &Hop, prompted: bool) -> bool {
         let backoff =
             if hop.full { self.backoff.min(LONGEST_BACKOFF) } else { self.backoff.max(LONGEST_BACKOFF) };

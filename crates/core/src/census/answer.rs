@@ -8,14 +8,14 @@ use crate::link::{Link, uplink_usage};
 use crate::wire::{FlowGroup, MAX_HOPS, NodeFacts, Parallel, TunnelFacts, TunnelReading, TunnelState};
 use crate::{Flow, LinkId, Span, Time, Usage};
 
-/// What a segment has left for tunnels, beside the longest header and site.
+/// The bytes that a segment has left for tunnels, beside the longest header and site name.
 const TUNNEL_BYTES: usize = 1000;
-/// The lightest groups beyond these are left out.
+/// The most groups of flows in one node's answer. The lightest are left out.
 pub(super) const MOST_GROUPS: usize = 8192;
-/// As many as a daemon can be configured with.
+/// The most tunnels in one node's answer, which is as many as a daemon can be configured with.
 pub(super) const MOST_TUNNELS: usize = 4096;
 
-/// What the configuration calls things. The core only passes it on.
+/// The names that the configuration gives to this node's site and peers. The core only passes them on.
 #[derive(Clone, Debug, Default)]
 pub struct Labels {
     pub site: String,
@@ -65,7 +65,8 @@ fn reading(now: Time, link: &Link, usage: Usage, shared: Option<Usage>) -> Tunne
     }
 }
 
-/// Flows to one destination are grouped within a factor of two in rate, since their sizes decide which take a detour.
+/// Groups the flows to each destination within a factor of two in rate. That keeps the answer short, but
+/// still shows their sizes, which decide which flows take a detour.
 pub(crate) fn flow_groups(flows: &[Flow]) -> Vec<FlowGroup> {
     let mut groups = BTreeMap::new();
     for &Flow { dest, elastic, rate, .. } in flows.iter().filter(|flow| flow.rate > 0.0) {

@@ -1,7 +1,7 @@
-//! Errands: one node's host puts a request to another's, and gets a reply. The core only carries their bytes.
+//! Errands: one node's daemon puts a request to another's, and gets a reply. The core only carries the bytes.
 //!
-//! A request is one message. Its receiver acknowledges it at once, so a node that takes none is soon given up, however
-//! long the work would have taken. The reply follows in parts.
+//! A request is one message. Its receiver acknowledges it at once, so the asker soon gives up on a node that
+//! takes no errands, however long the work would have taken. The reply follows in parts.
 
 use std::collections::{BTreeMap, VecDeque};
 use std::task::Poll;
@@ -15,13 +15,13 @@ pub const MAX_REQUEST: usize = 1000;
 pub const MAX_REPLY: usize = 32 * MAX_REQUEST;
 /// A request that is unacknowledged for this long beyond the round trip is sent once more, and then given up.
 const ACKNOWLEDGED_WITHIN: Span = Span::millis(700);
-/// The requests that wait for the host.
+/// The most requests that may wait for the daemon to take them.
 const MOST_REQUESTS: usize = 32;
 
 /// Names an errand, to the node that asks or to the one that is asked.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub struct ErrandId {
-    /// The other of the two.
+    /// The node at the other end of the errand.
     pub node: NodeId,
     pub(crate) ticket: u16,
 }
@@ -32,6 +32,7 @@ struct Awaited {
     retry: Option<Vec<u8>>,
     /// When the request counts as lost, unless it has been acknowledged.
     lost_at: Time,
+    /// When the asker stops waiting for the reply.
     ends: Time,
     next_part: u16,
     reply: Vec<u8>,
@@ -42,7 +43,8 @@ struct Awaited {
 pub(crate) struct Errands {
     awaited: BTreeMap<ErrandId, Awaited>,
     pub requests: VecDeque<(ErrandId, Vec<u8>)>,
-    /// When the replies so far will have been paid for. The allowance is as large as a census's, and apart from it.
+    /// When the allowance will have made up for all the replies so far. Errands have an allowance of their
+    /// own, as large as that for answers to a census.
     paid: Time,
     /// What is to be sent, and to whom.
     outbox: Vec<(ErrandId, CensusBody)>,
@@ -57,7 +59,8 @@ impl Errands {
         self.awaited.insert(id, awaited);
     }
 
-    /// `round_trip` is missing if the node has no route.
+    /// Gives the reply once it is whole, or `None` once the errand has failed. `round_trip` is `None` if
+    /// there is no route to the node.
     pub fn poll(&mut self, now: Time, id: ErrandId, round_trip: Option<Span>) -> Poll<Option<Vec<u8>>> {
         let Some(awaited) = self.awaited.get_mut(&id) else { return Poll::Ready(None) };
         if let Some(round_trip) = round_trip.filter(|_| !awaited.whole && now < awaited.ends) {
@@ -73,7 +76,8 @@ impl Errands {
         Poll::Ready(self.awaited.remove(&id).filter(|it| it.whole).map(|it| it.reply))
     }
 
-    /// Says whether the request was taken.
+    /// Queues a request for the daemon and acknowledges it. Returns false if it is dropped because too much
+    /// is being asked.
     pub fn hear_request(&mut self, now: Time, id: ErrandId, request: Vec<u8>) -> bool {
         let taken = self.paid <= now + MOST_ALLOWANCE && self.requests.len() < MOST_REQUESTS;
         if taken {

@@ -5,7 +5,7 @@
 //! 1. Nothing is sent or measured while nobody asks, and a question changes nothing in the node that answers it.
 //! 2. Its messages wait in queues of their own, of bounded size, and leave only while a link's stream has plenty to
 //!    spare. So routing and probes never wait behind them.
-//! 3. A relay makes one message of one, and a node answers at a bounded rate, whoever asks.
+//! 3. A relay sends one message for each that it receives, and a node answers at a bounded rate, whoever asks.
 
 mod answer;
 mod errands;
@@ -22,14 +22,16 @@ use crate::routes::{MessageQueue, Routes};
 use crate::wire::{Census, CensusBody, MAX_HOPS, Message, NodeFacts};
 use crate::{LinkId, NodeId, Span, Time};
 
-/// What an answer uses up of a node's allowance, which grows by a second each second: so much, and so much for each
-/// further part. That keeps a node under 20 kB/s however it is asked.
+/// Answers are paid for from an allowance of time, which grows by a second each second. Every answer costs
+/// this much, besides its parts.
 const ANSWER_COST: Span = Span::millis(450);
+/// The cost of each part of an answer. A part is about 1 kB, so a node sends under 20 kB/s however it is asked.
 const PART_COST: Span = Span::millis(50);
+/// The most allowance that can be saved up. A question that finds none left is dropped.
 const MOST_ALLOWANCE: Span = Span::secs(8);
-/// The least time between the starts of two censuses, so that one asker never uses up that allowance.
-const REST: Span = Span::secs(1);
-/// The questions that wait for the router's next turn. More than this would be over the allowance.
+/// The least time between the starts of two censuses, so that one asker alone does not use up other nodes' allowances.
+const CENSUS_GAP: Span = Span::secs(1);
+/// The most questions that may wait to be answered. The allowance would not pay for more.
 const MOST_QUESTIONS: usize = 32;
 
 /// The nodes that answered a census.
@@ -48,13 +50,13 @@ pub(crate) struct CensusAgent {
     pub errands: Errands,
     /// Who was last at the far end of each link that has been down.
     pub former: BTreeMap<LinkId, NodeId>,
-    /// Only the links that something waits for.
+    /// The messages that wait for each link. A link with none has no entry.
     queues: BTreeMap<LinkId, MessageQueue>,
     questions: Vec<Question>,
-    /// When the answers so far will have been paid for.
+    /// When the allowance will have made up for all the answers so far.
     paid: Time,
     round: Option<Round>,
-    rested: Time,
+    next_start: Time,
 }
 
 impl CensusAgent {
@@ -67,7 +69,7 @@ impl CensusAgent {
         self.queues.contains_key(&link)
     }
 
-    /// Fills the rest of a segment.
+    /// Adds waiting messages to a segment for the link, as far as they fit.
     pub fn fill(&mut self, link: LinkId, segment: &mut Vec<u8>) {
         if let Some(queue) = self.queues.get_mut(&link) {
             queue.fill(segment);
@@ -122,12 +124,12 @@ impl CensusAgent {
         }
     }
 
-    /// Says whether there was anything to send.
+    /// Queues the errands' messages on their links. Returns whether there were any.
     pub fn send_errands(&mut self, routes: &mut Routes) -> bool {
         self.errands.take_messages(routes.me()).map(|message| self.forward(routes, message)).count() > 0
     }
 
-    /// The next question that the allowance covers.
+    /// The next question to answer. If the allowance is used up, all waiting questions are dropped instead.
     pub fn next_question(&mut self, now: Time, routes: &mut Routes) -> Option<Question> {
         if self.paid > now + MOST_ALLOWANCE {
             routes.counters.overflows += self.questions.drain(..).len() as u64;
@@ -145,11 +147,11 @@ impl CensusAgent {
         }
     }
 
-    /// Replaces any census that is under way.
+    /// Starts a census, in place of any that is under way.
     pub fn start(&mut self, now: Time, routes: &Routes, ticket: u16, flows: bool) {
-        let start = now.max(self.rested);
+        let start = now.max(self.next_start);
         self.round.insert(Round::new(start, ticket, flows)).enlist(now, routes);
-        self.rested = start + REST;
+        self.next_start = start + CENSUS_GAP;
     }
 
     /// Sends the questions that are due.

@@ -8,12 +8,15 @@ use crate::routes::Routes;
 use crate::wire::NodeFacts;
 use crate::{NodeId, Span, Time};
 
-/// The most nodes that are awaited at once, without and with their flows. Their answers then about fit one link's queue.
-const WINDOWS: [usize; 2] = [1024, 256];
-/// Once nothing has come for this long beyond the longest round trip, those that are awaited are asked once more,
-/// and then given twice as long.
-const PATIENCE: Span = Span::millis(350);
+/// The most nodes whose answers are awaited at once. That many answers about fit one link's queue.
+const MOST_AWAITED: usize = 1024;
+/// Fewer nodes are awaited at once if they are asked for their flows too, since those answers are larger.
+const MOST_AWAITED_WITH_FLOWS: usize = 256;
+/// Once nothing has come for this long beyond the longest round trip, the nodes that are still awaited are
+/// asked again. They then get twice as long.
+const ANSWERED_WITHIN: Span = Span::millis(350);
 const TRIES: u8 = 2;
+/// A census ends after this long, with whatever answers it has.
 const LONGEST: Span = Span::secs(10);
 /// The most tunnels and groups of flows that are kept, of all nodes together.
 const MOST_ENTRIES: usize = 1 << 20;
@@ -32,15 +35,16 @@ pub(super) struct Round {
     pub flows: bool,
     pub answers: Answers,
     enlisted: BTreeSet<NodeId>,
-    /// The next one last.
+    /// The nodes that are yet to be asked, with the next one last.
     unasked: Vec<(NodeId, Awaited)>,
     awaited: BTreeMap<NodeId, Awaited>,
     entries: usize,
     start: Time,
-    /// When a question last left or an answer came, and the longest round trip to those asked since the last silence.
+    /// When a question last left or an answer last came.
     active: Time,
+    /// The longest round trip to any node that has been asked since the last timeout.
     round_trip: Span,
-    patience: Span,
+    wait: Span,
 }
 
 fn entries(facts: &NodeFacts) -> usize {
@@ -49,7 +53,7 @@ fn entries(facts: &NodeFacts) -> usize {
 
 impl Round {
     pub fn new(start: Time, ticket: u16, flows: bool) -> Self {
-        Self { ticket, flows, start, active: start, patience: PATIENCE, ..Self::default() }
+        Self { ticket, flows, start, active: start, wait: ANSWERED_WITHIN, ..Self::default() }
     }
 
     /// Adds the nodes that have a route and are new to this census. The furthest are asked first.
@@ -64,7 +68,8 @@ impl Round {
         self.unasked.sort_by_key(|(_, it)| it.round_trip);
     }
 
-    /// Ends the last wait for nodes that have lost their route. Only the first is looked at, as any other holds it up anyway.
+    /// Stops waiting for nodes that are on their last try and have lost their route. It stops at the first
+    /// node that is still worth waiting for, since that one keeps the census going anyway.
     pub fn give_up_unreachable(&mut self, routes: &Routes) {
         while let Some(first) = self.awaited.first_entry()
             && first.get().tries == TRIES
@@ -79,11 +84,12 @@ impl Round {
     }
 
     fn may_ask(&self) -> bool {
-        !self.unasked.is_empty() && self.awaited.len() < WINDOWS[usize::from(self.flows)]
+        let most = if self.flows { MOST_AWAITED_WITH_FLOWS } else { MOST_AWAITED };
+        !self.unasked.is_empty() && self.awaited.len() < most
     }
 
     fn silent_at(&self) -> Time {
-        (self.active + self.patience + self.round_trip).min(self.start + LONGEST)
+        (self.active + self.wait + self.round_trip).min(self.start + LONGEST)
     }
 
     pub fn deadline(&self) -> Time {
@@ -98,7 +104,7 @@ impl Round {
         if now >= self.silent_at() {
             self.unasked.extend(std::mem::take(&mut self.awaited));
             self.unasked.retain(|(_, it)| it.tries < TRIES && now < self.start + LONGEST);
-            (self.round_trip, self.patience) = (Span::ZERO, PATIENCE);
+            (self.round_trip, self.wait) = (Span::ZERO, ANSWERED_WITHIN);
         }
         if now < self.start || !self.may_ask() {
             return None;
@@ -106,13 +112,13 @@ impl Round {
         let (node, mut awaited) = self.unasked.pop()?;
         awaited.tries += 1;
         (self.active, self.round_trip) = (now, self.round_trip.max(awaited.round_trip));
-        self.patience = self.patience.max(PATIENCE * awaited.tries.into());
+        self.wait = self.wait.max(ANSWERED_WITHIN * awaited.tries.into());
         self.awaited.insert(node, awaited);
         Some(node)
     }
 
-    /// An answer counts only whole, and with its parts in order. One that is larger than any node gives is refused at
-    /// once, so that it takes neither the time nor the room of the others.
+    /// Takes one part of an answer. An answer counts only whole, and with its parts in order. One that is
+    /// larger than any node should give is refused at once, so that it takes neither time nor memory from the others.
     pub fn hear(&mut self, now: Time, from: NodeId, (part, last): (u16, bool), facts: NodeFacts) {
         let Some(Awaited { partial: (next, whole), .. }) = self.awaited.get_mut(&from) else { return };
         if part != 0 && part != *next {

@@ -132,8 +132,7 @@ impl Entry {
         taken
     }
 
-    /// Does the route's work that is due. Returns when more is due, or `None` if the entry is no longer
-    /// needed.
+    /// Does the route's work that is due. Returns when more is due, or `None` if the entry is no longer needed.
     fn tend(&mut self, node: &mut Node<'_>, cx: &mut Context) -> Option<Time> {
         let (now, route) = (node.now, &mut self.route);
         if now >= self.next_refresh {

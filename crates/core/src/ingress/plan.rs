@@ -36,11 +36,9 @@ pub(super) struct Move {
     pub flow: Flow,
     pub to: Arc<[Step]>,
     pub class: Class,
-    /// The flow is losing traffic and has found no ordinary room, so it may fill tunnels further than other
-    /// flows may.
+    /// The flow is losing traffic and has found no ordinary room, so it may fill tunnels further than other flows may.
     pub pressing: bool,
-    /// The full tunnels that the move takes the flow off. A shortcut, which only makes the flow faster, has
-    /// none.
+    /// The full tunnels that the move takes the flow off. A shortcut, which only makes the flow faster, has none.
     pub relieves: Vec<Tunnel>,
     /// The move's harm or, for bulk, the new path's worth, as in [`Lot::value`](crate::wire::Lot::value). For
     /// a shortcut it is the gain, in the units of harm.
@@ -101,8 +99,7 @@ impl<'a> Planner<'a> {
         Self { graph, reports, refusals, dest, paths, flows, added: BTreeMap::new(), moves: Vec::new() }
     }
 
-    /// The tunnel's report as it would be after the moves so far. `None` if its capacity has not been
-    /// measured.
+    /// The tunnel's report as it would be after the moves so far. `None` if its capacity has not been measured.
     fn hop(&self, tunnel: Tunnel) -> Option<Hop> {
         let (hop, (firm, flows)) =
             (*self.reports.get(tunnel)?, *self.added.get(&tunnel).unwrap_or(&(0.0, 0)));
@@ -221,8 +218,7 @@ impl<'a> Planner<'a> {
     }
 
     /// Finds the shortest path with room round all the `full` tunnels, or else round any one of them. Failing
-    /// that, a flow on an overflowing tunnel makes a pressing search. Returns the path, and whether it is
-    /// pressing.
+    /// that, a flow on an overflowing tunnel makes a pressing search. Returns the path, and whether it is pressing.
     fn way_round(&self, flow: &Flow, full: &[Tunnel]) -> Option<(Arc<[Step]>, bool)> {
         let round = |avoided: &[Tunnel], pressing| {
             let admits = |tunnel| !avoided.contains(&tunnel) && self.has_room(flow, (pressing, 0.0), tunnel);
@@ -282,8 +278,7 @@ impl<'a> Planner<'a> {
         });
     }
 
-    /// Plans shortcuts: moves to shorter paths with room. The lightest flows go first, so that as many as
-    /// possible fit.
+    /// Plans shortcuts: moves to shorter paths with room. The lightest flows go first, so that as many as possible fit.
     pub fn shorten(&mut self) {
         let mut stuck = BTreeSet::new();
         self.flows.reverse();

@@ -60,8 +60,7 @@ impl Reports {
         }
     }
 
-    /// Drops all but the most recent reports. Older ones may count grants and flows of ours that have since
-    /// gone.
+    /// Drops all but the most recent reports. Older ones may count grants and flows of ours that have since gone.
     pub fn forget(&mut self, now: Time) {
         self.latest.retain(|_, (_, since)| now - *since < REPORT_KEEPS_IN_OVERFLOW);
     }

@@ -14,8 +14,7 @@ use crate::wire::Class;
 /// saves a claim or a search for each of many similar flows.
 pub(super) const ALIKE: f64 = 0.9;
 
-/// The rate of the lightest flow that each tunnel has refused, by the claim's class and whether it was
-/// pressing.
+/// The rate of the lightest flow that each tunnel has refused, by the claim's class and whether it was pressing.
 #[derive(Clone, Debug, Default)]
 pub(super) struct Refusals(BTreeMap<(Tunnel, Class, bool), Rate>);
 

@@ -1,7 +1,8 @@
-//! The one bound on the padding that a node sends, whatever its links do and its neighbours ask.
+//! The bound on the test traffic that a node sends, whatever its links do and its neighbours ask. Test
+//! traffic is the padding that tests a link for loss, and the trains and filler that test its capacity.
 //!
-//! Sound links share a wide allowance, because relief from an overload waits for their measurement. Links in trouble
-//! share a far smaller one, and so do all links while the host runs late. So trouble makes a node send less.
+//! Sound links share a wide allowance, because relief from an overload waits for their measurement. Links in
+//! trouble share a far smaller one, and so do all links while the host runs late. So trouble makes a node send less.
 
 use crate::{Rate, Span, Time};
 
@@ -12,7 +13,7 @@ const LEAST_PACKET: usize = 200;
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Allowance {
     rate: Rate,
-    /// How long a stretch of that rate may be spent at once.
+    /// The bucket's size, as the time that `rate` takes to fill it.
     burst: Span,
     /// When all that has been spent will have been earned again.
     paid: Time,
@@ -20,7 +21,9 @@ pub(crate) struct Allowance {
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Allowances {
+    /// Pays for trains and filler on links that have not queued lately.
     pub sound: Allowance,
+    /// Pays for all padding, and for trains on links that have just queued or from a host that runs late.
     pub troubled: Allowance,
 }
 

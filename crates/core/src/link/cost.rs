@@ -8,30 +8,35 @@ use super::delay::Recent;
 use super::sample::USUAL_LENGTH;
 use crate::{Metric, Span, Time};
 
-/// Forwarding takes time too, and of two equal paths the one with fewer hops is the safer.
+/// Added to every link's cost. Forwarding takes time too, and of two equal paths the one with fewer hops is the safer.
 const PER_HOP: Span = Span(20);
-/// Longer than any real path, so a link that carries it is used only if there is no other way.
+/// A penalty of 30 s. It is longer than any real path, so a link that has it is used only if there is no other way.
 pub(crate) const LAST_RESORT: Metric = Metric(30_000_000);
-/// The same for a link that works but is shunned. Unlike the others, it may take a detour's traffic that is being lost.
+/// The penalty of a link that works but is avoided, because it keeps failing or has yet to be tested. It too
+/// is longer than any real path. Unlike a full last resort, such a link may take a detour for traffic that is
+/// being lost.
 pub(crate) const SHUNNED: Metric = Metric(LAST_RESORT.0 / 2);
-/// Above any sane buffer, so that a slow link cannot hide under the ceiling from a long detour.
+/// The most that distance, or queueing, adds to a cost. It is above any sane buffer, so that even the slowest
+/// link costs more than a long detour that is faster.
 const MOST_DELAY: Span = Span::secs(4);
 
-/// A change of delay is worth following if it is this long, plus the distance divided by [`BAND_DIVISOR`].
+/// The fixed part of the *band*, the least change of a link's delay that is worth announcing.
 const BAND: Span = Span(300);
+/// The band also grows by the link's distance divided by this.
 const BAND_DIVISOR: u64 = 32;
-/// The distance, and a correction, may be this many times finer.
+/// A change of the distance, or a correction just after a large change, is followed in steps this many times
+/// smaller than the band. A jump of this many bands counts as a large change.
 const FINER: u64 = 6;
-/// The delay is the mean of up to this many samples, which take about six seconds.
+/// The cost follows the mean of up to this many samples, which take about six seconds.
 const SAMPLES: u64 = 32;
 
 impl Metric {
-    /// The metric without its penalties for drained and shunned links, and whether it had any.
+    /// Returns the metric without any [`LAST_RESORT`] or [`SHUNNED`] penalties, and whether it had some.
     pub fn without_last_resorts(self) -> (Self, bool) {
         if self.is_finite() { (Self(self.0 % SHUNNED.0), self >= SHUNNED) } else { (self, false) }
     }
 
-    /// The first of those.
+    /// The metric without any [`LAST_RESORT`] or [`SHUNNED`] penalties.
     pub(crate) fn plain(self) -> Self {
         self.without_last_resorts().0
     }
@@ -40,23 +45,26 @@ impl Metric {
 /// What one of our hellos met on its way out.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Met {
-    /// The delay with empty queues, and the delay that it had.
+    /// The link's one-way delay with empty queues.
     pub least: Span,
+    /// The one-way delay that this hello had.
     pub delay: Span,
     pub jitter: Span,
-    /// The most delay beyond the least that our own load cannot have caused.
+    /// How much delay beyond `least` may be put down to other people. Any more may be our own load's doing.
     pub most_foreign: Span,
 }
 
 #[derive(Clone, Debug)]
 pub(crate) struct Cost {
-    /// The delay that is announced, and the part of it that is distance.
+    /// The delay that is announced.
     total: Span,
+    /// The part of `total` that is distance and not queueing.
     distance: Span,
     recent: Recent,
     sampled: Time,
-    /// The mean of the delay since its last large change, and the number of samples since then.
+    /// The mean of the delay since its last large change.
     mean: Span,
+    /// The number of samples since that change.
     samples: u64,
 }
 
@@ -98,7 +106,7 @@ impl Cost {
         let weight = self.samples.min(SAMPLES);
         self.mean = (self.mean * (weight - 1) + delay) / weight;
 
-        // A queue counts once it passes the band, and until it is under half of that.
+        // A queue starts to count when it passes the band, and counts until it is under half of that.
         let (queue, counted) = (self.mean - least, self.queue());
         let wanted = if queue > if counted > Span::ZERO || jitter > band { band / 2 } else { band } {
             self.mean
@@ -141,21 +149,24 @@ impl Cost {
     }
 }
 
-/// Failures further apart than this are unrelated.
+/// A link's count of failures starts again if it stays up for this long after its last term of shunning.
 const FORGIVE_AFTER: Span = Span::secs(30);
+/// How long a link is shunned after its second failure in a row. The term doubles with each further failure.
 const FIRST_SHUN: Span = Span::millis(2500);
-/// A term that outlasts the settling window costs each route that returns its hold. So a term is longer than this only
-/// as far as the link has to outlive its recent lives.
+/// A term of up to this length ends inside the settling window, so routes return to the link without spending
+/// their holds. A term is longer only as far as it must be to outlast the link's recent spells of being up.
 const BRIEF_SHUN: Span = Span::millis(6500);
+/// The longest term, however often the link has failed.
 pub(crate) const LONGEST_SHUN: Span = Span::secs(20);
 
 /// Keeps traffic off a link that fails again soon after it returns.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Shun {
+    /// The number of failures in a row.
     strikes: u32,
     until: Time,
     returned: Time,
-    /// The longest that the link has stayed up between strikes.
+    /// The longest that the link has stayed up between two of those failures.
     longest_life: Span,
 }
 
@@ -187,7 +198,8 @@ mod tests {
     use super::*;
     use crate::link::delay::Delay;
 
-    /// Each change of the cost, as its second and the new cost, given each direction's delay at each second.
+    /// Runs a link whose `delay` each way is a function of the second. Returns each change of its cost, as
+    /// the second and the new cost.
     fn changes(seconds: u64, mut delay: impl FnMut(u64) -> u64) -> Vec<(u64, u32)> {
         let first = Span(delay(0) + delay(0));
         let (mut split, mut cost) =

@@ -1,21 +1,24 @@
 //! The one stream of measurements from which a link's capacity, health and cost are all judged.
 //!
-//! Each hello notes what had been sent before it, and its echo says what had arrived before it. Two such hellos give a
-//! [`Sample`]: what went into the tunnel between them, what came out, and the queue that each of them met.
+//! For each hello, the sender notes what it had sent before it. The hello's echo says what had arrived before
+//! it. Two such hellos give a [`Sample`]: what went into the tunnel between them, what came out, and the
+//! queue that each of them met.
 
 use std::ops::{Add, Sub};
 
 use crate::wire::{Echo, OUTER_HEADERS};
 use crate::{Count, Rate, Span, Time};
 
-/// The padding in a packet of a train or of filler, and the size of that packet on the tunnel.
+/// The number of meaningless bytes in a packet of a train or of filler.
 pub(super) const FILLER_PADDING: usize = 1150;
+/// The size of such a packet on the tunnel, with all its headers.
 pub(super) const FILLER_BYTES: usize = FILLER_PADDING + OUTER_HEADERS + 9;
 /// Fewer packets than this say little of a rate, and cannot be what fills a link.
 pub(super) const ENOUGH_PACKETS: f64 = 16.0;
-/// Hellos that are closer than this are taken together.
+/// The shortest sample. A hello that follows the last one more closely than this ends no sample.
 const SHORTEST: Span = Span::millis(20);
-/// The same for a sample with few packets. Health and cost never judge by anything shorter.
+/// The shortest sample that has fewer than [`ENOUGH_PACKETS`], and the shortest by which health and cost ever
+/// judge. It is just under the least interval between ordinary hellos.
 pub(super) const USUAL_LENGTH: Span = Span::millis(150);
 
 /// What explains the queue and the loss in a sample.
@@ -72,15 +75,15 @@ pub(crate) struct Sent {
     pub data: Count,
     /// All packets but data.
     pub control: u64,
-    /// Those among them that look like data and test the link's health.
+    /// The padding among the `control` packets, which looks like data and tests the link for loss.
     pub padding: u32,
-    /// Those among them that belong to trains or are filler.
+    /// The `control` packets that belong to trains or are filler, which test the link's capacity.
     pub filler: u64,
     /// Bytes of data on the other links of the same uplink.
     pub siblings: u64,
 }
 
-/// A hello of ours that has been echoed.
+/// A hello of ours that has been echoed. Each mark ends one sample and begins the next.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Mark {
     pub left: Time,
@@ -92,20 +95,24 @@ pub(crate) struct Mark {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Sample {
     pub began: Time,
-    /// By our clock, and by the far end's. They differ by the growth of the queue.
+    /// The sample's length by our clock, between the departures of its two hellos.
     pub length: Span,
+    /// Its length by the far end's clock, between their arrivals. The two differ by the growth of the queue.
     pub far_length: Span,
-    /// All packets, and three kinds among them.
+    /// All packets of any kind. The next three fields count parts of them.
     pub all: Tally,
     pub data: Tally,
     pub padding: Tally,
     pub filler: Tally,
     /// The mean size of the data that was lost, if any was.
     pub lost_size: Option<usize>,
-    /// Bytes of data and filler, for the whole uplink if the link shares one.
+    /// The bytes of data and filler that were sent, over the whole uplink if the link shares one.
     pub sent: f64,
+    /// How many of those bytes arrived.
     pub arrived: f64,
+    /// The queueing delay that the sample's first hello met.
     pub queue_before: Span,
+    /// The queueing delay that its second hello met.
     pub queue: Span,
 }
 
@@ -126,7 +133,7 @@ impl Sample {
         }
     }
 
-    /// Adds this sample to a sum that may be empty, and gives the sum.
+    /// Joins this sample onto `sum`, which may be empty, and returns the new sum.
     pub fn add_to(self, sum: &mut Option<Self>) -> Self {
         *sum.insert(sum.map_or(self, |sum| sum.join(self)))
     }
@@ -152,13 +159,14 @@ impl Sample {
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Sampler {
     mark: Option<Mark>,
-    /// Threads race a little in counting, so a packet can leave after a hello's count was read and still arrive before
-    /// the hello. This many have done so, and the samples that count them later have not lost them.
+    /// The number of packets that the echoes have counted before we did. Threads race a little, so a packet
+    /// can leave after a hello's count was read and still arrive before the hello. The sample that counts it
+    /// as sent must not take it for lost.
     early: f64,
 }
 
 impl Sampler {
-    /// Gives the sample that ends at this mark, unless that would be too short.
+    /// Returns the sample that ends at this mark, or `None` if that would be too short.
     pub fn advance(&mut self, to: Mark) -> Option<Sample> {
         let from = *self.mark.get_or_insert(to);
         let sent = |count: fn(Sent) -> u64| count(to.sent).wrapping_sub(count(from.sent)) as f64;
@@ -170,11 +178,12 @@ impl Sampler {
             return None;
         }
         let missing = packets - echoed(|it| it.packets) - self.early;
-        // The bound keeps duplicates from hiding real loss.
+        // Duplicated packets look early too. The bound of a quarter keeps them from hiding real loss.
         (self.mark, self.early) = (Some(to), (-missing).clamp(0.0, packets / 4.0));
         let lost = missing.max(0.0);
 
-        // The echo counts all packets, padding by itself, and the bytes of data. Filler lost what those leave over.
+        // The echo counts all packets together, the padding by itself, and the bytes of data. Whatever loss
+        // the last two do not explain is put down to filler.
         let padding = f64::from(to.sent.padding.wrapping_sub(from.sent.padding));
         let padding_lost = (padding - echoed(|it| it.padding.unwrap_or(0))).clamp(0.0, lost);
         let data_arrived = echoed(|it| it.volume) * Echo::UNIT as f64;
@@ -184,7 +193,7 @@ impl Sampler {
         let filler_lost = (lost - padding_lost - data_lost).min(filler);
 
         let bytes = data_bytes + filler * FILLER_BYTES as f64;
-        // A queue treats all links of an uplink alike.
+        // A shared queue treats all links of an uplink alike, so this link's share of loss stands for them all.
         let scale = 1.0 + sent(|it| it.siblings) / bytes.max(1.0);
         Some(Sample {
             began: from.left,
@@ -205,7 +214,7 @@ impl Sampler {
 
 #[cfg(test)]
 impl Sample {
-    /// 200 ms of packets of 1,000 bytes. Rates are in MB/s, and queues in ms.
+    /// A sample of 200 ms, with packets of 1,000 bytes. `offered` is in MB/s, and `queues` in ms.
     pub fn example(began_ms: u64, offered: f64, loss: f64, queues: [u64; 2]) -> Self {
         let ([queue_before, queue], length) = (queues.map(Span::millis), Span::millis(200));
         let sent = offered * 2e5;

@@ -28,13 +28,14 @@ pub(crate) fn length(path: &[Step]) -> Metric {
     path.iter().fold(Metric::ZERO, |sum, step| sum + step.cost)
 }
 
-/// Nodes are indexed by their ids. Last resorts are left out.
+/// Nodes are indexed by their ids. Tunnels that are last resorts are left out.
 pub(crate) struct Graph {
     me: NodeId,
-    /// Ordered by where they lead, and where each node's run of them begins.
+    /// All tunnels, ordered by the node that they lead to.
     steps: Vec<Step>,
+    /// For each node, the index in `steps` of the first tunnel that leads to it.
     starts: Vec<u32>,
-    /// From `me` to each node.
+    /// The length of the shortest path from `me` to each node.
     distances: Vec<Metric>,
     /// The tunnels that drop large packets, with the largest that each carries.
     pub holes: BTreeMap<Tunnel, u16>,
@@ -70,7 +71,7 @@ pub(super) fn dijkstra<I: Iterator<Item = (NodeId, Metric)>>(
     tree
 }
 
-/// The lengths alone, for so many nodes.
+/// Keeps only the path lengths of a result of [`dijkstra`], for `count` nodes.
 fn lengths(tree: Vec<(Metric, Option<NodeId>)>, count: usize) -> Vec<Metric> {
     tree.into_iter()
         .map(|(length, _)| length)
@@ -129,19 +130,20 @@ impl Graph {
         self.steps_to(step.to).iter().find(|it| it.tunnel == step.tunnel).map(|it| it.cost)
     }
 
-    /// The shortest path under `limit` whose every step `cost` admits. That may also correct the step's cost.
+    /// The shortest path to `dest` that is shorter than `under`. The `cost` callback gives each step's cost,
+    /// which may correct the map's, or `None` to forbid the step.
     ///
     /// This is A* backwards from `dest`, with the distance from this node as its estimate.
     pub fn shortest(
         &self,
         dest: NodeId,
-        limit: Metric,
+        under: Metric,
         cost: impl Fn(&Step) -> Option<Metric>,
     ) -> Option<Vec<Step>> {
-        if self.distance(dest) >= limit {
+        if self.distance(dest) >= under {
             return None;
         }
-        // For each node reached: the cost from there, and the step to take.
+        // For each node reached: the cost from there to `dest`, and the first step on that way.
         let mut onward: Vec<(Metric, Option<Step>)> = vec![(Metric::INFINITE, None); self.distances.len()];
         onward[index(dest)].0 = Metric::ZERO;
         let mut heap = BinaryHeap::from([Reverse((self.distance(dest), dest))]);
@@ -158,7 +160,7 @@ impl Graph {
             for step in self.steps_to(node) {
                 let (from, before) = (step.tunnel.owner, self.distance(step.tunnel.owner));
                 let helps =
-                    |cost: &Metric| rest + *cost < onward[index(from)].0 && before + *cost + rest < limit;
+                    |cost: &Metric| rest + *cost < onward[index(from)].0 && before + *cost + rest < under;
                 if let Some(cost) = Some(step.cost).filter(helps).and_then(|_| cost(step)).filter(helps) {
                     onward[index(from)] = (rest + cost, Some(Step { cost, ..*step }));
                     heap.push(Reverse((before + cost + rest, from)));

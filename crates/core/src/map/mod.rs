@@ -1,8 +1,10 @@
-//! Every node's list of tunnels: a hint for finding detours, on which no promise but Locality rests.
+//! The map: every node's list of tunnels. It is only a hint for finding detours, and no promise but Locality
+//! rests on it.
 //!
-//! A node subscribes to each origin's list at its next hop for that origin. Next hops form a tree, so a change
-//! crosses one link for each node, and what the origin says wins in the end without any sequence number. Lists hold
-//! the vector's costs and never load. A node of an older release has no list, so no detour passes through it.
+//! The node that a list describes is its *origin*. Every other node subscribes to the list at its next hop
+//! for that origin. Next hops form a tree, so a change crosses one link for each node, and what the origin
+//! says wins in the end without any sequence number. Lists have the vector's costs and never any load. A node
+//! of an older release has no list, so no detour passes through it.
 
 mod graph;
 mod snapshot;
@@ -19,22 +21,24 @@ use crate::routes::{Routes, SlotSet};
 use crate::wire::{Adjacency, MAX_HOPS, MapPart, Message};
 use crate::{LinkId, Metric, NodeId, Span, Time};
 
-/// The least time between two editions of our own list, and between two looks at which next hops have changed.
-const REST: Span = Span::secs(1);
-/// Every node hears of every edition. So one that only corrects costs waits about this long for each node there is,
-/// and all of them together then come to a bounded rate, however large the network.
-const CORRECTION_REST: Span = Span::millis(50);
-/// How stale a map may be for leaving an overload, and for anything else.
+/// The least time between two versions of our own list. Subscriptions follow a changed next hop this often too.
+const LIST_GAP: Span = Span::secs(1);
+/// Every node hears of every new list. So a list that only corrects costs waits about this long for each node
+/// in the network. All corrections together then have a bounded rate, however large the network is.
+const CORRECTION_GAP: Span = Span::millis(50);
+/// How far out of date the graph may be when it is searched for a way round an overload.
 pub(crate) const FRESH_MAP: Span = Span::millis(300);
+/// How far out of date the graph may be for any other search. Building it is costly in a large network.
 pub(crate) const RECENT_MAP: Span = Span::secs(4);
-/// The most adjacencies kept for one node, and for all together.
+/// The most tunnels kept for one origin, which is as many as a daemon can be configured with.
 const MOST_EACH: usize = 4096;
+/// The most tunnels kept for all origins together. It bounds the memory that other nodes can fill.
 const MOST_IN_ALL: usize = 1 << 20;
 
 #[derive(Clone, Default)]
 struct Origin {
     list: Option<Arc<[Adjacency]>>,
-    /// Where we have subscribed.
+    /// The link on which we have subscribed to the list.
     source: Option<LinkId>,
     /// When its list last gained a usable tunnel.
     mended: Time,
@@ -42,8 +46,9 @@ struct Origin {
 
 #[derive(Clone, Default)]
 struct Neighbour {
-    /// By the origins' ids: the lists that it has subscribed to, and those of them that it has yet to be sent.
+    /// The ids of the origins whose lists the neighbour has subscribed to.
     subscribed: SlotSet,
+    /// The ids of the origins whose latest lists the neighbour has yet to be sent.
     owed: SlotSet,
     /// A list of which some parts have arrived.
     partial: Option<(NodeId, Vec<Adjacency>)>,
@@ -56,21 +61,25 @@ pub(crate) struct Map {
     /// Origins whose subscription may be at the wrong neighbour.
     unsure: BTreeSet<NodeId>,
     adjacencies: usize,
-    next_edition: Time,
+    next_issue: Time,
     /// When our own list last changed.
     issued: Time,
+    /// When subscriptions are next moved to next hops that have changed.
     next_look: Time,
-    /// Built when it is asked for, and whether a list has changed since.
+    /// The lists laid out for searching, and when that was done. It is built only when it is asked for.
     graph: Option<(Arc<Graph>, Time)>,
+    /// A list has changed since the graph was built.
     changed: bool,
-    /// When a list last showed a new hole, and when one last gained a usable tunnel.
+    /// When a list last showed a new tunnel that drops large packets.
     pub hole_found: Time,
+    /// When any list last gained a usable tunnel.
     mended: Time,
-    /// The time of the last hello, which is near enough for those.
+    /// The time of the last round of hellos. It stands in for the present when `hole_found` and `mended` are set.
     tended: Time,
 }
 
-/// FNV-1a, never zero. It spares a subscriber a list that it has.
+/// A hash of a list (FNV-1a), which is zero only if there is no list. A subscriber sends it, so that it is
+/// not sent a list that it already has.
 fn digest(list: Option<&[Adjacency]>) -> u32 {
     let Some(list) = list else { return 0 };
     let words =
@@ -78,24 +87,26 @@ fn digest(list: Option<&[Adjacency]>) -> u32 {
     words.fold(0x811c_9dc5_u32, |hash, word| (hash ^ word).wrapping_mul(0x0100_0193)).max(1)
 }
 
-/// A change of cost that is never worth telling the whole network.
+/// A change of `cost` by up to this many microseconds is never worth telling the whole network.
 fn noise(cost: Metric) -> u32 {
     50 + cost.plain().0 / 32
 }
 
-/// A change of cost that is only a correction. The probe of a detour finds the true costs meanwhile.
+/// A change of `cost` by up to this many microseconds is only a correction, and can wait. The probe of a
+/// detour finds the true costs meanwhile.
 fn correction(cost: Metric) -> u32 {
     2_000 + cost.plain().0 / 8
 }
 
-/// Between a half and one and a half times the usual rest, or nodes that started together would all correct at once.
-fn correction_rest(me: NodeId, nodes: usize) -> Span {
+/// How long this node's list stands before a correction. It is between a half and one and a half times the
+/// mean, depending on the id, so that nodes that started together do not all correct at once.
+fn correction_gap(me: NodeId, nodes: usize) -> Span {
     // Multiples of the golden ratio spread any run of ids evenly.
     let share = 0x8000 + u64::from(me.0.wrapping_mul(0x9e37));
-    CORRECTION_REST * nodes as u64 * share / 0x1_0000
+    CORRECTION_GAP * nodes as u64 * share / 0x1_0000
 }
 
-/// Whether the two lists have the same tunnels, at costs that are within the `slack` of each other.
+/// Whether the two lists have the same tunnels, at costs that differ by no more than `slack`.
 fn is_alike(old: &[Adjacency], new: &[Adjacency], slack: fn(Metric) -> u32) -> bool {
     let alike = |(a, b): (&Adjacency, &Adjacency)| {
         (a.link, a.to, a.fits) == (b.link, b.to, b.fits) && a.cost.0.abs_diff(b.cost.0) <= slack(a.cost)
@@ -113,19 +124,19 @@ impl Map {
         self.origins.get(&node)?.list.as_deref()
     }
 
-    /// Whether any tunnel has come back since then.
+    /// Whether any tunnel in the network has become usable since that time.
     pub fn has_mended(&self, since: Time) -> bool {
         self.mended >= since
     }
 
-    /// Whether a node on the path has had one come back.
+    /// Whether some node on the path had a tunnel become usable `during` that time.
     pub fn has_mended_on(&self, during: &Range<Time>, path: &[Step]) -> bool {
         path.iter().any(|step| {
             self.origins.get(&step.tunnel.owner).is_some_and(|origin| during.contains(&origin.mended))
         })
     }
 
-    /// The map as it was at most `staleness` ago. Laying it out takes a look at every tunnel.
+    /// The map laid out for searching, as it was at most `staleness` ago. Rebuilding it takes a look at every tunnel.
     pub fn graph(&mut self, node: &Node<'_>, staleness: Span) -> Arc<Graph> {
         self.graph.take_if(|(_, built)| self.changed && node.now - *built > staleness);
         self.changed &= self.graph.is_some();
@@ -177,24 +188,27 @@ impl Map {
         }
     }
 
-    /// Called just before hellos leave, so that what it sends shares their packets.
+    /// Issues our own list, moves subscriptions and sends the lists that are owed. Call it just before hellos
+    /// leave, so that its messages share their packets.
     pub fn tend(&mut self, now: Time, routes: &mut Routes) {
         self.tended = now;
         let own =
             routes.adjacencies().filter(|_| routes.table.transit || routes.never_transit).take(MOST_EACH);
         let own: Vec<_> = own.map(|it| Adjacency { cost: it.cost + surcharge(routes), ..it }).collect();
         let listed = self.list(routes.me()).unwrap_or_default();
-        let may_correct = now - self.issued >= correction_rest(routes.me(), self.origins.len());
-        if now >= self.next_edition && !is_alike(listed, &own, if may_correct { noise } else { correction }) {
-            // A node that has just come back is awaited by whatever overflowed without it.
-            self.next_edition = if listed.is_empty() || own.is_empty() { now } else { now + REST };
+        let may_correct = now - self.issued >= correction_gap(routes.me(), self.origins.len());
+        if now >= self.next_issue && !is_alike(listed, &own, if may_correct { noise } else { correction }) {
+            // A list that starts or ends being empty may be followed at once by the next. A node that has
+            // just come back is needed by whatever traffic overflowed without it.
+            self.next_issue = if listed.is_empty() || own.is_empty() { now } else { now + LIST_GAP };
             self.issued = now;
             self.set_list(routes.me(), Some(own.into()));
         }
-        // A first subscription is sent at once. Others wait, as a next hop often changes again.
+        // A first subscription is sent at once. Moving one waits, because a next hop that has just changed
+        // often changes again.
         let looking = now >= self.next_look;
         if looking {
-            self.next_look = now + REST;
+            self.next_look = now + LIST_GAP;
         }
         self.unsure.extend(std::iter::from_fn(|| routes.rerouted.pop()).map(|id| NodeId(id as u16)));
         for node in std::mem::take(&mut self.unsure) {
@@ -222,7 +236,8 @@ impl Map {
         }
     }
 
-    /// Moves the subscription to the next hop, or forgets an origin that has none. False if it must be tried again.
+    /// Moves the subscription for `node` to the next hop, or forgets the origin if it has no route. Returns
+    /// false if the link is too busy, and it must be tried again.
     fn subscribe(&mut self, routes: &mut Routes, node: NodeId) -> bool {
         let Some(link) = routes.table.next_hop(node) else {
             self.set_list(node, None);
@@ -238,15 +253,15 @@ impl Map {
         *source == Some(link)
     }
 
-    /// `held` is the digest of the list that the neighbour has, or nothing if it wants no more.
-    pub fn hear_subscription(&mut self, link: LinkId, node: NodeId, held: Option<u32>) {
+    /// Takes a neighbour's subscription. `theirs` is the digest of the list that it has, or `None` if it cancels.
+    pub fn hear_subscription(&mut self, link: LinkId, node: NodeId, theirs: Option<u32>) {
         let (ours, id) = (digest(self.list(node)), node.0.into());
         let neighbour = self.neighbours.entry(link).or_default();
         neighbour.subscribed.remove(id);
         neighbour.owed.remove(id);
-        if let Some(held) = held {
+        if let Some(theirs) = theirs {
             neighbour.subscribed.insert(id);
-            if held != ours {
+            if theirs != ours {
                 neighbour.owed.insert(id);
             }
         }
@@ -256,7 +271,7 @@ impl Map {
         let MapPart { node, first, last, adjacencies } = part;
         let partial = &mut self.neighbours.entry(link).or_default().partial;
         let start = if first { Some((node, Vec::new())) } else { partial.take() };
-        let Some((_, mut list)) = start.filter(|start| start.0 == node) else {
+        let Some((_, mut list)) = start.filter(|(origin, _)| *origin == node) else {
             return routes.counters.nonsense += 1;
         };
         list.extend(adjacencies);
@@ -280,7 +295,7 @@ mod tests {
     fn nodes_that_started_together_correct_their_lists_at_an_even_rate() {
         let mut by_second = BTreeMap::<u64, usize>::new();
         for id in 1..=900 {
-            *by_second.entry(correction_rest(NodeId(id), 900).0 / 1_000_000).or_default() += 1;
+            *by_second.entry(correction_gap(NodeId(id), 900).0 / 1_000_000).or_default() += 1;
         }
         assert!(by_second.values().all(|&lists| lists <= 25), "{by_second:?}");
     }

@@ -8,12 +8,12 @@ use crate::link::LAST_RESORT;
 use crate::wire::{Adjacency, MAX_HOPS};
 use crate::{Metric, NodeId};
 
-/// It shares the lists with the map, so it costs a pointer for each node.
+/// Every other node's list of tunnels. It shares the lists with the map, so it costs only a pointer for each node.
 pub struct MapSnapshot(Vec<(NodeId, Arc<[Adjacency]>)>);
 
 /// The shortest paths from one neighbour that do not come back through this node.
 ///
-/// For each node by its id, this is the length of its path and the node before it.
+/// For each node by its id, this has the length of its path and the node before it on that path.
 pub struct OnwardPaths(Vec<(Metric, Option<NodeId>)>);
 
 impl Map {
@@ -24,7 +24,7 @@ impl Map {
 }
 
 impl MapSnapshot {
-    /// This takes a look at every tunnel.
+    /// Works out the shortest paths from a neighbour to all nodes. This takes a look at every tunnel.
     pub fn paths_from(&self, neighbour: NodeId) -> OnwardPaths {
         let mut lists = vec![&[][..]; self.0.last().map_or(0, |(node, _)| usize::from(node.0) + 1)];
         self.0.iter().for_each(|(node, list)| lists[usize::from(node.0)] = list);
@@ -36,8 +36,9 @@ impl MapSnapshot {
 }
 
 impl OnwardPaths {
-    /// The nodes after the neighbour, if the path is as long as the neighbour has `announced`. If it is not, then the
-    /// map is behind or ahead of the vector, or the route is held on another path.
+    /// The nodes after the neighbour on its path to `dest`, if that path is as long as the neighbour has
+    /// `announced`. If the lengths differ, the map is behind or ahead of the vector, or a hold keeps the
+    /// route on another path.
     pub fn to(&self, dest: NodeId, announced: Metric) -> Option<Vec<NodeId>> {
         let &(length, _) = self.0.get(usize::from(dest.0)).filter(|(length, _)| length.is_finite())?;
         let backwards = std::iter::successors(Some(dest), |node| self.0[usize::from(node.0)].1);

@@ -7,13 +7,13 @@ use crate::{Condition, LinkId, MAX_NAME, Metric, NodeId, Rate, Span};
 const QUEUE_STEP: Span = Span(10);
 const LOSS_STEPS: f64 = 10_000.0;
 
-/// A question or part of an answer. It follows the vector, and may be lost.
+/// One message of a census or an errand. It follows the distance vector's path, and may be lost.
 #[derive(Clone, Debug, PartialEq)]
 pub struct Census {
     pub from: NodeId,
     pub to: NodeId,
     pub hops_left: u8,
-    /// The asker's number for this census.
+    /// The asker's number for this census or errand.
     pub ticket: u16,
     pub body: CensusBody,
 }
@@ -29,9 +29,9 @@ pub enum CensusBody {
         last: bool,
         facts: NodeFacts,
     },
-    /// An errand for the node's host.
+    /// An errand's request, for the daemon of the node that it is sent to.
     Request(Vec<u8>),
-    /// Part zero is empty, and acknowledges the request.
+    /// Part of an errand's reply. Part zero is empty, and acknowledges the request.
     Reply {
         part: u16,
         last: bool,
@@ -42,7 +42,7 @@ pub enum CensusBody {
 /// What a node says of itself.
 #[derive(Clone, Debug, Default, PartialEq)]
 pub struct NodeFacts {
-    /// Empty if it has none.
+    /// The name of the node's site, or empty if it has none.
     pub site: String,
     pub drained: bool,
     pub never_transit: bool,
@@ -62,7 +62,7 @@ pub struct TunnelFacts {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum TunnelState {
-    /// With the name that the configuration gives the peer.
+    /// The tunnel is down. The string is the name that the configuration gives the peer.
     Down(String),
     Up(TunnelReading),
 }
@@ -72,21 +72,21 @@ pub struct TunnelReading {
     pub condition: Condition,
     pub drained: bool,
     pub shunned: bool,
-    /// It, or its uplink, has no room left to grant.
+    /// The tunnel, or the uplink that it shares, has no room left to grant.
     pub full: bool,
     pub distance: Metric,
-    /// The estimate for this direction, unless the distance stands for both.
+    /// The estimated delay in this direction. It is `None` while `distance` stands for both directions.
     pub out: Option<Metric>,
     pub queue: Span,
-    /// What it loses by itself, 0 to 1.
+    /// The share of packets that the tunnel loses whatever its load, 0 to 1.
     pub loss: f64,
     pub load: Rate,
     pub capacity: Rate,
-    /// If not, `capacity` is only a lower bound.
+    /// If false, `capacity` is only a lower bound.
     pub measured: bool,
     /// The lowest of the node's links that share this one's capacity, if any do.
     pub uplink: Option<LinkId>,
-    /// Only if the node has several tunnels to that neighbour.
+    /// Present only if the node has several tunnels to that neighbour.
     pub parallel: Option<Box<Parallel>>,
 }
 
@@ -95,7 +95,7 @@ pub struct TunnelReading {
 pub struct Parallel {
     /// The name that the configuration gives the peer.
     pub peer: String,
-    /// Both ends have the same, until the tunnel next goes down.
+    /// A number that both ends of the tunnel agree on, until it next goes down.
     pub key: u16,
 }
 
@@ -105,7 +105,7 @@ pub struct FlowGroup {
     pub dest: NodeId,
     pub elastic: bool,
     pub flows: u16,
-    /// Of all of them together.
+    /// The total rate of these flows.
     pub rate: Rate,
 }
 
@@ -148,7 +148,7 @@ fn span(body: &mut Reader<'_>) -> Decoded<Span> {
 }
 
 impl TunnelFacts {
-    /// The most bytes that it takes in a message.
+    /// The most bytes that these facts can take in a message.
     pub(crate) fn most_bytes(&self) -> usize {
         match &self.state {
             TunnelState::Down(peer) => 7 + peer.len().min(MAX_NAME),

@@ -6,8 +6,9 @@ use crate::NodeId;
 /// Names a set of virtual clocks that have been set by one another.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Era {
-    /// It wraps at [`Self::GENERATIONS`].
+    /// Counts the eras, and wraps at [`Self::GENERATIONS`].
     pub generation: u8,
+    /// The node that began the era.
     pub founder: NodeId,
 }
 
@@ -22,7 +23,7 @@ impl Era {
         Self { generation: (self.generation + 1) % Self::GENERATIONS, founder }
     }
 
-    /// The later generation wins, and then the lower founder.
+    /// Whether a node in the `other` era should join this one. The later generation wins, and then the lower founder.
     pub(crate) fn supersedes(self, other: Self) -> bool {
         match self.generation.wrapping_sub(other.generation) % Self::GENERATIONS {
             0 => self.founder < other.founder,
@@ -35,16 +36,16 @@ impl Era {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct ClockState {
     pub era: Era,
-    /// What to add to the sender's stamps, in wrapping microseconds.
+    /// What to add to the sender's stamps to get its virtual clock, in wrapping microseconds.
     pub shift: u32,
-    /// It has not jumped lately.
+    /// The virtual clock has not jumped lately.
     pub steady: bool,
-    /// Some link has shown that its two directions differ.
+    /// Some link in the network has shown that its two directions differ, so skews are in use.
     pub skewed: bool,
 }
 
 impl ClockState {
-    /// Whether a link can be measured by the two clocks.
+    /// Whether the two clocks are fit to measure a link's skew by.
     pub(crate) fn agrees_with(&self, other: &Self) -> bool {
         self.era == other.era && self.steady && other.steady
     }

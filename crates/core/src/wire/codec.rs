@@ -59,14 +59,14 @@ impl<'a> Reader<'a> {
         Some(NodeId(u16::from_be_bytes(self.array()?))).filter(|id| id.0 != 0).ok_or(Malformed::Range)
     }
 
-    /// A rank with a flag for whether a seqno other than zero follows.
+    /// Reads a rank, with a flag in its lowest bit that says whether a seqno follows. Without one, the seqno is zero.
     pub fn label(&mut self) -> Decoded<Label> {
         let word: u64 = self.varint()?;
         let rank = u32::try_from(word >> 1).map_err(|_| Malformed::Range)?;
         Ok(Label::new(if word & 1 == 1 { self.varint()? } else { 0 }, rank))
     }
 
-    /// A type, a length and that many bytes.
+    /// Reads a type, a length and that many bytes. Returns the type, and a reader of those bytes.
     pub fn item(&mut self) -> Decoded<(u8, Reader<'a>)> {
         let kind = self.u8()?;
         let len = self.varint()?;

@@ -37,7 +37,7 @@ pub(super) fn list<T>(
     }
 }
 
-/// A link, and the largest packet that it carries if it has a hole.
+/// Writes a link's number and, if the link drops large packets, the size of the largest that it carries.
 pub(super) fn put_sized_link(out: &mut Vec<u8>, link: LinkId, fits: Option<u16>) {
     out.varint(u32::from(link.0) << 1 | u32::from(fits.is_some()));
     fits.into_iter().for_each(|fits| out.varint(fits));

@@ -9,9 +9,9 @@ use crate::{LinkId, Metric, NodeId};
 pub struct Adjacency {
     pub link: LinkId,
     pub to: NodeId,
-    /// For packets that fit.
+    /// The link's cost for packets that it carries. It has no penalty for dropping larger ones.
     pub cost: Metric,
-    /// The largest that does, if the link has a hole.
+    /// The largest packet that the link carries, if it drops larger ones.
     pub fits: Option<u16>,
 }
 

@@ -18,7 +18,7 @@ const WANT_RECORD: u8 = 4;
 const RECORD: u8 = 5;
 const CLASH: u8 = 6;
 const TRAIN_REPORT: u8 = 8;
-// Types 7 and 9 to 11 had other meanings in 1788d2f, and are skipped.
+// Types 7 and 9 to 11 had other meanings in release 1788d2f. They are skipped, and must not be used again.
 const SUBSCRIBE: u8 = 16;
 const MAP: u8 = 17;
 const PROBE: u8 = 18;
@@ -40,7 +40,8 @@ pub enum Message {
         hops: u8,
     },
     TrainReport(Reach),
-    /// Asks for a node's list of tunnels whenever that differs from the one with this digest, or with none, no more.
+    /// Asks for `node`'s list of tunnels, now if it does not have this digest, and then whenever it changes.
+    /// Without a digest, it cancels the subscription.
     Subscribe {
         node: NodeId,
         digest: Option<u32>,
@@ -51,7 +52,7 @@ pub enum Message {
     Census(Box<Census>),
 }
 
-/// The least and the most that a link can carry, by how a train and the data among it arrived.
+/// Bounds on the rate that a link can carry, judged by how fast a train and the data among its packets arrived.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Reach {
     pub least: Rate,
@@ -59,17 +60,19 @@ pub struct Reach {
     pub most: Rate,
 }
 
-/// The sender's latest word on one destination. An infinite metric is a retraction.
+/// The sender's latest announcement for one destination. An infinite metric is a retraction.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Update {
     pub dest: NodeId,
     pub metric: Metric,
     pub label: Label,
-    /// What is left of the settling window, in steps of 64 ms.
+    /// What is left of the route's settling window, in which it may change in spite of its hold. It travels
+    /// in steps of 64 ms.
     pub settle: Span,
-    /// Only failures opened that window, so it is no reason to come to this route.
+    /// Only failures opened that window. It then lets routes through the sender change, but is no reason for
+    /// other routes to move to the sender.
     pub after_failure: bool,
-    /// Given when it may differ from the last one sent.
+    /// The version of the destination's record. It is sent only when it may differ from the last one sent.
     pub edition: Option<Edition>,
 }
 
@@ -90,8 +93,9 @@ pub struct RecordPart {
     pub node: NodeId,
     pub edition: Edition,
     pub name: String,
-    /// How many prefixes come before these, and how many there are in all.
+    /// How many of the record's prefixes come before these.
     pub offset: u16,
+    /// How many prefixes the whole record has.
     pub total: u16,
     pub prefixes: Vec<IpNet>,
     pub roles: Option<Roles>,
@@ -135,11 +139,11 @@ impl Update {
         })
     }
 
-    /// Writes updates from `next` as one item, until it has no more or `out` could pass `limit` bytes.
-    pub fn encode_run(out: &mut Vec<u8>, limit: usize, mut next: impl FnMut() -> Option<Update>) {
+    /// Writes updates from `next` as one item, until it has no more or `out` could pass `most` bytes.
+    pub fn encode_run(out: &mut Vec<u8>, most: usize, mut next: impl FnMut() -> Option<Update>) {
         let start = out.len();
         out.item(UPDATES, |out| {
-            while out.len() + Self::MAX_LEN < limit {
+            while out.len() + Self::MAX_LEN < most {
                 let Some(update) = next() else { break };
                 update.encode(out);
             }
@@ -193,7 +197,7 @@ impl RecordPart {
         };
         let prefixes = (0..count).map(|_| prefix()).collect::<Decoded<_>>()?;
         let mut roles = None;
-        // Whatever else follows is a later version's.
+        // Items of other types come from a later version, and are skipped.
         while let Ok((kind, mut item)) = body.item() {
             if kind == Self::ROLES {
                 let word: u32 = item.varint()?;

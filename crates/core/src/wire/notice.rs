@@ -1,4 +1,5 @@
-//! What a tunnel's owner and an ingress tell each other. Most notices follow the vector, and any of them may be lost.
+//! Notices, which the owner of a tunnel and an ingress whose flows cross it send each other. Most follow the
+//! distance vector's path, and any of them may be lost.
 
 use super::codec::{Decoded, Reader, Writer};
 use super::fields::{MAX_HOPS, link, list, put_list, put_rate, rate};
@@ -15,14 +16,14 @@ pub struct Notice {
 
 #[derive(Clone, Debug, PartialEq)]
 pub enum Body {
-    /// To an ingress: a tunnel on one of its detours has failed, or its cost has jumped. The vector may be under repair, so
-    /// this goes `back` the way that the detour's probe came.
+    /// To an ingress: a tunnel on one of its detours has failed, or its cost has jumped. The vector may be
+    /// under repair, so this notice goes `back` the way that the detour's probe came.
     Report { hop: Hop, back: Vec<LinkId> },
     /// To an ingress: what would it take to move its traffic for `dest` off this tunnel?
     Solicit { dest: NodeId, hop: Hop },
-    /// To the owner.
+    /// To the owner: the flows that the ingress could move off the tunnel.
     Offer(Offer),
-    /// To the ingress, in answer to an offer with lots.
+    /// To an ingress, in answer to an offer that had lots: how much is to leave.
     Release(Release),
     /// To the owner: of what was released, `rate` has moved, and no more will.
     Amend { link: LinkId, dest: NodeId, rate: Rate },
@@ -35,17 +36,17 @@ pub struct Offer {
     pub dest: NodeId,
     /// The lots are bulk flows.
     pub bulk: bool,
-    /// The route's firm load on the tunnel, as its ingress knows it.
+    /// The firm load that the route sends towards the tunnel, as its ingress measures it.
     pub sending: Rate,
-    /// What full tunnels on the way drop of that, so that the owner does not see it.
+    /// The part of `sending` that full tunnels earlier on the path drop, and which the owner therefore does not see.
     pub hidden: Rate,
-    /// Only for a route that is on hold.
+    /// Present only if the route is on hold. It may then leave only if its own growth has overflowed the tunnel.
     pub growth: Option<Growth>,
     pub lots: Vec<Lot>,
 }
 
 impl Offer {
-    /// The longest list that the wire takes.
+    /// The most lots in an offer, which is the longest list that the wire format allows.
     pub const MOST_LOTS: usize = MAX_HOPS;
 
     pub fn none(link: LinkId, dest: NodeId) -> Self {
@@ -53,20 +54,21 @@ impl Offer {
     }
 }
 
-/// How much more a route sends into a tunnel than at its last change, which may be negative, and how long ago that was.
+/// How much more a route sends into a tunnel than it did at its last change, and how many seconds ago that
+/// was. The rate may be negative.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Growth {
     pub rate: Rate,
     pub seconds: u8,
 }
 
-/// Flows of about one size, with one detour.
+/// One entry of an offer: flows of about one size, which a move would harm about equally.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Lot {
     pub rate: Rate,
     pub flows: u16,
-    /// The harm of moving one of them: the microseconds that it adds for each megabyte a second that it carries.
-    /// For bulk, the worth of the detour instead.
+    /// The *harm* of moving one of the flows: the microseconds that its detour adds, divided by its rate in
+    /// MB/s. For a bulk flow, this is instead the rate that its detour is worth to it.
     pub value: f64,
 }
 
@@ -76,7 +78,8 @@ pub struct Release {
     pub dest: NodeId,
     /// How much of the offer is to leave.
     pub rate: Rate,
-    /// The mean harm of the lots that were taken, or zero if all were and that was not enough.
+    /// The clearing harm: the mean harm of the lots that were released. It is zero if all were released and
+    /// that was not enough.
     pub price: f64,
 }
 
@@ -127,7 +130,7 @@ impl Notice {
         }
     }
 
-    /// Nothing if the kind is unknown.
+    /// Returns `None` for a kind of notice that this version does not know.
     pub(super) fn decode(reader: &mut Reader<'_>) -> Decoded<Option<Self>> {
         let (from, to, hops_left) = (reader.node()?, reader.node()?, reader.u8()?);
         let body = match reader.u8()? {

@@ -6,11 +6,12 @@ use crate::{EpochTag, NodeId, Span};
 
 pub(super) const VERSION: u8 = 0x10;
 const VERSION_MASK: u8 = 0xf0;
-/// The packet needs an answer or changes routes, so it should not wait for the next tick.
+/// A flag: the packet needs an answer or changes routes, so it should not wait for the receiver's next tick.
 pub(super) const PROMPT: u8 = 0x01;
-/// The sender wants an answer now: a hello if this is one, and else anything.
+/// A flag: the sender wants an answer now. If this packet has a hello, so must the answer. Otherwise any
+/// packet will do.
 const PROBE: u8 = 0x02;
-/// The sender has heard nothing for longer than is usual.
+/// A flag: the sender has heard nothing from the receiver for longer than is usual.
 const SUSPECTS: u8 = 0x04;
 
 const GREETING: u8 = 1;
@@ -19,7 +20,7 @@ const ACK: u8 = 3;
 const SEGMENT: u8 = 4;
 const TRAIN: u8 = 5;
 const FILLER: u8 = 6;
-/// The type of an item after a hello's fields.
+/// The type of the optional item after a hello's fields, which describes the sender's virtual clock.
 const CLOCK: u8 = 1;
 
 /// Whether a datagram is a control packet. Those start with a byte under 0x80; the rest are data.
@@ -32,7 +33,7 @@ pub fn can_wait(datagram: &[u8]) -> bool {
     datagram.first().is_none_or(|&first| first & (VERSION_MASK | PROMPT) != VERSION | PROMPT)
 }
 
-/// With no frames at all, a packet is a beat: it only proves life.
+/// A decoded control packet. One with no frames at all is a *beat*, which only shows that the sender is alive.
 #[derive(Clone, Debug, Default, PartialEq, Eq)]
 pub struct Packet<'a> {
     /// Absent until the sender is inside an epoch.
@@ -44,7 +45,7 @@ pub struct Packet<'a> {
     pub ack: Option<Ack>,
     pub segment: Option<Segment<'a>>,
     pub train: Option<Car>,
-    /// Bytes that are sent only to load the link.
+    /// The number of meaningless bytes in a packet that is sent only to load the link.
     pub filler: Option<usize>,
 }
 
@@ -57,13 +58,14 @@ pub struct Greeting {
     pub echo: u64,
 }
 
+/// The regular, timestamped frame by which the two ends measure a link.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Hello {
     /// The sender's clock, in wrapping microseconds.
     pub stamp: u32,
-    /// How long a silence proves the sender gone, in steps of 25 ms.
+    /// How long a silence of the sender shows that it is gone. It travels in steps of 25 ms.
     pub patience: Span,
-    /// How much later than promised the sender may be, in the same steps.
+    /// Extra silence to allow for, because the sender is short of processor time. It travels in steps of 25 ms.
     pub grace: Span,
     /// The sender's own traffic is queueing on the link.
     pub saturated: bool,
@@ -72,7 +74,8 @@ pub struct Hello {
     pub reads_ecn: bool,
     /// The sender has stopped hearing the receiver.
     pub deaf: bool,
-    /// How long packets lie in the sender before they are forwarded. Its metrics include that already.
+    /// How long packets wait for a processor in the sender. The receiver compares this with its own delay,
+    /// and adds nothing to a cost: a slow sender puts the delay into its own metrics.
     pub host_delay: Span,
     /// The sender has lately dropped data that it had no time to read.
     pub overrun: bool,
@@ -83,7 +86,9 @@ pub struct Hello {
 /// What was true when the other end's latest hello arrived (RFC 9616, 3.1, with counts added).
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Echo {
+    /// That hello's own stamp.
     pub stamp: u32,
+    /// The clock of the echo's sender when that hello arrived, in wrapping microseconds.
     pub arrived: u32,
     /// Data and control packets received before it, wrapping.
     pub packets: u32,
@@ -109,9 +114,10 @@ pub struct Ack {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Segment<'a> {
     pub number: u64,
-    /// Time since the messages were written, in whole milliseconds. Not zero in a retransmission.
+    /// The time since the messages were written, in whole milliseconds. It tells the receiver how old the
+    /// news in a retransmission is.
     pub age: Span,
-    /// It may be read at the receiver's next tick, and acknowledged with its next hello.
+    /// Nobody waits for the segment. It may be read at the receiver's next tick, and acknowledged with its next hello.
     pub can_wait: bool,
     pub messages: &'a [u8],
 }
@@ -266,7 +272,7 @@ impl Hello {
                 }),
             },
             host_delay: Span(if flags & 64 != 0 { body.varint()? } else { 0 }),
-            // Whatever else follows is a later version's.
+            // Any other trailing bytes come from a later version, and are ignored.
             clock: match body.item() {
                 Ok((CLOCK, mut item)) => Some(ClockState::decode(&mut item)?),
                 _ => None,

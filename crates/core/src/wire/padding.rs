@@ -1,18 +1,20 @@
-//! A packet that tests a tunnel for holes. To anything on the way it is data: a data header, one IPv4 packet, and
-//! nothing after it. The far end knows it by its destination, which is no node.
+//! Padding: a packet that tests whether a tunnel drops data although it passes control packets. To anything
+//! on the way it is data: a data header, one IPv4 packet, and nothing after it. The far end knows it by its
+//! destination, which is no node.
 
 use super::codec::Writer;
 use crate::{EpochTag, NodeId};
 
 const DATA: u8 = 0x80;
-/// The dummy address of RFC 7600, as both source and destination, and the discard port.
+/// The dummy address of RFC 7600, which serves as both source and destination.
 const ADDRESS: [u8; 4] = [192, 0, 0, 8];
+/// The discard port.
 const PORT: [u8; 2] = [0, 9];
 const DATA_HEADER: usize = 11;
 const IPV4_HEADER: usize = 20;
-/// With UDP's header, and a number that makes each packet unlike all others.
+/// The shortest padding has all the headers, UDP's included, and 8 bytes that make each packet unlike all others.
 const SHORTEST: usize = DATA_HEADER + IPV4_HEADER + 8 + 8;
-/// More than any overlay MTU with the longest trail.
+/// The longest padding. It is longer than any data packet can be, even with the longest trail.
 const LONGEST: usize = 10_000;
 
 #[derive(Clone, Copy, Debug)]
@@ -20,7 +22,7 @@ pub struct Padding {
     pub tag: EpochTag,
     pub sender: NodeId,
     pub number: u32,
-    /// Of the whole datagram.
+    /// The length of the whole datagram.
     pub length: usize,
 }
 

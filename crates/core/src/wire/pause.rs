@@ -1,5 +1,5 @@
-//! What the hosts of two routers say just before one of them stops. Each is the only frame of a control packet, which a
-//! router skips, so a neighbour that does not know them takes it for a beat.
+//! What two neighbouring daemons say just before one of them stops. Each message is the only frame of a
+//! control packet. The core skips that frame, so a neighbour that does not know it sees only a sign of life.
 
 use super::codec::{Reader, Writer};
 use super::packet::{PROMPT, VERSION};
@@ -10,7 +10,7 @@ const DONE: u8 = 33;
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub enum Pause<'a> {
-    /// The sender is about to stop, and its neighbour is to hold the packets for it.
+    /// The sender is about to stop. Its neighbour is to keep the packets for it until it is back.
     Ask,
     /// The sender has sent its last packet for the node that asked.
     Done {
@@ -30,7 +30,7 @@ impl<'a> Pause<'a> {
         out
     }
 
-    /// Gives nothing for any other packet.
+    /// Returns `None` for any other kind of packet.
     pub fn decode(datagram: &'a [u8]) -> Option<(EpochTag, Self)> {
         let mut reader = Reader(datagram.strip_prefix(&[VERSION | PROMPT])?);
         let tag = EpochTag(reader.u32().ok()?);

@@ -1,9 +1,10 @@
-//! The probe, which travels along a path and back, reports on each tunnel, and can reserve room.
+//! The probe: a message that travels along a path and back, collects a report on each tunnel, and can reserve room.
 
 use super::codec::{Decoded, Malformed, Reader, Writer};
 use super::fields::{link, list, put_list, put_rate, put_sized_link, rate, sized_link};
 use crate::{LinkId, Metric, NodeId, Rate, Span};
 
+/// Stands for the far end of a hop that has not been reported on yet. Zero is never a node.
 const NOBODY: NodeId = NodeId(0);
 const QUEUE_STEP: Span = Span(10);
 const WINDOW_STEP: Span = Span::millis(32);
@@ -20,19 +21,19 @@ pub struct Probe {
     pub ahead: Vec<LinkId>,
     /// The way home: for each node after the ingress, the link on which the probe arrived.
     pub back: Vec<LinkId>,
-    /// The tunnels so far. The path is whole if the last one leads to `dest` at a finite cost.
+    /// The reports on the tunnels so far. The path is whole if the last one leads to `dest` at a finite cost.
     pub hops: Vec<Hop>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub enum Purpose {
-    /// Asks about room. A tunnel that may be too small for this much more is measured.
+    /// Asks whether there is room for this much more. A tunnel that is not known to have it is measured.
     Query(Rate),
-    /// Confirms a path in use. Each tunnel then tells the ingress if it fails.
+    /// Confirms a path that is in use. On a detour, each tunnel's owner then tells the ingress if the tunnel fails.
     Survey,
     /// A survey that nobody waits for. It travels with hellos, and a tunnel under half full leaves out its load.
     Refresh,
-    /// A query for an operator, with details.
+    /// Collects details of each hop for an operator, and has nothing measured.
     Trace,
     Reserve(Claim),
 }
@@ -41,63 +42,71 @@ pub enum Purpose {
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Claim {
     pub class: Class,
-    /// The traffic is being lost where it is.
+    /// The traffic is being lost where it is, so it may fill a tunnel further than other traffic may.
     pub pressing: bool,
-    /// What is asked for, which each tunnel lowers to its room. Zero is a refusal.
+    /// The rate that is asked for. Each tunnel lowers it to the room that it has, and zero is a refusal.
     pub rate: Rate,
-    /// The smallest grant that is of any use. For a bulk flow, the least worth.
+    /// The smallest grant that is of any use. For a bulk flow, it is the least that each tunnel must be worth
+    /// to the flow.
     pub least: Rate,
-    /// For a shortcut, what it gains, in the units of a price.
+    /// For a move to a shorter path, the delay that it saves, in the units of
+    /// [`Lot::value`](super::Lot::value). Otherwise zero.
     pub gain: f64,
-    /// A bit for each hop that the traffic does not cross already.
+    /// A bit for each hop, set if the traffic does not cross that tunnel already. Only those tunnels are
+    /// asked for room.
     pub fresh: u64,
 }
 
 /// What kind of traffic wants room.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Class {
-    /// It passes bulk in a paced tunnel's queue, so only firm load is in its way.
+    /// Traffic that will not slow down. It passes bulk in a paced tunnel's queue, so only firm load is in its way.
     Steady,
-    /// It would compete with bulk, and must fit beside it.
+    /// TCP or QUIC that is too light to be bulk. It would compete with bulk, so it must fit beside it.
     Elastic,
-    /// One flow that takes whatever it is given.
+    /// One heavy TCP or QUIC flow, which takes whatever rate it is given.
     Bulk,
 }
 
-/// One direction of a tunnel, as its owner sees it.
+/// A report on one direction of a tunnel, made by its owner, the node that sends into it.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub struct Hop {
     /// The owner's number for the link.
     pub link: LinkId,
     pub to: NodeId,
-    /// What the link costs packets that fit. If that is infinite, the path ends here and the rest means nothing.
+    /// The link's cost for packets that it carries. If it is infinite, the path ends here and the fields
+    /// below mean nothing.
     pub cost: Metric,
-    /// The largest that does, if the link has a hole.
+    /// The largest packet that the link carries, if it drops larger ones.
     pub fits: Option<u16>,
     /// The capacity of the tunnel, or of its uplink if that has less room.
     pub capacity: Rate,
-    /// If not, `capacity` is only a lower bound.
+    /// If false, `capacity` is only a lower bound.
     pub measured: bool,
-    /// The load that will not slow down, with what has been granted.
+    /// The load that will not slow down, including what has been granted room and is yet to come.
     pub firm: Rate,
-    /// The rest of the load, and the number of flows that make it up.
+    /// The rest of the load, which is bulk.
     pub bulk: Rate,
+    /// The number of flows that make up `bulk`.
     pub bulk_flows: u16,
     /// The tunnel wants some of its firm load to leave.
     pub full: bool,
-    /// The harm of the offers that the tunnel last had to take. See [`Lot::value`](super::Lot::value).
+    /// The clearing harm: the mean harm of the flows that last had to leave the tunnel. See
+    /// [`Lot::value`](super::Lot::value).
     pub price: f64,
-    /// For how much longer a change of topology here excuses changes.
+    /// What is left of the settling window that a change of topology here has opened. In it, routes may
+    /// change in spite of their holds.
     pub window: Span,
-    /// Only in a trace.
+    /// Present only in a trace.
     pub detail: Option<Detail>,
 }
 
 /// What only an operator wants to know of a hop.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Detail {
-    /// In the hop's own direction, and in the other if the two are told apart.
+    /// The hop's delay with empty queues, in its own direction.
     pub distance: Metric,
+    /// The delay in the other direction, if the two are told apart.
     pub back: Option<Metric>,
     pub queue: Span,
     /// How long packets lie in the node at the far end before it forwards them.
@@ -105,7 +114,7 @@ pub struct Detail {
 }
 
 impl Hop {
-    /// A link that leads nowhere. `owner` stands in for its far end.
+    /// The report on a link that leads nowhere. `owner` stands in for its far end.
     pub fn dead(owner: NodeId, link: LinkId) -> Self {
         Self {
             link,
@@ -124,7 +133,7 @@ impl Hop {
         }
     }
 
-    /// Holds this hop's place in a probe, until its owner reports on it on the way home.
+    /// A placeholder for this hop in a probe, until its owner fills in the report on the way home.
     pub fn unreported(self) -> Self {
         Self { window: self.window, ..Self::dead(NOBODY, self.link) }
     }
@@ -216,7 +225,7 @@ impl Probe {
         self.hops.last().is_some_and(|hop| hop.to == self.dest && hop.cost.is_finite())
     }
 
-    /// What the whole path has given a claim.
+    /// The rate that the whole path has granted. It is zero unless the probe is a claim and reached its destination.
     pub fn granted(&self) -> Rate {
         match self.purpose {
             Purpose::Reserve(claim) if self.is_whole() => claim.rate,
@@ -251,7 +260,7 @@ impl Probe {
         put_list(out, &self.hops, Hop::encode);
     }
 
-    /// Nothing if the purpose is unknown.
+    /// Returns `None` for a purpose that this version does not know.
     pub(super) fn decode(body: &mut Reader<'_>) -> Decoded<Option<Self>> {
         let (kind, ingress, dest, ticket) = (body.u8()?, body.node()?, body.node()?, body.varint()?);
         let purpose = match kind >> 1 {

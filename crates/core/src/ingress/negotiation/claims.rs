@@ -1,8 +1,7 @@
 //! The room that a negotiation asks for, round after round, and the moves that it has secured.
 //!
 //! After a refusal the planner tries the next best path. All the flows that have a grant move at one instant,
-//! before the first grant lapses. A search that needs longer renews its grants by claiming the same room
-//! again.
+//! before the first grant lapses. A search that needs longer renews its grants by claiming the same room again.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::Arc;
@@ -90,8 +89,7 @@ impl Claims {
         true
     }
 
-    /// Returns the running `flows` that have no secured move yet, and drops the moves of flows that have
-    /// ended.
+    /// Returns the running `flows` that have no secured move yet, and drops the moves of flows that have ended.
     pub fn unplaced(&mut self, flows: &[Flow]) -> Vec<Flow> {
         let running: BTreeSet<_> = flows.iter().map(|flow| flow.id).collect();
         self.secured.retain(|(it, _)| running.contains(&it.flow.id));
@@ -136,8 +134,7 @@ impl Claims {
         let Some(moves) = self.awaited.remove(&probe.ticket) else { return };
         let (Move { to, class, pressing, .. }, seen) = (moves[0].clone(), steps(probe.ingress, &probe.hops));
         // The plan came from the map, which may be out of date: a node on the path may already be draining,
-        // for example. So a grant counts only if the probe saw the planned tunnels at about the planned
-        // costs.
+        // for example. So a grant counts only if the probe saw the planned tunnels at about the planned costs.
         let differs =
             |(a, b): &(&Step, &Step)| (a.tunnel, a.to) != (b.tunnel, b.to) || has_jumped(a.cost, b.cost);
         let unplanned = to.iter().zip(&seen).find(differs).map(|(planned, _)| planned.tunnel);

@@ -72,8 +72,7 @@ pub(super) struct Negotiation {
     /// The negotiation cuts its waits short. Traffic is being lost, and the route is excused from its hold
     /// for long enough to put a mistake right.
     hasty: bool,
-    /// Set if the route is on hold. It may then take a shortcut only over a tunnel that came back within this
-    /// time.
+    /// Set if the route is on hold. It may then take a shortcut only over a tunnel that came back within this time.
     mended: Option<Range<Time>>,
     survey: Survey,
     reroute: Option<Reroute>,
@@ -160,8 +159,7 @@ impl Negotiation {
     ) -> bool {
         let reports = &cx.probes.reports;
         match self.stage {
-            // This tunnel is losing traffic, so its offer cannot wait until those that asked first have
-            // answered.
+            // This tunnel is losing traffic, so its offer cannot wait until those that asked first have answered.
             Stage::Offering
                 if !self.offers.has_gone_to(tunnel)
                     && reports.get(tunnel).is_some_and(Hop::is_overflowing) =>
@@ -296,8 +294,7 @@ impl Negotiation {
         renew && self.claims.renew(node, &mut cx.probes, &self.survey)
     }
 
-    /// Claims room for the flows that should move and have no grant yet. Returns false if there are no such
-    /// flows.
+    /// Claims room for the flows that should move and have no grant yet. Returns false if there are no such flows.
     fn claim(&mut self, node: &mut Node<'_>, cx: &mut Context, route: &Route) -> bool {
         self.read_flows(node, cx, route);
         let unplaced = self.claims.unplaced(&self.survey.flows);

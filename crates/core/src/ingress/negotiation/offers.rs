@@ -136,8 +136,7 @@ impl Offers {
         self.released().any(|(tunnel, sent, release)| !sent.bulk && relief(tunnel) < ROUNDING * release.rate)
     }
 
-    /// Plans moves for the load that has been released, less the `relief` that each tunnel is already sure
-    /// of.
+    /// Plans moves for the load that has been released, less the `relief` that each tunnel is already sure of.
     pub fn carry_out(
         &self,
         planner: &mut Planner<'_>,

@@ -1,5 +1,4 @@
-//! Decides when a route may change. A change starts the *hold*, a minute in which the next change needs an
-//! excuse.
+//! Decides when a route may change. A change starts the *hold*, a minute in which the next change needs an excuse.
 //!
 //! The hold's timer belongs to the distance vector, so that the next hop and the detours share it. There are
 //! two excuses. One is the settling *window* that follows a change of topology on a path that the flows use.
@@ -26,8 +25,7 @@ pub(super) struct Hold {
     held_until: Time,
     /// When the route last changed. Growth is counted from then.
     changed: Time,
-    /// Flows that began just before that change are still being metered, so the paths' baselines may yet
-    /// rise.
+    /// Flows that began just before that change are still being metered, so the paths' baselines may yet rise.
     baseline_is_open: bool,
 }
 

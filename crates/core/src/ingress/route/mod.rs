@@ -165,8 +165,7 @@ impl Route {
 
     /// Drops the detours that cross the reported tunnel, if it has failed or is too narrow for their flows'
     /// packets. In a settling window, it is enough that the tunnel is a last resort, or that its cost has
-    /// jumped and makes the detour longer than the vector's path. The report was made no earlier than
-    /// `since`.
+    /// jumped and makes the detour longer than the vector's path. The report was made no earlier than `since`.
     pub fn hear_report(&mut self, node: &mut Node<'_>, since: Time, owner: NodeId, hop: &Hop) {
         let (vector, tunnel) = (node.routes.metric(self.dest), Tunnel { owner, link: hop.link });
         let failed = |step: &Step, path: &Path| {
@@ -240,8 +239,7 @@ impl Route {
         node.routes.set_detours(self.dest, detours);
     }
 
-    /// Carries out all these moves as one change. Each move comes with the reports in the probe that claimed
-    /// its room.
+    /// Carries out all these moves as one change. Each move comes with the reports in the probe that claimed its room.
     pub fn change(&mut self, node: &mut Node<'_>, moves: &[(Move, Vec<Hop>)], next_id: &mut u16) {
         let (now, before) = (node.now, node.flows(self.dest));
         let running: BTreeSet<_> = before.iter().map(|flow| flow.id).collect();

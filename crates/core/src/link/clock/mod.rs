@@ -1,17 +1,21 @@
 //! A virtual clock, by which the two directions of a link are told apart. The host's clock is never touched.
 //!
-//! **The model.** Each node adds a *shift* to its own clock. A link's [`Skew`] is its outbound delay by the two ends'
-//! virtual clocks, less half its round trip. That is the true skew plus the clocks' difference, and along any path
-//! those differences add up to that of its two ends. So paths between two nodes compare exactly *whatever the shifts
-//! are*. They need only be such that no delay seems negative, and stay as they were when the skews were measured.
+//! **The model.** Each node adds a *shift* to its own clock to get its virtual clock. A link's [`Skew`] is
+//! its outbound delay by the two ends' virtual clocks, less half its round trip. That is the true skew plus
+//! the clocks' difference, and along any path those differences add up to the difference between its two
+//! ends. So paths between two nodes compare exactly *whatever the shifts are*. The shifts need only make no
+//! delay seem negative, and keep the clocks as far apart as they were when the skews were measured.
 //!
-//! - **Joining.** Clocks that have been set by one another share an [`Era`]. A node that hears a later era sets its
-//!   clock once, by its nearest neighbour in that era, and so that the link keeps its skew if it has one.
+//! - **Joining.** Clocks that have been set by one another share an [`Era`]. A node that hears of a later era
+//!   sets its clock once, by its nearest neighbour in that era. If the link to that neighbour has a skew
+//!   already, the clock is set so as to keep it.
 //! - **Yielding.** If a neighbour's hellos seem to arrive before they left, the node puts its clock forward. This is
 //!   Bellman-Ford, and it ends because no cycle's delay is negative. Once an era is old, the node begins a new one
 //!   instead, which brings together two halves that have drifted apart and leaves the skews inside each as they were.
-//! - **Doubt.** A link across which the clocks step or race takes no part in any of this, and soon loses its skew.
-//! - **Steering.** Otherwise it slews its clock so that its links go on showing the skews that were measured.
+//! - **Doubt.** A link across which the clocks jump or drift too fast takes no part in any of this, and soon
+//!   loses its skew.
+//! - **Steering.** At all other times a node slews its clock so that its links go on showing the skews that
+//!   were measured.
 //!
 //! **Invariants.** A skew only moves delay from one direction of a link to the other, so a cost is positive and at most
 //! the round trip, whatever a clock does. Labels, holds, windows, timeouts and the restart gate never see it. Until some
@@ -29,33 +33,39 @@ use super::delay::MOST_DRIFT;
 use crate::wire::{ClockState, Era};
 use crate::{NodeId, Span, Time};
 
-/// A node that has just started listens for this long, so that it joins by its nearest neighbour.
+/// A node that has just started listens for this long before it joins an era, so that it can join by its
+/// nearest neighbour.
 const LISTENING: Span = Span::millis(300);
-/// A late host listens for longer. A clock that is set by its noisy samples would make an even link seem skewed.
+/// A host whose timers run late listens for this many times their lateness longer. A clock that was set by
+/// its noisy samples would make an even link seem skewed.
 const LISTENING_PER_LATENESS: u64 = 128;
 /// A clock that has not jumped for this long is fit to measure by.
 const STEADY_AFTER: Span = Span::millis(500);
-/// While an era is this young, clocks yield well before a delay seems negative, which keeps the figures plausible.
-/// That need not end by itself.
+/// For this long after a node has joined an era, its clock yields well before a delay would seem negative,
+/// which keeps the skews plausible. Such eager yielding might never end by itself, hence the time limit.
 const YOUNG: Span = Span::millis(2500);
-/// From this age on, a node begins a new era rather than yield.
+/// A node that has been in its era for this long begins a new one instead of yielding.
 const OLD: Span = Span::secs(20);
-/// What steering may leave of an error, in microseconds, and the most that one link may pull.
+/// The error that steering may leave, in microseconds, before a clock yields. It is also the most error that
+/// any one link can contribute to steering.
 const SLACK: i64 = 500;
-/// At each hello the clock makes up this share of its error, and its rate this share. Delayed news cannot make that
-/// swing, as the second is far the smaller. The rate fades, so that all clocks together cannot run away.
+/// The share of its error that the clock makes up at each round of hellos.
 const PHASE_GAIN: f64 = 0.5;
+/// The share of the error that goes into the clock's rate. It is far under [`PHASE_GAIN`], so that delayed
+/// news cannot make the clock swing.
 const RATE_GAIN: f64 = 1.0 / 24.0;
+/// The share of its rate that the clock loses at each round of hellos, so that all clocks together cannot run away.
 const RATE_FADES: f64 = 1.0 / 256.0;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Clock {
     /// The era, and when this node joined it.
     era: Option<(Era, Time)>,
-    /// In microseconds. Only its low 32 bits matter, as with stamps.
+    /// What is added to the host's clock, in microseconds. As with stamps, only its low 32 bits matter.
     shift: f64,
     /// How fast the shift grows, as a share of time.
     rate: f64,
+    /// Some link in the network has shown a clear skew, so skews are in use.
     skewed: bool,
     first_heard: Option<Time>,
     jumped: Time,
@@ -63,7 +73,7 @@ pub(crate) struct Clock {
 }
 
 impl Clock {
-    /// Called just before hellos leave.
+    /// Joins an era, yields or steers, and gives each link the clock's new state. Call it just before hellos leave.
     pub fn tick<'a>(
         &mut self,
         now: Time,
@@ -76,7 +86,8 @@ impl Clock {
         let links: Vec<_> = links.collect();
         let heard = links.iter().filter(|link| link.is_heard()).count();
         if 2 * links.iter().filter(|link| link.is_doubted(now)).count() > heard {
-            // It is our own clock that has stepped. Joining again puts it back where it was.
+            // Most links are in doubt, so it is our own clock that has jumped. Joining the era again puts the
+            // virtual clock back where it was.
             (self.era, self.first_heard) = (None, None);
             return links.into_iter().for_each(|link| link.ours = None);
         }
@@ -122,7 +133,8 @@ impl Clock {
         *self.era.get_or_insert((latest, now))
     }
 
-    /// How far the clock must go forward, if some neighbour's is too far ahead.
+    /// How far the clock must go forward, if some neighbour's is too far ahead. `age` is how long this node
+    /// has been in its era.
     fn lag(&self, age: Span, neighbours: &[Comparison]) -> Option<i64> {
         let lag = |it: &Comparison| {
             let (most, wanted) = if age < YOUNG {

@@ -1,13 +1,15 @@
 //! Bounds on how far a neighbour's own clock is from ours.
 //!
-//! A stamp's arrival less its sending is the offset, plus that direction's least delay, plus some wait. Waits are never
-//! negative and drift is limited, so the least such difference, aged at that limit, bounds the offset from one side.
-//! The other direction bounds it from the other side. Queues only part the bounds. If they cross, a clock is unsound.
+//! A hello's arrival time less its stamp is the clocks' offset, plus that direction's least delay, plus some
+//! wait in queues. Waits are never negative and drift is bounded. So the least such difference, raised by the
+//! most that the clocks can have drifted since, bounds the offset from one side. The other direction bounds
+//! it from the other side. Queues only move the bounds apart. If the bounds cross, a clock is unsound.
 
 use crate::link::delay::MOST_DRIFT;
 use crate::{Span, Time};
 
-/// Until then the least round trip may still be far from the true one.
+/// For this long after the first sample, the least round trip may still be far from the true one. The bounds
+/// may then cross by more before a clock is blamed.
 const ROUGH_FOR: Span = Span::secs(3);
 
 /// One exchange of hellos, and what is known of the link by then.
@@ -16,15 +18,17 @@ pub(crate) struct Exchange {
     /// The neighbour's clock at our hello's arrival, less ours at its departure.
     pub outbound: u32,
     pub rtt: Span,
-    /// The least round trip, and its usual change between samples.
+    /// The link's least round trip.
     pub base: Span,
+    /// The usual change of the round trip between samples.
     pub jitter: Span,
 }
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Offset {
-    /// The least differences of stamps in each direction, wrapping.
+    /// The least difference between a hello's arrival time and its stamp on the way out, in wrapping microseconds.
     out: u32,
+    /// The least such difference on the way back.
     back: u32,
     base: Span,
     began: Time,
@@ -36,7 +40,8 @@ impl Offset {
         Self { out: outbound, back: (rtt.0 as u32).wrapping_sub(outbound), base, began: now, updated: now }
     }
 
-    /// False if no two sound clocks could have given this sample after the earlier ones.
+    /// Narrows the bounds by one exchange. Returns false if no two sound clocks could have given it after the
+    /// earlier ones, and then starts again from it.
     pub fn sample(&mut self, now: Time, exchange: Exchange) -> bool {
         let new = Self::new(now, exchange);
         let old = std::mem::replace(self, new);
@@ -67,7 +72,7 @@ impl Offset {
         self.out.wrapping_add_signed(-(self.out.wrapping_add(self.back) as i32 / 2))
     }
 
-    /// How far waits may have put that out, in microseconds.
+    /// How far queues may have put [`Self::middle`] out, in microseconds.
     pub fn error(&self) -> i64 {
         self.gap().abs() / 2
     }

@@ -7,20 +7,26 @@ use super::offset::{Exchange, Offset};
 use crate::wire::ClockState;
 use crate::{Span, Time};
 
-/// A skew is the mean of so many samples.
+/// A skew is measured as the mean of this many samples.
 const SAMPLES: i64 = 3;
-/// Clocks that have not agreed for this long leave the link with half its round trip.
-const PATIENCE: Span = Span::secs(10);
-/// Once a skew has been settled for the first span, a hello carries the clock only this often. What the neighbour
-/// said of its own stands for the first span too.
+/// If the two ends' clocks have been unfit to measure by for this long, the skew is forgotten. Each direction
+/// then counts as half the round trip.
+const KEPT_WITHOUT_CLOCKS: Span = Span::secs(10);
+/// How long the neighbour's last word on its clock is believed. Every hello also carries our own clock until
+/// the skew has been settled for this long.
 const CLOCK_KEEPS: Span = Span::secs(3);
+/// How often a hello carries our clock once the skew has settled. That is three times within [`CLOCK_KEEPS`],
+/// so a lost hello does no harm.
 const TOLD_EVERY: Span = Span::millis(900);
-/// A neighbour that has just started shows a virtual clock by then, if it has one.
+/// A neighbour that has shown no virtual clock for this long is taken to have none. One that has just started
+/// needs part of this time to join an era.
 const CLOCK_EXPECTED_IN: Span = Span::millis(1500);
-/// A neighbour's clock that has stepped or raced is ignored for this long, and twice as long if it soon does so again.
+/// A neighbour's clock that has jumped or drifted too fast is ignored for this long. The time doubles if it
+/// soon does so again.
 const FIRST_DOUBT: Span = Span::secs(4);
+/// The time for which a clock is ignored stops doubling at this.
 const LONGEST_DOUBT: Span = Span::secs(600);
-/// A skew that the clocks contradict for this long was measured wrongly.
+/// A skew that the clocks contradict for this long was measured wrongly, and is measured again.
 const CONTRADICTED_FOR: Span = Span::secs(20);
 
 /// What a link says of the neighbour's virtual clock. All lengths are in microseconds.
@@ -29,22 +35,26 @@ pub(super) struct Comparison {
     pub theirs: ClockState,
     /// The shift with which our clock would make the two directions look alike.
     level: u32,
+    /// How far queues may have put `level` out.
     pub error: i64,
-    /// How long ago that was.
+    /// How long ago `level` was measured.
     pub age: Span,
+    /// Half the link's least round trip.
     pub half: i64,
-    /// The skew as last measured, and whether that still holds.
+    /// The skew as last measured.
     pub known: Option<i64>,
+    /// No new measurement is under way, so `known` is still true.
     pub settled: bool,
 }
 
 impl Comparison {
-    /// As it would be now, if the neighbour's virtual clock has kept up with ours, whose shift grows at this rate.
+    /// Brings the comparison up to date, assuming that the neighbour's virtual clock has kept up with ours.
+    /// Our shift grows at this `rate`.
     pub fn extrapolated(self, rate: f64) -> Self {
         Self { level: self.level.wrapping_add_signed((rate * self.age.0 as f64) as i32), ..self }
     }
 
-    /// The skew that the link shows if our clock has this shift. It is also how far the neighbour's seems ahead.
+    /// The skew that the link shows if our clock has this shift. It is also how far ahead the neighbour's clock seems.
     pub fn skew(&self, shift: u32) -> i64 {
         (self.level.wrapping_sub(shift) as i32).into()
     }
@@ -59,16 +69,18 @@ struct Measured {
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Skew {
-    /// This node's clock, when a hello last carried it, and when the skew was last unsettled.
+    /// This node's virtual clock.
     pub(super) ours: Option<ClockState>,
+    /// When a hello last carried `ours`.
     told: Time,
+    /// When the skew was last found not to be settled.
     unsettled: Time,
     /// Whether skews are in use in the network.
     pub(super) wanted: bool,
     theirs: Option<ClockState>,
     heard: Time,
     offset: Option<Offset>,
-    /// It outlasts an epoch, as a tunnel that returns is usually as it was.
+    /// The skew in use. It outlasts an epoch, since a tunnel that returns is usually as it was.
     measured: Option<Measured>,
     /// The sum and the number of the samples so far, while a measurement is under way.
     measuring: Option<(i64, i64)>,
@@ -84,7 +96,8 @@ impl Skew {
         (self.disagreeing_since, self.doubted_until, self.doubt) = (None, Time(0), Span::ZERO);
     }
 
-    /// Our clock, if the hello that is leaving is to carry it. That may be one of `few`.
+    /// Returns our clock, if the hello that is leaving is to carry it. `few` says that the link has few
+    /// useful hellos, and then every one carries it.
     pub fn tell(&mut self, now: Time, few: bool) -> Option<ClockState> {
         if !self.is_settled(now) {
             self.unsettled = now;
@@ -101,7 +114,8 @@ impl Skew {
         if theirs.is_some() || self.theirs.is_none() || now - self.heard > CLOCK_KEEPS {
             (self.theirs, self.heard) = (theirs, now);
         } else if sound && !moved {
-            // Their shift has moved on since we heard it, so it must stay with the offset of that time.
+            // This hello has no clock, and the neighbour's shift has moved since we last heard it. That shift
+            // is right only with the offset of its own time, so the offset is not updated.
             return;
         }
         self.offset = Some(offset);
@@ -114,7 +128,7 @@ impl Skew {
         }
         let agreed = self.ours.zip(self.compare(now)).filter(|(ours, it)| ours.agrees_with(&it.theirs));
         let Some((ours, comparison)) = agreed else {
-            if now - *self.disagreeing_since.get_or_insert(now) > PATIENCE || moved {
+            if now - *self.disagreeing_since.get_or_insert(now) > KEPT_WITHOUT_CLOCKS || moved {
                 self.measured = None;
             }
             self.measuring = Some((0, 0));
@@ -152,7 +166,7 @@ impl Skew {
         }
     }
 
-    /// Nothing unless the neighbour has a virtual clock, and its own clock seems sound.
+    /// Compares the two ends' virtual clocks. Returns `None` if the neighbour has none, or its clock is in doubt.
     pub(super) fn compare(&self, now: Time) -> Option<Comparison> {
         let (theirs, offset) = self.theirs.zip(self.offset).filter(|_| !self.is_doubted(now))?;
         Some(Comparison {
@@ -170,7 +184,7 @@ impl Skew {
         now < self.doubted_until
     }
 
-    /// Whether it is measured, and the two clocks are as they were then.
+    /// Whether the skew has been measured, and the two clocks are still as they were then.
     pub fn is_settled(&self, now: Time) -> bool {
         let alike = |(ours, theirs): (ClockState, ClockState)| {
             ours.agrees_with(&theirs) && ours.skewed == theirs.skewed
@@ -199,8 +213,8 @@ impl Skew {
             && self.measured.is_some_and(|it| it.skew.abs() > 1_000 + it.half / 16 + 3 * it.error)
     }
 
-    /// What to add to the way out and take from the way back, in microseconds. It never makes either negative.
-    /// Nothing while half the round trip stands for both.
+    /// What to add to the way out and take from the way back, in microseconds. It is at most `half` the round
+    /// trip, so neither becomes negative. Returns `None` while half the round trip stands for both directions.
     pub fn get(&self, half: Span) -> Option<i32> {
         let measured = self.measured.filter(|_| self.wanted)?;
         let most = half.0 as i64;

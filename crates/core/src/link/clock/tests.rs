@@ -10,12 +10,12 @@ type Error = Box<dyn Fn(f64) -> f64>;
 
 struct Host {
     error: Error,
-    /// Nothing in a node of an older release.
+    /// `None` stands for a node of an older release, which has no virtual clock.
     clock: Option<Clock>,
     links: Vec<Skew>,
 }
 
-/// Its two ends as a node and a link each, and the delay from each, in microseconds.
+/// A tunnel's two ends, each as a node and a link, and the delay from each end in microseconds.
 struct Tunnel {
     ends: [(usize, usize); 2],
     delays: [i64; 2],

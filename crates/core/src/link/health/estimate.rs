@@ -1,28 +1,34 @@
-//! How much a lossy link loses, by its padding.
+//! Estimates how much a lossy link loses, from its padding.
 //!
-//! The estimate is a mean of the latest packets. When those that follow are surely better or worse, it starts again
-//! from them. It is *in doubt*, and worth more padding, while that may be happening, and while it cannot yet tell
-//! whether the link loses over half: where every path is bad, Repair depends on which side of that each lies.
+//! The estimate is a mean over the latest packets. When the packets that follow are surely better or worse,
+//! it starts again from them. It is *in doubt*, and worth more padding, while that may be happening. It is
+//! also in doubt while it cannot tell whether the link loses over half: where every path is bad, the promise
+//! of Repair needs traffic on one that loses less.
 
 use super::onset::{SURE, weight};
 use super::{TOLERATED, VERY_LOSSY};
 use crate::link::sample::Tally;
 
-/// The mean rests on the packets since so many were lost, which makes its error a fifth, or on so many packets.
+/// The mean covers as many of the latest packets as include this many losses. Its error is then about a fifth.
 const LOSSES_KEPT: f64 = 32.0;
+/// Near a loss of one half, the mean covers this many packets instead, for an error of about 0.02.
 const PACKETS_KEPT: f64 = 500.0;
-/// A first figure was picked for being high, and counts as no more losses than this.
+/// The figure that starts an estimate counts as at most this many losses. It was picked for being high, so
+/// later packets should soon outweigh it.
 const FIRST_LOSSES: f64 = 8.0;
-/// The announced loss is within a factor of two of the mean, and within the first of these. Near one half, the second.
-const BANDS: [f64; 2] = [0.15, 0.03];
+/// The announced loss stands while the mean is within this much of it, and within a factor of two.
+const DEAD_BAND: f64 = 0.15;
+/// The dead band is narrower near a loss of one half, which decides whether the link has failed.
+const DEAD_BAND_NEAR_HALF: f64 = 0.03;
 
 #[derive(Clone, Debug)]
 pub(super) struct Estimate {
     mean: Tally,
-    /// The latest packets, for as long as they have lost under half as much as the mean, or well over it.
+    /// The latest packets, for as long as they have lost at most half as much as the announced loss.
     better: Tally,
+    /// The latest packets, for as long as they have lost far more than the announced loss.
     worse: Tally,
-    /// Follows the mean outside a dead band.
+    /// The announced loss, which follows the mean outside a dead band.
     loss: f64,
 }
 
@@ -34,7 +40,7 @@ impl Estimate {
 
     pub fn add(&mut self, tally: Tally) {
         let (better, worse, loss) = (self.better + tally, self.worse + tally, self.loss);
-        // Slight loss that ends needs no haste, but a link that was a last resort may be the only way left.
+        // The end of slight loss need not be found quickly. But a link that was a last resort may be the only way left.
         self.better =
             if loss >= VERY_LOSSY && better.share() <= loss / 2.0 { better } else { Tally::default() };
         let well_over = (loss * 2.0).max(VERY_LOSSY).min(loss.midpoint(1.0));
@@ -49,7 +55,8 @@ impl Estimate {
         let kept =
             if self.is_near_half() { PACKETS_KEPT / sum.packets } else { LOSSES_KEPT / sum.lost.max(1.0) };
         self.mean = sum.scaled(kept.min(1.0));
-        let (share, band) = (self.mean.share().max(TOLERATED), BANDS[usize::from(self.is_near_half())]);
+        let share = self.mean.share().max(TOLERATED);
+        let band = if self.is_near_half() { DEAD_BAND_NEAR_HALF } else { DEAD_BAND };
         if !(loss / 2.0..loss * 2.0).contains(&share) || (share - loss).abs() > band {
             self.loss = share;
         }

@@ -1,18 +1,20 @@
-//! A link's own loss: that which would be there whatever we sent. It outlives epochs.
+//! Judges a link's own loss, which would be there whatever we sent. What is learned here outlives the link's epochs.
 //!
-//! The model. A tunnel drops each packet with a chance that depends on the packet's shape, which is its size and
-//! whether it is data, and that changes now and then in a step. Between two hellos the far end's counts give a
-//! [`Sample`] of three series: all packets, users' data, and [`Padding`](crate::wire::Padding) that we shaped like data.
+//! The model is that a tunnel drops each packet with a chance that depends on the packet's *shape*: its size,
+//! and whether it is data. That chance changes now and then in a step. Between two hellos, the far end's
+//! counts give a [`Sample`] of three series: all packets, users' data, and [`Padding`](crate::wire::Padding),
+//! which we shape like data.
 //!
-//! - A link is *sound* until one series shows lasting loss of over 1% ([`Onset`]). Lost data, however little, calls
-//!   for a packet of padding of its size, and lost padding for more. So a hole is found that only a thin flow meets.
+//! - A link is *sound* until one series shows lasting loss of over 1% ([`Onset`]). Any lost data makes us
+//!   send a packet of padding of the same size, and lost padding makes us send more. So even a fault that
+//!   only one thin flow meets is found.
 //! - It is then *lossy* until it has made up for its losses with packets like the lost ones ([`Recovery`]).
-//! - A *hole* for large packets is found by the host, which probes for it. The link then has a penalty for that, and
-//!   is otherwise judged by the packets that fit.
+//! - A link that drops all packets above some size has a *hole*. The daemon finds that with packets of its
+//!   own. The link then has a penalty for the hole, and is otherwise judged by the packets that fit.
 //!
 //! Invariants:
-//! 1. A sample that our own load explains makes no link lossy, and cancels the suspicion that led up to it. Load
-//!    does not explain a lasting loss of over half.
+//! 1. A sample that our own load explains makes no link lossy, and cancels the suspicion that led up to it.
+//!    Our load never explains a lasting loss of over half.
 //! 2. Neither time, nor hellos, nor a new epoch make a lossy link sound.
 //! 3. Padding is sent only after data or padding was lost, on a lossy link, or once in an epoch, and never faster than [`BUDGET`].
 
@@ -29,37 +31,44 @@ use super::liveness::HELLO_INTERVAL;
 use super::sample::{Sample, Tally, USUAL_LENGTH, Verdict};
 use crate::{Metric, Span, Time};
 
-/// Under this share a path still has room, and Locality applies.
+/// A link may lose up to this share and be sound. The promise of Locality draws the same line for a path with room.
 const TOLERATED: f64 = 0.01;
-/// A link that has just begun to lose the first share has failed, and the hold yields. So has one that loses the
-/// second, whenever that began. Finding lesser loss that is old is no change of topology.
+/// A link that has just begun to lose this share has failed. That is a change of topology, so routes may
+/// leave it in spite of their holds. Finding loss that may always have been there is no such change.
 const FAILURE: f64 = 0.05;
-/// A sample that loses this share hurries the next.
+/// A sample that loses more than this share makes hellos leave sooner, so that the next sample comes sooner.
 const ALARMING: f64 = 1.0 / 6.0;
-/// This share makes a link a last resort.
+/// A link that loses this share is a last resort.
 const VERY_LOSSY: f64 = 0.25;
-/// A link that has carried data is a last resort in a new epoch until its test has passed, or for this long.
+/// A link that has carried data before is shunned in a new epoch until a packet of padding has passed, but
+/// for no longer than this.
 const PROBATION: Span = Span::secs(3);
-/// Each epoch has one test, with what every IPv6 path must carry.
+/// The size of the padding that tests a link once in each epoch. It is the size that every IPv6 path must carry.
 const FIRST_SHAPE: usize = 1280;
-/// Pacing ends the loss from an overload sooner than this, so heavy loss that lasts is not ours.
+/// Pacing ends the loss from an overload sooner than this. So a loss of over half that lasts longer is not of
+/// our making.
 const PACED_WITHIN: Span = Span::secs(4);
-/// The most padding, in bytes a second, and the least gap between two packets of it.
+/// The most padding that one link is sent, in bytes a second.
 const BUDGET: u64 = 32_000;
+/// The least time between two packets of padding, which bounds the number of small ones.
 const LEAST_GAP: Span = Span::millis(6);
-/// Each tick, while loss is likely but not yet sure: 11 kB/s.
+/// The number of small packets sent in each tick while loss is likely but not yet sure. They come to 11 kB/s.
 const MOST_BEATS: u8 = 5;
-/// Between tests of a link that loses data and passes the padding. A thin flow must still be repaired in 10 s.
+/// The time between packets of padding on a link that loses data but passes the padding. It is short enough
+/// that a thin flow is still repaired within 10 s.
 const BETWEEN_TESTS: Span = Span::secs(3);
-/// Loss that comes back this soon came back with the traffic, which may have waited a minute for its hold.
+/// Loss that comes back this soon after a link was cleared is taken to have come back with the traffic, which
+/// may have waited a minute for its hold.
 const RELAPSE: Span = Span::secs(90);
-/// How long padding is disbelieved after it has misled. This doubles with each relapse.
+/// How long padding that passes is disbelieved, once it has cleared a link that then lost data again. The
+/// term doubles with each relapse.
 const FIRST_TERM: Span = Span::secs(30);
+/// The term stops doubling at 8 minutes.
 const MOST_DOUBLINGS: u32 = 4;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Health {
-    /// All packets of about the last ten seconds, for people to see.
+    /// All packets of about the last ten seconds. It is only shown to operators.
     recent: Tally,
     all: Onset,
     data: Onset,
@@ -69,24 +78,31 @@ pub(crate) struct Health {
     shape: usize,
     /// Data has been lost since padding last left.
     untested: bool,
-    /// The last sample lost so much that few hellos will be echoed, and there is no verdict yet.
+    /// The last sample lost so much that few hellos will be echoed, but the link has not yet been found lossy.
     alarmed: bool,
-    /// When padding last left, and the time that the budget needs to pay for it.
-    padding_sent: (Time, Span),
-    /// Samples that are yet too short to judge by, and the strongest of their verdicts.
-    gathered: (Option<Sample>, Option<Verdict>),
-    /// When the link was last cleared of loss that padding never showed, and how often in a row it has been.
+    /// When padding last left.
+    padding_sent: Time,
+    /// The time that [`BUDGET`] needs to pay for that packet.
+    padding_cost: Span,
+    /// The sum of the latest samples, while it is too short to judge by.
+    gathered: Option<Sample>,
+    /// The verdict among those samples that says least for the loss being the path's own.
+    gathered_verdict: Option<Verdict>,
+    /// Set if the link was last cleared of loss that its padding never showed. It has the time of that, and
+    /// how many times in a row it had happened before.
     misled: Option<(Time, u32)>,
     /// The largest packet that the link carries, if it has a hole.
     fits: Option<u16>,
+    /// The padding that tests each new epoch has yet to be sent.
     owes_test: bool,
     probation_until: Time,
-    /// Since when every sample has lost over half, whoever is to blame.
+    /// Since when every sample has lost over half, whatever its verdict.
     dark_since: Option<Time>,
 }
 
 impl Health {
-    /// If the link has just been found to have failed, and was surely better until then, gives the earliest time at which it did.
+    /// Takes a sample and the verdict on it. If that shows that the link has just failed, and it was surely
+    /// better before, returns the earliest time at which the failure can have begun.
     pub fn observe(&mut self, now: Time, sample: Sample, verdict: Verdict) -> Option<Time> {
         if sample.padding.packets > sample.padding.lost {
             self.probation_until = Time(0);
@@ -94,15 +110,17 @@ impl Health {
         if sample.filler.packets > 0.0 {
             return None;
         }
-        // Hurried hellos are taken together, so that a number of samples is also a length of time.
+        // Short samples are joined, so that a number of samples also stands for a length of time.
         let (sum, verdict) =
-            (sample.add_to(&mut self.gathered.0), self.gathered.1.map_or(verdict, |it| it.max(verdict)));
-        self.gathered = if sum.length < USUAL_LENGTH { (Some(sum), Some(verdict)) } else { (None, None) };
-        self.gathered.0.is_none().then(|| self.sample(now, &sum, verdict))?
+            (sample.add_to(&mut self.gathered), self.gathered_verdict.map_or(verdict, |it| it.max(verdict)));
+        (self.gathered, self.gathered_verdict) =
+            if sum.length < USUAL_LENGTH { (Some(sum), Some(verdict)) } else { (None, None) };
+        self.gathered.is_none().then(|| self.sample(now, &sum, verdict))?
     }
 
     fn sample(&mut self, now: Time, sample: &Sample, blame: Verdict) -> Option<Time> {
-        // Data may be lost in the hole, so it can only call for padding.
+        // On a link with a hole, lost data may just have been too large. So it is not counted as loss, and
+        // only makes us send padding.
         let sample = &if self.fits.is_some() {
             Sample { all: sample.all - sample.data, data: Tally::default(), ..*sample }
         } else {
@@ -112,14 +130,15 @@ impl Health {
         self.dark_since = self.dark_since.or(Some(sample.began)).filter(|_| dark);
         let outlasted = self.dark_since.is_some_and(|since| now - since > PACED_WITHIN);
         let blame = if outlasted && blame != Verdict::Unknown { Verdict::Path } else { blame };
-        // A full tunnel delivers something.
+        // A full tunnel still delivers something, so congestion does not explain the loss of all data.
         if blame == Verdict::Unknown || blame == Verdict::Congestion && !sample.data.is_all_lost() {
-            // Congestion cannot make a link that is dark look worse, so there it must not hide that padding passes again.
+            // A link that already loses over half cannot look worse for congestion. So its padding still
+            // counts, or congestion would hide that the link has recovered.
             if let Some(recovery) = self.recovery.as_mut().filter(|it| it.loss() > 0.5) {
                 recovery.sample(now, &Sample { all: sample.padding, data: Tally::default(), ..*sample });
             }
             self.forget_suspicion();
-            // What was lost before the overload was known was ours too.
+            // The recent loss before the overload was recognised was of our making too.
             self.recent = Tally::default();
             return None;
         }
@@ -132,7 +151,7 @@ impl Health {
         }
         if let Some(recovery) = self.recovery.take_if(|recovery| recovery.sample(now, sample)) {
             let before = self.misled.map_or(0, |(_, times)| times + 1);
-            self.misled = recovery.was_unwitnessed().then_some((now, before));
+            self.misled = recovery.padding_always_passed().then_some((now, before));
             self.forget_suspicion();
         }
         // Where few hellos get through, a sample counts as several, or heavy loss would pass for a burst.
@@ -157,7 +176,8 @@ impl Health {
         finding.changed_at.filter(|_| finding.seen.share() >= FAILURE).map(|at| at.min(known_until))
     }
 
-    /// Anything may have happened to the tunnel while it was down, or before this node started.
+    /// Calls for a test of the link. Anything may have happened to the tunnel while it was down, or before
+    /// this node started.
     pub fn begin_epoch(&mut self, now: Time, has_carried_data: bool) {
         self.owes_test = true;
         if has_carried_data && !self.is_lossy() {
@@ -166,10 +186,11 @@ impl Health {
         }
     }
 
-    /// Makes the epoch's test, unless it has been made or data is making it.
+    /// Makes the padding that tests this epoch due, unless that has been done. If the link is `sending` data,
+    /// the data is the test.
     pub fn test_once(&mut self, sending: bool) {
         if std::mem::take(&mut self.owes_test) && !sending && !self.is_lossy() {
-            (self.shape, self.untested, self.padding_sent.0) = (FIRST_SHAPE, true, Time(0));
+            (self.shape, self.untested, self.padding_sent) = (FIRST_SHAPE, true, Time(0));
         }
     }
 
@@ -177,13 +198,13 @@ impl Health {
         now < self.probation_until
     }
 
-    /// Takes the host's word on the largest packet that the link carries.
+    /// Takes the daemon's finding of the largest packet that the link carries, or `None` if it has no hole.
     pub fn set_fits(&mut self, fits: Option<u16>) {
         let found = std::mem::replace(&mut self.fits, fits).is_none() && fits.is_some();
         if found && Some(self.shape) > fits.map(usize::from) {
             // The hole explains the loss. Whether smaller packets pass is tested next.
             self.forget_suspicion();
-            (self.recovery, self.untested, self.padding_sent.0) = (None, true, Time(0));
+            (self.recovery, self.untested, self.padding_sent) = (None, true, Time(0));
         }
     }
 
@@ -191,12 +212,13 @@ impl Health {
         self.fits
     }
 
-    /// The worst of the series that show more loss than the cost allows for.
+    /// Feeds the sample to the three series. Returns the worst finding of more loss than the link's cost
+    /// already allows for.
     fn look_for_onset(&mut self, sample: &Sample) -> Option<Finding> {
         let allowed = TOLERATED.max(2.0 * self.loss());
-        // Padding on a lossy link is the recovery's evidence, and moves its estimate both ways.
+        // On a lossy link, padding is left to the recovery, whose estimate it can move both ways.
         let padding = if self.is_lossy() { Tally::default() } else { sample.padding };
-        // It is sent to find holes, and slight loss of it is not worth more.
+        // Padding is sent to find heavy loss of one shape. A slight loss of it is not worth sending more.
         let by_padding = self.padding.sample(sample.began, padding, FAILURE);
         [(&mut self.all, sample.all), (&mut self.data, sample.data)]
             .into_iter()
@@ -215,15 +237,16 @@ impl Health {
         let gap = match &self.recovery {
             Some(recovery) => recovery.padding_gap(),
             None if self.padding.is_suspect() => Span::ZERO,
-            // A sample may be spoilt, and its padding with it.
-            None if self.is_on_probation(self.padding_sent.0) => HELLO_INTERVAL,
+            // The test is repeated during probation, because the sample that had its padding may have been discarded.
+            None if self.is_on_probation(self.padding_sent) => HELLO_INTERVAL,
             None if self.untested => BETWEEN_TESTS,
             None => return Time::NEVER,
         };
-        self.padding_sent.0 + gap.max(self.padding_sent.1)
+        self.padding_sent + gap.max(self.padding_cost)
     }
 
-    /// The size that padding should have. Racing counts, or a faulty neighbour, may overstate it.
+    /// The size that padding should have, where zero means the smallest. It may be too large, because of
+    /// racing counts or a faulty neighbour, so the caller must bound it.
     pub fn shape(&self) -> usize {
         if self.recovery.as_ref().is_some_and(Recovery::has_proven_size) {
             return 0;
@@ -232,7 +255,7 @@ impl Health {
     }
 
     pub fn padding_left(&mut self, now: Time, bytes: usize) {
-        self.padding_sent = (now, LEAST_GAP.max(Span::secs(bytes as u64) / BUDGET));
+        (self.padding_sent, self.padding_cost) = (now, LEAST_GAP.max(Span::secs(bytes as u64) / BUDGET));
         self.untested = false;
     }
 
@@ -250,7 +273,7 @@ impl Health {
         self.alarmed
     }
 
-    /// How many small packets to send in each tick without data, to tell how much the link loses.
+    /// How many small packets to send in each tick that has no data, to measure how much the link loses.
     pub fn beats_wanted(&self) -> u8 {
         if !self.is_lossy() && self.all.is_likely(TOLERATED) {
             MOST_BEATS
@@ -259,17 +282,20 @@ impl Health {
         }
     }
 
-    /// The share that is lost of the packets that fare worst. It is zero until that is sure, and has a dead band.
+    /// The share that is lost of the packets that fare worst. It is zero while the link is sound, and ignores
+    /// small changes.
     pub fn loss(&self) -> f64 {
         self.recovery.as_ref().map_or(0.0, Recovery::loss)
     }
 
-    /// The same with those that fall into a hole, or the share of all packets that was lately lost if that is more.
+    /// The loss to show to operators: [`Self::loss`], or the share of all packets that was lately lost if
+    /// that is more. With a hole it is 1, since all large packets are lost.
     pub fn measured_loss(&self) -> f64 {
         self.fits.map_or(self.loss().max(self.recent.share()), |_| 1.0)
     }
 
-    /// The loss that a silence must not be taken for death at. It follows a rise before that is sure.
+    /// The loss to allow for before a silence is taken for a dead link. Unlike [`Self::loss`], it rises
+    /// before the loss is sure.
     pub fn feared_loss(&self) -> f64 {
         self.loss().max(self.all.suspected_share())
     }

@@ -1,27 +1,34 @@
-//! Finds the moment from which a series has been losing more than it may: a generalised likelihood ratio test.
+//! Finds the moment from which a series of packets has been losing more than is allowed, by a generalised
+//! likelihood ratio test.
 //!
-//! For each possible start, `n` packets since then with a share `p` lost weigh `n · KL(p ‖ allowed)` against chance.
-//! No test that does not know `p` beforehand needs fewer packets (Lorden's bound). Real loss also comes in bursts,
-//! which prove nothing about the next second, so the worst few samples are left out of each sum.
+//! For each possible start, the `n` packets since then, of which a share `p` was lost, are evidence of weight
+//! `n · KL(p ‖ allowed)` against chance. KL is the Kullback-Leibler divergence. No test that does not know
+//! `p` beforehand needs fewer packets (Lorden's bound). Real loss also comes in bursts, which prove nothing
+//! about the next second, so the worst few samples are left out of each sum.
 
 use std::collections::VecDeque;
 
 use crate::link::sample::Tally;
 use crate::{Span, Time};
 
-/// The natural logarithm of the odds against chance: 3 packets at total loss, 24 at 20%, 2,600 at 2%.
+/// The weight of evidence that counts as sure, as the natural logarithm of the odds against chance. Against
+/// an allowed 1%, it takes 3 packets at total loss, 24 at 20%, and 2,600 at 2%.
 pub(super) const SURE: f64 = 10.0;
-/// An outage of 0.4 s touches this many samples. It is also the time in which the loss may be claimed as our load's.
+/// This many of the worst samples are left out, since an outage of 0.4 s touches that many. The delay also
+/// gives the capacity's trial time to show whether our own load causes the loss.
 const BURST: usize = 3;
-/// About a minute.
+/// The most samples that are kept, which is about a minute of them.
 const MOST_SAMPLES: usize = 300;
-/// The packets before the start that are remembered, to tell a change from loss that was always there.
+/// How many packets from before the loss are remembered, to tell new loss from loss that was always there.
 const HISTORY: f64 = 400.0;
-/// The loss may have begun this many expected losses before it showed. Longer runs of luck are rare.
+/// Loss may have begun before the first packet was lost, by the time in which this many losses were to be
+/// expected. Longer runs of luck are rare.
 const LUCK: f64 = 3.0;
 
+/// A finding that a series loses more than is allowed.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Finding {
+    /// The packets since the loss began.
     pub seen: Tally,
     /// The earliest that the loss is likely to have begun, if the series was surely better until then.
     pub changed_at: Option<Time>,
@@ -29,11 +36,14 @@ pub(super) struct Finding {
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Onset {
-    /// The samples since the series last made up for its losses, with their beginnings. On a sound link, none.
+    /// The samples since the series' loss was last within what is allowed, each with the time at which it
+    /// began. A sound link has none.
     samples: VecDeque<(Time, Tally)>,
+    /// The sum of `samples`.
     total: Tally,
-    /// What came before those, and the last two samples of it.
+    /// The packets before `samples`, scaled down to [`HISTORY`].
     history: Tally,
+    /// The last two samples before `samples`, the later one last.
     last_sound: [(Time, Tally); 2],
 }
 
@@ -65,9 +75,10 @@ impl Onset {
         Some(Finding { seen, changed_at: self.changed_at(start, seen) })
     }
 
-    /// The number of the first lossy sample, and the sum of those after it. It is only partly lossy itself.
+    /// Finds the sample in which the loss most likely began, if the evidence is sure. Returns its index, and
+    /// the sum of the later samples. The first is left out of that sum because only part of it is lossy.
     fn likeliest_start(&self, allowed: f64) -> Option<(usize, Tally)> {
-        // Two samples of which nothing arrived, though the hello between them did, are no burst.
+        // If two samples in a row lost everything although the hello between them arrived, that is no burst.
         let black = self.samples.iter().rev().take_while(|(_, tally)| tally.is_all_lost()).count() >= 2;
         let mut worst = [Tally::default(); BURST];
         let worst = &mut worst[..if black { 1 } else { BURST }];
@@ -116,9 +127,9 @@ impl Onset {
         self.total.lost >= BURST as f64 && weight(self.total, allowed) >= SURE / 5.0
     }
 
-    /// The share lost so far, without the worst sample.
+    /// The share that has been lost while the series was suspect, leaving out the worst sample.
     pub fn suspected_share(&self) -> f64 {
-        let worst = self.samples.iter().map(|it| it.1).max_by(|a, b| a.lost.total_cmp(&b.lost));
+        let worst = self.samples.iter().map(|&(_, tally)| tally).max_by(|a, b| a.lost.total_cmp(&b.lost));
         (self.total - worst.unwrap_or_default()).share()
     }
 }
@@ -127,7 +138,8 @@ impl Onset {
 mod tests {
     use super::*;
 
-    /// The number of the sample that brings a finding, and the finding.
+    /// Feeds samples of `packets` with these losses. Returns the index of the first that brings a finding,
+    /// and the finding.
     fn first(packets: f64, lost: impl IntoIterator<Item = u32>) -> Option<(u64, Finding)> {
         let mut onset = Onset::default();
         let mut sample =

@@ -1,37 +1,53 @@
 //! Follows a lossy link until it has made up for its losses.
 //!
-//! Each packet that arrives earns a credit, and each that is lost costs a fine, so credit grows only while
-//! next to nothing is lost. The link is sound once both its padding and all its packets together have earned enough.
-//! Padding speeds up with the credit, so a tunnel that stays broken is sent next to nothing. As padding passes, the
-//! estimate of the loss falls in steps, and the routes that gain most from the link come back first.
+//! Each packet that arrives earns one credit, and each that is lost costs a fine, so credit grows only while
+//! next to nothing is lost. The link is sound again once its padding has earned enough, and so have all its
+//! packets together. Padding is sent faster as the credit grows, so a tunnel that stays broken is sent next
+//! to nothing. As padding passes, the estimate of the loss falls in steps, and the routes that gain most from
+//! the link come back first.
 
 use super::estimate::Estimate;
 use super::{FAILURE, VERY_LOSSY};
 use crate::link::sample::{Sample, Tally};
 use crate::{Span, Time};
 
-/// The fine, and the credit that is enough. A link that loses 2% earns this by luck once in 500,000 packets.
-const AFTER_SLIGHT_LOSS: (f64, f64) = (150.0, 500.0);
-/// After a failure the link need only be rid of that, or one that always loses just under 1% would never return.
-/// If it still loses over 1%, that is found anew.
-const AFTER_FAILURE: (f64, f64) = (60.0, 300.0);
+/// What a lossy link must do to count as sound again.
+#[derive(Clone, Copy, Debug)]
+struct Terms {
+    /// The credit that each lost packet costs.
+    fine: f64,
+    /// The credit that clears the link.
+    enough: f64,
+}
+
+/// The terms after a loss of under [`FAILURE`]. A link that still loses 2% meets them by luck only once in
+/// 500,000 packets.
+const AFTER_SLIGHT_LOSS: Terms = Terms { fine: 150.0, enough: 500.0 };
+/// The terms after a failure are milder, or a link that always loses just under 1% would never return. If it
+/// still loses over 1%, that is found anew.
+const AFTER_FAILURE: Terms = Terms { fine: 60.0, enough: 300.0 };
 /// The gap between packets of padding while there is no credit.
 const LONGEST_GAP: Span = Span::secs(2);
-/// Small control packets must be this far ahead before it shortens, as they show most lasting loss more cheaply.
+/// The gap between packets of padding shortens only once the credit of all packets has passed this. Small
+/// control packets show most lasting loss, and cost less than padding.
 const HEAD_START: f64 = 100.0;
-/// A size passes or it does not, so after this much credit small padding will do, of which more can be sent.
+/// Once the padding has earned this much credit, it is sent at the smallest size, so that more of it fits the
+/// budget. A size either passes or does not, so a few large packets are proof enough.
 const SIZE_PROVEN: f64 = 20.0;
 
 #[derive(Clone, Debug)]
 pub(super) struct Recovery {
     estimate: Estimate,
-    /// Of all packets, and of the padding.
-    credit: [f64; 2],
-    terms: (f64, f64),
-    /// Padding that passes earns nothing before this, unless some is lost, which shows that it does meet the fault.
+    /// The credit earned by all packets together.
+    credit: f64,
+    /// The credit earned by the padding alone.
+    padding_credit: f64,
+    terms: Terms,
+    /// Until this time, padding that passes earns nothing, because it has wrongly cleared the link before.
+    /// That ends early if some padding is lost, which shows that padding does meet the fault.
     disbelieved_until: Time,
-    witnessed: bool,
-    /// Some has passed meanwhile.
+    padding_was_lost: bool,
+    /// Padding has passed, but is being disbelieved.
     disbelieving: bool,
 }
 
@@ -39,50 +55,53 @@ impl Recovery {
     pub fn new(seen: Tally, disbelieved_until: Time) -> Self {
         Self {
             estimate: Estimate::new(seen),
-            credit: [0.0; 2],
+            credit: 0.0,
+            padding_credit: 0.0,
             terms: if seen.share() >= FAILURE { AFTER_FAILURE } else { AFTER_SLIGHT_LOSS },
             disbelieved_until,
-            witnessed: false,
+            padding_was_lost: false,
             disbelieving: false,
         }
     }
 
-    /// Says whether the link is sound again.
+    /// Takes a sample, and returns whether the link is sound again.
     pub fn sample(&mut self, now: Time, sample: &Sample) -> bool {
-        let witness = sample.padding;
-        self.witnessed |= witness.lost > 0.0;
-        if now < self.disbelieved_until && !self.witnessed {
-            self.disbelieving |= witness.packets > 0.0;
+        let padding = sample.padding;
+        self.padding_was_lost |= padding.lost > 0.0;
+        if now < self.disbelieved_until && !self.padding_was_lost {
+            self.disbelieving |= padding.packets > 0.0;
             return false;
         }
         self.disbelieving = false;
-        // Data is a mix of sizes, so it only sharpens an estimate, where that matters.
-        self.estimate.add(if self.estimate.is_near_half() { witness + sample.data } else { witness });
-        let (fine, enough) = self.terms;
-        for (credit, tally) in self.credit.iter_mut().zip([sample.all, witness]) {
+        // Data is a mix of sizes, of which only some may be lost. So it is used only near a loss of one half,
+        // where precision matters.
+        self.estimate.add(if self.estimate.is_near_half() { padding + sample.data } else { padding });
+        let Terms { fine, enough } = self.terms;
+        for (credit, tally) in [(&mut self.credit, sample.all), (&mut self.padding_credit, padding)] {
             *credit = (*credit + tally.packets - tally.lost * fine).clamp(0.0, enough);
         }
-        self.credit == [enough; 2]
+        self.credit == enough && self.padding_credit == enough
     }
 
     pub fn padding_gap(&self) -> Span {
         if self.estimate.is_in_doubt() && !self.disbelieving {
             return Span::ZERO;
         }
-        LONGEST_GAP / (1 + (self.credit[0] - HEAD_START).min(self.credit[1]) as u64).pow(2)
+        LONGEST_GAP / (1 + (self.credit - HEAD_START).min(self.padding_credit) as u64).pow(2)
     }
 
     pub fn has_proven_size(&self) -> bool {
-        self.credit[1] >= SIZE_PROVEN
+        self.padding_credit >= SIZE_PROVEN
     }
 
-    /// A link whose padding passes may yet be sound, so it is preferred to one that is surely dark.
+    /// The estimated loss. It is capped while padding passes but is disbelieved: such a link may yet be
+    /// sound, so it is preferred to one that is surely dark.
     pub fn loss(&self) -> f64 {
         self.estimate.loss().min(if self.disbelieving { VERY_LOSSY } else { 1.0 })
     }
 
-    /// Whether the loss never showed in the padding, which then proves little.
-    pub fn was_unwitnessed(&self) -> bool {
-        !self.witnessed
+    /// Whether no padding has been lost. Its passing then proves little about the data.
+    pub fn padding_always_passed(&self) -> bool {
+        !self.padding_was_lost
     }
 }

@@ -19,7 +19,7 @@ struct Tunnel {
     health: Health,
     now: Time,
     rng: ChaCha8Rng,
-    /// Each flow's size, and its packets a second. They leave a lossy link.
+    /// Each flow's packet size, and its packets a second. The flows send nothing while the link is lossy.
     flows: Vec<(usize, f64)>,
     blame: Verdict,
     padding_bytes: usize,
