@@ -1,21 +1,30 @@
-//! Takes traffic round a *suspect* link: one that has been silent for too long to trust, and too briefly to give up.
+//! Takes traffic round a *suspect* link: one that has been silent for unusually long, but not long enough to
+//! be suspended.
 //!
-//! A stalled host looks the same, so the suspicion may be wrong, and must then break no promise. Hence:
+//! A stalled neighbour looks the same as a failed one, so the suspicion may be wrong. These rules keep a
+//! false alarm from breaking any promise:
 //!
-//! - Only routes that carry traffic leave, each to a feasible neighbour, by an ordinary change under its hold.
-//! - A route with no such neighbour asks for one. Those that it asks may route through it, and then leave it likewise.
-//! - No metric of these routes is announced until the suspicion ends, so no other node moves.
-//! - If the link is then suspended, it was a repair after all: the hold ends, and the route's window opens.
-//! - If not, the route stays where it went. But it asked for no room there, so flows may leave an overflow as after a repair.
+//! - Only routes that carry traffic leave the link. Each moves to a feasible neighbour, by an ordinary change
+//!   that needs and starts its hold.
+//! - A route with no feasible neighbour sends requests for one. A node that gets such a request from its own
+//!   next hop takes it as a *plea*, and leaves that next hop in the same way.
+//! - These routes announce no new metric until the suspicion ends, so no other node moves.
+//! - If the link is then suspended, the move was a repair after all. The route's hold ends, and its settling
+//!   window opens.
+//! - If not, the route stays where it went. It never asked for room there, so its flows may leave an overflow
+//!   as they may after a repair.
 
 use super::select::{Candidate, could_contend, spans_last_resort};
 use super::{Routes, SETTLING, Slot, Urgency};
 use crate::{LinkId, Metric, NodeId, Span, Time};
 
-/// By then a next hop that asked for a way round has announced its failure, if there was one.
+/// How long a route avoids a next hop that has made a plea. If there really was a failure, that neighbour
+/// will have announced it by then.
 const CONFIRMED_WITHIN: Span = Span::millis(500);
 
-/// After a false alarm the traffic stays away for a hold, so it goes only where Locality would let it stay.
+/// The highest metric that a way round may have, given the `metric` in use: about twice as much. After a
+/// false alarm the traffic stays away for a whole hold, and any slower path would break the promise of
+/// Locality.
 fn longest_way_round(metric: Metric) -> Metric {
     metric + metric.plain() + Metric(500)
 }
@@ -25,7 +34,8 @@ impl Routes {
         self.peers[link.index()].suspect
     }
 
-    /// Whether the route would rather not use the link just now.
+    /// Whether the route should keep off the link for now, because the link is suspect or its neighbour has
+    /// made a plea.
     pub(super) fn avoids(&self, slot: Slot, link: LinkId) -> bool {
         self.is_suspect(link) || self.evading.contains_key(&(slot, link))
     }
@@ -38,13 +48,15 @@ impl Routes {
         self.evading.range((slot, LinkId(0))..=(slot, LinkId(u16::MAX))).next().is_some()
     }
 
-    /// For how much longer flows that follow the vector may leave a full tunnel in spite of their hold.
+    /// For how much longer flows that follow the vector to `dest` may leave a full tunnel in spite of their
+    /// hold.
     pub fn spill_window(&self, now: Time, dest: NodeId) -> Span {
         self.window(now, dest)
             .max(self.slot(dest).map_or(Span::ZERO, |slot| self.dests[slot].evaded_until - now))
     }
 
-    /// Call this after [`Self::set_cost`], which tells how a suspicion has ended.
+    /// Starts or ends the suspicion of a link. Call [`Self::set_cost`] first: if the cost is infinite when
+    /// the suspicion ends, the link is taken to have failed.
     pub fn set_suspect(&mut self, link: LinkId, suspect: bool) {
         let peer = &mut self.peers[link.index()];
         if !std::mem::replace(&mut peer.suspect, suspect) || suspect {
@@ -53,17 +65,19 @@ impl Routes {
         let window = (!peer.cost.is_finite()).then_some(peer.settle_until);
         for slot in 1..self.dests.len() {
             self.stop_evading(slot, link, window);
-            // It may have been passed over meanwhile.
+            // While the link was suspect, routes may have passed it over although it was the best.
             self.reconsider(slot, link, [Time(0); 2], false);
         }
     }
 
-    /// Says that a suspect link carries traffic for `dest`.
+    /// Takes the news that a suspect link carries traffic for `dest`. If it is the next hop, the route tries
+    /// to leave it.
     pub fn endanger(&mut self, now: Time, dest: NodeId, link: LinkId) {
         self.slot(dest).into_iter().for_each(|slot| self.start_evading(now, slot, link, Time::NEVER));
     }
 
-    /// A next hop that asks us for a repair has no way of its own that it trusts.
+    /// Takes a neighbour's own request for a repair. If that neighbour is our next hop, it has no path that
+    /// it trusts, so our route tries to leave it too.
     pub(super) fn hear_plea(&mut self, now: Time, slot: Slot, link: LinkId) {
         if !spans_last_resort(self.row(slot)[link.index()].metric) {
             self.start_evading(now, slot, link, now + CONFIRMED_WITHIN);
@@ -73,13 +87,15 @@ impl Routes {
     fn start_evading(&mut self, now: Time, slot: Slot, link: LinkId, until: Time) {
         if self.table.next_hop(self.dests[slot].id) == Some(link) {
             self.evading.entry((slot, link)).or_insert(until);
-            // The way round may be a resting link that the same failure has taken.
+            // This wakes the resting links. The way round may be one of them, and the same failure may have
+            // cut it.
             self.settling_until = self.settling_until.max(now + CONFIRMED_WITHIN);
             self.touch(slot);
         }
     }
 
-    /// `window` is the end of the one that the failure opens, if there was a failure.
+    /// Lets the route use the link again. If the link did fail, `window` is the end of the settling window
+    /// that the failure opens.
     pub(super) fn stop_evading(&mut self, slot: Slot, link: LinkId, window: Option<Time>) {
         if self.evading.remove(&(slot, link)).is_some() {
             if let Some(until) = window {
@@ -95,7 +111,8 @@ impl Routes {
         over.into_iter().for_each(|(slot, link)| self.stop_evading(slot, link, None));
     }
 
-    /// Leaves a next hop that is being evaded if the route may, or asks for a way to. True if it has left.
+    /// If the route is to avoid its next hop, moves it to a feasible way round, or else asks neighbours to
+    /// become one. Returns whether the route has moved.
     pub(super) fn evade(&mut self, now: Time, slot: Slot) -> bool {
         let dest = self.dests[slot].id;
         let evaded = |link: &LinkId| self.evading.contains_key(&(slot, *link));

@@ -1,4 +1,5 @@
-//! The routing layer by itself, for the model check. Destinations are independent, so it watches only one.
+//! The routing layer by itself, for the model check. Destinations are independent of each other, so the check
+//! follows only one.
 
 use std::hash::{Hash, Hasher};
 
@@ -6,7 +7,7 @@ use super::{Routes, Urgency};
 use crate::wire::Message;
 use crate::{EpochTag, Law, LinkId, Metric, NodeId, Port, Span, Table, Time};
 
-/// Enough steps of the sweep for a lost route's label to be forgotten.
+/// The number of steps of the sweep that it takes to forget a lost route's label.
 const LONG_SWEEP: usize = 200;
 
 /// Something that the rest of a router does to its routing layer.
@@ -18,26 +19,28 @@ pub enum Input {
         cost: Metric,
     },
     Down(LinkId),
-    /// Bytes from the link's stream.
+    /// These bytes arrive on the link's stream.
     Hear(LinkId, Vec<u8>),
-    /// Empties the link's outbox.
+    /// The link's outbox is emptied.
     Send(LinkId),
     Cost(LinkId, Metric),
-    /// Tries an optional move.
+    /// The route moves to this link, if it may.
     Switch(LinkId),
-    /// Asks for the link to be made feasible.
+    /// The link's neighbour is asked to become feasible.
     Ask(LinkId),
-    /// The link falls silent while it carries traffic, or is heard again.
+    /// The link falls silent while it carries traffic (true), or is heard again (false).
     Suspect(LinkId, bool),
-    /// Requests expire, and a starved node asks again.
+    /// Requests and suspicions expire, and a node without a feasible neighbour asks again.
     Expire,
-    /// Time passes until labels may be forgotten. Says whether all updates written so far are acknowledged.
+    /// Enough time passes for labels to be forgotten. `acknowledged` says whether the neighbours have
+    /// acknowledged all the updates written so far.
     Wait {
         acknowledged: bool,
     },
 }
 
-/// A node whose gate is open and that has no hold, both of which only allow more behaviours.
+/// One node's routes. Its restart gate is open and it has no hold. Both only add behaviours, so what the
+/// check proves also holds for a real node.
 #[derive(Clone)]
 pub struct RoutingLayer {
     routes: Routes,
@@ -57,7 +60,7 @@ impl RoutingLayer {
         Self { routes, dest, now }
     }
 
-    /// Gives the messages about the destination that the input makes the node send.
+    /// Applies the input, and returns the messages about the destination that the node sends as a result.
     pub fn apply(&mut self, input: &Input) -> Vec<Message> {
         let (routes, dest, now) = (&mut self.routes, self.dest, self.now);
         let mut messages = Vec::new();
@@ -123,7 +126,7 @@ impl RoutingLayer {
         &self.routes.table
     }
 
-    /// The same table in a node whose restart gate is still closed.
+    /// The table as it would be if the node's restart gate were still closed.
     pub fn closed_table(&self) -> Table {
         let mut table = self.routes.table.clone();
         table.transit = false;
@@ -141,8 +144,8 @@ impl RoutingLayer {
     }
 }
 
-/// Covers all that decides next hops and messages. Times are left out: the clock moves only in steps that
-/// outlast every timer, and the order of sending is the checker's choice.
+/// The hash covers all the state that decides next hops and messages. Times are left out, because the clock
+/// moves only in steps that outlast every timer, and the model check chooses the order of sending.
 impl Hash for RoutingLayer {
     fn hash<H: Hasher>(&self, state: &mut H) {
         let routes = &self.routes;

@@ -1,7 +1,8 @@
-//! What one run passes to the next, to spare it two round trips: other nodes' records, and its own seqno.
+//! The *memento* is what a node saves when it stops, to spare its next run two round trips. It holds the
+//! other nodes' records and this node's own seqno.
 //!
-//! Neither is a route, so safe restart does not depend on them. A record counts only once a neighbour has announced its
-//! edition afresh, and an origin may take any seqno.
+//! Neither is a route, so safe restart does not depend on them. A saved record is used only once a neighbour
+//! has announced its edition afresh, and a destination may start with any seqno.
 
 use std::collections::BTreeMap;
 
@@ -14,17 +15,17 @@ use crate::{Label, NodeId, Record};
 pub(super) struct Recalled(BTreeMap<NodeId, RecordPart>);
 
 impl Routes {
-    /// It is in the form of messages, which every later release reads.
+    /// Encodes the memento as protocol messages, because every later version can read those.
     pub fn memento(&self) -> Vec<u8> {
         let mut out = Vec::new();
-        // The mildest request that only the present seqno meets.
+        // The seqno is saved as a request for a label under rank 1, which our present label just meets.
         let bound = Label::new(self.dests[0].label.seqno(), 1);
         Message::Request(Request { dest: self.me(), bound, repair: false, relays: 0 }).encode(&mut out);
         self.dests[1..].iter().flat_map(|dest| dest.record_parts()).for_each(|part| part.encode(&mut out));
         out
     }
 
-    /// Replaces what was recalled before. What cannot be read is left out.
+    /// Reads a memento, in place of any that was read before. Parts that cannot be decoded are left out.
     pub fn recall(&mut self, memento: &[u8]) {
         let (mut messages, mut records) = (Vec::new(), BTreeMap::<_, RecordPart>::new());
         let _ = Message::decode_all(memento, &mut messages);
@@ -44,7 +45,7 @@ impl Routes {
         self.recalled = Recalled(records);
     }
 
-    /// Takes the last run's record for a destination, if it has the edition that has now been announced.
+    /// Adopts the last run's record for a destination, if its edition is the one that has now been announced.
     pub(super) fn use_recalled_record(&mut self, slot: Slot) {
         let dest = &self.dests[slot];
         let recalled = self.recalled.0.remove(&dest.id).filter(|whole| whole.edition == dest.edition);
@@ -64,7 +65,8 @@ mod tests {
 
     const NOW: Time = Time(1);
 
-    /// Node 1, whose one neighbour announces nodes 2 and 3 with these editions.
+    /// The routes of node 1, which has recalled the `memento`. Its one neighbour announces nodes 2 and 3 with
+    /// these editions.
     fn hearing(memento: &[u8], editions: [u32; 2]) -> Routes {
         let (mut routes, link) = (Routes::new(NodeId(1), Law::NEAP), LinkId(0));
         routes.recall(memento);

@@ -7,7 +7,8 @@ use std::collections::VecDeque;
 
 use crate::wire::{MAX_SEGMENT, Message};
 
-/// About what a link may send in a second. Whoever sent a message that does not fit tries again.
+/// The most bytes that a queue holds, which is about what a link may send in a second. A message that does
+/// not fit is dropped, and its sender must try again.
 const MOST_BYTES: usize = 256 << 10;
 
 #[derive(Clone, Debug, Default)]
@@ -25,7 +26,8 @@ impl MessageQueue {
         self.lengths.is_empty()
     }
 
-    /// Says whether it was taken. A probe of very many hops, each with much to report, fits no segment and never is.
+    /// Queues the message, and returns whether there was room. A message that is longer than a segment is
+    /// always refused. That can happen to a probe of very many hops, each with much to report.
     pub fn push(&mut self, message: &Message) -> bool {
         let mut encoded = Vec::new();
         message.encode(&mut encoded);
@@ -37,7 +39,7 @@ impl MessageQueue {
         fits
     }
 
-    /// Moves messages from the front for as long as they fit the segment.
+    /// Moves messages from the front of the queue into `segment`, for as long as they fit.
     pub fn fill(&mut self, segment: &mut Vec<u8>) {
         while let Some(length) =
             self.lengths.pop_front_if(|it| segment.len() + usize::from(*it) <= MAX_SEGMENT)

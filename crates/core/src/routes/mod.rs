@@ -1,9 +1,13 @@
 //! The distance vector: what each neighbour announces, what this node uses, and what it announces in turn.
 //!
-//! This layer sees links only as costs and as reliable, ordered streams that an epoch's end empties. It repairs
-//! routes by itself. A route that could merely be better is reported as restless, and left to [`crate::reroute`].
+//! This layer sees a link only as a cost and as a reliable, ordered stream of messages, which is emptied when
+//! the link's epoch ends. It repairs broken routes by itself. A working route that could be better is
+//! reported as *restless*, and [`crate::reroute`] decides whether to move it.
 //!
-//! Invariant: for every destination, `label` is greater than the label heard from the next hop.
+//! A route that changes for a mere gain starts its *hold*, and may not change again for a minute. A change of
+//! topology opens a *settling window* for the routes that it bears on, in which the hold does not apply.
+//!
+//! Invariant: for every destination, this node's label is greater than the label heard from the next hop.
 
 mod evade;
 #[cfg(feature = "sabotage")]
@@ -31,18 +35,19 @@ use crate::{
     Counters, Detours, Edition, Event, Label, Law, LinkId, Metric, NodeId, Port, Record, Span, Table, Time,
 };
 
-/// How long after a change of topology routes may change freely. Noticing the change may itself take two
-/// seconds, and the network must be steady after ten.
+/// The length of a settling window: how long after a change of topology routes may change in spite of their
+/// holds. Noticing the change may itself take two seconds, and the network must be steady after ten.
 pub(crate) const SETTLING: Span = Span::millis(7500);
 
-/// Windows that end this close together are taken for one piece of news.
+/// Settling windows that end this close together are taken to come from the same change of topology.
 const SAME_NEWS: Span = Span::secs(2);
 
-/// A destination's place in this node's arrays. This node is slot 0.
+/// A destination's index in this node's arrays. This node itself is slot 0.
 type Slot = usize;
-/// The id in a free slot.
+/// The node id that marks a free slot.
 const VACANT: NodeId = NodeId(0);
 
+/// What one neighbour last announced for one destination.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 struct Heard {
     label: Label,
@@ -54,41 +59,53 @@ impl Heard {
     const NOTHING: Self = Self { label: Label::UNSET, metric: Metric::INFINITE, edition: Edition::UNKNOWN };
 }
 
+/// This node's route to one destination.
 #[derive(Clone, Debug)]
 struct Dest {
     id: NodeId,
+    /// The destination is in [`Routes::touched`], and so waits for its next hop to be chosen again.
     touched: bool,
-    /// The metric by the next hop.
+    /// The next hop's metric plus the cost of the link to it.
     metric: Metric,
-    /// The metric that the neighbours are told, which follows `metric` outside a dead band.
+    /// The metric that the neighbours are told. It follows `metric`, but ignores changes within a small dead
+    /// band.
     announced: Metric,
     label: Label,
-    /// Until when the route may change freely, and until when it may only take a better next hop.
+    /// The end of the route's settling window, in which it may change in spite of its hold.
     settle_until: Time,
+    /// The end of the route's *invitation*. A change of topology has improved the path through another
+    /// neighbour, and the route may move to one of the `inviters` in spite of its hold.
     invited_until: Time,
-    /// The first of those, counting only paths that came back or became better.
+    /// The end of the settling window if only paths that came back or became better had opened it. Updates
+    /// use it to say whether a window is due to failures alone.
     mended_until: Time,
-    /// The links that made those offers, by [`bit`].
+    /// The set of links whose improved paths made the invitation, with one [`bit`] for each.
     inviters: u32,
     hold_until: Time,
-    /// The next hop that the route last left outside a window. No flow goes back to it while the hold lasts.
+    /// The next hop that the route last left outside a settling window. No flow may go back to it while the
+    /// hold lasts.
     left: Option<LinkId>,
-    /// See [`Routes::spill_window`].
+    /// The route has gone round a suspect or failing link without asking for room. Until this time, its flows
+    /// may leave a full tunnel in spite of their hold.
     evaded_until: Time,
     /// When the next hop last changed, for whatever cause.
     changed: Time,
-    /// Sweeps since the route was lost, and when the first of them found the retraction sent everywhere.
+    /// How many times the sweep has visited the destination since its route was lost.
     sweeps_lost: u8,
+    /// When the sweep first found that the route's retraction had been sent to every neighbour.
     retracted_by: Time,
-    /// The edition that is announced, which is the next hop's. The record may still be on its way.
+    /// The edition of the destination's record that this node announces, which is the one that the next hop
+    /// announces. The record itself may still be on its way.
     edition: Edition,
     record: Option<(Edition, Arc<Record>)>,
+    /// The link on which the record has been asked for, and the edition that is expected.
     fetching: Option<(LinkId, Edition)>,
-    /// Some neighbour waits for the record.
+    /// Some neighbour has asked for the record, and is sent it as soon as this node has the current edition.
     record_wanted: bool,
 }
 
-/// A link's place in a small set. Links that share one pass for each other.
+/// The bit that stands for a link in [`Dest::inviters`]. Links whose numbers differ by a multiple of 32 share
+/// a bit, and so cannot be told apart.
 fn bit(link: LinkId) -> u32 {
     1 << (link.0 % 32)
 }
@@ -119,19 +136,22 @@ impl Dest {
     }
 }
 
+/// What this layer keeps for one link.
 #[derive(Clone, Debug)]
 struct Peer {
     in_epoch: bool,
-    /// Infinite outside an epoch, and while the link is suspended.
+    /// The link's cost. It is infinite outside an epoch, and while the link is suspended.
     cost: Metric,
+    /// The link has been silent for unusually long. See [`evade`].
     suspect: bool,
-    /// The largest packet that the link carries, if it has a hole.
+    /// The largest packet that the link carries, if it drops larger ones.
     fits: Option<u16>,
-    /// The window that the link's own latest change opened, and the latest in which it became better.
+    /// The end of the settling window that the latest change of this link itself opened.
     settle_until: Time,
+    /// The end of the latest such window in which the link came up or its cost fell.
     mended_until: Time,
     outbox: Outbox,
-    /// A record of which some parts have arrived.
+    /// The parts of a record that have arrived so far, joined.
     partial: Option<RecordPart>,
 }
 
@@ -157,32 +177,41 @@ impl Peer {
 #[derive(Clone)]
 pub(crate) struct Routes {
     pub law: Law,
-    /// The restart gate never opens.
+    /// This node is configured never to relay, so its restart gate never opens.
     pub never_transit: bool,
     pub table: Table,
     pub table_version: u64,
     pub events: VecDeque<Event>,
     pub counters: Counters,
-    /// Destinations for which a better route than one in use has been seen.
+    /// Destinations that have a better route than the one in use, for [`crate::reroute`] to look at.
     pub restless: Vec<NodeId>,
-    /// The ids of destinations whose next hop has changed, for the map.
+    /// The node ids (not slots) of destinations whose next hop has changed. The map moves its subscriptions
+    /// to match.
     pub rerouted: SlotSet,
-    /// Until when the latest change of topology that this node has heard of is settling.
+    /// The end of the latest settling window that this node has heard of, for any route. No link rests until
+    /// then.
     pub settling_until: Time,
-    /// By node id; zero for a node that is not known.
+    /// Each destination's slot, indexed by node id. Zero means that the node is not known.
     slots: Vec<u16>,
     dests: Vec<Dest>,
     free_slots: Vec<Slot>,
     peers: Vec<Peer>,
-    /// A row for each destination, with a column for each link.
+    /// What the neighbours announce, as a matrix with a row for each slot and a column for each link.
     heard: Vec<Heard>,
+    /// Destinations whose next hop is to be chosen again at the next [`Self::choose`].
     touched: Vec<Slot>,
+    /// Destinations that some neighbour announces, but for which no neighbour is feasible.
     starved: BTreeSet<Slot>,
-    /// Routes, the links that they are leaving or have left on suspicion, and until when at the latest.
+    /// Each route that is leaving or has left a suspect link, with that link. The value is the latest time at
+    /// which the route stops avoiding the link.
     evading: BTreeMap<(Slot, LinkId), Time>,
+    /// Neighbours' requests that this node cannot answer yet.
     pending: BTreeMap<Slot, Pending>,
+    /// The bound of the last request that this node sent for each destination on each link, and when it sent
+    /// it.
     asked: BTreeMap<(Slot, LinkId), (Label, Time)>,
     sweep: sweep::Sweep,
+    /// The number of prefixes in all the other nodes' records.
     foreign_prefixes: usize,
     recalled: memento::Recalled,
     #[cfg(feature = "sabotage")]
@@ -248,7 +277,8 @@ impl Routes {
         slot
     }
 
-    /// Frees the slot of a destination that has no route, label or record, unless something still names it.
+    /// Frees the slot of a destination that has no route, label or record. It does nothing while a neighbour
+    /// still announces the destination, or a request or an update about it is waiting.
     fn remove_dest(&mut self, slot: Slot) {
         let offered = self.row(slot).iter().any(|heard| heard.metric.is_finite());
         let asked = self.pending.contains_key(&slot) || self.asked.keys().any(|key| key.0 == slot);
@@ -276,7 +306,7 @@ impl Routes {
         &mut self.heard[slot * self.peers.len() + link.index()]
     }
 
-    /// Makes a column for one more link.
+    /// Makes room in the arrays for one more link.
     pub fn widen(&mut self) {
         let rows =
             (0..self.dests.len()).flat_map(|slot| self.row(slot).iter().copied().chain([Heard::NOTHING]));
@@ -296,7 +326,8 @@ impl Routes {
         self.send_table(now, link);
     }
 
-    /// Queues everything that this node may announce.
+    /// Queues an update on the link for every destination that this node may announce. While the restart gate
+    /// is closed, that is only itself.
     fn send_table(&mut self, now: Time, link: LinkId) {
         let outbox = &mut self.peers[link.index()].outbox;
         let announceable = if self.table.transit { self.dests.len() } else { 1 };
@@ -329,13 +360,16 @@ impl Routes {
         }
     }
 
-    /// Treats changes that come from this link, in the few seconds after `since`, as changes of topology.
+    /// Opens the link's settling window as of `since`. Until it ends, any change that comes from this link
+    /// counts as a change of topology.
     pub fn open_window(&mut self, since: Time, link: LinkId) {
         let peer = &mut self.peers[link.index()];
         peer.settle_until = peer.settle_until.max(since + SETTLING);
     }
 
-    /// The neighbour allows for the skew itself, but knows nothing of the surcharge.
+    /// Sets what is known of the direction from the neighbour to this node. The neighbour puts the skew into
+    /// its own cost, so here it only refines [`Outbox::way_back`]. The neighbour knows nothing of the
+    /// `surcharge`, so that is added to every metric that it is told.
     pub fn set_way_back(&mut self, now: Time, link: LinkId, skew_us: i32, surcharge: Metric) {
         let outbox = &mut self.peers[link.index()].outbox;
         outbox.skew_us = skew_us;
@@ -374,7 +408,7 @@ impl Routes {
         }
     }
 
-    /// Takes an update that left the neighbour no earlier than `written`.
+    /// Takes a neighbour's update, which it wrote no earlier than `written`.
     pub fn hear(&mut self, now: Time, link: LinkId, written: Time, update: Update) {
         let slot = match self.slot(update.dest) {
             Some(0) => return,
@@ -404,10 +438,13 @@ impl Routes {
         self.reconsider(slot, link, [settle_until, mended_until], improved);
     }
 
-    /// Has the destination chosen again, unless what changed about this link cannot matter to it.
+    /// Marks the destination to have its next hop chosen again, unless what changed on `link` cannot matter
+    /// to it. `settle_until` and `mended_until` are the ends of the settling windows that came with the
+    /// change, if any.
     ///
-    /// A change of topology on or behind the next hop bears on the route, and opens its window. Elsewhere only a mended
-    /// path can: if it has `improved` another neighbour's offer, it invites the route to go there.
+    /// A change of topology on the next hop's link, or beyond it, opens the route's settling window. On any
+    /// other link, only a change that has `improved` the path matters, and it merely invites the route to
+    /// move there.
     fn reconsider(
         &mut self,
         slot: Slot,
@@ -448,7 +485,7 @@ impl Routes {
         !self.touched.is_empty()
     }
 
-    /// Chooses again for every destination that something has changed for.
+    /// Chooses the next hop again for every destination that has been touched by a change.
     pub fn choose(&mut self, now: Time) {
         while let Some(slot) = self.touched.pop() {
             self.dests[slot].touched = false;
@@ -456,24 +493,25 @@ impl Routes {
         }
     }
 
-    /// Infinite unless the link is up.
+    /// The link's cost, which is infinite unless the link is up.
     pub fn cost(&self, link: LinkId) -> Metric {
         self.peers.get(link.index()).map_or(Metric::INFINITE, |peer| peer.cost)
     }
 
-    /// What the link costs the packets that fit it, and the largest that does, if it has a hole.
+    /// The link's cost without the penalty for a hole, and the largest packet that passes if it has a hole.
+    /// That cost holds only for packets that pass.
     pub fn cost_if_fitting(&self, link: LinkId) -> (Metric, Option<u16>) {
         let fits =
             self.peers.get(link.index()).filter(|peer| peer.cost.is_finite()).and_then(|peer| peer.fits);
         (self.cost(link) - hole_penalty(fits), fits)
     }
 
-    /// When the next hop last changed.
+    /// When the next hop for `dest` last changed.
     pub fn changed(&self, dest: NodeId) -> Time {
         self.slot(dest).map_or(Time(0), |slot| self.dests[slot].changed)
     }
 
-    /// What is left of the window that the link's own latest change opened.
+    /// What is left of the settling window that the latest change of this link itself opened.
     pub fn link_window(&self, now: Time, link: LinkId) -> Span {
         self.peers.get(link.index()).map_or(Span::ZERO, |peer| peer.settle_until - now)
     }
@@ -488,7 +526,8 @@ impl Routes {
         )
     }
 
-    /// Says whether the link's neighbour is heard, and has sent its whole table, as it must before detours may lead there.
+    /// Sets whether detours may use the link. They may once its neighbour has sent its whole table, and for
+    /// as long as the link is not suspended.
     pub fn set_heard(&mut self, link: LinkId, heard: bool) {
         self.table.unheard.retain(|&other| other != link);
         self.table.unheard.extend((!heard).then_some(link));

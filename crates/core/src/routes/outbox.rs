@@ -1,7 +1,8 @@
-//! What is waiting to be told to one neighbour.
+//! The messages that wait to be sent to one neighbour.
 //!
-//! The outbox holds which destinations changed, never what they changed to. However fast routes change and
-//! however slow the neighbour is, it gets each destination's latest state once, and memory stays bounded.
+//! For updates, the outbox notes only which destinations have changed, and their state is read when they are
+//! sent. However fast routes change and however slow the neighbour is, it gets each destination's latest
+//! state once, and memory stays bounded.
 
 use std::collections::BTreeMap;
 
@@ -11,32 +12,35 @@ use crate::link::HELLO_INTERVAL;
 use crate::wire::{MAX_SEGMENT, Message, Request, Update};
 use crate::{LinkId, Metric, NodeId, Span, Time};
 
-/// More of the map than this waits in the map, where a newer list replaces the older.
+/// The map queues no more messages on a link once this many wait for a hello. The rest wait in the map
+/// itself, where a newer list replaces the older.
 const BUSY: usize = 512;
-/// The longest encoding of a request, which is longer than that of a wish for a record.
+/// The longest encoding of a request. It is also enough for a message that asks for a record.
 const REQUEST_LEN: usize = 15;
 
 /// How long news waits for the next round of hellos, on average.
 const NEWS_WAIT: Span = Span(HELLO_INTERVAL.0 / 2);
 
-/// Gathers the probes and notices that one event causes into one packet.
+/// How long a probe or a notice waits, so that all those that one event causes leave in one packet.
 const LOOSE_WAIT: Span = Span::millis(3);
 
-/// The wait for changes that cannot yet affect the neighbour's choice. Many are overtaken in that time.
+/// How long an *aside* waits. That is an update about a route so much longer than the neighbour's own that it
+/// cannot affect the neighbour's choice. Many are replaced by a later change in that time.
 const ASIDE_WAIT: Span = Span::secs(2);
 
 /// How soon something must be sent.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub(crate) enum Urgency {
-    /// Traffic is being lost until it arrives.
+    /// Traffic is being lost until the message arrives.
     Repair,
-    /// Someone is waiting for it.
+    /// Another node is waiting for the message.
     Answer,
-    /// It goes with the next hello, and so costs no packet of its own.
+    /// The message can go with the next hello, and so costs no packet of its own.
     News,
 }
 
-/// A set of slots that yields them in rotation, so that none starves.
+/// A set of slots that yields them in rotation, so that a slot which is inserted often cannot hold up the
+/// others.
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct SlotSet {
     words: Vec<u64>,
@@ -92,32 +96,40 @@ impl SlotSet {
 
 #[derive(Clone, Debug)]
 pub(super) struct Outbox {
+    /// When the outbox should next be emptied.
     pub due: Time,
-    /// Some of what is due is more than news.
+    /// Something that is due is more urgent than [`Urgency::News`].
     urgent: bool,
     /// When the last round of hellos left.
     hellos_left: Time,
-    /// The link's distance, which sets how long things wait.
+    /// The link's distance. Urgent messages wait longer on a longer link.
     pub distance: Span,
-    /// How much shorter than that the way from the neighbour is, in microseconds.
+    /// How much shorter than `distance` the way from the neighbour to this node is, in microseconds.
     pub skew_us: i32,
     /// What is added to every metric that the neighbour is told.
     pub surcharge: Metric,
+    /// Destinations whose update is more urgent than news.
     repairs: SlotSet,
+    /// Destinations whose update can wait for a hello.
     news: SlotSet,
-    /// Changes to routes that are far longer than the neighbour's own, and when they become news.
+    /// Destinations whose update is an aside (see [`ASIDE_WAIT`]).
     asides: SlotSet,
+    /// When all the asides become news.
     asides_due: Time,
     /// Destinations whose next update must name the edition of their record.
     pub editions: SlotSet,
     pub requests: BTreeMap<NodeId, Request>,
+    /// Records to ask the neighbour for.
     pub wanted_records: SlotSet,
-    /// Records that the neighbour wants: those that we do not have yet, and those that we do.
+    /// Records that the neighbour has asked for, and that this node does not have yet.
     pub promised_records: SlotSet,
+    /// Records that the neighbour has asked for, and that are ready to be sent.
     pub owed_records: SlotSet,
     /// The rest of a record that did not fit one segment.
     record_parts: MessageQueue,
+    /// Messages that another node is waiting for, such as probes and notices.
     loose: MessageQueue,
+    /// Messages that can wait for a hello, such as those of the map.
     leisurely: MessageQueue,
     pub owes_end_of_table: bool,
 }
@@ -147,18 +159,21 @@ impl Outbox {
         }
     }
 
-    /// The least that the neighbour adds to our metrics.
+    /// The distance from the neighbour to this node, which is the least that the neighbour adds to our
+    /// metrics.
     pub fn way_back(&self) -> Metric {
         Metric::from(self.distance).skewed(-self.skew_us)
     }
 
-    /// Even a repair waits a fraction of the link's own delay. In that time the near neighbours often find
-    /// another way, and the far ones never hear of the trouble.
+    /// Makes the outbox due as soon as the urgency calls for. Even a repair waits for a fraction of the
+    /// link's distance. In that time the near neighbours often find another way, and the far ones never hear
+    /// of the trouble.
     pub fn expedite(&mut self, now: Time, urgency: Urgency) {
         let wait = match urgency {
             Urgency::Repair => (self.distance / 8).min(Span::millis(15)) + Span::millis(1),
             Urgency::Answer => (self.distance / 8).min(Span::millis(15)) + Span::millis(5),
-            // Routes are chosen just after the hellos have been made due.
+            // Routes are chosen just after a round of hellos has been made due, so their news can still join
+            // it.
             Urgency::News if now == self.hellos_left => Span::ZERO,
             Urgency::News => return,
         };
@@ -166,6 +181,7 @@ impl Outbox {
         self.due = self.due.min(now + wait);
     }
 
+    /// Queues an update for the destination.
     pub fn mark(&mut self, now: Time, slot: Slot, urgency: Urgency) {
         self.asides.remove(slot);
         if urgency != Urgency::News {
@@ -226,16 +242,18 @@ impl Routes {
         }
     }
 
-    /// Whether all that waits would as well go with the next hello.
+    /// Whether everything in the link's outbox could just as well go with the next hello.
     pub fn can_messages_wait(&self, link: LinkId) -> bool {
         !self.peers[link.index()].outbox.urgent
     }
 
+    /// Whether the link's outbox holds a message that was queued by [`Self::post`].
     pub fn are_messages_awaited(&self, link: LinkId) -> bool {
         !self.peers[link.index()].outbox.loose.is_empty()
     }
 
-    /// The outbox of a link that is up, with this message in it unless there was no room.
+    /// Adds a message to one of the link's queues, or counts an overflow if there is no room. Returns the
+    /// outbox, or `None` if the link is down.
     fn enqueue(
         &mut self,
         link: LinkId,
@@ -247,7 +265,7 @@ impl Routes {
         Some(outbox)
     }
 
-    /// Queues a message that somebody is waiting for.
+    /// Queues a message that another node is waiting for.
     pub fn post(&mut self, now: Time, link: LinkId, message: Message) {
         if let Some(outbox) = self.enqueue(link, message, |outbox| &mut outbox.loose) {
             (outbox.due, outbox.urgent) = (outbox.due.min(now + LOOSE_WAIT), true);
@@ -259,12 +277,13 @@ impl Routes {
         self.enqueue(link, message, |outbox| &mut outbox.leisurely);
     }
 
-    /// Whether the link is up, and few enough of those are waiting.
+    /// Whether the link is up and has room for more messages that wait for a hello.
     pub fn has_leisure(&self, link: LinkId) -> bool {
         self.peers.get(link.index()).is_some_and(|peer| peer.is_up() && peer.outbox.leisurely.len() < BUSY)
     }
 
-    /// Hellos are about to leave.
+    /// Makes the messages that were waiting for a hello due. Call it when a round of hellos is about to
+    /// leave.
     pub fn flush(&mut self, now: Time) {
         for outbox in self.peers.iter_mut().map(|peer| &mut peer.outbox) {
             outbox.hellos_left = now;
@@ -277,7 +296,7 @@ impl Routes {
         }
     }
 
-    /// One segment's worth of what is waiting, repairs first.
+    /// Takes one segment's worth of messages from the link's outbox, repairs first.
     pub fn take_messages(&mut self, now: Time, link: LinkId) -> Vec<u8> {
         let mut out = Vec::new();
         let Self { peers, dests, .. } = self;

@@ -1,7 +1,8 @@
-//! Records spread along the routes: a node fetches a record from its next hop when that holds another edition.
+//! Spreads records along the routes. A node fetches a destination's record from its next hop whenever that
+//! neighbour announces another edition than the one that the node has.
 //!
-//! Each record so crosses one link per node, and what the origin says always wins in the end, whatever a
-//! restart forgot or a faulty neighbour made up.
+//! So each node receives each record over just one link. What the destination itself says always wins in the
+//! end, whatever a restart forgot or a faulty neighbour made up.
 
 use std::sync::Arc;
 

@@ -1,9 +1,10 @@
 //! Requests, which make an unfeasible route feasible.
 //!
-//! A node that wants to use a neighbour asks it for a label under its own. The neighbour can comply at once if
-//! its next hop's label leaves room. If not, it asks that in turn, for one step less. The request stops at the
-//! first long link, since ranks start out as distances. Only after several hops does it go on to the origin,
-//! which then raises its seqno as in RFC 8966, 3.8.1.2. Answers go only to those who asked.
+//! A node that wants to use an unfeasible neighbour asks it for a label under the node's own. The neighbour
+//! can comply at once if its next hop's label is lower still. If not, it asks its next hop in turn, for a
+//! label one step lower. Ranks start out as distances, so a request usually stops at the first long link.
+//! Only after several hops does it go on to the destination, which then raises its seqno as in RFC 8966,
+//! 3.8.1.2. Answers go only to the neighbours that asked.
 
 use smallvec::SmallVec;
 
@@ -11,13 +12,17 @@ use super::{Routes, Slot, Urgency};
 use crate::wire::Request;
 use crate::{Label, LinkId, NodeId, Span, Time};
 
-/// Requests are reliable, so a repeat is needed only when one has expired on the way.
+/// How soon the same request may be sent again. Requests travel reliably, so a repeat is needed only when one
+/// has expired on the way.
 const ASK_AGAIN: Span = Span::secs(1);
+/// A request that cannot be answered within this time expires.
 const PENDING_FOR: Span = Span::secs(3);
-/// A request that has come this far goes on to the origin. When a long path turns round, each node along it
-/// needs a lower rank than the one before, and would otherwise wait for a round trip of its own.
+/// A request that has been relayed this often becomes one for a new seqno, and goes on to the destination.
+/// When a long path turns round, each node along it needs a lower rank than the one before, and would
+/// otherwise wait for a round trip of its own.
 const MOST_RELAYS: u8 = 6;
-/// Those round trips add up sooner on long links, so each such distance counts as one more relay.
+/// A request counts as relayed once more for each such length of a link that it crosses, because the delay of
+/// asking hop by hop adds up sooner on long links.
 const LONG_LINK: Span = Span::millis(100);
 
 /// Requests for one destination that cannot be answered yet.
@@ -31,14 +36,15 @@ pub(super) struct Pending {
 }
 
 impl Routes {
-    /// Asks the neighbour to make its route feasible for us.
+    /// Asks the link's neighbour to make its route to `dest` feasible for this node, unless it already is.
     pub fn ask_to_use(&mut self, now: Time, dest: NodeId, link: LinkId, urgency: Urgency) {
         let Some(slot) = self.slot(dest) else { return };
         let own = self.dests[slot].label;
         if self.row(slot)[link.index()].label < own {
             return;
         }
-        // The neighbour may route through us, and then each answer would only prompt a stricter request.
+        // Requests that can wait are spaced out. The neighbour may route through us, and then each answer
+        // would only prompt a stricter request.
         let recent = self.asked.get(&(slot, link)).is_some_and(|&(_, at)| now - at < ASK_AGAIN / 4);
         if urgency == Urgency::Repair || !recent {
             let bound = if self.law.repairs_by_ranks() { own } else { Label::new(own.seqno(), 0) };
@@ -69,7 +75,8 @@ impl Routes {
     pub fn hear_request(&mut self, now: Time, link: LinkId, request: Request) {
         let Request { dest, bound, repair, relays } = request;
         let urgency = if repair { Urgency::Repair } else { Urgency::Answer };
-        // No route of ours can be under a seqno's rank 0 and also the last seqno.
+        // A bound with the last seqno and rank 0 has no label under it, so nobody could ever answer such a
+        // request.
         let Some((slot, origin_label)) = self.slot(dest).zip(bound.origin_under()) else {
             self.counters.nonsense += 1;
             return;
@@ -109,7 +116,8 @@ impl Routes {
         self.touch(slot);
     }
 
-    /// Answers the requests for a routed destination, or passes them on. `natural` is its distance as a label.
+    /// Answers the pending requests for a destination that has a route, or passes them on to its next hop.
+    /// `natural` is the next hop's label plus the link's distance.
     pub(super) fn serve(&mut self, now: Time, slot: Slot, natural: Label) {
         let Some(&Pending { bound, urgency, relays, .. }) = self.pending.get(&slot) else { return };
         let needed = bound.just_under();
@@ -119,7 +127,8 @@ impl Routes {
                 Some(Label::new(bound.seqno(), 0)).filter(|label| label.origin_under().is_some());
             let length = (self.peers[link.index()].outbox.distance.0 / LONG_LINK.0).min(MOST_RELAYS.into());
             let relays = relays.saturating_add(length as u8);
-            // Any rank of a seqno newer than ours will do, so such a request needs no help.
+            // If the bound's seqno is already newer than ours, any rank of that seqno will do. Such a request
+            // is not turned into one for a newer seqno still.
             let far = relays >= MOST_RELAYS && bound.seqno() <= self.dests[slot].label.seqno();
             let onward = next_seqno.filter(|_| far).map_or(needed, |label| label.min(needed));
             return self.ask(now, slot, link, (onward, relays.saturating_add(1)), urgency);
@@ -134,7 +143,7 @@ impl Routes {
         }
     }
 
-    /// Forgets old requests, and has starved destinations ask again.
+    /// Forgets expired requests and pleas. Destinations that have no feasible neighbour then ask again.
     pub(super) fn age_requests(&mut self, now: Time) {
         self.age_pleas(now);
         self.pending.retain(|_, pending| now < pending.until);

@@ -4,27 +4,31 @@ use super::{Dest, Routes, SETTLING, Slot, Urgency, bit};
 use crate::link::{FAILED, SHUNNED};
 use crate::{Cause, Event, Label, LinkId, Metric, NodeId, Span, Time};
 
-/// The gain for which a route spends its hold, and with it the freedom to leave a tunnel that fills.
+/// The least gain for which a route changes outside a settling window. Such a change starts the hold, which
+/// takes away the route's freedom to leave a tunnel that fills.
 pub(crate) fn margin(metric: Metric) -> Metric {
     Metric(50 + metric.plain().0 / 128)
 }
 
-/// The gain for which it moves in a settling window. That costs nothing, so this need only exceed the noise.
+/// The least gain for which a route changes inside a settling window. Such a change starts no hold, so the
+/// gain need only exceed the noise.
 fn least_gain(metric: Metric) -> Metric {
     Metric(50 + metric.plain().0 / 384)
 }
 
-/// Whether so large a difference between two metrics must come from a last resort.
+/// Whether a difference between two metrics is so large that one of them must include a last resort.
 pub(crate) fn spans_last_resort(difference: Metric) -> bool {
     difference.0 > SHUNNED.0 / 2
 }
 
-/// A change of metric that is not worth announcing. Over 64 hops the error stays under an eighth plus 1.6 ms.
+/// The largest change of a metric that is not announced. Over 64 hops, the errors that this leaves add up to
+/// less than an eighth of the metric plus 1.6 ms.
 fn dead_band(metric: Metric) -> u32 {
     25 + metric.plain().0 / 512
 }
 
-/// Whether a route is near enough to a neighbour's own for the neighbour to consider it.
+/// Whether a route with the `offered` metric is short enough to be worth considering beside one with the
+/// `own` metric. It may be up to an eighth and 1 ms longer.
 pub(super) fn could_contend(offered: Metric, own: Metric) -> bool {
     offered <= own + Metric(own.0 / 8) + Metric(1_000)
 }
@@ -37,7 +41,8 @@ pub(crate) struct Candidate {
     pub feasible: bool,
 }
 
-/// News of a change of topology has spread before the last of its window. What comes then has another cause.
+/// A route takes up no invitation that has less than this left to run. News of a change of topology has
+/// spread by then, so a gain that shows so late has some other cause.
 const STALE: Span = Span::secs(2);
 
 impl Routes {
@@ -58,7 +63,8 @@ impl Routes {
         self.slot(dest).into_iter().flat_map(|slot| self.candidates_at(slot))
     }
 
-    /// The best route, and its gain over the one in use, if that can be worth a move.
+    /// The best route to `dest` and its gain over the one in use, if that gain is more than noise. Links that
+    /// the route avoids are left out, but unfeasible neighbours are not.
     pub fn better(&self, dest: NodeId) -> Option<(Candidate, Metric)> {
         let slot = self.slot(dest)?;
         let best = self.candidates_at(slot).filter(|it| !self.avoids(slot, it.link)).min()?;
@@ -72,12 +78,13 @@ impl Routes {
         self.slot(dest).map_or(Span::ZERO, |slot| self.dests[slot].settle_until - now)
     }
 
-    /// What is left of the hold, whether or not a window suspends it.
+    /// What is left of the route's hold, even if a settling window lets the route change meanwhile.
     pub fn hold_left(&self, now: Time, dest: NodeId) -> Span {
         self.slot(dest).map_or(Span::ZERO, |slot| self.dests[slot].hold_until - now)
     }
 
-    /// Whether the next hop may change without spending the hold.
+    /// Whether the next hop may change regardless of the hold, and without starting one. It may in the
+    /// route's settling window, or if the best link has invited the route.
     pub fn may_settle(&self, now: Time, dest: NodeId) -> bool {
         let Some(slot) = self.slot(dest) else { return false };
         let Dest { settle_until, invited_until, inviters, .. } = self.dests[slot];
@@ -86,24 +93,26 @@ impl Routes {
                 && self.better(dest).is_some_and(|(best, _)| inviters & bit(best.link) != 0)
     }
 
-    /// Whether the path in use has failed for its traffic, and there is one that has not.
+    /// Whether the path in use has a hole or loses over half, and another path does not.
     fn is_dark(&self, dest: NodeId) -> bool {
         self.metric(dest) > FAILED && self.better(dest).is_some_and(|(_, gain)| gain > FAILED)
     }
 
-    /// Whether the route has left this link so lately that none of its flows may be sent back there.
+    /// Whether the route left this link less than a hold ago, so that none of its flows may be sent back
+    /// there. A settling window lifts that ban.
     pub fn has_left(&self, now: Time, dest: NodeId, link: LinkId) -> bool {
         self.slot(dest).is_some_and(|slot| self.dests[slot].left == Some(link))
             && now - self.changed(dest) < self.law.hold
             && self.window(now, dest).max(self.link_window(now, link)) == Span::ZERO
     }
 
-    /// How long the hold forbids another next hop.
+    /// For how much longer the hold forbids another next hop. It is zero while the hold yields.
     pub fn held_for(&self, now: Time, dest: NodeId) -> Span {
         if self.may_settle(now, dest) || self.is_dark(dest) { Span::ZERO } else { self.hold_left(now, dest) }
     }
 
-    /// Takes the route's one optional change, unless it has been taken.
+    /// Starts the route's hold, unless one is running. Returns whether it did, and so whether the route may
+    /// make an optional change.
     pub fn begin_hold(&mut self, now: Time, dest: NodeId) -> bool {
         let free = self.hold_left(now, dest) == Span::ZERO;
         if free {
@@ -112,21 +121,23 @@ impl Routes {
         free
     }
 
-    /// The route has made a change that could not wait, and the next one must wait for a whole hold.
+    /// Starts a whole hold from now, even if one is running.
     pub fn restart_hold(&mut self, now: Time, dest: NodeId) {
         if let Some(slot) = self.slot(dest) {
             self.dests[slot].hold_until = now + self.law.hold;
         }
     }
 
-    /// The route has made a change that the hold yields to, so the one before it no longer counts.
+    /// Ends the route's hold. A change of topology has moved the route, so its earlier change no longer
+    /// counts.
     pub fn end_hold(&mut self, dest: NodeId) {
         if let Some(slot) = self.slot(dest) {
             self.dests[slot].hold_until = Time(0);
         }
     }
 
-    /// Changes a next hop that still works. This is the only way to, so the hold and feasibility always apply.
+    /// Moves the route from a next hop that still works to `link`, and returns whether it did. Every such
+    /// move goes through here, so the hold and feasibility always apply.
     pub fn switch(&mut self, now: Time, dest: NodeId, link: LinkId) -> bool {
         let Some(slot) = self.slot(dest) else { return false };
         let feasible = self.candidate_at(slot, link).is_some_and(|candidate| candidate.feasible);
@@ -160,6 +171,8 @@ impl Routes {
         self.record_change(Event::Route { dest, cause });
     }
 
+    /// Brings one destination up to date: repairs its route, announces any change, and answers or sends
+    /// requests.
     pub(super) fn select(&mut self, now: Time, slot: Slot) {
         let id = self.dests[slot].id;
         self.repair(now, slot);
@@ -193,7 +206,7 @@ impl Routes {
         }
     }
 
-    /// Replaces a next hop that cannot be used with the best feasible one.
+    /// If the next hop is gone or no longer feasible, replaces it with the best feasible one, or with none.
     fn repair(&mut self, now: Time, slot: Slot) {
         let next_hop = self.table.next_hop(self.dests[slot].id);
         if next_hop.and_then(|link| self.candidate_at(slot, link)).is_some_and(|it| it.feasible) {
@@ -210,6 +223,8 @@ impl Routes {
         self.install(now, slot, best.map(|best| best.link), cause);
     }
 
+    /// Queues updates for the neighbours if the metric has changed enough. `natural` is the next hop's label
+    /// plus the link's distance.
     fn publish(&mut self, now: Time, slot: Slot, natural: Label) {
         if self.is_evading(slot)
             && self.dests[slot].metric.is_finite()

@@ -1,4 +1,5 @@
-//! The slow round over all destinations, which forgets those that are gone and finds ids that are used twice.
+//! The *sweep* visits every destination once in ten seconds. It forgets those that are gone, and finds ids
+//! that two nodes use.
 
 use std::collections::BTreeMap;
 
@@ -6,26 +7,30 @@ use super::{Routes, Slot, VACANT};
 use crate::wire::{MAX_HOPS, Message};
 use crate::{Edition, Event, Label, LinkId, NodeId, Span, Time};
 
-/// The round takes this many steps, one with every hello: ten seconds.
+/// One sweep takes this many steps. There is a step with every round of hellos, so that comes to ten seconds.
 const STEPS: usize = 50;
-/// A label may be forgotten once no neighbour can be relying on it. Waiting half a minute more lets every stale
-/// route die out first, so none can come back and count to infinity.
+/// A lost route's label is kept for this many sweeps, even if every neighbour has acknowledged the
+/// retraction. That half minute lets every stale route die out, so none can come back and count to infinity.
 const FORGET_LABEL: u8 = 3;
+/// A destination's record is forgotten after this many sweeps without a route, which take ten minutes.
 const FORGET_RECORD: u8 = 60;
 const ALARM_EVERY: Span = Span::secs(60);
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Sweep {
     step: usize,
-    /// Our edition and a neighbour's, where they differed in the last round.
+    /// Our edition of a destination's record and a neighbour's edition, if the two differed in the last
+    /// sweep.
     disputes: BTreeMap<Slot, (Edition, Edition)>,
     next_alarm: Time,
 }
 
 impl Routes {
-    /// Does one step. Everything written to a neighbour before `acknowledged` has been acknowledged.
+    /// Does one step of the sweep. Every message written to a neighbour before `acknowledged` has been
+    /// acknowledged.
     pub fn sweep(&mut self, now: Time, acknowledged: Time) {
-        // With the last seqno used up, by a faulty node, requests can fail and only forgetting brings a route back.
+        // If a faulty node has used up the last seqno, requests can fail. A starved destination then gets a
+        // route back only by forgetting its label, so that is done without the usual wait.
         let exhausted = |slot: &Slot| self.dests[*slot].label.seqno() == u32::MAX;
         for slot in self.starved.iter().copied().filter(exhausted).collect::<Vec<_>>() {
             if self.is_retracted(now, slot, acknowledged) {
@@ -37,7 +42,8 @@ impl Routes {
         for slot in (1 + self.sweep.step..self.dests.len()).step_by(STEPS) {
             if self.dests[slot].announced.is_finite() {
                 self.look_for_twin(now, slot);
-                // The answer may have been another edition, if the neighbour's changed and changed back.
+                // A record that is still awaited is asked for again. The neighbour may have sent another
+                // edition than the one expected, if its own changed and then changed back.
                 if self.dests[slot].fetching.take().is_some() {
                     self.touch(slot);
                 }
@@ -72,7 +78,9 @@ impl Routes {
         }
     }
 
-    /// Two nodes with one id split the network between their editions, and the nodes on the border see both.
+    /// Looks for a second node with the destination's id. Two such nodes split the network between their
+    /// editions, and the nodes on the border hear both. If the same two editions are heard in two sweeps
+    /// running, a clash is sent along both routes.
     fn look_for_twin(&mut self, now: Time, slot: Slot) {
         let (id, ours) = (self.dests[slot].id, self.dests[slot].edition);
         let differs = |heard: &super::Heard| {
