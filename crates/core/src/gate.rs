@@ -1,4 +1,5 @@
-//! The restart gate: a node that knows nothing yet relays nothing, and announces only itself.
+//! The *restart gate*. A node that has just started, or has lost all its neighbours, knows no routes. So it
+//! relays nothing and announces only itself until it has heard its neighbours' tables.
 
 use crate::{Span, Time};
 

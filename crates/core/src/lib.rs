@@ -9,8 +9,9 @@
 //! - `ingress` puts this node's own flows on detours round full tunnels;
 //! - [`Table`] decides where each data packet goes.
 //!
-//! The *host* is the program that runs a router: the daemon or the simulator. Repair and Locality, with
-//! capitals, are two of the promises in `docs/promises.md`. `docs/developing.md` has a glossary.
+//! The *caller* is the program that runs a router: the daemon or the simulator. The *host* is the machine that
+//! it runs on. Repair and Locality, with capitals, are two of the promises in `docs/promises.md`.
+//! `docs/developing.md` has a glossary.
 
 mod admission;
 mod census;

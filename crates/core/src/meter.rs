@@ -69,8 +69,8 @@ pub trait Meter {
     /// Data received from the link that [`Table::admits`](crate::Table::admits) let in.
     fn received(&self, link: LinkId) -> Count;
 
-    /// The length of a datagram that is `counted` as this many bytes on the link. It is never more than the
-    /// longest datagram that has been sent there.
+    /// The length of the datagram that a [`Count`] would size as `counted` bytes on this link. It is never
+    /// more than the longest datagram that has been sent there.
     fn datagram_length(&self, _: LinkId, counted: usize) -> usize {
         counted.saturating_sub(OUTER_HEADERS)
     }

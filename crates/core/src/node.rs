@@ -16,8 +16,8 @@ const READING_KEEPS: Span = Span::millis(100);
 /// policer in that time, in spite of their holds.
 pub(crate) const POLICER_WINDOW: Span = Span::secs(2);
 
-/// A refresh probe waits for a hello to travel with on its first so many hops, out and back. If it waited on
-/// more, it could come home after its detour had been dropped as unconfirmed.
+/// On its first so many hops, out and back, a refresh probe waits to travel with a hello. If it waited on
+/// more hops, it could come home after its detour had been dropped as unconfirmed.
 const LEISURELY_HOPS: usize = 9;
 
 /// The state behind a [`Node`] that is kept from one call to the next.
@@ -30,6 +30,7 @@ pub(crate) struct Scratch {
     read: Time,
     /// This node's running flows, sorted by destination and then heaviest first.
     flows: Option<Arc<[Flow]>>,
+    /// The [`typical_rate`] of `flows`.
     typical: Rate,
     senders: BTreeMap<LinkId, Arc<[Sender]>>,
 }
@@ -42,8 +43,8 @@ pub(crate) struct Node<'a> {
     pub meter: &'a dyn Meter,
 }
 
-/// The mean rate of the flows that are not elastic, since an elastic one may be bulk and take any rate. If
-/// all are elastic, it is the mean of those.
+/// The mean rate of the flows that are not elastic, since an elastic flow may be bulk and take any rate. If
+/// all the flows are elastic, it is the mean of them all.
 pub(crate) fn typical_rate(flows: &[Flow]) -> Rate {
     let mean = |elastic: bool| {
         let rates = flows.iter().filter(|flow| elastic || !flow.elastic).map(|flow| flow.rate);

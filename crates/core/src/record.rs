@@ -4,7 +4,8 @@ use ipnet::IpNet;
 
 /// The most prefixes that one node may announce.
 pub const MAX_PREFIXES: usize = 1024;
-/// The most prefixes kept for all other nodes together, suspended ones included.
+/// The most prefixes that a node keeps for all other nodes together, including those that their records leave
+/// out for now (see [`Roles::suspended`]).
 pub const MAX_FOREIGN_PREFIXES: usize = 1 << 20;
 /// The longest node name, in bytes.
 pub const MAX_NAME: usize = 63;
@@ -14,7 +15,7 @@ pub const MAX_NAME: usize = 63;
 pub struct Record {
     pub name: String,
     pub prefixes: Vec<IpNet>,
-    /// This is optional on the wire. A relay of a release that does not know it drops it.
+    /// What kind of prefixes these are. It is optional on the wire, and a relay of an older version drops it.
     pub roles: Option<Roles>,
 }
 

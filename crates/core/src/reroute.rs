@@ -17,19 +17,20 @@ use crate::{LinkId, Metric, NodeId, Span, Time};
 const ASK_AGAIN: Span = Span::millis(500);
 /// How long a route whose new path was refused room waits before it claims that room again.
 const CLAIM_AGAIN: Span = Span::secs(6);
-/// If the map shows a path over a quarter shorter than the best on offer, the route waits up to this long for
-/// other nodes to take and announce it. Otherwise it would spend its hold on the second best.
+/// If the map shows a path that is over a quarter shorter than the best one announced, the route waits up to
+/// this long for other nodes to take and announce it. Otherwise it would start its hold on the second best
+/// path.
 const WAIT_FOR_SHORTER: Span = Span::secs(4);
 
 /// A next hop that is better than the one in use, but has yet to be taken.
 #[derive(Clone, Copy)]
 struct Prospect {
     link: LinkId,
-    /// Since when it has been the best.
+    /// Since when this next hop has been the best.
     since: Time,
     /// When room was last claimed on the path through it.
     claimed: Option<Time>,
-    /// When to look at it again.
+    /// When to look at this next hop again.
     due: Time,
 }
 

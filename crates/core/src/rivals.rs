@@ -27,7 +27,7 @@ pub enum Repair {
 /// A rival's cost for one link.
 #[cfg(feature = "rivals")]
 pub trait CostRule: Send + Sync {
-    /// Called at every tick.
+    /// The link's cost, given its latest reading. It is called at every tick.
     fn cost(&mut self, now: Time, reading: Reading) -> Metric;
     fn duplicate(&self) -> Box<dyn CostRule>;
 }

@@ -11,7 +11,7 @@ pub enum Sabotage {
     Hold,
     /// The requests that make an unfeasible route feasible.
     Requests,
-    /// Costs that follow delay. Every link costs the same instead, and traffic takes no other way.
+    /// Costs that follow delay. Without them every link costs the same, and there are no detours either.
     Delay,
     /// Taking part of the traffic off a full link.
     Shedding,

@@ -15,12 +15,13 @@ pub struct Detours {
     pub paths: Vec<(PathId, Vec<LinkId>)>,
     /// The flows that have been moved since they began, in order of their ids.
     pub moved: Vec<(FlowId, PathId)>,
-    /// Where new flows start.
+    /// The path on which new flows start.
     pub newborn: PathId,
 }
 
 impl Detours {
-    /// The path that a flow takes now. `last` is the one that its last packet took, unless it is new.
+    /// The path that a flow takes now, and that path's waypoints. `last` is the path that the flow's last
+    /// packet took, or `None` for a new flow.
     pub fn path_of(&self, flow: FlowId, last: Option<PathId>) -> (PathId, &[LinkId]) {
         let id = match self.moved.binary_search_by_key(&flow, |&(flow, _)| flow) {
             Ok(index) => self.moved[index].1,
@@ -33,7 +34,7 @@ impl Detours {
     }
 }
 
-/// A link that is inside an epoch.
+/// What the forwarding plane must know of a link that is inside an epoch.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, Hash)]
 pub struct Port {
     pub neighbour: NodeId,
@@ -181,9 +182,11 @@ impl Table {
         self.entry_mut(dest).detours = detours.map(Arc::new);
     }
 
-    /// Decides a packet's fate. `trail` lists the nodes that it visited before this one: none at the ingress.
+    /// Decides what to do with a packet. `trail` lists the nodes that it visited before this one, and is
+    /// empty at the ingress.
     ///
-    /// A packet whose next `waypoint` is down, only just up, or leads back onto its trail, falls back on the vector.
+    /// A packet falls back on the vector if its next `waypoint` is down, has only just come up, or leads back
+    /// onto its trail.
     pub fn forward(
         &self,
         dest: NodeId,

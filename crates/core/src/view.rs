@@ -29,7 +29,8 @@ pub struct LinkView {
     pub load: Rate,
     /// The most that is let into the link, while it is paced.
     pub pace: Option<Rate>,
-    /// Known only once the link has been full, or from the configuration or the state file.
+    /// The link's capacity. It is known only once the link has been full, or from the configuration or the
+    /// state file.
     pub capacity: Option<Rate>,
     /// How much longer the link is a last resort because it kept failing.
     pub shunned_for: Span,
@@ -61,7 +62,7 @@ pub struct RouteView {
     /// Every neighbour that announces the destination, best first.
     pub candidates: Vec<CandidateView>,
     pub detours: Vec<DetourView>,
-    /// Where this node's new flows start.
+    /// The path on which this node's new flows start.
     pub newborn: PathId,
 }
 
@@ -89,13 +90,13 @@ pub struct CandidateView {
 #[serde(rename_all = "snake_case")]
 pub enum Standing {
     InUse,
-    /// It is not better than the route in use by enough to be worth a change.
+    /// The candidate is not better than the route in use by enough to be worth a change.
     Slower,
-    /// Better, but not yet known to be free of loops.
+    /// The candidate is better, but is not yet known to be free of loops.
     Unfeasible,
-    /// Better, but the hold forbids a change.
+    /// The candidate is better, but the route's hold forbids a change.
     OnHold,
-    /// Better, but it has not granted room for the route's traffic.
+    /// The candidate is better, but its path has not granted room for the route's traffic.
     NoRoom,
 }
 

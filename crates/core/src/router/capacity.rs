@@ -1,4 +1,4 @@
-//! Measures the links' capacities, and tells what is known of them.
+//! Drives the measurement of the links' capacities, and reports what is known of them.
 
 use super::Router;
 use crate::link::{Link, uplink_usage};
@@ -6,7 +6,7 @@ use crate::wire::Message;
 use crate::{LinkId, Meter, Rate, Span, Time, UplinkId, Usage};
 
 impl Router {
-    /// Nothing unless the link is up.
+    /// The link's capacity and load. It is `None` unless the link is up.
     pub fn usage(&self, now: Time, link: LinkId) -> Option<Usage> {
         self.links.get(link.index())?.as_ref()?.usage(now)
     }
@@ -15,7 +15,8 @@ impl Router {
         uplink_usage(&self.links, now, uplink)
     }
 
-    /// Asks whether the link could carry `rate` in all. [`Self::usage`] tells the answer.
+    /// Asks whether the link could carry a total of `rate`. Once it has been measured, [`Self::usage`] has
+    /// the answer.
     pub fn measure(&mut self, now: Time, link: LinkId, rate: Rate) {
         if let Some(link) = self.link_mut(link) {
             link.measure(now, rate);
@@ -23,7 +24,8 @@ impl Router {
         }
     }
 
-    /// Sends trains, reports on the neighbours', and sets the paces. Says whether the next tick is needed too.
+    /// Starts our trains, reports on the neighbours' trains, and sets the links' paces. Returns whether the
+    /// very next tick is needed too.
     pub(super) fn tick_capacities(&mut self, now: Time, meter: &impl Meter) -> bool {
         let host = self.host_delay.host(now);
         let late = host.overrun || host.delay > Span::ZERO;
@@ -39,7 +41,8 @@ impl Router {
         active
     }
 
-    /// A hello that asks for an answer also marks the end of a train.
+    /// Answers a ping that came with a hello. Such a ping also shows that the neighbour's train has passed,
+    /// so the train is reported on.
     pub(super) fn answer_hello(&mut self, now: Time, id: LinkId) {
         self.link_mut(id).into_iter().for_each(|link| link.want_hello(now));
         self.report_train(now, id, Time::NEVER);

@@ -1,4 +1,4 @@
-//! Lets the host take a census of the network, and answers other nodes'.
+//! Lets the caller take a census of the network, and answers the censuses of other nodes.
 
 use rand::RngExt;
 
@@ -12,21 +12,23 @@ impl Router {
         self.census.labels = labels;
     }
 
-    /// Asks every node that has a route about its tunnels, and perhaps its flows. Any earlier census is dropped.
+    /// Asks every reachable node about its tunnels, and about its flows too if `flows` is set. Any earlier
+    /// census is dropped.
     pub fn start_census(&mut self, now: Time, flows: bool) {
         self.census.start(now, &self.routes, self.rng.random_range(0..1 << 14), flows);
     }
 
-    /// The answers, this node's included, once all have come or been given up. Call it after every `advance`.
+    /// Returns the answers of the census, this node's included, once every node has answered or been given
+    /// up. Call it after every `advance`.
     ///
-    /// A node of an older release gives none, and passes none on.
+    /// A node of an older version neither answers nor passes other nodes' answers on.
     pub fn poll_census(&mut self, now: Time, meter: &impl Meter) -> Option<Answers> {
         let (mut answers, flows) = self.census.finish(now, &self.routes)?;
         answers.insert(self.routes.me(), self.facts(now, meter, flows));
         Some(answers)
     }
 
-    /// What this node would answer.
+    /// What this node would answer to a census.
     pub fn facts(&self, now: Time, meter: &impl Meter, flows: bool) -> NodeFacts {
         NodeFacts {
             site: self.census.labels.site.clone(),
@@ -38,7 +40,7 @@ impl Router {
         }
     }
 
-    /// A node's working tunnels, as the map has them without asking.
+    /// A node's working tunnels, according to the map. This needs no census.
     pub fn adjacencies(&self, node: NodeId) -> &[Adjacency] {
         self.traffic.ingress.cx.map.list(node).unwrap_or_default()
     }

@@ -9,6 +9,7 @@ use crate::reroute::Rerouter;
 use crate::wire::{Body, Hop, MAX_HOPS, Message, Notice, Probe};
 use crate::{LinkId, Meter, Metric, NoTraffic, NodeId, PathId, Time};
 
+/// The parts of a router that decide by the traffic's load.
 #[derive(Clone, Default)]
 pub(super) struct Traffic {
     pub admission: Admission,
@@ -31,7 +32,7 @@ impl Traffic {
         }
     }
 
-    /// Does all that is due.
+    /// Handles all the probes and notices that wait, and runs the auctions and timers that are due.
     pub fn advance(&mut self, node: &mut Node<'_>) {
         self.admission.report_failures(node);
         loop {
@@ -96,8 +97,9 @@ impl Router {
         (traffic, Node { now, routes, links, scratch, meter })
     }
 
-    /// Gives half the round trip to any node, penalties included. That is how different nodes compare, as a metric holds
-    /// the difference of two virtual clocks. It is just the metric where the map shows no way there and back.
+    /// Returns a function that gives half the round trip to any node, penalties included. Use it to compare
+    /// different destinations: their metrics do not compare, because each includes the difference between two
+    /// virtual clocks. Where the map shows no path there and back, the function gives the route's metric.
     pub fn nearness(&mut self, now: Time) -> impl Fn(NodeId) -> Metric {
         let skewed = self.links.iter().flatten().any(|link| link.skew().is_some());
         let (traffic, node) = self.traffic(now, &NoTraffic);
@@ -114,10 +116,11 @@ impl Router {
         }
     }
 
-    /// The tunnels of one of this node's paths to `dest`. They stop short of it if the path is broken.
+    /// Probes one of this node's paths to `dest`, and returns its tunnels. They stop short of `dest` if the
+    /// path is broken.
     ///
-    /// Gives nothing while the probe is out, and a node of an older release never answers. An answer keeps only
-    /// briefly, so call this again after every `advance`, and before `poll_transmit`.
+    /// It returns `None` while the probe is out, and a node of an older version never answers. An answer is
+    /// kept only briefly, so call this again after every `advance`, and before `poll_transmit`.
     pub fn trace(&mut self, now: Time, dest: NodeId, path: PathId) -> Option<Vec<Hop>> {
         let (traffic, mut node) = self.traffic(now, &NoTraffic);
         traffic.ingress.trace(&mut node, dest, path)

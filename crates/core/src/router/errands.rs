@@ -1,4 +1,4 @@
-//! Lets the host put a request to another node's host, and reply to theirs.
+//! Carries *errands*: requests from this node's daemon to another node's, and their replies.
 
 use std::task::Poll;
 
@@ -11,7 +11,7 @@ use crate::wire::{MAX_HOPS, Message, Probe, Purpose};
 use crate::{LinkId, Metric, NoTraffic, NodeId, Rate, Span, Time};
 
 impl Router {
-    /// Call [`Self::poll_errand`] after every `advance`, until it is ready.
+    /// Sends a request to `node`. Call [`Self::poll_errand`] after every `advance`, until it is ready.
     ///
     /// # Panics
     /// If the request is longer than [`MAX_REQUEST`].
@@ -23,20 +23,23 @@ impl Router {
         id
     }
 
-    /// The reply, or nothing if the node is unreachable, is being asked too much, or has taken too long.
+    /// Polls for an errand's reply. The outcome is `None` if the node is unreachable, is being asked too
+    /// much, or has taken too long.
     ///
-    /// A node of release 723cb1e gives none, and passes none on.
+    /// A node of version 723cb1e neither replies to errands nor passes them on.
     pub fn poll_errand(&mut self, now: Time, id: ErrandId) -> Poll<Option<Vec<u8>>> {
         let outcome = self.census.errands.poll(now, id, self.round_trip(id.node));
         self.send_errands();
         outcome
     }
 
-    /// Another node's request, for [`Self::reply`].
+    /// Takes a request that another node has sent, for the caller to answer with [`Self::reply`].
     pub fn poll_request(&mut self) -> Option<(ErrandId, Vec<u8>)> {
         self.census.errands.requests.pop_front()
     }
 
+    /// Answers a request that [`Self::poll_request`] gave.
+    ///
     /// # Panics
     /// If the reply is longer than [`MAX_REPLY`].
     pub fn reply(&mut self, now: Time, id: ErrandId, reply: &[u8]) {
@@ -45,8 +48,9 @@ impl Router {
         self.send_errands();
     }
 
-    /// Asks about room for `rate` more on another node's link, as a detour would. A node that takes no errands then
-    /// measures it all the same, and so may those on the way to it. A census tells the outcome.
+    /// Asks whether another node's link has room for `rate` more, with the same probe that an ingress would
+    /// send. That makes even a node that takes no errands measure the link. The links on the way to it may be
+    /// measured too. A later census shows the outcome.
     pub fn query_link(&mut self, now: Time, owner: NodeId, link: LinkId, rate: Rate) {
         let Some(dest) = self.adjacencies(owner).iter().find(|it| it.link == link).map(|it| it.to) else {
             return;
@@ -54,7 +58,7 @@ impl Router {
         let ticket = self.rng.random();
         let (traffic, node) = self.traffic(now, &NoTraffic);
         let graph = traffic.ingress.cx.map.graph(&node, RECENT_MAP);
-        // A probe turns back at its destination.
+        // The path to the owner must avoid the link's far end, because a probe turns back at its destination.
         let path = graph.shortest(owner, Metric::INFINITE, |step| (step.to != dest).then_some(step.cost));
         let Some(path) = path.filter(|path| path.len() < MAX_HOPS) else { return };
         let ahead = path.iter().map(|step| step.tunnel.link).chain([link]).rev().collect();

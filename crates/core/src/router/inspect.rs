@@ -12,7 +12,7 @@ impl Router {
         &self.routes.table
     }
 
-    /// Changes whenever `table` does.
+    /// A number that changes whenever [`Self::table`] does.
     pub fn table_version(&self) -> u64 {
         self.routes.table_version
     }
@@ -26,7 +26,7 @@ impl Router {
         self.routes.record(node)
     }
 
-    /// Whether the node's record is here, in the edition that its next hop last announced.
+    /// Whether this router has the node's record, in the edition that the next hop last announced.
     pub fn has_current_record(&self, node: NodeId) -> bool {
         self.routes.has_current_record(node)
     }
@@ -42,7 +42,7 @@ impl Router {
         Some(NextHopView { link, neighbour, metric, announced: metric - self.routes.cost(link) })
     }
 
-    /// Whether the way to `dest` by the link has just fallen silent, on the link or further on.
+    /// Whether the path to `dest` through the link has just fallen silent, on the link itself or further on.
     ///
     /// # Panics
     /// If there has never been such a link.
@@ -66,13 +66,15 @@ impl Router {
         epoch.is_some_and(|epoch| epoch.neighbour_reads_ecn)
     }
 
-    /// How long the link takes over so many bytes of control traffic, which is long only on one that has proved slow.
+    /// How long the link's byte budget needs to pay for so many bytes of control traffic. That is long only
+    /// on a link that has proved slow.
     pub fn control_time(&self, now: Time, link: LinkId, bytes: usize) -> Span {
         let epoch = self.links.get(link.index()).and_then(|link| link.as_ref()?.epoch.as_ref());
         epoch.map_or(Span::ZERO, |epoch| epoch.sender.budget.time_for(now, bytes))
     }
 
-    /// Nothing if no neighbour announces the destination.
+    /// Describes the route to `dest` and its alternatives. It is `None` if no neighbour announces the
+    /// destination.
     pub fn route_view(&self, now: Time, dest: NodeId) -> Option<RouteView> {
         let mut candidates: Vec<_> = self.routes.candidates(dest).collect();
         candidates.sort_unstable();
@@ -98,7 +100,8 @@ impl Router {
         })
     }
 
-    /// How long packets lie in this node before they are forwarded. The neighbours are told the same. It is zero on an ordinary host.
+    /// How long packets wait in this node before they are forwarded, as the neighbours are told. It is zero
+    /// on an ordinary host.
     pub fn host_delay(&self) -> Span {
         self.host_delay.delay()
     }

@@ -1,4 +1,4 @@
-//! One node's protocol state, and the contract with the host that runs it.
+//! One node's protocol state, and the contract with the *caller*: the daemon or the simulator that runs it.
 
 mod capacity;
 mod census;
@@ -28,9 +28,14 @@ use crate::{
 
 /// One node's protocol state.
 ///
-/// The host's loop: hand over every control packet with `receive`; call `advance`; if `table_version` moved,
-/// publish `table` to the forwarding plane; only then send what `poll_transmit` gives, until it gives nothing;
-/// drain `poll_event`; sleep until `deadline` or the next packet.
+/// The caller repeats these steps, in this order:
+///
+/// 1. Hand over every control packet with `receive`.
+/// 2. Call `advance`.
+/// 3. If `table_version` has changed, publish `table` to the forwarding plane.
+/// 4. Only then, send what `poll_transmit` gives until it gives nothing.
+/// 5. Take every event from `poll_event`.
+/// 6. Sleep until `deadline`, or until the next packet arrives.
 #[derive(Clone)]
 pub struct Router {
     links: Vec<Option<Link>>,
@@ -53,29 +58,30 @@ pub struct Router {
     drained: bool,
     leaving: Option<Leaving>,
     rotation: Rotation,
-    /// When a link next has something to send, as of the last full look.
+    /// When some link next has something to send, as found by the last pass over all links.
     send_due: Time,
     #[cfg(feature = "sabotage")]
     ignore_gate: bool,
 }
 
+/// The progress of an orderly exit.
 #[derive(Clone, Copy)]
 struct Leaving {
     since: Time,
-    /// When data was last sent, and the count of packets then.
+    /// When data was last seen to leave this node, and the total of data packets sent by then.
     last_data: (Time, u64),
-    /// Transit has moved away, or has had its time.
+    /// The links may close, because data has stopped or the time allowed for that has run out.
     ready: bool,
-    /// The host says when the links are to close.
+    /// The links stay open until the caller calls [`Router::say_goodbye`].
     on_cue: bool,
     closed: bool,
 }
 
 impl Router {
-    /// `seed` must be fresh randomness at every start.
+    /// Makes a router with no links. `seed` must be fresh randomness at every start.
     ///
     /// # Panics
-    /// If the id is zero, or the record passes [`MAX_NAME`] or [`MAX_PREFIXES`].
+    /// If the id is zero, or the record exceeds [`MAX_NAME`] or [`MAX_PREFIXES`].
     pub fn new(id: NodeId, record: Record, seed: u64, now: Time) -> Self {
         Self::with_law(id, record, seed, now, Law::NEAP)
     }
@@ -129,13 +135,15 @@ impl Router {
         self.grace.asked(now, self.links_in_use)
     }
 
-    /// Something may have become due on some link.
+    /// Notes that something may have become due on some link, so that `poll_transmit` looks at them all
+    /// again.
     fn stir(&mut self) {
         self.rotation.restart();
         self.send_due = Time(0);
     }
 
-    /// `capacity` is a head start from the configuration or the state file.
+    /// Adds a link. `capacity` is a hint from the configuration or the state file, which stands until the
+    /// link has been measured.
     pub fn add_link(&mut self, now: Time, capacity: Option<Rate>) -> LinkId {
         let index = self.links.iter().position(Option::is_none).unwrap_or_else(|| {
             self.links.push(None);
@@ -148,14 +156,15 @@ impl Router {
         LinkId(u16::try_from(index).expect("a node has fewer than 65,536 links"))
     }
 
-    /// Replaces what is known of a link's capacity with a new head start, or with nothing.
+    /// Replaces what is known of a link's capacity with a new hint, or with nothing.
     pub fn set_capacity(&mut self, now: Time, id: LinkId, capacity: Option<Rate>) {
         if let Some(link) = self.link_mut(id) {
             link.capacity.set_hint(now, capacity);
         }
     }
 
-    /// To tell the neighbour at once, take the carrier away and poll the goodbye first.
+    /// Removes a link without telling its neighbour. To tell it at once, first take the carrier away with
+    /// [`Self::set_carrier`], and send what `poll_transmit` then gives.
     pub fn remove_link(&mut self, now: Time, link: LinkId) {
         self.end_epoch(now, link, DownReason::Closed);
         self.uplinks.forget(now, link, &mut self.links);
@@ -165,7 +174,7 @@ impl Router {
         self.routes.choose(now);
     }
 
-    /// Says whether the link's interface can carry packets. A new link can.
+    /// Sets whether the link's interface can carry packets. A new link is assumed to.
     pub fn set_carrier(&mut self, now: Time, id: LinkId, up: bool) {
         let up = up && self.leaving.is_none_or(|leaving| !leaving.closed);
         if !up {
@@ -178,8 +187,10 @@ impl Router {
         self.stir();
     }
 
+    /// Sets this node's name and prefixes. If they have changed, every other node fetches them.
+    ///
     /// # Panics
-    /// If the record passes [`MAX_NAME`] or [`MAX_PREFIXES`].
+    /// If the record exceeds [`MAX_NAME`] or [`MAX_PREFIXES`].
     pub fn set_record(&mut self, now: Time, record: Record) {
         assert!(
             record.name.len() <= MAX_NAME && record.prefixes.len() <= MAX_PREFIXES,
@@ -190,7 +201,8 @@ impl Router {
         }
     }
 
-    /// Has every node fetch this node's record again, though it has not changed.
+    /// Gives this node's record a new edition, so that every node fetches it again although it has not
+    /// changed.
     pub fn reissue_record(&mut self, now: Time) {
         let record = self.routes.record(self.routes.me()).cloned().unwrap_or_default();
         self.issue_record(now, record);
@@ -204,7 +216,7 @@ impl Router {
     /// Keeps this node out of transit for good: it announces only itself, and relays nothing.
     ///
     /// # Panics
-    /// If it relays already, as its announcements would have to be retracted.
+    /// If the node already relays, because its announcements would have to be retracted.
     pub fn refuse_transit(&mut self) {
         assert!(!self.routes.table.transit, "the gate is open");
         self.routes.never_transit = true;
@@ -233,20 +245,21 @@ impl Router {
         }
     }
 
-    /// Starts an orderly exit: transit moves away, then the neighbours are told. Keep going until `has_left`.
+    /// Starts an orderly exit. The node drains itself so that transit moves away, and then closes its links
+    /// and tells the neighbours. The caller keeps running the router until [`Self::has_left`].
     pub fn leave(&mut self, now: Time) {
         let leaving = Leaving { since: now, last_data: (now, 0), ready: false, on_cue: false, closed: false };
         self.leaving.get_or_insert(leaving);
         self.set_drained(now, true);
     }
 
-    /// The same, but the links stay open until [`say_goodbye`](Self::say_goodbye).
+    /// Starts an orderly exit like [`Self::leave`], but keeps the links open until [`Self::say_goodbye`].
     pub fn leave_on_cue(&mut self, now: Time) {
         self.leave(now);
         self.leaving.iter_mut().for_each(|leaving| leaving.on_cue = true);
     }
 
-    /// Whether `leave` would have closed the links by now, and they are still open.
+    /// Whether a node that leaves on cue is ready to close its links, and has yet to be told to.
     pub fn awaits_goodbye(&self) -> bool {
         self.leaving.is_some_and(|leaving| leaving.ready && !leaving.closed)
     }
@@ -259,23 +272,27 @@ impl Router {
         }
     }
 
-    /// Makes what waits for the link due now, as for a first table that packets are being held for.
+    /// Makes the messages that wait for the link due now. This is for a first table, while data is being held
+    /// until the neighbour has it.
     pub fn hurry(&mut self, now: Time, link: LinkId) {
         self.routes.hurry(now, link);
         self.stir();
     }
 
-    /// What the next run may [`recall`](Self::recall), so that it need not ask for records or for a newer seqno.
+    /// The state to save for the next run to [`recall`](Self::recall), so that it need not ask for records or
+    /// raise its seqno again.
     pub fn memento(&self) -> Vec<u8> {
         self.routes.memento()
     }
 
-    /// Takes up the last run's memento before any link is up. An empty one frees what is left of it.
+    /// Reads the last run's memento. Call it before any link is up. A later call with an empty memento frees
+    /// the records that were not used.
     pub fn recall(&mut self, memento: &[u8]) {
         self.routes.recall(memento);
     }
 
-    /// True at most three seconds after `leave`, once the goodbyes have been polled.
+    /// Whether the node has closed its links, and `poll_transmit` has given the packets that tell the
+    /// neighbours. That takes at most three seconds from [`Self::leave`].
     pub fn has_left(&self) -> bool {
         self.leaving.is_some_and(|leaving| leaving.closed) && self.send_due == Time::NEVER
     }
@@ -287,7 +304,8 @@ impl Router {
         };
         let since = match reason {
             DownReason::Silent => epoch.liveness.last_heard(),
-            // The neighbour may have waited this long, beyond the two seconds that the window allows for.
+            // The neighbour may have waited for a whole grace before it ended the epoch. That is beyond the
+            // two seconds that a settling window allows for noticing a failure.
             DownReason::Ended => {
                 Time(now.0.saturating_sub(epoch.liveness.grace.max(self.asked_grace(now)).0))
             }
@@ -299,8 +317,9 @@ impl Router {
         self.census.link_down(id, epoch.port.neighbour);
         self.routes.counters.link_downs += 1;
         self.routes.events.push_back(Event::LinkDown { link: id, neighbour: epoch.port.neighbour, reason });
-        // Greetings that waited in the socket, through a stall or only for this turn, may begin an epoch before the
-        // old ones are seen to end. Such an epoch is no unbroken contact.
+        // The restart gate closes when the node has no link left that kept it in touch with the network.
+        // After a stall, greetings that waited in the socket may begin new epochs before the old ones are
+        // seen to end. Such a new epoch is no proof of unbroken contact, so it is ended too.
         let resumed = epoch.began < self.stalled_at && now - self.stalled_at < MOST_PATIENCE;
         let woke = if resumed { self.stalled_at } else { now };
         let lasts = |other: &Epoch| other.began < woke || epoch.began >= woke;
@@ -314,11 +333,12 @@ impl Router {
         self.stir();
     }
 
-    /// Writes the next control packet over `out`. It is stamped `now`, so read the clock afresh and send it promptly.
-    /// It may be [`Padding`](crate::wire::Padding), which looks like data, and may be as long.
+    /// Writes the next control packet over `out`, and returns the link to send it on. The packet is stamped
+    /// with `now`, so read the clock afresh and send it promptly. It may be
+    /// [`Padding`](crate::wire::Padding), which looks like data and may be as long as data.
     ///
-    /// However slowly the host sends, this gives nothing after 2 ms and one more packet for each link. If more is
-    /// due then, so is the [`deadline`](Self::deadline).
+    /// However slowly the caller sends, this returns `None` after 2 ms and at most one more packet for each
+    /// link. If more packets are due then, the [`deadline`](Self::deadline) is due too.
     pub fn poll_transmit(&mut self, now: Time, meter: &impl Meter, out: &mut Vec<u8>) -> Option<LinkId> {
         if now < self.send_due {
             return None;

@@ -6,11 +6,12 @@ use crate::link::Greeted;
 use crate::wire::{Greeting, Hello, Message, Packet, Padding};
 use crate::{Arrival, DownReason, Event, LinkId, Port, Time};
 
-/// Probes come two to a tick. Answering more would only amplify a flood.
+/// The most answers that a link may owe to pings. A neighbour sends two pings in a tick, so answering more
+/// would only amplify a flood.
 const MOST_BEATS_OWED: u8 = 2;
 
 impl Router {
-    /// Takes one control packet, or padding. A bad one is counted and dropped.
+    /// Takes one control packet, or one packet of padding. A bad packet is counted and dropped.
     pub fn receive(&mut self, now: Time, id: LinkId, arrival: Arrival, datagram: &[u8]) {
         self.notice_stall(now);
         self.routes.counters.control_packets_received += 1;
@@ -52,7 +53,8 @@ impl Router {
         }
         let mut sane = packet.ack.is_none_or(|ack| epoch.sender.acknowledge(now, ack));
         if let Some(segment) = packet.segment {
-            // The way here took no longer than the whole round trip, less the way back at its fastest.
+            // The segment's age is bounded from above. Its way here took no longer than the latest round
+            // trip, less the way back at its fastest.
             let travelled = segment.age + (epoch.delay.rtt() - epoch.delay.base() / 2);
             sane &= epoch.receiver.accept(
                 now,
@@ -116,7 +118,8 @@ impl Router {
         let Self { routes, links, traffic, scratch, .. } = self;
         match message {
             Message::Update(mut update) => {
-                // From a node of an older release, which has no list, that bit is part of the time.
+                // A neighbour that has no list in the map is of an older version. In its updates, the bit
+                // that now means `after_failure` is part of the settling time.
                 let is_listed = |port: Port| traffic.ingress.cx.map.list(port.neighbour).is_some();
                 update.after_failure = update.after_failure && routes.table.port(id).is_some_and(is_listed);
                 routes.hear(now, id, written, update);

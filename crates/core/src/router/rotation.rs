@@ -1,12 +1,15 @@
-//! The order in which the links may send, and when the host must go back to its timers.
+//! Decides the order in which the links send, and when the caller must stop sending and go back to its
+//! timers.
 //!
-//! A round visits each link once. A link sends all that it has, so that a train stays together, until the round has
-//! lasted for [`ROUND`]. From then on each link sends at most one packet, and the next round begins with the first of
-//! those. So a round ends however slowly the host sends, and no link can keep another waiting.
+//! A round gives each link one turn. At first a link sends all that it has, so that a train stays together.
+//! Once the round has lasted for [`ROUND`], each remaining link sends at most one packet, and the next round
+//! begins with the first of those links. So a round ends however slowly the caller sends, and no link can
+//! keep another waiting.
 
 use crate::{Span, Time};
 
-/// Short beside a tick, and long enough for most trains.
+/// How long a round lets links send all that they have. It is short beside a tick, and long enough for most
+/// trains.
 const ROUND: Span = Span::millis(2);
 
 #[derive(Clone, Default)]
@@ -26,12 +29,13 @@ struct Round {
     has_sent: bool,
     /// Whether a link has had to stop for lack of time.
     overran: bool,
-    /// The earliest time at which a link that has had its turn may have more.
+    /// The earliest time at which a link that has had its turn may have more to send.
     next_due: Time,
 }
 
 impl Rotation {
-    /// The link whose turn it is, out of `links`. At the end of a round this gives the time for the next one instead.
+    /// Returns the index of the link whose turn it is, out of so many `links`. At the end of a round, it
+    /// returns the time at which the next round is due as an `Err`.
     pub fn turn(&mut self, now: Time, links: usize) -> Result<usize, Time> {
         let round = self.round.get_or_insert_with(|| Round {
             began: now,
@@ -55,17 +59,17 @@ impl Rotation {
         Err(next_due)
     }
 
-    /// The link whose turn it is has sent a packet.
+    /// Notes that the link whose turn it is has sent a packet.
     pub fn sent(&mut self) {
         self.round.iter_mut().for_each(|round| round.has_sent = true);
     }
 
-    /// The link whose turn it is has nothing to send before `due`.
+    /// Ends the turn of a link that has nothing to send before `due`.
     pub fn pass(&mut self, due: Time) {
         self.round.iter_mut().for_each(|round| round.pass(due));
     }
 
-    /// Links that have had their turn may have something new.
+    /// Abandons the round, because links that have had their turn may have something new to send.
     pub fn restart(&mut self) {
         self.round = None;
     }
@@ -81,7 +85,8 @@ impl Round {
 mod tests {
     use super::*;
 
-    /// The links that send in one round, if each has so many packets `waiting` and a packet `takes` so long.
+    /// Plays one round, and returns the link of each packet that is sent. Each link has so many packets
+    /// `waiting`, and sending a packet `takes` so long.
     fn round(rotation: &mut Rotation, now: &mut Time, waiting: &mut [usize], takes: Span) -> Vec<usize> {
         let mut sent = Vec::new();
         while let Ok(link) = rotation.turn(*now, waiting.len()) {

@@ -1,4 +1,4 @@
-//! What happens as time passes.
+//! Runs the router's timers: the tick that looks after each link, the rounds of hellos, and the restart gate.
 
 use rand::RngExt;
 
@@ -7,19 +7,22 @@ use crate::gate::{self, Progress};
 use crate::link::{Grace, HELLO_INTERVAL, LAST_RESORT, Link, MOST_PATIENCE, TICK};
 use crate::{Condition, DownReason, Event, LinkId, Meter, Metric, Span, Time};
 
-/// A tick this late means that this node was not running, so its neighbours' silence proves nothing.
+/// A tick that runs later than this is a *stall*. This node was not running, so its neighbours' silence
+/// proves nothing.
 const STALL: Span = Span::millis(60);
-/// After a stall this long, the data that waited is too old to forward.
+/// After a stall this long, the forwarding plane drops the data that waited, because it is too old.
 const DROPS_DATA: Span = Span::secs(1);
-/// A leaving node goes once no data has passed for this long, or at the latest after the second span.
+/// A node that is leaving may close its links once it has sent no data for this long.
 const LEAVE_WHEN_QUIET: Span = Span::millis(600);
+/// A node that has been leaving for this long may close its links even if data still passes.
 const LEAVE_BY: Span = Span::millis(2500);
 
-/// On a link that traffic fills, a missing acknowledgement says little about the neighbour.
+/// While traffic fills a link, this is added to the round trip by which a missing acknowledgement is judged.
+/// The full queue may be dropping our segments, which says little about the neighbour.
 const CROWDED_SLACK: Span = Span::secs(10);
 
 impl Router {
-    /// Runs timers and chooses routes. Cheap when nothing is due.
+    /// Runs timers and chooses routes. It is cheap when nothing is due.
     pub fn advance(&mut self, now: Time, meter: &impl Meter) {
         self.notice_stall(now);
         let ticking = now >= self.next_tick;
@@ -35,7 +38,7 @@ impl Router {
             self.stir();
         }
         if now < self.routes.settling_until && self.links.iter().flatten().any(Link::is_resting) {
-            // A repair may be about to use a link that the same failure has taken.
+            // A tick wakes the resting links. A repair may be about to use one that the same failure has cut.
             self.next_tick = now;
         }
         if now >= self.census.deadline() {
@@ -80,7 +83,7 @@ impl Router {
         }
         for id in self.link_ids() {
             if paused {
-                // Every neighbour has given up on us by now.
+                // The stall was so long that every neighbour has given up on this node.
                 self.end_epoch(now, id, DownReason::Paused);
             } else if let Some(epoch) = self.link_mut(id).and_then(|link| link.epoch.as_mut()) {
                 epoch.liveness.stalled(began, now);
@@ -95,7 +98,8 @@ impl Router {
     fn tick(&mut self, now: Time, meter: &impl Meter) {
         let hello = now >= self.next_hello;
         if hello {
-            // In step with a neighbour's CPU quota, hellos would always find it running, or never.
+            // The interval is random. Hellos that kept in step with a neighbour's CPU quota would always find
+            // it running, or never.
             self.next_hello = now + (HELLO_INTERVAL - TICK) + Span(self.rng.random_range(0..TICK.0 * 2));
             self.clock.tick(
                 now,
@@ -133,7 +137,7 @@ impl Router {
         self.stir();
     }
 
-    /// Says whether the link needs the next tick too.
+    /// Runs one link's timers. Returns whether the link also needs the very next tick.
     fn tick_link(&mut self, now: Time, id: LinkId, hello: bool, meter: &impl Meter) -> bool {
         let Some(link) = &mut self.links[id.index()] else { return false };
         if let Some(epoch) = &mut link.epoch {
