@@ -61,7 +61,7 @@ pub(super) struct Account {
     /// The number of bulk flows that are yet to leave.
     bulk_releases: Ledger,
     /// The mean harm of the lots that the queue's last auction released.
-    pub price: f64,
+    pub clearing_harm: f64,
 }
 
 impl Account {
@@ -152,7 +152,7 @@ impl Account {
             bulk: self.bulk,
             bulk_flows: self.bulk_grants.highest(self.bulk_flows) as u16,
             full: self.excess() > 0.0,
-            price: self.price,
+            clearing_harm: self.clearing_harm,
             ..hop
         }
     }

@@ -18,7 +18,7 @@ pub(super) struct Outcome {
     /// For each offer, the rate that is to leave and, if the offer is of bulk, the number of flows.
     pub released: Vec<(Rate, u16)>,
     /// The clearing harm: the mean harm of the released flows, weighted by their rates.
-    pub price: f64,
+    pub clearing_harm: f64,
     /// Enough was released to clear the excess.
     pub cleared: bool,
 }
@@ -59,7 +59,7 @@ pub(super) fn shed(
     if excess - offered > (1.0 - FILL) * hop.capacity {
         lots.retain(|&(at, _)| !slight(at));
     }
-    let mut outcome = Outcome { released: vec![(0.0, 0); offers.len()], price: 0.0, cleared: false };
+    let mut outcome = Outcome { released: vec![(0.0, 0); offers.len()], clearing_harm: 0.0, cleared: false };
     let (mut sum, mut weight) = (0.0, 0.0);
     for (at, lot) in lots {
         if excess > 0.0 {
@@ -70,7 +70,7 @@ pub(super) fn shed(
             excess -= flows * each;
         }
     }
-    Outcome { price: sum / weight.max(1e-9), cleared: excess <= 0.0, ..outcome }
+    Outcome { clearing_harm: sum / weight.max(1e-9), cleared: excess <= 0.0, ..outcome }
 }
 
 /// Releases bulk flows whose detours are worth clearly more to them than this tunnel, the best detours first.
@@ -117,7 +117,7 @@ mod tests {
             &[offer(20.0, 10, 5.0), offer(8.0, 1, 1.0), offer(30.0, 1, 9.0)],
         );
         assert_eq!(
-            (rates(&outcome), outcome.price, outcome.cleared),
+            (rates(&outcome), outcome.clearing_harm, outcome.cleared),
             (vec![6.0, 8.0, 0.0], 38.0 / 14.0, true)
         );
     }

@@ -63,11 +63,11 @@ impl Hop {
     /// ones with long detours. Those may therefore overfill it a little. It then sheds again, least harm
     /// first, and its clearing harm rises to that of the flows that left.
     pub(crate) fn ceiling(&self, pressing: bool, gain: f64, rate: Rate) -> f64 {
-        let price = self.price.max(LEAST_HARM * 1e8 / self.capacity);
+        let clearing_harm = self.clearing_harm.max(LEAST_HARM * 1e8 / self.capacity);
         match () {
             () if pressing && !self.measured => BET * BRIM,
             () if pressing => BRIM,
-            () if gain > OUTBID * price && rate < PREEMPTING_SHARE * self.capacity => PREEMPT,
+            () if gain > OUTBID * clearing_harm && rate < PREEMPTING_SHARE * self.capacity => PREEMPT,
             () => FILL,
         }
     }

@@ -141,17 +141,17 @@ impl Shedding {
         if last {
             auction::spread(hop, &offers, &mut outcome);
         }
-        if outcome.price > 0.0 {
-            account.price = outcome.price;
+        if outcome.clearing_harm > 0.0 {
+            account.clearing_harm = outcome.clearing_harm;
         }
-        let price = if outcome.cleared { outcome.price } else { 0.0 };
+        let clearing_harm = if outcome.cleared { outcome.clearing_harm } else { 0.0 };
         for ((route @ (ingress, dest), offer), released @ (rate, _)) in
             routes.into_iter().zip(offers).zip(outcome.released)
         {
             if rate > 0.0 && account.can_agree() {
                 account.release(now, (ingress, dest.0), released);
                 round.relieved = true;
-                let release = Release { link: offer.link, dest: offer.dest, rate, price };
+                let release = Release { link: offer.link, dest: offer.dest, rate, clearing_harm };
                 node.notify(ingress, Body::Release(release));
             } else if !last {
                 round.offers.insert(route, offer);
@@ -178,7 +178,7 @@ pub(super) fn refuse(node: &mut Node<'_>, ingress: NodeId, offer: &Offer) {
     if !offer.lots.is_empty() {
         node.notify(
             ingress,
-            Body::Release(Release { link: offer.link, dest: offer.dest, rate: 0.0, price: 0.0 }),
+            Body::Release(Release { link: offer.link, dest: offer.dest, rate: 0.0, clearing_harm: 0.0 }),
         );
     }
 }

@@ -80,7 +80,7 @@ pub struct Release {
     pub rate: Rate,
     /// The clearing harm: the mean harm of the lots that were released. It is zero if all were released and
     /// that was not enough.
-    pub price: f64,
+    pub clearing_harm: f64,
 }
 
 impl Notice {
@@ -124,7 +124,7 @@ impl Notice {
             }
             Body::Release(release) => {
                 begin(3, release.dest, release.link, release.rate);
-                put_rate(out, release.price);
+                put_rate(out, release.clearing_harm);
             }
             Body::Amend { link, dest, rate } => begin(4, *dest, *link, *rate),
         }
@@ -154,7 +154,7 @@ impl Notice {
                 dest: reader.node()?,
                 link: link(reader)?,
                 rate: rate(reader)?,
-                price: rate(reader)?,
+                clearing_harm: rate(reader)?,
             }),
             4 => Body::Amend { dest: reader.node()?, link: link(reader)?, rate: rate(reader)? },
             _ => return Ok(None),

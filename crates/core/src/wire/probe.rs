@@ -93,7 +93,7 @@ pub struct Hop {
     pub full: bool,
     /// The clearing harm: the mean harm of the flows that last had to leave the tunnel. See
     /// [`Lot::value`](super::Lot::value).
-    pub price: f64,
+    pub clearing_harm: f64,
     /// What is left of the settling window that a change of topology here has opened. In it, routes may
     /// change in spite of their holds.
     pub window: Span,
@@ -127,7 +127,7 @@ impl Hop {
             bulk: 0.0,
             bulk_flows: 0,
             full: false,
-            price: 0.0,
+            clearing_harm: 0.0,
             window: Span::ZERO,
             detail: None,
         }
@@ -149,7 +149,7 @@ impl Hop {
             self.measured,
             self.full,
             self.bulk_flows != 0,
-            self.price > 0.0,
+            self.clearing_harm > 0.0,
             window != 0,
             self.detail.is_some(),
             blank,
@@ -169,8 +169,8 @@ impl Hop {
             put_rate(out, self.bulk);
             out.varint(self.bulk_flows);
         }
-        if self.price > 0.0 {
-            put_rate(out, self.price);
+        if self.clearing_harm > 0.0 {
+            put_rate(out, self.clearing_harm);
         }
         if window != 0 {
             out.push(window);
@@ -185,14 +185,14 @@ impl Hop {
 
     pub(super) fn decode(body: &mut Reader<'_>) -> Decoded<Self> {
         let bits = body.u8()?;
-        let [measured, full, has_bulk, priced, settling, detailed, blank, unreported] =
+        let [measured, full, has_bulk, has_clearing_harm, settling, detailed, blank, unreported] =
             std::array::from_fn(|i| bits >> i & 1 == 1);
         let (link, fits) = sized_link(body)?;
         let (to, cost) =
             if unreported { (NOBODY, Metric::INFINITE) } else { (body.node()?, Metric(body.varint()?)) };
         let (capacity, firm) = if blank { (0.0, 0.0) } else { (rate(body)?, rate(body)?) };
         let (bulk, bulk_flows) = if has_bulk { (rate(body)?, body.varint()?) } else { (0.0, 0) };
-        let price = if priced { rate(body)? } else { 0.0 };
+        let clearing_harm = if has_clearing_harm { rate(body)? } else { 0.0 };
         let window = if settling { WINDOW_STEP * body.u8()?.into() } else { Span::ZERO };
         let mut detail = None;
         if detailed {
@@ -212,7 +212,7 @@ impl Hop {
             bulk,
             bulk_flows,
             full,
-            price,
+            clearing_harm,
             window,
             detail,
         })

@@ -90,7 +90,7 @@ impl Dice {
             bulk,
             bulk_flows,
             full: self.flag(),
-            price: self.rate(),
+            clearing_harm: self.rate(),
             window: Span::millis(32) * self.up_to(255),
             detail: self.maybe(|it| Detail {
                 distance: cost - Metric(it.up_to(1 << 20) as u32),
@@ -146,7 +146,7 @@ impl Dice {
     }
 
     pub fn release(&mut self) -> Release {
-        Release { link: self.link(), dest: self.node(), rate: self.rate(), price: self.rate() }
+        Release { link: self.link(), dest: self.node(), rate: self.rate(), clearing_harm: self.rate() }
     }
 
     fn notice(&mut self) -> Notice {

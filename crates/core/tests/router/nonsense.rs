@@ -248,7 +248,7 @@ fn a_probe_that_outgrows_a_segment_blocks_nothing() {
         cost: Metric(1 << 30),
         bulk: 1.0,
         bulk_flows: u16::MAX,
-        price: 1.0,
+        clearing_harm: 1.0,
         ..Hop::dead(id(0), LinkId(999))
     };
     let mut long = probe(PUPPET, 0, Purpose::Trace, Vec::new());
@@ -281,7 +281,7 @@ fn a_flood_of_notices_is_absorbed() {
                 Body::Report { hop, back: vec![LinkId(0); 64] },
                 Body::Solicit { dest, hop },
                 Body::Offer(Offer { sending: 1e9, hidden: 1e9, lots, ..Offer::none(link, dest) }),
-                Body::Release(Release { link, dest, rate: 1e9, price: 0.0 }),
+                Body::Release(Release { link, dest, rate: 1e9, clearing_harm: 0.0 }),
                 Body::Amend { link, dest, rate: 0.0 },
             ];
             puppet.say(net, bodies.map(|body| notice(from, to, body)));

@@ -56,7 +56,7 @@ const HOP: Hop = Hop {
     bulk: 0.0,
     bulk_flows: 0,
     full: false,
-    price: 0.0,
+    clearing_harm: 0.0,
     window: Span::ZERO,
     detail: None,
 };
@@ -65,7 +65,7 @@ const FULL_HOP: Hop = Hop {
     bulk: 0.5,
     bulk_flows: 2,
     full: true,
-    price: 4.0,
+    clearing_harm: 4.0,
     window: Span::millis(64),
     detail: Some(Detail {
         distance: Metric(7),
@@ -233,7 +233,7 @@ fn messages() -> Vec<(Message, &'static str)> {
         (notice(Body::Offer(offer)), "13 17 0009 0102 40 02 0102 03 7e00 8100 07 7f00 09 01 8000 02 8100"),
         (notice(Body::Offer(refusal)), "13 0f 0009 0102 40 02 0102 03 0000 0000 00 00"),
         (
-            notice(Body::Release(Release { link, dest, rate: 2.0, price: 4.0 })),
+            notice(Body::Release(Release { link, dest, rate: 2.0, clearing_harm: 4.0 })),
             "13 0d 0009 0102 40 03 0102 03 8000 8100",
         ),
         (notice(Body::Amend { link, dest, rate: 1.0 }), "13 0b 0009 0102 40 04 0102 03 7f00"),

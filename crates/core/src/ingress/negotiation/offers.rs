@@ -144,13 +144,13 @@ impl Offers {
         relief: impl Fn(Tunnel) -> Rate,
     ) {
         let (mut firm, mut bulk, mut harms) = (BTreeMap::new(), BTreeMap::new(), BTreeMap::new());
-        for (tunnel, sent, Release { rate, price, .. }) in self.released() {
+        for (tunnel, sent, Release { rate, clearing_harm, .. }) in self.released() {
             let rate = ROUNDING * rate - relief(tunnel);
             if sent.bulk {
                 bulk.insert(tunnel, rate);
             } else {
-                let urgent = price == 0.0 || reports.get(tunnel).is_some_and(Hop::is_overflowing);
-                let most_harm = if urgent { f64::INFINITY } else { TOLERANCE * price };
+                let urgent = clearing_harm == 0.0 || reports.get(tunnel).is_some_and(Hop::is_overflowing);
+                let most_harm = if urgent { f64::INFINITY } else { TOLERANCE * clearing_harm };
                 firm.insert(tunnel, Relief { rate, most_harm });
                 harms.extend(sent.flows.iter().copied());
             }

@@ -94,13 +94,13 @@ fn only_traffic_that_is_being_lost_fills_another_tunnel_to_the_brim() {
 }
 
 #[test]
-fn the_lightest_flows_take_a_shortcut_first_and_may_outbid_a_low_price() {
-    let at_price = |price| {
-        let hops = [Hop { price, ..loaded(0, 84.0) }, loaded(1, 99.0), loaded(2, 20.0)];
+fn the_lightest_flows_take_a_shortcut_first_and_may_outbid_a_low_clearing_harm() {
+    let at_harm = |clearing_harm| {
+        let hops = [Hop { clearing_harm, ..loaded(0, 84.0) }, loaded(1, 99.0), loaded(2, 20.0)];
         moves(hops, (2, &[12.0, 5.0, 2.5, 2.0], false), |it| it.shorten())
     };
-    assert_eq!(at_price(1e6), [(2.0, 0, false)]);
-    assert_eq!(at_price(100.0), [(2.0, 0, false), (2.5, 0, false)]);
+    assert_eq!(at_harm(1e6), [(2.0, 0, false)]);
+    assert_eq!(at_harm(100.0), [(2.0, 0, false), (2.5, 0, false)]);
 }
 
 #[test]

@@ -36,7 +36,7 @@ const REPEL_STEP: f64 = 0.02;
 /// The tolls rise so that flows that come and go keep a full tunnel at about the level at which grants stop.
 fn toll(hop: &Hop, rate: Rate) -> f64 {
     let steps = |mark: f64, step: f64| (hop.fullness() - mark).max(0.0) / step;
-    hop.price * rate / 1e6 * steps(HARM_COUNTS_FROM, HARM_STEP)
+    hop.clearing_harm * rate / 1e6 * steps(HARM_COUNTS_FROM, HARM_STEP)
         + 1_000.0 * steps(REPELS_FROM, REPEL_STEP).powi(2)
 }
 
