@@ -36,7 +36,7 @@ mod units;
 mod view;
 pub mod wire;
 
-pub use census::{Answers, ErrandId, Labels, MAX_REPLY, MAX_REQUEST};
+pub use census::{Answers, ErrandId, LocalNames, MAX_REPLY, MAX_REQUEST};
 pub use event::{Cause, Condition, DownReason, Event};
 pub use label::Label;
 pub use law::Law;

@@ -13,7 +13,7 @@ use std::time::Instant;
 use std::{env, fs};
 
 use neap::map::{self, Findings};
-use neap_core::{Flow, FlowId, Labels, PathId};
+use neap_core::{Flow, FlowId, LocalNames, PathId};
 use neap_scenario::MILLISECOND;
 use neap_scenario::generate::Provider;
 
@@ -39,7 +39,7 @@ fn main() {
         scenario.tunnels.iter().map(|it| (it.a, it.b, it.params[0].delay.div_ceil(MILLISECOND))).collect();
     let mut net = Net::new(&tunnels);
     for (node, spec) in net.nodes.iter_mut().zip(&scenario.nodes) {
-        node.router.set_labels(Labels { site: spec.site.clone(), ..Labels::default() });
+        node.router.set_local_names(LocalNames { site: spec.site.clone(), ..LocalNames::default() });
     }
     for (flow, number) in scenario.flows.iter().zip(0..) {
         let (dest, rate) = (id(flow.to), flow.rate_bps / 8.0);

@@ -17,7 +17,7 @@ pub(super) const MOST_TUNNELS: usize = 4096;
 
 /// The names that the configuration gives to this node's site and peers. The core only passes them on.
 #[derive(Clone, Debug, Default)]
-pub struct Labels {
+pub struct LocalNames {
     pub site: String,
     pub peers: BTreeMap<LinkId, String>,
 }
@@ -31,7 +31,7 @@ pub(crate) fn tunnels(now: Time, census: &CensusAgent, links: &[Option<Link>]) -
     present.clone().for_each(|(id, link)| *counts.entry(far_end(id, link)).or_default() += 1);
     let mut uplinks = BTreeMap::new();
     let facts = |(id, link): (LinkId, &Link)| {
-        let (to, peer) = (far_end(id, link), || census.labels.peers.get(&id).cloned().unwrap_or_default());
+        let (to, peer) = (far_end(id, link), || census.names.peers.get(&id).cloned().unwrap_or_default());
         let state = link.usage(now).zip(link.epoch.as_ref()).map(|(usage, epoch)| {
             let key = (epoch.port.inbound.0 ^ epoch.port.outbound.0) as u16;
             let parallel = (counts[&to] > 1).then(|| Parallel { peer: peer(), key }.into());

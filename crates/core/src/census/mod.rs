@@ -13,7 +13,7 @@ mod round;
 
 use std::collections::BTreeMap;
 
-pub use self::answer::Labels;
+pub use self::answer::LocalNames;
 pub(crate) use self::answer::{flow_groups, tunnels};
 use self::errands::Errands;
 pub use self::errands::{ErrandId, MAX_REPLY, MAX_REQUEST};
@@ -46,7 +46,7 @@ pub(crate) struct Question {
 
 #[derive(Clone, Default)]
 pub(crate) struct CensusAgent {
-    pub labels: Labels,
+    pub names: LocalNames,
     pub errands: Errands,
     /// Who was last at the far end of each link that has been down.
     pub former: BTreeMap<LinkId, NodeId>,

@@ -4,7 +4,7 @@
 //! The node that a list describes is its *origin*. Every other node subscribes to the list at its next hop
 //! for that origin. Next hops form a tree, so a change crosses one link for each node, and what the origin
 //! says wins in the end without any sequence number. Lists have the vector's costs and never any load. A node
-//! of an older release has no list, so no detour passes through it.
+//! of an older version has no list, so no detour passes through it.
 
 mod graph;
 mod snapshot;

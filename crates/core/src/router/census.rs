@@ -5,11 +5,11 @@ use rand::RngExt;
 use super::Router;
 use crate::census::{flow_groups, tunnels};
 use crate::wire::{Adjacency, NodeFacts};
-use crate::{Answers, Labels, Meter, NodeId, Time};
+use crate::{Answers, LocalNames, Meter, NodeId, Time};
 
 impl Router {
-    pub fn set_labels(&mut self, labels: Labels) {
-        self.census.labels = labels;
+    pub fn set_local_names(&mut self, names: LocalNames) {
+        self.census.names = names;
     }
 
     /// Asks every reachable node about its tunnels, and about its flows too if `flows` is set. Any earlier
@@ -31,7 +31,7 @@ impl Router {
     /// What this node would answer to a census.
     pub fn facts(&self, now: Time, meter: &impl Meter, flows: bool) -> NodeFacts {
         NodeFacts {
-            site: self.census.labels.site.clone(),
+            site: self.census.names.site.clone(),
             drained: self.drained,
             never_transit: self.routes.never_transit,
             host_delay: self.host_delay.charge(),

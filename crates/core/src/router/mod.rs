@@ -388,7 +388,7 @@ impl Router {
 
     /// When `advance` is next needed. It may lie in the past.
     pub fn deadline(&self) -> Time {
-        if self.routes.is_unsettled() || !self.scratch.inbox.is_empty() {
+        if self.routes.has_choices_due() || !self.scratch.inbox.is_empty() {
             Time(0)
         } else {
             self.next_tick.min(self.send_due).min(self.traffic.deadline()).min(self.census.deadline())

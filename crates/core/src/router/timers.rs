@@ -29,8 +29,9 @@ impl Router {
         if ticking {
             self.tick(now, meter);
         }
-        let stirred =
-            self.routes.is_unsettled() || !self.routes.restless.is_empty() || !self.scratch.inbox.is_empty();
+        let stirred = self.routes.has_choices_due()
+            || !self.routes.restless.is_empty()
+            || !self.scratch.inbox.is_empty();
         if ticking || stirred || now >= self.traffic.deadline() {
             self.routes.choose(now);
             let (traffic, mut node) = self.traffic(now, meter);

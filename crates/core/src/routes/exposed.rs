@@ -81,7 +81,7 @@ impl RoutingLayer {
                 }
             }
             Input::Send(link) => {
-                routes.peers[link.index()].outbox.release_asides();
+                routes.peers[link.index()].outbox.promote_asides();
                 Message::decode_all(&routes.take_messages(now, link), &mut messages).expect("we wrote them");
                 // The destination ignores updates about itself.
                 let heeded = routes.table.port(link).is_some_and(|port| port.neighbour != dest);
@@ -139,7 +139,7 @@ impl RoutingLayer {
     }
 
     /// Whether the neighbour on the link announces the destination.
-    pub fn offers(&self, link: LinkId) -> bool {
+    pub fn is_announced_on(&self, link: LinkId) -> bool {
         self.routes.candidates(self.dest).any(|candidate| candidate.link == link)
     }
 }

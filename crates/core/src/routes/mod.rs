@@ -280,9 +280,9 @@ impl Routes {
     /// Frees the slot of a destination that has no route, label or record. It does nothing while a neighbour
     /// still announces the destination, or a request or an update about it is waiting.
     fn remove_dest(&mut self, slot: Slot) {
-        let offered = self.row(slot).iter().any(|heard| heard.metric.is_finite());
+        let announced = self.row(slot).iter().any(|heard| heard.metric.is_finite());
         let asked = self.pending.contains_key(&slot) || self.asked.keys().any(|key| key.0 == slot);
-        if offered
+        if announced
             || asked
             || self.dests[slot].touched
             || self.peers.iter().any(|peer| peer.outbox.is_marked(slot))
@@ -453,14 +453,14 @@ impl Routes {
         improved: bool,
     ) {
         let peer = &self.peers[link.index()];
-        let (offered, until) =
+        let (metric, until) =
             (self.row(slot)[link.index()].metric + peer.cost, peer.mended_until.max(mended_until));
         self.settling_until = self.settling_until.max(peer.settle_until).max(settle_until);
         let dest = &mut self.dests[slot];
         if !dest.metric.is_finite() || self.table.next_hop(dest.id) == Some(link) {
             dest.settle_until = dest.settle_until.max(peer.settle_until).max(settle_until);
             dest.mended_until = dest.mended_until.max(until);
-        } else if offered < dest.metric {
+        } else if metric < dest.metric {
             if improved && until >= dest.invited_until + SETTLING / 2 {
                 dest.inviters = 0;
             }
@@ -481,7 +481,7 @@ impl Routes {
     }
 
     /// Whether [`Self::choose`] has work to do.
-    pub fn is_unsettled(&self) -> bool {
+    pub fn has_choices_due(&self) -> bool {
         !self.touched.is_empty()
     }
 
@@ -539,7 +539,7 @@ impl Routes {
         self.table_version += 1;
     }
 
-    pub fn record_change(&mut self, change: Event) {
+    pub fn report_change(&mut self, change: Event) {
         self.counters.route_changes += 1;
         self.events.push_back(change);
     }

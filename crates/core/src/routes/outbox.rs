@@ -204,7 +204,7 @@ impl Outbox {
         self.asides.contains(slot)
     }
 
-    pub fn release_asides(&mut self) {
+    pub fn promote_asides(&mut self) {
         while let Some(slot) = self.asides.pop() {
             self.news.insert(slot);
         }
@@ -288,7 +288,7 @@ impl Routes {
         for outbox in self.peers.iter_mut().map(|peer| &mut peer.outbox) {
             outbox.hellos_left = now;
             if now >= outbox.asides_due {
-                outbox.release_asides();
+                outbox.promote_asides();
             }
             if !outbox.news.is_empty() || !outbox.leisurely.is_empty() {
                 outbox.due = outbox.due.min(now);

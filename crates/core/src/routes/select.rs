@@ -27,10 +27,10 @@ fn dead_band(metric: Metric) -> u32 {
     25 + metric.plain().0 / 512
 }
 
-/// Whether a route with the `offered` metric is short enough to be worth considering beside one with the
+/// Whether a route with the `candidate` metric is short enough to be worth considering beside one with the
 /// `own` metric. It may be up to an eighth and 1 ms longer.
-pub(super) fn could_contend(offered: Metric, own: Metric) -> bool {
-    offered <= own + Metric(own.0 / 8) + Metric(1_000)
+pub(super) fn could_contend(candidate: Metric, own: Metric) -> bool {
+    candidate <= own + Metric(own.0 / 8) + Metric(1_000)
 }
 
 /// One neighbour's route to a destination.
@@ -168,7 +168,7 @@ impl Routes {
         self.table.set_next_hop(dest, link);
         self.table_version += 1;
         self.rerouted.insert(dest.0.into());
-        self.record_change(Event::Route { dest, cause });
+        self.report_change(Event::Route { dest, cause });
     }
 
     /// Brings one destination up to date: repairs its route, announces any change, and answers or sends

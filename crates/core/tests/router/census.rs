@@ -3,7 +3,7 @@
 use neap_core::wire::{
     Census, CensusBody, Hop, Message, NodeFacts, Probe, Purpose, RecordPart, TunnelFacts, TunnelState, Update,
 };
-use neap_core::{Answers, Edition, Labels, LinkId, Metric, NodeId, PathId, Span};
+use neap_core::{Answers, Edition, LinkId, LocalNames, Metric, NodeId, PathId, Span};
 
 use crate::dice::Dice;
 use crate::net::{MOST_BYTES_A_SECOND, Net, id};
@@ -46,8 +46,8 @@ pub fn join(net: &mut Net) -> Puppet {
 fn every_node_tells_of_its_tunnels_and_on_request_of_its_flows() {
     let mut net = Net::settled(&[(0, 1, 5), (1, 2, 40), (2, 3, 5), (1, 3, 60)]);
     let (unplugged, cut) = (net.open(3).1, net.end(3, 1));
-    let labels = Labels { site: "lon".into(), peers: [(unplugged, "wg-new".into())].into() };
-    net.nodes[3].router.set_labels(labels);
+    let names = LocalNames { site: "lon".into(), peers: [(unplugged, "wg-new".into())].into() };
+    net.nodes[3].router.set_local_names(names);
     net.set_cut(cut, true);
     net.start_flows();
     net.run(5_000);
@@ -92,7 +92,7 @@ fn both_ends_give_each_of_several_tunnels_between_them_the_same_key() {
 fn a_hub_answers_in_many_parts() {
     let mut net = Net::settled(&CHAIN);
     let peers = (0..300).map(|_| (net.open(3).1, "p".repeat(100))).collect();
-    net.nodes[3].router.set_labels(Labels { site: "s".repeat(63), peers });
+    net.nodes[3].router.set_local_names(LocalNames { site: "s".repeat(63), peers });
     assert_eq!(net.census(0, false).0[&id(3)].tunnels.len(), 301);
 }
 

@@ -3,7 +3,7 @@
 use std::sync::Arc;
 use std::sync::mpsc::SyncSender;
 
-use neap_core::{Answers, Labels, NoTraffic, Time};
+use neap_core::{Answers, LocalNames, NoTraffic, Time};
 
 use super::Node;
 use crate::control::Answer;
@@ -19,7 +19,7 @@ pub struct CensusClients {
 impl Node {
     pub(super) fn label_census(&mut self) {
         let peers = self.peers.iter().map(|(link, peer)| (link, peer.name.clone())).collect();
-        self.router.set_labels(Labels { site: self.config.site.clone(), peers });
+        self.router.set_local_names(LocalNames { site: self.config.site.clone(), peers });
     }
 
     fn findings(&self, asked: bool, answers: Answers) -> Arc<Findings> {

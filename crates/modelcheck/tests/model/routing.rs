@@ -243,7 +243,7 @@ impl Network {
                 self.bounds.flaw == Some(Flaw::HastyForgetting) || !self.has_update_in_flight(&state, node);
             for index in 0..=self.options[node].len() {
                 let input = self.options[node].get(index).cloned().unwrap_or(Input::Wait { acknowledged });
-                if matches!(input, Input::Ask(link) if !self.layer(&state, node).offers(link)) {
+                if matches!(input, Input::Ask(link) if !self.layer(&state, node).is_announced_on(link)) {
                     continue;
                 }
                 if matches!(input, Input::Suspect(link, _) if self.layer(&state, node).table().port(link).is_none())

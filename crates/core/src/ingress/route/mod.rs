@@ -208,7 +208,7 @@ impl Route {
         let moved = !left.is_empty();
         if moved {
             let joined = vec![nodes(&self.paths[&PathId::VECTOR].steps)];
-            node.routes.record_change(Event::Detour { dest: self.dest, cause: Cause::Repair, left, joined });
+            node.routes.report_change(Event::Detour { dest: self.dest, cause: Cause::Repair, left, joined });
         }
         self.retain(node, |id, path| !failed(id, path));
         if moved {
@@ -267,7 +267,7 @@ impl Route {
             let spilled = moves.iter().any(|(it, _)| !it.relieves.is_empty());
             let (left, joined) = (left.into_iter().collect(), joined.into_iter().collect());
             let cause = if spilled { Cause::Spill } else { Cause::Better };
-            node.routes.record_change(Event::Detour { dest: self.dest, cause, left, joined });
+            node.routes.report_change(Event::Detour { dest: self.dest, cause, left, joined });
             self.newborn = self.cheapest(node);
             self.publish(node);
         }
