@@ -14,16 +14,21 @@ use crate::{Span, Time};
 pub(super) const RESTING_PATIENCE: Span = Span::secs(4);
 /// Longer than the corrections of a new cost take, and than the gaps in a thin flow.
 const AWAKE_FOR: Span = Span::secs(8);
-/// From answering to opening. The two ends' differ, so that two exchanges at once soon become one.
-const TURNS: [Span; 2] = [Span::millis(600), Span::millis(900)];
+/// How long the end that leads waits between answering one exchange of hellos and opening the next.
+const LEADERS_TURN: Span = Span::millis(900);
+/// How long the other end waits. The two waits differ, so that two exchanges that run at once soon become one.
+const FOLLOWERS_TURN: Span = Span::millis(600);
 /// A link with a longer round trip would take too long to be found dead.
 const LONGEST_RTT: Span = Span::millis(400);
 
 #[derive(Clone, Debug)]
 pub(crate) struct Rest {
     awake_until: Time,
-    /// What our last hello said, unless we have woken since, and what the neighbour's said, and when.
-    willing: [bool; 2],
+    /// Our last hello said that we are willing to rest, and nothing has woken the link since.
+    willing: bool,
+    /// The neighbour's last hello said that it is willing to rest.
+    neighbour_willing: bool,
+    /// When the neighbour's last hello arrived.
     heard: Time,
     /// When the last rest ended.
     woke: Time,
@@ -34,18 +39,26 @@ pub(crate) struct Rest {
 
 /// How much longer than usual the gap between hellos can be: a turn, and two more waits for a round of hellos.
 fn longer_by(rtt: Span) -> Span {
-    TURNS[1] + rtt + HELLO_INTERVAL * 5 / 2
+    LEADERS_TURN + rtt + HELLO_INTERVAL * 5 / 2
 }
 
 impl Rest {
     /// Exactly one end `leads`.
     pub fn new(now: Time, leads: bool) -> Self {
-        let turn = TURNS[usize::from(leads)];
-        Self { awake_until: now + AWAKE_FOR, willing: [false; 2], heard: now, woke: Time(0), turn, due: now }
+        let turn = if leads { LEADERS_TURN } else { FOLLOWERS_TURN };
+        Self {
+            awake_until: now + AWAKE_FOR,
+            willing: false,
+            neighbour_willing: false,
+            heard: now,
+            woke: Time(0),
+            turn,
+            due: now,
+        }
     }
 
     pub fn is_resting(&self) -> bool {
-        self.willing == [true; 2]
+        self.willing && self.neighbour_willing
     }
 
     /// Keeps the link awake for some seconds.
@@ -60,7 +73,7 @@ impl Rest {
             self.disturb(now);
         }
         let rested = self.is_resting();
-        self.willing[0] &= now >= self.awake_until;
+        self.willing &= now >= self.awake_until;
         let woke = rested && !self.is_resting();
         if woke {
             self.woke = now;
@@ -76,12 +89,12 @@ impl Rest {
     /// Says whether the hello is to say that we are willing. It `answers` if it gives the neighbour a round trip.
     pub fn hello_leaves(&mut self, now: Time, answers: bool) -> bool {
         self.due = if answers { now + self.turn } else { Time::NEVER };
-        self.willing[0] = now >= self.awake_until;
-        self.willing[0]
+        self.willing = now >= self.awake_until;
+        self.willing
     }
 
     pub fn hear_hello(&mut self, now: Time, patience: Span, answers: bool) {
-        (self.willing[1], self.heard) = (patience > MOST_PATIENCE, now);
+        (self.neighbour_willing, self.heard) = (patience > MOST_PATIENCE, now);
         if !answers {
             self.due = now;
         }

@@ -45,25 +45,35 @@ fn index(node: NodeId) -> usize {
     node.0.into()
 }
 
-/// For each node by its id: the length of the shortest path from `start`, and the node before it on that path.
+/// One node's place in a tree of shortest paths.
+#[derive(Clone, Copy)]
+pub(super) struct Branch {
+    /// The length of the shortest path to the node.
+    pub length: Metric,
+    /// The node before it on that path.
+    pub previous: Option<NodeId>,
+}
+
+const UNREACHED: Branch = Branch { length: Metric::INFINITE, previous: None };
+
+/// The tree of shortest paths from `start`, indexed by node id.
 pub(super) fn dijkstra<I: Iterator<Item = (NodeId, Metric)>>(
     start: NodeId,
     next: impl Fn(NodeId) -> I,
-) -> Vec<(Metric, Option<NodeId>)> {
-    const UNREACHED: (Metric, Option<NodeId>) = (Metric::INFINITE, None);
+) -> Vec<Branch> {
     let mut tree = vec![UNREACHED; index(start) + 1];
-    tree[index(start)].0 = Metric::ZERO;
+    tree[index(start)].length = Metric::ZERO;
     let mut heap = BinaryHeap::from([Reverse((Metric::ZERO, start))]);
     while let Some(Reverse((distance, node))) = heap.pop() {
-        if distance > tree[index(node)].0 {
+        if distance > tree[index(node)].length {
             continue;
         }
         for (to, cost) in next(node) {
             if tree.len() <= index(to) {
                 tree.resize(index(to) + 1, UNREACHED);
             }
-            if distance + cost < tree[index(to)].0 {
-                tree[index(to)] = (distance + cost, Some(node));
+            if distance + cost < tree[index(to)].length {
+                tree[index(to)] = Branch { length: distance + cost, previous: Some(node) };
                 heap.push(Reverse((distance + cost, to)));
             }
         }
@@ -72,9 +82,9 @@ pub(super) fn dijkstra<I: Iterator<Item = (NodeId, Metric)>>(
 }
 
 /// Keeps only the path lengths of a result of [`dijkstra`], for `count` nodes.
-fn lengths(tree: Vec<(Metric, Option<NodeId>)>, count: usize) -> Vec<Metric> {
+fn lengths(tree: Vec<Branch>, count: usize) -> Vec<Metric> {
     tree.into_iter()
-        .map(|(length, _)| length)
+        .map(|branch| branch.length)
         .chain(std::iter::repeat(Metric::INFINITE))
         .take(count)
         .collect()

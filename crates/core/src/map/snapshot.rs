@@ -3,7 +3,7 @@
 use std::sync::Arc;
 
 use super::Map;
-use super::graph::dijkstra;
+use super::graph::{Branch, dijkstra};
 use crate::link::LAST_RESORT;
 use crate::wire::{Adjacency, MAX_HOPS};
 use crate::{Metric, NodeId};
@@ -12,9 +12,7 @@ use crate::{Metric, NodeId};
 pub struct MapSnapshot(Vec<(NodeId, Arc<[Adjacency]>)>);
 
 /// The shortest paths from one neighbour that do not come back through this node.
-///
-/// For each node by its id, this has the length of its path and the node before it on that path.
-pub struct OnwardPaths(Vec<(Metric, Option<NodeId>)>);
+pub struct OnwardPaths(Vec<Branch>);
 
 impl Map {
     pub fn snapshot(&self, me: NodeId) -> MapSnapshot {
@@ -40,8 +38,8 @@ impl OnwardPaths {
     /// `announced`. If the lengths differ, the map is behind or ahead of the vector, or a hold keeps the
     /// route on another path.
     pub fn to(&self, dest: NodeId, announced: Metric) -> Option<Vec<NodeId>> {
-        let &(length, _) = self.0.get(usize::from(dest.0)).filter(|(length, _)| length.is_finite())?;
-        let backwards = std::iter::successors(Some(dest), |node| self.0[usize::from(node.0)].1);
+        let length = Some(self.0.get(usize::from(dest.0))?.length).filter(|length| length.is_finite())?;
+        let backwards = std::iter::successors(Some(dest), |node| self.0[usize::from(node.0)].previous);
         let mut path: Vec<_> = backwards.collect();
         path.pop();
         path.reverse();
