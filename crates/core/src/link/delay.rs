@@ -23,7 +23,7 @@ const DRIFT_BASELINE: Span = Span::secs(5);
 pub(crate) struct Delay {
     base: Span,
     latest: Span,
-    window: Window,
+    rise: Rise,
     /// The outbound difference of stamps that an empty queue would give, as of `offset_at`.
     offset: u32,
     offset_at: Time,
@@ -39,14 +39,14 @@ pub(crate) struct Delay {
 }
 
 #[derive(Clone, Copy, Debug)]
-struct Window {
+struct Rise {
     since: Time,
     least: Span,
     sum: Span,
     count: u64,
 }
 
-impl Window {
+impl Rise {
     fn new(since: Time) -> Self {
         Self { since, least: Span(u64::MAX), sum: Span::ZERO, count: 0 }
     }
@@ -58,7 +58,7 @@ impl Delay {
         Self {
             base: rtt,
             latest: rtt,
-            window: Window::new(now),
+            rise: Rise::new(now),
             offset: outbound,
             offset_at: now,
             drift: 0.0,
@@ -98,20 +98,19 @@ impl Delay {
 
     fn follow_rise(&mut self, now: Time, rtt: Span, loaded: bool) {
         if loaded || rtt <= self.base + self.base / 64 + Span(40) {
-            self.window = Window::new(now);
+            self.rise = Rise::new(now);
             return;
         }
-        let (jitter, window) = (self.jitter(), &mut self.window);
-        (window.least, window.sum, window.count) =
-            (window.least.min(rtt), window.sum + rtt, window.count + 1);
-        if now - window.since >= RISE_AFTER && window.count >= 5 {
+        let (jitter, rise) = (self.jitter(), &mut self.rise);
+        (rise.least, rise.sum, rise.count) = (rise.least.min(rtt), rise.sum + rtt, rise.count + 1);
+        if now - rise.since >= RISE_AFTER && rise.count >= 5 {
             // Jitter also lifts a short window's minimum, but by less than it spreads the samples.
-            let spread = window.sum / window.count - window.least;
-            if window.least - self.base > (spread * 2).max(jitter * 3) {
-                self.base = window.least;
+            let spread = rise.sum / rise.count - rise.least;
+            if rise.least - self.base > (spread * 2).max(jitter * 3) {
+                self.base = rise.least;
                 self.queues = Recent::default();
             }
-            self.window = Window::new(now);
+            self.rise = Rise::new(now);
         }
     }
 

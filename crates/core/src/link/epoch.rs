@@ -8,7 +8,7 @@ use super::cost::{Cost, Met};
 use super::delay::Delay;
 use super::liveness::{HELLO_INTERVAL, Liveness};
 use super::rest::Rest;
-use super::sample::{Mark, Sample, Sampler, Sent, Verdict};
+use super::sample::{Diagnosis, Mark, Sample, Sampler, Sent};
 use crate::wire::{Echo, Hello};
 use crate::{Arrival, Count, Port, Span, Time};
 
@@ -106,7 +106,7 @@ impl Epoch {
     /// Whether traffic fills the link in either direction.
     pub fn is_crowded(&self, now: Time, capacity: &Capacity) -> bool {
         capacity.is_congested(now)
-            || capacity.is_holding()
+            || capacity.is_holding_back()
             || self.neighbour_saturated
             || self.echoes_are_overdue(now) && (self.sending || self.receiving)
     }
@@ -145,7 +145,7 @@ impl Epoch {
         now: Time,
         lateness: Span,
         capacity: &mut Capacity,
-    ) -> Option<(Sample, Verdict)> {
+    ) -> Option<(Sample, Diagnosis)> {
         self.liveness.hear_promise(hello.patience, hello.grace);
         self.rest.hear_hello(now, hello.patience, is_answer(hello));
         (self.neighbour_saturated, self.neighbour_drained) = (hello.saturated, hello.drained);

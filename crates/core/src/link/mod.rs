@@ -176,11 +176,11 @@ impl Link {
     pub fn hear_hello(&mut self, hello: &Hello, arrival: Arrival) {
         if let Some(epoch) = &mut self.epoch {
             self.echo = Some(epoch.echo(hello, arrival));
-            if let Some((sample, verdict)) =
+            if let Some((sample, diagnosis)) =
                 epoch.hear_hello(hello, arrival.at, self.host.lateness, &mut self.capacity)
             {
                 // Loss that came with more load may be that load's doing, and is then no news of the path.
-                let began = self.health.observe(arrival.at, sample, verdict);
+                let began = self.health.observe(arrival.at, sample, diagnosis);
                 self.failed_at = self.failed_at.max(began.filter(|_| self.capacity.is_load_steady()));
                 if self.health.beats_wanted() > 0 {
                     epoch.liveness.beat(arrival.at);
@@ -285,12 +285,12 @@ impl Link {
             epoch.hello_leaves(now, meter.sent(id), &self.capacity);
             packet.greeting = greeting.filter(|_| !epoch.confirmed);
         } else {
-            self.capacity.add_padding(now, meter.sent(id).bytes, &mut packet);
+            self.capacity.add_car_or_filler(now, meter.sent(id).bytes, &mut packet);
         }
         packet.hello = hello;
         epoch.control_sent += 1;
         let mut written = Written::Control;
-        if !packet.is_padding() {
+        if !packet.is_car_or_filler() {
             let lossy = self.health.is_lossy() || epoch.is_crowded(now, &self.capacity);
             let flooded = epoch.data_rate > budget::LIGHT_DATA
                 && (epoch.neighbour_saturated || self.capacity.is_congested(now));

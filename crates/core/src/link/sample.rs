@@ -10,9 +10,9 @@ use crate::wire::{Echo, OUTER_HEADERS};
 use crate::{Count, Rate, Span, Time};
 
 /// The number of meaningless bytes in a packet of a train or of filler.
-pub(super) const FILLER_PADDING: usize = 1150;
+pub(super) const FILLER_ZEROS: usize = 1150;
 /// The size of such a packet on the tunnel, with all its headers.
-pub(super) const FILLER_BYTES: usize = FILLER_PADDING + OUTER_HEADERS + 9;
+pub(super) const FILLER_BYTES: usize = FILLER_ZEROS + OUTER_HEADERS + 9;
 /// Fewer packets than this say little of a rate, and cannot be what fills a link.
 pub(super) const ENOUGH_PACKETS: f64 = 16.0;
 /// The shortest sample. A hello that follows the last one more closely than this ends no sample.
@@ -23,7 +23,7 @@ pub(super) const USUAL_LENGTH: Span = Span::millis(150);
 
 /// What explains the queue and the loss in a sample.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-pub(crate) enum Verdict {
+pub(crate) enum Diagnosis {
     /// Our load has nothing to do with it. Any loss or delay is the path's own, and with none the link is clear.
     Path,
     /// A trial is about to show whether the loss comes from our load.

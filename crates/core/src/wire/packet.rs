@@ -126,13 +126,14 @@ pub struct Segment<'a> {
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub struct Car {
     pub train: u8,
-    pub padding: usize,
+    /// The number of meaningless bytes that make the packet large.
+    pub zeros: usize,
 }
 
 const PATIENCE_STEP: Span = Span::millis(25);
 
 impl<'a> Packet<'a> {
-    pub fn is_padding(&self) -> bool {
+    pub fn is_car_or_filler(&self) -> bool {
         self.train.is_some() || self.filler.is_some()
     }
 
@@ -174,7 +175,7 @@ impl<'a> Packet<'a> {
         if let Some(car) = self.train {
             out.item(TRAIN, |out| {
                 out.push(car.train);
-                out.resize(out.len() + car.padding, 0);
+                out.resize(out.len() + car.zeros, 0);
             });
         }
         if let Some(bytes) = self.filler {
@@ -209,7 +210,7 @@ impl<'a> Packet<'a> {
                     packet.segment =
                         Some(Segment { number, age, can_wait: first & PROMPT == 0, messages: body.0 });
                 }
-                TRAIN => packet.train = Some(Car { train: body.u8()?, padding: body.0.len() }),
+                TRAIN => packet.train = Some(Car { train: body.u8()?, zeros: body.0.len() }),
                 FILLER => packet.filler = Some(body.0.len()),
                 _ => {}
             }

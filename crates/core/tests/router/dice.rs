@@ -312,7 +312,7 @@ impl Dice {
                 echo,
             }),
             ack: self.maybe(|it| Ack { next: it.up_to(u64::MAX), later: it.u32() }),
-            train: self.maybe(|it| Car { train: it.up_to(255) as u8, padding: it.below(20) as usize }),
+            train: self.maybe(|it| Car { train: it.up_to(255) as u8, zeros: it.below(20) as usize }),
             ..Packet::default()
         }
     }

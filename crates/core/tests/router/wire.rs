@@ -142,7 +142,7 @@ fn packets() -> Vec<(Packet<'static>, &'static str)> {
         ),
         (Packet { ack: Some(Ack { next: 300, later: 6 }), ..beat() }, "10 aabbccdd 03 03 ac02 06"),
         (Packet { segment, ..beat() }, "11 aabbccdd 04 05 8001 03 0200"),
-        (Packet { train: Some(Car { train: 9, padding: 3 }), ..beat() }, "10 aabbccdd 05 04 09 000000"),
+        (Packet { train: Some(Car { train: 9, zeros: 3 }), ..beat() }, "10 aabbccdd 05 04 09 000000"),
         (Packet { filler: Some(3), ..beat() }, "10 aabbccdd 06 03 000000"),
     ]
 }

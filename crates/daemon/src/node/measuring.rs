@@ -1,4 +1,4 @@
-//! Measures tunnels on demand, one at a time. The link itself decides what padding it can afford, as for a detour.
+//! Measures tunnels on demand, one at a time. The link itself decides what test traffic it can afford, as for a detour.
 
 use std::collections::VecDeque;
 
@@ -15,7 +15,7 @@ const LONGEST: Span = Span::secs(5);
 const SECOND_LOOK: Span = Span::millis(400);
 /// So many fit the time that an asker waits.
 const MOST_WAITING: usize = 4;
-/// A link is asked for at most so many times what it has shown, or for the least. Padding then never floods a slow one.
+/// A link is asked for at most so many times what it has shown, or for the least. Its trains then never flood a slow one.
 const STEP: f64 = 2.0;
 const LEAST_ASKED: Rate = MBIT;
 const ASK_EVERY: Span = Span::millis(20);

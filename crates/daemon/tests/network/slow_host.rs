@@ -6,7 +6,7 @@ use std::time::Duration;
 use crate::world::World;
 
 #[test]
-fn a_daemon_whose_sends_are_slow_stops_padding_and_keeps_its_other_links() {
+fn a_daemon_whose_sends_are_slow_stops_its_test_traffic_and_keeps_its_other_links() {
     let world = World::prepared(3, &[(1, 2), (1, 3)], |world| {
         let config = world.read(1, "toml").replace("'to2'\n", "'to2'\nbandwidth = '100 Mbit/s'\n");
         std::fs::write(world.path(1, "toml"), config).unwrap();
@@ -16,7 +16,7 @@ fn a_daemon_whose_sends_are_slow_stops_padding_and_keeps_its_other_links() {
     let _strace = world.spawn(1, &format!("exec strace {slowly} -o {trace:?} -p {control_thread}"));
     world.until("its sends are delayed", || world.read(1, "trace").contains("DELAYED"));
 
-    // More traffic than the configured bandwidth has the daemon test the tunnel with padding.
+    // More traffic than the configured bandwidth has the daemon test the tunnel with trains and filler.
     let [mut client, _server] = world.iperf3(1, 2, "10.9.0.2", 5201, "-u -b 110M -l 1200 -t 2");
     world.until("the traffic has ended", || client.0.try_wait().unwrap().is_some());
 

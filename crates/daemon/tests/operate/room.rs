@@ -98,7 +98,7 @@ fn a_drain_that_meets_a_policer_is_undone() {
 }
 
 #[test]
-fn any_tunnel_or_all_that_a_sweep_rests_on_is_measured_with_little_padding() {
+fn any_tunnel_or_all_that_a_sweep_rests_on_is_measured_with_little_test_traffic() {
     let _alone = alone();
     let world = ring(|world| {
         narrow(world, 3, 5, 4);

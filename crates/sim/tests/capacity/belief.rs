@@ -144,7 +144,7 @@ fn tunnels_behind_one_policer_are_joined() {
 }
 
 #[test]
-fn padding_has_one_bound_for_the_node_whatever_is_asked() {
+fn test_traffic_has_one_bound_for_the_node_whatever_is_asked() {
     let mut pair = Pair::with_tunnels(1, &[Params { jitter: 40 * MILLISECOND, ..tunnel(1000.0) }; 8]);
     for _ in 0..120 {
         let time = pair.time();

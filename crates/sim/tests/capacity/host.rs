@@ -23,7 +23,7 @@ fn a_host_that_owns_up_to_its_drops_teaches_no_capacity() {
     assert!(pair.least_told > 9000.0, "{}", pair.least_told);
 }
 
-/// The faster host's limit is beyond the reach of padding, so nothing can test it during the pause.
+/// The faster host's limit is beyond the reach of filler, so nothing can test it during the pause.
 #[test]
 fn a_limit_that_small_packets_taught_is_given_back_to_large_ones() {
     for (packets, flood, pause) in [(20e3, 2, 0), (20e3, 9, 0), (20e3, 30, 2), (200e3, 2, 2), (200e3, 4, 9)] {

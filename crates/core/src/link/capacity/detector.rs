@@ -54,7 +54,7 @@ pub(super) enum Sign {
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Detector {
-    window: VecDeque<Sample>,
+    history: VecDeque<Sample>,
     /// What was sent before this has been acted on.
     pub since: Time,
     /// A probe is under way, so loss is expected and a little of it is a sign.
@@ -125,7 +125,7 @@ impl Detector {
         let fading = (it.length.as_secs() / MEMORY.as_secs()).min(1.0);
         // A queue that fills or drains keeps its direction, and jitter turns about. One turn may be a spike, so it is capped.
         let step = |it: &Sample| it.queue.0 as f64 - it.queue_before.0 as f64;
-        let (last, this) = (self.window.back().map_or(0.0, step), step(&it));
+        let (last, this) = (self.history.back().map_or(0.0, step), step(&it));
         let turn = if last * this < 0.0 { 2.0 * last.abs().min(this.abs()) } else { 0.0 };
         let change = turn.min(2.0 * self.noise().0 as f64 + JITTER_WEIGHT * rtt.0 as f64) - self.jitter;
         // Packets keep their order, so hurried hellos meet less jitter. They must not make it be forgotten sooner.
@@ -145,14 +145,14 @@ impl Detector {
         if self.is_calm(&it) && !self.probing {
             self.carried += (it.offered() - self.carried) * fading;
         }
-        self.window.push_back(it);
-        while self.window.pop_front_if(|oldest| it.began - oldest.began > MEMORY).is_some() {}
+        self.history.push_back(it);
+        while self.history.pop_front_if(|oldest| it.began - oldest.began > MEMORY).is_some() {}
     }
 
     /// Whether a queue stands, and has brought loss with it. A path that has merely become longer loses no more than before.
     pub fn is_jammed(&self) -> bool {
         let queued = self
-            .window
+            .history
             .iter()
             .rev()
             .take_while(|it| it.standing() > self.noise().min(self.trip_jitter * 2) + NOTABLE_QUEUE / 2);
@@ -162,13 +162,13 @@ impl Detector {
 
     /// The latest sample, if a queue stood in it well above the noise.
     pub fn standing(&self) -> Option<Sample> {
-        self.window.back().filter(|it| it.standing() > self.noise() * 2).copied()
+        self.history.back().filter(|it| it.standing() > self.noise() * 2).copied()
     }
 
     /// The shortest and the longest queue of the last second, less and plus the noise.
     pub fn queues_lately(&self, now: Time) -> Option<Range<Span>> {
-        let queues = self.window.iter().filter(|it| now - it.ended() < MEMORY / 2).map(|it| it.queue);
-        let covered = self.window.front().is_some_and(|oldest| now - oldest.began > MEMORY / 2);
+        let queues = self.history.iter().filter(|it| now - it.ended() < MEMORY / 2).map(|it| it.queue);
+        let covered = self.history.front().is_some_and(|oldest| now - oldest.began > MEMORY / 2);
         (covered && queues.clone().count() > 2)
             .then_some(queues.clone().min()? - self.noise()..queues.max()? + self.noise())
     }
@@ -181,7 +181,7 @@ impl Detector {
     /// The latest samples that all pass `test`, joined, if they last for `least`.
     fn run(&self, least: Span, test: impl Fn(usize, &Sample) -> bool) -> Option<Sample> {
         let mut run = None::<Sample>;
-        let latest = self.window.iter().enumerate().rev();
+        let latest = self.history.iter().enumerate().rev();
         for (_, it) in latest.take_while(|(index, it)| it.began >= self.since && test(*index, it)) {
             let joined = *run.insert(run.map_or(*it, |later| it.join(later)));
             if joined.length >= RECENT && (joined.all.lost == 0.0 || joined.all.lost >= ENOUGH_PACKETS) {
@@ -192,7 +192,7 @@ impl Detector {
     }
 
     fn parts(&self, run: &Sample) -> impl Iterator<Item = &Sample> {
-        self.window.iter().filter(|it| it.began >= run.began)
+        self.history.iter().filter(|it| it.began >= run.began)
     }
 
     /// Whether a run loses too much even without its worst sample. One burst of loss is a stall's.
@@ -235,7 +235,7 @@ impl Detector {
     /// The shortest stretch of the latest samples in which a queue has grown too smoothly to be jitter.
     fn growing_smoothly(&self) -> Option<Sample> {
         let (mut joined, mut step) = (None::<Sample>, Span::ZERO);
-        let queued = self.window.iter().rev().take_while(|it| it.began >= self.since && self.is_busy(it));
+        let queued = self.history.iter().rev().take_while(|it| it.began >= self.since && self.is_busy(it));
         queued.copied().find_map(|it| {
             let run = *joined.insert(joined.map_or(it, |later| it.join(later)));
             step = step.max(it.queue.max(it.queue_before) - it.standing());
@@ -247,10 +247,10 @@ impl Detector {
     /// A policer keeps losing, and passes as much in each sample. A host that falls behind does neither.
     fn policed(&self) -> Option<Sample> {
         let passed = |it: &Sample| it.arrived / it.length.as_secs();
-        let latest = self.window.back().filter(|it| it.all.lost > 0.0)?;
+        let latest = self.history.back().filter(|it| it.all.lost > 0.0)?;
         let run = self.run(if self.probing { BRIEF } else { RECENT }, |index, it| {
             let mut before =
-                self.window.range(..index).rev().take_while(|it2| it.began - it2.ended() < BRIEF * 2);
+                self.history.range(..index).rev().take_while(|it2| it.began - it2.ended() < BRIEF * 2);
             let spread = 2.0 * (ALIKE - 1.0) + 1.0 / it.all.packets.sqrt();
             before.any(|before| before.all.share() > it.all.share() * (ALIKE - 1.0))
                 && (passed(it) / passed(latest) - 1.0).abs() < spread
@@ -260,8 +260,8 @@ impl Detector {
 
     /// Whether the latest loss is of a kind that a trial is to explain, should it go on.
     pub fn awaits_trial(&self) -> bool {
-        let ended = self.window.back().map_or(Time(0), Sample::ended);
-        let lately = self.window.iter().filter(|it| ended - it.ended() < RECENT);
+        let ended = self.history.back().map_or(Time(0), Sample::ended);
+        let lately = self.history.iter().filter(|it| ended - it.ended() < RECENT);
         lately.copied().reduce(Sample::join).is_some_and(|it| self.is_testable(&it))
     }
 

@@ -28,9 +28,9 @@ mod detector;
 mod estimate;
 mod load;
 mod pace;
-mod padding;
 mod probe;
 mod schedule;
+mod sending;
 mod train;
 mod trial;
 mod uplink;
@@ -47,12 +47,12 @@ use self::detector::{BUSY, Detector, NOTABLE_QUEUE};
 use self::estimate::{ALIKE, GAIN, Limit, Line};
 use self::load::{Load, LoadMeter};
 use self::pace::LAG;
-use self::padding::Witness;
 use self::schedule::Schedule;
+use self::sending::Feeler;
 use self::train::Train;
 use self::uplink::Membership;
 use super::liveness::{HELLO_INTERVAL, TICK};
-use super::sample::{FILLER_BYTES, Sample, Sent, Verdict};
+use super::sample::{Diagnosis, FILLER_BYTES, Sample, Sent};
 use crate::{Count, Queued, Rate, Span, Time};
 
 /// A flow is bulk while it takes this share of a link's traffic.
@@ -105,7 +105,7 @@ pub(crate) struct Capacity {
     trains_sent: u8,
     /// What this link's own trains have shown, which still holds if it leaves an uplink.
     own_line: Line,
-    witness: Witness,
+    feeler: Feeler,
     /// Cars and filler sent so far, the filler that is paid for in this tick, and when its next packet is due.
     filler_sent: u64,
     filler: Rate,
@@ -237,7 +237,7 @@ impl Capacity {
     }
 
     /// Whether traffic wants as much as the pace gives it.
-    pub fn is_holding(&self) -> bool {
+    pub fn is_holding_back(&self) -> bool {
         self.paced_at().is_some_and(|pace| GAIN * self.meter.load.offered() > pace)
     }
 
@@ -310,7 +310,7 @@ impl Capacity {
     }
 
     /// Learns from a sample, and says what explains its queue and loss. `overrun` says that the far host is dropping data.
-    pub fn observe(&mut self, now: Time, mut it: Sample, overrun: bool, rtt: Span) -> Verdict {
+    pub fn observe(&mut self, now: Time, mut it: Sample, overrun: bool, rtt: Span) -> Diagnosis {
         (self.rtt, self.heard, self.overrun) = (rtt, now, overrun);
         if !self.bottleneck.is_probing() {
             // A train overfills any shallow buffer, and that is no congestion.
@@ -367,11 +367,11 @@ impl Capacity {
         self.losing_since = losing.then(|| self.losing_since.unwrap_or(now));
         let awaited = |since: Time| now - since.max(self.bottleneck.acted_at + rtt) < ANSWERED_WITHIN;
         match () {
-            () if overrun || it.filler.packets > 0.0 || filled && it.all.lost > 0.0 => Verdict::Unknown,
-            () if self.bottleneck.is_on_trial() => Verdict::Pending,
-            () if self.may_be_full(now) => Verdict::Congestion,
-            () if self.losing_since.is_some_and(awaited) => Verdict::Pending,
-            () => Verdict::Path,
+            () if overrun || it.filler.packets > 0.0 || filled && it.all.lost > 0.0 => Diagnosis::Unknown,
+            () if self.bottleneck.is_on_trial() => Diagnosis::Pending,
+            () if self.may_be_full(now) => Diagnosis::Congestion,
+            () if self.losing_since.is_some_and(awaited) => Diagnosis::Pending,
+            () => Diagnosis::Path,
         }
     }
 }

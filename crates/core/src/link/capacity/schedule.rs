@@ -10,10 +10,10 @@ use crate::link::sample::FILLER_BYTES;
 use crate::{Rate, Span, Time};
 
 /// The rest after a train that brought no news, and the factor by which it grows while nothing changes.
-const FIRST_REST: Span = Span::millis(250);
-const REST_GROWTH: u64 = 4;
+const FIRST_INTERVAL: Span = Span::millis(250);
+const INTERVAL_GROWTH: u64 = 4;
 /// The longest rest while a mere doubt keeps out traffic that asks for room.
-const REST_IN_DOUBT: Span = Span::secs(5);
+const INTERVAL_IN_DOUBT: Span = Span::secs(5);
 /// A train fills the line for this long, or for so many times the jitter, within a bound that nearly any buffer holds.
 const USUAL: Span = Span::millis(6);
 const ON_A_FULL_LINE: Span = Span::millis(4);
@@ -33,8 +33,8 @@ pub(super) struct Schedule {
     asked_at: Time,
     /// When the last train left, and the last that every link of the node listened for.
     last: Time,
-    pub witnessed: Option<Time>,
-    rest: Span,
+    pub last_with_feelers: Option<Time>,
+    interval: Span,
     /// The cars since the last pause of a second.
     spent: usize,
     /// The capacity that was believed when the last train left, and the load that it was to find room for.
@@ -89,7 +89,7 @@ impl Schedule {
 
     /// Whether the last train was sent because of news.
     pub fn is_fresh(&self) -> bool {
-        self.rest <= FIRST_REST
+        self.interval <= FIRST_INTERVAL
     }
 
     fn spent(&self, now: Time) -> usize {
@@ -104,22 +104,22 @@ impl Schedule {
     pub fn is_due(&self, now: Time, bottleneck: &Bottleneck, offered: Rate) -> bool {
         let (need, asked, room) = (self.need(now, offered), self.asked(now), bottleneck.room());
         // A load that is near a limit keeps testing it, unless the line's own rate accounts for the limit.
-        let pressing = if bottleneck.is_plain() { GAIN } else { 2.0 } * offered > bottleneck.capacity();
+        let near_limit = if bottleneck.is_plain() { GAIN } else { 2.0 } * offered > bottleneck.capacity();
         let unchecked = bottleneck.line.exact
             && need * ALIKE * ALIKE > bottleneck.capacity()
-            && self.witnessed.is_none_or(|at| asked > 0.0 && now - at > RAREST_TEST);
+            && self.last_with_feelers.is_none_or(|at| asked > 0.0 && now - at > RAREST_TEST);
         let wanted = if bottleneck.is_measured() {
-            pressing || asked > room
+            near_limit || asked > room
         } else {
             need > bottleneck.capacity() || asked > room
         };
-        let rested = now - self.last >= self.rest
-            || asked > room && bottleneck.left.is_some() && now - self.last >= REST_IN_DOUBT
-            || self.has_news(bottleneck) && now - self.last >= FIRST_REST
+        let waited = now - self.last >= self.interval
+            || asked > room && bottleneck.left.is_some() && now - self.last >= INTERVAL_IN_DOUBT
+            || self.has_news(bottleneck) && now - self.last >= FIRST_INTERVAL
             || !bottleneck.is_measured() && need > 2.0 * self.needed;
         // Links that share an uplink unawares keep congesting each other, so the train that would tell cannot wait for calm.
         let unexplained = bottleneck.paces(now) && !bottleneck.is_plain() && !bottleneck.is_adjusting();
-        !bottleneck.is_congested(now) && rested && wanted
+        !bottleneck.is_congested(now) && waited && wanted
             || unchecked && (unexplained || !bottleneck.is_congested(now))
     }
 
@@ -146,7 +146,7 @@ impl Schedule {
         let is_full = bottleneck.limit.is_some()
             && bottleneck.is_plain()
             && GAIN * offered > rate
-            && self.witnessed.is_some();
+            && self.last_with_feelers.is_some();
         let lasts = if is_full { if shared { USUAL } else { ON_A_FULL_LINE }.as_secs() } else { lasts };
         let jittery = jitter * TIMES_JITTER > LONGEST;
         let most = (MANY_CARS * if jittery { growth } else { 1.0 }).max(offered * LONGEST.as_secs() / size);
@@ -157,10 +157,10 @@ impl Schedule {
 
     pub fn departed(&mut self, now: Time, bottleneck: &Bottleneck, offered: Rate, cars: usize) {
         self.spent = self.spent(now) + cars;
-        self.rest = if self.has_news(bottleneck) {
-            FIRST_REST
+        self.interval = if self.has_news(bottleneck) {
+            FIRST_INTERVAL
         } else {
-            (self.rest * REST_GROWTH).clamp(FIRST_REST, RAREST_TEST)
+            (self.interval * INTERVAL_GROWTH).clamp(FIRST_INTERVAL, RAREST_TEST)
         };
         (self.last, self.believed, self.needed) = (now, bottleneck.room(), self.need(now, offered));
     }
@@ -168,11 +168,14 @@ impl Schedule {
     pub fn reported(&mut self, bottleneck: &Bottleneck, most: Rate) {
         self.most = Some(2.0 * most).filter(|most| most.is_normal());
         let missed = !bottleneck.is_measured() && bottleneck.line.rate < self.needed;
-        self.misses = if missed { self.misses.saturating_add(1).min(REST_GROWTH as i32) } else { 0 };
+        self.misses = if missed { self.misses.saturating_add(1).min(INTERVAL_GROWTH as i32) } else { 0 };
         if !bottleneck.is_measured() {
             // A longer train may follow at once, while trains can still grow.
-            self.rest =
-                if !missed || bottleneck.line.rate > ALIKE * self.believed { Span::ZERO } else { self.rest };
+            self.interval = if !missed || bottleneck.line.rate > ALIKE * self.believed {
+                Span::ZERO
+            } else {
+                self.interval
+            };
         }
         // What a train has shown is no reason for the next.
         self.believed = bottleneck.room();

@@ -9,7 +9,7 @@ use std::ops::Range;
 
 use super::estimate::ALIKE;
 use super::schedule::Order;
-use crate::link::sample::{FILLER_BYTES, FILLER_PADDING, Tally};
+use crate::link::sample::{FILLER_BYTES, FILLER_ZEROS, Tally};
 use crate::wire::{Car, Reach};
 use crate::{Rate, Span, Time};
 
@@ -68,7 +68,7 @@ impl Train {
         }
         self.cars_left = self.cars_left.checked_sub(1)?;
         self.last = (now, data_bytes);
-        Some(Car { train: self.number, padding: FILLER_PADDING })
+        Some(Car { train: self.number, zeros: FILLER_ZEROS })
     }
 
     /// Bounds on what other people leave of a line of this `rate`, of which we send `offered`. A hello that left `at`

@@ -80,14 +80,14 @@ impl Uplinks {
                 continue;
             }
             // Two trains at once would each pass for the other's echo. A late host spares itself the other links' hellos.
-            let witnessed = link.needs_witnesses() && !late;
-            if witnessed && !(primed && self.test.is_none()) {
+            let with_feelers = link.needs_feelers() && !late;
+            if with_feelers && !(primed && self.test.is_none()) {
                 waiting |= !primed && link.can_afford_train(now, allowances);
             } else if let Some(hellos) = link.start_train(now, allowances, late) {
                 self.last = index;
-                if witnessed {
+                if with_feelers {
                     self.test = Some((index, hellos));
-                    each(links).for_each(|(_, link)| link.witness(hellos));
+                    each(links).for_each(|(_, link)| link.send_feeler(hellos));
                 }
             }
         }
@@ -105,18 +105,18 @@ impl Uplinks {
     }
 
     fn read_test<L: AsMut<Capacity>>(&mut self, now: Time, links: &mut [Option<L>]) {
-        let mut answered = || each(links).all(|(_, link)| !link.is_up() || link.witness.rise.is_some());
+        let mut answered = || each(links).all(|(_, link)| !link.is_up() || link.feeler.rise.is_some());
         let is_over =
             |test: &mut (usize, Time)| now > test.1 && (now - test.1 > ANSWERED_WITHIN || answered());
         let Some((tested, _)) = self.test.take_if(is_over) else { return };
         let own = at(links, tested);
-        let (noise, before, rate) = (own.detector.noise(), own.witness.before, own.bottleneck.line.rate);
+        let (noise, before, rate) = (own.detector.noise(), own.feeler.before, own.bottleneck.line.rate);
         // A queue that is there already may be full, or growing by itself.
-        let Some(rise) = own.witness.rise.filter(|rise| before <= noise.max(*rise * 2)) else { return };
+        let Some(rise) = own.feeler.rise.filter(|rise| before <= noise.max(*rise * 2)) else { return };
         let (mut with, mut without) = (vec![tested], Vec::new());
         for (index, link) in each(links).filter(|(index, _)| *index != tested) {
             let telling = rise > noise.max(link.detector.noise()) * 2;
-            let Some(theirs) = link.witness.rise.filter(|theirs| telling && *theirs < rise + rise / 2) else {
+            let Some(theirs) = link.feeler.rise.filter(|theirs| telling && *theirs < rise + rise / 2) else {
                 continue;
             };
             // A link cannot be behind a narrower bottleneck than it has passed.
@@ -264,7 +264,7 @@ impl Uplinks {
             }
             for &index in members {
                 let link = at(links, index);
-                (link.bottleneck, link.schedule.witnessed) = (bottleneck, None);
+                (link.bottleneck, link.schedule.last_with_feelers) = (bottleneck, None);
             }
         }
         each(links).for_each(|(_, link)| link.membership = None);

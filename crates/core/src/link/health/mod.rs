@@ -28,7 +28,7 @@ pub(crate) use self::penalty::{FAILED, of_hole as hole_penalty};
 use self::onset::{Finding, Onset};
 use self::recovery::Recovery;
 use super::liveness::HELLO_INTERVAL;
-use super::sample::{Sample, Tally, USUAL_LENGTH, Verdict};
+use super::sample::{Diagnosis, Sample, Tally, USUAL_LENGTH};
 use crate::{Metric, Span, Time};
 
 /// A link may lose up to this share and be sound. The promise of Locality draws the same line for a path with room.
@@ -86,8 +86,8 @@ pub(crate) struct Health {
     padding_cost: Span,
     /// The sum of the latest samples, while it is too short to judge by.
     gathered: Option<Sample>,
-    /// The verdict among those samples that says least for the loss being the path's own.
-    gathered_verdict: Option<Verdict>,
+    /// The diagnosis among those samples that says least for the loss being the path's own.
+    gathered_diagnosis: Option<Diagnosis>,
     /// Set if the link was last cleared of loss that its padding never showed. It has the time of that, and
     /// how many times in a row it had happened before.
     misled: Option<(Time, u32)>,
@@ -96,14 +96,14 @@ pub(crate) struct Health {
     /// The padding that tests each new epoch has yet to be sent.
     owes_test: bool,
     probation_until: Time,
-    /// Since when every sample has lost over half, whatever its verdict.
+    /// Since when every sample has lost over half, whatever its diagnosis.
     dark_since: Option<Time>,
 }
 
 impl Health {
-    /// Takes a sample and the verdict on it. If that shows that the link has just failed, and it was surely
+    /// Takes a sample and its diagnosis. If that shows that the link has just failed, and it was surely
     /// better before, returns the earliest time at which the failure can have begun.
-    pub fn observe(&mut self, now: Time, sample: Sample, verdict: Verdict) -> Option<Time> {
+    pub fn observe(&mut self, now: Time, sample: Sample, diagnosis: Diagnosis) -> Option<Time> {
         if sample.padding.packets > sample.padding.lost {
             self.probation_until = Time(0);
         }
@@ -111,14 +111,16 @@ impl Health {
             return None;
         }
         // Short samples are joined, so that a number of samples also stands for a length of time.
-        let (sum, verdict) =
-            (sample.add_to(&mut self.gathered), self.gathered_verdict.map_or(verdict, |it| it.max(verdict)));
-        (self.gathered, self.gathered_verdict) =
-            if sum.length < USUAL_LENGTH { (Some(sum), Some(verdict)) } else { (None, None) };
-        self.gathered.is_none().then(|| self.sample(now, &sum, verdict))?
+        let (sum, diagnosis) = (
+            sample.add_to(&mut self.gathered),
+            self.gathered_diagnosis.map_or(diagnosis, |it| it.max(diagnosis)),
+        );
+        (self.gathered, self.gathered_diagnosis) =
+            if sum.length < USUAL_LENGTH { (Some(sum), Some(diagnosis)) } else { (None, None) };
+        self.gathered.is_none().then(|| self.sample(now, &sum, diagnosis))?
     }
 
-    fn sample(&mut self, now: Time, sample: &Sample, blame: Verdict) -> Option<Time> {
+    fn sample(&mut self, now: Time, sample: &Sample, diagnosis: Diagnosis) -> Option<Time> {
         // On a link with a hole, lost data may just have been too large. So it is not counted as loss, and
         // only makes us send padding.
         let sample = &if self.fits.is_some() {
@@ -129,9 +131,11 @@ impl Health {
         let dark = sample.all.share() > 0.5;
         self.dark_since = self.dark_since.or(Some(sample.began)).filter(|_| dark);
         let outlasted = self.dark_since.is_some_and(|since| now - since > PACED_WITHIN);
-        let blame = if outlasted && blame != Verdict::Unknown { Verdict::Path } else { blame };
+        let diagnosis =
+            if outlasted && diagnosis != Diagnosis::Unknown { Diagnosis::Path } else { diagnosis };
         // A full tunnel still delivers something, so congestion does not explain the loss of all data.
-        if blame == Verdict::Unknown || blame == Verdict::Congestion && !sample.data.is_all_lost() {
+        if diagnosis == Diagnosis::Unknown || diagnosis == Diagnosis::Congestion && !sample.data.is_all_lost()
+        {
             // A link that already loses over half cannot look worse for congestion. So its padding still
             // counts, or congestion would hide that the link has recovered.
             if let Some(recovery) = self.recovery.as_mut().filter(|it| it.loss() > 0.5) {
@@ -162,7 +166,7 @@ impl Health {
                 (sample.began + sample.length * index / parts, part(sample.all), part(sample.data));
             self.look_for_onset(&Sample { began, all, data, padding: part(sample.padding), ..*sample })
         })?;
-        if blame == Verdict::Pending && !sample.data.is_all_lost() {
+        if diagnosis == Diagnosis::Pending && !sample.data.is_all_lost() {
             return None;
         }
         // Control packets that passed say nothing of how data would have fared.

@@ -21,7 +21,7 @@ struct Tunnel {
     rng: ChaCha8Rng,
     /// Each flow's packet size, and its packets a second. The flows send nothing while the link is lossy.
     flows: Vec<(usize, f64)>,
-    blame: Verdict,
+    diagnosis: Diagnosis,
     padding_bytes: usize,
     failures: Vec<Time>,
 }
@@ -34,7 +34,7 @@ impl Tunnel {
     fn new(flows: &[(usize, f64)]) -> Self {
         let (health, rng) = (Health::default(), ChaCha8Rng::seed_from_u64(1));
         let (now, flows) = (Time(0) + Span::secs(100), flows.to_vec());
-        Self { health, now, rng, flows, blame: Verdict::Path, padding_bytes: 0, failures: Vec::new() }
+        Self { health, now, rng, flows, diagnosis: Diagnosis::Path, padding_bytes: 0, failures: Vec::new() }
     }
 
     fn step(&mut self, loss: impl Fn(Shape) -> f64) {
@@ -65,7 +65,7 @@ impl Tunnel {
         }
         self.now = until;
         let sample = Sample { padding, ..sample };
-        self.failures.extend(self.health.sample(until, &sample, self.blame));
+        self.failures.extend(self.health.sample(until, &sample, self.diagnosis));
     }
 
     /// The seconds until the link is lossy, or sound, if that is within `most`.
@@ -155,14 +155,14 @@ fn loss_under_one_in_a_hundred_costs_nothing_and_little_padding() {
 fn loss_that_our_load_explains_is_not_the_tunnels_unless_nothing_arrives() {
     let mut tunnel = Tunnel::new(&[(500, 1000.0)]);
     (0..3).for_each(|_| tunnel.step(|_| 0.4));
-    tunnel.blame = Verdict::Congestion;
+    tunnel.diagnosis = Diagnosis::Congestion;
     assert_eq!(tunnel.until(true, 60, |_| 0.4), None);
     assert_eq!(tunnel.until(true, 1, hole), Some(0.4));
 }
 
 #[test]
 fn what_the_far_host_drops_unread_is_not_the_tunnels_loss() {
-    let mut tunnel = Tunnel { blame: Verdict::Unknown, ..Tunnel::new(&[(500, 1000.0)]) };
+    let mut tunnel = Tunnel { diagnosis: Diagnosis::Unknown, ..Tunnel::new(&[(500, 1000.0)]) };
     assert_eq!(tunnel.until(true, 60, hole), None);
 }
 
@@ -170,7 +170,11 @@ fn what_the_far_host_drops_unread_is_not_the_tunnels_loss() {
 fn heavy_loss_is_found_from_one_long_sample_and_a_short_outage_is_not() {
     let is_lossy = |ms| {
         let (mut health, all) = (Health::default(), Tally { packets: 80.0, lost: 70.0 });
-        health.sample(Time(0), &Sample { length: Span::millis(ms), all, ..Sample::default() }, Verdict::Path);
+        health.sample(
+            Time(0),
+            &Sample { length: Span::millis(ms), all, ..Sample::default() },
+            Diagnosis::Path,
+        );
         health.is_lossy()
     };
     assert!(is_lossy(2000) && !is_lossy(1200));
@@ -178,9 +182,9 @@ fn heavy_loss_is_found_from_one_long_sample_and_a_short_outage_is_not() {
 
 #[test]
 fn loss_that_outlasts_a_trial_of_our_load_counts_from_its_start() {
-    let mut tunnel = Tunnel { blame: Verdict::Pending, ..Tunnel::new(&[(500, 1000.0)]) };
+    let mut tunnel = Tunnel { diagnosis: Diagnosis::Pending, ..Tunnel::new(&[(500, 1000.0)]) };
     assert_eq!(tunnel.until(true, 2, |_| 0.4), None);
-    tunnel.blame = Verdict::Path;
+    tunnel.diagnosis = Diagnosis::Path;
     assert_eq!(tunnel.until(true, 1, |_| 0.4), Some(0.2));
 }
 
@@ -233,7 +237,7 @@ fn a_link_that_always_loses_just_under_one_in_a_hundred_returns_from_a_failure()
 
 #[test]
 fn our_load_does_not_explain_a_lasting_loss_of_over_half() {
-    let mut tunnel = Tunnel { blame: Verdict::Congestion, ..Tunnel::new(&[(500, 1000.0)]) };
+    let mut tunnel = Tunnel { diagnosis: Diagnosis::Congestion, ..Tunnel::new(&[(500, 1000.0)]) };
     assert!(tunnel.until(true, 6, |_| 0.7).is_some_and(|after| after > 4.0));
 }
 

@@ -8,7 +8,7 @@ use super::{ANSWERED_WITHIN, Capacity};
 use crate::link::allowance::{Allowance, Allowances};
 use crate::link::budget::LIGHT_DATA;
 use crate::link::liveness::TICK;
-use crate::link::sample::{FILLER_BYTES, FILLER_PADDING};
+use crate::link::sample::{FILLER_BYTES, FILLER_ZEROS};
 use crate::wire::{Packet, Reach};
 use crate::{Rate, Span, Time};
 
@@ -19,7 +19,7 @@ const CLUMP: Span = Span::millis(1);
 
 /// A hello that feels for the queue of a train, on this link or another.
 #[derive(Clone, Copy, Debug, Default)]
-pub(super) struct Witness {
+pub(super) struct Feeler {
     /// When it is to leave, and then when it did.
     at: Option<Time>,
     /// The queue that the hello before it met, and how much more it met itself.
@@ -46,14 +46,14 @@ impl Capacity {
             && self.train.is_none()
             && self.losing_since.is_none()
             && (now >= self.closed_until
-                || self.is_holding()
+                || self.is_holding_back()
                 || self.busy_load() > self.bottleneck.line.rate / ALIKE)
-            && (self.witness.before < self.detector.noise() + NOTABLE_QUEUE * 2)
+            && (self.feeler.before < self.detector.noise() + NOTABLE_QUEUE * 2)
             && (owed || self.leads() && self.schedule.is_due(now, &self.bottleneck, self.busy_load()))
     }
 
     /// Whether the next train is long enough to be felt on other links, which must then listen for it.
-    pub(super) fn needs_witnesses(&self) -> bool {
+    pub(super) fn needs_feelers(&self) -> bool {
         self.bottleneck.is_measured() || self.owed_train.is_some()
     }
 
@@ -88,27 +88,27 @@ impl Capacity {
         allowance.spend(now, order.cars * FILLER_BYTES);
         self.trains_sent = self.trains_sent.wrapping_add(1);
         let lasts = self.train.insert(Train::new(now, self.trains_sent, order)).lasts;
-        if self.needs_witnesses() && self.bottleneck.line.exact {
-            self.schedule.witnessed = Some(now);
+        if self.needs_feelers() && self.bottleneck.line.exact {
+            self.schedule.last_with_feelers = Some(now);
         }
         self.schedule.departed(now, &self.bottleneck, self.busy_load(), order.cars);
         self.owed_train = None;
-        if self.is_holding() {
+        if self.is_holding_back() {
             self.bottleneck.expect_queue(now);
         }
-        self.witness(now + lasts / 2);
+        self.send_feeler(now + lasts / 2);
         Some(now + lasts / 2)
     }
 
     /// Has a hello leave `at`, to feel for a train.
-    pub(super) fn witness(&mut self, at: Time) {
-        (self.witness.at, self.witness.rise) = (Some(at), None);
+    pub(super) fn send_feeler(&mut self, at: Time) {
+        (self.feeler.at, self.feeler.rise) = (Some(at), None);
         self.hello_at = Some(at).filter(|_| self.is_up());
     }
 
     /// Takes the queue that a hello met. True if that hello was feeling for a train.
     pub fn hear_echo(&mut self, left: Time, queue: Span) -> bool {
-        let Witness { at, before, rise } = &mut self.witness;
+        let Feeler { at, before, rise } = &mut self.feeler;
         let feeling = rise.is_none() && at.is_some_and(|at| at <= left && left - at < TICK);
         if feeling {
             (*at, *rise) = (Some(left), Some(queue - *before));
@@ -138,7 +138,7 @@ impl Capacity {
         }
         line.reported(reach);
         self.own_line.reported(reach);
-        let Witness { at, before, rise } = self.witness;
+        let Feeler { at, before, rise } = self.feeler;
         if before > self.detector.noise().max(train.lasts) {
             // The train met a queue, so it cannot have found room.
             self.bottleneck.line = line;
@@ -150,7 +150,7 @@ impl Capacity {
             let doubted = self.bottleneck.hear_train(now, line, left).filter(|from| {
                 // Filler proves room that is asked for and that no train can show. Traffic tests a limit by itself.
                 let trains_fail = self.bottleneck.left.is_some()
-                    && self.schedule.witnessed.is_some()
+                    && self.schedule.last_with_feelers.is_some()
                     && !self.schedule.is_fresh()
                     || (train.is_large() || train.counted.share() > 0.25)
                         && !line.exact
@@ -163,7 +163,7 @@ impl Capacity {
             if let Some(from) = doubted.filter(|_| {
                 now >= self.troubled_until
                     && self.load().bulk == 0.0
-                    && !self.is_holding()
+                    && !self.is_holding_back()
                     && !self.is_congested(now)
             }) {
                 self.bottleneck.start_probe(now, from, Some(wanted.min(offered + MOST_FILLER)));
@@ -188,7 +188,7 @@ impl Capacity {
         }
     }
 
-    /// When [`Self::add_padding`] or [`Self::wants_hello`] next has something.
+    /// When [`Self::add_car_or_filler`] or [`Self::wants_hello`] next has something.
     pub fn due(&self) -> Time {
         if self.is_leaving() { Time(0) } else { self.hello_at.unwrap_or(Time::NEVER).min(self.filler_due()) }
     }
@@ -207,12 +207,12 @@ impl Capacity {
         !self.is_leaving() && self.hello_at.take_if(|at| *at <= now).is_some()
     }
 
-    pub fn add_padding(&mut self, now: Time, data_bytes: u64, packet: &mut Packet<'_>) {
+    pub fn add_car_or_filler(&mut self, now: Time, data_bytes: u64, packet: &mut Packet<'_>) {
         packet.train = self.train.as_mut().and_then(|train| train.next_car(now, data_bytes));
         if packet.train.is_none() && self.filler_due() <= now {
             self.filler_at += Span::from_secs(FILLER_BYTES as f64 / self.filler).min(ANSWERED_WITHIN);
-            packet.filler = Some(FILLER_PADDING + 1);
+            packet.filler = Some(FILLER_ZEROS + 1);
         }
-        self.filler_sent += u64::from(packet.is_padding());
+        self.filler_sent += u64::from(packet.is_car_or_filler());
     }
 }
