@@ -1,21 +1,24 @@
-//! What a policer or a shaper may have saved up. Until that is spent, traffic that passes a limit does not refute it.
+//! Tracks the tokens that a policer or a shaper may have saved up. Until they are spent, traffic that passes
+//! faster than a limit does not refute it.
 
 use super::estimate::GAIN;
 use crate::link::sample::Sample;
 use crate::{Rate, Span};
 
-/// No bucket is taken to hold a longer stretch of its rate than this.
+/// No bucket is assumed to hold more than this long a time's worth of its rate.
 const DEEPEST: Span = Span::millis(2500);
-/// So long a stretch of the rate can hide in a queue that is too short to notice.
+/// This long a time's worth of the rate can hide in a queue that is too short to notice.
 const UNNOTICED: Span = Span::millis(20);
 
-/// All three amounts are in seconds of the limit's rate.
+/// Our model of the bottleneck's token bucket. All three amounts are in seconds' worth of the limit's rate.
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Bucket {
+    /// The most that the bucket is assumed to hold when it is full.
     depth: f64,
-    /// The most that can be in it. Under zero, more has passed than it can have held.
+    /// The most that can be in the bucket now. A negative amount means that more has passed than the bucket
+    /// can have held.
     tokens: f64,
-    /// The least that has been taken out since it was last full.
+    /// The least that has been taken out of the bucket since it was last full.
     drawn: f64,
 }
 
@@ -32,7 +35,8 @@ impl Bucket {
         self.drawn = (self.drawn + excess).max(0.0);
     }
 
-    /// Traffic has run into the limit. If that came far earlier than it might have, the bucket is smaller than was feared.
+    /// Notes that traffic has run into the limit. If the bucket could still have held far more, it is smaller
+    /// than was assumed, and its depth is lowered.
     pub fn ran_dry(&mut self) {
         let needed = 2.0 * (self.drawn + UNNOTICED.as_secs());
         if self.tokens > 2.0 * needed.max(0.1) {
@@ -41,11 +45,13 @@ impl Bucket {
         (self.tokens, self.drawn) = (0.0, 0.0);
     }
 
-    /// The limit has moved, so this may be another bucket.
+    /// Goes back to assuming the deepest bucket. Call it when the limit has moved, since that may be another
+    /// policer.
     pub fn forget_depth(&mut self) {
         self.depth = DEEPEST.as_secs();
     }
 
+    /// Whether more has passed than the limit and the bucket together can explain.
     pub fn is_overdrawn(&self) -> bool {
         self.tokens < -UNNOTICED.as_secs()
     }

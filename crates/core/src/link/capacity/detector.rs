@@ -1,8 +1,8 @@
-//! Finds the signs of congestion in the latest samples.
+//! Finds the signs of congestion in a link's latest samples.
 //!
-//! What a link delivers says something of its capacity only while its bottleneck is never idle: from one queue to
-//! the next, or from one loss to the next. So the first sample of any trouble is left out of every measurement.
-//! That also keeps a single stall, spike or outage from being a sign at all.
+//! What a link delivers says something of its capacity only while its bottleneck is never idle: from one
+//! queued hello to the next, or from one loss to the next. So the first sample of any trouble is left out of
+//! every measurement. That also keeps a single stall, spike or outage from being a sign at all.
 
 use std::collections::VecDeque;
 use std::ops::Range;
@@ -13,65 +13,71 @@ use crate::{Rate, Span, Time};
 
 /// How long samples are kept, and the time over which the usual loss and load are taken.
 const MEMORY: Span = Span::secs(2);
-/// A measurement goes back no further than this, so that it is of the present load. Loss must last as long to be a sign.
+/// A measurement goes back about this far, so that it is of the present load. Loss must also last this long
+/// to be a sign.
 const RECENT: Span = Span::millis(330);
 /// A queue must grow for this long to be a sign.
 const BRIEF: Span = Span::millis(45);
-/// Delay alone is no proof of an overload until it has grown past this, which jitter and passing queues seldom do.
+/// A growing queue is proof of an overload once it is longer than this, which jitter and passing queues
+/// seldom are.
 const LONG_QUEUE: Span = Span::millis(120);
-/// A shorter queue is proof too if it has grown by this many times its largest step between two samples. Jitter and
-/// stalls cover their whole range in one step.
+/// A queue under [`LONG_QUEUE`] is proof of an overload too, if it has grown by this many times its largest
+/// step between two samples. Jitter and stalls cover their whole range in one step.
 const SMOOTH_GROWTH: u64 = 3;
-/// A shorter queue is not worth a measurement.
+/// A queue that is shorter than this is not worth a measurement.
 pub(super) const NOTABLE_QUEUE: Span = Span::millis(4);
-/// Any host delays a hello by up to this much.
+/// Even a sound host may delay a hello by this much.
 const LEAST_NOISE: Span = Span(300);
-/// A difference of this many standard deviations is no chance.
+/// A difference of this many standard deviations is not put down to chance.
 pub(super) const SIGNIFICANT: f64 = 3.0;
-/// In packets a second. A link that passes fewer is not measured for its own traffic, and its loss is its own.
+/// A link that passes fewer packets a second than this is too lightly used for its own traffic to call for a
+/// measurement. Any loss on it counts as the path's own.
 pub(super) const BUSY: f64 = 100.0;
-/// In packets a second. If fewer are lost, a trial could tell nothing.
+/// If fewer packets a second than this are lost, a trial could not tell whether the loss had eased.
 const TESTABLE_LOSS: f64 = 30.0;
-/// Lines lose up to this share by themselves, so it is no sign.
+/// Lines lose up to this share of packets by themselves, so such a loss is no sign of congestion.
 const SLIGHT_LOSS: f64 = 0.005;
-/// A queue that loses this share is overflowing.
+/// A queue that loses more than this share of packets is overflowing.
 const HEAVY_LOSS: f64 = 0.05;
 /// The weight of one sample in the estimate of the jitter.
 const JITTER_WEIGHT: f64 = 1.0 / 16.0;
 
-/// From the weakest to the strongest.
+/// The signs of congestion, from the weakest to the strongest.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(super) enum Sign {
-    /// A queue that TCP keeps, or a longer path.
+    /// A queue stands. TCP may be keeping it, or the path may have become longer.
     Standing,
-    /// A slight overload, a stall or other people's traffic.
+    /// A queue grows. The cause may be a slight overload, a stall or other people's traffic.
     Growing,
-    /// A policer, a shallow buffer or a bad line.
+    /// Packets keep being lost. The cause may be a policer, a shallow buffer or a bad line.
     Losing,
-    /// A queue that is long or grows steadily, or heavy loss behind a queue.
+    /// A queue is long or grows steadily, or it stands and loses many packets.
     Overflowing,
 }
 
 #[derive(Clone, Debug, Default)]
 pub(super) struct Detector {
+    /// The samples of the last [`MEMORY`], oldest first.
     history: VecDeque<Sample>,
-    /// What was sent before this has been acted on.
+    /// Samples that began before this time have already been acted on, and give no further sign.
     pub since: Time,
-    /// A probe is under way, so loss is expected and a little of it is a sign.
+    /// A ramp is under way. Loss is then expected, so even a brief loss is a sign.
     pub probing: bool,
     /// Our load may be what makes a short queue grow, so smooth growth is a sign.
     pub trusts_growth: bool,
     /// The usual change of the queue between two hellos, in microseconds.
     jitter: f64,
     samples: f64,
-    /// The jitter of the whole round trip, which our own queue does not feed.
+    /// The jitter of the whole round trip. It is not measured while we fill the link, so our own queue does
+    /// not add to it.
     pub trip_jitter: Span,
-    /// The share of packets that has lately been lost, and the share that a trial has shown not to be ours.
+    /// The share of packets that has lately been lost.
     pub loss: f64,
+    /// The share of packets that the path loses whatever we send, as a trial has shown.
     own_loss: f64,
-    /// The share that is lost while there is no queue.
+    /// The share of packets that is lost while there is no queue.
     unqueued_loss: f64,
-    /// The usual load while there is no queue or loss. It fades while there is.
+    /// The usual load, averaged only over the times when there is no queue or loss.
     pub carried: Rate,
 }
 
@@ -80,38 +86,43 @@ impl Detector {
         Span(self.jitter as u64)
     }
 
-    /// A queue up to this long may be only jitter.
+    /// The longest queue that may be mere jitter.
     pub fn noise(&self) -> Span {
         LEAST_NOISE + self.jitter() * SIGNIFICANT as u64
     }
 
-    /// The packets that were lost beyond the link's own loss, with a margin for its changes.
+    /// How many more packets were lost than the path's own loss explains, with a margin for changes in that
+    /// loss.
     pub fn excess_loss(&self, it: Tally) -> f64 {
         it.lost - it.packets * (self.own_loss + self.own_loss.min(2.0 * HEAVY_LOSS)).max(SLIGHT_LOSS)
     }
 
-    /// Whether that is more than chance explains.
+    /// Whether the [`Self::excess_loss`] is more than chance explains.
     pub fn is_losing(&self, it: Tally) -> bool {
         let excess = self.excess_loss(it);
         excess > SIGNIFICANT * (it.lost - excess).sqrt() + 1.0
     }
 
-    /// A trial has shown that this share is lost whatever we send. That holds for as long as the loss goes on.
+    /// Notes that a trial has shown this share to be lost whatever we send. That is believed for as long as
+    /// the loss goes on.
     pub fn excuse(&mut self, loss: f64) {
         (self.loss, self.own_loss) = (self.loss.max(loss), loss);
     }
 
     pub fn is_calm(&self, it: &Sample) -> bool {
-        // Packets keep their order, so those of a dense stream are nearly all as late as jitter can make them.
+        // A ramp is allowed twice the noise. Packets keep their order, so those of a dense stream are nearly
+        // all as late as jitter can make them.
         it.queue <= self.noise() * if self.probing { 2 } else { 1 } && !self.is_losing(it.all)
     }
 
-    /// Whether a queue stood at both ends of the sample. A full link holds at least a packet.
+    /// Whether a queue stood at both ends of the sample. It must exceed the noise, and also one packet's
+    /// time, since a full link holds at least one packet.
     pub fn is_busy(&self, it: &Sample) -> bool {
         it.standing() > self.noise().max(it.length / it.all.packets.max(1.0) as u64)
     }
 
-    /// What got through. A change of the queue that may be jitter is left out.
+    /// The rate that got through in the sample. A change of the queue is allowed for, unless it may be mere
+    /// jitter.
     pub fn passed(&self, it: &Sample) -> Rate {
         if it.queue.max(it.queue_before) > self.noise() {
             it.delivered()
@@ -123,12 +134,15 @@ impl Detector {
     pub fn observe(&mut self, it: Sample, rtt: Span) {
         self.samples += 1.0;
         let fading = (it.length.as_secs() / MEMORY.as_secs()).min(1.0);
-        // A queue that fills or drains keeps its direction, and jitter turns about. One turn may be a spike, so it is capped.
+        // A queue that fills or drains keeps its direction, while jitter keeps turning. So the jitter is
+        // measured by the turns. Each is capped, because it may be a single spike.
         let step = |it: &Sample| it.queue.0 as f64 - it.queue_before.0 as f64;
         let (last, this) = (self.history.back().map_or(0.0, step), step(&it));
         let turn = if last * this < 0.0 { 2.0 * last.abs().min(this.abs()) } else { 0.0 };
         let change = turn.min(2.0 * self.noise().0 as f64 + JITTER_WEIGHT * rtt.0 as f64) - self.jitter;
-        // Packets keep their order, so hurried hellos meet less jitter. They must not make it be forgotten sooner.
+        // Packets keep their order, so hellos that are sent close together meet less jitter. The estimate
+        // therefore falls with time and not with the number of samples, or hurried hellos would make it fall
+        // too soon.
         self.jitter += change
             * if change < 0.0 {
                 JITTER_WEIGHT.min(fading / 2.0) * f64::from(!self.probing)
@@ -149,7 +163,8 @@ impl Detector {
         while self.history.pop_front_if(|oldest| it.began - oldest.began > MEMORY).is_some() {}
     }
 
-    /// Whether a queue stands, and has brought loss with it. A path that has merely become longer loses no more than before.
+    /// Whether a queue stands, and has brought loss with it. The loss tells it from a path that has merely
+    /// become longer, which loses no more than before.
     pub fn is_jammed(&self) -> bool {
         let queued = self
             .history
@@ -165,7 +180,8 @@ impl Detector {
         self.history.back().filter(|it| it.standing() > self.noise() * 2).copied()
     }
 
-    /// The shortest and the longest queue of the last second, less and plus the noise.
+    /// The range of the queues that hellos met in the last second, widened by the noise at both ends. It is
+    /// `None` if there are too few samples.
     pub fn queues_lately(&self, now: Time) -> Option<Range<Span>> {
         let queues = self.history.iter().filter(|it| now - it.ended() < MEMORY / 2).map(|it| it.queue);
         let covered = self.history.front().is_some_and(|oldest| now - oldest.began > MEMORY / 2);
@@ -173,12 +189,13 @@ impl Detector {
             .then_some(queues.clone().min()? - self.noise()..queues.max()? + self.noise())
     }
 
-    /// What has been passing without queue or loss, if that has lasted.
+    /// The rate that has been passing with no queue or loss, if that has lasted long enough to tell.
     pub fn carrying(&self) -> Option<Rate> {
         self.run(BRIEF * 2, |_, it| self.is_calm(it)).map(|run| run.delivered().min(run.offered()))
     }
 
-    /// The latest samples that all pass `test`, joined, if they last for `least`.
+    /// Joins the latest samples that all pass `test` into one. It is `None` if that is shorter than `least`
+    /// or has too few packets.
     fn run(&self, least: Span, test: impl Fn(usize, &Sample) -> bool) -> Option<Sample> {
         let mut run = None::<Sample>;
         let latest = self.history.iter().enumerate().rev();
@@ -195,19 +212,21 @@ impl Detector {
         self.history.iter().filter(|it| it.began >= run.began)
     }
 
-    /// Whether a run loses too much even without its worst sample. One burst of loss is a stall's.
+    /// Whether a run of samples loses too much even without its worst sample. A single burst of loss may be
+    /// due to a stall.
     fn keeps_losing(&self, run: &Sample) -> bool {
         let parts = self.parts(run).filter(|it| it.length < run.length);
         let worst = parts.map(|it| self.excess_loss(it.all)).fold(0.0, f64::max);
         self.is_losing(Tally { lost: run.all.lost - worst, ..run.all })
     }
 
-    /// The strongest sign, and the time over which the bottleneck was never idle.
+    /// The strongest sign of congestion, with the joined samples that show it. The bottleneck was never idle
+    /// in those. `bulk` says that the link carries bulk flows.
     pub fn sign(&self, bulk: bool) -> Option<(Sign, Sample)> {
         let noise = self.noise();
         let queued = self.run(BRIEF, |_, it| self.is_busy(it)).filter(|run| self.keeps_losing(run));
         let overflowing = queued.filter(|run| run.standing() > noise * 2 && run.all.share() > HEAVY_LOSS);
-        // A path that becomes longer does so in one step, and a queue in several.
+        // A path that becomes longer does so in one step, while a queue grows in several.
         let rising = self.run(BRIEF, |_, it| self.is_busy(it) && it.queue > it.queue_before);
         let grown = rising.filter(|run| {
             let step = self.parts(run).map(|it| it.queue - it.queue_before).max().unwrap_or_default();
@@ -215,7 +234,7 @@ impl Detector {
             growth > noise && growth.as_secs() > ALIKE * step.as_secs()
         });
         let losing = queued.filter(|run| run.length >= RECENT).or_else(|| self.policed());
-        // TCP's own swings pass for jitter, so beside bulk flows any notable queue counts.
+        // TCP's own swings inflate the measured jitter, so beside bulk flows any notable queue counts.
         let least = if bulk { NOTABLE_QUEUE } else { noise.max(NOTABLE_QUEUE) };
         let smooth = self.trusts_growth.then(|| self.growing_smoothly()).flatten();
         let long = grown.filter(|run| run.queue > LONG_QUEUE);
@@ -225,7 +244,7 @@ impl Detector {
             (Sign::Growing, grown),
             (Sign::Standing, self.run(RECENT, |_, it| it.standing() > least)),
         ];
-        // A trickle fills no line. Only TCP on a very slow one is worth measuring all the same.
+        // A trickle of packets fills no line, so it gives no sign. The exception is TCP on a very slow line.
         let fills = |run: &Sample| {
             bulk || run.data.packets + run.filler.packets - run.all.lost > BUSY * run.length.as_secs()
         };
@@ -244,7 +263,8 @@ impl Detector {
         })
     }
 
-    /// A policer keeps losing, and passes as much in each sample. A host that falls behind does neither.
+    /// The latest samples, joined, if they look like the work of a policer. A policer keeps dropping, and
+    /// passes about the same rate in each sample. A host that falls behind does neither.
     fn policed(&self) -> Option<Sample> {
         let passed = |it: &Sample| it.arrived / it.length.as_secs();
         let latest = self.history.back().filter(|it| it.all.lost > 0.0)?;
@@ -258,7 +278,7 @@ impl Detector {
         (self.is_testable(&run) && (self.probing || self.keeps_losing(&run))).then_some(run)
     }
 
-    /// Whether the latest loss is of a kind that a trial is to explain, should it go on.
+    /// Whether the latest loss would call for a trial if it went on.
     pub fn awaits_trial(&self) -> bool {
         let ended = self.history.back().map_or(Time(0), Sample::ended);
         let lately = self.history.iter().filter(|it| ended - it.ended() < RECENT);
@@ -266,7 +286,7 @@ impl Detector {
     }
 
     fn is_testable(&self, it: &Sample) -> bool {
-        // A link that loses most of a load that it has been carrying has failed.
+        // A link that loses over half of a load that it has been carrying is not congested. It has failed.
         let failed = 2.0 * it.all.share() > 1.0 && it.offered() < ALIKE * ALIKE * self.carried;
         let seconds = it.length.as_secs();
         self.is_losing(it.all)
@@ -280,7 +300,7 @@ impl Detector {
 mod tests {
     use super::*;
 
-    /// The sign after each sample, given its load, its loss and the queue at its end.
+    /// The sign after each sample. Each sample is given as its load, its loss and the queue at its end.
     fn signs(samples: &[(f64, f64, u64)]) -> Vec<Option<Sign>> {
         let (mut detector, mut before) = (Detector::default(), 0);
         let observe = |(index, &(offered, loss, queue)): (u64, _)| {

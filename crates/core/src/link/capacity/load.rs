@@ -1,20 +1,21 @@
-//! What a link is offered, from the forwarding plane's counts.
+//! Works out the load that a link is offered, from the forwarding plane's counts.
 //!
-//! A rate is a mean over about half a second, so that packets which come at random do not pass for an overload. A change
-//! that chance cannot explain is taken at once if it shows twice running. The burst in which a stalled host catches up
-//! is no change.
+//! The load is a mean over about half a second, so that packets which come at random are not taken for an
+//! overload. A change that chance cannot explain is followed at once if it shows in two periods running. The
+//! burst in which a stalled host catches up does not count as a change.
 
 use super::detector::SIGNIFICANT;
 use crate::{Count, Queued, Rate, Span, Time};
 
-/// A little under two ticks.
+/// The least time between two readings of the counts, which is a little under two ticks.
 const PERIOD: Span = Span::millis(45);
 const SMOOTHED_OVER: Span = Span::millis(500);
 
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(super) struct Load {
-    /// Traffic that will not slow down, and traffic that will.
+    /// The traffic that will not slow down.
     pub firm: Rate,
+    /// The heavy TCP or QUIC traffic, which takes whatever rate it is given.
     pub bulk: Rate,
     pub bulk_flows: f64,
 }
@@ -38,16 +39,19 @@ impl std::iter::Sum for Load {
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct LoadMeter {
     pub load: Load,
-    /// The load in the last period alone, and its packets a second.
+    /// The load in the last period alone.
     pub latest: Load,
+    /// The packets a second that were sent in the last period.
     pub packets: f64,
     last: Option<(Time, Count, Queued)>,
-    /// When the firm load last kept to its mean, that mean, and the bytes by which it has since fallen short of it.
+    /// The latest dip of the firm load: when it began, the mean load then, and the bytes by which the load
+    /// has since fallen short of that mean.
     lull: (Time, Rate, f64),
 }
 
 impl LoadMeter {
-    /// `queued` is absent while traffic does not go through the flow queue, whose counts then stand still.
+    /// Takes the latest counts. `queued` is `None` while traffic does not go through the flow queue, whose
+    /// counts then stand still.
     pub fn read(&mut self, now: Time, sent: Count, queued: Option<Queued>) {
         let (then, sent_before, before) = *self.last.get_or_insert((now, sent, queued.unwrap_or_default()));
         if now - then < PERIOD {
@@ -84,7 +88,7 @@ impl LoadMeter {
         self.load.bulk_flows = if self.load.bulk > 0.0 { queued.bulk_flows.max(1.0) } else { 0.0 };
     }
 
-    /// The firm load of a period, less what only makes up for a lull just before it.
+    /// The firm load of a period, less any part that only makes up for a dip just before it.
     fn without_backlog(&mut self, now: Time, seconds: f64, firm: Rate) -> Rate {
         if self.lull.2 <= 0.0 || now - self.lull.0 > SMOOTHED_OVER {
             self.lull = (now, self.load.firm, 0.0);
@@ -95,7 +99,8 @@ impl LoadMeter {
         firm - late.max(0.0)
     }
 
-    /// Traffic begins to go through the flow queue, which has counted this much in earlier spells.
+    /// Call this when traffic begins to go through the flow queue. `queued` has the queue's counts from
+    /// earlier spells, which must not be taken for new traffic.
     pub fn start_queue(&mut self, queued: Queued) {
         self.last.iter_mut().for_each(|last| last.2 = queued);
     }
@@ -105,7 +110,8 @@ impl LoadMeter {
 mod tests {
     use super::*;
 
-    /// The load after each 50 ms, given the packets of 1,000 bytes that were firm, bulk, and dropped of those.
+    /// The load after each period of 50 ms. Each period is given as its firm packets, its bulk packets, and
+    /// how many of them all were dropped. Packets have 1,000 bytes.
     fn loads(periods: &[[u64; 3]]) -> Vec<Load> {
         let (mut meter, mut sent, mut queued) = (LoadMeter::default(), Count::default(), Queued::default());
         meter.read(Time(0), sent, Some(queued));

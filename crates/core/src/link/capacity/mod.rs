@@ -1,26 +1,34 @@
-//! How much a link can carry for us, and how fast traffic is let into it.
+//! Finds how much a link can carry for us, and decides how fast traffic is let into it.
 //!
 //! # The model
-//! Somewhere along a tunnel is a **bottleneck**: a queue or a policer with a rate. Other people's traffic may share
-//! it, and so may other tunnels of this node (an **uplink**). Beside that, a tunnel may lose packets, change its delay
-//! or stall, whatever we send.
+//! Somewhere along a tunnel is a **bottleneck**: a queue or a policer with a rate. Other people's traffic may
+//! share it. So may other tunnels of this node, and it is then called an **uplink**. Apart from its
+//! bottleneck, a tunnel may lose packets, change its delay or stall, whatever we send.
 //!
 //! There are three experiments:
-//! - a **train** is a burst of padding. It shows the line's rate, and how much of that other people take;
-//! - a **trial** follows a sign of congestion, and sends less. It shows whose congestion it is, and sets a **limit**;
-//! - a **probe** sends more than the limit, and either runs into it again or refutes it.
+//! - A **train** is a burst of dummy packets. It shows the rate of the **line**, and how much of that rate
+//!   other people take.
+//! - A **trial** follows a sign of congestion, and sends less for a moment. It shows whether the congestion
+//!   is ours, and if so sets a **limit**.
+//! - A **ramp** raises the load past the limit, and either runs into the limit again or refutes it. Where
+//!   there is too little traffic for that, dummy packets called **filler** make up the load.
 //!
-//! They give two numbers. The **room** is what grants may promise. A route moves only once a minute, so too much room
-//! costs a minute of loss, and any doubt lowers it. The **pace** is what is let in now. Too low a pace drops traffic at
-//! once, so only congestion sets one, and traffic that it holds back keeps testing it.
+//! They give two numbers. The **room** is what grants may promise. A route moves only once a minute, so too
+//! much room costs a minute of loss, and any doubt lowers it. The **pace** is the rate that is let into the
+//! link now. Too low a pace drops traffic at once, so only congestion sets one, and the traffic that it holds
+//! back keeps testing it.
 //!
 //! # Invariants
-//! 1. A limit is no more than arrived while the bottleneck was never idle. Delay alone, far under the line's rate, sets none
-//!    unless it grows steadily.
-//! 2. A limit goes once more has passed than a bucket can have held, or once a train shows that its cause has gone.
-//! 3. A queue that our load does not explain leaves no room until a train finds some. It moves no traffic.
-//! 4. Loss is not the path's own until a trial has said so, unless it is too slight to try or the tunnel has failed.
-//! 5. All padding is paid for from the node's allowance, and a link that is asked for no more than it carries gets none.
+//! 1. A limit is no higher than the rate that arrived while the bottleneck was never idle. Far under the
+//!    line's rate, delay alone sets no limit unless it grows steadily.
+//! 2. A limit is dropped once more has passed than a policer's bucket can explain, or once a train shows that
+//!    its cause has gone.
+//! 3. A queue that our load does not explain leaves no room until a train finds some. It moves no traffic
+//!    that is already there.
+//! 4. Loss does not count as the path's own until a trial has said so, unless it is too slight for a trial or
+//!    the tunnel has failed.
+//! 5. Trains and filler are paid for from the node's allowance. A link that is asked for no more than it
+//!    carries gets neither.
 
 mod bottleneck;
 mod bucket;
@@ -57,22 +65,26 @@ use crate::{Count, Queued, Rate, Span, Time};
 
 /// A flow is bulk while it takes this share of a link's traffic.
 pub const BULK_SHARE: f64 = 0.01;
-/// How long a measurement takes to come back, beyond the round trip. Hellos are hurried for so long after a surge of load.
+/// How long a measurement may take to come back, beyond the round trip. Hellos are also hurried for this long
+/// after a surge of load.
 const ANSWERED_WITHIN: Span = Span::millis(600);
 /// Traffic goes through the flow queue for this long after it last nearly filled the link.
 const QUEUED_FOR: Span = Span::secs(30);
-/// A link is in trouble for this long after it has queued.
+/// A link counts as troubled for this long after it has queued, and its trains then come out of the smaller
+/// allowance. A policer also counts as newly found for this long.
 const TROUBLED_FOR: Span = Span::secs(3);
 /// A link grants nothing for this long after a queue that its own load does not explain.
 const CLOSED_FOR: Span = Span::secs(4);
-/// A link is jammed for this long after a standing queue has lost packets.
+/// A link counts as *jammed* for this long after a standing queue on it has lost packets.
 const JAMMED_FOR: Span = Span::secs(1);
 
+/// All that one link knows and does about its capacity.
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Capacity {
-    /// Only watches: no pace, padding or extra hellos.
+    /// The link only watches its samples. It sets no pace, and sends no trains, filler or extra hellos.
     passive: bool,
-    /// The tunnel is too slow for its control traffic. A train would only fill the queue that it is sent to explain.
+    /// The tunnel is too slow even for its control traffic. A train would only add to the queue that it was
+    /// sent to explain.
     pub slow: bool,
     /// The tunnel drops large packets, so loss without a queue says nothing of its rate.
     pub has_hole: bool,
@@ -83,47 +95,61 @@ pub(crate) struct Capacity {
     rtt: Span,
     /// The jitter of the round trip, as the epoch measures it.
     pub trip_jitter: Span,
-    /// When the last sample came, and whether the far host was then dropping data.
+    /// When the last sample came.
     heard: Time,
+    /// The far host was dropping data unread at the last sample.
     overrun: bool,
-    /// When loss began that a trial is to explain.
+    /// When the present loss began, if it is of a kind that a trial should explain.
     losing_since: Option<Time>,
     troubled_until: Time,
     closed_until: Time,
     jammed_until: Time,
-    /// Another link of this node is jammed, and both have been jammed together since this one was last calm.
+    /// Another link of this node is jammed now.
     beside_jam: bool,
+    /// This link and another have been jammed at the same time, and this link has not been calm since.
     shared_jam: bool,
     /// When another link of this node last sent filler.
     beside_filler: Option<Time>,
-    /// When this link last ran a probe, and when packets left of which it lost many more than it had been losing.
+    /// When this link last ran a ramp.
     probed_at: Option<Time>,
+    /// When the last packets left of which this link lost over twice its usual share.
     hurt_at: Option<Time>,
-    /// The node is finding out which links share an uplink.
+    /// The node is sending trains to find out which of its links share an uplink.
     beside_test: bool,
     train: Option<Train>,
     trains_sent: u8,
-    /// What this link's own trains have shown, which still holds if it leaves an uplink.
+    /// What this link's own trains have shown of its line. That still holds if the link turns out not to
+    /// share an uplink.
     own_line: Line,
     feeler: Feeler,
-    /// Cars and filler sent so far, the filler that is paid for in this tick, and when its next packet is due.
+    /// The number of cars and packets of filler sent in this epoch.
     filler_sent: u64,
+    /// The rate of filler that has been paid for in this tick.
     filler: Rate,
+    /// The time up to which that filler has been sent.
     filler_at: Time,
+    /// The time up to which that filler has been paid for.
     filler_until: Time,
-    /// When a hello is to leave that asks for an answer at once.
+    /// When to send a hello that asks for an answer at once.
     hello_at: Option<Time>,
-    /// Hellos are hurried until these times: after a surge of load, and after the start of a queue.
+    /// Hellos are hurried until this time, because the load has surged or a queue has formed beside bulk
+    /// flows.
     surge_until: Time,
+    /// Hellos are hurried until this time, because a queue may be starting.
     watched_until: Time,
+    /// Traffic goes through the node's flow queue until this time.
     queued_until: Time,
     pace: Option<Rate>,
-    /// This link has felt another's train, on a line of this rate, and is to send one of its own.
+    /// This link has felt another link's train, and is to send one of its own to confirm that they share an
+    /// uplink. The value is the rate of the other link's line. It is also set to repeat a test that spoke
+    /// against an uplink.
     owed_train: Option<Rate>,
     membership: Option<Membership>,
-    /// Bytes of data: sent so far and in the last tick, and by the rest of the uplink.
+    /// The meter's count of the bytes of data sent. It is `None` until the first tick of an epoch.
     sent: Option<u64>,
+    /// The bytes of data sent in the last tick.
     sent_in_tick: u64,
+    /// The bytes of data that the other links of the uplink have sent.
     siblings_sent: u64,
 }
 
@@ -134,12 +160,13 @@ impl Capacity {
         capacity
     }
 
-    /// Takes a capacity from the configuration or the state file, or none, in place of what was learned.
+    /// Replaces the learned limit with a capacity from the configuration or the state file, or with none.
     pub fn set_hint(&mut self, now: Time, capacity: Option<Rate>) {
         self.bottleneck.set_hint(now, capacity.filter(|rate| rate.is_normal() && *rate > 0.0));
     }
 
-    /// Forgets all but what is known of the bottleneck.
+    /// Forgets what belongs to the epoch. What is known of the bottleneck and the uplink is kept, and so is
+    /// the schedule of trains.
     pub fn end_epoch(&mut self, now: Time) {
         self.bottleneck.interrupt(now);
         let Self { passive, bottleneck, schedule, trains_sent, membership, .. } = *self;
@@ -150,11 +177,12 @@ impl Capacity {
         self.sent.is_some()
     }
 
+    /// Whether this link measures its bottleneck. Of the links that share an uplink, only one does.
     fn leads(&self) -> bool {
         self.membership.is_none_or(|membership| membership.leads)
     }
 
-    /// All that the bottleneck is offered.
+    /// The load on the bottleneck: this link's own, or that of its whole uplink.
     fn load(&self) -> Load {
         self.membership.map_or(self.meter.load, |membership| membership.load)
     }
@@ -182,7 +210,7 @@ impl Capacity {
         }
     }
 
-    /// Asks whether the link could carry `rate` in all.
+    /// Asks whether the link could carry a total of `rate`.
     pub fn measure(&mut self, now: Time, rate: Rate) {
         self.schedule.ask(now, rate + self.load().offered() - self.meter.load.offered());
     }
@@ -196,7 +224,8 @@ impl Capacity {
         self.detector.jitter()
     }
 
-    /// A delay up to this long may be chance. An idle link knows its round trip's jitter sooner than its own direction's.
+    /// The longest delay that may be mere jitter. The round trip's jitter counts too, because an idle link
+    /// learns that sooner than the jitter of its own direction.
     fn noise(&self) -> Span {
         self.detector.noise().max(self.trip_jitter * 2)
     }
@@ -206,7 +235,8 @@ impl Capacity {
         self.bottleneck.is_congested(now)
     }
 
-    /// True if our traffic may be filling the tunnel: it is congested, or we use nearly all that other people leave.
+    /// True if our traffic may be filling the tunnel: it is congested or jammed, or we use nearly all the
+    /// capacity that other people's traffic leaves.
     pub fn may_be_full(&self, now: Time) -> bool {
         let taken = |limit: Limit| limit.is_shared() && ALIKE * self.load().offered() > limit.available;
         let shares = self.beside_jam && self.detector.standing().is_some()
@@ -236,7 +266,8 @@ impl Capacity {
         self.pace.filter(|&pace| pace < UNHINDERED)
     }
 
-    /// Whether traffic wants as much as the pace gives it.
+    /// Whether the pace is holding traffic back, or very nearly: the link is offered about as much as the
+    /// pace, or more.
     pub fn is_holding_back(&self) -> bool {
         self.paced_at().is_some_and(|pace| GAIN * self.meter.load.offered() > pace)
     }
@@ -262,7 +293,8 @@ impl Capacity {
         self.meter.read(now, sent, self.pace.map(|_| queued()));
         let rose = self.meter.latest.offered() > (ALIKE * ALIKE * before).max(self.bottleneck.capacity());
         if rose && self.meter.packets > BUSY && self.paced_at().is_none() || self.flood(now).is_some() {
-            // An idle link may have had no sample for long, and that silence is not the flood's.
+            // An idle link may have had no sample for a long time. That silence must not be put down to the
+            // flood, so it is counted from the start of the surge.
             self.heard = if self.is_surging(now) { self.heard } else { now };
             self.surge_until = now + ANSWERED_WITHIN;
         }
@@ -277,7 +309,8 @@ impl Capacity {
         }
     }
 
-    /// The pace for a flood that keeps out even the hellos that would measure it. It halves until they are echoed again.
+    /// The pace for a *flood*: a surge so large that it keeps out even the hellos that would measure it. The
+    /// pace halves in every [`LAG`] until hellos are echoed again. It is `None` if there is no flood.
     fn flood(&self, now: Time) -> Option<Rate> {
         let silence = now - self.heard - self.rtt - ANSWERED_WITHIN / 2;
         let (firm, least) =
@@ -304,16 +337,18 @@ impl Capacity {
         pace
     }
 
-    /// Adds its own counts to those of a hello that leaves now.
+    /// Adds the counts that this module keeps to those noted for a hello that is leaving.
     pub fn complete(&self, sent: Sent) -> Sent {
         Sent { filler: self.filler_sent, siblings: self.siblings_sent, ..sent }
     }
 
-    /// Learns from a sample, and says what explains its queue and loss. `overrun` says that the far host is dropping data.
+    /// Learns from a sample, and returns what explains its queue and loss. `overrun` says that the far host
+    /// is dropping data unread.
     pub fn observe(&mut self, now: Time, mut it: Sample, overrun: bool, rtt: Span) -> Diagnosis {
         (self.rtt, self.heard, self.overrun) = (rtt, now, overrun);
         if !self.bottleneck.is_probing() {
-            // A train overfills any shallow buffer, and that is no congestion.
+            // A train overfills any shallow buffer, and that is no congestion. So its cars are taken out of
+            // the sample.
             self.train.iter_mut().for_each(|train| train.counted = train.counted + it.filler);
             it.all = it.all - it.filler;
         }
@@ -324,9 +359,10 @@ impl Capacity {
         if queued {
             self.troubled_until = now + TROUBLED_FOR;
         }
-        // The queue that our own surge has left is explained.
+        // A queue that is not shrinking may be other people's, unless a surge of our own has just left it.
         let stands = queued && it.queue + self.detector.noise() > it.queue_before && !self.is_surging(now);
-        // A resting link has so few hellos that one must do. Other tunnels' paces may empty the queue before the next.
+        // A resting link has so few hellos that a single one must do as evidence of a queue. The paces of
+        // other tunnels may empty the queue before the next.
         let glimpsed = it.length > HELLO_INTERVAL * 2 && it.queue > self.noise() + NOTABLE_QUEUE * 2;
         if (stands || glimpsed)
             && ALIKE * it.offered() < self.bottleneck.line.rate.max(BUSY * FILLER_BYTES as f64)
@@ -347,7 +383,8 @@ impl Capacity {
             self.bottleneck.observe(now, it, &mut self.detector, load, rtt);
         }
         if !self.is_load_light() && it.queue > it.queue_before {
-            // The next hellos tell a queue from jitter, and everyone on the link waits until they have.
+            // Only the next hellos can tell a queue from jitter, and all traffic on the link waits in that
+            // queue until they have. So they are hurried.
             if it.queue > self.detector.noise() + NOTABLE_QUEUE / 2 {
                 self.watched_until = now + rtt + LAG;
             }

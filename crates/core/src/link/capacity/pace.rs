@@ -1,30 +1,37 @@
-//! How fast traffic is let into a bottleneck, so that the queue forms in this node, where light flows can pass it.
+//! Sets the *pace*, the rate at which traffic is let into a bottleneck. The queue then forms in this node,
+//! where light flows can pass heavy ones, and not in the tunnel.
 
 use super::estimate::{ALIKE, GAIN, Limit};
 use super::load::Load;
 use crate::{Rate, Span};
 
-/// A pace that is faster than any tunnel. Traffic goes through the flow queue only to have its bulk flows counted.
+/// A pace that is faster than any tunnel. With it, traffic goes through the flow queue only to have its bulk
+/// flows counted.
 pub const UNHINDERED: Rate = 1e12;
-/// The share of a limit that is let in. The rest is for control packets and for error.
+/// The share of a limit that is let in. The rest is left for control packets and for errors of measurement.
 const USABLE: f64 = 0.98;
-/// The most of the pace that is given up to empty the tunnel's queue.
+/// The largest share of the pace that is given up to empty the tunnel's queue.
 pub(super) const MOST_DRAIN: f64 = 0.25;
-/// How old the news of a queue is, beyond the round trip.
+/// How old a measurement of the queue is by the time that it is acted on, beyond the round trip.
 pub(super) const LAG: Span = Span::millis(100);
 
-/// The share of the pace to give up, so that a queue of ours goes in two rounds of news.
+/// The share of the pace to give up so that our `queue` in the tunnel empties within twice the time that a
+/// measurement takes.
 pub(super) fn drain(queue: Span, rtt: Span) -> f64 {
     (queue.as_secs() / (2.0 * (rtt + LAG).as_secs())).min(MOST_DRAIN)
 }
 
-/// Nothing if holding traffic back would only hand its share of the line to other people.
+/// The pace for this limit and load. It is `None` if holding our traffic back would only hand its share of
+/// the line to other people.
 pub(super) fn pace(limit: Limit, load: Load, drain: f64) -> Option<Rate> {
     let usable = USABLE * limit.available * (1.0 - drain);
-    // Traffic that will not slow down is not held back while it fits. The pace would drop what the tunnel might carry.
+    // Firm traffic, which will not slow down, is not held back while it fits. The pace would drop packets
+    // that the tunnel might have carried.
     let firm = GAIN * load.firm;
     if limit.is_shared() {
-        // A shared queue drops far less of it than the pace would, and other people's TCP takes all that bulk yields.
+        // On a shared line only bulk is paced, and only while a fair part of the line is left. The shared
+        // queue drops far less firm traffic than the pace would, and other people's TCP takes all that our
+        // bulk gives up.
         (load.bulk > 0.0 && usable > firm.max((ALIKE - 1.0) * limit.rate)).then_some(usable)
     } else if drain == 0.0 && load.bulk == 0.0 && load.firm < limit.rate {
         Some(GAIN * limit.rate)
@@ -33,11 +40,12 @@ pub(super) fn pace(limit: Limit, load: Load, drain: f64) -> Option<Rate> {
     }
 }
 
-/// One link's part of the pace of an uplink. Firm traffic goes first, and bulk flows share the rest equally.
+/// One link's part of an uplink's pace, given its `own` load and that of `all` the links. Firm traffic goes
+/// first, and bulk flows share the rest equally.
 pub(super) fn share(pace: Rate, own: Load, all: Load) -> Rate {
     let spare = pace - all.firm;
     if spare < 0.0 {
-        // An idle link must be able to start.
+        // Even an idle link gets a small part, or its traffic could never start.
         (pace * own.firm / all.firm).max((1.0 - USABLE) * pace)
     } else if own.bulk_flows > 0.0 {
         own.firm + spare * own.bulk_flows / all.bulk_flows

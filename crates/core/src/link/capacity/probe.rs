@@ -1,40 +1,44 @@
-//! Tests a limit, or a doubt that there is room, with sustained traffic. No policer lets that through.
+//! A *ramp* tests a limit, or a doubt that there is room, with sustained traffic. A policer lets a train
+//! through, but not a ramp.
 //!
-//! The load is raised along a gentle ramp. Traffic that the pace holds back follows the ramp by itself, and otherwise
-//! filler makes up the difference. The first sign of congestion ends the probe, before much is queued or lost.
+//! The load is raised gently. Traffic that the pace holds back follows the ramp by itself, and otherwise
+//! filler makes up the difference. The first sign of congestion ends the ramp, before much is queued or lost.
 
 use super::estimate::{ALIKE, GAIN, Limit, ROUGHLY};
 use super::pace::LAG;
 use crate::link::sample::Sample;
 use crate::{Rate, Span};
 
-/// While a bucket may be paying for it, the load stays within this factor of the limit. What is lost when the bucket
-/// runs dry is the excess.
+/// While a policer's bucket may be what lets the extra load pass, the load stays within this factor of the
+/// limit. All of the excess is lost when the bucket runs dry.
 const GENTLE: f64 = ALIKE * ALIKE;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Probe {
-    /// What is believed to pass.
+    /// The limit that is being tested.
     pub from: Limit,
+    /// The load that the ramp has reached.
     pub level: Rate,
     /// How much the level rises in a second, as a share of the bottleneck's rate.
     slope: f64,
-    /// The load that is to pass.
+    /// The load that must pass for the ramp to succeed.
     top: Rate,
-    /// Whether filler is sent.
+    /// Whether filler is sent to bring the load up to the level.
     pub fills: bool,
     /// For how long the level has been as high as it may go.
     levelled: Span,
 }
 
 impl Probe {
-    /// `wanted` is the load to test with filler. Without it, the traffic tests just enough to refute the limit.
+    /// `wanted` is the load to test with filler. Without it no filler is sent, and the traffic need only pass
+    /// by enough to refute the limit.
     pub fn new(from: Limit, slope: f64, wanted: Option<Rate>) -> Self {
         let top = (ALIKE * from.available).max(wanted.unwrap_or(0.0));
         Self { from, level: from.available, slope, top, fills: wanted.is_some(), levelled: Span::ZERO }
     }
 
-    /// `freely` says that no bucket need be feared.
+    /// Raises the level for the time that the sample covers. `freely` lets it rise beyond [`GENTLE`] times
+    /// the limit.
     pub fn climb(&mut self, it: &Sample, freely: bool) {
         let most = match () {
             () if !freely => GENTLE * self.from.rate,
@@ -46,8 +50,9 @@ impl Probe {
         self.levelled = if self.level < most { Span::ZERO } else { self.levelled + it.length };
     }
 
-    /// Whether the probe can show no more, since this load has reached the top or has not followed the ramp.
-    /// Filler is to prove room for a whole hold, so it stays at the top for a while.
+    /// Whether the ramp can show no more, because the load that the link is `carrying` has reached the top or
+    /// has not followed the level. `overdrawn` says that no bucket can explain what has passed. A ramp with
+    /// filler must prove room for a whole hold, so it stays at the top for a while.
     pub fn is_over(&self, carrying: Rate, overdrawn: bool, rtt: Span) -> bool {
         let has_stayed = self.levelled > rtt + LAG * 3;
         let falls_short = carrying < GAIN * GAIN * self.from.available;
@@ -59,7 +64,7 @@ impl Probe {
 mod tests {
     use super::*;
 
-    /// The level after each 200 ms of a probe from 1 MB/s.
+    /// The level in MB/s after each 200 ms of a ramp that starts at 1 MB/s.
     fn levels(wanted: Option<Rate>, offered: f64, freely: bool) -> Vec<Rate> {
         let mut probe = Probe::new(Limit::exclusive(1e6), 0.2, wanted);
         let climb = |_| {

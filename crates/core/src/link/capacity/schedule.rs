@@ -1,48 +1,62 @@
-//! When a link gets a train, and how long a one.
+//! Decides when a link is sent a train, and how long a train.
 //!
-//! A train needs a reason: more is wanted of the link than it is known to carry, or a limit is still in doubt. It also
-//! needs a rest since the last one, unless that has brought news. The rest grows to half a minute, which bounds both the
-//! cost of trains and the time for which a gain of capacity goes unnoticed.
+//! A train needs a reason: more is wanted of the link than it is known to carry, or a limit is still in
+//! doubt. It must also wait for an interval after the last train. That interval grows to half a minute while
+//! the link's room does not change, which bounds both the cost of trains and the time for which a gain of
+//! capacity goes unnoticed.
 
 use super::bottleneck::{Bottleneck, RAREST_TEST};
 use super::estimate::{ALIKE, GAIN, ROUGHLY};
 use crate::link::sample::FILLER_BYTES;
 use crate::{Rate, Span, Time};
 
-/// The rest after a train that brought no news, and the factor by which it grows while nothing changes.
+/// The interval between trains just after the link's room has changed.
 const FIRST_INTERVAL: Span = Span::millis(250);
+/// The factor by which the interval grows with each train while the room stays the same.
 const INTERVAL_GROWTH: u64 = 4;
-/// The longest rest while a mere doubt keeps out traffic that asks for room.
+/// The longest interval while traffic that asks for room is kept out by a mere suspicion of other people's
+/// traffic.
 const INTERVAL_IN_DOUBT: Span = Span::secs(5);
-/// A train fills the line for this long, or for so many times the jitter, within a bound that nearly any buffer holds.
+/// How long a train usually takes to pass the bottleneck.
 const USUAL: Span = Span::millis(6);
+/// How long a train takes on a line that our traffic fills, unless the line is a shared uplink.
 const ON_A_FULL_LINE: Span = Span::millis(4);
+/// Through jitter, a train is made to last this many times the jitter.
 const TIMES_JITTER: u64 = 24;
+/// The longest that a train lasts, unless twice the jitter is more. Nearly any buffer holds this much.
 const LONGEST: Span = Span::millis(32);
-/// The packets in a train. The bound doubles with each train that falls short, up to the most.
+/// The number of cars in the shortest train that is planned.
 const FEWEST_CARS: f64 = 8.0;
+/// The usual bound on the cars that a link is sent in quick succession. Through heavy jitter, it doubles with
+/// each train that falls short.
 const MANY_CARS: f64 = 200.0;
+/// No train has more cars than this.
 const MOST_CARS: f64 = 1000.0;
-/// Other people's traffic may hide in a line that is several times what a newcomer asks for, so this many times is measured.
+/// A train looks for this many times the room that new traffic asks for. Other people's traffic may hide in a
+/// line that is several times as fast as the request.
 const FOR_A_NEWCOMER: f64 = 4.0;
 
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Schedule {
-    /// The most that admission has lately asked for, and when.
+    /// The highest total rate that admission has lately asked the link to carry.
     asked: Rate,
     asked_at: Time,
-    /// When the last train left, and the last that every link of the node listened for.
+    /// When the last train left.
     last: Time,
+    /// When the last train left for which the node's other links were to send feelers.
     pub last_with_feelers: Option<Time>,
+    /// How long the next train must usually wait after the last.
     interval: Span,
-    /// The cars since the last pause of a second.
+    /// The number of cars sent since the last second without a train.
     spent: usize,
-    /// The capacity that was believed when the last train left, and the load that it was to find room for.
+    /// The link's room when the last train left or reported.
     believed: Rate,
+    /// The rate that the last train was to find room for.
     needed: Rate,
-    /// Trains in a row that have left the link unmeasured, and short of that load.
+    /// The number of trains in a row that have neither measured the line nor shown that it carries the
+    /// `needed` rate.
     misses: i32,
-    /// The most that the line can be by the last train, if that could tell.
+    /// Twice the upper bound on the line's rate that the last train gave, if it gave one.
     most: Option<Rate>,
 }
 
@@ -50,7 +64,7 @@ pub(super) struct Schedule {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Order {
     pub cars: usize,
-    /// The rate at which it is expected to pass.
+    /// The rate at which the train is expected to pass.
     pub rate: Rate,
 }
 
@@ -61,33 +75,35 @@ impl Schedule {
         }
     }
 
+    /// The highest rate that has been asked for in the last second, or zero.
     pub fn asked(&self, now: Time) -> Rate {
         if now - self.asked_at <= Span::secs(1) { self.asked } else { 0.0 }
     }
 
-    /// The same over the longest rest, since an ingress that has been refused asks again only now and then.
+    /// The rate that was last asked for, if that was within the longest interval between trains. An ingress
+    /// that has been refused asks again only now and then.
     pub fn asked_lately(&self, now: Time) -> Rate {
         if now - self.asked_at <= RAREST_TEST { self.asked } else { 0.0 }
     }
 
-    /// Takes over what has been asked of another link of the uplink.
+    /// Takes over what has been asked of another link of the same uplink.
     pub fn merge(&mut self, now: Time, other: &Self) {
         if other.asked_at > self.asked_at && other.asked(now) > 0.0 {
             self.ask(other.asked_at, other.asked);
         }
     }
 
-    /// The room to look for.
+    /// The rate that the next train should find room for, given the link's load.
     fn need(&self, now: Time, offered: Rate) -> Rate {
         (ROUGHLY * offered).max(offered + FOR_A_NEWCOMER * (self.asked(now) - ALIKE * offered))
     }
 
-    /// Whether another train could show much more of the line.
+    /// Whether another train could show the line to be much faster than the known rate `line`.
     pub fn may_show_more(&self, line: Rate) -> bool {
         self.most.is_none_or(|most| most > 2.0 * ALIKE * ALIKE * line)
     }
 
-    /// Whether the last train was sent because of news.
+    /// Whether the interval is still at its shortest, as it is just after the link's room has changed.
     pub fn is_fresh(&self) -> bool {
         self.interval <= FIRST_INTERVAL
     }
@@ -96,6 +112,7 @@ impl Schedule {
         if now - self.last > Span::secs(1) { 0 } else { self.spent }
     }
 
+    /// Whether the link's room has changed markedly since the last train.
     fn has_news(&self, bottleneck: &Bottleneck) -> bool {
         let room = bottleneck.room();
         (room - self.believed).abs() > (ALIKE - 1.0) * room.max(self.believed).max(bottleneck.rate() / 2.0)
@@ -103,7 +120,8 @@ impl Schedule {
 
     pub fn is_due(&self, now: Time, bottleneck: &Bottleneck, offered: Rate) -> bool {
         let (need, asked, room) = (self.need(now, offered), self.asked(now), bottleneck.room());
-        // A load that is near a limit keeps testing it, unless the line's own rate accounts for the limit.
+        // A load of over half a limit is a reason to test it. If the limit is just the line's own rate, the
+        // load must nearly reach it.
         let near_limit = if bottleneck.is_plain() { GAIN } else { 2.0 } * offered > bottleneck.capacity();
         let unchecked = bottleneck.line.exact
             && need * ALIKE * ALIKE > bottleneck.capacity()
@@ -117,13 +135,16 @@ impl Schedule {
             || asked > room && bottleneck.left.is_some() && now - self.last >= INTERVAL_IN_DOUBT
             || self.has_news(bottleneck) && now - self.last >= FIRST_INTERVAL
             || !bottleneck.is_measured() && need > 2.0 * self.needed;
-        // Links that share an uplink unawares keep congesting each other, so the train that would tell cannot wait for calm.
+        // Links that share an uplink without knowing it keep congesting each other. So the train that would
+        // reveal the uplink cannot wait for the congestion to end.
         let unexplained = bottleneck.paces(now) && !bottleneck.is_plain() && !bottleneck.is_adjusting();
         !bottleneck.is_congested(now) && waited && wanted
             || unchecked && (unexplained || !bottleneck.is_congested(now))
     }
 
-    /// `most_bytes` is what the node's allowance can ever give. A train on a `shared` uplink also tests who shares it.
+    /// Plans the next train, or returns `None` if too many cars have just been sent. `most_bytes` is the most
+    /// that the node's allowance can ever pay for at once. On a `shared` uplink, the train also tests which
+    /// links share it.
     pub fn order(
         &self,
         now: Time,
@@ -132,7 +153,8 @@ impl Schedule {
         (jitter, shared): (Span, bool),
         most_bytes: f64,
     ) -> Option<Order> {
-        // A policer's line may be a thousand times its limit.
+        // The train is sized for at most twice the limit, because the line behind a policer may be a thousand
+        // times as fast.
         let rate = match bottleneck.limit {
             Some(limit) => bottleneck.line.rate.clamp(limit.rate, 2.0 * limit.rate),
             None if bottleneck.line.exact => bottleneck.line.rate,
@@ -142,7 +164,8 @@ impl Schedule {
         };
         let (growth, size) = (f64::from(self.misses).exp2(), FILLER_BYTES as f64);
         let lasts = (jitter * TIMES_JITTER).clamp(USUAL, LONGEST.max(jitter * 2)).as_secs();
-        // A full link's own queue passes for jitter, and all that it carries would wait behind a long train.
+        // A full link gets a short train whatever its jitter. Its own queue looks like jitter, and all its
+        // traffic would wait behind a long train.
         let is_full = bottleneck.limit.is_some()
             && bottleneck.is_plain()
             && GAIN * offered > rate
@@ -170,14 +193,15 @@ impl Schedule {
         let missed = !bottleneck.is_measured() && bottleneck.line.rate < self.needed;
         self.misses = if missed { self.misses.saturating_add(1).min(INTERVAL_GROWTH as i32) } else { 0 };
         if !bottleneck.is_measured() {
-            // A longer train may follow at once, while trains can still grow.
+            // While the line is unmeasured, a longer train may follow at once, unless this one fell short and
+            // showed nothing new.
             self.interval = if !missed || bottleneck.line.rate > ALIKE * self.believed {
                 Span::ZERO
             } else {
                 self.interval
             };
         }
-        // What a train has shown is no reason for the next.
+        // A change of the room that a train itself has found is no reason for another train.
         self.believed = bottleneck.room();
     }
 }

@@ -1,4 +1,4 @@
-//! Sends a link's trains, its filler and the hellos that time them, and acts on what a train shows.
+//! Sends a link's trains, its filler and the hellos that feel for trains, and acts on what each train shows.
 
 use super::detector::{BUSY, NOTABLE_QUEUE};
 use super::estimate::{ALIKE, GAIN, Line};
@@ -12,23 +12,24 @@ use crate::link::sample::{FILLER_BYTES, FILLER_ZEROS};
 use crate::wire::{Packet, Reach};
 use crate::{Rate, Span, Time};
 
-/// What the control thread can send beside its other work: 100 Mbit/s.
+/// The highest rate of filler, 100 Mbit/s. The control thread can send that much beside its other work.
 const MOST_FILLER: Rate = 12.5e6;
 /// Filler leaves in clumps this far apart.
 const CLUMP: Span = Span::millis(1);
 
-/// A hello that feels for the queue of a train, on this link or another.
+/// A hello that measures the queue that a train makes. The train may be on this link or on another.
 #[derive(Clone, Copy, Debug, Default)]
 pub(super) struct Feeler {
-    /// When it is to leave, and then when it did.
+    /// When the feeler is to leave. Once it has been echoed, this is when it did leave.
     at: Option<Time>,
-    /// The queue that the hello before it met, and how much more it met itself.
+    /// The queue that the last hello before the train met.
     pub before: Span,
+    /// How much more queue than `before` the feeler met, once it has been echoed.
     pub rise: Option<Span>,
 }
 
 impl Capacity {
-    /// The load that is a reason to measure.
+    /// The link's load, if there is enough of it to be a reason for a train. Otherwise it is zero.
     pub(super) fn busy_load(&self) -> Rate {
         if self.meter.packets > BUSY || self.membership.is_some() {
             self.load().offered().max(self.meter.latest.offered() / ALIKE)
@@ -52,12 +53,13 @@ impl Capacity {
             && (owed || self.leads() && self.schedule.is_due(now, &self.bottleneck, self.busy_load()))
     }
 
-    /// Whether the next train is long enough to be felt on other links, which must then listen for it.
+    /// Whether the next train will be long enough to be felt on the node's other links, which must then send
+    /// feelers.
     pub(super) fn needs_feelers(&self) -> bool {
         self.bottleneck.is_measured() || self.owed_train.is_some()
     }
 
-    /// The train to send, if the allowance that applies can pay for it.
+    /// The train to send and the allowance that pays for it, if that allowance has enough left.
     fn order<'a>(
         &self,
         now: Time,
@@ -82,7 +84,7 @@ impl Capacity {
         self.order(now, allowances, false).is_some()
     }
 
-    /// Starts the train that is wanted, if the node can afford it. Gives the time at which hellos are to feel for it.
+    /// Starts a train, if the node can afford it. Returns the time at which the feelers are to leave.
     pub(super) fn start_train(&mut self, now: Time, allowances: &mut Allowances, late: bool) -> Option<Time> {
         let (order, allowance) = self.order(now, allowances, late)?;
         allowance.spend(now, order.cars * FILLER_BYTES);
@@ -100,13 +102,14 @@ impl Capacity {
         Some(now + lasts / 2)
     }
 
-    /// Has a hello leave `at`, to feel for a train.
+    /// Schedules a hello to leave `at` this time, and measure the queue of a train.
     pub(super) fn send_feeler(&mut self, at: Time) {
         (self.feeler.at, self.feeler.rise) = (Some(at), None);
         self.hello_at = Some(at).filter(|_| self.is_up());
     }
 
-    /// Takes the queue that a hello met. True if that hello was feeling for a train.
+    /// Takes the `queue` that was met by the hello which `left` at this time. Returns whether that hello was
+    /// a feeler.
     pub fn hear_echo(&mut self, left: Time, queue: Span) -> bool {
         let Feeler { at, before, rise } = &mut self.feeler;
         let feeling = rise.is_none() && at.is_some_and(|at| at <= left && left - at < TICK);
@@ -123,7 +126,7 @@ impl Capacity {
         self.finish_train(now);
     }
 
-    /// Acts on the train once all its answers are in, or overdue.
+    /// Acts on the link's train, once its report and the echoes that count its cars have come or are overdue.
     pub(super) fn finish_train(&mut self, now: Time) {
         let is_over = |it: &mut Train| it.is_accounted_for() || now - it.first.0 > self.rtt + ANSWERED_WITHIN;
         let Some(train) = self.train.take_if(is_over) else { return };
@@ -133,14 +136,16 @@ impl Capacity {
             self.load().offered().max(self.meter.latest.offered()),
         );
         if self.overrun {
-            // The far host did not count the data that it dropped from among the cars.
+            // The far host did not count the data that it dropped from among the cars, so its upper bound may
+            // be too low.
             reach.most = Rate::INFINITY;
         }
         line.reported(reach);
         self.own_line.reported(reach);
         let Feeler { at, before, rise } = self.feeler;
         if before > self.detector.noise().max(train.lasts) {
-            // The train met a queue, so it cannot have found room.
+            // There was a queue before the train, so the train shows the line's rate but cannot show any
+            // room.
             self.bottleneck.line = line;
         } else {
             let met = at.zip(rise.map(|rise| before + rise)).filter(|_| line.exact);
@@ -148,7 +153,8 @@ impl Capacity {
             let wanted =
                 (ALIKE * self.schedule.asked_lately(now)).min(line.exactly().unwrap_or(Rate::INFINITY));
             let doubted = self.bottleneck.hear_train(now, line, left).filter(|from| {
-                // Filler proves room that is asked for and that no train can show. Traffic tests a limit by itself.
+                // A ramp with filler is started only to prove room that has been asked for, and that no train
+                // can show. Traffic that presses on a limit tests it without filler.
                 let trains_fail = self.bottleneck.left.is_some()
                     && self.schedule.last_with_feelers.is_some()
                     && !self.schedule.is_fresh()
@@ -172,7 +178,7 @@ impl Capacity {
         self.schedule.reported(&self.bottleneck, reach.most);
     }
 
-    /// Pays for the filler of the next tick. A probe that the node cannot afford ends.
+    /// Pays for the next tick's filler. If the node cannot afford it, or the host runs `late`, the ramp ends.
     pub(super) fn buy_filler(&mut self, now: Time, allowances: &mut Allowances, late: bool) {
         let missing = if self.leads() { self.bottleneck.filled_to() - self.load().offered() } else { 0.0 };
         self.filler = missing.clamp(0.0, MOST_FILLER);
@@ -182,13 +188,13 @@ impl Capacity {
             self.filler = 0.0;
         } else if bytes > 0 {
             allowances.sound.spend(now, bytes);
-            // A host that has fallen behind does not make up for it.
+            // A host that has fallen behind with its filler does not catch up in a burst.
             (self.filler_at, self.filler_until) =
                 (self.filler_at.max(Time(now.0.saturating_sub(CLUMP.0))), now + TICK);
         }
     }
 
-    /// When [`Self::add_car_or_filler`] or [`Self::wants_hello`] next has something.
+    /// When [`Self::add_car_or_filler`] or [`Self::wants_hello`] next has something to send.
     pub fn due(&self) -> Time {
         if self.is_leaving() { Time(0) } else { self.hello_at.unwrap_or(Time::NEVER).min(self.filler_due()) }
     }
@@ -202,7 +208,8 @@ impl Capacity {
         self.train.is_some_and(|train| train.is_leaving())
     }
 
-    /// Whether a hello is to leave now, and ask for an answer at once. It tells the far end that a train has passed.
+    /// Whether a hello that asks for an answer at once is to leave now. It waits for the last car of a train,
+    /// because it tells the far end that the train has passed.
     pub fn wants_hello(&mut self, now: Time) -> bool {
         !self.is_leaving() && self.hello_at.take_if(|at| *at <= now).is_some()
     }

@@ -1,9 +1,10 @@
-//! Measures a link with a few milliseconds' worth of padding, sent back to back. Its packets are called cars.
+//! Measures a link with a *train*: a few milliseconds' worth of dummy packets, called *cars*, sent back to
+//! back.
 //!
-//! The far end reports the rate at which they arrive, with the data among them. The line is at least that fast. Since
-//! a bottleneck spaces the cars evenly and a stall leaves one gap, the rate without the longest gap is about the
-//! most that the line can be. A hello follows the train, and the queue that it meets shows how much other traffic came
-//! in behind the cars.
+//! The far end reports the rate at which the cars arrive, counting the data among them. The line is at least
+//! that fast. A bottleneck spaces the cars evenly, while a stall leaves one long gap. So the rate without the
+//! longest gap is about the most that the line can be. A hello follows the train, and the queue that it meets
+//! shows how much other traffic came in behind the cars.
 
 use std::ops::Range;
 
@@ -13,14 +14,18 @@ use crate::link::sample::{FILLER_BYTES, FILLER_ZEROS, Tally};
 use crate::wire::{Car, Reach};
 use crate::{Rate, Span, Time};
 
-/// Hosts deliver packets in batches, so a train says nothing of rates at which it would be shorter than this.
+/// Hosts deliver packets in batches of about this length. So a train cannot prove a rate at which it would
+/// pass in less time.
 const BATCH: Span = Span(500);
-/// A train gives an upper bound only if it lasted this long, or has so many cars that chance cannot space them.
+/// A train gives an upper bound on the line's rate only if it took this long to pass, or is [`LARGE`].
 const LONG: Span = Span::millis(3);
+/// A train of this many cars is too large for chance to space them evenly. It gives an upper bound if it
+/// lasts for two batches.
 const LARGE: usize = 100;
-/// No car for this long means that the train has passed, unless a hello has said so sooner.
+/// The far end takes a train to have passed once no car has come for this long, unless a hello has said so
+/// sooner.
 const PASSED: Span = Span::millis(100);
-/// Stamps are no more exact than this.
+/// The error to allow for in the time of a packet's arrival.
 const STAMP_ERROR: Span = Span(50);
 
 /// A train of ours.
@@ -29,13 +34,15 @@ pub(super) struct Train {
     number: u8,
     cars: usize,
     cars_left: usize,
-    /// How long it is expected to fill the bottleneck.
+    /// How long the train is expected to take to pass the bottleneck.
     pub lasts: Span,
-    /// When the first car left and when the last did, each with the bytes of data that had been sent by then.
+    /// When the first car left, and the bytes of data that the link had sent by then.
     pub first: (Time, u64),
+    /// When the latest car left, and the bytes of data that the link had sent by then.
     last: (Time, u64),
-    /// The cars that samples have accounted for, and the far end's report.
+    /// The cars that samples have accounted for so far, and how many of those were lost.
     pub counted: Tally,
+    /// The far end's report on the train, once it has come.
     pub report: Option<Reach>,
 }
 
@@ -71,9 +78,13 @@ impl Train {
         Some(Car { train: self.number, zeros: FILLER_ZEROS })
     }
 
-    /// Bounds on what other people leave of a line of this `rate`, of which we send `offered`. A hello that left `at`
-    /// met this `queue`, of which `noise` may have been chance. With no traffic at all, the train's queue shortens by the time
-    /// that passes. Nothing if the buffer did not hold the train.
+    /// Lower and upper bounds on the rate that other people's traffic leaves us, on a line of this `rate` to
+    /// which we send `offered`. It is `None` if the hello left too early or too late, or the buffer did not
+    /// hold the whole train.
+    ///
+    /// The hello that followed the train left `at` and met this `queue`, of which `noise` may have been
+    /// chance. With no other traffic, the train's queue would have shortened by just the time between the
+    /// train and the hello.
     pub fn left(
         &self,
         rate: Rate,
@@ -87,11 +98,12 @@ impl Train {
             .then(|| left(queue)..left(queue - noise))
     }
 
-    /// What the far end's report shows of the line, given the link's mean load.
+    /// The bounds on the line's rate that the far end's report proves, given the link's mean `load`.
     pub fn reach(&self, load: Rate) -> Reach {
         let Reach { least, most } = self.report.unwrap_or(Reach { least: 0.0, most: Rate::INFINITY });
-        // A train that arrived about as fast as this host could send it has not found the line's rate.
-        // The mean load cannot say how fast that was: TCP comes in bursts, and may have sent nothing meanwhile.
+        // A train that arrived about as fast as this host sent it has not found the line's rate. The data
+        // sent among the cars is counted exactly. The mean load would not do, because TCP comes in bursts and
+        // may have sent nothing meanwhile.
         let sent = self.bytes() + self.last.1.wrapping_sub(self.first.1) as f64;
         let outran = sent > ALIKE * ALIKE * most * (self.last.0 - self.first.0).as_secs();
         let shortest = if self.is_large() { BATCH * 2 } else { LONG };
@@ -101,7 +113,7 @@ impl Train {
     }
 }
 
-/// The neighbour's train.
+/// Measures the neighbour's train as its cars arrive.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Arrivals(Option<Arriving>);
 
@@ -109,10 +121,11 @@ pub(crate) struct Arrivals(Option<Arriving>);
 struct Arriving {
     train: u8,
     first: Time,
-    /// The latest car, and the count of data ahead of it.
+    /// When the latest car arrived, and the bytes of data that had arrived ahead of it.
     last: (Time, u64),
-    /// All that has come since the first car, and the part that came with the longest gap.
+    /// The bytes of cars and data that have arrived since the first car.
     bytes: u64,
+    /// The longest gap between two cars, and the bytes that arrived in it, the later car included.
     gap: (Span, u64),
 }
 
@@ -129,12 +142,12 @@ impl Arrivals {
         }
     }
 
-    /// The report on a train that has passed by `now`. Jitter may have squeezed it, so that much time is added to
-    /// the least.
+    /// Returns the report on a train that has passed by `now`. Jitter may have squeezed the cars together, so
+    /// the lower bound assumes that they took longer by `jitter`.
     pub fn report(&mut self, now: Time, jitter: Span) -> Option<Reach> {
         let Arriving { first, last, bytes, gap, .. } = self.0.take_if(|it| now - it.last.0 > PASSED)?;
         if bytes == 0 {
-            // Only one car found room, so the queue was full already.
+            // Only one car arrived, so the queue was already full.
             return Some(Reach { least: 0.0, most: 0.0 });
         }
         let spread = last.0 - first;
@@ -149,7 +162,8 @@ impl Arrivals {
 mod tests {
     use super::*;
 
-    /// What ten cars show that leave `sent` microseconds apart and arrive at these times.
+    /// The lower and upper bound, in cars a second, from ten cars that leave `sent` microseconds apart and
+    /// arrive at these times.
     fn reach(sent: u64, arrives: impl Fn(u64) -> u64) -> [f64; 2] {
         let (mut train, mut arrivals) =
             (Train::new(Time(0), 0, Order { cars: 10, rate: 1e6 }), Arrivals::default());

@@ -1,10 +1,15 @@
-//! Shares out the node's padding, finds the links that have one bottleneck, and has one of each such uplink act for all.
+//! Finds the links of this node that share one bottleneck, an *uplink*, and has one link of each uplink
+//! measure it for all. It also gives the links their turns at sending trains.
 //!
-//! RFC 8382 groups flows whose delays vary alike. Here that would group tunnels of one size that one herd has filled,
-//! so the delay is varied on purpose: halfway through a train's passage, a hello leaves on every link. A link whose
-//! hello is held up as long as the train's own has felt it. Two links share an uplink if each has felt the other, which
-//! also tells an uplink from a wide port that a narrow tunnel merely crosses. They part after two misses in a row.
-//! Until then, each takes the other for other people's traffic.
+//! RFC 8382 groups flows whose delays vary alike. Here that would also group separate tunnels of one size
+//! that were all filled at once. So the delay is varied on purpose: halfway through a train's passage, a
+//! hello called a *feeler* leaves on every link. A link has *felt* the train if its feeler is held up about
+//! as long as the one on the train's own link.
+//!
+//! Two links share an uplink if each has felt the other's train. Requiring both also tells an uplink from a
+//! wide port that a narrow tunnel merely crosses. The links part again after two tests in a row in which one
+//! does not feel the other. Links that share an uplink without knowing it take each other for other people's
+//! traffic.
 
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BTreeSet};
@@ -18,19 +23,23 @@ use super::{ANSWERED_WITHIN, Capacity, UplinkId};
 use crate::link::allowance::Allowances;
 use crate::{LinkId, Rate, Time};
 
-/// Two links part once so many tests in a row say so. One may be chance.
+/// Two links of an uplink part once this many tests in a row say that they share nothing. One such test may
+/// be chance.
 const MISSES: u8 = 2;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Uplinks {
-    /// The link whose train is out, and when the hellos leave.
+    /// The test in progress: the index of the link whose train is out, and when the feelers leave.
     test: Option<(usize, Time)>,
-    /// Hellos left on every link at the last tick, so the queues before a train are known.
+    /// Hellos left on every link at the last tick, so each link will know what its queue was before a train.
     primed: bool,
-    /// The link that sent the last train. The others have their turns first.
+    /// The index of the link that sent the last train. All the other links have their turns before it sends
+    /// again.
     last: usize,
-    /// The second link has felt a train of the first. With the misses that would undo that.
+    /// Has an entry for `(a, b)` if link `b` has felt a train of link `a`. The value is how many more tests
+    /// in a row would have to miss to undo that.
     felt: BTreeMap<(usize, usize), u8>,
+    /// The indices of the links of each uplink.
     groups: Vec<Vec<usize>>,
 }
 
@@ -38,7 +47,7 @@ pub(crate) struct Uplinks {
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Membership {
     pub id: UplinkId,
-    /// All that the uplink is offered.
+    /// The load of all the uplink's links together.
     pub load: Load,
     /// Whether this link's hellos and trains measure the uplink.
     pub leads: bool,
@@ -53,7 +62,8 @@ fn at<L: AsMut<Capacity>>(links: &mut [Option<L>], index: usize) -> &mut Capacit
 }
 
 impl Uplinks {
-    /// Call it at every tick, between [`Capacity::count`] and [`Capacity::pace`]. `late` says that the host is short of time.
+    /// Call this at every tick, between [`Capacity::count`] and [`Capacity::pace`]. `late` says that the host
+    /// is short of processor time.
     pub fn tick<L: AsMut<Capacity>>(
         &mut self,
         now: Time,
@@ -79,7 +89,8 @@ impl Uplinks {
             if !link.wants_train(now) {
                 continue;
             }
-            // Two trains at once would each pass for the other's echo. A late host spares itself the other links' hellos.
+            // Only one train with feelers may be out at a time, or a feeler could not tell which train had
+            // held it up. A host that runs late sends no feelers on the other links, to save itself the work.
             let with_feelers = link.needs_feelers() && !late;
             if with_feelers && !(primed && self.test.is_none()) {
                 waiting |= !primed && link.can_afford_train(now, allowances);
@@ -97,13 +108,14 @@ impl Uplinks {
         }
     }
 
-    /// The link is about to be removed.
+    /// Takes a link out of its uplink. Call it before the link is removed.
     pub fn forget<L: AsMut<Capacity>>(&mut self, now: Time, link: LinkId, links: &mut [Option<L>]) {
         self.test.take_if(|test| test.0 == link.index());
         self.felt.retain(|&(from, to), _| from != link.index() && to != link.index());
         self.regroup(now, links);
     }
 
+    /// Once the feelers of a test have been echoed or are overdue, notes which links felt the train.
     fn read_test<L: AsMut<Capacity>>(&mut self, now: Time, links: &mut [Option<L>]) {
         let mut answered = || each(links).all(|(_, link)| !link.is_up() || link.feeler.rise.is_some());
         let is_over =
@@ -111,7 +123,8 @@ impl Uplinks {
         let Some((tested, _)) = self.test.take_if(is_over) else { return };
         let own = at(links, tested);
         let (noise, before, rate) = (own.detector.noise(), own.feeler.before, own.bottleneck.line.rate);
-        // A queue that is there already may be full, or growing by itself.
+        // The test proves nothing if the tested link had a long queue before the train. That queue may have
+        // been full, or growing by itself.
         let Some(rise) = own.feeler.rise.filter(|rise| before <= noise.max(*rise * 2)) else { return };
         let (mut with, mut without) = (vec![tested], Vec::new());
         for (index, link) in each(links).filter(|(index, _)| *index != tested) {
@@ -119,7 +132,8 @@ impl Uplinks {
             let Some(theirs) = link.feeler.rise.filter(|theirs| telling && *theirs < rise + rise / 2) else {
                 continue;
             };
-            // A link cannot be behind a narrower bottleneck than it has passed.
+            // A link that has passed a far higher rate than the tested line's cannot be behind the same
+            // bottleneck.
             if theirs >= rise / 2 && link.bottleneck.line.rate < ROUGHLY * rate {
                 with.push(index);
                 self.felt.insert((tested, index), MISSES);
@@ -139,9 +153,12 @@ impl Uplinks {
         self.regroup(now, links);
     }
 
-    /// No train fits into a full queue. But a jammed link that passes far less than its line's rate shares that queue,
-    /// and does so with links that meet the same one. Equal buffers give equal queues too, so only as many are taken as
-    /// one line can have passed. A wrong choice still empties the queues, and trains then correct it.
+    /// Finds uplinks that are already full, where no train would fit into the queue.
+    ///
+    /// A jammed link that passes far less than its line's rate shares its queue with something, and links
+    /// that meet a queue of the same length are the likely partners. Separate buffers of one size also give
+    /// equal queues, so links are joined only as far as one line can have passed their total. A wrong choice
+    /// still empties the queues, and trains then correct it.
     fn compare_queues<L: AsMut<Capacity>>(&mut self, now: Time, links: &mut [Option<L>]) {
         let mut queues: Vec<_> = each(links)
             .filter(|(_, link)| link.leads())
@@ -184,7 +201,8 @@ impl Uplinks {
         }
     }
 
-    /// Links that share a queue meet it together, so those whose long queues are far apart do not.
+    /// Parts links whose recent queues differ widely. Links that share a bottleneck would meet the same
+    /// queue.
     fn part_by_queues<L: AsMut<Capacity>>(&mut self, now: Time, links: &mut [Option<L>]) {
         let known = self.felt.len();
         self.felt.retain(|&(from, to), _| {
@@ -196,8 +214,9 @@ impl Uplinks {
         }
     }
 
-    /// A shallow buffer or a policer delays no hello, but a probe that fills it makes the other links lose packets too.
-    /// Filler then stops at once, and links that began to lose together with the probing one share its uplink.
+    /// Finds uplinks whose bottleneck is a policer or a shallow buffer, which delays no feeler. A ramp that
+    /// fills such a bottleneck makes the other links lose packets too. So filler stops as soon as another
+    /// link loses, and links that began to lose together with the ramping one are taken to share its uplink.
     fn watch_probes<L: AsMut<Capacity>>(&mut self, now: Time, links: &mut [Option<L>]) {
         let filling = each(links).any(|(_, link)| link.filler > 0.0);
         let mut hurt = Vec::new();
@@ -238,7 +257,8 @@ impl Uplinks {
         if groups == self.groups {
             return;
         }
-        // What several links passed together says nothing of a part of them.
+        // When an uplink breaks up, what its links passed together says nothing of any part of them. So they
+        // forget it.
         let is_whole =
             |old: &&Vec<usize>| groups.iter().any(|new| old.iter().all(|index| new.contains(index)));
         for &index in self.groups.iter().filter(|old| !is_whole(old)).flatten() {
@@ -249,7 +269,8 @@ impl Uplinks {
             }
         }
         for members in groups.iter().filter(|members| !self.groups.contains(members)) {
-            // Each member's limit was what the others left it. Only the line is known of the whole.
+            // Each member's limit was only what the other members left it. So a new uplink starts from the
+            // best-known line, and not from their limits.
             let lines = members.iter().map(|&index| at(links, index).bottleneck.line);
             let mut bottleneck = Bottleneck::default();
             bottleneck.line = lines.max_by_key(|line| (line.exact, line.rate as u64)).unwrap_or_default();
@@ -272,14 +293,18 @@ impl Uplinks {
     }
 }
 
-/// The link that carries the most leads, and the others take what it believes. Its lead must be clear before it takes over.
+/// Picks the link that leads an uplink, and copies what the leader knows of the bottleneck to all the
+/// members. The link that carries the most leads, but it must carry twice as much as the present leader to
+/// take over.
 fn act_as_one<L: AsMut<Capacity>>(now: Time, members: &[usize], links: &mut [Option<L>]) {
     let load: Load = members.iter().map(|&index| at(links, index).meter.load).sum();
     let sent: u64 = members.iter().map(|&index| at(links, index).sent_in_tick).sum();
     let led = members.iter().copied().find(|&index| at(links, index).membership.is_some_and(|it| it.leads));
     let weight = |index: &usize| {
         let link = at(links, *index);
-        // A link that loses more than the others has a loss of its own, unless the loss came with a queue or is yet to be tried.
+        // A link that loses more than the others has a loss of its own, and so makes a poor leader. But a
+        // link that is jammed, or whose loss awaits a trial, may be showing the uplink's congestion, and is
+        // preferred.
         let carried: Rate = link.meter.load.offered() * (1.0 - link.detector.loss).powi(16) + 1.0;
         (
             link.is_up(),
