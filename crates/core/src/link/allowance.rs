@@ -21,7 +21,7 @@ pub(crate) struct Allowance {
 
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Allowances {
-    /// Pays for trains and filler on links that have not queued lately.
+    /// Pays for filler, and for trains on links that have not queued lately.
     pub sound: Allowance,
     /// Pays for all padding, and for trains on links that have just queued or from a host that runs late.
     pub troubled: Allowance,

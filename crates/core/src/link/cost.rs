@@ -1,14 +1,16 @@
-//! The delay in a link's cost: distance, and other people's queues and jitter. Also the penalty on a link that
-//! keeps failing.
+//! The delay in a link's cost: its distance, and other people's queues and jitter. This module also has the
+//! penalty on a link that keeps failing.
 //!
-//! Every change of a cost is news to the whole network, and may make equal paths swap. So the cost follows a large
-//! change at once, is corrected a few times in the seconds after it, and then stands until the next one.
+//! Every change of a cost is news to the whole network, and may make routes swap between equal paths. So the
+//! cost follows a large change at once, is corrected a few times in the seconds after it, and then stands
+//! until the next large change.
 
 use super::delay::Recent;
 use super::sample::USUAL_LENGTH;
 use crate::{Metric, Span, Time};
 
-/// Added to every link's cost. Forwarding takes time too, and of two equal paths the one with fewer hops is the safer.
+/// This is added to every link's cost. Forwarding takes time too, and of two equal paths the one with fewer
+/// hops is the safer.
 const PER_HOP: Span = Span(20);
 /// A penalty of 30 s. It is longer than any real path, so a link that has it is used only if there is no other way.
 pub(crate) const LAST_RESORT: Metric = Metric(30_000_000);
@@ -42,7 +44,7 @@ impl Metric {
     }
 }
 
-/// What one of our hellos met on its way out.
+/// The delay that one of our hellos met on its way to the neighbour.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Met {
     /// The link's one-way delay with empty queues.
@@ -60,6 +62,7 @@ pub(crate) struct Cost {
     total: Span,
     /// The part of `total` that is distance and not queueing.
     distance: Span,
+    /// The last few delays, whose median keeps a single late hello out of the cost.
     recent: Recent,
     sampled: Time,
     /// The mean of the delay since its last large change.
@@ -82,7 +85,7 @@ impl Cost {
         Self { total, distance: total, recent: Recent::all(total), sampled: now, mean: total, samples: 0 }
     }
 
-    /// Whether more samples like this one could change the cost.
+    /// Whether this delay is so far from the announced one that more like it could change the cost.
     pub fn is_surprised_by(&self, met: Met) -> bool {
         apart(met.delay, self.total) > band(met.least) + met.jitter * 2
     }
@@ -90,13 +93,14 @@ impl Cost {
     pub fn sample(&mut self, now: Time, Met { least, delay, jitter, most_foreign }: Met) {
         let band = band(least);
         if least + band + jitter * 2 < self.distance {
-            // The path has become shorter, and the earlier samples say nothing of it.
+            // The underlay's path has become shorter, and the earlier samples say nothing of the new one.
             *self = Self::new(now, least * 2);
         }
         if now - self.sampled < USUAL_LENGTH {
             return;
         }
-        // Our own load may hide a fall of the delay, but it must never pass for a rise.
+        // Delay that our own load may have caused must never raise the cost. It may keep the cost from
+        // falling.
         self.recent.push(delay.min(self.total.max(least + most_foreign)));
         let delay = self.recent.median().max(least);
         if apart(delay, self.mean) > band * FINER + (delay.min(self.mean) - least) {
@@ -115,7 +119,8 @@ impl Cost {
         };
         let correcting = self.samples <= SAMPLES && self.samples.is_power_of_two();
         let margin = match () {
-            // Under jitter the least delay creeps down for ever, and the path is no shorter for that.
+            // Under jitter, the least delay ever seen keeps creeping down although the path is no shorter. So
+            // once the corrections are over, a change must exceed the jitter too.
             () if wanted == least && counted == Span::ZERO => {
                 band / FINER + if correcting { Span::ZERO } else { jitter }
             }
@@ -136,6 +141,7 @@ impl Cost {
         self.total - self.distance
     }
 
+    /// The announced distance without [`PER_HOP`]: half the round trip with empty queues.
     pub fn half_trip(&self) -> Span {
         self.distance.min(MOST_DELAY)
     }
@@ -159,7 +165,8 @@ const BRIEF_SHUN: Span = Span::millis(6500);
 /// The longest term, however often the link has failed.
 pub(crate) const LONGEST_SHUN: Span = Span::secs(20);
 
-/// Keeps traffic off a link that fails again soon after it returns.
+/// Keeps traffic off a link that fails again soon after it returns. Each time that it returns, such a link is
+/// *shunned* for a term, in which its cost includes [`SHUNNED`].
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Shun {
     /// The number of failures in a row.
@@ -256,7 +263,7 @@ mod tests {
         assert_eq!(changes, [(0, 5_020), (20, 40_020), (40, 5_020)]);
     }
 
-    /// The highest cost in ms, on a link of 6 ms whose hellos meet these delays.
+    /// The highest cost that a link of 6 ms has, in ms, while its hellos meet these delays.
     fn highest(delays_ms: &[u64], most_foreign: Span) -> u32 {
         let (least, mut cost) = (Span::millis(6), Cost::new(Time(0), Span::millis(12)));
         let sample = |(step, &ms): (u64, _)| {

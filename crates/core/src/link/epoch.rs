@@ -12,9 +12,11 @@ use super::sample::{Diagnosis, Mark, Sample, Sampler, Sent};
 use crate::wire::{Echo, Hello};
 use crate::{Arrival, Count, Port, Span, Time};
 
-/// Hellos remembered until their echo: enough for a round trip of six seconds at one a tick.
+/// The most hellos that are remembered until their echo. That is enough for a round trip of six seconds, at
+/// one hello a tick.
 const DEPARTURES: usize = 256;
-/// RFC 9616, 3.3, with a bound that suits hellos five times a second.
+/// A longer round trip than this is discarded, as in RFC 9616, 3.3, but with a bound that suits five hellos a
+/// second.
 const LONGEST_RTT: Span = Span::secs(20);
 
 #[derive(Clone)]
@@ -32,37 +34,43 @@ pub(crate) struct Epoch {
     pub arriving_train: Arrivals,
     pub sender: Sender,
     pub receiver: Receiver,
+    /// The number of packets other than data that were sent in this epoch.
     pub control_sent: u64,
     pub control_received: u64,
-    /// The padding among those.
+    /// How many of the `control_sent` packets were padding.
     pub padding_sent: u32,
     pub padding_received: u32,
     pub neighbour_drained: bool,
     pub neighbour_reads_ecn: bool,
     pub neighbour_delay: Span,
     pub neighbour_saturated: bool,
-    /// Data left, and arrived, in the last load interval. A flood of it can keep out even the hellos that would say so.
+    /// Data was sent in the last few tenths of a second.
     pub sending: bool,
+    /// Data arrived in the last few tenths of a second. A flood of data can keep out the very hellos that
+    /// would report it.
     receiving: bool,
-    /// Its bytes a second, in the busier direction.
+    /// The recent rate of data in bytes a second, in the busier direction.
     pub data_rate: f64,
-    /// When each hello left that has yet to be echoed, and what had been sent by then.
+    /// For each hello that has yet to be echoed: when it left, and what had been sent by then.
     departures: VecDeque<(Time, Sent)>,
     sampler: Sampler,
-    /// The outbound queue that the last timed hello met, trains aside.
+    /// The outbound queue that the last timed hello met. Hellos that feel for a train are left out.
     queue: Span,
-    /// The meter at the last tick.
+    /// The meter's counts of data sent and received, at the last tick.
     counted: Option<(Count, Count)>,
-    /// The meter at the start of the present load interval and of the one before.
+    /// The time and the counts of data sent and received, at the start of the previous load interval and of
+    /// the present one. Each interval lasts about as long as the gap between hellos.
     load_marks: [(Time, Count, Count); 2],
 }
 
-/// Whether the hello left soon after the one that it echoes came. A long hold lets the clocks' drift into a round trip.
+/// Whether the hello left soon after the arrival of the one that it echoes. Only then does it give a round
+/// trip, because over a long wait the two clocks' drift would spoil the result.
 pub(super) fn is_answer(hello: &Hello) -> bool {
     hello.echo.is_some_and(|echo| Span(hello.stamp.wrapping_sub(echo.arrived).into()) <= HELLO_INTERVAL * 2)
 }
 
-/// The round trip and the outbound difference of stamps that a hello's echo gives.
+/// The round trip that a hello's echo gives, if any. The second value is the neighbour's clock at the arrival
+/// of our hello, less our clock at its departure.
 pub(super) fn round_trip(hello: &Hello, arrived: Time) -> Option<(Span, u32)> {
     let echo = hello.echo?;
     let whole = Span((arrived.0 as u32).wrapping_sub(echo.stamp).into());
@@ -111,7 +119,7 @@ impl Epoch {
             || self.echoes_are_overdue(now) && (self.sending || self.receiving)
     }
 
-    /// What to tell the neighbour about a hello of its own.
+    /// The echo to send back for one of the neighbour's hellos.
     pub fn echo(&self, hello: &Hello, arrival: Arrival) -> Echo {
         Echo {
             stamp: hello.stamp,
@@ -122,8 +130,8 @@ impl Epoch {
         }
     }
 
-    /// Whether the neighbour is alive but has missed several hellos in a row, as it does behind a badly overloaded
-    /// queue or a very lossy line. That is just when measurements are needed.
+    /// Whether the neighbour is alive but has failed to echo several hellos in a row, as happens behind a
+    /// badly overloaded queue or on a very lossy line. That is just when measurements are needed most.
     pub fn echoes_are_overdue(&self, now: Time) -> bool {
         let patience = self.delay.rtt() + HELLO_INTERVAL * 2 + self.liveness.grace;
         let overdue = self.departures.front().is_some_and(|(oldest, _)| now - *oldest > patience);
@@ -138,7 +146,8 @@ impl Epoch {
         self.departures.push_back((now, capacity.complete(sent)));
     }
 
-    /// Gives the sample that the hello's echo ends, if any, and what explains its queue and loss.
+    /// Takes the neighbour's hello. If its echo completes a sample, returns that sample and its diagnosis.
+    /// `lateness` is how late this host's timers have lately run.
     pub fn hear_hello(
         &mut self,
         hello: &Hello,
@@ -175,9 +184,11 @@ impl Epoch {
         if let Some(queue) = queue {
             let (least, delay, jitter) =
                 (self.delay.base() / 2, self.delay.one_way(queue), self.delay.jitter());
-            // News makes hosts late, so a queue that this host's lateness can explain must never become news.
+            // News makes hosts run late. So a delay that this host's lateness can explain must not raise the
+            // cost, which would be more news.
             let delay = if delay < least + lateness { delay.min(least + self.cost.queue()) } else { delay };
-            // A link that we keep busy queues long before it is full. On any other, jitter at least is not our doing.
+            // On a link that we keep busy, our own traffic queues long before the link is full, so no delay
+            // is put down to others. Under a light load all of it is, and in between only the jitter is.
             let most_foreign = match () {
                 () if capacity.may_be_full(now) || capacity.is_busy() => Span::ZERO,
                 () if capacity.is_load_light() => delay,

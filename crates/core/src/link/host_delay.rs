@@ -1,27 +1,31 @@
-//! How long packets lie in this node before a forwarding thread runs, as under a CPU quota.
+//! Measures how long packets wait in this node before a forwarding thread runs, as they do under a CPU quota.
 //!
-//! Every path through a slow node is that much slower, so the delay belongs in the cost of its links. But routing's own
-//! work also makes packets wait, and a change of cost is more work for every node. Hosts that are all short of time
-//! would keep each other so. Therefore a host is *charged* for its delay only if it is far slower than its neighbours,
-//! which hear the same news and do the same work.
+//! Every path through a slow node is that much slower, so the delay belongs in the cost of its links. But
+//! routing's own work also makes packets wait, and a change of cost is more work for every node. Hosts that
+//! are all short of time would then keep each other overloaded. Therefore a host is *charged* for its delay
+//! only if it is far slower than its neighbours, which hear the same news and do the same work.
 //!
-//! Control packets wait as data does, so the measurement goes on after the traffic has left.
+//! Control packets wait as data does, so the measurement goes on after the traffic has left a slow host.
 
 use crate::{Span, Time, Waited};
 
-/// The delay is the median of so many means of about a second. One stall, however long, does not move it.
+/// The delay is the median of this many means, each over about a second. So one stall, however long, does not
+/// move it.
 const SECONDS: usize = 7;
+/// The shortest time that one mean covers.
 const PERIOD: Span = Span::millis(900);
-/// The charge rises once so many medians in a row have called for it.
+/// The charge rises only once this many medians in a row have called for it.
 const CONFIRMATIONS: u8 = 4;
-/// A host is slow if packets wait this long, beyond [`TIMES_NEIGHBOURS`] times as long as in most of its neighbours.
+/// A host is slow if its delay exceeds this plus [`TIMES_NEIGHBOURS`] times the upper quartile of its
+/// neighbours' delays.
 const SLOW: Span = Span::millis(4);
 const TIMES_NEIGHBOURS: u64 = 4;
-/// An ordinary host takes up to this long to wake a thread, which is reported as no delay at all.
+/// An ordinary host takes up to this long to wake a thread. Such a delay is reported as zero.
 const ORDINARY: Span = Span::millis(1);
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct HostDelay {
+    /// When the present period began, and the meter's counts then.
     mark: Option<(Time, Waited)>,
     means: [Span; SECONDS],
     /// How many medians in a row have called for a higher charge.
@@ -34,18 +38,21 @@ pub(crate) struct HostDelay {
 /// What a node's links must know of its host.
 #[derive(Clone, Copy, Debug, Default)]
 pub(crate) struct Host {
-    /// How long packets wait. The neighbours are told, and compare their own delays with it.
+    /// How long packets wait in this host. The neighbours are told, and compare their own delays with it.
     pub delay: Span,
-    /// What is added to the cost of each link for that.
+    /// What is added to the cost of each link because the host is slow.
     pub charge: Span,
-    /// The host has lately dropped data for want of time, which is no fault of the tunnel that brought it.
+    /// The host has lately dropped data because it had no time to read it. That loss is no fault of the
+    /// tunnel that brought the data.
     pub overrun: bool,
-    /// About the latest that a timer has run in the last seconds. A shorter queue on a link may be the host's own doing.
+    /// About the most by which a timer has run late in the last few seconds. A delay on a link that is
+    /// shorter than this may be the host's own doing.
     pub lateness: Span,
 }
 
 impl HostDelay {
-    /// Says whether the charge has changed. `neighbours` gives the delays that they report.
+    /// Takes the meter's latest counts, and returns whether the charge has changed. `neighbours` gives the
+    /// delays that the neighbours report.
     pub fn sample(&mut self, now: Time, waited: Waited, neighbours: impl Iterator<Item = Span>) -> bool {
         if std::mem::replace(&mut self.overruns, waited.overruns) != waited.overruns {
             self.overran(now);
@@ -101,7 +108,8 @@ impl HostDelay {
 mod tests {
     use super::*;
 
-    /// The charge in milliseconds after each second, given each second's mean in microseconds, and the neighbours' delays in milliseconds.
+    /// The charge in ms after each second, given each second's mean wait in µs and the neighbours' delays in
+    /// ms.
     fn charges(means: &[u64], neighbours: &[u64]) -> Vec<u64> {
         let (mut host, mut waited, mut now) = (HostDelay::default(), Waited::default(), Time(0));
         host.sample(now, waited, std::iter::empty());

@@ -1,24 +1,26 @@
 //! Slows the hellos of a link that nothing depends on just now. Most links of a dense network carry no data.
 //!
-//! A link *rests* while both ends say that they are willing. They then take turns: one opens with a hello, the other
-//! answers it, and opens the next exchange itself. So each end sends a hello a second, and every other one that it hears
-//! has been held briefly enough to give a round trip.
+//! A link *rests* while both ends say that they are willing. They then take turns. One end opens an exchange
+//! with a hello, and the other answers it and later opens the next exchange. So each end sends about one
+//! hello a second. Every second hello that it hears is a prompt answer, which gives a round trip.
 //!
-//! Invariant: a resting link only confirms what is known. Whatever could change a route wakes it, and is then measured
-//! at the full rate: data, a missing hello, an unusual round trip, or news of a failure anywhere.
+//! Invariant: a resting link only confirms what is already known. Anything that could change a route wakes
+//! the link, and is then measured at the full rate of hellos: data, a missing hello, an unusual round trip,
+//! or news of a failure anywhere.
 
 use super::liveness::{HELLO_INTERVAL, MOST_PATIENCE, PROBED_AFTER};
 use crate::{Span, Time};
 
-/// A hello says that its sender is willing by asking for this patience.
+/// A hello says that its sender is willing to rest by asking for this patience.
 pub(super) const RESTING_PATIENCE: Span = Span::secs(4);
-/// Longer than the corrections of a new cost take, and than the gaps in a thin flow.
+/// How long a link stays awake after it was last disturbed. That outlasts the corrections of a new cost, and
+/// the gaps in a thin flow.
 const AWAKE_FOR: Span = Span::secs(8);
 /// How long the end that leads waits between answering one exchange of hellos and opening the next.
 const LEADERS_TURN: Span = Span::millis(900);
 /// How long the other end waits. The two waits differ, so that two exchanges that run at once soon become one.
 const FOLLOWERS_TURN: Span = Span::millis(600);
-/// A link with a longer round trip would take too long to be found dead.
+/// A link with a longer round trip than this never rests, because it would take too long to be found dead.
 const LONGEST_RTT: Span = Span::millis(400);
 
 #[derive(Clone, Debug)]
@@ -37,13 +39,14 @@ pub(crate) struct Rest {
     due: Time,
 }
 
-/// How much longer than usual the gap between hellos can be: a turn, and two more waits for a round of hellos.
+/// How much longer than usual the gap between hellos can be on a resting link: a turn, a round trip, and two
+/// more waits for a round of hellos.
 fn longer_by(rtt: Span) -> Span {
     LEADERS_TURN + rtt + HELLO_INTERVAL * 5 / 2
 }
 
 impl Rest {
-    /// Exactly one end `leads`.
+    /// Exactly one of the link's two ends must be made with `leads` set.
     pub fn new(now: Time, leads: bool) -> Self {
         let turn = if leads { LEADERS_TURN } else { FOLLOWERS_TURN };
         Self {
@@ -66,9 +69,11 @@ impl Rest {
         self.awake_until = now + AWAKE_FOR;
     }
 
-    /// Call it at every tick. True if a rest has just ended, which the neighbour must be told at once.
+    /// Call this at every tick. Returns true if a rest has just ended, which the neighbour must be told at
+    /// once.
     pub fn tick(&mut self, now: Time, rtt: Span) -> bool {
-        // A lost hello leaves it nobody's turn, however many other packets arrive.
+        // If a hello is lost, each end waits for the other to send the next. So an overdue hello wakes the
+        // link, however many other packets arrive.
         if rtt > LONGEST_RTT || now - self.heard > longer_by(rtt) + HELLO_INTERVAL {
             self.disturb(now);
         }
@@ -86,7 +91,8 @@ impl Rest {
         !self.is_resting() || now >= self.due
     }
 
-    /// Says whether the hello is to say that we are willing. It `answers` if it gives the neighbour a round trip.
+    /// Notes that a hello is leaving, and returns whether it should say that we are willing to rest.
+    /// `answers` is true if it follows the neighbour's hello soon enough to give the neighbour a round trip.
     pub fn hello_leaves(&mut self, now: Time, answers: bool) -> bool {
         self.due = if answers { now + self.turn } else { Time::NEVER };
         self.willing = now >= self.awake_until;
@@ -100,7 +106,8 @@ impl Rest {
         }
     }
 
-    /// How much of the silence since `heard` the rest explains. A link that wakes in a long silence is probed at once.
+    /// How much of the silence since `heard` is explained by the link's rest. A link that wakes during a long
+    /// silence gets just so much that it is pinged at once.
     pub fn leeway(&self, heard: Time, rtt: Span) -> Span {
         let most = longer_by(rtt);
         if self.is_resting() { most } else { (self.woke - heard - PROBED_AFTER).min(most) }

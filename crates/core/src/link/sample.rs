@@ -21,10 +21,11 @@ const SHORTEST: Span = Span::millis(20);
 /// judge. It is just under the least interval between ordinary hellos.
 pub(super) const USUAL_LENGTH: Span = Span::millis(150);
 
-/// What explains the queue and the loss in a sample.
+/// What explains the queue and the loss in a sample. Each variant says less for the loss being the path's own
+/// than the one before.
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub(crate) enum Diagnosis {
-    /// Our load has nothing to do with it. Any loss or delay is the path's own, and with none the link is clear.
+    /// Our load has nothing to do with the sample. Any loss or delay in it is the path's own.
     Path,
     /// A trial is about to show whether the loss comes from our load.
     Pending,
@@ -77,9 +78,9 @@ pub(crate) struct Sent {
     pub control: u64,
     /// The padding among the `control` packets, which looks like data and tests the link for loss.
     pub padding: u32,
-    /// The `control` packets that belong to trains or are filler, which test the link's capacity.
+    /// The `control` packets that are filler or cars of a train. Both test the link's capacity.
     pub filler: u64,
-    /// Bytes of data on the other links of the same uplink.
+    /// The bytes of data that the other links of the same uplink have sent.
     pub siblings: u64,
 }
 
@@ -150,7 +151,7 @@ impl Sample {
         self.arrived / self.far_length.as_secs()
     }
 
-    /// The queue that stood at both ends of the sample.
+    /// The queue that stood throughout the sample: the shorter of those that its two hellos met.
     pub fn standing(&self) -> Span {
         self.queue.min(self.queue_before)
     }
@@ -250,8 +251,8 @@ mod tests {
             Self(Sampler { mark: Some(mark), early: 0.0 }, mark)
         }
 
-        /// 200 ms pass, in which the queue grows by 50 ms. Each argument is what was sent and what arrived, and data is
-        /// given as the sizes of its packets.
+        /// Lets 200 ms pass, in which the queue grows by 50 ms, and returns the sample. Each argument has
+        /// what was sent and what arrived. Data is given as the sizes of its packets.
         fn pass(
             &mut self,
             data: [&[u64]; 2],
