@@ -34,6 +34,7 @@ One file for each design decision: the problem, the options with their numbers, 
 
 - [The forwarding threads](forwarding.md)
 - [The roofline of a hop](roofline.md): small packets, bundles and fast paced tunnels
+- [Fewer cores for the same packets](fewer-cores.md)
 - [The table of flows and senders](flow-table.md)
 - [Forwarding on a host that is short of CPU](busy-hosts.md)
 - [Encrypting on several cores with an unchanged library](encryption.md)
