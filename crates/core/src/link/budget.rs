@@ -4,7 +4,7 @@
 //! duplicates. So when repeats meet a queue, or most of what was sent brought no progress, the rate falls to below what
 //! did arrive, and then doubles its way back. Light traffic is never judged.
 //!
-//! A pause, a cut or a dead neighbour must not pass for slowness, though each brings a storm of news too. So a trial runs
+//! A pause, a cut or a dead neighbour must not pass for slowness, though each brings a storm of news too. So a audit runs
 //! from a repeat to an arrival, and without a queue two in a row must fail.
 
 use crate::wire::{MAX_SEGMENT, OUTER_HEADERS};
@@ -18,22 +18,22 @@ const LEAST: u64 = 1_500;
 /// With less data than this, it may be the segments themselves that congest a tunnel.
 pub(super) const LIGHT_DATA: f64 = MOST as f64 / 4.0;
 const DOUBLES_IN: Span = Span::secs(6);
-/// A trial lasts for this long beyond two round trips, and for this many bytes.
-const SHORTEST_TRIAL: Span = Span::secs(1);
+/// A audit lasts for this long beyond two round trips, and for this many bytes.
+const SHORTEST_AUDIT: Span = Span::secs(1);
 const FULL_QUEUE: Span = Span::millis(100);
-const TRIAL_BYTES: u64 = 6 * MAX_SEGMENT as u64;
+const AUDIT_BYTES: u64 = 6 * MAX_SEGMENT as u64;
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Budget {
     /// When everything sent so far will have been paid for.
     paid: Time,
     /// When the rate last fell, and to what.
-    cut: Option<(Time, u64)>,
-    trial: Option<Trial>,
+    lowered: Option<(Time, u64)>,
+    audit: Option<Audit>,
 }
 
 #[derive(Clone, Copy, Debug, Default, Hash)]
-struct Trial {
+struct Audit {
     began: Time,
     sent: u64,
     arrived: u64,
@@ -51,16 +51,16 @@ impl Budget {
     fn rate(&self, now: Time) -> u64 {
         let grown =
             |(at, rate): (Time, u64)| rate as f64 * ((now - at).as_secs() / DOUBLES_IN.as_secs()).exp2();
-        self.cut.map_or(MOST, |cut| (grown(cut) as u64).min(MOST))
+        self.lowered.map_or(MOST, |lowered| (grown(lowered) as u64).min(MOST))
     }
 
-    pub fn is_cut(&self, now: Time) -> bool {
+    pub fn is_lowered(&self, now: Time) -> bool {
         self.rate(now) < MOST
     }
 
-    /// Whether the rate has been cut, or will be unless the present trial goes better than the last.
+    /// Whether the rate has been cut, or will be unless the present audit goes better than the last.
     pub fn seems_slow(&self, now: Time) -> bool {
-        self.is_cut(now) || self.trial.is_some_and(|trial| trial.follows_failure)
+        self.is_lowered(now) || self.audit.is_some_and(|audit| audit.follows_failure)
     }
 
     pub fn time_for(&self, now: Time, bytes: usize) -> Span {
@@ -85,53 +85,53 @@ impl Budget {
 
     pub fn spend(&mut self, now: Time, len: usize) {
         self.paid = self.paid.max(now) + Span::secs(on_the_wire(len)) / self.rate(now);
-        if let Some(trial) = &mut self.trial {
-            trial.sent += on_the_wire(len);
+        if let Some(audit) = &mut self.audit {
+            audit.sent += on_the_wire(len);
         }
     }
 
     /// A segment was acknowledged for the first time.
     pub fn arrived(&mut self, now: Time, len: usize) {
-        if let Some(trial) = &mut self.trial {
-            trial.arrived += on_the_wire(len);
-            (trial.heard, trial.sent_by_then) = (now, trial.sent);
+        if let Some(audit) = &mut self.audit {
+            audit.arrived += on_the_wire(len);
+            (audit.heard, audit.sent_by_then) = (now, audit.sent);
         }
     }
 
     /// Nothing is left to acknowledge, so the time from here on says nothing of the tunnel.
-    pub fn rest(&mut self) {
-        self.trial = None;
+    pub fn cancel_audit(&mut self) {
+        self.audit = None;
     }
 
     /// Call this before each segment, which may be a `repeat`.
     pub fn judge(&mut self, now: Time, rtt: Span, queue: Span, repeat: bool) {
         let queued = queue >= FULL_QUEUE;
         let (shortest, least) =
-            if queued { (SHORTEST_TRIAL / 2, TRIAL_BYTES / 2) } else { (SHORTEST_TRIAL, TRIAL_BYTES) };
-        let suspect = repeat || queued && self.is_cut(now);
+            if queued { (SHORTEST_AUDIT / 2, AUDIT_BYTES / 2) } else { (SHORTEST_AUDIT, AUDIT_BYTES) };
+        let doubtful = repeat || queued && self.is_lowered(now);
         // Small packets get through a full queue, so hellos go on showing it while no segment does.
-        if let Some(trial) =
-            self.trial.as_mut().filter(|it| queued && now - it.heard >= SHORTEST_TRIAL + rtt * 2)
+        if let Some(audit) =
+            self.audit.as_mut().filter(|it| queued && now - it.heard >= SHORTEST_AUDIT + rtt * 2)
         {
-            (trial.heard, trial.sent_by_then) = (now, trial.sent);
+            (audit.heard, audit.sent_by_then) = (now, audit.sent);
         }
-        let is_over = |trial: &mut Trial| {
-            trial.heard - trial.began >= shortest + (rtt - queue) * 2 && trial.sent_by_then >= least
+        let is_over = |audit: &mut Audit| {
+            audit.heard - audit.began >= shortest + (rtt - queue) * 2 && audit.sent_by_then >= least
         };
         let mut failed = false;
-        if let Some(trial) = self.trial.take_if(is_over) {
-            failed = trial.arrived < trial.sent_by_then * 2 / 5;
-            if queued && suspect || failed && trial.follows_failure {
-                let delivered = (trial.arrived as f64 / (trial.heard - trial.began).as_secs()) as u64;
-                self.cut = Some((now, (delivered.min(self.rate(now)) * 3 / 4).max(LEAST)));
+        if let Some(audit) = self.audit.take_if(is_over) {
+            failed = audit.arrived < audit.sent_by_then * 2 / 5;
+            if queued && doubtful || failed && audit.follows_failure {
+                let delivered = (audit.arrived as f64 / (audit.heard - audit.began).as_secs()) as u64;
+                self.lowered = Some((now, (delivered.min(self.rate(now)) * 3 / 4).max(LEAST)));
             }
         }
-        if suspect || failed {
-            self.trial.get_or_insert(Trial {
+        if doubtful || failed {
+            self.audit.get_or_insert(Audit {
                 began: now,
                 heard: now,
                 follows_failure: failed,
-                ..Trial::default()
+                ..Audit::default()
             });
         }
     }

@@ -1,6 +1,6 @@
 //! A reliable, ordered stream of segments inside one epoch.
 //!
-//! Both directions hold at most [`WINDOW`] segments, so a slow or paused neighbour costs bounded memory. What
+//! Both directions hold at most [`MOST_UNACKED`] segments, so a slow or paused neighbour costs bounded memory. What
 //! does not fit waits in the outbox, where a newer state of a destination replaces the older.
 
 use std::collections::VecDeque;
@@ -10,7 +10,7 @@ use super::liveness::{HELLO_INTERVAL, TICK};
 use crate::wire::{Ack, MAX_SEGMENT, Segment};
 use crate::{Span, Time};
 
-const WINDOW: usize = 32;
+const MOST_UNACKED: usize = 32;
 /// An acknowledgement waits this long for a packet that is going anyway.
 const ACK_DELAY: Span = Span::millis(40);
 /// The same for a segment that can wait, which is long enough for the next hello.
@@ -81,7 +81,7 @@ struct Unacked {
 }
 
 #[derive(Clone, Debug, Default, Hash)]
-pub(crate) struct Sender {
+pub(crate) struct SegmentSender {
     first: u64,
     unacked: VecDeque<Unacked>,
     /// When the oldest segment became that.
@@ -93,23 +93,23 @@ pub(crate) struct Sender {
     awaited_opens: Time,
 }
 
-impl Sender {
+impl SegmentSender {
     /// A sender for the link's next epoch, which inherits what has been spent.
     pub fn successor(&self) -> Self {
         let mut budget = self.budget.clone();
-        budget.rest();
+        budget.cancel_audit();
         Self { budget, ..Self::default() }
     }
 
     /// When a new segment may be sent, which is sooner if it would hold a message that is `awaited`.
     pub fn opens(&self, awaited: bool) -> Time {
         let gathered = if awaited { self.awaited_opens.min(self.small_opens) } else { self.small_opens };
-        if self.unacked.len() < WINDOW { self.budget.opens().max(gathered) } else { Time::NEVER }
+        if self.unacked.len() < MOST_UNACKED { self.budget.opens().max(gathered) } else { Time::NEVER }
     }
 
     fn judge_budget(&mut self, now: Time, timing: Timing, repeat: bool) {
         if timing.flooded {
-            self.budget.rest()
+            self.budget.cancel_audit()
         } else {
             self.budget.judge(now, timing.rtt, timing.queue, repeat)
         }
@@ -119,7 +119,7 @@ impl Sender {
     /// They leave a quarter of the window, and part of each burst, for those that cannot.
     pub fn spare_at(&self) -> [Time; 2] {
         let rides =
-            if self.unacked.len() < WINDOW * 3 / 4 { self.budget.opens() + SPARE } else { Time::NEVER };
+            if self.unacked.len() < MOST_UNACKED * 3 / 4 { self.budget.opens() + SPARE } else { Time::NEVER };
         [rides, rides.max(self.small_opens + SPARE)]
     }
 
@@ -191,7 +191,7 @@ impl Sender {
             self.advanced = now;
         }
         if self.unacked.is_empty() {
-            self.budget.rest();
+            self.budget.cancel_audit();
         }
         true
     }
@@ -212,20 +212,20 @@ impl Sender {
 }
 
 #[derive(Clone, Debug, Default, Hash)]
-pub(crate) struct Receiver {
+pub(crate) struct SegmentReceiver {
     next: u64,
     /// Segments from `next` on, each with the time at which it was written.
     waiting: VecDeque<Option<(Time, Vec<u8>)>>,
     ack_due: Option<Time>,
 }
 
-impl Receiver {
+impl SegmentReceiver {
     /// False if the segment lies beyond the window.
     pub fn accept(&mut self, now: Time, grace: Span, written: Time, segment: Segment<'_>) -> bool {
         let delay = if segment.can_wait { SLOW_ACK_DELAY } else { ACK_DELAY };
         self.ack_due = Some(self.ack_due().min(now + delay + grace / 8));
         let Some(index) = segment.number.checked_sub(self.next) else { return true };
-        if index >= WINDOW as u64 {
+        if index >= MOST_UNACKED as u64 {
             return false;
         }
         let index = index as usize;
@@ -263,7 +263,7 @@ mod tests {
 
     /// A repeat if one is due, or else one of the `waiting` segments of this length.
     fn poll<'a>(
-        sender: &'a mut Sender,
+        sender: &'a mut SegmentSender,
         now: Time,
         timing: Timing,
         waiting: &mut u64,
@@ -281,7 +281,7 @@ mod tests {
     /// Has `segments` to send every second for a minute, over a tunnel of this rate with a queue of 3 kB and 200 ms, which
     /// loses one in `one_in`. Gives the bytes a second that were new to the receiver, unless the stream got stuck.
     fn storm(bytes_a_second: u64, one_in: u64, segments: u64, lossy: bool) -> Option<u64> {
-        let (mut sender, mut receiver) = (Sender::default(), Receiver::default());
+        let (mut sender, mut receiver) = (SegmentSender::default(), SegmentReceiver::default());
         let (mut queue, mut free_at) = (VecDeque::new(), Time(0));
         let (mut waiting, mut dice, mut delivered) = (0, 1_u64, 0);
         let longest_wait = Span::millis(200) + Span::secs(3000) / bytes_a_second;
@@ -341,8 +341,8 @@ mod tests {
 
     /// Light news crosses a fast tunnel of 75 ms, which may lose one segment at 1.4 s. From 2 s on it passes nothing for so
     /// many milliseconds, which brings a storm of news. Says whether the budget is ever cut.
-    fn is_cut_by_an_outage(lasts_ms: u64, loses_one: bool) -> bool {
-        let (mut sender, mut receiver) = (Sender::default(), Receiver::default());
+    fn is_lowered_by_an_outage(lasts_ms: u64, loses_one: bool) -> bool {
+        let (mut sender, mut receiver) = (SegmentSender::default(), SegmentReceiver::default());
         let timing = Timing {
             rtt: Span::millis(150),
             queue: Span::ZERO,
@@ -370,7 +370,7 @@ mod tests {
                 while receiver.pop().is_some() {}
                 assert!(sender.acknowledge(now, receiver.take_ack().unwrap()));
             }
-            sender.budget.is_cut(now)
+            sender.budget.is_lowered(now)
         })
     }
 
@@ -379,7 +379,7 @@ mod tests {
         for lasts_ms in [300, 500, 700, 1000, 1500, 3000] {
             for loses_one in [false, true] {
                 assert!(
-                    !is_cut_by_an_outage(lasts_ms, loses_one),
+                    !is_lowered_by_an_outage(lasts_ms, loses_one),
                     "{lasts_ms} ms, after a loss: {loses_one}"
                 );
             }

@@ -3,7 +3,7 @@
 use std::collections::VecDeque;
 
 use super::capacity::{Arrivals, Capacity};
-use super::channel::{Receiver, Sender};
+use super::channel::{SegmentReceiver, SegmentSender};
 use super::cost::{Cost, Met};
 use super::delay::Delay;
 use super::liveness::{HELLO_INTERVAL, Liveness};
@@ -32,8 +32,8 @@ pub(crate) struct Epoch {
     pub delay: Delay,
     pub cost: Cost,
     pub arriving_train: Arrivals,
-    pub sender: Sender,
-    pub receiver: Receiver,
+    pub sender: SegmentSender,
+    pub receiver: SegmentReceiver,
     /// The number of packets other than data that were sent in this epoch.
     pub control_sent: u64,
     pub control_received: u64,
@@ -90,8 +90,8 @@ impl Epoch {
             delay: Delay::new(now, rtt, outbound),
             cost: Cost::new(now, rtt),
             arriving_train: Arrivals::default(),
-            sender: Sender::default(),
-            receiver: Receiver::default(),
+            sender: SegmentSender::default(),
+            receiver: SegmentReceiver::default(),
             control_sent: 0,
             control_received: 0,
             padding_sent: 0,
@@ -112,7 +112,7 @@ impl Epoch {
     }
 
     /// Whether traffic fills the link in either direction.
-    pub fn is_crowded(&self, now: Time, capacity: &Capacity) -> bool {
+    pub fn is_filled(&self, now: Time, capacity: &Capacity) -> bool {
         capacity.is_congested(now)
             || capacity.is_holding_back()
             || self.neighbour_saturated
@@ -167,7 +167,7 @@ impl Epoch {
         });
         // The outage that suspended the link says nothing of its usual delay or loss.
         let outage = self.liveness.suspended_at();
-        self.liveness.hear_verdict(now, hello.deaf, echoed.map(|((left, _), _)| left));
+        self.liveness.hear_whether_heard(now, hello.deaf, echoed.map(|((left, _), _)| left));
         let ((left, sent), echo) = echoed?;
         let trip = round_trip(hello, now).filter(|_| outage.is_none());
         let queue = trip.and_then(|(rtt, outbound)| {

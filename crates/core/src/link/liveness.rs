@@ -2,7 +2,7 @@
 //!
 //! Any packet proves life. Each end says in its hellos how long a silence proves it gone, and keeps its word:
 //! on a link that carries traffic, it sends a beat in every tick in which it sent nothing else. An idle link
-//! has only hellos, so a missed one is followed by a burst of probes. Either way a neighbour is given up only
+//! has only hellos, so a missed one is followed by a burst of pings. Either way a neighbour is given up only
 //! after so many packets have gone missing that chance cannot explain it.
 //!
 //! Long before that, a silence that is unusual for the link makes it *suspect*, and traffic goes round it where that
@@ -19,11 +19,11 @@ use crate::{Span, Time};
 /// How often links are looked at while any of them needs it.
 pub(crate) const TICK: Span = Span::millis(25);
 pub(crate) const HELLO_INTERVAL: Span = Span::millis(200);
-/// The silence after which a link without beats is probed.
-pub(super) const PROBED_AFTER: Span = Span(HELLO_INTERVAL.0 + 2 * TICK.0);
+/// The silence after which a link without beats is pinged.
+pub(super) const PINGED_AFTER: Span = Span(HELLO_INTERVAL.0 + 2 * TICK.0);
 /// The silence that ends a link with beats and no loss. At a sudden 10% loss, chance explains it once in 10^8.
 const LEAST_PATIENCE: Span = Span::millis(200);
-/// The silence that ends a link without beats, should probes not have settled it sooner.
+/// The silence that ends a link without beats, should pings not have settled it sooner.
 pub(crate) const MOST_PATIENCE: Span = Span::secs(2);
 /// Data packets a second, in either direction, that earn a link beats. Beats then never outnumber the data.
 const BUSY_PACKETS: f64 = 50.0;
@@ -37,7 +37,7 @@ const EXCUSABLE: Span = Span::secs(1);
 const LEAST_SUSPECT: Span = Span::millis(48);
 /// The longest silence that a link has outlived is remembered, and fades by half in this time.
 const LULL_HALF_LIFE: Span = Span::secs(300);
-/// So many data packets may go to a silent neighbour before it is probed. Under [`BUSY_PACKETS`], hellos come sooner.
+/// So many data packets may go to a silent neighbour before it is pinged. Under [`BUSY_PACKETS`], hellos come sooner.
 const UNANSWERED: u64 = 12;
 /// Packets in a tick, of which chance never leaves as few as a quarter.
 const DENSE: u64 = 24;
@@ -45,7 +45,7 @@ const DENSE: u64 = 24;
 const LONGEST_SPIKE: Span = Span::millis(500);
 /// Packets in a tick, of which chance seldom leaves none.
 const STEADY: u64 = 4;
-const PROBES_PER_TICK: u8 = 2;
+const PINGS_PER_TICK: u8 = 2;
 /// The natural logarithm of the accepted chance of a false alarm.
 const LOG_DOUBT: f64 = -20.0;
 
@@ -57,7 +57,7 @@ pub(crate) struct Liveness {
     /// What the neighbour promised.
     patience: Span,
     pub grace: Span,
-    probing_since: Option<Time>,
+    pinging_since: Option<Time>,
     /// Data packets sent since the neighbour was heard.
     unanswered: u64,
     /// How long an answer or a beat was overdue at the last tick.
@@ -77,7 +77,7 @@ pub(crate) struct Liveness {
     /// The data packets in each of the last ticks in which anything was heard, roughly.
     received_last: u64,
     pub beats_owed: u8,
-    pub probes_owed: u8,
+    pub pings_owed: u8,
 }
 
 /// How many tries must fail in a row before a chance of `failure` for each no longer explains it.
@@ -92,7 +92,7 @@ impl Liveness {
             last_packet: now,
             patience: MOST_PATIENCE,
             grace: MOST_GRACE,
-            probing_since: None,
+            pinging_since: None,
             unanswered: 0,
             overdue: Span::ZERO,
             longest_lull: (Span::ZERO, now),
@@ -106,7 +106,7 @@ impl Liveness {
             sent_last_tick: 0,
             received_last: 0,
             beats_owed: 0,
-            probes_owed: 0,
+            pings_owed: 0,
         }
     }
 
@@ -131,8 +131,8 @@ impl Liveness {
 
     fn end_silence(&mut self, at: Time) {
         self.heard = self.heard.max(at);
-        (self.probing_since, self.deaf_since) = (None, None);
-        (self.probes_owed, self.unanswered, self.overdue, self.suspect) = (0, 0, Span::ZERO, false);
+        (self.pinging_since, self.deaf_since) = (None, None);
+        (self.pings_owed, self.unanswered, self.overdue, self.suspect) = (0, 0, Span::ZERO, false);
     }
 
     fn usual_lull(&self, now: Time) -> Span {
@@ -153,9 +153,9 @@ impl Liveness {
         (self.suspect || now < self.missed_until) && !self.is_suspended()
     }
 
-    /// Probes until the neighbour is heard.
+    /// Pings until the neighbour is heard.
     pub fn await_answer(&mut self) {
-        (self.unanswered, self.probes_owed) = (UNANSWERED, self.probes_owed.max(1));
+        (self.unanswered, self.pings_owed) = (UNANSWERED, self.pings_owed.max(1));
     }
 
     pub fn hear_promise(&mut self, patience: Span, grace: Span) {
@@ -164,7 +164,7 @@ impl Liveness {
     }
 
     /// Takes a hello's word on whether we are heard, and when the hello that it echoes left.
-    pub fn hear_verdict(&mut self, now: Time, deaf: bool, echoed: Option<Time>) {
+    pub fn hear_whether_heard(&mut self, now: Time, deaf: bool, echoed: Option<Time>) {
         if deaf {
             self.suspended_at.get_or_insert(now);
         } else {
@@ -239,11 +239,11 @@ impl Liveness {
     pub fn is_watchful(&self, now: Time) -> bool {
         self.beating(now)
             || self.patience < MOST_PATIENCE
-            || self.probing_since.is_some()
+            || self.pinging_since.is_some()
             || self.is_suspended()
     }
 
-    /// Queues beats and probes. False if the neighbour is gone.
+    /// Queues beats and pings. False if the neighbour is gone.
     pub fn tick(&mut self, now: Time, rtt: Span, loss: f64, own_grace: Span) -> bool {
         if !std::mem::take(&mut self.sent_since_tick) && self.beating(now) {
             self.beats_owed = self.beats_owed.max(1);
@@ -252,28 +252,28 @@ impl Liveness {
         let silence = now - self.heard - grace;
         // Traffic that comes to an idle link may be fleeing a failure that has taken this link too.
         let awaited = !beats && self.unanswered >= UNANSWERED && silence > Span::ZERO;
-        let is_late = silence >= if beats { TICK * 3 } else { PROBED_AFTER };
+        let is_late = silence >= if beats { TICK * 3 } else { PINGED_AFTER };
         if awaited || is_late {
-            self.probing_since.get_or_insert(now);
+            self.pinging_since.get_or_insert(now);
         }
-        // That traffic's own queue may hold up the probes, but not the neighbour's hello.
-        let probing_for = self.probing_since.filter(|_| is_late).map(|since| now - since);
-        self.overdue = if beats { silence } else { probing_for.unwrap_or_default() - rtt };
+        // That traffic's own queue may hold up the pings, but not the neighbour's hello.
+        let pinging_for = self.pinging_since.filter(|_| is_late).map(|since| now - since);
+        self.overdue = if beats { silence } else { pinging_for.unwrap_or_default() - rtt };
         // Beats and thin data leave a tick's lull, whether or not our own ticks have happened to see it.
         let least_lull = if beats && self.received_last < STEADY { TICK } else { Span::ZERO };
         let unremarkable = self.usual_lull(now).max(least_lull) * 3 / 2;
         self.suspect = self.overdue >= LEAST_SUSPECT + unremarkable;
-        let probes = if self.probing_since.is_some() { PROBES_PER_TICK } else { self.suspect.into() };
-        self.probes_owed = self.probes_owed.max(probes);
-        let Some(probing_for) = probing_for else { return true };
-        // A probe fails if either it or its answer is lost. Allow for 10% loss that has not yet been measured.
+        let pings = if self.pinging_since.is_some() { PINGS_PER_TICK } else { self.suspect.into() };
+        self.pings_owed = self.pings_owed.max(pings);
+        let Some(pinging_for) = pinging_for else { return true };
+        // A ping fails if either it or its answer is lost. Allow for 10% loss that has not yet been measured.
         let failure = 1.0 - (1.0 - loss.max(0.1)).powi(2);
         let answers_overdue =
-            probing_for > rtt + rtt / 4 + TICK * tries(failure).div_ceil(PROBES_PER_TICK.into());
+            pinging_for > rtt + rtt / 4 + TICK * tries(failure).div_ceil(PINGS_PER_TICK.into());
         if (silence >= self.patience || answers_overdue) && self.overdue >= unremarkable.min(LONGEST_SPIKE) {
             self.deaf_since.get_or_insert(now);
             self.suspended_at.get_or_insert(now);
-            (self.probes_owed, self.deaf_at) = (0, now);
+            (self.pings_owed, self.deaf_at) = (0, now);
         }
         self.deaf_since.is_none_or(|since| now - since < REPRIEVE)
     }
@@ -318,10 +318,10 @@ mod tests {
         let (mut liveness, at) = (silent_for(300).0, |ms| Time(0) + Span::millis(ms));
         liveness.hear(at(310));
         for (deaf, echoed) in [(false, None), (false, Some(at(100))), (true, Some(at(250)))] {
-            liveness.hear_verdict(at(600), deaf, echoed);
+            liveness.hear_whether_heard(at(600), deaf, echoed);
             assert!(liveness.is_suspended() && !liveness.is_deaf());
         }
-        liveness.hear_verdict(at(610), false, Some(at(250)));
+        liveness.hear_whether_heard(at(610), false, Some(at(250)));
         assert!(!liveness.is_suspended());
     }
 }

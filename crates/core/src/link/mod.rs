@@ -32,7 +32,7 @@ pub(crate) use host_delay::HostDelay;
 pub(crate) use liveness::{HELLO_INTERVAL, MOST_PATIENCE, TICK};
 
 use self::capacity::{Capacity, LIGHT};
-use self::channel::{Sender, Timing};
+use self::channel::{SegmentSender, Timing};
 use self::clock::{Exchange, Skew};
 use self::cost::Shun;
 use self::health::Health;
@@ -68,7 +68,7 @@ pub(crate) struct Link {
     /// The condition at the last review.
     reviewed: Condition,
     has_carried_data: bool,
-    next_sender: Sender,
+    next_sender: SegmentSender,
     rival: Option<RivalCost>,
 }
 
@@ -136,7 +136,7 @@ impl Link {
             failed_at: None,
             reviewed: Condition::Sound,
             has_carried_data: false,
-            next_sender: Sender::default(),
+            next_sender: SegmentSender::default(),
             rival,
         }
     }
@@ -218,7 +218,7 @@ impl Link {
     /// When the link next has something to send, given that messages wait from `messages_due` on.
     pub fn due(&self, messages_due: Time, awaited: bool, allowances: &Allowances) -> Time {
         let Some(epoch) = &self.epoch else { return self.hello_due };
-        if epoch.liveness.beats_owed > 0 || epoch.liveness.probes_owed > 0 {
+        if epoch.liveness.beats_owed > 0 || epoch.liveness.pings_owed > 0 {
             return Time(0);
         }
         let stream = messages_due.max(epoch.sender.opens(awaited)).min(epoch.sender.retry_due());
@@ -253,7 +253,7 @@ impl Link {
         let urgent = self.capacity.wants_hello(now);
         // A resting link has few hellos, and a full one few that meet no queue.
         let few =
-            self.is_resting() || self.epoch.as_ref().is_some_and(|it| it.is_crowded(now, &self.capacity));
+            self.is_resting() || self.epoch.as_ref().is_some_and(|it| it.is_filled(now, &self.capacity));
         let mut hello = (urgent || now >= self.hello_due).then(|| {
             (self.hello_due, self.hello_sent) = (Time::NEVER, now);
             Hello {
@@ -291,13 +291,13 @@ impl Link {
         epoch.control_sent += 1;
         let mut written = Written::Control;
         if !packet.is_car_or_filler() {
-            let lossy = self.health.is_lossy() || epoch.is_crowded(now, &self.capacity);
+            let lossy = self.health.is_lossy() || epoch.is_filled(now, &self.capacity);
             let flooded = epoch.data_rate > budget::LIGHT_DATA
                 && (epoch.neighbour_saturated || self.capacity.is_congested(now));
             let liveness = &mut epoch.liveness;
             packet.suspects = liveness.misses_neighbour() && !self.capacity.is_surging(now);
-            packet.probe = urgent || liveness.probes_owed > 0;
-            liveness.probes_owed = liveness.probes_owed.saturating_sub(1);
+            packet.ping = urgent || liveness.pings_owed > 0;
+            liveness.pings_owed = liveness.pings_owed.saturating_sub(1);
             liveness.beats_owed = liveness.beats_owed.saturating_sub(1);
             packet.ack = epoch.receiver.take_ack();
             let timing = Timing {
@@ -351,7 +351,7 @@ impl Link {
         self.health.set_fits(fits);
     }
 
-    /// Queues beats and probes. False if the neighbour is gone.
+    /// Queues beats and pings. False if the neighbour is gone.
     pub fn check_liveness(&mut self, now: Time, own_grace: Span) -> bool {
         let Some(epoch) = &mut self.epoch else { return false };
         let leeway = epoch.rest.leeway(epoch.liveness.last_heard(), epoch.delay.rtt());
@@ -361,7 +361,7 @@ impl Link {
             epoch.liveness.beats_owed = epoch.liveness.beats_owed.max(self.health.beats_wanted());
         }
         let alarmed = self.health.is_alarmed() && !epoch.liveness.is_deaf();
-        epoch.liveness.probes_owed = epoch.liveness.probes_owed.max(alarmed.into());
+        epoch.liveness.pings_owed = epoch.liveness.pings_owed.max(alarmed.into());
         if alarmed || epoch.liveness.hurries_hello(now, self.hello_sent) || epoch.echoes_are_overdue(now) {
             self.want_hello(now);
         }

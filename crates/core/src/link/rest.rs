@@ -8,7 +8,7 @@
 //! the link, and is then measured at the full rate of hellos: data, a missing hello, an unusual round trip,
 //! or news of a failure anywhere.
 
-use super::liveness::{HELLO_INTERVAL, MOST_PATIENCE, PROBED_AFTER};
+use super::liveness::{HELLO_INTERVAL, MOST_PATIENCE, PINGED_AFTER};
 use crate::{Span, Time};
 
 /// A hello says that its sender is willing to rest by asking for this patience.
@@ -110,6 +110,6 @@ impl Rest {
     /// silence gets just so much that it is pinged at once.
     pub fn leeway(&self, heard: Time, rtt: Span) -> Span {
         let most = longer_by(rtt);
-        if self.is_resting() { most } else { (self.woke - heard - PROBED_AFTER).min(most) }
+        if self.is_resting() { most } else { (self.woke - heard - PINGED_AFTER).min(most) }
     }
 }

@@ -45,7 +45,7 @@ impl Router {
         if epoch.neighbour_drained != was_drained {
             self.routes.open_window(now, id);
         }
-        if packet.probe {
+        if packet.ping {
             epoch.liveness.beats_owed = (epoch.liveness.beats_owed + 1).min(MOST_BEATS_OWED);
         }
         if let Some(car) = packet.train {
@@ -68,10 +68,10 @@ impl Router {
         if packet.hello.is_some_and(|hello| hello.deaf) {
             self.refresh_cost(now, id);
         }
-        if packet.probe && packet.hello.is_some() {
+        if packet.ping && packet.hello.is_some() {
             self.answer_hello(now, id);
         }
-        if packet.probe || packet.ack.is_some() || packet.segment.is_some() {
+        if packet.ping || packet.ack.is_some() || packet.segment.is_some() {
             self.stir();
         }
     }

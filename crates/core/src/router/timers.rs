@@ -19,7 +19,7 @@ const LEAVE_BY: Span = Span::millis(2500);
 
 /// While traffic fills a link, this is added to the round trip by which a missing acknowledgement is judged.
 /// The full queue may be dropping our segments, which says little about the neighbour.
-const CROWDED_SLACK: Span = Span::secs(10);
+const FILLED_SLACK: Span = Span::secs(10);
 
 impl Router {
     /// Runs timers and chooses routes. It is cheap when nothing is due.
@@ -153,11 +153,8 @@ impl Router {
         link.set_fits(now, meter.fits(id));
         let alive = link.check_liveness(now, grace);
         let Some(epoch) = &mut link.epoch else { return false };
-        let slack = if epoch.is_crowded(now, &link.capacity) {
-            CROWDED_SLACK
-        } else {
-            grace.max(epoch.liveness.grace)
-        };
+        let slack =
+            if epoch.is_filled(now, &link.capacity) { FILLED_SLACK } else { grace.max(epoch.liveness.grace) };
         if !alive || epoch.sender.is_stuck(now, rtt + slack) {
             self.end_epoch(now, id, if alive { DownReason::Unacknowledged } else { DownReason::Silent });
             return true;

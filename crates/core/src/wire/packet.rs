@@ -10,7 +10,7 @@ const VERSION_MASK: u8 = 0xf0;
 pub(super) const PROMPT: u8 = 0x01;
 /// A flag: the sender wants an answer now. If this packet has a hello, so must the answer. Otherwise any
 /// packet will do.
-const PROBE: u8 = 0x02;
+const PING: u8 = 0x02;
 /// A flag: the sender has heard nothing from the receiver for longer than is usual.
 const SUSPECTS: u8 = 0x04;
 
@@ -38,7 +38,7 @@ pub fn can_wait(datagram: &[u8]) -> bool {
 pub struct Packet<'a> {
     /// Absent until the sender is inside an epoch.
     pub tag: Option<EpochTag>,
-    pub probe: bool,
+    pub ping: bool,
     pub suspects: bool,
     pub greeting: Option<Greeting>,
     pub hello: Option<Hello>,
@@ -140,12 +140,12 @@ impl<'a> Packet<'a> {
     pub fn encode(&self, out: &mut Vec<u8>) {
         let deaf = self.hello.is_some_and(|hello| hello.deaf);
         let prompt =
-            self.probe || deaf || self.greeting.is_some() || self.segment.is_some_and(|it| !it.can_wait);
+            self.ping || deaf || self.greeting.is_some() || self.segment.is_some_and(|it| !it.can_wait);
         out.clear();
         out.push(
             VERSION
                 | if prompt { PROMPT } else { 0 }
-                | if self.probe { PROBE } else { 0 }
+                | if self.ping { PING } else { 0 }
                 | if self.suspects { SUSPECTS } else { 0 },
         );
         out.u32(self.tag.map_or(0, |tag| tag.0));
@@ -195,7 +195,7 @@ impl<'a> Packet<'a> {
         }
         let tag = Some(EpochTag(reader.u32()?)).filter(|tag| tag.0 != 0);
         let mut packet =
-            Packet { tag, probe: first & PROBE != 0, suspects: first & SUSPECTS != 0, ..Packet::default() };
+            Packet { tag, ping: first & PING != 0, suspects: first & SUSPECTS != 0, ..Packet::default() };
         while !reader.is_empty() {
             let (kind, mut body) = reader.item()?;
             match kind {

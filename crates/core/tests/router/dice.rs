@@ -288,7 +288,7 @@ impl Dice {
         });
         let held = self.up_to(500_000) as u32;
         Packet {
-            probe: self.flag(),
+            ping: self.flag(),
             suspects: self.flag(),
             hello: self.maybe(|it| Hello {
                 stamp: echo.map_or(it.u32(), |echo| echo.arrived.wrapping_add(held)),

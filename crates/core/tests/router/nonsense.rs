@@ -318,9 +318,9 @@ fn a_flood_of_train_reports_buys_no_trains() {
 }
 
 #[test]
-fn a_flood_of_probes_is_not_amplified() {
+fn a_flood_of_pings_is_not_amplified() {
     flood(|net, puppet, _| {
-        (0..50).for_each(|_| puppet.send(net, Packet { probe: true, ..Packet::default() }))
+        (0..50).for_each(|_| puppet.send(net, Packet { ping: true, ..Packet::default() }))
     });
 }
 

@@ -143,7 +143,7 @@ impl Puppet {
             Message::decode_all(segment.messages, &mut self.heard)
                 .expect("routers send well-formed messages");
         }
-        if segment.is_some() || packet.hello.is_some() || packet.probe {
+        if segment.is_some() || packet.hello.is_some() || packet.ping {
             let (ack, hello) =
                 (Some(Ack { next: self.next_in, later: 0 }), packet.hello.and(self.hello(net)));
             self.send(net, Packet { ack, hello, ..Packet::default() });

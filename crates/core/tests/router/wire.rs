@@ -121,8 +121,8 @@ fn packets() -> Vec<(Packet<'static>, &'static str)> {
     let segment = Some(Segment { number: 128, age: Span::millis(3), can_wait: false, messages: &[2, 0] });
     vec![
         (beat(), "10 aabbccdd"),
-        (Packet { probe: true, ..beat() }, "13 aabbccdd"),
-        (Packet { probe: true, suspects: true, ..beat() }, "17 aabbccdd"),
+        (Packet { ping: true, ..beat() }, "13 aabbccdd"),
+        (Packet { ping: true, suspects: true, ..beat() }, "17 aabbccdd"),
         (
             Packet { greeting, ..Packet::default() },
             "11 00000000 01 12 0102 0000000000000005 0000000000000006",
