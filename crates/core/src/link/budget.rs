@@ -1,33 +1,43 @@
-//! The bytes that a link's segments may take, first sendings and repeats alike.
+//! The *budget* is the rate at which a link may send segments, whether for the first time or again.
 //!
-//! A tunnel that is slower than the budget turns a storm of news into a storm of repeats, and then delivers little but
-//! duplicates. So when repeats meet a queue, or most of what was sent brought no progress, the rate falls to below what
-//! did arrive, and then doubles its way back. Light traffic is never judged.
+//! On a tunnel that is slower than the budget, a storm of news turns into a storm of repeats, and the tunnel
+//! then delivers little but duplicates. So the budget is *audited* once segments need repeats: what was sent
+//! is compared with what was newly acknowledged. If the repeats meet a queue, or most of what was sent
+//! brought no progress, the rate falls to below what did arrive, and then doubles its way back. Light traffic
+//! is never audited.
 //!
-//! A pause, a cut or a dead neighbour must not pass for slowness, though each brings a storm of news too. So a audit runs
-//! from a repeat to an arrival, and without a queue two in a row must fail.
+//! A pause, a cut or a dead neighbour also brings a storm of news, but must not be taken for a slow tunnel.
+//! So an audit runs from a repeat to an acknowledgement, and unless there is a queue, two audits in a row
+//! must fail.
 
 use crate::wire::{MAX_SEGMENT, OUTER_HEADERS};
 use crate::{Span, Time};
 
-/// Bytes a second: 1.6 Mbit/s, after a burst of one window.
+/// The full budget in bytes a second, which is 1.6 Mbit/s.
 const MOST: u64 = 200_000;
+/// This long a time's worth of the budget may be sent at once. At the full rate, that is about as many
+/// segments as may be unacknowledged.
 const BURST: Span = Span::millis(180);
-/// A full segment can still be tried several times before its epoch is given up.
+/// The lowest budget in bytes a second. With it, a full segment can still be tried several times before its
+/// epoch is given up.
 const LEAST: u64 = 1_500;
-/// With less data than this, it may be the segments themselves that congest a tunnel.
+/// If a tunnel carries fewer bytes a second of data than this, it may be the segments themselves that congest
+/// it.
 pub(super) const LIGHT_DATA: f64 = MOST as f64 / 4.0;
+/// A lowered budget doubles in this time.
 const DOUBLES_IN: Span = Span::secs(6);
-/// A audit lasts for this long beyond two round trips, and for this many bytes.
+/// An audit lasts for at least this long beyond two round trips, or half as long while the tunnel queues.
 const SHORTEST_AUDIT: Span = Span::secs(1);
+/// A queue of this length suggests that the segments are too much for the tunnel.
 const FULL_QUEUE: Span = Span::millis(100);
+/// An audit covers at least this many bytes, or half as many while the tunnel queues.
 const AUDIT_BYTES: u64 = 6 * MAX_SEGMENT as u64;
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct Budget {
     /// When everything sent so far will have been paid for.
     paid: Time,
-    /// When the rate last fell, and to what.
+    /// When the rate was last lowered, and to what.
     lowered: Option<(Time, u64)>,
     audit: Option<Audit>,
 }
@@ -35,11 +45,15 @@ pub(crate) struct Budget {
 #[derive(Clone, Copy, Debug, Default, Hash)]
 struct Audit {
     began: Time,
+    /// The bytes that have been sent since the audit began, repeats included.
     sent: u64,
+    /// The bytes that have been acknowledged for the first time since the audit began.
     arrived: u64,
-    /// When the last of that did, and what had been sent by then.
+    /// When the last such acknowledgement came. The audit covers the time up to then.
     heard: Time,
+    /// The value of `sent` at the time `heard`.
     sent_by_then: u64,
+    /// The audit before this one failed.
     follows_failure: bool,
 }
 
@@ -58,7 +72,7 @@ impl Budget {
         self.rate(now) < MOST
     }
 
-    /// Whether the rate has been cut, or will be unless the present audit goes better than the last.
+    /// Whether the rate has been lowered, or will be unless the present audit goes better than the last.
     pub fn seems_slow(&self, now: Time) -> bool {
         self.is_lowered(now) || self.audit.is_some_and(|audit| audit.follows_failure)
     }
@@ -67,17 +81,19 @@ impl Budget {
         Span::secs(bytes as u64) / self.rate(now)
     }
 
-    /// What other control traffic of this many bytes should count as, so that it slows down as much as the segments.
+    /// Scales up the size of some other control packet by as much as the budget has been lowered. Traffic
+    /// that is limited by that size then slows down as much as the segments do.
     pub fn weigh(&self, now: Time, bytes: usize) -> usize {
         (bytes as u64 * MOST / self.rate(now)) as usize
     }
 
-    /// When the next segment may go.
+    /// When the next segment may be sent.
     pub fn opens(&self) -> Time {
         Time(self.paid.0.saturating_sub(BURST.0))
     }
 
-    /// How much longer than usual the slow tunnel may take over a segment, and over the one before it.
+    /// How much longer than at the full budget it takes to send a segment of this length and another before
+    /// it.
     pub fn slowness(&self, now: Time, len: usize) -> Span {
         let bytes = Span::secs(2 * on_the_wire(len));
         bytes / self.rate(now) - bytes / MOST
@@ -90,7 +106,7 @@ impl Budget {
         }
     }
 
-    /// A segment was acknowledged for the first time.
+    /// Notes that a segment of this length was acknowledged for the first time.
     pub fn arrived(&mut self, now: Time, len: usize) {
         if let Some(audit) = &mut self.audit {
             audit.arrived += on_the_wire(len);
@@ -98,18 +114,21 @@ impl Budget {
         }
     }
 
-    /// Nothing is left to acknowledge, so the time from here on says nothing of the tunnel.
+    /// Drops any audit, because the time from here on says nothing of the tunnel's rate. That is so when
+    /// nothing is left to acknowledge, or data fills the tunnel.
     pub fn cancel_audit(&mut self) {
         self.audit = None;
     }
 
-    /// Call this before each segment, which may be a `repeat`.
+    /// Starts or ends an audit, and lowers the rate if that is called for. Call this before each segment is
+    /// sent, and say whether it is a `repeat`.
     pub fn judge(&mut self, now: Time, rtt: Span, queue: Span, repeat: bool) {
         let queued = queue >= FULL_QUEUE;
         let (shortest, least) =
             if queued { (SHORTEST_AUDIT / 2, AUDIT_BYTES / 2) } else { (SHORTEST_AUDIT, AUDIT_BYTES) };
         let doubtful = repeat || queued && self.is_lowered(now);
-        // Small packets get through a full queue, so hellos go on showing it while no segment does.
+        // Small packets get through a full queue, so hellos may go on showing the queue while no segment is
+        // acknowledged. The audit must then end without an acknowledgement.
         if let Some(audit) =
             self.audit.as_mut().filter(|it| queued && now - it.heard >= SHORTEST_AUDIT + rtt * 2)
         {

@@ -1,7 +1,7 @@
 //! A reliable, ordered stream of segments inside one epoch.
 //!
-//! Both directions hold at most [`MOST_UNACKED`] segments, so a slow or paused neighbour costs bounded memory. What
-//! does not fit waits in the outbox, where a newer state of a destination replaces the older.
+//! Each direction holds at most [`MOST_UNACKED`] segments, so a slow or paused neighbour costs bounded
+//! memory. What does not fit waits in the outbox, where a newer state of a destination replaces the older.
 
 use std::collections::VecDeque;
 
@@ -10,37 +10,47 @@ use super::liveness::{HELLO_INTERVAL, TICK};
 use crate::wire::{Ack, MAX_SEGMENT, Segment};
 use crate::{Span, Time};
 
+/// The most segments that may be unacknowledged at once.
 const MOST_UNACKED: usize = 32;
-/// An acknowledgement waits this long for a packet that is going anyway.
+/// An acknowledgement waits for up to this long to ride in a packet that is leaving anyway.
 const ACK_DELAY: Span = Span::millis(40);
-/// The same for a segment that can wait, which is long enough for the next hello.
+/// The acknowledgement of a segment that nobody is waiting for may be delayed this long, which lets it ride
+/// with the next hello.
 const SLOW_ACK_DELAY: Span = Span(HELLO_INTERVAL.0 + TICK.0);
-/// Such a segment may also lie unread until the receiver's next tick.
+/// A segment that nobody is waiting for is repeated this much later than others. Its acknowledgement is slow,
+/// and it may also lie unread until the receiver's next tick.
 const SLOW_RETRY_SLACK: Span = Span(SLOW_ACK_DELAY.0 * 3 / 2);
-/// Covers the acknowledgement's delay and the tick for which it may wait at either end.
+/// A segment is repeated if it is unacknowledged for this long beyond the round trip. That covers the
+/// acknowledgement's delay, and the tick for which it may wait at either end.
 const RETRY_SLACK: Span = Span::millis(120);
-/// On a link that is lossy or overloaded, waiting a round trip each time is too slow.
+/// On a lossy or overloaded link, waiting a round trip for each repeat is too slow. After their first repeat,
+/// the oldest segments are repeated after this time divided by the number of their repeats.
 const REPEAT: Span = Span::millis(100);
 const QUICKEST_REPEAT: Span = Span::millis(10);
 /// A segment that is unacknowledged for this long, beyond two round trips, ends the epoch.
 const GIVE_UP: Span = Span::secs(5);
-/// A slow tunnel is a full one, in whose queue small packets take the room that a segment would need.
+/// On a tunnel that is too slow for the budget, the epoch ends only after this long without progress. Such a
+/// tunnel is full, and small packets take the room in its queue that a segment would need.
 const GIVE_UP_WHEN_SLOW: Span = Span::secs(25);
 
-/// Packets cost more processor time than their contents do. After a burst of this many part-filled segments,
-/// messages gather for the span between them.
+/// Only this many part-filled segments may be sent in a burst, because packets cost more processor time than
+/// their contents do.
 const SMALL_BURST: u64 = 6;
+/// After such a burst, messages gather for this long between part-filled segments.
 const SMALL_GAP: Span = Span::millis(30);
-/// Probes and notices gather only for this long. An overload waits for them, hop after hop.
+/// Probes and notices gather only for this long, because the relief of an overload waits for them at every
+/// hop.
 const AWAITED_GAP: Span = Span::millis(12);
 
-/// What segments that can wait leave unused of each burst: 12 kB, or two part-filled segments.
+/// Census messages leave this much of each burst unused, for more urgent ones. It comes to 12 kB of the
+/// budget, or two part-filled segments.
 const SPARE: Span = Span::millis(60);
 
 /// The messages for one segment.
 pub(crate) struct Messages {
     pub bytes: Vec<u8>,
-    /// Nobody is waiting for any of them, so they need neither wake the neighbour nor get a packet in return.
+    /// Nobody is waiting for any of the messages. So they need not wake the neighbour, and their
+    /// acknowledgement needs no packet of its own.
     pub can_wait: bool,
 }
 
@@ -50,17 +60,19 @@ impl Messages {
     }
 }
 
-/// What the link's condition says about timing.
+/// What the sender must know of the link's state to time its repeats.
 #[derive(Clone, Copy, Debug)]
 pub(crate) struct Timing {
     pub rtt: Span,
-    /// The part of it that is a queue on the way out.
+    /// The part of the round trip that is a queue on the way out.
     pub queue: Span,
-    /// The larger of the two ends' grace. A starved node is sent fewer packets, and given longer to answer.
+    /// The larger of the two ends' grace. A node that is short of processor time is sent fewer packets, and
+    /// is given longer to answer.
     pub grace: Span,
-    /// Packets are known to be getting lost, so silence is not mere lateness.
+    /// Packets are known to be getting lost, so a missing acknowledgement is probably not just late.
     pub lossy: bool,
-    /// Data may be filling the tunnel, one way or the other. That passes, and says nothing of how slow it is.
+    /// Data may be filling the tunnel in one direction or the other. That passes, and says nothing of how
+    /// slow the tunnel is.
     pub flooded: bool,
 }
 
@@ -72,7 +84,7 @@ impl Timing {
 
 #[derive(Clone, Debug, Hash)]
 struct Unacked {
-    /// Emptied once the segment has arrived out of order.
+    /// The segment's contents. They are dropped once the segment has been acknowledged out of order.
     messages: Vec<u8>,
     written: Time,
     retry: Time,
@@ -82,19 +94,22 @@ struct Unacked {
 
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct SegmentSender {
+    /// The number of the oldest unacknowledged segment.
     first: u64,
     unacked: VecDeque<Unacked>,
-    /// When the oldest segment became that.
+    /// When `first` last advanced.
     advanced: Time,
     pub budget: Budget,
-    /// When the part-filled segments so far will have been paid for, and when the next may go.
+    /// When the part-filled segments sent so far will have been paid for, at one for each [`SMALL_GAP`].
     small_paid: Time,
+    /// When the next segment may be sent, as far as the bound on part-filled ones goes.
     small_opens: Time,
+    /// When a segment with a probe or a notice may be sent in spite of that bound.
     awaited_opens: Time,
 }
 
 impl SegmentSender {
-    /// A sender for the link's next epoch, which inherits what has been spent.
+    /// A sender for the link's next epoch. It inherits the budget, with what has been spent of it.
     pub fn successor(&self) -> Self {
         let mut budget = self.budget.clone();
         budget.cancel_audit();
@@ -115,8 +130,9 @@ impl SegmentSender {
         }
     }
 
-    /// When messages that can wait may ride in a segment that leaves anyway, and when they may have one of their own.
-    /// They leave a quarter of the window, and part of each burst, for those that cannot.
+    /// Returns two times for census messages: from when they may ride in a segment that leaves anyway, and
+    /// from when they may have a segment of their own. They leave a quarter of [`MOST_UNACKED`], and part of
+    /// each burst, to more urgent messages.
     pub fn spare_at(&self) -> [Time; 2] {
         let rides =
             if self.unacked.len() < MOST_UNACKED * 3 / 4 { self.budget.opens() + SPARE } else { Time::NEVER };
@@ -146,7 +162,8 @@ impl SegmentSender {
         if can_wait {
             retry += SLOW_RETRY_SLACK;
         } else {
-            // The prompt answer to this segment covers the earlier ones, and it cannot be read before them.
+            // The receiver acknowledges this segment promptly, and that covers the earlier ones too, since it
+            // reads them first. So they need no longer wait than this one.
             for earlier in self.unacked.iter_mut().filter(|it| it.can_wait && !it.messages.is_empty()) {
                 (earlier.retry, earlier.can_wait) = (earlier.retry.min(retry), false);
             }
@@ -155,7 +172,7 @@ impl SegmentSender {
         self.segment(now, self.unacked.len() - 1)
     }
 
-    /// The oldest segment whose acknowledgement is overdue.
+    /// Takes the oldest segment whose acknowledgement is overdue, to be sent again.
     pub fn retry(&mut self, now: Time, timing: Timing) -> Option<Segment<'_>> {
         let index = self.unacked.iter().position(|segment| segment.retry <= now)?;
         self.judge_budget(now, timing, true);
@@ -174,7 +191,7 @@ impl SegmentSender {
         Segment { number: self.first + index as u64, age: now - *written, can_wait: *can_wait, messages }
     }
 
-    /// False if it acknowledges what was never sent.
+    /// Takes an acknowledgement. Returns false if it covers segments that were never sent.
     pub fn acknowledge(&mut self, now: Time, ack: Ack) -> bool {
         let Some(done) = ack.next.checked_sub(self.first) else { return true };
         if done > self.unacked.len() as u64 {
@@ -201,7 +218,9 @@ impl SegmentSender {
         self.unacked.front().map_or(Time::NEVER, |segment| segment.written)
     }
 
-    /// A slow tunnel may take long over what was written before it was known to be slow, so long as it gets on.
+    /// Whether a segment has gone unacknowledged for so long that the epoch must end. On a slow tunnel, the
+    /// time counts from the last progress, because a backlog may have been written before the tunnel was
+    /// known to be slow.
     pub fn is_stuck(&self, now: Time, rtt: Span) -> bool {
         let (since, patience) = match self.budget.seems_slow(now) {
             true => (self.oldest().max(self.advanced), GIVE_UP_WHEN_SLOW),
@@ -214,13 +233,14 @@ impl SegmentSender {
 #[derive(Clone, Debug, Default, Hash)]
 pub(crate) struct SegmentReceiver {
     next: u64,
-    /// Segments from `next` on, each with the time at which it was written.
+    /// The segments from number `next` on that have arrived, each with the time at which it was written.
     waiting: VecDeque<Option<(Time, Vec<u8>)>>,
     ack_due: Option<Time>,
 }
 
 impl SegmentReceiver {
-    /// False if the segment lies beyond the window.
+    /// Stores a segment, and makes an acknowledgement due. Returns false if its number is further ahead than
+    /// the sender may go.
     pub fn accept(&mut self, now: Time, grace: Span, written: Time, segment: Segment<'_>) -> bool {
         let delay = if segment.can_wait { SLOW_ACK_DELAY } else { ACK_DELAY };
         self.ack_due = Some(self.ack_due().min(now + delay + grace / 8));
@@ -261,7 +281,7 @@ mod tests {
     use super::*;
     use crate::wire::OUTER_HEADERS;
 
-    /// A repeat if one is due, or else one of the `waiting` segments of this length.
+    /// Takes a repeat if one is due, or else one of the `waiting` new segments of this length.
     fn poll<'a>(
         sender: &'a mut SegmentSender,
         now: Time,
@@ -278,8 +298,9 @@ mod tests {
         })
     }
 
-    /// Has `segments` to send every second for a minute, over a tunnel of this rate with a queue of 3 kB and 200 ms, which
-    /// loses one in `one_in`. Gives the bytes a second that were new to the receiver, unless the stream got stuck.
+    /// Sends so many `segments` each second for a minute. The tunnel has this rate and a queue of 3 kB plus
+    /// 200 ms, and loses one packet in `one_in`. Returns the bytes a second that were new to the receiver, or
+    /// `None` if the stream got stuck.
     fn storm(bytes_a_second: u64, one_in: u64, segments: u64, lossy: bool) -> Option<u64> {
         let (mut sender, mut receiver) = (SegmentSender::default(), SegmentReceiver::default());
         let (mut queue, mut free_at) = (VecDeque::new(), Time(0));
@@ -339,8 +360,9 @@ mod tests {
         }
     }
 
-    /// Light news crosses a fast tunnel of 75 ms, which may lose one segment at 1.4 s. From 2 s on it passes nothing for so
-    /// many milliseconds, which brings a storm of news. Says whether the budget is ever cut.
+    /// Sends light news over a fast tunnel of 75 ms, which may lose one segment at 1.4 s. From 2 s on, the
+    /// tunnel passes nothing for so many milliseconds, which brings a storm of news. Returns whether the
+    /// budget is ever lowered.
     fn is_lowered_by_an_outage(lasts_ms: u64, loses_one: bool) -> bool {
         let (mut sender, mut receiver) = (SegmentSender::default(), SegmentReceiver::default());
         let timing = Timing {

@@ -1,86 +1,105 @@
-//! Tells a dead neighbour from a quiet, lossy or congested one.
+//! Tells a dead neighbour from one that is quiet, or behind a lossy or congested tunnel.
 //!
-//! Any packet proves life. Each end says in its hellos how long a silence proves it gone, and keeps its word:
-//! on a link that carries traffic, it sends a beat in every tick in which it sent nothing else. An idle link
-//! has only hellos, so a missed one is followed by a burst of pings. Either way a neighbour is given up only
-//! after so many packets have gone missing that chance cannot explain it.
+//! Any packet proves that the neighbour lives. Each end says in its hellos how long a silence of its own
+//! would prove it gone, which is its *patience*. On a link that carries traffic the patience is short, and
+//! each end sends a tiny *beat* in every tick in which it sent nothing else. An idle link has only hellos, so
+//! a missed one is followed by a burst of *pings*, which ask for an answer at once. Either way, a neighbour
+//! is given up only after so many packets have gone missing that chance cannot explain it.
 //!
-//! Long before that, a silence that is unusual for the link makes it *suspect*, and traffic goes round it where that
-//! can do no harm. What is unusual is learned: data that never pauses is missed after two ticks, and a link or host
-//! that has stalled is given that much longer.
+//! Long before that, a silence that is unusual for the link makes it *suspect*, and traffic goes round it
+//! where that can do no harm. What is unusual is learned. Data that never pauses is missed after two ticks,
+//! and a link or host that has stalled before is given that much longer.
 //!
-//! Until its packets arrive, though, a spike of delay looks just like a cut. So silence first *suspends* the link,
-//! at both ends, and routes leave it as if it were gone. The epoch ends only if the silence goes on. Otherwise the
-//! link resumes, with all that it had learned, once a hello sent since has been echoed.
+//! Until its packets arrive, a spike of delay looks just like a cut. So a silence that outlasts the patience
+//! first *suspends* the link at both ends, and routes leave it as if it were gone. The end that hears nothing
+//! is *deaf*, and says so in its hellos. The epoch ends only if the silence goes on. Otherwise the link
+//! resumes with all that it had learned, as soon as a hello sent since the suspension has been echoed.
 
 use super::grace::MOST_GRACE;
 use crate::{Span, Time};
 
-/// How often links are looked at while any of them needs it.
+/// How often the router looks at its links, while any of them needs close watching.
 pub(crate) const TICK: Span = Span::millis(25);
 pub(crate) const HELLO_INTERVAL: Span = Span::millis(200);
-/// The silence after which a link without beats is pinged.
+/// A link without beats is pinged once it has been silent for this long.
 pub(super) const PINGED_AFTER: Span = Span(HELLO_INTERVAL.0 + 2 * TICK.0);
-/// The silence that ends a link with beats and no loss. At a sudden 10% loss, chance explains it once in 10^8.
+/// The patience of a link that has beats and no loss. If the link suddenly lost 10%, chance would explain
+/// such a silence once in 10^8 times.
 const LEAST_PATIENCE: Span = Span::millis(200);
-/// The silence that ends a link without beats, should pings not have settled it sooner.
+/// The patience of a link without beats. Unanswered pings may suspend the link sooner.
 pub(crate) const MOST_PATIENCE: Span = Span::secs(2);
-/// Data packets a second, in either direction, that earn a link beats. Beats then never outnumber the data.
+/// A link gets beats while it carries this many data packets a second in either direction. Beats then never
+/// outnumber the data.
 const BUSY_PACKETS: f64 = 50.0;
-/// Beats go on for this long after the last promise of them, so that the retraction has surely been heard.
+/// Beats go on for this long after the last hello that promised them, so that the neighbour has surely heard
+/// a later hello that does not.
 const BEAT_LINGER: Span = Span::secs(2);
-/// How long an epoch outlasts the silence that suspended its link.
+/// A deaf end waits this much longer for a packet before it ends the epoch.
 const REPRIEVE: Span = Span::millis(400);
-/// Our own stall excuses no silence that was already this long, or a node that keeps stalling would never find a cut.
+/// A stall of our own does not excuse a silence that had already lasted this long. Otherwise a node that
+/// keeps stalling would never find a cut.
 const EXCUSABLE: Span = Span::secs(1);
-/// The shortest silence that is suspect. Two ticks span it, and one that runs late does not.
+/// The shortest silence that makes a link suspect. It is a little under two ticks, and longer than one tick
+/// that runs late.
 const LEAST_SUSPECT: Span = Span::millis(48);
-/// The longest silence that a link has outlived is remembered, and fades by half in this time.
+/// A *lull* is a silence that the link outlived. The longest is remembered, and the memory fades by half in
+/// this time.
 const LULL_HALF_LIFE: Span = Span::secs(300);
-/// So many data packets may go to a silent neighbour before it is pinged. Under [`BUSY_PACKETS`], hellos come sooner.
+/// A neighbour that sends no beats is pinged once this many data packets have gone to it since it was last
+/// heard. Under [`BUSY_PACKETS`] a second, its next hello comes before that.
 const UNANSWERED: u64 = 12;
-/// Packets in a tick, of which chance never leaves as few as a quarter.
+/// After a tick with this many data packets, chance never leaves the next tick with as few as a quarter of
+/// them.
 const DENSE: u64 = 24;
-/// A link that has outlived a spike is not suspended by the next, if that is no longer than this.
+/// A link that has outlived a spike of delay is not suspended by another like it, provided that it is no
+/// longer than this.
 const LONGEST_SPIKE: Span = Span::millis(500);
-/// Packets in a tick, of which chance seldom leaves none.
+/// Data that arrives at this many packets a tick seldom leaves a tick empty by chance.
 const STEADY: u64 = 4;
 const PINGS_PER_TICK: u8 = 2;
-/// The natural logarithm of the accepted chance of a false alarm.
+/// The natural logarithm of the accepted chance that a live neighbour is given up.
 const LOG_DOUBT: f64 = -20.0;
 
 #[derive(Clone, Debug)]
 pub(crate) struct Liveness {
-    /// When a packet last came, or a stall of ours ended; and the first alone.
+    /// When the present silence began: at the last packet, or at the end of a stall of our own that excuses
+    /// it.
     heard: Time,
+    /// When a packet last came from the neighbour.
     last_packet: Time,
-    /// What the neighbour promised.
+    /// The patience that the neighbour has asked for.
     patience: Span,
+    /// The grace that the neighbour has asked for.
     pub grace: Span,
     pinging_since: Option<Time>,
-    /// Data packets sent since the neighbour was heard.
+    /// The number of data packets sent since the neighbour was last heard.
     unanswered: u64,
-    /// How long an answer or a beat was overdue at the last tick.
+    /// By how long a beat, or the answer to a ping, was overdue at the last tick.
     overdue: Span,
-    /// The longest lull that has ended well, and when.
+    /// The longest lull that the link has outlived, and when it ended.
     longest_lull: (Span, Time),
+    /// This end finds the neighbour's silence unusually long.
     suspect: bool,
+    /// Until this time, the link is suspect because the neighbour has said that it does not hear us.
     missed_until: Time,
-    /// When the present silence was found too long, and when either end last found that.
+    /// When this end found the present silence too long.
     deaf_since: Option<Time>,
+    /// When the link was suspended, because either end was deaf.
     suspended_at: Option<Time>,
     /// When this end was last deaf.
     deaf_at: Time,
+    /// Until this time, our hellos ask for a short patience, and so promise beats.
     promising_until: Time,
     sent_since_tick: bool,
     sent_last_tick: u64,
-    /// The data packets in each of the last ticks in which anything was heard, roughly.
+    /// Roughly how many data packets arrived in each of the last ticks in which anything was heard.
     received_last: u64,
     pub beats_owed: u8,
     pub pings_owed: u8,
 }
 
-/// How many tries must fail in a row before a chance of `failure` for each no longer explains it.
+/// How many tries must fail in a row before chance no longer explains it, if each fails with the probability
+/// `failure`.
 fn tries(failure: f64) -> u64 {
     (LOG_DOUBT / failure.clamp(0.01, 0.9).ln()).ceil() as u64
 }
@@ -122,7 +141,7 @@ impl Liveness {
         self.end_silence(at);
     }
 
-    /// This node did not run from `began` until `now`, and may have missed packets.
+    /// Notes that this node did not run from `began` until `now`, and so may have missed packets.
     pub fn stalled(&mut self, began: Time, now: Time) {
         if began - self.last_packet < EXCUSABLE {
             self.end_silence(now);
@@ -144,7 +163,8 @@ impl Liveness {
         self.suspect
     }
 
-    /// The neighbour misses us, as it does when the tunnel is cut one way. It says so at every tick.
+    /// Notes that the neighbour has not heard us for unusually long, as happens when the tunnel is cut one
+    /// way. It says so at every tick for as long as that lasts.
     pub fn hear_suspicion(&mut self, at: Time) {
         self.missed_until = at + TICK * 2;
     }
@@ -153,7 +173,7 @@ impl Liveness {
         (self.suspect || now < self.missed_until) && !self.is_suspended()
     }
 
-    /// Pings until the neighbour is heard.
+    /// Starts to ping the neighbour, and goes on until it is heard.
     pub fn await_answer(&mut self) {
         (self.unanswered, self.pings_owed) = (UNANSWERED, self.pings_owed.max(1));
     }
@@ -163,18 +183,21 @@ impl Liveness {
         self.patience = patience.clamp(LEAST_PATIENCE, MOST_PATIENCE);
     }
 
-    /// Takes a hello's word on whether we are heard, and when the hello that it echoes left.
+    /// Takes a hello's word on whether the neighbour is `deaf` to us, and suspends or resumes the link.
+    /// `echoed` is when the hello of ours that it echoes left.
     pub fn hear_whether_heard(&mut self, now: Time, deaf: bool, echoed: Option<Time>) {
         if deaf {
             self.suspended_at.get_or_insert(now);
         } else {
-            // An end that went deaf itself may now be reading hellos from before the silence.
+            // An end that went deaf itself may now be reading hellos from before the silence. So it resumes
+            // only on the echo of a hello that it sent since the suspension.
             self.suspended_at.take_if(|since| self.deaf_at < *since || echoed >= Some(*since));
         }
     }
 
-    /// Whether to send a hello at this tick, given when the last one left. The neighbour must learn at once that it
-    /// is not heard, and once it is heard again the link waits only for an echo.
+    /// Whether a suspended link should send a hello at this tick, given when the `last` one left. The
+    /// neighbour must learn at once that it is not heard. Once it is heard again, an echo is all that the
+    /// link needs to resume.
     pub fn hurries_hello(&self, now: Time, last: Time) -> bool {
         self.is_suspended()
             && self.deaf_since.is_none_or(|since| last < since || now - last >= HELLO_INTERVAL / 2)
@@ -192,15 +215,16 @@ impl Liveness {
         self.suspended_at.is_some()
     }
 
-    /// Data went out, which serves as a beat.
+    /// Notes the data packets that were sent in this tick, which may make a beat needless.
     pub fn sent_data(&mut self, packets: u64) {
-        // Dense data that has dwindled may have stopped early in the tick, and would be missed before the next.
+        // If dense data has dwindled, it may have stopped early in the tick, and the neighbour would miss it
+        // before the next. So a beat is sent all the same.
         let before = std::mem::replace(&mut self.sent_last_tick, packets);
         self.sent_since_tick = packets > if before >= DENSE { before / 4 } else { 0 };
         self.unanswered = self.unanswered.saturating_add(packets);
     }
 
-    /// Call it at every tick.
+    /// Notes the data packets that arrived in this tick. Call it at every tick.
     pub fn received_data(&mut self, now: Time, packets: u64) {
         if packets > 0 {
             self.hear(now);
@@ -210,7 +234,7 @@ impl Liveness {
         }
     }
 
-    /// Notes the link's traffic.
+    /// Starts or prolongs the beats if the link carries enough data.
     pub fn weigh(&mut self, now: Time, packets_per_second: f64) {
         if packets_per_second >= BUSY_PACKETS {
             self.beat(now);
@@ -243,30 +267,35 @@ impl Liveness {
             || self.is_suspended()
     }
 
-    /// Queues beats and pings. False if the neighbour is gone.
+    /// Queues the beats and pings that are due, and judges the silence. Returns false if the neighbour is
+    /// gone.
     pub fn tick(&mut self, now: Time, rtt: Span, loss: f64, own_grace: Span) -> bool {
         if !std::mem::take(&mut self.sent_since_tick) && self.beating(now) {
             self.beats_owed = self.beats_owed.max(1);
         }
         let (grace, beats) = (self.grace.max(own_grace), self.patience < MOST_PATIENCE);
         let silence = now - self.heard - grace;
-        // Traffic that comes to an idle link may be fleeing a failure that has taken this link too.
+        // An idle link is pinged as soon as traffic comes to it, because that traffic may be fleeing a
+        // failure that has cut this link too.
         let awaited = !beats && self.unanswered >= UNANSWERED && silence > Span::ZERO;
         let is_late = silence >= if beats { TICK * 3 } else { PINGED_AFTER };
         if awaited || is_late {
             self.pinging_since.get_or_insert(now);
         }
-        // That traffic's own queue may hold up the pings, but not the neighbour's hello.
+        // Unanswered pings count only once the neighbour's hello is late too. Our new traffic's own queue may
+        // hold up the pings, but not that hello.
         let pinging_for = self.pinging_since.filter(|_| is_late).map(|since| now - since);
         self.overdue = if beats { silence } else { pinging_for.unwrap_or_default() - rtt };
-        // Beats and thin data leave a tick's lull, whether or not our own ticks have happened to see it.
+        // With only beats or thin data, a lull of one tick is normal, whether or not our own ticks have
+        // happened to see one.
         let least_lull = if beats && self.received_last < STEADY { TICK } else { Span::ZERO };
         let unremarkable = self.usual_lull(now).max(least_lull) * 3 / 2;
         self.suspect = self.overdue >= LEAST_SUSPECT + unremarkable;
         let pings = if self.pinging_since.is_some() { PINGS_PER_TICK } else { self.suspect.into() };
         self.pings_owed = self.pings_owed.max(pings);
         let Some(pinging_for) = pinging_for else { return true };
-        // A ping fails if either it or its answer is lost. Allow for 10% loss that has not yet been measured.
+        // A ping fails if either it or its answer is lost. The loss is taken to be at least 10%, since it may
+        // not have been measured yet.
         let failure = 1.0 - (1.0 - loss.max(0.1)).powi(2);
         let answers_overdue =
             pinging_for > rtt + rtt / 4 + TICK * tries(failure).div_ceil(PINGS_PER_TICK.into());
@@ -283,7 +312,8 @@ impl Liveness {
 mod tests {
     use super::*;
 
-    /// A busy link that was last heard at time 0, after so many milliseconds of ticks, and whether it lives.
+    /// A busy link that was last heard at time 0, after so many milliseconds of ticks, and whether its
+    /// neighbour still counts as alive.
     fn silent_for(ms: u64) -> (Liveness, bool) {
         let mut liveness = Liveness::new(Time(0));
         liveness.hear_promise(LEAST_PATIENCE, Span::ZERO);

@@ -45,7 +45,7 @@ use crate::{
     Rate, Reading, Span, Time,
 };
 
-/// Greetings are answered at once, but no more often than this.
+/// A greeting is answered at once, but no sooner than this after our last hello.
 const GREETING_GAP: Span = Span::millis(10);
 
 #[derive(Clone)]
@@ -63,9 +63,9 @@ pub(crate) struct Link {
     shun: Shun,
     health: Health,
     host: Host,
-    /// When a failure began that the vector has yet to be told of.
+    /// When a failure began that the next review is to report.
     failed_at: Option<Time>,
-    /// The condition at the last review.
+    /// The link's condition at its last review.
     reviewed: Condition,
     has_carried_data: bool,
     next_sender: SegmentSender,
@@ -74,10 +74,10 @@ pub(crate) struct Link {
 
 /// What has happened to a link since its last review.
 pub(crate) struct Review {
-    /// The link failed or resumed, at this time, which is a change of topology.
+    /// When the link failed or resumed, if it has. Either is a change of topology.
     pub changed_at: Option<Time>,
     pub new_condition: Option<Condition>,
-    /// It is silent, and will be suspended if that goes on.
+    /// The link has been silent for unusually long, and will be suspended if that goes on.
     pub suspect: bool,
 }
 
@@ -99,7 +99,7 @@ fn tag(receiver: u64, sender: u64) -> EpochTag {
     EpochTag(((receiver ^ sender >> 32) as u32).max(1))
 }
 
-/// A shared uplink as a whole. Nothing once its links have been found not to share it.
+/// The usage of a shared uplink as a whole. It is `None` once its links have been found not to share it.
 pub(crate) fn uplink_usage(links: &[Option<Link>], now: Time, uplink: UplinkId) -> Option<Usage> {
     let members = links.iter().flatten().filter_map(|link| link.usage(now));
     members.filter(|usage| usage.uplink == Some(uplink)).reduce(|sum, usage| Usage {
@@ -168,7 +168,7 @@ impl Link {
             std::mem::take(&mut self.next_sender);
         self.shun.returned(now);
         self.health.begin_epoch(now, self.has_carried_data);
-        // The neighbour drops our segments until this hello has begun its half of the epoch.
+        // The neighbour drops our segments until a hello of ours has begun the epoch at its end too.
         self.hello_due = self.hello_due.min(now);
         Greeted::EpochBegan
     }
@@ -181,6 +181,8 @@ impl Link {
             {
                 // Loss that came with more load may be that load's doing, and is then no news of the path.
                 let began = self.health.observe(arrival.at, sample, diagnosis);
+                // Loss that began with a rise of the load may be that load's doing. It then counts as no
+                // change of topology.
                 self.failed_at = self.failed_at.max(began.filter(|_| self.capacity.is_load_steady()));
                 if self.health.beats_wanted() > 0 {
                     epoch.liveness.beat(arrival.at);
@@ -202,7 +204,7 @@ impl Link {
         self.capacity.end_epoch(now);
         self.skew.end_epoch();
         let condition = std::mem::take(&mut self.reviewed);
-        // A suspension has been counted already.
+        // If the link was suspended, its failure was counted towards shunning then.
         if epoch.confirmed && reason != DownReason::Paused && condition != Condition::Suspended {
             self.shun.failed(now);
         }
@@ -215,7 +217,8 @@ impl Link {
         }
     }
 
-    /// When the link next has something to send, given that messages wait from `messages_due` on.
+    /// When the link next has something to send, given that messages wait from `messages_due` on. `awaited`
+    /// says that another node is waiting for one of them.
     pub fn due(&self, messages_due: Time, awaited: bool, allowances: &Allowances) -> Time {
         let Some(epoch) = &self.epoch else { return self.hello_due };
         if epoch.liveness.beats_owed > 0 || epoch.liveness.pings_owed > 0 {
@@ -229,7 +232,8 @@ impl Link {
             .min(self.capacity.due())
     }
 
-    /// Writes the next packet. Call it only when one is due. `messages` gives those that are waiting.
+    /// Writes the link's next packet over `out`. Call it only when [`Self::due`] has come. `messages` is
+    /// called to take the waiting messages, if a new segment may be sent.
     pub fn transmit(
         &mut self,
         now: Time,
@@ -251,7 +255,8 @@ impl Link {
         }
         let greeting = Some(Greeting { node: me, nonce: self.nonce, echo: self.neighbour_nonce });
         let urgent = self.capacity.wants_hello(now);
-        // A resting link has few hellos, and a full one few that meet no queue.
+        // Only some hellos usually carry the virtual clock. All do on a resting link, which has few hellos,
+        // and on a full one, where few of them meet no queue.
         let few =
             self.is_resting() || self.epoch.as_ref().is_some_and(|it| it.is_filled(now, &self.capacity));
         let mut hello = (urgent || now >= self.hello_due).then(|| {
@@ -332,7 +337,8 @@ impl Link {
         self.epoch.as_ref().is_some_and(|epoch| epoch.sending)
     }
 
-    /// Tells the link that this node has traffic, which may come its way.
+    /// Tells the link that this node has traffic, which may come its way. The link then tests itself with
+    /// padding, once in each epoch.
     pub fn expect_data(&mut self) {
         self.health.test_once(self.is_sending());
     }
@@ -344,14 +350,14 @@ impl Link {
 
     pub fn set_fits(&mut self, now: Time, fits: Option<u16>) {
         if fits.is_some() && self.fits().is_none() {
-            // The hole explains the loss that may have passed for a limit.
+            // The hole explains the loss, which may have been mistaken for a limit of the capacity.
             self.capacity.set_hint(now, None);
             self.failed_at = Some(now);
         }
         self.health.set_fits(fits);
     }
 
-    /// Queues beats and pings. False if the neighbour is gone.
+    /// Queues the beats and pings that are due. Returns false if the neighbour is gone.
     pub fn check_liveness(&mut self, now: Time, own_grace: Span) -> bool {
         let Some(epoch) = &mut self.epoch else { return false };
         let leeway = epoch.rest.leeway(epoch.liveness.last_heard(), epoch.delay.rtt());
@@ -372,11 +378,12 @@ impl Link {
         self.epoch.as_ref().is_some_and(|epoch| epoch.rest.is_resting())
     }
 
-    /// Wakes a resting link that needs watching, and makes its hello due. `hellos` says that the other links' are.
+    /// Wakes the link if it is resting and needs watching, and makes its hello due if it wants one. `hellos`
+    /// says that the node's regular round of hellos is due.
     pub fn tend_rest(&mut self, now: Time, hellos: bool, network_settling: bool) {
         let mut wanted = hellos;
         if let Some(epoch) = &mut self.epoch {
-            // A slow host measures its delay by the hellos that it gets.
+            // A slow host measures its own delay by the hellos that it receives, so its links do not rest.
             let slow_host = self.host.charge > Span::ZERO;
             if network_settling || slow_host || epoch.liveness.is_watchful(now) || !self.skew.is_settled(now)
             {
@@ -393,7 +400,8 @@ impl Link {
         }
     }
 
-    /// Call this before reading the cost. Nothing outside an epoch.
+    /// Reports what has happened to the link since the last call, or `None` outside an epoch. Call this
+    /// before reading the cost.
     pub fn review(&mut self, now: Time, host: Host) -> Option<Review> {
         self.host = host;
         let (epoch, condition) = (self.epoch.as_ref()?, self.condition());
@@ -403,7 +411,8 @@ impl Link {
         let changed_at = match (was == Condition::Suspended, condition == Condition::Suspended) {
             (false, true) => {
                 self.shun.failed(now);
-                // If it was the neighbour that noticed, it may have waited for its grace.
+                // The failure is dated early. If it was the neighbour that noticed it, the neighbour may
+                // first have waited for its grace.
                 Some(epoch.liveness.last_heard().min(Time(now.0.saturating_sub(epoch.liveness.grace.0))))
             }
             (true, false) => {
@@ -424,14 +433,15 @@ impl Link {
         self.skew.get(self.epoch.as_ref().filter(|_| self.rival.is_none())?.cost.half_trip())
     }
 
-    /// What each direction is charged for being perhaps the longer one, while other links' directions are told apart.
-    /// Otherwise such a link would draw just the traffic for which half its round trip is most misleading.
+    /// An extra cost for a link whose two directions cannot be told apart, while those of other links are.
+    /// Either direction may be the longer one. Without this, the link would attract just the traffic for
+    /// which half its round trip is most misleading.
     pub fn surcharge(&self, now: Time) -> Metric {
         let epoch = self.epoch.as_ref().filter(|_| self.rival.is_none() && self.skew.is_unknowable(now));
         epoch.map_or(Metric::ZERO, |epoch| (epoch.cost.half_trip() / 5).into())
     }
 
-    /// What the link would cost whatever we sent, were its two directions equally long.
+    /// The link's cost before any skew or surcharge, as if its two directions were equally long.
     fn steady_cost(&self, epoch: &Epoch, now: Time) -> Metric {
         let avoidance = match () {
             () if self.drained || epoch.neighbour_drained => LAST_RESORT,
@@ -455,15 +465,17 @@ impl Link {
         }
     }
 
-    /// Nothing outside an epoch.
+    /// The link's capacity and load. It is `None` outside an epoch.
     pub fn usage(&self, now: Time) -> Option<Usage> {
         let usage = self.epoch.as_ref().map(|_| self.capacity.usage(now))?;
-        // Other people's overload looks just like loss, so a tunnel that loses much has room only for a light load.
+        // An overload by other people looks just like loss, so a tunnel that loses much has room only for a
+        // light load.
         let light = self.health.has_failed().then(|| usage.room().min(usage.line_rate / LIGHT));
         Some(Usage { left: light.or(usage.left), ..usage })
     }
 
-    /// Asks whether the link could carry `rate` in all. Cheap to repeat: a measurement starts only if one is due.
+    /// Asks whether the link could carry a total of `rate`. This is cheap to repeat, because a measurement
+    /// starts only if one is due.
     pub fn measure(&mut self, now: Time, rate: Rate) {
         self.capacity.measure(now, rate);
     }
