@@ -114,7 +114,7 @@ fn a_low_limit_is_refuted_though_trains_overfill_the_buffer() {
 }
 
 #[test]
-fn room_that_jitter_hides_from_trains_is_proved_by_a_probe() {
+fn room_that_jitter_hides_from_trains_is_proved_by_a_ramp() {
     for seed in 0..5 {
         let mut pair = Pair::with_tunnels(seed, &[Params { jitter: 40 * MILLISECOND, ..tunnel(100.0) }]);
         pair.run(10 * SECOND);

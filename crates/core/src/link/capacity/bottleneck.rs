@@ -1,7 +1,7 @@
 //! Keeps what is known of one bottleneck: a link's own, or an uplink that several links share.
 //!
 //! A sign of congestion leads to a trial, which sets the limit. From then on the limit lasts only as long as traffic,
-//! probes or trains keep running into it.
+//! ramps or trains keep running into it.
 
 use std::ops::Range;
 
@@ -10,7 +10,7 @@ use super::detector::{Detector, NOTABLE_QUEUE, Sign};
 use super::estimate::{ALIKE, GAIN, LIGHT, Limit, Line};
 use super::load::Load;
 use super::pace::{self, LAG};
-use super::probe::Probe;
+use super::ramp::Ramp;
 use super::trial::{Finding, Trial};
 use crate::link::sample::Sample;
 use crate::{Rate, Span, Time};
@@ -20,15 +20,15 @@ use crate::{Rate, Span, Time};
 const MOST_OVERLOAD: f64 = 1.6;
 /// How long after its last sign a queue is still taken to be ours.
 const LINGER: Span = Span::millis(400);
-/// A trial or a probe that has lasted this long is given up. The deepest bucket is spent sooner.
+/// A trial or a ramp that has lasted this long is given up. The deepest bucket is spent sooner.
 const LONGEST_TRIAL: Span = Span::secs(2);
-const LONGEST_PROBE: Span = Span::secs(15);
+const LONGEST_RAMP: Span = Span::secs(15);
 /// A limit is tested again after the time for which it has stood, divided by this. So a line that has just changed is
 /// watched closely, and a steady one is seldom disturbed.
 const TESTS_IN_ITS_AGE: u64 = 4;
 pub(super) const RAREST_TEST: Span = Span::secs(30);
 /// For this long after its rate has moved, a line that carries bulk is expected to move again.
-const RESTLESS_FOR: Span = Span::secs(20);
+const CHANGEABLE_FOR: Span = Span::secs(20);
 /// Congestion that a trial has put down to others is left alone for at least this long, in which a longer path comes to
 /// be taken for distance.
 const LEFT_ALONE: Span = Span::secs(5);
@@ -42,7 +42,7 @@ enum Phase {
     #[default]
     Steady,
     Trial(Trial),
-    Probe(Probe),
+    Ramp(Ramp),
 }
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -62,7 +62,7 @@ pub(super) struct Bottleneck {
     met_at: Option<Time>,
     moved_at: Time,
     /// The share of the pace that is given up because the tunnel is queueing.
-    drain: f64,
+    backoff: f64,
     congested_until: Time,
     next_trial: Time,
     /// When traffic first ran into a policer, of which no train could have told.
@@ -88,7 +88,7 @@ impl Bottleneck {
     }
 
     /// Whether the line's own rate accounts for the capacity, so that a train would show any gain.
-    pub fn is_plain(&self) -> bool {
+    pub fn is_line_bound(&self) -> bool {
         self.limit.is_none_or(|limit| self.line.exact && self.line.rate < GAIN * limit.available)
     }
 
@@ -96,13 +96,13 @@ impl Bottleneck {
         matches!(self.phase, Phase::Trial(_))
     }
 
-    pub fn is_probing(&self) -> bool {
-        matches!(self.phase, Phase::Probe(_))
+    pub fn is_ramping(&self) -> bool {
+        matches!(self.phase, Phase::Ramp(_))
     }
 
     /// Whether the pace is changing, so that hellos should be hurried.
     pub fn is_adjusting(&self) -> bool {
-        !matches!(self.phase, Phase::Steady) || self.drain > 0.0
+        !matches!(self.phase, Phase::Steady) || self.backoff > 0.0
     }
 
     pub fn is_congested(&self, now: Time) -> bool {
@@ -132,15 +132,15 @@ impl Bottleneck {
         self.congested_until = now + self.rtt + LINGER;
     }
 
-    /// Ends a trial or a probe.
+    /// Ends a trial or a ramp.
     pub fn interrupt(&mut self, now: Time) {
-        (self.phase, self.drain, self.acted_at) = (Phase::Steady, 0.0, now);
+        (self.phase, self.backoff, self.acted_at) = (Phase::Steady, 0.0, now);
     }
 
     /// The load that filler is to make up.
     pub fn filled_to(&self) -> Rate {
         match self.phase {
-            Phase::Probe(probe) if probe.fills => probe.level,
+            Phase::Ramp(ramp) if ramp.fills => ramp.level,
             _ => 0.0,
         }
     }
@@ -157,56 +157,56 @@ impl Bottleneck {
             Some((MOST_OVERLOAD * self.passed.max(limit.available)).max(light))
                 .filter(|&it| it < load.offered())
         };
-        let usual = limit.and_then(|limit| pace::pace(limit, load, self.drain).or(most(limit)));
+        let usual = limit.and_then(|limit| pace::pace(limit, load, self.backoff).or(most(limit)));
         match self.phase {
             Phase::Steady => usual,
-            Phase::Trial(trial) => Some(trial.pace(self.drain)),
-            Phase::Probe(probe) => usual.map(|usual| usual.max(probe.level)),
+            Phase::Trial(trial) => Some(trial.pace(self.backoff)),
+            Phase::Ramp(ramp) => usual.map(|usual| usual.max(ramp.level)),
         }
     }
 
     /// Ends what has lasted too long, and lets traffic that is held back test the limit when that is due.
     pub fn tick(&mut self, now: Time, load: Load) {
-        let longest = if self.is_probing() { LONGEST_PROBE } else { self.rtt + LONGEST_TRIAL };
+        let longest = if self.is_ramping() { LONGEST_RAMP } else { self.rtt + LONGEST_TRIAL };
         if self.is_adjusting() && now - self.acted_at > longest {
             self.interrupt(now);
         }
         self.limit.take_if(|_| self.met_at.is_some_and(|met| now - met > KEPT_FOR));
-        let pressing = self.pace(now, load).is_some_and(|pace| GAIN * load.offered() > pace);
+        let held_back = self.pace(now, load).is_some_and(|pace| GAIN * load.offered() > pace);
         // Traffic that is being dropped has nothing to lose by a test.
         let rarest = if load.firm > self.rate() { LEFT_ALONE } else { RAREST_TEST };
-        let rest = ((now - self.moved_at) / TESTS_IN_ITS_AGE).min(rarest);
+        let interval = ((now - self.moved_at) / TESTS_IN_ITS_AGE).min(rarest);
         // A train disturbs a steady line less, and shows as much unless a bucket or other people are in the way.
-        let needed = !self.is_plain() || load.bulk > 0.0 && now - self.moved_at < RESTLESS_FOR;
-        if !self.is_plain() && 2.0 * load.offered() < self.capacity() {
+        let needed = !self.is_line_bound() || load.bulk > 0.0 && now - self.moved_at < CHANGEABLE_FOR;
+        if !self.is_line_bound() && 2.0 * load.offered() < self.capacity() {
             // Other traffic may find another limit, as larger packets do behind a limit of packets.
             self.moved_at = now;
         }
         if let Some(limit) = self.limit
-            && pressing
+            && held_back
             && needed
-            && now - self.acted_at > rest.max(self.rtt + LAG)
+            && now - self.acted_at > interval.max(self.rtt + LAG)
             && !self.is_adjusting()
         {
-            self.start_probe(now, limit, None);
+            self.start_ramp(now, limit, None);
         }
     }
 
-    pub fn start_probe(&mut self, now: Time, limit: Limit, wanted: Option<Rate>) {
+    pub fn start_ramp(&mut self, now: Time, limit: Limit, wanted: Option<Rate>) {
         // The ramp overshoots by its rise in one round of news. A limit that has only just been found is worth more of that.
         let step = if now - self.moved_at < LEFT_ALONE && wanted.is_none() || !self.is_measured() {
             ALIKE
         } else {
             GAIN
         } - 1.0;
-        let probe = Probe::new(limit, step / (self.rtt + LAG).as_secs(), wanted);
-        (self.phase, self.acted_at) = (Phase::Probe(probe), now);
+        let ramp = Ramp::new(limit, step / (self.rtt + LAG).as_secs(), wanted);
+        (self.phase, self.acted_at) = (Phase::Ramp(ramp), now);
     }
 
     /// Takes what a train showed: the line, and bounds on what other people leave of it, if it could tell. Gives what
-    /// is believed to pass, if only a probe can show that there is more.
+    /// is believed to pass, if only a ramp can show that there is more.
     pub fn hear_train(&mut self, now: Time, line: Line, left: Option<Range<Rate>>) -> Option<Limit> {
-        let was_plain = self.is_plain();
+        let was_line_bound = self.is_line_bound();
         self.line = line;
         if let Some(left) = left {
             // One hello's delay is a rough measure. So a first suspicion leaves only half of the room that it shows,
@@ -226,13 +226,13 @@ impl Bottleneck {
             let rate = line.refine(limit.rate);
             self.limit = Some(Limit::left(limit.available.min(rate), rate));
         }
-        if self.is_plain() {
+        if self.is_line_bound() {
             self.met_at = self.met_at.map(|_| now);
-        } else if was_plain && (!line.exact || line.rate > ALIKE.sqrt() * limit.rate) {
+        } else if was_line_bound && (!line.exact || line.rate > ALIKE.sqrt() * limit.rate) {
             // No bucket is in the way, as an earlier train has shown. So this one can be believed.
             self.limit = None;
         }
-        self.limit.filter(|_| !self.is_plain())
+        self.limit.filter(|_| !self.is_line_bound())
     }
 
     /// Takes the latest sample, which the detector has seen.
@@ -251,7 +251,7 @@ impl Bottleneck {
                 Some(finding) => self.conclude(now, finding, &trial, detector),
                 None => self.phase = Phase::Trial(trial),
             },
-            (Phase::Probe(Probe { from, .. }), Some((sign, run)))
+            (Phase::Ramp(Ramp { from, .. }), Some((sign, run)))
                 if sign > Sign::Standing || load.bulk > 0.0 =>
             {
                 self.interrupt(now);
@@ -277,7 +277,7 @@ impl Bottleneck {
                 }
             }
             (Phase::Steady, Some((Sign::Standing, _)))
-                if self.drain > 0.0 && it.delivered() > GAIN.sqrt() * it.offered() => {}
+                if self.backoff > 0.0 && it.delivered() > GAIN.sqrt() * it.offered() => {}
             (Phase::Steady, Some(sign)) => self.believe(now, sign, detector, load),
             _ => self.pass(now, &it, detector, load),
         }
@@ -286,34 +286,34 @@ impl Bottleneck {
         if queues
             && detector.is_busy(&it)
             && it.queue + detector.jitter() < it.queue_before
-            && self.drain > 0.0
+            && self.backoff > 0.0
         {
             self.congested_until = self.congested_until.max(now + LINGER);
         }
-        let paced = self.pace(now, load).is_some() && !self.is_probing();
-        self.drain = if queues && paced { pace::drain(it.queue, rtt) } else { 0.0 };
+        let paced = self.pace(now, load).is_some() && !self.is_ramping();
+        self.backoff = if queues && paced { pace::backoff(it.queue, rtt) } else { 0.0 };
     }
 
     /// Takes a sample without a sign. Traffic that passes a limit for longer than any bucket explains refutes it.
     fn pass(&mut self, now: Time, it: &Sample, detector: &Detector, load: Load) {
         let overdrawn = self.bucket.is_overdrawn() || self.limit.is_none_or(Limit::is_shared);
-        if let Phase::Probe(probe) = &mut self.phase {
+        if let Phase::Ramp(ramp) = &mut self.phase {
             // On a line that has just changed, TCP has more to lose by waiting than by overshooting. So has any traffic
             // that the pace is dropping.
-            let (age, dropping) = (now - self.moved_at, load.firm > probe.level && !probe.fills);
-            probe.climb(
+            let (age, dropping) = (now - self.moved_at, load.firm > ramp.level && !ramp.fills);
+            ramp.climb(
                 it,
-                overdrawn || age < LEFT_ALONE && load.bulk > 0.0 || age < RESTLESS_FOR && dropping,
+                overdrawn || age < LEFT_ALONE && load.bulk > 0.0 || age < CHANGEABLE_FOR && dropping,
             );
         }
         let Some(rate) = detector.carrying().filter(|_| now >= self.congested_until) else { return };
         self.line.passed(rate);
         let mut firm_passed = false;
-        if let Phase::Probe(probe) = self.phase {
-            if !probe.is_over(rate, overdrawn, self.rtt) {
+        if let Phase::Ramp(ramp) = self.phase {
+            if !ramp.is_over(rate, overdrawn, self.rtt) {
                 return;
             }
-            firm_passed = !probe.fills && load.bulk == 0.0;
+            firm_passed = !ramp.fills && load.bulk == 0.0;
             self.interrupt(now);
             self.left = self.left.map(|left| left.max(Limit::left(rate, self.line.rate).capacity()));
         }
@@ -367,7 +367,7 @@ impl Bottleneck {
                 self.meet(now, Limit::exclusive(passed));
             }
         } else if let Some(shared) = shared.filter(|_| sign > Sign::Standing) {
-            // A full queue need not drop from all senders alike, so only a trial or a probe may find more room in it.
+            // A full queue need not drop from all senders alike, so only a trial or a ramp may find more room in it.
             let found = shared.found_again(run.offered(), passed.min(run.offered()));
             self.meet(now, if found.available < shared.available { found } else { shared });
         }

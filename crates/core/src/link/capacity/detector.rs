@@ -62,7 +62,7 @@ pub(super) struct Detector {
     /// Samples that began before this time have already been acted on, and give no further sign.
     pub since: Time,
     /// A ramp is under way. Loss is then expected, so even a brief loss is a sign.
-    pub probing: bool,
+    pub ramping: bool,
     /// Our load may be what makes a short queue grow, so smooth growth is a sign.
     pub trusts_growth: bool,
     /// The usual change of the queue between two hellos, in microseconds.
@@ -112,7 +112,7 @@ impl Detector {
     pub fn is_calm(&self, it: &Sample) -> bool {
         // A ramp is allowed twice the noise. Packets keep their order, so those of a dense stream are nearly
         // all as late as jitter can make them.
-        it.queue <= self.noise() * if self.probing { 2 } else { 1 } && !self.is_losing(it.all)
+        it.queue <= self.noise() * if self.ramping { 2 } else { 1 } && !self.is_losing(it.all)
     }
 
     /// Whether a queue stood at both ends of the sample. It must exceed the noise, and also one packet's
@@ -145,7 +145,7 @@ impl Detector {
         // too soon.
         self.jitter += change
             * if change < 0.0 {
-                JITTER_WEIGHT.min(fading / 2.0) * f64::from(!self.probing)
+                JITTER_WEIGHT.min(fading / 2.0) * f64::from(!self.ramping)
             } else {
                 JITTER_WEIGHT.max(2.0 / (self.samples + 2.0))
             };
@@ -156,7 +156,7 @@ impl Detector {
         if self.loss < self.own_loss / 2.0 {
             self.own_loss = 0.0;
         }
-        if self.is_calm(&it) && !self.probing {
+        if self.is_calm(&it) && !self.ramping {
             self.carried += (it.offered() - self.carried) * fading;
         }
         self.history.push_back(it);
@@ -268,14 +268,14 @@ impl Detector {
     fn policed(&self) -> Option<Sample> {
         let passed = |it: &Sample| it.arrived / it.length.as_secs();
         let latest = self.history.back().filter(|it| it.all.lost > 0.0)?;
-        let run = self.run(if self.probing { BRIEF } else { RECENT }, |index, it| {
+        let run = self.run(if self.ramping { BRIEF } else { RECENT }, |index, it| {
             let mut before =
                 self.history.range(..index).rev().take_while(|it2| it.began - it2.ended() < BRIEF * 2);
             let spread = 2.0 * (ALIKE - 1.0) + 1.0 / it.all.packets.sqrt();
             before.any(|before| before.all.share() > it.all.share() * (ALIKE - 1.0))
                 && (passed(it) / passed(latest) - 1.0).abs() < spread
         })?;
-        (self.is_testable(&run) && (self.probing || self.keeps_losing(&run))).then_some(run)
+        (self.is_testable(&run) && (self.ramping || self.keeps_losing(&run))).then_some(run)
     }
 
     /// Whether the latest loss would call for a trial if it went on.

@@ -36,7 +36,7 @@ mod detector;
 mod estimate;
 mod load;
 mod pace;
-mod probe;
+mod ramp;
 mod schedule;
 mod sending;
 mod train;
@@ -111,7 +111,7 @@ pub(crate) struct Capacity {
     /// When another link of this node last sent filler.
     beside_filler: Option<Time>,
     /// When this link last ran a ramp.
-    probed_at: Option<Time>,
+    ramped_at: Option<Time>,
     /// When the last packets left of which this link lost over twice its usual share.
     hurt_at: Option<Time>,
     /// The node is sending trains to find out which of its links share an uplink.
@@ -346,7 +346,7 @@ impl Capacity {
     /// is dropping data unread.
     pub fn observe(&mut self, now: Time, mut it: Sample, overrun: bool, rtt: Span) -> Diagnosis {
         (self.rtt, self.heard, self.overrun) = (rtt, now, overrun);
-        if !self.bottleneck.is_probing() {
+        if !self.bottleneck.is_ramping() {
             // A train overfills any shallow buffer, and that is no congestion. So its cars are taken out of
             // the sample.
             self.train.iter_mut().for_each(|train| train.counted = train.counted + it.filler);
@@ -369,8 +369,8 @@ impl Capacity {
         {
             self.closed_until = now + CLOSED_FOR;
         }
-        (self.detector.probing, self.detector.since) =
-            (self.bottleneck.is_probing(), self.bottleneck.acted_at);
+        (self.detector.ramping, self.detector.since) =
+            (self.bottleneck.is_ramping(), self.bottleneck.acted_at);
         self.detector.trip_jitter = self.trip_jitter;
         self.detector.trusts_growth = !self.is_load_light() && !self.bottleneck.leaves_alone(now);
         let filled = self.beside_filler.is_some_and(|at| it.began < at + LAG);

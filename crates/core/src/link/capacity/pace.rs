@@ -11,20 +11,20 @@ pub const UNHINDERED: Rate = 1e12;
 /// The share of a limit that is let in. The rest is left for control packets and for errors of measurement.
 const USABLE: f64 = 0.98;
 /// The largest share of the pace that is given up to empty the tunnel's queue.
-pub(super) const MOST_DRAIN: f64 = 0.25;
+pub(super) const MOST_BACKOFF: f64 = 0.25;
 /// How old a measurement of the queue is by the time that it is acted on, beyond the round trip.
 pub(super) const LAG: Span = Span::millis(100);
 
 /// The share of the pace to give up so that our `queue` in the tunnel empties within twice the time that a
 /// measurement takes.
-pub(super) fn drain(queue: Span, rtt: Span) -> f64 {
-    (queue.as_secs() / (2.0 * (rtt + LAG).as_secs())).min(MOST_DRAIN)
+pub(super) fn backoff(queue: Span, rtt: Span) -> f64 {
+    (queue.as_secs() / (2.0 * (rtt + LAG).as_secs())).min(MOST_BACKOFF)
 }
 
 /// The pace for this limit and load. It is `None` if holding our traffic back would only hand its share of
 /// the line to other people.
-pub(super) fn pace(limit: Limit, load: Load, drain: f64) -> Option<Rate> {
-    let usable = USABLE * limit.available * (1.0 - drain);
+pub(super) fn pace(limit: Limit, load: Load, backoff: f64) -> Option<Rate> {
+    let usable = USABLE * limit.available * (1.0 - backoff);
     // Firm traffic, which will not slow down, is not held back while it fits. The pace would drop packets
     // that the tunnel might have carried.
     let firm = GAIN * load.firm;
@@ -33,7 +33,7 @@ pub(super) fn pace(limit: Limit, load: Load, drain: f64) -> Option<Rate> {
         // queue drops far less firm traffic than the pace would, and other people's TCP takes all that our
         // bulk gives up.
         (load.bulk > 0.0 && usable > firm.max((ALIKE - 1.0) * limit.rate)).then_some(usable)
-    } else if drain == 0.0 && load.bulk == 0.0 && load.firm < limit.rate {
+    } else if backoff == 0.0 && load.bulk == 0.0 && load.firm < limit.rate {
         Some(GAIN * limit.rate)
     } else {
         Some(usable.max(if load.firm < USABLE * limit.rate { firm.min(USABLE * limit.rate) } else { 0.0 }))
@@ -69,7 +69,7 @@ mod tests {
     }
 
     #[test]
-    fn draining_a_queue_costs_firm_traffic_that_fits_nothing() {
+    fn emptying_a_queue_costs_firm_traffic_that_fits_nothing() {
         let paces = [load(80.0, 0.0), load(200.0, 0.0), load(10.0, 2.0)];
         assert_eq!(paces.map(|load| pace(Limit::exclusive(100.0), load, 0.25)), [83.2, 73.5, 73.5].map(Some));
     }

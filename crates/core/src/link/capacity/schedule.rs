@@ -122,7 +122,8 @@ impl Schedule {
         let (need, asked, room) = (self.need(now, offered), self.asked(now), bottleneck.room());
         // A load of over half a limit is a reason to test it. If the limit is just the line's own rate, the
         // load must nearly reach it.
-        let near_limit = if bottleneck.is_plain() { GAIN } else { 2.0 } * offered > bottleneck.capacity();
+        let near_limit =
+            if bottleneck.is_line_bound() { GAIN } else { 2.0 } * offered > bottleneck.capacity();
         let unchecked = bottleneck.line.exact
             && need * ALIKE * ALIKE > bottleneck.capacity()
             && self.last_with_feelers.is_none_or(|at| asked > 0.0 && now - at > RAREST_TEST);
@@ -137,7 +138,7 @@ impl Schedule {
             || !bottleneck.is_measured() && need > 2.0 * self.needed;
         // Links that share an uplink without knowing it keep congesting each other. So the train that would
         // reveal the uplink cannot wait for the congestion to end.
-        let unexplained = bottleneck.paces(now) && !bottleneck.is_plain() && !bottleneck.is_adjusting();
+        let unexplained = bottleneck.paces(now) && !bottleneck.is_line_bound() && !bottleneck.is_adjusting();
         !bottleneck.is_congested(now) && waited && wanted
             || unchecked && (unexplained || !bottleneck.is_congested(now))
     }
@@ -167,7 +168,7 @@ impl Schedule {
         // A full link gets a short train whatever its jitter. Its own queue looks like jitter, and all its
         // traffic would wait behind a long train.
         let is_full = bottleneck.limit.is_some()
-            && bottleneck.is_plain()
+            && bottleneck.is_line_bound()
             && GAIN * offered > rate
             && self.last_with_feelers.is_some();
         let lasts = if is_full { if shared { USUAL } else { ON_A_FULL_LINE }.as_secs() } else { lasts };

@@ -172,7 +172,7 @@ impl Capacity {
                     && !self.is_holding_back()
                     && !self.is_congested(now)
             }) {
-                self.bottleneck.start_probe(now, from, Some(wanted.min(offered + MOST_FILLER)));
+                self.bottleneck.start_ramp(now, from, Some(wanted.min(offered + MOST_FILLER)));
             }
         }
         self.schedule.reported(&self.bottleneck, reach.most);
@@ -200,7 +200,7 @@ impl Capacity {
     }
 
     fn filler_due(&self) -> Time {
-        let is_paid = self.filler > 0.0 && self.filler_at < self.filler_until && self.bottleneck.is_probing();
+        let is_paid = self.filler > 0.0 && self.filler_at < self.filler_until && self.bottleneck.is_ramping();
         if is_paid { self.filler_at + CLUMP } else { Time::NEVER }
     }
 

@@ -4,16 +4,16 @@
 //! what we offer over what we get through. Two loads give two points on that straight line, and so both `L` and
 //! `X`. If the line is flat, our load has nothing to do with it.
 
-use std::ops::Range;
-
 use super::detector::{Detector, SIGNIFICANT, Sign};
 use super::estimate::{ALIKE, GAIN, Limit, Line, ROUGHLY};
-use super::pace::MOST_DRAIN;
+use super::pace::MOST_BACKOFF;
 use crate::link::sample::{ENOUGH_PACKETS, Sample};
 use crate::{Rate, Span, Time};
 
-/// How long the lower load is watched: at least, and at most while too few packets were at stake.
-const LENGTH: Range<Span> = Span::millis(200)..Span::millis(600);
+/// The lower load is watched for at least this long.
+const SHORTEST: Span = Span::millis(200);
+/// The lower load is watched for this long if the shorter time has too few packets to tell.
+const LONGEST: Span = Span::millis(600);
 /// At least this share less is sent than passed. The cut is also at least the loss divided by this, because only a
 /// deep cut eases a heavy loss beside other people's traffic.
 const LEAST_CUT: f64 = 0.1;
@@ -56,8 +56,8 @@ impl Trial {
     }
 
     /// The lower load, given the share that is needed to empty the queue.
-    pub fn pace(&self, drain: f64) -> Rate {
-        self.passed * (1.0 - (self.first.all.share() / LEAST_CUT).max(drain).clamp(LEAST_CUT, MOST_DRAIN))
+    pub fn pace(&self, backoff: f64) -> Rate {
+        self.passed * (1.0 - (self.first.all.share() / LEAST_CUT).max(backoff).clamp(LEAST_CUT, MOST_BACKOFF))
     }
 
     pub fn observe(&mut self, it: Sample, detector: &Detector, line: Line) -> Option<Finding> {
@@ -71,7 +71,7 @@ impl Trial {
         let (first, after) = (self.first, it.add_to(&mut self.after));
         let at_stake = detector.excess_loss(first.all) * after.all.packets / first.all.packets;
         let enough = self.sign != Sign::Losing || at_stake >= ENOUGH_PACKETS;
-        if after.length < if enough { LENGTH.start } else { LENGTH.end } {
+        if after.length < if enough { SHORTEST } else { LONGEST } {
             return None;
         }
         let busy = self.busy.filter(|busy| busy.length * 2 >= after.length);
@@ -93,7 +93,7 @@ impl Trial {
             ))),
             _ => self.solve(&busy.unwrap_or(after), detector, line),
         };
-        if limit.is_none() && after.length < LENGTH.end && improvement(&after, &first, detector) > 1.0 {
+        if limit.is_none() && after.length < LONGEST && improvement(&after, &first, detector) > 1.0 {
             // It looks like an answer, and more packets may make that sure.
             return None;
         }

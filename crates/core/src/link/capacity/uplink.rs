@@ -80,7 +80,7 @@ impl Uplinks {
         for (_, link) in each(links) {
             (link.beside_jam, link.beside_test) = (jams > usize::from(now < link.jammed_until), testing);
         }
-        self.watch_probes(now, links);
+        self.watch_ramps(now, links);
         self.groups.iter().for_each(|members| act_as_one(now, members, links));
         let (primed, mut waiting) = (std::mem::take(&mut self.primed), false);
         for index in (self.last + 1..links.len()).chain(0..links.len().min(self.last + 1)) {
@@ -217,11 +217,11 @@ impl Uplinks {
     /// Finds uplinks whose bottleneck is a policer or a shallow buffer, which delays no feeler. A ramp that
     /// fills such a bottleneck makes the other links lose packets too. So filler stops as soon as another
     /// link loses, and links that began to lose together with the ramping one are taken to share its uplink.
-    fn watch_probes<L: AsMut<Capacity>>(&mut self, now: Time, links: &mut [Option<L>]) {
+    fn watch_ramps<L: AsMut<Capacity>>(&mut self, now: Time, links: &mut [Option<L>]) {
         let filling = each(links).any(|(_, link)| link.filler > 0.0);
         let mut hurt = Vec::new();
         for (index, link) in each(links) {
-            link.probed_at = if link.bottleneck.is_probing() { Some(now) } else { link.probed_at };
+            link.ramped_at = if link.bottleneck.is_ramping() { Some(now) } else { link.ramped_at };
             link.beside_filler = if filling && link.filler == 0.0 { Some(now) } else { link.beside_filler };
             hurt.extend(link.hurt_at.filter(|&at| now - at < ANSWERED_WITHIN).map(|at| (index, at)));
         }
@@ -233,9 +233,13 @@ impl Uplinks {
                     link.bottleneck.interrupt(now);
                 }
                 let is_near = |at: Time| (at - other_at).max(other_at - at) < LAG * 2;
-                let together = link.probed_at.is_some_and(is_near) && link.hurt_at.is_some_and(is_near);
+                let together = link.ramped_at.is_some_and(is_near) && link.hurt_at.is_some_and(is_near);
                 let rate = link.bottleneck.line.rate;
-                if together && !link.bottleneck.is_plain() && line < ROUGHLY * rate && rate < ROUGHLY * line {
+                if together
+                    && !link.bottleneck.is_line_bound()
+                    && line < ROUGHLY * rate
+                    && rate < ROUGHLY * line
+                {
                     self.felt.extend([(index, other), (other, index)].map(|pair| (pair, MISSES)));
                 }
             }

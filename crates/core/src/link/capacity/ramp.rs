@@ -14,7 +14,7 @@ use crate::{Rate, Span};
 const GENTLE: f64 = ALIKE * ALIKE;
 
 #[derive(Clone, Copy, Debug)]
-pub(super) struct Probe {
+pub(super) struct Ramp {
     /// The limit that is being tested.
     pub from: Limit,
     /// The load that the ramp has reached.
@@ -29,7 +29,7 @@ pub(super) struct Probe {
     levelled: Span,
 }
 
-impl Probe {
+impl Ramp {
     /// `wanted` is the load to test with filler. Without it no filler is sent, and the traffic need only pass
     /// by enough to refute the limit.
     pub fn new(from: Limit, slope: f64, wanted: Option<Rate>) -> Self {
@@ -66,10 +66,10 @@ mod tests {
 
     /// The level in MB/s after each 200 ms of a ramp that starts at 1 MB/s.
     fn levels(wanted: Option<Rate>, offered: f64, freely: bool) -> Vec<Rate> {
-        let mut probe = Probe::new(Limit::exclusive(1e6), 0.2, wanted);
+        let mut ramp = Ramp::new(Limit::exclusive(1e6), 0.2, wanted);
         let climb = |_| {
-            probe.climb(&Sample::example(0, offered, 0.0, [0, 0]), freely);
-            probe.level / 1e6
+            ramp.climb(&Sample::example(0, offered, 0.0, [0, 0]), freely);
+            ramp.level / 1e6
         };
         (0..100).map(climb).collect()
     }
@@ -84,7 +84,7 @@ mod tests {
     #[test]
     fn a_policer_is_tested_gently_and_refuted_only_by_more_than_its_bucket() {
         assert!(levels(Some(2e6), 0.87, false).iter().all(|&level| level < 1.4));
-        let probe = Probe::new(Limit::exclusive(1e6), 0.2, None);
-        assert_eq!([false, true].map(|overdrawn| probe.is_over(2e6, overdrawn, Span::ZERO)), [false, true]);
+        let ramp = Ramp::new(Limit::exclusive(1e6), 0.2, None);
+        assert_eq!([false, true].map(|overdrawn| ramp.is_over(2e6, overdrawn, Span::ZERO)), [false, true]);
     }
 }
