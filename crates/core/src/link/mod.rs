@@ -179,7 +179,6 @@ impl Link {
             if let Some((sample, diagnosis)) =
                 epoch.hear_hello(hello, arrival.at, self.host.lateness, &mut self.capacity)
             {
-                // Loss that came with more load may be that load's doing, and is then no news of the path.
                 let began = self.health.observe(arrival.at, sample, diagnosis);
                 // Loss that began with a rise of the load may be that load's doing. It then counts as no
                 // change of topology.

@@ -11,7 +11,7 @@ use crate::{Count, Rate, Span, Time};
 
 /// The number of meaningless bytes in a packet of a train or of filler.
 pub(super) const FILLER_ZEROS: usize = 1150;
-/// The size of such a packet on the tunnel, with all its headers.
+/// The size on the tunnel of a packet of a train or of filler, with all its headers.
 pub(super) const FILLER_BYTES: usize = FILLER_ZEROS + OUTER_HEADERS + 9;
 /// Fewer packets than this say little of a rate, and cannot be what fills a link.
 pub(super) const ENOUGH_PACKETS: f64 = 16.0;

@@ -5,7 +5,7 @@ use crate::wire::Message;
 use crate::{LinkId, Time};
 
 impl Router {
-    /// After this, no lapse of time looks like a stall.
+    /// Stops the router's ticks, so that no lapse of time can look like a stall.
     pub fn stop_ticks(&mut self) {
         self.next_tick = Time::NEVER;
     }

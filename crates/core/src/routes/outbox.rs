@@ -18,7 +18,7 @@ const BUSY: usize = 512;
 /// The longest encoding of a request. It is also enough for a message that asks for a record.
 const REQUEST_LEN: usize = 15;
 
-/// How long news waits for the next round of hellos, on average.
+/// How long an update that is only [`Urgency::News`] waits for the next round of hellos, on average.
 const NEWS_WAIT: Span = Span(HELLO_INTERVAL.0 / 2);
 
 /// How long a probe or a notice waits, so that all those that one event causes leave in one packet.

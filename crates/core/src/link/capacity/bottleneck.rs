@@ -1,7 +1,7 @@
 //! Keeps what is known of one bottleneck: a link's own, or an uplink that several links share.
 //!
-//! A sign of congestion leads to a trial, which sets the limit. From then on the limit lasts only as long as traffic,
-//! ramps or trains keep running into it.
+//! A sign of congestion leads to a trial, which sets the limit. From then on the limit lasts only as long as
+//! traffic, ramps or trains keep *meeting* it, that is, running into it.
 
 use std::ops::Range;
 
@@ -15,25 +15,29 @@ use super::trial::{Finding, Trial};
 use crate::link::sample::Sample;
 use crate::{Rate, Span, Time};
 
-/// A queue that other people share is sent at most this many times what it passes of ours. So our own load never makes
-/// a tunnel lose half, and pass for one that has failed.
+/// A queue that other people share is sent at most this many times the rate of ours that gets through it. So
+/// our own load never makes a tunnel lose half of its packets, which would be taken for a failure.
 const MOST_OVERLOAD: f64 = 1.6;
-/// How long after its last sign a queue is still taken to be ours.
+/// For this long after its last sign of congestion, a queue is still taken to be ours.
 const LINGER: Span = Span::millis(400);
-/// A trial or a ramp that has lasted this long is given up. The deepest bucket is spent sooner.
+/// A trial that has lasted this long beyond a round trip is given up.
 const LONGEST_TRIAL: Span = Span::secs(2);
+/// A ramp that has lasted this long is given up. Even the deepest policer's bucket is spent sooner.
 const LONGEST_RAMP: Span = Span::secs(15);
-/// A limit is tested again after the time for which it has stood, divided by this. So a line that has just changed is
-/// watched closely, and a steady one is seldom disturbed.
+/// The wait between two tests of a limit is the limit's age divided by this. So a line that has just changed
+/// is watched closely, and a steady one is seldom disturbed.
 const TESTS_IN_ITS_AGE: u64 = 4;
+/// The longest wait between two tests of a limit, and between two trains that are wanted.
 pub(super) const RAREST_TEST: Span = Span::secs(30);
-/// For this long after its rate has moved, a line that carries bulk is expected to move again.
+/// For this long after its limit has moved, a line is expected to change again, and is tested more readily.
 const CHANGEABLE_FOR: Span = Span::secs(20);
-/// Congestion that a trial has put down to others is left alone for at least this long, in which a longer path comes to
-/// be taken for distance.
+/// Congestion that a trial has put down to others gets no new trial for at least this long. If the delay came
+/// from a longer path, it is taken for distance in that time. A limit also counts as newly found for this
+/// long.
 const LEFT_ALONE: Span = Span::secs(5);
-/// A limit that nothing has run into for this long paces nothing, and after the second span it is forgotten.
+/// A limit that nothing has run into for this long no longer sets a pace.
 const PACES_FOR: Span = Span::secs(60);
+/// A limit that nothing has run into for this long is forgotten.
 const KEPT_FOR: Span = Span::secs(600);
 
 #[derive(Clone, Copy, Debug, Default)]
@@ -49,23 +53,25 @@ enum Phase {
 pub(super) struct Bottleneck {
     pub line: Line,
     pub limit: Option<Limit>,
-    /// What other traffic seems to leave, by the last train or an unexplained queue. It bounds grants and nothing else.
+    /// The rate that other people's traffic seems to leave us, judged by a train or by an unexplained queue.
+    /// It bounds grants, and never sets a pace.
     pub left: Option<Rate>,
     bucket: Bucket,
-    /// What got through at the last sign of congestion, or the most that has since.
+    /// The rate that got through at the last sign of congestion, or the highest that has got through since.
     passed: Rate,
     phase: Phase,
     rtt: Span,
-    /// What was sent before this has been acted on, though its echoes may be yet to come.
+    /// Samples that began before this time have already been acted on, even if their echoes are yet to come.
     pub acted_at: Time,
-    /// When traffic last ran into the limit, and when the limit last moved. A hint has not been met.
+    /// When traffic last ran into the limit. It is `None` for a hint that traffic has yet to run into.
     met_at: Option<Time>,
+    /// When the limit last changed markedly.
     moved_at: Time,
-    /// The share of the pace that is given up because the tunnel is queueing.
+    /// The share of the pace that is given up so that the tunnel's queue empties.
     backoff: f64,
     congested_until: Time,
     next_trial: Time,
-    /// When traffic first ran into a policer, of which no train could have told.
+    /// When traffic first ran into a policer, which no train could have revealed.
     pub policed_at: Option<Time>,
 }
 
@@ -74,7 +80,8 @@ impl Bottleneck {
         self.limit.map_or(self.line.rate, Limit::capacity)
     }
 
-    /// What grants may fill. A doubt never keeps out a light load, which can make no queue worse.
+    /// The rate that grants may fill. A mere suspicion of other traffic never keeps out a light load, which
+    /// can make no queue worse.
     pub fn room(&self) -> Rate {
         self.left.map_or(Rate::INFINITY, |left| left.max(self.line.rate / LIGHT)).min(self.capacity())
     }
@@ -87,7 +94,8 @@ impl Bottleneck {
         self.limit.is_some() || self.line.exact
     }
 
-    /// Whether the line's own rate accounts for the capacity, so that a train would show any gain.
+    /// Whether there is no limit, or only one that the line's own rate accounts for. A train would then show
+    /// any gain of capacity.
     pub fn is_line_bound(&self) -> bool {
         self.limit.is_none_or(|limit| self.line.exact && self.line.rate < GAIN * limit.available)
     }
@@ -100,7 +108,7 @@ impl Bottleneck {
         matches!(self.phase, Phase::Ramp(_))
     }
 
-    /// Whether the pace is changing, so that hellos should be hurried.
+    /// Whether a trial, a ramp or a backoff is changing the pace, so that hellos should be hurried.
     pub fn is_adjusting(&self) -> bool {
         !matches!(self.phase, Phase::Steady) || self.backoff > 0.0
     }
@@ -119,15 +127,17 @@ impl Bottleneck {
             Self { line: self.line, limit: capacity.map(Limit::exclusive), moved_at: now, ..Self::default() };
     }
 
-    /// A jam on several links has ended. What passed meanwhile was only our share of it, so it goes on bounding the room
-    /// and nothing else.
+    /// Call this when a jam on several of the node's links has ended. A limit far under the line's rate was
+    /// then only this link's share of the jam. So it stops setting a pace, and only goes on bounding the
+    /// room.
     pub fn unjam(&mut self) {
         if let Some(limit) = self.limit.take_if(|limit| ALIKE * limit.available < self.line.rate) {
             self.left = Some(limit.capacity());
         }
     }
 
-    /// A train is about to queue in a full tunnel, and the pace must make up for it.
+    /// Notes that our train is about to queue in a full tunnel, so that the pace backs off to empty that
+    /// queue.
     pub fn expect_queue(&mut self, now: Time) {
         self.congested_until = now + self.rtt + LINGER;
     }
@@ -137,7 +147,8 @@ impl Bottleneck {
         (self.phase, self.backoff, self.acted_at) = (Phase::Steady, 0.0, now);
     }
 
-    /// The load that filler is to make up.
+    /// The total load that filler is to bring the link up to. It is zero unless a ramp with filler is under
+    /// way.
     pub fn filled_to(&self) -> Rate {
         match self.phase {
             Phase::Ramp(ramp) if ramp.fills => ramp.level,
@@ -165,7 +176,8 @@ impl Bottleneck {
         }
     }
 
-    /// Ends what has lasted too long, and lets traffic that is held back test the limit when that is due.
+    /// Ends a trial or a ramp that has lasted too long, and forgets an old limit. If the pace is holding
+    /// traffic back and a test is due, it starts a ramp.
     pub fn tick(&mut self, now: Time, load: Load) {
         let longest = if self.is_ramping() { LONGEST_RAMP } else { self.rtt + LONGEST_TRIAL };
         if self.is_adjusting() && now - self.acted_at > longest {
@@ -173,13 +185,15 @@ impl Bottleneck {
         }
         self.limit.take_if(|_| self.met_at.is_some_and(|met| now - met > KEPT_FOR));
         let held_back = self.pace(now, load).is_some_and(|pace| GAIN * load.offered() > pace);
-        // Traffic that is being dropped has nothing to lose by a test.
+        // Firm traffic above the limit is being dropped anyway, so it has nothing to lose by frequent tests.
         let rarest = if load.firm > self.rate() { LEFT_ALONE } else { RAREST_TEST };
         let interval = ((now - self.moved_at) / TESTS_IN_ITS_AGE).min(rarest);
-        // A train disturbs a steady line less, and shows as much unless a bucket or other people are in the way.
+        // A train disturbs a steady line less than a ramp does, and shows as much unless a policer or other
+        // people's traffic sets the limit.
         let needed = !self.is_line_bound() || load.bulk > 0.0 && now - self.moved_at < CHANGEABLE_FOR;
         if !self.is_line_bound() && 2.0 * load.offered() < self.capacity() {
-            // Other traffic may find another limit, as larger packets do behind a limit of packets.
+            // The load has fallen far under the limit, so the limit counts as new again. The next traffic may
+            // find another, as larger packets do where the limit is on packets a second.
             self.moved_at = now;
         }
         if let Some(limit) = self.limit
@@ -193,7 +207,8 @@ impl Bottleneck {
     }
 
     pub fn start_ramp(&mut self, now: Time, limit: Limit, wanted: Option<Rate>) {
-        // The ramp overshoots by its rise in one round of news. A limit that has only just been found is worth more of that.
+        // A ramp overshoots the real limit by as much as it rises while one measurement comes back. A steeper
+        // ramp is worth that if the limit has only just been found, or the link is unmeasured.
         let step = if now - self.moved_at < LEFT_ALONE && wanted.is_none() || !self.is_measured() {
             ALIKE
         } else {
@@ -203,14 +218,16 @@ impl Bottleneck {
         (self.phase, self.acted_at) = (Phase::Ramp(ramp), now);
     }
 
-    /// Takes what a train showed: the line, and bounds on what other people leave of it, if it could tell. Gives what
-    /// is believed to pass, if only a ramp can show that there is more.
+    /// Takes what a train showed: the `line`, and bounds on what other people leave of it, if the train could
+    /// tell. If only a ramp could show that there is more room, it returns the limit from which that ramp
+    /// would start.
     pub fn hear_train(&mut self, now: Time, line: Line, left: Option<Range<Rate>>) -> Option<Limit> {
         let was_line_bound = self.is_line_bound();
         self.line = line;
         if let Some(left) = left {
-            // One hello's delay is a rough measure. So a first suspicion leaves only half of the room that it shows,
-            // and a later train that suspects nothing gives back all that it shows.
+            // One hello's delay is a rough measure. So the first train that suggests other people's traffic
+            // leaves only half of the room that it shows. A later train that suggests none gives back all the
+            // room that it shows.
             let room = |rate| Limit::left(rate, line.rate).capacity();
             self.left = match self.left {
                 _ if self.limit.is_some() || ALIKE * left.start > line.rate => None,
@@ -229,13 +246,14 @@ impl Bottleneck {
         if self.is_line_bound() {
             self.met_at = self.met_at.map(|_| now);
         } else if was_line_bound && (!line.exact || line.rate > ALIKE.sqrt() * limit.rate) {
-            // No bucket is in the way, as an earlier train has shown. So this one can be believed.
+            // An earlier train agreed with the limit, so no policer is in the way. This train shows that the
+            // line may be faster now, and can be believed.
             self.limit = None;
         }
         self.limit.filter(|_| !self.is_line_bound())
     }
 
-    /// Takes the latest sample, which the detector has seen.
+    /// Takes the latest sample, which the detector must already have seen.
     pub fn observe(&mut self, now: Time, it: Sample, detector: &mut Detector, load: Load, rtt: Span) {
         self.rtt = rtt;
         let rate = if let Phase::Trial(trial) = self.phase {
@@ -258,7 +276,8 @@ impl Bottleneck {
                 if sign >= Sign::Losing {
                     self.bucket.ran_dry();
                 }
-                // So short a look is rough. It may raise the limit, and a lower one would show in a trial.
+                // A ramp ends at the first sign, so its measurement is short and rough. It may raise the
+                // limit but not lower it. If the limit really is lower, a trial will show that.
                 let passed = detector.passed(&run).min(detector.passed(&it)).min(run.offered());
                 let (found, error) = (
                     from.found_again(run.offered(), passed),
@@ -271,7 +290,7 @@ impl Bottleneck {
                         if found.available > known.available + error * from.rate { found } else { known },
                     );
                 } else {
-                    // Delay alone sets no limit.
+                    // Delay alone sets no limit, so this only bounds the room.
                     self.left = Some(found.capacity().max(self.left.unwrap_or(self.line.rate)));
                     self.congested_until = now + LINGER;
                 }
@@ -281,7 +300,8 @@ impl Bottleneck {
             (Phase::Steady, Some(sign)) => self.believe(now, sign, detector, load),
             _ => self.pass(now, &it, detector, load),
         }
-        // A queue that shrinks is still ours.
+        // A queue that shrinks while we back off is ours, so the link stays congested until the queue has
+        // gone.
         let queues = self.is_congested(now) && it.queue > detector.noise();
         if queues
             && detector.is_busy(&it)
@@ -294,12 +314,13 @@ impl Bottleneck {
         self.backoff = if queues && paced { pace::backoff(it.queue, rtt) } else { 0.0 };
     }
 
-    /// Takes a sample without a sign. Traffic that passes a limit for longer than any bucket explains refutes it.
+    /// Takes a sample that brought no sign of congestion. Traffic that passes faster than the limit, for
+    /// longer than any policer's bucket explains, refutes the limit.
     fn pass(&mut self, now: Time, it: &Sample, detector: &Detector, load: Load) {
         let overdrawn = self.bucket.is_overdrawn() || self.limit.is_none_or(Limit::is_shared);
         if let Phase::Ramp(ramp) = &mut self.phase {
-            // On a line that has just changed, TCP has more to lose by waiting than by overshooting. So has any traffic
-            // that the pace is dropping.
+            // The ramp climbs freely on a line that has just changed, if it carries TCP or the pace is
+            // dropping firm traffic. Such traffic has more to lose by waiting than by overshooting.
             let (age, dropping) = (now - self.moved_at, load.firm > ramp.level && !ramp.fills);
             ramp.climb(
                 it,
@@ -323,7 +344,8 @@ impl Bottleneck {
             self.left = limit.is_shared().then(|| Limit::left(rate, limit.rate).capacity());
             (self.moved_at, self.next_trial) = (now, now);
         } else if let Some(limit) = self.limit.as_mut().filter(|limit| firm_passed && !limit.is_shared()) {
-            // The traffic is too little to refute the limit, but all of it has passed. So the pace must not drop any.
+            // There is too little traffic to refute the limit, but all of it has passed. So the limit is
+            // raised until the pace drops none of it.
             *limit = Limit::exclusive(limit.rate.max(GAIN.sqrt() * rate));
         }
     }
@@ -333,7 +355,8 @@ impl Bottleneck {
         known.into_iter().flatten().any(|known| ALIKE * load > known)
     }
 
-    /// Acts on a sign. Delay alone is put down to our load only where the link is known to pass no more than that.
+    /// Acts on a sign of congestion while no trial or ramp is under way. Unless the link carries bulk, delay
+    /// alone is put down to our load only if that load is near the most that the link is known to pass.
     fn believe(&mut self, now: Time, (sign, run): (Sign, Sample), detector: &Detector, load: Load) {
         let passed = detector.passed(&run);
         let near = self.is_filled_by(passed);
@@ -359,7 +382,8 @@ impl Bottleneck {
             (self.phase, self.acted_at) =
                 (Phase::Trial(Trial::new(now, (sign, run), detector, self.limit)), now);
             self.bucket.ran_dry();
-            // Routes move only once, so a fall of the capacity waits until it is known how far it goes.
+            // A route moves only once a minute, so the capacity is usually not lowered until the trial has
+            // shown how far. It is lowered at once only if an overflow is clearly of our own making.
             if sign == Sign::Overflowing
                 && shared.is_none()
                 && (near || !self.is_measured() && run.offered() > ALIKE * detector.carried)
@@ -367,7 +391,8 @@ impl Bottleneck {
                 self.meet(now, Limit::exclusive(passed));
             }
         } else if let Some(shared) = shared.filter(|_| sign > Sign::Standing) {
-            // A full queue need not drop from all senders alike, so only a trial or a ramp may find more room in it.
+            // A full queue need not drop from all senders alike, so this measurement may only lower the
+            // limit. It takes a trial or a ramp to find more room.
             let found = shared.found_again(run.offered(), passed.min(run.offered()));
             self.meet(now, if found.available < shared.available { found } else { shared });
         }
@@ -378,7 +403,8 @@ impl Bottleneck {
         let jammed = detector.is_jammed();
         match finding {
             Finding::Ours(limit) => {
-                // A policer shows no queue. Jitter may only hide one.
+                // Loss without a queue points to a policer, provided that jitter is not just hiding the
+                // queue.
                 let clear = detector.noise() < NOTABLE_QUEUE / 2 || self.line.rate > 2.0 * limit.rate;
                 if self.limit.is_none()
                     && !limit.is_shared()
@@ -391,7 +417,9 @@ impl Bottleneck {
                 self.meet(now, limit);
             }
             Finding::NotOurs(_) if jammed => {
-                // A full queue may drop from one link of an uplink alone, so the others can seem to pass more than the line.
+                // The queue is jammed although our load made no difference, so other traffic shares it. What
+                // passed is capped at the line's rate: a full queue may drop from one link of an uplink
+                // alone, and the others then seem to pass more than the line.
                 let guess = self.line.rate.max(ALIKE * ALIKE * trial.first.offered());
                 let rate = self.line.exactly().unwrap_or(guess);
                 self.meet(now, Limit::shared(rate, trial.first.offered(), trial.passed.min(rate)));
@@ -406,7 +434,7 @@ impl Bottleneck {
         }
     }
 
-    /// Traffic has run into this limit.
+    /// Notes that traffic has run into this limit, which replaces any earlier one.
     pub fn meet(&mut self, now: Time, limit: Limit) {
         let known = self.limit.map(|limit| limit.available).or(self.line.exactly());
         let same = known.is_some_and(|known| (known - limit.available).abs() < (ALIKE - 1.0) * limit.rate);
@@ -424,7 +452,7 @@ impl Bottleneck {
         } else {
             self.acted_at.max(Time(now.0.saturating_sub(LINGER.0)))
         };
-        // The limit is the better evidence.
+        // A limit that traffic has met is better evidence than a train's guess at what other people leave.
         self.left = None;
     }
 }

@@ -1,35 +1,38 @@
-//! What is known of a bottleneck's size. It outlives epochs.
+//! What is known of a bottleneck's rate, from traffic and from trains. This knowledge outlives the link's
+//! epochs.
 
 use crate::Rate;
 use crate::wire::Reach;
 
-/// Rates closer than this may be two measurements of one thing.
+/// Two rates that differ by less than this factor may be measurements of the same thing.
 pub(super) const ALIKE: f64 = 1.12;
-/// The same for measurements through heavy jitter.
+/// Through heavy jitter, two measurements of the same rate may differ by up to this factor.
 pub(super) const ROUGHLY: f64 = 1.5;
-/// The least gain that is not the error of a good measurement.
+/// The least factor by which a rate must grow for that to be more than the error of a good measurement.
 pub(super) const GAIN: f64 = 1.04;
-/// A load is light if the line is this many times as fast. It makes no queue.
+/// A load is *light* if the line is this many times as fast. Such a load makes no queue.
 pub(crate) const LIGHT: f64 = 16.0;
-/// Other people's traffic needs headroom as ours does. With it counted so, admission fills the whole about as far as
-/// a link of our own.
+/// Other people's traffic counts this many times over, because it needs headroom as ours does. Admission then
+/// fills a shared line about as far as it fills one of our own.
 const OTHERS_HEADROOM: f64 = 1.1;
 
-/// What sustained traffic showed.
+/// A bottleneck's rate, and our part of it, as sustained traffic has shown them.
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) struct Limit {
     /// The most that we can send without congestion.
     pub available: Rate,
-    /// The bottleneck's rate. It is more than `available` by other people's traffic.
+    /// The bottleneck's whole rate. It exceeds `available` by the rate of other people's traffic.
     pub rate: Rate,
 }
 
 impl Limit {
+    /// The limit of a bottleneck that nobody else uses.
     pub fn exclusive(rate: Rate) -> Self {
         Self { available: rate.max(1.0), rate: rate.max(1.0) }
     }
 
-    /// A queue of `rate` passed `passed` of `offered`, and so the same share of other people's traffic.
+    /// The limit of a queue of this `rate`, through which we got `passed` of the `offered` load. Other
+    /// people's traffic is taken to have lost the same share, which tells how much of it there is.
     pub fn shared(rate: Rate, offered: Rate, passed: Rate) -> Self {
         if rate < ALIKE * passed {
             return Self::exclusive(passed);
@@ -37,12 +40,14 @@ impl Limit {
         Self::left(offered - rate * (offered / passed - 1.0), rate)
     }
 
-    /// The limit by another spell of congestion on a bottleneck of this kind.
+    /// The limit that a new spell of congestion shows, assuming that the bottleneck is shared if and only if
+    /// this limit says so.
     pub fn found_again(self, offered: Rate, passed: Rate) -> Self {
         if self.is_shared() { Self::shared(self.rate, offered, passed) } else { Self::exclusive(passed) }
     }
 
-    /// So much is left of `rate`. A little of other people's traffic cannot be told from error.
+    /// The limit of a bottleneck of this `rate`, of which other people leave us `available`. If they seem to
+    /// take only a little, that cannot be told from error, and the bottleneck counts as ours alone.
     pub fn left(available: Rate, rate: Rate) -> Self {
         if rate < ALIKE * available {
             Self::exclusive(available)
@@ -70,11 +75,12 @@ impl Limit {
     }
 }
 
-/// What trains showed.
+/// The rate of the tunnel's slowest stage, as trains have shown it. A policer lets trains through, and so
+/// does not count.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub(super) struct Line {
     pub rate: Rate,
-    /// If not, the line is at least that fast.
+    /// If false, `rate` is only a lower bound.
     pub exact: bool,
 }
 
@@ -83,17 +89,19 @@ impl Line {
         self.exact.then_some(self.rate)
     }
 
-    /// Corrects a rough measure of a queue's rate. One far under the line's is a shaper's, which a train passes.
+    /// Replaces a rough measurement of a queue's `rate` with the line's, if the two can be the same. A rate
+    /// far under the line's is kept, since it belongs to a shaper that lets trains through.
     pub fn refine(self, rate: Rate) -> Rate {
         if rate < self.rate / 2.0 || rate > self.rate && !self.exact { rate } else { self.rate }
     }
 
-    /// A train or traffic has passed at this rate.
+    /// Notes that a train or traffic has passed at this rate, so the line is at least that fast.
     pub fn passed(&mut self, rate: Rate) {
         (self.rate, self.exact) = (self.rate.max(rate), self.exact && rate < GAIN * self.rate);
     }
 
-    /// Takes what a train showed. Through jitter that is only a lower bound.
+    /// Takes the bounds that a train gave. If they are far apart, as they are through jitter, the line's rate
+    /// becomes only a lower bound, or stays as it was.
     pub fn reported(&mut self, Reach { least, most }: Reach) {
         if most < ALIKE * least {
             *self = Self { rate: least.midpoint(most), exact: true };

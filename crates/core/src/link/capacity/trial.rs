@@ -1,8 +1,9 @@
-//! Finds out whose congestion it is, by sending less for a moment.
+//! A *trial* finds out whether congestion is due to our load, by sending less for a moment.
 //!
-//! A queue of rate `L` that is offered `R` by us and `X` by others is overloaded by `(R + X) / L`, and that is also
-//! what we offer over what we get through. Two loads give two points on that straight line, and so both `L` and
-//! `X`. If the line is flat, our load has nothing to do with it.
+//! Suppose that a queue of rate `L` is offered `R` by us and `X` by other people. It is overloaded by the
+//! factor `(R + X) / L`, which is also what we offer divided by what we get through. That factor is a linear
+//! function of `R`, so two different loads give both `L` and `X`. If the factor is the same at both loads,
+//! our load has nothing to do with the congestion.
 
 use super::detector::{Detector, SIGNIFICANT, Sign};
 use super::estimate::{ALIKE, GAIN, Limit, Line, ROUGHLY};
@@ -14,37 +15,40 @@ use crate::{Rate, Span, Time};
 const SHORTEST: Span = Span::millis(200);
 /// The lower load is watched for this long if the shorter time has too few packets to tell.
 const LONGEST: Span = Span::millis(600);
-/// At least this share less is sent than passed. The cut is also at least the loss divided by this, because only a
-/// deep cut eases a heavy loss beside other people's traffic.
+/// A trial sends at least this share less than was getting through. The share is also at least the loss
+/// divided by this, because beside other people's traffic only a deep cut eases a heavy loss.
 const LEAST_CUT: f64 = 0.1;
 
 #[derive(Clone, Copy, Debug)]
 pub(super) struct Trial {
     sign: Sign,
-    /// The time of the sign, and what passed in it.
+    /// The samples that showed the sign of congestion, joined.
     pub first: Sample,
+    /// The rate that got through in `first`.
     pub passed: Rate,
-    /// Whether a queue stood meanwhile.
+    /// Whether a queue stood during `first`.
     pub queued: bool,
-    /// The limit to go back to.
+    /// The limit before the trial, which is restored if the congestion turns out not to be ours.
     pub before: Option<Limit>,
     since: Time,
-    /// The time since then, and the part of it with a queue.
+    /// The samples since the trial began, joined.
     after: Option<Sample>,
+    /// Those samples since the trial began in which a queue stood, joined.
     busy: Option<Sample>,
 }
 
 #[derive(Clone, Copy, Debug, PartialEq)]
 pub(super) enum Finding {
     Ours(Limit),
-    /// The congestion took no notice of our load. This share of packets is lost whatever we send.
+    /// The congestion did not respond to our load. This share of packets is lost whatever we send.
     NotOurs(f64),
 }
 
-/// How much more of what was offered got through than in the `other`, in standard deviations of the loss.
+/// How much larger a share of the load got through in the sample `it` than in the `other`, in standard
+/// deviations of the loss.
 fn improvement(it: &Sample, other: &Sample, detector: &Detector) -> f64 {
     let (loss, share) = ((it.all + other.all).share(), |it: &Sample| detector.passed(it) / it.offered());
-    // Beside the chance of loss, each count may be out by a packet or so.
+    // Besides the chance in the loss, each count may be out by a packet or so.
     let packet = 1.0 / it.all.packets + 1.0 / other.all.packets;
     (share(it) - share(other)) / (packet * (loss * (1.0 - loss) + packet)).sqrt()
 }
@@ -55,13 +59,16 @@ impl Trial {
         Self { sign, queued, first, passed, before, since: now, after: None, busy: None }
     }
 
-    /// The lower load, given the share that is needed to empty the queue.
+    /// The lower load to send during the trial. `backoff` is the share that must be given up to empty the
+    /// queue.
     pub fn pace(&self, backoff: f64) -> Rate {
         self.passed * (1.0 - (self.first.all.share() / LEAST_CUT).max(backoff).clamp(LEAST_CUT, MOST_BACKOFF))
     }
 
+    /// Takes a sample, and returns the finding once the trial has one.
     pub fn observe(&mut self, it: Sample, detector: &Detector, line: Line) -> Option<Finding> {
-        // The pace may take a tick to hold a flood back.
+        // Samples in which the lower pace had yet to take effect are skipped. It may take a tick to hold a
+        // flood back.
         if it.began <= self.since || it.offered() > ROUGHLY * self.passed {
             return None;
         }
@@ -85,7 +92,8 @@ impl Trial {
             None if ended && (queued || improvement(&after, &first, detector) > SIGNIFICANT) => {
                 Some(Limit::exclusive(self.passed))
             }
-            // The queue has answered, even if too few packets were lost to tell how much.
+            // The queue went when we sent less, so it was ours, even if too few packets were lost to solve
+            // for the rates.
             None if queued => self.solve(&after, detector, line).or(Some(Limit::shared(
                 line.rate,
                 first.offered(),
@@ -94,7 +102,7 @@ impl Trial {
             _ => self.solve(&busy.unwrap_or(after), detector, line),
         };
         if limit.is_none() && after.length < LONGEST && improvement(&after, &first, detector) > 1.0 {
-            // It looks like an answer, and more packets may make that sure.
+            // The lower load seems to have helped, and more packets may make that sure.
             return None;
         }
         Some(
@@ -105,19 +113,22 @@ impl Trial {
         )
     }
 
-    /// The limit, given that the bottleneck was still never idle under the lower load.
+    /// Solves for the limit from the first sample and from the one at the `low` load, assuming that the
+    /// bottleneck was never idle in either. It is `None` if the lower load made no clear difference.
     fn solve(&self, low: &Sample, detector: &Detector, line: Line) -> Option<Limit> {
         let (high, passed) = (&self.first, detector.passed(low));
-        // On a slow link a few packets either way are a large share.
+        // On a slow link a few packets either way are a large share, so they are allowed for.
         let as_much =
             passed * (1.0 + 2.0 / low.all.packets.min(high.all.packets)) > self.passed / ALIKE.sqrt();
         if as_much && passed > GAIN * low.offered() && detector.is_busy(low) {
-            // Nobody took up what we left. A stall can only have made either measure less.
+            // As much got through as before, so nobody took up what we left and the bottleneck is ours alone.
+            // A stall can only have lowered a measurement, so if the later one is clearly higher it wins.
             let rate = if passed > ALIKE * self.passed { passed } else { self.passed.midpoint(passed) };
             return Some(Limit::exclusive(rate));
         }
         let rate = (high.offered() - low.offered()) / (high.offered() / self.passed - low.offered() / passed);
-        // Lossy lines are far more common than other people in a queue that does not show.
+        // More evidence is needed if there was no limit before, and most if there was no queue either. Lossy
+        // lines are far more common than other people's traffic in a queue that shows no delay.
         let least = if self.before.is_some() {
             SIGNIFICANT / ROUGHLY
         } else if self.queued {
@@ -135,7 +146,8 @@ impl Trial {
 mod tests {
     use super::*;
 
-    /// Plays a sign at a load of 48 and a trial at 30, given the loss and the queues that each load meets.
+    /// Plays a sign at a load of 48 MB/s and a trial at 30 MB/s. `link` gives the loss and the queues that
+    /// each load meets.
     fn finding(sign: Sign, line: Line, link: impl Fn(f64) -> (f64, [u64; 2])) -> Finding {
         let [first, second] = [(0, 48.0), (400, 30.0)]
             .map(|(began, load)| Sample::example(began, load, link(load).0, link(load).1));
