@@ -33,7 +33,7 @@ const FINER: u64 = 6;
 const SAMPLES: u64 = 32;
 
 impl Metric {
-    /// Returns the metric without any [`LAST_RESORT`] or [`SHUNNED`] penalties, and whether it had some.
+    /// Returns the metric without any penalties for last resorts or shunned links, and whether it had some.
     pub fn without_last_resorts(self) -> (Self, bool) {
         if self.is_finite() { (Self(self.0 % SHUNNED.0), self >= SHUNNED) } else { (self, false) }
     }
