@@ -81,7 +81,8 @@ pub struct Update {
 pub struct Request {
     pub dest: NodeId,
     pub bound: Label,
-    /// The requester has no route.
+    /// The request is urgent: the requester has no route, or is fleeing a next hop that is suspect or a last
+    /// resort.
     pub repair: bool,
     /// How many nodes have passed it on, at most 127.
     pub relays: u8,
