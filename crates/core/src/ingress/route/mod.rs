@@ -229,7 +229,8 @@ impl Route {
 
     fn publish(&mut self, node: &mut Node<'_>) {
         if !self.has_detours() {
-            self.moved.clear();
+            // A flow that has come back to the vector must stay there for its hold, even if new detours are made.
+            self.moved.retain(|_, (path, stays_until)| *path == PathId::VECTOR && node.now < *stays_until);
         }
         let detours = self.has_detours().then(|| Detours {
             paths: self.detours().map(|(id, path)| (id, links(&path.steps))).collect(),
