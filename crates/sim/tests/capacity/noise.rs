@@ -45,6 +45,25 @@ fn a_delay_that_climbs_and_falls_teaches_no_false_capacity() {
     }
 }
 
+/// Each climb looks just like an overload of 2% that a trial has ended, so some loss cannot be helped.
+#[test]
+fn a_delay_that_keeps_climbing_does_not_walk_a_limit_down_under_the_traffic_that_fits_it() {
+    for seed in 0..5 {
+        let mut pair = harsh_pair(seed, Load { mbit: 1.2 * TUNNEL_MBIT, window: None });
+        pair.run(5 * SECOND);
+        pair.tunnels[0].load.mbit = 0.91 * TUNNEL_MBIT;
+        pair.run(5 * SECOND);
+        let (sent, lost) = (pair.sent(0).packets, pair.tunnels[0].lost);
+        for ms in (1..=12).chain([0; 20]).cycle().take(320) {
+            pair.set(0, |params| params.delay = DELAY + ms * MILLISECOND);
+            pair.run(50 * MILLISECOND);
+        }
+        let (sent, lost) = (pair.sent(0).packets - sent, pair.tunnels[0].lost - lost);
+        let mbit = pair.mbit(0);
+        assert!(mbit > 0.91 * TUNNEL_MBIT && lost < sent / 25, "{mbit}, {lost} lost of {sent}, seed {seed}");
+    }
+}
+
 #[test]
 fn tcp_that_fills_the_tunnel_is_paced_in_spite_of_stalls() {
     for seed in 0..5 {

@@ -369,12 +369,14 @@ impl Bottleneck {
                 self.congested_until = now + LINGER;
             }
         } else if sign == Sign::Growing && near && shared.is_none() {
-            // Whether it is a slight overload or a stall, the pace empties the queue. If not, the queue will stand.
+            // The queue comes from a slight overload or from a stall, and pacing empties it in either case. If it does
+            // not, the queue will stand and bring a trial. A known limit is kept, because after a stall the rate that
+            // passed is only the rate that was offered.
             self.meet(
                 now,
                 self.limit
                     .filter(|it| !it.is_shared())
-                    .map_or(Limit::exclusive(self.line.rate.max(passed)), |it| it.nudged(passed)),
+                    .unwrap_or(Limit::exclusive(self.line.rate.max(passed))),
             );
         } else if now >= self.next_trial
             || shared.is_none() && (sign > Sign::Growing || self.limit.is_some_and(Limit::is_shared))
@@ -441,7 +443,10 @@ impl Bottleneck {
         if !same || self.limit.is_none() {
             self.bucket.forget_depth();
         }
-        self.moved_at = if same || self.met_at.is_none() && ALIKE * limit.rate > self.line.rate {
+        // Even a small fall is a move, so that a ramp tests it at once. Otherwise noise could lower the limit step by
+        // step, faster than it is tested.
+        let stands = same && known.is_some_and(|known| GAIN * limit.available > known);
+        self.moved_at = if stands || self.met_at.is_none() && ALIKE * limit.rate > self.line.rate {
             self.moved_at
         } else {
             now

@@ -56,16 +56,6 @@ impl Limit {
         }
     }
 
-    /// The limit after a short queue has passed this much. A stall may have spoilt the measure, so it moves only a little.
-    pub fn nudged(self, passed: Rate) -> Self {
-        let step = GAIN.sqrt();
-        if self.is_shared() {
-            self
-        } else {
-            Self::exclusive(passed.clamp(self.rate / step, self.rate * step))
-        }
-    }
-
     pub fn is_shared(self) -> bool {
         self.available < self.rate
     }

@@ -14,6 +14,8 @@ use crate::{Rate, Span, Time};
 const FIRST_INTERVAL: Span = Span::millis(250);
 /// The factor by which the interval grows with each train while the room stays the same.
 const INTERVAL_GROWTH: u64 = 4;
+/// A train grows twofold with each miss before it, but with no more than this many.
+const MOST_MISSES: i32 = 4;
 /// The longest interval while traffic that asks for room is kept out by a mere suspicion of other people's
 /// traffic.
 const INTERVAL_IN_DOUBT: Span = Span::secs(5);
@@ -192,7 +194,7 @@ impl Schedule {
     pub fn reported(&mut self, bottleneck: &Bottleneck, most: Rate) {
         self.most = Some(2.0 * most).filter(|most| most.is_normal());
         let missed = !bottleneck.is_measured() && bottleneck.line.rate < self.needed;
-        self.misses = if missed { self.misses.saturating_add(1).min(INTERVAL_GROWTH as i32) } else { 0 };
+        self.misses = if missed { self.misses.saturating_add(1).min(MOST_MISSES) } else { 0 };
         if !bottleneck.is_measured() {
             // While the line is unmeasured, a longer train may follow at once, unless this one fell short and
             // showed nothing new.

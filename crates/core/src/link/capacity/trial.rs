@@ -85,10 +85,11 @@ impl Trial {
         let ended = detector.excess_loss(after.all) <= at_stake.max(0.0) * LEAST_CUT;
         let queued = self.queued;
         let limit = match busy {
-            // A short queue went at once, as a stall's would have too. Delay alone sets no limit under the line's rate.
-            None if self.sign <= Sign::Growing => Some(
-                self.before.map_or(Limit::exclusive(line.rate.max(self.passed)), |it| it.nudged(self.passed)),
-            ),
+            // The queue was short and went at once, as one from a stall would have too. That is no reason to change
+            // a known limit, or to set a new one under the line's rate.
+            None if self.sign <= Sign::Growing => {
+                Some(self.before.unwrap_or(Limit::exclusive(line.rate.max(self.passed))))
+            }
             None if ended && (queued || improvement(&after, &first, detector) > SIGNIFICANT) => {
                 Some(Limit::exclusive(self.passed))
             }
