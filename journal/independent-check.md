@@ -204,3 +204,12 @@ Two runs of ae89289 on twelve machines, one with a storm of 72 faults, were judg
 | Subtract what the same hosts add to their other flows | This was the first guess. One flow into a busy host had 3 ms extra and another 0.3, so the wait seems to depend on when a flow sends. Not built. |
 | Take every flow's least delay | It would miss a busy relay, which the promise counts. Not built. |
 | **On the fastest direct tunnel, forgive up to 10 ms beyond the second's quickest packet** | Chosen. A relayed flow between nearby busy hosts can still be charged wrongly. |
+
+## Two checks without a write-up
+
+No write-up of these survived. They are given as reported, and were not judged again.
+
+| at | fleet | the five promises | what else it found |
+|---|---|---|---|
+| ae89289 | twelve machines | kept | Packets were lost at a restart, and a warning about sources was false. Both have been fixed since. |
+| 616b07f | two fleets of twelve machines, one run each | kept, but Locality only with the allowance for busy hosts: without it, 1 and 3 flows broke it | **No herding broke** in the storm of faults: 2,529 of 787,000 packets were lost, as a limit was walked down step by step. A like fault has since been reproduced and fixed in simulation. A restart by SIGTERM lost 4 packets to a stale route, which has been fixed. The upgrade lost 0.5 to 0.6%. |
