@@ -143,8 +143,7 @@ impl Session {
         self.outbound.load().len()
     }
 
-    /// Whether small packets are to share datagrams. They do while the link is busy enough for lanes. Below that there
-    /// is little to gain, and a path that begins to drop large packets should not take the small ones with it.
+    /// Whether small packets are to share datagrams. They do while the link is busy enough for lanes.
     pub fn bundles(&self) -> bool {
         self.lanes() > 0
     }
