@@ -29,7 +29,7 @@ const SLOWEST_PACKET: Span = Span(5);
 const SLOWEST_PACKET_ALONE: Span = Span(15);
 /// A batch that is not full counts in proportion to its length, and wholly from this one on. So this is about the longest
 /// that small packets wait for each other before another thread starts.
-const LONG_BATCH: Span = Span(250);
+const LONG_BATCH: Span = Span(500);
 
 /// What one batch took.
 pub struct Work {
