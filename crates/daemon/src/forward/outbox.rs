@@ -11,8 +11,8 @@ use super::{Plane, Tunnel, Tunnels, bump};
 use crate::secure::{self, Lease, SEAL};
 use crate::sys::udp::{MAX_MESSAGE, MAX_SEGMENTS, Run, Sender};
 
-/// A batch with this many bytes for one link is worth a lane.
-const BULK: usize = 4096;
+/// A batch with this many bytes for one link is worth a lane. With the main tunnel, threads must take turns to seal and send.
+const BULK: usize = 1024;
 
 /// One link's datagrams, back to back.
 #[derive(Default)]
