@@ -17,8 +17,12 @@ use parking_lot::{Condvar, Mutex};
 const MOST_THREADS: usize = 8;
 const IDLE_TIMEOUT: Duration = Duration::from_secs(10);
 const REVIEW_EVERY: Span = Span::millis(1);
-/// The load is averaged over about this long.
+/// The load that decides on polling is averaged over about this long.
 const MEMORY: Span = Span::millis(8);
+/// The load that decides the number of threads follows a rise within about this long, and a fall within about [`FALL`]. TCP sends
+/// in surges, and with threads enough only for its average, games queue behind each one. See `journal/fewer-cores.md`.
+const RISE: Span = Span::millis(2);
+const FALL: Span = Span::millis(32);
 /// The load, in cores, from which polling starts. This bounds what it can waste.
 const POLL_FROM: f64 = 0.3;
 /// The load for each thread. The rest is what keeps queues short.
@@ -91,9 +95,11 @@ impl WorkerPool {
             return;
         };
         let elapsed = now - std::mem::replace(&mut state.reviewed, now);
-        for (load, worked) in state.loads.iter_mut().zip(&self.worked) {
+        let memories = [(MEMORY, MEMORY), (RISE, FALL)];
+        for ((load, worked), (rise, fall)) in state.loads.iter_mut().zip(&self.worked).zip(memories) {
             let latest = worked.swap(0, Relaxed) as f64 / elapsed.0 as f64;
-            *load += (latest - *load) * (elapsed.as_secs() / MEMORY.as_secs()).min(1.0);
+            let memory = if latest > *load { rise } else { fall };
+            *load += (latest - *load) * (elapsed.as_secs() / memory.as_secs()).min(1.0);
         }
         let [capped, load] = state.loads;
         let wanted = if capped < POLL_FROM { 0 } else { self.most.min((load / SHARE) as usize + 1) };
@@ -146,6 +152,23 @@ mod tests {
         assert_eq!(after(&pool, now, 0, 0, false), (0, vec![]));
         assert_eq!(after(&pool, now, 5000, 3000, false), (5, vec![3, 4]));
         assert_eq!(after(&WorkerPool::new(1), now, 1000, 1000, false), (0, vec![]));
+    }
+
+    #[test]
+    fn a_surge_gets_its_threads_at_once_and_keeps_them_through_a_short_lull() {
+        let (pool, mut now) = (WorkerPool::new(6), Time(0));
+        let mut threads_after = |millis, micros| {
+            for _ in 0..millis {
+                now += Span::millis(1);
+                pool.record(Work { took: Span(micros), packets: 1000, is_full: true }, true);
+                pool.review(now, |_| true);
+            }
+            pool.threads()
+        };
+        assert_eq!(threads_after(100, 1200), 2);
+        assert_eq!(threads_after(2, 2200), 3);
+        assert_eq!(threads_after(10, 1200), 3);
+        assert_eq!(threads_after(100, 1200), 2);
     }
 
     #[test]
