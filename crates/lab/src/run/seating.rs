@@ -13,6 +13,8 @@ use super::sys::priority;
 
 /// What one shaper can carry unless it is seated. A packet that wakes an idle virtual core takes about 25 µs.
 const SHAPER_PPS: f64 = 25_000.0;
+/// Shapers are planned this full, because a fault shifts traffic among them and large packets cost more.
+const PLANNED_LOAD: f64 = 0.5;
 const SEAT_PPS: f64 = 15_000.0;
 /// With more work than this, the judge needs a core of its own.
 const JUDGING_PPS: f64 = 10_000.0;
@@ -63,7 +65,7 @@ impl Seating {
         let suits = is_part && division.pps > SHAPER_PPS && division.nodes.iter().all(fits);
         let seated = seated.unwrap_or(possible && suits && cores >= FEWEST_CORES);
         // Nothing preempts a shaper that is not seated, so those get only a share of the cores.
-        let wanted = ((division.pps + extra_pps * HOPS) / SHAPER_PPS).ceil() as usize;
+        let wanted = ((division.pps + extra_pps * HOPS) / SHAPER_PPS / PLANNED_LOAD).ceil() as usize;
         let spare = 1 + usize::from(division.judging_pps > JUDGING_PPS);
         let most = if seated { cores - spare } else { wanted.min(cores * 3 / 8) };
         let shapers = most.min(division.nodes.len()).max(1);
