@@ -2,64 +2,13 @@
 //!
 //! A bundle is [`BUNDLE`], and then each packet's datagram behind its length. Nothing waits for a bundle to fill: it
 //! takes only what a batch has for the tunnel anyway.
-//!
-//! Every encrypted peer reads bundles. A peer that is an interface may run a release that does not, so it is asked first.
-
-use neap_core::{EpochTag, Span, Time};
 
 use crate::Malformed;
-use crate::kind::{BUNDLE, SIZE_ANSWER, SIZE_PROBE};
+use crate::kind::BUNDLE;
 
 /// The longest that is made. Sealed, it fits the 1,280 bytes that every IPv6 path carries.
 pub const LONGEST: usize = 1180;
 const LENGTH: usize = 2;
-
-/// Asks whether the peer reads bundles. It has the form of a size probe, so an older release answers it without complaint.
-pub const QUESTION: [u8; 4] = [SIZE_PROBE, 0, 0, 0];
-/// The answer of a peer that does. An older release leaves out the last byte.
-pub const CONSENT: [u8; 5] = [SIZE_ANSWER, 0, 0, 0, 1];
-/// Packets a second from which a tunnel sends bundles. A thread is full with ten such tunnels that send none. Below this there
-/// is little to gain, and a path that begins to drop large packets should not take the small ones with it.
-pub const BUSY: f64 = 10_000.0;
-const ASK_EVERY: Span = Span::secs(1);
-/// Long enough that a few lost questions change nothing.
-const CONSENT_LASTS: Span = Span::secs(5);
-
-/// Decides when a peer that is an interface is sent bundles: while its tunnel is busy, and once it has consented. Consent
-/// holds for one epoch only, as the next may be with an older release.
-#[derive(Default)]
-pub struct Negotiation {
-    /// When the tunnel's count of packets was last read, and what it was.
-    counted_at: Time,
-    count: u64,
-    next_question: Time,
-    epoch: Option<EpochTag>,
-    consent_until: Time,
-}
-
-impl Negotiation {
-    /// The epoch in which bundles may be sent, by its outbound tag.
-    pub fn epoch(&self) -> Option<EpochTag> {
-        self.epoch
-    }
-
-    /// Says whether to send the [`QUESTION`]. `sent` counts the tunnel's packets.
-    pub fn poll(&mut self, now: Time, sent: u64) -> bool {
-        self.epoch.take_if(|_| now >= self.consent_until);
-        let elapsed = now - std::mem::replace(&mut self.counted_at, now);
-        let packets = sent - std::mem::replace(&mut self.count, sent);
-        let asks = now >= self.next_question && packets as f64 > BUSY * elapsed.as_secs();
-        if asks {
-            self.next_question = now + ASK_EVERY;
-        }
-        asks
-    }
-
-    /// Takes the peer's [`CONSENT`]. `epoch` is the tunnel's present one, if it is up.
-    pub fn consent(&mut self, now: Time, epoch: Option<EpochTag>) {
-        (self.epoch, self.consent_until) = (epoch, now + CONSENT_LASTS);
-    }
-}
 
 pub fn is_bundle(datagram: &[u8]) -> bool {
     datagram.first() == Some(&BUNDLE)
@@ -137,26 +86,6 @@ mod tests {
         bundle.push(&[0x81]);
         assert_eq!(bundle.datagram(), [0xf5, 0, 3, 0x80, 1, 2, 0, 1, 0x81]);
         assert_eq!(parts(bundle.datagram()), [Ok(vec![0x80, 1, 2]), Ok(vec![0x81])]);
-    }
-
-    #[test]
-    fn only_a_busy_tunnel_asks_and_consent_lapses_once_it_is_quiet() {
-        let (mut negotiation, at) = (Negotiation::default(), |millis| Time(0) + Span::millis(millis));
-        assert!(!negotiation.poll(at(1000), 9000));
-        assert!(negotiation.poll(at(1100), 11_000));
-        assert!(!negotiation.poll(at(1200), 13_000), "it has just asked");
-        assert_eq!(negotiation.epoch(), None);
-        negotiation.consent(at(1300), Some(EpochTag(7)));
-        assert!(!negotiation.poll(at(6000), 13_000));
-        assert_eq!(negotiation.epoch(), Some(EpochTag(7)));
-        assert!(!negotiation.poll(at(6300), 13_000));
-        assert_eq!(negotiation.epoch(), None);
-    }
-
-    #[test]
-    fn an_older_releases_answer_is_no_consent() {
-        assert_eq!((QUESTION, CONSENT), ([0x70, 0, 0, 0], [0x71, 0, 0, 0, 1]));
-        assert_eq!(crate::sizing::answer(&QUESTION), Some([0x71, 0, 0, 0]));
     }
 
     #[test]

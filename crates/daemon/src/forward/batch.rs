@@ -353,7 +353,7 @@ impl Filler<'_> {
         }
         let size = datagram.len() + tunnel.overhead();
         let mut admitted = false;
-        if bundle::is_bundle(datagram) {
+        if bundle::is_bundle(datagram) && tunnel.session.is_some() {
             for packet in bundle::split(datagram) {
                 // What is empty is counted as malformed.
                 admitted |= self.take_data(origin, packet.unwrap_or_default(), switch);
@@ -434,7 +434,7 @@ impl Output for Filler<'_> {
         if is_held {
             packet.encode(held.add());
         } else {
-            outbox.push(&self.snapshot.table, tunnel, packet.size(), |out| packet.encode(out));
+            outbox.push(link, tunnel, packet.size(), |out| packet.encode(out));
         }
         if pace.is_some() {
             offers.push((link, Offer::new(packet.ingress(), packet.size(), packet.inner), is_held));

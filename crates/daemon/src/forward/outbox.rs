@@ -1,9 +1,9 @@
-//! Collects a batch's datagrams by link, bundles small ones, seals those of encrypted links, and sends them in as few
-//! system calls as keep each link's order.
+//! Collects a batch's datagrams by link, bundles and seals those of encrypted links, and sends them in as few system calls
+//! as keep each link's order.
 
 use std::sync::atomic::Ordering::Relaxed;
 
-use neap_core::{LinkId, Table, Time};
+use neap_core::{LinkId, Time};
 use neap_packet::bundle::{self, Bundle};
 use neap_packet::{DataPacket, IpPacket, ecn};
 
@@ -61,12 +61,11 @@ impl Outbox {
     /// `write` appends one datagram of `size` bytes. Says how much that takes of the link.
     pub fn push(
         &mut self,
-        table: &Table,
+        link: LinkId,
         tunnel: &Tunnel,
         size: usize,
         write: impl FnOnce(&mut Vec<u8>),
     ) -> usize {
-        let link = tunnel.link;
         if tunnel.far_end.is_none() {
             return size + tunnel.overhead();
         }
@@ -75,7 +74,7 @@ impl Outbox {
         }
         let limit = *self.buffers[link.index()].bundle_limit.get_or_insert_with(|| {
             self.links.push(link);
-            tunnel.bundle_limit(table)
+            tunnel.bundle_limit()
         });
         if bundle::is_small(size, limit) {
             let mut whole = std::mem::take(&mut self.whole);

@@ -114,8 +114,7 @@ impl Pacer {
             let (tunnel, mut saved) = (tunnel(link, meter), 0);
             for datagram in datagrams.by_ref().take(count) {
                 let Some(tunnel) = tunnel else { continue };
-                let taken = outbox
-                    .push(&snapshot.table, tunnel, datagram.len(), |out| out.extend_from_slice(datagram));
+                let taken = outbox.push(link, tunnel, datagram.len(), |out| out.extend_from_slice(datagram));
                 saved += datagram.len() + tunnel.overhead() - taken;
             }
             if saved > 0 {

@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
 
-use neap_core::{EpochTag, LinkId, NodeId, Table};
+use neap_core::{LinkId, NodeId, Table};
 use neap_packet::bundle;
 use neap_packet::pieces::{self, Piece, Reassembly};
 use parking_lot::Mutex;
@@ -40,8 +40,6 @@ pub struct Tunnel {
     pub session: Option<Arc<Session>>,
     /// The path would drop or fragment larger datagrams.
     pub limit: Option<usize>,
-    /// The epoch in which a peer that is an interface may be sent bundles.
-    pub bundles_in: Option<EpochTag>,
     /// The bits of a packet's traffic class that are copied to the outer header.
     pub copied: u8,
     pub classes: Arc<Mutex<Classes>>,
@@ -57,11 +55,8 @@ impl Tunnel {
     }
 
     /// The longest bundle that may be sent, or zero.
-    pub(super) fn bundle_limit(&self, table: &Table) -> usize {
-        let bundles = match &self.session {
-            Some(session) => session.bundles(),
-            None => table.port(self.link).is_some_and(|port| Some(port.outbound) == self.bundles_in),
-        };
+    pub(super) fn bundle_limit(&self) -> usize {
+        let bundles = self.session.as_ref().is_some_and(|session| session.bundles());
         if bundles { bundle::LONGEST.min(self.limit.unwrap_or(usize::MAX)) } else { 0 }
     }
 

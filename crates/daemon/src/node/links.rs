@@ -6,7 +6,7 @@ use std::sync::atomic::Ordering::Relaxed;
 
 use neap_core::wire::Pause;
 use neap_core::{LinkId, Span, Time};
-use neap_packet::{bundle, ecn, kind, sizing};
+use neap_packet::{ecn, kind, sizing};
 
 use super::Node;
 use super::peers::Way;
@@ -100,8 +100,6 @@ impl Node {
         }
         let peer = self.peers.get_mut(link);
         let answer = match (datagram.first(), peer.dialer_mut().zip(self.handshake_guard.as_ref())) {
-            _ if datagram == bundle::QUESTION => Some(bundle::CONSENT.into()),
-            _ if datagram == bundle::CONSENT => return self.take_consent(now, link),
             (Some(&kind::SIZE_PROBE), _) => sizing::answer(datagram).map(Vec::from),
             (Some(&(kind::LANE_OFFER | kind::LANE_ANSWER)), Some((dialer, guard))) => {
                 dialer.answer_lane(now, guard, datagram)
@@ -110,12 +108,6 @@ impl Node {
             _ => return self.router.receive(now, link, arrival, datagram),
         };
         peer.send_whole(&self.plane, true, answer.as_slice());
-    }
-
-    fn take_consent(&mut self, now: Time, link: LinkId) {
-        let epoch = self.router.table().port(link).map(|port| port.outbound);
-        self.peers.changed |= self.peers.get(link).bundling.epoch() != epoch;
-        self.peers.get_mut(link).bundling.consent(now, epoch);
     }
 
     fn take_size_answer(&mut self, now: Time, link: LinkId, answer: &[u8]) {
@@ -178,12 +170,6 @@ impl Node {
             if let Some((dialer, guard)) = peer.dialer_mut().zip(self.handshake_guard.as_ref()) {
                 let offers = dialer.offer_lanes(now, guard, life, sent);
                 peer.send_whole(plane, up, &offers);
-            } else {
-                let before = peer.bundling.epoch();
-                if peer.bundling.poll(now, sent) && up {
-                    peer.send_whole(plane, up, &[bundle::QUESTION.into()]);
-                }
-                changed |= peer.bundling.epoch() != before;
             }
             if up {
                 let largest = peer.fragmenter.largest.swap(0, Relaxed);

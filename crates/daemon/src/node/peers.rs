@@ -7,7 +7,6 @@ use std::sync::Arc;
 
 use neap_core::{LinkId, Rate, Router, Span, Time};
 use neap_packet::RateLimit;
-use neap_packet::bundle::Negotiation;
 use neap_packet::sizing::{ProbeBudget, Sizing};
 use parking_lot::Mutex;
 
@@ -47,8 +46,6 @@ pub struct Peer {
     pub way: Way,
     /// The other tunnels to the same encrypted peer.
     pub siblings: Vec<LinkId>,
-    /// Used only for an interface.
-    pub bundling: Negotiation,
     pub sizing: Sizing,
     /// When its last probes will have passed. More before then would flood a slow tunnel, and make it look narrow.
     pub next_sizing: Time,
@@ -94,7 +91,6 @@ impl Peer {
             far_end,
             session,
             limit,
-            bundles_in: self.bundling.epoch(),
             copied: self.copied,
             classes: self.classes.clone(),
             meter,
@@ -206,7 +202,6 @@ impl Peers {
             serial: self.serial,
             way,
             siblings: Vec::new(),
-            bundling: Negotiation::default(),
             sizing: Sizing::default(),
             next_sizing: Time(0),
             mtu_limit: None,

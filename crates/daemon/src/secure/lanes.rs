@@ -10,7 +10,6 @@ use arc_swap::ArcSwap;
 use boringtun::noise::{Packet, Tunn, TunnResult};
 use neap_core::{LinkId, Span, Time};
 use neap_packet::RateLimit;
-use neap_packet::bundle::BUSY;
 use neap_packet::kind::{LANE_ANSWER, LANE_OFFER};
 
 use super::handshake::{HandshakeGuard, LONGEST};
@@ -19,6 +18,8 @@ use crate::keys::PublicKey;
 
 /// As many as there can be forwarding threads.
 const LANES: usize = 8;
+/// Packets a second. Bundles begin with the lanes, and a thread is full with ten such links that have none.
+const BUSY: f64 = 10_000.0;
 /// An offer that is unanswered for this long is given up.
 const PATIENCE: Span = Span::secs(2);
 /// A lane is replaced at this age, or at that of the main keys if they change sooner, and used a little longer.

@@ -143,7 +143,8 @@ impl Session {
         self.outbound.load().len()
     }
 
-    /// Whether small packets are to share datagrams. They do while the link is busy enough for lanes.
+    /// Whether small packets are to share datagrams. They do while the link is busy enough for lanes. Below that there
+    /// is little to gain, and a path that begins to drop large packets should not take the small ones with it.
     pub fn bundles(&self) -> bool {
         self.lanes() > 0
     }

@@ -1,9 +1,11 @@
 //! Peers with `endpoint` and `public_key`, and tunnels that drop large packets.
 
 use std::fs;
+use std::net::UdpSocket;
 use std::time::{Duration, Instant};
 
 use neap::control::{Encryption, PeerState};
+use nix::sys::socket::{setsockopt, sockopt};
 
 use crate::middlebox::{Middlebox, Mode};
 use crate::world::World;
@@ -203,6 +205,37 @@ fn a_flood_is_not_taken_for_replays() {
     world.until("much has arrived", || world.counters(2).delivered > before.delivered + 500_000);
     drop(flood);
     assert_eq!(world.counters(2).replay_drops, before.replay_drops);
+}
+
+#[test]
+fn small_packets_share_datagrams_on_a_busy_tunnel_and_keep_their_order_among_large_ones() {
+    let world = World::pair("");
+    let sink = world.within(2, || UdpSocket::bind("10.9.0.2:9").unwrap());
+    let source = world.within(1, || UdpSocket::bind("10.9.0.1:0").unwrap());
+    sink.set_nonblocking(true).unwrap();
+    let (mut sent, mut last, mut buffer) = (0_u32, 0, [0; 2000]);
+    world.until("half a million datagrams are saved", || {
+        // With `UDP_SEGMENT`, each write is many packets. Every word of one is its number.
+        for (words, packets) in [(18, 64), (300, 1), (9, 64), (40, 64)].repeat(25) {
+            let numbers = sent + 1..=sent + packets;
+            let bytes: Vec<_> = numbers.flat_map(|number| number.to_be_bytes().repeat(words)).collect();
+            setsockopt(&source, sockopt::UdpGsoSegment, &(4 * words as i32)).unwrap();
+            source.send_to(&bytes, "10.9.0.2:9").unwrap();
+            sent += packets;
+            while let Ok(length) = sink.recv(&mut buffer) {
+                let number = u32::from_be_bytes(*buffer.first_chunk().unwrap());
+                assert!(std::mem::replace(&mut last, number) < number, "{number} came late");
+                assert_eq!(buffer[..length], number.to_be_bytes().repeat(length / 4));
+            }
+        }
+        world.counters(2).delivered > world.peers(1)[0].sent_packets + 500_000
+    });
+    assert!(last > 0 && world.counters(2).malformed_drops == 0);
+    // A batch may arrive before its sender has counted it.
+    world.until("no more has been received than was sent", || {
+        let (far, near) = (world.peers(2).remove(0), world.peers(1).remove(0));
+        far.received_packets <= near.sent_packets && far.received_bytes <= near.sent_bytes
+    });
 }
 
 #[test]

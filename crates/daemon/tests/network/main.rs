@@ -1,6 +1,5 @@
 //! The daemon as its users meet it: real processes, interfaces and tools.
 
-mod bundles;
 mod encrypted;
 mod holes;
 mod middlebox;

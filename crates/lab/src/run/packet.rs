@@ -215,11 +215,6 @@ pub fn classify(packet: &[u8]) -> Kind {
     }
 }
 
-/// The lab follows one probe in each datagram, so it drops the question with which a daemon would start sending bundles.
-pub fn asks_for_bundles(packet: &[u8]) -> bool {
-    packet.get(HEADERS..) == Some(&neap_packet::bundle::QUESTION) && starts_ipv6(packet, UDP)
-}
-
 /// Says what a datagram that Neap had sealed is.
 pub fn classify_opened(datagram: &[u8]) -> Kind {
     match find_probe(datagram) {

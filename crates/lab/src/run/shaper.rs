@@ -28,9 +28,7 @@ use rand_chacha::ChaCha8Rng;
 use super::figures::ShaperTally;
 use super::findings::Finding;
 use super::in_flight::{Frame, InFlight, LONGEST_FRAME};
-use super::packet::{
-    Kind, Marker, TRIAL_FLOW, Timing, Trail, asks_for_bundles, classify, classify_opened, unpadded,
-};
+use super::packet::{Kind, Marker, TRIAL_FLOW, Timing, Trail, classify, classify_opened, unpadded};
 use super::parts::transport::Outgoing;
 use super::paths::Known;
 use super::records::{Outbox, Seen};
@@ -219,7 +217,6 @@ impl<'a> Shaper<'a> {
             }
             Some(Entered::Overhead) => (Kind::Upkeep, 0, true),
             Some(Entered::Refused) => (Kind::Other, 0, false),
-            _ if asks_for_bundles(packet) => (Kind::Upkeep, 0, false),
             Some(Entered::NotWireGuard) | None => (classify(packet), packet.len(), true),
         };
         let class = if let Kind::Control | Kind::Upkeep = kind { Class::Control } else { Class::Data };
