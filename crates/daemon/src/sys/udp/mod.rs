@@ -25,7 +25,8 @@ pub use self::path::{LISTENING, PLAIN, Path, SPARES, mapped, unmapped};
 
 /// The kernel doubles these, and uses the memory only while packets wait.
 /// Data is shed at half the receive buffer, which must be more than one TCP flow's 4 MiB window takes up.
-const RECEIVE_BUFFER: usize = 6 << 20;
+/// It must also outlast a host's ordinary stalls. This much holds about 25 ms of 3 Gbit/s.
+const RECEIVE_BUFFER: usize = 16 << 20;
 const SEND_BUFFER: usize = 32 << 20;
 /// Tunnels share outlets only beyond this many, which keeps the daemon within the usual 1,024 descriptors.
 const OUTLETS: usize = 256;
