@@ -5,7 +5,15 @@
 
 ## The first five changes
 
-These are 2fb4285 to da16ad1. `scripts/bench-forwarding` on 32 idle cores, three alternating runs each:
+| commit | change | why |
+|---|---|---|
+| 2fb4285 | The benchmark's `steady` case. | The cores at the best rate cannot be compared between builds, as the rates differ. |
+| 7747386 | One batch is filled from several receive queues, and a short batch counts for little toward another thread. | Threads that took each packet as it came were always busy. So the pool added more, and each made the batches shorter still. |
+| ad36d31 | Unencrypted packets of mixed sizes leave in pairs. | A GSO message may end in one shorter datagram. |
+| b0bb584 | A datagram names its source, where the interface has only one link-local address. | The kernel's search for it was 8% of a relay's work. |
+| da16ad1 | Prefixes are looked up in hash tables. | An egress with more sources than it remembers searched a trie for each packet. |
+
+The figures of each by itself were not kept. These are of all five, from `scripts/bench-forwarding` on 32 idle cores, in three alternating runs:
 
 | | 723cb1e | da16ad1 | f282650 |
 |---|---|---|---|
@@ -17,3 +25,64 @@ These are 2fb4285 to da16ad1. `scripts/bench-forwarding` on 32 idle cores, three
 | relayed | 9.0, 9.5, 7.2 | 7.4, 8.2, 9.2 | |
 
 wireguard-go had 4.7 Gbit/s direct and 3.75 relayed. So only packets of one size had met their aim.
+
+A later profile still had the search for a source. A daemon that starts while the kernel's link-local address is tentative adds one of its own, as in the
+benchmark, and the interface then has two. So b0bb584 gains nothing there. That was left, since bundles make five times fewer searches.
+
+## Small packets
+
+The relay's cores for a million packets a second of 60 to 300 bytes. Each row adds to the one before.
+
+| | encrypted | unencrypted |
+|---|---|---|
+| da16ad1 | 4.35, 3.59, 4.57 | 6.26, 6.47, 6.52 |
+| bundles on interfaces too (b102577) | the same | 2.04, 2.07, 2.09 |
+| a batch counts wholly from 500 µs, not 250 (1f46655) | 2.46, 2.65, 2.37 | 1.98, 1.88, 1.79 |
+| a lane from 1,024 bytes, not 4,096 (c6ae95b) | 2.17, 2.20, 2.43 | the same |
+| threads for surges, which is described below (c70e9e6) | 2.64, 2.58, 2.75 | 2.05, 2.07, 2.08 |
+
+**Unencrypted,** the kernel had 90% of the profile, spread thinly over the path of each datagram. Even perfect pairs cost about 3 µs a packet, so only fewer datagrams
+would do. Bundles existed, but 723cb1e drops them on an interface. There were three ways to learn that a peer reads them:
+
+- A flag in the data header's spare byte. One-way traffic would never see it.
+- A new kind of control packet. The older release would take each for a malformed one.
+- A size probe for no bytes, which the older release answers as it does any, and the newer with one more byte. Chosen.
+
+Consent is tied to the epoch, so a peer that goes back to the older release is never sent a bundle. One end was swapped between the two releases three times under
+40,000 packets a second. The older got no bundles and counted nothing as malformed, and the newer got four or five packets in a datagram.
+The lab drops the question, as it can follow only one probe in a datagram. So its runs do not exercise bundles.
+
+**Encrypted,** I had expected the sends of unequal bundles to be the cost, and planned to pad them to one size for GSO. The profile showed over a fifth in the scheduler.
+With several threads, each had under 4,096 bytes for a link, so all sealed with the main tunnel and slept on its lock. The sleep counted as work, which called for more threads.
+Either longer batches or lanes break that circle. Padding was not built.
+
+| also tried | cores, encrypted | why not |
+|---|---|---|
+| a batch counts wholly from 1,000 µs | 2.34, 2.23, 2.07 | A game's p99 round trip rose from 3.5 ms to 5.6. |
+| a load of 0.95 for each thread, in place of longer batches | 2.62 | It would lengthen TCP's queues too. |
+| a lane for every batch | 2.00, 2.08, 2.19 | It is little better than from 1,024 bytes, and would take light traffic off the main tunnel. |
+| surges counted only for full batches | 2.56, 2.81, 2.71 | No gain. |
+
+## Games beside BBR
+
+BBR sends in surges. The pool followed the load's average over 8 ms, so in each surge a queue built up before another thread came. It now follows a rise within 2 ms and
+a fall within 32. The p99 round trip in µs over one hop, as the median and range, and the median Gbit/s for each core:
+
+| ten alternating runs | p99 | for each core |
+|---|---|---|
+| 1788d2f | 472 (345-648) | 1.55 |
+| the average over 8 ms | 868 (727-1,020) | 1.70 |
+| a rise within 2 ms and a fall within 32: chosen | 477 (379-712) | 1.49 |
+| that, and polling also ends that slowly | 500 (448-649) | 1.50 |
+| a fall within 128 ms, for full batches alone | 500 (410-1,040) | 1.42 |
+| a rise within 1 ms and a fall within 64, for those alone | 575 (349-1,150) | 1.44 |
+
+| six runs, on another machine | p99 | for each core |
+|---|---|---|
+| the average over 8 ms, and a load of 0.8 for each thread | 693 (534-829) | 1.62 |
+| 0.62 for bulk | 582 (331-761) | 1.38 |
+| 0.55 for bulk | 640 (415-755) | 1.18 |
+| a rise within 2 ms and a fall within 32 | 438 (401-521) | 1.54 |
+
+My first guess was the load for each thread, and three runs at 0.55 gave 325 to 470 µs. Six more did not bear that out. Nor are three runs enough for the chosen rule, which once gave
+513, 721 and 968. It costs bulk traffic up to an eighth more CPU, and small encrypted packets 0.4 of a core.
