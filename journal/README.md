@@ -28,6 +28,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [Pacing, and bulk TCP in the market](pacing.md)
 - [False capacities on fast links](false-capacities-on-fast-links.md)
 - [One model for a link: room and pace](room-and-pace.md)
+- [Small shared ports, and queues that grow slowly](small-ports.md)
 - [A route has one move, so the move must be whole](one-move.md)
 
 ## The daemon

@@ -52,8 +52,12 @@ Its request for a rank is what tells them: a next hop asks for a repair only if 
 - **Requests went back and forth** with a neighbour that had no other way, 52 in one silence, and the model check never ended. Each way is now asked once.
 - **The first guess was that the far side of a cable cut would need announcements.** The big fault in `tidewell-faults` is 350 tunnels at random, and local repair covers it.
 
+- **A surge hid a second failure.** A node did not suspect a link on which its load had just surged. But the load surges just where a repair has put it, and when 5% of the tunnels are cut, that link may be dead too.
+  It now suspects the link, and only keeps that from the far end. On one network the p99 of that fault fell from 0.50 to 0.32 s.
+
 ## What is left
 
+- The rest of the tail is flows on detours, which wait for the suspension, and flows that meet two cuts in turn. A detour that left on suspicion would flap after every false alarm.
 - A later run of `small-faults` on real daemons gave 0.109 and 0.657 s, and three flaps in the tables, none on the wire. The two runs before it had none. Their cause is not known.
 - Other networks of the same kind miss the aims: seeds 7 and 8 of `tidewell-faults` give 0.096 and 0.107 s at the median, and 0.43 and 0.41 s at p99.
 - `small-faults` misses 0.4 s at p99, for the idle tunnels above. Flooding each suspicion would start their probes 0.15 s sooner, and is still not enough without a shorter wait for the answers.
