@@ -27,11 +27,12 @@ The figures of each by itself were not kept. These are of all five, from `script
 wireguard-go had 4.7 Gbit/s direct and 3.75 relayed. So only packets of one size had met their aim.
 
 A later profile still had the search for a source. A daemon that starts while the kernel's link-local address is tentative adds one of its own, as in the
-benchmark, and the interface then has two. So b0bb584 gains nothing there. That was left, since bundles make five times fewer searches.
+benchmark, and the interface then has two. So b0bb584 gains nothing there. That is still so.
 
 ## Small packets
 
-The relay's cores for a million packets a second of 60 to 300 bytes. Each row adds to the one before.
+The relay's cores for a million packets a second of 60 to 300 bytes. Each row adds to the one before. Bundles on interfaces were
+taken out again, so the last row is what remains.
 
 | | encrypted | unencrypted |
 |---|---|---|
@@ -40,17 +41,21 @@ The relay's cores for a million packets a second of 60 to 300 bytes. Each row ad
 | a batch counts wholly from 500 µs, not 250 (1f46655) | 2.46, 2.65, 2.37 | 1.98, 1.88, 1.79 |
 | a lane from 1,024 bytes, not 4,096 (c6ae95b) | 2.17, 2.20, 2.43 | the same |
 | threads for surges, which is described below (c70e9e6) | 2.64, 2.58, 2.75 | 2.05, 2.07, 2.08 |
+| without bundles on interfaces (4c1510e), and with larger receive buffers | 2.54, 2.42, 2.42 | 6.95, 6.85, 6.98 |
 
 **Unencrypted,** the kernel had 90% of the profile, spread thinly over the path of each datagram. Even perfect pairs cost about 3 µs a packet, so only fewer datagrams
 would do. Bundles existed, but 723cb1e drops them on an interface. There were three ways to learn that a peer reads them:
 
 - A flag in the data header's spare byte. One-way traffic would never see it.
 - A new kind of control packet. The older release would take each for a malformed one.
-- A size probe for no bytes, which the older release answers as it does any, and the newer with one more byte. Chosen.
+- A size probe for no bytes, which the older release answers as it does any, and the newer with one more byte. This was built.
 
-Consent is tied to the epoch, so a peer that goes back to the older release is never sent a bundle. One end was swapped between the two releases three times under
-40,000 packets a second. The older got no bundles and counted nothing as malformed, and the newer got four or five packets in a datagram.
-The lab drops the question, as it can follow only one probe in a datagram. So its runs do not exercise bundles.
+Consent was tied to the epoch, so a peer that went back to the older release was never sent a bundle. One end was swapped between the two releases three times under
+40,000 packets a second. The older got no bundles and counted nothing as malformed, and the newer got four or five packets in a datagram. Packets of one size took 1.02 cores.
+
+It was reverted all the same. On an interface each data datagram is promised to carry one packet, and outside tools follow packets by that. I had checked
+the older release and our own lab, which had to drop the question, but not that promise. So this aim is missed. Mixed sizes now take every thread there is, 6.95 cores against 6.5
+at da16ad1, probably because of the rule for surges. What is left to try is the search for a source, about 8%, and a connected socket for each busy tunnel, which would keep its route.
 
 **Encrypted,** I had expected the sends of unequal bundles to be the cost, and planned to pad them to one size for GSO. The profile showed over a fifth in the scheduler.
 With several threads, each had under 4,096 bytes for a link, so all sealed with the main tunnel and slept on its lock. The sleep counted as work, which called for more threads.
@@ -86,3 +91,42 @@ a fall within 32. The p99 round trip in µs over one hop, as the median and rang
 
 My first guess was the load for each thread, and three runs at 0.55 gave 325 to 470 µs. Six more did not bear that out. Nor are three runs enough for the chosen rule, which once gave
 513, 721 and 968. It costs bulk traffic up to an eighth more CPU, and small encrypted packets 0.4 of a core.
+
+## Beside earlier versions
+
+`scripts/bench-forwarding` at 15cc5a1, on 32 idle cores: the median and range of three alternating runs. [Performance](../docs/performance.md#forwarding-speed) has the rivals
+from the same runs, and [the roofline](roofline.md#beside-earlier-versions) has the figures of 5db97ac that it gave before. f282650 cannot encrypt.
+
+| encrypted | 15cc5a1 | 723cb1e |
+|---|---|---|
+| the relay's cores for a million a second, 100 bytes | 1.05 (1.05-1.12) | 4.20 (3.57-4.37) |
+| 60 to 300 bytes | 2.42 (2.42-2.54) | 4.33 (3.77-4.37) |
+| p99 round trip beside that, ms | 2.1 (2.0-2.6) | 4.4 (3.9-15.4) |
+| star, 100 bytes, thousands a second | 1,490 (1,245-1,493) | 1,241 (997-1,242) |
+| 60 to 300 bytes | 1,486 (1,246-1,488) | 995 (991-1,240) |
+| one BBR flow, Gbit/s, direct | **9.4** (9.1-9.8) | 8.5 (8.2-9.2) |
+| relayed | **8.2** (7.7-8.5) | 8.1 (6.9-8.7) |
+| one CUBIC flow, Gbit/s, direct | 14.0 (12.8-15.9) | 12.9 (9.6-13.4) |
+| relayed | 11.2 (10.4-11.7) | 8.7 (8.5-10.8) |
+| p99 round trip when idle, µs, direct | 249 (240-271) | 286 (264-299) |
+| relayed | 390 (361-469) | 381 (374-426) |
+| p99 round trip beside BBR, µs, direct | 443 (387-468) | 603 (473-713) |
+| relayed | 1,050 (883-1,070) | 954 (858-1,180) |
+
+| peers that are interfaces | 15cc5a1 | 723cb1e | f282650 |
+|---|---|---|---|
+| the relay's cores for a million a second, 100 bytes | 2.91 (2.66-3.00) | 6.95 (6.92-6.97) | 1.01 (1.00-1.02) |
+| thousands delivered | 999 | 982 (979-996) | 995 (962-998) |
+| p99 round trip beside that, ms | 1.1 (1.1-1.2) | 0.7 (0.6-0.8) | 6.7 (4.9-52) |
+| the relay's cores, 60 to 300 bytes | **6.95** (6.85-6.98) | 6.98 (6.98-7.00) | 1.03 (1.03-1.04) |
+| thousands delivered | 999 (995-999) | 912 (893-956) | 13 (11-19) |
+| one BBR flow, Gbit/s, direct | 9.7 (8.7-11.0) | 10.0 (8.6-10.8) | 6.4 (6.0-6.4) |
+| relayed | 9.8 (8.9-10.2) | 8.3 (8.1-8.9) | 6.4 (6.4-6.5) |
+| relayed, for each core | 1.8 (1.7-1.9) | 1.7 (1.6-1.7) | 2.7 (2.7-2.8) |
+| one CUBIC flow, Gbit/s, direct | 14.8 (9.7-15.2) | 13.3 (13.1-14.6) | 10.0 (9.7-10.3) |
+| relayed | 13.5 (12.0-13.7) | 12.0 (8.4-12.4) | 8.9 (8.4-11.1) |
+| p99 round trip when idle, µs, relayed | 356 (354-365) | 417 (404-572) | 327 (301-343) |
+| p99 round trip beside BBR, µs, direct | 761 (739-782) | 972 (805-1,080) | 2,830 (1,880-2,970) |
+
+BBR has 1.97 and 1.95 times wireguard-go's rate, which is within the runs' spread of the aim but under it. No setting of the pool moved it by more than that spread.
+CUBIC passes a third to a half more through the same daemons, so the limit is probably still [BBR's timer](forwarding.md#what-limited-one-flow).
