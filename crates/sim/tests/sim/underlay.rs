@@ -56,6 +56,21 @@ fn cross_traffic_delays_below_full_load_and_shares_the_loss_above_it() {
     assert!(near(above.loss, 0.2) && near(above.excess_ms.mean, 100.0), "{above:?}");
 }
 
+/// The flows keep asking for the short way, so it gets a train every few seconds, and some of those show too much room.
+#[test]
+fn no_lucky_train_lets_flows_back_into_a_tunnel_that_other_people_fill() {
+    let fast = |a, b, delay_ms| with(tunnel(a, b, delay_ms), json!({"rate_mbit": 1000}));
+    let crowded = with(tunnel("f", "z", 5), json!({"rate_mbit": 200}));
+    let tunnels = json!([fast("a", "f", 5), crowded, fast("a", "s", 15), fast("s", "z", 15)]);
+    let events = json!([{"at_s": 10, "do": "set", "a": "f", "b": "z", "cross_mbit": 180}]);
+    let mut scenario = crate::scenario(400, tunnels, json!(vec![flow("a", "z", 0.48); 100]), events);
+    for seed in 0..30 {
+        scenario.seed = seed;
+        let report = crate::run(&scenario);
+        assert!(report.overall.as_ref().unwrap().loss < 1e-5, "seed {seed}: {report}");
+    }
+}
+
 #[test]
 fn a_policer_drops_the_excess_and_delays_nothing() {
     let tunnels = json!([with(tunnel("a", "b", 5), json!({"policed": true}))]);

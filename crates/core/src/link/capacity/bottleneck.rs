@@ -226,13 +226,13 @@ impl Bottleneck {
         self.line = line;
         if let Some(left) = left {
             // One hello's delay is a rough measure. So the first train that suggests other people's traffic
-            // leaves only half of the room that it shows. A later train that suggests none gives back all the
-            // room that it shows.
+            // leaves only half of the room that it shows. A later train that may have met none gives back half
+            // of the further room that it shows, because one train in many is wrong by that much.
             let room = |rate| Limit::left(rate, line.rate).capacity();
             self.left = match self.left {
                 _ if self.limit.is_some() || ALIKE * left.start > line.rate => None,
                 known if ALIKE * left.end < line.rate => known.or(Some(room(left.start / 2.0))),
-                known => known.map(|known| known.max(room(left.start))),
+                known => known.map(|known| known.max(known.midpoint(room(left.start)))),
             };
         }
         let Some(limit) = self.limit else {
