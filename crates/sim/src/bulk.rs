@@ -160,7 +160,7 @@ impl Bulk {
             for (dir, hop) in flow.dirs().zip(&flow.hops) {
                 let (bps, queue) = (hop.bps as f64, scenario.queue(dir, params(dir)));
                 all.paces.entry(dir).or_default().add(bps, flow.sent.bps);
-                let passing = fluid.queue(dir).passing(flow.hops[0].node, bps);
+                let passing = fluid.queue(dir).passing(flow.offer(bps));
                 all.queues.entry(queue).or_default().add(passing * bps, passing * flow.sent.bps);
             }
         }

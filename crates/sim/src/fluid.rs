@@ -255,11 +255,7 @@ impl<'a> Fluid<'a> {
         let mut new = Queue::unfilled(old.pace_bps);
         if load.bps() > old.pace_bps || load.tcp_flows > 0 && old.pace_bps.is_finite() {
             let flows = load.flows.iter().map(|&flow| &self.flows[flow as usize]);
-            let flows = flows.map(|flow| Offer {
-                ingress: flow.hops[0].node,
-                bps: flow.bps_on(dir) as f64,
-                tcp: flow.tcp,
-            });
+            let flows = flows.map(|flow| flow.offer(flow.bps_on(dir) as f64));
             new = Queue::new(old.pace_bps, flows.collect());
         }
         if new.supersedes(old) {
@@ -273,8 +269,8 @@ impl<'a> Fluid<'a> {
 
     /// How long the flow waits inside daemons: in front of paced tunnels, and for their hosts.
     pub fn wait(&self, flow: FlowIx) -> Nanos {
-        let Flow { hops, dest, .. } = &self.flows[flow];
-        let paced = |hop: &Hop| Some(self.queue(hop.dir? as DirIx).wait(hops[0].node, hop.bps as f64));
+        let flow @ Flow { hops, dest, .. } = &self.flows[flow];
+        let paced = |hop: &Hop| Some(self.queue(hop.dir? as DirIx).wait(flow.offer(hop.bps as f64)));
         let nodes = hops.iter().map(|hop| hop.node).chain([*dest]);
         hops.iter().filter_map(paced).sum::<Nanos>()
             + nodes
@@ -285,9 +281,9 @@ impl<'a> Fluid<'a> {
 
     /// How far its packets' waits lie either side of their mean. Those at different hops are independent.
     pub fn spread(&self, flow: FlowIx) -> Nanos {
-        let hops = &self.flows[flow].hops;
-        let paced = |hop: &Hop| Some(self.queue(hop.dir? as DirIx).spread(hops[0].node, hop.bps as f64));
-        hops.iter().filter_map(paced).map(|spread| spread.pow(2)).sum::<Nanos>().isqrt()
+        let flow = &self.flows[flow];
+        let paced = |hop: &Hop| Some(self.queue(hop.dir? as DirIx).spread(flow.offer(hop.bps as f64)));
+        flow.hops.iter().filter_map(paced).map(|spread| spread.pow(2)).sum::<Nanos>().isqrt()
     }
 
     pub fn flows_on(&self, dir: DirIx) -> &[u32] {
@@ -462,7 +458,7 @@ impl<'a> Fluid<'a> {
                 self.set_hop_rate(now, index, hop, onward_bps.round() as u64);
                 let load = &self.loads[dir as usize];
                 let (passing, shares) =
-                    (load.queue.passing(self.flows[index].hops[0].node, onward_bps), load.shares_for(bytes));
+                    (load.queue.passing(self.flows[index].offer(onward_bps)), load.shares_for(bytes));
                 onward_bps *= passing * shares.onward;
                 kept *= passing * shares.kept;
             }
@@ -525,6 +521,11 @@ impl<'a> Fluid<'a> {
 }
 
 impl Flow {
+    /// The flow as a paced tunnel's queue sees it, where it has this rate. The flow must have a path.
+    pub fn offer(&self, bps: f64) -> Offer {
+        Offer { ingress: self.hops[0].node, bps, tcp: self.tcp }
+    }
+
     /// The path that an ingress with this table gives the flow's next packet.
     pub fn waypoints<'t>(&self, table: &'t Table) -> (PathId, &'t [LinkId]) {
         let detours = table.detours(self.ends().1);

@@ -1,7 +1,7 @@
 //! The daemon's flow queue in front of a paced tunnel, for fluid.
 //!
 //! Senders share the pace max-min fairly, and then each sender's flows share its part. While all but bulk fits, light
-//! flows go first. A flow under its sender's level passes at once and whole, and the rest are cut to it, after about
+//! flows go first, and beside bulk so do all that are not TCP. A flow under its sender's level passes at once and whole, and the rest are cut to it, after about
 //! the wait that the real queue imposes. It has no buffer, so it forgives no burst, and no two flows share a line.
 
 use neap_core::BULK_SHARE;
@@ -33,6 +33,8 @@ pub struct Queue {
     pub pace_bps: f64,
     /// The most that one flow gets, for each sender that is held back, in order.
     levels: Vec<(u32, f64)>,
+    /// Only TCP is held to those levels.
+    firm_first: bool,
     /// What the real queue's census would find.
     pub bulk_bps: f64,
     pub bulk_flows: f64,
@@ -60,7 +62,7 @@ impl Queue {
     pub const UNPACED: Self = Self::unfilled(f64::INFINITY);
 
     pub const fn unfilled(pace_bps: f64) -> Self {
-        Self { pace_bps, levels: Vec::new(), bulk_bps: 0.0, bulk_flows: 0.0 }
+        Self { pace_bps, levels: Vec::new(), firm_first: false, bulk_bps: 0.0, bulk_flows: 0.0 }
     }
 
     pub fn new(pace_bps: f64, mut flows: Vec<Offer>) -> Self {
@@ -70,20 +72,30 @@ impl Queue {
         let (bulk_bps, squares) =
             bulk.fold((0.0, 0.0), |(sum, squares), it| (sum + it.bps, squares + it.bps * it.bps));
 
-        // Flows under half of what they would get were there no senders are not charged to their sender's share.
         let fits = all_bps - bulk_bps < OVERFILLS * pace_bps;
-        let light_bps = if fits { fair_level(pace_bps, rates(&flows)) / 2.0 } else { 0.0 };
+        let firm_first = fits && bulk_bps > 0.0;
+        flows.retain(|flow| flow.tcp || !firm_first);
+        let left_bps = pace_bps - (all_bps - rates(&flows).sum::<f64>());
+
+        // Flows under half of what they would get were there no senders are not charged to their sender's share.
+        let light_bps = if fits { fair_level(left_bps, rates(&flows)) / 2.0 } else { 0.0 };
         let light = |flows: &[Offer]| -> f64 {
             flows.iter().filter(|it| !is_bulk(it) && it.bps <= light_bps).map(|it| it.bps).sum()
         };
         flows.sort_by_key(|flow| flow.ingress);
         let senders = || flows.chunk_by(|a, b| a.ingress == b.ingress);
         let charged = |flows: &[Offer]| rates(flows).sum::<f64>() - light(flows);
-        let share_bps = fair_level(pace_bps - light(&flows), senders().map(charged));
+        let share_bps = fair_level(left_bps - light(&flows), senders().map(charged));
         let levels =
             senders().map(|flows| (flows[0].ingress, fair_level(share_bps + light(flows), rates(flows))));
         let levels = levels.filter(|level| level.1.is_finite()).collect();
-        Self { pace_bps, levels, bulk_bps, bulk_flows: bulk_bps * bulk_bps / f64::max(squares, 1.0) }
+        Self {
+            pace_bps,
+            levels,
+            firm_first,
+            bulk_bps,
+            bulk_flows: bulk_bps * bulk_bps / f64::max(squares, 1.0),
+        }
     }
 
     /// Keeps the levels of `old` unless they have moved, and says whether they have.
@@ -91,7 +103,9 @@ impl Queue {
         let alike = |(new, old): (&(u32, f64), &(u32, f64))| {
             new.0 == old.0 && (new.1 - old.1).abs() <= LEVEL_TOLERANCE * old.1
         };
-        let moved = self.levels.len() != old.levels.len() || !self.levels.iter().zip(&old.levels).all(alike);
+        let moved = self.firm_first != old.firm_first
+            || self.levels.len() != old.levels.len()
+            || !self.levels.iter().zip(&old.levels).all(alike);
         if !moved {
             self.levels.clone_from(&old.levels);
         }
@@ -109,14 +123,15 @@ impl Queue {
     }
 
     /// The share of a flow that passes.
-    pub fn passing(&self, ingress: u32, bps: f64) -> f64 {
-        let level_bps = self.level_bps(ingress);
-        if bps > level_bps { level_bps / bps } else { 1.0 }
+    pub fn passing(&self, flow: Offer) -> f64 {
+        let level_bps =
+            if flow.tcp || !self.firm_first { self.level_bps(flow.ingress) } else { f64::INFINITY };
+        if flow.bps > level_bps { level_bps / flow.bps } else { 1.0 }
     }
 
     /// The mean wait of a flow's packets that pass.
-    pub fn wait(&self, ingress: u32, bps: f64) -> Nanos {
-        match (bps > self.level_bps(ingress), bps >= STANDS_FROM_BPS) {
+    pub fn wait(&self, flow: Offer) -> Nanos {
+        match (self.passing(flow) < 1.0, flow.bps >= STANDS_FROM_BPS) {
             (false, _) => 0,
             (true, true) => STANDING_WAIT,
             (true, false) => BURSTY_WAIT,
@@ -124,8 +139,8 @@ impl Queue {
     }
 
     /// How far the waits of single packets lie either side of that.
-    pub fn spread(&self, ingress: u32, bps: f64) -> Nanos {
-        if self.wait(ingress, bps) == BURSTY_WAIT { BURSTY_SPREAD } else { 0 }
+    pub fn spread(&self, flow: Offer) -> Nanos {
+        if self.wait(flow) == BURSTY_WAIT { BURSTY_SPREAD } else { 0 }
     }
 }
 
@@ -190,10 +205,11 @@ mod tests {
     #[test]
     fn each_flow_gets_and_waits_what_it_does_in_the_daemon_s_queue() {
         let udp = |pps| (1, pps, false);
-        let cases: [Vec<Stream>; 7] = [
+        let cases: [Vec<Stream>; 8] = [
             vec![udp(900), udp(900), udp(100)],
             vec![udp(3000), udp(1500), udp(300), udp(50), udp(20)],
             vec![udp(130); 20],
+            [vec![udp(400); 4], vec![(2, 410, true)]].concat(),
             vec![(1, 990, true), (1, 990, true), udp(50), (1, 10, true)],
             [vec![udp(300); 10], vec![(2, 400, false), (2, 30, false)]].concat(),
             [vec![(1, 260, true); 4], vec![(2, 1010, true)]].concat(),
@@ -211,14 +227,14 @@ mod tests {
             let (queue, waits) = real(&flows);
             assert!((queue.totals().bulk_flows - model.bulk_flows).abs() < 0.1, "{flows:?}");
             for (&(ingress, pps, tcp), waits) in flows.iter().zip(waits) {
-                let passing = model.passing(ingress.into(), bps(pps));
+                let offer = Offer { ingress: ingress.into(), bps: bps(pps), tcp };
+                let passing = model.passing(offer);
                 let passed = waits.len() as f64 / (4 * pps) as f64;
                 assert!((passed / passing - 1.0).abs() < 0.04, "{pps} of {flows:?}: {passed} for {passing}");
                 // How long TCP waits depends on how it slows down, which these senders do not.
                 let wait_s = waits.iter().map(|wait| wait.as_secs()).sum::<f64>() / waits.len() as f64;
-                let modelled_s = model.wait(ingress.into(), bps(pps)) as f64 / 1e9;
-                let within_s =
-                    if model.wait(ingress.into(), bps(pps)) == BURSTY_WAIT { 0.035 } else { 0.008 };
+                let modelled_s = model.wait(offer) as f64 / 1e9;
+                let within_s = if model.wait(offer) == BURSTY_WAIT { 0.035 } else { 0.008 };
                 assert!(tcp || (wait_s - modelled_s).abs() < within_s, "{pps} of {flows:?}: {wait_s} s");
             }
         }
@@ -231,7 +247,8 @@ mod tests {
         };
         let full = queue(&[(80.0, true), (10.0, false), (0.5, true), (80.0, true)]);
         assert_eq!((full.level_bps(1), full.bulk_bps, full.bulk_flows), (44.75, 160.0, 2.0));
-        assert_eq!((full.passing(1, 10.0), full.passing(1, 89.5)), (1.0, 0.5));
+        let passing = |bps, tcp| full.passing(Offer { ingress: 1, bps, tcp });
+        assert_eq!((passing(10.0, false), passing(89.5, true)), (1.0, 0.5));
         assert_eq!(queue(&[(80.0, false), (20.0, false)]), Queue::unfilled(100.0));
     }
 
@@ -242,7 +259,8 @@ mod tests {
             .flat_map(|(ingress, (count, bps, tcp))| vec![Offer { ingress, bps, tcp }; count]);
         let queue = Queue::new(100.0, flows.collect());
         std::array::from_fn(|at| {
-            (1e3 * senders[at].1 * queue.passing(at as u32, senders[at].1)).round() / 1e3
+            let (_, bps, tcp) = senders[at];
+            (1e3 * bps * queue.passing(Offer { ingress: at as u32, bps, tcp })).round() / 1e3
         })
     }
 

@@ -5,7 +5,8 @@
 //!
 //! One thing comes before a sender's turn. While all the traffic that cannot slow down fits the pace, light flows go
 //! first whoever sent them, since bulk flows will make way. Otherwise a host with many games would get only as much as
-//! one with a single download.
+//! one with a single download. If there are bulk flows, heavy flows that cannot slow down go first as well. Admission
+//! counts on bulk making way, and would never move such a flow, however much it lost.
 //!
 //! A queue that is served late sends at once what its [`Credit`] says that it owes, and judges each packet's wait as
 //! of the time when that should have left.
@@ -23,7 +24,7 @@ use neap_core::{NodeId, Queued, Rate, Span, Time, UNHINDERED};
 
 use self::credit::Credit;
 pub use self::offer::Offer;
-use self::sender::Sender;
+use self::sender::{Sender, Serving};
 use self::store::Store;
 use self::subqueue::QUANTUM;
 pub use self::subqueue::{LONGEST_WAIT, STALE_AFTER};
@@ -176,17 +177,23 @@ impl FlowQueue {
         self.credit.bytes += bytes as f64;
     }
 
-    /// What a sender may send in one turn. On a fast tunnel that is a run of packets, which the far host can take as one
-    /// frame. A round of turns lasts no longer than a [`SLICE`], unless single packets make it.
-    fn turn(&self, rate: Rate) -> i32 {
-        QUANTUM.max((rate * SLICE.as_secs()).min(1e6) as i32 / self.turns.len().max(1) as i32)
+    /// Whether all the traffic that cannot slow down fits the pace.
+    fn firm_fits(&self, rate: Rate) -> bool {
+        self.surplus.0 < rate * OVERFILLS.1.as_secs()
+    }
+
+    /// On a fast tunnel a turn is a run of packets, which the far host can take as one frame. A round of turns lasts no
+    /// longer than a [`SLICE`], unless single packets make it.
+    fn serving(&self, rate: Rate) -> Serving {
+        let turn = QUANTUM.max((rate * SLICE.as_secs()).min(1e6) as i32 / self.turns.len().max(1) as i32);
+        Serving { rate, turn, firm_first: self.bulk_flows > 0.0 && self.firm_fits(rate) }
     }
 
     fn next_light(&mut self, now: Time, rate: Rate) -> Option<usize> {
-        while self.surplus.0 < rate * OVERFILLS.1.as_secs() {
-            let (ingress, turn) = (self.eager.pop_front()?, self.turn(rate));
+        while self.firm_fits(rate) {
+            let (ingress, serving) = (self.eager.pop_front()?, self.serving(rate));
             let sender = self.senders.get_mut(&ingress).expect("a listed sender is kept");
-            let slot = sender.next(now, rate, turn, true, &mut self.store);
+            let slot = sender.next(now, serving, true, &mut self.store);
             sender.eager = sender.has_fresh_subqueues();
             self.eager.extend(sender.eager.then_some(ingress));
             if slot.is_some() {
@@ -197,13 +204,13 @@ impl FlowQueue {
     }
 
     fn next_in_turn(&mut self, now: Time, rate: Rate) -> Option<usize> {
-        let turn = self.turn(rate);
+        let serving = self.serving(rate);
         loop {
             let sender = self.senders.get_mut(self.turns.front()?).expect("a listed sender is kept");
             if sender.deficit <= 0 {
-                sender.deficit += turn;
+                sender.deficit += serving.turn;
                 self.turns.rotate_left(1);
-            } else if let Some(slot) = sender.next(now, rate, turn, false, &mut self.store) {
+            } else if let Some(slot) = sender.next(now, serving, false, &mut self.store) {
                 sender.deficit -= self.store.size(slot) as i32;
                 return Some(slot);
             } else {

@@ -16,6 +16,16 @@ use super::subqueue::{BURST_WAIT, FEW_PACKETS, QUANTUM, Subqueue};
 /// to old subqueues that have waited that long for a turn.
 const FRESH_PER_OLD: f64 = 31.0;
 
+/// How the whole queue is being served at present.
+#[derive(Clone, Copy)]
+pub(super) struct Serving {
+    pub rate: Rate,
+    /// How much a sender may send in one turn.
+    pub turn: i32,
+    /// Flows that cannot slow down stay fresh, however heavy they are.
+    pub firm_first: bool,
+}
+
 #[derive(Default)]
 pub(super) struct Sender {
     subqueues: HashMap<SubqueueId, Subqueue>,
@@ -72,12 +82,10 @@ impl Sender {
     }
 
     /// The slot of the next packet to send. With `while_fresh`, it stops when no subqueue is fresh.
-    /// `turn` is how much the sender may send in one of its own.
     pub fn next(
         &mut self,
         now: Time,
-        rate: Rate,
-        turn: i32,
+        Serving { rate, turn, firm_first }: Serving,
         while_fresh: bool,
         store: &mut Store,
     ) -> Option<usize> {
@@ -99,12 +107,14 @@ impl Sender {
             // A fresh subqueue that ran dry takes one turn among the old, or it could starve them by coming and going.
             // A sparse one cannot, and its next packet would wait there for as long as a crowd of its kind keeps coming.
             let sparse = !id.is_tcp() && subqueue.is_sparse();
-            subqueue.listed = if sparse { subqueue.packets > 0 } else { subqueue.deficit <= 0 || is_fresh };
+            let stays_fresh = firm_first && !subqueue.elastic;
+            subqueue.listed =
+                if sparse || stays_fresh { subqueue.packets > 0 } else { subqueue.deficit <= 0 || is_fresh };
             if subqueue.listed {
                 subqueue.deficit +=
                     if subqueue.deficit <= 0 { QUANTUM.max(turn / (self.old.len() as i32 + 1)) } else { 0 };
                 subqueue.queued = now;
-                self.old.push_back(id);
+                if stays_fresh { &mut self.fresh } else { &mut self.old }.push_back(id);
             }
         }
         None

@@ -299,10 +299,16 @@ fn the_heaviest_flow_of_a_crowd_that_just_fits_loses_nothing() {
 }
 
 #[test]
-fn a_smooth_flow_cannot_pass_tcp_by_coming_and_going() {
-    for per_second in [550, 650, 800, 950] {
-        let (_, left) = play(4, &[Flow { ecn: true, ..flow(TCP, 1, 700) }, flow(UDP, 2, per_second)]);
-        assert!(of(&left, 1).count() > 1900, "{} beside {per_second} a second", of(&left, 1).count());
+fn tcp_makes_way_for_heavy_flows_that_fit_the_pace_and_has_its_share_beside_a_flood() {
+    for (flows, per_second, ingress) in
+        [(1, 550, 1), (1, 950, 1), (8, 105, 1), (8, 105, 2), (1, 1100, 1), (8, 300, 2)]
+    {
+        let tcp = Flow { ecn: true, ingress, ..flow(TCP, 100, 700) };
+        let (_, mut left) = play(5, &many(UDP, 0..flows, per_second).chain([tcp]).collect::<Vec<_>>());
+        left.retain(|it| (Time(2_000_000)..Time(4_000_000)).contains(&(it.sent + it.waited)));
+        let (offered, tcp) = (usize::from(flows) * per_second as usize, of(&left, 100).count() / 2);
+        let expected = if offered < 1000 { 1000 - offered } else { 500 };
+        assert!(tcp.abs_diff(expected) < 10, "{tcp} a second beside {flows} flows of {per_second}");
     }
 }
 
