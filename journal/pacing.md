@@ -137,6 +137,16 @@ priority for all that is not TCP, were set aside on paper. No one weight suits e
 The simulator's first model of this raised a sender's level to that of light flows, and passed more than the pace: `replicas` delivered 599 Mbit/s where 558 fit. It also hid that
 small bulk flows went ahead as light ones in the real queue.
 
+**Heavy UDP met the same trap.** On real machines, fourteen flows of 1 Mbit/s lost 14% for minutes beside idle paths. Some 8.5 Mbit/s of them shared a tunnel of 10 with another sender's TCP, which kept its 3.5.
+Admission saw a firm load of 85% and moved nothing. The simulator hid it, since its TCP always makes way. There were two cures:
+
+| cure | verdict |
+|---|---|
+| Count bulk as firm load while other packets are being dropped | Not built. The drops end after the move, the room shows again, and the flows come back a minute later. With no other path it cures nothing. |
+| Beside bulk, serve all that cannot slow down first, while that fits 97% of the pace | Chosen. It makes admission's assumption true, and is what a bare line does. A flood still gets only its share. |
+
+The price is that UDP at 95% of the pace leaves TCP 5%, where it had half. A test had pinned that half, and now pins the new shares on both sides of the line.
+
 QUIC is told by what its packets look like, since a queue that starts late has missed the handshake. It was tested with made-up packets, and not with a real QUIC stack.
 The probes and the trial of the sections above have been [replaced](capacity-left-for-us.md).
 

@@ -54,6 +54,20 @@ The test for the second has a delay that climbs by 12 ms and falls back every 1.
 
 The last two are alike, and the last is simpler. Neither changed `ports`, `varying-line`, `copies` or the search by more than their noise.
 
+## A lucky train
+
+One of four unseen seeds of `cross-traffic` ended in a full queue, which 723cb1e never did. Other people take 180 of 200 Mbit/s there, and our flows keep asking for the short way, so it gets a train every 5 s.
+About one train in a hundred showed 38 Mbit/s left and could not rule out more, and the room rose to that at once. On 96 seeds:
+
+| a later train | seeds not calm | mean p99, ms |
+|---|---|---|
+| gives back all the room that it shows | 10 | 28 |
+| that, and one that surely met other traffic lowers the room again | 10 | 28 |
+| moves the room half way, up or down | 0 | 20 |
+| **gives back half** | 0 | 20 |
+
+The search had 160 failures in 4,000 seeds before, and 159 after. We had looked only at the reference seed of this scenario, and its last minute.
+
 ## Wrong guesses
 
 - **That light flows wait because heavy ones are slow to move.** They wait because nothing is paced yet.
