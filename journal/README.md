@@ -76,6 +76,7 @@ One file for each design decision: the problem, the options with their numbers, 
 - [What 1788d2f scores on real daemons, on an unkind underlay](released-on-real-daemons.md)
 - [The figures of release 1788d2f](figures-of-1788d2f.md)
 - [The figures of the first detours](figures-of-4f44d3f.md)
+- [The figures before the last changes to capacity](figures-of-3880a48.md)
 - [Checking the promises on separate machines](separate-machines.md)
 - [Nine hundred daemons on one machine](nine-hundred-daemons.md)
 - [Steady on a full machine](a-full-machine.md)
