@@ -52,3 +52,7 @@ Beside 64 busy loops, one run with the first two cures had no flap and no loss, 
 ## Wrong guesses
 - That grace tells a late host. It fades by halves, so it stays above zero for over a minute after any stall.
 - That the charge could be delayed without any other effect. `neap status` showed the charge, so for three seconds a host denied what its neighbours said of it.
+
+## The final runs
+15cc5a1 in turn with 1788d2f, on 900 daemons: 0, 0 and 0 flaps against 85,668, 0 and 0, and a p99 excess of 18.6, 8.8 and 11.2 ms against 48.0, 5.8 and 33.3.
+It takes more CPU and converges later. Losing a site failed in all three runs. Three of the six quiet runs were invalid.
