@@ -213,3 +213,124 @@ No write-up of these survived. They are given as reported, and were not judged a
 |---|---|---|---|
 | ae89289 | twelve machines | kept | Packets were lost at a restart, and a warning about sources was false. Both have been fixed since. |
 | 616b07f | two fleets of twelve machines, one run each | kept, but Locality only with the allowance for busy hosts: without it, 1 and 3 flows broke it | **No herding broke** in the storm of faults: 2,529 of 787,000 packets were lost, as a limit was walked down step by step. A like fault has since been reproduced and fixed in simulation. A restart by SIGTERM lost 4 packets to a stale route, which has been fixed. The upgrade lost 0.5 to 0.6%. |
+
+## Sixteen machines with busy hosts
+
+A model that had written none of Neap made three runs of 15cc5a1. They showed a fault in the queue, so it made the same three runs of 4e715d1, which has the fix, on the same machines.
+The workload and the limits were fixed before the first. No run was repeated or left out.
+
+**At 4e715d1 safe restart and repair held, no loop was shown, and no route flapped under steady load. Locality broke in every run, no herding broke under steady load in one, and a restart lost packets in two.**
+
+### What was checked
+
+The promises are those of [the first check's table](#what-is-promised-and-how-it-was-checked), and two more: a [restart](../docs/operating.md#restarts) by SIGTERM loses none of the node's own packets, and bundles keep bytes and order.
+
+`neap-witness` made the records and gave its verdicts. A script took gaps, losses and delays from them again, and flaps of every route from the change logs.
+It also judged herding: a flow is stuck if it loses over 1% in three of six spells of 10 s while an uncapped way works. It takes every loss for a queue's, and leaves out the first second after an event.
+
+### The set-up
+
+Four sites, a to d, have four meshed nodes each, on VMs of two cores with an MTU of 1,500. All tunnels are encrypted. A capped one has a queue of 40 ms in each direction.
+
+| sites | round trip, ms | tunnels, and their caps in Mbit/s |
+|---|---|---|
+| a, b | 10 | a1-b1 (10), a2-b2 (10) |
+| b, c | 20 | b3-c3, b4-c4 |
+| c, d | 16 | c1-d1 and c1-d2 (10, shared at c1), c2-d3 |
+| a, d | 30 | a3-d3, a4-d4 (8) |
+| a, c | 120 | a3-c2, a4-c4 |
+| b, d | 90 | b2-d4 |
+
+All 240 pairs have a flow of ten packets a second, of 200 bytes. 41 heavy flows have 1 Mbit/s each: 14 from a1 to b1, 4 from a2 to b2, 7 from c1 to d1, 6 from c1 to d2, and 10 from a4 to d4.
+TCP with BBR offers 3 Mbit/s from a3 to b3, 12 from b1 to a1, and 5 from c3 to d4. Of 360 sessions between random nodes, five in six are UDP of up to 1.3 Mbit/s for 5 to 40 s. The rest are TCP transfers of 2 MB at full speed.
+
+| seconds | what happens | run 1 | run 2 | run 3 |
+|---|---|---|---|---|
+| 20 to 68 | all are upgraded from 723cb1e, in random order | | | |
+| 78 to 190 | the first quiet stretch | | | |
+| 190 to 375 | sessions | | | |
+| 190 to 530 | four busy loops a host, with the daemon at nice -10 | a3, b1, c2, d2 | a1, b3, c4, d3 | a2, b4, c1, d4 |
+| 200 | a kill, for 12 s | a2 | d3 | b1 |
+| 222 | a pause of 12 s | c2 | b2 | a3 |
+| 244 | a one-way cut of 12 s | b3 to c3 | a1 to b1 | c2 to d3 |
+| 268 | a restart by SIGTERM | d1 | c4 | a4 |
+| 280 | a kill that loses the state, and a pause of 1.5 s | d3, b4 | c1, a3 | b2, c3 |
+| 298 | a site is cut off for 15 s | c | a | d |
+| 325 | two sites cannot send to the others for 10 s | a, b | b, c | a, c |
+| 346 | three stalls of 0.1 s | a1 | d4 | c1 |
+| 360 | a power loss, for 12 s | b2 | a3 | c2 |
+| 386 to 528 | the second quiet stretch | | | |
+| 532 to 542 | only 20,000 small packets a second, from b1 to c1 | | | |
+
+### Results
+
+Each cell has runs 1, 2 and 3.
+
+| | 15cc5a1 | 4e715d1 |
+|---|---|---|
+| loops that the witness reported | 2, 540, 39 | 59, 248, 165 |
+| the same without tunnels that had lanes | 0, 0, 0 | 0, 0, 0 |
+| packets that the daemons dropped to prevent a revisit | 59, 25, 133 | 165, 30, 246 |
+| safe restart, integrity, order, secrecy | held | held |
+| repair: the witness's longest wait, s | 1.7, 1.2, 2.3 | 1.0, 3.4, 2.3 |
+| repair: the longest gap in a flow, s | 0.6, 0.4, 1.0 | 0.6, 0.5, 1.0 |
+| flaps in the quiet stretches, on the wire or in the logs | 0, 0, 0 | 0, 0, 0 |
+| flaps that the witness charged among the faults | 0, 0, 0 | **1**, 0, **4** |
+| Locality: slow flows | **2, 4, 2** | **2, 3, 3** |
+| the same without the allowance for busy hosts | **4, 5, 3** | **4, 5, 4** |
+| the same by the script, which allows nothing and knows the room on capped tunnels | **9, 7, 6** | **9, 8, 10** |
+| stuck flows, all of them heavy, the upgrade included | **24, 24, 29** | **12, 15, 8** |
+| the same without the 10 s after each event | **13, 13, 12** | 0, **8**, 0 |
+| lost in the quiet stretches, of 1.6 million | **21,218; 15,723; 13,747** | 13; **5,275**; 53 |
+| lost among the faults, between joined nodes, % | 6.9, 2.9, 3.6 | 2.0, 1.2, 1.5 |
+| lost in the upgrade, % | 4.5, 3.5, 4.7 | 5.0, 3.5, 4.3 |
+| own packets lost, from SIGTERM until 1 s after the start | **143**, 0, **991** | **293**, 0, **1,015** |
+
+No packet of a session was damaged or copied, and every TCP transfer that connected arrived whole. One or two a run could not connect, as an end was down or cut off.
+None of 185,000 fast small packets a run was lost or overtaken. No daemon died or logged a warning. Nodes of 723cb1e lost 1 to 5% before the upgrade began.
+
+### What broke
+
+**Heavy UDP lost to TCP for minutes, at 15cc5a1.** In run 1, a3's TCP shared a1-b1 with about 8.5 Mbit/s of a1's UDP. Admission counted only the UDP, found the tunnel not full, and expected the TCP to make way.
+But the queue gave the two senders equal turns. The TCP kept its 3 Mbit/s, and a1 dropped 200 packets a second from 70 to 190 s, without a spill or an overload in its history. The other runs had the same on a2-b2 and on c1's uplink.
+4e715d1 serves such UDP first. Now it is the TCP that can stay on a full tunnel: it got 1.4 to 2.1 of its 3 Mbit/s in the second quiet stretches.
+
+**It still does on a busy host.** In run 2 of 4e715d1, eight flows from a1 lost about a tenth from 432 to 492 s, exactly while a3's TCP was on their tunnel. They offered 8.7 Mbit/s and the pace was 10.0, but the line carried 8.9, and a1's queue dropped the rest.
+A likely cause is the time that a late daemon [writes off](../docs/pacing.md#the-pace) where bulk fills a tunnel. That was not tested.
+
+**The hold outlasts a partition.** In run 1 of 4e715d1 a partition cut a1's detour at 325 s, and it spilled onto a2-b2, which had too little room. The partition ended at 335 s, but the route lost about a sixth until the next fault, at 360 s.
+
+**A restart drops the node's detours.** At SIGTERM a4 moved its own flows back to its direct tunnel, and logged that their way was lost. So 10 Mbit/s went into 8 for the 2.6 s of the stop, and for 0.7 s after the start.
+Flows towards a restarted node lose their detour too: c1's to d1 overflowed for 0.6 s, and in the other run for 2.2 s. The node of run 2 had no heavy flows.
+
+**Locality, inside sites.** At 4e715d1 each of the eight flows had a busy end, and took 2.8 to 12 ms beside a tunnel of 0.8 to 1.2.
+
+- Six were relayed for a minute or more, and b1's to b2 for the last 156 s. Where we read the tunnel's price, it had risen by 0.3 to 1.6 ms, and stayed there for minutes. A relay avoids no wait in a busy end.
+- Two stayed on their direct tunnel. Nearly all their packets waited 7 to 10 ms, so the allowance forgave little. No route would have helped them.
+
+At 15cc5a1 one flow with no busy end was relayed for two minutes too, at 2 to 3 ms beside 1.
+
+**Flaps among the faults.** By the logs, each of the five came within 10 s of a fault.
+
+| run | route | reading |
+|---|---|---|
+| 1 | a3 to b3 | Excused. The cut hit the detour of its TCP stream, whose path the witness does not see. |
+| 3 | d2 to a1, and twice to a2 | Probably excused, by the pause and the return of a3. The routes had turned towards a3 just before the pause, too briefly for a probe. |
+| 3 | b1 to b4 | A flap by the judge's terms. It changed three times in 3.4 s after b2 came back, 35 s after its last change, and b2 was on neither its old path nor the best. |
+
+In each run, 7 to 32 routes changed in a quiet stretch under a minute after a change that came before it. No route changed twice within a minute of quiet.
+
+### Our own mistake: bundles among the tracers
+
+The TCP sessions sent fast enough to open lanes, and so tunnels carried bundles, which can have a tracer's size. [The witness's page](../docs/witness.md#what-it-shows) warns of that. So its verdict on loop freedom is "broken" in all six runs.
+We then read the records in two more ways, which were chosen after seeing that.
+
+- With the captures left out wherever the sender showed lanes within 6 s, the witness finds no loop among 19,400 to 19,900 tracers a run. That leaves out 6 to 12% of the true steps, and 92 to 99% of the messages that lie on no tracer's way.
+- A true revisit is a walk from the source in order of time. The full records have 190 such walks, all with a step on a tunnel that had lanes. In 185 the tracer also reached its destination by a simple way, and nothing arrived twice.
+  In the other five, 4 to 48 more strays crossed the closing step within a second.
+
+No packet had over nine relays, and no two rounds of probes running met a node twice. But on tunnels with lanes, these runs could not have told a brief loop from a bundle. A later check should pace its TCP sessions.
+
+### Not covered
+
+Interface peers, IPv6, policers, lossy tunnels, and faults during the fast small packets. Two clocks were seen to be 80 ms apart in the last run; delays are corrected by the beacons.
