@@ -54,5 +54,82 @@ Beside 64 busy loops, one run with the first two cures had no flap and no loss, 
 - That the charge could be delayed without any other effect. `neap status` showed the charge, so for three seconds a host denied what its neighbours said of it.
 
 ## The final runs
-15cc5a1 in turn with 1788d2f, on 900 daemons: 0, 0 and 0 flaps against 85,668, 0 and 0, and a p99 excess of 18.6, 8.8 and 11.2 ms against 48.0, 5.8 and 33.3.
-It takes more CPU and converges later. Losing a site failed in all three runs. Three of the six quiet runs were invalid.
+`scripts/bench-fleet` on an idle VM of 32 cores, with the lab of 15cc5a1. Each round ran 1788d2f and then 15cc5a1. `quiet` and `busy` played `tidewell-quiet`. The cores were not kept awake.
+"Late" is the shaper's p99 lateness, and a run with over 2 ms is invalid. Moves and excess are of the last minute. No packet revisited a node in any run.
+
+| case | build | converged, s | flaps | swings | moves | false downs | p99 excess, ms | lost, % | CPU, % | waiting, % | late, ms | broken |
+|---|---|---|---|---|---|---|---|---|---|---|---|---|
+| quiet, 100 s | 1788d2f | 10.1 | 85,668 | 0 | 13,192 | 42 | 48.0 | 0.04 | 1.77 | 12.5 | 2.85 | flapping, repair, locality; invalid |
+| | 15cc5a1 | 10.8 | 0 | 62 | 1,245 | 0 | 18.6 | 0 | 1.84 | 10.6 | 2.98 | flapping, locality; invalid |
+| | 1788d2f | 6.8 | 0 | 0 | 34 | 0 | 5.8 | 0 | 1.56 | 2.4 | 0.83 | repair |
+| | 15cc5a1 | 9.5 | 0 | 0 | 22 | 0 | 8.8 | 0 | 1.76 | 6.4 | 0.95 | |
+| | 1788d2f | 7.2 | 0 | 0 | 2,943 | 0 | 33.3 | 0 | 1.65 | 6.1 | 2.80 | repair, locality; invalid |
+| | 15cc5a1 | 9.6 | 0 | 1 | 822 | 0 | 11.2 | 0 | 1.81 | 9.2 | 1.39 | flapping, locality |
+| busy, 80 s | 15cc5a1 | 8.9 | 377 | 0 | 777 | 2 | 48.5 | 0 | 1.68 | 10.4 | 0.73 | flapping |
+| | 15cc5a1 | 10.1 | 0 | 0 | 3,174 | 0 | 71.4 | 0 | 1.82 | 16.1 | 2.79 | locality; invalid |
+| | 15cc5a1 | 9.3 | 0 | 0 | 225 | 0 | 97.6 | 0.03 | 1.78 | 14.8 | 3.15 | locality, herding; invalid |
+| site, 80 s | 15cc5a1 | 12.7 | 6,677 | 0 | 24,673 | 12 | 921 | 5.67 | 1.80 | 84.4 | 0.83 | flapping, repair, locality, herding |
+| | 15cc5a1 | 13.7 | 6,170 | 0 | 21,039 | 0 | 1,163 | 9.27 | 1.79 | 95.6 | 2.07 | the same; invalid |
+| | 15cc5a1 | 15.7 | 5,808 | 0 | 24,366 | 7 | 951 | 6.88 | 1.77 | 89.3 | 1.24 | the same |
+
+- **Quiet.** In the one round with two valid runs, 1788d2f won in delay, CPU and convergence. Nearly all excess is time in hosts. The path's part has a p99 of 0.75 to 0.88 ms, against 1.29 to 1.54.
+  The swings that we saw came back after 6.1 and 3.7 s. Locality broke for 4 flows and 1. Both times it named `mia-07 > mia-12`, at 2.7 and 3.9 ms beside 0.54, as it did in two busy runs.
+  1788d2f broke repair by pairs without a path at 10 s.
+- **Busy.** The script gives a recovery of 0 s each time, but its yardstick is the worst second before the loops, which reached at least 30, 98 and 21 ms.
+  The p99 excess 2 s after the loops was 8, 26 and 17 ms, after 5 s it was 7, 13 and 13, and after 20 s it was 6, 7 and 9. The first of the 377 flaps came 2 s into the loops.
+- **Site.** 9,427, 13,542 and 11,404 flows were hit. Their outages had a p50 of 26, 28 and 24 s, and a p99 of 38, 30 and 52 s. At the end 612, 1,995 and 142 were still dark.
+
+### Why losing a site fails
+This is from two runs of 7264efc on a slower VM. It had only 10% idle before any event. Then it saturated, because the lab's probes of outages add up to 75,000 packets a second.
+The dead site's routes, 16,000 over the whole fleet, were withdrawn at only about 150 a second, so that took all 30 s.
+
+The likely reason is that a node withdraws only when all its feasible neighbours have. Withdrawal thus walks the whole depth of the feasibility order, one hop at a time.
+A hop takes 0.3 to 0.5 s on a saturated machine, against about 10 ms in the simulator. Meanwhile nodes make "better" moves among dead routes, which count as flaps.
+A flooded notice that a node is dead would cut that, and was not built.
+
+## Against earlier versions
+The lab of 4e715d1 ran both scenarios side by side on a VM of 32 cores, and each build in turn:
+
+```sh
+taskset -c 0-19 neap-lab run herd-sessions.json.gz --scale 0.1 --duration 100 --neap BUILD
+taskset -c 20-31 neap-lab run small-faults.json.gz --scale 0.02 --duration 130 --neap BUILD
+```
+
+The comparison with 723cb1e came first, and **all its runs are invalid**: the VM's cores waited for their host. In the order of the runs that was 1,232, 1,538, 638, 978, 219 and 671 s in all, so 4e715d1 had the worse share of each round.
+We cannot tell whether that was chance or its own doing, and did not repeat the comparison. The one with f282650 had another VM, with its cores kept awake through `/dev/cpu_dma_latency`. It waited 1 to 7 s, and all its runs are valid.
+So the two comparisons cannot be set beside each other.
+
+| `herd-sessions` | Gbit lost | p99 excess from 30 s, and in the last minute, ms | flaps | outage p50, p99, s | late, ms | broken |
+|---|---|---|---|---|---|---|
+| 723cb1e | 2.43 | 222, 211 | 1,513 | 4.56, 40.1 | 60 | flapping, repair, herding; invalid |
+| 4e715d1 | 1.82 | 312, 314 | 0 | 0.42, 39.6 | 115 | repair, herding; invalid |
+| 723cb1e | 0.33 | 108, 102 | 2 | 0.94, 0.97 | 18 | flapping; invalid |
+| 4e715d1 | 0.37 | 161, 92 | 0 | 0.32, 0.51 | 23 | invalid |
+| 723cb1e | 0.32 | 80, 54 | 0 | 0.25, 0.27 | 8.8 | invalid |
+| 4e715d1 | 0.41 | 117, 59 | 0 | 0.25, 0.33 | 13 | invalid |
+| f282650 | 2.61 | 108, 108 | 49 | 0.26, 0.27 | 0.40 | flapping, repair, herding |
+| 4e715d1 | 0.22 | 18, 13 | 0 | 0.25, 0.27 | 0.34 | |
+| f282650 | 1.35 | 106, 106 | 4 | 0.27, 0.28 | 0.33 | flapping, repair, herding |
+| 4e715d1 | 0.13 | 18, 12 | 0 | 0.14, 0.27 | 0.32 | |
+| f282650 | 1.61 | 109, 110 | 5 | 0.26, 0.26 | 0.34 | flapping, repair, herding |
+| 4e715d1 | 0.16 | 23, 15 | 0 | 0.23, 0.25 | 0.31 | |
+
+| `small-faults` | Gbit lost | p99 excess from 30 s, and in the last minute, ms | flaps | outage p50, p99, s | late, ms | broken |
+|---|---|---|---|---|---|---|
+| 723cb1e | 0.073 | 101, 84 | 13 | 1.06, 3.83 | 24 | flapping, locality, herding; invalid |
+| 4e715d1 | 0.193 | 357, 335 | 0 | 3.44, 24.6 | 35 | repair, locality, herding; invalid |
+| 723cb1e | 0.012 | 48, 38 | 0 | 0.32, 0.73 | 8.1 | flapping, locality; invalid |
+| 4e715d1 | 0.025 | 121, 28 | 0 | 0.38, 4.16 | 13 | locality; invalid |
+| 723cb1e | 0.011 | 23, 27 | 0 | 0.10, 0.73 | 3.1 | invalid |
+| 4e715d1 | 0.011 | 26, 6.5 | 0 | 0.17, 0.55 | 4.1 | locality; invalid |
+| f282650 | 0.015 | 9.2, 8.5 | 1 | 0.23, 0.66 | 0.32 | flapping, repair |
+| 4e715d1 | 0.009 | 5.6, 5.6 | 0 | 0.09, 0.53 | 0.31 | |
+| f282650 | 0.016 | 4.2, 5.6 | 2 | 0.24, 0.66 | 0.30 | flapping, repair |
+| 4e715d1 | 0.009 | 4.5, 5.0 | 0 | 0.09, 0.54 | 0.30 | |
+| f282650 | 0.015 | 4.2, 6.5 | 0 | 0.23, 0.59 | 0.29 | repair |
+| 4e715d1 | 0.009 | 4.1, 4.5 | 0 | 0.08, 0.64 | 0.29 | |
+
+In the valid runs of 4e715d1 the crash sets the outage's p99: 0.54 to 0.73 s, against 0.10 to 0.12 for the cut and 0.28 to 0.29 for the one-way cut.
+
+f282650's change log names no next hops, which the present lab uses to judge tables. All its breaches of repair are pairs without a path in those tables, so they may be the lab's misreading, and its flaps are less certain too.
+Loss, delay, outages and herding come from the wire.
