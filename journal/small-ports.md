@@ -68,6 +68,14 @@ About one train in a hundred showed 38 Mbit/s left and could not rule out more, 
 
 The search had 160 failures in 4,000 seeds before, and 159 after. We had looked only at the reference seed of this scenario, and its last minute.
 
+## On real daemons
+
+The nine small cases of trouble ran three times each on 4e715d1, side by side on one machine. Seven passed each time; the line of varying rate only just, at 76% of the bare line.
+The case of steady CPU quotas passed twice, had its rig disturbed once, and passed again on a quieter machine. The case of four sites' uplinks had its rig disturbed three times.
+On the quieter machine it passed twice and **failed once**, losing 5% until the end without a flap. That looks like the simulator's networks that stay full for a hold, but we did not trace it.
+
+The four cases that put each daemon in a cgroup remove it at once after SIGKILL. That fails while the [keeper](restarts.md) lives, so they ran with a wait of 4 s there.
+
 ## Wrong guesses
 
 - **That light flows wait because heavy ones are slow to move.** They wait because nothing is paced yet.
