@@ -57,10 +57,10 @@ With `--packet-bytes 8900` on 32 cores the lab was late, and the herd never came
 |---|---|
 | none, on 20 cores; on 32 | the shapers were 27; 4.4 ms late at p99, and never calm; calm after 15 s. On 32 cores two of eight shapers were over 80% busy |
 | shapers planned half full, which makes twelve, and cores kept awake | 0.6 to 2.0 ms late, and calm in 2.3 and 3.5 s |
-| a receive buffer of 16 MiB, not 6 | seconds with loss away from the cut: one in each of two runs of 45 s, against four in one run |
+| a receive buffer of 16 MiB, not 6 | seconds with loss away from the cut: one in each of two runs of 45 s, against three in one run |
 
 The loss away from the cut was the trunk's gateways shedding data: 6 MiB is 9 ms of that stream, and the VM stalls for longer. The larger buffer did not end it. The three final runs lost packets
-in 14, 4 and 3 of the 30 s before the cut, when p99 delay reached 20 to 50 ms. We did not count the drops by cause in those runs. After the herd had spread, none lost any.
+in 13, 3 and 2 of the 30 s before the cut, when p99 delay reached 20 to 50 ms. We did not count the drops by cause in those runs. After the herd had spread, none lost any.
 
 ## The outage
 Every spoke has a route again 150 ms after the gateway finds its trunk dead. But a real flow counts as dark until a probe arrives, its
