@@ -96,7 +96,7 @@ taskset -c 20-31 neap-lab run small-faults.json.gz --scale 0.02 --duration 130 -
 ```
 
 The comparison with 723cb1e came first, and **all its runs are invalid**: the VM's cores waited for their host. In the order of the runs that was 1,232, 1,538, 638, 978, 219 and 671 s in all, so 4e715d1 had the worse share of each round.
-We cannot tell whether that was chance or its own doing, and did not repeat the comparison. The one with f282650 had another VM, with its cores kept awake through `/dev/cpu_dma_latency`. It waited 1 to 7 s, and all its runs are valid.
+We cannot tell whether that was chance or its own doing. A valid repeat is at the end of this section. The one with f282650 had another VM, with its cores kept awake through `/dev/cpu_dma_latency`. It waited 1 to 7 s, and all its runs are valid.
 So the two comparisons cannot be set beside each other.
 
 | `herd-sessions` | Gbit lost | p99 excess from 30 s, and in the last minute, ms | flaps | outage p50, p99, s | late, ms | broken |
@@ -133,3 +133,7 @@ In the valid runs of 4e715d1 the crash sets the outage's p99: 0.54 to 0.73 s, ag
 
 f282650's change log names no next hops, which the present lab uses to judge tables. All its breaches of repair are pairs without a path in those tables, so they may be the lab's misreading, and its flaps are less certain too.
 Loss, delay, outages and herding come from the wire.
+
+### The repeat against 723cb1e
+It ran on a third VM with its cores kept awake, and the failure ended at 116 s. All twelve runs were valid, and [the manual](../docs/performance.md#against-earlier-versions) has their figures.
+The herd's outage p99 was 0.9 s in each run of 4e715d1, against 0.15 to 0.27, though less was lost in all. Other runs of the same build had 0.28 to 0.92 s. We did not find the cause.
