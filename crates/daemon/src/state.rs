@@ -32,6 +32,10 @@ pub struct State {
     pub guards: Vec<IpNet>,
     /// Whose they are, by id, for `neap forget`.
     pub nodes: BTreeMap<String, KnownNode>,
+    /// The node in use for each network that several announce.
+    pub chosen: BTreeMap<IpNet, u16>,
+    /// The prefixes inside this node's own networks that the machines there reach by way of this host.
+    pub returning: BTreeSet<IpNet>,
     /// The best way that the host has had to each network in `announce`.
     pub ways: BTreeMap<IpNet, Way>,
     /// Which node has which of the connections that enter here for each anycast address.
@@ -46,10 +50,17 @@ pub struct KnownPath {
     pub local: Option<Ipv6Addr>,
 }
 
-#[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
+#[serde(default)]
 pub struct KnownNode {
     pub name: String,
     pub prefixes: Vec<IpNet>,
+    /// Those of them that are its own addresses, and those that it has lost its way to.
+    pub addresses: Vec<IpNet>,
+    pub suspended: Vec<IpNet>,
+    pub unreachable: bool,
+    /// In seconds since 1970. It is noted when the node is lost, or this daemon stops.
+    pub last_reached: Option<u64>,
 }
 
 /// How the host reaches a network, other than by its default route.
@@ -216,7 +227,9 @@ mod tests {
             drained: true,
             drained_peers: ["wg1".to_owned()].into(),
             guards: vec!["10.1.0.0/24".parse().unwrap()],
-            nodes: [("7".into(), KnownNode { name: "lon".into(), prefixes: Vec::new() })].into(),
+            nodes: [("7".into(), KnownNode { name: "lon".into(), ..KnownNode::default() })].into(),
+            chosen: [("0.0.0.0/0".parse().unwrap(), 7)].into(),
+            returning: ["10.1.0.0/24".parse().unwrap()].into(),
             ways: [("10.2.0.0/24".parse().unwrap(), Way::Direct)].into(),
             paths: [("lon".into(), KnownPath { remote: "[fd00::1]:7".parse().unwrap(), local: None })].into(),
         };

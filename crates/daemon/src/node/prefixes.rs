@@ -83,7 +83,7 @@ impl Node {
         self.conflicts.stale = true;
         if let Some(record) = record {
             let prefixes = [self.directory.prefixes(node), self.directory.withheld(node)].concat();
-            let known = KnownNode { name: record.name.clone(), prefixes };
+            let known = KnownNode { name: record.name.clone(), prefixes, ..KnownNode::default() };
             self.kernel.store.with(|state| state.nodes.insert(node.to_string(), known));
         }
     }
