@@ -88,6 +88,8 @@ fn ids_outlast_growth_shuffling_and_removal() {
     fs::remove_file(desk.path("fleet.toml.ids")).unwrap();
     assert!(desk.write(&nodes("ecdbz")).unwrap_err().contains("fleet.toml.ids is missing"));
     fs::write(desk.path("fleet.toml.ids"), "format = 1\n\n[ids]\nb = 700\n").unwrap();
+    assert!(desk.write(&nodes("b")).unwrap_err().contains("b.toml has the id 2"));
+    fs::remove_file(desk.path("out/b.toml")).unwrap();
     desk.write(&nodes("b")).unwrap();
     assert_eq!(ids("b"), [700]);
 }
@@ -101,6 +103,70 @@ fn a_file_that_someone_else_wrote_is_left_alone() {
     assert!(desk.write(&example().replace("fra-02", "notes")).unwrap_err().contains("not written by"));
     assert_eq!(fs::read_to_string(desk.path("out/notes.toml")).unwrap(), "mine");
     assert_eq!(desk.config("fra-02").id.0, 2);
+}
+
+/// An inventory of nodes without tunnels. A name may be followed by `=ID`.
+fn nodes(names: &[&str]) -> String {
+    let node = |name: &&str| match name.split_once('=') {
+        Some((name, id)) => format!("[[node]]\nname = '{name}'\nid = {id}\n"),
+        None => format!("[[node]]\nname = '{name}'\n"),
+    };
+    names.iter().map(node).collect()
+}
+
+#[test]
+fn drafts_and_edited_copies_beside_the_configurations_are_left_alone() {
+    let desk = Desk::new();
+    desk.write(&nodes(&["a", "b", "gone"])).unwrap();
+    desk.write(&nodes(&["a", "b"])).unwrap();
+    let of_b = fs::read_to_string(desk.path("out/b.toml")).unwrap();
+    let copy = |name: &str, id: u16| {
+        of_b.replace("name = \"b\"", &format!("name = \"{name}\"")).replace("id = 2", &format!("id = {id}"))
+    };
+    let mine = [
+        ("out/a.toml.new", "notes".into()),
+        ("fleet.toml.ids.new", "notes".into()),
+        ("out/b-backup.toml", of_b.clone()),
+        ("out/laptop.toml", copy("laptop", 900)),
+        ("out/gone.toml", copy("gone", 901)),
+    ];
+    mine.iter().for_each(|(file, text)| fs::write(desk.path(file), text).unwrap());
+    let inventory = |names| format!("networks = ['10.126.0.0/16']\n{}", nodes(names));
+    assert_eq!(
+        desk.write(&inventory(&["a", "b", "c"])),
+        Ok(Written { new: 1, changed: 2, ..Written::default() })
+    );
+    for laptop in [&["a", "b", "laptop"], &["a", "b", "laptop=900"]] {
+        assert!(desk.write(&inventory(laptop)).unwrap_err().contains("laptop.toml"));
+    }
+    for (file, text) in mine {
+        assert_eq!(fs::read_to_string(desk.path(file)).ok(), Some(text), "{file}");
+    }
+}
+
+#[test]
+fn the_id_that_a_renumbered_node_had_goes_to_no_other() {
+    let desk = Desk::new();
+    for names in [&["a", "db", "c"][..], &["a", "db=20", "c"], &["a", "db=21", "c", "new"]] {
+        desk.write(&nodes(names)).unwrap();
+    }
+    assert_eq!(["db", "new"].map(|name| desk.config(name).id.0), [21, 4]);
+}
+
+#[test]
+fn an_ids_file_that_is_out_of_date_renumbers_no_node_and_gives_no_id_twice() {
+    let desk = Desk::new();
+    desk.write(&nodes(&["a", "b"])).unwrap();
+    let stale = fs::read(desk.path("fleet.toml.ids")).unwrap();
+    let restore = || fs::write(desk.path("fleet.toml.ids"), &stale).unwrap();
+    desk.write(&nodes(&["a", "b=20", "c"])).unwrap();
+    for names in [&["a", "b=20", "new", "c"][..], &["a", "b", "c"]] {
+        restore();
+        assert!(desk.write(&nodes(names)).unwrap_err().contains("out of date"), "{names:?}");
+        assert_eq!(["b", "c"].map(|name| desk.config(name).id.0), [20, 3]);
+    }
+    desk.write(&nodes(&["a", "b=20", "new"])).unwrap();
+    assert_eq!(desk.config("new").id.0, 4);
 }
 
 #[test]

@@ -11,15 +11,21 @@ use crate::config::source::{Error, Source, read};
 
 const FORMAT: u32 = 1;
 
-#[derive(Clone, PartialEq, Serialize, Deserialize)]
+#[derive(Clone, Serialize, Deserialize)]
 pub struct Ids {
     format: u32,
     ids: BTreeMap<String, NonZeroU16>,
+    /// The ids that nodes had before they were given others.
+    #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
+    former: BTreeMap<String, BTreeSet<NonZeroU16>>,
+    /// The ids that were seen in use, though this file may not know of them.
+    #[serde(skip)]
+    pub seen: BTreeMap<String, u16>,
 }
 
 impl Default for Ids {
     fn default() -> Self {
-        Self { format: FORMAT, ids: BTreeMap::new() }
+        Self { format: FORMAT, ids: BTreeMap::new(), former: BTreeMap::new(), seen: BTreeMap::new() }
     }
 }
 
@@ -42,11 +48,22 @@ impl Ids {
         format!("# The ids that `neap fleet` has given out. Keep this file with the inventory.\n{body}")
     }
 
+    pub fn has_given(&self, name: &str, id: u16) -> bool {
+        self.ids
+            .get(name)
+            .into_iter()
+            .chain(self.former.get(name).into_iter().flatten())
+            .any(|it| it.get() == id)
+    }
+
     /// Gives each node the id that it asks for, or else the one that it had, or else the lowest never used.
     /// Fails with the node's position and the problem.
     pub fn assign(&mut self, nodes: &[(&str, Option<u16>)]) -> Result<Vec<u16>, (usize, String)> {
         let asked = nodes.iter().filter_map(|node| node.1);
-        let used: BTreeSet<_> = self.ids.values().map(|id| id.get()).chain(asked).collect();
+        let given = self.ids.values().chain(self.former.values().flatten()).map(|id| id.get());
+        let mut strays = self.seen.clone();
+        nodes.iter().for_each(|node| _ = strays.remove(node.0));
+        let used: BTreeSet<_> = given.chain(asked).chain(strays.into_values()).collect();
         let mut free = (1..=u16::MAX).filter(|id| !used.contains(id));
         let mut owners = BTreeMap::new();
         let mut assign = |&(name, asked): &(&str, Option<u16>)| {
@@ -56,7 +73,9 @@ impl Ids {
             if let Some(other) = owners.insert(id, name.to_owned()) {
                 return Err(format!("has the id {id}, and so has {other}; give one of them another"));
             }
-            self.ids.insert(name.into(), id);
+            if let Some(old) = self.ids.insert(name.into(), id).filter(|&old| old != id) {
+                self.former.entry(name.into()).or_default().insert(old);
+            }
             Ok(id.get())
         };
         nodes.iter().enumerate().map(|(position, node)| assign(node).map_err(|why| (position, why))).collect()

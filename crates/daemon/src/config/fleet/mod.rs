@@ -12,11 +12,12 @@ use std::io;
 use std::path::Path;
 
 use anyhow::{Context, bail, ensure};
+use serde::Deserialize;
 
 use self::ids::Ids;
 use super::source::{Source, read};
 
-/// Only files that begin like this are ever replaced or removed.
+/// A file is replaced or removed only if it begins like this, and has a name and an id that the ids file knows together.
 const MARK: &str = "# Written by `neap fleet`. Edit the inventory, not this file.\n";
 
 /// How many configurations came to what.
@@ -34,33 +35,38 @@ pub fn write(inventory: &Path, out: &Path, warnings: &mut Vec<String>) -> anyhow
     let text = read(inventory, "name the inventory, a TOML file")?;
     let ids_file = inventory.with_added_extension("ids");
     let known = Ids::load(&ids_file)?;
+    let mut present = marked_files(out).with_context(|| format!("cannot read {}", out.display()))?;
     let mut ids = known.clone().unwrap_or_default();
+    ids.seen = present.iter().map(|(name, old)| (name.clone(), old.id)).collect();
     let configs = Source { file: inventory, text: &text }.fleet(&mut ids, warnings)?;
 
-    let mut present = generated_files(out).with_context(|| format!("cannot read {}", out.display()))?;
+    let is_known = |name: &str, old: &Marked| known.as_ref().is_some_and(|it| it.has_given(name, old.id));
     for (name, config) in &configs {
         let file = out.join(format!("{name}.toml"));
-        let id = |config: &'_ str| config.lines().find(|line| line.starts_with("id = ")).map(str::to_owned);
+        let (file, is_there, ids_file) =
+            (file.display(), file.symlink_metadata().is_ok(), ids_file.display());
         match present.get(name) {
-            None => {
-                ensure!(!file.exists(), "{} was not written by `neap fleet`; move it away", file.display())
-            }
-            Some(old) if known.is_none() && id(old) != id(config) => bail!(
-                "{} is missing, and without it {name} would get another id; restore it, or use an empty --out",
-                ids_file.display()
+            None => ensure!(!is_there, "{file} was not written by `neap fleet`; move it away"),
+            Some(old) if is_known(name, old) || old.text == *config => {}
+            Some(old) if known.is_none() => ensure!(
+                ids.has_given(name, old.id),
+                "{ids_file} is missing, and without it {name} would get another id; restore it, or use an empty --out"
             ),
-            Some(_) => {}
+            Some(Marked { id, .. }) => bail!(
+                "{file} has the id {id}, which {ids_file} never gave to {name}; \
+                 if that is out of date restore its latest version, and otherwise move {file} away"
+            ),
         }
     }
 
-    if known.as_ref() != Some(&ids) {
+    if known.as_ref().map(Ids::to_text) != Some(ids.to_text()) {
         replace(&ids_file, &ids.to_text())?;
     }
     fs::create_dir_all(out).with_context(|| format!("cannot make {}", out.display()))?;
     let mut written = Written::default();
     for (name, config) in &configs {
         match present.remove(name) {
-            Some(old) if old == *config => {
+            Some(old) if old.text == *config => {
                 written.unchanged += 1;
                 continue;
             }
@@ -69,27 +75,54 @@ pub fn write(inventory: &Path, out: &Path, warnings: &mut Vec<String>) -> anyhow
         }
         replace(&out.join(format!("{name}.toml")), config)?;
     }
-    for name in present.keys() {
+    for (name, old) in &present {
         let file = out.join(format!("{name}.toml"));
+        if !is_known(name, old) {
+            let (file, ids_file) = (file.display(), ids_file.display());
+            warnings.push(format!("{file} is left alone, as {ids_file} never gave its id to that node"));
+            continue;
+        }
         fs::remove_file(&file).with_context(|| format!("cannot remove {}", file.display()))?;
         written.removed += 1;
     }
     Ok(written)
 }
 
-/// The configurations from an earlier run, by node.
-fn generated_files(out: &Path) -> io::Result<BTreeMap<String, String>> {
+/// A file that looks as if an earlier run had written it. So does a copy that someone has edited.
+struct Marked {
+    id: u16,
+    text: String,
+}
+
+impl Marked {
+    fn parse(name: &str, text: String) -> Option<Self> {
+        #[derive(Deserialize)]
+        struct Head {
+            name: String,
+            id: u16,
+        }
+        // The keys that matter come first, and a fleet's tables can be long.
+        let head: Head =
+            toml::from_str(text.strip_prefix(MARK.trim_end())?.split("\n[").next()?.trim_end()).ok()?;
+        (head.name == name).then_some(Self { id: head.id, text })
+    }
+}
+
+/// By node.
+fn marked_files(out: &Path) -> io::Result<BTreeMap<String, Marked>> {
     let entries = match fs::read_dir(out) {
         Err(error) if error.kind() == io::ErrorKind::NotFound => return Ok(BTreeMap::new()),
         entries => entries?,
     };
     let generated = |entry: fs::DirEntry| {
         let name = entry.file_name().to_str()?.strip_suffix(".toml")?.to_owned();
-        Some((name, read(&entry.path(), "").ok().filter(|text| text.starts_with(MARK.trim_end()))?))
+        let marked = Marked::parse(&name, read(&entry.path(), "").ok()?)?;
+        Some((name, marked))
     };
     Ok(entries.collect::<io::Result<Vec<_>>>()?.into_iter().filter_map(generated).collect())
 }
 
 fn replace(file: &Path, text: &str) -> anyhow::Result<()> {
-    crate::disk::replace(file, text.as_bytes()).with_context(|| format!("cannot write {}", file.display()))
+    crate::disk::replace_among_others(file, text.as_bytes())
+        .with_context(|| format!("cannot write {}", file.display()))
 }
