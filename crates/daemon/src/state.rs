@@ -1,23 +1,24 @@
 //! The state file: what a daemon remembers from one run to the next.
 //!
-//! No promise depends on it, so one that is missing, old, corrupt or unwritable never stops the daemon.
+//! One that is missing, old, corrupt or unwritable never stops the daemon.
+
+mod file;
+mod peers;
 
 use std::collections::{BTreeMap, BTreeSet};
-use std::fs::{self, File};
-use std::io::{self, BufReader, Read};
 use std::net::{IpAddr, Ipv6Addr, SocketAddrV6};
-use std::path::{Path, PathBuf};
+use std::path::Path;
 
-use anyhow::{Context, anyhow};
+use anyhow::Context;
 use ipnet::IpNet;
 use neap_core::NodeId;
 use neap_packet::SavedAnycast;
 use parking_lot::{Condvar, Mutex};
 use serde::{Deserialize, Serialize};
 
-const FILE: &str = "state.json";
-const VERSION: u32 = 1;
-const MAX_SIZE: u64 = 128 << 20;
+use self::file::StateFile;
+pub use self::peers::KnownPeer;
+
 /// So many always fit the file, beside all the prefixes that a node may learn.
 pub const MAX_GUARDS: usize = 200_000;
 
@@ -42,6 +43,8 @@ pub struct State {
     pub anycast: BTreeMap<IpAddr, SavedAnycast>,
     /// By peer, where each encrypted one last was.
     pub paths: BTreeMap<String, KnownPath>,
+    /// Which tunnel each of those names stood for.
+    pub peers: BTreeMap<String, KnownPeer>,
 }
 
 #[derive(Clone, Debug, PartialEq, Serialize, Deserialize)]
@@ -78,40 +81,34 @@ impl State {
     }
 }
 
-#[derive(Serialize, Deserialize)]
-struct Stored {
-    version: u32,
-    /// Whose state it is. A disk may have been cloned from another node's.
-    id: Option<u16>,
-    #[serde(flatten)]
-    state: State,
-}
-
 /// The state in memory, which any thread may change at once, and the file that follows it.
 pub struct Store {
     latest: Mutex<State>,
     disk: Option<Mutex<Disk>>,
+    /// Whether the daemon started with a directory for its state.
+    pub is_kept: bool,
     /// Whether [`Self::keep_saving`] has work to do.
     unsaved: Mutex<bool>,
     wake: Condvar,
 }
 
 struct Disk {
-    dir: PathBuf,
-    id: NodeId,
-    /// The directory, locked against other daemons.
-    held: Option<File>,
-    written: State,
+    file: StateFile,
     failing: bool,
 }
 
 impl Store {
     pub fn open(dir: Option<&Path>, id: NodeId) -> Self {
-        let written = dir.and_then(|dir| load(dir, id)).unwrap_or_default();
-        let latest = Mutex::new(written.clone());
-        let disk =
-            dir.map(|dir| Disk { dir: dir.to_owned(), id, held: hold(dir).ok(), written, failing: false });
-        Self { latest, disk: disk.map(Mutex::new), unsaved: false.into(), wake: Condvar::new() }
+        let (file, latest) = dir.map(|dir| StateFile::open(dir, id)).unzip();
+        let is_kept = dir.is_some_and(Path::is_dir);
+        let disk = file.map(|file| Mutex::new(Disk { file, failing: false }));
+        Self {
+            latest: latest.unwrap_or_default().into(),
+            disk,
+            is_kept,
+            unsaved: false.into(),
+            wake: Condvar::new(),
+        }
     }
 
     pub fn with<T>(&self, act: impl FnOnce(&mut State) -> T) -> T {
@@ -137,18 +134,24 @@ impl Store {
 
     /// Fails if the next run would not have the drains that this one has.
     pub fn save_drains(&self) -> anyhow::Result<()> {
-        let drains = |state: &State| (state.drained, state.drained_peers.clone());
-        let written = self.disk.as_ref().map(|disk| drains(&disk.lock().written)).unwrap_or_default();
-        if self.with(|state| drains(state)) == written { Ok(()) } else { self.flush() }
+        let drains = |state: &State| {
+            let identities = |name| state.peers.get(name).map(|peer: &KnownPeer| peer.identities.clone());
+            let peers = state.drained_peers.iter().map(|name| (name.clone(), identities(name)));
+            (state.drained, peers.collect::<Vec<_>>())
+        };
+        let written =
+            self.disk.as_ref().map_or(Some(<_>::default()), |disk| disk.lock().file.written().map(drains));
+        if Some(self.with(|state| drains(state))) == written { Ok(()) } else { self.flush() }
     }
 
     /// Brings the file up to date, so it may wait for the disk. The first of a run of failures is logged.
     pub fn flush(&self) -> anyhow::Result<()> {
         let mut disk = self.disk.as_ref().context("the configuration has no state_dir")?.lock();
-        let Some(state) = self.with(|state| (*state != disk.written).then(|| state.clone())) else {
+        let written = disk.file.written();
+        let Some(state) = self.with(|state| (Some(&*state) != written).then(|| state.clone())) else {
             return Ok(());
         };
-        let result = disk.write(state).with_context(|| format!("state_dir {}", disk.dir.display()));
+        let result = disk.file.write(state).with_context(|| format!("state_dir {}", disk.file.dir.display()));
         if let (false, Err(error)) = (std::mem::replace(&mut disk.failing, result.is_err()), &result) {
             tracing::warn!("drains and learned capacities will not outlast a restart: {error:#}");
         }
@@ -156,38 +159,11 @@ impl Store {
     }
 }
 
-fn load(dir: &Path, id: NodeId) -> Option<State> {
-    let file = File::open(dir.join(FILE)).ok()?;
-    let Stored { version, id: owner, mut state } =
-        serde_json::from_reader(BufReader::new(file.take(MAX_SIZE))).ok()?;
-    state.capacity_mbit.retain(|_, mbit| (0.001..1e7).contains(mbit));
-    (version == VERSION && owner.is_none_or(|owner| owner == id.0)).then_some(state)
-}
-
-fn hold(dir: &Path) -> anyhow::Result<File> {
-    fs::create_dir_all(dir)?;
-    let held = File::open(dir)?;
-    held.try_lock().map_err(|error| match error {
-        fs::TryLockError::WouldBlock => anyhow!("another daemon is using it; give each its own"),
-        other => io::Error::from(other).into(),
-    })?;
-    Ok(held)
-}
-
-impl Disk {
-    fn write(&mut self, state: State) -> anyhow::Result<()> {
-        if self.held.is_none() || !self.dir.exists() {
-            self.held = Some(hold(&self.dir)?);
-        }
-        let stored = Stored { version: VERSION, id: Some(self.id.0), state };
-        crate::disk::replace(&self.dir.join(FILE), &serde_json::to_vec_pretty(&stored)?)?;
-        self.written = stored.state;
-        Ok(())
-    }
-}
-
 #[cfg(test)]
 mod tests {
+    use std::fs;
+
+    use super::file::FILE;
     use super::*;
 
     fn opened(dir: &Path, id: u16) -> State {
@@ -232,6 +208,7 @@ mod tests {
             returning: ["10.1.0.0/24".parse().unwrap()].into(),
             ways: [("10.2.0.0/24".parse().unwrap(), Way::Direct)].into(),
             paths: [("lon".into(), KnownPath { remote: "[fd00::1]:7".parse().unwrap(), local: None })].into(),
+            peers: [("wg1".into(), KnownPeer { identities: vec!["interface wg1".into()], neighbour: None })].into(),
         };
         let [first, second] = [1, 2].map(|id| Store::open(Some(&dir), NodeId(id)));
         [&first, &second].iter().for_each(|store| store.with(|latest| *latest = state.clone()));

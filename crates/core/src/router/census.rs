@@ -5,7 +5,7 @@ use rand::RngExt;
 use super::Router;
 use crate::census::{flow_groups, tunnels};
 use crate::wire::{Adjacency, NodeFacts};
-use crate::{Answers, LocalNames, Meter, NodeId, Time};
+use crate::{Answers, LinkId, LocalNames, Meter, NodeId, Time};
 
 impl Router {
     pub fn set_local_names(&mut self, names: LocalNames) {
@@ -52,5 +52,10 @@ impl Router {
         }
         self.census.ask(now, &mut self.routes);
         self.stir();
+    }
+
+    /// The node at the link's far end, or if the link is down, the one that was there last.
+    pub fn last_neighbour(&self, link: LinkId) -> Option<NodeId> {
+        self.table().port(link).map(|port| port.neighbour).or(self.census.former.get(&link).copied())
     }
 }

@@ -65,8 +65,13 @@ pub enum Request {
     Reload,
     /// Makes the node, or one peer's tunnel, a last resort. Answered with a [`Drained`].
     Drain { peer: Option<String> },
-    /// Ends that. Answered with a [`Drained`].
-    Undrain { peer: Option<String> },
+    /// Ends that. With the ticket of a drain, it ends only what that drain changed and nobody has asked for since.
+    /// Answered with a [`Drained`].
+    Undrain {
+        peer: Option<String>,
+        #[serde(skip_serializing_if = "Option::is_none")]
+        ticket: Option<u64>,
+    },
     /// Lifts the guards of a node that is gone, by its name or id, or of one prefix. Answered with a [`Forgotten`].
     Forget { node: String },
 }
@@ -106,6 +111,12 @@ pub struct Drained {
     pub packets: u64,
     /// Why the change will not outlast a restart, if it will not.
     pub unsaved: Option<String>,
+    /// Whether the daemon has a directory for its state at all.
+    #[serde(default)]
+    pub keeps_state: bool,
+    /// Of a drain: what takes it back.
+    #[serde(default)]
+    pub ticket: Option<u64>,
 }
 
 #[derive(Clone, Debug, Serialize, Deserialize)]
@@ -256,6 +267,9 @@ pub struct Peer {
     pub state: PeerState,
     pub neighbour_id: Option<u16>,
     pub neighbour_name: Option<String>,
+    /// The same, or while the tunnel is down, the node that was last there.
+    #[serde(default)]
+    pub last_neighbour_name: Option<String>,
     pub up_for_s: Option<f64>,
     /// The nodes that it is the next hop to, and this node's detours that start on it.
     #[serde(default)]

@@ -20,6 +20,9 @@ const NOTHING_MBIT: f64 = 1e-6;
 /// What a path pays for each Mbit/s that it cannot carry, in milliseconds: more than any delay.
 const SHORTAGE_MS: f64 = 1e6;
 
+/// Paths that differ by less than this, in milliseconds, are equally likely to be used.
+const NOISE_MS: f64 = 1.0;
+
 /// What is to be drained. Tunnels are given by their places in the map's list.
 pub enum Drain {
     Node(u16),
@@ -124,9 +127,8 @@ impl<'a> Network<'a> {
             let is_news = distance == best[usize::from(node)].0;
             for &(tunnel, next) in self.leaving.get(&node).filter(|_| is_news).into_iter().flatten() {
                 let Some(toll) = toll(tunnel) else { continue };
-                let it = &self.tunnels[tunnel];
                 let further =
-                    distance.saturating_add(((it.out_ms.or(it.delay_ms).unwrap_or(0.0) + toll) * 1e3) as u64);
+                    distance.saturating_add(((delay_ms(&self.tunnels[tunnel]) + toll) * 1e3) as u64);
                 if further < best[usize::from(next)].0 {
                     best[usize::from(next)] = (further, Some(tunnel));
                     open.push(Reverse((further, next)));
@@ -145,6 +147,30 @@ impl<'a> Network<'a> {
         let after = crossed.to_id.and_then(|far| self.shortest(far, demand.to, carries));
         before.into_iter().chain(after).flatten().chain([demand.tunnel]).collect()
     }
+}
+
+/// Whether the traffic between any of these pairs of nodes might take what is drained, if that were not.
+pub fn would_return(map: &FleetMap, drain: &Drain, mut ends: impl Iterator<Item = [u16; 2]>) -> bool {
+    let network = Network::new(&map.tunnels, |_| true);
+    let (node, drained) = match drain {
+        Drain::Node(node) => (Some(*node), Vec::new()),
+        Drain::Tunnels(tunnels) => (None, tunnels.iter().map(|&it| &map.tunnels[it]).collect()),
+    };
+    let crossings = drained.iter().filter_map(|it| Some((it.from_id, it.to_id?, delay_ms(it))));
+    let crossings: Vec<_> = crossings.chain(node.map(|node| (node, node, 0.0))).collect();
+    let distance = |from, to| {
+        let is_open = |it: &Tunnel| !it.drained && (it.from_id == from || Some(it.from_id) != node);
+        let path = network.shortest(from, to, |tunnel| is_open(&map.tunnels[tunnel]).then_some(0.0));
+        path.map_or(f64::INFINITY, |path| path.iter().map(|&it| delay_ms(&map.tunnels[it])).sum())
+    };
+    ends.any(|[from, to]| {
+        let round = distance(from, to) + NOISE_MS;
+        crossings.iter().any(|&(near, far, ms)| distance(from, near) + ms + distance(far, to) <= round)
+    })
+}
+
+fn delay_ms(tunnel: &Tunnel) -> f64 {
+    tunnel.out_ms.or(tunnel.delay_ms).unwrap_or(0.0)
 }
 
 /// Flows of one size.

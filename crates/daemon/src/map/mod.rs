@@ -7,6 +7,7 @@ mod layout;
 mod page;
 pub mod survey;
 mod table;
+pub mod watch;
 
 use std::collections::BTreeSet;
 use std::fmt;

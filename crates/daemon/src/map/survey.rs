@@ -5,6 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use super::fit::{Demand, Drain, Fit, Shortage, fit};
+use super::watch::Watch;
 use super::{FleetMap, NodeState, Tunnel};
 use crate::columns::mbit;
 use crate::control::errand::{self, Errand, Measured, Senders};
@@ -21,33 +22,26 @@ const MARGIN: f64 = 1.2;
 const QUERY_TAKES: Duration = Duration::from_millis(1500);
 /// So many of the heaviest senders stand for all, at this node and at another, whose answer must be short.
 const OWN_SENDERS: usize = 2000;
-const FAR_SENDERS: usize = 400;
-/// A tunnel has taken traffic once its load is so many times what it was, and is harmed if it then loses this much more.
-const TAKEN: f64 = 1.05;
-const HARM: f64 = 0.02;
-/// A tunnel's loss takes seconds to be known, and comes and goes while its capacity is being found. Detours may end it,
-/// too. So it counts only if it shows in half of several looks.
-const LOOKS: usize = 6;
-const LOOK_EVERY: Duration = Duration::from_secs(1);
+pub(super) const FAR_SENDERS: usize = 400;
 /// Traffic that has just changed its path counts on both for about this long. So a shortage stands only once two looks
 /// that far apart agree on its load, within this share.
 const RATES_LAG: Duration = Duration::from_secs(1);
 const AGREE: f64 = 0.1;
-const MOST_LISTED: usize = 10;
+pub(super) const MOST_LISTED: usize = 10;
 
 /// A tunnel's sender and link.
-type Key = (u16, Option<u16>);
+pub(super) type Key = (u16, Option<u16>);
 
 #[derive(Default)]
 pub struct Verdict {
     pub moved_mbit: f64,
     /// Why the traffic would not fit, in words.
     pub obstacles: Vec<String>,
-    /// The fleet as it was, if any traffic is to move.
-    pub before: Option<FleetMap>,
+    /// What to look out for once it is drained, if any traffic is to move or may have moved already.
+    pub watch: Option<Watch>,
 }
 
-fn key(tunnel: &Tunnel) -> Key {
+pub(super) fn key(tunnel: &Tunnel) -> Key {
     (tunnel.from_id, tunnel.link)
 }
 
@@ -123,11 +117,15 @@ fn crossing(socket: &Path, map: &FleetMap, me: u16, tunnels: &BTreeSet<usize>) -
     tunnels.iter().flat_map(of_tunnel).collect()
 }
 
-/// Finds out whether the traffic of this node, or of a peer's tunnel, fits elsewhere. What is drained already passes,
-/// unless the question is asked `anyway`.
+/// Finds out whether the traffic of this node, or of a peer's tunnel, fits elsewhere. What is drained already is only
+/// to be watched, unless the question is asked `anyway`.
 pub fn drain(socket: &Path, peer: Option<&str>, anyway: bool) -> Result<Verdict, Error> {
     let Status { id: me, drained, .. } = control::ask(socket, &Request::Status, DEFAULT_TIMEOUT)?;
-    if peer.is_none() && (drained && !anyway || relayed(socket)?.listed.is_empty()) {
+    if peer.is_none() && drained && !anyway {
+        let watch = Watch::new(census(socket, false)?, Drain::Node(me), &[], true);
+        return Ok(Verdict { watch: Some(watch), ..Verdict::default() });
+    }
+    if peer.is_none() && relayed(socket)?.listed.is_empty() {
         return Ok(Verdict::default());
     }
     // The capacity that each tunnel has been asked to show.
@@ -135,11 +133,13 @@ pub fn drain(socket: &Path, peer: Option<&str>, anyway: bool) -> Result<Verdict,
     let mut last_load = 0.0;
     for round in 1.. {
         let map = census(socket, true)?;
+        let mut has_begun = false;
         let (drain, demands) = match peer {
             None => (Drain::Node(me), spread(&map, me, &relayed(socket)?)),
             Some(peer) => {
                 let tunnels = tunnels_called(socket, &map, me, peer)?;
                 let moves = anyway || tunnels.iter().any(|&it| !map.tunnels[it].drained);
+                has_begun = tunnels.iter().any(|&it| map.tunnels[it].drained);
                 let demands = if moves { crossing(socket, &map, me, &tunnels) } else { Vec::new() };
                 (Drain::Tunnels(tunnels), demands)
             }
@@ -161,7 +161,8 @@ pub fn drain(socket: &Path, peer: Option<&str>, anyway: bool) -> Result<Verdict,
             return Ok(Verdict {
                 moved_mbit: demands.iter().fold(0.0, |sum, it| sum + it.mbit),
                 obstacles: obstacles(&map, &Fit { shortages, ..fit }),
-                before: (!demands.is_empty()).then_some(map),
+                watch: (has_begun || !demands.is_empty())
+                    .then(|| Watch::new(map, drain, &demands, has_begun)),
             });
         }
         asked.extend(wanted.iter().map(|&(it, mbit)| (key(it), mbit)));
@@ -203,39 +204,4 @@ fn obstacles(map: &FleetMap, fit: &Fit) -> Vec<String> {
     });
     let rest = (fit.stranded.len() + fit.shortages.len()).saturating_sub(MOST_LISTED);
     stranded.chain(short).take(MOST_LISTED).chain((rest > 0).then(|| format!("and {rest} more"))).collect()
-}
-
-/// A policer lets a measurement through, and shows only under the traffic itself. This watches the fleet for some
-/// seconds, and gives in words the tunnels that have taken traffic since `before` and go on losing it.
-pub fn lasting_harm(socket: &Path, before: &FleetMap) -> Result<Vec<String>, Error> {
-    let before: BTreeMap<_, _> = before.tunnels.iter().map(|it| (key(it), it)).collect();
-    // For each tunnel that has taken traffic: the most that it was offered, and its loss in each look that found harm.
-    let mut takers = BTreeMap::<Key, (f64, Vec<f64>)>::new();
-    for looks_left in (0..LOOKS).rev() {
-        std::thread::sleep(LOOK_EVERY);
-        for it in census(socket, false)?.tunnels {
-            let figures = |it: &Tunnel| it.load_mbit.zip(it.lost());
-            let was = before.get(&key(&it)).and_then(|it| figures(it));
-            let Some(((load, lost), (load_before, lost_before))) = figures(&it).zip(was) else { continue };
-            if load > TAKEN * load_before || takers.contains_key(&key(&it)) {
-                let (most, losses) = takers.entry(key(&it)).or_default();
-                *most = most.max(load);
-                losses.extend((lost > lost_before + HARM).then_some(lost));
-            }
-        }
-        let worst = takers.values().map(|it| it.1.len()).max().unwrap_or(0);
-        if worst >= LOOKS / 2 || worst + looks_left < LOOKS / 2 {
-            break;
-        }
-    }
-    let words = |(key, (load, losses)): (&Key, &(f64, Vec<f64>))| {
-        let lost = losses.iter().copied().fold(0.0, f64::max);
-        let [load, short] = [*load, load * lost].map(Some).map(mbit);
-        format!(
-            "{} is short by {short}: it was offered {load}, and lost up to {:.0}%",
-            before[key],
-            lost * 100.0
-        )
-    };
-    Ok(takers.iter().filter(|it| it.1.1.len() >= LOOKS / 2).take(MOST_LISTED).map(words).collect())
 }

@@ -6,6 +6,7 @@ use std::sync::mpsc::SyncSender;
 use neap_core::{LinkId, NodeId, PathId, Time};
 
 use super::Node;
+use super::drain::Wish;
 use super::paths::FlowsByPath;
 use crate::control::{Answer, Counters, FlowCounters, NextHop, Peer, Request, Route, Status};
 use crate::sys;
@@ -26,8 +27,12 @@ impl Node {
                 return self.start_why(now, &destination, &sender, reply);
             }
             Request::Errand { node, errand } => return self.start_errand(now, node, errand, reply),
-            Request::Drain { peer } => self.drain(now, peer.as_deref(), true),
-            Request::Undrain { peer } => self.drain(now, peer.as_deref(), false),
+            Request::Drain { peer } => self.drain(now, peer.as_deref(), Wish::Drain),
+            Request::Undrain { peer, ticket } => self.drain(
+                now,
+                peer.as_deref(),
+                ticket.map_or(Wish::Undrain, |ticket| Wish::TakeBack { ticket }),
+            ),
             Request::Forget { node } => self.forget(now, node.trim()),
             question => self.read(now, &question),
         };
@@ -144,6 +149,7 @@ impl Node {
             state: peer.state(view.neighbour.is_some()),
             neighbour_id: view.neighbour.map(|node| node.0),
             neighbour_name: view.neighbour.and_then(|node| Some(self.router.record(node)?.name.clone())),
+            last_neighbour_name: self.last_neighbour_name(link),
             up_for_s: view.up_for.map(|age| age.as_secs()),
             routes,
             detours,

@@ -1,5 +1,7 @@
 //! Drains: an operator's wish that traffic keep off this node or a tunnel. They last until they are undone.
 
+use std::collections::{BTreeMap, BTreeSet};
+
 use neap_core::{LinkId, Time};
 
 use super::Node;
@@ -7,7 +9,29 @@ use crate::control::history::Event;
 use crate::control::{Answer, Drained};
 use crate::text::{self, Plain};
 
+/// The request that made each drain, for as long as no other has asked for or against that drain. Only such a drain can
+/// be taken back by its ticket. The key is a peer's serial, or `None` for the node.
+pub type Tickets = BTreeMap<Option<u64>, u64>;
+
+/// What a request wants of a drain.
+#[derive(Clone, Copy, PartialEq)]
+pub enum Wish {
+    Drain,
+    Undrain,
+    TakeBack { ticket: u64 },
+}
+
 impl Node {
+    /// Call it before the peers of a new configuration are added.
+    pub(super) fn follow_peers(&mut self) {
+        for name in self.kernel.store.with(|state| state.follow_peers(&self.config.peers)) {
+            tracing::warn!(
+                "{}: its drain has ended, as the configuration no longer has that peer",
+                Plain(&name)
+            );
+        }
+    }
+
     /// Takes up the drains of the last run, before the first hello.
     pub(super) fn resume_drains(&mut self, now: Time) {
         self.drained = self.kernel.store.with(|state| state.drained);
@@ -20,37 +44,56 @@ impl Node {
         }
     }
 
-    /// Asking again changes nothing, which lets a client watch the count of packets.
-    pub(super) fn drain(&mut self, now: Time, peer: Option<&str>, drained: bool) -> Answer {
-        let packets = match peer.map(|name| (name, self.links_called(name))) {
-            None if self.config.drained && !drained => {
+    pub(super) fn drain(&mut self, now: Time, peer: Option<&str>, wish: Wish) -> Answer {
+        // A ticket is the time of its request, so one from an earlier run matches nothing.
+        let ticket = crate::sys::now().0;
+        let mut packets = 0;
+        match peer.map(|name| (name, self.links_called(name.trim()))) {
+            None if self.config.drained && wish == Wish::Undrain => {
                 return Answer::refused(
                     "the configuration has `drained = true`; remove that and reload first",
                 );
             }
-            None => self.drain_node(now, drained),
+            None => {
+                let (was_drained, drained) =
+                    (self.is_drained(), self.grant(None, self.drained, wish, ticket));
+                self.drained = drained;
+                self.follow_drain(now, was_drained);
+                packets = self.plane.totals.read().relayed;
+            }
             Some((_, Err(why))) => return Answer::refused(why),
             Some((name, Ok(links))) => {
                 let ours = links.iter().any(|&link| self.peers.get(link).drained);
                 let theirs = !ours && links.iter().any(|&link| self.router.link_view(now, link).drained);
-                if theirs && !drained {
+                if theirs && wish == Wish::Undrain {
                     let name = Plain(name);
                     return Answer::refused(format_args!(
                         "`{name}` was drained at its far end; undrain it there"
                     ));
                 }
-                links.into_iter().map(|link| self.drain_link(now, link, drained)).sum()
+                for link in links {
+                    let peer = self.peers.get(link);
+                    packets += peer.meter.sent.get().packets + peer.meter.received.get().packets;
+                    let drained = self.grant(Some(peer.serial), peer.drained, wish, ticket);
+                    self.drain_link(now, link, drained);
+                }
             }
-        };
+        }
         self.remember(now);
-        Answer::Drained(Drained { packets, unsaved: None })
+        let ticket = (wish == Wish::Drain).then_some(ticket);
+        Answer::Drained(Drained { packets, ticket, unsaved: None, keeps_state: self.kernel.store.is_kept })
     }
 
-    fn drain_node(&mut self, now: Time, drained: bool) -> u64 {
-        let was_drained = self.is_drained();
-        self.drained = drained;
-        self.follow_drain(now, was_drained);
-        self.plane.totals.read().relayed
+    /// Says whether the node, or the peer of this serial, is drained after the request.
+    fn grant(&mut self, target: Option<u64>, was_drained: bool, wish: Wish, ticket: u64) -> bool {
+        if matches!(wish, Wish::TakeBack { ticket } if self.drain_tickets.get(&target) != Some(&ticket)) {
+            return was_drained;
+        }
+        self.drain_tickets.remove(&target);
+        if wish == Wish::Drain && !was_drained {
+            self.drain_tickets.insert(target, ticket);
+        }
+        wish == Wish::Drain
     }
 
     pub(super) fn is_drained(&self) -> bool {
@@ -69,28 +112,42 @@ impl Node {
         }
     }
 
-    fn drain_link(&mut self, now: Time, link: LinkId, drained: bool) -> u64 {
+    fn drain_link(&mut self, now: Time, link: LinkId, drained: bool) {
         let peer = self.peers.get_mut(link);
-        if std::mem::replace(&mut peer.drained, drained) != drained {
-            tracing::info!("{}: {}, at the operator's request", Plain(&peer.name), text::drained(drained));
-            self.router.set_link_drained(now, link, drained);
-            let (recorder, context) = self.recording(now);
-            recorder.note_tunnel(context, link, Event::Drain { drained });
-            if let Some(port) = self.router.table().port(link) {
-                self.log.drain(drained, Some((port.neighbour, &self.peers.get(link).name)));
-            }
+        if std::mem::replace(&mut peer.drained, drained) == drained {
+            return;
         }
-        let meter = &self.peers.get(link).meter;
-        meter.sent.get().packets + meter.received.get().packets
+        tracing::info!("{}: {}, at the operator's request", Plain(&peer.name), text::drained(drained));
+        self.router.set_link_drained(now, link, drained);
+        let (recorder, context) = self.recording(now);
+        recorder.note_tunnel(context, link, Event::Drain { drained });
+        if let Some(neighbour) = self.router.last_neighbour(link) {
+            self.log.drain(drained, Some((neighbour, &self.peers.get(link).name)));
+        }
     }
 
-    /// The peer of that name, or else every tunnel to the neighbour of that name.
+    /// The name of the node that is at the link's far end, or last was in this run.
+    pub(super) fn neighbour_name(&self, link: LinkId) -> Option<&str> {
+        Some(&self.router.record(self.router.last_neighbour(link)?)?.name)
+    }
+
+    /// The same, or else as the state has it.
+    pub(super) fn last_neighbour_name(&self, link: LinkId) -> Option<String> {
+        let name = &self.peers.get(link).name;
+        let stored = || self.kernel.store.with(|state| state.peers.get(name)?.neighbour.clone());
+        self.neighbour_name(link).map(str::to_owned).or_else(stored)
+    }
+
+    /// The peer of that name, or else every tunnel to the neighbour of that name, whether it is up or not.
     pub(super) fn links_called(&self, name: &str) -> Result<Vec<LinkId>, String> {
         let links = || self.peers.iter().map(|(link, _)| link);
-        let neighbour = |link| self.router.record(self.router.table().port(link)?.neighbour);
         let found = match links().find(|&link| self.peers.get(link).name == name) {
             Some(link) => vec![link],
-            None => links().filter(|&link| neighbour(link).is_some_and(|it| it.name == name)).collect(),
+            None => {
+                let known = links().filter(|&link| self.last_neighbour_name(link).as_deref() == Some(name));
+                let with_siblings = |link| self.peers.get(link).siblings.iter().copied().chain([link]);
+                known.flat_map(with_siblings).collect::<BTreeSet<_>>().into_iter().collect()
+            }
         };
         Some(found)
             .filter(|links| !links.is_empty())

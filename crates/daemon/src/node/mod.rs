@@ -34,6 +34,7 @@ use neap_packet::{Directory, Filter};
 use self::bequest::Bequest;
 use self::census::CensusClients;
 pub use self::change_log::ChangeLog;
+use self::drain::Tickets;
 use self::errands::Errands;
 use self::event_log::EventLog;
 use self::handshakes::Spare;
@@ -95,6 +96,7 @@ pub struct Node {
     notes: Arc<Notes>,
     /// By `neap drain`.
     drained: bool,
+    drain_tickets: Tickets,
     published_version: u64,
     started: Time,
     leaving: bool,
@@ -151,6 +153,7 @@ impl Node {
             pending_whys: Vec::new(),
             census_clients: CensusClients::default(),
             drained: false,
+            drain_tickets: Tickets::new(),
             published_version: router.table_version(),
             started: now,
             leaving: false,
@@ -170,6 +173,7 @@ impl Node {
             kernel,
         };
         node.plane.listen(&node.config)?;
+        node.follow_peers();
         node.set_peers(now);
         node.label_census();
         node.resume_drains(now);
@@ -309,6 +313,7 @@ impl Node {
         let was_drained = self.is_drained();
         self.config = config;
         self.follow_drain(now, was_drained);
+        self.follow_peers();
         self.set_peers(now);
         self.label_census();
         self.remember(now);
@@ -440,6 +445,11 @@ impl Node {
         let drained = self.peers.iter().filter(|(_, peer)| peer.drained).map(|(_, peer)| peer.name.clone());
         let paths = self.known_paths();
         self.kernel.store.with(|state| {
+            for (link, peer) in self.peers.iter() {
+                if let Some((known, name)) = state.peers.get_mut(&peer.name).zip(self.neighbour_name(link)) {
+                    known.neighbour = Some(name.into());
+                }
+            }
             state.paths = paths;
             state.capacity_mbit = learning.filter_map(capacity).collect();
             (state.drained, state.drained_peers) = (self.drained, drained.collect());

@@ -125,7 +125,7 @@ fn a_step_in_loss_is_told() {
 
 fn storm(world: &World, rounds: usize) {
     let peer = Some("to4".to_owned());
-    let requests = [Request::Drain { peer: peer.clone() }, Request::Undrain { peer }];
+    let requests = [Request::Drain { peer: peer.clone() }, Request::Undrain { peer, ticket: None }];
     for request in requests.iter().cycle().take(2 * rounds) {
         control::ask::<Drained>(&world.path(1, "sock"), request, control::DEFAULT_TIMEOUT).unwrap();
     }

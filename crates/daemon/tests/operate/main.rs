@@ -5,6 +5,7 @@ mod causes;
 mod changing;
 mod claims;
 mod delay;
+mod draining;
 mod exits;
 mod fitting_in;
 mod flows;
@@ -18,6 +19,7 @@ mod serving;
 mod sources;
 mod standing_aside;
 mod stopping;
+mod stored;
 #[path = "../world/mod.rs"]
 mod world;
 

@@ -16,7 +16,7 @@ fn ring(prepare: impl FnOnce(&World)) -> World {
 
 /// The same with 5 ms between 5 and 4. Without that the two ways differ by less than the noise, and traffic may leave
 /// node 2 by itself. The delay lasts as long as the second result.
-fn ring_with_longer_way_round(prepare: impl FnOnce(&World)) -> (World, Arc<AtomicU64>) {
+pub fn ring_with_longer_way_round(prepare: impl FnOnce(&World)) -> (World, Arc<AtomicU64>) {
     let plain = [(1, 2), (2, 4), (1, 3), (3, 5)];
     let mut world = World::new(5, &plain);
     plain.into_iter().for_each(|(a, b)| world.plug(a, b));
@@ -32,7 +32,7 @@ fn narrow(world: &World, from: usize, to: usize, mbit: u32) {
 }
 
 /// Ten flows of 1 Mbit/s between the two ends, by node 2 however noisy the delays are.
-fn traffic(world: &World, from: usize, to: usize) -> [Process; 2] {
+pub fn traffic(world: &World, from: usize, to: usize) -> [Process; 2] {
     world.neap(3, "drain --wait 0");
     world.until("the way is by 2", || {
         world.neap(from, &format!("why node{to}")).contains("All traffic, by to2")

@@ -1,0 +1,91 @@
+//! Watches how the traffic fares that a drain has moved. A policer lets a measurement through, and shows only under the
+//! traffic itself.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::path::Path;
+use std::time::Duration;
+
+use super::fit::{Demand, Drain, would_return};
+use super::survey::{FAR_SENDERS, Key, MOST_LISTED, census, key};
+use super::{FleetMap, Tunnel};
+use crate::columns::mbit;
+use crate::control::Error;
+use crate::control::errand::{self, Errand, Senders};
+
+/// A tunnel has taken traffic once its load is so many times what it was, and is harmed if it then loses this much more.
+const TAKEN: f64 = 1.05;
+const HARM: f64 = 0.02;
+/// A tunnel's loss takes seconds to be known, and comes and goes while its capacity is being found. Detours may end it,
+/// too. So it counts only if it shows in half of several looks.
+const LOOKS: usize = 6;
+const LOOK_EVERY: Duration = Duration::from_secs(1);
+
+pub struct Watch {
+    before: FleetMap,
+    drain: Drain,
+    /// The two ends of each kind of traffic that is to move.
+    moving: BTreeSet<[u16; 2]>,
+    /// The drain was in force already, wholly or in part, so `before` may show its harm as well.
+    has_begun: bool,
+}
+
+/// A tunnel that may have taken traffic.
+struct Taker {
+    name: String,
+    most_mbit: f64,
+    /// Its loss in each look that found harm.
+    losses: Vec<f64>,
+}
+
+impl Watch {
+    pub(super) fn new(before: FleetMap, drain: Drain, demands: &[Demand], has_begun: bool) -> Self {
+        Self { before, drain, moving: demands.iter().map(|it| [it.from, it.to]).collect(), has_begun }
+    }
+
+    /// Watches the fleet for some seconds, and gives in words the tunnels that have taken the drain's traffic and go on
+    /// losing it.
+    pub fn lasting_harm(&self, socket: &Path) -> Result<Vec<String>, Error> {
+        let figures = |it: &Tunnel| it.load_mbit.zip(it.lost());
+        let before = self.before.tunnels.iter().filter(|_| !self.has_begun);
+        let before: BTreeMap<_, _> = before.filter_map(|it| Some((key(it), figures(it)?))).collect();
+        let mut takers = BTreeMap::<Key, Taker>::new();
+        for looks_left in (0..LOOKS).rev() {
+            std::thread::sleep(LOOK_EVERY);
+            let mut losing = Vec::new();
+            for it in census(socket, false)?.tunnels {
+                let Some((load, lost)) = figures(&it) else { continue };
+                let (load_before, lost_before) = before.get(&key(&it)).copied().unwrap_or_default();
+                if load > TAKEN * load_before || takers.contains_key(&key(&it)) {
+                    let new = || Taker { name: it.to_string(), most_mbit: 0.0, losses: Vec::new() };
+                    let taker = takers.entry(key(&it)).or_insert_with(new);
+                    taker.most_mbit = taker.most_mbit.max(load);
+                    losing.extend((lost > lost_before + HARM).then_some((key(&it), lost)));
+                }
+            }
+            let is_ours = errand::for_each(&losing, |(key, _)| {
+                !takers[key].losses.is_empty() || self.is_carried(socket, *key)
+            });
+            for ((key, lost), _) in losing.into_iter().zip(is_ours).filter(|it| it.1) {
+                takers.entry(key).and_modify(|taker| taker.losses.push(lost));
+            }
+            let worst = takers.values().map(|it| it.losses.len()).max().unwrap_or(0);
+            if worst >= LOOKS / 2 || worst + looks_left < LOOKS / 2 {
+                break;
+            }
+        }
+        let words = |Taker { name, most_mbit, losses }: &Taker| {
+            let lost = losses.iter().copied().fold(0.0, f64::max);
+            let [load, short] = [*most_mbit, most_mbit * lost].map(Some).map(mbit);
+            format!("{name} is short by {short}: it was offered {load}, and lost up to {:.0}%", lost * 100.0)
+        };
+        Ok(takers.values().filter(|it| it.losses.len() >= LOOKS / 2).take(MOST_LISTED).map(words).collect())
+    }
+
+    /// Whether the tunnel carries traffic that the drain has moved. If its sender does not say, it may.
+    fn is_carried(&self, socket: &Path, (owner, link): Key) -> bool {
+        let senders = errand::ask(socket, Some(owner), Errand::Senders { link, limit: FAR_SENDERS });
+        let Ok(Senders { listed, .. }) = senders else { return true };
+        let ends = listed.iter().map(|it| [it.from, it.to]);
+        ends.clone().any(|it| self.moving.contains(&it)) || would_return(&self.before, &self.drain, ends)
+    }
+}

@@ -1,0 +1,144 @@
+//! The state's file. It is never written over another node's state, nor over what could not be read.
+
+use std::fs::{self, File};
+use std::io::{self, BufReader, Read};
+use std::os::unix::fs::MetadataExt;
+use std::path::{Path, PathBuf};
+
+use anyhow::{Context, anyhow, ensure};
+use neap_core::NodeId;
+use serde::{Deserialize, Serialize};
+
+use super::State;
+
+pub const FILE: &str = "state.json";
+const VERSION: u32 = 1;
+const MAX_SIZE: u64 = 128 << 20;
+const SHARED: &str = "another daemon is using it; give each its own";
+
+#[derive(Serialize, Deserialize)]
+struct Stored {
+    version: u32,
+    /// Whose state it is. A disk may have been cloned from another node's.
+    id: Option<u16>,
+    #[serde(flatten)]
+    state: State,
+}
+
+enum Found {
+    Nothing,
+    Ours(Box<State>),
+    Theirs(u16),
+    Unreadable(anyhow::Error),
+}
+
+/// What changes whenever a file is written or replaced: its inode, its size and its time.
+type Stamp = (u64, u64, i64, i64);
+
+pub struct StateFile {
+    pub dir: PathBuf,
+    path: PathBuf,
+    id: NodeId,
+    /// The directory, locked against other daemons.
+    held: Option<File>,
+    /// What the file held when it had this stamp.
+    written: State,
+    stamp: Option<Stamp>,
+}
+
+impl StateFile {
+    /// Also gives what the file holds for this node.
+    pub fn open(dir: &Path, id: NodeId) -> (Self, State) {
+        let (mut path, mut held) = (dir.join(FILE), hold(dir).ok());
+        let own = dir.join(format!("state-{id}.json"));
+        let mut found = load(&path, id);
+        // The other node may be a clone's original, or a daemon that is only stopped and will want its directory back.
+        if matches!(found, Found::Theirs(_)) && held.is_some() || own.exists() {
+            if let Found::Theirs(other) = found {
+                tracing::warn!("{} is of node {other}, so this node uses {}", path.display(), own.display());
+            }
+            (found, path, held) = (load(&own, id), own, None);
+        }
+        let (written, stamp) = match found {
+            Found::Ours(state) => (*state, stamp(&path)),
+            Found::Unreadable(why) => {
+                let path = path.display();
+                tracing::error!("{path} cannot be read, so its drains and guards are not in force: {why:#}");
+                Default::default()
+            }
+            Found::Nothing | Found::Theirs(_) => Default::default(),
+        };
+        (Self { dir: dir.to_owned(), path, id, held, written: written.clone(), stamp }, written)
+    }
+
+    /// What the file holds, unless someone else has changed or removed it.
+    pub fn written(&self) -> Option<&State> {
+        (stamp(&self.path) == self.stamp).then_some(&self.written)
+    }
+
+    pub fn write(&mut self, state: State) -> anyhow::Result<()> {
+        fs::create_dir_all(&self.dir)?;
+        let is_held = |held: &File| {
+            let [held, named] = [held.metadata(), self.dir.metadata()].map(|it| it.ok().map(|it| it.ino()));
+            held == named
+        };
+        let new_hold = match self.path.ends_with(FILE) && !self.held.as_ref().is_some_and(is_held) {
+            true => Some(hold(&self.dir)?),
+            false => None,
+        };
+        if self.written().is_none() {
+            self.make_room()?;
+        }
+        self.held = new_hold.or(self.held.take());
+        let stored = Stored { version: VERSION, id: Some(self.id.0), state };
+        crate::disk::replace(&self.path, &serde_json::to_vec_pretty(&stored)?)?;
+        (self.written, self.stamp) = (stored.state, stamp(&self.path));
+        Ok(())
+    }
+
+    /// Deals with a file that this daemon has neither read nor written.
+    fn make_room(&self) -> anyhow::Result<()> {
+        match load(&self.path, self.id) {
+            Found::Nothing | Found::Ours(_) => Ok(()),
+            Found::Theirs(other) => {
+                Err(anyhow!("it has the state of node {other}; give each daemon its own"))
+            }
+            Found::Unreadable(_) => {
+                let mut names =
+                    (1..).map(|number| self.path.with_added_extension(format!("unread-{number}")));
+                let aside = names.find(|name| !name.exists()).expect("the numbers do not run out");
+                fs::rename(&self.path, &aside).context("cannot set aside the file that could not be read")?;
+                tracing::warn!("what could not be read is now in {}", aside.display());
+                Ok(())
+            }
+        }
+    }
+}
+
+fn stamp(path: &Path) -> Option<Stamp> {
+    path.metadata().ok().map(|it| (it.ino(), it.size(), it.mtime(), it.mtime_nsec()))
+}
+
+fn load(path: &Path, id: NodeId) -> Found {
+    let read = || {
+        let Stored { version, id: owner, mut state } =
+            serde_json::from_reader(BufReader::new(File::open(path)?.take(MAX_SIZE)))?;
+        if let Some(other) = owner.filter(|&owner| owner != id.0) {
+            return Ok(Found::Theirs(other));
+        }
+        ensure!(version == VERSION, "its version, {version}, needs another release");
+        state.capacity_mbit.retain(|_, mbit| (0.001..1e7).contains(mbit));
+        Ok(Found::Ours(state.into()))
+    };
+    if path.exists() { read().unwrap_or_else(Found::Unreadable) } else { Found::Nothing }
+}
+
+fn hold(dir: &Path) -> anyhow::Result<File> {
+    fs::create_dir_all(dir)?;
+    let held = File::open(dir)?;
+    held.try_lock().map_err(|error| match error {
+        fs::TryLockError::WouldBlock => anyhow!(SHARED),
+        other => io::Error::from(other).into(),
+    })?;
+    Ok(held)
+}

@@ -1,0 +1,91 @@
+//! A drain that was confirmed is still there after a restart, whatever became of names and files meanwhile.
+
+use std::fs;
+
+use nix::sys::signal::Signal;
+
+use crate::{World, together};
+
+fn drained_peers(world: &World, node: usize) -> Vec<String> {
+    world.peers(node).into_iter().filter(|peer| peer.drained_here).map(|peer| peer.interface).collect()
+}
+
+/// Node 2 has the peers `west` and `east`, and has drained `west`.
+fn west_drained() -> World {
+    let world = World::prepared(3, &[(1, 2), (2, 3)], |world| {
+        world.keep_state(2);
+        name_peers(world, "west", "east");
+    });
+    world.neap(2, "drain --wait 0 west");
+    world
+}
+
+fn name_peers(world: &World, to_1: &str, to_3: &str) {
+    let config = world.read(2, "toml");
+    let head = config.split("[[peer]]").next().unwrap();
+    let peers = format!(
+        "[[peer]]\ninterface = 'to1'\nname = '{to_1}'\n[[peer]]\ninterface = 'to3'\nname = '{to_3}'\n"
+    );
+    fs::write(world.path(2, "toml"), format!("{head}{peers}")).unwrap();
+}
+
+#[test]
+fn a_drain_follows_its_tunnel_through_a_restart_that_renames_or_swaps_peers() {
+    let _together = together();
+    let mut world = west_drained();
+    for (to_1, to_3) in [("east", "west"), ("lon", "fra")] {
+        name_peers(&world, to_1, to_3);
+        world.crash_and_start(2);
+        assert_eq!(drained_peers(&world, 2), [to_1]);
+        world.neap(2, &format!("drain --wait 0 {to_1}"));
+    }
+}
+
+#[test]
+fn a_drain_is_written_again_if_its_file_has_gone() {
+    let _together = together();
+    let mut world = west_drained();
+    fs::remove_file(world.path(2, "state").join("state.json")).unwrap();
+    world.neap(2, "drain --wait 0 west");
+    world.crash_and_start(2);
+    assert_eq!(drained_peers(&world, 2), ["west"]);
+}
+
+#[test]
+fn a_second_daemon_leaves_the_file_of_the_first_alone_while_that_is_stopped() {
+    let _together = together();
+    let mut world = west_drained();
+    let config =
+        world.read(3, "toml").replace("/dev/null/unwritable", world.path(2, "state").to_str().unwrap());
+    fs::write(world.path(3, "toml"), config).unwrap();
+    world.crash_and_start(3);
+    world.signal(2, Signal::SIGTERM);
+    world.reap(2);
+    // Whether node 3 was there before node 2 stopped, or starts meanwhile.
+    world.neap(3, "drain --force --wait 0");
+    world.crash(3);
+    world.start(3);
+    world.until("it answers", || world.status(3).is_some());
+    world.neap(3, "drain --force --wait 0 to2");
+    world.start(2);
+    world.converge();
+    assert_eq!(drained_peers(&world, 2), ["west"]);
+    assert!(!world.neap(2, "undrain west").contains("restart"));
+}
+
+#[test]
+fn a_file_that_cannot_be_read_is_named_in_the_log_and_kept() {
+    let _together = together();
+    let mut world = west_drained();
+    world.crash(2);
+    let dir = world.path(2, "state");
+    let damaged = fs::read_to_string(dir.join("state.json")).unwrap().replace("\"guards\":", "\"guards\"");
+    fs::write(dir.join("state.json"), &damaged).unwrap();
+    world.start(2);
+    world.converge();
+    world.neap(2, "drain --wait 0 east");
+    let mut files =
+        fs::read_dir(dir).unwrap().map(|entry| fs::read(entry.unwrap().path()).unwrap_or_default());
+    assert!(files.any(|file| file == damaged.as_bytes()), "the damaged file was overwritten");
+    world.until("the log says so", || world.read(2, "log").contains("state.json cannot be read"));
+}
