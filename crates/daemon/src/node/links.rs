@@ -61,6 +61,8 @@ impl Node {
             // What is sent must never be ahead of the table that packets are forwarded by.
             self.publish(now);
             self.transmit();
+            // Whoever takes an event may look up the link that it names, so none may outlast its link.
+            self.take_events(now);
             leaving.iter().for_each(|&link| self.peers.remove(now, &mut self.router, link));
             self.take_events(now);
         }

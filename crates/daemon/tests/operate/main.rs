@@ -12,6 +12,7 @@ mod flows;
 mod history;
 mod leaks;
 mod map;
+mod removing;
 mod restarts;
 mod room;
 mod seeing;
