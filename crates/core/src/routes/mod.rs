@@ -153,6 +153,9 @@ struct Peer {
     outbox: Outbox,
     /// The parts of a record that have arrived so far, joined.
     partial: Option<RecordPart>,
+    /// The editions that the neighbour last named for destinations that this node has since forgotten. The
+    /// neighbour names an edition only once in an epoch, and may not have forgotten the destination.
+    former_editions: BTreeMap<NodeId, Edition>,
 }
 
 impl Peer {
@@ -166,6 +169,7 @@ impl Peer {
             mended_until: Time(0),
             outbox: Outbox::new(),
             partial: None,
+            former_editions: BTreeMap::new(),
         }
     }
 
@@ -274,6 +278,9 @@ impl Routes {
         self.dests.resize(self.dests.len().max(slot + 1), Dest::new(id));
         self.dests[slot] = Dest { touched: self.dests[slot].touched, ..Dest::new(id) };
         self.heard.resize(self.dests.len() * self.peers.len(), Heard::NOTHING);
+        for (heard, peer) in self.heard[slot * self.peers.len()..].iter_mut().zip(&mut self.peers) {
+            heard.edition = peer.former_editions.remove(&id).unwrap_or(Edition::UNKNOWN);
+        }
         slot
     }
 
@@ -290,8 +297,12 @@ impl Routes {
             return;
         }
         for link in (0..self.peers.len()).map(|index| LinkId(index as u16)) {
-            *self.heard_mut(slot, link) = Heard::NOTHING;
-            self.peers[link.index()].outbox.forget(slot);
+            let edition = std::mem::replace(self.heard_mut(slot, link), Heard::NOTHING).edition;
+            let peer = &mut self.peers[link.index()];
+            if edition != Edition::UNKNOWN {
+                peer.former_editions.insert(self.dests[slot].id, edition);
+            }
+            peer.outbox.forget(slot);
         }
         self.slots[usize::from(self.dests[slot].id.0)] = 0;
         self.dests[slot] = Dest::new(VACANT);

@@ -96,13 +96,21 @@ impl Routes {
         }
     }
 
+    /// Sends the record to the neighbours that have asked for it. If it is already out of date, they are still
+    /// owed the next one.
     fn pass_record_on(&mut self, now: Time, slot: Slot) {
-        if std::mem::take(&mut self.dests[slot].record_wanted) {
-            for outbox in self.peers.iter_mut().map(|peer| &mut peer.outbox) {
-                if outbox.promised_records.remove(slot) {
-                    outbox.owed_records.insert(slot);
-                    outbox.expedite(now, Urgency::Answer);
-                }
+        let dest = &mut self.dests[slot];
+        if !dest.record_wanted {
+            return;
+        }
+        dest.record_wanted = !dest.has_current_record();
+        for outbox in self.peers.iter_mut().map(|peer| &mut peer.outbox) {
+            if outbox.promised_records.contains(slot) {
+                outbox.owed_records.insert(slot);
+                outbox.expedite(now, Urgency::Answer);
+            }
+            if !dest.record_wanted {
+                outbox.promised_records.remove(slot);
             }
         }
     }
@@ -129,15 +137,19 @@ impl Routes {
             *partial = Some(whole);
             return;
         }
+        // An answer that a newer edition has overtaken is taken too. Otherwise a record that changes more often
+        // than once in a round trip would never arrive.
         let asked = |&slot: &Slot| {
-            !self.dests[slot].has_current_record() && self.dests[slot].edition == whole.edition
+            let dest = &self.dests[slot];
+            let is_answer = dest.fetching.is_some_and(|(from, _)| from == link);
+            !dest.has_current_record() && (dest.edition == whole.edition || is_answer)
         };
         let Some(slot) = self.slot(whole.node).filter(asked) else { return };
         if !self.has_room_for(whole.prefixes.len()) {
             self.counters.nonsense += 1;
             return;
         }
-        self.dests[slot].fetching = None;
+        self.dests[slot].fetching.take_if(|(_, expected)| *expected == whole.edition);
         self.replace_record(
             slot,
             Some((whole.edition, Record { name: whole.name, prefixes: whole.prefixes, roles: whole.roles })),
