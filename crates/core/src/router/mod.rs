@@ -17,6 +17,7 @@ use rand_chacha::ChaCha8Rng;
 use self::detours::Traffic;
 use self::rotation::Rotation;
 use crate::census::CensusAgent;
+use crate::gate::Gate;
 use crate::link::{
     Allowances, Clock, Epoch, Grace, HostDelay, Link, MOST_PATIENCE, Messages, TICK, Uplinks, Written,
 };
@@ -52,7 +53,7 @@ pub struct Router {
     grace: Grace,
     host_delay: HostDelay,
     clock: Clock,
-    gate_closed_at: Time,
+    gate: Gate,
     /// When this node last found that it had not been running.
     stalled_at: Time,
     drained: bool,
@@ -106,7 +107,7 @@ impl Router {
             grace: Grace::new(now),
             host_delay: HostDelay::default(),
             clock: Clock::default(),
-            gate_closed_at: now,
+            gate: Gate::default(),
             stalled_at: Time(0),
             drained: false,
             leaving: None,
@@ -325,7 +326,7 @@ impl Router {
         let lasts = |other: &Epoch| other.began < woke || epoch.began >= woke;
         if !self.links.iter().flatten().any(|link| link.epoch.as_ref().is_some_and(lasts)) {
             self.link_ids().for_each(|other| self.end_epoch(now, other, DownReason::Paused));
-            self.gate_closed_at = now;
+            self.gate = Gate::default();
             if self.routes.table.transit {
                 self.routes.set_transit(now, false);
             }

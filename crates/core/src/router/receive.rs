@@ -25,6 +25,9 @@ impl Router {
         if let Some((greeting, hello)) = packet.greeting.zip(packet.hello) {
             self.greeted(now, id, &greeting, &hello, arrival.at);
         }
+        if self.is_gate_waiting() {
+            self.gate.hear(now, id, self.routes.table.port(id).is_some());
+        }
         let Some(link) = self.links.get_mut(id.index()).and_then(Option::as_mut) else { return };
         let Some(epoch) = link.epoch.as_mut().filter(|epoch| packet.tag == Some(epoch.port.inbound)) else {
             self.routes.counters.stale += u64::from(packet.greeting.is_none());

@@ -3,7 +3,6 @@
 use rand::RngExt;
 
 use super::Router;
-use crate::gate::{self, Progress};
 use crate::link::{Grace, HELLO_INTERVAL, LAST_RESORT, Link, MOST_PATIENCE, TICK};
 use crate::{Condition, DownReason, Event, LinkId, Meter, Metric, Span, Time};
 
@@ -51,7 +50,7 @@ impl Router {
         }
     }
 
-    fn is_gate_waiting(&self) -> bool {
+    pub(super) fn is_gate_waiting(&self) -> bool {
         !self.routes.table.transit && !self.routes.never_transit
     }
 
@@ -60,13 +59,11 @@ impl Router {
         if self.ignore_gate {
             return true;
         }
-        let progress =
-            self.links.iter().flatten().filter(|link| link.carrier).map(|link| match &link.epoch {
-                None => Progress::Unanswered,
-                Some(epoch) if epoch.synced => Progress::Synced,
-                Some(_) => Progress::Answered,
-            });
-        gate::may_open(now, self.gate_closed_at, progress)
+        let links = (0..).map(LinkId).zip(&self.links).filter_map(|(id, link)| {
+            let link = link.as_ref().filter(|link| link.carrier)?;
+            Some((id, link.epoch.as_ref().is_some_and(|epoch| epoch.synced)))
+        });
+        self.gate.may_open(now, links)
     }
 
     pub(super) fn notice_stall(&mut self, now: Time) {
@@ -92,7 +89,6 @@ impl Router {
         }
         if paused {
             self.grace = Grace::new(now);
-            self.gate_closed_at = now;
         }
     }
 

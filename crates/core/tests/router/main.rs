@@ -5,6 +5,7 @@ mod dice;
 mod directions;
 mod duplicates;
 mod errands;
+mod gate;
 mod links;
 mod net;
 mod nonsense;
