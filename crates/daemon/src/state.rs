@@ -39,6 +39,10 @@ pub struct State {
     pub returning: BTreeSet<IpNet>,
     /// The best way that the host has had to each network in `announce`.
     pub ways: BTreeMap<IpNet, Way>,
+    /// Those of them that have been the host's own addresses.
+    pub held: BTreeSet<IpNet>,
+    /// What `announce_table` lists, or has lost without the operator's word.
+    pub listed: BTreeSet<IpNet>,
     /// Which node has which of the connections that enter here for each anycast address.
     pub anycast: BTreeMap<IpAddr, SavedAnycast>,
     /// By peer, where each encrypted one last was.
@@ -70,7 +74,7 @@ pub struct KnownNode {
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Way {
-    /// By a wider route, to the gateway that the default route leads to.
+    /// By the gateway of the widest route around it, or only to single addresses in it.
     Upstream,
     Direct,
 }
@@ -207,6 +211,8 @@ mod tests {
             chosen: [("0.0.0.0/0".parse().unwrap(), 7)].into(),
             returning: ["10.1.0.0/24".parse().unwrap()].into(),
             ways: [("10.2.0.0/24".parse().unwrap(), Way::Direct)].into(),
+            held: ["10.2.0.0/24".parse().unwrap()].into(),
+            listed: ["10.3.0.0/24".parse().unwrap()].into(),
             paths: [("lon".into(), KnownPath { remote: "[fd00::1]:7".parse().unwrap(), local: None })].into(),
             peers: [("wg1".into(), KnownPeer { identities: vec!["interface wg1".into()], neighbour: None })].into(),
         };

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::net::IpAddr;
 
 use ipnet::IpNet;
-use neap_packet::is_default;
+use neap_packet::{PRIVATE, is_default};
 use netlink_packet_route::AddressFamily;
 
 use super::interfaces::Interfaces;
@@ -51,11 +51,19 @@ impl Exit {
         let behind = config.announce.iter().filter(|&&it| is_default(it)).chain(&config.announce_via_default);
         let mut holes: Vec<_> = behind.copied().chain(config.filter.holes()).collect();
         if table != TABLE {
-            holes
-                .extend(interfaces.networks(device).into_iter().chain(endpoints.iter().map(|&it| it.into())));
+            holes.extend(
+                interfaces.networks(device, &[]).into_iter().chain(endpoints.iter().map(|&it| it.into())),
+            );
         }
         holes.retain(|hole| defaults.iter().any(|default| default.contains(hole)));
-        let addresses = interfaces.addresses_outside(device).take(MAX_ADDRESSES).collect();
+        // An address of the overlay's is no less so for being on another interface too.
+        let is_inside = |&(address, on_loopback): &(IpAddr, bool)| {
+            let is_private = PRIVATE.iter().any(|it| it.contains(&address));
+            config.addresses.iter().any(|own| own.addr() == address)
+                || on_loopback && is_private && config.announce.contains(&address.into())
+        };
+        let outside = interfaces.addresses_outside(device).filter(|it| !is_inside(it));
+        let addresses = outside.map(|it| it.0).take(MAX_ADDRESSES).collect();
         Self { defaults, addresses, holes: holes.into_iter().map(|hole| (table, hole)).collect() }
     }
 

@@ -4,16 +4,17 @@
 //! networks is `unreachable` from before it is announced until after it is withdrawn, so the kernel refuses the
 //! very first packet after a failure. The host's own traffic never looks there.
 //!
-//! The holes in an [`Exit`]'s default route are kept with them.
+//! The holes in an [`Exit`]'s default route are kept with them. So are the routes that lead past a LAN's own route
+//! while that has no carrier: the kernel goes on using it, so only longer ones let the host reach the LAN by a standby.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 
 use ipnet::IpNet;
 use neap_core::{Span, Time};
 use neap_packet::is_default;
 use netlink_packet_route::RouteNetlinkMessage as Message;
-use netlink_packet_route::route::{RouteMessage, RouteType};
+use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteType};
 
 use super::exit::Exit;
 use super::netlink::Netlink;
@@ -35,6 +36,8 @@ pub struct Fence {
     /// Each with the time when it was last needed.
     wanted: BTreeMap<Place, (RouteType, Time)>,
     present: BTreeMap<Place, RouteType>,
+    /// The networks that the host reaches by the overlay in spite of a route of its own.
+    pub diverted: BTreeSet<IpNet>,
     failing: bool,
 }
 
@@ -51,7 +54,13 @@ impl Fence {
 
     /// Says what is needed now. Call it more often than [`LINGER`].
     pub fn want(&mut self, now: Time, config: &Config, networks: impl Iterator<Item = IpNet>, exit: &Exit) {
+        // Only refusals linger, and not even they where the operator has opened a way.
+        let is_open =
+            |it: &IpNet| config.announce_via_default.iter().any(|gap| !is_default(*gap) && gap.contains(it));
+        self.wanted.retain(|(_, prefix), (kind, _)| *kind == RouteType::Unreachable && !is_open(prefix));
         self.add(now, networks);
+        let halves = self.diverted.iter().flat_map(|it| it.subnets(it.prefix_len() + 1)).flatten();
+        self.wanted.extend(halves.map(|half| ((MAIN_TABLE, half), (RouteType::Unicast, now))));
         self.wanted.extend(exit.holes.iter().map(|&place| (place, (RouteType::Throw, now))));
         if !config.announce.is_empty()
             || !config.announce_via_default.is_empty()
@@ -86,10 +95,14 @@ impl Fence {
         Ok(())
     }
 
-    pub fn install(&mut self, netlink: &mut Netlink) -> io::Result<()> {
+    pub fn install(&mut self, netlink: &mut Netlink, device: u32) -> io::Result<()> {
         let wanted = self.wanted.iter().map(|(&place, &(kind, _))| (place, kind)).collect();
         let before = std::mem::replace(&mut self.present, wanted);
-        let request = |(&(table, prefix), &kind): (&Place, &RouteType)| route_to(table, prefix, kind, METRIC);
+        let request = |(&(table, prefix), &kind): (&Place, &RouteType)| {
+            let mut route = route_to(table, prefix, kind, METRIC);
+            route.attributes.extend((kind == RouteType::Unicast).then_some(RouteAttribute::Oif(device)));
+            route
+        };
         let new = self.present.iter().filter(|&(place, kind)| before.get(place) != Some(kind));
         let failure = netlink.change_all(new.map(request).map(Message::NewRoute))?;
         if let Some(error) = failure.filter(|_| !std::mem::replace(&mut self.failing, true)) {

@@ -21,6 +21,8 @@ use crate::sys;
 
 /// The interface group of our TUN device, by which a later run knows it under any name.
 const DEVICE_GROUP: u32 = 6327;
+/// The index of `lo`.
+const LOOPBACK: u32 = 1;
 /// Packets that the host may queue for the forwarding thread.
 const DEVICE_QUEUE: u32 = 2048;
 /// A device or an address that takes longer than this to come into use has been changed by someone else.
@@ -45,6 +47,7 @@ struct Entry {
     group: u32,
     is_tun: bool,
     mtu: u32,
+    up: bool,
     running: bool,
     /// Each address with its network, and whether it has passed duplicate detection.
     addresses: BTreeMap<(IpAddr, IpNet), bool>,
@@ -92,10 +95,12 @@ impl Interfaces {
         all.filter(|address| neap_packet::is_routable(address.addr().into())).collect()
     }
 
-    /// The routable addresses on every interface but one.
-    pub fn addresses_outside(&self, except: u32) -> impl Iterator<Item = IpAddr> {
+    /// The routable addresses on every interface but one, and whether each is on the loopback interface.
+    pub fn addresses_outside(&self, except: u32) -> impl Iterator<Item = (IpAddr, bool)> {
         let others = self.0.keys().filter(move |&&index| index != except);
-        others.flat_map(|&index| self.addresses(index)).map(|address| address.addr())
+        others.flat_map(|&index| {
+            self.addresses(index).into_iter().map(move |it| (it.addr(), index == LOOPBACK))
+        })
     }
 
     /// The networks on the interfaces that are down.
@@ -110,6 +115,7 @@ impl Interfaces {
         match message {
             Message::NewLink(link) if is_link(&link) => {
                 let entry = self.0.entry(link.header.index).or_default();
+                entry.up = link.header.flags.contains(LinkFlags::Up);
                 entry.running = link.header.flags.contains(LinkFlags::Up | LinkFlags::LowerUp);
                 entry.is_tun = link.header.link_layer_type == LinkLayerType::None;
                 for attribute in link.attributes {
@@ -171,12 +177,17 @@ impl Interfaces {
         self.0.iter().map(describe).collect()
     }
 
-    /// The routable addresses and networks on every interface but one.
-    pub fn networks(&self, except: u32) -> Vec<IpNet> {
+    /// The routable addresses and networks on every interface but one. The host has left the networks of one that is
+    /// down. Of one that only lacks its carrier, it has left those that overlap what it has `withdrawn`.
+    pub fn networks(&self, except: u32, withdrawn: &[IpNet]) -> Vec<IpNet> {
+        let is_withdrawn = |net: &IpNet| withdrawn.iter().any(|it| it.contains(net) || net.contains(it));
         let others = self.0.iter().filter(|(index, _)| **index != except);
-        let networks =
-            others.flat_map(|(_, entry)| entry.addresses.keys()).flat_map(|&(own, net)| [own.into(), net]);
+        let networks = others.flat_map(|(_, entry)| {
+            let is_there = move |net: &IpNet| entry.running || entry.up && !is_withdrawn(net);
+            entry.addresses.keys().flat_map(move |&(own, net)| [Some(own.into()), Some(net).filter(is_there)])
+        });
         networks
+            .flatten()
             .filter(|&network| neap_packet::is_routable(network))
             .collect::<BTreeSet<_>>()
             .into_iter()

@@ -7,10 +7,12 @@
 //! only changes to the mirrored routes disturb it.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::hash::{DefaultHasher, Hash, Hasher};
 use std::io;
 use std::net::IpAddr;
 
 use ipnet::IpNet;
+use neap_core::{Span, Time};
 use netlink_packet_route::route::{
     RouteAttribute, RouteFlags, RouteMessage, RouteNextHopAttribute, RouteType,
 };
@@ -18,8 +20,15 @@ use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
 
 use super::netlink::{Netlink, family};
 use super::route_message::{FAMILIES, PROTOCOL, address, metric, place};
+use crate::sys;
 
 pub const GROUPS: i32 = libc::RTMGRP_IPV4_ROUTE | libc::RTMGRP_IPV6_ROUTE;
+/// `RTNLGRP_NEXTHOP`. The IPv4 routes that use a next-hop object go with it, and have no notices of their own.
+pub const NEXT_HOP_GROUP: i32 = 1 << 31;
+const RTM_DELNEXTHOP: u16 = 105;
+pub const LOCAL_TABLE: u32 = libc::RT_TABLE_LOCAL as u32;
+/// The unit of a route's lifetime.
+const TICK: Span = Span::millis(10);
 
 /// A dump skips routes only where one of its datagrams ends, and only if one before them goes just then. A route that
 /// keeps coming and going does that to one dump in four at most, so to this many in a row once in months.
@@ -30,9 +39,11 @@ pub const GONE_AFTER_DUMPS: u8 = 12;
 pub struct Route {
     pub table: u32,
     pub prefix: IpNet,
-    metric: Option<u32>,
+    pub metric: Option<u32>,
     pub interface: Option<u32>,
     pub gateway: Option<IpAddr>,
+    /// A hash of all else that can tell two routes apart.
+    variant: u64,
 }
 
 struct Entry {
@@ -40,6 +51,8 @@ struct Entry {
     alive: bool,
     /// How many of the latest dumps lacked it.
     missed: u8,
+    expires: Time,
+    has_next_hop_object: bool,
 }
 
 #[derive(Default)]
@@ -50,24 +63,45 @@ impl Mirror {
         self.0.iter().map(|(route, entry)| (route, entry.alive))
     }
 
-    /// Whether the new route may have replaced a mirrored one, of which the kernel gives no other notice.
-    pub fn may_replace(&self, new: &RouteMessage) -> bool {
-        let Some((table, prefix)) = place(new) else { return false };
-        let first = Route { table, prefix, metric: metric(new), interface: None, gateway: None };
-        let from_there = self.0.range(first..).map(|(route, _)| route);
-        let mut rivals =
-            from_there.take_while(|&&it| Route { interface: None, gateway: None, ..it } == first);
-        rivals.any(|rival| !hops(new).contains(rival))
+    pub fn next_expiry(&self) -> Time {
+        self.0.values().map(|entry| entry.expires).min().unwrap_or(Time::NEVER)
+    }
+
+    /// Whether a mirrored route may have gone, of which the kernel gives no other notice than this.
+    pub fn is_put_in_doubt_by(&self, notice: &Message) -> bool {
+        match notice {
+            Message::NewRoute(new) => self.rivals(new).any(|rival| !hops(new, |_| true).contains(rival)),
+            Message::DelRoute(old) => {
+                self.rivals(old).next().is_some()
+                    && hops(old, |_| true).iter().any(|hop| !self.0.contains_key(hop))
+            }
+            Message::NewLink(link) | Message::DelLink(link) => {
+                self.0.keys().any(|route| route.interface.is_none_or(|index| index == link.header.index))
+            }
+            Message::Other(other) => {
+                other.message_type() == RTM_DELNEXTHOP && self.0.values().any(|it| it.has_next_hop_object)
+            }
+            _ => false,
+        }
+    }
+
+    /// The mirrored routes with the same table, prefix and metric.
+    fn rivals(&self, message: &RouteMessage) -> impl Iterator<Item = &Route> {
+        bare(message).into_iter().flat_map(|first| {
+            let from_there = self.0.range(first..).map(|(route, _)| route);
+            from_there
+                .take_while(move |&&it| Route { interface: None, gateway: None, variant: 0, ..it } == first)
+        })
     }
 
     /// Returns whether the notice was about a route that is `wanted`.
     pub fn notice(&mut self, notice: &Message, wanted: impl Fn(&Route) -> bool) -> bool {
         let (Message::NewRoute(message) | Message::DelRoute(message)) = notice else { return false };
-        let hops: Vec<_> = hops(message).into_iter().filter(wanted).collect();
+        let hops = hops(message, wanted);
         for &route in &hops {
-            match notice {
-                Message::NewRoute(_) => self.0.insert(route, Entry { alive: is_alive(message), missed: 0 }),
-                _ => self.0.remove(&route),
+            match entry(message).filter(|_| matches!(notice, Message::NewRoute(_))) {
+                Some(entry) => self.0.insert(route, entry),
+                None => self.0.remove(&route),
             };
         }
         !hops.is_empty()
@@ -92,7 +126,7 @@ impl Mirror {
                 if let Message::NewRoute(it) | Message::DelRoute(it) = &notice {
                     changed |= it.header.address_family == family
                         && place(it).is_some_and(|it| it.0 == table)
-                        && (family == AddressFamily::Inet6 || hops(it).iter().any(&wanted));
+                        && (family == AddressFamily::Inet6 || !hops(it, &wanted).is_empty());
                 }
             })?;
             stale.extend((changed || !whole || !heard_all).then_some((table, family)));
@@ -108,15 +142,47 @@ impl Mirror {
     }
 }
 
-fn is_alive(route: &RouteMessage) -> bool {
-    !route.header.flags.intersects(RouteFlags::LinkDown | RouteFlags::Dead)
+/// `None` if the route has run out. The kernel lists it until it collects it, which may take half a minute.
+fn entry(route: &RouteMessage) -> Option<Entry> {
+    let alive = !route.header.flags.intersects(RouteFlags::LinkDown | RouteFlags::Dead);
+    let mut entry = Entry { alive, missed: 0, expires: Time::NEVER, has_next_hop_object: false };
+    for attribute in &route.attributes {
+        match attribute {
+            RouteAttribute::CacheInfo(info) if info.expires != 0 => {
+                entry.expires = sys::now() + TICK * (u64::try_from(info.expires).ok()? + 3);
+            }
+            RouteAttribute::NhId(_) => entry.has_next_hop_object = true,
+            _ => {}
+        }
+    }
+    Some(entry)
 }
 
-fn hops(message: &RouteMessage) -> Vec<Route> {
+/// The route without its next hop.
+fn bare(message: &RouteMessage) -> Option<Route> {
+    let (table, prefix) = place(message)?;
+    Some(Route { table, prefix, metric: metric(message), interface: None, gateway: None, variant: 0 })
+}
+
+fn hops(message: &RouteMessage, wanted: impl Fn(&Route) -> bool) -> Vec<Route> {
+    let all = next_hops(message);
+    let mut hops: Vec<_> = all.iter().copied().filter(wanted).collect();
+    // IPv4 routes may share a next hop, and differ in their protocol, source, MTU or other hops. IPv6 routes may not.
+    if !hops.is_empty() && message.header.address_family == AddressFamily::Inet {
+        let (header, mut hasher) = (&message.header, DefaultHasher::new());
+        let fixed: Vec<_> =
+            message.attributes.iter().filter(|it| !matches!(it, RouteAttribute::MultiPath(_))).collect();
+        format!("{:?}", (header.protocol, header.scope, header.tos, fixed, all)).hash(&mut hasher);
+        hops.iter_mut().for_each(|hop| hop.variant = hasher.finish());
+    }
+    hops
+}
+
+fn next_hops(message: &RouteMessage) -> Vec<Route> {
     let leads_on = matches!(message.header.kind, RouteType::Unicast | RouteType::Local);
     let foreign = u8::from(message.header.protocol) != PROTOCOL;
-    let Some((table, prefix)) = place(message).filter(|_| leads_on && foreign) else { return Vec::new() };
-    let hop = |interface, gateway| Route { table, prefix, metric: metric(message), interface, gateway };
+    let Some(bare) = bare(message).filter(|_| leads_on && foreign) else { return Vec::new() };
+    let hop = |interface, gateway| Route { interface, gateway, ..bare };
     let mut single = hop(None, None);
     for attribute in &message.attributes {
         match attribute {

@@ -14,6 +14,7 @@ mod routes;
 mod rules;
 mod settings;
 mod subnets;
+mod ways;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
@@ -21,9 +22,11 @@ use std::os::fd::AsFd;
 use std::path::{Path, PathBuf};
 use std::sync::Arc;
 
+use ipnet::IpNet;
 use neap_core::{Span, Time};
-use neap_packet::Filter;
+use neap_packet::{Filter, is_default};
 use netlink_packet_route::RouteNetlinkMessage as Message;
+use netlink_packet_route::link::LinkFlags;
 use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::signal::{SigSet, Signal};
@@ -62,7 +65,7 @@ pub fn signals() -> SigSet {
 
 fn listen() -> std::io::Result<Netlink> {
     let interfaces = libc::RTMGRP_LINK | libc::RTMGRP_IPV4_IFADDR | libc::RTMGRP_IPV6_IFADDR;
-    Netlink::open(interfaces | mirror::GROUPS | rules::GROUPS)
+    Netlink::open(interfaces | mirror::GROUPS | mirror::NEXT_HOP_GROUP | rules::GROUPS)
 }
 
 pub struct KernelThread {
@@ -115,7 +118,7 @@ impl KernelThread {
         let store = Store::open(config.state_dir.as_deref(), config.id);
         store.with(|state| routes.recall(now, &state.guards));
         store.with(|state| state.guards = routes.guards().take(MAX_GUARDS).collect());
-        let subnets = Subnets::new(store.with(|state| state.ways.clone()));
+        let subnets = store.with(|state| Subnets::recall(now, state));
         let mut kernel_thread = Self {
             shared: Arc::new(Kernel::new(store, device, routes.lead_into_device())?),
             signals: SignalFd::with_flags(&signals(), SfdFlags::SFD_NONBLOCK | SfdFlags::SFD_CLOEXEC)?,
@@ -223,7 +226,25 @@ impl KernelThread {
                 self.route_neighbours(plane, true)?;
             }
             self.install_routes(now)?;
+            if self.fence.diverted != self.diverted() {
+                self.raise_fence(now)?;
+            }
         }
+    }
+
+    /// The parts of this node's networks that have no carrier here, and that another node serves.
+    fn diverted(&self) -> BTreeSet<IpNet> {
+        let is_routed = |network: &IpNet| {
+            let mut around = std::iter::successors(Some(*network), IpNet::supernet);
+            around.any(|it| !is_default(it) && self.shared.installed.lock().contains(&it))
+        };
+        self.subnets
+            .stranded
+            .iter()
+            .copied()
+            .filter(is_routed)
+            .filter(|_| self.config.table == MAIN_TABLE)
+            .collect()
     }
 
     fn needed_exit(&self, endpoints: &BTreeSet<IpAddr>) -> Exit {
@@ -273,15 +294,16 @@ impl KernelThread {
         self.raise_fence(now)?;
         self.routes.set_served(&self.subnets.served);
         self.shared.faults.lock().suspended = self.subnets.suspended();
-        self.shared.store.with(|state| state.ways.clone_from(&self.subnets.ways));
+        self.shared.store.with(|state| self.subnets.remember(state));
         self.shared.save();
         self.review_host();
         Ok(())
     }
 
     fn raise_fence(&mut self, now: Time) -> std::io::Result<()> {
+        self.fence.diverted = self.diverted();
         self.fence.want(now, &self.config, self.subnets.networks(), &self.exit);
-        self.fence.install(&mut self.requests)?;
+        self.fence.install(&mut self.requests, self.device)?;
         if self.fence.is_in_use() == self.rules.is_fenced() { Ok(()) } else { self.mend_rules(now) }
     }
 
@@ -296,14 +318,17 @@ impl KernelThread {
     /// namespace, and for IPv4 holds its one routing lock meanwhile. With hundreds of daemons on a machine that
     /// is most of a route's cost, so a daemon with a backlog stops listening, and looks now and then instead.
     fn follow_host(&mut self, now: Time, noticed: bool) -> std::io::Result<()> {
-        let mut host_changed = false;
+        let (mut host_changed, was_deaf) = (false, self.notices.is_none());
         let complete = match &mut self.notices {
             Some(notices) if noticed => notices.notices(|notice| {
                 self.subnets.notice(&notice);
                 if matches!(notice, Message::NewRule(_) | Message::DelRule(_)) {
                     self.rules.invalidate();
                 }
-                if self.routes.is_removed_by(&notice) || self.fence.is_removed_by(&notice) {
+                // The device loses its IPv4 routes in silence, however soon it is up again.
+                let is_down = matches!(&notice, Message::NewLink(link)
+                    if link.header.index == self.device && !link.header.flags.contains(LinkFlags::Up));
+                if is_down || self.routes.is_removed_by(&notice) || self.fence.is_removed_by(&notice) {
                     self.next_audit = self.next_audit.min(now + MEND_AFTER);
                 }
                 // One that was put back may have gone again already.
@@ -318,6 +343,9 @@ impl KernelThread {
         };
         if noticed && !complete {
             self.next_audit = self.next_audit.min(now + LOOK_EVERY);
+        }
+        if was_deaf && self.notices.is_some() {
+            self.next_audit = now;
         }
         let complete = complete && now < self.next_look;
         if !complete {
@@ -384,7 +412,8 @@ impl KernelThread {
             self.next_audit = Time(0);
         }
 
-        let filter = Filter { attached: self.interfaces.networks(self.device), ..self.config.filter.clone() };
+        let attached = self.interfaces.networks(self.device, &self.subnets.suspended());
+        let filter = Filter { attached, ..self.config.filter.clone() };
         let host = Host {
             config: self.config.clone(),
             record: self.subnets.record(&self.config),

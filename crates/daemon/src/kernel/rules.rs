@@ -1,9 +1,12 @@
-//! Our policy rules. They stand last before the main table's own, and so only decide what would otherwise take the
+//! Our policy rules. Nearly all stand last before the main table's own, and so only decide what would otherwise take the
 //! default route.
 //!
 //! Some lead what comes out of the overlay to the [`fence`], and some lead to an [`exit`]. The others stand in for an operator's rule that looks
 //! in `table`, in case it is deleted. That rule itself is never put back, as deleting it is how a host goes back to
 //! another daemon's routes.
+//!
+//! The rest stand just before that rule. What another daemon's routes send through this host on a peer's interface
+//! must go on by those routes, since the overlay would drop it for a source that this node does not speak for.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -17,6 +20,7 @@ use netlink_packet_route::{AddressFamily, IpProtocol, RouteNetlinkMessage as Mes
 
 use super::exit::{self, Exit};
 use super::fence;
+use super::mirror::LOCAL_TABLE;
 use super::netlink::Netlink;
 use super::route_message::{FAMILIES, PROTOCOL};
 use crate::config::{Config, MAIN_TABLE};
@@ -31,6 +35,8 @@ const MAX_STAND_INS: usize = 256;
 
 #[derive(Clone, Debug, Default, PartialEq)]
 struct Rule {
+    /// Its priority, if that is not [`PRIORITY`].
+    early: Option<u32>,
     table: u32,
     from_device: Option<String>,
     from: Option<IpAddr>,
@@ -51,6 +57,7 @@ struct Found {
     ours: bool,
     /// It looks at more than the destination.
     selective: bool,
+    single_source: bool,
 }
 
 #[derive(Default)]
@@ -101,30 +108,26 @@ impl Rules {
     ) -> io::Result<()> {
         (self.stale, self.fenced) = (false, fenced);
         for (family, state) in FAMILIES.into_iter().zip(&mut self.families) {
-            let mut request = RuleMessage::default();
-            request.header.family = family;
-            let mut found = Vec::new();
-            netlink.dump(Message::GetRule(request), |message| {
-                if let Message::NewRule(rule) = message {
-                    found.extend((rule.header.family == family).then(|| read(&rule)));
-                }
-            })?;
+            let found = dump(netlink, family)?;
             if config.table != MAIN_TABLE {
                 state.follow(family, config.table, &found);
             }
-            let wanted = state.wanted(family, config, fenced, exit);
+            let wanted = [passages(config, &found), state.wanted(family, config, fenced, exit)].concat();
             let ours: Vec<_> = found.iter().filter(|it| it.ours).map(|it| &it.rule).collect();
             if ours.len() < std::mem::replace(&mut state.installed, wanted.len()) {
                 self.next_mend = now + MEND_EVERY;
             }
+            let early = found.iter().filter(|it| it.ours && it.priority != PRIORITY);
             let last = found.iter().filter(|it| it.priority == PRIORITY).skip_while(|it| !it.ours);
-            if last.map(|it| it.ours.then_some(&it.rule)).eq(wanted.iter().map(Some)) {
+            if early.chain(last).map(|it| it.ours.then_some(&it.rule)).eq(wanted.iter().map(Some)) {
                 continue;
             }
-            // The new ones go behind the old, and a deletion takes the first that fits, so there is no gap.
+            // The new ones go behind the old, which then go from the last to the first. So at each moment a packet is
+            // treated as by all the old or all the new. A deletion takes the first rule that has all that it names, so
+            // no rule may stand behind one that only adds a condition to it.
             let failure =
                 netlink.change_all(wanted.iter().map(|rule| Message::NewRule(write(family, rule))))?;
-            netlink.change_all(ours.into_iter().map(|rule| Message::DelRule(write(family, rule))))?;
+            netlink.change_all(ours.into_iter().rev().map(|rule| Message::DelRule(write(family, rule))))?;
             let failure = failure.filter(|error| {
                 family == AddressFamily::Inet || error.raw_os_error() != Some(libc::EAFNOSUPPORT)
             });
@@ -160,19 +163,20 @@ impl Family {
     fn wanted(&self, family: AddressFamily, config: &Config, fenced: bool, exit: &Exit) -> Vec<Rule> {
         let mut rules = Vec::new();
         let specific = |table| Rule { table, specific: true, ..Rule::default() };
+        let has_exit = exit.serves(family) && config.table == MAIN_TABLE;
+        let is_for_all = has_exit || !self.stand_ins.is_empty();
+        rules.extend(is_for_all.then(|| specific(MAIN_TABLE)));
         if fenced {
             let listed = config.announce_table.filter(|&table| table != MAIN_TABLE);
-            rules.extend(std::iter::once(MAIN_TABLE).chain(listed).map(specific));
-            rules.push(Rule { table: fence::TABLE, ..Rule::default() });
-            rules.iter_mut().for_each(|rule| rule.from_device = Some(config.device.clone()));
+            let tables = (!is_for_all).then_some(MAIN_TABLE).into_iter().chain(listed).map(specific);
+            let inbound = tables.chain([Rule { table: fence::TABLE, ..Rule::default() }]);
+            rules.extend(inbound.map(|rule| Rule { from_device: Some(config.device.clone()), ..rule }));
         }
         if !self.stand_ins.is_empty() {
-            rules.push(specific(MAIN_TABLE));
             let stand_in = Rule { table: config.table, specific: !exit.serves(family), ..Rule::default() };
             rules.extend(self.stand_ins.iter().map(|&to| Rule { to, ..stand_in.clone() }));
         }
-        if exit.serves(family) && config.table == MAIN_TABLE {
-            rules.push(specific(MAIN_TABLE));
+        if has_exit {
             // When IPv6 meets a guard, it picks any of the host's addresses as the source and tries again.
             let answers =
                 Rule { table: MAIN_TABLE, accepted: family == AddressFamily::Inet6, ..Rule::default() };
@@ -181,6 +185,50 @@ impl Family {
         }
         rules
     }
+}
+
+/// The rules that let what arrives on a peer's interface try the host's other tables before `table`.
+fn passages(config: &Config, found: &[Found]) -> Vec<Rule> {
+    let plain = found.iter().filter(|it| !it.ours && !it.selective && it.rule.table != 0);
+    let mut behind = plain.skip_while(|it| it.rule.table != config.table);
+    let first = behind.next().filter(|it| config.table != MAIN_TABLE && it.priority <= PRIORITY);
+    let Some(early) = first.and_then(|it| it.priority.checked_sub(1)) else { return Vec::new() };
+    let mut lookups = Vec::new();
+    for Found { rule, .. } in behind.filter(|it| it.rule.table != config.table && it.priority <= PRIORITY + 1)
+    {
+        if !lookups.iter().any(|it: &Rule| it.table == rule.table) && rule.to.is_none() {
+            lookups.push(Rule { early: Some(early), table: rule.table, specific: true, ..Rule::default() });
+        }
+    }
+    let tunnels = config.peers.iter().filter_map(|peer| peer.interface());
+    let from = |name: &str, rule: &Rule| Rule { from_device: Some(name.to_owned()), ..rule.clone() };
+    tunnels.flat_map(|name| lookups.iter().map(move |rule| from(name, rule))).collect()
+}
+
+/// The tables in which the host may look for what comes out of the overlay.
+pub fn tables(netlink: &mut Netlink, config: &Config) -> io::Result<BTreeSet<u32>> {
+    let mut tables = BTreeSet::from([MAIN_TABLE]);
+    for family in FAMILIES {
+        let applies = |it: &Found| {
+            let Rule { table, ref from_device, to, specific, .. } = it.rule;
+            let is_lookup = !it.ours && !specific && to.is_none() && table != 0 && table != LOCAL_TABLE;
+            // A rule for one source is how a host sends from one of its own addresses.
+            is_lookup && !it.single_source && from_device.as_ref().is_none_or(|it| *it == config.device)
+        };
+        tables.extend(dump(netlink, family)?.into_iter().filter(applies).map(|it| it.rule.table));
+    }
+    Ok(tables)
+}
+
+fn dump(netlink: &mut Netlink, family: AddressFamily) -> io::Result<Vec<Found>> {
+    let (mut request, mut found) = (RuleMessage::default(), Vec::new());
+    request.header.family = family;
+    netlink.dump(Message::GetRule(request), |message| {
+        if let Message::NewRule(rule) = message {
+            found.extend((rule.header.family == family).then(|| read(&rule)));
+        }
+    })?;
+    Ok(found)
 }
 
 fn read(message: &RuleMessage) -> Found {
@@ -203,7 +251,9 @@ fn read(message: &RuleMessage) -> Found {
             _ => found.selective = true,
         }
     }
-    found.ours &= found.priority == PRIORITY;
+    found.single_source = found.rule.from.is_some_and(|it| IpNet::from(it).prefix_len() == header.src_len);
+    found.rule.early = Some(found.priority).filter(|&it| it != PRIORITY);
+    found.ours &= found.rule.early.is_none() || found.rule.from_device.is_some() && found.rule.specific;
     found
 }
 
@@ -215,7 +265,7 @@ fn write(family: AddressFamily, rule: &Rule) -> RuleMessage {
     message.header.flags.set(RuleFlags::Invert, rule.unmarked);
     let default = longest_default(family == AddressFamily::Inet).into();
     let attributes = [
-        Some(RuleAttribute::Priority(PRIORITY)),
+        Some(RuleAttribute::Priority(rule.early.unwrap_or(PRIORITY))),
         Some(RuleAttribute::Protocol(PROTOCOL.into())),
         Some(RuleAttribute::Table(rule.table)),
         rule.from_device.clone().map(RuleAttribute::IifName),

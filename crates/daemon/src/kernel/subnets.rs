@@ -1,7 +1,7 @@
 //! The networks behind this node, and whether the host still has a way to each.
 //!
-//! One in `announce` is suspended while the host's way to it is worse than it has been. One that never had a way
-//! is announced all the same, as the host may translate its addresses. `announce_table` lists more.
+//! One in `announce` is suspended while the host has lost its [way](super::ways) there. `announce_table` lists more.
+//! The kernel's tables are read every few seconds, and its notices only make that sooner.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
@@ -12,35 +12,43 @@ use neap_packet::{Filter, is_default};
 use netlink_packet_route::RouteNetlinkMessage as Message;
 
 use super::interfaces::Interfaces;
-use super::mirror::{GONE_AFTER_DUMPS, Mirror, Route};
-use super::netlink::Netlink;
+use super::mirror::{GONE_AFTER_DUMPS, LOCAL_TABLE, Mirror, Route};
+use super::netlink::{Netlink, family};
+use super::rules;
+use super::ways::{Found, Ways};
 use crate::config::{Config, MAIN_TABLE};
-use crate::state::Way;
+use crate::state::State;
 use crate::sys;
 
-const LOCAL_TABLE: u32 = libc::RT_TABLE_LOCAL as u32;
 /// Every change goes to every node, so a table that churns is reviewed no more often than this.
 const REVIEW_EVERY: Span = Span::secs(1);
 /// The kernel gives a table only whole, and it may hold all the Internet's routes. So a read is followed by a rest of
 /// this many times the processor time that it took.
 const REST_PER_READ: u64 = 30;
+/// The tables are read this often even if no notice asks for it.
+const CHECK_EVERY: Span = Span::secs(5);
+/// But such a read waits for this many times the processor time that the last one took.
+const REST_PER_CHECK: u64 = 300;
 /// A network from `announce_table` whose interface has been down or gone for this long has left the overlay.
 const LAPSE: Span = Span::secs(24 * 3600);
 
 /// Which of the host's routes matter.
 #[derive(Default, PartialEq)]
 struct Scope {
-    /// Those of `announce` that need a way.
+    /// Those of `announce` that need a way, but for the default routes.
     announce: BTreeSet<IpNet>,
+    /// The default routes in `announce`, and the tables in which the host may have its own.
+    exits: Vec<IpNet>,
+    exit_tables: BTreeSet<u32>,
     announce_table: Option<u32>,
-    /// What this node would refuse from others, the default route above all, it does not offer them from that table.
+    /// What this node would refuse from others, it does not offer them from that table.
     filter: Filter,
 }
 
 impl Scope {
     fn tables(&self) -> BTreeSet<u32> {
         let usual = [MAIN_TABLE, LOCAL_TABLE].into_iter().filter(|_| !self.announce.is_empty());
-        usual.chain(self.announce_table).collect()
+        usual.chain(self.announce_table).chain(self.exit_tables.iter().copied()).collect()
     }
 
     fn inside(&self, prefix: IpNet) -> impl Iterator<Item = IpNet> {
@@ -55,33 +63,43 @@ impl Scope {
     /// The networks that the route leads to, or to a part of. The host's own address is no way to its LAN.
     fn reached_by(&self, route: &Route) -> Vec<IpNet> {
         match route.table {
+            table if is_default(route.prefix) => {
+                let exits = self.exits.iter().filter(|_| self.exit_tables.contains(&table));
+                exits.copied().filter(|&it| family(it) == family(route.prefix)).collect()
+            }
             MAIN_TABLE => self.overlapping(route.prefix).collect(),
             LOCAL_TABLE => self.inside(route.prefix).collect(),
             _ => Vec::new(),
         }
     }
 
+    /// A host is an exit node only if `announce` says so.
     fn lists(&self, route: &Route) -> bool {
-        Some(route.table) == self.announce_table && self.filter.check(route.prefix).is_ok()
+        Some(route.table) == self.announce_table
+            && !is_default(route.prefix)
+            && self.filter.check(route.prefix).is_ok()
     }
 
     fn has(&self, route: &Route) -> bool {
-        self.lists(route) || !self.reached_by(route).is_empty()
+        self.lists(route) || is_main_default(route) || !self.reached_by(route).is_empty()
     }
+}
+
+fn is_main_default(route: &Route) -> bool {
+    route.table == MAIN_TABLE && is_default(route.prefix)
 }
 
 #[derive(Default)]
 pub struct Subnets {
     scope: Scope,
     mirror: Mirror,
-    /// The best way that the host has had to each network in `announce`.
-    pub ways: BTreeMap<IpNet, Way>,
-    suspended: BTreeSet<IpNet>,
-    wayless: BTreeSet<IpNet>,
+    ways: Ways,
     /// What is announced from the table, and the interface that leads there.
     listed: BTreeMap<IpNet, Option<u32>>,
-    /// What has left the table with its interface, and when.
-    lapsed: BTreeMap<IpNet, (u32, Time)>,
+    /// What has left the table without the operator's word, and when.
+    lapsed: BTreeMap<IpNet, Time>,
+    /// The parts of suspended networks for which the kernel still uses a route that has no carrier.
+    pub stranded: BTreeSet<IpNet>,
     /// The parts of the announced networks that the host has a way to.
     pub served: BTreeSet<IpNet>,
     /// The interfaces that the working routes lead to.
@@ -95,26 +113,30 @@ pub struct Subnets {
     /// How many more reads may follow those, if the table does not stand still for them.
     retries: u8,
     next_read: Time,
+    next_check: Time,
     overfull: bool,
 }
 
 impl Subnets {
-    pub fn new(ways: BTreeMap<IpNet, Way>) -> Self {
-        Self { ways, ..Self::default() }
+    /// What the last run found in the table has lapsed until it is found again, as the host may still be starting.
+    pub fn recall(now: Time, state: &State) -> Self {
+        let lapsed = state.listed.iter().map(|&prefix| (prefix, now)).collect();
+        Self { ways: Ways::recall(state), lapsed, ..Self::default() }
+    }
+
+    pub fn remember(&self, state: &mut State) {
+        self.ways.remember(state);
+        state.listed = self.listed.keys().chain(self.lapsed.keys()).copied().collect();
     }
 
     pub fn notice(&mut self, notice: &Message) {
         let is_in_doubt = match notice {
-            Message::NewRoute(route) => self.mirror.may_replace(route),
-            Message::NewLink(link) | Message::DelLink(link) => {
-                self.mirror.routes().any(|(route, _)| route.interface == Some(link.header.index))
-            }
             Message::DelAddress(address) => {
                 self.stripped.extend(self.scope.announce_table.map(|_| address.header.index));
                 // It may have been the source of a route on any interface.
                 true
             }
-            _ => false,
+            _ => self.mirror.is_put_in_doubt_by(notice),
         };
         if is_in_doubt {
             self.invalidate();
@@ -123,7 +145,8 @@ impl Subnets {
             Message::NewRoute(_) | Message::DelRoute(_) => {
                 self.mirror.notice(notice, |route| self.scope.has(route))
             }
-            Message::NewRule(_) | Message::DelRule(_) => false,
+            Message::NewRule(_) | Message::DelRule(_) => !self.scope.exits.is_empty(),
+            Message::Other(_) => false,
             _ => !self.scope.tables().is_empty(),
         };
     }
@@ -141,15 +164,21 @@ impl Subnets {
         if !self.relied_on.iter().all(|&index| interfaces.is_running(index)) {
             return Time(0);
         }
-        let lapses = self.lapsed.values().map(|&(_, since)| since + LAPSE);
-        let read = (self.reads_due > 0).then_some(self.next_read.max(self.next_review));
-        lapses.chain(read).chain(self.changed.then_some(self.next_review)).min().unwrap_or(Time::NEVER)
+        let lapses = self.lapsed.values().map(|&since| since + LAPSE);
+        let read = if self.reads_due > 0 { Time(0) } else { self.next_check };
+        let read = read.max(self.next_read).max(self.next_review);
+        lapses.chain(self.changed.then_some(self.next_review)).fold(read, Time::min)
     }
 
     fn read(&mut self, now: Time, netlink: &mut Netlink) -> io::Result<()> {
         let before = sys::thread_time();
         let settled = self.mirror.read(netlink, &self.scope.tables(), |route| self.scope.has(route))?;
-        self.next_read = now + (sys::thread_time() - before) * REST_PER_READ;
+        let spent = sys::thread_time() - before;
+        self.next_read = now + spent * REST_PER_READ;
+        self.next_check = match self.scope.tables().is_empty() {
+            true => Time::NEVER,
+            false => now + CHECK_EVERY.max(spent * REST_PER_CHECK),
+        };
         if settled || self.reads_due > 1 || self.retries == 0 {
             self.reads_due -= 1;
         } else {
@@ -168,22 +197,31 @@ impl Subnets {
     ) -> io::Result<()> {
         let exempt = |it: &IpNet| {
             let is_own = config.addresses.iter().any(|own| *it == own.addr().into());
-            is_default(*it) || is_own || config.announce_via_default.contains(it)
+            is_own || config.announce_via_default.contains(it)
         };
-        let announce = config.announce.iter().copied().filter(|it| !exempt(it)).collect();
-        let filter = config.announce_table.map(|_| config.filter.clone()).unwrap_or_default();
-        let scope = Scope { announce, announce_table: config.announce_table, filter };
+        let (exits, announce): (Vec<_>, Vec<_>) =
+            config.announce.iter().filter(|it| !exempt(it)).partition(|&&it| is_default(it));
+        let scope = Scope {
+            announce: announce.into_iter().collect(),
+            exit_tables: if exits.is_empty() { BTreeSet::new() } else { rules::tables(netlink, config)? },
+            exits,
+            announce_table: config.announce_table,
+            filter: config.announce_table.map(|_| config.filter.clone()).unwrap_or_default(),
+        };
         if scope != self.scope {
             (self.scope, self.next_read) = (scope, now);
             (self.reads_due, self.retries) = (self.reads_due.max(1), GONE_AFTER_DUMPS);
         }
+        self.reads_due = self.reads_due.max((now >= self.next_check).into());
         if self.reads_due > 0 && now >= self.next_read {
             self.read(now, netlink)?;
         }
+        // A router may renew a route without notice, so one that runs out is asked for again.
+        self.next_check = self.next_check.min(self.mirror.next_expiry());
         (self.changed, self.next_review) = (false, now + REVIEW_EVERY);
 
         // Another daemon may copy our routes into a table, and announcing those would draw traffic into a hole.
-        let place = |route: &Route| (route.table, route.prefix);
+        let place = |route: &Route| (route.table, route.prefix, route.metric);
         let copies = self.mirror.routes().filter(|it| it.0.interface == Some(device));
         let copies: BTreeSet<_> = copies.map(|it| place(it.0)).collect();
         let routes = self.mirror.routes().filter(|it| !copies.contains(&place(it.0)));
@@ -193,6 +231,7 @@ impl Subnets {
         self.served = config.announce_via_default.iter().copied().filter(|&it| !is_default(it)).collect();
         self.review_announce(&routes, interfaces);
         self.review_table(now, &routes, config, interfaces);
+        self.find_stranded(&routes);
         if self.reads_due == 0 {
             self.stripped.clear();
         }
@@ -200,57 +239,29 @@ impl Subnets {
     }
 
     fn review_announce(&mut self, routes: &[(Route, bool)], interfaces: &Interfaces) {
-        let (defaults, routes): (Vec<_>, Vec<_>) = routes.iter().partition(|it| is_default(it.0.prefix));
-        let is_upstream = |route: &Route| {
-            let same =
-                |it: &&(Route, bool)| (it.0.interface, it.0.gateway) == (route.interface, route.gateway);
-            route.gateway.is_some() && defaults.iter().any(same)
-        };
-        let raise = |ways: &mut BTreeMap<_, Way>, network, way: Way| {
-            ways.entry(network).and_modify(|best| *best = way.max(*best)).or_insert(way);
-        };
-        self.ways.retain(|network, _| self.scope.announce.contains(network));
+        let all = self.scope.announce.iter().chain(&self.scope.exits);
+        let mut networks: BTreeMap<_, _> = all.map(|&network| (network, Found::default())).collect();
         for network in interfaces.dead_networks().flat_map(|it| self.scope.overlapping(it)) {
-            raise(&mut self.ways, network, Way::Direct);
+            networks.entry(network).or_default().on_dead_interface = true;
         }
-        let mut present = BTreeMap::new();
-        for (route, alive) in routes {
-            for network in self.scope.reached_by(route) {
-                let is_wider = route.prefix.prefix_len() < network.prefix_len();
-                let way = if is_wider && is_upstream(route) { Way::Upstream } else { Way::Direct };
-                raise(&mut self.ways, network, way);
-                if *alive {
-                    raise(&mut present, network, way);
-                    self.served.extend((way == Way::Direct).then_some(if is_wider {
-                        network
-                    } else {
-                        route.prefix
-                    }));
-                }
+        for route in routes {
+            for network in self.scope.reached_by(&route.0) {
+                networks.entry(network).or_default().routes.push(*route);
             }
         }
+        let defaults: Vec<_> = routes.iter().map(|it| it.0).filter(is_main_default).collect();
+        self.served.extend(self.ways.review(&networks, &defaults));
+    }
 
-        let announce = self.scope.announce.iter().copied();
-        let suspended: BTreeSet<_> =
-            announce.clone().filter(|it| present.get(it) < self.ways.get(it)).collect();
-        let wayless: BTreeSet<_> = announce.filter(|it| !self.ways.contains_key(it)).collect();
-        let remedy = "if that is where it lies, add a route to it, or move it to `announce_via_default`";
-        if let Some(lost) = some(suspended.difference(&self.suspended)) {
-            tracing::warn!(
-                "announce: withdrawing {lost}, as the host has lost its way there. The default route does not count; {remedy}"
-            );
+    fn find_stranded(&mut self, routes: &[(Route, bool)]) {
+        self.stranded.clear();
+        for (route, _) in routes.iter().filter(|(route, alive)| !alive && !is_default(route.prefix)) {
+            let networks = self.scope.reached_by(route).into_iter().filter(|_| route.table == MAIN_TABLE);
+            let lost = networks.filter(|it| self.ways.suspended.contains(it) && it.contains(&route.prefix));
+            if lost.count() > 0 || self.lapsed.contains_key(&route.prefix) {
+                self.stranded.insert(route.prefix);
+            }
         }
-        if let Some(found) =
-            some(self.suspended.iter().filter(|it| present.contains_key(it) && !suspended.contains(it)))
-        {
-            tracing::info!("announce: the host has a way to {found} again");
-        }
-        if let Some(new) = some(wayless.difference(&self.wayless)) {
-            tracing::warn!(
-                "announce: the host has no route to {new}, and traffic from the overlay never takes the default route; {remedy}"
-            );
-        }
-        (self.suspended, self.wayless) = (suspended, wayless);
     }
 
     fn review_table(
@@ -278,42 +289,39 @@ impl Subnets {
             );
         }
         self.overfull = overfull;
-        self.served.extend(self.listed.keys().filter(|&&it| !is_default(it)));
+        self.served.extend(self.listed.keys());
 
         let gone: Vec<_> = before.iter().filter(|it| !self.listed.contains_key(it.0)).collect();
         let new = self.listed.len() + gone.len() - before.len();
         if new + gone.len() > 0 {
             tracing::info!("announce_table {table}: announcing {new} more, withdrawing {}", gone.len());
         }
-        let with_interface = gone.into_iter().filter_map(|(&prefix, &index)| Some((prefix, (index?, now))));
-        let with_interface = with_interface
-            .filter(|(_, (index, _))| !interfaces.is_running(*index) || self.stripped.contains(index));
-        self.lapsed.extend(with_interface.take(MAX_PREFIXES - self.lapsed.len()));
-        self.lapsed.retain(|prefix, (_, since)| !self.listed.contains_key(prefix) && now - *since < LAPSE);
+        let went_with = |index| !interfaces.is_running(index) || self.stripped.contains(&index);
+        let with_interface = gone.into_iter().filter(|it| it.1.is_some_and(went_with)).map(|it| *it.0);
+        let dead = routes.iter().filter(|(route, alive)| self.scope.lists(route) && !alive);
+        self.lapsed.extend(with_interface.chain(dead.map(|it| it.0.prefix)).map(|prefix| (prefix, now)));
+        self.lapsed.retain(|prefix, since| {
+            let is_announced = self.listed.contains_key(prefix) || configured.contains(prefix);
+            !is_announced && !is_default(*prefix) && now - *since < LAPSE
+        });
+        let mut by_age: Vec<_> = self.lapsed.iter().map(|(&prefix, &since)| (since, prefix)).collect();
+        by_age.sort_unstable();
+        by_age.iter().rev().skip(MAX_PREFIXES).for_each(|(_, prefix)| _ = self.lapsed.remove(prefix));
     }
 
     /// Every network that the node announces or has suspended, but for those behind the default route.
     pub fn networks(&self) -> impl Iterator<Item = IpNet> {
-        self.scope.announce.iter().chain(self.listed.keys()).copied().filter(|&it| !is_default(it))
+        self.scope.announce.iter().chain(self.listed.keys()).copied()
     }
 
     pub fn suspended(&self) -> Vec<IpNet> {
-        self.suspended.iter().chain(self.lapsed.keys()).copied().collect()
+        self.ways.suspended.iter().chain(self.lapsed.keys()).copied().collect()
     }
 
     /// What the node announces. `config` is that of the last refresh.
     pub fn record(&self, config: &Config) -> Record {
         let networks =
-            config.announce.iter().filter(|it| !self.suspended.contains(it)).chain(self.listed.keys());
+            config.announce.iter().filter(|it| !self.ways.suspended.contains(it)).chain(self.listed.keys());
         config.record_with(networks.copied(), !self.suspended().is_empty())
     }
-}
-
-/// The first of some networks and the number of the rest, for the log.
-fn some<'a>(mut networks: impl Iterator<Item = &'a IpNet>) -> Option<String> {
-    let first = networks.next()?;
-    Some(match networks.count() {
-        0 => first.to_string(),
-        rest => format!("{first} and {rest} more"),
-    })
 }

@@ -6,7 +6,7 @@ use crate::{World, together};
 
 const ANY: &str = "['0.0.0.0/0', '::/0']";
 /// Servers on the Internet.
-const SERVERS: [&str; 2] = ["20.0.0.1", "2a00::1"];
+pub const SERVERS: [&str; 2] = ["20.0.0.1", "2a00::1"];
 
 pub fn network(client: &str, endpoint: &str) -> World {
     let mut world = World::new(3, &[]);
@@ -54,7 +54,7 @@ pub fn network(client: &str, endpoint: &str) -> World {
 }
 
 impl World {
-    fn browses_by_the_exit(&self) {
+    pub fn browses_by_the_exit(&self) {
         for server in SERVERS {
             self.until("it is routed", || self.way(1, server) == "overlay");
             self.until("it answers", || self.attempt(1, &format!("ping -c1 -W1 {server}")).is_ok());
@@ -62,7 +62,7 @@ impl World {
         assert_eq!(self.counted(2), [0, 0, 0]);
     }
 
-    fn cannot_browse(&self) {
+    pub fn cannot_browse(&self) {
         self.until("the exit is refused", || SERVERS.iter().all(|it| self.way(1, it) == "refused"));
         for server in SERVERS {
             let attempts = format!(
@@ -162,4 +162,47 @@ fn an_exit_is_not_sent_what_is_meant_for_a_network_of_the_overlays() {
     assert!(
         world.try_neap(1, "why 10.60.0.9").unwrap_err().contains("node3 has lost its way to 10.60.0.0/24")
     );
+}
+
+#[test]
+fn an_address_of_the_overlay_takes_the_exit_even_if_it_is_on_another_interface_too() {
+    let _together = together();
+    let world = network("announce = ['10.53.0.53']", "30.0.3.9");
+    world.run(
+        1,
+        "for it in 10.9.0.1 fd00:9::1 10.53.0.53 10.54.0.1 fd54::1; do ip address add $it dev lo; done",
+    );
+    world.until("the rules are written", || world.run(1, "ip -6 rule").contains("fd54::1"));
+    let way = |to: &str, from: &str| world.way(1, &format!("{to} from {from} ipproto tcp sport 22"));
+    assert_eq!(way(SERVERS[0], "10.54.0.1"), "default");
+    assert_eq!([way(SERVERS[0], "10.9.0.1"), way(SERVERS[1], "fd00:9::1")], ["overlay"; 2]);
+    assert_eq!(way(SERVERS[0], "10.53.0.53"), "overlay");
+}
+
+/// Replays the kernel's notices, so that every state of the rules is seen, however short.
+#[test]
+fn the_main_table_stays_first_while_the_rules_are_rewritten() {
+    let _together = together();
+    let world = network("announce = ['30.0.1.0/24']", "30.0.3.9");
+    world.browses_by_the_exit();
+    let list = || world.run(1, "ip rule list priority 32765");
+    let _watch = world.spawn(1, &format!("exec ip -4 monitor rule >{:?}", world.path(1, "rules")));
+    world.until("it watches", || {
+        world.run(1, "ip rule add priority 5 lookup 5 && ip rule delete priority 5");
+        !world.read(1, "rules").is_empty()
+    });
+    let mut rules: Vec<_> = list().lines().map(|it| it.trim().to_owned()).collect();
+    let before = rules.len();
+    world.run(1, "ip address add 10.54.0.1 dev lo");
+    world.until("they are rewritten", || world.read(1, "rules").matches("Deleted 32765").count() >= before);
+    for notice in world.read(1, "rules").lines().map(str::trim).filter(|it| it.contains("32765:")) {
+        match notice.strip_prefix("Deleted ") {
+            Some(gone) => drop(rules.remove(rules.iter().position(|it| it == gone).unwrap())),
+            None => rules.push(notice.to_owned()),
+        }
+        let place = |text: &str| rules.iter().position(|it| it.contains(text)).unwrap();
+        assert!(place("main suppress") < place("lookup 6327"), "{rules:#?}");
+        assert!(place("from all lookup main suppress") < place("lookup 6328"), "{rules:#?}");
+        assert!(place("from 30.0.1.9") < place("lookup 6328"), "{rules:#?}");
+    }
 }

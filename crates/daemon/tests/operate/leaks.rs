@@ -7,7 +7,7 @@ use nix::sys::signal::Signal;
 use crate::{Process, World, alone, together};
 
 const LAN: &str = "announce = ['10.60.0.0/16', 'fd60::/32']";
-const LAN_HOSTS: [&str; 2] = ["10.60.1.9", "fd60:0:1::9"];
+pub const LAN_HOSTS: [&str; 2] = ["10.60.1.9", "fd60:0:1::9"];
 const UNUSED: [&str; 2] = ["10.60.2.9", "fd60:0:2::9"];
 
 impl World {
@@ -25,13 +25,13 @@ impl World {
         );
     }
 
-    fn leaked(&self, node: usize) -> u64 {
+    pub fn leaked(&self, node: usize) -> u64 {
         let counter = self.run(node, "nft list counter inet uplink pings");
         counter.split("packets ").nth(1).and_then(|rest| rest.split(' ').next()?.parse().ok()).unwrap()
     }
 
     /// Taking an interface down costs it its IPv6 addresses, so this also brings it back.
-    fn raise_lan(&self, node: usize) {
+    pub fn raise_lan(&self, node: usize) {
         self.run(
             node,
             "set -e; ip link show lan || ip link add lan type veth peer name far; ip link set lan up; ip link set far up
@@ -46,7 +46,7 @@ impl World {
         addresses.into_iter().map(|address| self.spawn(node, &ping(address))).collect()
     }
 
-    fn is_served_by(&self, node: usize, server: &str) -> bool {
+    pub fn is_served_by(&self, node: usize, server: &str) -> bool {
         LAN_HOSTS.iter().all(|host| {
             let why = self.try_neap(node, &format!("why --local {host}"));
             why.is_ok_and(|why| why.starts_with(server)) && self.way(node, host) == "overlay"
@@ -59,13 +59,13 @@ impl World {
         self.until("the flood arrives", || delivered() > before + 50);
     }
 
-    fn until_refused(&self, node: usize, addresses: &[&str]) {
+    pub fn until_refused(&self, node: usize, addresses: &[&str]) {
         self.until("they are refused", || addresses.iter().all(|it| self.way(node, it) == "refused"));
     }
 }
 
 /// A chain whose other nodes are gateways with these lines, each with the LAN. All have uplinks.
-fn gateways(nodes: usize, config: &str) -> World {
+pub fn gateways(nodes: usize, config: &str) -> World {
     let tunnels: Vec<_> = (1..nodes).map(|node| (node, node + 1)).collect();
     let mut world = World::new(nodes, &tunnels);
     tunnels.iter().for_each(|&(a, b)| world.plug(a, b));

@@ -9,6 +9,7 @@ mod draining;
 mod exits;
 mod fitting_in;
 mod flows;
+mod gateways;
 mod history;
 mod leaks;
 mod map;

@@ -1,0 +1,256 @@
+//! A gateway announces what its host can reach now, whatever the kernel tells or leaves untold.
+
+use std::time::{Duration, Instant};
+
+use nix::sys::signal::Signal;
+
+use crate::leaks::{LAN_HOSTS, gateways};
+use crate::{World, together};
+
+const LANS: [&str; 2] = ["10.60.1.0/24", "fd60:0:1::/64"];
+const LIST: &str =
+    "ip route add 10.60.1.0/24 dev lan table 100 && ip route add fd60:0:1::/64 dev lan table 100";
+
+impl World {
+    fn announces(&self, node: usize, prefix: &str) -> bool {
+        self.status(node).is_some_and(|status| status.prefixes.contains(&prefix.parse().unwrap()))
+    }
+
+    /// Returns once node 2 has reviewed all that its host did so far. It needs `announce_table = 100`.
+    fn until_reviewed(&self) {
+        self.run(2, "ip route add 10.99.0.0/24 dev to1 table 100");
+        self.until("a new route is announced", || self.announces(2, "10.99.0.0/24"));
+        self.run(2, "ip route delete 10.99.0.0/24 table 100");
+        self.until("it is withdrawn", || !self.announces(2, "10.99.0.0/24"));
+    }
+
+    fn restart(&mut self, node: usize) {
+        self.signal(node, Signal::SIGTERM);
+        self.reap(node);
+        self.start(node);
+        self.converge();
+    }
+
+    /// Like `until`, for what would also come right by the daemon's audit each minute.
+    fn soon(&self, what: &str, condition: impl FnMut() -> bool) {
+        let began = Instant::now();
+        self.until(what, condition);
+        assert!(began.elapsed() < Duration::from_secs(10), "it took {:?} until {what}", began.elapsed());
+    }
+}
+
+#[test]
+fn a_network_behind_a_wider_route_outlasts_changes_of_the_default_route_and_a_passing_container() {
+    let _together = together();
+    let mut world = gateways(2, "announce = ['10.70.0.0/24', 'fd70::/64']\nannounce_table = 100");
+    world.run(2, "ip route add 10.0.0.0/8 via 192.0.2.2 && ip route add fd00::/8 via 2001:db8::2");
+    let is_served = |world: &World| ["10.70.0.0/24", "fd70::/64"].map(|it| world.announces(2, it));
+    for change in [
+        "ip route delete default; ip -6 route delete default",
+        "ip route add default via 192.0.2.3; ip route add default via 2001:db8::3",
+        "ip route replace default via 192.0.2.2; ip route replace default via 2001:db8::2",
+        "ip route add 10.70.0.5 dev lan",
+        "ip route delete 10.70.0.5",
+    ] {
+        world.run(2, change);
+        world.until_reviewed();
+        assert_eq!(is_served(&world), [true; 2], "after {change}");
+    }
+    world.restart(2);
+    assert_eq!(is_served(&world), [true; 2]);
+
+    world.run(2, "ip route add 10.70.0.0/16 via 10.60.1.2");
+    world.until_reviewed();
+    world.run(2, "ip route delete 10.70.0.0/16");
+    world.until("the wider route does not make up for one that led elsewhere", || !is_served(&world)[0]);
+}
+
+#[test]
+fn a_listed_network_stays_guarded_through_a_restart_of_its_gateway() {
+    let _together = together();
+    for failure in ["ip link set far down", "ip link delete lan"] {
+        let mut world = gateways(2, "announce_table = 100");
+        world.run(2, LIST);
+        world.until("the gateway serves the LAN", || world.is_served_by(1, "node2"));
+        world.run(2, failure);
+        world.until_refused(1, &LAN_HOSTS);
+        world.restart(2);
+        world.run(2, "ip route add 10.99.0.0/24 dev to1 table 100");
+        world.until("the new run's record is in force", || world.routes_to(1, "10.99.0.0/24"));
+        assert_eq!(LAN_HOSTS.map(|it| world.way(1, it)), ["refused"; 2], "after {failure}");
+    }
+}
+
+#[test]
+fn a_gateway_whose_port_fails_reaches_its_lan_by_the_standby_until_the_port_is_back() {
+    let _together = together();
+    for (config, routes) in [(format!("announce = {LANS:?}"), "true"), ("announce_table = 100".into(), LIST)]
+    {
+        let world = gateways(3, &config);
+        world.run(3, routes);
+        world.run(3, "ip address add 10.60.1.9/24 dev lan && ip address add fd60:0:1::9/64 dev lan nodad");
+        for failure in ["ip link set lan down", "ip link set far down"] {
+            world.run(2, routes);
+            world.until("it serves the LAN", || LANS.iter().all(|it| world.announces(2, it)));
+            world.run(2, failure);
+            for host in LAN_HOSTS {
+                world.until(&format!("the standby is used after {failure}"), || {
+                    world.way(2, host) == "overlay"
+                        && world.attempt(2, &format!("ping -c1 -W1 {host}")).is_ok()
+                });
+            }
+            world.raise_lan(2);
+            let is_direct = |host| world.attempt(2, &format!("ip route get {host} | grep 'dev lan'")).is_ok();
+            world.until("the port is used again", || LAN_HOSTS.into_iter().all(is_direct));
+        }
+        assert_eq!(world.leaked(2), 0);
+    }
+}
+
+#[test]
+fn an_exit_is_withdrawn_while_it_has_no_default_route_for_the_overlay() {
+    let _together = together();
+    let world = gateways(2, "announce = ['0.0.0.0/0', '::/0']");
+    let announces = |expected: [bool; 2]| {
+        world.until(&format!("{expected:?}"), || {
+            ["0.0.0.0/0", "::/0"].map(|it| world.announces(2, it)) == expected
+        });
+    };
+    world.run(2, "ip route add default via 10.60.1.2 table 101 && ip rule add from 10.60.1.1 lookup 101");
+    world.run(2, "ip link set world down");
+    announces([false, false]);
+    world.run(2, "ip rule add iif neap0 lookup 101");
+    announces([true, false]);
+    world.run(2, "ip link set world up");
+    announces([true, true]);
+    world.run(2, "ip -6 route delete default");
+    announces([true, false]);
+}
+
+#[test]
+fn a_route_that_goes_without_notice_is_withdrawn() {
+    let _together = together();
+    let world = gateways(2, "announce = ['10.70.0.0/24']\nannounce_table = 100");
+    let networks = ["10.70.0.0/24", "10.71.0.0/24"];
+    world.run(2, "ip nexthop add id 1 via 10.60.1.2 dev lan && ip route add 10.70.0.0/24 nhid 1");
+    world.run(2, "ip route add 10.71.0.0/24 nhid 1 table 100");
+    (0..2).for_each(|_| world.until_reviewed());
+    assert!(networks.iter().all(|it| world.announces(2, it)));
+    world.run(2, "ip nexthop delete id 1");
+    world.soon("they go with their next hop", || !networks.iter().any(|it| world.announces(2, it)));
+}
+
+#[test]
+fn a_route_that_runs_out_is_withdrawn() {
+    let _together = together();
+    let world = gateways(2, "announce_table = 100");
+    world.run(2, "ip route add fd71::/64 dev lan table 100 expires 4");
+    world.until("it is announced", || world.announces(2, "fd71::/64"));
+    world.soon("it is withdrawn", || !world.announces(2, "fd71::/64"));
+}
+
+#[test]
+fn the_lan_around_an_address_does_not_make_up_for_it() {
+    let _together = together();
+    let mut world = gateways(2, "announce = ['10.60.1.53']\nannounce_table = 100");
+    world.run(2, "ip address add 10.60.1.53/32 dev lo");
+    world.until_reviewed();
+    world.run(2, "ip address delete 10.60.1.53/32 dev lo");
+    world.until("it is withdrawn", || !world.announces(2, "10.60.1.53/32"));
+    world.restart(2);
+    assert!(!world.announces(2, "10.60.1.53/32"));
+    world.run(2, "ip route add 10.60.1.53 via 10.60.1.2");
+    world.until("a route of its own does", || world.announces(2, "10.60.1.53/32"));
+}
+
+#[test]
+fn a_network_stays_announced_beside_a_copy_of_the_overlays_route_and_through_a_change_without_a_gap() {
+    let _together = together();
+    let world = gateways(2, "announce = ['10.70.0.0/24']\nannounce_table = 100");
+    let route = "10.70.0.0/24 via 10.60.1.2";
+    for change in [
+        format!("ip route add {route}"),
+        format!("ip route append {route} mtu 1400 && ip route delete {route}"),
+        format!("ip route append {route} proto bird && ip route delete {route} mtu 1400"),
+        "ip route add 10.70.0.0/24 dev neap0 proto bird metric 32".into(),
+    ] {
+        world.run(2, &change);
+        world.until_reviewed();
+        assert!(world.announces(2, "10.70.0.0/24"), "after {change}");
+    }
+    world.run(2, &format!("ip route delete {route}"));
+    world.until("the copy alone is no way", || !world.announces(2, "10.70.0.0/24"));
+}
+
+#[test]
+fn a_client_of_an_exit_does_not_announce_the_default_route_of_its_table() {
+    let _together = together();
+    let world = gateways(2, "accept = ['0.0.0.0/0', '::/0']\nannounce_table = 'main'");
+    world.until("the LAN is announced", || LANS.iter().all(|it| world.announces(2, it)));
+    assert!(!world.announces(2, "0.0.0.0/0") && !world.announces(2, "::/0"));
+}
+
+#[test]
+fn routes_come_back_after_a_bounce_of_the_device_that_the_daemon_hears_of_at_one_go() {
+    let _together = together();
+    let world = World::prepared(2, &[(1, 2)], |world| {
+        world.run(1, "sysctl -qw net.ipv6.conf.default.disable_ipv6=1");
+        std::fs::write(world.path(1, "toml"), world.read(1, "toml").replace(", 'fd00:9::1'", "")).unwrap();
+    });
+    for _ in 0..2 {
+        world.pause(1);
+        world.run(1, "ip link set neap0 down && ip link set neap0 up");
+        world.signal(1, Signal::SIGCONT);
+        world.soon("the route is back", || world.routes_to(1, "10.9.0.2"));
+    }
+}
+
+#[test]
+fn routes_come_back_after_a_flush_during_a_backlog() {
+    let _together = together();
+    let world = World::pair("", "");
+    let config = world.read(2, "toml");
+    // The daemon's is the only socket here that listens for notices, and it closes it during a backlog.
+    let is_listening = || world.run(1, "awk 'NR > 1 && $2 == 0 && $4 != 0' /proc/net/netlink").contains(' ');
+    for round in 1..=2 {
+        world.until("it listens", is_listening);
+        let networks: Vec<_> = (0..200).map(|it| format!("10.{round}.{it}.0/24")).collect();
+        world.reload(2, &format!("announce = {networks:?}\n{config}")).unwrap();
+        world.until("they are being gathered", || !is_listening() || world.routes_to(1, &networks[0]));
+        world.run(1, "ip route flush proto 78 exact 10.9.0.2");
+        world.soon("the route is back", || world.routes_to(1, "10.9.0.2"));
+    }
+}
+
+#[test]
+fn a_relay_that_has_moved_from_another_daemon_still_carries_that_daemons_traffic() {
+    let _together = together();
+    let world = World::prepared(3, &[(1, 2), (2, 3)], |world| {
+        for node in 1..=3 {
+            world.configure(node, "table = 78");
+            world.run(node, "sysctl -qw net.ipv4.ip_forward=1 net.ipv6.conf.all.forwarding=1");
+        }
+        for (node, hop, to) in [(1, 2, 3), (2, 3, 3), (3, 2, 1), (2, 1, 1)] {
+            world.run(
+                node,
+                &format!(
+                    "set -e; ip address add fe80::{node}/64 dev to{hop} nodad
+                    ip route add 10.9.0.{to} via inet6 fe80::{hop} dev to{hop} proto babel
+                    ip route add fd00:9::{to} via fe80::{hop} dev to{hop} proto babel"
+                ),
+            );
+        }
+    });
+    world.ping(1, 3);
+    for (node, action) in [(2, "add"), (1, "add"), (3, "add"), (1, "delete"), (2, "delete")] {
+        world.run(node, &format!("ip -4 rule {action} lookup 78 && ip -6 rule {action} lookup 78"));
+        world
+            .until("the rules are seen", || world.neap(node, "status").contains("rule") != (action == "add"));
+        world.until("pings pass", || {
+            world.attempt(1, "ping -c1 -W1 10.9.0.3 && ping -c1 -W1 fd00:9::3").is_ok()
+        });
+    }
+    world.until("no rule of the daemon's is left in front", || {
+        !world.run(2, "ip rule; ip -6 rule").contains("iif")
+    });
+}
