@@ -167,6 +167,10 @@ impl Node {
 
     /// Runs the dialers' timers.
     pub(super) fn tend_dialers(&mut self, now: Time) {
+        // The forwarding threads drop answers for a key or a peer that they have not been told of.
+        if self.peers.changed {
+            self.publish(now);
+        }
         self.share_out_addresses();
         self.renew_spare(now);
         let mut moved = false;

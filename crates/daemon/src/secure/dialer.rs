@@ -166,10 +166,9 @@ impl Dialer {
             self.promoted = now;
             self.lanes.close(&self.session);
         }
-        if self.pairings.extract_if(.., |pairing| is_revoked(pairing)).count() > 0 {
-            self.lanes.revoke(&self.session, self.promoted);
-        }
+        self.pairings.retain(|pairing| !is_revoked(pairing));
         if newest.is_some() || self.pairings.len() != count {
+            self.lanes.revoke(&self.session, |key| self.pairings.iter().any(|it| it.theirs == key));
             self.publish();
         }
     }

@@ -3,6 +3,9 @@
 //! A lane is a WireGuard tunnel between the same two keys, whose handshake travels inside the main one. That
 //! authenticates it and guards it against replay, so each lane can start from a blank state. A lane is never
 //! rekeyed: while the load lasts, a new one takes its place.
+//!
+//! Hellos take the main tunnel, so nothing shows that the far end still has a lane. A lane is therefore used only for
+//! seconds after the handshake that proved it.
 
 use std::sync::Arc;
 
@@ -23,9 +26,10 @@ const BUSY: f64 = 10_000.0;
 /// An offer that is unanswered for this long is given up.
 const PATIENCE: Span = Span::secs(2);
 /// A lane is replaced at this age, or at that of the main keys if they change sooner, and used a little longer.
-const LONGEST_LIFE: Span = Span::secs(60);
-const OVERLAP: Span = Span::secs(5);
-/// The far end's lanes are kept for this long, and this many at most, which is more than it can be using.
+/// Together they are under the 10 s of Repair.
+const LONGEST_LIFE: Span = Span::secs(5);
+const OVERLAP: Span = Span::secs(3);
+/// The far end's lanes are kept for this long, and this many at most. It uses the newest, and never for over 65 s.
 const KEPT_FOR: Span = Span::secs(90);
 const MOST_INBOUND: usize = 16 * LANES;
 
@@ -61,7 +65,7 @@ impl Lanes {
     fn lane(&mut self, now: Time, (guard, peer): Ends<'_>) -> Lane {
         self.serial = self.serial.wrapping_add(1);
         let index = Index::new(self.link, true, self.serial);
-        Lane { index, born: now, tunnel: Arc::new(guard.tunnel(peer, index).into()) }
+        Lane { index, born: now, theirs: peer, tunnel: Arc::new(guard.tunnel(peer, index).into()) }
     }
 
     /// The far end may have restarted, and lost its half of our lanes.
@@ -70,9 +74,9 @@ impl Lanes {
         expire(&session.outbound, |_| false);
     }
 
-    /// Closes the far end's lanes from before the present keys took over, as the former ones are no longer trusted.
-    pub fn revoke(&mut self, session: &Session, before: Time) {
-        expire(&session.inbound, |lane| lane.born >= before);
+    /// Closes the far end's lanes, except those that it opened with a key that is still `trusted`.
+    pub fn revoke(&mut self, session: &Session, trusted: impl Fn(PublicKey) -> bool) {
+        expire(&session.inbound, |lane| trusted(lane.theirs));
     }
 
     /// Gives the offers to send. `sent` counts the link's packets.
@@ -166,7 +170,7 @@ mod tests {
             assert_eq!(opener.open(&far, message, out), Err(Refused::Replayed));
             used.insert(Index::of(message).unwrap().0);
         }
-        assert_eq!(used.len(), 20 * LANES);
+        assert_eq!(used.len(), 40 * LANES);
         assert!(near.bundles());
         let leases: Vec<_> = std::iter::from_fn(|| near.lease()).take(2 * LANES).collect();
         assert_eq!(leases.len(), LANES);

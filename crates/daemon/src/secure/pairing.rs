@@ -31,7 +31,7 @@ pub(super) enum TimerAction<'a> {
 
 impl Pairing {
     pub fn new(now: Time, guard: &HandshakeGuard, theirs: PublicKey, index: Index) -> Self {
-        let main = Lane { index, born: now, tunnel: Arc::new(guard.tunnel(theirs, index).into()) };
+        let main = Lane { index, born: now, theirs, tunnel: Arc::new(guard.tunnel(theirs, index).into()) };
         Self { ours: guard.key.public, theirs, withdrawn: None, main, ring: Ring::default(), dialled: None }
     }
 

@@ -16,6 +16,8 @@ use boringtun::noise::{Packet, Tunn, TunnResult};
 use neap_core::{LinkId, Time, is_control};
 use parking_lot::{ArcMutexGuard, Mutex, RawMutex};
 
+use crate::keys::PublicKey;
+
 /// What WireGuard adds to a frame.
 pub const SEAL: usize = 32;
 /// The library hands over only what starts like an IPv4 packet, and trims it to the length that it finds there.
@@ -89,6 +91,8 @@ impl From<WireGuardError> for Refused {
 pub(super) struct Lane {
     pub index: Index,
     pub born: Time,
+    /// The key that the peer has at its end.
+    pub theirs: PublicKey,
     pub tunnel: Arc<Mutex<Tunn>>,
 }
 
