@@ -2,7 +2,6 @@
 //! and shares out what their tunnels must not have in common.
 
 use std::collections::BTreeMap;
-use std::net::Ipv6Addr;
 
 use neap_core::{LinkId, Span, Time};
 
@@ -79,6 +78,7 @@ impl Node {
         let (link, peer) =
             self.peers.iter_mut().find(|(it, _)| Some(*it) == link).ok_or(Refused::Unauthentic)?;
         let dialer = peer.dialer_mut().ok_or(Refused::Unauthentic)?;
+        dialer.locator.up = self.router.table().port(link).is_some();
         let was_named = dialer.duplicate(now).is_some();
         let agreed = dialer.shake(now, &mut sender(&plane, link), message, vetted)?;
         if let Some(address) = dialer.duplicate(now).filter(|_| !was_named).map(unmapped) {
@@ -125,18 +125,10 @@ impl Node {
 
     /// What a tunnel's siblings leave for it.
     fn parallel(&self, siblings: &[LinkId]) -> Parallel {
-        let locators =
-            siblings.iter().filter_map(|&link| Some((link, &self.peers.get(link).dialer()?.locator)));
-        let up = locators.clone().filter(|&(link, _)| self.is_up(link));
-        let taken: Vec<Ipv6Addr> = up.filter_map(|(_, locator)| locator.path()?.local).collect();
+        let sibling = |&link| Some((&self.peers.get(link).dialer()?.locator, self.is_up(link)));
         let own = self.filter.attached.iter().filter(|it| it.prefix_len() == it.max_prefix_len());
-        Parallel {
-            remotes: locators.flat_map(|(_, locator)| &locator.configured).map(|it| *it.ip()).collect(),
-            sources: own
-                .map(|it| *mapped((it.addr(), 0).into()).ip())
-                .filter(|it| !taken.contains(it))
-                .collect(),
-        }
+        let own: Vec<_> = own.map(|it| *mapped((it.addr(), 0).into()).ip()).collect();
+        Parallel::new(siblings.iter().filter_map(sibling), &own)
     }
 
     pub(super) fn share_out_addresses(&mut self) {
@@ -150,12 +142,11 @@ impl Node {
     /// Opens a new spare port in place of one that no tunnel is up on.
     fn renew_spare(&mut self, now: Time) {
         if self.spare.is_some_and(|spare| now - spare.opened < SPARE_LIFE)
-            || !self.dialers().any(|(_, dialer)| dialer.wants_spare())
+            || !self.dialers().any(|(_, dialer)| dialer.wants_spare(now))
         {
             return;
         }
-        let up = self.dialers().filter(|&(link, _)| self.is_up(link));
-        let used: Vec<_> = up.filter_map(|(_, dialer)| Some(dialer.locator.path()?.socket)).collect();
+        let used: Vec<_> = self.dialers().filter_map(|(_, it)| it.locator.socket_in_use(now)).collect();
         // Answers may be on their way to the present one.
         let last = self.spare.map(|spare| spare.socket);
         let free = SPARES
@@ -173,18 +164,24 @@ impl Node {
         }
         self.share_out_addresses();
         self.renew_spare(now);
-        let mut moved = false;
+        let (mut moved, mut took_spare) = (false, false);
         for (link, peer) in self.peers.iter_mut() {
             let Some(dialer) = peer.dialer_mut() else { continue };
             let (up, resolved) =
                 (self.router.table().port(link).is_some(), dialer.locator.unresolved.is_none());
             dialer.locator.spare = self.spare.map(|spare| spare.socket);
+            let was_homing = dialer.locator.is_homing();
             moved |= dialer.poll(now, &mut sender(&self.plane, link), up, self.config.encryption.rekey);
+            took_spare |= was_homing && !up && !dialer.locator.is_homing();
             if let Some(why) = dialer.locator.unresolved.as_ref().filter(|_| resolved).cloned() {
                 self.log.link(now, format_args!("{}: no address for its endpoint: {why}", Plain(&peer.name)));
             }
         }
         self.peers.changed |= moved;
+        // The next run needs to know, even if this one is killed.
+        if took_spare {
+            self.next_save = now;
+        }
     }
 
     pub(super) fn encryption(&self, now: Time, link: LinkId) -> Option<control::Encryption> {

@@ -14,7 +14,8 @@ use boringtun::noise::TunnResult;
 use boringtun::noise::errors::WireGuardError;
 use neap_core::{LinkId, Span, Time};
 
-use super::handshake::{Budget, Handshake, HandshakeGuard, LONGEST, Vetted};
+use super::duplicate::Duplicate;
+use super::handshake::{Budget, Handshake, HandshakeGuard, Identity, LONGEST, Vetted};
 use super::lanes::Lanes;
 use super::locator::Locator;
 use super::pairing::{Pairing, TimerAction};
@@ -25,6 +26,8 @@ use crate::sys::udp::Path;
 /// The time between tries to reach a lost peer, unless its round trip is known to be longer.
 const RETRY: Span = Span::millis(750);
 const QUICK_TRIES: usize = 12;
+/// A spare port is also tried once the link has been down for this long, which leaves time to repair it within 10 s.
+const SPARE_AFTER: Span = Span::secs(3);
 const SLOW_RETRY: Span = Span::secs(2);
 /// The time between tries while the old keys still work, and the longest. At 5 s the library would try by itself.
 const PATIENT_RETRY: Span = Span::secs(4);
@@ -36,19 +39,13 @@ const NUDGE: Span = Span::secs(10);
 const OVERLAP: Span = Span::secs(5);
 /// The session of a peer's key that a reload has withdrawn serves for this long, so that its next key can take over.
 const GRACE: Span = Span::secs(10);
-/// Another holder of the peer's key is named after so many calls, each within [`NUDGE`] of the last.
-const DUPLICATE_CALLS: u32 = 3;
+/// The library drops all keys once its initiations have gone unanswered for 90 s, even if the link has just come back
+/// on them. So from the first of these times we try quickly, and from the second no link comes back on those keys.
+const HURRY_AFTER: Span = Span::secs(60);
+const ABANDON_AFTER: Span = Span::secs(80);
 
 /// Sends a message from one of the sockets for encrypted peers.
 pub type Transmit<'a> = &'a mut dyn FnMut(&[u8], Path);
-
-/// Whoever calls with the peer's key while the peer is up somewhere else.
-#[derive(Clone, Copy)]
-struct Duplicate {
-    at: SocketAddrV6,
-    called: Time,
-    calls: u32,
-}
 
 pub struct Dialer {
     pub session: Arc<Session>,
@@ -57,6 +54,7 @@ pub struct Dialer {
     pub budget: Budget,
     pub handshakes: u64,
     link: LinkId,
+    identity: Identity,
     ours: PublicKey,
     /// The one in use, which has the newest session keys, is first.
     pairings: Vec<Pairing>,
@@ -72,11 +70,10 @@ pub struct Dialer {
     /// Our last try has not been repeated with a cookie yet.
     may_repeat: bool,
     round_trip: Span,
-    /// Whether the link is in an epoch, when it last was, and our tries since then.
-    up: bool,
+    /// When the link was last in an epoch, and our tries since then.
     last_up: Time,
     tries: usize,
-    duplicate: Option<Duplicate>,
+    duplicate: Duplicate,
     lanes: Lanes,
 }
 
@@ -97,6 +94,7 @@ impl Dialer {
             budget: Budget::new(20, Span::millis(100)),
             handshakes: 0,
             link,
+            identity: guard.identity(),
             ours: guard.key.public,
             pairings: Vec::new(),
             promoted: now,
@@ -106,10 +104,9 @@ impl Dialer {
             gave_way: false,
             may_repeat: false,
             round_trip: Span::ZERO,
-            up: false,
             last_up: now,
             tries: 0,
-            duplicate: None,
+            duplicate: Duplicate::default(),
             lanes: Lanes::new(link, random >> 16),
         };
         dialer.set_keys(now, guard, keys);
@@ -129,6 +126,7 @@ impl Dialer {
     /// Follows a reload that keeps one of the peer's keys. Whichever end's key has changed, the session that the
     /// old one agreed serves until the new one has agreed another, or for [`GRACE`] if the peer's was withdrawn.
     pub fn set_keys(&mut self, now: Time, guard: &HandshakeGuard, keys: &[PublicKey]) {
+        self.identity = guard.identity();
         if std::mem::replace(&mut self.ours, guard.key.public) != self.ours {
             (self.progressed, self.rekeyed) = (None, now);
         }
@@ -137,17 +135,25 @@ impl Dialer {
         }
         for &key in keys {
             if !self.pairings.iter().any(|pairing| (pairing.ours, pairing.theirs) == (self.ours, key)) {
-                self.serial = self.serial.wrapping_add(1);
-                self.pairings.push(Pairing::new(now, guard, key, Index::new(self.link, false, self.serial)));
+                let pairing = self.pair_with(now, key);
+                self.pairings.push(pairing);
             }
         }
         self.publish();
     }
 
+    fn pair_with(&mut self, now: Time, key: PublicKey) -> Pairing {
+        self.serial = self.serial.wrapping_add(1);
+        // Challenges use up the indices, so they come round.
+        while self.pairings.iter().any(|it| it.main.index == Index::new(self.link, false, self.serial)) {
+            self.serial = self.serial.wrapping_add(1);
+        }
+        Pairing::new(now, &self.identity, key, Index::new(self.link, false, self.serial))
+    }
+
     fn publish(&self) {
-        self.session
-            .mains
-            .store(Arc::new(self.pairings.iter().map(|pairing| pairing.main.clone()).collect()));
+        let mains = self.pairings.iter().map(|pairing| &pairing.main).chain(self.duplicate.challenger());
+        self.session.mains.store(Arc::new(mains.cloned().collect()));
     }
 
     /// Seals with the pairing that has the newest keys, and forgets those whose keys are past use.
@@ -180,14 +186,12 @@ impl Dialer {
 
     /// Where another machine with the peer's key is calling from, while the peer is up.
     pub fn duplicate(&self, now: Time) -> Option<SocketAddrV6> {
-        self.duplicate
-            .filter(|duplicate| duplicate.calls >= DUPLICATE_CALLS && now - duplicate.called < NUDGE)
-            .map(|duplicate| duplicate.at)
+        self.duplicate.named(now)
     }
 
     /// Whether the next tries would use a spare port.
-    pub fn wants_spare(&self) -> bool {
-        self.tries >= QUICK_TRIES && !self.locator.configured.is_empty()
+    pub fn wants_spare(&self, now: Time) -> bool {
+        self.tries > 0 && now - self.last_up >= SPARE_AFTER && !self.locator.configured.is_empty()
     }
 
     fn has_rested(&self, now: Time, rest: Span) -> bool {
@@ -205,6 +209,9 @@ impl Dialer {
             return self
                 .has_rested(now, if self.pairings[0].withdrawn.is_some() { RETRY } else { PATIENT_RETRY });
         }
+        if self.pairings[0].unanswered_since.is_some_and(|at| now - at >= HURRY_AFTER) {
+            return self.has_rested(now, RETRY);
+        }
         self.renewed_at().is_some_and(|at| {
             now - at >= life * if self.ours < self.key() { 4 } else { 5 } / 8
                 && (self.progressed <= Some(at) || self.has_rested(now, PATIENT_RETRY))
@@ -213,14 +220,16 @@ impl Dialer {
 
     fn is_lost(&self, now: Time) -> bool {
         let waited = now - self.last_up.max(self.locator.since());
-        !self.up && (self.locator.is_quiet(now) || waited >= ONE_WAY + self.round_trip * 2)
+        !self.locator.up
+            && !self.locator.is_homing()
+            && (self.locator.is_quiet(now) || waited >= ONE_WAY + self.round_trip * 2)
     }
 
     /// Sends a new initiation: to a lost peer by the next path, and for each key that it may have.
     fn dial(&mut self, now: Time, transmit: Transmit<'_>) {
         let lost = self.is_lost(now);
         let to =
-            if lost { self.locator.attempt(self.tries, self.wants_spare()) } else { self.locator.path() };
+            if lost { self.locator.attempt(self.tries, self.wants_spare(now)) } else { self.locator.path() };
         let count = if lost || !self.pairings[0].is_current(self.ours) { usize::MAX } else { 1 };
         for pairing in self.pairings.iter_mut().filter(|pairing| pairing.is_current(self.ours)).take(count) {
             let initiation = pairing.initiate(now, to.map(|to| to.remote));
@@ -257,13 +266,18 @@ impl Dialer {
     /// Runs the timers. `up` says that the link is in an epoch, and `life` how long keys are used.
     /// Says whether the peer's path or addresses have changed.
     pub fn poll(&mut self, now: Time, transmit: Transmit<'_>, up: bool, life: Span) -> bool {
-        self.up = up;
+        self.locator.up = up;
         if up {
             (self.last_up, self.tries) = (now, 0);
         }
+        let moved = self.locator.poll(now, self.is_lost(now), self.round_trip);
         let lost = self.is_lost(now);
-        let moved = self.locator.poll(now, lost);
         self.catch_up(now, transmit);
+        for pairing in self.pairings.iter_mut().filter(|_| !up) {
+            if pairing.unanswered_since.is_some_and(|at| now - at >= ABANDON_AFTER) && pairing.ring.forget() {
+                self.identity.drop_keys(&mut pairing.main.tunnel.lock());
+            }
+        }
         let rest = if self.tries < QUICK_TRIES { RETRY } else { SLOW_RETRY };
         let due = if lost { self.has_rested(now, rest) } else { self.must_renew(now, life) };
         if due && self.locator.addresses().next().is_some() {
@@ -281,6 +295,23 @@ impl Dialer {
         vetted: Vetted,
     ) -> Result<bool, Refused> {
         self.catch_up(now, transmit);
+        let is_foreign = self.locator.is_held_against(now, &message.path);
+        let may_be_clone = is_foreign && self.locator.up && !self.locator.may_be_parallel(&message.path);
+        if let Vetted::For(index) = vetted {
+            if self.duplicate.challenger().is_some_and(|it| it.index == index) {
+                if self.duplicate.is_answered_by(message) {
+                    self.publish();
+                    if may_be_clone {
+                        self.duplicate.count(now, message.path.remote, self.locator.heard());
+                    }
+                }
+                return Ok(false);
+            }
+            // The library would go over to the keys of this answer at once, and the holder does not have them.
+            if is_foreign && self.locator.up {
+                return Ok(false);
+            }
+        }
         let is_for = |pairing: &&mut Pairing| match vetted {
             Vetted::From(key) => pairing.is_current(self.ours) && pairing.theirs == key,
             Vetted::For(index) => pairing.main.index == index,
@@ -296,6 +327,7 @@ impl Dialer {
         if is_response {
             // One that comes too late to be accepted shows that our tries are too close together.
             let accepted = matches!(result, TunnResult::WriteToNetwork(_));
+            pairing.unanswered_since.take_if(|_| accepted && pairing.ring.answers_last(message.bytes()));
             self.round_trip =
                 pairing.ring.answered(now, message.bytes(), accepted).unwrap_or(self.round_trip);
         } else if message.is_cookie() {
@@ -307,8 +339,11 @@ impl Dialer {
             TunnResult::WriteToNetwork(reply) => {
                 if !is_response {
                     pairing.ring.made(now, reply);
-                    if self.locator.is_held_against(now, self.up, &message.path) {
-                        self.turn_away(now, back.remote);
+                    pairing.unanswered_since = None;
+                    if may_be_clone {
+                        self.duplicate.count(now, back.remote, self.locator.heard());
+                    }
+                    if is_foreign {
                         return Ok(false);
                     }
                 }
@@ -321,7 +356,12 @@ impl Dialer {
                 Ok(is_response)
             }
             TunnResult::Err(WireGuardError::WrongTai64nTimestamp) => {
-                self.call_back(now, transmit, back);
+                let key = pairing.theirs;
+                if may_be_clone {
+                    self.challenge(now, transmit, key, back);
+                } else if !is_foreign {
+                    self.call_back(now, transmit, back);
+                }
                 Err(Refused::Replayed)
             }
             TunnResult::Err(error) => Err(error.into()),
@@ -335,14 +375,13 @@ impl Dialer {
         }
     }
 
-    /// A fresh, authentic initiation goes unanswered. From a parallel tunnel, it is only a search for a free address.
-    fn turn_away(&mut self, now: Time, at: SocketAddrV6) {
-        if self.up && self.locator.parallel.is_none() {
-            let calls = self
-                .duplicate
-                .filter(|duplicate| now - duplicate.called < NUDGE)
-                .map_or(0, |duplicate| duplicate.calls);
-            self.duplicate = Some(Duplicate { at, called: now, calls: calls.saturating_add(1) });
+    /// Asks whoever sent a call that looks replayed to prove that it has the peer's key.
+    fn challenge(&mut self, now: Time, transmit: Transmit<'_>, key: PublicKey, back: Path) {
+        if self.duplicate.doubt(now, back.remote, self.locator.heard()) {
+            let pairing = self.pair_with(now, key);
+            let initiation = self.duplicate.challenge(now, pairing);
+            self.publish();
+            transmit(&initiation, back);
         }
     }
 

@@ -106,6 +106,28 @@ impl Budget {
     }
 }
 
+/// What it takes to make this node's end of a tunnel.
+#[derive(Clone)]
+pub(super) struct Identity {
+    pub key: PrivateKey,
+    limiter: Arc<RateLimiter>,
+}
+
+impl Identity {
+    pub fn tunnel(&self, peer: PublicKey, index: Index) -> Tunn {
+        Tunn::new(self.key.secret.clone(), peer.0.into(), None, None, index.0, Some(self.limiter.clone()))
+    }
+
+    /// Drops the session keys of one of its tunnels, which still knows replayed initiations.
+    pub fn drop_keys(&self, tunnel: &mut Tunn) {
+        tunnel.set_static_private(
+            self.key.secret.clone(),
+            self.key.public.0.into(),
+            Some(self.limiter.clone()),
+        );
+    }
+}
+
 pub struct HandshakeGuard {
     pub key: PrivateKey,
     /// Its limiter has no limit, and serves the tunnels too, which would otherwise count each message again.
@@ -135,15 +157,12 @@ impl HandshakeGuard {
         }
     }
 
+    pub(super) fn identity(&self) -> Identity {
+        Identity { key: self.key.clone(), limiter: self.mac_filter.0.clone() }
+    }
+
     pub(super) fn tunnel(&self, peer: PublicKey, index: Index) -> Tunn {
-        Tunn::new(
-            self.key.secret.clone(),
-            peer.0.into(),
-            None,
-            None,
-            index.0,
-            Some(self.mac_filter.0.clone()),
-        )
+        self.identity().tunnel(peer, index)
     }
 
     fn allows_stranger(&mut self, now: Time, from: Ipv6Addr, evidence: Evidence) -> bool {

@@ -164,11 +164,13 @@ mod tests {
                 assert_eq!(ours.receive(now, ends[0], &near, &answer), None);
             }
             theirs.poll(now, ends[1], &far, Span::secs(120), 0);
-            assert!(near.lease().unwrap().seal(&frames, 1024, &mut sealed));
-            let (message, out, mut opener) = (&sealed[..1024 + SEAL], &mut [0; 2000], Opener::default());
-            assert_eq!(opener.open(&far, message, out).unwrap().unwrap().1, [0x80; 1020]);
-            assert_eq!(opener.open(&far, message, out), Err(Refused::Replayed));
-            used.insert(Index::of(message).unwrap().0);
+            for _ in 0..LANES {
+                assert!(near.lease().unwrap().seal(&frames, 1024, &mut sealed));
+                let (message, out, mut opener) = (&sealed[..1024 + SEAL], &mut [0; 2000], Opener::default());
+                assert_eq!(opener.open(&far, message, out).unwrap().unwrap().1, [0x80; 1020]);
+                assert_eq!(opener.open(&far, message, out), Err(Refused::Replayed));
+                used.insert(Index::of(message).unwrap().0);
+            }
         }
         assert_eq!(used.len(), 40 * LANES);
         assert!(near.bundles());

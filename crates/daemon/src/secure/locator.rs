@@ -1,7 +1,14 @@
 //! Where an encrypted peer is: the path that its datagrams take, and the ones to try when it is lost.
 //!
-//! A tunnel has one path at a time. While that works it is *held*: only whoever has the same session keys can move it,
-//! as a peer does that roams. So neither a clone of the peer nor a parallel tunnel's caller can take it over.
+//! A tunnel has one path at a time, and these rules say who may change it:
+//!
+//! 1. The path is *held* while the link is up, however seldom its hellos come. A new one is also held for a few
+//!    seconds while the peer is heard on it, so that its link can come up.
+//! 2. A held path moves only with the session keys that are in use on it, as when the peer roams. No handshake moves
+//!    the path of a link that is up.
+//! 3. A call is the holder's only if it comes from the path's far end and to its near end. Any other is from a clone,
+//!    or from a tunnel that only the peer lists, and is turned away while the path is held.
+//! 4. A path that is not held goes to whoever is next heard.
 
 use std::io;
 use std::net::{IpAddr, Ipv6Addr, SocketAddrV6, ToSocketAddrs};
@@ -13,13 +20,15 @@ use neap_core::{Span, Time};
 use crate::config::{Bind, Endpoint};
 use crate::sys::udp::{LISTENING, Path, mapped};
 
-/// Hellos come five times a second, so a peer that is silent for this long may have lost its keys.
+/// A link that is not up has five hellos a second, so a peer that is then silent for this long may have lost its keys.
 pub(super) const QUIET: Span = Span::millis(500);
 /// A new path is held for this long before its link must be up.
 const PROBATION: Span = Span::secs(3);
 /// A handshake from a spare port may only have been the first since the path came back, so `listen_port` has this long
-/// to show that it works too.
+/// and three round trips to bring the link up. That the peer is heard there shows only one direction.
 const HOMING: Span = Span::secs(1);
+/// A tunnel that has been silent on a spare port for less than this goes on there, without that test.
+const SPARE_KEPT_FOR: Span = Span::secs(5);
 const LOOK_UP_EVERY: Span = Span::secs(5);
 const MOST_ADDRESSES: usize = 8;
 
@@ -30,6 +39,21 @@ pub struct Parallel {
     pub remotes: Vec<Ipv6Addr>,
     /// The host's addresses from which none of them is up.
     pub sources: Vec<Ipv6Addr>,
+    /// Those from which one is.
+    pub taken: Vec<Ipv6Addr>,
+}
+
+impl Parallel {
+    /// `siblings` are the other tunnels with whether each is up, and `own` the host's addresses.
+    pub fn new<'a>(siblings: impl Iterator<Item = (&'a Locator, bool)> + Clone, own: &[Ipv6Addr]) -> Self {
+        let up = siblings.clone().filter(|&(_, up)| up);
+        let taken: Vec<_> = up.filter_map(|(locator, _)| locator.found?.inward.local).collect();
+        Self {
+            remotes: siblings.flat_map(|(locator, _)| &locator.configured).map(|it| *it.ip()).collect(),
+            sources: own.iter().copied().filter(|it| !taken.contains(it)).collect(),
+            taken,
+        }
+    }
 }
 
 /// What to do with an authentic datagram, by the path that it came by.
@@ -49,7 +73,7 @@ struct Found {
     heard: Time,
     /// The index of the keys that opened the last of them, if one has come since the handshake.
     keys: Option<u32>,
-    /// The socket to use if nothing comes to this one.
+    /// The socket to use if the link does not come up on this one.
     fallback: Option<u8>,
 }
 
@@ -64,6 +88,8 @@ pub struct Locator {
     pub parallel: Option<Parallel>,
     /// The socket from which to call when `listen_port` has long failed.
     pub spare: Option<u8>,
+    /// Whether the link is in an epoch.
+    pub up: bool,
     found: Option<Found>,
     endpoint: Option<Endpoint>,
     lookup: Option<JoinHandle<io::Result<Vec<SocketAddrV6>>>>,
@@ -83,6 +109,7 @@ impl Locator {
             device: None,
             parallel: None,
             spare: None,
+            up: false,
             found: None,
             endpoint,
             lookup: None,
@@ -146,26 +173,48 @@ impl Locator {
         self.found.map_or(Time(0), |found| found.since)
     }
 
-    /// `up` says that the link is in an epoch.
-    fn held(&self, now: Time, up: bool) -> Option<Found> {
-        self.found.filter(|found| !self.is_quiet(now) && (up || now - found.since < PROBATION))
+    /// When the peer was last heard on the path.
+    pub fn heard(&self) -> Time {
+        self.found.map_or(Time(0), |found| found.heard)
     }
 
-    /// Whether an initiation that came by this path is not from the end that holds the tunnel.
-    pub fn is_held_against(&self, now: Time, up: bool, path: &Path) -> bool {
-        self.held(now, up).is_some_and(|Found { inward, .. }| {
-            inward.remote != path.remote || self.parallel.is_some() && inward.local != path.local
-        })
+    /// Whether a spare port has just found the peer, and `listen_port` is being tried in its place.
+    pub fn is_homing(&self) -> bool {
+        self.found.is_some_and(|found| found.fallback.is_some())
+    }
+
+    /// The socket that must stay open for this tunnel.
+    pub fn socket_in_use(&self, now: Time) -> Option<u8> {
+        let found = self.found?;
+        found.fallback.or(self.held(now).map(|found| found.outward.socket))
+    }
+
+    fn held(&self, now: Time) -> Option<Found> {
+        self.found.filter(|found| self.up || !self.is_quiet(now) && now - found.since < PROBATION)
+    }
+
+    /// Whether a handshake message that came by this path is not from the end that holds the tunnel.
+    pub fn is_held_against(&self, now: Time, path: &Path) -> bool {
+        self.held(now)
+            .is_some_and(|Found { inward, .. }| (inward.remote, inward.local) != (path.remote, path.local))
+    }
+
+    /// Whether a call that is turned away may be a parallel tunnel's, and so is no sign of a clone.
+    pub fn may_be_parallel(&self, path: &Path) -> bool {
+        let is_holders =
+            |Found { inward, .. }| inward.remote.ip() == path.remote.ip() && inward.local != path.local;
+        self.parallel.is_some() || self.found.is_some_and(is_holders)
     }
 
     /// Takes an authentic control packet that arrived `at` that time, and was opened with `keys`.
     pub fn hear(&mut self, at: Time, up: bool, path: &Path, keys: u32) -> Verdict {
+        self.up = up;
         if !self.admits(path) {
             return Verdict::Ignore;
         }
-        let (held, path) = (self.held(at, up), Path { device: None, ..*path });
+        let (held, path) = (self.held(at), Path { device: None, ..*path });
         if let Some(found) = self.found.as_mut().filter(|found| found.inward == path) {
-            (found.heard, found.keys, found.fallback) = (found.heard.max(at), Some(keys), None);
+            (found.heard, found.keys) = (found.heard.max(at), Some(keys));
             return Verdict::Stay;
         }
         match held {
@@ -179,7 +228,13 @@ impl Locator {
 
     /// Takes the path of a control packet that was opened with `keys`, or else of the response to our handshake.
     pub fn follow(&mut self, now: Time, path: &Path, keys: Option<u32>) {
-        let fallback = Some(path.socket).filter(|&socket| keys.is_none() && socket != LISTENING);
+        if keys.is_none() && self.up {
+            return;
+        }
+        let is_kept = self.found.is_some_and(|found| {
+            found.inward == Path { device: None, ..*path } && now - found.heard < SPARE_KEPT_FOR
+        });
+        let fallback = Some(path.socket).filter(|&socket| keys.is_none() && socket != LISTENING && !is_kept);
         let socket = if fallback.is_some() { LISTENING } else { path.socket };
         let inward = Path { device: None, socket, ..*path };
         if let Some(found) = self.found.as_mut().filter(|found| found.inward == inward && fallback.is_none())
@@ -198,7 +253,7 @@ impl Locator {
 
     /// The addresses from which to call `remote`, the likeliest first.
     fn sources(&self, remote: SocketAddrV6) -> Vec<Option<Ipv6Addr>> {
-        let Some(Parallel { remotes, sources }) = self.parallel.as_ref().filter(|_| self.bind.is_none())
+        let Some(Parallel { remotes, sources, .. }) = self.parallel.as_ref().filter(|_| self.bind.is_none())
         else {
             let bound = self.bound_address();
             return Vec::from_iter(bound.is_none_or(|it| is_same_family(it, *remote.ip())).then_some(bound));
@@ -218,17 +273,26 @@ impl Locator {
     /// The path for a lost peer's `nth` try. Every other one takes the likeliest, and the rest go round.
     ///
     /// A NAT can keep a flow's broken entry for as long as the flow lasts. So `afresh`, they include a spare port.
+    ///
+    /// A source from which a parallel tunnel is up may serve this one too, if the peer tells them apart by its own
+    /// addresses. It is tried only from the spare port, so that no peer takes the call for the other tunnel's.
     pub fn attempt(&self, nth: usize, afresh: bool) -> Option<Path> {
-        let mut paths = Vec::from_iter(self.path());
+        let (mut usual, mut spare) = (Vec::from_iter(self.path()), Vec::new());
+        let taken = self.parallel.iter().filter(|_| self.bind.is_none()).flat_map(|it| &it.taken);
         for remote in self.addresses().filter(|_| self.is_ready()) {
             let from = |local, socket| Path { remote, local, device: self.device, socket };
             let sources = self.sources(remote);
-            let spare = self.spare.filter(|_| afresh && self.lists(remote)).zip(sources.first());
-            let usual = sources.iter().map(|&local| from(local, LISTENING));
-            for path in usual.chain(spare.map(|(socket, &local)| from(local, socket))) {
-                if !paths.contains(&path) {
-                    paths.push(path);
-                }
+            usual.extend(sources.iter().map(|&local| from(local, LISTENING)));
+            if let Some(socket) = self.spare.filter(|_| afresh && self.lists(remote)) {
+                let shared =
+                    taken.clone().filter(|&&it| is_same_family(it, *remote.ip())).map(|&it| Some(it));
+                spare.extend(sources.into_iter().take(1).chain(shared).map(|local| from(local, socket)));
+            }
+        }
+        let mut paths = Vec::new();
+        for path in usual.into_iter().chain(spare) {
+            if !paths.contains(&path) {
+                paths.push(path);
             }
         }
         let (&likeliest, rest) = paths.split_first()?;
@@ -236,12 +300,15 @@ impl Locator {
     }
 
     /// Runs the timers, and says whether the path or the peer's addresses changed.
-    pub fn poll(&mut self, now: Time, lost: bool) -> bool {
+    pub fn poll(&mut self, now: Time, lost: bool, round_trip: Span) -> bool {
         let mut moved = self.look_up(now, lost);
-        if let Some(found) = self.found.as_mut().filter(|found| now - found.since >= HOMING)
+        if let Some(found) =
+            self.found.as_mut().filter(|it| self.up || now - it.since >= HOMING + round_trip * 3)
             && let Some(socket) = found.fallback.take()
+            && !self.up
         {
-            (found.inward.socket, found.outward.socket, found.since, moved) = (socket, socket, now, true);
+            (found.inward.socket, found.outward.socket, moved) = (socket, socket, true);
+            (found.since, found.heard, found.keys) = (now, now, None);
         }
         moved
     }

@@ -5,6 +5,7 @@
 
 mod counter_span;
 mod dialer;
+mod duplicate;
 mod handshake;
 mod lanes;
 mod locator;

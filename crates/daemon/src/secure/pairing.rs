@@ -6,7 +6,7 @@ use std::sync::Arc;
 use boringtun::noise::TunnResult;
 use neap_core::Time;
 
-use super::handshake::{HandshakeGuard, LONGEST};
+use super::handshake::{Identity, LONGEST};
 use super::ring::Ring;
 use super::session::{Index, Lane};
 use crate::keys::PublicKey;
@@ -20,6 +20,8 @@ pub(super) struct Pairing {
     pub ring: Ring,
     /// Our latest initiation, and where it was last sent.
     pub dialled: Option<([u8; LONGEST], Option<SocketAddrV6>)>,
+    /// When we made the first initiation since the peer last made one, or answered our latest.
+    pub unanswered_since: Option<Time>,
 }
 
 /// What the library's timers ask for.
@@ -30,9 +32,17 @@ pub(super) enum TimerAction<'a> {
 }
 
 impl Pairing {
-    pub fn new(now: Time, guard: &HandshakeGuard, theirs: PublicKey, index: Index) -> Self {
-        let main = Lane { index, born: now, theirs, tunnel: Arc::new(guard.tunnel(theirs, index).into()) };
-        Self { ours: guard.key.public, theirs, withdrawn: None, main, ring: Ring::default(), dialled: None }
+    pub fn new(now: Time, ours: &Identity, theirs: PublicKey, index: Index) -> Self {
+        let main = Lane { index, born: now, theirs, tunnel: Arc::new(ours.tunnel(theirs, index).into()) };
+        Self {
+            ours: ours.key.public,
+            theirs,
+            withdrawn: None,
+            main,
+            ring: Ring::default(),
+            dialled: None,
+            unanswered_since: None,
+        }
     }
 
     /// Whether both keys are still configured, given our own.
@@ -44,6 +54,7 @@ impl Pairing {
         let mut initiation = [0; LONGEST];
         self.main.tunnel.lock().format_handshake_initiation(&mut initiation, true);
         self.ring.made(now, &initiation);
+        self.unanswered_since.get_or_insert(now);
         initiation
     }
 
@@ -78,6 +89,11 @@ impl Pairing {
                 TimerAction::Handshake
             }
             TunnResult::WriteToNetwork(keepalive) => TimerAction::Keepalive(keepalive),
+            // The library has given up, and counts anew from the next initiation.
+            TunnResult::Err(_) => {
+                self.unanswered_since = None;
+                TimerAction::Nothing
+            }
             _ => TimerAction::Nothing,
         }
     }

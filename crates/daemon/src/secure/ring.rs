@@ -39,6 +39,11 @@ impl Ring {
         self.in_use.map(|keys| keys.born)
     }
 
+    /// The keys in use are being dropped. Says whether there were any.
+    pub fn forget(&mut self) -> bool {
+        self.in_use.take().is_some()
+    }
+
     fn is_taken(&self, index: u32) -> bool {
         place(index) == place(self.theirs) || self.in_use.is_some_and(|it| place(it.index) == place(index))
     }
@@ -63,6 +68,11 @@ impl Ring {
             self.in_use = Some(Keys { index, born: now });
         }
         self.begun[place(index)].take_if(|keys| keys.index == index).map(|keys| now - keys.born)
+    }
+
+    /// Whether a response is to the last handshake message that the tunnel made.
+    pub fn answers_last(&self, response: &[u8]) -> bool {
+        index(response, 8) == self.last
     }
 
     /// Says how long a cookie took to come, if it answers one of our recent handshake messages.

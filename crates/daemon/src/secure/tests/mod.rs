@@ -1,6 +1,8 @@
 //! Whether keys are always renewed, and lost peers found again, over many random pairs in virtual time.
 
 mod clock;
+mod holding;
+mod hosts;
 mod pair;
 
 use neap_core::{Span, Time};
