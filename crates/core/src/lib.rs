@@ -42,7 +42,7 @@ pub use label::Label;
 pub use law::Law;
 pub use link::{BULK_SHARE, UNHINDERED, UplinkId, Usage};
 pub use map::{MapSnapshot, OnwardPaths};
-pub use meter::{Arrival, Count, Flow, Meter, NoTraffic, Queued, Sender, Waited};
+pub use meter::{Arrival, Count, Flow, Meter, NoTraffic, OVERRUN_TOLD_FOR, Queued, Sender, Waited};
 pub use record::{Edition, MAX_FOREIGN_PREFIXES, MAX_NAME, MAX_PREFIXES, Record, Roles};
 pub use rivals::Reading;
 #[cfg(feature = "rivals")]

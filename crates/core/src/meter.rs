@@ -2,7 +2,10 @@
 //! [`Waited`], they leave out control packets.
 
 use crate::wire::OUTER_HEADERS;
-use crate::{FlowId, LinkId, NodeId, PathId, Rate, Time};
+use crate::{FlowId, LinkId, NodeId, PathId, Rate, Span, Time};
+
+/// A node that has dropped data unread says so in its hellos for this long.
+pub const OVERRUN_TOLD_FOR: Span = Span::secs(1);
 
 /// Data packets, and their size on the tunnel with the outer IP and UDP headers.
 #[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
@@ -82,6 +85,11 @@ pub trait Meter {
 
     fn waited(&self) -> Waited {
         Waited::default()
+    }
+
+    /// Whether the [`Waited::overruns`] of the last [`OVERRUN_TOLD_FOR`] may have cost this link any data.
+    fn may_have_shed(&self, _: LinkId) -> bool {
+        true
     }
 
     /// The running flows, in any order. Some light ones may be missing, and they stay on the vector.

@@ -7,7 +7,7 @@
 //!
 //! Control packets wait as data does, so the measurement goes on after the traffic has left a slow host.
 
-use crate::{Span, Time, Waited};
+use crate::{OVERRUN_TOLD_FOR, Span, Time, Waited};
 
 /// The delay is the median of this many means, each over about a second. So one stall, however long, does not
 /// move it.
@@ -33,6 +33,7 @@ pub(crate) struct HostDelay {
     host: Host,
     overruns: u64,
     overrun_until: Time,
+    paused_until: Time,
 }
 
 /// What a node's links must know of its host.
@@ -45,6 +46,8 @@ pub(crate) struct Host {
     /// The host has lately dropped data because it had no time to read it. That loss is no fault of the
     /// tunnel that brought the data.
     pub overrun: bool,
+    /// The host has just stalled for so long that it dropped the waiting data of all its links.
+    pub paused: bool,
     /// About the most by which a timer has run late in the last few seconds. A delay on a link that is
     /// shorter than this may be the host's own doing.
     pub lateness: Span,
@@ -55,7 +58,7 @@ impl HostDelay {
     /// delays that the neighbours report.
     pub fn sample(&mut self, now: Time, waited: Waited, neighbours: impl Iterator<Item = Span>) -> bool {
         if std::mem::replace(&mut self.overruns, waited.overruns) != waited.overruns {
-            self.overran(now);
+            self.overrun_until = now + OVERRUN_TOLD_FOR;
         }
         let (since, before) = *self.mark.get_or_insert((now, waited));
         let packets = waited.packets.wrapping_sub(before.packets);
@@ -87,12 +90,12 @@ impl HostDelay {
         self.host.lateness = self.host.lateness.max(late);
     }
 
-    pub fn overran(&mut self, now: Time) {
-        self.overrun_until = now + Span::secs(1);
+    pub fn paused(&mut self, now: Time) {
+        (self.overrun_until, self.paused_until) = (now + OVERRUN_TOLD_FOR, now + OVERRUN_TOLD_FOR);
     }
 
     pub fn host(&self, now: Time) -> Host {
-        Host { overrun: now < self.overrun_until, ..self.host }
+        Host { overrun: now < self.overrun_until, paused: now < self.paused_until, ..self.host }
     }
 
     pub fn delay(&self) -> Span {

@@ -101,7 +101,7 @@ fn tag(receiver: u64, sender: u64) -> EpochTag {
 
 /// The usage of a shared uplink as a whole. It is `None` once its links have been found not to share it.
 pub(crate) fn uplink_usage(links: &[Option<Link>], now: Time, uplink: UplinkId) -> Option<Usage> {
-    let members = links.iter().flatten().filter_map(|link| link.usage(now));
+    let members = links.iter().flatten().filter_map(|link| link.wary(link.capacity.bottleneck_usage(now)));
     members.filter(|usage| usage.uplink == Some(uplink)).reduce(|sum, usage| Usage {
         offered: sum.offered + usage.offered,
         bulk: sum.bulk + usage.bulk,
@@ -269,7 +269,7 @@ impl Link {
                 reads_ecn: true,
                 deaf: false,
                 host_delay: self.host.delay,
-                overrun: self.host.overrun,
+                overrun: self.host.paused || self.host.overrun && meter.may_have_shed(id),
                 echo: self.echo,
                 clock: self.skew.tell(now, few),
             }
@@ -466,7 +466,12 @@ impl Link {
 
     /// The link's capacity and load. It is `None` outside an epoch.
     pub fn usage(&self, now: Time) -> Option<Usage> {
-        let usage = self.epoch.as_ref().map(|_| self.capacity.usage(now))?;
+        self.wary(self.capacity.usage(now))
+    }
+
+    /// Lowers the room of a link that has failed. It is `None` outside an epoch.
+    fn wary(&self, usage: Usage) -> Option<Usage> {
+        self.epoch.as_ref()?;
         // An overload by other people looks just like loss, so a tunnel that loses much has room only for a
         // light load.
         let light = self.health.has_failed().then(|| usage.room().min(usage.line_rate / LIGHT));
@@ -497,6 +502,7 @@ impl Link {
             load: self.capacity.usage(now).offered,
             pace: self.capacity.paced_at(),
             capacity: self.capacity.limit(),
+            host_capacity: self.capacity.host_limit(now),
             shunned_for: self.shun.remaining(now),
             drained: self.drained || epoch.is_some_and(|epoch| epoch.neighbour_drained),
         }

@@ -31,7 +31,7 @@ pub(crate) enum Diagnosis {
     Pending,
     /// A bottleneck is full, of our traffic or of traffic that shares it.
     Congestion,
-    /// The sample teaches nothing, because a host dropped packets or we overloaded the tunnel on purpose.
+    /// The sample says nothing of the path, because a host dropped packets or we overloaded the tunnel on purpose.
     Unknown,
 }
 
@@ -111,6 +111,8 @@ pub(crate) struct Sample {
     pub sent: f64,
     /// How many of those bytes arrived.
     pub arrived: f64,
+    /// The bytes of this link's own data that arrived.
+    pub own_arrived: f64,
     /// The queueing delay that the sample's first hello met.
     pub queue_before: Span,
     /// The queueing delay that its second hello met.
@@ -129,6 +131,7 @@ impl Sample {
             lost_size: self.lost_size.max(later.lost_size),
             sent: self.sent + later.sent,
             arrived: self.arrived + later.arrived,
+            own_arrived: self.own_arrived + later.own_arrived,
             queue: later.queue,
             ..self
         }
@@ -207,6 +210,7 @@ impl Sampler {
             lost_size: bytes_lost.filter(|_| data_lost > 0.0).map(|bytes| (bytes / data_lost) as usize),
             sent: scale * bytes,
             arrived: scale * (data_arrived + (filler - filler_lost) * FILLER_BYTES as f64),
+            own_arrived: data_arrived,
             queue_before: from.queue,
             queue: to.queue,
         })
@@ -228,6 +232,7 @@ impl Sample {
             data: all,
             sent,
             arrived: sent * (1.0 - loss),
+            own_arrived: sent * (1.0 - loss),
             queue_before,
             queue,
             ..Self::default()

@@ -77,7 +77,7 @@ impl Router {
         let began = self.next_tick;
         (self.next_tick, self.stalled_at) = (now, now);
         if late >= DROPS_DATA {
-            self.host_delay.overran(now);
+            self.host_delay.paused(now);
         }
         for id in self.link_ids() {
             if paused {

@@ -61,6 +61,8 @@ pub struct LinkMeter {
     overhead: AtomicUsize,
     /// The longest datagram that a broken path carries whole, or zero.
     pub carries: AtomicUsize,
+    /// Until this time the link's receive queue counts as having lately refused data.
+    pub(super) shed_until: AtomicU64,
 }
 
 impl LinkMeter {
@@ -116,6 +118,10 @@ impl Meter for Meters<'_> {
 
     fn waited(&self) -> Waited {
         self.waits.get()
+    }
+
+    fn may_have_shed(&self, link: LinkId) -> bool {
+        self.now.0 < self.links[link.index()].shed_until.load(Relaxed)
     }
 
     fn flows(&self) -> Vec<Flow> {

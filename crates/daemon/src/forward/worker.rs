@@ -12,7 +12,7 @@ use std::thread;
 use std::time::Duration;
 
 use anyhow::Context;
-use neap_core::{Span, Time, Waited};
+use neap_core::{OVERRUN_TOLD_FOR, Span, Time, Waited};
 use neap_packet::Switch;
 use nix::errno::Errno;
 use nix::sys::epoll::{EpollEvent, EpollFlags, EpollTimeout};
@@ -24,7 +24,7 @@ use super::migration::Migration;
 use super::pacer::Pacer;
 use super::pool::{Work, WorkerPool};
 use super::reorder::{Contents, Flows, ReorderBuffer, Ticket};
-use super::shedding::Backlogs;
+use super::shedding::{self, Backlogs};
 use super::sockets::{Queue, SOCKETS};
 use super::{Device, Plane, bump};
 use crate::secure::CounterSpan;
@@ -68,6 +68,8 @@ struct ReadState {
     resumed_at: Option<Time>,
     /// The socket is letting in only control packets.
     shedding: bool,
+    /// Until this time it counts as having lately done so.
+    shed_until: Time,
     counter_span: CounterSpan,
 }
 
@@ -304,6 +306,17 @@ impl<'a> Worker<'a> {
             let lag = before - clocks.arrival(last.stamp).max(resumed);
             backlogs.is_behind(queue, socket.backlog(queue), lag, state.shedding)
         });
+        if shed || state.shedding {
+            state.shed_until = before + OVERRUN_TOLD_FOR;
+        }
+        if before < state.shed_until {
+            shedding::tell_links(
+                &plane.snapshot.load().tunnels,
+                number,
+                self.receiver.messages(),
+                state.shed_until,
+            );
+        }
         if shed != state.shedding && socket.refuse(queue, shed).is_ok() {
             state.shedding = shed;
         }

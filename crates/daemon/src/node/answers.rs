@@ -162,7 +162,12 @@ impl Node {
             loss: view.loss,
             relay_delay_ms: view.neighbour_delay.as_secs() * 1e3,
             load_mbit: view.load / MBIT,
-            capacity_mbit: view.capacity.map(|rate| rate / MBIT),
+            capacity_mbit: view
+                .capacity
+                .into_iter()
+                .chain(view.host_capacity)
+                .reduce(f64::min)
+                .map(|rate| rate / MBIT),
             pace_mbit: view.pace.map(|rate| rate / MBIT),
             pace_drops: meter.backlog.totals().dropped.packets,
             shunned_for_s: view.shunned_for.as_secs(),

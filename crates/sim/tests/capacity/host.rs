@@ -1,8 +1,9 @@
 //! A far host is limited in packets a second. What a flood of small ones shows must not hold back large ones.
 
+use neap_core::{Condition, LinkId, Metric};
 use neap_scenario::{MILLISECOND, Params, SECOND};
 
-use crate::rig::{Load, MBIT, PACKET, Pair, SlowHost};
+use crate::rig::{Load, MBIT, PACKET, Pair, SlowHost, steady};
 
 const SMALL: usize = 250;
 
@@ -17,10 +18,46 @@ fn flooded(host: SlowHost, seconds: u64) -> Pair {
 }
 
 #[test]
-fn a_host_that_owns_up_to_its_drops_teaches_no_capacity() {
-    let pair = flooded(SlowHost { packets: 20e3, owns_up: true }, 10);
+fn a_host_that_owns_up_to_its_drops_is_a_bottleneck_that_adds_nothing_to_the_cost() {
+    let mut pair = flooded(SlowHost { packets: 20e3, owns_up: true }, 2);
+    let before = [pair.sent(0), pair.received(0)].map(|it| it.packets as f64);
+    pair.run(20 * SECOND);
+    let [sent, received] =
+        [pair.sent(0).packets as f64 - before[0], pair.received(0).packets as f64 - before[1]];
+    assert!(received > 0.99 * sent && received > 0.9 * 20.0 * 20e3, "{received} of {sent}");
+    assert!(pair.usage(0).measured && (34.0..41.0).contains(&pair.mbit(0)), "{:?}", pair.usage(0));
+    assert_eq!(pair.routers[0].link_view(pair.time(), LinkId(0)).price, Metric::ZERO);
+
+    pair.host = None;
+    pair.run(12 * SECOND);
+    let lost = pair.tunnels[0].lost;
+    pair.run(SECOND);
+    assert!(pair.tunnels[0].lost == lost && pair.mbit(0) > 66.0, "{:?}", pair.usage(0));
+}
+
+#[test]
+fn a_host_that_owns_up_to_a_brief_overload_teaches_no_capacity() {
+    let mut pair = flooded(SlowHost { packets: 20e3, owns_up: true }, 0);
+    pair.run(700 * MILLISECOND);
     assert!(pair.received(0).packets < pair.sent(0).packets * 7 / 10);
+    pair.host = None;
+    pair.run(10 * SECOND);
     assert!(pair.least_told > 9000.0, "{}", pair.least_told);
+}
+
+/// The host says on every link that it sheds, as it does if the links share a receive queue.
+#[test]
+fn a_host_that_keeps_shedding_hides_no_black_hole() {
+    for (packets, loss) in [(1000.0, 1.0), (50.0, 1.0), (2.0, 1.0), (50.0, 0.75)] {
+        let mut pair = Pair::new(1, steady(packets * PACKET as f64 * MBIT));
+        pair.claims_to_shed = true;
+        pair.run(5 * SECOND);
+        pair.loss = loss;
+        let took = pair.seconds_until(10, |pair| {
+            pair.routers[0].link_view(pair.time(), LinkId(0)).condition == Condition::Lossy
+        });
+        assert!(took < 8.0, "{took} s with {packets} packets a second");
+    }
 }
 
 /// The faster host's limit is beyond the reach of filler, so nothing can test it during the pause.

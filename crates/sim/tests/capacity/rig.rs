@@ -96,6 +96,8 @@ pub struct Pair {
     pub loss: f64,
     /// The far host, and the packets that it could read at once.
     pub host: Option<(SlowHost, f64)>,
+    /// The far host says that it sheds, whether or not it does.
+    pub claims_to_shed: bool,
     /// Nothing that the first end sends arrives.
     pub cut: bool,
     /// Data always takes the last place in a full queue. Otherwise control packets go first in one step of three.
@@ -161,6 +163,7 @@ impl Pair {
             stalled_until: 0,
             loss: 0.0,
             host: None,
+            claims_to_shed: false,
             cut: false,
             data_first: false,
             least_told: f64::INFINITY,
@@ -238,6 +241,7 @@ impl Pair {
         if let Some((host, room)) = &mut self.host {
             *room = SOCKET_PACKETS.min(*room + host.packets * STEP as f64 / SECOND as f64);
         }
+        self.counts[1].1.overruns += u64::from(self.claims_to_shed);
         let data_first = self.data_first || !(now / STEP).is_multiple_of(3);
         (0..self.tunnels.len()).filter(|_| data_first).for_each(|link| self.send_data(link));
         for (side, (router, counts)) in self.routers.iter_mut().zip(&mut self.counts).enumerate() {

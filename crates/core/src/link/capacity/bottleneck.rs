@@ -38,7 +38,7 @@ const LEFT_ALONE: Span = Span::secs(5);
 /// A limit that nothing has run into for this long no longer sets a pace.
 const PACES_FOR: Span = Span::secs(60);
 /// A limit that nothing has run into for this long is forgotten.
-const KEPT_FOR: Span = Span::secs(600);
+pub(super) const KEPT_FOR: Span = Span::secs(600);
 
 #[derive(Clone, Copy, Debug, Default)]
 #[expect(clippy::large_enum_variant, reason = "the links of an uplink copy their bottleneck at every tick")]

@@ -18,6 +18,9 @@
 //! link now. Too low a pace drops traffic at once, so only congestion sets one, and the traffic that it holds
 //! back keeps testing it.
 //!
+//! The host at the far end may take less than the tunnel carries. It then has [a limit of its own](far_host),
+//! which bounds both numbers.
+//!
 //! # Invariants
 //! 1. A limit is no higher than the rate that arrived while the bottleneck was never idle. Far under the
 //!    line's rate, delay alone sets no limit unless it grows steadily.
@@ -34,6 +37,7 @@ mod bottleneck;
 mod bucket;
 mod detector;
 mod estimate;
+mod far_host;
 mod load;
 mod pace;
 mod ramp;
@@ -53,6 +57,7 @@ pub use usage::{UplinkId, Usage};
 use self::bottleneck::Bottleneck;
 use self::detector::{BUSY, Detector, NOTABLE_QUEUE};
 use self::estimate::{ALIKE, GAIN, Limit, Line};
+use self::far_host::FarHost;
 use self::load::{Load, LoadMeter};
 use self::pace::LAG;
 use self::schedule::Schedule;
@@ -89,6 +94,7 @@ pub(crate) struct Capacity {
     /// The tunnel drops large packets, so loss without a queue says nothing of its rate.
     pub has_hole: bool,
     bottleneck: Bottleneck,
+    far_host: FarHost,
     schedule: Schedule,
     detector: Detector,
     meter: LoadMeter,
@@ -170,7 +176,8 @@ impl Capacity {
     pub fn end_epoch(&mut self, now: Time) {
         self.bottleneck.interrupt(now);
         let Self { passive, bottleneck, schedule, trains_sent, membership, .. } = *self;
-        *self = Self { passive, bottleneck, schedule, trains_sent, membership, ..Self::default() };
+        let far_host = std::mem::take(&mut self.far_host);
+        *self = Self { passive, bottleneck, far_host, schedule, trains_sent, membership, ..Self::default() };
     }
 
     fn is_up(&self) -> bool {
@@ -188,6 +195,18 @@ impl Capacity {
     }
 
     pub fn usage(&self, now: Time) -> Usage {
+        let usage = self.bottleneck_usage(now);
+        match self.host_limit(now).filter(|&host| !usage.measured || host < usage.capacity) {
+            Some(capacity) => {
+                let line_rate = usage.line_rate.max(capacity);
+                Usage { capacity, line_rate, measured: true, measuring: false, ..usage }
+            }
+            None => usage,
+        }
+    }
+
+    /// The usage without the far host's limit, which the other links of an uplink do not share.
+    pub fn bottleneck_usage(&self, now: Time) -> Usage {
         let Load { bulk, bulk_flows, .. } = self.meter.load;
         Usage {
             capacity: self.bottleneck.capacity(),
@@ -218,6 +237,10 @@ impl Capacity {
     /// The capacity, if sustained traffic or a hint has set it.
     pub fn limit(&self) -> Option<Rate> {
         self.bottleneck.limit.map(Limit::capacity)
+    }
+
+    pub fn host_limit(&self, now: Time) -> Option<Rate> {
+        self.far_host.capacity(now)
     }
 
     pub fn jitter(&self) -> Span {
@@ -283,7 +306,9 @@ impl Capacity {
     }
 
     fn is_hurried(&self, now: Time) -> bool {
-        self.is_surging(now) || self.leads() && (self.bottleneck.is_adjusting() || now < self.watched_until)
+        self.is_surging(now)
+            || self.leads() && (self.bottleneck.is_adjusting() || now < self.watched_until)
+            || self.far_host.is_tested_by(now, self.meter.load.offered())
     }
 
     /// Reads the forwarding plane's counts. Call it at every tick.
@@ -321,15 +346,17 @@ impl Capacity {
 
     /// Works out the pace for the forwarding plane. Call it at every tick.
     pub fn pace(&mut self, now: Time, queued: impl FnOnce() -> Queued) -> Option<Rate> {
-        let (load, bottleneck) = (self.load(), &self.bottleneck);
+        let (load, bottleneck, host_pace) = (self.load(), &self.bottleneck, self.far_host.pace(now));
         if bottleneck.is_measured() && ALIKE * ALIKE * load.offered() > bottleneck.capacity()
             || self.is_congested(now)
+            || host_pace.is_some()
         {
             self.queued_until = now + QUEUED_FOR;
         }
         let share = |pace| self.membership.map_or(pace, |_| pace::share(pace, self.meter.load, load));
         let pace = (now < self.queued_until.max(self.surge_until) && self.is_up() && !self.passive)
-            .then(|| bottleneck.pace(now, load).map(share).or(self.flood(now)).unwrap_or(UNHINDERED));
+            .then(|| bottleneck.pace(now, load).map(share).or(self.flood(now)).unwrap_or(UNHINDERED))
+            .map(|pace| pace.min(host_pace.unwrap_or(UNHINDERED)));
         if self.pace.is_none() && pace.is_some() {
             self.meter.start_queue(queued());
         }
@@ -351,6 +378,9 @@ impl Capacity {
             // the sample.
             self.train.iter_mut().for_each(|train| train.counted = train.counted + it.filler);
             it.all = it.all - it.filler;
+        }
+        if !self.passive {
+            self.far_host.observe(now, it, overrun);
         }
         if (overrun || self.has_hole) && !self.detector.is_busy(&it) {
             it.all.lost = 0.0;

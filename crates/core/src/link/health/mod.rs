@@ -14,7 +14,7 @@
 //!
 //! Invariants:
 //! 1. A sample that our own load explains makes no link lossy, and cancels the suspicion that led up to it.
-//!    Our load never explains a lasting loss of over half.
+//!    Neither our load nor a host that sheds ever explains a lasting loss of over half.
 //! 2. Neither time, nor hellos, nor a new epoch make a lossy link sound.
 //! 3. Padding is sent only after data or padding was lost, on a lossy link, or once in an epoch, and never faster than [`BUDGET`].
 
@@ -48,6 +48,8 @@ const FIRST_SHAPE: usize = 1280;
 /// Pacing ends the loss from an overload sooner than this. So a loss of over half that lasts longer is not of
 /// our making.
 const PACED_WITHIN: Span = Span::secs(4);
+/// The weight that the earlier samples keep beside each new one, in the judgment of such a loss.
+const FADING: f64 = 0.75;
 /// The most padding that one link is sent, in bytes a second.
 const BUDGET: u64 = 32_000;
 /// The least time between two packets of padding, which bounds the number of small ones.
@@ -98,6 +100,9 @@ pub(crate) struct Health {
     probation_until: Time,
     /// Since when every sample has lost over half, whatever its diagnosis.
     dark_since: Option<Time>,
+    /// Since when the samples that were diagnosed as unknown have lost over half of their data, and a sum of
+    /// that data in which older samples fade.
+    unexplained: Option<(Time, Tally)>,
 }
 
 impl Health {
@@ -131,8 +136,8 @@ impl Health {
         let dark = sample.all.share() > 0.5;
         self.dark_since = self.dark_since.or(Some(sample.began)).filter(|_| dark);
         let outlasted = self.dark_since.is_some_and(|since| now - since > PACED_WITHIN);
-        let diagnosis =
-            if outlasted && diagnosis != Diagnosis::Unknown { Diagnosis::Path } else { diagnosis };
+        let outlasted = self.outlasts_excuse(now, sample, diagnosis) || outlasted;
+        let diagnosis = if outlasted { Diagnosis::Path } else { diagnosis };
         // A full tunnel still delivers something, so congestion does not explain the loss of all data.
         if diagnosis == Diagnosis::Unknown || diagnosis == Diagnosis::Congestion && !sample.data.is_all_lost()
         {
@@ -178,6 +183,21 @@ impl Health {
         let term = self.misled.map_or(Span::ZERO, |(_, times)| FIRST_TERM * (1 << times.min(MOST_DOUBLINGS)));
         self.recovery = Some(Recovery::new(finding.seen, now + term));
         finding.changed_at.filter(|_| finding.seen.share() >= FAILURE).map(|at| at.min(known_until))
+    }
+
+    /// Whether over half of the data has been lost for longer than a host that sheds can excuse. The data is
+    /// counted by itself, as the hellos that pass would outnumber a thin flow.
+    fn outlasts_excuse(&mut self, now: Time, sample: &Sample, diagnosis: Diagnosis) -> bool {
+        let data = sample.data + sample.padding;
+        if diagnosis == Diagnosis::Unknown && data.lost > 0.0 {
+            self.unexplained.get_or_insert((sample.began, Tally::default()));
+        }
+        if let Some((_, sum)) = self.unexplained.as_mut().filter(|_| data.packets > 0.0) {
+            *sum = sum.scaled(FADING) + data;
+        }
+        self.unexplained.take_if(|(_, sum)| 2.0 * sum.lost <= sum.packets);
+        diagnosis == Diagnosis::Unknown
+            && self.unexplained.is_some_and(|(since, _)| now - since > PACED_WITHIN)
     }
 
     /// Calls for a test of the link. Anything may have happened to the tunnel while it was down, or before

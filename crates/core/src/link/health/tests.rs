@@ -161,9 +161,11 @@ fn loss_that_our_load_explains_is_not_the_tunnels_unless_nothing_arrives() {
 }
 
 #[test]
-fn what_the_far_host_drops_unread_is_not_the_tunnels_loss() {
+fn what_the_far_host_drops_unread_is_not_the_tunnels_loss_unless_it_stays_over_half() {
     let mut tunnel = Tunnel { diagnosis: Diagnosis::Unknown, ..Tunnel::new(&[(500, 1000.0)]) };
-    assert_eq!(tunnel.until(true, 60, hole), None);
+    assert_eq!(tunnel.until(true, 3, hole), None);
+    assert_eq!(tunnel.until(true, 60, |shape| 0.3 * hole(shape)), None);
+    assert!(tunnel.until(true, 5, hole).is_some_and(|took| took > 4.0));
 }
 
 #[test]

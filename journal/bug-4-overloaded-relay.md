@@ -1,0 +1,17 @@
+# Bug 4: nobody left an overloaded relay
+
+**Found** by the check of recorded traffic at 0d14617, by a Claude model that had not written the code.
+
+**How it showed.** A relay with one core was sent 5 Gbit/s. A game that crossed it lost 20 to 90% for as long as the load lasted, beside an idle path. The sender showed no loss, no queue and no pace.
+
+**Cause.** A host that drops data unread says so in its hellos, so that a stall is not taken for a narrow or lossy tunnel. The sender threw that loss away, and put nothing in its place.
+
+**Fix.** `link/capacity/far_host.rs` gives the far host a limit of its own, once it keeps shedding. The sender paces to it, which moves the drops into the sender's fair queue, and admission sheds the excess onto detours. The cost is untouched.
+
+Simply counting the loss was set aside on reading the code. A host sheds in bursts and its hellos show no queue, which matches none of the detector's signs. And on a shared uplink, one far host would have limited all the links.
+
+**Tests.** `a_host_that_owns_up_to_its_drops_is_a_bottleneck_that_adds_nothing_to_the_cost` in `sim/tests/capacity/host.rs` failed before the fix: 400,000 of 600,000 packets arrived.
+It replaces a test that demanded the bug, whose sound part is kept as `a_host_that_owns_up_to_a_brief_overload_teaches_no_capacity`.
+
+**Cost.** An overloaded host is sent up to a tenth less than it could take. Where there is no other way, the pace tests it about every 5 s, and it then sheds for a moment.
+A sender of 0d14617 still floods. The host's own shedding is as blind as before: all data of a receive queue, until the senders are paced.
