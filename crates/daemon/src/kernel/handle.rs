@@ -58,6 +58,8 @@ pub struct Kernel {
     pub installed: Mutex<BTreeSet<IpNet>>,
     /// The clients that wait for a reload.
     pub(super) reloads: Mutex<Vec<SyncSender<Outcome>>>,
+    /// Those that wait for the routes that they have asked for.
+    pub(super) settling: Mutex<Vec<SyncSender<()>>>,
     /// Why the last reload was refused, if it was.
     pub reload_error: Mutex<Option<String>>,
 }
@@ -75,6 +77,7 @@ impl Kernel {
             host: Mutex::default(),
             installed: Mutex::default(),
             reloads: Mutex::default(),
+            settling: Mutex::default(),
             reload_error: Mutex::default(),
         })
     }
@@ -97,6 +100,14 @@ impl Kernel {
     /// The host's state, if it changed since the last call.
     pub fn take_host(&self) -> Option<Host> {
         self.host.lock().take()
+    }
+
+    /// Waits until the kernel has every change of routes so far. Returns false if the daemon is exiting.
+    pub fn settle(&self) -> bool {
+        let (reply, done) = mpsc::sync_channel(1);
+        self.settling.lock().push(reply);
+        let _ = self.wake.write(1);
+        done.recv().is_ok()
     }
 
     /// Has the kernel thread read the file again, and waits for it.

@@ -181,8 +181,10 @@ impl KernelThread {
                 self.take_signals(plane, now)?;
             }
             self.follow_host(now, noticed)?;
+            let mut settling = Vec::new();
             if woken {
                 self.shared.wake.read()?;
+                settling = std::mem::take(&mut *self.shared.settling.lock());
                 let changes = std::mem::take(&mut *self.shared.routes.lock());
                 changes.into_iter().for_each(|(prefix, change)| self.routes.set(now, prefix, change));
                 if let Some(shared) = { self.shared.shared_addresses.lock().take() } {
@@ -225,10 +227,15 @@ impl KernelThread {
                 self.rules.invalidate();
                 self.route_neighbours(plane, true)?;
             }
-            self.install_routes(now)?;
+            if settling.is_empty() {
+                self.install_routes(now)?
+            } else {
+                self.install_all_routes(now)?
+            }
             if self.fence.diverted != self.diverted() {
                 self.raise_fence(now)?;
             }
+            settling.iter().for_each(|client| _ = client.send(()));
         }
     }
 
@@ -270,6 +277,14 @@ impl KernelThread {
             } else {
                 installed.remove(&prefix)
             };
+        }
+        Ok(())
+    }
+
+    /// Does not wait for more routes to gather.
+    fn install_all_routes(&mut self, now: Time) -> std::io::Result<()> {
+        while self.routes.backlog() > 0 {
+            self.install_routes(now.max(self.routes.due()))?;
         }
         Ok(())
     }

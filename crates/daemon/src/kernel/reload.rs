@@ -59,9 +59,7 @@ impl KernelThread {
             .filter(|&it| old.addresses.iter().all(|old| old.addr() != it));
         self.new_addresses.extend(added.map(|address| (address, now)));
         self.choose_sources(now, new);
-        while self.routes.backlog() > 0 {
-            self.install_routes(now.max(self.routes.due()))?;
-        }
+        self.install_all_routes(now)?;
         self.fence.add(
             now,
             old.addresses.iter().filter(|it| !new.addresses.contains(it)).map(|it| it.addr().into()),

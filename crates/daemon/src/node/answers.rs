@@ -34,6 +34,11 @@ impl Node {
                 ticket.map_or(Wish::Undrain, |ticket| Wish::TakeBack { ticket }),
             ),
             Request::Forget { node } => self.forget(now, node.trim()),
+            Request::Reload => {
+                self.prefixes_published = Time(0);
+                self.publish(now);
+                Answer::Reloaded(crate::control::Reloaded { changes: Vec::new() })
+            }
             question => self.read(now, &question),
         };
         let _ = reply.send(answer);

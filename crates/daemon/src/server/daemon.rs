@@ -62,9 +62,11 @@ impl Daemon {
         match Request::parse(line) {
             Err(error) => Answer::refused(format_args!("bad request: {error}")),
             Ok(Request::Reload) => match self.kernel.reload() {
-                // The control thread takes its commands in order, so once it answers it has the new configuration.
-                Ok(changes) => match self.ask(Request::Status) {
-                    Answer::Status(_) => Answer::Reloaded(Reloaded { changes }),
+                // The control thread takes its commands in order, so once it answers it has the new configuration, and
+                // has told the kernel thread which routes follow from that.
+                Ok(changes) => match self.ask(Request::Reload) {
+                    Answer::Reloaded(_) if self.kernel.settle() => Answer::Reloaded(Reloaded { changes }),
+                    Answer::Reloaded(_) => Answer::refused("the daemon is exiting"),
                     refusal => refusal,
                 },
                 Err(error) => Answer::refused(format_args!("the running configuration stays: {error}")),

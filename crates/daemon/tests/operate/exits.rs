@@ -206,3 +206,21 @@ fn the_main_table_stays_first_while_the_rules_are_rewritten() {
         assert!(place("from 30.0.1.9") < place("lookup 6328"), "{rules:#?}");
     }
 }
+
+#[test]
+fn a_reload_returns_only_when_the_kernel_has_the_change() {
+    let _together = together();
+    let world = network("protect = ['20.0.0.1']", "30.0.3.9");
+    world.until("the exit is used", || world.way(1, "20.0.0.2") == "overlay");
+    let config = world.read(1, "toml").replace("protect = ['20.0.0.1']", "");
+    world.reload(1, &config).unwrap();
+    assert_eq!(world.way(1, "20.0.0.1"), "overlay");
+
+    let networks: Vec<_> = (0..200).map(|it| format!("100.1.{it}.0/24")).collect();
+    world.reload(1, &config.replace(ANY, "['10.0.0.0/8']")).unwrap();
+    assert_eq!(world.way(1, "20.0.0.1"), "default");
+    world.reload(3, &world.read(3, "toml").replace(ANY, &format!("{networks:?}"))).unwrap();
+    world.until("they are known", || world.neap(1, "routes --json").contains("100.1.199.0/24"));
+    world.reload(1, &config).unwrap();
+    assert!(world.routes_to(1, "100.1.199.0/24"));
+}
