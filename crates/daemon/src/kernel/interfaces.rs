@@ -46,6 +46,8 @@ struct Entry {
     name: String,
     group: u32,
     is_tun: bool,
+    /// It has neighbours that must be looked for, unlike a tunnel or `lo`.
+    is_lan: bool,
     mtu: u32,
     up: bool,
     running: bool,
@@ -54,7 +56,11 @@ struct Entry {
 }
 
 #[derive(Default)]
-pub struct Interfaces(BTreeMap<u32, Entry>);
+pub struct Interfaces {
+    all: BTreeMap<u32, Entry>,
+    /// The networks that only [a route](super::on_link) puts on an interface.
+    pub on_link: BTreeSet<(u32, IpNet)>,
+}
 
 impl Interfaces {
     /// Reads them all again. Returns false if that was interrupted, and then forgets none.
@@ -63,7 +69,7 @@ impl Interfaces {
         let whole = netlink.dump(Message::GetLink(LinkMessage::default()), |it| messages.push(it))?
             & netlink.dump(Message::GetAddress(AddressMessage::default()), |it| messages.push(it))?;
         if whole {
-            self.0.clear();
+            self.all.clear();
         }
         messages.into_iter().for_each(|message| _ = self.apply(message));
         Ok(whole)
@@ -72,7 +78,7 @@ impl Interfaces {
     /// Deletes the device that an earlier run left under another name, with the addresses on it.
     pub fn delete_former_device(&self, netlink: &mut Netlink, device: u32) -> io::Result<()> {
         let former = self
-            .0
+            .all
             .iter()
             .filter(|&(&index, it)| index != device && it.group == DEVICE_GROUP && it.is_tun && !it.running);
         let deletion = |(&index, entry): (&u32, &Entry)| {
@@ -85,19 +91,40 @@ impl Interfaces {
     }
 
     pub fn is_running(&self, index: u32) -> bool {
-        self.0.get(&index).is_some_and(|entry| entry.running)
+        self.all.get(&index).is_some_and(|entry| entry.running)
+    }
+
+    pub fn is_lan(&self, index: u32) -> bool {
+        self.all.get(&index).is_some_and(|entry| entry.is_lan)
+    }
+
+    /// The addresses on LANs whose length leaves room for no neighbour.
+    pub fn single_addresses(&self) -> impl Iterator<Item = (u32, IpNet)> {
+        let lans = self.all.keys().filter(|&&index| self.is_lan(index));
+        let all = lans.flat_map(|&index| self.addresses(index).into_iter().map(move |it| (index, it)));
+        all.filter(|(_, address)| address.prefix_len() == address.max_prefix_len())
+    }
+
+    /// The interfaces but one that have IPv6, less those `tunnels` that have only link-local addresses.
+    pub fn with_ipv6(&self, except: u32, tunnels: &BTreeSet<&String>) -> Vec<u32> {
+        let counts = |entry: &Entry| {
+            let is_tunnel = tunnels.contains(&entry.name);
+            let mut own = entry.addresses.keys().map(|it| it.0).filter(IpAddr::is_ipv6);
+            own.any(|address| !is_tunnel || neap_packet::is_routable(address.into()))
+        };
+        self.all.iter().filter(|&(&index, entry)| index != except && counts(entry)).map(|it| *it.0).collect()
     }
 
     /// An interface's routable addresses, each with its length.
     pub fn addresses(&self, index: u32) -> Vec<IpNet> {
-        let all = self.0.get(&index).into_iter().flat_map(|entry| entry.addresses.keys());
+        let all = self.all.get(&index).into_iter().flat_map(|entry| entry.addresses.keys());
         let all = all.map(|&(own, network)| IpNet::new_assert(own, network.prefix_len()));
         all.filter(|address| neap_packet::is_routable(address.addr().into())).collect()
     }
 
     /// The routable addresses on every interface but one, and whether each is on the loopback interface.
     pub fn addresses_outside(&self, except: u32) -> impl Iterator<Item = (IpAddr, bool)> {
-        let others = self.0.keys().filter(move |&&index| index != except);
+        let others = self.all.keys().filter(move |&&index| index != except);
         others.flat_map(|&index| {
             self.addresses(index).into_iter().map(move |it| (it.addr(), index == LOOPBACK))
         })
@@ -105,7 +132,10 @@ impl Interfaces {
 
     /// The networks on the interfaces that are down.
     pub fn dead_networks(&self) -> impl Iterator<Item = IpNet> {
-        self.0.values().filter(|entry| !entry.running).flat_map(|entry| entry.addresses.keys().map(|it| it.1))
+        self.all
+            .values()
+            .filter(|entry| !entry.running)
+            .flat_map(|entry| entry.addresses.keys().map(|it| it.1))
     }
 
     /// Returns whether the message was about an interface.
@@ -114,7 +144,11 @@ impl Interfaces {
         let is_link = |link: &LinkMessage| link.header.interface_family == AddressFamily::Unspec;
         match message {
             Message::NewLink(link) if is_link(&link) => {
-                let entry = self.0.entry(link.header.index).or_default();
+                let entry = self.all.entry(link.header.index).or_default();
+                entry.is_lan = !link
+                    .header
+                    .flags
+                    .intersects(LinkFlags::NoArp | LinkFlags::PointToPoint | LinkFlags::Loopback);
                 entry.up = link.header.flags.contains(LinkFlags::Up);
                 entry.running = link.header.flags.contains(LinkFlags::Up | LinkFlags::LowerUp);
                 entry.is_tun = link.header.link_layer_type == LinkLayerType::None;
@@ -127,7 +161,7 @@ impl Interfaces {
                     }
                 }
             }
-            Message::DelLink(link) if is_link(&link) => drop(self.0.remove(&link.header.index)),
+            Message::DelLink(link) if is_link(&link) => drop(self.all.remove(&link.header.index)),
             Message::NewAddress(address) => self.set_address(&address, true),
             Message::DelAddress(address) => self.set_address(&address, false),
             _ => return false,
@@ -136,7 +170,7 @@ impl Interfaces {
     }
 
     pub fn has(&self, index: u32, address: IpAddr) -> bool {
-        self.0.get(&index).is_some_and(|entry| entry.addresses.keys().any(|&(own, _)| own == address))
+        self.all.get(&index).is_some_and(|entry| entry.addresses.keys().any(|&(own, _)| own == address))
     }
 
     fn set_address(&mut self, message: &AddressMessage, present: bool) {
@@ -150,7 +184,7 @@ impl Interfaces {
                 _ => {}
             }
         }
-        let (Some(entry), Some(network)) = (self.0.get_mut(&message.header.index), network) else { return };
+        let (Some(entry), Some(network)) = (self.all.get_mut(&message.header.index), network) else { return };
         let key = (local.unwrap_or(network.addr()), network.trunc());
         match present {
             true => {
@@ -174,20 +208,21 @@ impl Interfaces {
                 Interface { index, mtu: entry.mtu, running: entry.running, addressed, source },
             )
         };
-        self.0.iter().map(describe).collect()
+        self.all.iter().map(describe).collect()
     }
 
     /// The routable addresses and networks on every interface but one. The host has left the networks of one that is
     /// down. Of one that only lacks its carrier, it has left those that overlap what it has `withdrawn`.
     pub fn networks(&self, except: u32, withdrawn: &[IpNet]) -> Vec<IpNet> {
         let is_withdrawn = |net: &IpNet| withdrawn.iter().any(|it| it.contains(net) || net.contains(it));
-        let others = self.0.iter().filter(|(index, _)| **index != except);
-        let networks = others.flat_map(|(_, entry)| {
-            let is_there = move |net: &IpNet| entry.running || entry.up && !is_withdrawn(net);
-            entry.addresses.keys().flat_map(move |&(own, net)| [Some(own.into()), Some(net).filter(is_there)])
+        let others = self.all.iter().filter(|(index, _)| **index != except);
+        let networks = others.flat_map(|(&index, entry)| {
+            let on_link = self.on_link.range((index, IpNet::default())..).take_while(move |it| it.0 == index);
+            let networks = entry.addresses.keys().map(|it| it.1).chain(on_link.map(|it| it.1));
+            let networks = networks.filter(|net| entry.running || entry.up && !is_withdrawn(net));
+            entry.addresses.keys().map(|it| it.0.into()).chain(networks)
         });
         networks
-            .flatten()
             .filter(|&network| neap_packet::is_routable(network))
             .collect::<BTreeSet<_>>()
             .into_iter()

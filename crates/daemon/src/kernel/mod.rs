@@ -4,10 +4,12 @@ mod exit;
 mod fence;
 mod handle;
 mod interfaces;
+mod labels;
 mod lookup;
 mod mirror;
 mod neighbours;
 mod netlink;
+mod on_link;
 mod reload;
 mod route_message;
 mod routes;
@@ -37,9 +39,11 @@ use self::fence::Fence;
 pub use self::handle::{Host, Kernel};
 pub use self::interfaces::Interface;
 use self::interfaces::Interfaces;
+use self::labels::Labels;
 pub use self::lookup::diversion;
 use self::neighbours::Neighbours;
 pub use self::netlink::Netlink;
+use self::on_link::OnLink;
 use self::routes::Routes;
 use self::rules::Rules;
 use self::subnets::Subnets;
@@ -90,6 +94,8 @@ pub struct KernelThread {
     exit: Exit,
     fence: Fence,
     rules: Rules,
+    labels: Labels,
+    on_link: OnLink,
     neighbours: Neighbours,
     /// Peers' interfaces that refused an address, and have been complained of.
     unaddressable: BTreeSet<u32>,
@@ -112,6 +118,8 @@ impl KernelThread {
         // Reading the interfaces again would mean more waits for the routing lock.
         let complete = notices.notices(|notice| _ = interfaces.apply(notice))? && whole;
         let next_look = if complete || interfaces.reload(&mut requests)? { Time::NEVER } else { now };
+        let mut on_link = OnLink::default();
+        on_link.read(now, &mut requests, &mut interfaces)?;
         let mut routes = Routes::new(device, config.table);
         routes.set_addresses(&config.addresses, &BTreeSet::new());
         routes.audit(now, &mut requests, true)?;
@@ -135,6 +143,8 @@ impl KernelThread {
             exit: Exit::default(),
             fence: Fence::default(),
             rules: Rules::default(),
+            labels: Labels::default(),
+            on_link,
             neighbours: Neighbours::default(),
             file: file.to_owned(),
             unaddressable: BTreeSet::new(),
@@ -167,7 +177,7 @@ impl KernelThread {
             let look =
                 if self.notices.is_none() && self.routes.backlog() == 0 { Time(0) } else { self.next_look };
             let sleep = next_sweep.min(look).min(self.routes.due()).min(self.subnets.due(&self.interfaces));
-            let sleep = sleep.min(self.rules.due()).min(self.next_audit) - sys::now();
+            let sleep = sleep.min(self.rules.due()).min(self.on_link.due()).min(self.next_audit) - sys::now();
             let notices = self.notices.as_ref().map_or(self.signals.as_fd(), Netlink::as_fd);
             let mut fds = [self.signals.as_fd(), notices, self.shared.wake.as_fd()]
                 .map(|fd| PollFd::new(fd, PollFlags::POLLIN));
@@ -181,6 +191,10 @@ impl KernelThread {
                 self.take_signals(plane, now)?;
             }
             self.follow_host(now, noticed)?;
+            if now >= self.on_link.due() {
+                self.on_link.read(now, &mut self.requests, &mut self.interfaces)?;
+                self.review_host();
+            }
             let mut settling = Vec::new();
             if woken {
                 self.shared.wake.read()?;
@@ -225,6 +239,7 @@ impl KernelThread {
                 self.fence.audit(&mut self.requests)?;
                 self.raise_fence(now)?;
                 self.rules.invalidate();
+                self.labels.invalidate();
                 self.route_neighbours(plane, true)?;
             }
             if settling.is_empty() {
@@ -326,7 +341,17 @@ impl KernelThread {
         self.rules.mend(now, &mut self.requests, &self.config, self.fence.is_in_use(), &self.exit)?;
         let unused = self.config.table != MAIN_TABLE && !self.rules.consult_table();
         self.shared.faults.lock().unused_table = unused.then_some(self.config.table);
-        Ok(())
+        self.mend_labels()
+    }
+
+    fn mend_labels(&mut self) -> std::io::Result<()> {
+        let has_source = self.config.addresses.iter().any(|it| it.addr().is_ipv6());
+        let mut outside = Vec::new();
+        if has_source && self.rules.has_ipv6_source_rule() {
+            let tunnels = self.config.peers.iter().filter_map(|peer| peer.interface()).collect();
+            outside = self.interfaces.with_ipv6(self.device, &tunnels);
+        }
+        self.labels.mend(&mut self.requests, self.device, &outside)
     }
 
     /// For every route that is added, the kernel walks the list of all listeners on the machine, in every
@@ -337,6 +362,7 @@ impl KernelThread {
         let complete = match &mut self.notices {
             Some(notices) if noticed => notices.notices(|notice| {
                 self.subnets.notice(&notice);
+                self.on_link.notice(&notice);
                 if matches!(notice, Message::NewRule(_) | Message::DelRule(_)) {
                     self.rules.invalidate();
                 }
@@ -367,9 +393,13 @@ impl KernelThread {
             self.subnets.invalidate();
             self.rules.invalidate();
             let settled = self.interfaces.reload(&mut self.requests)? && self.notices.is_some();
+            if self.notices.is_some() {
+                self.on_link.invalidate();
+            }
             self.next_look = if settled { Time::NEVER } else { sys::now() + LOOK_EVERY };
         }
         if host_changed || !complete {
+            self.mend_labels()?;
             self.review_host();
         }
         Ok(())

@@ -43,6 +43,8 @@ struct Rule {
     to: Option<IpNet>,
     /// Only for TCP connections that have their port already, as those do that the host has accepted.
     accepted: bool,
+    /// Only for packets with a destination port or an ICMP type, and without a mark. A reverse-path filter asks for neither.
+    outbound: bool,
     /// For all but the tunnels' datagrams.
     unmarked: bool,
     /// The table's default routes do not count.
@@ -68,6 +70,8 @@ struct Family {
     consulted: Option<bool>,
     /// How many rules of ours there should be.
     installed: usize,
+    /// A rule, ours or not, looks at the source.
+    by_source: bool,
 }
 
 #[derive(Default)]
@@ -92,6 +96,12 @@ impl Rules {
         self.fenced
     }
 
+    /// Such a rule needs [`super::labels`].
+    pub fn has_ipv6_source_rule(&self) -> bool {
+        let [_, ipv6] = &self.families;
+        ipv6.by_source
+    }
+
     /// Whether a rule looks in the configured table, and none of a family has been lost.
     pub fn consult_table(&self) -> bool {
         self.families.iter().filter_map(|family| family.consulted).min() == Some(true)
@@ -113,6 +123,8 @@ impl Rules {
                 state.follow(family, config.table, &found);
             }
             let wanted = [passages(config, &found), state.wanted(family, config, fenced, exit)].concat();
+            let theirs = found.iter().filter(|it| !it.ours).map(|it| &it.rule);
+            state.by_source = theirs.chain(&wanted).any(|rule| rule.from.is_some());
             let ours: Vec<_> = found.iter().filter(|it| it.ours).map(|it| &it.rule).collect();
             if ours.len() < std::mem::replace(&mut state.installed, wanted.len()) {
                 self.next_mend = now + MEND_EVERY;
@@ -177,10 +189,18 @@ impl Family {
             rules.extend(self.stand_ins.iter().map(|&to| Rule { to, ..stand_in.clone() }));
         }
         if has_exit {
-            // When IPv6 meets a guard, it picks any of the host's addresses as the source and tries again.
-            let answers =
-                Rule { table: MAIN_TABLE, accepted: family == AddressFamily::Inet6, ..Rule::default() };
-            rules.extend(exit.addresses(family).map(|from| Rule { from: Some(from), ..answers.clone() }));
+            let answers = || {
+                exit.addresses(family).map(|it| Rule { table: MAIN_TABLE, from: Some(it), ..Rule::default() })
+            };
+            if family == AddressFamily::Inet {
+                rules.extend(answers());
+            } else {
+                // When IPv6 meets a guard it picks a source and tries again, and the labels cannot always make that
+                // the overlay's. So only TCP and reverse lookups pass the exit by.
+                rules.extend(answers().map(|rule| Rule { accepted: true, ..rule }));
+                rules.push(Rule { table: exit::TABLE, outbound: true, ..Rule::default() });
+                rules.extend(answers().map(|rule| Rule { from_device: Some("lo".into()), ..rule }));
+            }
             rules.push(Rule { table: exit::TABLE, unmarked: true, ..Rule::default() });
         }
         rules
@@ -247,7 +267,8 @@ fn read(message: &RuleMessage) -> Found {
             RuleAttribute::Protocol(protocol) => found.ours = u8::from(protocol) == PROTOCOL,
             RuleAttribute::Source(address) => (found.rule.from, found.selective) = (Some(address), true),
             RuleAttribute::SourcePortRange(_) => (found.rule.accepted, found.selective) = (true, true),
-            RuleAttribute::FwMark(_) => (found.rule.unmarked, found.selective) = (true, true),
+            RuleAttribute::DestinationPortRange(_) => (found.rule.outbound, found.selective) = (true, true),
+            RuleAttribute::FwMark(mark) => (found.rule.unmarked, found.selective) = (mark == MARK, true),
             _ => found.selective = true,
         }
     }
@@ -272,6 +293,8 @@ fn write(family: AddressFamily, rule: &Rule) -> RuleMessage {
         rule.from.map(RuleAttribute::Source),
         rule.accepted.then_some(RuleAttribute::IpProtocol(IpProtocol::Tcp)),
         rule.accepted.then_some(RuleAttribute::SourcePortRange(RulePortRange::new(1, u16::MAX - 1))),
+        rule.outbound.then_some(RuleAttribute::DestinationPortRange(RulePortRange::new(1, u16::MAX - 1))),
+        rule.outbound.then_some(RuleAttribute::FwMask(u32::MAX)),
         rule.unmarked.then_some(RuleAttribute::FwMark(MARK)),
         rule.to.map(|to| RuleAttribute::Destination(to.addr())),
         rule.specific.then_some(RuleAttribute::SuppressPrefixLen(default)),

@@ -62,7 +62,7 @@ impl World {
         assert_eq!(self.counted(2), [0, 0, 0]);
     }
 
-    pub fn cannot_browse(&self) {
+    fn cannot_browse(&self) {
         self.until("the exit is refused", || SERVERS.iter().all(|it| self.way(1, it) == "refused"));
         for server in SERVERS {
             let attempts = format!(

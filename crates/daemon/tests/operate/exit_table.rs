@@ -1,0 +1,117 @@
+//! What must and must not take an exit, as "Exit nodes" in the manual lists it.
+
+use std::net::SocketAddr;
+
+use socket2::{Domain, Socket, Type};
+
+use crate::exits::{SERVERS, network};
+use crate::{World, together};
+
+/// The client's addresses outside the overlay, and inside it.
+const OUTSIDE: [&str; 2] = ["30.0.1.9", "2b00:1::9"];
+const INSIDE: [&str; 2] = ["10.9.0.1", "fd00:9::1"];
+const ANY: [&str; 2] = ["0.0.0.0", "::"];
+
+impl World {
+    /// Where node 1 sends a new connection, from a socket that may be bound first.
+    fn connects(&self, kind: Type, bound: Option<(&str, u16)>, to: &str) -> &'static str {
+        let to = SocketAddr::new(to.parse().unwrap(), 9);
+        let socket = self.within(1, || Socket::new(Domain::for_address(to), kind, None).unwrap());
+        socket.set_nonblocking(true).unwrap();
+        if let Some((address, port)) = bound {
+            socket.set_reuse_address(true).unwrap();
+            socket.bind(&SocketAddr::new(address.parse().unwrap(), port).into()).unwrap();
+        }
+        if socket.connect(&to.into()).is_err_and(|it| it.raw_os_error() == Some(libc::EHOSTUNREACH)) {
+            return "refused";
+        }
+        let source = socket.local_addr().unwrap().as_socket().unwrap();
+        let protocol = if kind == Type::STREAM { "tcp" } else { "udp" };
+        let (from, port) = (source.ip(), source.port());
+        self.way(1, &format!("{} from {from} ipproto {protocol} sport {port} dport 9", to.ip()))
+    }
+
+    /// `inside` is what becomes of the traffic that is the exit's.
+    fn check_table(&self, inside: &str) {
+        for (version, server) in SERVERS.into_iter().enumerate() {
+            for kind in [Type::STREAM, Type::DGRAM] {
+                for bound in
+                    [None, Some((ANY[version], 0)), Some((ANY[version], 5000)), Some((INSIDE[version], 0))]
+                {
+                    assert_eq!(self.connects(kind, bound, server), inside, "{kind:?} {bound:?} to {server}");
+                }
+            }
+            assert_eq!(self.connects(Type::STREAM, Some((OUTSIDE[version], 22)), server), "default");
+            assert_eq!(
+                self.way(1, &format!("{server} mark 78 ipproto udp sport 6328 dport 6328")),
+                "default"
+            );
+            // This is what a reverse-path filter asks.
+            assert_eq!(self.way(1, &format!("{server} from {}", OUTSIDE[version])), "default");
+            assert_eq!(self.connects(Type::DGRAM, None, ["30.0.1.2", "2b00:1::2"][version]), "default");
+            let lan_host = ["10.60.1.9", "fd60:0:1::9"][version];
+            assert_eq!(self.way(1, &format!("{server} from {lan_host} iif lan")), inside);
+        }
+    }
+}
+
+#[test]
+fn each_kind_of_traffic_goes_as_listed_with_the_exit_up_or_lost_and_with_the_daemon_dead() {
+    let _together = together();
+    let mut world = network("", "30.0.3.9");
+    world.raise_lan(1);
+    world.browses_by_the_exit();
+    world.check_table("overlay");
+    world.run(3, "ip route delete default && ip -6 route delete default");
+    world.until_refused(1, &SERVERS);
+    world.check_table("refused");
+    world.crash(1);
+    world.way_once_dead(1, "fd00:9::3");
+    world.check_table("refused");
+}
+
+#[test]
+fn a_rule_for_a_providers_address_does_not_pass_a_guard_by_and_the_labels_go_with_it() {
+    let _together = together();
+    let mut world = World::pair("", "announce = ['2001:db8:7::/64', 'fd77:7::/64']");
+    world.add_uplink(1);
+    let labels = world.run(1, "ip addrlabel");
+    let chosen = |world: &World| world.run(1, "ip route get 2a00::1; ip route get fd99::1");
+    world.run(
+        1,
+        "ip address add fd00:8::1/64 dev uplink nodad && ip route add default via 2001:db8::2 table 101",
+    );
+    let before = chosen(&world);
+    world.run(1, "ip -6 rule add from 2001:db8::1 lookup 101");
+    world.until("the rule is seen", || world.run(1, "ip addrlabel").contains("neap0"));
+    assert_eq!(chosen(&world), before);
+    world.crash(1);
+    for address in ["2001:db8:7::7", "fd77:7::7"] {
+        assert_eq!(world.way_once_dead(1, address), "refused");
+        assert_eq!(world.connects(Type::DGRAM, None, address), "refused");
+    }
+    world.run(1, "ip -6 rule delete lookup 101");
+    world.start(1);
+    world.until("the labels are gone", || world.run(1, "ip addrlabel") == labels);
+}
+
+#[test]
+fn a_lan_that_only_a_route_tells_of_is_the_hosts_own() {
+    let _together = together();
+    let neighbours = ["10.60.1.7", "fd60::7", "fd61::7"];
+    let world = World::prepared(2, &[(1, 2)], |world| {
+        world.configure(2, &format!("announce = {neighbours:?}"));
+        world.run(
+            1,
+            "set -e; ip link add lan up type veth peer name far; ip link set far up
+            ip address add 10.60.1.1/32 dev lan; ip address add fd60::1/128 dev lan nodad
+            ip route add fd60::/64 dev lan; ip route add fd61::/64 dev lan proto ra
+            ip route add 10.9.0.0/16 dev lan",
+        );
+    });
+    let ways = || neighbours.map(|it| world.way(1, it));
+    assert_eq!(ways(), ["overlay", "default", "default"]);
+    world.run(1, "ip route add 10.60.1.0/24 dev lan && ip route delete fd61::/64");
+    world.until("the routes are followed", || ways() == ["default", "default", "overlay"]);
+    world.ping(1, 2);
+}
