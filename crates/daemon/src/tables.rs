@@ -96,7 +96,12 @@ pub fn peers(peers: &[Peer]) -> String {
             (false, true) => format!("{state}, drained at the far end"),
             (false, false) => state,
         };
-        let state = match peer.capacity_mbit.map(|capacity| excess_share(peer.load_mbit, capacity)) {
+        // A capacity that sets no pace may be a mere hint.
+        let state = match peer
+            .pace_mbit
+            .and(peer.capacity_mbit)
+            .map(|capacity| excess_share(peer.load_mbit, capacity))
+        {
             Some(share) if share > 0.0 => format!("{state}, overloaded: drops {:.0}%", share * 100.0),
             _ => state,
         };

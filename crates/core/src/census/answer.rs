@@ -47,7 +47,7 @@ pub(crate) fn tunnels(now: Time, census: &CensusAgent, links: &[Option<Link>]) -
 
 fn reading(now: Time, link: &Link, usage: Usage, shared: Option<Usage>) -> TunnelReading {
     let view = link.view(now);
-    let Usage { capacity, measured, offered, .. } = shared.unwrap_or(usage);
+    let Usage { capacity, measured, offered, .. } = shared.unwrap_or(usage).without_hint();
     TunnelReading {
         condition: view.condition,
         drained: view.drained,

@@ -21,7 +21,7 @@ mod sample;
 
 pub(crate) use allowance::Allowances;
 pub(crate) use capacity::Uplinks;
-pub use capacity::{BULK_SHARE, UNHINDERED, UplinkId, Usage};
+pub use capacity::{BULK_SHARE, Shown, UNHINDERED, UplinkId, Usage};
 pub(crate) use channel::Messages;
 pub(crate) use clock::Clock;
 pub(crate) use cost::{LAST_RESORT, SHUNNED};

@@ -3,7 +3,7 @@
 use super::Router;
 use crate::link::{Link, uplink_usage};
 use crate::wire::Message;
-use crate::{LinkId, Meter, Rate, Span, Time, UplinkId, Usage};
+use crate::{LinkId, Meter, Rate, Shown, Span, Time, UplinkId, Usage};
 
 impl Router {
     /// The link's capacity and load. It is `None` unless the link is up.
@@ -22,6 +22,19 @@ impl Router {
             link.measure(now, rate);
             self.stir();
         }
+    }
+
+    /// Begins to measure the link afresh, until it has shown its capacity or the rate that is `enough`.
+    pub fn begin_survey(&mut self, now: Time, link: LinkId, enough: Rate) {
+        if let Some(link) = self.link_mut(link) {
+            link.capacity.begin_survey(now, enough);
+            self.stir();
+        }
+    }
+
+    /// The result of [`Self::begin_survey`], once there is one. That takes at most 5 s.
+    pub fn finish_survey(&mut self, now: Time, link: LinkId) -> Option<Shown> {
+        self.link_mut(link)?.capacity.finish_survey(now)
     }
 
     /// Starts our trains, reports on the neighbours' trains, and sets the links' paces. Returns whether the

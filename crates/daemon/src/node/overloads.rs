@@ -53,7 +53,8 @@ pub struct Overloads {
 /// The link's usage or its uplink's, if that is too much. A link that sends nothing has no part in it.
 fn excess(own: Usage, uplink: Option<Usage>) -> Option<Usage> {
     let is_full = |it: &Usage| it.measured && it.offered - it.bulk > FULL * it.capacity;
-    uplink.filter(|_| own.offered > 0.0).into_iter().chain([Usage { uplink: None, ..own }]).find(is_full)
+    let queues = uplink.filter(|_| own.offered > 0.0).into_iter().chain([Usage { uplink: None, ..own }]);
+    queues.map(Usage::without_hint).find(is_full)
 }
 
 impl Watch {

@@ -14,6 +14,7 @@ mod gateways;
 mod history;
 mod leaks;
 mod map;
+mod measuring;
 mod removing;
 mod restarts;
 mod room;

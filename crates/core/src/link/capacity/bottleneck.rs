@@ -12,6 +12,7 @@ use super::load::Load;
 use super::pace::{self, LAG};
 use super::ramp::Ramp;
 use super::trial::{Finding, Trial};
+use super::usage::Shown;
 use crate::link::sample::Sample;
 use crate::{Rate, Span, Time};
 
@@ -92,6 +93,21 @@ impl Bottleneck {
 
     pub fn is_measured(&self) -> bool {
         self.limit.is_some() || self.line.exact
+    }
+
+    /// What has been measured, if the limit is a hint that traffic has yet to run into. A line that is faster
+    /// than the hint does not refute it, since a policer lets trains through.
+    pub fn beside_hint(&self) -> Option<Shown> {
+        let hint = self.limit.filter(|_| self.met_at.is_none())?.rate;
+        Some(Shown {
+            rate: self.line.rate.min(hint),
+            exact: self.line.exact && self.line.rate < ALIKE * hint,
+        })
+    }
+
+    /// Whether traffic is running into the limit just now.
+    pub fn is_being_met(&self, now: Time) -> bool {
+        self.limit.is_some() && self.met_at.is_some_and(|met| now - met < LINGER) && self.is_congested(now)
     }
 
     /// Whether there is no limit, or only one that the line's own rate accounts for. A train would then show

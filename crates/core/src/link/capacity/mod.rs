@@ -43,6 +43,7 @@ mod pace;
 mod ramp;
 mod schedule;
 mod sending;
+mod survey;
 mod train;
 mod trial;
 mod uplink;
@@ -52,7 +53,7 @@ pub(crate) use estimate::LIGHT;
 pub use pace::UNHINDERED;
 pub(crate) use train::Arrivals;
 pub(crate) use uplink::Uplinks;
-pub use usage::{UplinkId, Usage};
+pub use usage::{Shown, UplinkId, Usage};
 
 use self::bottleneck::Bottleneck;
 use self::detector::{BUSY, Detector, NOTABLE_QUEUE};
@@ -62,6 +63,7 @@ use self::load::{Load, LoadMeter};
 use self::pace::LAG;
 use self::schedule::Schedule;
 use self::sending::Feeler;
+use self::survey::Survey;
 use self::train::Train;
 use self::uplink::Membership;
 use super::liveness::{HELLO_INTERVAL, TICK};
@@ -96,6 +98,7 @@ pub(crate) struct Capacity {
     bottleneck: Bottleneck,
     far_host: FarHost,
     schedule: Schedule,
+    survey: Option<Survey>,
     detector: Detector,
     meter: LoadMeter,
     rtt: Span,
@@ -199,7 +202,7 @@ impl Capacity {
         match self.host_limit(now).filter(|&host| !usage.measured || host < usage.capacity) {
             Some(capacity) => {
                 let line_rate = usage.line_rate.max(capacity);
-                Usage { capacity, line_rate, measured: true, measuring: false, ..usage }
+                Usage { capacity, line_rate, measured: true, beside_hint: None, measuring: false, ..usage }
             }
             None => usage,
         }
@@ -217,6 +220,7 @@ impl Capacity {
             },
             line_rate: self.bottleneck.rate(),
             measured: self.bottleneck.is_measured(),
+            beside_hint: self.bottleneck.beside_hint(),
             measuring: (self.train.is_some() || self.wants_train(now))
                 && (self.bottleneck.is_measured() || self.schedule.may_show_more(self.bottleneck.line.rate))
                 || self.bottleneck.is_adjusting()
@@ -329,6 +333,7 @@ impl Capacity {
         }
         self.bottleneck.tick(now, self.load());
         self.finish_train(now);
+        self.tick_survey(now);
         if self.is_hurried(now) && !self.passive {
             self.hello_at.get_or_insert(now);
         }
@@ -408,6 +413,11 @@ impl Capacity {
             self.hurt_at = Some(it.ended());
         }
         self.detector.observe(it, rtt);
+        if let Some((survey, rate)) =
+            self.survey.as_mut().and_then(|it| Some((it, self.detector.carrying()?)))
+        {
+            survey.bottleneck.line.passed(rate);
+        }
         let load = self.load();
         if self.leads() {
             self.bottleneck.observe(now, it, &mut self.detector, load, rtt);

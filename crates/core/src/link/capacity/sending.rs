@@ -50,7 +50,9 @@ impl Capacity {
                 || self.is_holding_back()
                 || self.busy_load() > self.bottleneck.line.rate / ALIKE)
             && (self.feeler.before < self.detector.noise() + NOTABLE_QUEUE * 2)
-            && (owed || self.leads() && self.schedule.is_due(now, &self.bottleneck, self.busy_load()))
+            && (owed
+                || self.due_survey(now).is_some()
+                || self.leads() && self.schedule.is_due(now, &self.bottleneck, self.busy_load()))
     }
 
     /// Whether the next train will be long enough to be felt on the node's other links, which must then send
@@ -68,9 +70,11 @@ impl Capacity {
     ) -> Option<(Order, &'a mut Allowance)> {
         let troubled = late || now < self.troubled_until;
         let allowance = if troubled { &mut allowances.troubled } else { &mut allowances.sound };
-        let mut bottleneck = self.bottleneck;
+        let (schedule, mut bottleneck) = self
+            .due_survey(now)
+            .map_or((&self.schedule, self.bottleneck), |it| (&it.schedule, it.bottleneck));
         bottleneck.line = self.owed_train.map_or(bottleneck.line, |rate| Line { rate, exact: true });
-        let order = self.schedule.order(
+        let order = schedule.order(
             now,
             &bottleneck,
             self.busy_load(),
@@ -93,7 +97,9 @@ impl Capacity {
         if self.needs_feelers() && self.bottleneck.line.exact {
             self.schedule.last_with_feelers = Some(now);
         }
-        self.schedule.departed(now, &self.bottleneck, self.busy_load(), order.cars);
+        let load = self.busy_load();
+        self.schedule.departed(now, &self.bottleneck, load, order.cars);
+        self.survey.iter_mut().for_each(|it| it.schedule.departed(now, &it.bottleneck, load, order.cars));
         self.owed_train = None;
         if self.is_holding_back() {
             self.bottleneck.expect_queue(now);
@@ -142,6 +148,7 @@ impl Capacity {
         }
         line.reported(reach);
         self.own_line.reported(reach);
+        self.survey.iter_mut().for_each(|survey| survey.hear_train(reach));
         let Feeler { at, before, rise } = self.feeler;
         if before > self.detector.noise().max(train.lasts) {
             // There was a queue before the train, so the train shows the line's rate but cannot show any

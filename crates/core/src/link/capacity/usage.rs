@@ -6,6 +6,14 @@ use crate::{LinkId, Rate};
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord, Hash)]
 pub struct UplinkId(pub LinkId);
 
+/// A rate that a link has been shown to carry.
+#[derive(Clone, Copy, Debug, Default, PartialEq)]
+pub struct Shown {
+    pub rate: Rate,
+    /// If false, `rate` is only a lower bound.
+    pub exact: bool,
+}
+
 /// The capacity and the load of one direction of a link, or of a shared uplink as a whole.
 #[derive(Clone, Copy, Debug, Default, PartialEq)]
 pub struct Usage {
@@ -18,6 +26,8 @@ pub struct Usage {
     pub line_rate: Rate,
     /// If false, `capacity` is only a lower bound, and a load above it is no overload.
     pub measured: bool,
+    /// Set if `capacity` is only a hint from the configuration or the state file. It has what was measured.
+    pub beside_hint: Option<Shown>,
     /// A measurement is due or under way, so `capacity` may be better known in a moment.
     pub measuring: bool,
     /// Traffic has just run into a policer that was not known. Routes may retreat from it in spite of their hold.
@@ -33,6 +43,12 @@ pub struct Usage {
 }
 
 impl Usage {
+    /// The usage to report to people, in which no hint passes for a measurement.
+    pub fn without_hint(self) -> Self {
+        let Some(Shown { rate, exact }) = self.beside_hint else { return self };
+        Self { capacity: rate, measured: exact, beside_hint: None, ..self }
+    }
+
     /// The rate that grants may fill.
     pub fn room(&self) -> Rate {
         self.capacity.min(self.left.unwrap_or(Rate::INFINITY))
