@@ -1,7 +1,7 @@
 //! Segmentation offload for the TUN device: one frame of up to 64 KiB stands for many packets of one flow.
 //!
 //! A frame is a `virtio_net_hdr` and an IP packet. [`split`] turns one from the host into ordinary packets, and
-//! [`Joiner`] does the reverse. Neither touches the device, so that only the system call need wait its turn.
+//! [`Joiner`] does the reverse for TCP. Neither touches the device, so that only the system call need wait its turn.
 
 use std::ops::Range;
 
@@ -21,7 +21,7 @@ const UDP_SEGMENTS: u8 = 5;
 const PSH: u8 = 0x08;
 const ACK: u8 = 0x10;
 const CWR: u8 = 0x80;
-/// No kernel splits a frame into more UDP datagrams.
+/// The most packets that are joined into one frame.
 const MOST_SEGMENTS: usize = 64;
 const LONGEST_HEADERS: usize = 256;
 
@@ -125,10 +125,7 @@ impl Layout {
             set_word(headers, 4, 0);
         }
         set_word(headers, self.transport + self.checksum_offset(), 0);
-        match self.protocol {
-            TCP => headers[self.transport + TCP_FLAGS] &= !PSH,
-            _ => set_word(headers, self.transport + 4, 0),
-        }
+        headers[self.transport + TCP_FLAGS] &= !PSH;
     }
 }
 
@@ -188,8 +185,10 @@ pub fn split(frame: &mut [u8], mut take: impl FnMut(&mut [u8])) -> Result<(), Ma
 
 /// Gathers packets for the host into frames, in their order. A packet joins the one before it only if the
 /// kernel would split the frame into the very same packets again.
+///
+/// Only TCP is joined, as the kernel itself does for any interface. The host's firewall sees a frame as one packet, so
+/// its rules on length, payload and rate would misjudge joined UDP datagrams.
 pub struct Joiner {
-    udp: bool,
     bytes: Vec<u8>,
     frames: Vec<Range<usize>>,
     open: Option<Open>,
@@ -206,25 +205,23 @@ struct Open {
     segments: usize,
 }
 
-impl Joiner {
-    /// `udp` says whether the kernel takes frames of UDP too.
-    pub fn new(udp: bool) -> Self {
-        Self { udp, bytes: Vec::new(), frames: Vec::new(), open: None, expected: [0; _], blanked: [0; _] }
+impl Default for Joiner {
+    fn default() -> Self {
+        Self { bytes: Vec::new(), frames: Vec::new(), open: None, expected: [0; _], blanked: [0; _] }
     }
+}
 
-    fn layout(&self, packet: &IpPacket<'_>) -> Option<Layout> {
+impl Joiner {
+    fn layout(packet: &IpPacket<'_>) -> Option<Layout> {
         let (bytes, transport) = (packet.bytes(), packet.transport());
         let layout = Layout::new(bytes, transport.protocol, bytes.len() - transport.bytes.len())?;
-        let ordinary = match layout.protocol {
-            TCP => transport.bytes[TCP_FLAGS] & !PSH == ACK,
-            _ => self.udp && usize::from(word(transport.bytes, 4)) == transport.bytes.len(),
-        };
+        let ordinary = layout.protocol == TCP && transport.bytes[TCP_FLAGS] & !PSH == ACK;
         let plain = !transport.fragment && layout.transport == if layout.v4 { V4_HEADER } else { V6_HEADER };
         (ordinary && plain).then_some(layout)
     }
 
     pub fn push(&mut self, packet: &IpPacket<'_>) {
-        let (layout, packet) = (self.layout(packet), packet.bytes());
+        let (layout, packet) = (Self::layout(packet), packet.bytes());
         if layout.is_none_or(|layout| !self.join(layout, packet)) {
             self.close();
             let start = self.bytes.len();
@@ -238,7 +235,7 @@ impl Joiner {
         }
         let Some(Open { layout, size, .. }) = self.open else { return };
         layout.advance(&mut self.expected, size);
-        if layout.protocol == TCP && packet[layout.transport + TCP_FLAGS] & PSH != 0 {
+        if packet[layout.transport + TCP_FLAGS] & PSH != 0 {
             let frame = self.frames.last().expect("one is open").start;
             self.bytes[frame + FRAME_HEADER + layout.transport + TCP_FLAGS] |= PSH;
             self.close();
@@ -273,11 +270,7 @@ impl Joiner {
         let frame = self.frames.last().expect("one was open").clone();
         let (header, packet) = self.bytes[frame].split_at_mut(FRAME_HEADER);
         header[0] = NEEDS_CHECKSUM;
-        header[1] = match layout {
-            Layout { protocol: UDP, .. } => UDP_SEGMENTS,
-            Layout { v4: true, .. } => TCP_V4,
-            _ => TCP_V6,
-        };
+        header[1] = if layout.v4 { TCP_V4 } else { TCP_V6 };
         let fields = [layout.payload, size, layout.transport, layout.checksum_offset()];
         header[2..].copy_from_slice(fields.map(|field| (field as u16).to_ne_bytes()).as_flattened());
         layout.fit(packet);

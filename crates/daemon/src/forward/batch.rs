@@ -46,7 +46,7 @@ pub struct Batch {
 }
 
 impl Batch {
-    pub fn new(device: &Device) -> Self {
+    pub fn new() -> Self {
         Self {
             snapshot: None,
             good_until: Time(0),
@@ -55,7 +55,7 @@ impl Batch {
             held: Datagrams::default(),
             bytes: Vec::new(),
             outbox: Outbox::default(),
-            joiner: device.joiner(),
+            joiner: Joiner::default(),
             read_until: Vec::new(),
         }
     }

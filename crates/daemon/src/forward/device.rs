@@ -5,7 +5,7 @@ use std::io::{self, Read, Write};
 use std::ops::Range;
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 
-use neap_packet::offload::{self, FRAME_HEADER, Joiner};
+use neap_packet::offload::{self, FRAME_HEADER};
 
 use crate::sys::tun;
 
@@ -16,7 +16,6 @@ const BATCH_FRAMES: usize = 64;
 
 pub struct Device {
     file: File,
-    udp_offload: bool,
 }
 
 impl Device {
@@ -27,7 +26,8 @@ impl Device {
     pub fn create(name: &str, kept: Option<OwnedFd>) -> io::Result<Self> {
         let kept = kept.filter(|kept| tun::name(kept.as_fd()).is_ok_and(|it| it == name));
         let file = kept.map_or_else(|| tun::open(name, true)?.as_fd().try_clone_to_owned(), Ok)?;
-        Ok(Self { udp_offload: tun::offload_udp(file.as_fd()), file: file.into() })
+        tun::offload_udp(file.as_fd());
+        Ok(Self { file: file.into() })
     }
 
     /// Lets the device outlive the process, so that firewall rules that hold its index go on matching.
@@ -37,10 +37,6 @@ impl Device {
 
     pub fn index(&self) -> io::Result<u32> {
         Ok(nix::net::if_::if_nametoindex(tun::name(self.as_fd())?.as_str())?)
-    }
-
-    pub(super) fn joiner(&self) -> Joiner {
-        Joiner::new(self.udp_offload)
     }
 
     pub(super) fn write(&self, frame: &[u8]) -> io::Result<()> {

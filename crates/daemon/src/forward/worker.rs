@@ -232,7 +232,7 @@ impl<'a> Worker<'a> {
         ticket: Ticket,
     ) {
         let used = self.batch.take().or_else(|| self.shared.spare.lock().pop());
-        let mut batch = used.unwrap_or_else(|| Batch::new(&self.shared.device).into());
+        let mut batch = used.unwrap_or_else(|| Batch::new().into());
         batch.begin(&self.shared.plane);
         self.open = Some(Open { buffer, ticket, batch, began, packets: 0, _under_way: under_way });
     }

@@ -35,10 +35,10 @@ pub fn name(device: BorrowedFd<'_>) -> io::Result<String> {
     Ok(CStr::from_bytes_until_nul(&request).map_err(io::Error::other)?.to_string_lossy().into_owned())
 }
 
-/// Turns UDP's offloads on beside TCP's, and says whether the kernel has them. `tun-rs` knows that only of a device
-/// that it has opened itself.
-pub fn offload_udp(device: BorrowedFd<'_>) -> bool {
+/// Lets the host's programs hand over UDP in frames too, if the kernel has that offload. `tun-rs` does so only for a
+/// device that it has opened itself.
+pub fn offload_udp(device: BorrowedFd<'_>) {
     let all = libc::TUN_F_CSUM | libc::TUN_F_TSO4 | libc::TUN_F_TSO6 | libc::TUN_F_USO4 | libc::TUN_F_USO6;
     // SAFETY: the request takes its argument by value, and touches none of our memory.
-    unsafe { libc::ioctl(device.as_raw_fd(), libc::TUNSETOFFLOAD, libc::c_ulong::from(all)) == 0 }
+    unsafe { libc::ioctl(device.as_raw_fd(), libc::TUNSETOFFLOAD, libc::c_ulong::from(all)) };
 }
