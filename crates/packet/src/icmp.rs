@@ -2,9 +2,7 @@
 
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
 
-use internet_checksum::{Checksum, checksum};
-
-use crate::ip::{IpPacket, V4_HEADER, V6_HEADER};
+use crate::ip::{IpPacket, V4_HEADER, V6_HEADER, checksum};
 use crate::is_routable;
 
 const ICMP: u8 = 1;
@@ -102,9 +100,9 @@ fn write_v4(error: Error, from: Ipv4Addr, to: Ipv4Addr, dropped: &[u8], out: &mu
     let [high, low] = ((V4_HEADER + ICMP_HEADER + quote.len()) as u16).to_be_bytes();
     out.extend([0x45, 0xc0, high, low, 0, 0, 0x40, 0, TTL, ICMP, 0, 0]);
     out.extend(from.octets().into_iter().chain(to.octets()));
-    let sum = checksum(out);
+    let sum = checksum(&[out]);
     out[10..12].copy_from_slice(&sum);
-    append_message(error.v4, quote, Checksum::new(), out);
+    append_message(error.v4, quote, &[], out);
 }
 
 fn write_v6(error: Error, from: Ipv6Addr, to: Ipv6Addr, dropped: &[u8], out: &mut Vec<u8>) {
@@ -112,16 +110,14 @@ fn write_v6(error: Error, from: Ipv6Addr, to: Ipv6Addr, dropped: &[u8], out: &mu
     let [high, low] = ((ICMP_HEADER + quote.len()) as u16).to_be_bytes();
     out.extend([0x60, 0, 0, 0, high, low, ICMP_V6, TTL]);
     out.extend(from.octets().into_iter().chain(to.octets()));
-    let mut pseudo_header = Checksum::new();
-    pseudo_header.add_bytes(&out[8..]);
-    pseudo_header.add_bytes(&[high, low, 0, ICMP_V6]);
-    append_message(error.v6, quote, pseudo_header, out);
+    let pseudo_header = [&out[8..], &[high, low, 0, ICMP_V6]].concat();
+    append_message(error.v6, quote, &pseudo_header, out);
 }
 
-fn append_message([kind, code]: [u8; 2], quote: &[u8], mut sum: Checksum, out: &mut Vec<u8>) {
+fn append_message([kind, code]: [u8; 2], quote: &[u8], pseudo_header: &[u8], out: &mut Vec<u8>) {
     let start = out.len();
     out.extend([kind, code, 0, 0, 0, 0, 0, 0]);
     out.extend_from_slice(quote);
-    sum.add_bytes(&out[start..]);
-    out[start + 2..start + 4].copy_from_slice(&sum.checksum());
+    let sum = checksum(&[pseudo_header, &out[start..]]);
+    out[start + 2..start + 4].copy_from_slice(&sum);
 }

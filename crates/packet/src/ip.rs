@@ -2,6 +2,8 @@
 
 use std::net::IpAddr;
 
+use etherparse::checksum::Sum16BitWords;
+
 use crate::Malformed;
 
 /// The two parts of a traffic class.
@@ -258,6 +260,12 @@ impl<'a> IpPacket<'a> {
         let words = addresses.as_chunks().0.iter().map(|&word| u64::from_be_bytes(word));
         words.chain([flow, 0]).fold(0, mix)
     }
+}
+
+/// The Internet checksum of these parts, of which only the last may have an odd length. The sum in `internet-checksum`
+/// loses a carry for some payloads.
+pub(crate) fn checksum(parts: &[&[u8]]) -> [u8; 2] {
+    parts.iter().fold(Sum16BitWords::new(), |sum, part| sum.add_slice(part)).ones_complement().to_ne_bytes()
 }
 
 /// Multiplies by the golden ratio and folds the product, so that every input bit reaches the low bits.

@@ -5,10 +5,8 @@
 
 use std::ops::Range;
 
-use internet_checksum::{Checksum, checksum};
-
 use crate::Malformed;
-use crate::ip::{FIN, IpPacket, TCP, TCP_FLAGS, UDP, V4_HEADER, V6_HEADER};
+use crate::ip::{FIN, IpPacket, TCP, TCP_FLAGS, UDP, V4_HEADER, V6_HEADER, checksum};
 
 /// The size of a `virtio_net_hdr`: flags, kind, then header size, segment size, checksum start and offset.
 pub const FRAME_HEADER: usize = 10;
@@ -23,7 +21,8 @@ const ACK: u8 = 0x10;
 const CWR: u8 = 0x80;
 /// The most packets that are joined into one frame.
 const MOST_SEGMENTS: usize = 64;
-const LONGEST_HEADERS: usize = 256;
+/// Those of a packet that may be joined: IPv6 with no extensions, and TCP with all its options.
+const LONGEST_HEADERS: usize = V6_HEADER + 60;
 
 fn word(bytes: &[u8], at: usize) -> u16 {
     u16::from_be_bytes([bytes[at], bytes[at + 1]])
@@ -52,30 +51,23 @@ impl Layout {
         };
         let payload = transport + size;
         let fits = transport >= if v4 { V4_HEADER } else { V6_HEADER };
-        (fits && payload < packet.len().min(LONGEST_HEADERS)).then_some(Self {
-            v4,
-            protocol,
-            transport,
-            payload,
-        })
+        (fits && payload < packet.len()).then_some(Self { v4, protocol, transport, payload })
     }
 
     fn checksum_offset(self) -> usize {
         if self.protocol == TCP { 16 } else { 6 }
     }
 
-    fn pseudo_header(self, packet: &[u8]) -> Checksum {
-        let mut sum = Checksum::new();
-        sum.add_bytes(if self.v4 { &packet[12..V4_HEADER] } else { &packet[8..V6_HEADER] });
+    /// The checksum of the packet's pseudo-header and `more`.
+    fn with_pseudo_header(self, packet: &[u8], more: &[u8]) -> [u8; 2] {
+        let addresses = if self.v4 { &packet[12..V4_HEADER] } else { &packet[8..V6_HEADER] };
         let [high, low] = ((packet.len() - self.transport) as u16).to_be_bytes();
-        sum.add_bytes(&[0, self.protocol, high, low]);
-        sum
+        checksum(&[addresses, &[0, self.protocol, high, low], more])
     }
 
     fn is_intact(self, packet: &[u8]) -> bool {
-        let mut sum = self.pseudo_header(packet);
-        sum.add_bytes(&packet[self.transport..]);
-        sum.checksum() == [0, 0] && (!self.v4 || checksum(&packet[..self.transport]) == [0, 0])
+        self.with_pseudo_header(packet, &packet[self.transport..]) == [0, 0]
+            && (!self.v4 || checksum(&[&packet[..self.transport]]) == [0, 0])
     }
 
     /// Makes the headers agree with the packet's length. The transport checksum is left alone.
@@ -84,7 +76,7 @@ impl Layout {
         if self.v4 {
             set_word(packet, 2, length);
             set_word(packet, 10, 0);
-            let sum = checksum(&packet[..self.transport]);
+            let sum = checksum(&[&packet[..self.transport]]);
             packet[10..12].copy_from_slice(&sum);
         } else {
             set_word(packet, 4, length - V6_HEADER);
@@ -95,12 +87,8 @@ impl Layout {
     }
 
     /// Puts a pseudo-header's sum in the checksum's place, for [`finish_checksum`] or the kernel.
-    fn seed(self, packet: &mut [u8], sum: Checksum) {
-        set_word(
-            packet,
-            self.transport + self.checksum_offset(),
-            (!u16::from_be_bytes(sum.checksum())).into(),
-        );
+    fn seed(self, packet: &mut [u8], checksum: [u8; 2]) {
+        set_word(packet, self.transport + self.checksum_offset(), (!u16::from_be_bytes(checksum)).into());
     }
 
     /// Moves the headers on to the next segment, past `size` bytes of payload.
@@ -131,7 +119,7 @@ impl Layout {
 
 /// Completes a checksum whose field holds the pseudo-header's sum.
 fn finish_checksum(transport: &mut [u8], offset: usize) {
-    let sum = checksum(transport);
+    let sum = checksum(&[transport]);
     // To UDP, zero means that there is no checksum.
     transport[offset..offset + 2].copy_from_slice(&if sum == [0, 0] { [0xff; 2] } else { sum });
 }
@@ -160,8 +148,7 @@ pub fn split(frame: &mut [u8], mut take: impl FnMut(&mut [u8])) -> Result<(), Ma
         _ => return Err(Malformed::Version),
     };
     let layout = Layout::new(packet, protocol, start).filter(|_| size > 0).ok_or(Malformed::Length)?;
-    let (total, headers) = (packet.len(), &mut [0; LONGEST_HEADERS][..layout.payload]);
-    headers.copy_from_slice(&packet[..layout.payload]);
+    let (total, headers) = (packet.len(), &mut packet[..layout.payload].to_vec());
     // The host has summed the whole frame's pseudo-header, of which only the length differs for a segment. The addresses
     // in it need not be the IP header's: with a routing header or a source route, the last stop counts.
     let frames_sum = word(packet, start + layout.checksum_offset());
@@ -172,10 +159,8 @@ pub fn split(frame: &mut [u8], mut take: impl FnMut(&mut [u8])) -> Result<(), Ma
             segment[start + TCP_FLAGS] &= !(FIN | PSH);
         }
         layout.fit(segment);
-        let mut sum = Checksum::new();
         let words = [frames_sum, !((total - start) as u16), (segment.len() - start) as u16];
-        sum.add_bytes(words.map(u16::to_be_bytes).as_flattened());
-        layout.seed(segment, sum);
+        layout.seed(segment, checksum(&[words.map(u16::to_be_bytes).as_flattened()]));
         finish_checksum(&mut segment[start..], layout.checksum_offset());
         take(segment);
         layout.advance(headers, size);
@@ -274,7 +259,7 @@ impl Joiner {
         let fields = [layout.payload, size, layout.transport, layout.checksum_offset()];
         header[2..].copy_from_slice(fields.map(|field| (field as u16).to_ne_bytes()).as_flattened());
         layout.fit(packet);
-        layout.seed(packet, layout.pseudo_header(packet));
+        layout.seed(packet, layout.with_pseudo_header(packet, &[]));
     }
 
     /// Hands over the frames, and starts afresh.

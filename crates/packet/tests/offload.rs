@@ -1,9 +1,15 @@
 //! Frames that stand for many packets: joining and splitting undo each other, and agree with a plain builder.
 
-use internet_checksum::checksum;
 use neap_packet::IpPacket;
 use neap_packet::offload::{Joiner, split};
 use proptest::prelude::*;
+
+/// RFC 1071, word by word.
+fn checksum(bytes: &[u8]) -> [u8; 2] {
+    let word = |pair: &[u8]| u32::from(pair[0]) << 8 | u32::from(*pair.get(1).unwrap_or(&0));
+    let sum = bytes.chunks(2).map(word).fold(0, |sum, word| ((sum + word) & 0xffff) + ((sum + word) >> 16));
+    (!sum as u16).to_be_bytes()
+}
 
 /// The `index`th packet of a flow, with `offset` bytes of payload before it.
 fn packet(v4: bool, tcp: bool, index: u8, offset: u32, flags: u8, payload: &[u8]) -> Vec<u8> {
@@ -31,7 +37,7 @@ fn packet(v4: bool, tcp: bool, index: u8, offset: u32, flags: u8, payload: &[u8]
 
 /// The number of frames that the packets make, and what those split into.
 fn round_trip(packets: &[Vec<u8>]) -> (usize, Vec<Vec<u8>>) {
-    let (mut joiner, mut frames, mut out) = (Joiner::new(true), 0, Vec::new());
+    let (mut joiner, mut frames, mut out) = (Joiner::default(), 0, Vec::new());
     packets.iter().for_each(|packet| joiner.push(&IpPacket::parse(&mut packet.clone()).unwrap()));
     joiner.drain(|frame| {
         frames += 1;
@@ -41,15 +47,51 @@ fn round_trip(packets: &[Vec<u8>]) -> (usize, Vec<Vec<u8>>) {
 }
 
 #[test]
-fn a_steady_flow_makes_full_frames() {
+fn steady_tcp_makes_full_frames_and_each_udp_datagram_its_own() {
     for (v4, tcp) in [(true, true), (true, false), (false, true), (false, false)] {
         let flow = |index| packet(v4, tcp, index, u32::from(index) * 1200, 0x10, &[index; 1200]);
         let packets: Vec<_> = (0..100).map(flow).collect();
-        assert_eq!(round_trip(&packets), (2, packets));
+        assert_eq!(round_trip(&packets), (if tcp { 2 } else { 100 }, packets));
+    }
+}
+
+/// What a frame splits into, given the kind, segment size, checksum start and offset in its header.
+fn segments(kind: u8, [size, start, offset]: [u16; 3], packet: &[u8]) -> Vec<Vec<u8>> {
+    let fields = [0, size, start, offset].map(u16::to_ne_bytes);
+    let (mut frame, mut out) = ([&[1, kind], fields.as_flattened(), packet].concat(), Vec::new());
+    split(&mut frame, |packet| out.push(packet.to_vec())).unwrap();
+    out
+}
+
+#[test]
+fn a_frame_is_split_however_long_its_extension_headers_are() {
+    for options in [8, 176, 184, 2048] {
+        let extended = |offset, payload: &[u8]| {
+            let mut bytes = packet(false, true, 0, offset, 0x10, payload);
+            bytes.splice(40..40, [6, (options / 8 - 1) as u8].into_iter().chain(vec![0; options - 2]));
+            let [high, low] = (bytes.len() as u16 - 40).to_be_bytes();
+            bytes[4..7].copy_from_slice(&[high, low, 60]);
+            bytes
+        };
+        let (mut whole, start) = (extended(0, &[7; 300]), 40 + options);
+        let seed = checksum(&[&whole[8..40], &[0, 6, 1, 64]].concat()).map(|byte| !byte);
+        whole[start + 16..start + 18].copy_from_slice(&seed);
+        let expected = [0, 100, 200].map(|offset| extended(offset, &[7; 100]));
+        assert_eq!(segments(4, [100, start as u16, 16], &whole), expected);
     }
 }
 
 proptest! {
+    #[test]
+    fn no_carry_is_lost_from_a_checksum(
+        words in prop::collection::vec(prop::sample::select(vec![0, 1, 2, u128::MAX, u128::MAX - 1, u64::MAX.into()]), 1..12),
+        tail in prop::collection::vec(any::<u8>(), 0..16),
+    ) {
+        let bytes: Vec<_> = words.into_iter().flat_map(u128::to_ne_bytes).chain(tail).collect();
+        let sum = Some(checksum(&bytes)).filter(|&sum| sum != [0, 0]).unwrap_or([0xff; 2]);
+        prop_assert_eq!(&segments(0, [0, 0, 6], &bytes)[0][6..8], sum);
+    }
+
     #[test]
     fn any_packets_come_back_as_they_were(
         v4: bool,
