@@ -28,6 +28,7 @@ use self::sender::{Sender, Serving};
 use self::store::Store;
 use self::subqueue::QUANTUM;
 pub use self::subqueue::{LONGEST_WAIT, STALE_AFTER};
+use crate::traffic::Fragments;
 
 /// What the queue holds before any sender is kept to its share of that. It never holds three times as much.
 const DEPTH: Span = Span::millis(200);
@@ -50,6 +51,7 @@ pub struct FlowQueue {
     store: Store,
     senders: HashMap<NodeId, Sender>,
     subqueues: usize,
+    fragments: Fragments,
     /// The senders that wait for a turn, and those that have fresh subqueues.
     turns: VecDeque<NodeId>,
     eager: VecDeque<NodeId>,
@@ -76,6 +78,7 @@ impl FlowQueue {
             store: Store::new(overhead),
             senders: HashMap::default(),
             subqueues: 0,
+            fragments: Fragments::new(),
             turns: VecDeque::new(),
             eager: VecDeque::new(),
             contenders: (1, 1),
@@ -100,7 +103,7 @@ impl FlowQueue {
 
     /// Counts a packet that does not wait here, since the pace is [`UNHINDERED`].
     pub fn count(&mut self, now: Time, rate: Rate, offer: Offer) {
-        self.note(now, rate, offer);
+        self.note(now, rate, offer.place(&self.fragments));
     }
 
     /// Counts a packet, and gives the sender that it is filed under.
@@ -126,6 +129,7 @@ impl FlowQueue {
 
     /// If the datagram is kept, a used buffer takes its place.
     pub fn push(&mut self, now: Time, rate: Rate, offer: Offer, datagram: &mut Vec<u8>) {
+        let offer = offer.place(&self.fragments);
         let (ingress, id, size) = (self.note(now, rate, offer), offer.id, self.store.size_of(offer.length));
         let sender = self.senders.get_mut(&ingress).expect("it was just noted");
         let (used, depth) =

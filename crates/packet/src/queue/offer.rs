@@ -4,6 +4,7 @@ use neap_core::NodeId;
 
 use crate::IpPacket;
 use crate::ip::QUIC_DATAGRAM;
+use crate::traffic::{Fragment, Fragments};
 
 /// A sender's subqueues for TCP, and as many for the rest, so that a game never shares one with a TCP download. In an
 /// overload, flows that share a subqueue fare unequally, so there are enough for a crowd.
@@ -28,19 +29,28 @@ pub struct Offer {
     pub(super) elastic: bool,
     /// The first byte of a UDP payload that is as long as QUIC's full ones.
     pub(super) first_byte: Option<u8>,
+    fragment: Option<Fragment>,
 }
 
 impl Offer {
     /// For a datagram of this length around `packet`, which came into the network at `ingress`.
     pub fn new(ingress: NodeId, length: usize, packet: &IpPacket<'_>) -> Self {
         // The low bits chose the path, so the flows on one tunnel may all have the same.
-        let hash = (packet.flow_hash() >> 32) as u16 % SUBQUEUES;
+        let hash = (packet.hash_with(packet.transport().protocol_and_ports()) >> 32) as u16 % SUBQUEUES;
         Self {
             ingress,
             id: SubqueueId(hash + if packet.is_tcp() { 0 } else { SUBQUEUES }),
             length,
             elastic: packet.is_elastic(),
             first_byte: packet.udp_payload().filter(|it| it.len() >= QUIC_DATAGRAM).map(|it| it[0]),
+            fragment: Fragment::of(packet),
         }
+    }
+
+    /// Puts a later fragment, which has no ports, in the subqueue of its datagram's first.
+    pub(super) fn place(self, fragments: &Fragments) -> Self {
+        let Some(fragment) = self.fragment else { return self };
+        let id = SubqueueId(fragments.share(fragment, self.id.0.into()) as u16 % (2 * SUBQUEUES));
+        Self { id, ..self }
     }
 }

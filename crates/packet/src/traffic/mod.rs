@@ -20,7 +20,7 @@ use neap_core::{Detours, Flow, FlowId, LinkId, NodeId, PathId, Rate, Sender, Spa
 use parking_lot::Mutex;
 
 pub use self::connections::{Connections, SavedAnycast};
-use self::fragments::Fragments;
+pub(crate) use self::fragments::{Fragment, Fragments};
 pub use self::table::FORGET_AFTER;
 use self::table::{Entry, RateTable, Writer, drain};
 use crate::directory::Anycast;

@@ -430,3 +430,32 @@ fn a_quic_handshake_shows_its_flow_to_be_elastic() {
     assert!(is_elastic([0xc3, 0, 0, 0, 1], 1248) && is_elastic([0xd0, 0x6b, 0x33, 0x43, 0xcf], 1248));
     assert!(!is_elastic([0xc3, 0, 0, 0, 1], 200) && !is_elastic([0x80, 0x60, 0, 1, 1], 1248));
 }
+
+/// Queues a UDP datagram from this port, in so many packets. Each is queued as its port and `number`.
+fn push_datagram(queue: &mut FlowQueue, now: Time, (port, number): (u16, u16), packets: u8) {
+    for nth in 0..packets {
+        let mut packet = udp4(2, 3, 64, if nth == 0 { port } else { 0 });
+        packet[4..6].copy_from_slice(&(2 * number + port).to_be_bytes());
+        [packet[6], packet[7]] = [u8::from(nth + 1 < packets) << 5, nth];
+        let mut datagram = [port, number].map(u16::to_be_bytes).concat();
+        datagram.resize(1000 - OVERHEAD, 0);
+        let offer = Offer::new(NodeId(1), datagram.len(), &IpPacket::parse(&mut packet).unwrap());
+        queue.push(now, RATE, offer, &mut datagram);
+    }
+}
+
+#[test]
+fn fragments_keep_their_flows_order_and_share_no_other_flows_drops() {
+    let (mut queue, mut light) = (FlowQueue::new(Time(0), OVERHEAD), Vec::new());
+    for millis in 0..3200 {
+        let now = Time(0) + Span::millis(millis.into());
+        push_datagram(&mut queue, now, (1, millis), 2);
+        if millis % 50 == 0 && millis < 3000 {
+            push_datagram(&mut queue, now, (2, millis), 5);
+            push_datagram(&mut queue, now, (2, millis + 1), 1);
+        }
+        queue.release(now, RATE, |left| light.extend((left[1] == 2).then(|| [left[2], left[3]])));
+    }
+    assert!(light.is_sorted(), "{light:?}");
+    assert_eq!(light.len(), 60 * 6);
+}
