@@ -2,10 +2,12 @@
 //!
 //! A datagram's pieces are all of one size, the last being padded, so that they leave in one system call.
 
+use std::collections::VecDeque;
+
 use neap_core::{Span, Time, is_control};
 
-use crate::Malformed;
 use crate::kind::{CONTROL_PIECE, DATA_PIECE};
+use crate::{Malformed, STALE_AFTER};
 
 /// The kind, the datagram's number and length, the piece's index and the count of pieces.
 const HEADER: usize = 9;
@@ -14,8 +16,10 @@ pub const LONGEST: usize = 10_000;
 /// No datagram is cut for a lower limit.
 pub const LEAST_LIMIT: usize = 256;
 const MOST_PIECES: usize = LONGEST.div_ceil(LEAST_LIMIT - HEADER);
-/// Datagrams that may be incomplete at once.
-const SLOTS: usize = 64;
+/// Datagrams that may be incomplete at once. Each batch that is being opened may hold two, and the rest have lost a piece.
+const MOST_INCOMPLETE: usize = 256;
+/// So many whole datagrams are remembered, so that a path that repeats a piece does not begin its datagram again.
+const REMEMBERED: usize = 64;
 /// After this, a number may be that of a restarted neighbour's datagram.
 const LIFE: Span = Span::millis(500);
 
@@ -54,10 +58,17 @@ pub fn cut(datagram: &[u8], number: u32, limit: usize) -> impl Iterator<Item = P
     })
 }
 
-#[derive(Clone, Default)]
-struct Slot {
+/// What the pieces of one datagram have in common.
+#[derive(Clone, Copy, Default, PartialEq)]
+struct Label {
+    kind: u8,
     number: u32,
+    length: usize,
     count: u8,
+}
+
+struct Incomplete {
+    label: Label,
     /// A bit for each piece that has not come.
     missing: u64,
     expires: Time,
@@ -65,14 +76,25 @@ struct Slot {
 }
 
 /// One tunnel's incomplete datagrams. It takes no memory until a piece arrives.
+///
+/// Several threads add pieces, and one may be hundreds of datagrams ahead of another. So a datagram is given up only for
+/// its age, or for want of room.
 #[derive(Default)]
-pub struct Reassembly(Vec<Slot>);
+pub struct Reassembly {
+    /// From the oldest on.
+    incomplete: VecDeque<Incomplete>,
+    /// The latest whole datagrams by their number, and until when each counts.
+    whole: Vec<(Label, Time)>,
+    /// The last of them, whose buffer the next one takes.
+    bytes: Vec<u8>,
+    lost: usize,
+}
 
 impl Reassembly {
     /// Takes a piece, in any order, and gives the datagram that it completes.
     pub fn add(&mut self, now: Time, piece: &[u8]) -> Result<Option<&mut [u8]>, Malformed> {
         let (header, bytes) = piece.split_first_chunk::<HEADER>().ok_or(Malformed::Truncated)?;
-        let [_, n0, n1, n2, n3, l0, l1, index, count] = *header;
+        let [kind, n0, n1, n2, n3, l0, l1, index, count] = *header;
         let (number, length) =
             (u32::from_be_bytes([n0, n1, n2, n3]), usize::from(u16::from_be_bytes([l0, l1])));
         let start = usize::from(index) * bytes.len();
@@ -80,19 +102,52 @@ impl Reassembly {
         if !sound || bytes.len() != length.div_ceil(count.into()) {
             return Err(Malformed::Length);
         }
-        self.0.resize(SLOTS, Slot::default());
-        let slot = &mut self.0[number as usize % SLOTS];
-        if (slot.number, slot.count, slot.bytes.len()) != (number, count, length) || now > slot.expires {
-            (slot.number, slot.count, slot.missing, slot.expires) =
-                (number, count, (1 << count) - 1, now + LIFE);
-            slot.bytes.resize(length, 0);
-        }
-        if slot.missing & 1 << index == 0 {
+        self.whole.resize(REMEMBERED, Default::default());
+        let label = Label { kind, number, length, count };
+        let (last, until) = self.whole[number as usize % REMEMBERED];
+        if last == label && now <= until {
             return Ok(None);
         }
-        slot.missing &= !(1 << index);
+        let begun = self.incomplete.iter().rposition(|it| it.label == label && now <= it.expires);
+        let place = begun.unwrap_or_else(|| self.begin(now, label));
+        let datagram = &mut self.incomplete[place];
+        datagram.missing &= !(1 << index);
         let end = length.min(start + bytes.len());
-        slot.bytes[start..end].copy_from_slice(&bytes[..end - start]);
-        Ok((slot.missing == 0).then_some(&mut slot.bytes))
+        datagram.bytes[start..end].copy_from_slice(&bytes[..end - start]);
+        if datagram.missing != 0 {
+            return Ok(None);
+        }
+        let Incomplete { expires, bytes, .. } = self.incomplete.remove(place).expect("it is there");
+        (self.whole[number as usize % REMEMBERED], self.bytes) = ((label, expires), bytes);
+        Ok(Some(&mut self.bytes))
+    }
+
+    /// Makes room for a datagram, and says where.
+    fn begin(&mut self, now: Time, label: Label) -> usize {
+        if self.incomplete.len() == MOST_INCOMPLETE {
+            self.give_up_oldest();
+        }
+        let mut bytes = std::mem::take(&mut self.bytes);
+        bytes.resize(label.length, 0);
+        self.incomplete.push_back(Incomplete {
+            label,
+            missing: (1 << label.count) - 1,
+            expires: now + LIFE,
+            bytes,
+        });
+        self.incomplete.len() - 1
+    }
+
+    fn give_up_oldest(&mut self) {
+        self.lost += usize::from(self.incomplete.pop_front().is_some_and(|it| it.label.kind == DATA_PIECE));
+    }
+
+    /// Says how many data packets have been given up since the last call. A piece that arrived in time may wait to be
+    /// read for as long as any packet.
+    pub fn take_lost(&mut self, now: Time) -> usize {
+        while self.incomplete.front().is_some_and(|it| now > it.expires + STALE_AFTER) {
+            self.give_up_oldest();
+        }
+        std::mem::take(&mut self.lost)
     }
 }

@@ -201,3 +201,26 @@ fn a_queue_that_drops_the_end_of_every_burst_hides_no_limit() {
         }
     }
 }
+
+#[test]
+fn a_datagram_whose_pieces_are_in_two_threads_batches_is_not_lost() {
+    let all: Vec<_> = (0..2000).flat_map(|number| pieces(&[0x80; 1500], number, 1400)).collect();
+    let (mut reassembly, mut whole) = (Reassembly::default(), 0);
+    let batches: Vec<_> = all.chunks(125).collect();
+    for side_by_side in batches.chunks(8) {
+        for piece in (0..125).flat_map(|nth| side_by_side.iter().map(move |batch| &batch[nth])) {
+            whole += usize::from(reassembly.add(Time(1), piece).unwrap().is_some());
+        }
+    }
+    assert_eq!(whole, 2000);
+}
+
+#[test]
+fn each_datagram_is_either_whole_or_counted_as_lost() {
+    let (mut reassembly, mut whole) = (Reassembly::default(), 0);
+    let all = (0..3000).flat_map(|number| pieces(&[0x80; 1500], number, 1400));
+    for (_, piece) in all.enumerate().filter(|(nth, _)| nth % 6 != 0) {
+        whole += usize::from(reassembly.add(Time(1), &piece).unwrap().is_some());
+    }
+    assert_eq!((whole, reassembly.take_lost(Time(2_000_000))), (2000, 1000));
+}

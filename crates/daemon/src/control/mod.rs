@@ -254,6 +254,10 @@ pub struct DataCounters<T = u64> {
     pub nested_drops: T,
     /// Dropped because this node could not keep up with what arrived.
     pub overload_drops: T,
+    /// Dropped by the queue in front of a full tunnel.
+    pub pace_drops: T,
+    /// They came in pieces, and one of those did not.
+    pub piece_drops: T,
     /// Datagrams that the kernel would not take for a tunnel.
     pub send_drops: T,
     /// Reads from and writes to the TUN device that failed.

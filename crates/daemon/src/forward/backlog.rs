@@ -4,7 +4,7 @@
 //! that goes round it meanwhile could overtake its flow.
 
 use std::sync::atomic::Ordering::{AcqRel, Acquire, Relaxed};
-use std::sync::atomic::{AtomicBool, AtomicUsize};
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 
 use neap_core::{Queued, Rate, Time};
 use neap_packet::{FlowQueue, Offer};
@@ -18,6 +18,8 @@ pub struct Backlog {
     listed: AtomicBool,
     /// One while the queue holds packets, and one for each release that is not yet sent.
     uses: AtomicUsize,
+    /// How many of the queue's drops are in the node's total. This too changes only under the lock.
+    reported: AtomicU64,
 }
 
 impl Backlog {
@@ -29,12 +31,20 @@ impl Backlog {
         self.queue.lock().as_ref().map(|queue| queue.totals()).unwrap_or_default()
     }
 
+    fn report(&self, queue: &FlowQueue, drops: &AtomicU64) {
+        let dropped = queue.totals().dropped.packets;
+        if dropped != self.reported.load(Relaxed) {
+            drops.fetch_add(dropped - self.reported.swap(dropped, Relaxed), Relaxed);
+        }
+    }
+
     /// Queues datagrams, or only counts those that come without one. Says whether the pacer must list the queue.
     pub fn take<'a>(
         &self,
         now: Time,
         rate: Rate,
         overhead: usize,
+        drops: &AtomicU64,
         offers: impl Iterator<Item = (Offer, Option<&'a mut Vec<u8>>)>,
     ) -> bool {
         let mut queue = self.queue.lock();
@@ -46,17 +56,25 @@ impl Backlog {
                 None => queue.count(now, rate, offer),
             }
         }
+        self.report(queue, drops);
         let filled = was_empty && !queue.is_empty();
         self.uses.fetch_add(filled.into(), AcqRel);
         filled && !self.listed.swap(true, Relaxed)
     }
 
     /// As [`FlowQueue::release`], for a listed queue, which stays so if it is due again. Call [`Self::sent`] when that has been sent.
-    pub fn release(&self, now: Time, rate: Rate, send: impl FnMut(&mut Vec<u8>)) -> Option<Time> {
+    pub fn release(
+        &self,
+        now: Time,
+        rate: Rate,
+        drops: &AtomicU64,
+        send: impl FnMut(&mut Vec<u8>),
+    ) -> Option<Time> {
         let mut queue = self.queue.lock();
         let queue = queue.as_mut().expect("a listed queue has held packets");
         let was_empty = queue.is_empty();
         let due = queue.release(now, rate, send);
+        self.report(queue, drops);
         // The release that empties the queue takes over its use.
         self.uses.fetch_add((was_empty || !queue.is_empty()).into(), AcqRel);
         self.listed.store(due.is_some(), Relaxed);

@@ -124,7 +124,7 @@ impl Batch {
         for run in self.offers.chunk_by(|a, b| a.0 == b.0) {
             let offers =
                 run.iter().map(|&(_, offer, is_held)| (offer, is_held.then(|| held.next()).flatten()));
-            pacer.take(now, &snapshot, run[0].0, offers);
+            pacer.take(now, plane, &snapshot, run[0].0, offers);
         }
         self.offers.clear();
         self.bytes.clear();
@@ -349,7 +349,8 @@ impl Filler<'_> {
             return self.batch.arrived.push((link, Arrived::Control { path, keys, at, bytes }));
         }
         if self.now - at > STALE_AFTER || self.now > self.batch.good_until {
-            return self.count(Fate::Stale);
+            let packets = if bundle::is_bundle(datagram) { bundle::split(datagram).count() } else { 1 };
+            return (0..packets).for_each(|_| self.count(Fate::Stale));
         }
         let size = datagram.len() + tunnel.overhead();
         let mut admitted = false;

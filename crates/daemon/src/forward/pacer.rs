@@ -19,7 +19,7 @@ use super::backlog::Datagrams;
 use super::meter::LinkMeter;
 use super::outbox::Outbox;
 use super::reorder::{Contents, Flows, ReorderBuffer};
-use super::{Plane, Snapshot};
+use super::{Plane, Snapshot, bump};
 use crate::sys;
 
 type Links = Vec<(LinkId, Arc<LinkMeter>)>;
@@ -61,13 +61,14 @@ impl Pacer {
     pub fn take<'a>(
         &self,
         now: Time,
+        plane: &Plane,
         snapshot: &Snapshot,
         link: LinkId,
         offers: impl Iterator<Item = (Offer, Option<&'a mut Vec<u8>>)>,
     ) {
         let tunnel = snapshot.tunnels.get(link).expect("they were routed by this snapshot");
         let (backlog, rate) = (&tunnel.meter.backlog, snapshot.table.pace(link).unwrap_or(UNHINDERED));
-        if backlog.take(now, rate, tunnel.overhead(), offers) {
+        if backlog.take(now, rate, tunnel.overhead(), &plane.totals.pace_drops, offers) {
             self.waiting.lock().push((link, tunnel.meter.clone()));
         }
         if backlog.is_in_use() {
@@ -101,7 +102,8 @@ impl Pacer {
         waiting.retain(|&(link, ref meter)| {
             let rate = tunnel(link, meter).and(snapshot.table.pace(link)).unwrap_or(UNHINDERED);
             let before = datagrams.len();
-            let due = meter.backlog.release(now, rate, |datagram| std::mem::swap(datagram, datagrams.add()));
+            let send = |datagram: &mut _| std::mem::swap(datagram, datagrams.add());
+            let due = meter.backlog.release(now, rate, &plane.totals.pace_drops, send);
             links.push((link, meter.clone(), datagrams.len() - before));
             due.inspect(|due| _ = self.due.fetch_min(due.0, SeqCst)).is_some()
         });
@@ -113,7 +115,10 @@ impl Pacer {
         for &(link, ref meter, count) in &*links {
             let (tunnel, mut saved) = (tunnel(link, meter), 0);
             for datagram in datagrams.by_ref().take(count) {
-                let Some(tunnel) = tunnel else { continue };
+                let Some(tunnel) = tunnel.filter(|tunnel| tunnel.far_end.is_some()) else {
+                    bump(&plane.totals.send_drops, 1);
+                    continue;
+                };
                 let taken = outbox.push(link, tunnel, datagram.len(), |out| out.extend_from_slice(datagram));
                 saved += datagram.len() + tunnel.overhead() - taken;
             }

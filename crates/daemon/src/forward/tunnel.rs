@@ -6,7 +6,7 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicUsize};
 
-use neap_core::{LinkId, NodeId, Table};
+use neap_core::{LinkId, NodeId, Table, Time};
 use neap_packet::bundle;
 use neap_packet::pieces::{self, Piece, Reassembly};
 use parking_lot::Mutex;
@@ -23,6 +23,16 @@ pub struct Fragmenter {
     pub largest: AtomicUsize,
     number: AtomicU32,
     pub(super) arriving: Mutex<Reassembly>,
+}
+
+impl Fragmenter {
+    /// Counts the packets whose last piece never came.
+    pub fn count_lost(&self, now: Time, plane: &Plane) {
+        // A thread that holds the lock may have lost its core, and the next call will do.
+        if let Some(lost @ 1..) = self.arriving.try_lock().map(|mut it| it.take_lost(now)) {
+            bump(&plane.totals.piece_drops, lost);
+        }
+    }
 }
 
 /// What each datagram is taken to grow by on the wire.
