@@ -190,7 +190,7 @@ impl<'a> IpPacket<'a> {
         }
     }
 
-    pub(crate) fn udp_payload(&self) -> Option<&[u8]> {
+    pub fn udp_payload(&self) -> Option<&[u8]> {
         let Transport { protocol: UDP, bytes, .. } = self.transport() else { return None };
         bytes.get(8..)
     }

@@ -269,9 +269,10 @@ impl Filler<'_> {
     /// Whether the host has routed one of our own sealed datagrams into the overlay.
     fn is_our_tunnels(&self, packet: &mut [u8]) -> bool {
         let Ok(packet) = IpPacket::parse(packet) else { return false };
+        // Masquerading gives other machines' datagrams our addresses and ports, so those alone prove nothing.
         packet.udp_source_port().is_some_and(|port| self.plane.sockets.seals_from(port))
-            && (self.snapshot.addresses.contains(&packet.source())
-                || self.snapshot.tunnels.endpoints.contains(&packet.destination()))
+            && self.snapshot.tunnels.endpoints.contains(&packet.destination())
+            && packet.udp_payload().is_some_and(secure::is_message)
     }
 
     pub fn take_plain(&mut self, message: Received<'_>, at: Time, switch: &mut Switch) {

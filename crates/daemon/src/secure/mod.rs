@@ -19,4 +19,6 @@ pub use self::counter_span::CounterSpan;
 pub use self::dialer::Dialer;
 pub use self::handshake::{Handshake, HandshakeGuard, MacFilter, Vetted};
 pub use self::locator::{Locator, Parallel, Verdict};
-pub use self::session::{Lease, MOST_OVERHEAD, Opener, Refused, SEAL, Session, frame, link_of, room};
+pub use self::session::{
+    Lease, MOST_OVERHEAD, Opener, Refused, SEAL, Session, frame, is_message, link_of, room,
+};

@@ -65,6 +65,11 @@ impl Index {
     }
 }
 
+/// Whether these bytes begin as a WireGuard message does.
+pub fn is_message(bytes: &[u8]) -> bool {
+    matches!(bytes, [1..=4, 0, 0, 0, ..])
+}
+
 /// The link that a message claims to be for.
 pub fn link_of(message: &[u8]) -> Option<LinkId> {
     Index::of(message).map(Index::link)

@@ -8,6 +8,7 @@ mod paths;
 mod rotation;
 mod slow_host;
 mod underlay;
+mod whole;
 #[path = "../world/mod.rs"]
 mod world;
 

@@ -1,0 +1,77 @@
+//! Each packet reaches the far host as it was sent, or else is counted.
+
+use std::net::UdpSocket;
+
+use nix::sys::socket::{setsockopt, sockopt};
+
+use crate::world::World;
+
+impl World {
+    /// Sends datagrams of one size from this port of node 1 to node 2, all in one write.
+    fn burst(&self, port: u16, count: usize, size: usize) {
+        let socket = self.within(1, || UdpSocket::bind(("10.9.0.1", port)).unwrap());
+        setsockopt(&socket, sockopt::UdpGsoSegment, &(size as i32)).unwrap();
+        socket.send_to(&vec![7; count * size], "10.9.0.2:9").unwrap();
+    }
+
+    /// The sum of all the drops that `neap status` counts at nodes 1 and 2.
+    fn drops(&self) -> u64 {
+        let of = |node| {
+            let counters = serde_json::to_value(self.counters(node)).unwrap();
+            let drops = counters.as_object().unwrap().iter().filter(|(name, _)| name.ends_with("_drops"));
+            drops.map(|(_, count)| count.as_u64().unwrap()).sum::<u64>()
+        };
+        of(1) + of(2)
+    }
+}
+
+#[test]
+fn the_firewall_sees_each_udp_datagram_by_itself() {
+    let world = World::pair("");
+    world.firewall(2, "input", "iifname neap0 udp length 1008 counter drop");
+    (0..10).for_each(|_| world.burst(0, 8, 1000));
+    world.until("it has seen them all", || world.counted(2) == [80]);
+}
+
+#[test]
+fn masqueraded_udp_passes_though_its_source_port_is_the_daemons() {
+    let world = World::pair("");
+    let nat = "chain n { type nat hook postrouting priority 100; udp sport 7000 snat to 10.9.0.1:6328; }";
+    world.run(1, &format!("nft 'table ip nat {{ {nat}; }}'"));
+    world.firewall(2, "input", "iifname neap0 udp sport 6328 counter drop");
+    world.burst(7000, 1, 100);
+    world.until("it has arrived", || world.counted(2) == [1]);
+}
+
+#[test]
+fn a_packet_that_loses_a_piece_is_counted() {
+    let world =
+        World::prepared(2, &[(1, 2)], |world| (1..=2).for_each(|it| world.configure(it, "mtu = 2000")));
+    // The pieces of one write would cross as one frame.
+    world.run(1, "ip link set to2 gso_max_segs 1");
+    world.until("large packets go in pieces", || {
+        let _ = world.attempt(1, "ping -c1 -W0.1 -s1900 10.9.0.2");
+        world.peers(1)[0].size_limit.is_some()
+    });
+    world.firewall(2, "input", "iifname to1 @th,64,8 0xf4 @th,120,8 1 @th,136,8 7 counter drop");
+    let before = world.drops();
+    (0..3).for_each(|_| world.burst(0, 1, 1900));
+    world.until("all are counted", || world.counted(2) == [3] && world.drops() >= before + 3);
+}
+
+#[test]
+fn what_the_daemons_own_queue_drops_is_counted() {
+    let world = World::prepared(2, &[(1, 2)], |world| {
+        let config = world.read(1, "toml") + "bandwidth = '5 Mbit/s'\n";
+        std::fs::write(world.path(1, "toml"), config).unwrap();
+        world.run(1, "tc qdisc add dev to2 root tbf rate 5mbit burst 3k limit 100m");
+    });
+    world.firewall(2, "input", "iifname neap0 udp dport 9 drop");
+    world.until("the queue overflows", || {
+        world.burst(0, 30, 1000);
+        world.peers(1)[0].pace_drops > 100
+    });
+    world.until("each packet is delivered or counted", || {
+        world.counters(1).originated <= world.counters(2).delivered + world.drops()
+    });
+}
