@@ -25,8 +25,25 @@ pub struct Netlink {
 
 impl Netlink {
     /// `groups` is a mask of the `RTMGRP_` notices to hear. Use a socket for notices or requests, not both.
+    ///
+    /// Those for notices are opened while the daemon runs, which a passing lack of descriptors must not end. So they wait.
     pub fn open(groups: i32) -> io::Result<Self> {
-        let socket = Socket::new(libc::NETLINK_ROUTE)?;
+        let mut has_warned = false;
+        let socket = loop {
+            match Socket::new(libc::NETLINK_ROUTE) {
+                Err(error)
+                    if groups != 0 && matches!(error.raw_os_error(), Some(libc::EMFILE | libc::ENFILE)) =>
+                {
+                    if !std::mem::replace(&mut has_warned, true) {
+                        tracing::warn!(
+                            "the host's routes are not followed until a file can be opened: {error}"
+                        );
+                    }
+                    std::thread::sleep(std::time::Duration::from_millis(100));
+                }
+                socket => break socket?,
+            }
+        };
         socket.bind(&SocketAddr::new(0, groups as u32))?;
         socket.set_cap_ack(true)?;
         // This makes the kernel apply the filter in a dump's header.

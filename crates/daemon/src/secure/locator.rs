@@ -10,13 +10,12 @@
 //!    or from a tunnel that only the peer lists, and is turned away while the path is held.
 //! 4. A path that is not held goes to whoever is next heard.
 
-use std::io;
-use std::net::{IpAddr, Ipv6Addr, SocketAddrV6, ToSocketAddrs};
+use std::net::{IpAddr, Ipv6Addr, SocketAddrV6};
 use std::num::NonZero;
-use std::thread::{self, JoinHandle};
 
 use neap_core::{Span, Time};
 
+use super::lookup::Lookup;
 use crate::config::{Bind, Endpoint};
 use crate::sys::udp::{LISTENING, Path, mapped};
 
@@ -30,7 +29,6 @@ const HOMING: Span = Span::secs(1);
 /// A tunnel that has been silent on a spare port for less than this goes on there, without that test.
 const SPARE_KEPT_FOR: Span = Span::secs(5);
 const LOOK_UP_EVERY: Span = Span::secs(5);
-const MOST_ADDRESSES: usize = 8;
 
 /// What the other tunnels to the same peer leave for this one. The peer tells them apart by our address.
 #[derive(Clone, Default)]
@@ -92,7 +90,7 @@ pub struct Locator {
     pub up: bool,
     found: Option<Found>,
     endpoint: Option<Endpoint>,
-    lookup: Option<JoinHandle<io::Result<Vec<SocketAddrV6>>>>,
+    lookup: Option<Lookup>,
     next_lookup: Time,
 }
 
@@ -313,11 +311,12 @@ impl Locator {
         moved
     }
 
-    /// Looks a host name up, on a thread of its own, for as long as the peer is lost.
+    /// Looks a host name up for as long as the peer is lost.
     fn look_up(&mut self, now: Time, lost: bool) -> bool {
         let mut moved = false;
-        if let Some(lookup) = self.lookup.take_if(|lookup| lookup.is_finished()) {
-            match lookup.join().expect("a panic ends the process") {
+        if let Some(answer) = self.lookup.as_ref().and_then(Lookup::take_answer) {
+            self.lookup = None;
+            match answer {
                 Ok(addresses) => {
                     moved = addresses != self.configured;
                     (self.configured, self.unresolved) = (addresses, None);
@@ -326,12 +325,8 @@ impl Locator {
             }
         }
         let named = self.endpoint.as_ref().filter(|endpoint| endpoint.literal().is_none());
-        if let Some(Endpoint { host, port }) =
-            named.filter(|_| lost && now >= self.next_lookup && self.lookup.is_none())
-        {
-            let name = (host.clone(), *port);
-            let resolve = move || Ok(name.to_socket_addrs()?.map(mapped).take(MOST_ADDRESSES).collect());
-            self.lookup = thread::Builder::new().name("lookup".into()).spawn(resolve).ok();
+        if let Some(endpoint) = named.filter(|_| lost && now >= self.next_lookup && self.lookup.is_none()) {
+            self.lookup = Lookup::start(endpoint);
             self.next_lookup = now + LOOK_UP_EVERY;
         }
         moved

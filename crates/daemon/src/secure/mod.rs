@@ -9,6 +9,7 @@ mod duplicate;
 mod handshake;
 mod lanes;
 mod locator;
+mod lookup;
 mod pairing;
 mod ring;
 mod session;

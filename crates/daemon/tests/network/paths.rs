@@ -327,3 +327,35 @@ fn junk_that_needs_no_key_keeps_no_caller_out() {
         fs::write(world.path(1, "toml"), format!("listen_port = {port}\n{rest}")).unwrap();
     }
 }
+
+#[test]
+fn lookups_that_never_end_leave_the_daemon_its_descriptors() {
+    let mut world = World::new(2, &[]);
+    world.wire(1, 2);
+    world.befriend(1, 2, Some("192.168.12.2"));
+    world.befriend(2, 1, None);
+    for nth in 1..=300 {
+        world.extend_peer(1, &format!("[[peer]]\nendpoint = 'p{nth}.invalid'\npublic_key = '{nth:042}A='"));
+    }
+    world.preload(1, "int getaddrinfo() { dup(2); for (;;) pause(); }");
+    fs::write(world.path(1, "prelude"), world.read(1, "prelude") + " && ulimit -n 250").unwrap();
+    (1..=2).for_each(|node| world.start(node));
+    world.until_pinged(1, 2);
+    world.loses_no_ping(1, 2);
+    assert!(world.status(1).is_some());
+}
+
+#[test]
+fn a_passing_lack_of_descriptors_does_not_end_the_daemon() {
+    let world = World::prepared(2, &[(1, 2)], |world| {
+        world.configure(1, "announce = ['192.168.7.0/24']");
+        world.run(1, "ip link add lan up type veth peer name other && ip link set other up");
+        world.run(1, "ip address add 192.168.7.1/24 dev lan");
+    });
+    let limit = |files| world.run(1, &format!("prlimit --pid {} --nofile={files}:", world.thread(1, "neap")));
+    limit(20);
+    world.run(1, "ip address add 192.168.9.1/24 dev lan && ip address del 192.168.9.1/24 dev lan");
+    world.loses_no_ping(2, 1);
+    limit(1024);
+    world.until("it answers", || world.status(1).is_some());
+}
