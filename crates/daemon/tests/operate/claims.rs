@@ -180,7 +180,7 @@ fn names_and_aliases_that_are_not_utf_8_hide_no_interface() {
         world.run(
             1,
             r#"set -e; name=$(printf 'z\374rich'); ip link set to2 alias $name
-        ip link add $name type veth peer name other; ip address add 10.60.0.1/24 dev $name"#,
+        ip link add $name up type veth peer name other; ip address add 10.60.0.1/24 dev $name"#,
         );
         world.configure(2, "announce = ['10.60.0.7']");
     });
