@@ -8,10 +8,10 @@ use std::collections::{BTreeMap, BTreeSet};
 
 use crate::ingress::Ingress;
 use crate::link::FAILED;
-use crate::map::FRESH_MAP;
+use crate::map::{FRESH_MAP, is_longer};
 use crate::node::Node;
 use crate::routes::{Urgency, margin, spans_last_resort};
-use crate::{LinkId, Metric, NodeId, Span, Time};
+use crate::{LinkId, NodeId, Span, Time};
 
 /// How soon a route is looked at again if it waits for a neighbour to become feasible and no answer comes.
 const ASK_AGAIN: Span = Span::millis(500);
@@ -86,7 +86,7 @@ impl Prospect {
         if careful
             && !settling
             && now >= ready
-            && ingress.cx.map.graph(node, FRESH_MAP).distance(dest) < Metric(best.metric.0 / 4 * 3)
+            && is_longer(best.metric, 4.0 / 3.0, ingress.cx.map.graph(node, FRESH_MAP).distance(dest))
         {
             ready = (self.since + WAIT_FOR_SHORTER).min(now + ASK_AGAIN);
         }

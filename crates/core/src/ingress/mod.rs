@@ -27,7 +27,7 @@ use self::negotiation::Negotiation;
 use self::plan::worth_taking;
 use self::probes::Probes;
 use self::route::{FEW_FLOWS, Route};
-use crate::map::{FRESH_MAP, Map, RECENT_MAP, Tunnel, length};
+use crate::map::{FRESH_MAP, Map, RECENT_MAP, Tunnel, is_longer, length};
 use crate::node::Node;
 use crate::wire::{Body, Hop, Offer, Probe, Purpose, Release};
 use crate::{DetourView, Flow, LinkId, Metric, NodeId, PathId, Span, Time};
@@ -144,8 +144,7 @@ impl Entry {
 
             let slowest = flows.iter().map(|flow| path_length(node, route, flow)).max().unwrap_or_default();
             let shortest = cx.map.graph(node, RECENT_MAP).distance(route.dest);
-            let (held, urgent) =
-                (route.hold_left(node), f64::from(slowest.0) > URGENT * f64::from(shortest.0));
+            let (held, urgent) = (route.hold_left(node), is_longer(slowest, URGENT, shortest));
             let review =
                 shortest < worth_taking(slowest) && slowest.is_finite() && self.negotiation.is_none();
             let rested = now - self.reviewed >= if urgent { SLOWEST_REFRESH / 2 } else { REVIEW_EVERY };
@@ -258,7 +257,7 @@ impl Ingress {
         for flows in node.all_flows().chunk_by(|a, b| a.dest == b.dest) {
             let (dest, metric) = (flows[0].dest, node.routes.metric(flows[0].dest));
             let slow = metric.is_finite()
-                && self.cx.map.graph(node, RECENT_MAP).distance(dest) < Metric(metric.0 / 3 * 2);
+                && is_longer(metric, 1.5, self.cx.map.graph(node, RECENT_MAP).distance(dest));
             if slow && !self.entries.contains_key(&dest) && !node.routes.may_settle(now, dest) {
                 self.with(node, dest, |entry, _, _| entry.next_refresh = now);
             }

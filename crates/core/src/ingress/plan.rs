@@ -11,7 +11,7 @@ use super::probes::Reports;
 use super::refusals::{ALIKE, Refusals};
 use crate::admission::room::{BULK_GAIN, FAR_GAIN};
 use crate::link::{BULK_SHARE, LAST_RESORT, SHUNNED};
-use crate::map::{Graph, Step, Tunnel, length};
+use crate::map::{Graph, Step, Tunnel, last_resort_limit, length};
 use crate::wire::{Class, Hop};
 use crate::{Flow, FlowId, Metric, NodeId, PathId, Rate};
 
@@ -110,11 +110,14 @@ impl<'a> Planner<'a> {
     /// Finds the shortest path that is shorter than `under` and crosses only tunnels that `admits` accepts.
     /// Only a `pressing` search takes tunnels that are shunned for failing often.
     fn search(&self, under: Metric, pressing: bool, admits: impl Fn(Tunnel) -> bool) -> Option<Arc<[Step]>> {
-        let dearest = if pressing { LAST_RESORT } else { SHUNNED };
+        // The map may not yet show the way by which the route avoids a last resort.
+        let known = self.paths.values().filter(|path| !path.is_empty());
+        let under = known.map(|path| last_resort_limit(self.length_now(path))).fold(under, Metric::min);
         let cost = |step: &Step| {
             let (to, cost) =
                 self.reports.get(step.tunnel).map_or((step.to, step.cost), |hop| (hop.to, hop.cost));
-            (to == step.to && cost < dearest && admits(step.tunnel)).then_some(cost)
+            let is_shunned = cost.0 % LAST_RESORT.0 >= SHUNNED.0;
+            (to == step.to && (pressing || !is_shunned) && admits(step.tunnel)).then_some(cost)
         };
         self.graph.shortest(self.dest, under, cost).map(Into::into)
     }
@@ -250,8 +253,8 @@ impl<'a> Planner<'a> {
                 true => worth_now(tunnel),
                 false => this.hop(tunnel).map(|hop| hop.worth(hop.bulk_flows.saturating_add(1))),
             };
-            let near = length(from) + length(from).max(BULK_DETOUR);
-            let (to, least_worth) = [(FAR_BETTER, near), (BULK_GAIN, near), (FAR_GAIN, SHUNNED)]
+            let near = length(from) + length(from).plain().max(BULK_DETOUR);
+            let (to, least_worth) = [(FAR_BETTER, near), (BULK_GAIN, near), (FAR_GAIN, Metric::INFINITE)]
                 .into_iter()
                 .find_map(|(gain, under)| {
                     let least = gain * present;

@@ -3,7 +3,7 @@
 use std::cmp::Reverse;
 use std::collections::{BTreeMap, BinaryHeap};
 
-use crate::link::LAST_RESORT;
+use crate::link::{FAILED, LAST_RESORT};
 use crate::wire::{Adjacency, MAX_HOPS};
 use crate::{LinkId, Metric, NodeId};
 
@@ -28,7 +28,17 @@ pub(crate) fn length(path: &[Step]) -> Metric {
     path.iter().fold(Metric::ZERO, |sum, step| sum + step.cost)
 }
 
-/// Nodes are indexed by their ids. Tunnels that are last resorts are left out.
+/// Whether `length` is over so many `times` the `shortest`. The last resorts that both have do not count.
+pub(crate) fn is_longer(length: Metric, times: f64, shortest: Metric) -> bool {
+    f64::from((length - shortest).0) > (times - 1.0) * f64::from(shortest.plain().0)
+}
+
+/// The length that a path must be under, to have no more last resorts than a path of this `length` has.
+pub(crate) fn last_resort_limit(length: Metric) -> Metric {
+    Metric(length.0 - length.0 % LAST_RESORT.0) + LAST_RESORT
+}
+
+/// Nodes are indexed by their ids. Tunnels that have failed are left out.
 pub(crate) struct Graph {
     me: NodeId,
     /// All tunnels, ordered by the node that they lead to.
@@ -93,7 +103,7 @@ fn lengths(tree: Vec<Branch>, count: usize) -> Vec<Metric> {
 impl Graph {
     pub fn new<'a>(me: NodeId, lists: impl Iterator<Item = (NodeId, &'a [Adjacency])>) -> Self {
         let lists: Vec<_> = lists.collect();
-        let usable = |list: &'a [Adjacency]| list.iter().filter(|it| it.cost < LAST_RESORT);
+        let usable = |list: &'a [Adjacency]| list.iter().filter(|it| it.cost < FAILED);
         let ids = lists.iter().flat_map(|&(node, list)| list.iter().map(|it| it.to).chain([node]));
         let count = index(ids.fold(me, NodeId::max)) + 1;
 
@@ -141,7 +151,8 @@ impl Graph {
     }
 
     /// The shortest path to `dest` that is shorter than `under`. The `cost` callback gives each step's cost,
-    /// which may correct the map's, or `None` to forbid the step.
+    /// which may correct the map's, or `None` to forbid the step. The path has only as many last resorts as
+    /// cannot be avoided, as when this node or a gateway on the way is drained.
     ///
     /// This is A* backwards from `dest`, with the distance from this node as its estimate.
     pub fn shortest(
@@ -150,6 +161,7 @@ impl Graph {
         under: Metric,
         cost: impl Fn(&Step) -> Option<Metric>,
     ) -> Option<Vec<Step>> {
+        let under = under.min(last_resort_limit(self.distance(dest)));
         if self.distance(dest) >= under {
             return None;
         }

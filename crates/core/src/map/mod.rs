@@ -13,9 +13,9 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::ops::Range;
 use std::sync::Arc;
 
-pub(crate) use self::graph::{Graph, Step, Tunnel, length};
+pub(crate) use self::graph::{Graph, Step, Tunnel, is_longer, last_resort_limit, length};
 pub use self::snapshot::{MapSnapshot, OnwardPaths};
-use crate::link::{LAST_RESORT, SHUNNED};
+use crate::link::{FAILED, SHUNNED};
 use crate::node::Node;
 use crate::routes::{Routes, SlotSet};
 use crate::wire::{Adjacency, MAX_HOPS, MapPart, Message};
@@ -114,9 +114,9 @@ fn is_alike(old: &[Adjacency], new: &[Adjacency], slack: fn(Metric) -> u32) -> b
     old.len() == new.len() && old.iter().zip(new).all(alike)
 }
 
-/// A node that is never transit lists its tunnels as last resorts, which no other node's search takes.
+/// A node that is never transit lists its tunnels as failed, which no other node's search takes.
 fn surcharge(routes: &Routes) -> Metric {
-    if routes.never_transit { LAST_RESORT } else { Metric::ZERO }
+    if routes.never_transit { FAILED } else { Metric::ZERO }
 }
 
 impl Map {

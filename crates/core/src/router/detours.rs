@@ -111,7 +111,7 @@ impl Router {
                 .and_then(|(back, graph)| Some((graph.distance(dest), *back.get(usize::from(dest.0))?)));
             let skew = trip
                 .filter(|&(out, back)| (out + back).is_finite())
-                .map(|(out, back)| (i64::from(back.0) - i64::from(out.0)) / 2);
+                .map(|(out, back)| (i64::from(back.plain().0) - i64::from(out.plain().0)) / 2);
             self.metric(dest).skewed(skew.unwrap_or(0) as i32)
         }
     }

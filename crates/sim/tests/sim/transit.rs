@@ -58,3 +58,32 @@ fn a_drained_node_is_a_last_resort_through_a_restart() {
     assert!((17.0..19.0).contains(&report.last_minute.excess_ms.p50), "{report}");
     assert!((0.01..1.0).contains(&report.outage_s.all.max), "{report}");
 }
+
+fn with_drained(mut scenario: Scenario, name: &str) -> Scenario {
+    scenario.nodes.iter_mut().for_each(|node| node.drained = node.name == name);
+    scenario
+}
+
+#[test]
+fn a_drained_nodes_own_flows_take_detours() {
+    let flows: Vec<_> = (0..12).map(|_| flow("s", "b", 10.0)).collect();
+    let report = run(&with_drained(shortcut(json!(flows), json!([])), "s"));
+    assert!(report.last_minute.loss < 1e-4, "{report}");
+}
+
+#[test]
+fn flows_that_cannot_avoid_a_drained_node_take_detours() {
+    let wide = json!({"a": "s", "b": "d", "delay_ms": 1, "rate_mbit": 1000});
+    let tunnels = json!([tunnel("a", "s", 2), tunnel("a", "c", 2), tunnel("c", "s", 2), wide]);
+    let flows: Vec<_> = (0..12).map(|_| flow("a", "d", 10.0)).collect();
+    let report = run(&with_drained(scenario(120, tunnels, json!(flows), json!([])), "s"));
+    assert!(report.last_minute.loss < 1e-4, "{report}");
+}
+
+#[test]
+fn no_detour_crosses_a_drained_node_that_the_vector_avoids() {
+    let flows: Vec<_> = (0..12).map(|_| flow("a", "b", 10.0)).collect();
+    let tunnels = json!([tunnel("a", "s", 1), tunnel("s", "b", 1), tunnel("a", "b", 20)]);
+    let report = run(&with_drained(scenario(120, tunnels, json!(flows), json!([])), "s"));
+    assert!(report.last_minute.loss > 0.1, "{report}");
+}

@@ -13,6 +13,7 @@ use crate::admission::{FILL, has_jumped};
 use crate::link::{FAILED, LAST_RESORT};
 use crate::map::{Graph, Step, Tunnel, length};
 use crate::node::Node;
+use crate::routes::spans_last_resort;
 use crate::wire::{Class, Hop, Purpose};
 use crate::{Cause, DetourView, Detours, Event, Flow, FlowId, Metric, NodeId, PathId, Rate, Span, Time};
 
@@ -164,14 +165,16 @@ impl Route {
     }
 
     /// Drops the detours that cross the reported tunnel, if it has failed or is too narrow for their flows'
-    /// packets. In a settling window, it is enough that the tunnel is a last resort, or that its cost has
-    /// jumped and makes the detour longer than the vector's path. The report was made no earlier than `since`.
+    /// packets. In a settling window, it is enough that the tunnel is a last resort that the vector's path
+    /// avoids, or that its delay has jumped and makes the detour longer than that path. The report was made no earlier than `since`.
     pub fn hear_report(&mut self, node: &mut Node<'_>, since: Time, owner: NodeId, hop: &Hop) {
         let (vector, tunnel) = (node.routes.metric(self.dest), Tunnel { owner, link: hop.link });
         let failed = |step: &Step, path: &Path| {
-            let jumped = hop.window > Span::ZERO && has_jumped(step.cost, hop.cost);
-            let dearest = if hop.window > Span::ZERO { LAST_RESORT } else { FAILED };
-            hop.cost > dearest || jumped && length(&path.steps) - step.cost + hop.cost > vector
+            let excess = length(&path.steps) - step.cost + hop.cost - vector;
+            let avoided =
+                spans_last_resort(excess) && (hop.cost > LAST_RESORT || has_jumped(step.cost, hop.cost));
+            let slower = excess > Metric::ZERO && has_jumped(step.cost.plain(), hop.cost.plain());
+            hop.cost > FAILED || hop.window > Span::ZERO && (avoided || slower)
         };
         let crosses = |path: &Path| path.steps.iter().any(|it| it.tunnel == tunnel && failed(it, path));
         let flows = hop.fits.map_or(Vec::new(), |_| node.flows(self.dest));
