@@ -1,5 +1,5 @@
-//! The map: every node's list of tunnels. It is only a hint for finding detours, and no promise but Locality
-//! rests on it.
+//! The map: every node's list of tunnels. It is only a hint, for finding detours and for giving up on dead nodes
+//! sooner. A wrong map never costs a route that works.
 //!
 //! The node that a list describes is its *origin*. Every other node subscribes to the list at its next hop
 //! for that origin. Next hops form a tree, so a change crosses one link for each node, and what the origin
@@ -7,6 +7,7 @@
 //! of an older version has no list, so no detour passes through it.
 
 mod graph;
+mod reach;
 mod snapshot;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -70,6 +71,7 @@ pub(crate) struct Map {
     graph: Option<(Arc<Graph>, Time)>,
     /// A list has changed since the graph was built.
     changed: bool,
+    reach: reach::Reach,
     /// When a list last showed a new tunnel that drops large packets.
     pub hole_found: Time,
     /// When any list last gained a usable tunnel.
@@ -169,6 +171,7 @@ impl Map {
             if !list.iter().flat_map(|it| it.iter()).filter(usable).all(known) {
                 (origin.mended, self.mended) = (self.tended, self.tended);
             }
+            self.reach.note_list(origin.list.as_deref(), list.as_deref());
             self.adjacencies += list.as_ref().map_or(0, |it| it.len());
             self.adjacencies -= std::mem::replace(&mut origin.list, list).map_or(0, |it| it.len());
             self.changed = true;
@@ -216,6 +219,7 @@ impl Map {
                 self.unsure.insert(node);
             }
         }
+        self.reach.review(now, routes, |node| self.origins.get(&node)?.list.as_deref());
         for (&link, neighbour) in &mut self.neighbours {
             while routes.has_leisure(link)
                 && let Some(id) = neighbour.owed.pop()

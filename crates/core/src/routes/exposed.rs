@@ -30,6 +30,8 @@ pub enum Input {
     Ask(LinkId),
     /// The link falls silent while it carries traffic (true), or is heard again (false).
     Suspect(LinkId, bool),
+    /// The map shows no way to the destination, rightly or wrongly. Only [`Self::Wait`] ends the doubt.
+    Doubt,
     /// Requests and suspicions expire, and a node without a feasible neighbour asks again.
     Expire,
     /// Enough time passes for labels to be forgotten. `acknowledged` says whether the neighbours have
@@ -68,6 +70,8 @@ impl RoutingLayer {
             Input::Up { link, neighbour, cost } => {
                 let port = Port { neighbour, inbound: EpochTag(1), outbound: EpochTag(1) };
                 routes.link_up(now, link, port, cost, cost);
+                // There are no settling windows here, so no link that comes up ends a doubt.
+                routes.peers[link.index()].mended_until = Time(0);
             }
             Input::Down(link) => routes.link_down(link, now),
             Input::Hear(link, ref bytes) => {
@@ -93,7 +97,10 @@ impl RoutingLayer {
                     other => matches!(other, Message::Request(_)),
                 });
             }
-            Input::Cost(link, cost) => routes.set_cost(link, cost, cost),
+            Input::Cost(link, cost) => {
+                routes.set_cost(link, cost, cost);
+                routes.peers[link.index()].mended_until = Time(0);
+            }
             Input::Switch(link) => drop(routes.switch(now, dest, link)),
             Input::Ask(link) => routes.ask_to_use(now, dest, link, Urgency::Answer),
             Input::Suspect(link, on) => {
@@ -102,6 +109,7 @@ impl RoutingLayer {
                     routes.endanger(now, dest, link);
                 }
             }
+            Input::Doubt => routes.doubt(now, dest),
             Input::Expire => {
                 for i in 0..routes.peers.len() {
                     routes.set_suspect(LinkId(i as u16), false);
@@ -163,6 +171,7 @@ impl Hash for RoutingLayer {
             .map(|(key, until)| (key, *until == Time::NEVER))
             .collect::<Vec<_>>()
             .hash(state);
+        routes.doubts.get(&slot).map(|it| it.seqno).hash(state);
         routes.pending.get(&slot).map(|it| (it.bound, it.urgency, it.relays, &it.links)).hash(state);
         routes.asked.iter().map(|(key, (bound, _))| (key, bound)).collect::<Vec<_>>().hash(state);
     }

@@ -9,6 +9,7 @@
 //!
 //! Invariant: for every destination, this node's label is greater than the label heard from the next hop.
 
+mod doubt;
 mod evade;
 #[cfg(feature = "sabotage")]
 pub mod exposed;
@@ -79,6 +80,8 @@ struct Dest {
     /// The end of the settling window if only paths that came back or became better had opened it. Updates
     /// use it to say whether a window is due to failures alone.
     mended_until: Time,
+    /// The end of the latest such window in which a neighbour that had no route got one. See [`doubt`].
+    revived_until: Time,
     /// The set of links whose improved paths made the invitation, with one [`bit`] for each.
     inviters: u32,
     hold_until: Time,
@@ -121,6 +124,7 @@ impl Dest {
             settle_until: Time(0),
             invited_until: Time(0),
             mended_until: Time(0),
+            revived_until: Time(0),
             inviters: 0,
             hold_until: Time(0),
             left: None,
@@ -209,6 +213,8 @@ pub(crate) struct Routes {
     /// Each route that is leaving or has left a suspect link, with that link. The value is the latest time at
     /// which the route stops avoiding the link.
     evading: BTreeMap<(Slot, LinkId), Time>,
+    /// Destinations to which the map no longer shows a way.
+    doubts: BTreeMap<Slot, doubt::Doubt>,
     /// Neighbours' requests that this node cannot answer yet.
     pending: BTreeMap<Slot, Pending>,
     /// The bound of the last request that this node sent for each destination on each link, and when it sent
@@ -246,6 +252,7 @@ impl Routes {
             touched: Vec::new(),
             starved: BTreeSet::new(),
             evading: BTreeMap::new(),
+            doubts: BTreeMap::new(),
             pending: BTreeMap::new(),
             asked: BTreeMap::new(),
             sweep: sweep::Sweep::default(),
@@ -305,6 +312,7 @@ impl Routes {
             peer.outbox.forget(slot);
         }
         self.slots[usize::from(self.dests[slot].id.0)] = 0;
+        self.doubts.remove(&slot);
         self.dests[slot] = Dest::new(VACANT);
         self.free_slots.push(slot);
     }
@@ -429,6 +437,7 @@ impl Routes {
         };
         let heard = self.heard_mut(slot, link);
         let improved = update.metric < heard.metric;
+        let is_back = improved && !heard.metric.is_finite();
         *heard = Heard {
             label: update.label,
             metric: update.metric,
@@ -443,6 +452,9 @@ impl Routes {
         let settle_until =
             if update.settle > Span::ZERO { written + update.settle.min(SETTLING) } else { Time(0) };
         let mended_until = if update.after_failure { Time(0) } else { settle_until };
+        if is_back {
+            self.revive(now, slot, mended_until.max(self.peers[link.index()].mended_until));
+        }
         if update.settle > Span::ZERO && !self.is_suspect(link) {
             self.stop_evading(slot, link, Some(settle_until));
         }

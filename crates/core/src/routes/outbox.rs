@@ -100,6 +100,8 @@ pub(super) struct Outbox {
     pub due: Time,
     /// Something that is due is more urgent than [`Urgency::News`].
     urgent: bool,
+    /// One of the repairs is the retraction of a destination that is in doubt.
+    pub has_last_word: bool,
     /// When the last round of hellos left.
     hellos_left: Time,
     /// The link's distance. Urgent messages wait longer on a longer link.
@@ -139,6 +141,7 @@ impl Outbox {
         Self {
             due: Time::NEVER,
             urgent: false,
+            has_last_word: false,
             hellos_left: Time::NEVER,
             distance: Span::ZERO,
             skew_us: 0,
@@ -247,9 +250,11 @@ impl Routes {
         !self.peers[link.index()].outbox.urgent
     }
 
-    /// Whether the link's outbox holds a message that was queued by [`Self::post`].
+    /// Whether the link's outbox holds a message that should not wait long for others to gather. That is one
+    /// queued by [`Self::post`], or the retraction of a destination in doubt, which no later update will replace.
     pub fn are_messages_awaited(&self, link: LinkId) -> bool {
-        !self.peers[link.index()].outbox.loose.is_empty()
+        let outbox = &self.peers[link.index()].outbox;
+        outbox.has_last_word || !outbox.loose.is_empty()
     }
 
     /// Adds a message to one of the link's queues, or counts an overflow if there is no room. Returns the
@@ -319,6 +324,7 @@ impl Routes {
         };
         let limit = if outbox.requests.is_empty() { MAX_SEGMENT } else { MAX_SEGMENT / 2 };
         updates(&mut out, limit, &mut outbox.repairs, &mut outbox.editions);
+        outbox.has_last_word &= !outbox.repairs.is_empty();
         while out.len() + REQUEST_LEN <= MAX_SEGMENT {
             let Some((_, request)) = outbox.requests.pop_first() else { break };
             Message::Request(request).encode(&mut out);

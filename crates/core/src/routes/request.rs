@@ -39,7 +39,7 @@ impl Routes {
     /// Asks the link's neighbour to make its route to `dest` feasible for this node, unless it already is.
     pub fn ask_to_use(&mut self, now: Time, dest: NodeId, link: LinkId, urgency: Urgency) {
         let Some(slot) = self.slot(dest) else { return };
-        let own = self.dests[slot].label;
+        let own = self.label_to_beat(slot);
         if self.row(slot)[link.index()].label < own {
             return;
         }

@@ -49,7 +49,8 @@ impl Routes {
     fn candidate_at(&self, slot: Slot, link: LinkId) -> Option<Candidate> {
         let heard = self.row(slot).get(link.index())?;
         let metric = heard.metric + self.peers[link.index()].cost;
-        let feasible = heard.label < self.dests[slot].label;
+        let in_use = self.table.next_hop(self.dests[slot].id) == Some(link);
+        let feasible = heard.label < if in_use { self.dests[slot].label } else { self.label_to_beat(slot) };
         #[cfg(feature = "sabotage")]
         let feasible = feasible || self.ignore_feasibility;
         metric.is_finite().then_some(Candidate { metric, link, feasible })
@@ -64,9 +65,10 @@ impl Routes {
     }
 
     /// The best route to `dest` and its gain over the one in use, if that gain is more than noise. Links that
-    /// the route avoids are left out, but unfeasible neighbours are not.
+    /// the route avoids are left out, but unfeasible neighbours are not. A destination that is in doubt has no
+    /// better route.
     pub fn better(&self, dest: NodeId) -> Option<(Candidate, Metric)> {
-        let slot = self.slot(dest)?;
+        let slot = self.slot(dest).filter(|slot| !self.doubts.contains_key(slot))?;
         let best = self.candidates_at(slot).filter(|it| !self.avoids(slot, it.link)).min()?;
         let present = self.dests[slot].metric;
         (present.is_finite() && best.metric + least_gain(best.metric) < present)
@@ -212,6 +214,9 @@ impl Routes {
         if next_hop.and_then(|link| self.candidate_at(slot, link)).is_some_and(|it| it.feasible) {
             return;
         }
+        if next_hop.is_some() {
+            self.renew_doubt(slot);
+        }
         let feasible = self.candidates_at(slot).filter(|candidate| candidate.feasible);
         let best = feasible.min_by_key(|&it| (self.avoids(slot, it.link), it));
         let cause = match (next_hop, best) {
@@ -244,6 +249,11 @@ impl Routes {
         (dest.sweeps_lost, dest.retracted_by) = (0, Time::NEVER);
         if spans_last_resort(Metric(change)) {
             self.tell_all(now, slot, Urgency::Repair);
+            if !self.dests[slot].metric.is_finite() && self.doubts.contains_key(&slot) {
+                self.peers
+                    .iter_mut()
+                    .for_each(|peer| peer.outbox.has_last_word |= peer.outbox.is_marked(slot));
+            }
         } else if new_seqno {
             self.tell_all(now, slot, Urgency::News);
         } else if self.table.transit {

@@ -38,6 +38,7 @@ impl Routes {
             }
         }
         self.age_requests(now);
+        self.age_doubts(now);
         self.sweep.step = (self.sweep.step + 1) % STEPS;
         for slot in (1 + self.sweep.step..self.dests.len()).step_by(STEPS) {
             if self.dests[slot].announced.is_finite() {

@@ -1,6 +1,7 @@
 //! Tests of real routers through their public interface, in virtual time.
 
 mod census;
+mod deaths;
 mod dice;
 mod directions;
 mod duplicates;

@@ -49,6 +49,8 @@ struct Bounds {
     in_flight: usize,
     /// Whether messages may also wait when there is room for them.
     lazy: bool,
+    /// Whether the moves include doubting the destination, whatever has become of it.
+    doubts: bool,
     repair: Repair,
     flaw: Option<Flaw>,
 }
@@ -114,6 +116,7 @@ impl Network {
                     .chain(links.iter().map(|&link| Input::Ask(link)))
                     .chain(links.iter().flat_map(|&l| [Input::Suspect(l, true), Input::Suspect(l, false)]))
                     .chain([Input::Expire])
+                    .chain(bounds.doubts.then_some(Input::Doubt))
                     .collect(),
             );
         }
@@ -397,7 +400,16 @@ pub fn reachable_tables(graph: Graph) -> Vec<Vec<Table>> {
 }
 
 fn bounds(graph: Graph, faults: u8, moves: u8) -> Bounds {
-    Bounds { graph, faults, moves, in_flight: 1, lazy: false, repair: Repair::Ranks, flaw: None }
+    Bounds {
+        graph,
+        faults,
+        moves,
+        in_flight: 1,
+        lazy: false,
+        doubts: false,
+        repair: Repair::Ranks,
+        flaw: None,
+    }
 }
 
 fn holds(all: &[Bounds]) {
@@ -419,6 +431,13 @@ fn three_nodes_never_form_a_cycle() {
 #[test]
 fn four_to_six_nodes_never_form_a_cycle() {
     holds(&[bounds(LOLLIPOP, 1, 1), bounds(TIGHT_SQUARE, 1, 1), bounds(RING, 1, 0), bounds(LONG_RING, 1, 0)]);
+}
+
+#[test]
+fn a_wrong_or_late_doubt_cuts_nobody_off() {
+    let all =
+        [bounds(TRIANGLE, 1, 2), bounds(TRIANGLE, 2, 1), bounds(LOLLIPOP, 1, 1), bounds(TIGHT_SQUARE, 1, 1)];
+    holds(&all.map(|bounds| Bounds { doubts: true, ..bounds }));
 }
 
 #[test]
