@@ -163,3 +163,13 @@ fn a_stall_in_mid_handshake_leaves_no_end_outside_the_epoch() {
         assert!(net.view(near).neighbour.is_some() && net.view(far).neighbour.is_some(), "at {stall_at} ms");
     }
 }
+
+#[test]
+#[should_panic(expected = "known issue: a path of too many hops")]
+fn a_slow_tunnel_is_preferred_to_a_path_that_no_packet_survives() {
+    let chain = (0..66).map(|node| (node, node + 1, 1));
+    let mut net = Net::settled(&chain.chain([(0, 66, 100)]).collect::<Vec<_>>());
+    net.run(70_000);
+    let hops = net.path(0, 66).expect("there is a route").len() - 1;
+    assert!(hops <= 64, "known issue: a path of too many hops ({hops})");
+}
