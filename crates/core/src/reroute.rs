@@ -75,7 +75,9 @@ impl Prospect {
         }
         // Only a large gain is taken at once. A small one waits for a grant of room, or all routes would rush
         // to the best of several similar tunnels and overflow it.
-        let prompt = settling && gain.0 > best.metric.plain().0 / 8 || gain > FAILED;
+        // A path that has failed is also left at once for one that is less bad, which may carry all the traffic.
+        let has_failed = node.routes.metric(dest) > FAILED;
+        let prompt = settling && gain.0 > best.metric.plain().0 / 8 || has_failed && fleeing;
         let mut dwell = if prompt { Span::ZERO } else { law.dwell };
         if !best.feasible && !fleeing {
             // The neighbour may route through us, and look better only until it has heard our latest metric.

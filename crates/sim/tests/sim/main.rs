@@ -4,6 +4,7 @@ mod checkpoint;
 mod faults;
 mod health;
 mod hosts;
+mod least_bad;
 mod lines;
 mod model;
 mod pacing;

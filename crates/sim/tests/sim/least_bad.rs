@@ -1,0 +1,22 @@
+//! Routes on which every path has a fault.
+
+use serde_json::json;
+
+use crate::{run, scenario, tunnel};
+
+/// Both ways round the ring have a hole for large packets, and only the long way passes the flow from `r1`.
+#[test]
+fn news_of_a_wider_hole_waits_at_no_hop() {
+    let ring = ["d", "r1", "r2", "r3", "r4", "r5", "r6", "r7", "r8", "x", "d"];
+    let tunnels: Vec<_> = ring.windows(2).map(|ends| tunnel(ends[0], ends[1], 2)).collect();
+    let flow = |from, to, bytes| json!({"from": from, "to": to, "rate_mbit": 1, "packet_bytes": bytes});
+    let flows = json!([flow("r1", "d", 880), flow("x", "d", 1300), flow("r8", "x", 1300)]);
+    let events = json!([
+        {"at_s": 10, "do": "set", "a": "d", "b": "r1", "max_bytes": 576},
+        {"at_s": 10, "do": "set", "a": "x", "b": "d", "max_bytes": 1000},
+        {"at_s": 10, "do": "set", "a": "r8", "b": "x", "data_loss": 1},
+        {"at_s": 100, "do": "set", "a": "r8", "b": "x", "data_loss": 0},
+    ]);
+    let report = run(&scenario(150, json!(tunnels), flows, events));
+    assert!((0.1..10.0).contains(&report.rejoin_s.max), "{report}");
+}
