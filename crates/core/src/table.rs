@@ -164,7 +164,7 @@ impl Table {
         self.entry_mut(dest).next_hop = link;
     }
 
-    /// In a snapshot, routes packets for the link's neighbour over the link if they have no other route. They
+    /// In a snapshot, routes packets for the link's neighbour over the link, whatever their route. They
     /// end at that neighbour, so they cannot loop.
     pub fn lead_to_neighbour(&mut self, link: LinkId) {
         if let Some(port) = self.port(link) {

@@ -89,8 +89,11 @@ impl Router {
             self.routes.choose(now);
         }
         let Some(link) = self.link_mut(id).filter(|link| link.carrier) else { return };
-        if let (Greeted::EpochBegan, Some(epoch)) = (link.greeted(now, greeting, hello, arrived), &link.epoch)
+        if let (Greeted::EpochBegan, Some(epoch)) =
+            (link.greeted(now, greeting, hello, arrived), &mut link.epoch)
         {
+            // The first routes over the link must not be cheaper than its drain makes them.
+            epoch.neighbour_drained = hello.drained;
             let (port, distance) = (epoch.port, epoch.cost.distance());
             self.routes.choose(now);
             let cost = self.cost(now, id);

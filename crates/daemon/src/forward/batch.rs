@@ -219,23 +219,30 @@ impl Filler<'_> {
         let (plane, snapshot, now) = (self.plane, self.snapshot, self.now);
         let give_up = |packet: &mut _| note_foreign_source(plane, packet);
         let fates = plane.waiting.retry(now, snapshot, give_up, |packet| {
-            let admitted = match packet.source {
-                Source::Host => return self.ingress(&mut packet.bytes, switch),
-                Source::Tunnel => DataPacket::parse(&mut packet.bytes).map_err(|_| Fate::Malformed),
-                Source::Early(link) if snapshot.table.port(link).is_none() => Err(Fate::NoRoute),
-                Source::Early(link) => Switch::admit(snapshot.view(), link, &mut packet.bytes),
+            let mut relay = |is_direct: bool| {
+                let admitted = match packet.source {
+                    Source::Host => return self.ingress(&mut packet.bytes, switch),
+                    Source::Tunnel => DataPacket::parse(&mut packet.bytes).map_err(|_| Fate::Malformed),
+                    Source::Early(link) if snapshot.table.port(link).is_none() => Err(Fate::NoRoute),
+                    Source::Early(link) => Switch::admit(snapshot.view(), link, &mut packet.bytes),
+                };
+                let packet = match admitted {
+                    Ok(packet) => packet,
+                    Err(fate) => return fate,
+                };
+                let direct = is_direct.then(|| snapshot.tunnels.link_to(&snapshot.table, packet.header.dest));
+                let direct = direct.flatten();
+                self.transit(
+                    now,
+                    DataPacket { waypoints: Waypoints::Chosen(direct.as_slice()), ..packet },
+                    switch,
+                )
             };
-            let packet = match admitted {
-                Ok(packet) => packet,
-                Err(fate) => return fate,
-            };
-            // The first route to come back may lead along the trail, and the destination's own link never does.
-            let direct = snapshot.tunnels.link_to(&snapshot.table, packet.header.dest);
-            self.transit(
-                now,
-                DataPacket { waypoints: Waypoints::Chosen(direct.as_slice()), ..packet },
-                switch,
-            )
+            match relay(false) {
+                // The route that has come back leads along the trail, and the destination's own link never does.
+                Fate::Revisit => relay(true),
+                fate => fate,
+            }
         });
         fates.into_iter().for_each(|fate| self.count(fate));
     }

@@ -25,12 +25,13 @@ const MOST_FOREIGN_BYTES: usize = 512 << 10;
 pub struct Awaited {
     /// This node has just restarted, and may not have heard of every route and prefix yet.
     pub own: bool,
-    /// The nodes that have said that they may stop, until a moment after they are lost.
+    /// The nodes that have said that they may stop, until a moment after they are lost, and all that are `held`.
     pub nodes: BTreeSet<NodeId>,
     /// Those of them that have asked for a pause, or have just said goodbye to this node. Any route to one is about to
-    /// be lost, and a packet that took it might find that the only way back is along its trail.
+    /// be lost, and a packet that took it might find that the only way back is along its trail. After a restart, also
+    /// the nodes that so far have only a poor route.
     pub held: BTreeSet<NodeId>,
-    /// The links on which such a node has just begun a new epoch.
+    /// The links on which such a node has just begun a new epoch, if they were a good way to it.
     pub back: BTreeSet<LinkId>,
 }
 

@@ -19,6 +19,7 @@ mod prefixes;
 mod recent;
 mod recorder;
 mod restarts;
+mod returns;
 mod sources;
 mod steps;
 mod why;
@@ -198,7 +199,7 @@ impl Node {
     pub fn run(mut self) -> anyhow::Result<()> {
         let (mut inputs, mut last_turn) = (Inputs::default(), self.started);
         while !(self.leaving && self.router.has_left()) {
-            let prefixes = self.prefixes_due().min(self.next_nearest);
+            let prefixes = self.prefixes_due().min(self.next_nearest).min(self.restarts.deadline(last_turn));
             self.plane.inbox.wait(self.router.deadline().min(prefixes) - sys::now());
             self.answer_at_once();
             self.wait_for_forwarding(last_turn)?;

@@ -10,11 +10,12 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use neap_core::wire::Pause;
-use neap_core::{DownReason, LinkId, Metric, NodeId, Span, Time};
+use neap_core::{DownReason, LinkId, Metric, NextHopView, NodeId, RouteView, Router, Span, Time};
 use neap_packet::STALE_AFTER;
 
 use super::Node;
 use super::bequest::{Bequest, Call};
+use super::returns::{LONGEST_WAIT, Returns, Route};
 use crate::forward::Awaited;
 use crate::inbox::Envelope;
 use crate::state::KnownPath;
@@ -43,10 +44,15 @@ pub struct Restarts {
     /// Those of them that are owed an answer.
     asking: BTreeSet<LinkId>,
     farewell: Option<Farewell>,
+    returns: Returns,
+    /// Until when this node's packets do not take a last resort, as a better neighbour may have yet to answer.
+    choosy_until: Time,
 }
 
 struct Absence {
     node: NodeId,
+    /// Whether the link was about as good a way to the node as its route.
+    is_good: bool,
     stage: Stage,
     /// When the stage is given up.
     until: Time,
@@ -60,7 +66,7 @@ enum Stage {
     Gone,
     /// The link has a new epoch. Its greeting and our table go first, as the burst of what has waited would delay them.
     Greeting,
-    /// Packets for the node take the link, a round trip before its announcement can come.
+    /// If the link was good, packets for the node take it, a round trip before its announcement can come.
     Back,
 }
 
@@ -76,14 +82,21 @@ impl Restarts {
     pub fn link_down(&mut self, now: Time, link: LinkId, neighbour: NodeId, reason: DownReason) {
         if reason == DownReason::Ended && self.stopping.contains_key(&neighbour) {
             self.just_left.insert(neighbour, now + NEWS_SPREADS);
+            self.returns.left(now, neighbour);
         }
         self.advance(now, link, neighbour, Stage::Gone);
     }
 
     fn advance(&mut self, now: Time, link: LinkId, node: NodeId, stage: Stage) {
-        if self.absences.remove(&link).is_some_and(|absence| absence.node == node) {
-            self.absences.insert(link, Absence { node, stage, until: now + STALE_AFTER });
+        if let Some(absence) = self.absences.remove(&link).filter(|absence| absence.node == node) {
+            self.absences.insert(link, Absence { stage, until: now + STALE_AFTER, ..absence });
         }
+    }
+
+    /// When packets that wait for a better route must next be let go.
+    pub fn deadline(&self, now: Time) -> Time {
+        let own = if now < self.choosy_until { self.choosy_until } else { Time::NEVER };
+        own.min(self.returns.deadline(now))
     }
 
     /// An awaited node keeps the prefixes that no other serves, so that their packets are known to be its own.
@@ -93,13 +106,27 @@ impl Restarts {
     }
 }
 
+fn route(router: &Router, node: NodeId) -> Option<Route> {
+    let NextHopView { link, neighbour, metric, .. } = router.next_hop_view(node)?;
+    Some(Route { link, metric, is_direct: neighbour == node })
+}
+
+/// Whether the route of a node that has just started is a last resort that another may replace. The node relays once it
+/// has its neighbours' tables, and a better route among those may still have to become feasible.
+fn may_improve(now: Time, router: &Router, node: NodeId) -> bool {
+    let penalty = |metric: Metric| metric.0 - metric.without_last_resorts().0.0;
+    let present = penalty(router.metric(node));
+    let has_better = |view: RouteView| view.candidates.iter().any(|it| penalty(it.metric) < present);
+    present > 0 && (!router.table().transit() || router.route_view(now, node).is_some_and(has_better))
+}
+
 impl Node {
     /// After a restart, calls the peers that have no address in the configuration. They would take a second to call us.
     pub(super) fn resume_after_restart(&mut self, now: Time) {
         if !self.kernel.restarted {
             return;
         }
-        self.restarts.learning_until = now + LEARNING;
+        (self.restarts.learning_until, self.restarts.choosy_until) = (now + LEARNING, now + LONGEST_WAIT);
         let paths = self.kernel.store.with(|state| state.paths.clone());
         let long_ago = Time(now.0.saturating_sub(LEARNING.0));
         for (_, peer) in self.peers.iter_mut() {
@@ -124,35 +151,51 @@ impl Node {
     /// Call it when the node's record or its route has changed.
     pub(super) fn review_stopping(&mut self, now: Time, node: NodeId) {
         let may_stop = self.router.record(node).and_then(|it| it.roles).is_some_and(|it| it.drained);
-        let stopping = &mut self.restarts.stopping;
-        match (self.router.table().next_hop(node).is_some(), may_stop) {
-            (true, true) => _ = stopping.insert(node, Time::NEVER),
-            (true, false) => _ = stopping.remove(&node),
-            (false, _) => {
-                stopping.get_mut(&node).into_iter().for_each(|it| *it = (now + STALE_AFTER).min(*it))
+        let Restarts { stopping, returns, .. } = &mut self.restarts;
+        match (route(&self.router, node), may_stop) {
+            (Some(route), true) => {
+                stopping.insert(node, Time::NEVER);
+                returns.may_stop(node, route);
+            }
+            (Some(_), false) => {
+                stopping.remove(&node);
+                returns.stays(node);
+            }
+            (None, _) => {
+                stopping.get_mut(&node).into_iter().for_each(|it| *it = (now + STALE_AFTER).min(*it));
+                returns.left(now, node);
             }
         }
     }
 
     /// Gives up on the nodes that have not come back. Returns whom packets may wait for, if that has changed.
     pub(super) fn take_awaited(&mut self, now: Time) -> Option<Arc<Awaited>> {
-        let Restarts { learning_until, stopping, just_left, absences, .. } = &mut self.restarts;
+        let Restarts { learning_until, stopping, choosy_until, just_left, absences, returns, .. } =
+            &mut self.restarts;
         stopping.extract_if(.., |_, until| now >= *until).for_each(|(node, _)| self.directory.touch(node));
         just_left.retain(|&node, until| {
             now < *until && self.plane.snapshot.load().tunnels.link_to(self.router.table(), node).is_none()
         });
         absences.retain(|_, absence| now < absence.until);
         let paused = absences.values().filter(|it| matches!(it.stage, Stage::Paused { .. }));
-        let held = paused.map(|it| it.node).chain(just_left.keys().copied()).collect();
-        let back = absences.iter().filter(|it| matches!(it.1.stage, Stage::Back)).map(|it| *it.0).collect();
+        let is_back = |(&link, it): (&LinkId, &Absence)| {
+            (matches!(it.stage, Stage::Back) && it.is_good).then_some((link, it.node))
+        };
+        let (back, led): (BTreeSet<_>, BTreeSet<_>) = absences.iter().filter_map(is_back).unzip();
+        let worse = returns.review(now, |node| route(&self.router, node).filter(|_| !led.contains(&node)));
+        let mut held: BTreeSet<_> =
+            paused.map(|it| it.node).chain(just_left.keys().copied()).chain(worse).collect();
+        if now < *choosy_until {
+            held.extend(self.routed.iter().filter(|&&node| may_improve(now, &self.router, node)));
+        }
+        let nodes = stopping.keys().chain(&held).copied().collect();
         let (own, old) = (now < *learning_until, self.plane.snapshot.load());
         let old = &old.awaited;
         if old.own && !own {
             self.router.recall(&[]);
         }
-        let is_same =
-            (own, &held, &back) == (old.own, &old.held, &old.back) && stopping.keys().eq(&old.nodes);
-        (!is_same).then(|| Arc::new(Awaited { own, nodes: stopping.keys().copied().collect(), held, back }))
+        let is_same = (own, &nodes, &held, &back) == (old.own, &old.nodes, &old.held, &old.back);
+        (!is_same).then(|| Arc::new(Awaited { own, nodes, held, back }))
     }
 
     pub(super) fn link_up(&mut self, now: Time, link: LinkId, neighbour: NodeId) {
@@ -173,7 +216,7 @@ impl Node {
 
     /// Takes a frame that came in the link's present epoch.
     pub(super) fn hear_pause(&mut self, now: Time, Envelope { link, path, .. }: Envelope, pause: Pause<'_>) {
-        let Restarts { stopping, absences, asking, farewell, .. } = &mut self.restarts;
+        let Restarts { stopping, absences, asking, farewell, returns, .. } = &mut self.restarts;
         let Some(node) = self.router.table().port(link).map(|port| port.neighbour) else { return };
         match (pause, farewell) {
             (Pause::Ask, _) => {
@@ -182,8 +225,12 @@ impl Node {
                     let dialer = self.peers.get_mut(link).dialer_mut();
                     let initiation = dialer.and_then(|dialer| dialer.call_ahead(now)).unwrap_or_default();
                     let stage = Stage::Paused { initiation };
-                    absences.insert(link, Absence { node, stage, until: now + STALE_AFTER });
+                    let (view, used) = (self.router.link_view(now, link), route(&self.router, node));
+                    let direct = Route { link, metric: view.distance + view.price, is_direct: true };
+                    let is_good = used.is_none_or(|used| !direct.is_clearly_worse_than(used));
+                    absences.insert(link, Absence { node, is_good, stage, until: now + STALE_AFTER });
                     stopping.insert(node, Time::NEVER);
+                    used.into_iter().for_each(|used| returns.stops(node, used));
                 }
             }
             (Pause::Done { initiation }, Some(farewell)) => {

@@ -3,11 +3,12 @@
 use std::collections::BTreeSet;
 use std::net::UdpSocket;
 use std::sync::atomic::Ordering::Relaxed;
-use std::sync::atomic::{AtomicBool, AtomicU32};
+use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
+use neap::control::PeerState;
 use nix::sys::signal::Signal;
 
 use crate::delay::enlarge;
@@ -86,12 +87,16 @@ fn streams(world: &World, a: usize, b: usize) -> Vec<Stream> {
     ways.map(|(from, to, address)| Stream::start(world, from, to, &address)).collect()
 }
 
-/// Gives each stream's longest wait.
-fn restart_loses_nothing(mut world: World, node: usize, others: &[usize]) -> Vec<Duration> {
-    let streams: Vec<_> = others.iter().flat_map(|&other| streams(&world, node, other)).collect();
+fn restart(world: &mut World, node: usize) {
     world.signal(node, Signal::SIGTERM);
     assert!(world.reap(node));
     world.start(node);
+}
+
+/// Gives each stream's longest wait.
+fn restart_loses_nothing(mut world: World, node: usize, others: &[usize]) -> Vec<Duration> {
+    let streams: Vec<_> = others.iter().flat_map(|&other| streams(&world, node, other)).collect();
+    restart(&mut world, node);
     for stream in &streams {
         assert_eq!(stream.lost(&world), [0; 0], "{}", stream.name);
     }
@@ -142,4 +147,45 @@ fn a_daemon_that_is_killed_and_soon_back_gives_no_program_an_error() {
     world.start(1);
     let lost: Vec<_> = streams.iter().map(|stream| stream.lost(&world)).collect();
     assert!(lost[0].contains(&stale), "what waited in the device for so long was still sent");
+}
+
+/// Node 1 reaches node 2 by way of node 3. Their own tunnel is drained, and would be far quicker.
+fn drained_shortcut() -> (World, Arc<AtomicU64>) {
+    let mut world = World::new(3, &[(1, 2), (2, 3)]);
+    [(1, 2), (2, 3)].into_iter().for_each(|(a, b)| world.plug(a, b));
+    let line = world.plug_delayed(1, 3, 15);
+    world.keep_state(1);
+    (1..=3).for_each(|node| world.start(node));
+    world.converge();
+    world.until("all tunnels are up", || (1..=3).all(|node| world.status(node).unwrap().peers_up == 2));
+    world.neap(1, "drain --force to2");
+    (world, line)
+}
+
+#[test]
+fn a_restart_sends_nothing_over_a_drained_tunnel_in_either_direction() {
+    let _alone = alone();
+    let (mut world, _line) = drained_shortcut();
+    let streams = streams(&world, 1, 2);
+    restart(&mut world, 1);
+    streams.iter().for_each(|stream| assert_eq!(stream.lost(&world), [0; 0], "{}", stream.name));
+    let shortcut = |node, name: &str| world.peers(node).into_iter().find(|it| it.interface == name).unwrap();
+    assert_eq!([shortcut(1, "to2").sent_packets, shortcut(2, "to1").sent_packets], [0, 0]);
+}
+
+#[test]
+fn a_restart_loses_nothing_from_a_neighbour_whose_own_tunnel_is_the_slower_way() {
+    let _alone = alone();
+    let mut world = World::new(3, &[]);
+    let _lines = [(1, 3, 1), (2, 3, 12), (1, 2, 40)].map(|(a, b, ms)| world.plug_delayed(a, b, ms));
+    (1..=3).for_each(|node| world.start(node));
+    world.converge();
+    world.until("the way is by 3", || world.neap(2, "why node1").contains("All traffic, by far3"));
+    let streams: Vec<_> = [2, 3].into_iter().flat_map(|other| streams(&world, 1, other)).collect();
+    let shortcut = |world: &World| world.peers(2).into_iter().find(|it| it.interface == "far1").unwrap();
+    for _ in 0..3 {
+        restart(&mut world, 1);
+        world.until("the tunnel is back", || shortcut(&world).state == PeerState::Up);
+        streams.iter().for_each(|stream| assert_eq!(stream.lost(&world), [0; 0], "{}", stream.name));
+    }
 }

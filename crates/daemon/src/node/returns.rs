@@ -1,0 +1,96 @@
+//! The way to a node that is back from a restart.
+//!
+//! The first route to return is often not the one that traffic had: it may be a drained, thin or long tunnel that merely
+//! answered first. So the route from before the stop is noted, and packets go on waiting for a moment if the new one is
+//! clearly worse.
+
+use std::collections::BTreeMap;
+
+use neap_core::{LinkId, Metric, NodeId, Span, Time};
+use neap_packet::STALE_AFTER;
+
+/// A route is clearly worse if it is longer by a quarter of the old one's delay, and by this.
+const NOISE: Metric = Metric(1_000);
+/// The old route needs a handshake and a greeting to come back, and then its news must travel: so many times its delay.
+const TRIPS: u64 = 5;
+const SLACK: Span = Span::millis(100);
+/// Packets that have waited this long for a better route still have time to take the worse one.
+pub const LONGEST_WAIT: Span = Span::millis(500);
+
+#[derive(Clone, Copy, PartialEq)]
+pub struct Route {
+    pub link: LinkId,
+    pub metric: Metric,
+    /// The link ends at the node.
+    pub is_direct: bool,
+}
+
+impl Route {
+    fn delay(self) -> Metric {
+        self.metric.without_last_resorts().0
+    }
+
+    /// Any other route leads to a neighbour, which has the packets wait if it must.
+    fn may_do_harm(self) -> bool {
+        self.is_direct || self.metric.without_last_resorts().1
+    }
+
+    pub fn is_clearly_worse_than(self, other: Self) -> bool {
+        self.link != other.link && self.metric > other.metric + Metric(other.delay().0 / 4) + NOISE
+    }
+}
+
+struct Former {
+    route: Route,
+    /// When the node went, if it has.
+    left: Option<Time>,
+    /// When the wait for a better route ends, while there is a worse one.
+    patience: Option<Time>,
+}
+
+/// The routes that led to the nodes that may stop.
+#[derive(Default)]
+pub struct Returns(BTreeMap<NodeId, Former>);
+
+impl Returns {
+    /// The node's record says that it may stop. The routes that pass by while it is away are not noted.
+    pub fn may_stop(&mut self, node: NodeId, route: Route) {
+        if self.0.get(&node).is_none_or(|former| former.left.is_none()) {
+            self.stops(node, route);
+        }
+    }
+
+    /// The node itself says that it is about to stop.
+    pub fn stops(&mut self, node: NodeId, route: Route) {
+        self.0.insert(node, Former { route, left: None, patience: None });
+    }
+
+    pub fn left(&mut self, now: Time, node: NodeId) {
+        self.0.entry(node).and_modify(|former| _ = former.left.get_or_insert(now));
+    }
+
+    /// The node no longer says that it may stop.
+    pub fn stays(&mut self, node: NodeId) {
+        self.0.retain(|&other, former| other != node || former.left.is_some());
+    }
+
+    /// The nodes whose packets should wait, although they have a route.
+    pub fn review(&mut self, now: Time, route: impl Fn(NodeId) -> Option<Route>) -> Vec<NodeId> {
+        self.0.retain(|_, former| former.left.is_none_or(|left| now < left + STALE_AFTER + LONGEST_WAIT));
+        let gone = self.0.iter_mut().filter(|(_, former)| former.left.is_some());
+        let waits = |(&node, former): (&NodeId, &mut Former)| {
+            let is_worse =
+                route(node).is_some_and(|new| new.may_do_harm() && new.is_clearly_worse_than(former.route));
+            let wait = (Span(TRIPS * u64::from(former.route.delay().0)) + SLACK).min(LONGEST_WAIT);
+            former.patience = is_worse.then(|| former.patience.unwrap_or(now + wait));
+            former.patience.is_some_and(|until| now < until).then_some(node)
+        };
+        gone.filter_map(waits).collect()
+    }
+
+    /// When the next wait ends.
+    pub fn deadline(&self, now: Time) -> Time {
+        let ends = self.0.values().filter_map(|former| former.patience);
+        ends.filter(|&until| until > now).min().unwrap_or(Time::NEVER)
+    }
+}
