@@ -98,7 +98,10 @@ impl Border {
             (key, view.prefixes.lookup(destination).map(|node| Server { node, is_anycast }))
         };
         let server = self.last_lookup.insert(known.unwrap_or_else(search)).1;
-        let Some(ingress) = ingress else { return server.ok_or(Fate::NoRoute) };
+        let Some(ingress) = ingress else {
+            view.prefixes.note_entering(source, destination);
+            return server.ok_or(Fate::NoRoute);
+        };
         // The kernel would send anything else back in, and its trail would start again.
         let server = server.filter(|it| it.node == me).ok_or(Fate::NotOurs)?;
         if view.prefixes.accepts(me, ingress, source) { Ok(server) } else { Err(Fate::ForeignSource) }

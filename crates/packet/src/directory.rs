@@ -10,6 +10,7 @@
 mod anycast;
 mod conflicts;
 mod entry;
+mod recall;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
@@ -21,6 +22,8 @@ pub(crate) use self::anycast::Anycast;
 use self::anycast::Standing;
 pub use self::conflicts::{Conflict, ConflictKind};
 use self::entry::{Entry, Role, SETTLING};
+use self::recall::Recall;
+pub use self::recall::{AWAIT, Recollection};
 use crate::prefix_table::{PrefixTable, Service, Slot};
 use crate::{Filter, Refusal, is_default};
 
@@ -35,7 +38,7 @@ pub enum Change {
     Remote,
     /// It belongs to the overlay, but no node that announces it is reachable or remembered.
     Unreachable,
-    /// It belongs to the overlay, but its node has lost the way to it, or may not announce it.
+    /// It belongs to the overlay, but its node has lost the way to it, or it is refused here for now.
     Suspended,
     /// It was withdrawn, or is now this node's own.
     Gone,
@@ -47,7 +50,7 @@ pub struct Directory {
     me: NodeId,
     nodes: BTreeMap<NodeId, Vec<IpNet>>,
     /// What nodes have left out since their records began to say that something is suspended, and after that
-    /// what they may not announce.
+    /// what is refused here but stays the overlay's.
     suspended: BTreeMap<NodeId, Vec<IpNet>>,
     /// The same nodes, in order of how many prefixes they have suspended.
     by_suspensions: BTreeSet<(usize, NodeId)>,
@@ -61,6 +64,7 @@ pub struct Directory {
     vacant: BTreeMap<IpNet, Time>,
     /// The anycast addresses of the last run, until their nodes have had time to be heard of.
     restored: Vec<IpAddr>,
+    recall: Recall,
     /// When another node first served a prefix.
     first_heard: Time,
     dirty: BTreeSet<IpNet>,
@@ -82,9 +86,10 @@ impl Directory {
             shared: BTreeSet::new(),
             vacant: BTreeMap::new(),
             restored: Vec::new(),
+            recall: Recall::default(),
             first_heard: Time::NEVER,
             dirty: BTreeSet::new(),
-            table: PrefixTable::default(),
+            table: PrefixTable::new(me),
             refiltered: false,
         }
     }
@@ -113,9 +118,18 @@ impl Directory {
         self.entries.get(&prefix).is_some_and(|entry| entry.may_serve(node))
     }
 
-    /// Whether any node announces the prefix, or has suspended it.
+    /// Whether any node that this run has heard of announces the prefix, or has suspended it.
     pub fn knows(&self, prefix: IpNet) -> bool {
-        self.entries.get(&prefix).is_some_and(Entry::is_claimed)
+        self.entries.get(&prefix).is_some_and(|entry| entry.claimants().any(|node| !self.is_unheard(node)))
+    }
+
+    /// Whether the prefix is the overlay's, if only on the last run's word.
+    pub fn remembers(&self, prefix: IpNet) -> bool {
+        self.entries.contains_key(&prefix)
+    }
+
+    pub fn has_record(&self, node: NodeId) -> bool {
+        self.nodes.contains_key(&node)
     }
 
     /// Whether more than one node may serve the prefix.
@@ -132,6 +146,12 @@ impl Directory {
     /// Takes the filter's rules for sources. Those for prefixes come with each record.
     pub fn set_filter(&mut self, filter: &Filter) {
         self.table.set_filter(filter);
+        self.refiltered = true;
+    }
+
+    /// Says which networks this node's addresses lie in. No exit is sent anything for those.
+    pub fn set_own_addresses(&mut self, addresses: &[IpNet]) {
+        self.table.set_own_networks(addresses);
         self.refiltered = true;
     }
 
@@ -161,7 +181,8 @@ impl Directory {
         self.set_checked_record(node, record, |it| accept(it).then_some(()).ok_or(Refusal::NotAccepted));
     }
 
-    /// The same, but a prefix that is refused only for its [`Refusal::Origin`] is [withheld](Self::withheld).
+    /// The same, but a prefix that is refused for its origin, or for where the host or a peer now is, is
+    /// [withheld](Self::withheld).
     pub fn set_checked_record(
         &mut self,
         node: NodeId,
@@ -172,6 +193,7 @@ impl Directory {
         before.extend(self.nodes.remove(&node).unwrap_or_default());
         self.release(node, &before, record.is_none());
         self.drained.remove(&node);
+        self.recall.unheard.remove(&node);
         let Some(record) = record else { return };
         self.drained.extend(record.roles.filter(|roles| roles.drained).map(|_| node));
         let role = |position: usize, prefix: IpNet| match record.roles {
@@ -186,11 +208,15 @@ impl Directory {
         for (position, prefix) in record.prefixes.iter().map(IpNet::trunc).enumerate() {
             match check(prefix) {
                 Ok(()) => prefixes.push((prefix, role(position, prefix))),
-                // One node's slip must not cost the others their default route.
-                Err(Refusal::Origin) if !is_default(prefix) || before.binary_search(&prefix).is_ok() => {
-                    withheld.insert((Role::Forbidden, prefix));
+                Err(why) => {
+                    let is_kept = match why {
+                        // One node's slip must not cost the others their default route.
+                        Refusal::Origin => !is_default(prefix) || before.binary_search(&prefix).is_ok(),
+                        Refusal::Endpoint => self.remembers(prefix),
+                        why => why == Refusal::Attached,
+                    };
+                    withheld.extend(is_kept.then_some((Role::Forbidden, prefix)));
                 }
-                Err(_) => {}
             }
         }
         prefixes.sort_unstable();
@@ -201,7 +227,10 @@ impl Directory {
             before.retain(|prefix| prefixes.binary_search(prefix).is_err());
             withheld.extend(before.into_iter().filter_map(|prefix| match check(prefix) {
                 Ok(()) => Some((Role::Suspended, prefix)),
-                Err(why) => (why == Refusal::Origin).then_some((Role::Forbidden, prefix)),
+                Err(Refusal::Origin | Refusal::Attached | Refusal::Endpoint) => {
+                    Some((Role::Forbidden, prefix))
+                }
+                Err(_) => None,
             }));
         }
         if !withheld.is_empty() {
@@ -249,7 +278,7 @@ impl Directory {
 
     /// Asks for a new look at every prefix that has a choice. Call it now and then, as metrics drift.
     pub fn touch_shared(&mut self) {
-        self.dirty.extend(self.shared.iter().chain(self.vacant.keys()));
+        self.dirty.extend(self.shared.iter().chain(self.vacant.keys()).chain(&self.recall.inherited));
     }
 
     pub fn is_dirty(&self) -> bool {
@@ -265,9 +294,23 @@ impl Directory {
     ) -> bool {
         let mut changed = std::mem::take(&mut self.refiltered);
         self.dirty.extend(self.vacant.keys());
+        let unheard = std::mem::take(&mut self.recall.unheard);
+        let metric = |node| if unheard.contains(&node) { Metric::INFINITE } else { metric(node) };
         for prefix in std::mem::take(&mut self.dirty) {
+            self.recall.expire(now, prefix);
             let entry = self.entries.entry(prefix).or_default();
-            let chosen = entry.choose(now, self.me, &self.drained, &metric);
+            let is_awaited = |node| unheard.contains(&node) && entry.may_serve(node);
+            let chosen = match self.recall.awaited.get(&prefix) {
+                Some(&Some(node)) if is_awaited(node) && !entry.may_serve(self.me) => None,
+                Some(&Some(node)) => {
+                    entry.resume(now, node);
+                    entry.choose(now, self.me, &self.drained, metric)
+                }
+                _ => entry.choose(now, self.me, &self.drained, metric),
+            };
+            if chosen.is_some() {
+                self.recall.awaited.remove(&prefix);
+            }
             let before = std::mem::replace(&mut entry.chosen, chosen);
             let moved = before != chosen;
             if chosen.is_some_and(|node| node != self.me) {
@@ -284,9 +327,15 @@ impl Directory {
             if moved || is_news {
                 report(prefix, state);
             }
-            let service = if is_vacant { Service::Vacant } else { chosen.map_or(Service::Lost, Service::By) };
+            let is_awaited = state == Change::Unreachable && self.recall.awaited.contains_key(&prefix);
+            let service = if is_vacant || is_awaited {
+                Service::Held
+            } else {
+                chosen.map_or(Service::Lost, Service::By)
+            };
             let speakers = entry.speakers().filter(|&node| node != self.me).collect();
-            let is_kept = is_vacant || entry.is_claimed();
+            let is_inherited = entry.orphaned && self.recall.inherited.contains(&prefix);
+            let is_kept = is_vacant || is_inherited || entry.claimants().next().is_some();
             changed |= self.table.set(prefix, is_kept.then_some(Slot { service, speakers }));
             match entry.announcers() {
                 0 | 1 => self.shared.remove(&prefix),
@@ -299,15 +348,16 @@ impl Directory {
                 self.entries.remove(&prefix);
             }
             if prefix.prefix_len() == prefix.max_prefix_len() {
-                changed |= self.review_anycast(now, prefix.addr(), before.or(chosen), &metric);
+                changed |= self.review_anycast(now, prefix.addr(), before.or(chosen), metric);
             }
         }
         for address in std::mem::take(&mut self.restored) {
             match self.table.anycast(address) {
                 Some(anycast) if now < anycast.restarted_until => self.restored.push(address),
-                _ => changed |= self.review_anycast(now, address, None, &metric),
+                _ => changed |= self.review_anycast(now, address, None, metric),
             }
         }
+        self.recall.unheard = unheard;
         changed
     }
 

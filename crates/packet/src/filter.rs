@@ -141,7 +141,10 @@ impl Filter {
 
     /// Like [`Self::check`], and also whether it is this node's to announce.
     pub fn check_from(&self, node: NodeId, prefix: IpNet) -> Result<(), Refusal> {
-        self.check(prefix)?;
+        self.check(prefix).and_then(|()| self.check_origin(node, prefix))
+    }
+
+    pub fn check_origin(&self, node: NodeId, prefix: IpNet) -> Result<(), Refusal> {
         self.origins.as_ref().is_none_or(|it| it.allow(node, prefix)).then_some(()).ok_or(Refusal::Origin)
     }
 

@@ -3,10 +3,11 @@
 //! A source is accepted from the nodes to which an answer could go. So no user of one node can pass for another node, or
 //! have the host answer by its default route.
 
-use std::collections::BTreeMap;
+use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
+use std::sync::{Arc, Mutex};
 
 use ipnet::IpNet;
 use neap_core::NodeId;
@@ -20,8 +21,8 @@ use crate::{Filter, longest_default};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Service {
     By(NodeId),
-    /// Nowhere, as this node has only just withdrawn it.
-    Vacant,
+    /// Nowhere, as this node has only just withdrawn it, or has only just started and awaits its node.
+    Held,
     /// None of its nodes is reachable, so they go to a prefix around it if there is one. A default route
     /// does not count, as it leads out of the overlay.
     Lost,
@@ -37,7 +38,12 @@ pub(crate) struct Slot {
 /// The longest-prefix table of the overlay, this node's own prefixes among them.
 #[derive(Clone, Debug, Default)]
 pub struct PrefixTable {
+    me: Option<NodeId>,
     slots: PrefixMap<Slot>,
+    /// The networks of this node's addresses. All that is in them is the overlay's, so no exit stands in for them.
+    own_networks: PrefixMap<()>,
+    /// See [`Self::take_returning`]. Every copy of the table adds to the same set.
+    returning: Arc<Mutex<BTreeSet<IpNet>>>,
     /// The networks that the host reaches outside the overlay, though a wider prefix may cover them.
     outside: PrefixMap<()>,
     /// Sources that any node may use.
@@ -52,9 +58,23 @@ fn is_default(address: IpAddr, length: u8) -> bool {
 }
 
 impl PrefixTable {
+    pub(crate) fn new(me: NodeId) -> Self {
+        Self { me: Some(me), ..Self::default() }
+    }
+
+    fn is_ours(&self, slot: &Slot) -> bool {
+        self.me.map(Service::By) == Some(slot.service)
+    }
+
+    /// Whether the prefix of this length leads to another node's exit, which has no business with the address.
+    fn is_kept_from_exit(&self, address: IpAddr, (length, slot): (u8, &Slot)) -> bool {
+        is_default(address, length) && !self.is_ours(slot) && self.own_networks.longest(address).is_some()
+    }
+
     /// The node that packets for the address go to.
     pub fn lookup(&self, address: IpAddr) -> Option<NodeId> {
-        let (lost, &Slot { mut service, .. }) = self.slots.longest(address)?;
+        let (lost, &Slot { mut service, .. }) =
+            self.slots.longest(address).filter(|&it| !self.is_kept_from_exit(address, it))?;
         if service == Service::Lost {
             let stands_in = |&(wider, slot): &(u8, &Slot)| {
                 slot.service != Service::Lost && is_default(address, wider) == is_default(address, lost)
@@ -67,7 +87,27 @@ impl PrefixTable {
     /// Whether the address is in a prefix that a repair may bring back.
     pub fn awaits(&self, address: IpAddr) -> bool {
         self.services(address).any(|it| it == Service::Lost)
-            || self.services(address).last() == Some(Service::Vacant)
+            || self.services(address).last() == Some(Service::Held)
+    }
+
+    /// Takes the addresses of a packet from the host.
+    pub(crate) fn note_entering(&self, source: IpAddr, destination: IpAddr) {
+        let around = |length| IpNet::new_assert(destination, length).trunc();
+        let mut cover = self.slots.cover(destination);
+        let Some((length, _)) = cover.next_back().filter(|it| !self.is_ours(it.1)) else { return };
+        let has_both = |(wider, slot): (u8, &Slot)| {
+            self.is_ours(slot) && !is_default(destination, wider) && around(wider).contains(&source)
+        };
+        let is_behind = |(length, slot)| self.is_ours(slot) && length < IpNet::from(source).prefix_len();
+        if cover.any(has_both) && self.slots.longest(source).is_some_and(is_behind) {
+            self.returning.lock().unwrap().insert(around(length));
+        }
+    }
+
+    /// The other nodes' prefixes inside a network of this node's, for which that network has lately sent packets here.
+    /// It would send back whatever it was given for them.
+    pub fn take_returning(&self) -> BTreeSet<IpNet> {
+        std::mem::take(&mut self.returning.lock().unwrap())
     }
 
     /// Of each prefix around the address, the widest first.
@@ -77,7 +117,8 @@ impl PrefixTable {
 
     /// Whether node `me` takes a packet with this source that entered the overlay at `ingress`.
     pub fn accepts(&self, me: NodeId, ingress: NodeId, source: IpAddr) -> bool {
-        let is_entitled = self.entitlement(ingress, source).is_some_and(|(length, slot)| {
+        let entitlement = self.entitlement(ingress, source).filter(|&it| !self.is_kept_from_exit(source, it));
+        let is_entitled = entitlement.is_some_and(|(length, slot)| {
             // Two gateways to one LAN both speak for its hosts.
             let is_ours_too = || slot.service == Service::By(me) && !is_default(source, length);
             // The filter has already refused any single address that lies outside.
@@ -135,6 +176,11 @@ impl PrefixTable {
     pub(crate) fn set_filter(&mut self, filter: &Filter) {
         self.outside = filter.attached.iter().chain(&filter.protect).copied().collect();
         self.unchecked = filter.accept_sources.iter().copied().collect();
+        self.note_change();
+    }
+
+    pub(crate) fn set_own_networks(&mut self, addresses: &[IpNet]) {
+        self.own_networks = addresses.iter().copied().collect();
         self.note_change();
     }
 

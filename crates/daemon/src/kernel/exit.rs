@@ -29,7 +29,7 @@ pub fn table_for(prefix: IpNet, table: u32) -> u32 {
 
 #[derive(Clone, Default, PartialEq)]
 pub struct Exit {
-    /// The default routes that are the overlay's, whether or not their nodes are reachable.
+    /// The default routes that are the overlay's, whether or not their nodes are reachable, and the guarded prefixes that a peer may be in.
     defaults: Vec<IpNet>,
     /// The host's addresses outside the overlay.
     addresses: Vec<IpAddr>,
@@ -46,8 +46,10 @@ impl Exit {
         device: u32,
         endpoints: &BTreeSet<IpAddr>,
     ) -> Self {
-        let Some(&default) = defaults.first() else { return Self::default() };
-        let table = table_for(default, config.table);
+        if defaults.is_empty() {
+            return Self::default();
+        }
+        let table = if config.table == MAIN_TABLE { TABLE } else { config.table };
         let behind = config.announce.iter().filter(|&&it| is_default(it)).chain(&config.announce_via_default);
         let mut holes: Vec<_> = behind.copied().chain(config.filter.holes()).collect();
         if table != TABLE {

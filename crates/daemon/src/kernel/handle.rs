@@ -47,6 +47,8 @@ pub struct Kernel {
     pub device: u32,
     /// The host was still routing into it when the daemon started.
     pub restarted: bool,
+    /// The prefixes of the last run, and whether each led into the device. The control thread takes them as it starts.
+    pub inherited: Mutex<BTreeMap<IpNet, bool>>,
     pub(super) wake: EventFd,
     pub(super) routes: Mutex<BTreeMap<IpNet, Change>>,
     /// The node's addresses that others have too, if that has changed.
@@ -70,6 +72,7 @@ impl Kernel {
             device,
             restarted,
             wake: EventFd::from_flags(EfdFlags::EFD_NONBLOCK | EfdFlags::EFD_CLOEXEC)?,
+            inherited: Mutex::default(),
             routes: Mutex::default(),
             shared_addresses: Mutex::default(),
             faults: Mutex::default(),

@@ -3,6 +3,7 @@
 mod exit;
 mod fence;
 mod handle;
+mod inheritance;
 mod interfaces;
 mod labels;
 mod lookup;
@@ -90,6 +91,8 @@ pub struct KernelThread {
     shared_addresses: BTreeSet<IpAddr>,
     /// Those that a reload added, and when.
     new_addresses: BTreeMap<IpAddr, Time>,
+    /// Where the last run had its peers, and until when that counts. A name takes a moment to look up.
+    last_endpoints: (BTreeSet<IpAddr>, Time),
     subnets: Subnets,
     exit: Exit,
     fence: Fence,
@@ -113,18 +116,22 @@ impl KernelThread {
         let mut interfaces = Interfaces::default();
         let whole = interfaces.reload(&mut requests)?;
         interfaces.delete_former_device(&mut requests, device)?;
-        interfaces::readdress(&mut requests, device, &interfaces.addresses(device), &config)?;
+        let former = interfaces.addresses(device);
+        interfaces::readdress(&mut requests, device, &former, &config)?;
         let now = sys::now();
         // Reading the interfaces again would mean more waits for the routing lock.
         let complete = notices.notices(|notice| _ = interfaces.apply(notice))? && whole;
         let next_look = if complete || interfaces.reload(&mut requests)? { Time::NEVER } else { now };
         let mut on_link = OnLink::default();
         on_link.read(now, &mut requests, &mut interfaces)?;
-        let mut routes = Routes::new(device, config.table);
-        routes.set_addresses(&config.addresses, &BTreeSet::new());
-        routes.audit(now, &mut requests, true)?;
         let store = Store::open(config.state_dir.as_deref(), config.id);
-        store.with(|state| routes.recall(now, &state.guards));
+        let shared_addresses = store.with(|state| inheritance::shared_addresses(state, &config));
+        let mut routes = Routes::new(device, config.table);
+        routes.set_addresses(&config.addresses, &shared_addresses);
+        routes.audit(now, &mut requests, true)?;
+        store.with(|state| routes.recall(now, state));
+        routes.drop_networks_of(&former);
+        let last_endpoints = (store.with(|state| inheritance::endpoints(state, &config)), now + KNOWN_AFTER);
         store.with(|state| state.guards = routes.guards().take(MAX_GUARDS).collect());
         let subnets = store.with(|state| Subnets::recall(now, state));
         let mut kernel_thread = Self {
@@ -138,7 +145,8 @@ impl KernelThread {
                 filter: Filter::default(),
             },
             subnets,
-            shared_addresses: BTreeSet::new(),
+            shared_addresses,
+            last_endpoints,
             new_addresses: BTreeMap::new(),
             exit: Exit::default(),
             fence: Fence::default(),
@@ -159,8 +167,8 @@ impl KernelThread {
             routes,
         };
         kernel_thread.fence.audit(&mut kernel_thread.requests)?;
-        kernel_thread.exit = kernel_thread.needed_exit(&BTreeSet::new());
-        kernel_thread.review_subnets(now)?;
+        *kernel_thread.shared.inherited.lock() = kernel_thread.routes.inherited();
+        kernel_thread.take_over_routes(now)?;
         kernel_thread.mend_rules(now)?;
         if let Some(table) = kernel_thread.shared.faults.lock().unused_table {
             tracing::warn!(
@@ -200,7 +208,7 @@ impl KernelThread {
                 self.shared.wake.read()?;
                 settling = std::mem::take(&mut *self.shared.settling.lock());
                 let changes = std::mem::take(&mut *self.shared.routes.lock());
-                changes.into_iter().for_each(|(prefix, change)| self.routes.set(now, prefix, change));
+                self.change_routes(plane, now, changes);
                 if let Some(shared) = { self.shared.shared_addresses.lock().take() } {
                     self.shared_addresses = shared;
                     self.choose_sources(now, &self.config.clone());
@@ -275,7 +283,8 @@ impl KernelThread {
 
     /// This comes before a default route is installed, so that the route never takes what it must not.
     fn prepare_exit(&mut self, plane: &Plane, now: Time) -> std::io::Result<()> {
-        let exit = self.needed_exit(&plane.snapshot.load().tunnels.endpoints);
+        let endpoints = self.follow_filter(plane, now);
+        let exit = self.needed_exit(&endpoints);
         if exit != self.exit {
             self.exit = exit;
             self.raise_fence(now)?;
@@ -312,8 +321,9 @@ impl KernelThread {
     }
 
     fn sweep_routes(&mut self, plane: &Plane, now: Time) {
-        let endpoints = plane.snapshot.load().tunnels.endpoints.clone();
-        self.routes.sweep(now, &Filter { endpoints, ..self.host.filter.clone() });
+        self.follow_filter(plane, now);
+        self.routes.add_returning(plane.snapshot.load().prefixes.take_returning());
+        self.routes.sweep(now);
     }
 
     /// Finds out what to announce, and fences it before the control thread hears of it.
@@ -477,7 +487,8 @@ impl KernelThread {
     fn remember_guards(&self) {
         if self.routes.backlog() == 0 {
             let guards = self.routes.guards().take(MAX_GUARDS).collect();
-            self.shared.store.with(|state| state.guards = guards);
+            let returning = self.routes.returning.clone();
+            self.shared.store.with(|state| (state.guards, state.returning) = (guards, returning));
             self.shared.save();
         }
     }

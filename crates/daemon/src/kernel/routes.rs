@@ -3,6 +3,8 @@
 //! Each prefix has two. The route into the device works only while the daemon holds that. Behind it stands a guard,
 //! an `unreachable` route, so that the prefix never falls through to the host's default route.
 //!
+//! A prefix stays here until the operator takes it out of the overlay. While the host is attached to it, it has no routes.
+//!
 //! Adding a route takes a lock that all namespaces share, so hundreds of daemons on one machine cannot each add
 //! thousands. In a large network, a whole block of hosts' addresses therefore shares one pair of routes.
 
@@ -13,22 +15,21 @@ use std::ops::Bound::{Excluded, Included};
 
 use ipnet::IpNet;
 use neap_core::{Span, Time};
-use neap_packet::{Change, Filter, RateLimit, is_default, longest_default};
+use neap_packet::{AWAIT, Change, Filter, RateLimit, Refusal, is_default, longest_default};
 use netlink_packet_route::RouteNetlinkMessage as Message;
 use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteScope, RouteType};
 
-use super::exit::table_for;
+use super::exit::{self, table_for};
 use super::netlink::{MAX_REQUESTS, Netlink, family};
 use super::route_message::{FAMILIES, address, metric, ours, place, route_to};
 use crate::config::MAIN_TABLE;
+use crate::state::{MAX_GUARDS, State};
 
 /// Above what hosts give their own routes, so an equal prefix of theirs wins.
 const DEVICE_METRIC: u32 = 2048;
 const GUARD_METRIC: u32 = 2_000_000_000;
 /// A repair takes less than this. Until then senders lose packets, rather than get errors.
 const LINGER: Span = Span::secs(10);
-/// How long a prefix stays refused when no reachable node announces it.
-const GUARD_LIFE: Span = Span::secs(3600);
 
 /// A block has 2 to this power addresses. It is small, so that it is soon whole and cheap to take apart.
 const BLOCK_BITS: u8 = 4;
@@ -39,6 +40,8 @@ const GATHER: (Span, Span) = (Span::millis(300), Span::secs(3));
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 enum Kind {
+    /// A guard in the exit's table, which the tunnels' datagrams pass by. It is for a prefix that a peer may be in.
+    Sieve,
     Guard,
     Device,
 }
@@ -67,6 +70,17 @@ pub struct Routes {
     sources: Vec<IpNet>,
     /// The networks behind this node. Nothing that is unreachable may hide them.
     served: BTreeSet<IpNet>,
+    /// But for these prefixes, whose packets those networks would send straight back.
+    pub returning: BTreeSet<IpNet>,
+    /// The prefixes that have only just become unreachable, and until when nothing else gets their packets.
+    awaited: BTreeMap<IpNet, Time>,
+    next_release: Time,
+    /// The host's filter, and the same with the peers' addresses.
+    filters: (Filter, Filter),
+    /// The prefixes that have a peer's address in them and are not routed, or lately were not.
+    sieved: BTreeSet<IpNet>,
+    /// The routes in a table that an earlier run used. They stay until this run has its own.
+    strays: Vec<(u32, (IpNet, Kind))>,
     present: BTreeSet<(IpNet, Kind)>,
     /// Routes into the device that have the wrong source.
     outdated: BTreeSet<IpNet>,
@@ -90,6 +104,12 @@ impl Routes {
             own: BTreeSet::new(),
             sources: Vec::new(),
             served: BTreeSet::new(),
+            returning: BTreeSet::new(),
+            awaited: BTreeMap::new(),
+            next_release: Time::NEVER,
+            filters: Default::default(),
+            sieved: BTreeSet::new(),
+            strays: Vec::new(),
             outdated: BTreeSet::new(),
             present: BTreeSet::new(),
             dirty: BTreeSet::new(),
@@ -108,7 +128,7 @@ impl Routes {
     /// When `install` next has work to do.
     pub fn due(&self) -> Time {
         match self.gathering {
-            _ if self.backlog() == 0 => Time::NEVER,
+            _ if self.backlog() == 0 && self.strays.is_empty() => self.next_release,
             Some((began, grew)) => (grew + GATHER.0).min(began + GATHER.1),
             None => Time(0),
         }
@@ -125,9 +145,10 @@ impl Routes {
             .map(|(&prefix, _)| prefix)
     }
 
-    /// Any other prefix inside a block could have a guard, which would hide the hosts under it.
+    /// Any other prefix inside a block could have a guard, which would hide the hosts under it. A host that is to have
+    /// no routes would be hidden by the block's.
     fn is_whole(&self, block: IpNet) -> bool {
-        let is_host = |prefix: IpNet| prefix.prefix_len() == prefix.max_prefix_len();
+        let is_host = |prefix: IpNet| prefix.prefix_len() == prefix.max_prefix_len() && self.wants(prefix).0;
         self.members(block).all(is_host) && self.members(block).count() == 1 << BLOCK_BITS
     }
 
@@ -135,6 +156,7 @@ impl Routes {
         match (change, self.wanted.get(&prefix)) {
             (Change::Remote, _) => self.wanted.insert(prefix, Want::Routed),
             (Change::Unreachable, None | Some(Want::Routed)) => {
+                self.await_node(now, prefix);
                 self.wanted.insert(prefix, Want::Lingering(now))
             }
             (Change::Unreachable, Some(Want::Suspended)) => self.wanted.insert(prefix, Want::Guarded(now)),
@@ -142,6 +164,9 @@ impl Routes {
             (Change::Suspended, _) => self.wanted.insert(prefix, Want::Suspended),
             (Change::Gone, _) => self.wanted.remove(&prefix),
         };
+        if change != Change::Unreachable {
+            self.awaited.remove(&prefix);
+        }
         self.touch(prefix);
         let is_new = change == Change::Remote && !self.is_routed(prefix);
         if is_new && self.may_merge() && self.dirty.len() > MANY {
@@ -149,8 +174,46 @@ impl Routes {
         }
     }
 
+    fn await_node(&mut self, now: Time, prefix: IpNet) {
+        self.awaited.insert(prefix, now + AWAIT);
+        self.next_release = self.next_release.min(now + AWAIT);
+    }
+
+    fn release(&mut self, now: Time) {
+        if now >= self.next_release {
+            self.dirty.extend(self.awaited.extract_if(.., |_, until| now >= *until).map(|it| it.0));
+            self.next_release = self.awaited.values().copied().min().unwrap_or(Time::NEVER);
+        }
+    }
+
+    /// Why a prefix that is not routed would be refused now. The control thread decides on those that are.
+    fn refusal(&self, prefix: IpNet) -> Option<Refusal> {
+        self.wanted.get(&prefix).filter(|&&want| want != Want::Routed)?;
+        self.filters.1.check(prefix).err()
+    }
+
+    /// `endpoints` are the addresses of encrypted peers.
+    pub fn set_filter(&mut self, filter: &Filter, endpoints: &BTreeSet<IpAddr>) {
+        if (filter, endpoints) != (&self.filters.0, &self.filters.1.endpoints) {
+            let before: Vec<_> = self.wanted.keys().map(|&prefix| (prefix, self.refusal(prefix))).collect();
+            self.filters = (filter.clone(), Filter { endpoints: endpoints.clone(), ..filter.clone() });
+            for (prefix, refusal) in before {
+                if refusal != self.refusal(prefix) {
+                    self.touch(prefix);
+                }
+            }
+        }
+    }
+
+    pub fn add_returning(&mut self, prefixes: BTreeSet<IpNet>) {
+        self.dirty.extend(prefixes.into_iter().filter(|&prefix| self.returning.insert(prefix)));
+    }
+
     /// Marks the prefix, and those inside it whose routes depend on it.
     fn touch(&mut self, prefix: IpNet) {
+        if self.refusal(prefix) == Some(Refusal::Endpoint) {
+            self.sieved.insert(prefix);
+        }
         let inside = self.members(prefix).filter(|inner| self.wanted[inner] != Want::Routed);
         self.dirty.extend(inside.chain([prefix]).collect::<Vec<_>>());
     }
@@ -175,15 +238,23 @@ impl Routes {
         before.symmetric_difference(served).for_each(|&prefix| self.touch(prefix));
     }
 
-    /// Ages the prefixes that are unreachable, and drops those that are no longer accepted.
-    pub fn sweep(&mut self, now: Time, filter: &Filter) {
-        // A node that is cut off cannot tell which prefixes have left the overlay.
-        let connected = self.wanted.values().any(|want| *want == Want::Routed);
-        let aged = |(&prefix, &want): (&IpNet, &Want)| match want {
-            Want::Routed => None,
-            _ if filter.check(prefix).is_err() => Some((prefix, None)),
-            Want::Lingering(since) if now - since >= LINGER => Some((prefix, Some(Want::Guarded(since)))),
-            Want::Guarded(since) if connected && now - since >= GUARD_LIFE => Some((prefix, None)),
+    /// Ages the prefixes that are unreachable, and drops those that the configuration no longer accepts.
+    pub fn sweep(&mut self, now: Time) {
+        if self.backlog() == 0 {
+            let mut sieved = std::mem::take(&mut self.sieved);
+            sieved.retain(|&prefix| self.refusal(prefix) == Some(Refusal::Endpoint));
+            self.sieved = sieved;
+        }
+        self.returning.retain(|prefix| self.wanted.contains_key(prefix));
+        self.release(now);
+        self.keep_to_the_cap(now);
+        let aged = |(&prefix, &want): (&IpNet, &Want)| match (want, self.refusal(prefix)) {
+            (_, Some(Refusal::Unroutable | Refusal::NotAccepted | Refusal::Protected)) => {
+                Some((prefix, None))
+            }
+            (Want::Lingering(since), _) if now - since >= LINGER => {
+                Some((prefix, Some(Want::Guarded(since))))
+            }
             _ => None,
         };
         for (prefix, want) in self.wanted.iter().filter_map(aged).collect::<Vec<_>>() {
@@ -195,39 +266,66 @@ impl Routes {
         }
     }
 
+    /// Lifts the guards that have stood longest, if there are too many. An exit's stays.
+    fn keep_to_the_cap(&mut self, now: Time) {
+        let guarded = self.wanted.iter().filter_map(|(&prefix, &want)| match want {
+            Want::Guarded(since) if !is_default(prefix) => Some((since, prefix)),
+            _ => None,
+        });
+        let mut guarded: Vec<_> = guarded.collect();
+        let excess = guarded.len().saturating_sub(MAX_GUARDS);
+        if excess > 0 {
+            tracing::warn!(
+                "over {MAX_GUARDS} prefixes are unreachable, so the oldest {excess} now follow the host's other routes"
+            );
+            guarded.sort_unstable();
+            guarded[..excess].iter().for_each(|&(_, prefix)| self.set(now, prefix, Change::Gone));
+        }
+    }
+
+    fn table_of(&self, (prefix, kind): (IpNet, Kind)) -> u32 {
+        if kind == Kind::Sieve { exit::TABLE } else { table_for(prefix, self.table) }
+    }
+
     /// Reads back what the kernel really has, which mends routes that failed or that someone removed.
-    /// With `adopt`, routes from an earlier run are kept until they age.
+    /// With `adopt`, the prefixes of an earlier run are taken over, whichever table they are in.
     pub fn audit(&mut self, now: Time, netlink: &mut Netlink, adopt: bool) -> io::Result<()> {
         self.present.clear();
-        let mut strays = Vec::new();
         for family in FAMILIES {
             netlink.dump(Message::GetRoute(ours(family)), |message| {
                 let Message::NewRoute(message) = message else { return };
                 match recognise(&message) {
-                    Some((table, route @ (prefix, kind))) if table == table_for(prefix, self.table) => {
+                    Some((table, route @ (prefix, kind))) if table == self.table_of(route) => {
                         self.present.insert(route);
                         if kind == Kind::Device && !self.is_current(prefix, &message) {
                             self.outdated.insert(prefix);
                         }
                     }
-                    other => strays.extend(other),
+                    other => self.strays.extend(other.filter(|_| adopt)),
                 }
             })?;
         }
-        // Guards in a table that an earlier run used would otherwise refuse their prefixes for ever.
-        netlink.change_all(
-            strays.into_iter().filter(|_| adopt).map(|(table, route)| self.request(table, route, false)),
-        )?;
         if adopt {
-            // A prefix's route into the device comes after its guard here, and so decides.
-            let want = |kind| if kind == Kind::Device { Want::Lingering(now) } else { Want::Guarded(now) };
-            self.wanted.extend(self.present.iter().map(|&(prefix, kind)| (prefix, want(kind))));
+            self.adopt(now);
         }
         self.dirty.extend(&self.own);
         self.dirty.extend(
             self.present.iter().map(|(prefix, _)| prefix).chain(self.wanted.keys()).chain(&self.blocks),
         );
         Ok(())
+    }
+
+    fn adopt(&mut self, now: Time) {
+        let strays = self.strays.iter().map(|it| it.1);
+        // A prefix's route into the device comes after its guard here, and so decides.
+        for (prefix, kind) in self.present.iter().copied().chain(strays).collect::<BTreeSet<_>>() {
+            if kind == Kind::Device {
+                self.await_node(now, prefix);
+                self.wanted.insert(prefix, Want::Lingering(now));
+            } else if !self.own.contains(&prefix) {
+                self.wanted.insert(prefix, Want::Guarded(now));
+            }
+        }
     }
 
     fn is_current(&self, prefix: IpNet, route: &RouteMessage) -> bool {
@@ -241,9 +339,8 @@ impl Routes {
     /// Whether the notice says that someone else removed a route of ours.
     pub fn is_removed_by(&self, notice: &Message) -> bool {
         let Message::DelRoute(route) = notice else { return false };
-        recognise(route).is_some_and(|(table, route)| {
-            table == table_for(route.0, self.table) && self.present.contains(&route)
-        })
+        recognise(route)
+            .is_some_and(|(table, route)| table == self.table_of(route) && self.present.contains(&route))
     }
 
     /// The overlay's prefixes, in order.
@@ -251,11 +348,17 @@ impl Routes {
         self.wanted.keys().copied()
     }
 
+    /// Whether the last run's routes did. Ask at the start.
     pub fn lead_into_device(&self) -> bool {
-        self.present.iter().any(|&(_, kind)| kind == Kind::Device)
+        !self.awaited.is_empty()
     }
 
-    /// Those of them that are default routes.
+    /// The prefixes of the last run, and whether each led into the device.
+    pub fn inherited(&self) -> BTreeMap<IpNet, bool> {
+        self.wanted.keys().map(|&prefix| (prefix, self.awaited.contains_key(&prefix))).collect()
+    }
+
+    /// The prefixes whose routes the tunnels' datagrams must pass by: default routes, and those that a peer may be in.
     pub fn defaults(&self) -> Vec<IpNet> {
         let all = [IpAddr::from(Ipv4Addr::UNSPECIFIED), Ipv6Addr::UNSPECIFIED.into()].into_iter().flat_map(
             |zero| {
@@ -264,7 +367,7 @@ impl Routes {
                 (0..=longest_default(zero.is_ipv4())).flat_map(of_length)
             },
         );
-        all.filter(|prefix| self.wanted.contains_key(prefix)).collect()
+        all.filter(|prefix| self.wanted.contains_key(prefix)).chain(self.sieved.iter().copied()).collect()
     }
 
     /// Whether the prefix leads to an exit that the host has no address for. Its traffic would take an address from
@@ -273,11 +376,36 @@ impl Routes {
         is_default(prefix) && self.table == MAIN_TABLE && source(&self.sources, prefix).is_none()
     }
 
-    /// Puts back the guards of an earlier run, unless the kernel still has that run's own.
-    pub fn recall(&mut self, now: Time, guards: &[IpNet]) {
-        if self.wanted.is_empty() {
-            self.wanted.extend(guards.iter().map(|prefix| (prefix.trunc(), Want::Guarded(now))));
-            self.dirty.extend(self.wanted.keys());
+    /// Adds the prefixes that an earlier run saved to those whose routes the kernel still has.
+    pub fn recall(&mut self, now: Time, state: &State) {
+        let saved = state.guards.iter().chain(state.nodes.values().flat_map(|node| &node.prefixes));
+        let saved: BTreeSet<_> = saved.map(IpNet::trunc).filter(|it| !self.own.contains(it)).collect();
+        self.returning.clone_from(&state.returning);
+        for &prefix in &saved {
+            // Routes for a block that was not saved itself stand for its members.
+            let block = block_around(prefix).filter(|block| !saved.contains(block));
+            if let Some(block) =
+                block.filter(|&block| is_full(block, &saved) && self.awaited.contains_key(&block))
+            {
+                self.wanted.remove(&block);
+                self.awaited.remove(&block);
+                self.blocks.insert(block);
+            }
+            if !self.wanted.contains_key(&prefix) {
+                let is_routed = block.is_some_and(|block| self.blocks.contains(&block));
+                self.wanted.insert(prefix, if is_routed { Want::Lingering(now) } else { Want::Guarded(now) });
+                if is_routed {
+                    self.await_node(now, prefix);
+                }
+            }
+        }
+        self.dirty.extend(self.wanted.keys());
+    }
+
+    /// The guard of a former address's network goes with the address.
+    pub fn drop_networks_of(&mut self, former: &[IpNet]) {
+        for network in networks_of(former).filter(|it| !self.awaited.contains_key(it)) {
+            self.wanted.remove(&network);
         }
     }
 
@@ -312,6 +440,11 @@ impl Routes {
         prefix
     }
 
+    /// In a table of the operator's, holes beside an ordinary guard do the same.
+    fn is_sieved(&self, prefix: IpNet) -> bool {
+        self.refusal(prefix) == Some(Refusal::Endpoint) && !self.awaited.contains_key(&prefix)
+    }
+
     /// Whether the prefix should have a guard, and a route into the device.
     fn wants(&self, prefix: IpNet) -> (bool, bool) {
         match self.wanted.get(&prefix) {
@@ -319,11 +452,19 @@ impl Routes {
             None => (self.own.contains(&prefix), false),
             Some(_) if self.lacks_source(prefix) => (true, false),
             Some(Want::Routed) => (true, true),
+            Some(_) if self.is_sieved(prefix) => (self.table != MAIN_TABLE, false),
+            Some(_) if self.refusal(prefix).is_some_and(|why| why != Refusal::Endpoint) => {
+                (self.own.contains(&prefix), false)
+            }
+            Some(_) if self.awaited.contains_key(&prefix) => (true, true),
             // A guard must not keep traffic from whoever serves a prefix around it, but must be there when that goes.
             // An exit node does not count, as it would send that traffic to the Internet.
             Some(want) => std::iter::successors(Some(prefix), IpNet::supernet)
                 .find_map(|around| match self.wanted.get(&around) {
-                    _ if self.served.contains(&around) => Some((self.own.contains(&prefix), false)),
+                    _ if self.served.contains(&around) => Some(match self.returning.contains(&prefix) {
+                        true => (true, matches!(want, Want::Lingering(_))),
+                        false => (self.own.contains(&prefix), false),
+                    }),
                     Some(Want::Routed) if !is_default(around) => Some((true, true)),
                     _ => None,
                 })
@@ -337,13 +478,19 @@ impl Routes {
             self.dirty.append(&mut self.broken);
         }
         let (mut prefixes, mut changes) = (Vec::new(), Vec::new());
-        while changes.len() + 2 <= MAX_REQUESTS
+        while changes.len() + 3 <= MAX_REQUESTS
             && let Some(prefix) = self.dirty.pop_first()
         {
             let carrier = self.carrier(prefix);
             let (guarded, routed) = self.wants(carrier);
-            // A guard that came first would hide the block's route for a moment.
-            for (route, add) in [((carrier, Kind::Device), routed), ((carrier, Kind::Guard), guarded)] {
+            // Routes are added before others go. A guard that came first would hide the block's route for a moment.
+            let mut steps = [
+                (Kind::Device, routed),
+                (Kind::Guard, guarded),
+                (Kind::Sieve, !guarded && self.is_sieved(carrier)),
+            ];
+            steps.sort_by_key(|&(_, add)| !add);
+            for (route, add) in steps.map(|(kind, add)| ((carrier, kind), add)) {
                 let outdated = route.1 == Kind::Device && self.outdated.remove(&carrier);
                 if if add { self.present.insert(route) || outdated } else { self.present.remove(&route) } {
                     changes.push((route, add));
@@ -360,13 +507,17 @@ impl Routes {
     /// Makes one batch of changes, if any are due. Returns whether each prefix that it looked at now leads into
     /// the device.
     pub fn install(&mut self, now: Time, netlink: &mut Netlink) -> io::Result<Vec<(IpNet, bool)>> {
+        self.release(now);
         if now < self.due() {
             return Ok(Vec::new());
         }
         let (prefixes, changes) = self.plan();
-        let failures = netlink.change(
-            changes.iter().map(|&(route, add)| self.request(table_for(route.0, self.table), route, add)),
-        )?;
+        let failures = netlink
+            .change(changes.iter().map(|&(route, add)| self.request(self.table_of(route), route, add)))?;
+        if self.backlog() == 0 {
+            let strays = std::mem::take(&mut self.strays);
+            netlink.change_all(strays.into_iter().map(|(table, route)| self.request(table, route, false)))?;
+        }
         // A host without IPv6 has no use for such routes, and lacks nothing.
         let mut needless = Vec::new();
         for (position, error) in failures {
@@ -390,7 +541,7 @@ impl Routes {
 
     fn request(&self, table: u32, (prefix, kind): (IpNet, Kind), add: bool) -> Message {
         let mut route = match kind {
-            Kind::Guard => route_to(table, prefix, RouteType::Unreachable, GUARD_METRIC),
+            Kind::Guard | Kind::Sieve => route_to(table, prefix, RouteType::Unreachable, GUARD_METRIC),
             Kind::Device => route_to(table, prefix, RouteType::Unicast, DEVICE_METRIC),
         };
         if kind == Kind::Device {
@@ -421,13 +572,19 @@ fn block_around(prefix: IpNet) -> Option<IpNet> {
     (prefix.prefix_len() > length).then(|| IpNet::new_assert(prefix.addr(), length).trunc())
 }
 
+fn is_full(block: IpNet, prefixes: &BTreeSet<IpNet>) -> bool {
+    block.subnets(block.max_prefix_len()).is_ok_and(|mut hosts| hosts.all(|host| prefixes.contains(&host)))
+}
+
 fn recognise(route: &RouteMessage) -> Option<(u32, (IpNet, Kind))> {
+    let (table, prefix) = place(route)?;
     let kind = match metric(route)? {
+        GUARD_METRIC if table == exit::TABLE && !is_default(prefix) => Kind::Sieve,
         GUARD_METRIC => Kind::Guard,
         DEVICE_METRIC => Kind::Device,
         _ => return None,
     };
-    place(route).map(|(table, prefix)| (table, (prefix, kind)))
+    Some((table, (prefix, kind)))
 }
 
 #[cfg(test)]
@@ -441,19 +598,19 @@ mod tests {
     }
 
     fn after(routes: &mut Routes, seconds: u64, prefix: IpNet) -> Option<Want> {
-        routes.sweep(at(seconds), &Filter::default());
+        routes.sweep(at(seconds));
         routes.wanted.get(&prefix).copied()
     }
 
     #[test]
-    fn an_unreachable_prefix_lingers_is_guarded_and_goes_only_if_we_are_connected() {
+    fn an_unreachable_prefix_lingers_and_is_then_guarded_for_good() {
         let (mut routes, prefix) = (Routes::new(1, MAIN_TABLE), "10.1.0.0/24".parse().unwrap());
         routes.set(at(0), prefix, Change::Unreachable);
         assert_eq!(after(&mut routes, 9, prefix), Some(Want::Lingering(at(0))));
         assert_eq!(after(&mut routes, 10, prefix), Some(Want::Guarded(at(0))));
         assert_eq!(after(&mut routes, 4000, prefix), Some(Want::Guarded(at(0))));
         routes.set(at(4000), "10.2.0.0/24".parse().unwrap(), Change::Remote);
-        assert_eq!(after(&mut routes, 4001, prefix), None);
+        assert_eq!(after(&mut routes, 400 * 24 * 3600, prefix), Some(Want::Guarded(at(0))));
     }
 
     #[test]
@@ -519,7 +676,7 @@ mod tests {
                 let changes = [Change::Remote, Change::Remote, Change::Unreachable, Change::Gone];
                 let Some(&change) = changes.get(step) else { continue };
                 routes.set(at(second), prefix, change);
-                routes.sweep(at(second), &Filter::default());
+                routes.sweep(at(second));
                 while routes.backlog() > 0 {
                     routes.plan();
                 }

@@ -6,12 +6,14 @@ mod bequest;
 mod census;
 mod change_log;
 mod drain;
+mod endpoints;
 mod errands;
 mod event_log;
 mod flows;
 mod handshakes;
 mod links;
 mod measuring;
+mod memory;
 mod overloads;
 mod paths;
 mod peers;
@@ -81,6 +83,8 @@ pub struct Node {
     conflicts: Conflicts,
     /// Unreachable nodes whose records an operator has set aside.
     forgotten: BTreeSet<NodeId>,
+    recalled: memory::Recalled,
+    endpoints: endpoints::Endpoints,
     /// The nodes that have a route.
     routed: BTreeSet<NodeId>,
     pub plane: Arc<Plane>,
@@ -128,6 +132,7 @@ impl Node {
         let mut directory = Directory::new(config.id);
         directory.set_record(config.id, Some(&config.record()), |_| true);
         directory.set_filter(&config.filter);
+        directory.set_own_addresses(&config.addresses);
         let snapshot = Snapshot {
             table: router.table().clone(),
             prefixes: Arc::default(),
@@ -143,6 +148,8 @@ impl Node {
             filter: config.filter.clone(),
             conflicts: Conflicts::default(),
             forgotten: BTreeSet::new(),
+            recalled: Default::default(),
+            endpoints: Default::default(),
             routed: BTreeSet::new(),
             log: EventLog::new(change_log),
             recent: Recent::default(),
@@ -178,6 +185,7 @@ impl Node {
         node.set_peers(now);
         node.label_census();
         node.resume_drains(now);
+        node.resume_prefixes(now);
         node.resume_anycast(now, inheritance.as_ref().map(|it| &it.connections[..]));
         node.resume_after_restart(now);
         if let Some(host) = node.kernel.take_host() {
@@ -249,6 +257,7 @@ impl Node {
                 }
                 Command::Leave => {
                     tracing::info!("stopping: moving transit traffic away first");
+                    self.remember_parting(now);
                     self.leaving = true;
                     self.router.leave_on_cue(now);
                     self.announce_drain(now);
@@ -302,7 +311,8 @@ impl Node {
         if filter != self.filter {
             self.directory.set_filter(&filter);
             self.filter = filter;
-            let nodes: Vec<_> = self.router.records().map(|(node, _)| node).collect();
+            let nodes: Vec<_> =
+                self.router.records().map(|it| it.0).chain(self.recalled.keys().copied()).collect();
             nodes.into_iter().for_each(|node| self.read_record(now, node));
         }
     }
@@ -312,6 +322,7 @@ impl Node {
         let old = self.plane.snapshot.load_full();
         self.plane.snapshot.store(Arc::new(Snapshot { addresses, ..Snapshot::clone(&old) }));
         let was_drained = self.is_drained();
+        self.directory.set_own_addresses(&config.addresses);
         self.config = config;
         self.follow_drain(now, was_drained);
         self.follow_peers();
@@ -384,12 +395,15 @@ impl Node {
         if now >= self.next_nearest {
             self.next_nearest = now + NEAREST_EVERY;
             self.directory.touch_shared();
+            self.remember_prefixes(now);
+            self.review_endpoints(now);
             self.review_conflicts(now);
             self.log_foreign_source(now);
             self.save_anycast();
         }
         let tunnels = self.peers.take_tunnels(self.handshake_guard.as_ref()).map(Arc::new);
         if let Some(tunnels) = &tunnels {
+            self.review_endpoints(now);
             self.set_filter(now, Filter { endpoints: tunnels.endpoints.clone(), ..self.filter.clone() });
         }
         let awaited = self.take_awaited(now);

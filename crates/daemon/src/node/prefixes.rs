@@ -5,7 +5,7 @@ use std::net::IpAddr;
 
 use ipnet::IpNet;
 use neap_core::{NodeId, Record, Time};
-use neap_packet::{Change, Conflict, ConflictKind, Refusal, is_default};
+use neap_packet::{Change, Conflict, ConflictKind, Recollection, Refusal, is_default};
 
 use super::Node;
 use super::event_log::node_name;
@@ -26,7 +26,8 @@ pub struct Conflicts {
     forbidden: BTreeMap<NodeId, Forbidden>,
     /// Since the start. A shared prefix does not count.
     pub total: u64,
-    shared_addresses: BTreeSet<IpAddr>,
+    /// As the kernel thread was last told.
+    shared_addresses: Option<BTreeSet<IpAddr>>,
 }
 
 /// It is a conflict only while its node is reachable. The record of one that has left the fleet lasts for a while.
@@ -64,9 +65,35 @@ impl Node {
 
     pub(super) fn read_record(&mut self, now: Time, node: NodeId) {
         let before = self.conflicts.forbidden.remove(&node).unwrap_or_default();
+        let record = self.router.record(node).filter(|_| !self.forgotten.contains(&node));
+        if record.is_some() {
+            self.recalled.remove(&node);
+        }
+        // What a node that returns has withdrawn meanwhile shows only beside what it had.
+        let needs_memory =
+            self.recalled.contains_key(&node) || record.is_some() && !self.directory.has_record(node);
+        let known = needs_memory.then(|| self.known_node(node)).flatten();
+        let lists = [record.map(|it| &it.prefixes), known.as_ref().map(|it| &it.prefixes)];
+        let held = self.directory.prefixes(node).iter().chain(self.directory.withheld(node));
+        let contested = lists.into_iter().flatten().flatten().chain(held).map(IpNet::trunc);
+        let contested: BTreeMap<_, _> = contested
+            .filter(|&prefix| self.filter.check(prefix) == Err(Refusal::Endpoint))
+            .map(|prefix| (prefix, self.is_needed_outside(prefix)))
+            .collect();
+        match contested.is_empty() {
+            true => self.endpoints.contested.remove(&node),
+            false => self.endpoints.contested.insert(node),
+        };
+        let check = |prefix| match contested.get(&prefix) {
+            Some(false) => self.filter.check_origin(node, prefix),
+            _ => self.filter.check_from(node, prefix),
+        };
+        if let Some(KnownNode { prefixes, addresses, suspended, .. }) = &known {
+            self.directory.recall(node, Recollection { prefixes, addresses, suspended }, check);
+        }
         let mut forbidden = BTreeSet::new();
         let check = |prefix| {
-            self.filter.check_from(node, prefix).inspect_err(|&why| match why {
+            check(prefix).inspect_err(|&why| match why {
                 Refusal::Origin => _ = forbidden.insert(prefix),
                 _ => {
                     let name = node_name(&self.router, node);
@@ -74,17 +101,16 @@ impl Node {
                 }
             })
         };
-        let record = self.router.record(node).filter(|_| !self.forgotten.contains(&node));
-        self.directory.set_checked_record(node, record, check);
+        if record.is_some() || known.is_none() {
+            self.directory.set_checked_record(node, record, check);
+        }
         if !forbidden.is_empty() {
             let untold = &forbidden - &(&before.prefixes - &before.untold);
             self.conflicts.forbidden.insert(node, Forbidden { prefixes: forbidden, untold });
         }
         self.conflicts.stale = true;
         if let Some(record) = record {
-            let prefixes = [self.directory.prefixes(node), self.directory.withheld(node)].concat();
-            let known = KnownNode { name: record.name.clone(), prefixes, ..KnownNode::default() };
-            self.kernel.store.with(|state| state.nodes.insert(node.to_string(), known));
+            self.remember_record(node, record);
         }
     }
 
@@ -93,15 +119,6 @@ impl Node {
         let server = self.directory.table().lookup(address).filter(|&node| node != self.config.id);
         let mut prefixes = server.into_iter().flat_map(|node| self.directory.prefixes(node));
         prefixes.any(|&it| it.contains(&address) && !is_default(it)) && !self.filter.is_attached(address)
-    }
-
-    /// Drops the nodes of which neither a record nor a guard is left.
-    pub(super) fn prune_known_nodes(&self) {
-        let has_record = |id: &str| id.parse().is_ok_and(|id| self.router.record(NodeId(id)).is_some());
-        self.kernel.store.with(|state| {
-            let guarded = |prefix| state.guards.binary_search(&prefix).is_ok();
-            state.nodes.retain(|id, node| has_record(id) || node.prefixes.iter().copied().any(guarded));
-        });
     }
 
     pub(super) fn review_conflicts(&mut self, now: Time) {
@@ -117,6 +134,11 @@ impl Node {
             return;
         }
         let mut found = self.directory.conflicts();
+        let is_heard =
+            |it: &Conflict| !self.directory.is_unheard(it.node) && !self.directory.is_unheard(it.other.0);
+        found.retain(|it| {
+            it.kind == ConflictKind::Address && !self.directory.is_unheard(it.node) || is_heard(it)
+        });
         found.sort_unstable_by_key(key);
         let before = std::mem::replace(&mut self.conflicts.present, found);
         let mut is_ours = false;
@@ -134,8 +156,7 @@ impl Node {
         }
         let own = self.config.addresses.iter().map(IpNet::addr);
         let shared: BTreeSet<_> = own.filter(|&address| self.directory.is_shared(address.into())).collect();
-        if shared != self.conflicts.shared_addresses {
-            self.conflicts.shared_addresses.clone_from(&shared);
+        if self.conflicts.shared_addresses.replace(shared.clone()).as_ref() != Some(&shared) {
             self.kernel.set_shared_addresses(shared);
         }
     }
@@ -179,7 +200,7 @@ impl Node {
                 Err("still belongs to a node; see `neap routes`, and forget that".into())
             }
             ([], Ok(prefix)) if self.kernel.store.with(|state| state.guards.contains(&prefix.trunc())) => {
-                Ok(vec![prefix.trunc()])
+                Ok(self.forget_prefix(now, prefix.trunc()))
             }
             ([], _) => Err("is no other node that this one remembers, nor a guarded prefix; give one that \
                             `ip route show proto 78 type unreachable` lists"
@@ -187,10 +208,11 @@ impl Node {
         };
         match result {
             Ok(mut prefixes) => {
+                prefixes.iter().for_each(|&prefix| self.directory.disinherit(prefix));
                 // The directory's last word on them must not come after ours.
                 self.prefixes_published = Time(0);
                 self.publish(now);
-                prefixes.retain(|&prefix| !self.directory.knows(prefix));
+                prefixes.retain(|&prefix| !self.directory.remembers(prefix));
                 tracing::info!(
                     "forgetting {}, with {} prefixes, at the operator's request",
                     Plain(what),
@@ -205,9 +227,20 @@ impl Node {
         }
     }
 
+    fn forget_prefix(&mut self, now: Time, prefix: IpNet) -> Vec<IpNet> {
+        self.kernel.store.with(|state| {
+            for KnownNode { prefixes, addresses, suspended, .. } in state.nodes.values_mut() {
+                [prefixes, addresses, suspended].into_iter().for_each(|list| list.retain(|&it| it != prefix));
+            }
+        });
+        self.recalled.clone().into_keys().for_each(|node| self.read_record(now, node));
+        vec![prefix]
+    }
+
     fn forget_node(&mut self, now: Time, node: NodeId, prefixes: &[IpNet]) -> Result<Vec<IpNet>, String> {
         if !self.routed.contains(&node) {
             self.forgotten.insert(node);
+            self.recalled.remove(&node);
             self.kernel.store.with(|state| state.nodes.remove(&node.to_string()));
         } else if self.directory.suspended(node).is_empty()
             && !self.directory.withheld(node).iter().any(|&it| is_default(it))

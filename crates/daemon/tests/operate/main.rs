@@ -11,6 +11,7 @@ mod exits;
 mod fitting_in;
 mod flows;
 mod gateways;
+mod guards;
 mod history;
 mod leaks;
 mod map;

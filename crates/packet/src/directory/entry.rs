@@ -7,7 +7,7 @@ use std::collections::{BTreeMap, BTreeSet};
 use neap_core::{Metric, NodeId, Span, Time};
 use smallvec::SmallVec;
 
-use super::Change;
+use super::{AWAIT, Change};
 
 /// Announcers that appear together are all heard of within this time.
 pub const SETTLING: Span = Span::secs(8);
@@ -21,7 +21,7 @@ pub enum Role {
     Unknown,
     /// The node has lost its way there, and does not announce it for now.
     Suspended,
-    /// It is not the node's to announce. Its traffic is still meant for the overlay.
+    /// It is refused here, as when it is not the node's to announce. Its traffic is still meant for the overlay.
     Forbidden,
 }
 
@@ -44,6 +44,8 @@ pub struct Entry {
     pub chosen: Option<NodeId>,
     settling_until: Time,
     held_until: Time,
+    /// The last run's choice stands until then, as a new daemon's first metrics are rough.
+    resumed_until: Time,
     /// The last node to go was forgotten, and did not withdraw the prefix.
     pub orphaned: bool,
 }
@@ -65,8 +67,8 @@ impl Entry {
         self.claims.get(&node).copied()
     }
 
-    pub fn is_claimed(&self) -> bool {
-        !self.claims.is_empty()
+    pub fn claimants(&self) -> impl Iterator<Item = NodeId> {
+        self.claims.keys().copied()
     }
 
     /// How many nodes announce it, whether or not they may serve it.
@@ -114,6 +116,11 @@ impl Entry {
         }
     }
 
+    /// Takes over the last run's choice. The other announcers are no news when they are heard of again.
+    pub fn resume(&mut self, now: Time, node: NodeId) {
+        (self.chosen, self.resumed_until) = (Some(node), now + AWAIT + SETTLING);
+    }
+
     pub fn choose(
         &mut self,
         now: Time,
@@ -138,7 +145,7 @@ impl Entry {
             return Some(nearest);
         };
         // A fifth, plus half a millisecond: well above what prices wander by, and well under the 2x of locality.
-        if present <= least + Metric(least.0 / 5 + 500) {
+        if present <= least + Metric(least.0 / 5 + 500) || now < self.resumed_until {
             Some(chosen)
         } else if now < self.settling_until {
             Some(nearest)

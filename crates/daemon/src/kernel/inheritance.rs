@@ -1,0 +1,61 @@
+//! How the kernel thread takes over the last run's routes, and keeps what it saves for the next one in step with them.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::net::IpAddr;
+
+use ipnet::IpNet;
+use neap_core::Time;
+use neap_packet::Change;
+
+use super::KernelThread;
+use crate::config::{Config, PeerKind};
+use crate::forward::Plane;
+use crate::state::State;
+
+/// This node's addresses that another node had too.
+pub fn shared_addresses(state: &State, config: &Config) -> BTreeSet<IpAddr> {
+    let theirs = state.nodes.values().flat_map(|node| &node.addresses).map(IpNet::addr);
+    theirs.filter(|&address| config.addresses.iter().any(|own| own.addr() == address)).collect()
+}
+
+/// Where the encrypted peers are configured to be, or last were.
+pub fn endpoints(state: &State, config: &Config) -> BTreeSet<IpAddr> {
+    let configured = config.peers.iter().filter_map(|peer| match &peer.kind {
+        PeerKind::Encrypted { endpoint, .. } => Some(endpoint.as_ref()?.literal()?.ip()),
+        PeerKind::Interface(_) => None,
+    });
+    let last = state.paths.values().map(|path| IpAddr::from(*path.remote.ip()));
+    configured.chain(last).map(|address| address.to_canonical()).collect()
+}
+
+impl KernelThread {
+    /// Gives the last run's prefixes this run's routes, before any rule of that run goes.
+    pub(super) fn take_over_routes(&mut self, now: Time) -> io::Result<()> {
+        let endpoints = self.last_endpoints.0.clone();
+        self.routes.set_filter(&self.config.filter, &endpoints);
+        self.routes.sweep(now);
+        self.exit = self.needed_exit(&endpoints);
+        self.review_subnets(now)?;
+        self.routes.set_filter(&self.host.filter, &endpoints);
+        self.install_all_routes(now)
+    }
+
+    /// Tells the routes where the host and its peers are now, and returns the peers' addresses.
+    pub(super) fn follow_filter(&mut self, plane: &Plane, now: Time) -> BTreeSet<IpAddr> {
+        let mut endpoints = plane.snapshot.load().tunnels.endpoints.clone();
+        let (last, until) = &self.last_endpoints;
+        endpoints.extend(last.iter().take_while(|_| now < *until));
+        self.routes.set_filter(&self.host.filter, &endpoints);
+        endpoints
+    }
+
+    pub(super) fn change_routes(&mut self, plane: &Plane, now: Time, changes: BTreeMap<IpNet, Change>) {
+        self.routes.add_returning(plane.snapshot.load().prefixes.take_returning());
+        changes.iter().for_each(|(&prefix, &change)| self.routes.set(now, prefix, change));
+        // A guard that the file still had would come back with the next run, and stay.
+        if changes.values().any(|&change| change == Change::Gone) {
+            self.shared.store.with(|state| state.guards.retain(|it| changes.get(it) != Some(&Change::Gone)));
+        }
+    }
+}

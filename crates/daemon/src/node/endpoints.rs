@@ -1,0 +1,58 @@
+//! Which of the encrypted peers' addresses keep a prefix out of the overlay.
+//!
+//! The address at which a peer was last heard may be outdated, and so may the last answer for its name. Neither may cost
+//! the overlay a network that it has had.
+
+use std::collections::BTreeSet;
+use std::net::IpAddr;
+
+use ipnet::IpNet;
+use neap_core::{NodeId, Time};
+
+use super::Node;
+use crate::config::PeerKind;
+
+#[derive(Default, PartialEq)]
+struct Addresses {
+    /// Those that the configuration gives, and those at which a tunnel works.
+    certain: BTreeSet<IpAddr>,
+    /// The others of the peers that are lost.
+    possible: BTreeSet<IpAddr>,
+}
+
+#[derive(Default)]
+pub struct Endpoints {
+    addresses: Addresses,
+    /// The nodes that announce a prefix around any address of a peer.
+    pub contested: BTreeSet<NodeId>,
+}
+
+impl Node {
+    /// Whether a tunnel needs an address in the prefix.
+    pub(super) fn is_needed_outside(&self, prefix: IpNet) -> bool {
+        let Addresses { certain, possible } = &self.endpoints.addresses;
+        let has = |addresses: &BTreeSet<IpAddr>| {
+            addresses.range(prefix.network()..=prefix.broadcast()).any(|&ip| !self.filter.is_attached(ip))
+        };
+        has(certain) || has(possible) && !self.directory.remembers(prefix)
+    }
+
+    pub(super) fn review_endpoints(&mut self, now: Time) {
+        let mut addresses = Addresses::default();
+        for (link, peer) in self.peers.iter() {
+            let (Some(dialer), PeerKind::Encrypted { endpoint, .. }) = (peer.dialer(), &peer.kind) else {
+                continue;
+            };
+            let literal = endpoint.as_ref().and_then(|it| it.literal());
+            addresses.certain.extend(literal.map(|it| it.ip().to_canonical()));
+            match dialer.locator.path().filter(|_| self.router.table().port(link).is_some()) {
+                Some(path) => _ = addresses.certain.insert(path.remote.ip().to_canonical()),
+                None => addresses.possible.extend(dialer.locator.ips()),
+            }
+        }
+        if addresses != self.endpoints.addresses {
+            self.endpoints.addresses = addresses;
+            self.endpoints.contested.clone().into_iter().for_each(|node| self.read_record(now, node));
+        }
+    }
+}

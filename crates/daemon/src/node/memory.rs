@@ -1,0 +1,105 @@
+//! What the state file says of other nodes' prefixes, and how a new daemon starts from it.
+
+use std::collections::BTreeMap;
+
+use ipnet::IpNet;
+use neap_core::{NodeId, Record, Span, Time};
+use neap_packet::AWAIT;
+
+use super::Node;
+use crate::state::{KnownNode, State};
+use crate::sys;
+
+/// A node's claims outlast its last route by this long, as its record does in the router.
+const CLAIMS_LAST: Span = Span::secs(600);
+
+/// The nodes that are known only from the last run, and when their claims end.
+pub type Recalled = BTreeMap<NodeId, Time>;
+
+fn known_nodes(state: &mut State) -> impl Iterator<Item = (NodeId, &mut KnownNode)> {
+    state.nodes.iter_mut().filter_map(|(id, known)| Some((NodeId(id.parse().ok()?), known)))
+}
+
+impl Node {
+    pub(super) fn resume_prefixes(&mut self, now: Time) {
+        let mut inherited = std::mem::take(&mut *self.kernel.inherited.lock());
+        let (me, today) = (self.config.id, sys::unix_time().as_secs());
+        let chosen = self.kernel.store.with(|state| {
+            let mut nodes: Vec<_> = known_nodes(state).filter(|it| it.0 != me).collect();
+            // A prefix was reachable if any of its nodes was, so those come last.
+            nodes.sort_by_key(|(_, known)| !known.unreachable);
+            for (node, known) in nodes {
+                inherited.extend(known.prefixes.iter().map(|it| (it.trunc(), !known.unreachable)));
+                let away = known.last_reached.map_or(0, |then| today.saturating_sub(then));
+                let left = Span(CLAIMS_LAST.0.saturating_sub(away.saturating_mul(Span::secs(1).0)));
+                self.recalled.insert(node, now + left.max(AWAIT));
+            }
+            state.chosen.clone()
+        });
+        for (prefix, was_reachable) in inherited.into_iter().filter(|it| self.filter.check(it.0).is_ok()) {
+            self.directory.inherit(now, prefix, was_reachable);
+        }
+        for (prefix, node) in chosen.into_iter().filter(|_| self.kernel.restarted) {
+            self.directory.resume_choice(prefix, NodeId(node));
+        }
+        self.recalled.clone().into_keys().for_each(|node| self.read_record(now, node));
+    }
+
+    pub(super) fn known_node(&self, node: NodeId) -> Option<KnownNode> {
+        self.kernel.store.with(|state| state.nodes.get(&node.to_string()).cloned())
+    }
+
+    /// Call it once the directory has the record.
+    pub(super) fn remember_record(&self, node: NodeId, record: &Record) {
+        let prefixes = [self.directory.prefixes(node), self.directory.withheld(node)].concat();
+        let own = record.prefixes.iter().take(record.roles.map_or(0, |roles| roles.addresses.into()));
+        let addresses: Vec<IpNet> = own.copied().filter(|it| prefixes.contains(it)).collect();
+        let (name, suspended) = (record.name.clone(), self.directory.suspended(node).to_vec());
+        self.kernel.store.with(|state| {
+            let known = state.nodes.entry(node.to_string()).or_default();
+            let unreachable = known.unreachable && !self.routed.contains(&node);
+            *known = KnownNode { name, prefixes, addresses, suspended, unreachable, ..*known };
+        });
+    }
+
+    /// Notes which nodes are reachable and which are in use, and ends the claims that have lasted long enough.
+    pub(super) fn remember_prefixes(&mut self, now: Time) {
+        let ended: Vec<_> = self.recalled.extract_if(.., |_, until| now >= *until).collect();
+        ended.into_iter().for_each(|(node, _)| self.read_record(now, node));
+        // A daemon that is starting or stopping lacks routes for reasons of its own.
+        if self.leaving || now - self.started < AWAIT {
+            return;
+        }
+        let today = sys::unix_time().as_secs();
+        let chosen = self.directory.choices().map(|(prefix, node)| (prefix, node.0)).collect();
+        let has_moved = self.kernel.store.with(|state| {
+            for (node, known) in known_nodes(state) {
+                known.unreachable = !self.routed.contains(&node);
+                known.last_reached = known.unreachable.then(|| known.last_reached.unwrap_or(today));
+            }
+            std::mem::replace(&mut state.chosen, chosen) != state.chosen
+        });
+        if has_moved {
+            self.kernel.save();
+        }
+    }
+
+    /// Call it as the daemon begins to stop, so that the next one knows how long the nodes have gone unheard.
+    pub(super) fn remember_parting(&mut self, now: Time) {
+        self.remember_prefixes(now);
+        let today = sys::unix_time().as_secs();
+        self.kernel.store.with(|state| {
+            let reachable = known_nodes(state).filter(|it| self.routed.contains(&it.0));
+            reachable.for_each(|(_, known)| known.last_reached = Some(today));
+        });
+    }
+
+    /// Drops the nodes of which neither a record nor a guard is left.
+    pub(super) fn prune_known_nodes(&self) {
+        let has_record = |id: &str| id.parse().is_ok_and(|id| self.router.record(NodeId(id)).is_some());
+        self.kernel.store.with(|state| {
+            let guarded = |prefix| state.guards.binary_search(&prefix).is_ok();
+            state.nodes.retain(|id, node| has_record(id) || node.prefixes.iter().copied().any(guarded));
+        });
+    }
+}

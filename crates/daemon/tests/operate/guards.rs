@@ -1,0 +1,284 @@
+//! What a new daemon takes over from the last one, and what may lift a guard.
+
+use std::fs;
+use std::net::UdpSocket;
+use std::time::Duration;
+
+use nix::sys::signal::Signal;
+
+use crate::{World, together};
+
+const BRANCH: &str = "announce = ['10.70.0.0/24']";
+const HOST: &str = "10.70.0.7";
+
+/// Node 1 has tunnels to 2 and 3. All have uplinks and keep their state, and 3 has the branch's host.
+fn star(lines: [&str; 3]) -> World {
+    World::prepared(3, &[(1, 2), (1, 3)], |world| {
+        for (node, lines) in (1..).zip(lines) {
+            world.add_uplink(node);
+            world.keep_state(node);
+            world.configure(node, lines);
+        }
+        world.run(3, &format!("ip address add {HOST}/24 dev lo"));
+    })
+}
+
+impl World {
+    fn stop(&mut self, node: usize) {
+        self.signal(node, Signal::SIGTERM);
+        self.reap(node);
+    }
+
+    fn rewrite(&self, node: usize, from: &str, to: &str) {
+        fs::write(self.path(node, "toml"), self.read(node, "toml").replace(from, to)).unwrap();
+    }
+
+    fn until_saved(&self, node: usize, text: &str) {
+        self.until("it is saved", || self.read(node, "state/state.json").contains(text));
+    }
+
+    fn answers(&self, node: usize, address: &str) -> bool {
+        self.attempt(node, &format!("ping -c1 -W0.3 {address}")).is_ok()
+    }
+
+    /// Starts node 1, which hears of `early` before it hears of the other. `meanwhile` runs in between.
+    fn start_unevenly(&mut self, early: usize, meanwhile: impl FnOnce(&Self)) {
+        self.pause(5 - early);
+        self.start(1);
+        self.until("the first is heard", || self.status(1).is_some_and(|it| it.reachable == 1));
+        meanwhile(self);
+        self.signal(5 - early, Signal::SIGCONT);
+        self.converge();
+    }
+
+    /// Sends a datagram from node 1, and gives it time to go astray.
+    fn send_to(&self, address: &str) {
+        self.within(1, || UdpSocket::bind("0.0.0.0:0").unwrap().send_to(b"secret", (address, 9))).unwrap();
+        std::thread::sleep(Duration::from_millis(200));
+    }
+
+    fn count_for(&self, node: usize, hook: &str, address: &str) {
+        self.firewall(node, hook, &format!("ip daddr {address} counter"));
+    }
+
+    fn server_of(&self, address: &str) -> usize {
+        let why = self.try_neap(1, &format!("why --local {address}")).unwrap_or_default();
+        why.strip_prefix("node").and_then(|rest| rest[..1].parse().ok()).unwrap_or(0)
+    }
+}
+
+#[test]
+fn a_new_daemon_gives_a_wider_prefix_nothing_of_a_node_that_it_has_yet_to_hear_of() {
+    let _together = together();
+    for (wide, has_state) in [("0.0.0.0/0", true), ("10.64.0.0/10", true), ("0.0.0.0/0", false)] {
+        let mut world = star(["accept = ['0.0.0.0/0']", &format!("announce = ['{wide}']"), BRANCH]);
+        world.count_for(2, "prerouting", HOST);
+        world.crash(1);
+        if !has_state {
+            fs::remove_dir_all(world.path(1, "state")).unwrap();
+        }
+        world.start_unevenly(2, |world| world.send_to(HOST));
+        world.until("the branch answers", || world.answers(1, HOST));
+        assert_eq!(world.counted(2), [0], "beside {wide}");
+    }
+}
+
+#[test]
+fn a_hub_keeps_the_routes_inside_its_summary_through_a_restart() {
+    let _together = together();
+    let mut world = star(["announce_via_default = ['10.64.0.0/10']", "", BRANCH]);
+    world.stop(1);
+    world.start_unevenly(2, |world| assert_eq!(world.way(1, HOST), "overlay"));
+}
+
+#[test]
+fn a_new_daemon_knows_whose_address_it_was() {
+    let _together = together();
+    let mut world = star(["", "", ""]);
+    world.crash(3);
+    world.reload(2, &format!("announce = ['10.9.0.3']\n{}", world.read(2, "toml"))).unwrap();
+    world.stop(1);
+    world.start(1);
+    world.until("the claim is heard", || {
+        world.try_neap(1, "routes").is_ok_and(|it| it.contains("10.9.0.3/32"))
+    });
+    assert!(world.neap(1, "routes").contains("10.9.0.3/32 (refused)"));
+    world.neap(1, "forget node3");
+    world.until("the other has it", || world.server_of("10.9.0.3") == 2);
+}
+
+#[test]
+fn a_new_daemon_tells_what_was_withdrawn_meanwhile_from_what_is_suspended() {
+    let _together = together();
+    let mut world = star(["", "announce = ['10.71.0.0/24']", BRANCH]);
+    world.stop(1);
+    world.reload(2, &world.read(2, "toml").replace("'10.71.0.0/24'", "")).unwrap();
+    world.run(3, &format!("ip address delete {HOST}/24 dev lo"));
+    world.until("it is suspended", || world.neap(3, "status").contains("lost its way"));
+    world.start(1);
+    world.until("one guard goes", || world.way(1, "10.71.0.7") == "default");
+    world.until("the other is explained", || {
+        world.try_neap(1, &format!("why {HOST}")).is_err_and(|why| why.contains("node3 has lost its way"))
+    });
+    world.until("it is refused", || world.way(1, HOST) == "refused");
+}
+
+#[test]
+fn a_client_keeps_its_exit_through_its_own_restart() {
+    let _together = together();
+    let exit = "announce = ['0.0.0.0/0']";
+    let mut world = star(["accept = ['0.0.0.0/0']", exit, exit]);
+    world.neap(2, "drain --force --wait 0");
+    world.until("the other is in use", || world.server_of("20.0.0.1") == 3);
+    world.until_saved(1, "\"0.0.0.0/0\": 3");
+    world.stop(1);
+    world.neap(2, "undrain");
+    world.count_for(2, "prerouting", "20.0.0.1");
+    world.start_unevenly(2, |world| world.send_to("20.0.0.1"));
+    world.until("it is in use again", || world.server_of("20.0.0.1") == 3);
+    assert_eq!(world.counted(2), [0]);
+}
+
+#[test]
+fn a_new_daemon_does_not_send_from_a_shared_address() {
+    let _together = together();
+    let mut world = star(["", "", ""]);
+    for node in [1, 3] {
+        world.rewrite(node, "addresses = [", "addresses = ['10.53.0.1', ");
+        world.neap(node, "reload");
+    }
+    world.until("it is shared", || world.read(1, "log").contains("both announce 10.53.0.1/32"));
+    world.stop(1);
+    world.start_unevenly(2, |world| assert!(world.run(1, "ip route get 10.9.0.2").contains("src 10.9.0.1 ")));
+}
+
+#[test]
+fn a_restart_into_another_table_leaves_no_gap() {
+    let _together = together();
+    let mut world = star(["table = 78", "", ""]);
+    world.run(1, "ip rule add lookup 78");
+    world.stop(1);
+    world.rewrite(1, "table = 78", "");
+    world.start_unevenly(2, |world| assert_eq!(world.way(1, "10.9.0.3"), "overlay"));
+    assert!(world.attempt(1, "ip route show table 78 | grep proto").is_err());
+}
+
+#[test]
+fn forgetting_a_node_after_a_restart_lifts_the_guards_of_its_blocks() {
+    let _together = together();
+    let hosts: Vec<_> = (0..160).map(|host| format!("10.50.0.{host}")).collect();
+    let mut world = star(["", "", &format!("announce_via_default = {hosts:?}")]);
+    assert!(world.routes_to(1, "10.50.0.16/28"));
+    world.crash(3);
+    world.stop(1);
+    world.start(1);
+    world.converge();
+    world.neap(1, "forget node3");
+    world.until("no route is left", || !world.run(1, "ip route").contains("10.50."));
+}
+
+#[test]
+fn a_dead_branchs_packets_are_not_given_to_a_router_that_sends_them_back() {
+    let _together = together();
+    let mut world = World::new(4, &[(1, 2), (1, 3)]);
+    (2..=4).for_each(|node| world.plug(1, node));
+    world.add_uplink(1);
+    world.keep_state(1);
+    world.run(1, "ip address add 10.64.0.1/24 dev to4 && ip route add 10.64.0.0/10 via 10.64.0.4");
+    world.run(4, "sysctl -qw net.ipv4.ip_forward=1 && ip address add 10.64.0.4/24 dev to1");
+    world.run(4, "ip route add default via 10.64.0.1");
+    world.run(3, &format!("ip address add {HOST}/24 dev lo"));
+    world.configure(1, "announce = ['10.64.0.0/10']");
+    world.configure(3, BRANCH);
+    (1..=3).for_each(|node| world.start(node));
+    world.converge();
+    world.until("the branch answers", || world.answers(4, HOST));
+    world.crash(3);
+    for _ in ["before a restart", "after it"] {
+        world.until("the hub has given it up", || world.way(1, HOST) != "overlay");
+        world.until("the hub stands in", || {
+            world.neap(2, &format!("why --local {HOST}")).starts_with("node1")
+        });
+        world.count_for(1, "prerouting", HOST);
+        assert!(!world.answers(2, HOST));
+        assert!(world.counted(1)[0] <= 1, "it came {:?} times", world.counted(1));
+        world.until_saved(1, "\"returning\": [\n");
+        world.crash_and_start(1);
+    }
+}
+
+#[test]
+fn an_exit_is_not_sent_the_unused_addresses_of_the_overlays_own_network() {
+    let _together = together();
+    let world = star(["accept = ['0.0.0.0/0']", "announce = ['0.0.0.0/0']", ""]);
+    world.reload(1, &world.read(1, "toml").replace("'10.9.0.1'", "'10.9.0.1/16'")).unwrap();
+    world.count_for(2, "prerouting", "10.9.7.7");
+    let ping = || world.attempt(1, "ping -c1 -W1 10.9.7.7").unwrap_err();
+    assert!(ping().contains("Unreachable"));
+    assert_eq!(world.counted(2), [0]);
+}
+
+/// Gives the client of an exit node, which is also a gateway, a peer that is not running.
+fn with_absent_peer(client: &str, endpoint: &str) -> World {
+    let world = crate::exits::network(client, "30.0.3.9");
+    world.run(3, &format!("ip address add {HOST}/24 dev lo"));
+    world.reload(3, &world.read(3, "toml").replace("'0.0.0.0/0', '::/0'", "'10.70.0.0/24'")).unwrap();
+    world.until("the exit is gone", || {
+        world.routes_to(1, "10.70.0.0/24") && world.way(1, "20.0.0.1") == "default"
+    });
+    let printed = world.neap(1, &format!("keygen {:?}", world.path(2, "key")));
+    let key = printed.lines().find(|line| line.len() == 44).unwrap();
+    let peer = format!("[[peer]]\nname = 'desktop'\npublic_key = '{key}'\n{endpoint}\n");
+    world.reload(1, &(world.read(1, "toml") + &peer)).unwrap();
+    world
+}
+
+#[test]
+fn a_peers_last_address_does_not_cost_the_overlay_a_network() {
+    let _together = together();
+    let mut world = with_absent_peer("", "");
+    world.stop(1);
+    let mut state: serde_json::Value = serde_json::from_str(&world.read(1, "state/state.json")).unwrap();
+    state["paths"]["desktop"] = serde_json::json!({ "remote": "[::ffff:10.70.0.3]:6328" });
+    fs::write(world.path(1, "state/state.json"), state.to_string()).unwrap();
+    world.start(1);
+    world.converge();
+    world.until("the network is in use", || world.server_of(HOST) == 3 && world.answers(1, HOST));
+}
+
+#[test]
+fn a_prefix_that_is_refused_for_a_peers_address_stays_guarded_but_against_the_tunnel() {
+    let _together = together();
+    let world = with_absent_peer("", "endpoint = '10.70.0.3'");
+    world.until("it is refused", || world.way(1, HOST) == "refused");
+    assert!(world.run(1, "ip route get 10.70.0.3 mark 78").contains("via 30.0.1.2"));
+    assert_eq!(world.way(1, "20.0.0.1"), "default");
+}
+
+#[test]
+fn a_guard_returns_when_the_host_leaves_the_network_though_its_gateway_is_away() {
+    let _together = together();
+    let mut world = star(["", "", BRANCH]);
+    world.run(1, "ip address add 10.70.0.50/16 dev world");
+    world.until("the host has its network", || !world.run(1, "ip route").contains("10.70.0.0/24"));
+    world.crash(3);
+    world.stop(1);
+    world.start(1);
+    world.converge();
+    assert!(world.run(1, &format!("ip route get {HOST}")).contains("dev world"));
+    world.run(1, "ip address delete 10.70.0.50/16 dev world");
+    world.until("it is guarded", || world.way(1, HOST) == "refused");
+}
+
+#[test]
+fn a_new_daemon_keeps_the_holes_for_its_peers_in_the_operators_table() {
+    let _together = together();
+    let mut world = crate::exits::network("table = 78", "30.0.3.9");
+    world.run(1, "ip rule add lookup 78");
+    for _ in 0..3 {
+        world.stop(1);
+        world.start(1);
+        world.converge();
+        assert_eq!(world.counters(1).nested_drops, 0);
+    }
+}

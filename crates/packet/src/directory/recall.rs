@@ -1,0 +1,110 @@
+//! What a new daemon takes over from the last one, until it has heard afresh.
+//!
+//! It hears of the nodes in any order. A prefix that it has not heard of yet must not fall to one around it, and the first
+//! node that it hears of must not replace the one that was in use. Nothing is sent to a node on the last run's word alone.
+
+use std::collections::{BTreeMap, BTreeSet};
+
+use ipnet::IpNet;
+use neap_core::{NodeId, Record, Roles, Span, Time};
+
+use super::{Change, Directory};
+use crate::Refusal;
+
+/// How long a prefix waits for its node before it counts as lost. That covers a daemon that is down for 3 s, and leaves
+/// a standby time to take over within the 10 s of repair.
+pub const AWAIT: Span = Span::secs(4);
+/// By then the kernel refuses a prefix that nobody has announced, so its packets no longer come here.
+const GUARDED_AFTER: Span = Span::secs(20);
+
+/// What a node had announced.
+#[derive(Clone, Copy)]
+pub struct Recollection<'a> {
+    pub prefixes: &'a [IpNet],
+    /// Those of them that were its own addresses, and those that it had lost its way to.
+    pub addresses: &'a [IpNet],
+    pub suspended: &'a [IpNet],
+}
+
+#[derive(Debug, Default)]
+pub(super) struct Recall {
+    /// When this run began.
+    pub began: Time,
+    /// The nodes whose records are from the last run.
+    pub unheard: BTreeSet<NodeId>,
+    /// The prefixes that the last run guarded, whether or not their nodes are known.
+    pub inherited: BTreeSet<IpNet>,
+    /// Those that it could reach, and the node to wait for if others will not do.
+    pub awaited: BTreeMap<IpNet, Option<NodeId>>,
+}
+
+impl Recall {
+    pub fn expire(&mut self, now: Time, prefix: IpNet) {
+        if now - self.began >= AWAIT {
+            self.awaited.remove(&prefix);
+        }
+        if now - self.began >= GUARDED_AFTER {
+            self.inherited.remove(&prefix);
+        }
+    }
+}
+
+impl Directory {
+    /// Takes up a prefix that the last run guarded. If it `was_reachable`, its packets wait for its node.
+    pub fn inherit(&mut self, now: Time, prefix: IpNet, was_reachable: bool) {
+        let entry = self.entries.entry(prefix).or_default();
+        (entry.orphaned, entry.reported) = (true, Some(Change::Unreachable));
+        self.recall.began = now;
+        self.recall.inherited.insert(prefix);
+        match was_reachable {
+            true => self.recall.awaited.insert(prefix, None),
+            false => self.recall.awaited.remove(&prefix),
+        };
+        self.dirty.insert(prefix);
+    }
+
+    /// Has an inherited network wait for the node that was in use. Another may translate addresses or keep a firewall's state.
+    pub fn resume_choice(&mut self, prefix: IpNet, node: NodeId) {
+        self.recall.awaited.entry(prefix).and_modify(|awaited| *awaited = Some(node));
+    }
+
+    /// Gives a node the claims that it had. It serves none of them until its record is set.
+    pub fn recall(
+        &mut self,
+        node: NodeId,
+        known: Recollection<'_>,
+        mut check: impl FnMut(IpNet) -> Result<(), Refusal>,
+    ) {
+        let roles = Roles { addresses: known.addresses.len() as u16, ..Roles::default() };
+        let prefixes = [known.addresses, known.prefixes].concat();
+        let mut record = Record { prefixes, roles: Some(roles), ..Record::default() };
+        self.set_checked_record(node, Some(&record), &mut check);
+        if !known.suspended.is_empty() {
+            let suspended: BTreeSet<_> = known.suspended.iter().collect();
+            record.prefixes.retain(|prefix| !suspended.contains(prefix));
+            record.roles = Some(Roles { suspended: true, ..roles });
+            self.set_checked_record(node, Some(&record), check);
+        }
+        self.recall.unheard.insert(node);
+    }
+
+    /// Whether the node's claims are still those that were [recalled](Self::recall).
+    pub fn is_unheard(&self, node: NodeId) -> bool {
+        self.recall.unheard.contains(&node)
+    }
+
+    /// Lets go of an inherited prefix.
+    pub fn disinherit(&mut self, prefix: IpNet) {
+        if self.recall.inherited.remove(&prefix) {
+            self.entries.entry(prefix).or_default().orphaned = false;
+            self.dirty.insert(prefix);
+        }
+    }
+
+    /// The other node that is in use for each network that several announce.
+    pub fn choices(&self) -> impl Iterator<Item = (IpNet, NodeId)> {
+        let networks = self.shared.iter().filter(|it| it.prefix_len() < it.max_prefix_len());
+        let chosen = networks.filter_map(|&prefix| Some((prefix, self.entries.get(&prefix)?.chosen?)));
+        chosen.filter(|&(_, node)| node != self.me)
+    }
+}
