@@ -254,6 +254,8 @@ pub struct DataCounters<T = u64> {
     pub nested_drops: T,
     /// Dropped because this node could not keep up with what arrived.
     pub overload_drops: T,
+    /// Datagrams that arrived with a wrong UDP checksum.
+    pub checksum_drops: T,
     /// Dropped by the queue in front of a full tunnel.
     pub pace_drops: T,
     /// They came in pieces, and one of those did not.

@@ -180,6 +180,7 @@ impl Totals {
             replay_drops: self.replay_drops.load(Relaxed),
             nested_drops: self.nested_drops.load(Relaxed),
             overload_drops: self.overload_drops.load(Relaxed),
+            checksum_drops: self.checksum_drops.load(Relaxed),
             pace_drops: self.pace_drops.load(Relaxed),
             piece_drops: self.piece_drops.load(Relaxed),
             send_drops: self.send_drops.load(Relaxed),

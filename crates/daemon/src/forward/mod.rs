@@ -7,6 +7,7 @@ mod backlog;
 mod batch;
 mod classes;
 mod device;
+mod kernel_drops;
 mod meter;
 mod migration;
 mod outbox;
@@ -31,10 +32,11 @@ use arc_swap::ArcSwap;
 use neap_core::{Span, Table, Time};
 use neap_packet::{PrefixTable, Traffic, View};
 use nix::sys::epoll::{Epoll, EpollCreateFlags};
-use parking_lot::RwLock;
+use parking_lot::{Mutex, RwLock};
 
 pub use self::classes::Classes;
 pub use self::device::Device;
+use self::kernel_drops::KernelDrops;
 use self::meter::Meters;
 pub use self::meter::{LinkMeter, Totals, bump, sweep};
 use self::sockets::Sockets;
@@ -58,6 +60,7 @@ pub struct Plane {
     good_until: AtomicU64,
     pub inbox: Arc<Inbox>,
     pub totals: Totals,
+    kernel_drops: Mutex<KernelDrops>,
     pub traffic: Arc<Traffic>,
     pub waits: meter::Waits,
     waiting: Waiting,
@@ -77,6 +80,7 @@ impl Plane {
             good_until: 0.into(),
             inbox,
             totals: Totals::default(),
+            kernel_drops: Mutex::default(),
             traffic: Arc::default(),
             waits: meter::Waits::default(),
             waiting: Waiting::new()?,
@@ -128,9 +132,12 @@ impl Plane {
         Meters { now, links, traffic: &self.traffic, waits: &self.waits }
     }
 
-    /// Datagrams that the kernel dropped before they could be read.
+    /// Datagrams that the kernel dropped because we could not keep up. It counts the damaged ones in the totals.
     pub fn socket_drops(&self) -> u64 {
-        self.sockets.drops()
+        let mut drops = self.kernel_drops.lock();
+        drops.update(crate::sys::now(), self.sockets.drops());
+        self.totals.checksum_drops.store(drops.damaged, Release);
+        drops.overload
     }
 
     /// Whether everything that arrived before `time`, which is past, is counted or queued.

@@ -75,3 +75,15 @@ fn what_the_daemons_own_queue_drops_is_counted() {
         world.counters(1).originated <= world.counters(2).delivered + world.drops()
     });
 }
+
+#[test]
+fn datagrams_that_the_line_has_damaged_are_not_taken_for_an_overload() {
+    let world = World::pair("");
+    let (before, file) = (world.drops(), world.path(1, "damaged"));
+    // From and to port 6328, of 200 bytes, and with a wrong checksum.
+    let datagram = [&[0x18, 0xb8, 0x18, 0xb8, 0, 200, 0x12, 0x34][..], &[7; 192]].concat();
+    std::fs::write(&file, datagram.repeat(20)).unwrap();
+    world.run(1, &format!("socat -u -b200 OPEN:{} IP4-SENDTO:192.168.12.2:17", file.display()));
+    world.until("they are counted", || world.drops() >= before + 20);
+    assert_eq!(world.counters(2).overload_drops, 0);
+}
