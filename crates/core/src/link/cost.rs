@@ -75,7 +75,7 @@ fn apart(a: Span, b: Span) -> Span {
     Span(a.0.abs_diff(b.0))
 }
 
-fn band(least: Span) -> Span {
+pub(super) fn band(least: Span) -> Span {
     BAND + least / BAND_DIVISOR
 }
 

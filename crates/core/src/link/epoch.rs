@@ -2,13 +2,15 @@
 
 use std::collections::VecDeque;
 
+use super::busy_delay::{self, BusyDelay};
 use super::capacity::{Arrivals, Capacity};
 use super::channel::{SegmentReceiver, SegmentSender};
-use super::cost::{Cost, Met};
+use super::cost::{Cost, Met, band};
 use super::delay::Delay;
 use super::liveness::{HELLO_INTERVAL, Liveness};
 use super::rest::Rest;
 use super::sample::{Diagnosis, Mark, Sample, Sampler, Sent};
+use super::slew::Slew;
 use crate::wire::{Echo, Hello};
 use crate::{Arrival, Count, Port, Span, Time};
 
@@ -31,6 +33,8 @@ pub(crate) struct Epoch {
     pub rest: Rest,
     pub delay: Delay,
     pub cost: Cost,
+    pub(super) slew: Slew,
+    busy_delay: BusyDelay,
     pub arriving_train: Arrivals,
     pub sender: SegmentSender,
     pub receiver: SegmentReceiver,
@@ -89,6 +93,8 @@ impl Epoch {
             rest: Rest::new(now, leads),
             delay: Delay::new(now, rtt, outbound),
             cost: Cost::new(now, rtt),
+            slew: Slew::default(),
+            busy_delay: BusyDelay::default(),
             arriving_train: Arrivals::default(),
             sender: SegmentSender::default(),
             receiver: SegmentReceiver::default(),
@@ -169,7 +175,10 @@ impl Epoch {
         let outage = self.liveness.suspended_at();
         self.liveness.hear_whether_heard(now, hello.deaf, echoed.map(|((left, _), _)| left));
         let ((left, sent), echo) = echoed?;
-        let trip = round_trip(hello, now).filter(|_| outage.is_none());
+        let held = Span(hello.stamp.wrapping_sub(echo.arrived).into());
+        let shortest = self.delay.base() - (band(self.delay.base() / 2) + self.delay.jitter() * 2);
+        let trip = round_trip(hello, now)
+            .filter(|&(rtt, _)| outage.is_none() && !self.slew.doubts(now, held, shortest - rtt));
         let queue = trip.and_then(|(rtt, outbound)| {
             let queue =
                 self.delay.sample(now, rtt, outbound, capacity.may_be_full(now) || self.neighbour_saturated);
@@ -187,10 +196,19 @@ impl Epoch {
             // News makes hosts run late. So a delay that this host's lateness can explain must not raise the
             // cost, which would be more news.
             let delay = if delay < least + lateness { delay.min(least + self.cost.queue()) } else { delay };
-            // On a link that we keep busy, our own traffic queues long before the link is full, so no delay
-            // is put down to others. Under a light load all of it is, and in between only the jitter is.
+            // On a link that we keep busy, our own traffic queues long before the link is full, so only the delay
+            // that nearly every hello meets is put down to others. Under a light load all of it is, and in between only
+            // the jitter is.
+            if !capacity.is_busy() {
+                self.busy_delay = BusyDelay::default();
+            }
             let most_foreign = match () {
-                () if capacity.may_be_full(now) || capacity.is_busy() => Span::ZERO,
+                () if capacity.may_be_full(now) => Span::ZERO,
+                () if capacity.is_busy() => {
+                    let has_room = capacity.is_firm_within(busy_delay::MOST_LOAD) && judged.is_some();
+                    let usual = has_room.then(|| self.busy_delay.sample(delay)).flatten();
+                    usual.map_or(Span::ZERO, |usual| usual - least)
+                }
                 () if capacity.is_load_light() => delay,
                 () => jitter * 2,
             };

@@ -6,6 +6,7 @@
 
 mod allowance;
 mod budget;
+mod busy_delay;
 mod capacity;
 mod channel;
 mod clock;
@@ -18,6 +19,7 @@ mod host_delay;
 mod liveness;
 mod rest;
 mod sample;
+mod slew;
 
 pub(crate) use allowance::Allowances;
 pub(crate) use capacity::Uplinks;
@@ -189,7 +191,12 @@ impl Link {
             }
             if let Some((rtt, outbound)) = epoch::round_trip(hello, arrival.at) {
                 let (base, jitter) = (epoch.delay.base().min(rtt), epoch.delay.jitter());
-                self.skew.sample(arrival.at, Exchange { outbound, rtt, base, jitter }, hello.clock);
+                if !self.skew.sample(arrival.at, Exchange { outbound, rtt, base, jitter }, hello.clock) {
+                    epoch.slew.clocks_were_unsound(arrival.at);
+                }
+                if epoch.slew.asks(arrival.at) {
+                    self.capacity.hurry_hello(arrival.at);
+                }
             }
         }
     }
@@ -340,6 +347,21 @@ impl Link {
     /// padding, once in each epoch.
     pub fn expect_data(&mut self) {
         self.health.test_once(self.is_sending());
+    }
+
+    /// The size of the data on which this link has just gone dark, if it has. It is given only once.
+    pub fn take_dark_shape(&mut self) -> Option<usize> {
+        self.health.take_dark_shape()
+    }
+
+    /// Tests the link with padding, since a fault that has hit another tunnel may have hit this one too. `shape`
+    /// is the size of the data that was lost there, if that is known.
+    pub fn test_beside_failure(&mut self, now: Time, shape: Option<usize>) {
+        if let Some(epoch) = &mut self.epoch
+            && self.health.test_beside_failure(now, shape)
+        {
+            epoch.rest.disturb(now);
+        }
     }
 
     /// The largest packet that the link carries, if it drops larger ones.

@@ -1,10 +1,10 @@
 //! Acts on a control packet.
 
 use super::Router;
-use crate::link::Greeted;
+use crate::link::{Greeted, Link};
 
 use crate::wire::{Greeting, Hello, Message, Packet, Padding};
-use crate::{Arrival, DownReason, Event, LinkId, Port, Time};
+use crate::{Arrival, DownReason, Event, LinkId, Port, Span, Time};
 
 /// The most answers that a link may owe to pings. A neighbour sends two pings in a tick, so answering more
 /// would only amplify a flood.
@@ -128,6 +128,17 @@ impl Router {
                 // that now means `after_failure` is part of the settling time.
                 let is_listed = |port: Port| traffic.ingress.cx.map.list(port.neighbour).is_some();
                 update.after_failure = update.after_failure && routes.table.port(id).is_some_and(is_listed);
+                if update.after_failure && update.settle > Span::ZERO && update.metric.is_finite() {
+                    // The neighbour may turn to us next, and the fault may be at the destination's provider.
+                    let leads_there = |link: &&mut Link| {
+                        link.epoch.as_ref().is_some_and(|it| it.port.neighbour == update.dest)
+                    };
+                    links
+                        .iter_mut()
+                        .flatten()
+                        .filter(leads_there)
+                        .for_each(|link| link.test_beside_failure(now, None));
+                }
                 routes.hear(now, id, written, update);
             }
             Message::Request(request) => routes.hear_request(now, id, request),

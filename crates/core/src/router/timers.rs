@@ -116,6 +116,9 @@ impl Router {
         for id in self.link_ids() {
             watchful |= self.tick_link(now, id, hello, meter);
         }
+        if let Some(shape) = self.links.iter_mut().flatten().filter_map(Link::take_dark_shape).max() {
+            self.links.iter_mut().flatten().for_each(|link| link.test_beside_failure(now, Some(shape)));
+        }
         watchful |= self.tick_capacities(now, meter);
         if hello {
             let oldest = self

@@ -16,7 +16,7 @@ const PER_PEER: [(&str, &str, Reading); 21] = [
     ("routes", "The nodes that the neighbour is the next hop to.", |peer| Some(peer.routes as f64)),
     ("detours", "This node's detours that start on the tunnel.", |peer| Some(peer.detours as f64)),
     ("lossy", "Whether the tunnel loses over 1% of some packets, whatever its load.", |peer| {
-        Some((peer.condition == neap_core::Condition::Lossy).into())
+        Some((peer.state == PeerState::Up && peer.condition == neap_core::Condition::Lossy).into())
     }),
     ("size_limit_bytes", "The size that datagrams are cut at, if the tunnel drops large ones.", |peer| {
         Some(peer.size_limit? as f64)
@@ -26,7 +26,9 @@ const PER_PEER: [(&str, &str, Reading); 21] = [
     ("back_seconds", "The estimated distance from the neighbour.", |peer| Some(peer.back_ms? / 1e3)),
     ("price_seconds", "What others' queues and loss add to the cost.", |peer| Some(peer.price_ms? / 1e3)),
     ("queue_seconds", "The smoothed queueing delay towards the neighbour.", |peer| Some(peer.queue_ms / 1e3)),
-    ("loss_ratio", "The share of our packets that do not arrive.", |peer| Some(peer.loss)),
+    ("loss_ratio", "The share of our packets that do not arrive.", |peer| {
+        (peer.state == PeerState::Up).then_some(peer.loss)
+    }),
     ("load_bytes_per_second", "What this node sends.", |peer| Some(peer.load_mbit * MBIT)),
     ("capacity_bytes_per_second", "The learned or configured capacity.", |peer| {
         Some(peer.capacity_mbit? * MBIT)

@@ -1,5 +1,6 @@
 //! Whole networks of real routers in virtual time.
 
+mod beliefs;
 mod checkpoint;
 mod faults;
 mod health;

@@ -288,6 +288,16 @@ impl Capacity {
         self.bottleneck.is_measured() && 2.0 * self.load().offered() > self.bottleneck.rate()
     }
 
+    /// Whether the link carries no bulk, and at most this share of its capacity.
+    pub fn is_firm_within(&self, share: f64) -> bool {
+        self.load().bulk == 0.0 && self.load().firm <= share * self.bottleneck.capacity()
+    }
+
+    /// Makes a hello due that asks for an answer at once.
+    pub fn hurry_hello(&mut self, now: Time) {
+        self.hello_at.get_or_insert(now);
+    }
+
     /// The most that is let into the link, if it is paced.
     pub fn paced_at(&self) -> Option<Rate> {
         self.pace.filter(|&pace| pace < UNHINDERED)

@@ -106,9 +106,21 @@ impl Skew {
         self.ours.filter(|_| due).inspect(|_| self.told = now)
     }
 
-    pub fn sample(&mut self, now: Time, exchange: Exchange, theirs: Option<ClockState>) {
+    /// Takes an exchange of hellos. Returns false if no two sound clocks could have given it.
+    pub fn sample(&mut self, now: Time, exchange: Exchange, theirs: Option<ClockState>) -> bool {
         let mut offset = self.offset.unwrap_or(Offset::new(now, exchange));
         let sound = offset.sample(now, exchange);
+        self.follow(now, exchange, theirs, (offset, sound));
+        sound
+    }
+
+    fn follow(
+        &mut self,
+        now: Time,
+        exchange: Exchange,
+        theirs: Option<ClockState>,
+        (offset, sound): (Offset, bool),
+    ) {
         let (half, jitter) = (exchange.base.0 as i64 / 2, exchange.jitter.0 as i64);
         let moved = self.measured.is_some_and(|it| (it.half - half).abs() > 150 + half / 32 + 2 * jitter);
         if theirs.is_some() || self.theirs.is_none() || now - self.heard > CLOCK_KEEPS {

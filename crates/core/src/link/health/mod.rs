@@ -16,7 +16,8 @@
 //! 1. A sample that our own load explains makes no link lossy, and cancels the suspicion that led up to it.
 //!    Neither our load nor a host that sheds ever explains a lasting loss of over half.
 //! 2. Neither time, nor hellos, nor a new epoch make a lossy link sound.
-//! 3. Padding is sent only after data or padding was lost, on a lossy link, or once in an epoch, and never faster than [`BUDGET`].
+//! 3. Padding is sent only after data or padding was lost, on a lossy link, once in an epoch, or after a
+//!    failure near by, and never faster than [`BUDGET`].
 
 mod estimate;
 mod onset;
@@ -65,13 +66,19 @@ const RELAPSE: Span = Span::secs(90);
 /// How long padding that passes is disbelieved, once it has cleared a link that then lost data again. The
 /// term doubles with each relapse.
 const FIRST_TERM: Span = Span::secs(30);
+/// The loss that operators see is that of the last one to two periods of this length.
+const RECENT: Span = Span::secs(8);
+/// A link is tested for the failures of other tunnels at most this often.
+const BETWEEN_SUSPICIONS: Span = Span::secs(4);
 /// The term stops doubling at 8 minutes.
 const MOST_DOUBLINGS: u32 = 4;
 
 #[derive(Clone, Debug, Default)]
 pub(crate) struct Health {
-    /// All packets of about the last ten seconds. It is only shown to operators.
-    recent: Tally,
+    /// All packets of the last whole period of [`RECENT`] and of the present one. They are only shown to
+    /// operators.
+    recent: [Tally; 2],
+    recent_since: Time,
     all: Onset,
     data: Onset,
     padding: Onset,
@@ -98,6 +105,10 @@ pub(crate) struct Health {
     /// The padding that tests each new epoch has yet to be sent.
     owes_test: bool,
     probation_until: Time,
+    /// The link has just lost over half of its data of this size, and the node's other links are yet to be told.
+    dark_shape: Option<usize>,
+    /// Until this time the link is not tested again for the failure of another tunnel.
+    suspected_until: Time,
     /// Since when every sample has lost over half, whatever its diagnosis.
     dark_since: Option<Time>,
     /// Since when the samples that were diagnosed as unknown have lost over half of their data, and a sum of
@@ -148,10 +159,13 @@ impl Health {
             }
             self.forget_suspicion();
             // The recent loss before the overload was recognised was of our making too.
-            self.recent = Tally::default();
+            self.recent = Default::default();
             return None;
         }
-        self.recent = self.recent.scaled(0.98) + sample.all;
+        if now - self.recent_since >= RECENT {
+            (self.recent, self.recent_since) = ([self.recent[1], Tally::default()], now);
+        }
+        self.recent[1] = self.recent[1] + sample.all;
         self.alarmed = !self.is_lossy() && sample.all.lost > 2.0 && sample.all.share() > ALARMING;
         if let Some(size) = sample.lost_size {
             let pursuing = self.untested || self.padding.is_suspect() || self.is_lossy();
@@ -176,6 +190,9 @@ impl Health {
         }
         // Control packets that passed say nothing of how data would have fared.
         let known_until = if self.data.is_suspect() { self.data.sound_at() } else { now };
+        if self.data.is_suspect() && finding.seen.share() > 0.5 {
+            self.dark_shape = Some(self.shape);
+        }
         self.forget_suspicion();
         if !self.is_lossy() {
             self.misled.take_if(|(cleared, _)| now - *cleared > RELAPSE);
@@ -216,6 +233,21 @@ impl Health {
         if std::mem::take(&mut self.owes_test) && !sending && !self.is_lossy() {
             (self.shape, self.untested, self.padding_sent) = (FIRST_SHAPE, true, Time(0));
         }
+    }
+
+    pub fn take_dark_shape(&mut self) -> Option<usize> {
+        self.dark_shape.take()
+    }
+
+    /// Makes one packet of padding due, and returns whether it did. Tunnels often fail together, behind one
+    /// provider. If only traffic tested them, a flow would find them one after another.
+    pub fn test_beside_failure(&mut self, now: Time, shape: Option<usize>) -> bool {
+        let tests = now >= self.suspected_until && !self.is_lossy() && !self.padding.is_suspect();
+        if tests {
+            (self.shape, self.untested, self.padding_sent) = (shape.unwrap_or(FIRST_SHAPE), true, Time(0));
+            self.suspected_until = now + BETWEEN_SUSPICIONS;
+        }
+        tests
     }
 
     pub fn is_on_probation(&self, now: Time) -> bool {
@@ -315,7 +347,7 @@ impl Health {
     /// The loss to show to operators: [`Self::loss`], or the share of all packets that was lately lost if
     /// that is more. With a hole it is 1, since all large packets are lost.
     pub fn measured_loss(&self) -> f64 {
-        self.fits.map_or(self.loss().max(self.recent.share()), |_| 1.0)
+        self.fits.map_or(self.loss().max((self.recent[0] + self.recent[1]).share()), |_| 1.0)
     }
 
     /// The loss to allow for before a silence is taken for a dead link. Unlike [`Self::loss`], it rises

@@ -20,10 +20,11 @@ struct Terms {
     enough: f64,
 }
 
-/// The terms after a loss of under [`FAILURE`]. A link that still loses 2% meets them by luck only once in
-/// 500,000 packets.
-const AFTER_SLIGHT_LOSS: Terms = Terms { fine: 150.0, enough: 500.0 };
-/// The terms after a failure are milder, or a link that always loses just under 1% would never return. If it
+/// The terms after a loss of under [`FAILURE`]. Credit grows while under 1.4% is lost, so a link that
+/// loses just under the tolerated 1% meets them in about 2,000 packets. One that still loses 2% meets them by
+/// luck only once in some 300,000.
+const AFTER_SLIGHT_LOSS: Terms = Terms { fine: 70.0, enough: 700.0 };
+/// The terms after a failure are milder, so that a mended link returns soon. If it
 /// still loses over 1%, that is found anew.
 const AFTER_FAILURE: Terms = Terms { fine: 60.0, enough: 300.0 };
 /// The gap between packets of padding while there is no credit.

@@ -143,6 +143,25 @@ fn slight_loss_costs_but_is_no_failure() {
 }
 
 #[test]
+fn a_link_that_goes_back_to_losing_just_under_one_in_a_hundred_is_sound_within_a_minute() {
+    for seed in 0..100 {
+        let mut tunnel = Tunnel { rng: ChaCha8Rng::seed_from_u64(seed), ..Tunnel::new(&[(100, 150.0)]) };
+        tunnel.until(true, 60, |_| 0.035).unwrap();
+        assert!(tunnel.until(false, 60, |_| 0.009).is_some(), "seed {seed}");
+    }
+}
+
+#[test]
+fn a_spell_of_loss_is_soon_no_longer_shown_even_if_the_traffic_has_gone() {
+    let mut tunnel = Tunnel::new(&[(500, 2000.0)]);
+    (0..2).for_each(|_| tunnel.step(|_| 0.4));
+    assert!(tunnel.health.measured_loss() > 0.3);
+    tunnel.flows.clear();
+    (0..100).for_each(|_| tunnel.step(|_| 0.0));
+    assert_eq!(tunnel.health.measured_loss(), 0.0);
+}
+
+#[test]
 fn loss_under_one_in_a_hundred_costs_nothing_and_little_padding() {
     for (loss, rate) in [(0.001, 1000.0), (0.008, 1000.0), (0.008, 10.0)] {
         let mut tunnel = Tunnel::new(&[(500, rate)]);
