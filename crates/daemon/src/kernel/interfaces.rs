@@ -94,6 +94,16 @@ impl Interfaces {
         self.all.get(&index).is_some_and(|entry| entry.running)
     }
 
+    pub fn name(&self, index: u32) -> Option<&str> {
+        self.all.get(&index).map(|entry| entry.name.as_str())
+    }
+
+    /// Whether the interface is running, and has the address ready for use.
+    pub fn can_use(&self, index: u32, address: IpAddr) -> bool {
+        let has = |entry: &Entry| entry.addresses.iter().any(|(&(own, _), &usable)| own == address && usable);
+        self.all.get(&index).is_some_and(|entry| entry.running && has(entry))
+    }
+
     pub fn is_lan(&self, index: u32) -> bool {
         self.all.get(&index).is_some_and(|entry| entry.is_lan)
     }

@@ -14,7 +14,7 @@ use std::net::IpAddr;
 use ipnet::IpNet;
 use neap_core::{Span, Time};
 use netlink_packet_route::route::{
-    RouteAttribute, RouteFlags, RouteMessage, RouteNextHopAttribute, RouteType,
+    RouteAttribute, RouteFlags, RouteMessage, RouteNextHopAttribute, RouteProtocol, RouteType, RouteVia,
 };
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
 
@@ -42,8 +42,25 @@ pub struct Route {
     pub metric: Option<u32>,
     pub interface: Option<u32>,
     pub gateway: Option<IpAddr>,
+    protocol: u8,
     /// A hash of all else that can tell two routes apart.
     variant: u64,
+}
+
+impl Route {
+    pub fn hop(&self) -> (Option<u32>, Option<IpAddr>) {
+        (self.interface, self.gateway)
+    }
+
+    /// Whether it leads to a network that the host is on, by its address or by a router's advertisement.
+    pub fn is_connected(&self) -> bool {
+        self.gateway.is_none() && matches!(self.protocol.into(), RouteProtocol::Kernel | RouteProtocol::Ra)
+    }
+
+    /// Whether an operator made it, rather than the kernel or a routing daemon.
+    pub fn is_static(&self) -> bool {
+        matches!(self.protocol.into(), RouteProtocol::Boot | RouteProtocol::Static)
+    }
 }
 
 struct Entry {
@@ -89,8 +106,9 @@ impl Mirror {
     fn rivals(&self, message: &RouteMessage) -> impl Iterator<Item = &Route> {
         bare(message).into_iter().flat_map(|first| {
             let from_there = self.0.range(first..).map(|(route, _)| route);
-            from_there
-                .take_while(move |&&it| Route { interface: None, gateway: None, variant: 0, ..it } == first)
+            from_there.take_while(move |&&it| {
+                Route { interface: None, gateway: None, protocol: 0, variant: 0, ..it } == first
+            })
         })
     }
 
@@ -161,36 +179,58 @@ fn entry(route: &RouteMessage) -> Option<Entry> {
 /// The route without its next hop.
 fn bare(message: &RouteMessage) -> Option<Route> {
     let (table, prefix) = place(message)?;
-    Some(Route { table, prefix, metric: metric(message), interface: None, gateway: None, variant: 0 })
+    Some(Route {
+        table,
+        prefix,
+        metric: metric(message),
+        interface: None,
+        gateway: None,
+        protocol: 0,
+        variant: 0,
+    })
 }
 
 fn hops(message: &RouteMessage, wanted: impl Fn(&Route) -> bool) -> Vec<Route> {
     let all = next_hops(message);
     let mut hops: Vec<_> = all.iter().copied().filter(wanted).collect();
-    // IPv4 routes may share a next hop, and differ in their protocol, source, MTU or other hops. IPv6 routes may not.
+    // IPv4 routes may share a next hop, and differ in their source, MTU or other hops. IPv6 routes may not.
     if !hops.is_empty() && message.header.address_family == AddressFamily::Inet {
         let (header, mut hasher) = (&message.header, DefaultHasher::new());
         let fixed: Vec<_> =
             message.attributes.iter().filter(|it| !matches!(it, RouteAttribute::MultiPath(_))).collect();
-        format!("{:?}", (header.protocol, header.scope, header.tos, fixed, all)).hash(&mut hasher);
+        format!("{:?}", (header.scope, header.tos, fixed, all)).hash(&mut hasher);
         hops.iter_mut().for_each(|hop| hop.variant = hasher.finish());
     }
     hops
+}
+
+/// A gateway of the other IP version.
+fn via(gateway: &RouteVia) -> Option<IpAddr> {
+    match *gateway {
+        RouteVia::Inet(v4) => Some(v4.into()),
+        RouteVia::Inet6(v6) => Some(v6.into()),
+        _ => None,
+    }
 }
 
 fn next_hops(message: &RouteMessage) -> Vec<Route> {
     let leads_on = matches!(message.header.kind, RouteType::Unicast | RouteType::Local);
     let foreign = u8::from(message.header.protocol) != PROTOCOL;
     let Some(bare) = bare(message).filter(|_| leads_on && foreign) else { return Vec::new() };
-    let hop = |interface, gateway| Route { interface, gateway, ..bare };
+    let hop =
+        |interface, gateway| Route { interface, gateway, protocol: message.header.protocol.into(), ..bare };
     let mut single = hop(None, None);
     for attribute in &message.attributes {
         match attribute {
             RouteAttribute::Oif(index) => single.interface = Some(*index),
             RouteAttribute::Gateway(gateway) => single.gateway = address(gateway),
+            RouteAttribute::Via(gateway) => single.gateway = via(gateway),
             RouteAttribute::MultiPath(hops) => {
-                let gateway =
-                    |it: &_| if let RouteNextHopAttribute::Gateway(it) = it { address(it) } else { None };
+                let gateway = |it: &_| match it {
+                    RouteNextHopAttribute::Gateway(it) => address(it),
+                    RouteNextHopAttribute::Via(it) => via(it),
+                    _ => None,
+                };
                 return hops
                     .iter()
                     .map(|it| hop(Some(it.interface_index), it.attributes.iter().find_map(gateway)))

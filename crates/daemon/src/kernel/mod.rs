@@ -1,5 +1,6 @@
 //! The kernel thread: everything that may wait for the kernel's routing lock.
 
+mod device;
 mod exit;
 mod fence;
 mod handle;
@@ -29,7 +30,6 @@ use ipnet::IpNet;
 use neap_core::{Span, Time};
 use neap_packet::{Filter, is_default};
 use netlink_packet_route::RouteNetlinkMessage as Message;
-use netlink_packet_route::link::LinkFlags;
 use nix::errno::Errno;
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::signal::{SigSet, Signal};
@@ -105,6 +105,9 @@ pub struct KernelThread {
     /// The TUN device was last seen without one of its addresses.
     bare: bool,
     next_audit: Time,
+    /// When to see whether the device has lost the routes that the kernel gave it.
+    device_check: Option<Time>,
+    next_bounce: Time,
 }
 
 impl KernelThread {
@@ -159,6 +162,8 @@ impl KernelThread {
             next_audit: sys::first_time(now, AUDIT_EVERY)?,
             next_look,
             bare: false,
+            device_check: None,
+            next_bounce: now,
             config,
             inbox,
             device,
@@ -185,7 +190,8 @@ impl KernelThread {
             let look =
                 if self.notices.is_none() && self.routes.backlog() == 0 { Time(0) } else { self.next_look };
             let sleep = next_sweep.min(look).min(self.routes.due()).min(self.subnets.due(&self.interfaces));
-            let sleep = sleep.min(self.rules.due()).min(self.on_link.due()).min(self.next_audit) - sys::now();
+            let sleep = sleep.min(self.rules.due()).min(self.on_link.due()).min(self.next_audit);
+            let sleep = sleep.min(self.device_check.unwrap_or(Time::NEVER)) - sys::now();
             let notices = self.notices.as_ref().map_or(self.signals.as_fd(), Netlink::as_fd);
             let mut fds = [self.signals.as_fd(), notices, self.shared.wake.as_fd()]
                 .map(|fd| PollFd::new(fd, PollFlags::POLLIN));
@@ -229,8 +235,17 @@ impl KernelThread {
             if now >= self.subnets.due(&self.interfaces) {
                 self.review_subnets(now)?;
             }
+            if self.device_check.take_if(|due| now >= *due).is_some() {
+                self.restore_kernel_routes(now)?;
+            }
+            if self.bare {
+                next_sweep = next_sweep.min(now + LOOK_EVERY);
+            }
             if now >= next_sweep {
-                next_sweep = now + SWEEP_EVERY;
+                next_sweep = now + if self.bare { LOOK_EVERY } else { SWEEP_EVERY };
+                if self.bare {
+                    self.restore_addresses();
+                }
                 self.sweep_routes(plane, now);
                 self.choose_sources(now, &self.config.clone());
                 self.raise_fence(now)?;
@@ -368,7 +383,7 @@ impl KernelThread {
     /// namespace, and for IPv4 holds its one routing lock meanwhile. With hundreds of daemons on a machine that
     /// is most of a route's cost, so a daemon with a backlog stops listening, and looks now and then instead.
     fn follow_host(&mut self, now: Time, noticed: bool) -> std::io::Result<()> {
-        let (mut host_changed, was_deaf) = (false, self.notices.is_none());
+        let (mut host_changed, mut disturbed, was_deaf) = (false, false, self.notices.is_none());
         let complete = match &mut self.notices {
             Some(notices) if noticed => notices.notices(|notice| {
                 self.subnets.notice(&notice);
@@ -376,10 +391,8 @@ impl KernelThread {
                 if matches!(notice, Message::NewRule(_) | Message::DelRule(_)) {
                     self.rules.invalidate();
                 }
-                // The device loses its IPv4 routes in silence, however soon it is up again.
-                let is_down = matches!(&notice, Message::NewLink(link)
-                    if link.header.index == self.device && !link.header.flags.contains(LinkFlags::Up));
-                if is_down || self.routes.is_removed_by(&notice) || self.fence.is_removed_by(&notice) {
+                disturbed |= device::is_disturbed_by(&notice, self.device);
+                if self.routes.is_removed_by(&notice) || self.fence.is_removed_by(&notice) {
                     self.next_audit = self.next_audit.min(now + MEND_AFTER);
                 }
                 // One that was put back may have gone again already.
@@ -394,6 +407,10 @@ impl KernelThread {
         };
         if noticed && !complete {
             self.next_audit = self.next_audit.min(now + LOOK_EVERY);
+        }
+        if disturbed {
+            self.next_audit = self.next_audit.min(now + MEND_AFTER);
+            self.device_check = Some(now + MEND_AFTER);
         }
         if was_deaf && self.notices.is_some() {
             self.next_audit = now;
@@ -448,6 +465,7 @@ impl KernelThread {
         }
         self.unaddressable = unaddressable;
 
+        self.restore_name();
         // Taking the device down costs it its routes and IPv6 addresses, and its MTU sizes our buffers.
         let device = interfaces.values().find(|found| found.index == self.device);
         let bare = !self.config.addresses.iter().all(|it| self.interfaces.has(self.device, it.addr()));

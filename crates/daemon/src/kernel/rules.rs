@@ -7,6 +7,7 @@
 //!
 //! The rest stand just before that rule. What another daemon's routes send through this host on a peer's interface
 //! must go on by those routes, since the overlay would drop it for a source that this node does not speak for.
+//! And the tunnels' own datagrams jump over it while it leads to an exit, as they must reach callers that no hole is for.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -47,6 +48,8 @@ struct Rule {
     outbound: bool,
     /// For all but the tunnels' datagrams.
     unmarked: bool,
+    /// For the tunnels' datagrams alone, which go on at the rule with this priority.
+    jump: Option<u32>,
     /// The table's default routes do not count.
     specific: bool,
 }
@@ -122,7 +125,11 @@ impl Rules {
             if config.table != MAIN_TABLE {
                 state.follow(family, config.table, &found);
             }
-            let wanted = [passages(config, &found), state.wanted(family, config, fenced, exit)].concat();
+            let wanted = {
+                let jump = jump(config, &found).filter(|_| exit.serves(family));
+                let early = jump.into_iter().chain(passages(config, &found));
+                early.chain(state.wanted(family, config, fenced, exit)).collect::<Vec<_>>()
+            };
             let theirs = found.iter().filter(|it| !it.ours).map(|it| &it.rule);
             state.by_source = theirs.chain(&wanted).any(|rule| rule.from.is_some());
             let ours: Vec<_> = found.iter().filter(|it| it.ours).map(|it| &it.rule).collect();
@@ -154,7 +161,8 @@ impl Rules {
 impl Family {
     fn follow(&mut self, family: AddressFamily, table: u32, found: &[Found]) {
         let looking = || found.iter().filter(|it| it.rule.table == table);
-        let plain = looking().filter(|it| it.priority <= PRIORITY && !it.selective).map(|it| it.rule.to);
+        let plain =
+            looking().filter(|it| it.priority <= PRIORITY && (!it.selective || it.ours)).map(|it| it.rule.to);
         self.stand_ins.extend(plain.take(MAX_STAND_INS - self.stand_ins.len()));
         let consulted = looking().any(|it| !it.ours);
         if !consulted && self.consulted == Some(true) {
@@ -186,7 +194,11 @@ impl Family {
         }
         if !self.stand_ins.is_empty() {
             let stand_in = Rule { table: config.table, specific: !exit.serves(family), ..Rule::default() };
-            rules.extend(self.stand_ins.iter().map(|&to| Rule { to, ..stand_in.clone() }));
+            rules.extend(self.stand_ins.iter().map(|&to| Rule {
+                to,
+                unmarked: exit.serves(family) && to.is_none(),
+                ..stand_in.clone()
+            }));
         }
         if has_exit {
             let answers = || {
@@ -207,12 +219,26 @@ impl Family {
     }
 }
 
+/// The priority just before the operator's first plain rule for `table`, and the rules from that one on.
+fn around_table<'a>(config: &Config, found: &'a [Found]) -> Option<(u32, &'a [Found])> {
+    let is_it =
+        |it: &Found| !it.ours && !it.selective && it.rule.table == config.table && it.priority <= PRIORITY;
+    let first = found.iter().position(is_it).filter(|_| config.table != MAIN_TABLE)?;
+    Some((found[first].priority.checked_sub(1)?, &found[first..]))
+}
+
+/// The rule that takes the tunnels' datagrams past `table`, to whatever rule comes next.
+fn jump(config: &Config, found: &[Found]) -> Option<Rule> {
+    let (early, behind) = around_table(config, found)?;
+    let next =
+        behind.iter().find(|it| !it.ours && it.rule.table != config.table && it.priority > early + 1)?;
+    Some(Rule { early: Some(early), jump: Some(next.priority), ..Rule::default() })
+}
+
 /// The rules that let what arrives on a peer's interface try the host's other tables before `table`.
 fn passages(config: &Config, found: &[Found]) -> Vec<Rule> {
-    let plain = found.iter().filter(|it| !it.ours && !it.selective && it.rule.table != 0);
-    let mut behind = plain.skip_while(|it| it.rule.table != config.table);
-    let first = behind.next().filter(|it| config.table != MAIN_TABLE && it.priority <= PRIORITY);
-    let Some(early) = first.and_then(|it| it.priority.checked_sub(1)) else { return Vec::new() };
+    let Some((early, behind)) = around_table(config, found) else { return Vec::new() };
+    let behind = behind.iter().filter(|it| !it.ours && !it.selective && it.rule.table != 0);
     let mut lookups = Vec::new();
     for Found { rule, .. } in behind.filter(|it| it.rule.table != config.table && it.priority <= PRIORITY + 1)
     {
@@ -253,7 +279,8 @@ fn dump(netlink: &mut Netlink, family: AddressFamily) -> io::Result<Vec<Found>> 
 
 fn read(message: &RuleMessage) -> Found {
     let header = &message.header;
-    let selective = header.tos != 0 || header.flags.contains(RuleFlags::Invert);
+    let is_inverted = header.flags.contains(RuleFlags::Invert);
+    let selective = header.tos != 0 || is_inverted;
     let mut found = Found { selective, ..Found::default() };
     for attribute in &message.attributes {
         match *attribute {
@@ -268,19 +295,25 @@ fn read(message: &RuleMessage) -> Found {
             RuleAttribute::Source(address) => (found.rule.from, found.selective) = (Some(address), true),
             RuleAttribute::SourcePortRange(_) => (found.rule.accepted, found.selective) = (true, true),
             RuleAttribute::DestinationPortRange(_) => (found.rule.outbound, found.selective) = (true, true),
-            RuleAttribute::FwMark(mark) => (found.rule.unmarked, found.selective) = (mark == MARK, true),
+            RuleAttribute::FwMark(mark) => {
+                (found.rule.unmarked, found.selective) = (mark == MARK && is_inverted, true)
+            }
+            RuleAttribute::Goto(priority) => found.rule.jump = Some(priority),
             _ => found.selective = true,
         }
     }
     found.single_source = found.rule.from.is_some_and(|it| IpNet::from(it).prefix_len() == header.src_len);
     found.rule.early = Some(found.priority).filter(|&it| it != PRIORITY);
-    found.ours &= found.rule.early.is_none() || found.rule.from_device.is_some() && found.rule.specific;
+    found.ours &= found.rule.early.is_none()
+        || found.rule.jump.is_some()
+        || found.rule.from_device.is_some() && found.rule.specific;
     found
 }
 
 fn write(family: AddressFamily, rule: &Rule) -> RuleMessage {
     let mut message = RuleMessage::default();
-    (message.header.family, message.header.action) = (family, RuleAction::ToTable);
+    message.header.family = family;
+    message.header.action = if rule.jump.is_some() { RuleAction::Goto } else { RuleAction::ToTable };
     message.header.dst_len = rule.to.map_or(0, |to| to.prefix_len());
     message.header.src_len = rule.from.map_or(0, |from| IpNet::from(from).prefix_len());
     message.header.flags.set(RuleFlags::Invert, rule.unmarked);
@@ -288,14 +321,14 @@ fn write(family: AddressFamily, rule: &Rule) -> RuleMessage {
     let attributes = [
         Some(RuleAttribute::Priority(rule.early.unwrap_or(PRIORITY))),
         Some(RuleAttribute::Protocol(PROTOCOL.into())),
-        Some(RuleAttribute::Table(rule.table)),
+        Some(rule.jump.map_or(RuleAttribute::Table(rule.table), RuleAttribute::Goto)),
         rule.from_device.clone().map(RuleAttribute::IifName),
         rule.from.map(RuleAttribute::Source),
         rule.accepted.then_some(RuleAttribute::IpProtocol(IpProtocol::Tcp)),
         rule.accepted.then_some(RuleAttribute::SourcePortRange(RulePortRange::new(1, u16::MAX - 1))),
         rule.outbound.then_some(RuleAttribute::DestinationPortRange(RulePortRange::new(1, u16::MAX - 1))),
         rule.outbound.then_some(RuleAttribute::FwMask(u32::MAX)),
-        rule.unmarked.then_some(RuleAttribute::FwMark(MARK)),
+        (rule.unmarked || rule.jump.is_some()).then_some(RuleAttribute::FwMark(MARK)),
         rule.to.map(|to| RuleAttribute::Destination(to.addr())),
         rule.specific.then_some(RuleAttribute::SuppressPrefixLen(default)),
     ];

@@ -6,10 +6,12 @@ use std::{fs, io};
 /// routes by then, so that the guards behind them apply.
 const TIED_TO_CARRIER: &str = "ignore_routes_with_linkdown";
 
-/// Each with its IP version and its value. The others keep any node from changing the host's routes by what it sends.
-const SETTINGS: [(&str, &str, &str); 5] = [
+/// Each with its IP version and its value. The third lets an address go without the others in its network. The rest keep
+/// any node from changing the host's routes by what it sends.
+const SETTINGS: [(&str, &str, &str); 6] = [
     ("ipv4", TIED_TO_CARRIER, "1"),
     ("ipv6", TIED_TO_CARRIER, "1"),
+    ("ipv4", "promote_secondaries", "1"),
     ("ipv4", "accept_redirects", "0"),
     ("ipv6", "accept_redirects", "0"),
     ("ipv6", "accept_ra", "0"),

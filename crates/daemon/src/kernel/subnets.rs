@@ -94,8 +94,9 @@ pub struct Subnets {
     scope: Scope,
     mirror: Mirror,
     ways: Ways,
-    /// What is announced from the table, and the interface that leads there.
-    listed: BTreeMap<IpNet, Option<u32>>,
+    /// What is announced from the table, with the interface that leads there, and whether its going would be the
+    /// operator's word. A routing daemon takes a route away when it loses its way, and a health check takes the host's address.
+    listed: BTreeMap<IpNet, (Option<u32>, bool)>,
     /// What has left the table without the operator's word, and when.
     lapsed: BTreeMap<IpNet, Time>,
     /// The parts of suspended networks for which the kernel still uses a route that has no carrier.
@@ -241,7 +242,12 @@ impl Subnets {
     fn review_announce(&mut self, routes: &[(Route, bool)], interfaces: &Interfaces) {
         let all = self.scope.announce.iter().chain(&self.scope.exits);
         let mut networks: BTreeMap<_, _> = all.map(|&network| (network, Found::default())).collect();
-        for network in interfaces.dead_networks().flat_map(|it| self.scope.overlapping(it)) {
+        // An address without a network around it says only where that address is.
+        let tells = |dead: IpNet| {
+            move |network: &IpNet| dead.prefix_len() < dead.max_prefix_len() || *network == dead
+        };
+        for network in interfaces.dead_networks().flat_map(|it| self.scope.overlapping(it).filter(tells(it)))
+        {
             networks.entry(network).or_default().on_dead_interface = true;
         }
         for route in routes {
@@ -275,10 +281,12 @@ impl Subnets {
         let Some(table) = config.announce_table else { return self.lapsed.clear() };
         let configured: BTreeSet<_> = config.record().prefixes.into_iter().collect();
         let room = MAX_PREFIXES - configured.len();
+        let own: BTreeSet<IpNet> = interfaces.addresses_outside(0).map(|it| it.0.into()).collect();
         let mut overfull = false;
         for (route, _) in routes.iter().filter(|(route, alive)| self.scope.lists(route) && *alive) {
             if !configured.contains(&route.prefix) {
-                self.listed.insert(route.prefix, route.interface);
+                let is_own = own.contains(&route.prefix) || before.get(&route.prefix).is_some_and(|it| !it.1);
+                self.listed.insert(route.prefix, (route.interface, route.is_static() && !is_own));
                 overfull |= self.listed.len() > room && self.listed.pop_last().is_some();
             }
         }
@@ -297,9 +305,11 @@ impl Subnets {
             tracing::info!("announce_table {table}: announcing {new} more, withdrawing {}", gone.len());
         }
         let went_with = |index| !interfaces.is_running(index) || self.stripped.contains(&index);
-        let with_interface = gone.into_iter().filter(|it| it.1.is_some_and(went_with)).map(|it| *it.0);
+        let lost =
+            gone.into_iter().filter(|(_, (index, by_operator))| !by_operator || index.is_some_and(went_with));
         let dead = routes.iter().filter(|(route, alive)| self.scope.lists(route) && !alive);
-        self.lapsed.extend(with_interface.chain(dead.map(|it| it.0.prefix)).map(|prefix| (prefix, now)));
+        self.lapsed
+            .extend(lost.map(|it| *it.0).chain(dead.map(|it| it.0.prefix)).map(|prefix| (prefix, now)));
         self.lapsed.retain(|prefix, since| {
             let is_announced = self.listed.contains_key(prefix) || configured.contains(prefix);
             !is_announced && !is_default(*prefix) && now - *since < LAPSE

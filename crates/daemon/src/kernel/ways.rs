@@ -53,12 +53,8 @@ impl Ways {
                 wayless.extend(Some(network).filter(|&it| !is_default(it)));
                 continue;
             };
-            let is_upstream = |route: &Route| {
-                route.gateway.is_some()
-                    && defaults
-                        .iter()
-                        .any(|it| (it.interface, it.gateway) == (route.interface, route.gateway))
-            };
+            let is_upstream =
+                |route: &Route| !route.is_connected() && defaults.iter().any(|it| it.hop() == route.hop());
             let counts = |route: &&Route| {
                 is_default(network)
                     || !is_wider(route, network)
@@ -80,17 +76,16 @@ impl Ways {
         let routes = || found.routes.iter().map(|it| &it.0);
         let wider = routes().filter(|route| is_wider(route, network));
         let widest = wider.clone().map(|route| route.prefix.prefix_len()).min();
-        let routers: BTreeSet<_> =
-            wider.filter(|it| Some(it.prefix.prefix_len()) == widest).filter_map(|it| it.gateway).collect();
+        let widest = wider.filter(|it| Some(it.prefix.prefix_len()) == widest && !it.is_connected());
+        let hops: BTreeSet<_> = widest.map(Route::hop).collect();
         // A route to one address, such as a container's, says nothing of where the rest of the network lies.
         let is_passing =
             |it: &Route| it.prefix != network && it.prefix.prefix_len() == it.prefix.max_prefix_len();
-        let rank = |route: &Route| match route.gateway.is_some_and(|it| routers.contains(&it))
-            || is_passing(route)
-        {
-            true => Way::Upstream,
-            false => Way::Direct,
-        };
+        let rank =
+            |route: &Route| match hops.contains(&route.hop()) && !route.is_connected() || is_passing(route) {
+                true => Way::Upstream,
+                false => Way::Direct,
+            };
         let ways = routes().map(rank).chain(found.on_dead_interface.then_some(Way::Direct));
         if let Some(best) = ways.chain(self.best.get(&network).copied()).max() {
             self.best.insert(network, best);

@@ -115,3 +115,19 @@ fn a_lan_that_only_a_route_tells_of_is_the_hosts_own() {
     world.until("the routes are followed", || ways() == ["default", "default", "overlay"]);
     world.ping(1, 2);
 }
+
+#[test]
+fn the_tunnels_pass_an_exit_in_the_operators_table_to_any_address_and_by_the_operators_other_rules() {
+    let _together = together();
+    let world = network("table = 78", "30.0.3.9");
+    world.raise_lan(1);
+    world.run(1, "ip route add default via 10.60.1.2 table 101 && ip rule add from 10.60.1.1 lookup 101");
+    for action in ["add", "delete"] {
+        world.run(1, &format!("ip rule {action} lookup 78 && ip -6 rule {action} lookup 78"));
+        world.until("the rules are seen", || world.neap(1, "status").contains("rule") != (action == "add"));
+        world.browses_by_the_exit();
+        let ways = || SERVERS.map(|it| world.way(1, &format!("{it} mark 78")));
+        world.until("a caller there would be answered", || ways() == ["default"; 2]);
+        assert!(world.run(1, "ip route get 20.0.0.1 from 10.60.1.1 mark 78").contains("dev lan"));
+    }
+}

@@ -254,3 +254,74 @@ fn a_relay_that_has_moved_from_another_daemon_still_carries_that_daemons_traffic
         !world.run(2, "ip rule; ip -6 rule").contains("iif")
     });
 }
+
+#[test]
+fn a_wider_route_by_the_uplink_is_no_way_whatever_form_its_next_hop_has() {
+    let _together = together();
+    for hop in ["via inet6 2001:db8::2 dev uplink", "dev uplink"] {
+        let world = gateways(2, "announce = ['10.70.0.0/24']\nannounce_table = 100");
+        world.run(2, &format!("ip route replace default {hop} && ip route add 10.0.0.0/8 {hop}"));
+        world.run(2, "ip route add 10.70.0.0/24 via 10.60.1.2");
+        world.until_reviewed();
+        world.run(2, "ip link set lan down");
+        world.until(&format!("it is withdrawn beside {hop}"), || !world.announces(2, "10.70.0.0/24"));
+    }
+}
+
+#[test]
+fn what_a_health_check_or_a_routing_daemon_takes_out_of_the_table_stays_guarded() {
+    let _together = together();
+    let world = gateways(2, "announce_table = 100");
+    let prefixes = ["10.53.0.1", "10.71.0.0/24"];
+    world.run(2, "ip address add 10.53.0.1/32 dev lo && ip route add 10.53.0.1 dev lo table 100");
+    world.run(2, "ip route add 10.71.0.0/24 via 10.60.1.2 proto bird table 100");
+    world.until("they are routed", || prefixes.iter().all(|it| world.routes_to(1, it)));
+    world.run(2, "ip route flush table 100");
+    world.until("they are withdrawn", || !prefixes.iter().any(|it| world.routes_to(1, it)));
+    assert_eq!(["10.53.0.1", "10.71.0.1"].map(|it| world.way(1, it)), ["refused"; 2]);
+}
+
+#[test]
+fn the_device_gets_its_name_its_local_routes_and_its_ipv6_address_back() {
+    let _together = together();
+    let world = World::pair("", "");
+    for change in [
+        "ip link set neap0 name other || ip link set neap0 down name other",
+        "ip route flush dev neap0 table all",
+        "ip link set neap0 addrgenmode none; sysctl -qw net.ipv6.conf.neap0.disable_ipv6=1",
+    ] {
+        world.run(1, change);
+        if change.contains("disable") {
+            world.until("it has tried", || world.read(1, "log").contains("is that IP version disabled?"));
+            world.run(1, "sysctl -qw net.ipv6.conf.neap0.disable_ipv6=0");
+        }
+        let check = "ip link show neap0 && ping -c1 -W1 10.9.0.2 && ping -c1 -W1 fd00:9::2";
+        world.until(change, || world.attempt(1, check).is_ok());
+    }
+}
+
+#[test]
+fn a_reload_that_removes_one_address_leaves_the_other_in_its_network_alone() {
+    let _together = together();
+    let world = World::prepared(2, &[(1, 2)], |world| {
+        world.run(
+            1,
+            "sysctl -qw net.ipv4.conf.all.promote_secondaries=0 net.ipv4.conf.default.promote_secondaries=0",
+        );
+        let config = world.read(1, "toml").replace("'10.9.0.1'", "'10.9.0.1/16', '10.9.0.101/16'");
+        std::fs::write(world.path(1, "toml"), config).unwrap();
+    });
+    let _watch = world.spawn(1, &format!("exec ip -4 monitor address >{:?}", world.path(1, "addresses")));
+    let mark = |address: &str| {
+        world.until("it watches", || {
+            world.run(1, &format!("ip address add {address} dev lo && ip address delete {address} dev lo"));
+            world.read(1, "addresses").contains(address)
+        });
+    };
+    mark("10.98.0.1/32");
+    world.reload(1, &world.read(1, "toml").replace("'10.9.0.1/16', ", "")).unwrap();
+    mark("10.99.0.1/32");
+    let notices = world.read(1, "addresses");
+    let deleted = |address| notices.lines().any(|it| it.starts_with("Deleted") && it.contains(address));
+    assert!(deleted("10.9.0.1/16") && !deleted("10.9.0.101/16"), "{notices}");
+}
