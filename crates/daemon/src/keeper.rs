@@ -12,7 +12,9 @@ use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::linux::net::SocketAddrExt;
 use std::os::unix::net::{SocketAddr, UnixListener, UnixStream};
 use std::os::unix::process::CommandExt;
-use std::process::{Command, Stdio};
+use std::process::{Child, Command, Stdio};
+use std::sync::Arc;
+use std::thread;
 use std::time::Duration;
 
 use neap_core::Span;
@@ -21,10 +23,11 @@ use nix::mount::{MntFlags, MsFlags, mount, umount2};
 use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sched::{CloneFlags, unshare};
 use nix::sys::memfd::{MFdFlags, memfd_create};
-use nix::sys::signal::SigSet;
+use nix::sys::signal::{SigSet, Signal};
 use nix::sys::socket::{getsockopt, sockopt};
 use nix::unistd::{Uid, chdir};
 
+use crate::stop;
 use crate::sys::{self, descriptors};
 
 /// A daemon that is started again within 3 s has come as far as asking by then.
@@ -33,6 +36,8 @@ const KEEP_FOR: Span = Span::millis(3500);
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
 /// The keeper's abstract socket. Each network namespace has such names of its own, and room for one daemon.
 const NAME: &str = "neap/keeper";
+/// The pause before a keeper is replaced, so that one that cannot run keeps no core busy.
+const RESTART_AFTER: Duration = Duration::from_millis(200);
 /// Ample for emptying the device's queue, though programs go on filling it.
 const DISCARD_FOR: Span = Span::millis(20);
 
@@ -87,8 +92,32 @@ pub fn take_over() -> Option<(OwnedFd, Option<Inheritance>)> {
     is_trusted(&keeper).then(|| (device, Inheritance::read(notes).ok()))
 }
 
-/// Starts a keeper. It takes the daemon to be gone when what this returns is closed.
-pub fn start(device: BorrowedFd<'_>, notes: &Notes) -> io::Result<UnixStream> {
+/// Starts a keeper, and a thread that starts another whenever there is none.
+pub fn maintain(device: OwnedFd, notes: Arc<Notes>) -> io::Result<()> {
+    let mut keeper = start(device.as_fd(), &notes).inspect_err(|error| {
+        tracing::warn!("a restart will give programs errors for a moment: cannot start the keeper: {error}");
+    });
+    let watch = move || {
+        loop {
+            if let Ok((_lifeline, mut process)) = keeper
+                && let Ok(status) = process.wait()
+                && !stop::has_begun()
+            {
+                tracing::warn!("the keeper has ended ({status}); starting another");
+            }
+            thread::sleep(RESTART_AFTER);
+            // A service manager that ends all of the daemon's processes must not have to wait for a new one.
+            if stop::has_begun() {
+                return;
+            }
+            keeper = start(device.as_fd(), &notes);
+        }
+    };
+    thread::Builder::new().name("keeper".into()).spawn(watch).map(drop)
+}
+
+/// The keeper takes the daemon to be gone when the stream is closed.
+fn start(device: BorrowedFd<'_>, notes: &Notes) -> io::Result<(UnixStream, Child)> {
     let (listener, (ours, theirs)) =
         (UnixListener::bind_addr(&SocketAddr::from_abstract_name(NAME)?)?, UnixStream::pair()?);
     for file in [device, listener.as_fd(), notes.bequest.as_fd(), notes.connections.as_fd()] {
@@ -96,8 +125,7 @@ pub fn start(device: BorrowedFd<'_>, notes: &Notes) -> io::Result<UnixStream> {
     }
     let mut command = Command::new("/proc/self/exe");
     command.arg0("neap").arg("keep").process_group(0);
-    command.stdin(OwnedFd::from(theirs)).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?;
-    Ok(ours)
+    Ok((ours, command.stdin(OwnedFd::from(theirs)).stdout(Stdio::null()).stderr(Stdio::null()).spawn()?))
 }
 
 /// Keeps the keeper from holding file systems busy, as it would in a mount namespace that was made for the daemon.
@@ -111,8 +139,9 @@ fn leave_file_systems() -> nix::Result<()> {
 
 /// The keeper's whole life.
 pub fn keep() -> anyhow::Result<()> {
-    // A service manager that ends all of the daemon's processes must not have to wait for this one.
-    SigSet::empty().thread_set_mask()?;
+    // A service manager that ends all of the daemon's processes must not have to wait for this one. But SIGHUP is
+    // often sent to all of them, and only means a reload.
+    SigSet::from(Signal::SIGHUP).thread_set_mask()?;
     let _ = leave_file_systems();
     let mut daemon = io::stdin();
     let mut device = File::from(descriptors::receive(daemon.as_fd())?);

@@ -57,9 +57,7 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     let node = Node::new(config.clone(), socket, inbox.clone(), kernel, change_log, handover)?;
     device.persist().with_context(|| format!("cannot make {} persistent", config.device))?;
     // A daemon that cannot start must not keep the guards from applying, so this comes after all that can fail.
-    let _keeper = keeper::start(device.as_fd(), &notes).inspect_err(|error| {
-        tracing::warn!("a restart will give programs errors for a moment: cannot start the keeper: {error}");
-    });
+    keeper::maintain(device.as_fd().try_clone_to_owned()?, notes)?;
     let daemon =
         Daemon { inbox: inbox.clone(), kernel: kernel_thread.shared.clone(), history: node.history.clone() };
     let (plane, traffic) = (node.plane.clone(), node.plane.traffic.clone());

@@ -2,6 +2,8 @@
 //! pipe that never answers.
 
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use std::{io, process, thread};
 
@@ -14,12 +16,20 @@ pub const FILE_PATIENCE: Duration = Duration::from_secs(2);
 /// The process ends this long after the signal, whatever it is waiting for. The service's unit allows 10 s.
 const STOP_WITHIN: Duration = Duration::from_secs(8);
 
+static HAS_BEGUN: AtomicBool = AtomicBool::new(false);
+
+/// Whether one of the signals has come.
+pub fn has_begun() -> bool {
+    HAS_BEGUN.load(Relaxed)
+}
+
 /// Call it before any other thread starts, so that none of them takes these signals.
 pub fn on_signal(inbox: Arc<Inbox>) -> io::Result<()> {
     let signals = SigSet::from_iter([Signal::SIGTERM, Signal::SIGINT]);
     signals.thread_block()?;
     let stop = move || {
         signals.wait().expect("the signals are valid");
+        HAS_BEGUN.store(true, Relaxed);
         inbox.command(Command::Leave);
         thread::sleep(STOP_WITHIN - Duration::from_secs(1));
         tracing::error!("stopping is held up, as by a disk that hangs; exiting in a second regardless");
