@@ -8,6 +8,7 @@ mod peers;
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv6Addr, SocketAddrV6};
 use std::path::Path;
+use std::time::{Duration, Instant};
 
 use anyhow::Context;
 use ipnet::IpNet;
@@ -19,6 +20,8 @@ use serde::{Deserialize, Serialize};
 use self::file::StateFile;
 pub use self::peers::KnownPeer;
 
+/// A write that takes longer would use up too much of the time for which packets wait for a restart.
+const SLOW_WRITE: Duration = Duration::from_millis(50);
 /// So many always fit the file, beside all the prefixes that a node may learn.
 pub const MAX_GUARDS: usize = 200_000;
 
@@ -91,9 +94,19 @@ pub struct Store {
     disk: Option<Mutex<Disk>>,
     /// Whether the daemon started with a directory for its state.
     pub is_kept: bool,
-    /// Whether [`Self::keep_saving`] has work to do.
-    unsaved: Mutex<bool>,
+    saving: Mutex<Saving>,
     wake: Condvar,
+}
+
+/// The work of [`Store::keep_saving`].
+#[derive(Default)]
+struct Saving {
+    is_due: bool,
+    is_busy: bool,
+    /// The last write took long.
+    is_slow: bool,
+    /// The daemon is about to exit, and packets wait until it has.
+    is_closed: bool,
 }
 
 struct Disk {
@@ -110,7 +123,7 @@ impl Store {
             latest: latest.unwrap_or_default().into(),
             disk,
             is_kept,
-            unsaved: false.into(),
+            saving: Mutex::default(),
             wake: Condvar::new(),
         }
     }
@@ -121,19 +134,31 @@ impl Store {
 
     /// Has the file brought up to date, without waiting for the disk.
     pub fn save(&self) {
-        *self.unsaved.lock() = true;
+        self.saving.lock().is_due = true;
         self.wake.notify_one();
     }
 
     /// The work of a thread of its own, so that a slow disk holds up no route.
     pub fn keep_saving(&self) -> ! {
         loop {
-            let mut unsaved = self.unsaved.lock();
-            self.wake.wait_while(&mut unsaved, |unsaved| !std::mem::take(unsaved));
-            drop(unsaved);
+            let mut saving = self.saving.lock();
+            saving.is_busy = false;
+            self.wake.wait_while(&mut saving, |saving| !std::mem::take(&mut saving.is_due));
+            saving.is_busy = true;
+            drop(saving);
             // A failure has been logged.
             let _ = self.flush();
         }
+    }
+
+    /// Whether all that was asked for by [`Self::save`] has been tried.
+    pub fn is_idle(&self) -> bool {
+        matches!(*self.saving.lock(), Saving { is_due: false, is_busy: false, .. })
+    }
+
+    /// From now on a slow disk is given only drains to write, since the process cannot end in the middle of a write.
+    pub fn close(&self) {
+        self.saving.lock().is_closed = true;
     }
 
     /// Fails if the next run would not have the drains that this one has.
@@ -145,17 +170,25 @@ impl Store {
         };
         let written =
             self.disk.as_ref().map_or(Some(<_>::default()), |disk| disk.lock().file.written().map(drains));
-        if Some(self.with(|state| drains(state))) == written { Ok(()) } else { self.flush() }
+        if Some(self.with(|state| drains(state))) == written { Ok(()) } else { self.write() }
     }
 
-    /// Brings the file up to date, so it may wait for the disk. The first of a run of failures is logged.
+    /// Brings the file up to date, so it may wait for the disk.
     pub fn flush(&self) -> anyhow::Result<()> {
+        let is_skipped = matches!(*self.saving.lock(), Saving { is_closed: true, is_slow: true, .. });
+        if is_skipped { Ok(()) } else { self.write() }
+    }
+
+    /// The first of a run of failures is logged.
+    fn write(&self) -> anyhow::Result<()> {
         let mut disk = self.disk.as_ref().context("the configuration has no state_dir")?.lock();
         let written = disk.file.written();
         let Some(state) = self.with(|state| (Some(&*state) != written).then(|| state.clone())) else {
             return Ok(());
         };
+        let began = Instant::now();
         let result = disk.file.write(state).with_context(|| format!("state_dir {}", disk.file.dir.display()));
+        self.saving.lock().is_slow = began.elapsed() > SLOW_WRITE;
         if let (false, Err(error)) = (std::mem::replace(&mut disk.failing, result.is_err()), &result) {
             tracing::warn!("drains and learned capacities will not outlast a restart: {error:#}");
         }

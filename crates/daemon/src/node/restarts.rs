@@ -28,6 +28,8 @@ const ANSWER_SLACK: Span = Span::millis(150);
 const ASK_EVERY: Span = Span::millis(50);
 /// Lets the host's last packets get ahead of the goodbye, also where they queue behind a pace.
 const HEAD_START: Duration = Duration::from_millis(5);
+/// With the 2.5 s that moving transit may take, this leaves time to exit in order.
+const DISK_PATIENCE: Span = Span::secs(4);
 /// By then the nodes nearby have heard a goodbye too, and have retracted their routes.
 const NEWS_SPREADS: Span = Span::millis(100);
 
@@ -43,6 +45,8 @@ pub struct Restarts {
     absences: BTreeMap<LinkId, Absence>,
     /// Those of them that are owed an answer.
     asking: BTreeSet<LinkId>,
+    /// Until when this node's stop waits for its disk, once it does.
+    saving_until: Option<Time>,
     farewell: Option<Farewell>,
     returns: Returns,
     /// Until when this node's packets do not take a last resort, as a better neighbour may have yet to answer.
@@ -262,10 +266,26 @@ impl Node {
         }
     }
 
+    /// Has the state written before the neighbours pause, so that no packet waits for the disk. Says whether that is over.
+    fn has_saved(&mut self, now: Time) -> bool {
+        let Some(until) = self.restarts.saving_until else {
+            self.restarts.saving_until = Some(now + DISK_PATIENCE);
+            self.remember(now);
+            self.remember_anycast(true);
+            self.kernel.save();
+            return false;
+        };
+        let is_over = self.restarts.farewell.is_some() || self.kernel.store.is_idle() || now >= until;
+        if is_over {
+            self.kernel.store.close();
+        }
+        is_over
+    }
+
     /// Once transit has moved away, has the neighbours pause, and then says goodbye. Whatever a neighbour sent before
     /// its answer has arrived by then.
     pub(super) fn see_off(&mut self, now: Time) {
-        if !self.router.awaits_goodbye() {
+        if !self.router.awaits_goodbye() || !self.has_saved(now) {
             return;
         }
         let is_open = |link: &LinkId| self.router.table().open_port(*link).is_some();

@@ -1,6 +1,7 @@
 //! What programs notice of a daemon's restart.
 
 use std::collections::BTreeSet;
+use std::fs;
 use std::net::UdpSocket;
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
@@ -9,7 +10,8 @@ use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
 use neap::control::PeerState;
-use nix::sys::signal::Signal;
+use nix::sys::signal::{Signal, kill};
+use nix::unistd::Pid;
 
 use crate::delay::enlarge;
 use crate::{SQUARE, World, alone, exits};
@@ -136,7 +138,7 @@ fn a_daemon_that_is_killed_and_soon_back_gives_no_program_an_error() {
     let _alone = alone();
     let mut world = World::prepared(2, &[(1, 2)], |world| {
         let config = world.read(1, "toml").replace("0.1'", "0.1/16'").replace("::1'", "::1/64'");
-        std::fs::write(world.path(1, "toml"), config).unwrap();
+        fs::write(world.path(1, "toml"), config).unwrap();
     });
     let streams = streams(&world, 1, 2);
     let killed = Instant::now();
@@ -188,4 +190,45 @@ fn a_restart_loses_nothing_from_a_neighbour_whose_own_tunnel_is_the_slower_way()
         world.until("the tunnel is back", || shortcut(&world).state == PeerState::Up);
         streams.iter().for_each(|stream| assert_eq!(stream.lost(&world), [0; 0], "{}", stream.name));
     }
+}
+
+/// The daemon's children that have not ended.
+fn keepers(world: &World, node: usize) -> Vec<Pid> {
+    let parent = format!("PPid:\t{}\n", world.thread(node, "neap"));
+    let keeper = |process: fs::DirEntry| {
+        let status = fs::read_to_string(process.path().join("status")).ok()?;
+        let pid = Pid::from_raw(process.file_name().to_str()?.parse().ok()?);
+        (status.contains(&parent) && !status.contains("zombie")).then_some(pid)
+    };
+    fs::read_dir("/proc").unwrap().flatten().filter_map(keeper).collect()
+}
+
+#[test]
+fn the_keeper_outlasts_sighup_and_is_replaced_if_it_is_killed() {
+    let _alone = alone();
+    let world = World::chain(2);
+    let first = keepers(&world, 1);
+    kill(first[0], Signal::SIGHUP).unwrap();
+    world.neap(1, "drain to2");
+    world.neap(1, "undrain to2");
+    assert_eq!(keepers(&world, 1), first);
+    kill(first[0], Signal::SIGKILL).unwrap();
+    world.until("there is a new keeper", || keepers(&world, 1).iter().any(|it| *it != first[0]));
+    assert!(world.read(1, "log").contains("the keeper has ended"));
+    restart_loses_nothing(world, 1, &[2]);
+}
+
+#[test]
+fn a_restart_loses_nothing_on_a_slow_disk() {
+    let _alone = alone();
+    let mut world = World::prepared(2, &[(1, 2)], |world| {
+        world.keep_state(1);
+        let strace =
+            "strace -D -f -qq --seccomp-bpf -o /dev/null -e trace=fsync -e inject=fsync:delay_enter=1s";
+        fs::write(world.path(1, "prelude"), format!("set -- {strace} \"$@\"")).unwrap();
+    });
+    // A node that sends nothing stops soon, and so before its disk has done.
+    let stream = Stream::start(&world, 2, 1, "10.9.0.1");
+    restart(&mut world, 1);
+    assert_eq!(stream.lost(&world), [0; 0]);
 }
