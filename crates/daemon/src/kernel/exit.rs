@@ -73,6 +73,13 @@ impl Exit {
         self.defaults.iter().any(|&default| family(default) == wanted)
     }
 
+    /// The host's addresses of each IP version that has an exit.
+    pub fn published(&self) -> Vec<IpAddr> {
+        let defaults = self.defaults.iter().filter(|&&it| is_default(it));
+        let has_exit = |address: &IpAddr| defaults.clone().any(|&it| family(it) == family((*address).into()));
+        self.addresses.iter().copied().filter(has_exit).collect()
+    }
+
     pub fn addresses(&self, wanted: AddressFamily) -> impl Iterator<Item = IpAddr> {
         self.addresses.iter().copied().filter(move |&address| family(address.into()) == wanted)
     }

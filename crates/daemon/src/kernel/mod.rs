@@ -12,6 +12,7 @@ mod mirror;
 mod neighbours;
 mod netlink;
 mod on_link;
+mod published;
 mod reload;
 mod route_message;
 mod routes;
@@ -45,6 +46,7 @@ pub use self::lookup::diversion;
 use self::neighbours::Neighbours;
 pub use self::netlink::Netlink;
 use self::on_link::OnLink;
+use self::published::Published;
 use self::routes::Routes;
 use self::rules::Rules;
 use self::subnets::Subnets;
@@ -99,6 +101,7 @@ pub struct KernelThread {
     rules: Rules,
     labels: Labels,
     on_link: OnLink,
+    published: Published,
     neighbours: Neighbours,
     /// Peers' interfaces that refused an address, and have been complained of.
     unaddressable: BTreeSet<u32>,
@@ -156,6 +159,7 @@ impl KernelThread {
             rules: Rules::default(),
             labels: Labels::default(),
             on_link,
+            published: Published::default(),
             neighbours: Neighbours::default(),
             file: file.to_owned(),
             unaddressable: BTreeSet::new(),
@@ -249,6 +253,7 @@ impl KernelThread {
                 self.sweep_routes(plane, now);
                 self.choose_sources(now, &self.config.clone());
                 self.raise_fence(now)?;
+                self.published.mend(&self.exit.published());
                 self.remember_guards();
                 self.route_neighbours(plane, false)?;
                 // Enabling IPv6 on an interface may bring no notice.
@@ -302,6 +307,7 @@ impl KernelThread {
         let exit = self.needed_exit(&endpoints);
         if exit != self.exit {
             self.exit = exit;
+            self.published.mend(&self.exit.published());
             self.raise_fence(now)?;
             self.mend_rules(now)?;
         }

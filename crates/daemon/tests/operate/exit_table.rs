@@ -5,7 +5,7 @@ use std::net::SocketAddr;
 use socket2::{Domain, Socket, Type};
 
 use crate::exits::{SERVERS, network};
-use crate::{World, together};
+use crate::{Process, World, together};
 
 /// The client's addresses outside the overlay, and inside it.
 const OUTSIDE: [&str; 2] = ["30.0.1.9", "2b00:1::9"];
@@ -130,4 +130,82 @@ fn the_tunnels_pass_an_exit_in_the_operators_table_to_any_address_and_by_the_ope
         world.until("a caller there would be answered", || ways() == ["default"; 2]);
         assert!(world.run(1, "ip route get 20.0.0.1 from 10.60.1.1 mark 78").contains("dev lan"));
     }
+}
+
+/// A client that publishes a port of a container. The exit node's host stands for a caller on the Internet.
+fn publishing() -> (World, [Process; 2]) {
+    let world = network("", "30.0.3.9");
+    // The container's namespace lasts as long as its server.
+    let pid = world.path(1, "container");
+    let server = "socat TCP6-LISTEN:80,fork SYSTEM:\"echo welcome\"";
+    let container = world.spawn(1, &format!("exec unshare --net sh -c 'echo $$ >{pid:?}; exec {server}'"));
+    world.until("the container runs", || world.read(1, "container").ends_with('\n'));
+    world.run(
+        1,
+        &format!(
+            "set -e; pid=$(cat {pid:?}); ip link add lan up type veth peer name eth0 netns $pid
+            ip address add 10.60.1.1/24 dev lan; ip address add fd60::1/64 dev lan nodad
+            nsenter -t $pid -n sh -ec 'ip link set eth0 up
+                ip address add 10.60.1.9/24 dev eth0; ip address add fd60::9/64 dev eth0 nodad
+                ip route add default via 10.60.1.1; ip route add default via fd60::1'"
+        ),
+    );
+    let own = world.serve(1, 22, "exec socat TCP6-LISTEN:22,fork SYSTEM:'echo welcome'");
+    (world, [container, own])
+}
+
+const PUBLISH: &str =
+    "nft 'flush ruleset; table inet docker { chain c { type nat hook prerouting priority -100;
+    iifname to2 tcp dport 80 dnat ip to 10.60.1.9; iifname to2 tcp dport 80 dnat ip6 to fd60::9; }; }'";
+
+fn answers(world: &World, address: &str) -> bool {
+    world.attempt(3, &format!("socat -u TCP:{address},connect-timeout=2 -")).is_ok_and(|it| it == "welcome\n")
+}
+
+#[test]
+fn a_published_port_answers_its_callers_also_after_the_firewall_is_reloaded() {
+    let _together = together();
+    let (world, _servers) = publishing();
+    world.run(1, "sysctl -qw net.ipv4.conf.all.rp_filter=2");
+    world.browses_by_the_exit();
+    for _ in 0..2 {
+        world.run(1, PUBLISH);
+        for address in ["30.0.1.9:80", "[2b00:1::9]:80"] {
+            world.until(address, || answers(&world, address));
+        }
+    }
+    world.reload(1, &world.read(1, "toml").replace("accept =", "# ")).unwrap();
+    assert!(!world.run(1, "nft list tables").contains("neap"));
+}
+
+#[test]
+#[should_panic(expected = "known issue: a strict reverse-path filter drops callers of a published port")]
+fn a_published_port_answers_behind_a_strict_reverse_path_filter() {
+    let _together = together();
+    let (world, _servers) = publishing();
+    world.browses_by_the_exit();
+    world.run(1, PUBLISH);
+    world.until("it answers over IPv6", || answers(&world, "[2b00:1::9]:80"));
+    world.until("the host's own port answers", || answers(&world, "30.0.1.9:22"));
+    assert!(
+        answers(&world, "30.0.1.9:80"),
+        "known issue: a strict reverse-path filter drops callers of a published port"
+    );
+}
+
+#[test]
+#[should_panic(
+    expected = "known issue: IPv6 passes a guard on a host without an IPv6 address in the overlay"
+)]
+fn a_client_without_an_ipv6_address_refuses_a_socket_that_binds_first() {
+    let _together = together();
+    let world = network("", "30.0.3.9");
+    world.reload(1, &world.read(1, "toml").replace(", 'fd00:9::1'", "")).unwrap();
+    world.until_refused(1, &SERVERS[1..]);
+    assert_eq!(world.connects(Type::STREAM, None, SERVERS[1]), "refused");
+    let way = world.connects(Type::STREAM, Some(("::", 0)), SERVERS[1]);
+    assert_eq!(
+        way, "refused",
+        "known issue: IPv6 passes a guard on a host without an IPv6 address in the overlay"
+    );
 }

@@ -1,0 +1,180 @@
+//! Keeps the ports that a host publishes by DNAT working while it uses an exit node.
+//!
+//! An answer from such a port is routed before its source is translated back, so the rule for the host's own address
+//! never sees it. Only connection tracking knows what it is. So an nftables table of ours gives it the tunnels' mark:
+//!
+//! ```text
+//! meta mark 0 ct status dnat ct direction reply ct original daddr ADDRESS meta mark set 78
+//! ```
+
+use std::net::IpAddr;
+use std::{fs, io};
+
+use netfilter_core::{
+    DefaultNla, NLM_F_ACK, NLM_F_APPEND, NLM_F_CREATE, NLM_F_REQUEST, NetlinkMessage, NetlinkPayload,
+};
+use netlink_packet_netfilter::nftables::{
+    Bitwise, ChainAttribute, ChainMessage, Cmp, DataAttribute, Expressions, Hook, HookNumber, Immediate,
+    InetHookNumber, Meta, MetaKey, NfTablesMessage, Operator, Register, RuleAttribute, RuleMessage,
+    TableAttribute, TableMessage,
+};
+use netlink_packet_netfilter::none::ControlMessage;
+use netlink_packet_netfilter::{
+    NetfilterHeader, NetfilterMessage, NetfilterMessageInner, NetfilterProtoFamily,
+};
+use netlink_sys::Socket;
+
+use crate::sys::udp::MARK;
+
+const TABLE: &str = "neap";
+const CHAIN: &str = "published";
+/// After the chains in which an operator sets marks, so that those win.
+const PRIORITY: i32 = libc::NF_IP_PRI_MANGLE + 10;
+/// The attributes of a `ct` expression, and the values that they take here. The library has no type for them.
+const CT_REGISTER: u16 = 1;
+const CT_KEY: u16 = 2;
+const CT_DIRECTION: u16 = 3;
+const ORIGINAL: u8 = 0;
+const REPLY: u8 = 1;
+const STATUS_DNAT: u32 = 1 << 5;
+
+#[derive(Default)]
+pub struct Published {
+    /// The addresses that the table was last written for.
+    written: Vec<IpAddr>,
+    failing: bool,
+}
+
+impl Published {
+    /// Makes the table right for these addresses of the host's, also if a firewall's reload has flushed it.
+    pub fn mend(&mut self, addresses: &[IpAddr]) {
+        // The table would turn connection tracking on. A host that has none has no DNAT either.
+        let is_tracking = || {
+            fs::read_to_string("/proc/sys/net/netfilter/nf_conntrack_count").is_ok_and(|it| it.trim() != "0")
+        };
+        if self.written.is_empty() && (addresses.is_empty() || !is_tracking()) {
+            return;
+        }
+        let outcome = self.write(addresses);
+        if let (false, Err(error)) = (std::mem::replace(&mut self.failing, outcome.is_err()), outcome) {
+            tracing::warn!(
+                "ports published by DNAT may not answer: cannot write nftables table {TABLE}: {error}"
+            );
+        }
+    }
+
+    fn write(&mut self, addresses: &[IpAddr]) -> io::Result<()> {
+        let table = || TableMessage { attributes: vec![TableAttribute::Name(TABLE.into())] };
+        if addresses == self.written
+            && exchange(vec![encode(NfTablesMessage::GetTable(table()), NLM_F_ACK)]).is_ok()
+        {
+            return Ok(());
+        }
+        let mut changes = vec![NfTablesMessage::NewTable(table()), NfTablesMessage::DeleteTable(table())];
+        if !addresses.is_empty() {
+            changes.extend([NfTablesMessage::NewTable(table()), NfTablesMessage::NewChain(chain())]);
+            changes.extend(addresses.iter().map(|&address| NfTablesMessage::NewRule(rule(address))));
+        }
+        let last = changes.len() - 1;
+        // The kernel makes a batch's changes all at once. It answers each failure, and is asked to confirm the last.
+        let changes = changes.into_iter().enumerate().map(|(position, change)| {
+            let creates = !matches!(change, NfTablesMessage::DeleteTable(_));
+            let flags = if creates { NLM_F_CREATE | NLM_F_APPEND } else { 0 };
+            encode(change, flags | if position == last { NLM_F_ACK } else { 0 })
+        });
+        let [begin, end] = [ControlMessage::BatchBegin, ControlMessage::BatchEnd].map(|it| encode(it, 0));
+        exchange([begin].into_iter().chain(changes).chain([end]).collect())?;
+        self.written = addresses.to_vec();
+        Ok(())
+    }
+}
+
+fn chain() -> ChainMessage {
+    let hook =
+        vec![Hook::Number(HookNumber::Inet(InetHookNumber::PreRouting)), Hook::Priority(PRIORITY as u32)];
+    let attributes = vec![
+        ChainAttribute::Table(TABLE.into()),
+        ChainAttribute::Name(CHAIN.into()),
+        ChainAttribute::Type("filter".into()),
+        ChainAttribute::Hook(hook),
+    ];
+    ChainMessage { attributes }
+}
+
+fn rule(address: IpAddr) -> RuleMessage {
+    let value = |bytes: &[u8]| DataAttribute::Value(bytes.to_vec());
+    let compare = |operator, bytes: &[u8]| {
+        Expressions::Cmp(vec![
+            Cmp::SourceRegister(Register::Reg1),
+            Cmp::Op(operator),
+            Cmp::Data(value(bytes)),
+        ])
+    };
+    let tracked = |key: i32, direction: Option<u8>| {
+        let numbers = [(CT_REGISTER, libc::NFT_REG_1), (CT_KEY, key)];
+        let numbers = numbers.map(|(kind, number)| DefaultNla::new(kind, number.to_be_bytes().to_vec()));
+        let direction = direction.map(|it| DefaultNla::new(CT_DIRECTION, vec![it]));
+        Expressions::Other {
+            expression_type: "ct".into(),
+            attributes: numbers.into_iter().chain(direction).collect(),
+        }
+    };
+    let meta = |key| Expressions::Meta(vec![Meta::Key(key), Meta::DestinationRegister(Register::Reg1)]);
+    let (version, key, octets) = match address {
+        IpAddr::V4(v4) => (libc::NFPROTO_IPV4, libc::NFT_CT_DST_IP, v4.octets().to_vec()),
+        IpAddr::V6(v6) => (libc::NFPROTO_IPV6, libc::NFT_CT_DST_IP6, v6.octets().to_vec()),
+    };
+    let expressions = [
+        tracked(libc::NFT_CT_STATUS, None),
+        Expressions::Bitwise(vec![
+            Bitwise::SourceRegister(Register::Reg1),
+            Bitwise::DestinationRegister(Register::Reg1),
+            Bitwise::Length(4),
+            Bitwise::Mask(value(&STATUS_DNAT.to_ne_bytes())),
+            Bitwise::Xor(value(&[0; 4])),
+        ]),
+        compare(Operator::NotEqual, &[0; 4]),
+        tracked(libc::NFT_CT_DIRECTION, None),
+        compare(Operator::Equal, &[REPLY]),
+        meta(MetaKey::Nfproto),
+        compare(Operator::Equal, &[version as u8]),
+        tracked(key, Some(ORIGINAL)),
+        compare(Operator::Equal, &octets),
+        meta(MetaKey::Mark),
+        compare(Operator::Equal, &[0; 4]),
+        Expressions::Immediate(vec![
+            Immediate::DestinationRegister(Register::Reg1),
+            Immediate::Data(value(&MARK.to_ne_bytes())),
+        ]),
+        Expressions::Meta(vec![Meta::Key(MetaKey::Mark), Meta::SourceRegister(Register::Reg1)]),
+    ];
+    let attributes = vec![
+        RuleAttribute::Table(TABLE.into()),
+        RuleAttribute::Chain(CHAIN.into()),
+        RuleAttribute::Expressions(expressions.into_iter().map(Into::into).collect()),
+    ];
+    RuleMessage { attributes }
+}
+
+fn encode(inner: impl Into<NetfilterMessageInner>, flags: u16) -> Vec<u8> {
+    let header = NetfilterHeader::new(NetfilterProtoFamily::Inet, 0, libc::NFNL_SUBSYS_NFTABLES as u16);
+    let mut message = NetlinkMessage::from(NetfilterMessage::new(header, inner));
+    message.header.flags = NLM_F_REQUEST | flags;
+    message.finalize();
+    let mut bytes = vec![0; message.buffer_len()];
+    message.serialize(&mut bytes);
+    bytes
+}
+
+/// Returns the first outcome. The kernel has answered by the time that it has taken the requests.
+fn exchange(requests: Vec<Vec<u8>>) -> io::Result<()> {
+    let (socket, mut buffer) = (Socket::new(libc::NETLINK_NETFILTER)?, vec![0; 1 << 16]);
+    socket.send(&requests.concat(), 0)?;
+    loop {
+        let size = socket.recv(&mut buffer, libc::MSG_DONTWAIT)?;
+        let answer = NetlinkMessage::<NetfilterMessage>::deserialize(&buffer[..size]).map(|it| it.payload);
+        if let Ok(NetlinkPayload::Error(outcome)) = answer {
+            return outcome.code.map_or(Ok(()), |_| Err(outcome.to_io()));
+        }
+    }
+}
