@@ -327,8 +327,12 @@ impl Directory {
             if moved || is_news {
                 report(prefix, state);
             }
+            let is_lost_address = chosen.is_none() && entry.is_owned();
+            if is_lost_address {
+                self.table.note_returning(prefix);
+            }
             let is_awaited = state == Change::Unreachable && self.recall.awaited.contains_key(&prefix);
-            let service = if is_vacant || is_awaited {
+            let service = if is_vacant || is_awaited || is_lost_address {
                 Service::Held
             } else {
                 chosen.map_or(Service::Lost, Service::By)

@@ -21,7 +21,8 @@ use crate::{Filter, longest_default};
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Service {
     By(NodeId),
-    /// Nowhere, as this node has only just withdrawn it, or has only just started and awaits its node.
+    /// Nowhere, as it is a lost node's own address, this node has only just withdrawn it, or this node has only just
+    /// started and awaits its node.
     Held,
     /// None of its nodes is reachable, so they go to a prefix around it if there is one. A default route
     /// does not count, as it leads out of the overlay.
@@ -100,12 +101,16 @@ impl PrefixTable {
         };
         let is_behind = |(length, slot)| self.is_ours(slot) && length < IpNet::from(source).prefix_len();
         if cover.any(has_both) && self.slots.longest(source).is_some_and(is_behind) {
-            self.returning.lock().unwrap().insert(around(length));
+            self.note_returning(around(length));
         }
     }
 
-    /// The other nodes' prefixes inside a network of this node's, for which that network has lately sent packets here.
-    /// It would send back whatever it was given for them.
+    pub(crate) fn note_returning(&self, prefix: IpNet) {
+        self.returning.lock().unwrap().insert(prefix);
+    }
+
+    /// The other nodes' prefixes that have lately turned out not to be in any network of this node's: a lost node's own
+    /// addresses, and those for which such a network sends packets here. It would send back what it was given for them.
     pub fn take_returning(&self) -> BTreeSet<IpNet> {
         std::mem::take(&mut self.returning.lock().unwrap())
     }
@@ -130,13 +135,15 @@ impl PrefixTable {
     }
 
     /// The length of the prefix by which the node speaks for the source. A longer one of another node overrides it while that
-    /// node is reachable, and overrides a default route even while it is not.
+    /// node is reachable, and one that is no default route overrides a default route even while it is not.
     fn entitlement(&self, node: NodeId, source: IpAddr) -> Option<(u8, &Slot)> {
         let speaks = |(_, slot): &(u8, &Slot)| slot.speakers.binary_search(&node).is_ok();
         self.slots.longest(source).filter(speaks).or_else(|| {
             self.slots.cover(source).fold(None, |wider, longer| {
-                let still_holds =
-                    |(wider, _): &_| longer.1.service == Service::Lost && !is_default(source, *wider);
+                let still_holds = |(wider, _): &_| {
+                    longer.1.service == Service::Lost
+                        && is_default(source, *wider) == is_default(source, longer.0)
+                };
                 Some(longer).filter(speaks).or(wider.filter(still_holds))
             })
         })

@@ -20,6 +20,7 @@ use super::exit::Exit;
 use super::netlink::Netlink;
 use super::route_message::{FAMILIES, metric, ours, place, route_to};
 use super::routes::networks_of;
+use super::surroundings;
 use crate::config::{Config, MAIN_TABLE};
 
 /// The number of our UDP port.
@@ -38,6 +39,8 @@ pub struct Fence {
     present: BTreeMap<Place, RouteType>,
     /// The networks that the host reaches by the overlay in spite of a route of its own.
     pub diverted: BTreeSet<IpNet>,
+    /// The prefixes of [`surroundings::TABLE`].
+    pub not_taken_back: BTreeSet<IpNet>,
     failing: bool,
 }
 
@@ -61,6 +64,8 @@ impl Fence {
         self.add(now, networks);
         let halves = self.diverted.iter().flat_map(|it| it.subnets(it.prefix_len() + 1)).flatten();
         self.wanted.extend(halves.map(|half| ((MAIN_TABLE, half), (RouteType::Unicast, now))));
+        let returned = self.not_taken_back.iter().map(|&prefix| (surroundings::TABLE, prefix));
+        self.wanted.extend(returned.map(|place| (place, (RouteType::Unicast, now))));
         self.wanted.extend(exit.holes.iter().map(|&place| (place, (RouteType::Throw, now))));
         if !config.announce.is_empty()
             || !config.announce_via_default.is_empty()

@@ -38,6 +38,7 @@ impl KernelThread {
         self.exit = self.needed_exit(&endpoints);
         self.review_subnets(now)?;
         self.routes.set_filter(&self.host.filter, &endpoints);
+        self.review_surroundings(now)?;
         self.install_all_routes(now)
     }
 

@@ -19,6 +19,7 @@ mod routes;
 mod rules;
 mod settings;
 mod subnets;
+mod surroundings;
 mod ways;
 
 use std::collections::{BTreeMap, BTreeSet};
@@ -96,6 +97,7 @@ pub struct KernelThread {
     /// Where the last run had its peers, and until when that counts. A name takes a moment to look up.
     last_endpoints: (BTreeSet<IpAddr>, Time),
     subnets: Subnets,
+    surroundings: surroundings::Surroundings,
     exit: Exit,
     fence: Fence,
     rules: Rules,
@@ -151,6 +153,7 @@ impl KernelThread {
                 filter: Filter::default(),
             },
             subnets,
+            surroundings: Default::default(),
             shared_addresses,
             last_endpoints,
             new_addresses: BTreeMap::new(),
@@ -194,6 +197,7 @@ impl KernelThread {
             let look =
                 if self.notices.is_none() && self.routes.backlog() == 0 { Time(0) } else { self.next_look };
             let sleep = next_sweep.min(look).min(self.routes.due()).min(self.subnets.due(&self.interfaces));
+            let sleep = sleep.min(self.surroundings.due());
             let sleep = sleep.min(self.rules.due()).min(self.on_link.due()).min(self.next_audit);
             let sleep = sleep.min(self.device_check.unwrap_or(Time::NEVER)) - sys::now();
             let notices = self.notices.as_ref().map_or(self.signals.as_fd(), Netlink::as_fd);
@@ -270,6 +274,7 @@ impl KernelThread {
                 self.labels.invalidate();
                 self.route_neighbours(plane, true)?;
             }
+            self.review_surroundings(now)?;
             if settling.is_empty() {
                 self.install_routes(now)?
             } else {

@@ -5,6 +5,8 @@
 //!
 //! A prefix stays here until the operator takes it out of the overlay. While the host is attached to it, it has no routes.
 //!
+//! A prefix whose route would take a part of this node's networks is routed in pieces, which leave that part out.
+//!
 //! Adding a route takes a lock that all namespaces share, so hundreds of daemons on one machine cannot each add
 //! thousands. In a large network, a whole block of hosts' addresses therefore shares one pair of routes.
 
@@ -22,6 +24,7 @@ use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteScope, Rout
 use super::exit::{self, table_for};
 use super::netlink::{MAX_REQUESTS, Netlink, family};
 use super::route_message::{FAMILIES, address, metric, ours, place, route_to};
+use super::surroundings::outwards;
 use crate::config::MAIN_TABLE;
 use crate::state::{MAX_GUARDS, State};
 
@@ -70,8 +73,10 @@ pub struct Routes {
     sources: Vec<IpNet>,
     /// The networks behind this node. Nothing that is unreachable may hide them.
     served: BTreeSet<IpNet>,
-    /// But for these prefixes, whose packets those networks would send straight back.
+    /// But for these prefixes, which are known not to be in those networks.
     pub returning: BTreeSet<IpNet>,
+    /// The prefixes around those networks that are longer than the host's own route to them. No route may be there.
+    split: BTreeSet<IpNet>,
     /// The prefixes that have only just become unreachable, and until when nothing else gets their packets.
     awaited: BTreeMap<IpNet, Time>,
     next_release: Time,
@@ -88,7 +93,7 @@ pub struct Routes {
     dirty: BTreeSet<IpNet>,
     /// Blocks that are routed as one. A member may have routes of its own too, and those win.
     blocks: BTreeSet<IpNet>,
-    /// Blocks that are no longer whole. Their routes stay until the members have theirs.
+    /// Blocks that are no longer whole, and prefixes that are being split. Their routes stay until the parts have theirs.
     broken: BTreeSet<IpNet>,
     /// When the present backlog began, and when it last grew.
     gathering: Option<(Time, Time)>,
@@ -105,6 +110,7 @@ impl Routes {
             sources: Vec::new(),
             served: BTreeSet::new(),
             returning: BTreeSet::new(),
+            split: BTreeSet::new(),
             awaited: BTreeMap::new(),
             next_release: Time::NEVER,
             filters: Default::default(),
@@ -236,6 +242,38 @@ impl Routes {
     pub fn set_served(&mut self, served: &BTreeSet<IpNet>) {
         let before = std::mem::replace(&mut self.served, served.clone());
         before.symmetric_difference(served).for_each(|&prefix| self.touch(prefix));
+    }
+
+    /// The networks behind this node that lie inside another node's prefix.
+    pub fn covered_networks(&self) -> Vec<IpNet> {
+        let is_covered =
+            |network| outwards(network).skip(1).any(|it| !is_default(it) && self.wanted.contains_key(&it));
+        self.served.iter().copied().filter(|&network| is_covered(network)).collect()
+    }
+
+    /// The unreachable prefixes inside those networks that the host's own routes get, or are about to.
+    pub fn left_to_networks(&self) -> BTreeSet<IpNet> {
+        let inside = self.served.iter().flat_map(|&network| self.members(network));
+        let is_left = |prefix: &IpNet| {
+            self.wanted[prefix] != Want::Routed
+                && !self.returning.contains(prefix)
+                && self.refusal(*prefix).is_none()
+        };
+        inside.filter(is_left).collect()
+    }
+
+    /// Takes networks behind this node, each with the length of the host's own route to it.
+    pub fn keep_clear_of(&mut self, networks: impl Iterator<Item = (IpNet, u8)>) {
+        let around = |(network, way)| {
+            outwards(network).skip(1).take_while(move |&it| it.prefix_len() > way && !is_default(it))
+        };
+        let before = std::mem::replace(&mut self.split, networks.flat_map(around).collect());
+        for &prefix in before.symmetric_difference(&self.split) {
+            self.dirty.extend(halves(prefix).chain([prefix]));
+            if self.split.contains(&prefix) && self.present.contains(&(prefix, Kind::Guard)) {
+                self.broken.insert(prefix);
+            }
+        }
     }
 
     /// Ages the prefixes that are unreachable, and drops those that the configuration no longer accepts.
@@ -381,6 +419,7 @@ impl Routes {
         let saved = state.guards.iter().chain(state.nodes.values().flat_map(|node| &node.prefixes));
         let saved: BTreeSet<_> = saved.map(IpNet::trunc).filter(|it| !self.own.contains(it)).collect();
         self.returning.clone_from(&state.returning);
+        self.join_pieces(now, &saved);
         for &prefix in &saved {
             // Routes for a block that was not saved itself stand for its members.
             let block = block_around(prefix).filter(|block| !saved.contains(block));
@@ -402,6 +441,24 @@ impl Routes {
         self.dirty.extend(self.wanted.keys());
     }
 
+    /// Routes that were not saved, inside a saved prefix that has none itself, are its pieces.
+    fn join_pieces(&mut self, now: Time, saved: &BTreeSet<IpNet>) {
+        let is_split = |it: &IpNet| !is_default(*it) && !self.wanted.contains_key(it);
+        let whole = |piece| outwards(piece).find(|it| saved.contains(it)).filter(is_split);
+        let pieces: Vec<_> = self
+            .wanted
+            .keys()
+            .filter_map(|&piece| Some((piece, whole(piece).filter(|_| !is_full(piece, saved))?)))
+            .collect();
+        for (piece, whole) in pieces {
+            self.wanted.remove(&piece);
+            if self.awaited.remove(&piece).is_some() {
+                self.wanted.insert(whole, Want::Lingering(now));
+                self.await_node(now, whole);
+            }
+        }
+    }
+
     /// The guard of a former address's network goes with the address.
     pub fn drop_networks_of(&mut self, former: &[IpNet]) {
         for network in networks_of(former).filter(|it| !self.awaited.contains_key(it)) {
@@ -413,6 +470,7 @@ impl Routes {
     fn is_routed(&self, prefix: IpNet) -> bool {
         let by_block = || self.wanted.contains_key(&prefix) && !self.present.contains(&(prefix, Kind::Guard));
         self.present.contains(&(prefix, Kind::Device))
+            || self.split.contains(&prefix) && self.wants_whole(prefix).1
             || block_around(prefix)
                 .is_some_and(|block| self.present.contains(&(block, Kind::Device)) && by_block())
     }
@@ -447,8 +505,24 @@ impl Routes {
 
     /// Whether the prefix should have a guard, and a route into the device.
     fn wants(&self, prefix: IpNet) -> (bool, bool) {
+        if self.blocks.contains(&prefix) || self.broken.contains(&prefix) {
+            return (true, true);
+        }
+        if self.split.contains(&prefix) {
+            return (self.own.contains(&prefix), false);
+        }
+        // A piece has the routes of the closest prefix that it was split from.
+        let wholes = outwards(prefix).skip(1).take_while(|it| self.split.contains(it));
+        let mut candidates =
+            [prefix].into_iter().chain(wholes).take_while(|it| *it == prefix || !self.served.contains(it));
+        let whole =
+            candidates.find(|it| self.wanted.contains_key(it)).filter(|_| !self.served.contains(&prefix));
+        self.wants_whole(whole.unwrap_or(prefix))
+    }
+
+    /// The same, if nothing were split.
+    fn wants_whole(&self, prefix: IpNet) -> (bool, bool) {
         match self.wanted.get(&prefix) {
-            _ if self.blocks.contains(&prefix) || self.broken.contains(&prefix) => (true, true),
             None => (self.own.contains(&prefix), false),
             Some(_) if self.lacks_source(prefix) => (true, false),
             Some(Want::Routed) => (true, true),
@@ -458,14 +532,14 @@ impl Routes {
             }
             Some(_) if self.awaited.contains_key(&prefix) => (true, true),
             // A guard must not keep traffic from whoever serves a prefix around it, but must be there when that goes.
-            // An exit node does not count, as it would send that traffic to the Internet.
-            Some(want) => std::iter::successors(Some(prefix), IpNet::supernet)
+            // An exit node stands in only for another, as it would send that traffic to the Internet.
+            Some(want) => outwards(prefix)
                 .find_map(|around| match self.wanted.get(&around) {
                     _ if self.served.contains(&around) => Some(match self.returning.contains(&prefix) {
                         true => (true, matches!(want, Want::Lingering(_))),
                         false => (self.own.contains(&prefix), false),
                     }),
-                    Some(Want::Routed) if !is_default(around) => Some((true, true)),
+                    Some(Want::Routed) if is_default(around) == is_default(prefix) => Some((true, true)),
                     _ => None,
                 })
                 .unwrap_or((true, matches!(want, Want::Lingering(_)))),
@@ -481,6 +555,9 @@ impl Routes {
         while changes.len() + 3 <= MAX_REQUESTS
             && let Some(prefix) = self.dirty.pop_first()
         {
+            if self.split.contains(&prefix) {
+                self.dirty.extend(halves(prefix));
+            }
             let carrier = self.carrier(prefix);
             let (guarded, routed) = self.wants(carrier);
             // Routes are added before others go. A guard that came first would hide the block's route for a moment.
@@ -572,6 +649,11 @@ fn block_around(prefix: IpNet) -> Option<IpNet> {
     (prefix.prefix_len() > length).then(|| IpNet::new_assert(prefix.addr(), length).trunc())
 }
 
+fn halves(prefix: IpNet) -> impl Iterator<Item = IpNet> {
+    prefix.subnets(prefix.prefix_len() + 1).into_iter().flatten()
+}
+
+/// Whether all of its addresses are among the prefixes.
 fn is_full(block: IpNet, prefixes: &BTreeSet<IpNet>) -> bool {
     block.subnets(block.max_prefix_len()).is_ok_and(|mut hosts| hosts.all(|host| prefixes.contains(&host)))
 }

@@ -24,6 +24,7 @@ use super::fence;
 use super::mirror::LOCAL_TABLE;
 use super::netlink::Netlink;
 use super::route_message::{FAMILIES, PROTOCOL};
+use super::surroundings;
 use crate::config::{Config, MAIN_TABLE};
 use crate::sys::udp::MARK;
 
@@ -80,6 +81,8 @@ struct Family {
 #[derive(Default)]
 pub struct Rules {
     families: [Family; 2],
+    /// The interfaces whose packets look in [`surroundings::TABLE`].
+    pub to_routers: Vec<String>,
     fenced: bool,
     stale: bool,
     next_mend: Time,
@@ -128,7 +131,10 @@ impl Rules {
             let wanted = {
                 let jump = jump(config, &found).filter(|_| exit.serves(family));
                 let early = jump.into_iter().chain(passages(config, &found));
-                early.chain(state.wanted(family, config, fenced, exit)).collect::<Vec<_>>()
+                let from =
+                    |name| Rule { table: surroundings::TABLE, from_device: Some(name), ..Rule::default() };
+                let returns = self.to_routers.iter().cloned().map(from);
+                early.chain(returns).chain(state.wanted(family, config, fenced, exit)).collect::<Vec<_>>()
             };
             let theirs = found.iter().filter(|it| !it.ours).map(|it| &it.rule);
             state.by_source = theirs.chain(&wanted).any(|rule| rule.from.is_some());

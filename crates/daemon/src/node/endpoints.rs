@@ -1,20 +1,21 @@
 //! Which of the encrypted peers' addresses keep a prefix out of the overlay.
 //!
-//! The address at which a peer was last heard may be outdated, and so may the last answer for its name. Neither may cost
-//! the overlay a network that it has had.
+//! The address at which a peer was last heard may be outdated, and so may the last answer for its name, or an
+//! address on a network that the host has left. None of them may cost the overlay a network that it has had.
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;
 
 use ipnet::IpNet;
 use neap_core::{NodeId, Time};
+use neap_packet::is_default;
 
 use super::Node;
 use crate::config::PeerKind;
 
 #[derive(Default, PartialEq)]
 struct Addresses {
-    /// Those that the configuration gives, and those at which a tunnel works.
+    /// Those that the configuration gives for a peer beyond a router, and those at which a tunnel works.
     certain: BTreeSet<IpAddr>,
     /// The others of the peers that are lost.
     possible: BTreeSet<IpAddr>,
@@ -23,6 +24,8 @@ struct Addresses {
 #[derive(Default)]
 pub struct Endpoints {
     addresses: Addresses,
+    /// The configured addresses that have been on one of the host's own networks.
+    once_attached: BTreeSet<IpAddr>,
     /// The nodes that announce a prefix around any address of a peer.
     pub contested: BTreeSet<NodeId>,
 }
@@ -39,12 +42,21 @@ impl Node {
 
     pub(super) fn review_endpoints(&mut self, now: Time) {
         let mut addresses = Addresses::default();
+        let before = std::mem::take(&mut self.endpoints.once_attached);
+        let lost_networks = self.kernel.faults.lock().suspended.clone();
         for (link, peer) in self.peers.iter() {
             let (Some(dialer), PeerKind::Encrypted { endpoint, .. }) = (peer.dialer(), &peer.kind) else {
                 continue;
             };
             let literal = endpoint.as_ref().and_then(|it| it.literal());
-            addresses.certain.extend(literal.map(|it| it.ip().to_canonical()));
+            if let Some(ip) = literal.map(|it| it.ip().to_canonical()) {
+                let was_attached = before.contains(&ip)
+                    || lost_networks.iter().any(|it| !is_default(*it) && it.contains(&ip));
+                match was_attached || self.filter.is_attached(ip) {
+                    true => self.endpoints.once_attached.insert(ip),
+                    false => addresses.certain.insert(ip),
+                };
+            }
             match dialer.locator.path().filter(|_| self.router.table().port(link).is_some()) {
                 Some(path) => _ = addresses.certain.insert(path.remote.ip().to_canonical()),
                 None => addresses.possible.extend(dialer.locator.ips()),

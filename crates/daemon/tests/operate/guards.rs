@@ -73,11 +73,15 @@ fn a_new_daemon_gives_a_wider_prefix_nothing_of_a_node_that_it_has_yet_to_hear_o
     for (wide, has_state) in [("0.0.0.0/0", true), ("10.64.0.0/10", true), ("0.0.0.0/0", false)] {
         let mut world = star(["accept = ['0.0.0.0/0']", &format!("announce = ['{wide}']"), BRANCH]);
         world.count_for(2, "prerouting", HOST);
+        world.until("the wider prefix is known", || world.neap(1, "routes").contains(wide));
         world.crash(1);
         if !has_state {
             fs::remove_dir_all(world.path(1, "state")).unwrap();
         }
-        world.start_unevenly(2, |world| world.send_to(HOST));
+        world.start_unevenly(2, |world| {
+            world.until("the other has its record", || world.answers(1, "10.9.0.2"));
+            world.send_to(HOST);
+        });
         world.until("the branch answers", || world.answers(1, HOST));
         assert_eq!(world.counted(2), [0], "beside {wide}");
     }
@@ -177,9 +181,8 @@ fn forgetting_a_node_after_a_restart_lifts_the_guards_of_its_blocks() {
     world.until("no route is left", || !world.run(1, "ip route").contains("10.50."));
 }
 
-#[test]
-fn a_dead_branchs_packets_are_not_given_to_a_router_that_sends_them_back() {
-    let _together = together();
+/// Node 1 is a hub whose summary lies behind the router 4, which sends all else back to it.
+fn hub_with_router() -> World {
     let mut world = World::new(4, &[(1, 2), (1, 3)]);
     (2..=4).for_each(|node| world.plug(1, node));
     world.add_uplink(1);
@@ -192,6 +195,13 @@ fn a_dead_branchs_packets_are_not_given_to_a_router_that_sends_them_back() {
     world.configure(3, BRANCH);
     (1..=3).for_each(|node| world.start(node));
     world.converge();
+    world
+}
+
+#[test]
+fn a_dead_branchs_packets_are_not_given_to_a_router_that_is_known_to_send_them_back() {
+    let _together = together();
+    let mut world = hub_with_router();
     world.until("the branch answers", || world.answers(4, HOST));
     world.crash(3);
     for _ in ["before a restart", "after it"] {
@@ -205,6 +215,87 @@ fn a_dead_branchs_packets_are_not_given_to_a_router_that_sends_them_back() {
         world.until_saved(1, "\"returning\": [\n");
         world.crash_and_start(1);
     }
+}
+
+/// How often one packet for the dead branch comes to a hub that has never seen its router send any.
+fn visits_by_an_untried_router() -> u64 {
+    let _together = together();
+    let mut world = hub_with_router();
+    world.crash(3);
+    world.until("the router gets them", || world.way(1, HOST) == "default");
+    world.until("the hub stands in", || world.neap(2, &format!("why --local {HOST}")).starts_with("node1"));
+    world.count_for(1, "prerouting", HOST);
+    assert!(!world.answers(2, HOST));
+    world.counted(1)[0]
+}
+
+#[test]
+fn what_an_untried_router_sends_back_for_a_dead_branch_goes_no_further() {
+    assert_eq!(visits_by_an_untried_router(), 2);
+}
+
+#[test]
+#[should_panic(expected = "known issue: one lap to the router")]
+fn a_dead_branchs_packet_comes_to_the_hub_only_once_whatever_its_router() {
+    assert!(visits_by_an_untried_router() <= 1, "known issue: one lap to the router");
+}
+
+#[test]
+fn a_lost_nodes_own_address_is_not_given_to_a_hub() {
+    let _together = together();
+    let mut world = star(["announce_via_default = ['10.0.0.0/8']", "", ""]);
+    world.crash(3);
+    world.until("it is lost", || world.status(2).unwrap().reachable == 1);
+    world.until("the sender keeps its packets", || {
+        world.count_for(1, "prerouting", "10.9.0.3");
+        !world.answers(2, "10.9.0.3") && world.counted(1) == [0]
+    });
+    world.until("the hub refuses its own", || world.way(1, "10.9.0.3") == "refused");
+}
+
+#[test]
+fn another_nodes_wider_prefix_leaves_a_gateway_its_networks() {
+    let _together = together();
+    let lines = "announce_via_default = ['10.70.0.0/24']\nannounce = ['10.71.0.0/24', '10.72.1.0/24']";
+    let mut world = star([lines, "", ""]);
+    world.run(1, "ip route add 10.0.0.0/8 via 192.0.2.7 && ip route add 10.72.0.0/16 via 192.0.2.7");
+    world.reload(3, &format!("announce = ['10.64.0.0/10']\n{}", world.read(3, "toml"))).unwrap();
+    let ways = |world: &World| {
+        [HOST, "10.71.0.7", "10.72.0.7", "10.70.1.7", "10.127.0.7"].map(|address| world.way(1, address))
+    };
+    let around = |way| ["default", "default", "default", way, way];
+    world.until("the rest is the other's", || ways(&world) == around("overlay"));
+    world.stop(1);
+    world.start_unevenly(2, |world| assert_eq!(ways(world), around("overlay")));
+    world.crash(3);
+    world.until("the rest is refused", || ways(&world) == around("refused"));
+    world.neap(1, "forget node3");
+    world.until("no piece is left", || ways(&world) == ["default"; 5]);
+}
+
+#[test]
+fn an_exit_stands_in_for_a_dead_one_with_longer_default_routes() {
+    let _together = together();
+    let halves = "announce = ['0.0.0.0/1', '128.0.0.0/1']";
+    let mut world = star(["accept = ['0.0.0.0/0']", "announce = ['0.0.0.0/0']", halves]);
+    world.run(2, "ip address add 20.0.0.1 dev lo");
+    world.crash(3);
+    world.until("the dead one is guarded", || world.way(1, "10.9.0.3") == "refused");
+    world.until("the other answers", || world.answers(1, "20.0.0.1"));
+}
+
+#[test]
+fn the_guard_of_an_addresss_network_goes_with_it_after_a_restart_too() {
+    let _together = together();
+    let mut world = star(["", "", ""]);
+    for (from, to) in [("'10.9.0.1'", "'10.9.0.1/8'"), ("0.1/8'", "0.1/12'"), ("", "")] {
+        world.stop(1);
+        world.rewrite(1, from, to);
+        world.start(1);
+        world.converge();
+    }
+    world.reload(1, &world.read(1, "toml").replace("0.1/12'", "0.1/16'")).unwrap();
+    world.until("both are gone", || ["10.1.0.1", "10.99.0.1"].map(|it| world.way(1, it)) == ["default"; 2]);
 }
 
 #[test]
@@ -253,6 +344,18 @@ fn a_prefix_that_is_refused_for_a_peers_address_stays_guarded_but_against_the_tu
     world.until("it is refused", || world.way(1, HOST) == "refused");
     assert!(world.run(1, "ip route get 10.70.0.3 mark 78").contains("via 30.0.1.2"));
     assert_eq!(world.way(1, "20.0.0.1"), "default");
+}
+
+#[test]
+fn a_peers_address_on_a_lan_that_the_host_has_lost_does_not_keep_it_from_the_other_gateway() {
+    let _together = together();
+    let world = with_absent_peer("", "endpoint = '10.70.0.3'");
+    world.run(1, "ip link add lan up type veth peer name far && ip link set far up");
+    world.run(1, "ip address add 10.70.0.1/24 dev lan");
+    world.reload(1, &format!("announce = ['10.70.0.0/24']\n{}", world.read(1, "toml"))).unwrap();
+    world.until("it serves the LAN itself", || world.status(1).unwrap().prefixes.len() == 3);
+    world.run(1, "ip link delete lan");
+    world.until("it uses the other", || world.way(1, HOST) == "overlay" && world.answers(1, HOST));
 }
 
 #[test]

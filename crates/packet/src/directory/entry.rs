@@ -71,6 +71,11 @@ impl Entry {
         self.claims.keys().copied()
     }
 
+    /// Whether a node has it as its own address.
+    pub fn is_owned(&self) -> bool {
+        self.owners > 0
+    }
+
     /// How many nodes announce it, whether or not they may serve it.
     pub fn announcers(&self) -> usize {
         self.claims.len() - self.suspensions as usize
