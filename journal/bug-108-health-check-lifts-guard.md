@@ -1,0 +1,13 @@
+# A service that was down everywhere had its traffic sent in the clear
+
+**Found by** this round's tester of the host, a Claude model, on 0d14617.
+
+**How it showed.** The manual's health check took the address out of `announce_table` on both nodes, and the client dropped its guard.
+
+**Cause.** Any deleted route counted as the operator's word that the prefix had left the overlay.
+
+**Fix.** Only a `boot` or `static` route counts so, and not one to an address of the host's own. What a health check or a routing daemon takes away stays guarded.
+
+**Test.** `what_a_health_check_or_a_routing_daemon_takes_out_of_the_table_stays_guarded`, on real daemons. It fails on 0d14617.
+
+**Cost.** A prefix that is retired that way is refused for a day, or until `neap forget`.

@@ -1,0 +1,15 @@
+# The move from babeld lost all traffic through a relay that had moved
+
+**Found by** the check of the host, gateways and exits at 0d14617, by a model that had not written the code.
+
+**How it showed.** In a line of three, the ends lost everything once the middle node had its rule and an end had not.
+
+**Cause.** The operator's rule also took what the relay's kernel forwarded for babeld. That entered the overlay with another node's source, and the egress dropped it.
+
+**Fix.** While such a rule is there, the daemon puts rules just before it. They have what arrives on a peer's interface try the tables behind it first, without their default routes. The guide's steps are unchanged.
+
+**Test.** `a_relay_that_has_moved_from_another_daemon_still_carries_that_daemons_traffic`, on real daemons. It fails on 0d14617.
+
+**Cost.** One rule for each `interface` peer and table, only with a `table` of one's own. Transit packets can still be lost between the operator's command and the daemon's answer to its notice. A tunnel of babeld's that is no peer's interface is not covered.
+
+Rules that stand there beforehand would close that moment, but `ip rule add` puts a new rule ahead of all others. Adding `accept_sources` to the guide would have switched the check of sources off.

@@ -1,0 +1,16 @@
+# IPv6 passed a guard by a second lookup
+
+**Found by** the check of the host, gateways and exits at 0d14617, by a model that had not written the code.
+
+**How it showed.** With the exit or the daemon down, a socket that bound to `[::]` first connected in the clear. So did any program on a host with an IPv6 rule for its provider's address.
+
+**Cause.** When a lookup without a source fails, the kernel picks a source from any interface and looks again. It picked the uplink's, for which a rule leads elsewhere.
+
+**Fix.** Address labels. After a failed lookup the kernel labels the destination without an interface, and otherwise by the interface that it found. So each other interface gets labels of its own for `::/0` and `fc00::/7`, and the device's addresses get the label of global destinations. Only the choice after a failed lookup changes. The labels are there only while an IPv6 rule looks at the source.
+
+**Test.** `each_kind_of_traffic_goes_as_listed_with_the_exit_up_or_lost_and_with_the_daemon_dead`, and `a_rule_for_a_providers_address_does_not_pass_a_guard_by_and_the_labels_go_with_it`, on real daemons. They fail on 0d14617. The second fails there at its wait for the labels; the case's own script shows the leak.
+
+**Cost.** Two labels for each interface, which outlive the daemon, so the clean-up has one more line.
+
+**Still open.** A host with no IPv6 address in `addresses` has no source for the labels to prefer: `a_client_without_an_ipv6_address_refuses_a_socket_that_binds_first` is expected to fail. A decoy address would be chosen for real traffic too, and leaving the ephemeral ports out of the rule would lock out a server that listens there.
+By the kernel's rules, the nearest address still wins for a unique local destination, or one with a label of its own such as 6to4. So an operator's rule for a unique local source can still pass such a guard. That was not run.

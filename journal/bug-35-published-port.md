@@ -1,0 +1,15 @@
+# Accepting an exit silenced the ports that a host published by DNAT
+
+**Found by** the check of situations from public reports at 0d14617, by a model that had not written the code.
+
+**How it showed.** No caller of a container's port was answered.
+
+**Cause.** An answer is routed before its source is translated back, so the rule for the host's address never saw it.
+
+**Fix.** An nftables table gives the tunnels' mark to answers in connections that were made to one of the host's outside addresses and translated. It is made only on a host that already tracks connections, and is put back within 5 s of a flush.
+
+**Test.** `a_published_port_answers_its_callers_also_after_the_firewall_is_reloaded`, on real daemons. It fails on 0d14617.
+
+**Cost.** A new dependency, `netlink-packet-netfilter`, and a table that outlives the daemon, so the clean-up has one more line.
+
+**Still open.** A strict IPv4 reverse-path filter drops the callers: `a_published_port_answers_behind_a_strict_reverse_path_filter` is expected to fail. Its lookup sees a mark only with `src_valid_mark`, which changes what the operator's own marks do, and could lock a host out. That was not built.
