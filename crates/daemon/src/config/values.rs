@@ -40,18 +40,28 @@ pub fn path(text: &str) -> Result<Option<PathBuf>, String> {
     Ok(Some(visible(text.trim())?).filter(|text| !text.is_empty()).map(PathBuf::from))
 }
 
-/// Refuses text that is not what it looks like, as pasted text may not be. Some scripts need invisible joiners
-/// between their letters, so those may stand between two characters that are not ASCII.
+/// Refuses text that is not what it looks like, as pasted text may not be. A few invisible characters shape the
+/// character before them, and pass where its script uses them.
 pub fn visible(text: &str) -> Result<&str, String> {
-    // After a letter, only what cannot be printed is escaped. The others here count as marks or letters.
-    let is_invisible = |c: char| {
-        matches!(c, '\u{34f}' | '\u{115f}' | '\u{1160}' | '\u{3164}' | '\u{ffa0}')
-            || !c.is_ascii() && format!("a{c}").escape_debug().count() > 2
-    };
+    // Arabic, the scripts of South and South-East Asia, and Mongolian.
+    let is_joining = |c| matches!(c, '\u{600}'..='\u{109f}' | '\u{1780}'..='\u{18af}');
+    let is_symbol = |c| matches!(c, '©' | '®' | '\u{203c}'..='\u{2bff}' | '\u{1f000}'..='\u{1faff}');
+    let is_east_asian =
+        |c| matches!(c, '\u{3001}'..='\u{9fff}' | '\u{f900}'..='\u{faff}' | '\u{20000}'..='\u{3ffff}');
     let padded: Vec<_> = format!(" {text} ").chars().collect();
-    let hidden = |it: &&[char]| {
-        let is_stray_selector = matches!(it[1], '\u{fe00}'..='\u{fe0f}') && it[0].is_ascii();
-        is_stray_selector || is_invisible(it[1]) && (it[0].is_ascii() || it[2].is_ascii())
+    let hidden = |it: &&[char]| match it[1] {
+        '\u{200c}' | '\u{200d}' => {
+            !(is_joining(it[0]) || is_symbol(it[0]) || it[0] == '\u{fe0f}') || it[2].is_ascii()
+        }
+        '\u{180b}'..='\u{180f}' => !is_joining(it[0]),
+        '\u{fe00}'..='\u{fe0f}' | '\u{e0100}'..='\u{e01ef}' => !is_symbol(it[0]) && !is_east_asian(it[0]),
+        // This is the space that East Asian keyboards type.
+        '\u{3000}' => !is_east_asian(it[0]) || it[2].is_ascii(),
+        // These count as marks, letters or symbols, and show nothing.
+        '\u{34f}' | '\u{115f}' | '\u{1160}' | '\u{17b4}' | '\u{17b5}' | '\u{2800}' | '\u{3164}'
+        | '\u{ffa0}' => true,
+        // After a letter, only what cannot be printed is escaped.
+        c => !c.is_ascii() && format!("a{c}").escape_debug().count() > 2,
     };
     match padded.windows(3).find(hidden) {
         Some(it) => Err(format!("has the invisible character U+{:04X}; retype it", u32::from(it[1]))),
@@ -103,4 +113,24 @@ pub fn bandwidth(value: &toml::Value) -> Result<Rate, String> {
         Some(number.trim().parse::<f64>().ok()? * 1000_f64.powi(power as i32) / 8.0)
     };
     parse().filter(|rate| rate.is_finite() && *rate >= 1.0).ok_or_else(|| format!("is no bit rate; {remedy}"))
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn no_script_hides_an_invisible_character_that_it_does_not_need() {
+        for hidden in "\u{a0}\u{ad}\u{200b}\u{2028}\u{202e}\u{feff}\u{3164}".chars() {
+            for letter in ['ж', '東', 'ن'] {
+                assert!(node_name(&format!("{letter}{hidden}{letter}")).is_err(), "{letter} {hidden:?}");
+            }
+        }
+        for name in ["ж\u{200d}ж", "ж\u{fe0f}", "a\u{e0100}", "ن\u{200c}\u{200c}ن"] {
+            assert!(node_name(name).is_err(), "{name:?}");
+        }
+        for name in ["москва-1", "東京\u{3000}一", "葛\u{e0100}飾", "ශ්\u{200d}රී"] {
+            assert_eq!(node_name(name).as_deref(), Ok(name));
+        }
+    }
 }
