@@ -5,10 +5,12 @@
 use std::collections::VecDeque;
 use std::io::{self, Read};
 use std::net::Shutdown;
+use std::os::fd::AsFd;
 use std::sync::{Arc, Weak};
 use std::thread;
 use std::time::{Duration, Instant};
 
+use nix::poll::{PollFd, PollFlags, poll};
 use socket2::Socket;
 
 use super::Daemon;
@@ -18,6 +20,14 @@ use crate::control::DEFAULT_TIMEOUT;
 const MAX_CLIENTS: usize = 64;
 const MAX_REQUEST: usize = 8192;
 const WAIT_FOR_DESCRIPTORS: Duration = Duration::from_millis(10);
+/// How long the clients that were shut down may take to end.
+const WAIT_FOR_ROOM: Duration = Duration::from_millis(500);
+
+/// Whether the connection has been shut down both ways, by us or by the client.
+pub fn is_closed(socket: &Socket) -> bool {
+    let mut fds = [PollFd::new(socket.as_fd(), PollFlags::empty())];
+    poll(&mut fds, 0u8).is_ok_and(|ready| ready > 0)
+}
 
 pub struct Protocol {
     pub is_whole: fn(&[u8]) -> bool,
@@ -34,11 +44,13 @@ pub struct Clients {
     protocol: Protocol,
     waiting: VecDeque<Waiting>,
     answering: VecDeque<Weak<Socket>>,
+    /// The last wait for room was in vain, so the next client does not wait.
+    is_stuck: bool,
 }
 
 impl Clients {
     pub fn new(protocol: Protocol) -> Self {
-        Self { protocol, waiting: VecDeque::new(), answering: VecDeque::new() }
+        Self { protocol, waiting: VecDeque::new(), answering: VecDeque::new(), is_stuck: false }
     }
 
     /// Those whose requests are still to come.
@@ -79,15 +91,23 @@ impl Clients {
     }
 
     fn answer(&mut self, Waiting { socket, request, .. }: Waiting, daemon: &Daemon) {
-        self.answering.retain(|client| client.strong_count() > 0);
-        // One that is shut down ends as soon as the control thread has answered it. Until then it counts.
-        let excess = (self.answering.len() + 1).saturating_sub(MAX_CLIENTS);
-        for oldest in self.answering.iter().take(excess).filter_map(Weak::upgrade) {
-            let _ = oldest.shutdown(Shutdown::Both);
+        let began = Instant::now();
+        loop {
+            self.answering.retain(|client| client.strong_count() > 0);
+            // One that is shut down soon stops waiting for its answer. Until then it counts.
+            let excess = (self.answering.len() + 1).saturating_sub(MAX_CLIENTS);
+            for oldest in self.answering.iter().take(excess).filter_map(Weak::upgrade) {
+                let _ = oldest.shutdown(Shutdown::Both);
+            }
+            if excess <= MAX_CLIENTS {
+                break;
+            } else if self.is_stuck || began.elapsed() > WAIT_FOR_ROOM {
+                self.is_stuck = true;
+                return;
+            }
+            thread::sleep(Duration::from_millis(1));
         }
-        if excess > MAX_CLIENTS {
-            return;
-        }
+        self.is_stuck = false;
         let (socket, answer, daemon) = (Arc::new(socket), self.protocol.answer, daemon.clone());
         self.answering.push_back(Arc::downgrade(&socket));
         // A client that goes away, or cannot have a thread, harms only itself.

@@ -1,6 +1,7 @@
 //! Takes a client's request to the thread that can answer it.
 
 use std::sync::{Arc, mpsc};
+use std::time::Duration;
 
 use nix::unistd::Uid;
 
@@ -8,6 +9,9 @@ use crate::control::{Answer, Drained, Reloaded, Request, flows, history};
 use crate::history::Archive;
 use crate::inbox::{Command, Inbox};
 use crate::kernel::{self, Kernel};
+
+/// How often a thread that waits for other nodes looks whether its client is still there.
+const LOOK_EVERY: Duration = Duration::from_millis(25);
 
 /// What clients' threads need of the daemon.
 #[derive(Clone)]
@@ -27,6 +31,20 @@ impl Daemon {
 
     pub(super) fn ask(&self, request: Request) -> Answer {
         self.post(request).recv().unwrap_or_else(|_| Answer::refused("the daemon is exiting"))
+    }
+
+    /// Stops waiting for an answer from other nodes once the client's connection is closed.
+    fn ask_while_wanted(&self, request: Request, is_closed: impl Fn() -> bool) -> Answer {
+        if !matches!(request, Request::Map { .. } | Request::Why { .. } | Request::Errand { .. }) {
+            return self.ask(request);
+        }
+        let answer = self.post(request);
+        loop {
+            match answer.recv_timeout(LOOK_EVERY) {
+                Err(mpsc::RecvTimeoutError::Timeout) if !is_closed() => {}
+                result => return result.unwrap_or_else(|_| Answer::refused("the daemon is exiting")),
+            }
+        }
     }
 
     /// A name needs no looking up, so the history of a node that is gone can still be asked for.
@@ -55,7 +73,7 @@ impl Daemon {
         self.history.read(&query)
     }
 
-    pub(super) fn answer(&self, client: Uid, line: &[u8]) -> Answer {
+    pub(super) fn answer(&self, client: Uid, line: &[u8], is_closed: impl Fn() -> bool) -> Answer {
         if !client.is_root() && client != Uid::effective() {
             return Answer::refused("only root and the user that runs the daemon may use its socket");
         }
@@ -72,7 +90,7 @@ impl Daemon {
                 Err(error) => Answer::refused(format_args!("the running configuration stays: {error}")),
             },
             Ok(Request::History(query)) => self.recall(query),
-            Ok(request) => match self.ask(request) {
+            Ok(request) => match self.ask_while_wanted(request, is_closed) {
                 Answer::Drained(drained) => {
                     let unsaved = self.kernel.store.save_drains().err().map(|error| format!("{error:#}"));
                     Answer::Drained(Drained { unsaved, ..drained })

@@ -62,7 +62,7 @@ fn serve_command(stream: &Socket, request: &[u8], daemon: &Daemon) -> io::Result
     let line = request.split(|&byte| byte == b'\n').next().unwrap_or_default();
     let client = Uid::from_raw(getsockopt(stream, sockopt::PeerCredentials)?.uid());
     let mut out = BufWriter::new(stream);
-    serde_json::to_writer(&mut out, &daemon.answer(client, line))?;
+    serde_json::to_writer(&mut out, &daemon.answer(client, line, || clients::is_closed(stream)))?;
     out.write_all(b"\n")?;
     out.flush()
 }

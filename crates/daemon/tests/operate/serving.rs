@@ -90,3 +90,18 @@ fn the_journal_gets_priorities() {
     let elsewhere = world.attempt(1, &format!("{stream}; {NEAP} check --config none")).unwrap_err();
     assert!(elsewhere.starts_with("neap: "), "{elsewhere}");
 }
+
+#[test]
+fn clients_that_wait_for_a_map_do_not_shut_out_a_new_one() {
+    let _together = together();
+    let world = World::chain(2);
+    // Its silence makes the census last.
+    world.pause(2);
+    let ask = |_| {
+        let mut socket = UnixStream::connect(world.path(1, "sock")).unwrap();
+        socket.write_all(b"{\"command\":\"map\"}\n").unwrap();
+        socket
+    };
+    let _waiting: Vec<_> = (0..200).map(ask).collect();
+    world.neap(1, "status");
+}
