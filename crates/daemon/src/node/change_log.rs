@@ -3,6 +3,8 @@
 use std::fmt::{Arguments, Write as _};
 use std::fs::File;
 use std::io::{self, Write};
+use std::os::fd::OwnedFd;
+use std::os::unix::fs::FileTypeExt;
 use std::path::Path;
 use std::sync::mpsc::{self, Receiver, SyncSender, TrySendError};
 use std::thread;
@@ -13,6 +15,8 @@ use crate::sys;
 
 /// A lone change is written at once. A stream of them wakes the writer no more often than this.
 const REST: Duration = Duration::from_millis(20);
+/// How often a file that takes nothing is tried again.
+const RETRY_EVERY: Duration = Duration::from_millis(200);
 /// Bounds the memory that waits for a stuck disk: the queue of batches, and the batch being filled.
 const MOST_BATCHES: usize = 8;
 const MOST_BYTES: usize = 1 << 20;
@@ -33,17 +37,43 @@ struct Writer {
     ended: Receiver<()>,
 }
 
+/// Takes what it writes off the front of `lines`. After an error the file does not end in part of a line, unless it
+/// cannot be cut back, and then `lines` begins with the rest of that line.
+fn append(file: &mut File, lines: &mut &[u8]) -> io::Result<()> {
+    let all = *lines;
+    while !lines.is_empty() {
+        let error = match file.write(lines) {
+            Ok(0) => io::ErrorKind::WriteZero.into(),
+            Ok(count) => {
+                *lines = &lines[count..];
+                continue;
+            }
+            Err(error) => error,
+        };
+        let written = all.len() - lines.len();
+        let torn = all[..written].iter().rev().take_while(|&&byte| byte != b'\n').count();
+        let whole = file.metadata().ok().and_then(|it| it.len().checked_sub(torn as u64));
+        if torn > 0 && whole.is_some_and(|length| file.set_len(length).is_ok()) {
+            *lines = &all[written - torn..];
+        }
+        return Err(error);
+    }
+    Ok(())
+}
+
 impl ChangeLog {
+    /// A pipe is opened for reading too, since it would otherwise not open before it has a reader.
     pub fn open(path: &Path) -> io::Result<Self> {
-        Self::to(File::options().create(true).append(true).open(path)?)
+        let is_pipe = path.metadata().is_ok_and(|it| it.file_type().is_fifo());
+        Self::to(File::options().create(true).append(true).read(is_pipe).open(path)?)
     }
 
-    fn to(mut file: impl Write + Send + 'static) -> io::Result<Self> {
+    fn to(file: impl Into<OwnedFd>) -> io::Result<Self> {
+        let mut file = File::from(file.into());
         let (sender, batches) = mpsc::sync_channel::<String>(MOST_BATCHES);
         let ((last, last_lines), (alive, ended)) = (mpsc::sync_channel(1), mpsc::channel());
         let write = move || {
-            let (_alive, mut failing) = (alive, false);
-            let mut last = None;
+            let (_alive, mut last) = (alive, None);
             loop {
                 let Ok(mut lines) =
                     batches.recv().or_else(|_| last.take().map_or_else(|| last_lines.recv(), Ok))
@@ -51,11 +81,20 @@ impl ChangeLog {
                     return;
                 };
                 lines.extend(batches.try_iter());
-                let error = file.write_all(lines.as_bytes()).err();
-                if let Some(error) = error.as_ref().filter(|_| !failing) {
-                    tracing::warn!("change_log: lines are being lost: {error}");
+                // While the file takes nothing the batches back up, and what does not fit in them is counted.
+                let (mut unwritten, mut failing) = (lines.as_bytes(), false);
+                while let Err(error) = append(&mut file, &mut unwritten) {
+                    if last.is_some() {
+                        return tracing::warn!("change_log: its last lines are lost: {error}");
+                    }
+                    if !std::mem::replace(&mut failing, true) {
+                        tracing::warn!("change_log: lines wait in memory, and may be lost: {error}");
+                    }
+                    match last_lines.recv_timeout(RETRY_EVERY) {
+                        Err(mpsc::RecvTimeoutError::Disconnected) => last = Some(String::new()),
+                        result => last = result.ok(),
+                    }
                 }
-                failing = error.is_some();
                 // A daemon that is stopping does not wait for the rest to end, as packets wait for its successor.
                 last = last.or_else(|| last_lines.recv_timeout(REST).ok());
             }
@@ -145,5 +184,38 @@ mod tests {
         let lost: usize = lost.sum();
         assert!(lost > 0);
         assert_eq!(text.matches(" up ").count() + lost, 200_000);
+    }
+
+    #[test]
+    fn a_file_that_takes_nothing_for_a_while_gets_every_line_whole() {
+        let (reader, full) = io::pipe().unwrap();
+        nix::fcntl::fcntl(&full, nix::fcntl::FcntlArg::F_SETFL(nix::fcntl::OFlag::O_NONBLOCK)).unwrap();
+        let mut log = ChangeLog::to(full).unwrap();
+        (0..10_000).for_each(|number| log.add(format_args!("up {number}")));
+        log.flush();
+        thread::sleep(5 * REST);
+        log.add(format_args!("up 10000"));
+        log.flush();
+        let mut lines = io::BufRead::lines(io::BufReader::new(reader));
+        for number in 0..=10_000 {
+            assert_eq!(lines.next().unwrap().unwrap().split_once(' ').unwrap().1, format!("up {number}"));
+            // This line is the next to come if the others were dropped.
+            log.add(format_args!("down {number}"));
+            log.flush();
+        }
+    }
+
+    #[test]
+    fn a_pipe_opens_without_a_reader_and_keeps_its_lines_for_one() {
+        let dir = tempfile::tempdir().unwrap();
+        let (path, (opened, log)) = (dir.path().join("pipe"), mpsc::channel());
+        nix::unistd::mkfifo(&path, nix::sys::stat::Mode::S_IRWXU).unwrap();
+        let same = path.clone();
+        thread::spawn(move || drop(opened.send(ChangeLog::open(&same))));
+        let mut log = log.recv_timeout(Duration::from_secs(20)).unwrap().unwrap();
+        log.add(format_args!("up 1"));
+        log.flush();
+        let mut lines = io::BufRead::lines(io::BufReader::new(File::open(path).unwrap()));
+        assert!(lines.next().unwrap().unwrap().ends_with(" up 1"));
     }
 }
