@@ -21,6 +21,9 @@ pub const TRACER_NODES: usize = 20;
 pub const TRACER_SLOT: Micros = 400_000;
 /// No other packet may have one of these sizes, as its trail could grow it to a tracer's.
 pub const TRACER_BYTES: Range<usize> = 580..1280;
+/// A tracer is sent as ECT(1), which ordinary traffic does not use. A tunnel's datagram takes its packet's ECN field,
+/// and a bundle holds packets of one field only, so this tells a tracer from a bundle of its size.
+pub const TRACER_MARK: u8 = 1;
 const FIRST_SEALED_TRACER: usize = 688;
 
 /// With WireGuard's 32 bytes, Neap's 13 and 1 to 16 nodes and waypoints, this pads to one of the node's two sizes.

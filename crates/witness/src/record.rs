@@ -56,6 +56,11 @@ pub enum Event {
         from: usize,
         source: usize,
     },
+    /// The same, but without a tracer's mark. It is a bundle or padding, unless the tunnel passes no marks on.
+    Lookalike {
+        from: usize,
+        source: usize,
+    },
     /// A neighbour that had been silent sent its first data, this long after its first message.
     Resumed {
         from: usize,
@@ -83,7 +88,9 @@ impl Event {
             Self::Hop { flow, node, .. } => flow < flows && node < nodes,
             Self::Streamed { stream, .. } => stream < plan.streams.len(),
             Self::Beacon { from, .. } | Self::Resumed { from, .. } => from < nodes,
-            Self::Tracer { from, source } => from < nodes && source < nodes,
+            Self::Tracer { from, source } | Self::Lookalike { from, source } => {
+                from < nodes && source < nodes
+            }
             Self::Corrupt { .. } | Self::Misdelivered { .. } | Self::Sealed { .. } | Self::Clear { .. } => {
                 true
             }

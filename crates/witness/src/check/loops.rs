@@ -48,8 +48,16 @@ fn beside_the_way(steps: &[[usize; 2]], source: usize, destination: usize) -> Ve
 pub fn loop_freedom(history: &History, model: Option<&Model>) -> Finding {
     let (plan, mut breaches) = (history.plan, vec![]);
     let mut tracers = BTreeMap::<_, Vec<_>>::new();
+    let marking = history.events().filter_map(|(node, _, event)| match *event {
+        Event::Tracer { from, .. } => Some([from, node]),
+        _ => None,
+    });
+    let marking = BTreeSet::from_iter(marking);
     for (node, at, event) in history.events() {
-        if let Event::Tracer { from, source } = *event {
+        // Where no mark has ever arrived, size alone must do, so that no tunnel is left out.
+        if let Event::Tracer { from, source } | Event::Lookalike { from, source } = *event
+            && (matches!(event, Event::Tracer { .. }) || !marking.contains(&[from, node]))
+        {
             // Slots go by the sender's clock.
             let at = at - model.and_then(|model| model.last_clock_offset(source, node, at)).unwrap_or(0);
             tracers.entry((at / TRACER_SLOT * TRACER_SLOT, source)).or_default().push([from, node]);

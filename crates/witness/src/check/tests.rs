@@ -166,6 +166,19 @@ fn a_cycle_that_a_tracer_which_arrived_cannot_have_reached_is_padding() {
 }
 
 #[test]
+fn bundles_are_no_loop_and_hide_none() {
+    let [tracer, bundle] =
+        [|from| Event::Tracer { from, source: A }, |from| Event::Lookalike { from, source: A }];
+    let bundles = |run: Run, ms| run.with(A, ms * MS, bundle(B)).with(B, ms * MS, bundle(A));
+    let busy = || (80_000..80_400).step_by(50).fold(Run::honest(), bundles);
+    let marking = || busy().with(A, 60 * SECOND, Event::Tracer { from: B, source: B });
+    marking().breaks(&[]);
+    marking().with(B, 80_100 * MS, tracer(A)).with(A, 80_110 * MS, tracer(B)).breaks(&["loop freedom"]);
+    // The way from `b` to `a` now strips the mark, so the step back looks like any bundle.
+    busy().with(B, 80_100 * MS, tracer(A)).breaks(&["loop freedom"]);
+}
+
+#[test]
 fn a_slow_clock_does_not_put_a_tracer_into_the_slot_before() {
     let step = |from| Event::Tracer { from, source: A };
     // One tracer goes from `b` to `d`, and the next from `d` to `b`, whose clock is 90 ms slow.

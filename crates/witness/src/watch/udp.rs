@@ -8,11 +8,11 @@ use std::time::Duration;
 
 use anyhow::{Context, Result};
 use nix::sys::socket::{setsockopt, sockopt};
-use socket2::{Domain, Socket, Type};
+use socket2::{Domain, SockRef, Socket, Type};
 
 use super::shared::{Watch, prepare};
 use crate::payload::{
-    Label, SMALLEST_BYTES, TRACER_NODES, TRACER_SLOT, TTL, tracer_bytes, tracer_destination,
+    Label, SMALLEST_BYTES, TRACER_MARK, TRACER_NODES, TRACER_SLOT, TTL, tracer_bytes, tracer_destination,
 };
 use crate::record::Event;
 use crate::time::{Micros, SECOND};
@@ -57,6 +57,7 @@ pub fn start(watch: &Arc<Watch>) -> Result<()> {
 fn send(watch: &Watch) -> Result<()> {
     let (plan, me) = (&watch.plan, watch.me);
     let (tracers, beacons) = (sender(plan.nodes[me].overlay)?, sender(plan.nodes[me].underlay)?);
+    SockRef::from(&tracers).set_tos_v4(TRACER_MARK.into())?;
     let start = watch.now();
     let mut jobs = BinaryHeap::from([Reverse((start, Job::Beacons, BEACON_PERIOD))]);
     if me < TRACER_NODES && plan.nodes.len() > 1 {

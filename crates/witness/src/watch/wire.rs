@@ -1,7 +1,7 @@
 //! Captures every interface: sealed messages and leaks outside the overlay, and ICMP and strays inside it.
 
 use std::collections::HashMap;
-use std::net::Ipv4Addr;
+use std::net::{Ipv4Addr, Ipv6Addr};
 use std::sync::Arc;
 use std::time::Duration;
 
@@ -11,7 +11,7 @@ use nix::net::if_::if_indextoname;
 use socket2::{Domain, Socket, Type};
 
 use super::shared::{Watch, prepare};
-use crate::payload::{IP_UDP_BYTES, Label, MARKER, tracer_source};
+use crate::payload::{IP_UDP_BYTES, Label, MARKER, TRACER_MARK, tracer_source};
 use crate::plan::Plan;
 use crate::record::Event;
 use crate::time::{Micros, SECOND};
@@ -40,6 +40,16 @@ impl<'a> Ip<'a> {
     fn udp_to(&self, port: u16) -> Option<&'a [u8]> {
         let matches = self.protocol == libc::IPPROTO_UDP && self.body.get(2..4)? == port.to_be_bytes();
         self.body.get(8..).filter(|_| matches)
+    }
+}
+
+/// A packet's source and destination, if it is IP of either version.
+fn describe(bytes: &[u8]) -> String {
+    let v6 = |at: usize| Some(Ipv6Addr::from(*bytes.get(at..)?.first_chunk::<16>()?));
+    match (Ip::parse(bytes), v6(8).zip(v6(24))) {
+        (Some(ip), _) => format!("{} > {}", ip.source, ip.destination),
+        (None, Some((source, destination))) if bytes[0] >> 4 == 6 => format!("{source} > {destination}"),
+        _ => "a frame that is not IP".into(),
     }
 }
 
@@ -80,11 +90,11 @@ impl<'a> Observer<'a> {
 
     /// A packet on any other interface, going either way.
     fn outside(&mut self, at: Micros, interface: &str, bytes: &[u8], mut note: impl FnMut(Event)) {
-        let Some(ip) = Ip::parse(bytes) else { return };
-        let clear = || Event::Clear { what: format!("{} > {} on {interface}", ip.source, ip.destination) };
+        let clear = || Event::Clear { what: format!("{} on {interface}", describe(bytes)) };
         if memmem::find(bytes, MARKER).is_some() {
             return note(clear());
         }
+        let Some(ip) = Ip::parse(bytes) else { return };
         let from = self.plan.nodes.iter().position(|node| node.underlay == ip.source);
         let Some((from, message)) = from.zip(ip.udp_to(self.plan.settings.sealed_port)) else { return };
         let [kind @ 1..=4, 0, 0, 0, ..] = *message else { return note(clear()) };
@@ -111,7 +121,8 @@ impl<'a> Observer<'a> {
         if let Some(source) = tracer_source(message.len()).filter(|&source| source < self.plan.nodes.len())
             && memmem::find(&message[8..], &message[..8]).is_none()
         {
-            note(Event::Tracer { from, source });
+            let is_marked = bytes[1] & TRACER_MARK != 0;
+            note(if is_marked { Event::Tracer { from, source } } else { Event::Lookalike { from, source } });
         }
     }
 }
@@ -204,7 +215,20 @@ mod tests {
         let merged = sealed(144).repeat(5);
         let at = 5 * SECOND;
         let events = seen(&[(1, 6328, merged), (at, 6328, sealed(721)), (at + 9, 6328, sealed(720))]);
-        assert_eq!(events, [Event::Resumed { from: 1, after: 9 }, Event::Tracer { from: 1, source: 1 }]);
+        assert_eq!(events, [Event::Resumed { from: 1, after: 9 }, Event::Lookalike { from: 1, source: 1 }]);
+    }
+
+    #[test]
+    fn only_a_message_with_the_mark_or_a_mark_of_congestion_is_surely_a_tracer() {
+        let plan = plan();
+        let is_tracer = |class| {
+            let mut packet = udp(plan.nodes[1].underlay, plan.nodes[0].underlay, 6328, &sealed(720));
+            let mut events = vec![];
+            packet[1] = class;
+            Observer::new(&plan, 0).outside(1, "eth0", &packet, |event| events.push(event));
+            events == [Event::Tracer { from: 1, source: 1 }]
+        };
+        assert_eq!([0, 1, 2, 3].map(is_tracer), [false, true, false, true]);
     }
 
     #[test]
@@ -213,5 +237,15 @@ mod tests {
         let packet = udp(plan.nodes[1].overlay, plan.nodes[2].overlay, 6400, &[]);
         assert!(matches!(Observer::new(&plan, 0).inside(&packet), Some(Event::Misdelivered { .. })));
         assert_eq!(Observer::new(&plan, 2).inside(&packet), None);
+    }
+
+    #[test]
+    fn a_payload_is_noticed_in_ipv6_and_in_any_other_protocol() {
+        let (plan, payload) = (plan(), Label { flow: 0, sent: 1, ttl: 64 }.payload(100));
+        for first in [0x60, 0] {
+            let (packet, mut events) = ([&[first][..], &[0; 47], &payload].concat(), vec![]);
+            Observer::new(&plan, 0).outside(1, "eth0", &packet, |event| events.push(event));
+            assert!(matches!(events[..], [Event::Clear { .. }]));
+        }
     }
 }

@@ -1,0 +1,15 @@
+# The witness took bundles for loops
+
+**Found by** [the independent check](independent-check.md#our-own-mistake-bundles-among-the-tracers), by a model that had not written the code.
+
+**How it showed.** On busy encrypted tunnels every run broke loop freedom, and leaving those tunnels out left them unjudged.
+
+**Cause.** A tracer was known by its size alone, and a bundle can have any size.
+
+**Fix.** Tracers are sent as ECT(1). A datagram takes its packet's ECN field, and a bundle holds packets of one field only. A message of the right size without the mark is recorded too, and still counts on any tunnel over which no mark ever came, so no tunnel is left out.
+
+**Test.** `bundles_are_no_loop_and_hide_none` plants a loop among bundles, with and without a tunnel that strips the mark. It uses the new kind of event, so it could not be run on the old code.
+
+**Cost.** Records have a new kind of event, which an older `neap-witness check` refuses. Old records are judged as before.
+
+**Considered.** Sizes above the longest bundle leave room for only a few nodes' tracers.
