@@ -142,3 +142,14 @@ fn a_loss_that_rests_on_a_guess_is_never_given_as_none() {
     }
     assert_eq!(row(json!([80, 0]), &["--load", "1.4"]).0, "unknown");
 }
+
+#[test]
+fn a_loss_in_a_tunnel_that_is_guessed_to_carry_just_what_was_seen_rests_on_that_guess() {
+    let mut scenario = scenario();
+    scenario["tunnels"][1]["seen_mbit"] = json!([40, 0]);
+    let output = sweep(&scenario, &["--busiest", "1", "--seeds", "1", "--json"]);
+    let row = serde_json::from_slice::<Vec<Value>>(&output.stdout).unwrap().remove(0);
+    assert_eq!(row["guessed"], json!(["west - south"]));
+    // A measurement up to this rate must be able to show more than has been seen.
+    assert!(row["guesses"][0]["mbit"].as_f64().unwrap() > 60.0, "{row}");
+}

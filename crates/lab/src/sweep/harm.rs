@@ -17,6 +17,10 @@ const FAILS_AT: Nanos = MILLISECOND;
 const LONGEST: Nanos = 15 * SECOND;
 /// A guess matters once the load is this many times what the tunnel carried in the fleet.
 const GROWTH: f64 = 1.1;
+/// From this share of a guessed rate on, the simulated daemon sheds or drops traffic because of the guess.
+const FULL: f64 = 0.9;
+/// What it holds back then never shows on the tunnel, so the load is taken to be this many times what does.
+const HELD_BACK: f64 = 2.0;
 /// Control packets alone may come to this, and rest on no guess.
 const CONTROL_BPS: f64 = 50e3;
 /// The least loss that the table tells from none.
@@ -175,6 +179,9 @@ pub fn assess(
     let unproven = |dir: usize| {
         let [before, after] = [before, &after].map(|it| it.offered_bits[dir] / it.span_s());
         let known = guesses.seen_bps[dir]?.max(GROWTH * before / guesses.load);
+        if after > FULL * network.params(dir).rate_bps {
+            return Some((dir, HELD_BACK * after));
+        }
         (after > known + CONTROL_BPS).then_some((dir, after))
     };
     let excesses =
