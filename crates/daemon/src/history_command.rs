@@ -76,15 +76,9 @@ pub fn history(args: Args) -> anyhow::Result<()> {
     };
     let own: History = socket.ask(&Request::History(query.clone()))?;
     let journey = query.destination.clone().filter(|_| !local && query.tunnel.is_none()).map(|destination| {
-        // A node that is long gone is known only by the name in its entries.
-        match socket.ask(&Request::Why {
-            destination: destination.clone(),
-            local: true,
-            sender: <_>::default(),
-        }) {
-            Ok(Explanation { name, prefix, .. }) => journey::follow(&socket.socket, &query, &name, prefix),
-            Err(_) => journey::follow(&socket.socket, &query, &destination, None),
-        }
+        let why = Request::Why { destination: destination.clone(), local: true, sender: <_>::default() };
+        let today: Option<Explanation> = socket.ask(&why).ok();
+        journey::follow(&socket.socket, &query, &destination, today.as_ref())
     });
     let told = Told { own, journey: journey.transpose()? };
     print(&match &told.journey {

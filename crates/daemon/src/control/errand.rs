@@ -49,7 +49,7 @@ pub struct Recall {
 #[derive(Clone, Debug, Default, PartialEq, Eq, PartialOrd, Ord, Serialize, Deserialize)]
 #[serde(rename_all = "snake_case")]
 pub enum Traffic {
-    /// It entered the overlay at the node, for this prefix. Which node served that?
+    /// It entered the overlay at the node, for this address, whose prefix now has this length. Which node served it?
     ToPrefix(IpNet),
     /// It entered the overlay at the node, for the one with this id.
     Entering(u16),
@@ -78,6 +78,10 @@ pub struct Recalled {
     pub former: Option<Vec<String>>,
     /// The nodes that served the prefix, unless that was the one which does now.
     pub servers: Vec<String>,
+    /// The nodes that had served it earlier, and so may still have had connections.
+    pub earlier_servers: Vec<String>,
+    /// What the node cannot vouch for. Each continues a sentence that begins with its name.
+    pub gaps: Vec<String>,
 }
 
 #[derive(Clone, Copy, Debug, Serialize, Deserialize)]

@@ -127,6 +127,10 @@ pub enum Event {
     HostDelay {
         ms: f64,
     },
+    /// A reload gave the peer the entry's name, and kept its tunnel.
+    Renamed {
+        from: String,
+    },
     Started {
         version: String,
     },
@@ -202,7 +206,7 @@ impl Event {
             Self::Down { .. } | Self::Overload { .. } | Self::Anycast { .. } | Self::HostDrops { .. } => true,
             Self::Started { .. } | Self::Stopped => true,
             Self::Route { .. } | Self::Detour { .. } => false,
-            Self::Up | Self::OverloadOver { .. } | Self::LeftOut { .. } => false,
+            Self::Up | Self::OverloadOver { .. } | Self::LeftOut { .. } | Self::Renamed { .. } => false,
         }
     }
 

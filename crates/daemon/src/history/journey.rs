@@ -9,7 +9,7 @@ use serde::{Deserialize, Serialize};
 
 use crate::control::errand::{self, Errand, Recall, Recalled, Traffic};
 use crate::control::history::{Direction, Entry, Event, Named, Query};
-use crate::control::{self, DEFAULT_TIMEOUT, Request, Route, Status};
+use crate::control::{self, DEFAULT_TIMEOUT, Explanation, Request, Route, Status};
 
 /// Enough for the longest path each way. A long time may have seen more paths than that.
 const MOST_QUESTIONS: usize = 256;
@@ -57,13 +57,15 @@ struct Walk<'a> {
     journey: Journey,
 }
 
-/// `dest` is the node that serves the destination now, and `prefix` its prefix if that is an address.
+/// `today` says who serves the destination now. A node that is long gone has only the name in `dest`.
 pub fn follow(
     socket: &Path,
     query: &Query,
     dest: &str,
-    prefix: Option<IpNet>,
+    today: Option<&Explanation>,
 ) -> Result<Journey, control::Error> {
+    let dest = today.map_or(dest, |it| &it.name);
+    let prefix = today.and_then(|it| IpNet::new(it.address?, it.prefix?.prefix_len()).ok());
     let me: Status = control::ask(socket, &Request::Status, DEFAULT_TIMEOUT)?;
     let others: Vec<Route> = control::ask(socket, &Request::Routes, DEFAULT_TIMEOUT)?;
     let others = others.into_iter().map(|it| Named { id: it.id, name: it.name });
@@ -74,7 +76,12 @@ pub fn follow(
     let first = Visit { node: me.name.clone(), way: Direction::Out, traffic: first, former: false };
     let recalled = walk.ask(&first, me.id)?;
     walk.note(&first, walk.nodes[0].clone(), &recalled);
-    let servers = Some(recalled.servers).filter(|it| !it.is_empty()).unwrap_or_else(|| vec![dest.into()]);
+    let mut servers = Some(recalled.servers).filter(|it| !it.is_empty()).unwrap_or_else(|| vec![dest.into()]);
+    // A connection stays with its node for as long as that announces the address.
+    let announces = |name: &String| {
+        name == dest || today.is_some_and(|it| it.other_announcers.iter().any(|other| other.name == *name))
+    };
+    servers.extend(recalled.earlier_servers.into_iter().filter(announces));
     for server in &servers {
         for id in walk.called(server).into_iter().map(|it| it.id) {
             walk.plan(Visit { traffic: Traffic::Entering(id), ..first.clone() }, &[]);
@@ -166,6 +173,9 @@ impl Walk<'_> {
     }
 
     fn note(&mut self, visit: &Visit, at: Named, recalled: &Recalled) {
+        if !visit.former {
+            self.journey.gaps.extend(recalled.gaps.iter().map(|gap| format!("{} {gap}.", at.name)));
+        }
         if recalled.earlier > 0 && !visit.former {
             self.journey.gaps.push(format!("{} has earlier entries too; narrow the time.", at.name));
         }

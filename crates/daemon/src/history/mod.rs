@@ -7,6 +7,7 @@ mod draft;
 pub mod journey;
 mod recall;
 mod ring;
+mod servers;
 pub mod time;
 
 use std::io;
@@ -15,6 +16,7 @@ use std::sync::Arc;
 use std::sync::mpsc::{self, Receiver, RecvTimeoutError, SyncSender};
 use std::time::Duration;
 
+use jiff::Timestamp;
 use neap_core::NodeId;
 use parking_lot::Mutex;
 
@@ -22,6 +24,7 @@ use self::draft::EntryBuilder;
 pub(crate) use self::draft::{Draft, DraftPath, Subject};
 pub(crate) use self::recall::Present;
 use self::ring::Ring;
+pub(crate) use self::servers::Servers;
 use crate::control::Answer;
 use crate::control::errand::Recall;
 use crate::control::history::{Class, Entry, History, Query};
@@ -82,7 +85,7 @@ impl Archive {
     }
 
     pub fn read(&self, query: &Query) -> Answer {
-        self.select(|entry| query.admits(entry)).map_or_else(Answer::refused, |mut history| {
+        self.select(|entry| query.admits(entry)).map_or_else(Answer::refused, |(mut history, _)| {
             history.earlier = query.limit.map_or(0, |limit| history.entries.len().saturating_sub(limit));
             history.entries.drain(..history.earlier);
             Answer::History(history)
@@ -92,8 +95,8 @@ impl Archive {
     /// The earliest entries give way until the answer fits so many bytes.
     pub fn recall(&self, question: &Recall, present: &Present, most_bytes: usize) -> Answer {
         let selected = self.select(|entry| recall::may_bear_on(&question.traffic, entry));
-        selected.map_or_else(Answer::refused, |History { entries, .. }| {
-            let mut recalled = recall::recall(entries, question, present);
+        selected.map_or_else(Answer::refused, |(History { entries, .. }, whole_from)| {
+            let mut recalled = recall::recall(entries, whole_from.unwrap_or(present.time), question, present);
             while !recalled.entries.is_empty()
                 && serde_json::to_vec(&recalled).is_ok_and(|it| it.len() > most_bytes)
             {
@@ -103,16 +106,23 @@ impl Archive {
         })
     }
 
-    fn select(&self, wanted: impl Fn(&Entry) -> bool) -> Result<History, String> {
+    /// Also gives the time from which the history is whole, unless it has nothing about tunnels or this node.
+    fn select(&self, wanted: impl Fn(&Entry) -> bool) -> Result<(History, Option<Timestamp>), String> {
         let rings = self.0.try_lock_for(PATIENCE);
         let rings = rings.ok_or("the history is waiting for its disk, or for other readers; try again")?;
-        let mut entries = Vec::new();
-        for ring in rings.iter() {
-            ring.read(|entry| entries.extend(wanted(&entry).then_some(entry)))
-                .map_err(|error| format!("cannot read the history: {error:#}"))?;
+        let (mut entries, mut begins) = (Vec::new(), None);
+        for (class, ring) in Class::ALL.into_iter().zip(rings.iter()) {
+            ring.read(|entry| {
+                // Each start is in this class, so the history begins where it does.
+                begins = begins.or((class == Class::Tunnels).then_some(entry.time));
+                entries.extend(wanted(&entry).then_some(entry));
+            })
+            .map_err(|error| format!("cannot read the history: {error:#}"))?;
         }
         entries.sort_by_key(|entry| entry.time);
-        Ok(History { entries, earlier: 0, unsaved: rings.iter().find_map(Ring::failure) })
+        let whole_from =
+            begins.map(|begins| rings.iter().filter_map(Ring::whole_from).fold(begins, Ord::max));
+        Ok((History { entries, earlier: 0, unsaved: rings.iter().find_map(Ring::failure) }, whole_from))
     }
 }
 

@@ -7,6 +7,7 @@ use std::os::unix::fs::FileExt;
 use std::path::{Path, PathBuf};
 
 use anyhow::Context;
+use jiff::Timestamp;
 
 use crate::control::history::Entry;
 
@@ -19,13 +20,15 @@ pub(super) struct Ring {
     files: Option<[PathBuf; 2]>,
     unsaved: VecDeque<u8>,
     failure: Option<String>,
+    /// When entries last had to make way in memory, the time of the oldest that stayed.
+    kept_from: Option<Timestamp>,
 }
 
 impl Ring {
     pub fn new(dir: Option<&Path>, name: &str) -> Self {
         let files = dir.map(|dir| ["1.jsonl", "jsonl"].map(|ending| dir.join(format!("{name}.{ending}"))));
         let failure = files.is_none().then(|| "the configuration has no state_dir".into());
-        Self { files, unsaved: VecDeque::new(), failure }
+        Self { files, unsaved: VecDeque::new(), failure, kept_from: None }
     }
 
     pub fn failure(&self) -> Option<String> {
@@ -40,7 +43,17 @@ impl Ring {
         }
         while self.unsaved.len() > UNSAVED_BYTES {
             while self.unsaved.pop_front().is_some_and(|byte| byte != b'\n') {}
+            let (front, back) = self.unsaved.as_slices();
+            self.kept_from = first_time(front.chain(back)).or(Some(entry.time));
         }
+    }
+
+    /// The time before which entries may have made way, if any may have.
+    pub fn whole_from(&self) -> Option<Timestamp> {
+        let older = self.files.as_ref().map(|[older, _]| older).filter(|path| path.is_file());
+        let rolled =
+            older.and_then(|path| first_time(BufReader::new(File::open(path).ok()?.take(FILE_BYTES))));
+        rolled.max(self.kept_from)
     }
 
     /// The first of a run of failures is logged.
@@ -72,6 +85,11 @@ impl Ring {
         let (front, back) = self.unsaved.as_slices();
         Ok(read(&mut front.chain(back))?)
     }
+}
+
+fn first_time(lines: impl BufRead) -> Option<Timestamp> {
+    let mut lines = lines.split(b'\n').map_while(Result::ok);
+    lines.find_map(|line| serde_json::from_slice(&line).ok().map(|entry: Entry| entry.time))
 }
 
 /// Writes all of the lines or none. The files are opened anew each time, so they may be deleted at any time.
@@ -112,6 +130,7 @@ mod tests {
             ring.save();
             let kept = seconds(&ring);
             assert!((least..most).contains(&kept.len()), "{}", kept.len());
+            assert_eq!(ring.whole_from().map(|it| it.as_second()), kept.first().copied());
             assert!(kept.iter().copied().eq(20_000 - kept.len() as i64..20_000));
         }
         let sizes = fs::read_dir(dir.path()).unwrap().map(|file| file.unwrap().metadata().unwrap().len());

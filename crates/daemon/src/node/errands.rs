@@ -143,7 +143,10 @@ impl Node {
     }
 
     fn present(&self, now: Time, traffic: &Traffic) -> Present {
-        let mut present = Present { time: jiff::Timestamp::now(), next_hop: None, detours: Vec::new() };
+        let mut present = Present { time: jiff::Timestamp::now(), ..Present::default() };
+        if let Traffic::ToPrefix(address) = *traffic {
+            present.unserved = self.recorder.servers.unknown(address);
+        }
         if let Traffic::Entering(dest) | Traffic::Passing(dest) = *traffic {
             let path = |link, nodes: &[NodeId]| Path {
                 tunnel: Some(self.peers.get(link).name.clone()),

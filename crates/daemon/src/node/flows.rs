@@ -24,8 +24,8 @@ pub struct Pattern {
 /// A flow that this node remembers, with the path that its next packet will take.
 pub struct Placed {
     tuple: FiveTuple,
-    dest: NodeId,
-    rate: Rate,
+    pub dest: NodeId,
+    pub rate: Rate,
     pub path: PathId,
     link: Option<LinkId>,
 }
@@ -114,7 +114,10 @@ impl Node {
         Ok(Answer::Flows(Flows { own: self.heaviest_flows(now, own, query.limit), relayed }))
     }
 
+    /// If the pattern has the destination's address, `dest` is ignored. It is only the node that new connections get,
+    /// and one that is running stays with the node that it has.
     pub(super) fn placed_flows(&self, now: Time, dest: Option<NodeId>, pattern: Pattern) -> Vec<Placed> {
+        let dest = dest.filter(|_| pattern.addresses[1].is_none());
         let table = self.router.table();
         let wanted = |to, tuple: &_| dest.is_none_or(|dest| dest == to) && pattern.matches(tuple);
         let place = |(flow, tuple): (neap_core::Flow, _)| {

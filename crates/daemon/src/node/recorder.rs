@@ -16,7 +16,7 @@ use super::peers::Peers;
 use super::steps::{DelayLevel, Level, Step, Threshold};
 use crate::control::history::{self as entry, Class, LEAST_LOSS, LEAST_QUEUE_MS, Named};
 use crate::forward::Plane;
-use crate::history::{Draft, DraftPath, Subject, Writer};
+use crate::history::{Draft, DraftPath, Servers, Subject, Writer};
 use crate::sys;
 use crate::units::{MBIT, millis};
 
@@ -90,6 +90,9 @@ pub struct Recorder {
     /// `None` for a route that is lost.
     routes: BTreeMap<NodeId, Option<Route>>,
     tunnels: BTreeMap<LinkId, Tunnel>,
+    /// Each peer's serial number and name at the last look.
+    names: BTreeMap<LinkId, (u64, String)>,
+    pub servers: Servers,
     overloads: Overloads,
     /// The host's count of drops at its last entry, when it was first seen to have grown, and when the next may be made.
     host_drops: u64,
@@ -141,6 +144,8 @@ impl Recorder {
             drafts: VecDeque::new(),
             routes: BTreeMap::new(),
             tunnels: BTreeMap::new(),
+            names: BTreeMap::new(),
+            servers: Servers::default(),
             overloads: Overloads::default(),
             host_drops: 0,
             dropping_since: None,
@@ -205,8 +210,8 @@ impl Recorder {
         }
     }
 
-    /// Notes which of these prefixes another node now serves. One that a single node announces may merely be new, and
-    /// so counts only if it takes traffic away.
+    /// Notes which of these prefixes another node now serves. One that is new, and that a single node announces,
+    /// counts only if it takes traffic away.
     pub fn note_servers(
         &mut self,
         context: Context<'_>,
@@ -216,13 +221,17 @@ impl Recorder {
         self.time = wall_clock();
         for &(prefix, is_shared) in prefixes {
             // A longer prefix may hide one end.
-            let servers =
-                |address| old.lookup(address).zip(new.lookup(address)).filter(|(from, to)| from != to);
-            let Some((from, to)) = servers(prefix.network()).or_else(|| servers(prefix.broadcast())) else {
-                continue;
-            };
+            let ends = [prefix.network(), prefix.broadcast()].map(|it| [old.lookup(it), new.lookup(it)]);
+            let [from, to] = ends.into_iter().find(|[from, to]| from != to).unwrap_or(ends[0]);
+            let last = self.servers.note(self.time, prefix, to);
+            let taker =
+                to.filter(|&to| last.is_some_and(|last| last != to)).and_then(|to| context.router.record(to));
+            if taker.is_some_and(|it| !it.prefixes.contains(&prefix)) {
+                self.servers.forget(prefix);
+            }
+            let Some((from, to)) = from.or(last).zip(to).filter(|(from, to)| from != to) else { continue };
             let class = context.class_of_route(from);
-            if (is_shared || class == Class::BusyRoutes) && self.allow(context.now, class) {
+            if (is_shared || last.is_some() || class == Class::BusyRoutes) && self.allow(context.now, class) {
                 let event = entry::Event::Anycast { prefix, from: context.named(from) };
                 self.drafts.push_back((context.now, self.draft(class, Some(to), Subject::Complete(event))));
             }
@@ -342,6 +351,7 @@ impl Recorder {
         }
         if context.now >= self.next_look {
             (self.next_look, self.time) = (context.now + LOOK_EVERY, wall_clock());
+            self.look_at_names(context);
             self.look_at_tunnels(context);
             self.look_at_routes(context);
             self.look_at_host(context);
@@ -355,6 +365,26 @@ impl Recorder {
         self.drafts.push_back((now, Draft { time: wall_clock(), ..draft }));
         self.next_count = now;
         self.hand_over(now + MAP_LAG);
+    }
+
+    /// A new name is never left out, since the entries before it could not be matched with their tunnel.
+    fn look_at_names(&mut self, context: Context<'_>) {
+        for (link, peer) in context.peers.iter() {
+            if self
+                .names
+                .get(&link)
+                .is_some_and(|(serial, name)| *serial == peer.serial && *name == peer.name)
+            {
+                continue;
+            }
+            let old = self.names.insert(link, (peer.serial, peer.name.clone()));
+            if let Some((_, from)) = old.filter(|(serial, _)| *serial == peer.serial) {
+                let neighbour = context.router.table().port(link).map(|port| port.neighbour);
+                let draft =
+                    self.draft(Class::Tunnels, neighbour, Subject::Complete(entry::Event::Renamed { from }));
+                self.drafts.push_front((context.now, Draft { tunnel: Some(peer.name.clone()), ..draft }));
+            }
+        }
     }
 
     fn look_at_tunnels(&mut self, context: Context<'_>) {

@@ -50,7 +50,7 @@ impl Node {
         sender: &Sender,
         reply: SyncSender<Answer>,
     ) {
-        match self.question(destination, sender) {
+        match self.question(now, destination, sender) {
             Ok(question) => {
                 let until = now + TRACE_WITHIN;
                 self.pending_whys.push(PendingWhy { question, seen: Seen::new(), until, reply });
@@ -82,15 +82,22 @@ impl Node {
     }
 
     pub(super) fn explain_locally(&self, now: Time, destination: &str, sender: &Sender) -> Answer {
-        let question = self.question(destination, sender);
+        let question = self.question(now, destination, sender);
         question.map_or_else(Answer::refused, |question| self.explain(now, question, &Seen::new()))
     }
 
-    fn question(&self, destination: &str, sender: &Sender) -> Result<Question, String> {
+    /// A question about flows is about the node that the heaviest of them goes to.
+    fn question(&self, now: Time, destination: &str, sender: &Sender) -> Result<Question, String> {
         let (pattern, destination) = Pattern::parse(destination, sender)?;
         let (dest, prefix) = self.find(&destination)?;
         let address = prefix.and(config::prefix(&destination).ok()).map(|it| it.addr());
-        Ok(Question { dest, address, prefix, flows: Some(pattern).filter(Pattern::picks_flows) })
+        let flows = Some(pattern).filter(Pattern::picks_flows);
+        let serves = |node| prefix.is_some_and(|it| self.directory.prefixes(node).contains(&it));
+        let running = flows.into_iter().flat_map(|pattern| self.placed_flows(now, Some(dest), pattern));
+        let heaviest = running
+            .filter(|flow| serves(flow.dest) && self.router.metric(flow.dest).is_finite())
+            .max_by(|a, b| a.rate.total_cmp(&b.rate));
+        Ok(Question { dest: heaviest.map_or(dest, |flow| flow.dest), address, prefix, flows })
     }
 
     /// Every node that has a name, this one first.
@@ -164,10 +171,13 @@ impl Node {
     fn explain(&self, now: Time, question: Question, seen: &Seen) -> Answer {
         let Question { dest, address, prefix, .. } = question;
         let picked = question.flows.map(|pattern| self.placed_flows(now, Some(dest), pattern));
-        let is_asked_for = |id: PathId| match picked.as_deref() {
+        let taken: Option<Vec<_>> = picked
+            .as_ref()
+            .map(|flows| flows.iter().filter(|it| it.dest == dest).map(|it| it.path).collect());
+        let is_asked_for = |id: PathId| match taken.as_deref() {
             None => true,
             Some([]) => id == self.router.table().detours(dest).map_or(PathId::VECTOR, |it| it.newborn),
-            Some(flows) => flows.iter().any(|flow| flow.path == id),
+            Some(paths) => paths.contains(&id),
         };
         let view = self.router.route_view(now, dest);
         let rivals = self.nodes().filter(|&node| {

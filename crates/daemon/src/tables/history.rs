@@ -167,6 +167,7 @@ fn event(event: &Event, dest: &str) -> String {
         }
         Event::Started { version } => format!("started, at version {version}"),
         Event::Stopped => "stopped".into(),
+        Event::Renamed { from } => format!("renamed; it was {from}"),
         Event::LeftOut { count, of } => {
             let of = match of {
                 Class::Tunnels => "tunnels and this node",

@@ -122,7 +122,9 @@ fn loss_on_the_last_hop_is_no_change_of_path_and_stays_the_answer_while_it_lasts
     };
     assert!(is_blamed(format!("--since {}", Timestamp::now()), true));
     assert!(is_blamed(format!("--at {}", game.since), false));
-    assert!(game.ask("--at 1h").contains("No tunnel or host on the way"));
+    let before_the_start = game.ask("--at 1h");
+    assert!(before_the_start.contains("No trouble was found, but the answer is incomplete."));
+    assert!(before_the_start.contains("node3 has no history from before"), "{before_the_start}");
 }
 
 #[test]

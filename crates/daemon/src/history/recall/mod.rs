@@ -1,9 +1,14 @@
 //! Picks from one node's history what bears on some traffic at some time, and works out which way that went on.
 
+mod gaps;
+mod names;
+
 use std::collections::{BTreeMap, BTreeSet};
 
 use jiff::{SignedDuration, Timestamp};
 
+use self::gaps::gaps;
+use self::names::Names;
 use crate::control::errand::{Recall, Recalled, Traffic};
 use crate::control::history::{Entry, Event, Path};
 
@@ -15,10 +20,13 @@ const USUAL_AFTER: SignedDuration = SignedDuration::from_hours(24);
 const DETOUR_LASTS: SignedDuration = SignedDuration::from_mins(10);
 
 /// The node's clock and its ways to the destination, when the question came.
+#[derive(Default)]
 pub(crate) struct Present {
     pub time: Timestamp,
     pub next_hop: Option<Path>,
     pub detours: Vec<Path>,
+    /// The spells for which no node is known to have served the address that is asked about.
+    pub unserved: Vec<[Timestamp; 2]>,
 }
 
 /// The entries before, in and after the time that is asked about, each the earliest first.
@@ -27,6 +35,7 @@ struct Parts<'a> {
     during: &'a [Entry],
     after: &'a [Entry],
     since: Timestamp,
+    names: Names<'a>,
 }
 
 fn is_start(entry: &Entry) -> bool {
@@ -41,10 +50,13 @@ fn route(entry: &Entry) -> Option<[&Option<Path>; 2]> {
 pub(super) fn may_bear_on(traffic: &Traffic, entry: &Entry) -> bool {
     let is_to = |dest: &u16| entry.node.as_ref().is_some_and(|it| it.id == *dest);
     match (&entry.event, traffic) {
-        (Event::Anycast { prefix, .. }, Traffic::ToPrefix(wanted)) => prefix == wanted,
+        (Event::Anycast { prefix, .. }, Traffic::ToPrefix(wanted)) => {
+            prefix.contains(&wanted.addr()) && prefix.prefix_len() >= wanted.prefix_len()
+        }
         (Event::Route { .. }, Traffic::Entering(dest) | Traffic::Passing(dest)) => is_to(dest),
         (Event::Detour { .. }, Traffic::Entering(dest)) => is_to(dest),
         (Event::Anycast { .. } | Event::Route { .. } | Event::Detour { .. }, _) => false,
+        (Event::LeftOut { .. }, _) => true,
         (_, Traffic::ToPrefix(_)) => false,
         _ => true,
     }
@@ -60,21 +72,24 @@ impl<'a> Parts<'a> {
         self.since.duration_since(entry.time) < span
     }
 
-    /// A start finds its routes without an entry, so the present says little about the time before one.
-    fn next_hops(&self, present: &'a Present) -> Vec<&'a Path> {
-        let changes: Vec<_> = self.during.iter().filter_map(route).flatten().flatten().collect();
-        let next = self.after.iter().find(|it| is_start(it) || route(it).is_some());
-        let at_the_end = match next.map(route) {
-            None => &present.next_hop,
-            Some(Some([from, _])) => from,
-            Some(None) if !changes.is_empty() => &None,
+    /// Each next hop comes with the time at which it was noted. A start finds its routes without an entry, so the
+    /// present says nothing about the time before one, and the last part of the answer is false if it is a guess.
+    fn next_hops(&self, present: &'a Present) -> (Vec<(Timestamp, &'a Path)>, bool) {
+        let side = |index: usize| move |it: &'a Entry| Some((it.time, route(it)?[index].as_ref()));
+        let (from, to, now) = (side(0), side(1), (Timestamp::MAX, present.next_hop.as_ref()));
+        let mut hops: Vec<_> = self.during.iter().flat_map(|it| [from(it), to(it)]).flatten().collect();
+        let mut is_sure = true;
+        match self.after.iter().find(|it| is_start(it) || route(it).is_some()).map(from) {
+            None => hops.push(now),
+            Some(Some(hop)) => hops.push(hop),
+            Some(None) if !hops.is_empty() => {}
             Some(None) => {
-                let last = self.leading_up().find_map(route).map(|[_, to]| to);
-                let first = self.after.iter().find_map(route).map(|[from, _]| from);
-                last.or(first).unwrap_or(&present.next_hop)
+                let last = self.leading_up().find_map(to);
+                is_sure = last.is_some();
+                hops.push(last.or(self.after.iter().find_map(from)).unwrap_or(now));
             }
-        };
-        changes.into_iter().chain(at_the_end).collect()
+        }
+        (hops.into_iter().filter_map(|(time, path)| Some((time, path?))).collect(), is_sure)
     }
 
     fn detours(&self, present: &'a Present) -> Vec<&'a Path> {
@@ -103,14 +118,23 @@ impl<'a> Parts<'a> {
         BTreeSet::from_iter(all).into_iter().cloned().collect()
     }
 
+    fn earlier_servers(&self) -> Vec<String> {
+        let left = self.before.iter().filter_map(|entry| match &entry.event {
+            Event::Anycast { from, .. } => Some(&from.name),
+            _ => None,
+        });
+        BTreeSet::from_iter(left).into_iter().cloned().collect()
+    }
+
     /// The last word on each matter before the start, where that was trouble.
     fn standing(&self) -> Vec<&'a Entry> {
         let mut last = BTreeMap::new();
         for entry in self.leading_up() {
+            let tunnel = self.names.of(entry);
             let (matter, fades) = match entry.event {
                 Event::Up | Event::Down { .. } => ("state", false),
                 // A tunnel that comes up anew is no longer suspended, and says so if it is lossy.
-                Event::Condition { .. } if last.contains_key(&(&entry.tunnel, "state")) => continue,
+                Event::Condition { .. } if last.contains_key(&(tunnel, "state")) => continue,
                 Event::Condition { .. } => ("condition", false),
                 Event::Loss { .. } => ("loss", false),
                 Event::Queue { .. } => ("queue", false),
@@ -125,35 +149,48 @@ impl<'a> Parts<'a> {
             };
             let is_news = !fades || self.is_within(entry, USUAL_AFTER);
             let stands = is_news && (entry.event.is_trouble() || entry.event.is_retreat());
-            last.entry((&entry.tunnel, matter)).or_insert(stands.then_some(entry));
+            last.entry((tunnel, matter)).or_insert(stands.then_some(entry));
         }
         last.into_values().flatten().collect()
     }
 }
 
-/// `entries` are those that [`may_bear_on`] the traffic, the earliest first.
-pub(super) fn recall(mut entries: Vec<Entry>, question: &Recall, present: &Present) -> Recalled {
+/// `entries` are those that [`may_bear_on`] the traffic, the earliest first. Some from before `whole_from` may be missing.
+pub(super) fn recall(
+    mut entries: Vec<Entry>,
+    mut whole_from: Timestamp,
+    question: &Recall,
+    present: &Present,
+) -> Recalled {
     let behind = question.now.duration_since(present.time);
     if behind.abs() >= SAME_CLOCK {
         let behind = SignedDuration::from_secs(behind.as_secs_f64().round() as i64);
-        entries.iter_mut().for_each(|it| it.time = it.time.checked_add(behind).unwrap_or(it.time));
+        let times = entries.iter_mut().map(|it| &mut it.time).chain([&mut whole_from]);
+        times.for_each(|time| *time = time.checked_add(behind).unwrap_or(*time));
     }
     let since = question.since.unwrap_or(Timestamp::MIN);
     let (before, rest) = entries.split_at(entries.partition_point(|it| it.time < since));
     let (during, after) =
         rest.split_at(rest.partition_point(|it| question.until.is_none_or(|end| it.time <= end)));
-    let parts = Parts { before, during, after, since };
+    let parts = Parts { before, during, after, since, names: Names::new(&entries) };
 
-    let next_hops = parts.next_hops(present);
+    let (next_hops, is_way_sure) = parts.next_hops(present);
+    let tunnels =
+        BTreeSet::from_iter(next_hops.iter().map(|(time, path)| parts.names.today(*time, &path.tunnel)));
+    let next_hops: Vec<_> = next_hops.into_iter().map(|(_, path)| path).collect();
     let is_crossed = |entry: &Entry| match &question.traffic {
         Traffic::Crossing(next) => entry.node.as_ref().is_some_and(|it| it.name == *next),
-        _ => next_hops.iter().any(|path| path.tunnel == entry.tunnel),
+        _ => tunnels.contains(&parts.names.of(entry)),
     };
     // A relay's change of metric only echoes what happened further on.
     let is_echo = |entry: &Entry| {
         matches!((&entry.event, &question.traffic), (Event::Route { cause: None, .. }, Traffic::Passing(_)))
     };
-    let bears = |entry: &&Entry| (entry.tunnel.is_none() || is_crossed(entry)) && !is_echo(entry);
+    let bears = |entry: &&Entry| match entry.event {
+        Event::Renamed { .. } => false,
+        Event::LeftOut { .. } => !matches!(question.traffic, Traffic::ToPrefix(_)),
+        _ => (entry.tunnel.is_none() || is_crossed(entry)) && !is_echo(entry),
+    };
     let standing: Vec<_> = parts.standing().into_iter().filter(bears).cloned().collect();
     let during: Vec<_> = during.iter().filter(bears).collect();
     let earlier = during.len().saturating_sub(question.limit);
@@ -167,6 +204,8 @@ pub(super) fn recall(mut entries: Vec<Entry>, question: &Recall, present: &Prese
         detours: if is_ingress { names(&parts.detours(present)) } else { Vec::new() },
         former: standing.iter().find_map(|it| Some(route(it)?[0].as_ref()?.nodes.clone())),
         servers: parts.servers(),
+        earlier_servers: parts.earlier_servers(),
+        gaps: gaps(&parts, question, present, whole_from, is_way_sure.then_some(&tunnels)),
         standing,
     }
 }
@@ -176,7 +215,7 @@ mod tests {
     use neap_core::Cause;
 
     use super::*;
-    use crate::control::history::Named;
+    use crate::control::history::{Class, Named};
 
     fn at(second: i64) -> Timestamp {
         Timestamp::from_second(second).unwrap()
@@ -210,8 +249,8 @@ mod tests {
     fn told(entries: Vec<Entry>, since: i64, until: i64, clock_ahead: i64) -> (String, Vec<i64>, Vec<i64>) {
         let (since, until) = (Some(at(since)), Some(at(until)));
         let question = Recall { since, until, now: at(1000), traffic: Traffic::Passing(9), limit: 10 };
-        let present = Present { time: at(1000 + clock_ahead), next_hop: by("c"), detours: Vec::new() };
-        let Recalled { next_hops, standing, entries, .. } = recall(entries, &question, &present);
+        let present = Present { time: at(1000 + clock_ahead), next_hop: by("c"), ..Present::default() };
+        let Recalled { next_hops, standing, entries, .. } = recall(entries, at(0), &question, &present);
         let [standing, entries] =
             [standing, entries].map(|all| all.iter().map(|it| it.time.as_second()).collect());
         (next_hops.concat().concat(), standing, entries)
@@ -237,5 +276,48 @@ mod tests {
         entries.push(Entry { node: None, ..entry(130, None, Event::Started { version: String::new() }) });
         assert_eq!(told(entries.clone(), 110, 120, 0).0, "b");
         assert_eq!(told(entries, 140, 145, 0), ("c".into(), vec![], vec![]));
+    }
+
+    /// What the node says about the seconds from 110 to 120, if its history is whole from the given second on.
+    fn asked(more: &[Entry], whole_from: i64) -> Recalled {
+        let mut entries = [&history(), more].concat();
+        entries.sort_by_key(|it| it.time);
+        let (since, until) = (Some(at(110)), Some(at(120)));
+        let question = Recall { since, until, now: at(1000), traffic: Traffic::Passing(9), limit: 10 };
+        let present = Present { time: at(1000), next_hop: by("c"), ..Present::default() };
+        recall(entries, at(whole_from), &question, &present)
+    }
+
+    #[test]
+    fn a_time_that_the_entries_cannot_vouch_for_is_a_gap() {
+        let own = |second, event| Entry { node: None, ..entry(second, None, event) };
+        let started = |second| own(second, Event::Started { version: String::new() });
+        let left_out = |second, of| own(second, Event::LeftOut { count: 1, of });
+        for (more, whole_from, words) in [
+            (vec![], 110, ""),
+            (vec![], 111, "no history from before"),
+            (vec![own(130, Event::Stopped), started(131)], 0, ""),
+            (vec![own(105, Event::Stopped), started(131)], 0, "been running"),
+            (vec![started(131)], 0, "been running"),
+            (vec![started(105), own(130, Event::Stopped), started(131)], 0, "which way"),
+            (vec![left_out(105, Class::Overloads)], 0, "left out"),
+            (vec![left_out(130, Class::Overloads), left_out(210, Class::IdleRoutes)], 0, ""),
+            (vec![left_out(190, Class::IdleRoutes)], 0, "which way"),
+            (vec![entry(130, Some("b"), Event::Up)], 0, "not up"),
+        ] {
+            let gaps = asked(&more, whole_from).gaps;
+            assert!(
+                gaps.len() == usize::from(!words.is_empty()) && gaps.concat().contains(words),
+                "{more:?} {gaps:?}"
+            );
+        }
+    }
+
+    #[test]
+    fn tunnels_are_told_apart_after_they_have_swapped_names() {
+        let renamed = |from: &str, to| entry(170, Some(to), Event::Renamed { from: from.into() });
+        let Recalled { standing, .. } = asked(&[renamed("a", "b"), renamed("b", "a")], 0);
+        // The route's entry at 200 names the tunnel that was called `a` before.
+        assert_eq!(Vec::from_iter(standing.iter().map(|it| it.time)), [at(100), at(60)]);
     }
 }

@@ -1,0 +1,36 @@
+//! Entries name a tunnel as it was called at their time. To match them with each other, this gives today's names.
+
+use std::collections::BTreeMap;
+
+use jiff::Timestamp;
+
+use crate::control::history::{Entry, Event};
+
+/// For each name, the times at which a tunnel gave it up, and the name that it took.
+pub(super) struct Names<'a>(BTreeMap<&'a str, BTreeMap<Timestamp, &'a str>>);
+
+impl<'a> Names<'a> {
+    pub fn new(entries: &'a [Entry]) -> Self {
+        let mut changes = BTreeMap::<_, BTreeMap<_, _>>::new();
+        for entry in entries {
+            if let (Event::Renamed { from }, Some(to)) = (&entry.event, &entry.tunnel) {
+                changes.entry(from.as_str()).or_default().insert(entry.time, to.as_str());
+            }
+        }
+        Self(changes)
+    }
+
+    pub fn today(&self, mut time: Timestamp, name: &'a Option<String>) -> Option<&'a str> {
+        let mut name = name.as_deref()?;
+        while let Some((&when, &next)) =
+            self.0.get(name).and_then(|changes| changes.range(time..).find(|(when, _)| **when > time))
+        {
+            (time, name) = (when, next);
+        }
+        Some(name)
+    }
+
+    pub fn of(&self, entry: &'a Entry) -> Option<&'a str> {
+        self.today(entry.time, &entry.tunnel)
+    }
+}

@@ -1,0 +1,74 @@
+//! For which times this run's entries can say who served each prefix.
+//!
+//! An entry is made when a prefix goes from one node to another. None is made when it first appears or has no node, so
+//! the entries alone would credit such times to its next server.
+
+use std::collections::BTreeMap;
+
+use ipnet::IpNet;
+use jiff::Timestamp;
+use neap_core::NodeId;
+
+/// The earliest of a prefix's spells without a node are merged beyond this many.
+const MOST_SPELLS: usize = 8;
+/// Prefixes without a node are forgotten each time that the table has doubled, and grown by this many more.
+const SPARE: usize = 4096;
+
+#[derive(Default)]
+pub(crate) struct Servers {
+    prefixes: BTreeMap<IpNet, Served>,
+    after_pruning: usize,
+}
+
+struct Served {
+    /// The node that it has, or last had.
+    last: NodeId,
+    /// The spells for which no node is known. The latest ends at `Timestamp::MAX` while it lasts.
+    unknown: Vec<[Timestamp; 2]>,
+}
+
+impl Served {
+    fn has_node(&self) -> bool {
+        self.unknown.last().is_none_or(|[_, end]| *end != Timestamp::MAX)
+    }
+}
+
+impl Servers {
+    /// Notes which node a prefix's traffic goes to from now on, and gives the last that it went to.
+    pub fn note(&mut self, time: Timestamp, prefix: IpNet, node: Option<NodeId>) -> Option<NodeId> {
+        if self.prefixes.len() > 2 * self.after_pruning + SPARE {
+            self.prefixes.retain(|_, served| served.has_node());
+            self.after_pruning = self.prefixes.len();
+        }
+        let Some(served) = self.prefixes.get_mut(&prefix) else {
+            self.prefixes.insert(prefix, Served { last: node?, unknown: vec![[Timestamp::MIN, time]] });
+            return None;
+        };
+        match (served.has_node(), node) {
+            (true, None) => served.unknown.push([time, Timestamp::MAX]),
+            (false, Some(_)) => served.unknown.last_mut()?[1] = time,
+            _ => {}
+        }
+        if served.unknown.len() > MOST_SPELLS {
+            served.unknown[0][1] = served.unknown.remove(1)[1];
+        }
+        let last = served.last;
+        served.last = node.unwrap_or(last);
+        Some(last)
+    }
+
+    /// Forgets a prefix whose traffic a wider one has taken over.
+    pub fn forget(&mut self, prefix: IpNet) {
+        self.prefixes.remove(&prefix);
+    }
+
+    /// The spells for which no node is known to have served an address. It comes with the length of its prefix.
+    pub fn unknown(&self, address: IpNet) -> Vec<[Timestamp; 2]> {
+        let Some(served) = self.prefixes.get(&address.trunc()) else {
+            return vec![[Timestamp::MIN, Timestamp::MAX]];
+        };
+        let longer = (address.prefix_len() + 1..=address.max_prefix_len())
+            .filter_map(|length| self.prefixes.get(&IpNet::new(address.addr(), length).ok()?.trunc()));
+        longer.chain([served]).flat_map(|it| it.unknown.iter().copied()).collect()
+    }
+}

@@ -1,0 +1,123 @@
+//! Answers about an address follow the nodes that really had its traffic, or say what they cannot know.
+//!
+//! Node 1 asks. Node 3, behind node 2, has the service, and node 4 is another neighbour of node 1.
+
+use std::fs;
+use std::net::UdpSocket;
+
+use jiff::Timestamp;
+use neap::control::history::Event;
+use neap::history::journey::Journey;
+use nix::sys::signal::Signal;
+
+use crate::{World, together};
+
+const SERVICE: &str = "10.9.9.9";
+
+fn with_service(config: &str) -> String {
+    config.replace("addresses = [", "addresses = ['10.9.9.9', ")
+}
+
+fn journey(world: &World, time: &str) -> Journey {
+    serde_json::from_str(&world.neap(1, &format!("history --json {SERVICE} {time}"))).unwrap()
+}
+
+fn network() -> World {
+    let world = World::prepared(4, &[(1, 2), (2, 3), (1, 4)], |world| {
+        [1, 3].into_iter().for_each(|node| world.keep_state(node));
+        fs::write(world.path(3, "toml"), with_service(&world.read(3, "toml"))).unwrap();
+    });
+    world.until("3 serves it", || world.routes_to(1, SERVICE));
+    world
+}
+
+fn blames_drain(journey: &Journey) -> bool {
+    let drain = Event::Drain { drained: true };
+    journey.along.iter().any(|it| it.at.id == 2 && it.trouble && it.entry.event == drain)
+}
+
+/// Drains the tunnel from 2 to 3 for a moment, and gives the options for a time in which it was.
+fn incident(world: &World) -> String {
+    let since = Timestamp::now();
+    world.neap(2, "drain to3 --force --wait 0");
+    let time = format!("--since {since} --until {}", Timestamp::now());
+    world.neap(2, "undrain to3");
+    world.until("it is told, and nothing is missing", || {
+        let journey = journey(world, &time);
+        blames_drain(&journey) && journey.gaps.is_empty()
+    });
+    time
+}
+
+#[track_caller]
+fn assert_gap(world: &World, time: &str, node: &str, words: &str) {
+    world.until("the way is known again", || world.routes_to(1, SERVICE));
+    world.until(words, || {
+        journey(world, time).gaps.iter().any(|it| it.starts_with(node) && it.contains(words))
+    });
+}
+
+fn restart(world: &mut World, node: usize) {
+    world.signal(node, Signal::SIGTERM);
+    assert!(world.reap(node));
+    world.start(node);
+    world.converge();
+}
+
+#[test]
+fn the_history_follows_an_address_that_has_moved_and_a_peer_that_was_renamed() {
+    let _together = together();
+    let world = network();
+    let time = incident(&world);
+    world.reload(2, &world.read(2, "toml").replace("'to3'", "'to3'\nname = 'line'")).unwrap();
+    world.reload(3, &world.read(3, "toml").replace("'10.9.9.9', ", "")).unwrap();
+    world.until("nobody serves it", || !world.routes_to(1, SERVICE));
+    let unserved = format!("--since {0} --until {0}", Timestamp::now());
+    world.reload(4, &with_service(&world.read(4, "toml"))).unwrap();
+    world.until("4 serves it", || world.routes_to(1, SERVICE));
+    world.until("the drain is still told", || blames_drain(&journey(&world, &time)));
+    assert_gap(&world, &unserved, "node1", "which node");
+}
+
+#[test]
+fn the_history_names_what_a_restart_hides() {
+    let _together = together();
+    let mut world = network();
+    let time = incident(&world);
+    restart(&mut world, 1);
+    assert_gap(&world, &time, "node1", "which way");
+    restart(&mut world, 2);
+    assert_gap(&world, &time, "node2", "no history from before");
+}
+
+#[test]
+fn the_history_names_a_time_in_which_all_were_dead() {
+    let _together = together();
+    let mut world = network();
+    world.until("the start is saved", || world.neap(1, "history").contains("started"));
+    (1..=4).for_each(|node| world.crash(node));
+    let time = format!("--since {0} --until {0}", Timestamp::now());
+    (1..=4).for_each(|node| world.start(node));
+    world.converge();
+    assert_gap(&world, &time, "node1", "been running");
+}
+
+#[test]
+fn a_connection_that_stays_with_a_drained_node_is_found_and_followed() {
+    let _together = together();
+    let world = network();
+    let socket = world.within(1, || UdpSocket::bind("0.0.0.0:5000").unwrap());
+    let sending_until = |what, command: &str, words| {
+        world.until(what, || {
+            socket.send_to(&[0; 500], (SERVICE, 9000)).unwrap();
+            world.neap(1, command).contains(words)
+        });
+    };
+    sending_until("it runs", "flows", "node3");
+    world.reload(4, &with_service(&world.read(4, "toml"))).unwrap();
+    world.neap(3, "drain --force --wait 0");
+    sending_until("new ones go to 4", "why --json 10.9.9.9", r#"{"id":4,"name":"node4","local""#);
+    sending_until("it is listed", "flows 10.9.9.9", "node3");
+    sending_until("it is traced", "why --json 10.9.9.9:9000", r#"{"id":3,"name":"node3","local""#);
+    incident(&world);
+}
