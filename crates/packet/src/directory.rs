@@ -377,10 +377,12 @@ impl Directory {
         let Some(entry) = self.entries.get(&address.into()) else {
             return self.table.set_anycast(address, known.filter(|it| now < it.restarted_until));
         };
+        let is_starting = now - self.first_heard < SETTLING;
+        let former = former.map(|node| entry.former.filter(|_| is_starting).unwrap_or(node));
         let new = || former.filter(|_| self.is_shared(address.into())).map(|node| Anycast::new(now, node));
         let Some(mut anycast) = known.or_else(new) else { return false };
         if let Some(node) = entry.chosen {
-            anycast.choose(node, now - self.first_heard < SETTLING);
+            anycast.choose(node, is_starting && entry.former.is_none());
         }
         anycast.review(now, entry.eligible(), |node| match entry.may_serve(node) {
             true if metric(node).is_finite() => Standing::Serving,

@@ -28,6 +28,9 @@ impl Node {
         self.plane.traffic.connections.mirror_to(write);
         self.kernel.store.with(|state| {
             mirrored.into_iter().for_each(|mirrored| SavedAnycast::complete(&mut state.anycast, mirrored));
+            if !self.kernel.restarted {
+                state.anycast.values_mut().for_each(SavedAnycast::close);
+            }
             self.directory.restore(now, &state.anycast);
             self.plane.traffic.connections.restore(now, &state.anycast);
         });

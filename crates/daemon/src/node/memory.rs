@@ -24,12 +24,15 @@ impl Node {
     pub(super) fn resume_prefixes(&mut self, now: Time) {
         let mut inherited = std::mem::take(&mut *self.kernel.inherited.lock());
         let (me, today) = (self.config.id, sys::unix_time().as_secs());
+        let mut addresses = Vec::new();
         let chosen = self.kernel.store.with(|state| {
             let mut nodes: Vec<_> = known_nodes(state).filter(|it| it.0 != me).collect();
             // A prefix was reachable if any of its nodes was, so those come last.
             nodes.sort_by_key(|(_, known)| !known.unreachable);
             for (node, known) in nodes {
                 inherited.extend(known.prefixes.iter().map(|it| (it.trunc(), !known.unreachable)));
+                let single = known.prefixes.iter().filter(|it| it.prefix_len() == it.max_prefix_len());
+                addresses.extend(single.filter(|_| !known.unreachable).map(|&address| (address, node)));
                 let away = known.last_reached.map_or(0, |then| today.saturating_sub(then));
                 let left = Span(CLAIMS_LAST.0.saturating_sub(away.saturating_mul(Span::secs(1).0)));
                 self.recalled.insert(node, now + left.max(AWAIT));
@@ -39,6 +42,7 @@ impl Node {
         for (prefix, was_reachable) in inherited.into_iter().filter(|it| self.filter.check(it.0).is_ok()) {
             self.directory.inherit(now, prefix, was_reachable);
         }
+        addresses.into_iter().for_each(|(address, node)| self.directory.resume_address(address, node));
         for (prefix, node) in chosen.into_iter().filter(|_| self.kernel.restarted) {
             self.directory.resume_choice(prefix, NodeId(node));
         }

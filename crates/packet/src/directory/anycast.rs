@@ -29,8 +29,10 @@ pub(crate) struct Anycast {
     pub first: NodeId,
     /// The node of the connections that were idle then. It is the same, unless this node had only just started.
     pub former: NodeId,
-    /// Until this time any flow may be from before then, as this node has restarted and forgotten its flows.
+    /// This node has restarted, and awaits the address's nodes until this time.
     pub restarted_until: Time,
+    /// Until then any flow may be an old one, as the last run did not list them all.
+    pub lacks_flows: bool,
     /// The nodes that keep their connections, in order, and until when.
     keepers: SmallVec<[(NodeId, Time); 2]>,
 }
@@ -38,7 +40,15 @@ pub(crate) struct Anycast {
 impl Anycast {
     pub fn new(now: Time, former: NodeId) -> Self {
         let keepers = [(former, now + GRACE)].into_iter().collect();
-        Self { chosen: former, since: now, first: former, former, restarted_until: Time(0), keepers }
+        Self {
+            chosen: former,
+            since: now,
+            first: former,
+            former,
+            restarted_until: Time(0),
+            lacks_flows: false,
+            keepers,
+        }
     }
 
     /// After a restart, the nodes that had connections are awaited as if they had just been lost.

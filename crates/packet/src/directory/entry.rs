@@ -42,6 +42,8 @@ pub struct Entry {
     /// How many announcers were reachable at the last choice.
     reachable: usize,
     pub chosen: Option<NodeId>,
+    /// The node that had this address in the last run.
+    pub former: Option<NodeId>,
     settling_until: Time,
     held_until: Time,
     /// The last run's choice stands until then, as a new daemon's first metrics are rough.

@@ -68,6 +68,11 @@ impl Directory {
         self.recall.awaited.entry(prefix).and_modify(|awaited| *awaited = Some(node));
     }
 
+    /// Says which node has the running connections to an inherited address, should that get a second node at once.
+    pub fn resume_address(&mut self, address: IpNet, node: NodeId) {
+        self.entries.entry(address).and_modify(|entry| entry.former = Some(node));
+    }
+
     /// Gives a node the claims that it had. It serves none of them until its record is set.
     pub fn recall(
         &mut self,

@@ -70,7 +70,8 @@ pub struct SavedAnycast {
     /// The node of idle connections that were never noted, if that is another.
     #[serde(skip_serializing_if = "Option::is_none")]
     former: Option<u16>,
-    /// Every noted connection is listed, so any other is at `former`. If not, it is likelier to have started since.
+    /// Any TCP connection that is not listed is at `former`, and any other flow is new. If not, it is likelier to have
+    /// started at `node` since.
     #[serde(default)]
     is_complete: bool,
     others: Vec<SavedConnections>,
@@ -117,9 +118,18 @@ impl SavedAnycast {
         }
     }
 
+    /// Says that the host has rebooted, so a flow that is not listed is a new one.
+    pub fn close(&mut self) {
+        self.former = self.former.filter(|_| self.is_complete);
+        self.is_complete = true;
+    }
+
     pub(crate) fn restore(&self, now: Time) -> Anycast {
         let former = NodeId(self.former.filter(|_| self.is_complete).unwrap_or(self.node));
-        Anycast::restored(now, NodeId(self.node), former, self.others.iter().map(|it| NodeId(it.node)))
+        let others = self.others.iter().map(|it| NodeId(it.node));
+        let mut anycast = Anycast::restored(now, NodeId(self.node), former, others);
+        anycast.lacks_flows = !self.is_complete;
+        anycast
     }
 }
 
@@ -182,7 +192,7 @@ impl Connections {
             _ if is_syn => best,
             _ if was_running(anycast.first) => or_best(anycast.first),
             Some(_) => stray,
-            None if now < anycast.restarted_until => or_best(anycast.first),
+            None if now < anycast.restarted_until && anycast.lacks_flows => or_best(anycast.first),
             None => best,
         };
         self.insert(key, packet.destination(), node, phase, now.max(anycast.since));
@@ -242,17 +252,18 @@ impl Connections {
     /// connection is one from before its address had a second node.
     pub fn save(&self, table: &PrefixTable, is_last: bool) -> BTreeMap<IpAddr, SavedAnycast> {
         let former = |anycast: &Anycast| Some(anycast.former.0).filter(|&it| it != anycast.chosen.0);
-        let lists_all = |anycast: &Anycast| is_last && former(anycast).is_some();
         let mut lists = Lists::default();
         for (&key, it) in self.entries.pin().iter() {
-            let is_listed = |at: &Anycast| (it.node() != at.chosen || lists_all(at)) && it.seen() >= at.since;
+            let is_implied =
+                |at: &Anycast| it.node() == at.chosen && (!is_last || it.is_open() && former(at).is_none());
+            let is_listed = |at: &Anycast| !is_implied(at) && it.seen() >= at.since;
             if table.anycast(it.address).is_some_and(is_listed) {
                 lists.add(&it.record(key));
             }
         }
         let saved = |(address, node): (IpAddr, NodeId)| {
             let (anycast, others) = (table.anycast(address), lists.take(&address));
-            let (former, is_complete) = (anycast.and_then(former), anycast.is_some_and(lists_all));
+            let (former, is_complete) = (anycast.and_then(former), is_last);
             (address, SavedAnycast { node: node.0, former, is_complete, others })
         };
         table.anycast_choices().take(SAVED_ADDRESSES).map(saved).collect()
