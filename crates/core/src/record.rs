@@ -26,8 +26,45 @@ pub struct Roles {
     pub addresses: u16,
     /// The record leaves out some networks because the node has lost its way to them. They still belong to the overlay.
     pub suspended: bool,
+    /// Which networks those may be. Without it, any that the record leaves out may be one.
+    pub lost: Option<PrefixDigest>,
     /// The node is drained or stopping, so a prefix that another node announces too should go there.
     pub drained: bool,
+    /// It is only stopping, and may be back in a moment.
+    pub stopping: bool,
+}
+
+/// A Bloom filter of prefixes: it has all that were put in, and seldom another. Single addresses may be many, so they
+/// have the second half to themselves.
+#[derive(Clone, Copy, Debug, Default, PartialEq, Eq, Hash)]
+pub struct PrefixDigest(pub [u8; 32]);
+
+impl PrefixDigest {
+    /// The bytes that stand for a prefix, each with its bit. The hash is FNV-1a, mixed by a multiplication.
+    fn places(prefix: IpNet) -> impl Iterator<Item = (usize, u8)> {
+        let address = match prefix.trunc() {
+            IpNet::V4(net) => net.addr().to_ipv6_mapped(),
+            IpNet::V6(net) => net.addr(),
+        };
+        let bytes = address.octets().into_iter().chain([prefix.prefix_len()]);
+        let hash = bytes
+            .fold(0xcbf2_9ce4_8422_2325_u64, |hash, it| (hash ^ u64::from(it)).wrapping_mul(0x100_0000_01b3));
+        let half = if prefix.prefix_len() == prefix.max_prefix_len() { 16 } else { 0 };
+        let picks = hash.wrapping_mul(0x9e37_79b9_7f4a_7c15).to_be_bytes().into_iter().take(3);
+        picks.map(move |pick| (half + usize::from(pick >> 4), 1 << (pick & 7)))
+    }
+
+    pub fn may_have(&self, prefix: IpNet) -> bool {
+        Self::places(prefix).all(|(byte, bit)| self.0[byte] & bit != 0)
+    }
+}
+
+impl FromIterator<IpNet> for PrefixDigest {
+    fn from_iter<I: IntoIterator<Item = IpNet>>(prefixes: I) -> Self {
+        let mut digest = Self::default();
+        prefixes.into_iter().flat_map(Self::places).for_each(|(byte, bit)| digest.0[byte] |= bit);
+        digest
+    }
 }
 
 /// Names one version of a node's record. The node draws a random one at every start and every change, so it

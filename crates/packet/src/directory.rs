@@ -5,6 +5,7 @@
 //! and otherwise only for a clear gain, at most once a minute.
 //!
 //! A drained node serves a prefix only if no other that is reachable does.
+//! An exit that is only stopping keeps its clients, whose connections it may translate, for as long as it is awaited.
 //! While a node has a prefix as its own address, nodes that announce it as a network do not count.
 
 mod anycast;
@@ -57,6 +58,8 @@ pub struct Directory {
     /// How many prefixes there are in `nodes` and `suspended` together.
     claims: usize,
     drained: BTreeSet<NodeId>,
+    /// Those of them that are only stopping.
+    stopping: BTreeSet<NodeId>,
     entries: BTreeMap<IpNet, Entry>,
     /// The prefixes with more than one announcer.
     shared: BTreeSet<IpNet>,
@@ -82,6 +85,7 @@ impl Directory {
             by_suspensions: BTreeSet::new(),
             claims: 0,
             drained: BTreeSet::new(),
+            stopping: BTreeSet::new(),
             entries: BTreeMap::new(),
             shared: BTreeSet::new(),
             vacant: BTreeMap::new(),
@@ -193,9 +197,11 @@ impl Directory {
         before.extend(self.nodes.remove(&node).unwrap_or_default());
         self.release(node, &before, record.is_none());
         self.drained.remove(&node);
+        self.stopping.remove(&node);
         self.recall.unheard.remove(&node);
         let Some(record) = record else { return };
         self.drained.extend(record.roles.filter(|roles| roles.drained).map(|_| node));
+        self.stopping.extend(record.roles.filter(|roles| roles.stopping).map(|_| node));
         let role = |position: usize, prefix: IpNet| match record.roles {
             None => Role::Unknown,
             Some(roles) if position < roles.addresses.into() && prefix == prefix.addr().into() => {
@@ -224,7 +230,10 @@ impl Directory {
         prefixes.iter().for_each(|&(prefix, role)| self.claim(node, prefix, role));
         let prefixes: Vec<_> = prefixes.into_iter().map(|it| it.0).collect();
         if node != self.me && record.roles.is_some_and(|roles| roles.suspended) {
-            before.retain(|prefix| prefixes.binary_search(prefix).is_err());
+            let lost = record.roles.and_then(|roles| roles.lost);
+            before.retain(|&it| {
+                prefixes.binary_search(&it).is_err() && lost.is_none_or(|lost| lost.may_have(it))
+            });
             withheld.extend(before.into_iter().filter_map(|prefix| match check(prefix) {
                 Ok(()) => Some((Role::Suspended, prefix)),
                 Err(Refusal::Origin | Refusal::Attached | Refusal::Endpoint) => {
@@ -300,14 +309,16 @@ impl Directory {
             self.recall.expire(now, prefix);
             let entry = self.entries.entry(prefix).or_default();
             let is_awaited = |node| unheard.contains(&node) && entry.may_serve(node);
-            let chosen = match self.recall.awaited.get(&prefix) {
-                Some(&Some(node)) if is_awaited(node) && !entry.may_serve(self.me) => None,
-                Some(&Some(node)) => {
-                    entry.resume(now, node);
-                    entry.choose(now, self.me, &self.drained, metric)
-                }
-                _ => entry.choose(now, self.me, &self.drained, metric),
-            };
+            let last_runs = self.recall.awaited.get(&prefix).copied().flatten();
+            let is_waiting = last_runs.is_some_and(is_awaited) && !entry.may_serve(self.me);
+            let restarting = entry.chosen.filter(|node| is_default(prefix) && self.stopping.contains(node));
+            last_runs
+                .or(restarting)
+                .into_iter()
+                .filter(|_| !is_waiting)
+                .for_each(|node| entry.resume(now, node));
+            let is_drained = |node| self.drained.contains(&node) && Some(node) != restarting;
+            let chosen = if is_waiting { None } else { entry.choose(now, self.me, is_drained, metric) };
             if chosen.is_some() {
                 self.recall.awaited.remove(&prefix);
             }

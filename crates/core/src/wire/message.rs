@@ -9,7 +9,7 @@ use super::codec::{Decoded, Malformed, Reader, Writer};
 use super::map::MapPart;
 use super::notice::Notice;
 use super::probe::Probe;
-use crate::{Edition, Label, MAX_NAME, Metric, NodeId, Rate, Roles, Span};
+use crate::{Edition, Label, MAX_NAME, Metric, NodeId, PrefixDigest, Rate, Roles, Span};
 
 const UPDATES: u8 = 1;
 const END_OF_TABLE: u8 = 2;
@@ -176,10 +176,12 @@ impl RecordPart {
                 IpNet::V6(net) => out.extend([net.prefix_len()].into_iter().chain(net.addr().octets())),
             }
         }
-        if let Some(Roles { addresses, suspended, drained }) = self.roles {
+        if let Some(Roles { addresses, suspended, lost, drained, stopping }) = self.roles {
             out.item(Self::ROLES, |out| {
                 out.varint(u32::from(addresses) << 1 | u32::from(suspended));
-                out.extend(drained.then_some(1));
+                let flags = u8::from(drained) | u8::from(stopping) << 1;
+                out.extend((flags != 0 || lost.is_some()).then_some(flags));
+                out.extend(lost.into_iter().flat_map(|digest| digest.0));
             });
         }
     }
@@ -203,8 +205,9 @@ impl RecordPart {
             if kind == Self::ROLES {
                 let word: u32 = item.varint()?;
                 let addresses = u16::try_from(word >> 1).map_err(|_| Malformed::Range)?;
-                let drained = item.u8().is_ok_and(|flags| flags & 1 == 1);
-                roles = Some(Roles { addresses, suspended: word & 1 == 1, drained });
+                let (flags, lost) = (item.u8().unwrap_or(0), item.array().ok().map(PrefixDigest));
+                let (drained, stopping) = (flags & 1 != 0, flags & 2 != 0);
+                roles = Some(Roles { addresses, suspended: word & 1 == 1, lost, drained, stopping });
             }
         }
         Ok(Self { node, edition, name, offset, total, prefixes, roles })

@@ -189,6 +189,7 @@ impl Dice {
             addresses: it.up_to(65_535) as u16,
             suspended: it.below(2) == 1,
             drained: it.below(2) == 1,
+            ..Roles::default()
         });
         RecordPart { node: self.node(), edition: Edition(self.u32()), name, offset, total, prefixes, roles }
     }

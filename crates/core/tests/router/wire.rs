@@ -367,7 +367,13 @@ fn the_longest_messages_fit_a_segment() {
         offset: u16::MAX,
         total: u16::MAX,
         prefixes,
-        roles: Some(Roles { addresses: u16::MAX, suspended: true, drained: true }),
+        roles: Some(Roles {
+            addresses: u16::MAX,
+            suspended: true,
+            lost: Some(neap_core::PrefixDigest([0xff; 32])),
+            drained: true,
+            stopping: true,
+        }),
     };
     // These are relayed, so whatever a neighbour can send must fit, or it would block the outbox for ever.
     // A probe grows on its way, and `a_probe_that_outgrows_a_segment_blocks_nothing` covers that.
@@ -459,7 +465,7 @@ proptest! {
 
 #[test]
 fn a_records_roles_follow_its_prefixes_and_other_items_there_are_skipped() {
-    let (name, roles) = (String::new(), Some(Roles { addresses: 2, suspended: true, drained: false }));
+    let (name, roles) = (String::new(), Some(Roles { addresses: 2, suspended: true, ..Roles::default() }));
     let part =
         RecordPart { node: NODE, edition: Edition(9), name, offset: 0, total: 0, prefixes: vec![], roles };
     let (expected, mut found) = ([Message::Record(part)], Vec::new());

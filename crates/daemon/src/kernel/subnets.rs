@@ -332,6 +332,6 @@ impl Subnets {
     pub fn record(&self, config: &Config) -> Record {
         let networks =
             config.announce.iter().filter(|it| !self.ways.suspended.contains(it)).chain(self.listed.keys());
-        config.record_with(networks.copied(), !self.suspended().is_empty())
+        config.record_with(networks.copied(), &self.suspended())
     }
 }

@@ -51,7 +51,10 @@ fn key(conflict: &Conflict) -> (ConflictKind, NodeId, IpNet) {
 impl Node {
     /// Makes this the node's own record, with the mark of a drain.
     pub(super) fn announce(&mut self, now: Time, mut record: Record) {
-        record.roles.iter_mut().for_each(|roles| roles.drained = self.is_drained() || self.leaving);
+        if let Some(roles) = &mut record.roles {
+            (roles.drained, roles.stopping) =
+                (self.is_drained() || self.leaving, self.leaving && !self.is_drained());
+        }
         if self.router.record(self.config.id) != Some(&record) {
             self.directory.set_own_record(now, &record);
             self.conflicts.invalidate();

@@ -144,6 +144,38 @@ fn a_client_keeps_its_exit_through_its_own_restart() {
 }
 
 #[test]
+fn a_client_keeps_its_exit_through_that_ones_restart_but_not_through_its_stop() {
+    let _alone = crate::alone();
+    let exit = "announce = ['0.0.0.0/0']";
+    let mut world = star(["accept = ['0.0.0.0/0']", exit, exit]);
+    world.neap(2, "drain --force --wait 0");
+    world.until("the other is in use", || world.server_of("20.0.0.1") == 3);
+    world.neap(2, "undrain");
+    world.until("it is undrained", || !world.neap(1, "why --local 20.0.0.1").contains("drained"));
+    let used = world.server_of("20.0.0.1");
+    world.stop(used);
+    world.start(used);
+    world.converge();
+    assert_eq!(world.server_of("20.0.0.1"), used);
+    world.stop(used);
+    world.until("the other takes over", || world.server_of("20.0.0.1") == 5 - used);
+}
+
+#[test]
+fn a_network_that_is_taken_out_loses_its_guard_though_another_is_suspended() {
+    let _together = together();
+    let world = star(["", "", "announce = ['10.70.0.0/24', '10.71.0.0/24']"]);
+    world.run(3, "ip link add lan up type veth peer name far && ip link set far up");
+    world.run(3, "ip route add 10.71.0.0/24 dev lan");
+    world.neap(3, "reload");
+    world.run(3, "ip link delete lan");
+    world.until("one is suspended", || world.way(1, "10.71.0.7") == "refused");
+    world.reload(3, &world.read(3, "toml").replace("'10.70.0.0/24', ", "")).unwrap();
+    world.until("the other has left the overlay", || world.way(1, HOST) == "default");
+    assert_eq!(world.way(1, "10.71.0.7"), "refused");
+}
+
+#[test]
 fn a_new_daemon_does_not_send_from_a_shared_address() {
     let _together = together();
     let mut world = star(["", "", ""]);

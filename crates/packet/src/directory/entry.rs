@@ -2,7 +2,7 @@
 //!
 //! Every node of a network may claim the same prefix, so nothing that is asked once for each node looks at the others.
 
-use std::collections::{BTreeMap, BTreeSet};
+use std::collections::BTreeMap;
 
 use neap_core::{Metric, NodeId, Span, Time};
 use smallvec::SmallVec;
@@ -46,7 +46,7 @@ pub struct Entry {
     pub former: Option<NodeId>,
     settling_until: Time,
     held_until: Time,
-    /// The last run's choice stands until then, as a new daemon's first metrics are rough.
+    /// A choice from before a restart stands until then, as a new daemon's first metrics are rough.
     resumed_until: Time,
     /// The last node to go was forgotten, and did not withdraw the prefix.
     pub orphaned: bool,
@@ -123,7 +123,7 @@ impl Entry {
         }
     }
 
-    /// Takes over the last run's choice. The other announcers are no news when they are heard of again.
+    /// Keeps a choice through a restart of this node or of that one. Announcers that are heard of again are no news.
     pub fn resume(&mut self, now: Time, node: NodeId) {
         (self.chosen, self.resumed_until) = (Some(node), now + AWAIT + SETTLING);
     }
@@ -132,7 +132,7 @@ impl Entry {
         &mut self,
         now: Time,
         me: NodeId,
-        drained: &BTreeSet<NodeId>,
+        is_drained: impl Fn(NodeId) -> bool,
         metric: impl Fn(NodeId) -> Metric,
     ) -> Option<NodeId> {
         if self.may_serve(me) {
@@ -140,8 +140,8 @@ impl Entry {
         }
         let mut offers: SmallVec<[_; 4]> =
             self.eligible().map(|node| (metric(node), node)).filter(|(m, _)| m.is_finite()).collect();
-        if offers.iter().any(|offer| !drained.contains(&offer.1)) {
-            offers.retain(|offer| !drained.contains(&offer.1));
+        if offers.iter().any(|offer| !is_drained(offer.1)) {
+            offers.retain(|offer| !is_drained(offer.1));
         }
         let reachable = offers.len();
         if reachable > std::mem::replace(&mut self.reachable, reachable) {
