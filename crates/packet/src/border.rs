@@ -102,6 +102,9 @@ impl Border {
             view.prefixes.note_entering(source, destination);
             return server.ok_or(Fate::NoRoute);
         };
+        if view.prefixes.is_broadcast(destination) {
+            return Err(Fate::LinkLocal);
+        }
         // The kernel would send anything else back in, and its trail would start again.
         let server = server.filter(|it| it.node == me).ok_or(Fate::NotOurs)?;
         if view.prefixes.accepts(me, ingress, source) { Ok(server) } else { Err(Fate::ForeignSource) }

@@ -111,6 +111,8 @@ pub struct Filter {
     pub attached: Vec<IpNet>,
     /// This node's own prefixes that lie inside one of those. Another gateway may announce them too.
     pub served: Vec<IpNet>,
+    /// The broadcast addresses of the host's interfaces.
+    pub broadcasts: Vec<IpAddr>,
     /// Sources that are accepted from any node.
     pub accept_sources: Vec<IpNet>,
     /// The addresses of encrypted peers.

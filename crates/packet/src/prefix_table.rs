@@ -47,6 +47,7 @@ pub struct PrefixTable {
     returning: Arc<Mutex<BTreeSet<IpNet>>>,
     /// The networks that the host reaches outside the overlay, though a wider prefix may cover them.
     outside: PrefixMap<()>,
+    broadcasts: BTreeSet<IpAddr>,
     /// Sources that any node may use.
     unchecked: PrefixMap<()>,
     anycast: BTreeMap<IpAddr, Anycast>,
@@ -113,6 +114,11 @@ impl PrefixTable {
     /// addresses, and those for which such a network sends packets here. It would send back what it was given for them.
     pub fn take_returning(&self) -> BTreeSet<IpNet> {
         std::mem::take(&mut self.returning.lock().unwrap())
+    }
+
+    /// Whether this host takes a packet for the address as a broadcast on one of its links.
+    pub(crate) fn is_broadcast(&self, address: IpAddr) -> bool {
+        self.broadcasts.contains(&address)
     }
 
     /// Of each prefix around the address, the widest first.
@@ -182,6 +188,7 @@ impl PrefixTable {
 
     pub(crate) fn set_filter(&mut self, filter: &Filter) {
         self.outside = filter.attached.iter().chain(&filter.protect).copied().collect();
+        self.broadcasts = filter.broadcasts.iter().copied().collect();
         self.unchecked = filter.accept_sources.iter().copied().collect();
         self.note_change();
     }

@@ -238,6 +238,13 @@ impl Interfaces {
             .into_iter()
             .collect()
     }
+
+    /// The broadcast addresses of the networks of the interfaces' IPv4 addresses.
+    pub fn broadcasts(&self, except: u32) -> Vec<IpAddr> {
+        let others = self.all.iter().filter(|&(&index, entry)| index != except && entry.up);
+        let networks = others.flat_map(|(_, entry)| entry.addresses.keys().map(|it| it.1));
+        networks.filter(|it| it.addr().is_ipv4() && it.prefix_len() < 31).map(|it| it.broadcast()).collect()
+    }
 }
 
 /// Takes the TUN device from the addresses `old` to those of `new`, and waits until packets pass.

@@ -497,7 +497,8 @@ impl KernelThread {
         }
 
         let attached = self.interfaces.networks(self.device, &self.subnets.suspended());
-        let filter = Filter { attached, ..self.config.filter.clone() };
+        let broadcasts = self.interfaces.broadcasts(self.device);
+        let filter = Filter { attached, broadcasts, ..self.config.filter.clone() };
         let host = Host {
             config: self.config.clone(),
             record: self.subnets.record(&self.config),

@@ -341,6 +341,16 @@ fn an_exit_is_not_sent_the_unused_addresses_of_the_overlays_own_network() {
     assert_eq!(world.counted(2), [0]);
 }
 
+#[test]
+fn a_lans_broadcast_does_not_come_out_of_the_overlay() {
+    let _together = together();
+    let world = star(["", "", BRANCH]);
+    world.count_for(3, "prerouting", "10.70.0.255");
+    world.send_to("10.70.0.255");
+    world.until("what was sent later has passed", || world.answers(1, HOST));
+    assert_eq!(world.counted(3), [0]);
+}
+
 /// Gives the client of an exit node, which is also a gateway, a peer that is not running.
 fn with_absent_peer(client: &str, endpoint: &str) -> World {
     let world = crate::exits::network(client, "30.0.3.9");
