@@ -45,7 +45,7 @@ mod units;
 
 pub use config::PORT;
 pub use keeper::keep;
-pub use kernel::Netlink;
+pub use kernel::{Netlink, guard, refit_guards};
 pub use keys::{PublicKey, keygen};
 pub use run::run;
 pub use sys::tun;

@@ -23,6 +23,8 @@ use tracing::Level;
 enum Command {
     /// Run the daemon in the foreground
     Run(File),
+    /// Refuse the overlay's traffic from a boot until the daemon runs
+    Guard(File),
     /// Validate a configuration and exit
     Check(File),
     /// Make a private key, unless the file exists, and print its public key
@@ -177,7 +179,8 @@ fn print(text: &str) -> anyhow::Result<()> {
 
 fn execute(command: Command) -> anyhow::Result<()> {
     match command {
-        Command::Run(file) => neap::run(&file.config),
+        Command::Run(file) => neap::run(&file.config).inspect_err(|_| _ = neap::refit_guards(&file.config)),
+        Command::Guard(file) => neap::guard(&file.config),
         Command::Check(file) => {
             let config = Config::load(&file.config)?;
             config.warnings().iter().for_each(warn);

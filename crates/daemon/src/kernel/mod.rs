@@ -1,5 +1,6 @@
 //! The kernel thread: everything that may wait for the kernel's routing lock.
 
+mod boot;
 mod device;
 mod exit;
 mod fence;
@@ -37,6 +38,7 @@ use nix::poll::{PollFd, PollFlags, PollTimeout, poll};
 use nix::sys::signal::{SigSet, Signal};
 use nix::sys::signalfd::{SfdFlags, SignalFd};
 
+pub use self::boot::{guard, refit_guards};
 use self::exit::Exit;
 use self::fence::Fence;
 pub use self::handle::{Host, Kernel};

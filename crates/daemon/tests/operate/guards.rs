@@ -427,3 +427,26 @@ fn a_new_daemon_keeps_the_holes_for_its_peers_in_the_operators_table() {
         assert_eq!(world.counters(1).nested_drops, 0);
     }
 }
+
+#[test]
+fn guards_stand_from_the_boot_and_a_daemon_that_cannot_start_locks_nobody_out() {
+    let _together = together();
+    let mut world = star(["accept = ['0.0.0.0/0']", "announce = ['0.0.0.0/0']", BRANCH]);
+    let guard = format!("guard --config {:?}", world.path(1, "toml"));
+    world.neap(1, &guard);
+    assert_eq!(world.way(1, HOST), "overlay", "a running daemon is left alone");
+    world.stop(1);
+    world.run(1, "ip link delete neap0; ip route flush proto 78 table all; ip rule flush protocol 78");
+    world.run(1, "ip -4 address flush dev uplink");
+    world.neap(1, &guard);
+    world.run(1, "ip address add 192.0.2.1/24 dev uplink && ip route add default via 192.0.2.2");
+    assert_eq!([HOST, "10.9.0.2", "20.0.0.1"].map(|it| world.way(1, it)), ["refused"; 3]);
+
+    let taken = world.within(1, || UdpSocket::bind(("::", neap::PORT)).unwrap());
+    world.start(1);
+    assert!(!world.reap(1));
+    assert_eq!([world.way(1, "20.0.0.1 from 192.0.2.1"), world.way(1, "20.0.0.1")], ["default", "refused"]);
+    drop(taken);
+    world.start(1);
+    world.until("the branch answers", || world.answers(1, HOST));
+}

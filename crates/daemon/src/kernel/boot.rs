@@ -1,0 +1,59 @@
+//! Puts the last run's guards back after a boot, before the network is up and the daemon runs.
+
+use std::collections::BTreeSet;
+use std::path::Path;
+
+use neap_packet::Filter;
+
+use super::exit::Exit;
+use super::fence::Fence;
+use super::inheritance;
+use super::interfaces::Interfaces;
+use super::netlink::Netlink;
+use super::routes::Routes;
+use super::rules::Rules;
+use crate::config::Config;
+use crate::state::Store;
+use crate::sys;
+
+/// No interface has this index.
+const NO_DEVICE: u32 = 0;
+
+/// Refuses the overlay's traffic, unless a daemon has run since the boot.
+pub fn guard(file: &Path) -> anyhow::Result<()> {
+    put_back(file, |_| true)
+}
+
+/// Fits the guards from the boot to the addresses that the host has got since, for a daemon that cannot start.
+/// Otherwise an exit's guard would refuse the host's answers to SSH.
+pub fn refit_guards(file: &Path) -> anyhow::Result<()> {
+    put_back(file, |found| found.guards().next().is_some())
+}
+
+fn put_back(file: &Path, is_needed: impl Fn(&Routes) -> bool) -> anyhow::Result<()> {
+    let (config, now) = (Config::load(file)?, sys::now());
+    let (mut netlink, mut interfaces) = (Netlink::open(0)?, Interfaces::default());
+    interfaces.reload(&mut netlink)?;
+    let mut routes = Routes::new(NO_DEVICE, config.table);
+    routes.set_addresses(&config.addresses, &BTreeSet::new());
+    routes.audit(now, &mut netlink, true)?;
+    if interfaces.by_name().contains_key(&config.device) || routes.lead_into_device() || !is_needed(&routes) {
+        return Ok(());
+    }
+    let endpoints = Store::open(config.state_dir.as_deref(), config.id).with(|state| {
+        routes.recall(now, state);
+        inheritance::endpoints(state, &config)
+    });
+    let attached = interfaces.networks(NO_DEVICE, &[]);
+    routes.set_filter(&Filter { attached, ..config.filter.clone() }, &endpoints);
+    routes.sweep(now);
+    let exit = Exit::new(routes.defaults(), &config, &interfaces, NO_DEVICE, &endpoints);
+    let mut fence = Fence::default();
+    fence.want(now, &config, std::iter::empty(), &exit);
+    fence.install(&mut netlink, NO_DEVICE)?;
+    Rules::default().mend(now, &mut netlink, &config, false, &exit)?;
+    while routes.backlog() > 0 {
+        routes.install(now, &mut netlink)?;
+    }
+    Ok(())
+}
