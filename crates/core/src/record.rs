@@ -75,3 +75,25 @@ pub struct Edition(pub u32);
 impl Edition {
     pub const UNKNOWN: Self = Self(0);
 }
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn a_digest_tells_networks_apart_however_many_single_addresses_it_has() {
+        let network = |number: u8| IpNet::new_assert([10, 1, number, 0].into(), 24);
+        let hosts = (0..1024_u16).map(|it| IpNet::new_assert([10, 2, (it >> 8) as u8, it as u8].into(), 32));
+        let digest: PrefixDigest = hosts.clone().chain([network(0), network(1)]).collect();
+        assert!(hosts.into_iter().all(|host| digest.may_have(host)));
+        assert!((0..=255).filter(|&number| digest.may_have(network(number))).eq([0, 1]));
+    }
+
+    #[test]
+    #[should_panic(expected = "known issue: a crowded digest")]
+    fn a_digest_tells_single_addresses_apart_however_many_it_has() {
+        let host = |number: u8| IpNet::new_assert([10, 2, 0, number].into(), 32);
+        let digest: PrefixDigest = (0..200).map(host).collect();
+        assert!(!(200..=255).any(|number| digest.may_have(host(number))), "known issue: a crowded digest");
+    }
+}

@@ -281,3 +281,39 @@ fn the_mirror_holds_only_what_the_table_does() {
     let mirror = ingress.mirror.lock().unwrap();
     assert!((1..=5 * 32).contains(&mirror.len()) && mirror.iter().all(|&byte| byte == 0), "{mirror:?}");
 }
+
+#[test]
+fn a_silent_udp_flow_outlasts_a_long_stop_of_the_ingress_and_a_new_one_avoids_a_drained_node() {
+    let mut old = Ingress::new(&[2, 3]);
+    assert_eq!(old.udp(1), 2);
+    let mut new = Ingress::restored(&old.traffic.connections.save(old.directory.table(), true));
+    new.announce(2, true);
+    new.announce(3, false);
+    assert_eq!(new.udp(2), 3);
+    new.wait(12);
+    assert_eq!(new.udp(1), 2);
+}
+
+#[test]
+fn after_a_power_cut_a_udp_flow_that_is_not_listed_is_new() {
+    let old = Ingress::new(&[2, 3]);
+    let mut saved = old.traffic.connections.save(old.directory.table(), false);
+    saved.values_mut().for_each(SavedAnycast::close);
+    let mut new = Ingress::restored(&saved);
+    new.announce(2, true);
+    new.announce(3, false);
+    assert_eq!(new.udp(1), 3);
+}
+
+#[test]
+fn an_idle_connection_stays_if_its_address_gets_a_second_node_just_after_a_restart() {
+    for order in [[2, 3], [3, 2]] {
+        let mut ingress = Ingress::new(&[]);
+        for address in ["10.53.0.1/32", "fd53::1/128"].map(|it| it.parse().unwrap()) {
+            ingress.directory.inherit(ingress.now, address, true);
+            ingress.directory.resume_address(address, NodeId(3));
+        }
+        order.into_iter().for_each(|node| ingress.announce(node, false));
+        assert_eq!([ingress.tcp(1, ACK), ingress.tcp(2, SYN)], [3, 2]);
+    }
+}
