@@ -9,6 +9,7 @@ use neap_core::{Count, Flow, LinkId, Meter, Queued, Sender, Time, Waited};
 use neap_packet::{Fate, Traffic};
 
 use super::backlog::Backlog;
+use super::marks::Marks;
 use crate::control::DataCounters;
 use crate::secure::Refused;
 
@@ -56,6 +57,7 @@ pub struct LinkMeter {
     /// The packets that were sent in bundles, less one for each of those.
     pub(super) bundled: AtomicU64,
     pub backlog: Backlog,
+    pub marks: Marks,
     /// The longest datagram sent, and what each counts as beyond its length.
     longest: AtomicUsize,
     overhead: AtomicUsize,

@@ -172,7 +172,7 @@ impl Outbox {
             let link = self.links[index];
             self.close_bundle(link, tunnels.get(link).expect("it was pushed to by this snapshot"));
         }
-        self.unmark_heavy_classes(tunnels);
+        self.unmark_heavy_and_barred_classes(tunnels);
         let mut end = 0;
         for (link, run) in &self.frames {
             let link_buffer = &mut self.buffers[link.index()];
@@ -195,13 +195,17 @@ impl Outbox {
         }
     }
 
-    fn unmark_heavy_classes(&mut self, tunnels: &Tunnels) {
+    fn unmark_heavy_and_barred_classes(&mut self, tunnels: &Tunnels) {
         let runs = self.plain.iter_mut().chain(&mut self.frames);
-        for (link, run) in runs.filter(|(_, run)| run.class & ecn::DSCP != 0) {
+        for (link, run) in runs.filter(|(_, run)| run.class != 0) {
             let tunnel = tunnels.get(*link).expect("it was pushed to by this snapshot");
             let bytes = run.bytes.len() + run.datagrams() * tunnel.overhead();
-            if !tunnel.classes.lock().keeps_mark(crate::sys::now(), run.class & ecn::DSCP, bytes) {
+            let dscp = run.class & ecn::DSCP;
+            if dscp != 0 && !tunnel.classes.lock().keeps_mark(crate::sys::now(), dscp, bytes) {
                 run.class &= ecn::ECN;
+            }
+            if run.class != 0 {
+                run.class = tunnel.meter.marks.outer(run.class);
             }
         }
     }

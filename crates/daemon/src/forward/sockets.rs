@@ -78,8 +78,18 @@ impl Sockets {
 
     /// Sends a control datagram.
     pub fn send(&self, link: LinkId, datagram: &[u8], path: &Path) -> io::Result<()> {
+        self.send_in_class(link, datagram, 0, path)
+    }
+
+    pub(super) fn send_in_class(
+        &self,
+        link: LinkId,
+        datagram: &[u8],
+        class: u8,
+        path: &Path,
+    ) -> io::Result<()> {
         let socket = self.get(path.socket);
-        socket.as_ref().ok_or(io::ErrorKind::NotConnected)?.send_to(link.index(), datagram, path)?;
+        socket.as_ref().ok_or(io::ErrorKind::NotConnected)?.send_to(link.index(), datagram, class, path)?;
         self.control_sent.add(1, datagram.len() + path.headers());
         Ok(())
     }

@@ -100,14 +100,18 @@ impl Tunnel {
     }
 
     pub fn send_whole(&self, plane: &Plane, datagram: &[u8]) {
+        self.send_in_class(plane, datagram, 0);
+    }
+
+    pub fn send_in_class(&self, plane: &Plane, datagram: &[u8], class: u8) {
         let Some(to) = self.far_end else { return };
         let sent = match &self.session {
-            None => plane.sockets.send(self.link, datagram, &to),
+            None => plane.sockets.send_in_class(self.link, datagram, class, &to),
             Some(session) => {
                 let mut frame = Vec::with_capacity(datagram.len() + MOST_OVERHEAD);
                 secure::frame(&mut frame, |out| out.extend_from_slice(datagram));
                 let mut message = vec![0; frame.len() + SEAL];
-                let send = |message: &[u8]| plane.sockets.send(self.link, message, &to);
+                let send = |message: &[u8]| plane.sockets.send_in_class(self.link, message, class, &to);
                 session.seal_and_send(&frame, frame.len(), &mut message, send).unwrap_or(Ok(()))
             }
         };

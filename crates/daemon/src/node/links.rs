@@ -1,5 +1,5 @@
 //! What the control thread does for the links beneath the routing protocol: it keeps them as configured, and tests
-//! what size each carries.
+//! what sizes and traffic classes each carries.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::sync::atomic::Ordering::Relaxed;
@@ -10,6 +10,7 @@ use neap_packet::{ecn, kind, sizing};
 
 use super::Node;
 use super::peers::Way;
+use crate::forward::MarkTests;
 use crate::inbox::Envelope;
 use crate::secure::{Dialer, HandshakeGuard, Verdict};
 use crate::text::Plain;
@@ -106,10 +107,21 @@ impl Node {
             (Some(&(kind::LANE_OFFER | kind::LANE_ANSWER)), Some((dialer, guard))) => {
                 dialer.answer_lane(now, guard, datagram)
             }
+            _ if MarkTests::is_answer(datagram) => return self.take_mark_answer(now, link, datagram),
             (Some(&kind::SIZE_ANSWER), _) => return self.take_size_answer(now, link, datagram),
             _ => return self.router.receive(now, link, arrival, datagram),
         };
         peer.send_whole(&self.plane, true, answer.as_slice());
+    }
+
+    fn take_mark_answer(&mut self, now: Time, link: LinkId, answer: &[u8]) {
+        let peer = self.peers.get_mut(link);
+        if let Some((class, barred)) = peer.mark_tests.answered(now, &peer.meter.marks, answer) {
+            let (name, dscp, ecn) = (Plain(&peer.name), class >> 2, class & ecn::ECN);
+            let (does, then) =
+                if barred { ("drops", ", so they go unmarked") } else { ("carries", " again") };
+            self.log.link(now, format_args!("{name}: {does} datagrams with DSCP {dscp} and ECN {ecn}{then}"));
+        }
     }
 
     fn take_size_answer(&mut self, now: Time, link: LinkId, answer: &[u8]) {
@@ -188,6 +200,9 @@ impl Node {
         }
         self.peers.changed |= changed;
         live.iter().for_each(|&link| self.check_mtu(now, link));
+        // The links take turns at being first, in case the node cannot afford all their probes.
+        let (later, first) = live.split_at((now.0 / TEND_EVERY.0) as usize % live.len().max(1));
+        first.iter().chain(later).for_each(|&link| self.peers.test_marks(now, &self.plane, link));
         self.probe_sizes(now, live);
     }
 

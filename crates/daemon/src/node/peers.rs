@@ -12,7 +12,9 @@ use parking_lot::Mutex;
 
 use crate::config::{Bind, PORT, PeerConfig, PeerKind};
 use crate::control::PeerState;
-use crate::forward::{self, Classes, Fragmenter, LinkMeter, OUTER_HEADERS, Plane, Tunnel, Tunnels};
+use crate::forward::{
+    self, Classes, Fragmenter, LinkMeter, MarkTests, OUTER_HEADERS, Plane, Tunnel, Tunnels,
+};
 use crate::kernel::Interface;
 use crate::secure::{self, Dialer, HandshakeGuard, Locator};
 use crate::state::State;
@@ -24,6 +26,9 @@ const ALL_NODES: Ipv6Addr = Ipv6Addr::new(0xff02, 0, 0, 0, 0, 0, 0, 1);
 /// The node answers so many size probes at once, and then one in each interval, whatever its neighbours ask.
 const SIZE_ANSWERS_AT_ONCE: u64 = 400;
 const SIZE_ANSWER_EVERY: Span = Span::millis(5);
+/// The same for the node's own tries of traffic classes, each of which is one or two tiny probes.
+const MARK_TRIES_AT_ONCE: u64 = 200;
+const MARK_TRY_EVERY: Span = Span::millis(10);
 
 pub enum Way {
     Interface {
@@ -47,6 +52,7 @@ pub struct Peer {
     /// The other tunnels to the same encrypted peer.
     pub siblings: Vec<LinkId>,
     pub sizing: Sizing,
+    pub mark_tests: MarkTests,
     /// When its last probes will have passed. More before then would flood a slow tunnel, and make it look narrow.
     pub next_sizing: Time,
     /// The largest datagram that the kernel sends whole, while the tunnel has larger ones, and when to ask it again.
@@ -151,6 +157,7 @@ pub struct Peers {
     pub changed: bool,
     size_probes: ProbeBudget,
     pub size_answers: RateLimit,
+    mark_tries: RateLimit,
 }
 
 impl Default for Peers {
@@ -162,6 +169,7 @@ impl Default for Peers {
             changed: false,
             size_probes: ProbeBudget::default(),
             size_answers: RateLimit::new(SIZE_ANSWERS_AT_ONCE, SIZE_ANSWER_EVERY),
+            mark_tries: RateLimit::new(MARK_TRIES_AT_ONCE, MARK_TRY_EVERY),
         }
     }
 }
@@ -203,6 +211,7 @@ impl Peers {
             way,
             siblings: Vec::new(),
             sizing: Sizing::default(),
+            mark_tests: MarkTests::default(),
             next_sizing: Time(0),
             mtu_limit: None,
             next_mtu_check: now,
@@ -270,6 +279,15 @@ impl Peers {
                     router.set_carrier(now, link, true);
                 }
             }
+        }
+    }
+
+    /// Sends the probes of traffic classes that are due on a link.
+    pub fn test_marks(&mut self, now: Time, plane: &Plane, link: LinkId) {
+        let peer = &mut self.peers[link.index()];
+        let probes = peer.mark_tests.poll(now, &peer.meter.marks, || self.mark_tries.allow(now));
+        if let Some(tunnel) = (!probes.is_empty()).then(|| peer.open_tunnel(true)).flatten() {
+            probes.iter().for_each(|(class, probe)| tunnel.send_in_class(plane, probe, *class));
         }
     }
 

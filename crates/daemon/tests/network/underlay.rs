@@ -141,6 +141,20 @@ fn ecn_is_copied_outward_and_so_is_dscp_if_turned_on() {
 }
 
 #[test]
+fn a_mark_that_the_path_drops_is_left_off_even_if_only_a_thin_flow_bears_it() {
+    for (setting, rule, class) in
+        [("", "ip ecn != not-ect", 0x02), ("copy_dscp = true", "ip dscp af21", 0x48)]
+    {
+        let world = World::through_router(v4);
+        world.configure(1, setting);
+        world.reload(1);
+        world.firewall(2, "forward", &format!("iifname to1 {rule} drop"));
+        let _unmarked = world.spawn(1, "exec ping -q -i0.01 10.9.0.3");
+        world.until("the marked flow gets through", || pings(&world, "10.9.0.3", class));
+    }
+}
+
+#[test]
 fn a_path_that_drops_one_class_carries_that_class_inside_the_tunnel() {
     let world = World::through_router(v4);
     world.firewall(2, "forward", "ip dscp af21 drop");

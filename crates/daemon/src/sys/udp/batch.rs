@@ -137,8 +137,8 @@ fn describe(header: &mut libc::msghdr, path: &Path, run: &Run) {
     }
 }
 
-pub(super) fn send_one(socket: &UdpSocket, datagram: &[u8], path: &Path) -> io::Result<()> {
-    let run = Run { class: 0, stride: datagram.len(), bytes: 0..datagram.len() };
+pub(super) fn send_one(socket: &UdpSocket, datagram: &[u8], class: u8, path: &Path) -> io::Result<()> {
+    let run = Run { class, stride: datagram.len(), bytes: 0..datagram.len() };
     Headers::<1>::new().send(socket, path, [&run].into_iter(), datagram).map(drop)
 }
 

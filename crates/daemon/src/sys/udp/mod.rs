@@ -194,9 +194,9 @@ impl Socket {
 
     /// Sends one control datagram, in fragments if it is too large for the interface.
     /// Should other tunnels' control packets have filled the buffer, it takes its tunnel's outlet.
-    pub fn send_to(&self, tunnel: usize, datagram: &[u8], path: &Path) -> io::Result<()> {
-        batch::send_one(&self.queues[0], datagram, path).or_else(|error| match error.kind() {
-            io::ErrorKind::WouldBlock => batch::send_one(self.outlet(tunnel), datagram, path),
+    pub fn send_to(&self, tunnel: usize, datagram: &[u8], class: u8, path: &Path) -> io::Result<()> {
+        batch::send_one(&self.queues[0], datagram, class, path).or_else(|error| match error.kind() {
+            io::ErrorKind::WouldBlock => batch::send_one(self.outlet(tunnel), datagram, class, path),
             _ => Err(error),
         })
     }

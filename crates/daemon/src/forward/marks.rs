@@ -1,0 +1,152 @@
+//! Finds the traffic classes that a tunnel's path drops, and keeps those off its datagrams.
+//!
+//! Hellos and padding have no class, and loss is counted for the tunnel as a whole. So a thin flow whose ECN or
+//! DSCP mark the path drops would be lost unnoticed. Each class in use is therefore tested with a tiny size probe
+//! that bears it. If that goes unanswered, it is sent again with an unmarked one behind it. An answer to the
+//! unmarked one alone is a miss, so a dead tunnel bars no class. A barred class travels inside the tunnel only.
+
+use std::collections::BTreeMap;
+use std::sync::atomic::AtomicU64;
+use std::sync::atomic::Ordering::Relaxed;
+
+use neap_core::{Span, Time};
+use neap_packet::kind::{SIZE_ANSWER, SIZE_PROBE};
+use neap_packet::sizing::HEADER;
+
+const EVERY: Span = Span::secs(3);
+const BARRED_EVERY: Span = Span::secs(30);
+/// How long a probe may stay unanswered before the next is sent.
+const PATIENCE: Span = Span::secs(1);
+/// Chance explains this many misses in a row once in 500,000 tests even if half of all packets are lost.
+const MISSES: u8 = 12;
+const TRIES_AT_ONCE: u8 = 4;
+/// These stand in a probe's field for its size. No real size is so small.
+const MARKED: u8 = 0;
+const UNMARKED: u8 = 1;
+
+#[derive(Default)]
+struct ClassSet([AtomicU64; 4]);
+
+impl ClassSet {
+    fn has(&self, class: u8) -> bool {
+        self.0[usize::from(class / 64)].load(Relaxed) >> (class % 64) & 1 == 1
+    }
+
+    /// Returns whether that changed the set. It writes only then, so that threads do not fight over it.
+    fn set(&self, class: u8, member: bool) -> bool {
+        let (word, bit, changes) =
+            (&self.0[usize::from(class / 64)], 1 << (class % 64), self.has(class) != member);
+        match (changes, member) {
+            (false, _) => {}
+            (true, true) => _ = word.fetch_or(bit, Relaxed),
+            (true, false) => _ = word.fetch_and(!bit, Relaxed),
+        }
+        changes
+    }
+
+    fn members(&self) -> impl Iterator<Item = u8> {
+        let is_empty = self.0.iter().all(|word| word.load(Relaxed) == 0);
+        (!is_empty).then_some(0..=u8::MAX).into_iter().flatten().filter(|&class| self.has(class))
+    }
+}
+
+/// What forwarding and the control thread share about one tunnel's classes.
+#[derive(Default)]
+pub struct Marks {
+    /// The classes that data has asked for since each was last tested.
+    used: ClassSet,
+    barred: ClassSet,
+}
+
+impl Marks {
+    /// The class that a datagram may show, if its packet has this one.
+    pub(super) fn outer(&self, class: u8) -> u8 {
+        self.used.set(class, true);
+        if self.barred.has(class) { 0 } else { class }
+    }
+}
+
+#[derive(Default)]
+struct Test {
+    due: Time,
+    /// The unmarked probes that have been answered, if the test is under way.
+    misses: Option<u8>,
+}
+
+#[derive(Default)]
+pub struct MarkTests(BTreeMap<u8, Test>);
+
+impl MarkTests {
+    /// The probes to send now, each with its class. `afford` is asked for each try.
+    pub fn poll(
+        &mut self,
+        now: Time,
+        marks: &Marks,
+        mut afford: impl FnMut() -> bool,
+    ) -> Vec<(u8, [u8; HEADER])> {
+        let mut probes = Vec::new();
+        for class in marks.used.members() {
+            let test = self.0.entry(class).or_default();
+            if now < test.due {
+                continue;
+            }
+            let tries = if test.misses > Some(0) { TRIES_AT_ONCE } else { 1 };
+            for _ in (0..tries).take_while(|_| afford()) {
+                probes.push((class, [SIZE_PROBE, class, 0, MARKED]));
+                probes.extend(test.misses.map(|_| (0, [SIZE_PROBE, class, 0, UNMARKED])));
+                (test.due, test.misses) = (now + PATIENCE, test.misses.or(Some(0)));
+            }
+        }
+        probes
+    }
+
+    pub fn is_answer(datagram: &[u8]) -> bool {
+        matches!(datagram, [SIZE_ANSWER, _, 0, MARKED | UNMARKED])
+    }
+
+    /// Takes an answer. If that bars a class or frees one, returns the class and whether it is barred.
+    pub fn answered(&mut self, now: Time, marks: &Marks, answer: &[u8]) -> Option<(u8, bool)> {
+        let &[_, class, _, kind] = answer else { return None };
+        let test = self.0.get_mut(&class)?;
+        let barred = kind == UNMARKED;
+        if barred {
+            let misses = test.misses.as_mut()?;
+            *misses += 1;
+            if *misses < MISSES {
+                test.due = now;
+                return None;
+            }
+        }
+        *test = Test { due: now + if barred { BARRED_EVERY } else { EVERY }, misses: None };
+        marks.used.set(class, false);
+        marks.barred.set(class, barred).then_some((class, barred))
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use std::ops::Range;
+
+    use neap_packet::sizing::answer;
+
+    use super::*;
+
+    #[test]
+    fn only_a_class_that_the_path_drops_is_barred_and_only_while_it_does() {
+        let (marks, mut tests) = (Marks::default(), MarkTests::default());
+        let mut play = |seconds: Range<u64>, passes: fn(u8) -> bool| {
+            for now in (seconds.start * 5..seconds.end * 5).map(|step| Time(step * 200_000)) {
+                _ = [2, 0xba].map(|class| marks.outer(class));
+                for (_, probe) in tests.poll(now, &marks, || true).into_iter().filter(|it| passes(it.0)) {
+                    tests.answered(now, &marks, &answer(&probe).unwrap());
+                }
+            }
+            [2, 0xba].map(|class| marks.outer(class))
+        };
+        assert_eq!(play(0..10, |_| true), [2, 0xba]);
+        assert_eq!(play(10..60, |_| false), [2, 0xba], "a dead tunnel says nothing of classes");
+        assert_eq!(play(60..61, |_| true), [2, 0xba]);
+        assert_eq!(play(61..67, |class| class != 0xba), [2, 0]);
+        assert_eq!(play(67..100, |_| true), [2, 0xba]);
+    }
+}
