@@ -5,6 +5,7 @@ mod checkpoint;
 mod faults;
 mod health;
 mod hosts;
+mod known_issues;
 mod least_bad;
 mod lines;
 mod model;
