@@ -2,6 +2,7 @@
 
 mod belief;
 mod host;
+mod narrow;
 mod noise;
 mod rig;
 mod underlay;

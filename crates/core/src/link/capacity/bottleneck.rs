@@ -278,7 +278,8 @@ impl Bottleneck {
             self.limit.map_or(0.0, |it| it.available)
         };
         self.bucket.observe(&it, rate);
-        let sign = detector.sign(load.bulk > 0.0);
+        let sign = detector
+            .sign(load.bulk > 0.0, self.paces(now) && self.limit.is_some_and(|it| load.firm > it.rate));
         self.passed = sign.map_or(self.passed.max(it.delivered()), |(_, run)| detector.passed(&run));
         match (self.phase, sign) {
             (Phase::Trial(mut trial), _) => match trial.observe(it, detector, self.line) {

@@ -221,8 +221,8 @@ impl Detector {
     }
 
     /// The strongest sign of congestion, with the joined samples that show it. The bottleneck was never idle
-    /// in those. `bulk` says that the link carries bulk flows.
-    pub fn sign(&self, bulk: bool) -> Option<(Sign, Sample)> {
+    /// in those. `bulk` says that the link carries bulk flows, and `pressed` that it is offered more than its limit.
+    pub fn sign(&self, bulk: bool, pressed: bool) -> Option<(Sign, Sample)> {
         let noise = self.noise();
         let queued = self.run(BRIEF, |_, it| self.is_busy(it)).filter(|run| self.keeps_losing(run));
         let overflowing = queued.filter(|run| run.standing() > noise * 2 && run.all.share() > HEAVY_LOSS);
@@ -244,9 +244,11 @@ impl Detector {
             (Sign::Growing, grown),
             (Sign::Standing, self.run(RECENT, |_, it| it.standing() > least)),
         ];
-        // A trickle of packets fills no line, so it gives no sign. The exception is TCP on a very slow line.
+        // A trickle of packets fills no line, so it gives no sign. But a very slow line passes only a trickle, even
+        // of TCP, of a load that is being held back, or of one that overflows its queue.
         let fills = |run: &Sample| {
-            bulk || run.data.packets + run.filler.packets - run.all.lost > BUSY * run.length.as_secs()
+            let lost = if self.is_busy(run) && run.standing() > NOTABLE_QUEUE { 0.0 } else { run.all.lost };
+            bulk || pressed || run.data.packets + run.filler.packets - lost > BUSY * run.length.as_secs()
         };
         signs.into_iter().find_map(|(sign, run)| Some((sign, run.filter(fills)?)))
     }
@@ -306,7 +308,7 @@ mod tests {
         let observe = |(index, &(offered, loss, queue)): (u64, _)| {
             let queues = [std::mem::replace(&mut before, queue), queue];
             detector.observe(Sample::example(200 * index, offered, loss, queues), Span::ZERO);
-            detector.sign(false).map(|sign| sign.0)
+            detector.sign(false, false).map(|sign| sign.0)
         };
         (0..).zip(samples).map(observe).collect()
     }

@@ -13,6 +13,9 @@ use crate::link::sample::Tally;
 const LOSSES_KEPT: f64 = 32.0;
 /// Near a loss of one half, the mean covers this many packets instead, for an error of about 0.02.
 const PACKETS_KEPT: f64 = 500.0;
+/// It takes this much evidence to throw away such a mean. A link that stays in use is judged anew with every
+/// packet, so [`SURE`] would be met by chance within hours, and the rough estimate that follows moves routes.
+const SURE_NEAR_HALF: f64 = 1.5 * SURE;
 /// The figure that starts an estimate counts as at most this many losses. It was picked for being high, so
 /// later packets should soon outweigh it.
 const FIRST_LOSSES: f64 = 8.0;
@@ -45,10 +48,12 @@ impl Estimate {
             if loss >= VERY_LOSSY && better.share() <= loss / 2.0 { better } else { Tally::default() };
         let well_over = (loss * 2.0).max(VERY_LOSSY).min(loss.midpoint(1.0));
         self.worse = if worse.share() > well_over { worse } else { Tally::default() };
-        if self.surprise(self.better) >= SURE {
+        let sure =
+            if self.is_near_half() && self.mean.packets > PACKETS_KEPT / 2.0 { SURE_NEAR_HALF } else { SURE };
+        if self.surprise(self.better) >= sure {
             let share = (self.better + Tally { packets: 1.0, lost: 1.0 }).share().max(VERY_LOSSY / 2.0);
             return *self = Self::new(Tally { packets: FIRST_LOSSES / share, lost: FIRST_LOSSES });
-        } else if self.surprise(self.worse) >= SURE {
+        } else if self.surprise(self.worse) >= sure {
             return *self = Self::new(self.worse);
         }
         let sum = self.mean + tally;

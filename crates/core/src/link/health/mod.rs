@@ -23,11 +23,13 @@ mod estimate;
 mod onset;
 mod penalty;
 mod recovery;
+mod shape;
 
 pub(crate) use self::penalty::{FAILED, of_hole as hole_penalty};
 
 use self::onset::{Finding, Onset};
 use self::recovery::Recovery;
+use self::shape::Shape;
 use super::liveness::HELLO_INTERVAL;
 use super::sample::{Diagnosis, Sample, Tally, USUAL_LENGTH};
 use crate::{Metric, Span, Time};
@@ -83,8 +85,7 @@ pub(crate) struct Health {
     data: Onset,
     padding: Onset,
     recovery: Option<Recovery>,
-    /// The size of the data that was lost, as the meter counts it.
-    shape: usize,
+    shape: Shape,
     /// Data has been lost since padding last left.
     untested: bool,
     /// The last sample lost so much that few hellos will be echoed, but the link has not yet been found lossy.
@@ -167,9 +168,10 @@ impl Health {
         }
         self.recent[1] = self.recent[1] + sample.all;
         self.alarmed = !self.is_lossy() && sample.all.lost > 2.0 && sample.all.share() > ALARMING;
-        if let Some(size) = sample.lost_size {
+        self.shape.hear_padding(sample.padding);
+        if sample.lost_size.is_some() {
             let pursuing = self.untested || self.padding.is_suspect() || self.is_lossy();
-            self.shape = if pursuing { self.shape.max(size) } else { size };
+            self.shape.data_was_lost(sample, pursuing);
             self.untested = true;
         }
         if let Some(recovery) = self.recovery.take_if(|recovery| recovery.sample(now, sample)) {
@@ -191,7 +193,7 @@ impl Health {
         // Control packets that passed say nothing of how data would have fared.
         let known_until = if self.data.is_suspect() { self.data.sound_at() } else { now };
         if self.data.is_suspect() && finding.seen.share() > 0.5 {
-            self.dark_shape = Some(self.shape);
+            self.dark_shape = Some(self.shape.size());
         }
         self.forget_suspicion();
         if !self.is_lossy() {
@@ -231,7 +233,7 @@ impl Health {
     /// the data is the test.
     pub fn test_once(&mut self, sending: bool) {
         if std::mem::take(&mut self.owes_test) && !sending && !self.is_lossy() {
-            (self.shape, self.untested, self.padding_sent) = (FIRST_SHAPE, true, Time(0));
+            (self.shape, self.untested, self.padding_sent) = (Shape::of(FIRST_SHAPE), true, Time(0));
         }
     }
 
@@ -244,7 +246,8 @@ impl Health {
     pub fn test_beside_failure(&mut self, now: Time, shape: Option<usize>) -> bool {
         let tests = now >= self.suspected_until && !self.is_lossy() && !self.padding.is_suspect();
         if tests {
-            (self.shape, self.untested, self.padding_sent) = (shape.unwrap_or(FIRST_SHAPE), true, Time(0));
+            (self.shape, self.untested, self.padding_sent) =
+                (Shape::of(shape.unwrap_or(FIRST_SHAPE)), true, Time(0));
             self.suspected_until = now + BETWEEN_SUSPICIONS;
         }
         tests
@@ -257,7 +260,7 @@ impl Health {
     /// Takes the daemon's finding of the largest packet that the link carries, or `None` if it has no hole.
     pub fn set_fits(&mut self, fits: Option<u16>) {
         let found = std::mem::replace(&mut self.fits, fits).is_none() && fits.is_some();
-        if found && Some(self.shape) > fits.map(usize::from) {
+        if found && Some(self.shape.size()) > fits.map(usize::from) {
             // The hole explains the loss. Whether smaller packets pass is tested next.
             self.forget_suspicion();
             (self.recovery, self.untested, self.padding_sent) = (None, true, Time(0));
@@ -307,7 +310,7 @@ impl Health {
         if self.recovery.as_ref().is_some_and(Recovery::has_proven_size) {
             return 0;
         }
-        self.shape.min(self.fits.map_or(usize::MAX, usize::from))
+        self.shape.size().min(self.fits.map_or(usize::MAX, usize::from))
     }
 
     pub fn padding_left(&mut self, now: Time, bytes: usize) {

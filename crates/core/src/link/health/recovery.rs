@@ -32,9 +32,13 @@ const LONGEST_GAP: Span = Span::secs(2);
 /// The gap between packets of padding shortens only once the credit of all packets has passed this. Small
 /// control packets show most lasting loss, and cost less than padding.
 const HEAD_START: f64 = 100.0;
-/// Once the padding has earned this much credit, it is sent at the smallest size, so that more of it fits the
-/// budget. A size either passes or does not, so a few large packets are proof enough.
+/// Once the padding has shown that its size passes, it is sent at the smallest size, so that more of it fits the
+/// budget. That takes at least this much credit.
 const SIZE_PROVEN: f64 = 20.0;
+/// The loss may depend on the size. So it also takes as many packets as would have included this many losses.
+const LOSSES_MISSED: f64 = 9.0;
+/// No more than this is asked, or a link that has been mended would take too long to return.
+const MOST_PROOF: f64 = 300.0;
 
 #[derive(Clone, Debug)]
 pub(super) struct Recovery {
@@ -44,6 +48,8 @@ pub(super) struct Recovery {
     /// The credit earned by the padding alone.
     padding_credit: f64,
     terms: Terms,
+    /// The credit from which the padding is small.
+    size_proof: f64,
     /// Until this time, padding that passes earns nothing, because it has wrongly cleared the link before.
     /// That ends early if some padding is lost, which shows that padding does meet the fault.
     disbelieved_until: Time,
@@ -59,6 +65,7 @@ impl Recovery {
             credit: 0.0,
             padding_credit: 0.0,
             terms: if seen.share() >= FAILURE { AFTER_FAILURE } else { AFTER_SLIGHT_LOSS },
+            size_proof: (LOSSES_MISSED / seen.share()).clamp(SIZE_PROVEN, MOST_PROOF),
             disbelieved_until,
             padding_was_lost: false,
             disbelieving: false,
@@ -92,7 +99,7 @@ impl Recovery {
     }
 
     pub fn has_proven_size(&self) -> bool {
-        self.padding_credit >= SIZE_PROVEN
+        self.padding_credit >= self.size_proof
     }
 
     /// The estimated loss. It is capped while padding passes but is disbelieved: such a link may yet be

@@ -162,6 +162,40 @@ fn a_spell_of_loss_is_soon_no_longer_shown_even_if_the_traffic_has_gone() {
 }
 
 #[test]
+fn a_steady_loss_of_large_packets_is_not_cleared_by_small_padding() {
+    for loss in [0.03, 0.08, 0.15] {
+        let large =
+            |shape| if matches!(shape, Shape::Data(900..) | Shape::Padding(900..)) { loss } else { 0.0 };
+        let mut tunnel = Tunnel::new(&[(1000, 200.0)]);
+        tunnel.until(true, 60, large).unwrap();
+        assert_eq!(tunnel.until(false, 600, large), None, "at a loss of {loss}");
+        assert!(tunnel.until(false, 20, |_| 0.0).is_some(), "after a loss of {loss}");
+    }
+}
+
+#[test]
+fn padding_finds_the_size_of_small_packets_that_are_lost_among_large_ones() {
+    let mut health = Health::default();
+    for step in 0..300 {
+        let now = Time(0) + STEP * step;
+        let (pads, size) = (health.padding_due() <= now, health.shape());
+        if pads {
+            health.padding_left(now, size);
+        }
+        let padding = Tally { packets: pads.into(), lost: (pads && (250..350).contains(&size)).into() };
+        let mut sample = Sample { began: now, all: padding, padding, ..Sample::default() };
+        if !health.is_lossy() {
+            assert!(step < 10, "the link was not found lossy, or was cleared at step {step}");
+            (sample.lost_size, sample.lost_size_by_count) = (Some(960), Some(288));
+            (sample.all, sample.data) =
+                (padding + Tally { packets: 130.0, lost: 10.0 }, Tally { packets: 130.0, lost: 3.0 });
+        }
+        health.sample(now + STEP, &sample, Diagnosis::Path);
+    }
+    assert!(health.loss() > 0.5, "{health:?}");
+}
+
+#[test]
 fn loss_under_one_in_a_hundred_costs_nothing_and_little_padding() {
     for (loss, rate) in [(0.001, 1000.0), (0.008, 1000.0), (0.008, 10.0)] {
         let mut tunnel = Tunnel::new(&[(500, rate)]);

@@ -1,0 +1,41 @@
+//! Lines so slow that they pass under a hundred packets a second.
+
+use neap_core::{Condition, LinkId};
+use neap_scenario::{MILLISECOND, Params, SECOND};
+
+use crate::rig::{DELAY, Pair, steady};
+
+/// Overloads a line, which must stay sound and be kept busy. Returns the share of what is sent into it that it loses.
+fn loss_in_full_line(seed: u64, mbit: f64, load: f64) -> f64 {
+    let line = Params { buffer: 100 * MILLISECOND, ..Params::new(DELAY, mbit * 1e6) };
+    let mut pair = Pair::with_tunnels(seed, &[line]);
+    pair.tunnels[0].load = steady(load);
+    pair.run(10 * SECOND);
+    let before = [pair.sent(0), pair.received(0)].map(|it| it.packets as f64);
+    pair.run(80 * SECOND);
+    let [sent, received] =
+        [pair.sent(0).packets as f64 - before[0], pair.received(0).packets as f64 - before[1]];
+    let view = pair.routers[0].link_view(pair.time(), LinkId(0));
+    assert!(
+        view.condition == Condition::Sound && received > 0.7 * 80.0 * 100.0 * mbit,
+        "{mbit}: {received}, {view:?}"
+    );
+    1.0 - received / sent
+}
+
+#[test]
+fn an_overloaded_slow_line_is_paced_and_not_lossy() {
+    for (seed, (mbit, load)) in (0..).zip([(0.5, 5.8), (0.8, 5.8), (1.0, 5.8), (0.8, 1.3)].repeat(3)) {
+        let loss = loss_in_full_line(seed, mbit, load);
+        assert!(loss < 0.03, "{loss} of {load} Mbit/s into {mbit}");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: the slowest lines are paced too fast")]
+fn a_flooded_line_of_thirty_packets_a_second_is_paced_to_its_rate() {
+    for seed in 0..20 {
+        let loss = loss_in_full_line(seed, 0.3, 5.8);
+        assert!(loss < 0.03, "known issue: the slowest lines are paced too fast, and lose {loss}");
+    }
+}
