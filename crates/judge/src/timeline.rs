@@ -294,9 +294,17 @@ impl<'a> Timeline<'a> {
         })
     }
 
-    /// When the direction failed for packets of this size, if it has not worked since.
+    /// When the direction failed for packets of this size, if it has not worked since. A fault of the underlay that
+    /// began during a cut or a node's absence, and has outlasted it, is a failure of its own.
     pub fn failed_since(&self, dir: DirIx, bytes: usize, time: Nanos) -> Option<Nanos> {
-        let since = || self.failures(dir, bytes).filter(|&at| at <= time).max().unwrap_or(0);
+        let TunnelHistory { toggles, underlays, .. } = &self.tunnels[dir / 2];
+        let carries = toggles[dir % 2].partition_point(|&at| at <= time).is_multiple_of(2);
+        let drops = |at| drops_most(self.params(dir, at), bytes);
+        let onsets = underlays
+            .iter()
+            .map(|entry| entry.0)
+            .filter(|&at| carries && at > 0 && drops(at) && !drops(at - 1));
+        let since = || self.failures(dir, bytes).chain(onsets).filter(|&at| at <= time).max().unwrap_or(0);
         self.has_failed(dir, bytes, time).then(since)
     }
 

@@ -366,3 +366,26 @@ fn short_flows_that_are_sent_into_one_hole_in_turn_wait_together() {
     assert_breaks_only(&each_for(8), "repair");
     assert_eq!(each_for(8).stray_dark_s.max, 16.0);
 }
+
+#[test]
+fn a_hole_that_a_node_comes_back_with_is_not_the_failure_of_its_death() {
+    let wait = |hole_at_s| {
+        let hole = set(hole_at_s, "A", "B", json!({"data_loss": 1}));
+        let mut events = [
+            hole,
+            json!({"at_s": 20, "do": "kill", "node": "B"}),
+            json!({"at_s": 80, "do": "start", "node": "B"}),
+        ];
+        events.sort_by_key(|event| event["at_s"].as_u64());
+        let report = judged(Mode::Sim, json!(events), |judge| {
+            judge.flow_path(0, 0, FAST, true);
+            for at in [hole_at_s.min(20) * S, 81 * S] {
+                judge.flow_path(0, at, &[A, B], false);
+                judge.flow_path(0, at + S, SLOWER, true);
+            }
+        });
+        report.outage_s.all.max
+    };
+    assert_eq!(wait(50), 2.0, "the flow had never met the hole");
+    assert_eq!(wait(10), 72.0, "it had");
+}
