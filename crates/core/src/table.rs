@@ -4,6 +4,7 @@
 //! nodes that it carries. The rule needs no timing and no agreement between nodes, and applies on a detour as
 //! it does on the distance vector's path.
 
+use std::num::NonZeroU64;
 use std::sync::Arc;
 
 use crate::{EpochTag, FlowId, LinkId, NodeId, PathId, Rate};
@@ -17,6 +18,10 @@ pub struct Detours {
     pub moved: Vec<(FlowId, PathId)>,
     /// The path on which new flows start.
     pub newborn: PathId,
+    /// Where new flows start while `newborn` is full. This lists it and then the next best paths, each with its
+    /// *quota*: the most bytes a second that the route should send on it. A new flow takes the first that is within
+    /// its quota. The list is empty if `newborn` has none.
+    pub quotas: Vec<(PathId, Option<NonZeroU64>)>,
 }
 
 impl Detours {

@@ -34,7 +34,7 @@ fn send(traffic: &Arc<Traffic>, flows: usize, detours: Option<&Detours>) -> f64 
 
 fn main() {
     let detours =
-        Detours { paths: vec![(PathId(1), vec![LinkId(1)])], moved: Vec::new(), newborn: PathId(1) };
+        Detours { paths: vec![(PathId(1), vec![LinkId(1)])], newborn: PathId(1), ..Detours::default() };
     println!("{:>8} {:>8} {:>10} {:>13} {:>9}", "flows", "threads", "ns/packet", "with detours", "sweep ms");
     for (flows, threads) in [1, 100, 40_000, PACKETS].into_iter().flat_map(|flows| [(flows, 1), (flows, 4)]) {
         let [(plain, sweep), (detoured, _)] = [None, Some(&detours)].map(|detours| {

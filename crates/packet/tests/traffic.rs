@@ -28,7 +28,7 @@ fn id(flow: u32) -> FlowId {
 /// Detours 1 and 2, with new flows on `newborn`.
 fn detours(newborn: u16) -> Option<Detours> {
     let paths = (1..=2).map(|id| (PathId(id), vec![LinkId(id)])).collect();
-    Some(Detours { paths, moved: Vec::new(), newborn: PathId(newborn) })
+    Some(Detours { paths, newborn: PathId(newborn), ..Detours::default() })
 }
 
 struct Ingress {
@@ -333,5 +333,26 @@ proptest! {
         let starts = log.iter().map(|it| it.0);
         let mut recent = starts.filter(|&at| at == log[0].0 || now - at >= MS * 500).filter(|&at| now - at <= MS * 1400);
         prop_assert!(recent.any(|start| (since(start) / rate - 1.0).abs() < 1e-9), "{rate}");
+    }
+}
+
+#[test]
+fn short_calls_fill_a_path_to_its_quota_and_each_keeps_to_one_path() {
+    const LANES: u32 = 20;
+    for packets_each in [1, 5, 30, 150] {
+        let quotas = vec![(VECTOR, 400_000.try_into().ok()), (PathId(1), None)];
+        let mut ingress = Ingress::new(1 << 16, detours(0).map(|it| Detours { quotas, ..it }));
+        let (mut paths, mut direct) = (BTreeMap::new(), [0; 40]);
+        // That is 700 kB a second.
+        for nth in 0..20_000 {
+            let lane = nth % LANES;
+            let call = (nth / LANES + lane * packets_each / LANES) / packets_each * LANES + lane;
+            ingress.wait(MS * 2);
+            let path = ingress.send(call, 1400);
+            assert_eq!(*paths.entry(call).or_insert(path), path);
+            direct[nth as usize / 500] += 1400 * usize::from(path == VECTOR);
+        }
+        let within = |bytes: &usize| (280_000..480_000).contains(bytes);
+        assert!(direct[8..].iter().all(within), "calls of {packets_each} packets: {direct:?}");
     }
 }

@@ -11,6 +11,7 @@ mod links;
 mod net;
 mod nonsense;
 mod puppet;
+mod quotas;
 mod records;
 mod reparse;
 mod rest;

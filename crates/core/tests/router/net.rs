@@ -54,7 +54,7 @@ pub struct Plane {
     pub tunnels: Vec<Tunnel>,
     /// What a busy node says that it sends, and relays on every link.
     pub flows: Vec<Flow>,
-    senders: Vec<Sender>,
+    pub senders: Vec<Sender>,
 }
 
 impl Meter for Plane {

@@ -7,11 +7,13 @@
 mod connections;
 mod fragments;
 mod mirror;
+mod quotas;
 mod rate;
 mod table;
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;
+use std::num::NonZeroU64;
 use std::sync::Arc;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
@@ -21,6 +23,7 @@ use parking_lot::Mutex;
 
 pub use self::connections::{Connections, SavedAnycast};
 pub(crate) use self::fragments::{Fragment, Fragments};
+use self::quotas::Quotas;
 pub use self::table::FORGET_AFTER;
 use self::table::{Entry, RateTable, Writer, drain};
 use crate::directory::Anycast;
@@ -35,6 +38,7 @@ pub struct Traffic {
     flows: Arc<RateTable<FlowKey, FiveTuple>>,
     senders: Arc<RateTable<SenderKey>>,
     fragments: Fragments,
+    quotas: Quotas,
     busy: Mutex<BTreeSet<NodeId>>,
     foreign_source: Mutex<Option<(NodeId, IpAddr)>>,
     detoured: AtomicU64,
@@ -77,6 +81,7 @@ impl Traffic {
             flows: RateTable::new(limit).into(),
             senders: RateTable::new(limit).into(),
             fragments: Fragments::new(),
+            quotas: Quotas::new(),
             busy: Mutex::default(),
             foreign_source: Mutex::default(),
             detoured: 0.into(),
@@ -195,6 +200,7 @@ pub struct Placement<'a> {
     pub flow: FlowId,
     pub path: PathId,
     pub links: &'a [LinkId],
+    quota: Option<NonZeroU64>,
 }
 
 impl Recorder {
@@ -243,13 +249,18 @@ impl Recorder {
     ) -> Placement<'a> {
         let flow = self.traffic.fragments.flow_of(packet);
         let (path, links) = detours.map_or((PathId::VECTOR, &[][..]), |detours| {
-            detours.path_of(flow, self.flows.last_path(now, (dest, flow)))
+            let last = self.flows.last_path(now, (dest, flow));
+            detours.path_of(flow, last.or_else(|| self.traffic.quotas.path_with_room(now, dest, detours)))
         });
-        Placement { dest, flow, path, links }
+        let quota = detours.and_then(|detours| detours.quotas.iter().find(|it| it.0 == path)?.1);
+        Placement { dest, flow, path, links, quota }
     }
 
     /// `bytes` is the packet's size on the tunnel, here and below.
     pub fn count_flow(&mut self, now: Time, placed: Placement<'_>, packet: &IpPacket<'_>, bytes: usize) {
+        if let Some(quota) = placed.quota {
+            self.traffic.quotas.count(now, (placed.dest, placed.path), quota, bytes);
+        }
         self.flows.count(now, (placed.dest, placed.flow), placed.path, bytes, || {
             (packet.five_tuple(), packet.is_elastic())
         });

@@ -40,6 +40,11 @@ fn toll(hop: &Hop, rate: Rate) -> f64 {
         + 1_000.0 * steps(REPELS_FROM, REPEL_STEP).powi(2)
 }
 
+/// The rate that a new flow is expected to have, on a route that has these `flows`.
+pub(super) fn expected_rate(node: &mut Node<'_>, flows: &[Flow]) -> Rate {
+    if flows.len() >= FEW_FLOWS { typical_rate(flows) } else { node.typical_rate() }
+}
+
 impl Route {
     /// The path's tunnels as last reported, with their loads raised by `more` and by what this route has put
     /// on them since the report.
@@ -52,9 +57,25 @@ impl Route {
         })
     }
 
-    pub(super) fn cheapest(&self, node: &mut Node<'_>) -> PathId {
+    /// Sets the path for new flows, and those that take them while it is over its quota. Returns whether that
+    /// changed anything.
+    pub(super) fn rank_for_births(&mut self, node: &mut Node<'_>) -> bool {
+        let ranked = self.cheapest_first(node);
+        let mut quotas: Vec<_> = ranked.iter().map(|&id| (id, self.paths[&id].quota)).collect();
+        match quotas.iter().position(|(_, quota)| quota.is_none()) {
+            Some(0) => quotas.clear(),
+            Some(unlimited) => quotas.truncate(unlimited + 1),
+            None => {}
+        }
+        let changed = (self.newborn, &self.quotas) != (ranked[0], &quotas);
+        (self.newborn, self.quotas) = (ranked[0], quotas);
+        changed
+    }
+
+    /// The paths that new flows may take, which always include the vector's.
+    fn cheapest_first(&self, node: &mut Node<'_>) -> Vec<PathId> {
         let (flows, vector) = (node.flows(self.dest), node.routes.metric(self.dest));
-        let typical = if flows.len() >= FEW_FLOWS { typical_rate(&flows) } else { node.typical_rate() };
+        let typical = expected_rate(node, &flows);
         let cost = |(&id, path): (&PathId, &Path)| {
             let (mut overflow, mut tolls) = (0.0, 0.0);
             for hop in self.hops_with(path, &flows, typical) {
@@ -69,15 +90,14 @@ impl Route {
             let whole = path.hops.iter().all(|hop| hop.fits.is_none());
             id == PathId::VECTOR || whole && node.now - path.used < KEPT_UNUSED
         };
-        self.paths.iter().filter(open).map(cost).min().map_or(PathId::VECTOR, |(.., id)| id)
+        let mut costs: Vec<_> = self.paths.iter().filter(open).map(cost).collect();
+        costs.sort_unstable();
+        costs.into_iter().map(|(.., id)| id).collect()
     }
 
     pub(super) fn choose_newborn(&mut self, node: &mut Node<'_>) {
-        if self.has_detours() {
-            let cheapest = self.cheapest(node);
-            if std::mem::replace(&mut self.newborn, cheapest) != cheapest {
-                self.publish(node);
-            }
+        if self.has_detours() && self.rank_for_births(node) {
+            self.publish(node);
         }
     }
 

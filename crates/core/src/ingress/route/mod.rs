@@ -2,8 +2,10 @@
 
 mod birth;
 mod hold;
+mod quota;
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::num::NonZeroU64;
 
 pub(super) use self::birth::FEW_FLOWS;
 use self::hold::Hold;
@@ -45,6 +47,8 @@ pub(super) struct Path {
     used: Time,
     /// What the path carried just after the route's last change. Growth is measured against it.
     baseline: Rate,
+    /// See [`quota`].
+    quota: Option<NonZeroU64>,
 }
 
 #[derive(Clone, Debug)]
@@ -55,6 +59,8 @@ pub(super) struct Route {
     moved: BTreeMap<FlowId, (PathId, Time)>,
     /// The path on which new flows start.
     newborn: PathId,
+    /// As in [`Detours::quotas`].
+    quotas: Vec<(PathId, Option<NonZeroU64>)>,
     hold: Hold,
 }
 
@@ -65,7 +71,14 @@ fn nodes(steps: &[Step]) -> Vec<NodeId> {
 impl Route {
     pub fn new(dest: NodeId) -> Self {
         let paths = BTreeMap::from([(PathId::VECTOR, Path::default())]);
-        Self { dest, paths, moved: BTreeMap::new(), newborn: PathId::VECTOR, hold: Hold::default() }
+        Self {
+            dest,
+            paths,
+            moved: BTreeMap::new(),
+            newborn: PathId::VECTOR,
+            quotas: Vec::new(),
+            hold: Hold::default(),
+        }
     }
 
     fn detours(&self) -> impl Iterator<Item = (PathId, &Path)> {
@@ -157,6 +170,7 @@ impl Route {
         }
         let flows = node.flows(self.dest);
         self.paths.entry(id).and_modify(|path| path.reported = carried(&flows, id));
+        self.review_quota(node, id, &flows);
         let until = sent + hops.iter().map(|hop| hop.window).max().unwrap_or_default();
         if bore || self.bears(id, until) {
             self.excuse(until);
@@ -225,7 +239,7 @@ impl Route {
         let before = self.paths.len();
         self.paths.retain(|&id, path| id == PathId::VECTOR || keep(id, path));
         if self.paths.len() != before {
-            self.newborn = self.cheapest(node);
+            self.rank_for_births(node);
             self.publish(node);
         }
     }
@@ -239,6 +253,7 @@ impl Route {
             paths: self.detours().map(|(id, path)| (id, links(&path.steps))).collect(),
             moved: self.moved.iter().map(|(&flow, &(path, _))| (flow, path)).collect(),
             newborn: self.newborn,
+            quotas: self.quotas.clone(),
         });
         node.routes.set_detours(self.dest, detours);
     }
@@ -272,7 +287,7 @@ impl Route {
             let (left, joined) = (left.into_iter().collect(), joined.into_iter().collect());
             let cause = if spilled { Cause::Spill } else { Cause::Better };
             node.routes.report_change(Event::Detour { dest: self.dest, cause, left, joined });
-            self.newborn = self.cheapest(node);
+            self.rank_for_births(node);
             self.publish(node);
         }
         // The vector may now follow the same tunnels as a detour, which is then no longer needed.

@@ -1,0 +1,60 @@
+//! Gives each path a *quota*: the most that the route should send on it.
+//!
+//! The choice of a path for new flows rests on loads that are half a second old. Flows that are over by then would
+//! all go one way, and then all the other. So the forwarding plane counts what the route sends on a path as it
+//! happens, and starts new flows on the next best while that is over the quota. No running flow is held to it.
+
+use std::num::NonZeroU64;
+
+use super::birth::expected_rate;
+use super::{Path, Route, carried};
+use crate::admission::room::FULL;
+use crate::node::Node;
+use crate::wire::Hop;
+use crate::{Flow, PathId, Rate};
+
+/// So many flows may start before an excess shows, and a quota leaves room for them below [`FULL`].
+const OVERSHOOT: f64 = 2.0;
+/// However large the flows are, a quota lets them fill a tunnel this far, as the promise of Locality asks.
+const LEAST_FILL: f64 = 0.8;
+/// A route that has a tunnel to itself may take all its room. One of many takes this share, or they would all take
+/// the same room.
+const LEAST_SHARE: f64 = 0.25;
+/// A quota changes only by more than this part of it, since each change makes a new table.
+const STEP: u64 = 32;
+
+/// The most that a route which sends `own` into the tunnel should send, in flows of the `typical` rate.
+fn quota_on(hop: &Hop, own: Rate, typical: Rate) -> Rate {
+    let own = own.min(hop.firm);
+    let room = (FULL * hop.capacity - OVERSHOOT * typical).max(LEAST_FILL * hop.capacity) - hop.firm;
+    own + room * (1.0 - (hop.firm - own) / hop.capacity).max(LEAST_SHARE)
+}
+
+impl Route {
+    /// What the route sends on the path. Short flows are metered badly, so their rates only share out the total that
+    /// the route sends into the path's first link.
+    fn sent_on(&self, node: &mut Node<'_>, id: PathId, flows: &[Flow]) -> Rate {
+        let first_link = |path: &Path| path.steps.first().map(|step| step.tunnel.link);
+        let Some(link) = first_link(&self.paths[&id]) else { return 0.0 };
+        let senders = node.senders(link);
+        let total = senders.iter().find(|it| (it.ingress, it.dest) == (node.me(), self.dest));
+        let alike = self.paths.iter().filter(|(_, path)| first_link(path) == Some(link));
+        let metered: Rate = alike.map(|(&id, _)| carried(flows, id)).sum();
+        total.map_or(0.0, |total| total.rate * carried(flows, id) / metered.max(1.0))
+    }
+
+    /// Sets the path's quota by the reports that its probe has just brought. A path with bulk on it has none, since
+    /// bulk fills any quota, and makes way for other flows.
+    pub(super) fn review_quota(&mut self, node: &mut Node<'_>, id: PathId, flows: &[Flow]) {
+        let Some(Path { hops, quota: old, .. }) = self.paths.get(&id) else { return };
+        let is_limited = hops.iter().any(|hop| hop.measured) && hops.iter().all(|hop| hop.bulk_flows == 0);
+        let quota = is_limited.then(|| {
+            let (own, typical) = (self.sent_on(node, id, flows), expected_rate(node, flows));
+            let quotas = hops.iter().filter(|hop| hop.measured).map(|hop| quota_on(hop, own, typical));
+            NonZeroU64::new(quotas.fold(Rate::INFINITY, Rate::min) as u64).unwrap_or(NonZeroU64::MIN)
+        });
+        if old.zip(quota).is_none_or(|(old, new)| old.get().abs_diff(new.get()) > old.get() / STEP) {
+            self.paths.entry(id).and_modify(|path| path.quota = quota);
+        }
+    }
+}
