@@ -58,6 +58,9 @@ pub struct State {
 pub struct KnownPath {
     pub remote: SocketAddrV6,
     pub local: Option<Ipv6Addr>,
+    /// It left from a spare port, as `listen_port` did not work.
+    #[serde(default)]
+    pub spare: bool,
 }
 
 #[derive(Clone, Debug, Default, PartialEq, Serialize, Deserialize)]
@@ -246,7 +249,7 @@ mod tests {
             ways: [("10.2.0.0/24".parse().unwrap(), Way::Direct)].into(),
             held: ["10.2.0.0/24".parse().unwrap()].into(),
             listed: ["10.3.0.0/24".parse().unwrap()].into(),
-            paths: [("lon".into(), KnownPath { remote: "[fd00::1]:7".parse().unwrap(), local: None })].into(),
+            paths: [("lon".into(), KnownPath { remote: "[fd00::1]:7".parse().unwrap(), local: None, spare: true })].into(),
             peers: [("wg1".into(), KnownPeer { identities: vec!["interface wg1".into()], neighbour: None })].into(),
         };
         let [first, second] = [1, 2].map(|id| Store::open(Some(&dir), NodeId(id)));

@@ -10,7 +10,8 @@ use crate::control;
 use crate::forward::{Plane, bump};
 use crate::keys::PublicKey;
 use crate::secure::{Dialer, Handshake, Parallel, Refused, Vetted};
-use crate::sys::udp::{Path, SPARES, mapped, unmapped};
+use crate::state::KnownPath;
+use crate::sys::udp::{LISTENING, Path, SPARES, mapped, unmapped};
 use crate::text::Plain;
 
 /// While some peer stays lost, the spare port is changed this often.
@@ -154,6 +155,21 @@ impl Node {
             .min_by_key(|&socket| (Some(socket) == last, socket));
         let socket = free.filter(|&socket| self.plane.renew_spare(socket).is_ok()).or(last);
         self.spare = socket.map(|socket| Spare { socket, opened: now });
+    }
+
+    /// Has a tunnel start from the path that it had before a restart. One that was on a spare port gets a new one.
+    pub(super) fn resume_path(&mut self, now: Time, link: LinkId, known: &KnownPath) {
+        if known.spare && self.spare.is_none() && self.plane.renew_spare(SPARES.start).is_ok() {
+            self.spare = Some(Spare { socket: SPARES.start, opened: now });
+        }
+        let Some(Dialer { locator, .. }) = self.peers.get_mut(link).dialer_mut() else { return };
+        let spare = self.spare.filter(|_| known.spare).map(|spare| spare.socket);
+        if locator.configured.is_empty() || spare.is_some() && locator.lists(known.remote) {
+            locator.resume(
+                now,
+                &Path { local: known.local, ..Path::to(known.remote, spare.unwrap_or(LISTENING)) },
+            );
+        }
     }
 
     /// Runs the dialers' timers.

@@ -132,22 +132,15 @@ impl Node {
         }
         (self.restarts.learning_until, self.restarts.choosy_until) = (now + LEARNING, now + LONGEST_WAIT);
         let paths = self.kernel.store.with(|state| state.paths.clone());
-        let long_ago = Time(now.0.saturating_sub(LEARNING.0));
-        for (_, peer) in self.peers.iter_mut() {
-            if let Some((&KnownPath { remote, local }, dialer)) = paths.get(&peer.name).zip(peer.dialer_mut())
-            {
-                let path = Path { local, ..Path::to(remote, LISTENING) };
-                if dialer.locator.configured.is_empty() {
-                    dialer.locator.follow(long_ago, &path, None);
-                }
-            }
-        }
+        let known: Vec<_> =
+            self.peers.iter().filter_map(|(link, peer)| Some((link, paths.get(&peer.name)?))).collect();
+        known.into_iter().for_each(|(link, path)| self.resume_path(now, link, path));
     }
 
     pub(super) fn known_paths(&self) -> BTreeMap<String, KnownPath> {
         let paths = self.peers.iter().filter_map(|(_, peer)| {
-            let Path { remote, local, .. } = peer.dialer()?.locator.path()?;
-            Some((peer.name.clone(), KnownPath { remote, local }))
+            let Path { remote, local, socket, .. } = peer.dialer()?.locator.path()?;
+            Some((peer.name.clone(), KnownPath { remote, local, spare: socket != LISTENING }))
         });
         paths.collect()
     }

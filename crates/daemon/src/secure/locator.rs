@@ -69,6 +69,8 @@ struct Found {
     outward: Path,
     since: Time,
     heard: Time,
+    /// The link has not been up on it yet.
+    is_new: bool,
     /// The index of the keys that opened the last of them, if one has come since the handshake.
     keys: Option<u32>,
     /// The socket to use if the link does not come up on this one.
@@ -188,7 +190,8 @@ impl Locator {
     }
 
     fn held(&self, now: Time) -> Option<Found> {
-        self.found.filter(|found| self.up || !self.is_quiet(now) && now - found.since < PROBATION)
+        self.found
+            .filter(|found| self.up || found.is_new && !self.is_quiet(now) && now - found.since < PROBATION)
     }
 
     /// Whether a handshake message that came by this path is not from the end that holds the tunnel.
@@ -213,6 +216,7 @@ impl Locator {
         let (held, path) = (self.held(at), Path { device: None, ..*path });
         if let Some(found) = self.found.as_mut().filter(|found| found.inward == path) {
             (found.heard, found.keys) = (found.heard.max(at), Some(keys));
+            found.is_new &= !up;
             return Verdict::Stay;
         }
         match held {
@@ -230,14 +234,15 @@ impl Locator {
             return;
         }
         let is_kept = self.found.is_some_and(|found| {
-            found.inward == Path { device: None, ..*path } && now - found.heard < SPARE_KEPT_FOR
+            (found.inward.remote, found.inward.socket) == (path.remote, path.socket)
+                && now - found.heard < SPARE_KEPT_FOR
         });
         let fallback = Some(path.socket).filter(|&socket| keys.is_none() && socket != LISTENING && !is_kept);
         let socket = if fallback.is_some() { LISTENING } else { path.socket };
         let inward = Path { device: None, socket, ..*path };
         if let Some(found) = self.found.as_mut().filter(|found| found.inward == inward && fallback.is_none())
         {
-            (found.since, found.heard) = (now, now);
+            (found.since, found.heard, found.is_new) = (now, now, true);
             return;
         }
         // A caller that leaves from where the routing table would have it goes on following that table.
@@ -246,7 +251,16 @@ impl Locator {
         let roams =
             may_roam && inward.local.is_some_and(|it| free.route().is_ok_and(|route| route.source == it));
         let outward = if roams { free } else { inward };
-        self.found = Some(Found { inward, outward, since: now, heard: now, keys, fallback });
+        self.found =
+            Some(Found { inward, outward, since: now, heard: now, is_new: !self.up, keys, fallback });
+    }
+
+    /// Starts from the path that an earlier run had, which is tried first and is not held.
+    pub fn resume(&mut self, now: Time, path: &Path) {
+        self.follow(Time(0), &Path { socket: LISTENING, ..*path }, None);
+        let found = self.found.as_mut().expect("it has just been followed");
+        (found.inward.socket, found.outward.socket) = (path.socket, path.socket);
+        found.heard = Time(now.0.saturating_sub(QUIET.0));
     }
 
     /// The addresses from which to call `remote`, the likeliest first.

@@ -359,3 +359,23 @@ fn a_passing_lack_of_descriptors_does_not_end_the_daemon() {
     limit(1024);
     world.until("it answers", || world.status(1).is_some());
 }
+
+#[test]
+fn a_tunnel_on_the_spare_port_is_back_there_at_once_after_a_restart() {
+    let mut world = World::routed();
+    world.befriend(1, 3, Some("192.168.23.3"));
+    world.befriend(3, 1, None);
+    let state = format!("{:?}", world.path(1, "state"));
+    fs::write(world.path(1, "toml"), world.read(1, "toml").replace("'/dev/null/unwritable'", &state))
+        .unwrap();
+    let broken = "iifname to1 udp sport 6328 counter drop";
+    world.firewall(2, "forward", broken);
+    [3, 1].into_iter().for_each(|node| world.start(node));
+    world.converge();
+    world.signal(1, nix::sys::signal::Signal::SIGTERM);
+    assert!(world.reap(1));
+    world.firewall(2, "forward", broken);
+    world.start(1);
+    world.until_pinged(1, 3);
+    assert_eq!(world.counted(2), [0], "it tried the broken port first");
+}
