@@ -288,7 +288,10 @@ impl Locality {
 
     pub fn sum(&self, each: impl IntoIterator<Item = Slowness>) -> SlowFlows {
         let mut sum = SlowFlows::default();
-        for slowness in each {
+        for (record, slowness) in self.flows.iter().zip(each) {
+            // A flow whose samples have gaps can be found slow before they add up to that long.
+            sum.judged +=
+                usize::from(slowness.too_long.is_some() || f64::from(record.seen_s) >= to_seconds(PATIENCE));
             sum.share += slowness.slow_s;
             sum.over_2x += u64::from(slowness.over_2x);
             sum.over_2x_any += u64::from(slowness.over_2x_any);
@@ -297,8 +300,6 @@ impl Locality {
         }
         sum.share /=
             self.flows.iter().map(|record| f64::from(record.settled_s)).sum::<f64>().max(f64::MIN_POSITIVE);
-        sum.judged =
-            self.flows.iter().filter(|record| f64::from(record.seen_s) >= to_seconds(PATIENCE)).count();
         sum
     }
 }

@@ -156,3 +156,13 @@ fn what_is_drained_has_no_room() {
     assert_keeps(&direct(true), "locality");
     assert_breaks_only(&direct(false), "locality");
 }
+
+#[test]
+fn a_flow_that_is_found_slow_counts_among_those_that_were_judged() {
+    let report = judged(Mode::Sim, json!([]), |judge| {
+        judge.flow_path(0, 0, DIRECT, true);
+        (0..100).for_each(|at| judge.sample(Sample { span: S / 2, ..second(at * S, 40 * MS, 0.0) }));
+    });
+    assert_breaks_only(&report, "locality");
+    assert!(format!("{:?}", report.promises).contains("1 of 1 flows over 2x"), "{:?}", report.promises);
+}
