@@ -34,6 +34,10 @@ const CENSUS_GAP: Span = Span::secs(1);
 /// The most questions that may wait to be answered. The allowance would not pay for more.
 const MOST_QUESTIONS: usize = 32;
 
+/// A node's own answer is queued all at once, so it gets this many bytes beyond a queue's usual bound. That holds the
+/// most tunnels with the longest names, and the most groups of flows.
+const LARGEST_ANSWER: usize = 640 << 10;
+
 /// The nodes that answered a census.
 pub type Answers = BTreeMap<NodeId, NodeFacts>;
 
@@ -85,7 +89,9 @@ impl CensusAgent {
             return;
         };
         let mut queue = self.queues.remove(&link).unwrap_or_default();
-        routes.counters.overflows += u64::from(!queue.push(&Message::Census(message.into())));
+        let is_own_answer = message.from == routes.me() && matches!(message.body, CensusBody::Answer { .. });
+        let extra = if is_own_answer { LARGEST_ANSWER } else { 0 };
+        routes.counters.overflows += u64::from(!queue.push_beyond(&Message::Census(message.into()), extra));
         if !queue.is_empty() {
             self.queues.insert(link, queue);
         }

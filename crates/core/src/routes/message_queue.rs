@@ -29,9 +29,14 @@ impl MessageQueue {
     /// Queues the message, and returns whether there was room. A message that is longer than a segment is
     /// always refused. That can happen to a probe of very many hops, each with much to report.
     pub fn push(&mut self, message: &Message) -> bool {
+        self.push_beyond(message, 0)
+    }
+
+    /// The same, with room for so many more bytes than usual.
+    pub fn push_beyond(&mut self, message: &Message, extra: usize) -> bool {
         let mut encoded = Vec::new();
         message.encode(&mut encoded);
-        let fits = encoded.len() <= MAX_SEGMENT && self.bytes.len() + encoded.len() <= MOST_BYTES;
+        let fits = encoded.len() <= MAX_SEGMENT && self.bytes.len() + encoded.len() <= MOST_BYTES + extra;
         if fits {
             self.lengths.push_back(encoded.len() as u16);
             self.bytes.extend(encoded);
