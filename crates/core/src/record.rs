@@ -17,6 +17,8 @@ pub struct Record {
     pub prefixes: Vec<IpNet>,
     /// What kind of prefixes these are. It is optional on the wire, and a relay of an older version drops it.
     pub roles: Option<Roles>,
+    /// The node's site, which is empty if it has none. It is optional on the wire in the same way.
+    pub site: Option<String>,
 }
 
 /// Says what kind of prefixes a record has, and how far other nodes should rely on them.

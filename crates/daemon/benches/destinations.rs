@@ -175,7 +175,16 @@ fn record(node: NodeId) -> Message {
     let prefixes = [format!("{v4}/32"), format!("fd00:8:{:x}::1/128", node.0)];
     let prefixes = prefixes.iter().map(|prefix| prefix.parse().unwrap()).collect();
     let name = format!("node-{node}");
-    Message::Record(RecordPart { node, edition: EDITION, name, offset: 0, total: 2, prefixes, roles: None })
+    Message::Record(RecordPart {
+        node,
+        edition: EDITION,
+        name,
+        offset: 0,
+        total: 2,
+        prefixes,
+        roles: None,
+        site: None,
+    })
 }
 
 /// A thread of its own times the hellos, whatever the router here is busy with.

@@ -49,10 +49,10 @@ impl Routes {
     pub(super) fn use_recalled_record(&mut self, slot: Slot) {
         let dest = &self.dests[slot];
         let recalled = self.recalled.0.remove(&dest.id).filter(|whole| whole.edition == dest.edition);
-        if let Some(RecordPart { edition, name, prefixes, roles, .. }) = recalled
+        if let Some(RecordPart { edition, name, prefixes, roles, site, .. }) = recalled
             && self.has_room_for(prefixes.len())
         {
-            self.replace_record(slot, Some((edition, Record { name, prefixes, roles })));
+            self.replace_record(slot, Some((edition, Record { name, prefixes, roles, site })));
         }
     }
 }
@@ -91,7 +91,7 @@ mod tests {
     fn a_record_comes_back_only_if_its_edition_is_announced_afresh_and_the_seqno_comes_back() {
         let mut old = hearing(&[], [7, 8]);
         let prefixes = (0..100).map(|nth| format!("10.0.{nth}.0/24").parse().unwrap()).collect();
-        let record = Record { name: "far".into(), prefixes, roles: None };
+        let record = Record { name: "far".into(), prefixes, roles: None, site: None };
         for (slot, edition) in [(1, 7), (2, 8)] {
             old.replace_record(slot, Some((Edition(edition), record.clone())));
         }

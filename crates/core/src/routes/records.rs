@@ -31,6 +31,7 @@ impl Dest {
                     total: total as u16,
                     prefixes: record.prefixes[offset..total.min(offset + RecordPart::PREFIXES)].to_vec(),
                     roles: record.roles,
+                    site: record.site.clone(),
                 })
             })
         })
@@ -152,7 +153,10 @@ impl Routes {
         self.dests[slot].fetching.take_if(|(_, expected)| *expected == whole.edition);
         self.replace_record(
             slot,
-            Some((whole.edition, Record { name: whole.name, prefixes: whole.prefixes, roles: whole.roles })),
+            Some((
+                whole.edition,
+                Record { name: whole.name, prefixes: whole.prefixes, roles: whole.roles, site: whole.site },
+            )),
         );
         self.pass_record_on(now, slot);
     }

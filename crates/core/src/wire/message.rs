@@ -100,6 +100,7 @@ pub struct RecordPart {
     pub total: u16,
     pub prefixes: Vec<IpNet>,
     pub roles: Option<Roles>,
+    pub site: Option<String>,
 }
 
 const SETTLE_STEP: Span = Span::millis(64);
@@ -156,10 +157,11 @@ impl Update {
 }
 
 impl RecordPart {
-    /// The most prefixes that fit one segment beside the longest name.
+    /// The most prefixes that fit one segment beside the longest name and site.
     pub const PREFIXES: usize = 48;
-    /// The type of an item after the prefixes.
+    /// The types of the items after the prefixes.
     const ROLES: u8 = 1;
+    const SITE: u8 = 2;
 
     fn encode(&self, out: &mut Vec<u8>) {
         out.node(self.node);
@@ -184,12 +186,21 @@ impl RecordPart {
                 out.extend(lost.into_iter().flat_map(|digest| digest.0));
             });
         }
+        if let Some(site) = &self.site {
+            out.item(Self::SITE, |out| {
+                out.varint(site.len() as u64);
+                out.extend_from_slice(site.as_bytes());
+            });
+        }
     }
 
     fn decode(body: &mut Reader<'_>) -> Decoded<Self> {
-        let (node, edition, name_len) = (body.node()?, Edition(body.u32()?), body.varint()?);
-        let name = str::from_utf8(body.bytes(name_len)?).ok().filter(|name| name.len() <= MAX_NAME);
-        let name = name.ok_or(Malformed::Range)?.to_owned();
+        let text = |reader: &mut Reader<'_>| {
+            let length = reader.varint()?;
+            let text = str::from_utf8(reader.bytes(length)?).ok().filter(|text| text.len() <= MAX_NAME);
+            text.map(str::to_owned).ok_or(Malformed::Range)
+        };
+        let (node, edition, name) = (body.node()?, Edition(body.u32()?), text(body)?);
         let (offset, total, count) = (body.varint()?, body.varint()?, body.varint::<u8>()?);
         let mut prefix = || {
             let (address, len) = match body.u8()? {
@@ -199,7 +210,7 @@ impl RecordPart {
             IpNet::new(address, len).map_err(|_| Malformed::Range)
         };
         let prefixes = (0..count).map(|_| prefix()).collect::<Decoded<_>>()?;
-        let mut roles = None;
+        let (mut roles, mut site) = (None, None);
         // Items of other types come from a later version, and are skipped.
         while let Ok((kind, mut item)) = body.item() {
             if kind == Self::ROLES {
@@ -208,9 +219,11 @@ impl RecordPart {
                 let (flags, lost) = (item.u8().unwrap_or(0), item.array().ok().map(PrefixDigest));
                 let (drained, stopping) = (flags & 1 != 0, flags & 2 != 0);
                 roles = Some(Roles { addresses, suspended: word & 1 == 1, lost, drained, stopping });
+            } else if kind == Self::SITE {
+                site = Some(text(&mut item)?);
             }
         }
-        Ok(Self { node, edition, name, offset, total, prefixes, roles })
+        Ok(Self { node, edition, name, offset, total, prefixes, roles, site })
     }
 }
 

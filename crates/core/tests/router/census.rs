@@ -36,7 +36,8 @@ pub fn join(net: &mut Net) -> Puppet {
     puppet.say(net, [Message::Update(Update { edition: Some(edition), ..route }), Message::EndOfTable]);
     puppet.run(net, 300);
     let (name, prefixes) = ("puppet".into(), Vec::new());
-    let record = RecordPart { node: PUPPET, edition, name, offset: 0, total: 0, prefixes, roles: None };
+    let record =
+        RecordPart { node: PUPPET, edition, name, offset: 0, total: 0, prefixes, roles: None, site: None };
     puppet.say(net, [Message::Record(record)]);
     puppet.run(net, 2_000);
     puppet
@@ -94,6 +95,14 @@ fn a_hub_answers_in_many_parts() {
     let peers = (0..300).map(|_| (net.open(3).1, "p".repeat(100))).collect();
     net.nodes[3].router.set_local_names(LocalNames { site: "s".repeat(63), peers });
     assert_eq!(net.census(0, false).0[&id(3)].tunnels.len(), 301);
+}
+
+#[test]
+fn a_hub_with_the_most_peers_and_the_longest_names_answers_too() {
+    let mut net = Net::settled(&CHAIN);
+    let peers = (0..4095).map(|_| (net.open(3).1, "p".repeat(63))).collect();
+    net.nodes[3].router.set_local_names(LocalNames { site: "s".repeat(63), peers });
+    assert_eq!(net.census(0, false).0.get(&id(3)).map(|it| it.tunnels.len()), Some(4096));
 }
 
 #[test]

@@ -191,7 +191,16 @@ impl Dice {
             drained: it.below(2) == 1,
             ..Roles::default()
         });
-        RecordPart { node: self.node(), edition: Edition(self.u32()), name, offset, total, prefixes, roles }
+        RecordPart {
+            node: self.node(),
+            edition: Edition(self.u32()),
+            name,
+            offset,
+            total,
+            prefixes,
+            roles,
+            site: None,
+        }
     }
 
     fn tunnel_facts(&mut self) -> TunnelFacts {

@@ -100,7 +100,7 @@ pub fn id(node: usize) -> NodeId {
 /// A record with `count` prefixes that no other `series` has.
 pub fn record(series: u16, count: u16) -> Record {
     let prefixes = (0..count).map(|index| format!("fd00:{series:x}:{index:x}::/48").parse().unwrap());
-    Record { name: format!("node-{series}"), prefixes: prefixes.collect(), roles: None }
+    Record { name: format!("node-{series}"), prefixes: prefixes.collect(), roles: None, site: None }
 }
 
 fn as_of_old(datagram: &[u8]) -> Vec<u8> {

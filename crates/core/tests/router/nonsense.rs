@@ -384,7 +384,16 @@ fn an_edition_that_comes_back_is_fetched_again() {
     puppet.run(&mut net, 100);
     // The edition went to 2 and back to 1 before an update left, and the answer fell in between.
     let (node, edition, name) = (route.dest, Edition(2), String::new());
-    let part = RecordPart { node, edition, name, offset: 0, total: 0, prefixes: Vec::new(), roles: None };
+    let part = RecordPart {
+        node,
+        edition,
+        name,
+        offset: 0,
+        total: 0,
+        prefixes: Vec::new(),
+        roles: None,
+        site: None,
+    };
     puppet.heard.clear();
     puppet.say(&mut net, [Message::Record(part), Message::Update(route)]);
     puppet.run(&mut net, 30_000);

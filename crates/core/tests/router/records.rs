@@ -56,8 +56,8 @@ fn a_record_returns_although_the_next_hop_never_forgot_it() {
     let mut net = Net::new(&[]);
     let mut relay = Puppet::join(&mut net, 0);
     let (far, edition) = (NodeId(7), Edition(5));
-    let Record { name, prefixes, roles } = record(7, 1);
-    let part = RecordPart { node: far, edition, name, offset: 0, total: 1, prefixes, roles };
+    let Record { name, prefixes, roles, site } = record(7, 1);
+    let part = RecordPart { node: far, edition, name, offset: 0, total: 1, prefixes, roles, site };
     let Message::Update(route) = update(far.0, 1_000) else { unreachable!() };
     // The edition is named once in an epoch, unless it changes.
     for edition in [Some(edition), None] {

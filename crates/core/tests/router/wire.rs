@@ -159,6 +159,7 @@ fn messages() -> Vec<(Message, &'static str)> {
         total: 50,
         prefixes,
         roles: None,
+        site: None,
     };
     let outward = |purpose| Message::Probe(probe(purpose).into());
     let claim = |class, pressing| {
@@ -374,6 +375,7 @@ fn the_longest_messages_fit_a_segment() {
             drained: true,
             stopping: true,
         }),
+        site: Some("s".repeat(MAX_NAME)),
     };
     // These are relayed, so whatever a neighbour can send must fit, or it would block the outbox for ever.
     // A probe grows on its way, and `a_probe_that_outgrows_a_segment_blocks_nothing` covers that.
@@ -466,8 +468,16 @@ proptest! {
 #[test]
 fn a_records_roles_follow_its_prefixes_and_other_items_there_are_skipped() {
     let (name, roles) = (String::new(), Some(Roles { addresses: 2, suspended: true, ..Roles::default() }));
-    let part =
-        RecordPart { node: NODE, edition: Edition(9), name, offset: 0, total: 0, prefixes: vec![], roles };
+    let part = RecordPart {
+        node: NODE,
+        edition: Edition(9),
+        name,
+        offset: 0,
+        total: 0,
+        prefixes: vec![],
+        roles,
+        site: None,
+    };
     let (expected, mut found) = ([Message::Record(part)], Vec::new());
     assert_eq!(segment_bytes(&expected), [5, 13, 1, 2, 0, 0, 0, 9, 0, 0, 0, 0, 1, 1, 5]);
     Message::decode_all(&[5, 16, 1, 2, 0, 0, 0, 9, 0, 0, 0, 0, 99, 1, 7, 1, 1, 5], &mut found).unwrap();
@@ -475,6 +485,26 @@ fn a_records_roles_follow_its_prefixes_and_other_items_there_are_skipped() {
     let [Message::Record(mut part)] = expected else { unreachable!() };
     part.roles.as_mut().unwrap().drained = true;
     assert_eq!(segment_bytes(&[Message::Record(part)]), [5, 14, 1, 2, 0, 0, 0, 9, 0, 0, 0, 0, 1, 2, 5, 1]);
+}
+
+#[test]
+fn a_records_site_is_an_item_after_its_prefixes() {
+    let (name, site) = (String::new(), Some("fra".into()));
+    let part = RecordPart {
+        node: NODE,
+        edition: Edition(9),
+        name,
+        offset: 0,
+        total: 0,
+        prefixes: vec![],
+        roles: None,
+        site,
+    };
+    let (expected, mut found) = ([Message::Record(part)], Vec::new());
+    let bytes = [5, 16, 1, 2, 0, 0, 0, 9, 0, 0, 0, 0, 2, 4, 3, b'f', b'r', b'a'];
+    assert_eq!(segment_bytes(&expected), bytes);
+    Message::decode_all(&bytes, &mut found).unwrap();
+    assert_eq!(found, expected);
 }
 
 #[test]

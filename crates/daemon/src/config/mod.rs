@@ -117,6 +117,7 @@ impl Config {
                 lost: (!lost.is_empty()).then(|| lost.iter().copied().collect()),
                 ..Roles::default()
             }),
+            site: Some(self.site.clone()),
         }
     }
 }

@@ -22,6 +22,7 @@ pub struct Findings {
 
 struct Known {
     name: String,
+    site: Option<String>,
     metric: Metric,
     /// The map's list, for a node that gave no answer.
     adjacencies: Vec<Adjacency>,
@@ -52,7 +53,15 @@ impl Findings {
         let known = records.filter(|(node, _)| !forgotten.contains(node)).map(|(node, record)| {
             let adjacencies = if answers.contains_key(&node) { &[] } else { router.adjacencies(node) };
             let metric = if node == me { Metric::ZERO } else { router.metric(node) };
-            (node, Known { name: record.name.clone(), metric, adjacencies: adjacencies.into() })
+            (
+                node,
+                Known {
+                    name: record.name.clone(),
+                    site: record.site.clone(),
+                    metric,
+                    adjacencies: adjacencies.into(),
+                },
+            )
         });
         Self { me, asked, known: known.collect(), answers, map: OnceLock::new() }
     }
@@ -62,19 +71,22 @@ impl Findings {
     }
 
     fn nodes(&self) -> Vec<Node> {
-        let told =
-            |node| self.answers.get(node).map(|facts| facts.site.as_str()).filter(|site| !site.is_empty());
-        // A node that gave no answer is put with those that are named like it.
-        let by_stem: BTreeMap<_, _> =
-            self.known.iter().filter_map(|(node, known)| Some((stem(&known.name), told(node)?))).collect();
+        let told = |node| self.answers.get(node).map(|facts| &facts.site).or(self.known[node].site.as_ref());
+        let sites = self.known.iter().filter_map(|(node, known)| Some((stem(&known.name), told(node)?)));
+        // A node whose site is not known is put with those that are named like it, if they are all in one.
+        let mut by_stem = BTreeMap::new();
+        for (stem, site) in sites {
+            by_stem.entry(stem).or_insert(Some(site)).take_if(|agreed| *agreed != site);
+        }
         let node = |(id, Known { name, metric, .. }): (_, &Known)| {
             let facts = self.answers.get(id);
             Node {
                 id: id.0,
                 name: name.clone(),
                 site: told(id)
-                    .or(by_stem.get(stem(name)).copied().filter(|_| facts.is_none()))
-                    .unwrap_or(stem(name))
+                    .or_else(|| *by_stem.get(stem(name))?)
+                    .filter(|site| !site.is_empty())
+                    .map_or(stem(name), String::as_str)
                     .into(),
                 state: match facts {
                     Some(_) => NodeState::Up,

@@ -63,3 +63,19 @@ fn a_full_tunnel_shows_and_is_exported_with_its_traffic() {
         }) && (2.8..3.6).contains(&flows.map(|it| it.rate_mbit).sum::<f64>())
     });
 }
+
+#[test]
+fn a_dead_node_stays_in_its_site_whatever_its_name() {
+    let _together = together();
+    let mut world = World::prepared(3, &[(1, 2), (1, 3)], |world| {
+        world.configure(2, "site = 'fra'");
+        world.configure(3, "site = 'lon'");
+    });
+    world.until("the records have come", || map(&world, "--local").nodes.len() == 3);
+    world.crash(2);
+    world.until("it is missed", || world.status(1).unwrap().reachable == 1);
+    for options in ["", "--local"] {
+        let sites: Vec<_> = map(&world, options).nodes.into_iter().map(|it| (it.id, it.site)).collect();
+        assert_eq!(sites, [(2, "fra".into()), (3, "lon".into()), (1, "node".into())]);
+    }
+}

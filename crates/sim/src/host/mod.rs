@@ -219,6 +219,7 @@ impl Group {
         let (id, name, local) = (node_id(node.at), &env.scenario.nodes[node.at].name, node.clock.read(now));
         let record = Record {
             roles: None,
+            site: None,
             name: name[..name.floor_char_boundary(MAX_NAME)].to_owned(),
             prefixes: vec![IpAddr::from(Ipv6Addr::new(0xfd00, 0x7e, 0, 0, 0, 0, 0, id.0)).into()],
         };
