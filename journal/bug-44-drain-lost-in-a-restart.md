@@ -1,0 +1,16 @@
+# 44. A confirmed drain was lost in a restart
+
+Fixed. Found by the check of the operator's tools and stored files at 0d14617, by a model that had not written the code. The unreadable file was found by the review of that commit.
+
+**How it showed.** A drained peer had a new name at the restart. Or a second daemon took the directory while the first was stopped. Or the file had been deleted, and a second `neap drain` did not write it. A damaged file was taken for an empty one in silence, and overwritten.
+
+**Cause.** The state knew peers only by name. The writer compared with what it had last written, and never looked at the file.
+
+**Fix.** The state keeps each peer's interface, or its ends and keys, and moves drains, capacities and addresses to the peer's present name at each start and reload (`state/peers.rs`). The writer checks the file's inode, size and time (`state/file.rs`). It never replaces another id's file: a node that starts beside one uses `state-ID.json`, so a cloned disk still works. A file that cannot be read is named in the log and set aside.
+`neap drain` and `undrain` now fail if the daemon has a state directory and cannot write it.
+
+**Not covered.** A file of 0d14617 has names only, so a rename in the very restart that upgrades loses the drain. The log then says so. A daemon with no usable `state_dir` still only warns, since that is the default and the manual allows it.
+
+**Wrong guess.** Two of the tests first failed in their own set-up. They were mended, and then run against the program of 0d14617.
+
+**Tests.** The four in `operate/stored.rs`, and `a_drain_that_a_failing_disk_would_lose_fails_unless_it_is_forced`. All failed before.

@@ -1,0 +1,21 @@
+# 47. For a second after a restart, traffic took the direct tunnel, even a drained one
+
+Fixed for drained tunnels; a slower one can still be used for a moment (below). Found by the check of a record of clients' packets under faults at 0d14617, by a model that had not written the code. The check of the operator's tools found it too.
+
+**How it showed.** A flow with a sound way round lost 0.85 s of packets on a drained stand-by at every restart. The restarted node's own packets took that tunnel as well.
+
+**Causes.** There were four.
+1. A neighbour led all packets for the restarted node over the direct tunnel for a second, whatever its route.
+2. Relayed packets that had waited were given that tunnel as a waypoint.
+3. Both sides let their waiting packets go by the first route that came.
+4. A link's first cost in a new epoch left out a drain by its far end, until the next tick. This showed only after the other three were mended.
+
+**Fix.** The direct tunnel is used early only if it was about as good as the route before the stop. It is a waypoint only if the route leads along the packet's trail. Packets wait up to 0.5 s more while the only route is a last resort, or a direct tunnel that is clearly worse than the old route (`node/returns.rs`). The first cost includes the drain.
+
+**What failed.** Leading early only over the old next hop cost a round trip where two ways were equal, and broke the test of the longest wait. Waiting for any clearly worse route delayed nodes two hops away by 0.14 s. Ending the restarted node's wait when its gate opened was too early, as the better route was not yet feasible.
+
+**What is left.** Beside an undrained tunnel that is slower, the vector itself can choose that tunnel for 0.2 to 0.9 s, since news of the better way comes late. With a thin tunnel, one restart of four lost 0.5 s of packets, before the fix of bug 7. Sending the neighbours that news at once did not end it, and was taken out again. It is listed with bug 59.
+
+**Cost.** A node that is reachable only by a last resort can wait up to 0.5 s after a restart.
+
+**Test.** `a_restart_sends_nothing_over_a_drained_tunnel_in_either_direction`. It failed before, with 95 and 539 packets on that tunnel.
