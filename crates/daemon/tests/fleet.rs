@@ -170,6 +170,17 @@ fn an_ids_file_that_is_out_of_date_renumbers_no_node_and_gives_no_id_twice() {
 }
 
 #[test]
+fn the_id_of_a_node_that_left_while_the_ids_file_was_lost_goes_to_no_other() {
+    let desk = Desk::new();
+    desk.write(&nodes(&["a", "b"])).unwrap();
+    fs::remove_file(desk.path("fleet.toml.ids")).unwrap();
+    desk.write(&nodes(&["b"])).unwrap();
+    fs::remove_file(desk.path("out/a.toml")).unwrap();
+    desk.write(&nodes(&["b", "new"])).unwrap();
+    assert_eq!(desk.config("new").id.0, 3);
+}
+
+#[test]
 fn a_bad_inventory_is_refused_by_name_and_writes_nothing() {
     let cases = [
         ("mesh =", "meshed =", "fleet.toml:8: `meshed = true`: unknown field"),

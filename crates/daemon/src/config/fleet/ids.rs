@@ -18,6 +18,9 @@ pub struct Ids {
     /// The ids that nodes had before they were given others.
     #[serde(default, skip_serializing_if = "BTreeMap::is_empty")]
     former: BTreeMap<String, BTreeSet<NonZeroU16>>,
+    /// The ids of configurations that this file did not account for, as after it was lost.
+    #[serde(default, skip_serializing_if = "BTreeSet::is_empty")]
+    strays: BTreeSet<u16>,
     /// The ids that were seen in use, though this file may not know of them.
     #[serde(skip)]
     pub seen: BTreeMap<String, u16>,
@@ -25,7 +28,13 @@ pub struct Ids {
 
 impl Default for Ids {
     fn default() -> Self {
-        Self { format: FORMAT, ids: BTreeMap::new(), former: BTreeMap::new(), seen: BTreeMap::new() }
+        Self {
+            format: FORMAT,
+            ids: BTreeMap::new(),
+            former: BTreeMap::new(),
+            strays: BTreeSet::new(),
+            seen: BTreeMap::new(),
+        }
     }
 }
 
@@ -60,10 +69,12 @@ impl Ids {
     /// Fails with the node's position and the problem.
     pub fn assign(&mut self, nodes: &[(&str, Option<u16>)]) -> Result<Vec<u16>, (usize, String)> {
         let asked = nodes.iter().filter_map(|node| node.1);
+        let mut seen = self.seen.clone();
+        nodes.iter().for_each(|node| _ = seen.remove(node.0));
+        seen.retain(|name, id| !self.has_given(name, *id));
+        self.strays.extend(seen.into_values());
         let given = self.ids.values().chain(self.former.values().flatten()).map(|id| id.get());
-        let mut strays = self.seen.clone();
-        nodes.iter().for_each(|node| _ = strays.remove(node.0));
-        let used: BTreeSet<_> = given.chain(asked).chain(strays.into_values()).collect();
+        let used: BTreeSet<_> = given.chain(asked).chain(self.strays.iter().copied()).collect();
         let mut free = (1..=u16::MAX).filter(|id| !used.contains(id));
         let mut owners = BTreeMap::new();
         let mut assign = |&(name, asked): &(&str, Option<u16>)| {
