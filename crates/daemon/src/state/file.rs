@@ -5,7 +5,7 @@ use std::io::{self, BufReader, Read};
 use std::os::unix::fs::MetadataExt;
 use std::path::{Path, PathBuf};
 
-use anyhow::{Context, anyhow, ensure};
+use anyhow::{Context, anyhow, bail, ensure};
 use neap_core::NodeId;
 use serde::{Deserialize, Serialize};
 
@@ -76,7 +76,8 @@ impl StateFile {
         (stamp(&self.path) == self.stamp).then_some(&self.written)
     }
 
-    pub fn write(&mut self, state: State) -> anyhow::Result<()> {
+    /// A file that this run has missed, and that the next may well read, gives way only to what `is_vital`.
+    pub fn write(&mut self, state: State, is_vital: bool) -> anyhow::Result<()> {
         fs::create_dir_all(&self.dir)?;
         let is_held = |held: &File| {
             let [held, named] = [held.metadata(), self.dir.metadata()].map(|it| it.ok().map(|it| it.ino()));
@@ -87,7 +88,7 @@ impl StateFile {
             false => None,
         };
         if self.written().is_none() {
-            self.make_room()?;
+            self.make_room(is_vital)?;
         }
         self.held = new_hold.or(self.held.take());
         let stored = Stored { version: VERSION, id: Some(self.id.0), state };
@@ -97,26 +98,28 @@ impl StateFile {
     }
 
     /// Deals with a file that this daemon has neither read nor written.
-    fn make_room(&self) -> anyhow::Result<()> {
-        match load(&self.path, self.id) {
-            Found::Nothing | Found::Ours(_) => Ok(()),
-            Found::Theirs(other) => {
-                Err(anyhow!("it has the state of node {other}; give each daemon its own"))
-            }
-            Found::Unreadable(_) => {
-                let mut names =
-                    (1..).map(|number| self.path.with_added_extension(format!("unread-{number}")));
-                let aside = names.find(|name| !name.exists()).expect("the numbers do not run out");
-                fs::rename(&self.path, &aside).context("cannot set aside the file that could not be read")?;
-                tracing::warn!("what could not be read is now in {}", aside.display());
-                Ok(())
-            }
-        }
+    fn make_room(&self, is_vital: bool) -> anyhow::Result<()> {
+        let is_missed = match load(&self.path, self.id) {
+            Found::Nothing => return Ok(()),
+            Found::Ours(_) if self.stamp.is_some() => return Ok(()),
+            Found::Theirs(other) => bail!("it has the state of node {other}; give each daemon its own"),
+            Found::Ours(_) => true,
+            Found::Unreadable(why) => why.is::<io::Error>(),
+        };
+        ensure!(is_vital || !is_missed, "{FILE} could not be read at the start; mend that, and restart");
+        let mut names = (1..).map(|number| self.path.with_added_extension(format!("unread-{number}")));
+        let aside = names.find(|name| name.symlink_metadata().is_err()).expect("the numbers do not run out");
+        fs::rename(&self.path, &aside).context("cannot set aside the file that could not be read")?;
+        tracing::warn!("what could not be read is now in {}", aside.display());
+        Ok(())
     }
 }
 
 fn stamp(path: &Path) -> Option<Stamp> {
-    path.metadata().ok().map(|it| (it.ino(), it.size(), it.mtime(), it.mtime_nsec()))
+    path.metadata()
+        .or_else(|_| path.symlink_metadata())
+        .ok()
+        .map(|it| (it.ino(), it.size(), it.mtime(), it.mtime_nsec()))
 }
 
 fn load(path: &Path, id: NodeId) -> Found {
@@ -130,7 +133,10 @@ fn load(path: &Path, id: NodeId) -> Found {
         state.capacity_mbit.retain(|_, mbit| (0.001..1e7).contains(mbit));
         Ok(Found::Ours(state.into()))
     };
-    if path.exists() { read().unwrap_or_else(Found::Unreadable) } else { Found::Nothing }
+    match path.symlink_metadata().map_err(|error| error.kind()) {
+        Err(io::ErrorKind::NotFound | io::ErrorKind::NotADirectory) => Found::Nothing,
+        _ => read().unwrap_or_else(Found::Unreadable),
+    }
 }
 
 fn hold(dir: &Path) -> anyhow::Result<File> {

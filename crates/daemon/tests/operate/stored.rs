@@ -89,3 +89,22 @@ fn a_file_that_cannot_be_read_is_named_in_the_log_and_kept() {
     assert!(files.any(|file| file == damaged.as_bytes()), "the damaged file was overwritten");
     world.until("the log says so", || world.read(2, "log").contains("state.json cannot be read"));
 }
+
+#[test]
+fn a_file_that_appears_only_after_the_start_is_left_for_the_next_run() {
+    let _together = together();
+    let mut world = west_drained();
+    world.crash(2);
+    let [file, away] = [world.path(2, "state").join("state.json"), world.path(2, "away")];
+    fs::rename(&file, &away).unwrap();
+    // A link to itself cannot be opened, even by root.
+    std::os::unix::fs::symlink(&file, &file).unwrap();
+    world.start(2);
+    world.converge();
+    fs::rename(&away, &file).unwrap();
+    world.signal(2, Signal::SIGTERM);
+    world.reap(2);
+    world.start(2);
+    world.converge();
+    assert_eq!(drained_peers(&world, 2), ["west"]);
+}
