@@ -59,6 +59,7 @@ pub fn drain(args: Args) -> anyhow::Result<()> {
     if let Some(why) = drained.unsaved.as_ref().filter(|_| force || !drained.keeps_state) {
         warn(format!("the drain will not outlast a restart: {why}"));
     }
+    target.warn_of_other_tunnels()?;
     let mut passage = Passage::new(target, Duration::from_secs(wait.into()))?;
     let settle = |passage: &mut Passage<'_>| match wait {
         0 => Ok("drained; traffic is moving away".into()),
@@ -114,6 +115,17 @@ impl Target {
             );
             Err(error.into())
         })
+    }
+
+    /// A peer may have its neighbour's name, which then stands for that one tunnel.
+    fn warn_of_other_tunnels(&self) -> anyhow::Result<()> {
+        let Some(name) = self.peer.as_deref().map(str::trim) else { return Ok(()) };
+        let peers: Vec<Peer> = self.socket.ask(&Request::Peers)?;
+        for other in peers.iter().filter(|it| !it.drained && it.last_neighbour_name.as_deref() == Some(name))
+        {
+            warn(format!("{:?} is another tunnel to that node, and is not drained", other.interface));
+        }
+        Ok(())
     }
 
     /// The running count of the packets that have passed. It only reads, and fails unless the drain is in force.

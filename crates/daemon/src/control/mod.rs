@@ -65,7 +65,7 @@ pub enum Request {
     Reload,
     /// Makes the node, or one peer's tunnel, a last resort. Answered with a [`Drained`].
     Drain { peer: Option<String> },
-    /// Ends that. With the ticket of a drain, it ends only what that drain changed and nobody has asked for since.
+    /// Ends that. With the ticket of a drain, it takes that request back, and ends what no other has asked for.
     /// Answered with a [`Drained`].
     Undrain {
         peer: Option<String>,

@@ -149,8 +149,14 @@ impl<'a> Network<'a> {
     }
 }
 
-/// Whether the traffic between any of these pairs of nodes might take what is drained, if that were not.
-pub fn would_return(map: &FleetMap, drain: &Drain, mut ends: impl Iterator<Item = [u16; 2]>) -> bool {
+/// Whether the traffic between any of these pairs of nodes would get round the `losing` tunnel by what is drained, if
+/// that were not.
+pub fn would_return(
+    map: &FleetMap,
+    drain: &Drain,
+    losing: &Tunnel,
+    mut ends: impl Iterator<Item = [u16; 2]>,
+) -> bool {
     let network = Network::new(&map.tunnels, |_| true);
     let (node, drained) = match drain {
         Drain::Node(node) => (Some(*node), Vec::new()),
@@ -159,12 +165,16 @@ pub fn would_return(map: &FleetMap, drain: &Drain, mut ends: impl Iterator<Item 
     let crossings = drained.iter().filter_map(|it| Some((it.from_id, it.to_id?, delay_ms(it))));
     let crossings: Vec<_> = crossings.chain(node.map(|node| (node, node, 0.0))).collect();
     let distance = |from, to| {
-        let is_open = |it: &Tunnel| !it.drained && (it.from_id == from || Some(it.from_id) != node);
+        let is_open = |it: &Tunnel| {
+            !it.drained
+                && (it.from_id, it.link) != (losing.from_id, losing.link)
+                && (it.from_id == from || Some(it.from_id) != node)
+        };
         let path = network.shortest(from, to, |tunnel| is_open(&map.tunnels[tunnel]).then_some(0.0));
         path.map_or(f64::INFINITY, |path| path.iter().map(|&it| delay_ms(&map.tunnels[it])).sum())
     };
     ends.any(|[from, to]| {
-        let round = distance(from, to) + NOISE_MS;
+        let round = (distance(from, to) + NOISE_MS).min(f64::MAX);
         crossings.iter().any(|&(near, far, ms)| distance(from, near) + ms + distance(far, to) <= round)
     })
 }
@@ -249,4 +259,24 @@ pub fn fit(map: &FleetMap, drain: &Drain, demands: &[Demand], is_settled: impl F
     let mut shortages: Vec<_> = network.queues.iter().filter_map(shortage).collect();
     shortages.sort_by(|a, b| b.short_mbit.total_cmp(&a.short_mbit));
     Fit { shortages, stranded }
+}
+
+#[cfg(test)]
+mod tests {
+    use super::*;
+
+    #[test]
+    fn traffic_would_return_to_the_best_way_round_its_losing_tunnel_and_to_no_other() {
+        let tunnel = |(from_id, to, ms): (u16, u16, f64)| Tunnel {
+            from_id,
+            to_id: Some(to),
+            link: Some(to),
+            delay_ms: Some(ms),
+            ..Tunnel::default()
+        };
+        let tunnels = [(1, 4, 1.0), (1, 2, 5.0), (2, 4, 5.0), (1, 3, 20.0), (3, 4, 20.0)].map(tunnel);
+        let map = FleetMap { tunnels: tunnels.into(), ..FleetMap::default() };
+        let returns = |node| would_return(&map, &Drain::Node(node), &map.tunnels[0], [[1, 4]].into_iter());
+        assert_eq!([2, 3, 5].map(returns), [true, false, false]);
+    }
 }

@@ -23,8 +23,8 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 pub struct Watch {
     before: FleetMap,
     drain: Drain,
-    /// The two ends of each kind of traffic that is to move.
-    moving: BTreeSet<[u16; 2]>,
+    /// Where the traffic that is to move enters and leaves. Either may change, as for a network with two gateways.
+    moving: [BTreeSet<u16>; 2],
     /// The drain was in force already, wholly or in part, so `before` may show its harm as well.
     has_begun: bool,
 }
@@ -39,7 +39,12 @@ struct Taker {
 
 impl Watch {
     pub(super) fn new(before: FleetMap, drain: Drain, demands: &[Demand], has_begun: bool) -> Self {
-        Self { before, drain, moving: demands.iter().map(|it| [it.from, it.to]).collect(), has_begun }
+        Self {
+            before,
+            drain,
+            moving: [demands.iter().map(|it| it.from).collect(), demands.iter().map(|it| it.to).collect()],
+            has_begun,
+        }
     }
 
     /// Watches the fleet for some seconds, and gives in words the tunnels that have taken the drain's traffic and go on
@@ -59,14 +64,14 @@ impl Watch {
                     let new = || Taker { name: it.to_string(), most_mbit: 0.0, losses: Vec::new() };
                     let taker = takers.entry(key(&it)).or_insert_with(new);
                     taker.most_mbit = taker.most_mbit.max(load);
-                    losing.extend((lost > lost_before + HARM).then_some((key(&it), lost)));
+                    losing.extend((lost > lost_before + HARM).then_some((it, lost)));
                 }
             }
-            let is_ours = errand::for_each(&losing, |(key, _)| {
-                !takers[key].losses.is_empty() || self.is_carried(socket, *key)
+            let is_ours = errand::for_each(&losing, |(it, _)| {
+                !takers[&key(it)].losses.is_empty() || self.is_carried(socket, it)
             });
-            for ((key, lost), _) in losing.into_iter().zip(is_ours).filter(|it| it.1) {
-                takers.entry(key).and_modify(|taker| taker.losses.push(lost));
+            for ((it, lost), _) in losing.into_iter().zip(is_ours).filter(|it| it.1) {
+                takers.entry(key(&it)).and_modify(|taker| taker.losses.push(lost));
             }
             let worst = takers.values().map(|it| it.losses.len()).max().unwrap_or(0);
             if worst >= LOOKS / 2 || worst + looks_left < LOOKS / 2 {
@@ -82,10 +87,12 @@ impl Watch {
     }
 
     /// Whether the tunnel carries traffic that the drain has moved. If its sender does not say, it may.
-    fn is_carried(&self, socket: &Path, (owner, link): Key) -> bool {
+    fn is_carried(&self, socket: &Path, tunnel: &Tunnel) -> bool {
+        let (owner, link) = key(tunnel);
         let senders = errand::ask(socket, Some(owner), Errand::Senders { link, limit: FAR_SENDERS });
         let Ok(Senders { listed, .. }) = senders else { return true };
         let ends = listed.iter().map(|it| [it.from, it.to]);
-        ends.clone().any(|it| self.moving.contains(&it)) || would_return(&self.before, &self.drain, ends)
+        ends.clone().any(|[from, to]| self.moving[0].contains(&from) || self.moving[1].contains(&to))
+            || would_return(&self.before, &self.drain, tunnel, ends)
     }
 }

@@ -9,9 +9,12 @@ use crate::control::history::Event;
 use crate::control::{Answer, Drained};
 use crate::text::{self, Plain};
 
-/// The request that made each drain, for as long as no other has asked for or against that drain. Only such a drain can
-/// be taken back by its ticket. The key is a peer's serial, or `None` for the node.
-pub type Tickets = BTreeMap<Option<u64>, u64>;
+/// The requests that want each drain. It ends when all of them have been taken back. A drain that is not listed, as one
+/// from an earlier run, can only be undrained. The key is a peer's serial, or `None` for the node.
+pub type Tickets = BTreeMap<Option<u64>, BTreeSet<u64>>;
+
+/// A drain that so many requests want is no longer listed.
+const MOST_TICKETS: usize = 64;
 
 /// What a request wants of a drain.
 #[derive(Clone, Copy, PartialEq)]
@@ -86,14 +89,17 @@ impl Node {
 
     /// Says whether the node, or the peer of this serial, is drained after the request.
     fn grant(&mut self, target: Option<u64>, was_drained: bool, wish: Wish, ticket: u64) -> bool {
-        if matches!(wish, Wish::TakeBack { ticket } if self.drain_tickets.get(&target) != Some(&ticket)) {
-            return was_drained;
-        }
-        self.drain_tickets.remove(&target);
-        if wish == Wish::Drain && !was_drained {
-            self.drain_tickets.insert(target, ticket);
-        }
-        wish == Wish::Drain
+        let mut tickets = self.drain_tickets.remove(&target).or_else(|| (!was_drained).then(BTreeSet::new));
+        match (wish, &mut tickets) {
+            (Wish::Undrain, _) => return false,
+            (_, None) => return true,
+            (Wish::Drain, Some(tickets)) => tickets.insert(ticket),
+            (Wish::TakeBack { ticket }, Some(tickets)) => tickets.remove(&ticket),
+        };
+        let tickets = tickets.filter(|it| !it.is_empty());
+        let is_wanted = tickets.is_some();
+        self.drain_tickets.extend(tickets.filter(|it| it.len() < MOST_TICKETS).map(|it| (target, it)));
+        is_wanted
     }
 
     pub(super) fn is_drained(&self) -> bool {

@@ -121,3 +121,13 @@ fn a_drain_that_a_failing_disk_would_lose_fails_unless_it_is_forced() {
     }
     assert!(world.neap(1, "drain --force").contains("will not outlast a restart"));
 }
+
+#[test]
+fn two_drains_that_both_find_harm_leave_the_node_undrained() {
+    let _alone = alone();
+    let (world, _line) = ring_with_longer_way_round(|_| {});
+    world.firewall(5, "input", POLICER);
+    let _flows = traffic(&world, 1, 4);
+    let first = drain_and_then(&world, "drain", || drop(world.try_neap(2, "drain").unwrap_err()));
+    assert!(first.is_err() && !world.status(2).unwrap().drained, "{first:?}");
+}
