@@ -16,6 +16,8 @@ Fixed for drained tunnels; a slower one can still be used for a moment (below). 
 
 **What is left.** Beside an undrained tunnel that is slower, the vector itself can choose that tunnel for 0.2 to 0.9 s, since news of the better way comes late. With a thin tunnel, one restart of four lost 0.5 s of packets, before the fix of bug 7. Sending the neighbours that news at once did not end it, and was taken out again. It is listed with bug 59.
 
-**Cost.** A node that is reachable only by a last resort can wait up to 0.5 s after a restart.
+**Cost.** Packets wait 0.5 s if the better way does not come back. So do those for a node that has only a last resort, after a kill or in the upgrade from 0d14617.
 
 **Test.** `a_restart_sends_nothing_over_a_drained_tunnel_in_either_direction`. It failed before, with 95 and 539 packets on that tunnel.
+
+**The fix under test.** A new tester, a Claude model that had not written the fix, found that a drained node with a dead peer always waited the whole 0.5 s, as all its routes count as last resorts. The node's own drain no longer counts, and the last daemon says which routes were last resorts already. `a_drained_node_with_a_dead_peer_holds_its_packets_no_longer_for_that` failed on the first version. The tester also saw about ten packets cross a drained tunnel after SIGKILL, and neighbours of 0d14617 still use it for a second.

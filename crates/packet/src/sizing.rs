@@ -72,6 +72,16 @@ pub fn answer(probe: &[u8]) -> Option<[u8; HEADER]> {
 }
 
 impl Sizing {
+    /// What the tunnel carries and a size that it does not, for the next daemon to [`resume`](Self::resume) from.
+    pub fn narrow(&self) -> Option<(usize, usize)> {
+        self.narrow
+    }
+
+    /// Starts with a tunnel that was narrow. It is tested again at once.
+    pub fn resume((carries, failed): (usize, usize)) -> Self {
+        Self { narrow: Some((carries, failed.min(LONGEST))), ..Self::default() }
+    }
+
     /// The largest datagram that the tunnel has been seen to carry, if it drops larger ones.
     pub fn carries(&self) -> Option<usize> {
         self.narrow.map(|(carries, _)| carries)

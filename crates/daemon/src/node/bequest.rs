@@ -1,7 +1,8 @@
 //! What a daemon that stops leaves with the keeper, so that the next one need not ask for it.
 //!
-//! It holds no key and no route, and the next daemon does as well without it, only some round trips later.
+//! It holds no key and no next hop, and the next daemon does as well without it, only a moment later.
 
+use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
 use std::io::{self, Write};
 use std::net::{Ipv6Addr, SocketAddrV6};
@@ -21,6 +22,12 @@ const CALL_LIFE: Span = Span::millis(700);
 pub struct Bequest {
     pub written_us: u64,
     pub calls: Vec<Call>,
+    /// By peer: a size that its tunnel carries, and one that it does not.
+    #[serde(default)]
+    pub narrow: BTreeMap<String, (usize, usize)>,
+    /// The ids of the nodes that had no better route than a last resort.
+    #[serde(default)]
+    pub last_resorts: BTreeSet<u16>,
     /// See [`neap_core::Router::memento`].
     #[serde(skip)]
     pub memento: Vec<u8>,

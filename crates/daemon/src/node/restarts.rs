@@ -10,8 +10,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use neap_core::wire::Pause;
-use neap_core::{DownReason, LinkId, Metric, NextHopView, NodeId, RouteView, Router, Span, Time};
+use neap_core::{DownReason, LinkId, Metric, NextHopView, NodeId, Router, Span, Time};
 use neap_packet::STALE_AFTER;
+use neap_packet::sizing::Sizing;
 
 use super::Node;
 use super::bequest::{Bequest, Call};
@@ -51,6 +52,8 @@ pub struct Restarts {
     returns: Returns,
     /// Until when this node's packets do not take a last resort, as a better neighbour may have yet to answer.
     choosy_until: Time,
+    /// The ids of the nodes that had only such a route when the last run stopped, or when this one does.
+    last_resorts: BTreeSet<u16>,
 }
 
 struct Absence {
@@ -115,13 +118,12 @@ fn route(router: &Router, node: NodeId) -> Option<Route> {
     Some(Route { link, metric, is_direct: neighbour == node })
 }
 
-/// Whether the route of a node that has just started is a last resort that another may replace. The node relays once it
-/// has its neighbours' tables, and a better route among those may still have to become feasible.
-fn may_improve(now: Time, router: &Router, node: NodeId) -> bool {
-    let penalty = |metric: Metric| metric.0 - metric.without_last_resorts().0.0;
-    let present = penalty(router.metric(node));
-    let has_better = |view: RouteView| view.candidates.iter().any(|it| penalty(it.metric) < present);
-    present > 0 && (!router.table().transit() || router.route_view(now, node).is_some_and(has_better))
+/// Whether the way to the node is a last resort. A drain of this node makes all its routes that, and does not count.
+fn is_last_resort(now: Time, router: &Router, node: NodeId) -> bool {
+    let is_marked = |metric: Metric| metric.without_last_resorts().1;
+    router.next_hop_view(node).is_some_and(|hop| {
+        is_marked(hop.metric) && is_marked(router.link_view(now, hop.link).price + hop.announced)
+    })
 }
 
 impl Node {
@@ -167,8 +169,16 @@ impl Node {
 
     /// Gives up on the nodes that have not come back. Returns whom packets may wait for, if that has changed.
     pub(super) fn take_awaited(&mut self, now: Time) -> Option<Arc<Awaited>> {
-        let Restarts { learning_until, stopping, choosy_until, just_left, absences, returns, .. } =
-            &mut self.restarts;
+        let Restarts {
+            learning_until,
+            stopping,
+            choosy_until,
+            last_resorts,
+            just_left,
+            absences,
+            returns,
+            ..
+        } = &mut self.restarts;
         stopping.extract_if(.., |_, until| now >= *until).for_each(|(node, _)| self.directory.touch(node));
         just_left.retain(|&node, until| {
             now < *until && self.plane.snapshot.load().tunnels.link_to(self.router.table(), node).is_none()
@@ -183,7 +193,8 @@ impl Node {
         let mut held: BTreeSet<_> =
             paused.map(|it| it.node).chain(just_left.keys().copied()).chain(worse).collect();
         if now < *choosy_until {
-            held.extend(self.routed.iter().filter(|&&node| may_improve(now, &self.router, node)));
+            let had_better = self.routed.iter().filter(|node| !last_resorts.contains(&node.0));
+            held.extend(had_better.filter(|&&node| is_last_resort(now, &self.router, node)));
         }
         let nodes = stopping.keys().chain(&held).copied().collect();
         let (own, old) = (now < *learning_until, self.plane.snapshot.load());
@@ -263,6 +274,8 @@ impl Node {
     fn has_saved(&mut self, now: Time) -> bool {
         let Some(until) = self.restarts.saving_until else {
             self.restarts.saving_until = Some(now + DISK_PATIENCE);
+            let last_resorts = self.routed.iter().filter(|&&node| is_last_resort(now, &self.router, node));
+            self.restarts.last_resorts = last_resorts.map(|node| node.0).collect();
             self.remember(now);
             self.remember_anycast(true);
             self.kernel.save();
@@ -304,12 +317,23 @@ impl Node {
 
     pub(super) fn bequest(&mut self) -> Bequest {
         let calls = self.restarts.farewell.take().map(|farewell| farewell.calls).unwrap_or_default();
-        Bequest { written_us: sys::now().0, calls, memento: self.router.memento() }
+        let narrow =
+            self.peers.iter().filter_map(|(_, peer)| Some((peer.name.clone(), peer.sizing.narrow()?)));
+        let (narrow, last_resorts) = (narrow.collect(), std::mem::take(&mut self.restarts.last_resorts));
+        Bequest { written_us: sys::now().0, calls, narrow, last_resorts, memento: self.router.memento() }
     }
 
     /// Call it once the peers know their interfaces.
     pub(super) fn inherit(&mut self, now: Time, bequest: &Bequest) {
         self.router.recall(&bequest.memento);
+        self.restarts.last_resorts.clone_from(&bequest.last_resorts);
+        for (_, peer) in self.peers.iter_mut() {
+            bequest
+                .narrow
+                .get(&peer.name)
+                .into_iter()
+                .for_each(|&narrow| peer.sizing = Sizing::resume(narrow));
+        }
         bequest.initiations(now).for_each(|initiation| self.handle_handshake(now, &initiation));
     }
 }

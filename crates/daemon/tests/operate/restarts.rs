@@ -3,6 +3,8 @@
 use std::collections::BTreeSet;
 use std::fs;
 use std::net::UdpSocket;
+use std::os::linux::net::SocketAddrExt;
+use std::os::unix::net::{SocketAddr, UnixListener};
 use std::sync::atomic::Ordering::Relaxed;
 use std::sync::atomic::{AtomicBool, AtomicU32, AtomicU64};
 use std::sync::{Arc, Mutex};
@@ -35,6 +37,10 @@ struct Stream {
 
 impl Stream {
     fn start(world: &World, from: usize, to: usize, address: &str) -> Self {
+        Self::of_size(world, from, to, address, 4)
+    }
+
+    fn of_size(world: &World, from: usize, to: usize, address: &str, size: usize) -> Self {
         let sink = world.within(to, || UdpSocket::bind((address, 0)).unwrap());
         let source = world.within(from, || UdpSocket::bind("[::]:0").unwrap());
         source.connect(sink.local_addr().unwrap()).unwrap();
@@ -43,10 +49,11 @@ impl Stream {
         let tally = Arc::new(Tally::default());
         let counts = tally.clone();
         let run = move || {
-            let (mut number, mut left) = ([0; 4], Vec::new());
+            let (mut number, mut left, mut datagram) = ([0; 4], Vec::new(), vec![0; size]);
             while !counts.stop.load(Relaxed) {
                 left.push(Instant::now());
-                let failed = source.send(&counts.sent.fetch_add(1, Relaxed).to_be_bytes()).is_err();
+                datagram[..4].copy_from_slice(&counts.sent.fetch_add(1, Relaxed).to_be_bytes());
+                let failed = source.send(&datagram).is_err();
                 counts.errors.fetch_add(failed.into(), Relaxed);
                 while sink.recv(&mut number).is_ok() {
                     let number = u32::from_be_bytes(number);
@@ -231,4 +238,106 @@ fn a_restart_loses_nothing_on_a_slow_disk() {
     let stream = Stream::start(&world, 2, 1, "10.9.0.1");
     restart(&mut world, 1);
     assert_eq!(stream.lost(&world), [0; 0]);
+}
+
+/// Waits until the streams have lost nothing for a second, and gives how many datagrams a restart of node 1 then loses.
+fn lost_by_restart(world: &mut World, streams: &[Stream]) -> usize {
+    let lost = |world: &World| streams.iter().map(|stream| stream.lost(world).len()).sum::<usize>();
+    let mut before = (lost(world), Instant::now());
+    world.until("nothing is being lost", || {
+        before = Some((lost(world), Instant::now())).filter(|now| now.0 != before.0).unwrap_or(before);
+        before.1.elapsed() > Duration::from_secs(1)
+    });
+    restart(world, 1);
+    let back = Instant::now();
+    world.until("it has been back for a while", || back.elapsed() > Duration::from_secs(1));
+    lost(world) - before.0
+}
+
+#[test]
+fn a_restart_loses_nothing_on_a_path_that_silently_drops_large_packets() {
+    let _alone = alone();
+    let mut world = World::prepared(2, &[(1, 2)], |world| world.keep_state(1));
+    // Otherwise the firewall would see a datagram's pieces as one.
+    world.run(1, "ip link set to2 gso_max_segs 1");
+    world.firewall(2, "input", "iifname to1 meta length > 1300 drop");
+    let streams = [Stream::of_size(&world, 1, 2, "10.9.0.2", 1280)];
+    assert_eq!(lost_by_restart(&mut world, &streams), 0);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a restart drops detours")]
+fn a_restart_loses_nothing_of_flows_that_need_a_detour() {
+    let _alone = alone();
+    let mut world = World::new(3, &[(1, 2), (2, 3)]);
+    [(1, 2), (2, 3)].into_iter().for_each(|(a, b)| world.plug(a, b));
+    let _line = world.plug_delayed(1, 3, 5);
+    world.run(1, "tc qdisc add dev to2 root tbf rate 6mbit burst 4kb latency 20ms");
+    (1..=3).for_each(|node| world.start(node));
+    world.converge();
+    let streams = [(); 4].map(|()| Stream::of_size(&world, 1, 2, "10.9.0.2", 1100));
+    assert_eq!(lost_by_restart(&mut world, &streams), 0, "known issue: a restart drops detours");
+}
+
+#[test]
+#[should_panic(expected = "known issue: what waited leaves in one burst")]
+fn what_has_waited_for_a_restart_overflows_no_tunnel() {
+    let _alone = alone();
+    let mut world = World::new(2, &[]);
+    let _line = world.plug_delayed(1, 2, 50);
+    world.run(1, "tc qdisc add dev to2 root tbf rate 8mbit burst 4kb latency 50ms");
+    (1..=2).for_each(|node| world.start(node));
+    world.converge();
+    let streams = [Stream::of_size(&world, 1, 2, "10.9.0.2", 1100)];
+    assert_eq!(lost_by_restart(&mut world, &streams), 0, "known issue: what waited leaves in one burst");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a daemon exits with packets that wait")]
+fn two_neighbours_that_restart_together_lose_nothing() {
+    let _alone = alone();
+    let mut world = World::new(2, &[]);
+    let _line = world.plug_delayed(1, 2, 20);
+    (1..=2).for_each(|node| world.keep_state(node));
+    (1..=2).for_each(|node| world.start(node));
+    world.converge();
+    let streams = streams(&world, 1, 2);
+    for _ in 0..8 {
+        (1..=2).for_each(|node| world.signal(node, Signal::SIGTERM));
+        assert!((1..=2).all(|node| world.reap(node)));
+        (1..=2).for_each(|node| world.start(node));
+        let is_whole = streams.iter().all(|stream| stream.lost(&world).is_empty());
+        assert!(is_whole, "known issue: a daemon exits with packets that wait");
+    }
+}
+
+#[test]
+#[should_panic(expected = "known issue: another program can take the keeper's name")]
+fn a_program_that_has_the_keepers_name_does_not_keep_it_from_running() {
+    let _alone = alone();
+    let name = SocketAddr::from_abstract_name("neap/keeper").unwrap();
+    let mut other = None;
+    let world = World::prepared(2, &[(1, 2)], |world| {
+        other = world.within(1, || UnixListener::bind_addr(&name).ok())
+    });
+    assert!(other.is_some());
+    assert_eq!(keepers(&world, 1).len(), 1, "known issue: another program can take the keeper's name");
+}
+
+#[test]
+fn a_drained_node_with_a_dead_peer_holds_its_packets_no_longer_for_that() {
+    let _alone = alone();
+    let mut world = World::prepared(3, &[(1, 2), (1, 3)], |world| world.keep_state(1));
+    world.crash(3);
+    world.neap(1, "drain --wait 0");
+    let stream = Stream::start(&world, 1, 2, "10.9.0.2");
+    // A busy host can lengthen any one restart, and a wait that is built in lengthens them all.
+    let wait = |_| {
+        stream.tally.delays.lock().unwrap().clear();
+        restart(&mut world, 1);
+        assert_eq!(stream.lost(&world), [0; 0]);
+        stream.longest_wait()
+    };
+    let waits: Vec<_> = (0..2).map(wait).collect();
+    assert!(waits.iter().any(|&wait| wait < Duration::from_millis(300)), "{waits:?}");
 }
