@@ -211,3 +211,21 @@ fn a_tunnel_that_comes_back_after_any_outage_stays_up() {
         assert_eq!([0, 1].map(|host| (hosts.first(host).up, hosts.first(host).downs)), [(true, 1); 2]);
     });
 }
+
+#[test]
+#[should_panic(expected = "known issue: tunnels without bind cross providers")]
+fn tunnels_without_bind_each_keep_to_one_provider() {
+    // One provider gave out the even addresses and the other the odd ones, and each is most like one of the other's.
+    let (mut hosts, addresses) = (Hosts::new(0), [[16, 33], [32, 17]]);
+    (0..2).for_each(|host| hosts.add(host as u8 + 1, &addresses[host]));
+    for host in 0..2 {
+        addresses[1 - host].into_iter().for_each(|far| hosts.list(host, 1 - host, Some(far), None));
+    }
+    hosts.run(REPAIR);
+    for tunnel in &hosts.hosts[0].tunnels {
+        assert!(tunnel.up);
+        let path = tunnel.dialer.locator.path().unwrap();
+        let providers = [path.local.unwrap(), *path.remote.ip()].map(|it| it.to_bits() % 2);
+        assert!(providers[0] == providers[1], "known issue: tunnels without bind cross providers");
+    }
+}

@@ -1,0 +1,15 @@
+# Bug 67: a second provider's tunnel was never called
+
+**Found by.** The check of tunnels and forwarding at 0d14617, by a model that had not written the code.
+
+**How it showed.** On a host with one address, a tunnel that had missed the start stayed down after its provider was back.
+
+**Cause.** A source from which a parallel tunnel was up was never used for a new call, and that left none.
+
+**Fix.** Such a source is now tried from the spare port. From `listen_port`, a far end of 0d14617 that lists one tunnel would take the call for the other's.
+
+**Still open:** two tunnels without `bind` can each cross both providers. Nothing on the host says which far address belongs to which provider, so I made no attempt at it.
+
+**Tests.** `a_host_with_one_address_calls_a_second_provider_that_missed_the_start` in `secure/tests/holding.rs`, in virtual time. Its first version, which failed before the fix, also had a far end that could not admit the call, and was corrected; so only the case's script shows both the failure and the fix. `tunnels_without_bind_each_keep_to_one_provider` is expected to fail.
+
+**Cost.** A tunnel that only one end lists is called every 2 s.
