@@ -41,7 +41,7 @@ fn put_back(file: &Path, is_needed: impl Fn(&Routes) -> bool) -> anyhow::Result<
         return Ok(());
     }
     let endpoints = Store::open(config.state_dir.as_deref(), config.id).with(|state| {
-        routes.recall(now, state);
+        routes.recall(now, state, &config.record().prefixes);
         inheritance::endpoints(state, &config)
     });
     let attached = interfaces.networks(NO_DEVICE, &[]);

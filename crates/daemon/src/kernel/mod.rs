@@ -139,7 +139,7 @@ impl KernelThread {
         let mut routes = Routes::new(device, config.table);
         routes.set_addresses(&config.addresses, &shared_addresses);
         routes.audit(now, &mut requests, true)?;
-        store.with(|state| routes.recall(now, state));
+        store.with(|state| routes.recall(now, state, &config.record().prefixes));
         routes.drop_networks_of(&former);
         let last_endpoints = (store.with(|state| inheritance::endpoints(state, &config)), now + KNOWN_AFTER);
         store.with(|state| state.guards = routes.guards().take(MAX_GUARDS).collect());

@@ -415,8 +415,11 @@ impl Routes {
     }
 
     /// Adds the prefixes that an earlier run saved to those whose routes the kernel still has.
-    pub fn recall(&mut self, now: Time, state: &State) {
-        let saved = state.guards.iter().chain(state.nodes.values().flat_map(|node| &node.prefixes));
+    pub fn recall(&mut self, now: Time, state: &State, announced: &[IpNet]) {
+        // The list of guards may be a few seconds behind those of the nodes, which also have what this node shares.
+        let ours: BTreeSet<_> = announced.iter().chain(&state.listed).collect();
+        let theirs = state.nodes.values().flat_map(|node| &node.prefixes).filter(|it| !ours.contains(it));
+        let saved = state.guards.iter().chain(theirs);
         let saved: BTreeSet<_> = saved.map(IpNet::trunc).filter(|it| !self.own.contains(it)).collect();
         self.returning.clone_from(&state.returning);
         self.join_pieces(now, &saved);

@@ -1,7 +1,7 @@
 //! Which of the encrypted peers' addresses keep a prefix out of the overlay.
 //!
-//! The address at which a peer was last heard may be outdated, and so may the last answer for its name, or an
-//! address on a network that the host has left. None of them may cost the overlay a network that it has had.
+//! The address at which a peer was last heard may be outdated, and so may an old answer for its name, or an address on a
+//! network that the host has left. None of them may cost the overlay a network that it has had.
 
 use std::collections::BTreeSet;
 use std::net::IpAddr;
@@ -15,7 +15,7 @@ use crate::config::PeerKind;
 
 #[derive(Default, PartialEq)]
 struct Addresses {
-    /// Those that the configuration gives for a peer beyond a router, and those at which a tunnel works.
+    /// Those that the configuration or a present lookup gives for a peer beyond a router, and those at which a tunnel works.
     certain: BTreeSet<IpAddr>,
     /// The others of the peers that are lost.
     possible: BTreeSet<IpAddr>,
@@ -48,18 +48,22 @@ impl Node {
             let (Some(dialer), PeerKind::Encrypted { endpoint, .. }) = (peer.dialer(), &peer.kind) else {
                 continue;
             };
-            let literal = endpoint.as_ref().and_then(|it| it.literal());
-            if let Some(ip) = literal.map(|it| it.ip().to_canonical()) {
+            let (locator, is_up) = (&dialer.locator, self.router.table().port(link).is_some());
+            // A name is looked up again only while its peer is lost.
+            let is_literal = endpoint.as_ref().is_some_and(|it| it.literal().is_some());
+            let is_current = is_literal || !is_up && locator.unresolved.is_none();
+            for ip in locator.configured.iter().map(|it| it.ip().to_canonical()) {
                 let was_attached = before.contains(&ip)
                     || lost_networks.iter().any(|it| !is_default(*it) && it.contains(&ip));
-                match was_attached || self.filter.is_attached(ip) {
-                    true => self.endpoints.once_attached.insert(ip),
-                    false => addresses.certain.insert(ip),
-                };
+                if was_attached || self.filter.is_attached(ip) {
+                    self.endpoints.once_attached.insert(ip);
+                } else if is_current {
+                    addresses.certain.insert(ip);
+                }
             }
-            match dialer.locator.path().filter(|_| self.router.table().port(link).is_some()) {
+            match locator.path().filter(|_| is_up) {
                 Some(path) => _ = addresses.certain.insert(path.remote.ip().to_canonical()),
-                None => addresses.possible.extend(dialer.locator.ips()),
+                None => addresses.possible.extend(locator.ips()),
             }
         }
         if addresses != self.endpoints.addresses {

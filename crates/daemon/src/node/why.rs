@@ -162,7 +162,7 @@ impl Node {
         };
         let is_guarded = self.directory.table().awaits(address)
             || self.kernel.store.with(|state| state.guards.iter().any(|guard| guard.contains(&address)));
-        match is_guarded {
+        match is_guarded && !self.filter.is_attached(address) {
             true => format!("{cause}; its traffic is refused, so that it takes no default route"),
             false => format!("{cause}, so the host's own routes apply"),
         }

@@ -389,6 +389,47 @@ fn a_prefix_that_is_refused_for_a_peers_address_stays_guarded_but_against_the_tu
 }
 
 #[test]
+fn a_peer_whose_name_leads_into_a_prefix_of_the_overlay_can_be_called() {
+    let _together = together();
+    let mut world = with_absent_peer("", "endpoint = 'localhost'");
+    fs::write(world.path(1, "hosts"), "10.70.0.3 desktop.test\n").unwrap();
+    let prelude = format!("mount --bind {:?} /etc/hosts", world.path(1, "hosts"));
+    fs::write(world.path(1, "prelude"), prelude).unwrap();
+    world.stop(1);
+    world.rewrite(1, "localhost", "desktop.test");
+    world.start(1);
+    world.converge();
+    world.until("it is refused", || world.neap(1, "routes").contains("10.70.0.0/24 (refused)"));
+    world.until("only the tunnel passes", || {
+        [world.way(1, "10.70.0.3 mark 78"), world.way(1, HOST)] == ["default", "refused"]
+    });
+}
+
+#[test]
+#[should_panic(expected = "known issue: a wider route passes the guard")]
+fn a_prefix_that_is_refused_for_a_peers_address_stays_guarded_beside_a_wider_route() {
+    let _together = together();
+    let world = with_absent_peer("", "endpoint = '10.70.0.3'");
+    world.until("it is refused", || world.way(1, HOST) == "refused");
+    world.run(1, "ip route add 10.0.0.0/8 via 30.0.1.2");
+    assert_eq!(world.way(1, HOST), "refused", "known issue: a wider route passes the guard");
+}
+
+#[test]
+fn a_start_puts_no_guard_on_what_the_node_announces_as_another_does() {
+    let _together = together();
+    let exit = "accept = ['0.0.0.0/0']\nannounce = ['0.0.0.0/0']";
+    let mut world = star([exit, exit, ""]);
+    world.stop(1);
+    // The daemon fails only after it has set up its routes.
+    let _taken = world.within(1, || std::net::TcpListener::bind("127.0.0.1:9999").unwrap());
+    world.configure(1, "metrics = '127.0.0.1:9999'");
+    world.start(1);
+    assert!(!world.reap(1));
+    assert_eq!(world.way(1, "20.0.0.1"), "default");
+}
+
+#[test]
 fn a_peers_address_on_a_lan_that_the_host_has_lost_does_not_keep_it_from_the_other_gateway() {
     let _together = together();
     let world = with_absent_peer("", "endpoint = '10.70.0.3'");
