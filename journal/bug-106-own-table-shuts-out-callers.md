@@ -11,3 +11,5 @@
 **Test.** `the_tunnels_pass_an_exit_in_the_operators_table_to_any_address_and_by_the_operators_other_rules`, on real daemons. It fails on 0d14617.
 
 **Cost.** One rule. A strict reverse-path filter still drops such a caller, as the operator's rule decides that lookup.
+
+**Still open.** That case of the filter, which a tester of the fix showed: `a_reverse_lookup_passes_an_exit_in_the_operators_table` is expected to fail. Passing it would take the host's own addresses past the operator's rule, which the manual leaves to the operator.

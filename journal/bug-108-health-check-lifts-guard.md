@@ -11,3 +11,5 @@
 **Test.** `what_a_health_check_or_a_routing_daemon_takes_out_of_the_table_stays_guarded`, on real daemons. It fails on 0d14617.
 
 **Cost.** A prefix that is retired that way is refused for a day, or until `neap forget`.
+
+This keeps a gateway's mark of a lost network up far more often, and so made bug 38 worse, as a tester of the fix showed. It needs that bug's fix. When over 1,024 are lost, single addresses are dropped first.

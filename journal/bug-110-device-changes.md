@@ -11,3 +11,5 @@
 **Test.** `the_device_gets_its_name_its_local_routes_and_its_ipv6_address_back`, on real daemons. It fails on 0d14617.
 
 **Cost.** The fence is off between a rename and the daemon's answer to its notice. A flush during a backlog of routes is not seen.
+
+A first version dropped a second flush within 2 s, as a tester of the fix found. It is now put off instead, by a rest that doubles while the tries do not help.

@@ -14,3 +14,5 @@
 
 Setting `ignore_routes_with_linkdown` on the LAN was weighed and not built: it changes an interface that is not ours, and sends the host's traffic to the default route until the standby's route is there.
 The fix broke a test of names that are not UTF-8, whose interface was down. It now brings it up.
+
+**A first version could lock a host out.** With a `table` of one's own, the standby's guard hid the LAN if the port returned while the daemon was stopped. A tester of the fix, a Claude model, found that. A lost network now looks in the main table ahead of the operator's rule: `a_lan_that_returns_while_the_daemon_is_down_is_not_hidden_by_a_guard_in_the_operators_table`.

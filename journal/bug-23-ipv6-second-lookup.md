@@ -14,3 +14,5 @@
 
 **Still open.** A host with no IPv6 address in `addresses` has no source for the labels to prefer: `a_client_without_an_ipv6_address_refuses_a_socket_that_binds_first` is expected to fail. A decoy address would be chosen for real traffic too, and leaving the ephemeral ports out of the rule would lock out a server that listens there.
 By the kernel's rules, the nearest address still wins for a unique local destination, or one with a label of its own such as 6to4. So an operator's rule for a unique local source can still pass such a guard. That was not run.
+
+**A first version broke other traffic.** To keep the list short it left out the peers' unnumbered tunnels, so another daemon's traffic on them got the overlay's source. A tester of the fix, a Claude model, found that. Every interface now has the labels, and the second test checks it.

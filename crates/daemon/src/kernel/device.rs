@@ -4,16 +4,13 @@ use std::collections::BTreeSet;
 use std::io;
 
 use ipnet::IpNet;
-use neap_core::{Span, Time};
+use neap_core::Time;
 use netlink_packet_route::RouteNetlinkMessage as Message;
 use netlink_packet_route::link::{LinkAttribute, LinkFlags, LinkMessage};
 use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteProtocol};
 
 use super::route_message::{FAMILIES, place};
-use super::{KernelThread, interfaces, settings};
-
-/// Taking the device down is itself a reason to look at its routes, which must not go on if it does not help.
-const BOUNCE_EVERY: Span = Span::secs(2);
+use super::{AUDIT_EVERY, KernelThread, MEND_AFTER, interfaces, settings};
 
 /// Whether the notice says that the device may have lost routes that are not ours, or lost ours in silence.
 pub fn is_disturbed_by(notice: &Message, device: u32) -> bool {
@@ -64,8 +61,14 @@ impl KernelThread {
                 }
             })?;
         }
-        if let Some(prefix) = missing.first().filter(|_| now >= self.next_bounce) {
-            self.next_bounce = now + BOUNCE_EVERY;
+        let (allowed, rest) = self.next_bounce;
+        if missing.is_empty() {
+            self.next_bounce = (now, MEND_AFTER);
+        } else if now < allowed {
+            self.device_check = Some(allowed);
+        } else if let Some(prefix) = missing.first() {
+            // Taking the device down is itself a reason to look again, so tries that do not help grow rare.
+            self.next_bounce = (now + rest, AUDIT_EVERY.min(rest * 2));
             tracing::warn!("the kernel's route to {prefix} is gone: setting {} up again", self.config.device);
             let mut link = LinkMessage::default();
             (link.header.index, link.header.change_mask) = (self.device, LinkFlags::Up);

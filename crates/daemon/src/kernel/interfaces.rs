@@ -115,14 +115,8 @@ impl Interfaces {
         all.filter(|(_, address)| address.prefix_len() == address.max_prefix_len())
     }
 
-    /// The interfaces but one that have IPv6, less those `tunnels` that have only link-local addresses.
-    pub fn with_ipv6(&self, except: u32, tunnels: &BTreeSet<&String>) -> Vec<u32> {
-        let counts = |entry: &Entry| {
-            let is_tunnel = tunnels.contains(&entry.name);
-            let mut own = entry.addresses.keys().map(|it| it.0).filter(IpAddr::is_ipv6);
-            own.any(|address| !is_tunnel || neap_packet::is_routable(address.into()))
-        };
-        self.all.iter().filter(|&(&index, entry)| index != except && counts(entry)).map(|it| *it.0).collect()
+    pub fn indices(&self) -> impl Iterator<Item = u32> {
+        self.all.keys().copied()
     }
 
     /// An interface's routable addresses, each with its length.

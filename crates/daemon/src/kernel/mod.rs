@@ -114,7 +114,8 @@ pub struct KernelThread {
     next_audit: Time,
     /// When to see whether the device has lost the routes that the kernel gave it.
     device_check: Option<Time>,
-    next_bounce: Time,
+    /// When the device may next be taken down for that, and how long to wait after it.
+    next_bounce: (Time, Span),
 }
 
 impl KernelThread {
@@ -172,7 +173,7 @@ impl KernelThread {
             next_look,
             bare: false,
             device_check: None,
-            next_bounce: now,
+            next_bounce: (now, MEND_AFTER),
             config,
             inbox,
             device,
@@ -300,7 +301,7 @@ impl KernelThread {
             .iter()
             .copied()
             .filter(is_routed)
-            .filter(|_| self.config.table == MAIN_TABLE)
+            .filter(|_| self.config.table == MAIN_TABLE || self.rules.consult_table())
             .collect()
     }
 
@@ -360,6 +361,9 @@ impl KernelThread {
         self.fence.add(now, self.subnets.networks());
         self.subnets.refresh(now, &mut self.requests, &self.config, &self.interfaces, self.device)?;
         self.raise_fence(now)?;
+        if self.rules.set_lost(&self.config, &self.subnets.suspended()) {
+            self.mend_rules(now)?;
+        }
         self.routes.set_served(&self.subnets.served);
         self.shared.faults.lock().suspended = self.subnets.suspended();
         self.shared.store.with(|state| self.subnets.remember(state));
@@ -386,8 +390,7 @@ impl KernelThread {
         let has_source = self.config.addresses.iter().any(|it| it.addr().is_ipv6());
         let mut outside = Vec::new();
         if has_source && self.rules.has_ipv6_source_rule() {
-            let tunnels = self.config.peers.iter().filter_map(|peer| peer.interface()).collect();
-            outside = self.interfaces.with_ipv6(self.device, &tunnels);
+            outside = self.interfaces.indices().filter(|&index| index != self.device).collect();
         }
         self.labels.mend(&mut self.requests, self.device, &outside)
     }

@@ -7,7 +7,8 @@
 //!
 //! The rest stand just before that rule. What another daemon's routes send through this host on a peer's interface
 //! must go on by those routes, since the overlay would drop it for a source that this node does not speak for.
-//! And the tunnels' own datagrams jump over it while it leads to an exit, as they must reach callers that no hole is for.
+//! The tunnels' own datagrams jump over it while it leads to an exit, as they must reach callers that no hole is for.
+//! And a network that this node has lost tries the main table first, so that no guard hides it if it returns while no daemon runs.
 
 use std::collections::BTreeSet;
 use std::io;
@@ -15,14 +16,14 @@ use std::net::IpAddr;
 
 use ipnet::IpNet;
 use neap_core::{Span, Time};
-use neap_packet::longest_default;
+use neap_packet::{is_default, longest_default};
 use netlink_packet_route::rule::{RuleAction, RuleAttribute, RuleFlags, RuleMessage, RulePortRange};
 use netlink_packet_route::{AddressFamily, IpProtocol, RouteNetlinkMessage as Message};
 
 use super::exit::{self, Exit};
 use super::fence;
 use super::mirror::LOCAL_TABLE;
-use super::netlink::Netlink;
+use super::netlink::{self, Netlink};
 use super::route_message::{FAMILIES, PROTOCOL};
 use super::surroundings;
 use crate::config::{Config, MAIN_TABLE};
@@ -43,15 +44,18 @@ struct Rule {
     from_device: Option<String>,
     from: Option<IpAddr>,
     to: Option<IpNet>,
-    /// Only for TCP connections that have their port already, as those do that the host has accepted.
-    accepted: bool,
-    /// Only for packets with a destination port or an ICMP type, and without a mark. A reverse-path filter asks for neither.
-    outbound: bool,
+    protocol: Option<IpProtocol>,
+    /// Only for packets that have their source port already, as those of a TCP connection do that the host has accepted.
+    source_port: bool,
+    /// Only for packets with a destination port or an ICMP type.
+    destination_port: bool,
+    /// Only for packets without any mark.
+    plain: bool,
     /// For all but the tunnels' datagrams.
     unmarked: bool,
     /// For the tunnels' datagrams alone, which go on at the rule with this priority.
     jump: Option<u32>,
-    /// The table's default routes do not count.
+    /// The table's default routes do not count. Nor do any that are wider than `to`, in an early rule.
     specific: bool,
 }
 
@@ -83,6 +87,8 @@ pub struct Rules {
     families: [Family; 2],
     /// The interfaces whose packets look in [`surroundings::TABLE`].
     pub to_routers: Vec<String>,
+    /// The networks that this node has lost its way to.
+    lost: Vec<IpNet>,
     fenced: bool,
     stale: bool,
     next_mend: Time,
@@ -96,6 +102,14 @@ impl Rules {
 
     pub fn due(&self) -> Time {
         if self.stale { self.next_mend } else { Time::NEVER }
+    }
+
+    /// Says whether that is a change.
+    pub fn set_lost(&mut self, config: &Config, suspended: &[IpNet]) -> bool {
+        let is_network = |it: &&IpNet| !is_default(**it) && it.prefix_len() < it.max_prefix_len();
+        let networks = suspended.iter().filter(is_network).filter(|_| config.table != MAIN_TABLE);
+        let lost: Vec<_> = networks.take(MAX_STAND_INS).copied().collect();
+        std::mem::replace(&mut self.lost, lost) != self.lost
     }
 
     pub fn is_fenced(&self) -> bool {
@@ -130,7 +144,11 @@ impl Rules {
             }
             let wanted = {
                 let jump = jump(config, &found).filter(|_| exit.serves(family));
-                let early = jump.into_iter().chain(passages(config, &found));
+                let lost = self.lost.iter().filter(|&&it| netlink::family(it) == family).filter_map(|&to| {
+                    let early = Some(around_table(config, &found)?.0);
+                    Some(Rule { early, table: MAIN_TABLE, to: Some(to), specific: true, ..Rule::default() })
+                });
+                let early = jump.into_iter().chain(passages(config, &found)).chain(lost);
                 let from =
                     |name| Rule { table: surroundings::TABLE, from_device: Some(name), ..Rule::default() };
                 let returns = self.to_routers.iter().cloned().map(from);
@@ -214,10 +232,22 @@ impl Family {
                 rules.extend(answers());
             } else {
                 // When IPv6 meets a guard it picks a source and tries again, and the labels cannot always make that
-                // the overlay's. So only TCP and reverse lookups pass the exit by.
-                rules.extend(answers().map(|rule| Rule { accepted: true, ..rule }));
-                rules.push(Rule { table: exit::TABLE, outbound: true, ..Rule::default() });
-                rules.extend(answers().map(|rule| Rule { from_device: Some("lo".into()), ..rule }));
+                // the overlay's. So only accepted TCP passes the exit by, and a reverse-path filter's lookup, which has no ports.
+                rules.extend(answers().map(|rule| Rule {
+                    protocol: Some(IpProtocol::Tcp),
+                    source_port: true,
+                    ..rule
+                }));
+                let outbound = Rule { table: exit::TABLE, plain: true, ..Rule::default() };
+                rules.push(Rule { destination_port: true, ..outbound.clone() });
+                rules.push(Rule { source_port: true, ..outbound });
+                for protocol in
+                    [IpProtocol::Tcp, IpProtocol::Udp, (libc::IPPROTO_ICMPV6 as u8).into()].map(Some)
+                {
+                    let reverse =
+                        |rule| Rule { from_device: Some("lo".into()), protocol, plain: true, ..rule };
+                    rules.extend(answers().map(reverse));
+                }
             }
             rules.push(Rule { table: exit::TABLE, unmarked: true, ..Rule::default() });
         }
@@ -299,8 +329,18 @@ fn read(message: &RuleMessage) -> Found {
             RuleAttribute::Priority(priority) => found.priority = priority,
             RuleAttribute::Protocol(protocol) => found.ours = u8::from(protocol) == PROTOCOL,
             RuleAttribute::Source(address) => (found.rule.from, found.selective) = (Some(address), true),
-            RuleAttribute::SourcePortRange(_) => (found.rule.accepted, found.selective) = (true, true),
-            RuleAttribute::DestinationPortRange(_) => (found.rule.outbound, found.selective) = (true, true),
+            RuleAttribute::IpProtocol(protocol) => {
+                (found.rule.protocol, found.selective) = (Some(protocol), true)
+            }
+            RuleAttribute::SourcePortRange(_) => (found.rule.source_port, found.selective) = (true, true),
+            RuleAttribute::DestinationPortRange(_) => {
+                (found.rule.destination_port, found.selective) = (true, true)
+            }
+            RuleAttribute::FwMask(_) => {
+                found.rule.plain =
+                    !message.attributes.iter().any(|it| matches!(it, RuleAttribute::FwMark(_)));
+                found.selective = true;
+            }
             RuleAttribute::FwMark(mark) => {
                 (found.rule.unmarked, found.selective) = (mark == MARK && is_inverted, true)
             }
@@ -312,7 +352,7 @@ fn read(message: &RuleMessage) -> Found {
     found.rule.early = Some(found.priority).filter(|&it| it != PRIORITY);
     found.ours &= found.rule.early.is_none()
         || found.rule.jump.is_some()
-        || found.rule.from_device.is_some() && found.rule.specific;
+        || (found.rule.from_device.is_some() || found.rule.to.is_some()) && found.rule.specific;
     found
 }
 
@@ -323,17 +363,19 @@ fn write(family: AddressFamily, rule: &Rule) -> RuleMessage {
     message.header.dst_len = rule.to.map_or(0, |to| to.prefix_len());
     message.header.src_len = rule.from.map_or(0, |from| IpNet::from(from).prefix_len());
     message.header.flags.set(RuleFlags::Invert, rule.unmarked);
-    let default = longest_default(family == AddressFamily::Inet).into();
+    let around = rule.to.filter(|_| rule.early.is_some()).map(|to| to.prefix_len().saturating_sub(1));
+    let default = around.unwrap_or(longest_default(family == AddressFamily::Inet)).into();
+    let ports = || RulePortRange::new(1, u16::MAX - 1);
     let attributes = [
         Some(RuleAttribute::Priority(rule.early.unwrap_or(PRIORITY))),
         Some(RuleAttribute::Protocol(PROTOCOL.into())),
         Some(rule.jump.map_or(RuleAttribute::Table(rule.table), RuleAttribute::Goto)),
         rule.from_device.clone().map(RuleAttribute::IifName),
         rule.from.map(RuleAttribute::Source),
-        rule.accepted.then_some(RuleAttribute::IpProtocol(IpProtocol::Tcp)),
-        rule.accepted.then_some(RuleAttribute::SourcePortRange(RulePortRange::new(1, u16::MAX - 1))),
-        rule.outbound.then_some(RuleAttribute::DestinationPortRange(RulePortRange::new(1, u16::MAX - 1))),
-        rule.outbound.then_some(RuleAttribute::FwMask(u32::MAX)),
+        rule.protocol.map(RuleAttribute::IpProtocol),
+        rule.source_port.then(|| RuleAttribute::SourcePortRange(ports())),
+        rule.destination_port.then(|| RuleAttribute::DestinationPortRange(ports())),
+        rule.plain.then_some(RuleAttribute::FwMask(u32::MAX)),
         (rule.unmarked || rule.jump.is_some()).then_some(RuleAttribute::FwMark(MARK)),
         rule.to.map(|to| RuleAttribute::Destination(to.addr())),
         rule.specific.then_some(RuleAttribute::SuppressPrefixLen(default)),

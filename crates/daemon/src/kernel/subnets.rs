@@ -314,7 +314,10 @@ impl Subnets {
             let is_announced = self.listed.contains_key(prefix) || configured.contains(prefix);
             !is_announced && !is_default(*prefix) && now - *since < LAPSE
         });
-        let mut by_age: Vec<_> = self.lapsed.iter().map(|(&prefix, &since)| (since, prefix)).collect();
+        // Containers' addresses come and go by the thousand, and must not crowd a LAN out.
+        let worth = |prefix: IpNet, since| (prefix.prefix_len() < prefix.max_prefix_len(), since);
+        let mut by_age: Vec<_> =
+            self.lapsed.iter().map(|(&prefix, &since)| (worth(prefix, since), prefix)).collect();
         by_age.sort_unstable();
         by_age.iter().rev().skip(MAX_PREFIXES).for_each(|(_, prefix)| _ = self.lapsed.remove(prefix));
     }

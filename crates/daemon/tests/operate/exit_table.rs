@@ -47,7 +47,7 @@ impl World {
                 "default"
             );
             // This is what a reverse-path filter asks.
-            assert_eq!(self.way(1, &format!("{server} from {}", OUTSIDE[version])), "default");
+            assert_eq!(self.way(1, &format!("{server} from {} ipproto udp", OUTSIDE[version])), "default");
             assert_eq!(self.connects(Type::DGRAM, None, ["30.0.1.2", "2b00:1::2"][version]), "default");
             let lan_host = ["10.60.1.9", "fd60:0:1::9"][version];
             assert_eq!(self.way(1, &format!("{server} from {lan_host} iif lan")), inside);
@@ -76,11 +76,13 @@ fn a_rule_for_a_providers_address_does_not_pass_a_guard_by_and_the_labels_go_wit
     let mut world = World::pair("", "announce = ['2001:db8:7::/64', 'fd77:7::/64']");
     world.add_uplink(1);
     let labels = world.run(1, "ip addrlabel");
-    let chosen = |world: &World| world.run(1, "ip route get 2a00::1; ip route get fd99::1");
+    let chosen =
+        |world: &World| world.run(1, "ip route get 2a00::1; ip route get fd99::1; ip route get 2a01::1");
     world.run(
         1,
         "ip address add fd00:8::1/64 dev uplink nodad && ip route add default via 2001:db8::2 table 101",
     );
+    world.run(1, "ip route add 2a01::1 dev to2");
     let before = chosen(&world);
     world.run(1, "ip -6 rule add from 2001:db8::1 lookup 101");
     world.until("the rule is seen", || world.run(1, "ip addrlabel").contains("neap0"));
@@ -130,6 +132,41 @@ fn the_tunnels_pass_an_exit_in_the_operators_table_to_any_address_and_by_the_ope
         world.until("a caller there would be answered", || ways() == ["default"; 2]);
         assert!(world.run(1, "ip route get 20.0.0.1 from 10.60.1.1 mark 78").contains("dev lan"));
     }
+}
+
+#[test]
+fn a_client_without_an_ipv6_address_lets_no_mark_port_or_protocol_out_from_its_uplinks_address() {
+    let _together = together();
+    let world = network("", "30.0.3.9");
+    world.reload(1, &world.read(1, "toml").replace(", 'fd00:9::1'", "")).unwrap();
+    world.until_refused(1, &SERVERS[1..]);
+    let passes = |traffic: &str| {
+        let socket = |kind, protocol: Option<i32>| {
+            world.within(1, || Socket::new(Domain::IPV6, kind, protocol.map(Into::into)).unwrap())
+        };
+        let (socket, port) = match traffic {
+            "gre" => (socket(Type::RAW, Some(libc::IPPROTO_GRE)), 0),
+            "port" => (socket(Type::DGRAM, None), u16::MAX),
+            _ => (socket(Type::DGRAM, None), 9),
+        };
+        socket.set_mark(if traffic == "mark" { 5 } else { 0 }).unwrap();
+        socket.connect(&SocketAddr::new(SERVERS[1].parse().unwrap(), port).into()).is_ok()
+    };
+    assert_eq!(["gre", "port", "mark"].map(passes), [false; 3]);
+}
+
+#[test]
+#[should_panic(expected = "known issue: a strict reverse-path filter drops unknown callers beside an exit")]
+fn a_reverse_lookup_passes_an_exit_in_the_operators_table() {
+    let _together = together();
+    let world = network("table = 78", "30.0.3.9");
+    world.run(1, "ip rule add lookup 78 && ip -6 rule add lookup 78");
+    world.browses_by_the_exit();
+    let way = world.way(1, &format!("{} from {}", SERVERS[0], OUTSIDE[0]));
+    assert_eq!(
+        way, "default",
+        "known issue: a strict reverse-path filter drops unknown callers beside an exit"
+    );
 }
 
 /// A client that publishes a port of a container. The exit node's host stands for a caller on the Internet.

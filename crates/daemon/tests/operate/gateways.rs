@@ -288,6 +288,7 @@ fn the_device_gets_its_name_its_local_routes_and_its_ipv6_address_back() {
     for change in [
         "ip link set neap0 name other || ip link set neap0 down name other",
         "ip route flush dev neap0 table all",
+        "ip route flush dev neap0 table all",
         "ip link set neap0 addrgenmode none; sysctl -qw net.ipv6.conf.neap0.disable_ipv6=1",
     ] {
         world.run(1, change);
@@ -324,4 +325,16 @@ fn a_reload_that_removes_one_address_leaves_the_other_in_its_network_alone() {
     let notices = world.read(1, "addresses");
     let deleted = |address| notices.lines().any(|it| it.starts_with("Deleted") && it.contains(address));
     assert!(deleted("10.9.0.1/16") && !deleted("10.9.0.101/16"), "{notices}");
+}
+
+#[test]
+fn a_lan_that_returns_while_the_daemon_is_down_is_not_hidden_by_a_guard_in_the_operators_table() {
+    let _together = together();
+    let mut world = gateways(3, &format!("table = 78\nannounce = {LANS:?}"));
+    world.run(2, "ip rule add lookup 78 && ip -6 rule add lookup 78 && ip link set far down");
+    world.until("the standby is used", || LAN_HOSTS.map(|it| world.way(2, it)) == ["overlay"; 2]);
+    world.crash(2);
+    world.raise_lan(2);
+    let is_direct = |host| world.attempt(2, &format!("ip route get {host} | grep 'dev lan'")).is_ok();
+    world.until("the port is used again", || LAN_HOSTS.into_iter().all(is_direct));
 }
