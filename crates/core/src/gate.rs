@@ -21,12 +21,12 @@ const WAIT_FOR_TABLE: Span = Span::secs(6);
 pub(crate) struct Gate {
     /// When the first epoch began.
     first_answer: Option<Time>,
-    /// The links on which anything has arrived since then, even outside an epoch.
+    /// The links that have given a sign of life since then, even outside an epoch.
     alive: BTreeSet<LinkId>,
 }
 
 impl Gate {
-    /// Notes a packet that has arrived on the link, and whether the link is now in an epoch.
+    /// Notes a sign of life on the link, and whether the link is now in an epoch.
     pub fn hear(&mut self, now: Time, link: LinkId, in_epoch: bool) {
         self.first_answer = self.first_answer.or(in_epoch.then_some(now));
         self.alive.extend(self.first_answer.and(Some(link)));

@@ -175,11 +175,14 @@ impl Router {
         self.routes.choose(now);
     }
 
-    /// Sets whether the link's interface can carry packets. A new link is assumed to.
+    /// Sets whether the link's interface can carry packets. A new link is assumed to. Call it too when a handshake
+    /// beneath the link succeeds. The restart gate then takes the neighbour to be alive.
     pub fn set_carrier(&mut self, now: Time, id: LinkId, up: bool) {
         let up = up && self.leaving.is_none_or(|leaving| !leaving.closed);
         if !up {
             self.end_epoch(now, id, DownReason::Closed);
+        } else if self.is_gate_waiting() {
+            self.gate.hear(now, id, false);
         }
         if let Some(link) = self.link_mut(id) {
             link.carrier = up;

@@ -73,3 +73,19 @@ pub fn enlarge(socket: &UdpSocket) {
         .or_else(|_| setsockopt(socket, sockopt::RcvBuf, &(8 << 20)))
         .unwrap();
 }
+
+#[test]
+fn a_node_that_starts_waits_for_a_far_neighbour_that_has_answered_its_handshake() {
+    let _together = crate::together();
+    let mut world = World::new(3, &[(1, 3)]);
+    world.plug(1, 3);
+    // The neighbour's first greeting comes after two round trips, when a silent one would have been given up.
+    let _line = world.plug_delayed(1, 2, 850);
+    for node in [2, 3, 1] {
+        world.start(node);
+        world.until("it runs", || world.status(node).is_some());
+    }
+    world.until("it relays", || world.status(1).unwrap().transit);
+    let status = world.status(1).unwrap();
+    assert!(status.reachable == 2 || status.uptime_s > 5.5, "it relays after {} s", status.uptime_s);
+}
