@@ -66,7 +66,8 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     let (plane, kernel) = (node.plane.clone(), kernel_thread.shared.clone());
     spawn("state", &inbox, move |_| kernel.store.keep_saving())?;
     spawn("kernel", &inbox, move |_| kernel_thread.run(&plane))?;
-    spawn("socket", &inbox, move |_| Ok(server::serve(listener, metrics, &daemon)?))?;
+    let plane = node.plane.clone();
+    spawn("socket", &inbox, move |_| Ok(server::serve(listener, metrics, &daemon, &plane)?))?;
     node.run()
 }
 

@@ -4,7 +4,10 @@
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::net::IpAddr;
+use std::os::fd::{AsFd, BorrowedFd};
 use std::sync::Arc;
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::SeqCst;
 use std::sync::mpsc::{self, SyncSender};
 
 use ipnet::IpNet;
@@ -41,6 +44,29 @@ pub struct Faults {
     pub unused_table: Option<u32>,
 }
 
+/// Wakes the kernel thread, and shows whether it has woken.
+pub(super) struct Wake {
+    event: EventFd,
+    /// The thread has been asked for a sign of life, and has not woken since.
+    is_called: AtomicBool,
+}
+
+impl Wake {
+    pub fn write(&self, count: u64) -> nix::Result<usize> {
+        self.event.write(count)
+    }
+
+    pub fn read(&self) -> nix::Result<u64> {
+        self.event.read().inspect(|_| self.is_called.store(false, SeqCst))
+    }
+}
+
+impl AsFd for Wake {
+    fn as_fd(&self) -> BorrowedFd<'_> {
+        self.event.as_fd()
+    }
+}
+
 /// Where the two threads meet. The control thread takes no lock that is held across a system call.
 pub struct Kernel {
     /// The TUN device's index.
@@ -49,7 +75,7 @@ pub struct Kernel {
     pub restarted: bool,
     /// The prefixes of the last run, and whether each led into the device. The control thread takes them as it starts.
     pub inherited: Mutex<BTreeMap<IpNet, bool>>,
-    pub(super) wake: EventFd,
+    pub(super) wake: Wake,
     pub(super) routes: Mutex<BTreeMap<IpNet, Change>>,
     /// The node's addresses that others have too, if that has changed.
     pub(super) shared_addresses: Mutex<Option<BTreeSet<IpAddr>>>,
@@ -71,7 +97,10 @@ impl Kernel {
         Ok(Self {
             device,
             restarted,
-            wake: EventFd::from_flags(EfdFlags::EFD_NONBLOCK | EfdFlags::EFD_CLOEXEC)?,
+            wake: Wake {
+                event: EventFd::from_flags(EfdFlags::EFD_NONBLOCK | EfdFlags::EFD_CLOEXEC)?,
+                is_called: false.into(),
+            },
             inherited: Mutex::default(),
             routes: Mutex::default(),
             shared_addresses: Mutex::default(),
@@ -83,6 +112,16 @@ impl Kernel {
             settling: Mutex::default(),
             reload_error: Mutex::default(),
         })
+    }
+
+    /// Asks the thread for a sign of life.
+    pub fn call(&self) {
+        self.wake.is_called.store(true, SeqCst);
+        let _ = self.wake.write(1);
+    }
+
+    pub fn has_answered(&self) -> bool {
+        !self.wake.is_called.load(SeqCst)
     }
 
     pub fn change_routes(&self, changes: Vec<(IpNet, Change)>) {

@@ -21,6 +21,7 @@ pub use self::daemon::Daemon;
 pub use self::socket::{Claim, Listener, bind};
 use self::supervisor::Supervisor;
 use crate::control::{Answer, Request, metrics};
+use crate::forward::Plane;
 
 /// How often the socket's file is looked for.
 const CHECK_EVERY: Duration = Duration::from_secs(1);
@@ -33,7 +34,12 @@ pub fn listen_for_scrapers(address: SocketAddr) -> io::Result<Socket> {
 }
 
 /// Serves the control socket, the metrics and the service manager. Returns only if it cannot wait for them.
-pub fn serve(mut socket: Option<Listener>, metrics: Option<Socket>, daemon: &Daemon) -> io::Result<()> {
+pub fn serve(
+    mut socket: Option<Listener>,
+    metrics: Option<Socket>,
+    daemon: &Daemon,
+    plane: &Plane,
+) -> io::Result<()> {
     // Each listener has its own clients, so that scrapers cannot shut the operator out.
     let mut clients = [
         Protocol { is_whole: |request| request.contains(&b'\n'), answer: serve_command },
@@ -43,7 +49,7 @@ pub fn serve(mut socket: Option<Listener>, metrics: Option<Socket>, daemon: &Dae
     let mut supervisor = Supervisor::greet();
     loop {
         socket.iter_mut().for_each(Listener::restore);
-        let next_report = supervisor.as_mut().map(|supervisor| supervisor.report(daemon));
+        let next_report = supervisor.as_mut().map(|supervisor| supervisor.report(daemon, plane));
         let sleep = next_report.unwrap_or(CHECK_EVERY).min(CHECK_EVERY);
         let listeners = [socket.as_ref().map(|it| &it.socket), metrics.as_ref()];
         let sockets = listeners.into_iter().flatten().chain(clients.iter().flat_map(Clients::sockets));

@@ -161,6 +161,33 @@ fn systemd_hears_of_readiness_and_of_life_only_while_the_control_thread_runs() {
 }
 
 #[test]
+fn systemd_hears_nothing_while_the_forwarding_or_the_kernel_thread_hangs() {
+    let _together = together();
+    let mut world = World::new(2, &[(1, 2)]);
+    let path = world.path(1, "notify");
+    let systemd = UnixDatagram::bind(&path).unwrap();
+    let hears = |within| {
+        systemd.set_read_timeout(Some(Duration::from_secs(within))).unwrap();
+        systemd.recv(&mut [0; 256]).is_ok()
+    };
+    let environment = format!("export NOTIFY_SOCKET={path:?} WATCHDOG_USEC=400000 WATCHDOG_PID=$$");
+    std::fs::write(world.path(1, "prelude"), environment).unwrap();
+    world.plug(1, 2);
+    [1, 2].into_iter().for_each(|node| world.start(node));
+    assert!(hears(30) && hears(30));
+    for name in ["forward", "kernel"] {
+        let thread = world.thread(1, name);
+        ptrace::seize(thread, ptrace::Options::empty()).unwrap();
+        ptrace::interrupt(thread).unwrap();
+        waitpid(thread, Some(WaitPidFlag::__WALL)).unwrap();
+        let fell_silent = (0..60).any(|_| !hears(1));
+        ptrace::detach(thread, None).unwrap();
+        assert!(fell_silent, "the {name} thread is not watched");
+        assert!(hears(30));
+    }
+}
+
+#[test]
 fn routes_and_addresses_that_someone_removes_come_back() {
     let _together = together();
     let world = World::chain(2);
