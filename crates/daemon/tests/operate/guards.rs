@@ -200,6 +200,29 @@ fn a_restart_into_another_table_leaves_no_gap() {
 }
 
 #[test]
+#[should_panic(expected = "known issue: a new device leaves a gap")]
+fn a_restart_onto_another_device_refuses_nothing() {
+    let _together = together();
+    let mut world = star(["", "", ""]);
+    world.stop(1);
+    world.configure(1, "device = 'neap0-new'");
+    let mut way = "";
+    world.start_unevenly(2, |world| way = world.way(1, "10.9.0.3"));
+    assert_ne!(way, "default");
+    assert_eq!(way, "overlay", "known issue: a new device leaves a gap");
+}
+
+#[test]
+#[should_panic(expected = "known issue: the address's network hides it")]
+fn the_network_of_the_nodes_own_address_leaves_a_gateway_its_networks() {
+    let _together = together();
+    let world = star(["announce_via_default = ['10.9.70.0/24']", "", ""]);
+    assert_eq!(world.way(1, "10.9.70.7"), "default");
+    world.reload(1, &world.read(1, "toml").replace("'10.9.0.1'", "'10.9.0.1/16'")).unwrap();
+    assert_eq!(world.way(1, "10.9.70.7"), "default", "known issue: the address's network hides it");
+}
+
+#[test]
 fn forgetting_a_node_after_a_restart_lifts_the_guards_of_its_blocks() {
     let _together = together();
     let hosts: Vec<_> = (0..160).map(|host| format!("10.50.0.{host}")).collect();

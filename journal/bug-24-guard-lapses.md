@@ -1,0 +1,13 @@
+# A guard lapsed after an hour
+
+**Found by** the check of the host, gateways, exits and anycast at 0d14617, by a model that had not written the code.
+
+**How it showed.** An hour after a client's restart, the traffic for a gateway's lost network left in the clear. An exit's client would have fallen back on its own uplink likewise.
+
+**Cause.** Guards had a lifetime, and a new daemon did not know which prefixes were suspended.
+
+**Fix.** Time lifts no guard. Past 200,000 the oldest go, with a warning. A node that returns is compared with what it last had, so what it has withdrawn meanwhile loses its guard.
+
+**Test.** `an_unreachable_prefix_lingers_and_is_then_guarded_for_good`, which replaces the test of the lapse, and `a_new_daemon_tells_what_was_withdrawn_meanwhile_from_what_is_suspended`. The cap has no test.
+
+**Cost.** A retired node's prefixes stay refused until `neap forget`.

@@ -1,0 +1,13 @@
+# With a `table` and an exit, each restart held packets for 0.8 s
+
+**Found by** the check of the host, gateways, exits and anycast at 0d14617, by a model that had not written the code.
+
+**How it showed.** The first handshake was counted in `nested_drops`.
+
+**Cause.** The start deleted the holes for the peers' endpoints, as it knew none yet.
+
+**Fix.** It starts with the configured endpoints and those in the state file.
+
+**Test.** `a_new_daemon_keeps_the_holes_for_its_peers_in_the_operators_table`.
+
+**Cost.** None.
