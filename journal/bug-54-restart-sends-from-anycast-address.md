@@ -6,8 +6,8 @@
 
 **Cause.** The routes were rewritten before the daemon had heard that the address is shared.
 
-**Fix.** It takes the shared addresses from the state file. Without `state_dir` the gap remains.
+**Fix.** It takes the shared addresses from the state file. It also goes on passing over, for a few seconds, an address that the old routes pass over.
 
 **Test.** `a_new_daemon_does_not_send_from_a_shared_address`.
 
-**Cost.** None.
+**Cost.** A new order of `addresses` takes up to 5 s to apply after a restart.

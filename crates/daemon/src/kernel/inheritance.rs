@@ -32,6 +32,8 @@ pub fn endpoints(state: &State, config: &Config) -> BTreeSet<IpAddr> {
 impl KernelThread {
     /// Gives the last run's prefixes this run's routes, before any rule of that run goes.
     pub(super) fn take_over_routes(&mut self, now: Time) -> io::Result<()> {
+        self.new_addresses.extend(self.routes.passed_over.iter().map(|&address| (address, now)));
+        self.choose_sources(now, &self.config.clone());
         let endpoints = self.last_endpoints.0.clone();
         self.routes.set_filter(&self.config.filter, &endpoints);
         self.routes.sweep(now);

@@ -89,6 +89,8 @@ pub struct Routes {
     present: BTreeSet<(IpNet, Kind)>,
     /// Routes into the device that have the wrong source.
     outdated: BTreeSet<IpNet>,
+    /// The addresses that the last run passed over as a source, as it does with one that is shared.
+    pub passed_over: BTreeSet<IpAddr>,
     /// Where the two may differ.
     dirty: BTreeSet<IpNet>,
     /// Blocks that are routed as one. A member may have routes of its own too, and those win.
@@ -117,6 +119,7 @@ impl Routes {
             sieved: BTreeSet::new(),
             strays: Vec::new(),
             outdated: BTreeSet::new(),
+            passed_over: BTreeSet::new(),
             present: BTreeSet::new(),
             dirty: BTreeSet::new(),
             blocks: BTreeSet::new(),
@@ -337,6 +340,11 @@ impl Routes {
                         self.present.insert(route);
                         if kind == Kind::Device && !self.is_current(prefix, &message) {
                             self.outdated.insert(prefix);
+                            let is_ours = |used: &IpAddr| self.sources.iter().any(|it| it.addr() == *used);
+                            let used = source_of(&message).filter(is_ours).filter(|_| adopt);
+                            let first = source(&self.sources, prefix)
+                                .filter(|&it| used.is_some_and(|used| used != it));
+                            self.passed_over.extend(first);
                         }
                     }
                     other => self.strays.extend(other.filter(|_| adopt)),
@@ -367,11 +375,8 @@ impl Routes {
     }
 
     fn is_current(&self, prefix: IpNet, route: &RouteMessage) -> bool {
-        let found = route
-            .attributes
-            .iter()
-            .find_map(|it| if let RouteAttribute::PrefSource(it) = it { address(it) } else { None });
-        found == source(&self.sources, prefix) && route.attributes.contains(&RouteAttribute::Oif(self.device))
+        source_of(route) == source(&self.sources, prefix)
+            && route.attributes.contains(&RouteAttribute::Oif(self.device))
     }
 
     /// Whether the notice says that someone else removed a route of ours.
@@ -640,6 +645,13 @@ impl Routes {
 fn source(addresses: &[IpNet], prefix: IpNet) -> Option<IpAddr> {
     let alike = addresses.iter().filter(|address| family(**address) == family(prefix));
     alike.min_by_key(|address| !address.contains(&prefix)).map(IpNet::addr)
+}
+
+fn source_of(route: &RouteMessage) -> Option<IpAddr> {
+    route
+        .attributes
+        .iter()
+        .find_map(|it| if let RouteAttribute::PrefSource(it) = it { address(it) } else { None })
 }
 
 /// The networks of those addresses that have a length.

@@ -184,8 +184,15 @@ fn a_new_daemon_does_not_send_from_a_shared_address() {
         world.neap(node, "reload");
     }
     world.until("it is shared", || world.read(1, "log").contains("both announce 10.53.0.1/32"));
-    world.stop(1);
-    world.start_unevenly(2, |world| assert!(world.run(1, "ip route get 10.9.0.2").contains("src 10.9.0.1 ")));
+    let has_own_source = |world: &World| world.run(1, "ip route get 10.9.0.2").contains("src 10.9.0.1 ");
+    for has_state in [true, false] {
+        world.until("its own is the source", || has_own_source(&world));
+        world.stop(1);
+        if !has_state {
+            fs::remove_dir_all(world.path(1, "state")).unwrap();
+        }
+        world.start_unevenly(2, |world| assert!(has_own_source(world)));
+    }
 }
 
 #[test]
