@@ -8,6 +8,8 @@
 
 **Fix.** Time lifts no guard. Past 200,000 the oldest go, with a warning. A node that returns is compared with what it last had, so what it has withdrawn meanwhile loses its guard.
 
-**Test.** `an_unreachable_prefix_lingers_and_is_then_guarded_for_good`, which replaces the test of the lapse, and `a_new_daemon_tells_what_was_withdrawn_meanwhile_from_what_is_suspended`. The cap has no test.
+A tester of the fix, a Claude model, then showed that a restart brought back a lifted guard from the saved list of a long dead node. Such a list now keeps only what is still guarded.
+
+**Test.** `an_unreachable_prefix_lingers_and_is_then_guarded_for_good`, which replaces the test of the lapse, `a_restart_does_not_bring_back_a_lifted_guard_that_a_dead_node_once_shared` and `a_new_daemon_tells_what_was_withdrawn_meanwhile_from_what_is_suspended`. The cap has no test.
 
 **Cost.** A retired node's prefixes stay refused until `neap forget`.

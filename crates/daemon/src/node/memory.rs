@@ -70,6 +70,7 @@ impl Node {
     pub(super) fn remember_prefixes(&mut self, now: Time) {
         let ended: Vec<_> = self.recalled.extract_if(.., |_, until| now >= *until).collect();
         ended.into_iter().for_each(|(node, _)| self.read_record(now, node));
+        self.prune_known_nodes();
         // A daemon that is starting or stopping lacks routes for reasons of its own.
         if self.leaving || now - self.started < AWAIT {
             return;
@@ -98,12 +99,24 @@ impl Node {
         });
     }
 
-    /// Drops the nodes of which neither a record nor a guard is left.
-    pub(super) fn prune_known_nodes(&self) {
-        let has_record = |id: &str| id.parse().is_ok_and(|id| self.router.record(NodeId(id)).is_some());
-        self.kernel.store.with(|state| {
-            let guarded = |prefix| state.guards.binary_search(&prefix).is_ok();
-            state.nodes.retain(|id, node| has_record(id) || node.prefixes.iter().copied().any(guarded));
+    /// Of a node whose claims have ended, keeps only what is still guarded. The next run would guard the rest again.
+    fn prune_known_nodes(&self) {
+        self.kernel.store.with(|State { nodes, guards, .. }| {
+            nodes.retain(|id, known| {
+                if id.parse().is_ok_and(|id| self.directory.has_record(NodeId(id))) {
+                    return true;
+                }
+                known.retain(|prefix| guards.binary_search(prefix).is_ok());
+                !known.prefixes.is_empty()
+            });
         });
+    }
+}
+
+impl KnownNode {
+    pub(super) fn retain(&mut self, keep: impl Fn(&IpNet) -> bool) {
+        [&mut self.prefixes, &mut self.addresses, &mut self.suspended]
+            .into_iter()
+            .for_each(|it| it.retain(&keep));
     }
 }

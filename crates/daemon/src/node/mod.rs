@@ -291,7 +291,6 @@ impl Node {
             self.next_save = now + SAVE_EVERY;
             self.remember(now);
             self.remember_anycast(false);
-            self.prune_known_nodes();
             self.kernel.save();
         }
         Ok(())

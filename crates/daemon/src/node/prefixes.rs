@@ -231,11 +231,9 @@ impl Node {
     }
 
     fn forget_prefix(&mut self, now: Time, prefix: IpNet) -> Vec<IpNet> {
-        self.kernel.store.with(|state| {
-            for KnownNode { prefixes, addresses, suspended, .. } in state.nodes.values_mut() {
-                [prefixes, addresses, suspended].into_iter().for_each(|list| list.retain(|&it| it != prefix));
-            }
-        });
+        self.kernel
+            .store
+            .with(|state| state.nodes.values_mut().for_each(|known| known.retain(|&it| it != prefix)));
         self.recalled.clone().into_keys().for_each(|node| self.read_record(now, node));
         vec![prefix]
     }

@@ -446,6 +446,26 @@ fn a_prefix_that_is_refused_for_a_peers_address_stays_guarded_beside_a_wider_rou
 }
 
 #[test]
+fn a_restart_does_not_bring_back_a_lifted_guard_that_a_dead_node_once_shared() {
+    let _together = together();
+    let exit = "announce = ['0.0.0.0/0']";
+    let mut world = star(["accept = ['0.0.0.0/0']", exit, exit]);
+    world.crash(3);
+    world.stop(1);
+    let mut state: serde_json::Value = serde_json::from_str(&world.read(1, "state/state.json")).unwrap();
+    state["nodes"]["3"]["last_reached"] = 1.into();
+    fs::write(world.path(1, "state/state.json"), state.to_string()).unwrap();
+    world.start(1);
+    world.until("the dead node's claims have ended", || world.way(1, "10.9.0.3") == "refused");
+    world.reload(2, &world.read(2, "toml").replace(exit, "")).unwrap();
+    world.until("the guard is lifted", || world.way(1, "20.0.0.1") == "default");
+    world.stop(1);
+    world.start(1);
+    world.converge();
+    assert_eq!(world.way(1, "20.0.0.1"), "default");
+}
+
+#[test]
 fn a_start_puts_no_guard_on_what_the_node_announces_as_another_does() {
     let _together = together();
     let exit = "accept = ['0.0.0.0/0']\nannounce = ['0.0.0.0/0']";
