@@ -6,7 +6,7 @@
 
 **Cause.** No record was read as no trouble, and today's names, next hops and servers stood in for those of the time.
 
-**Fix.** Each node now says what it cannot vouch for (`history/recall/gaps.rs`): a time before its history begins or has rolled over, one that no later entry of the same run follows, entries that were left out, a next hop that a restart hides, and a tunnel that was not up yet.
+**Fix.** Each node now says what it cannot vouch for (`history/recall/gaps.rs`): a time before its history begins or has rolled over, one that no later entry of the same run follows, entries that were left out, a next hop that a restart hides or whose change is not written yet, and a tunnel that was not up yet.
 The asker keeps the spells in which a prefix had no known node, and makes an entry when it returns at another. A peer's new name is an entry, and entries are matched by today's names.
 
 **Test.** `operate/vouching.rs` on real daemons, all of which failed before, and `a_time_that_the_entries_cannot_vouch_for_is_a_gap`. One assertion in `operate/causes.rs` asked for the all-clear an hour before the daemons started. It now asks for the gap.
@@ -15,4 +15,4 @@ The asker keeps the spells in which a prefix had no known node, and makes an ent
 
 **Considered.** Matching a renamed peer by its neighbour needs no new entry, but blames a parallel tunnel. Writing every first route after a start would close most gaps, at 900 entries a start.
 
-**Left.** A node of 0d14617 names no gaps, and a rename that it made is in no file. A change in the last three seconds has no entry yet.
+**Left.** A node of 0d14617 names no gaps, and a rename that it made is in no file. `history NAME --local` lacks the entries from before that node took the name.

@@ -143,7 +143,11 @@ impl Node {
     }
 
     fn present(&self, now: Time, traffic: &Traffic) -> Present {
-        let mut present = Present { time: jiff::Timestamp::now(), ..Present::default() };
+        let mut present = Present {
+            time: jiff::Timestamp::now(),
+            has_just_changed: self.recorder.holds_change_for(traffic),
+            ..Present::default()
+        };
         if let Traffic::ToPrefix(address) = *traffic {
             present.unserved = self.recorder.servers.unknown(address);
         }

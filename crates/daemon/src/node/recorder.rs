@@ -14,6 +14,7 @@ use neap_packet::{PrefixTable, RateLimit};
 use super::overloads::Overloads;
 use super::peers::Peers;
 use super::steps::{DelayLevel, Level, Step, Threshold};
+use crate::control::errand::Traffic;
 use crate::control::history::{self as entry, Class, LEAST_LOSS, LEAST_QUEUE_MS, Named};
 use crate::forward::Plane;
 use crate::history::{Draft, DraftPath, Servers, Subject, Writer};
@@ -358,6 +359,20 @@ impl Recorder {
             self.map = context.router.map().into();
             self.hand_over(context.now);
         }
+    }
+
+    /// Whether a change in the way that some traffic goes has yet to be handed to the history.
+    pub fn holds_change_for(&self, traffic: &Traffic) -> bool {
+        self.drafts.iter().any(|(_, draft)| match (&draft.subject, traffic) {
+            (
+                Subject::Route { .. } | Subject::Detour { .. },
+                Traffic::Entering(dest) | Traffic::Passing(dest),
+            ) => draft.node == Some(NodeId(*dest)),
+            (Subject::Complete(entry::Event::Anycast { prefix, .. }), Traffic::ToPrefix(address)) => {
+                prefix.contains(&address.addr())
+            }
+            _ => false,
+        })
     }
 
     pub fn stop(&mut self, now: Time) {

@@ -38,6 +38,9 @@ pub(super) fn gaps(
     if begins < whole_from {
         gaps.push(format!("has no history from before {}", utc(whole_from)));
     }
+    if present.has_just_changed {
+        gaps.push("has just changed the traffic's way, and has yet to record that; ask again".into());
+    }
     let around =
         || parts.leading_up().take_while(|it| parts.is_within(it, LEFT_OUT_HIDES)).chain(parts.during);
     let is_route_left_out = |it: &Entry| leaves_out(it, [Class::BusyRoutes, Class::IdleRoutes]);

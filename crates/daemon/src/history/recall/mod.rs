@@ -25,6 +25,8 @@ pub(crate) struct Present {
     pub time: Timestamp,
     pub next_hop: Option<Path>,
     pub detours: Vec<Path>,
+    /// The traffic's way has changed so lately that no entry tells of it yet.
+    pub has_just_changed: bool,
     /// The spells for which no node is known to have served the address that is asked about.
     pub unserved: Vec<[Timestamp; 2]>,
 }
