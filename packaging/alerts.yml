@@ -50,7 +50,7 @@ groups:
         annotations:
           summary: "{{ $labels.peer }} on {{ $labels.instance }} is down"
       - alert: NeapPeerFlapping
-        expr: neap_peer_shunned == 1
+        expr: increase(neap_peer_downs_total[15m]) > 3 or neap_peer_shunned == 1
         for: 5m
         labels: {severity: warning}
         annotations:
@@ -62,7 +62,7 @@ groups:
         annotations:
           summary: "{{ $labels.peer }} on {{ $labels.instance }} loses {{ $value | humanizePercentage }}"
       - alert: NeapTunnelFull
-        expr: neap_peer_load_bytes_per_second / neap_peer_capacity_bytes_per_second > 0.95
+        expr: avg_over_time(neap_peer_used_ratio[5m]) > 0.8
         for: 15m
         labels: {severity: warning}
         annotations:

@@ -7,7 +7,7 @@ use crate::units::MBIT;
 
 type Reading = fn(&Peer) -> Option<f64>;
 
-const PER_PEER: [(&str, &str, Reading); 21] = [
+const PER_PEER: [(&str, &str, Reading); 23] = [
     ("up", "Whether the neighbour answers.", |peer| Some((peer.state == PeerState::Up).into())),
     ("drained", "Whether either end has drained the tunnel.", |peer| Some(peer.drained.into())),
     ("shunned", "Whether the tunnel is a last resort because it kept failing.", |peer| {
@@ -33,6 +33,8 @@ const PER_PEER: [(&str, &str, Reading); 21] = [
     ("capacity_bytes_per_second", "The learned or configured capacity.", |peer| {
         Some(peer.capacity_mbit? * MBIT)
     }),
+    ("used_ratio", "Load over capacity, of the tunnel or of its shared uplink.", |peer| peer.used),
+    ("downs_total", "How often the tunnel has gone down.", |peer| Some(peer.downs as f64)),
     ("pace_bytes_per_second", "The most that is let into a paced tunnel.", |peer| {
         Some(peer.pace_mbit? * MBIT)
     }),

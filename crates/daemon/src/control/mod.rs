@@ -299,6 +299,12 @@ pub struct Peer {
     pub relay_delay_ms: f64,
     pub load_mbit: f64,
     pub capacity_mbit: Option<f64>,
+    /// Its load over its capacity, or that of its shared uplink if that is more.
+    #[serde(default)]
+    pub used: Option<f64>,
+    /// How often it has gone down since the daemon started.
+    #[serde(default)]
+    pub downs: u64,
     /// The most that is let into the tunnel, while it is paced, and the packets dropped for that.
     pub pace_mbit: Option<f64>,
     #[serde(default)]

@@ -149,6 +149,9 @@ impl Node {
         let (peer, view) = (self.peers.get(link), self.router.link_view(now, link));
         let meter = &self.peers.meters[link.index()];
         let (sent, received) = (meter.sent.get(), meter.received.get());
+        let capacity = view.capacity.into_iter().chain(view.host_capacity).reduce(f64::min);
+        let uplink = self.router.usage(now, link).and_then(|it| self.router.uplink_usage(now, it.uplink?));
+        let uplink_used = uplink.filter(|it| it.measured).map(|it| it.offered / it.capacity);
         Peer {
             interface: peer.name.clone(),
             state: peer.state(view.neighbour.is_some()),
@@ -167,12 +170,9 @@ impl Node {
             loss: view.loss,
             relay_delay_ms: view.neighbour_delay.as_secs() * 1e3,
             load_mbit: view.load / MBIT,
-            capacity_mbit: view
-                .capacity
-                .into_iter()
-                .chain(view.host_capacity)
-                .reduce(f64::min)
-                .map(|rate| rate / MBIT),
+            capacity_mbit: capacity.map(|rate| rate / MBIT),
+            used: capacity.map(|rate| view.load / rate).into_iter().chain(uplink_used).reduce(f64::max),
+            downs: peer.downs,
             pace_mbit: view.pace.map(|rate| rate / MBIT),
             pace_drops: meter.backlog.totals().dropped.packets,
             shunned_for_s: view.shunned_for.as_secs(),

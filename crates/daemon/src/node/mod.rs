@@ -346,6 +346,7 @@ impl Node {
                 }
                 Event::LinkUp { link, neighbour } => self.link_up(now, link, neighbour),
                 Event::LinkDown { link, neighbour, reason } => {
+                    self.peers.get_mut(link).downs += 1;
                     self.restarts.link_down(now, link, neighbour, reason);
                     self.peers.get_mut(link).dialer_mut().into_iter().for_each(|dialer| dialer.close_lanes());
                 }

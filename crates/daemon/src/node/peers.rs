@@ -47,6 +47,8 @@ pub struct Peer {
     pub bandwidth: Option<Rate>,
     /// By this end.
     pub drained: bool,
+    /// How often its link has gone down.
+    pub downs: u64,
     pub serial: u64,
     pub way: Way,
     /// The other tunnels to the same encrypted peer.
@@ -209,6 +211,7 @@ impl Peers {
             drained,
             serial: self.serial,
             way,
+            downs: 0,
             siblings: Vec::new(),
             sizing: Sizing::default(),
             mark_tests: MarkTests::default(),

@@ -1,5 +1,6 @@
 //! The daemon as its users meet it: real processes, interfaces and tools.
 
+mod alerts;
 mod encrypted;
 mod holes;
 mod middlebox;
