@@ -126,11 +126,11 @@ fn a_connection_that_stays_with_a_drained_node_is_found_and_followed() {
 fn the_history_vouches_for_a_quiet_way_to_an_exit_and_never_for_one_that_has_just_changed() {
     let _together = together();
     let world = World::prepared(3, &[(1, 2), (2, 3), (1, 3)], |world| {
+        world.run(1, "ip link delete to3");
         world.add_uplink(3);
         world.configure(3, "announce = ['0.0.0.0/0']");
         world.configure(1, "accept = ['10.0.0.0/8', 'fd00::/8', '0.0.0.0/0']");
     });
-    world.neap(1, "drain to3 --force --wait 0");
     world.until("the way is by 2", || {
         world.try_neap(1, "why 203.0.113.1").is_ok_and(|it| it.contains("All traffic, by to2"))
     });
@@ -143,8 +143,11 @@ fn the_history_vouches_for_a_quiet_way_to_an_exit_and_never_for_one_that_has_jus
         "it is told, and nothing is missing",
         || matches!(ask(), it if blames_drain(&it) && it.gaps.is_empty()),
     );
+    world.plug(1, 3);
     world.run(1, "ip link delete to2");
-    world.until("the way is direct", || world.neap(1, "why node3").contains("All traffic, by to3"));
+    world.until("the way is direct", || {
+        world.neap(1, "why --local --json node3").contains(r#""paths":[{"interface":"to3""#)
+    });
     let journey = ask();
     assert!(blames_drain(&journey) || !journey.gaps.is_empty(), "{journey:?}");
 }
