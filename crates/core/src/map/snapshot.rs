@@ -73,4 +73,29 @@ mod tests {
         assert_eq!(paths.to(NodeId(2), Metric::ZERO), Some(Vec::new()));
         assert_eq!(paths.to(NodeId(9), Metric(12_000)), None);
     }
+
+    /// Node 2 announces just the length of its way by 4, where a hold keeps it. The way by 3 is a little shorter.
+    #[test]
+    #[should_panic(expected = "known issue: the wrong one of two near-equal paths")]
+    fn a_path_that_the_neighbour_does_not_use_is_never_named() {
+        let mut map = Map::default();
+        let adjacency = |&(to, cost): &(u16, u32)| Adjacency {
+            link: LinkId(to),
+            to: NodeId(to),
+            cost: Metric(cost),
+            fits: None,
+        };
+        for (node, list) in
+            [(2, [(3, 5_000), (4, 5_200)]), (3, [(2, 5_000), (5, 5_000)]), (4, [(2, 5_200), (5, 5_000)])]
+        {
+            map.set_list(NodeId(node), Some(list.iter().map(adjacency).collect()));
+        }
+        let paths = map.snapshot(NodeId(1)).paths_from(NodeId(2));
+        let by_3 = Some(vec![NodeId(3), NodeId(5)]);
+        assert_eq!(paths.to(NodeId(5), Metric(10_000)), by_3);
+        assert!(
+            paths.to(NodeId(5), Metric(10_200)) != by_3,
+            "known issue: the wrong one of two near-equal paths"
+        );
+    }
 }
