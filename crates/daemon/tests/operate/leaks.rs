@@ -40,7 +40,7 @@ impl World {
     }
 
     /// 500 pings a second to each address, whatever becomes of them.
-    fn flood(&self, node: usize, addresses: impl IntoIterator<Item = &'static str>) -> Vec<Process> {
+    pub fn flood(&self, node: usize, addresses: impl IntoIterator<Item = &'static str>) -> Vec<Process> {
         // Once it has started, `ping` goes on through errors.
         let ping = |address| format!("exec ping -q -i 0.002 {address}");
         addresses.into_iter().map(|address| self.spawn(node, &ping(address))).collect()

@@ -25,6 +25,7 @@ mod sources;
 mod standing_aside;
 mod stopping;
 mod stored;
+mod upheaval;
 mod vouching;
 #[path = "../world/mod.rs"]
 mod world;
