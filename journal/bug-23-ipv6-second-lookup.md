@@ -10,9 +10,10 @@
 
 **Test.** `each_kind_of_traffic_goes_as_listed_with_the_exit_up_or_lost_and_with_the_daemon_dead`, and `a_rule_for_a_providers_address_does_not_pass_a_guard_by_and_the_labels_go_with_it`, on real daemons. They fail on 0d14617. The second fails there at its wait for the labels; the case's own script shows the leak.
 
-**Cost.** Two labels for each interface, which outlive the daemon, so the clean-up has one more line.
+**Cost.** Three labels for each interface, which outlive the daemon, so the clean-up has one more line.
 
 **Still open.** A host with no IPv6 address in `addresses` has no source for the labels to prefer: `a_client_without_an_ipv6_address_refuses_a_socket_that_binds_first` is expected to fail. A decoy address would be chosen for real traffic too, and leaving the ephemeral ports out of the rule would lock out a server that listens there.
-By the kernel's rules, the nearest address still wins for a unique local destination, or one with a label of its own such as 6to4. So an operator's rule for a unique local source can still pass such a guard. That was not run.
+By the kernel's rules, the nearest address still wins for a destination with a label of its own, such as 6to4 or `fc00::/8`. That was not run.
 
 **A first version broke other traffic.** To keep the list short it left out the peers' unnumbered tunnels, so another daemon's traffic on them got the overlay's source. A tester of the fix, a Claude model, found that. Every interface now has the labels, and the second test checks it.
+It also left a rule for a unique local source able to pass the guard of a unique local prefix, as the same tester showed. `fd00::/8` without an interface now has the overlay's label too.

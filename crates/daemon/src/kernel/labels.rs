@@ -18,10 +18,14 @@ use super::netlink::Netlink;
 
 const GLOBAL: Ipv6Net = Ipv6Net::new_assert(Ipv6Addr::UNSPECIFIED, 0);
 const UNIQUE_LOCAL: Ipv6Net = Ipv6Net::new_assert(Ipv6Addr::new(0xfc00, 0, 0, 0, 0, 0, 0, 0), 7);
+/// The half of those that is in use. The kernel's own table has no entry this long, so ours need not replace one.
+const ASSIGNED: Ipv6Net = Ipv6Net::new_assert(Ipv6Addr::new(0xfd00, 0, 0, 0, 0, 0, 0, 0), 8);
 /// The numbers of our UDP ports.
-const OUTSIDE: [(Ipv6Net, u32); 2] = [(GLOBAL, 6327), (UNIQUE_LOCAL, 6328)];
+const OUTSIDE: [(Ipv6Net, u32); 3] = [(GLOBAL, 6327), (UNIQUE_LOCAL, 6328), (ASSIGNED, 6328)];
 /// The kernel's label for global addresses, which the overlay's get too.
 const INSIDE: (Ipv6Net, u32) = (UNIQUE_LOCAL, 1);
+/// So does a unique local destination that has no interface.
+const FAILED: Label = (0, (ASSIGNED, 1));
 
 /// An interface, a prefix and its label there.
 type Label = (u32, (Ipv6Net, u32));
@@ -40,13 +44,15 @@ impl Labels {
     /// Labels the `outside` interfaces and the device, or nothing if there are none.
     pub fn mend(&mut self, netlink: &mut Netlink, device: u32, outside: &[u32]) -> io::Result<()> {
         let others = outside.iter().flat_map(|&index| OUTSIDE.map(|label| (index, label)));
-        let wanted: BTreeSet<_> = others.chain(outside.first().map(|_| (device, INSIDE))).collect();
+        let wanted: BTreeSet<_> =
+            others.chain([(device, INSIDE), FAILED].into_iter().filter(|_| !outside.is_empty())).collect();
         let present = self.present.take().map_or_else(|| read(netlink, device), Ok)?;
-        // The device's label comes last and goes first, as its addresses would otherwise suit other interfaces too.
-        let (inside, others): (Vec<_>, Vec<_>) = wanted.difference(&present).partition(|it| it.0 == device);
+        // The overlay's labels come last and go first, as its addresses would otherwise suit other interfaces too.
+        let is_inside = |label: &&Label| label.0 == device || **label == FAILED;
+        let (inside, others): (Vec<_>, Vec<_>) = wanted.difference(&present).partition(is_inside);
         // One that fails is the operator's own, or is for an interface that has just gone.
         netlink.change_all(others.into_iter().chain(inside).map(write).map(Message::NewAddrLabel))?;
-        let (inside, others): (Vec<_>, Vec<_>) = present.difference(&wanted).partition(|it| it.0 == device);
+        let (inside, others): (Vec<_>, Vec<_>) = present.difference(&wanted).partition(is_inside);
         netlink.change_all(inside.into_iter().chain(others).map(write).map(Message::DelAddrLabel))?;
         self.present = Some(wanted);
         Ok(())
@@ -59,7 +65,11 @@ fn read(netlink: &mut Netlink, device: u32) -> io::Result<BTreeSet<Label>> {
     netlink.dump(Message::GetAddrLabel(request), |message| {
         let Message::NewAddrLabel(message) = message else { return };
         let index = message.header.index;
-        let ours = if index == device { &[INSIDE][..] } else { &OUTSIDE };
+        let ours = match index {
+            0 => &[FAILED.1][..],
+            _ if index == device => &[INSIDE],
+            _ => &OUTSIDE,
+        };
         let is_it = |&label: &Label| {
             let own = write(&label);
             own.header.prefix_len == message.header.prefix_len
@@ -67,6 +77,10 @@ fn read(netlink: &mut Netlink, device: u32) -> io::Result<BTreeSet<Label>> {
         };
         found.extend(ours.iter().map(|&label| (index, label)).filter(is_it));
     })?;
+    // Alone, it is the operator's.
+    if found.len() == 1 {
+        found.remove(&FAILED);
+    }
     Ok(found)
 }
 

@@ -80,11 +80,11 @@ fn a_rule_for_a_providers_address_does_not_pass_a_guard_by_and_the_labels_go_wit
         |world: &World| world.run(1, "ip route get 2a00::1; ip route get fd99::1; ip route get 2a01::1");
     world.run(
         1,
-        "ip address add fd00:8::1/64 dev uplink nodad && ip route add default via 2001:db8::2 table 101",
+        "ip address add fd77:8::1/64 dev uplink nodad && ip route add default via 2001:db8::2 table 101",
     );
     world.run(1, "ip route add 2a01::1 dev to2");
     let before = chosen(&world);
-    world.run(1, "ip -6 rule add from 2001:db8::1 lookup 101");
+    world.run(1, "ip -6 rule add from 2001:db8::1 lookup 101 && ip -6 rule add from fd77:8::1 lookup 101");
     world.until("the rule is seen", || world.run(1, "ip addrlabel").contains("neap0"));
     assert_eq!(chosen(&world), before);
     world.crash(1);
@@ -92,7 +92,7 @@ fn a_rule_for_a_providers_address_does_not_pass_a_guard_by_and_the_labels_go_wit
         assert_eq!(world.way_once_dead(1, address), "refused");
         assert_eq!(world.connects(Type::DGRAM, None, address), "refused");
     }
-    world.run(1, "ip -6 rule delete lookup 101");
+    world.run(1, "ip -6 rule flush table 101");
     world.start(1);
     world.until("the labels are gone", || world.run(1, "ip addrlabel") == labels);
 }
