@@ -243,7 +243,11 @@ impl Directory {
             }));
         }
         if !withheld.is_empty() {
-            let withheld: Vec<_> = withheld.into_iter().take(MAX_PREFIXES).collect();
+            // Containers' addresses come and go by the thousand, and must not crowd a LAN out.
+            let mut withheld = Vec::from_iter(withheld);
+            withheld.sort_by_key(|(_, prefix)| prefix.prefix_len() == prefix.max_prefix_len());
+            withheld.truncate(MAX_PREFIXES);
+            withheld.sort_unstable();
             withheld.iter().for_each(|&(role, prefix)| self.claim(node, prefix, role));
             self.by_suspensions.insert((withheld.len(), node));
             self.suspended.insert(node, withheld.into_iter().map(|it| it.1).collect());

@@ -338,3 +338,20 @@ fn a_lan_that_returns_while_the_daemon_is_down_is_not_hidden_by_a_guard_in_the_o
     let is_direct = |host| world.attempt(2, &format!("ip route get {host} | grep 'dev lan'")).is_ok();
     world.until("the port is used again", || LAN_HOSTS.into_iter().all(is_direct));
 }
+
+#[test]
+fn addresses_that_come_and_go_by_the_thousand_leave_room_for_the_guard_of_a_lan() {
+    let _together = together();
+    let world = gateways(2, &format!("announce = {LANS:?}\nannounce_table = 100"));
+    for round in 1..=2 {
+        let route = format!("route add fd0{round}::& dev to1 proto bird table 100");
+        world.run(2, &format!("seq 600 | sed 's|.*|{route}|' | ip -batch -"));
+        let last = format!("fd0{round}::600");
+        world.until("they are routed", || world.way(1, &last) == "overlay");
+        world.run(2, "ip -6 route flush table 100");
+        world.until("they are withdrawn", || world.way(1, &last) != "overlay");
+    }
+    world.run(2, "ip link set lan down");
+    world.until("the LAN is withdrawn", || LAN_HOSTS.iter().all(|it| world.way(1, it) != "overlay"));
+    assert_eq!(LAN_HOSTS.map(|it| world.way(1, it)), ["refused"; 2]);
+}
