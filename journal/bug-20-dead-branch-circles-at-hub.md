@@ -13,3 +13,6 @@ A probe of the router was considered and not built: IPv4 drops a packet that ret
 **Test.** `a_dead_branchs_packets_are_not_given_to_a_router_that_is_known_to_send_them_back` and `what_an_untried_router_sends_back_for_a_dead_branch_goes_no_further`. `a_dead_branchs_packet_comes_to_the_hub_only_once_whatever_its_router` is expected to fail.
 
 **Cost.** Table 6329, and a rule for each such router's interface. A prefix that really moves behind the router after its node has died may need `neap forget`.
+
+The seeded test `nothing_leaks_or_circles_and_all_that_can_be_reached_is` later found that packets circled again for 0.2 s when the hub's routes into the device were flushed, with seeds 3 and 6.
+Table 6329 now leads a network's halves into the device, and has the network itself as `unreachable` behind them. A single address has no such guard.

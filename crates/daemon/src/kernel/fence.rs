@@ -60,11 +60,19 @@ impl Fence {
         // Only refusals linger, and not even they where the operator has opened a way.
         let is_open =
             |it: &IpNet| config.announce_via_default.iter().any(|gap| !is_default(*gap) && gap.contains(it));
-        self.wanted.retain(|(_, prefix), (kind, _)| *kind == RouteType::Unreachable && !is_open(prefix));
+        self.wanted.retain(|(table, prefix), (kind, _)| {
+            *kind == RouteType::Unreachable && *table != surroundings::TABLE && !is_open(prefix)
+        });
         self.add(now, networks);
-        let halves = self.diverted.iter().flat_map(|it| it.subnets(it.prefix_len() + 1)).flatten();
-        self.wanted.extend(halves.map(|half| ((MAIN_TABLE, half), (RouteType::Unicast, now))));
-        let returned = self.not_taken_back.iter().map(|&prefix| (surroundings::TABLE, prefix));
+        self.wanted
+            .extend(halves(&self.diverted).map(|half| ((MAIN_TABLE, half), (RouteType::Unicast, now))));
+        // A network has a guard behind its routes into the device, so that its packets do not circle if those go.
+        for &prefix in &self.not_taken_back {
+            let is_host = prefix.prefix_len() == prefix.max_prefix_len();
+            let kind = if is_host { RouteType::Unicast } else { RouteType::Unreachable };
+            self.wanted.insert((surroundings::TABLE, prefix), (kind, now));
+        }
+        let returned = halves(&self.not_taken_back).map(|half| (surroundings::TABLE, half));
         self.wanted.extend(returned.map(|place| (place, (RouteType::Unicast, now))));
         self.wanted.extend(exit.holes.iter().map(|&place| (place, (RouteType::Throw, now))));
         if !config.announce.is_empty()
@@ -118,6 +126,10 @@ impl Fence {
         let gone = before.iter().filter(|(place, _)| !self.present.contains_key(place));
         netlink.change_all(gone.map(request).map(Message::DelRoute)).map(drop)
     }
+}
+
+fn halves(networks: &BTreeSet<IpNet>) -> impl Iterator<Item = IpNet> {
+    networks.iter().flat_map(|it| it.subnets(it.prefix_len() + 1)).flatten()
 }
 
 fn recognise(route: &RouteMessage) -> Option<Place> {

@@ -135,7 +135,7 @@ fn step(
 fn nothing_leaks_or_circles_and_all_that_can_be_reached_is() {
     let _alone = alone();
     let setting = |name, default| std::env::var(name).map_or(default, |it| it.parse::<u64>().unwrap());
-    let (seed, steps) = (setting("NEAP_SEED", 1), setting("NEAP_STEPS", 20));
+    let (seed, steps) = (setting("NEAP_SEED", 3), setting("NEAP_STEPS", 20));
     let (mut world, mut rng) = (network(), ChaCha8Rng::seed_from_u64(seed));
     let (mut out, mut stopped, mut history) = (BTreeSet::new(), BTreeSet::new(), Vec::new());
     let mut flood = Vec::new();
