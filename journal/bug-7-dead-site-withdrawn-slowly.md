@@ -26,6 +26,9 @@ Their neighbours notice after 3 s, because the host is busy.
 | with doubt | 8.9 s | 15,534 | 0 |
 | and prompt retractions | 6.8 s | 16,125 | 0 |
 
+The last two rows are of the first draft. With the final code, 900 nodes on 26 cores lost their last route to a site after 7.4 s, without a flap. On 56 real daemons, half of them 0d14617, the
+death and return of a site broke no promise. Each ran once.
+
 **Tests.** `the_routes_to_a_dead_node_go_without_trying_every_path` failed before. `a_node_that_returns_is_reached_at_once_and_a_late_map_takes_no_route_away` guards the other side.
 In the model check, `a_wrong_or_late_doubt_cuts_nobody_off` lets any node doubt a live destination at any moment.
 
