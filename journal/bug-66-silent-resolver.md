@@ -10,4 +10,4 @@
 
 **Tests.** `lookups_that_never_end_leave_the_daemon_its_descriptors` and `a_passing_lack_of_descriptors_does_not_end_the_daemon` in `tests/network/paths.rs`. Both failed before.
 
-**Cost.** While the resolver is silent for many names, a name that it does answer waits its turn. During a shortage the host's routes are not followed.
+**Cost.** While the resolver is silent for many names, the name of a peer that is long gone waits its turn. At first all did: a tester, a Claude model, showed that 200 silent names kept a peer that had moved dark for 28 s. Peers that were heard lately now have a queue of their own. Only the tester's script shows that. During a shortage the host's routes are not followed.

@@ -8,6 +8,8 @@
 
 **Fix.** Such a source is now tried from the spare port. From `listen_port`, a far end of 0d14617 that lists one tunnel would take the call for the other's.
 
+My first version let any lost tunnel do that. A tester, a Claude model, showed that a tunnel whose provider failed then moved to the other one for good, and took an idle tunnel of a peer at 0d14617. So a tunnel now shares a source only if it has none of its own, which `a_tunnel_whose_provider_fails_waits_for_it_and_takes_no_other_tunnels_source` shows. A host whose addresses are all private, and whose other ones lead nowhere, still needs `bind`.
+
 **Still open:** two tunnels without `bind` can each cross both providers. Nothing on the host says which far address belongs to which provider, so I made no attempt at it.
 
 **Tests.** `a_host_with_one_address_calls_a_second_provider_that_missed_the_start` in `secure/tests/holding.rs`, in virtual time. Its first version, which failed before the fix, also had a far end that could not admit the call, and was corrected; so only the case's script shows both the failure and the fix. `tunnels_without_bind_each_keep_to_one_provider` is expected to fail.

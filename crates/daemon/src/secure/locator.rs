@@ -29,6 +29,8 @@ const HOMING: Span = Span::secs(1);
 /// A tunnel that has been silent on a spare port for less than this goes on there, without that test.
 const SPARE_KEPT_FOR: Span = Span::secs(5);
 const LOOK_UP_EVERY: Span = Span::secs(5);
+/// For this long after a peer was last heard, the lookup of its name does not wait for those of peers that are long gone.
+const JUST_LOST: Span = Span::secs(300);
 
 /// What the other tunnels to the same peer leave for this one. The peer tells them apart by our address.
 #[derive(Clone, Default)]
@@ -98,6 +100,13 @@ pub struct Locator {
 
 fn is_same_family(a: Ipv6Addr, b: Ipv6Addr) -> bool {
     a.to_canonical().is_ipv4() == b.to_canonical().is_ipv4()
+}
+
+fn is_private(address: Ipv6Addr) -> bool {
+    match address.to_canonical() {
+        IpAddr::V4(it) => it.is_private() || it.is_link_local() || it.is_loopback(),
+        IpAddr::V6(it) => it.is_unique_local() || it.is_unicast_link_local() || it.is_loopback(),
+    }
 }
 
 impl Locator {
@@ -287,7 +296,8 @@ impl Locator {
     /// A NAT can keep a flow's broken entry for as long as the flow lasts. So `afresh`, they include a spare port.
     ///
     /// A source from which a parallel tunnel is up may serve this one too, if the peer tells them apart by its own
-    /// addresses. It is tried only from the spare port, so that no peer takes the call for the other tunnel's.
+    /// addresses. That is only for a tunnel that has no source of its own to wait for, as it would never go back. It is
+    /// tried from the spare port, so that a peer whose tunnel is in use does not take the call for a change of keys.
     pub fn attempt(&self, nth: usize, afresh: bool) -> Option<Path> {
         let (mut usual, mut spare) = (Vec::from_iter(self.path()), Vec::new());
         let taken = self.parallel.iter().filter(|_| self.bind.is_none()).flat_map(|it| &it.taken);
@@ -296,9 +306,18 @@ impl Locator {
             let sources = self.sources(remote);
             usual.extend(sources.iter().map(|&local| from(local, LISTENING)));
             if let Some(socket) = self.spare.filter(|_| afresh && self.lists(remote)) {
+                // A private address beside a public one is more likely a local network's than a second provider's.
+                let last = self.found.and_then(|found| found.inward.local);
+                let has_own = |taken| {
+                    sources
+                        .iter()
+                        .flatten()
+                        .any(|&it| Some(it) == last || is_private(taken) || !is_private(it))
+                };
                 let shared =
-                    taken.clone().filter(|&&it| is_same_family(it, *remote.ip())).map(|&it| Some(it));
-                spare.extend(sources.into_iter().take(1).chain(shared).map(|local| from(local, socket)));
+                    taken.clone().copied().filter(|&it| is_same_family(it, *remote.ip()) && !has_own(it));
+                let locals = sources.iter().copied().take(1).chain(shared.map(Some));
+                spare.extend(locals.map(|local| from(local, socket)));
             }
         }
         let mut paths = Vec::new();
@@ -340,7 +359,7 @@ impl Locator {
         }
         let named = self.endpoint.as_ref().filter(|endpoint| endpoint.literal().is_none());
         if let Some(endpoint) = named.filter(|_| lost && now >= self.next_lookup && self.lookup.is_none()) {
-            self.lookup = Lookup::start(endpoint);
+            self.lookup = Lookup::start(endpoint, self.found.is_some_and(|it| now - it.heard < JUST_LOST));
             self.next_lookup = now + LOOK_UP_EVERY;
         }
         moved

@@ -13,7 +13,7 @@ use parking_lot::Mutex;
 use crate::config::Endpoint;
 use crate::sys::udp::mapped;
 
-/// With three name servers each, these take a fifth of the usual 1,024 descriptors.
+/// For each queue. With three name servers, both together take 384 of the usual 1,024 descriptors.
 const MOST_AT_ONCE: usize = 64;
 const MOST_ADDRESSES: usize = 32;
 
@@ -24,15 +24,17 @@ struct Queue {
     threads: usize,
 }
 
-static QUEUE: Mutex<Queue> = Mutex::new(Queue { waiting: VecDeque::new(), threads: 0 });
+/// The second is for urgent lookups, so that a crowd of names that get no answer does not hold those up.
+static QUEUES: [Mutex<Queue>; 2] = [const { Mutex::new(Queue { waiting: VecDeque::new(), threads: 0 }) }; 2];
 
 /// One that is dropped while it waits is never made.
 pub(super) struct Lookup(Arc<Answer>);
 
 impl Lookup {
     /// `None` if there is no thread to make it.
-    pub fn start(endpoint: &Endpoint) -> Option<Self> {
-        let (answer, mut queue) = (Arc::default(), QUEUE.lock());
+    pub fn start(endpoint: &Endpoint, is_urgent: bool) -> Option<Self> {
+        let shared = &QUEUES[usize::from(is_urgent)];
+        let (answer, mut queue, serve) = (Arc::default(), shared.lock(), || serve(shared));
         if queue.threads < MOST_AT_ONCE && thread::Builder::new().name("lookup".into()).spawn(serve).is_ok() {
             queue.threads += 1;
         }
@@ -47,9 +49,9 @@ impl Lookup {
     }
 }
 
-fn serve() {
+fn serve(queue: &Mutex<Queue>) {
     let next = || {
-        let mut queue = QUEUE.lock();
+        let mut queue = queue.lock();
         let next = queue.waiting.pop_front();
         queue.threads -= usize::from(next.is_none());
         next

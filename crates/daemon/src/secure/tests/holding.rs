@@ -229,3 +229,25 @@ fn tunnels_without_bind_each_keep_to_one_provider() {
         assert!(providers[0] == providers[1], "known issue: tunnels without bind cross providers");
     }
 }
+
+#[test]
+fn a_tunnel_whose_provider_fails_waits_for_it_and_takes_no_other_tunnels_source() {
+    for_many_seeds(10, |hosts| {
+        hosts.add(1, &[16, 32]);
+        hosts.add(2, &[17, 33]);
+        for address in [17, 33] {
+            hosts.list(0, 1, Some(address), None);
+            hosts.list(1, 0, None, Some(address));
+        }
+        if hosts.rng.random() {
+            hosts.run(REPAIR);
+        }
+        hosts.failed = Some(ip(32));
+        hosts.run(REPAIR * 3);
+        assert!(!hosts.hosts[0].tunnels[1].up);
+        hosts.failed = None;
+        hosts.stays(REPAIR);
+        let second = &hosts.hosts[0].tunnels[1];
+        assert!(second.up && second.dialer.locator.path().unwrap().local == Some(ip(32)));
+    });
+}

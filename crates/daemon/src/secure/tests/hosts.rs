@@ -62,6 +62,8 @@ pub struct Hosts {
     pub rests: bool,
     /// Tunnels that are up send enough data to have lanes.
     pub is_busy: bool,
+    /// Nothing from or to this address arrives.
+    pub failed: Option<Ipv6Addr>,
     /// When a sealed message last could not be opened, or fell to a broken port.
     pub lost_at: Time,
     /// The last initiations that were sent, with their source and destination.
@@ -93,6 +95,7 @@ impl Hosts {
             hosts: Vec::new(),
             rests: false,
             is_busy: false,
+            failed: None,
             lost_at: Time(0),
             initiations: Vec::new(),
             under_way: BTreeMap::new(),
@@ -195,6 +198,9 @@ impl Hosts {
     }
 
     pub fn receive(&mut self, remote: SocketAddrV6, to: SocketAddrV6, message: &[u8]) {
+        if self.failed.is_some_and(|it| it == *remote.ip() || it == *to.ip()) {
+            return;
+        }
         let has_it = |host: &Host| host.addresses.contains(to.ip()) && !host.is_cut;
         let Some(index) = self.hosts.iter().position(has_it) else { return };
         self.set_clock(index);
