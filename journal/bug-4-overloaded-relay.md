@@ -10,6 +10,9 @@
 
 Simply counting the loss was set aside on reading the code. A host sheds in bursts and its hellos show no queue, which matches none of the detector's signs. And on a shared uplink, one far host would have limited all the links.
 
+The first version kept the limit for ten minutes, like a tunnel's. A tester of the fix, a Claude model, made a relay slow for 8 s, and flows then lost 44% beside it for minutes: grants kept away the only traffic that could refute the limit.
+It now lapses after 10 s, and lasts longer each time that it is found again (`a_limit_soon_stops_bounding_grants_unless_it_keeps_being_found`). So flows may return to a relay that is still too small, and wait out a hold there, paced.
+
 **Tests.** `a_host_that_owns_up_to_its_drops_is_a_bottleneck_that_adds_nothing_to_the_cost` in `sim/tests/capacity/host.rs` failed before the fix: 400,000 of 600,000 packets arrived.
 It replaces a test that demanded the bug, whose sound part is kept as `a_host_that_owns_up_to_a_brief_overload_teaches_no_capacity`.
 

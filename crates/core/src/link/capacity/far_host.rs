@@ -7,6 +7,9 @@
 //! One spell of shedding may be a stall, and teaches nothing. Shedding that keeps coming back sets the limit to
 //! the most that the host has taken in a second since it began. The pace stays there for a while. It then rises
 //! ever faster, until the host sheds again or the pace lapses.
+//!
+//! Only traffic can test the limit, and grants keep traffic under it. So it also lapses for grants: at first with
+//! the pace, and later each time that it is found again.
 
 use std::collections::VecDeque;
 
@@ -34,6 +37,9 @@ const RESTS_FOR: Span = Span::secs(3);
 const DOUBLES_IN: Span = Span::secs(4);
 /// The pace ends this long after the host last shed.
 const LAPSES_AFTER: Span = Span::secs(10);
+/// A limit that is found again after it has lapsed bounds grants this many times as long as the last time.
+const TERM_GROWTH: u64 = 6;
+const LONGEST_TERM: Span = Span::secs(360);
 /// If so many limits in a row have not halved the loss, the host does not shed because of our load.
 const MOST_VAIN_LIMITS: u8 = 2;
 /// Its shedding is then ignored for this long, since a pace would only add to the loss.
@@ -65,6 +71,8 @@ struct HostLimit {
     rate: Rate,
     /// When the host last shed a load of about this rate, or more.
     met_at: Time,
+    /// For how long after that it bounds grants.
+    term: Span,
     /// The room that traffic has shown since the pace lapsed.
     proven: Rate,
     /// The share of the data that was lost in the shedding that set this limit.
@@ -76,7 +84,7 @@ struct HostLimit {
 impl FarHost {
     /// The rate that our traffic may use, if the host has been found to limit it.
     pub fn capacity(&self, now: Time) -> Option<Rate> {
-        self.limit.filter(|it| now - it.met_at < KEPT_FOR).map(|it| it.rate.max(it.proven))
+        self.limit.filter(|it| now - it.met_at < it.term).map(|it| it.rate.max(it.proven))
     }
 
     pub fn pace(&self, now: Time) -> Option<Rate> {
@@ -97,6 +105,8 @@ impl FarHost {
         if !shed && self.shedding.is_none() && self.limit.is_none() {
             return self.window.clear();
         }
+        // Samples from before a gap say nothing of the present load.
+        self.window.retain(|old| it.began - old.ended() <= WINDOW);
         self.window.push_back(it);
         while self.window.get(1).is_some_and(|next| it.ended() - next.began >= WINDOW) {
             self.window.pop_front();
@@ -106,7 +116,8 @@ impl FarHost {
         let window = window.filter(|sum| sum.data.packets - sum.data.lost > BUSY * sum.length.as_secs());
         let taken = |sum: Sample| sum.own_arrived / (sum.length + BACKLOG).as_secs();
 
-        if let Some((limit, window)) = self.limit.as_mut().zip(window) {
+        if let Some((limit, window)) = self.limit.as_mut().filter(|it| now - it.met_at < it.term).zip(window)
+        {
             let load = window.own_arrived / window.length.as_secs() / (1.0 - window.data.share());
             if shed && ALIKE * load > limit.rate {
                 (limit.rate, limit.met_at, limit.proven) = (limit.rate.max(taken(window)), now, 0.0);
@@ -138,10 +149,17 @@ impl FarHost {
     }
 
     fn set_limit(&mut self, now: Time, rate: Rate, loss: f64) {
+        let (lapsed, standing) = match self.limit {
+            Some(old) if now - old.met_at >= old.term => (Some(old), None),
+            standing => (None, standing),
+        };
+        let longer =
+            lapsed.filter(|old| (0.5..2.0).contains(&(rate / old.rate))).map(|old| old.term * TERM_GROWTH);
+        let term = longer.or(standing.map(|old| old.term)).unwrap_or(LAPSES_AFTER).min(LONGEST_TERM);
         // If the rate has not fallen, the shedding came from the rising pace.
-        let vain = self.limit.filter(|old| rate < old.rate / ALIKE.sqrt() && 2.0 * loss > old.loss);
+        let vain = standing.filter(|old| rate < old.rate / ALIKE.sqrt() && 2.0 * loss > old.loss);
         let vain = vain.map_or(0, |old| old.vain + 1);
-        self.limit = Some(HostLimit { rate, met_at: now, proven: 0.0, loss, vain });
+        self.limit = Some(HostLimit { rate, met_at: now, term, proven: 0.0, loss, vain });
         if vain >= MOST_VAIN_LIMITS {
             (self.limit, self.ignored_until) = (None, now + IGNORED_FOR);
         }
@@ -178,6 +196,22 @@ mod tests {
             assert!((0.85..1.1).contains(&(loads[number] / takes(number as u64))), "{number}: {loads:?}");
         }
         assert!(loads[250..].iter().all(|&load| load == 10.0), "{loads:?}");
+    }
+
+    #[test]
+    fn a_limit_soon_stops_bounding_grants_unless_it_keeps_being_found() {
+        let (mut host, mut now) = (FarHost::default(), Time(0));
+        let mut seconds_kept = || {
+            for _ in 0..6 {
+                let it = Sample::example(now.0 / 1000, 10.0, 0.5, [0, 0]);
+                now = it.ended();
+                host.observe(now, it, true);
+            }
+            let kept = (0..).find(|&seconds| host.capacity(now + Span::secs(seconds)).is_none()).unwrap();
+            now += Span::secs(kept);
+            kept
+        };
+        assert_eq!([(); 4].map(|()| seconds_kept()), [10, 60, 360, 360]);
     }
 
     #[test]
