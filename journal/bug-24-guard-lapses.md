@@ -12,4 +12,4 @@ A tester of the fix, a Claude model, then showed that a restart brought back a l
 
 **Test.** `an_unreachable_prefix_lingers_and_is_then_guarded_for_good`, which replaces the test of the lapse, `a_restart_does_not_bring_back_a_lifted_guard_that_a_dead_node_once_shared` and `a_new_daemon_tells_what_was_withdrawn_meanwhile_from_what_is_suspended`. The cap has no test.
 
-**Cost.** A retired node's prefixes stay refused until `neap forget`.
+**Cost.** A retired node's prefixes stay refused until `neap forget`. Without `state_dir`, so does a prefix that was withdrawn while the daemon was down, as nothing says whose it was.

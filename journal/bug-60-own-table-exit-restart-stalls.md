@@ -10,4 +10,6 @@
 
 **Test.** `a_new_daemon_keeps_the_holes_for_its_peers_in_the_operators_table`.
 
+The case waited 32 to 247 ms in 12 of 13 runs. In the other it waited 687 ms, while some 14 cases and a build shared its four cores. That was not explained.
+
 **Cost.** None.

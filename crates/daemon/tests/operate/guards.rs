@@ -71,7 +71,9 @@ impl World {
 fn a_new_daemon_gives_a_wider_prefix_nothing_of_a_node_that_it_has_yet_to_hear_of() {
     let _together = together();
     for (wide, has_state) in [("0.0.0.0/0", true), ("10.64.0.0/10", true), ("0.0.0.0/0", false)] {
-        let mut world = star(["accept = ['0.0.0.0/0']", &format!("announce = ['{wide}']"), BRANCH]);
+        // A node that knew of the branch would drop its packets itself.
+        let other = format!("announce = ['{wide}']\naccept = ['10.9.0.0/16']");
+        let mut world = star(["accept = ['0.0.0.0/0']", &other, BRANCH]);
         world.count_for(2, "prerouting", HOST);
         world.until("the wider prefix is known", || world.neap(1, "routes").contains(wide));
         world.crash(1);
