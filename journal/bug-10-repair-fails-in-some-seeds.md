@@ -27,3 +27,6 @@ The judge blames any such spell on the flow's last event, here a start 14 s befo
 
 **7702771.** Other people's traffic offered the only tunnel 14 times its rate, so it lost 94% for three minutes, and the daemon once suspended it for 0.9 s.
 By the promise that tunnel had failed. The judge counts only a tunnel's own loss as failure, so it held the ends to be connected, and applied the same rule.
+
+**The rate has not fallen.** Of the fresh seeds 8800000 to 8801999, Repair failed in two at 0d14617 and in three afterwards. 8800586 and 8801107 fail on both, and were not examined.
+In 8801193 a flow is dark for 0.67 s on a detour, which the judge counts from an event 10.45 s before.
