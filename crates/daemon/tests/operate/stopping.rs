@@ -31,7 +31,7 @@ fn a_blocked_change_log_holds_up_no_stop() {
 }
 
 #[test]
-fn a_daemon_that_waits_to_open_its_change_log_or_to_read_its_state_can_be_stopped() {
+fn a_daemon_whose_change_log_has_no_reader_or_that_waits_to_read_its_state_can_be_stopped() {
     let _together = together();
     let mut world = World::new(2, &[]);
     mkfifo(&world.path(1, "changes"), Mode::S_IRWXU).unwrap();
@@ -43,8 +43,7 @@ fn a_daemon_that_waits_to_open_its_change_log_or_to_read_its_state_can_be_stoppe
         world.until("it is starting", || world.path(node, "sock").exists());
         world.signal(node, Signal::SIGTERM);
     }
-    for node in [1, 2] {
-        assert!(!world.reap(node));
-        assert!(world.read(node, "log").contains("stopping is held up"));
-    }
+    assert!(world.reap(1));
+    assert!(!world.reap(2));
+    assert!(world.read(2, "log").contains("stopping is held up"));
 }
