@@ -12,9 +12,9 @@ Fixed for drained tunnels; a slower one can still be used for a moment (below). 
 
 **Fix.** The direct tunnel is used early only if it was about as good as the route before the stop. It is a waypoint only if the route leads along the packet's trail. Packets wait up to 0.5 s more while the only route is a last resort, or a direct tunnel that is clearly worse than the old route (`node/returns.rs`). The first cost includes the drain.
 
-**What failed.** Leading early only over the old next hop cost a round trip where two ways were equal, and broke the test of the longest wait. Waiting for any clearly worse route delayed nodes two hops away by 0.14 s. Ending the restarted node's wait when its gate opened was too early, as the better route was not yet feasible.
+**What failed.** Leading early only over the old next hop cost a round trip where two ways were equal, and broke the test of the longest wait. Nodes two hops away then waited up to 0.25 s too long, because a tunnel on probation passed for a last resort. Ending the restarted node's wait when its gate opened was too early, as the better route was not yet feasible.
 
-**What is left.** Beside an undrained tunnel that is slower, the vector itself can choose that tunnel for 0.2 to 0.9 s, since news of the better way comes late. With a thin tunnel, one restart of four lost 0.5 s of packets, before the fix of bug 7. Sending the neighbours that news at once did not end it, and was taken out again. It is listed with bug 59.
+**What is left.** Beside an undrained tunnel that is slower, the vector itself can choose that tunnel for 0.2 to 0.9 s, as a tunnel that has carried data returns on probation, and an idle one does not. With a thin tunnel, one restart of four lost 0.5 s of packets, before the fix of bug 7. The first guess was that news of the better way came late; sending it at once changed nothing, and was taken out again. It is listed with bug 59.
 
 **Cost.** Packets wait 0.5 s if the better way does not come back. So do those for a node that has only a last resort, after a kill or in the upgrade from 0d14617.
 

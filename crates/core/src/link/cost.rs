@@ -38,6 +38,11 @@ impl Metric {
         if self.is_finite() { (Self(self.0 % SHUNNED.0), self >= SHUNNED) } else { (self, false) }
     }
 
+    /// Returns the metric without the penalty of one link that is shunned, or on probation after its return.
+    pub fn without_shunning(self) -> Self {
+        if self.is_finite() && self.0 % LAST_RESORT.0 >= SHUNNED.0 { Self(self.0 - SHUNNED.0) } else { self }
+    }
+
     /// The metric without any [`LAST_RESORT`] or [`SHUNNED`] penalties.
     pub(crate) fn plain(self) -> Self {
         self.without_last_resorts().0

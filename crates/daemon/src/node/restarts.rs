@@ -115,12 +115,13 @@ impl Restarts {
 
 fn route(router: &Router, node: NodeId) -> Option<Route> {
     let NextHopView { link, neighbour, metric, .. } = router.next_hop_view(node)?;
-    Some(Route { link, metric, is_direct: neighbour == node })
+    // Each tunnel that was in use is on probation when the node returns, so that tells no way from another.
+    Some(Route { link, metric: metric.without_shunning(), is_direct: neighbour == node })
 }
 
 /// Whether the way to the node is a last resort. A drain of this node makes all its routes that, and does not count.
 fn is_last_resort(now: Time, router: &Router, node: NodeId) -> bool {
-    let is_marked = |metric: Metric| metric.without_last_resorts().1;
+    let is_marked = |metric: Metric| metric.without_shunning().without_last_resorts().1;
     router.next_hop_view(node).is_some_and(|hop| {
         is_marked(hop.metric) && is_marked(router.link_view(now, hop.link).price + hop.announced)
     })
