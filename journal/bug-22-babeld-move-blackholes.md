@@ -13,3 +13,5 @@
 **Cost.** One rule for each `interface` peer and table, only with a `table` of one's own. Transit packets can still be lost between the operator's command and the daemon's answer to its notice. A tunnel of babeld's that is no peer's interface is not covered.
 
 Rules that stand there beforehand would close that moment, but `ip rule add` puts a new rule ahead of all others. Adding `accept_sources` to the guide would have switched the check of sources off.
+
+**The fix has a price that is still open.** A rule cannot tell babeld's routes from the host's others. So a wider route, such as 10.0.0.0/8 to a router, now takes what arrives on a peer's interface for the overlay, as it did before the operator's rule was there. A tester of the fix saw that in the code, and `what_arrives_on_a_peers_interface_for_the_overlay_does_not_take_a_wider_route` is expected to fail. The fix stays, since the old bug hit every move through a relay.

@@ -11,3 +11,5 @@
 **Test.** `a_lan_that_only_a_route_tells_of_is_the_hosts_own`, on real daemons. It fails on 0d14617.
 
 **Cost.** Two filtered dumps, and one for each such address, when an interface, an address or such a route changes. They take a hundredth of the thread's time at most.
+
+A tester of the fix pointed out that `10.0.0.0/8 dev eth0` beside a /32 would refuse the overlay too. So a route around such an address counts only from a length of 20, or 64 for IPv6.

@@ -10,7 +10,7 @@ use std::collections::BTreeSet;
 use std::net::IpAddr;
 
 use ipnet::IpNet;
-use neap_packet::{PRIVATE, is_default};
+use neap_packet::is_default;
 use netlink_packet_route::AddressFamily;
 
 use super::interfaces::Interfaces;
@@ -59,13 +59,9 @@ impl Exit {
         }
         holes.retain(|hole| defaults.iter().any(|default| default.contains(hole)));
         // An address of the overlay's is no less so for being on another interface too.
-        let is_inside = |&(address, on_loopback): &(IpAddr, bool)| {
-            let is_private = PRIVATE.iter().any(|it| it.contains(&address));
-            config.addresses.iter().any(|own| own.addr() == address)
-                || on_loopback && is_private && config.announce.contains(&address.into())
-        };
+        let is_inside = |address: &IpAddr| config.addresses.iter().any(|own| own.addr() == *address);
         let outside = interfaces.addresses_outside(device).filter(|it| !is_inside(it));
-        let addresses = outside.map(|it| it.0).take(MAX_ADDRESSES).collect();
+        let addresses = outside.take(MAX_ADDRESSES).collect();
         Self { defaults, addresses, holes: holes.into_iter().map(|hole| (table, hole)).collect() }
     }
 

@@ -21,8 +21,6 @@ use crate::sys;
 
 /// The interface group of our TUN device, by which a later run knows it under any name.
 const DEVICE_GROUP: u32 = 6327;
-/// The index of `lo`.
-const LOOPBACK: u32 = 1;
 /// Packets that the host may queue for the forwarding thread.
 const DEVICE_QUEUE: u32 = 2048;
 /// A device or an address that takes longer than this to come into use has been changed by someone else.
@@ -126,12 +124,10 @@ impl Interfaces {
         all.filter(|address| neap_packet::is_routable(address.addr().into())).collect()
     }
 
-    /// The routable addresses on every interface but one, and whether each is on the loopback interface.
-    pub fn addresses_outside(&self, except: u32) -> impl Iterator<Item = (IpAddr, bool)> {
+    /// The routable addresses on every interface but one.
+    pub fn addresses_outside(&self, except: u32) -> impl Iterator<Item = IpAddr> {
         let others = self.all.keys().filter(move |&&index| index != except);
-        others.flat_map(|&index| {
-            self.addresses(index).into_iter().map(move |it| (it.addr(), index == LOOPBACK))
-        })
+        others.flat_map(|&index| self.addresses(index)).map(|address| address.addr())
     }
 
     /// The networks on the interfaces that are down.

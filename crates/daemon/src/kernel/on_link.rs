@@ -71,13 +71,18 @@ impl OnLink {
         for (index, address) in interfaces.single_addresses() {
             let mut request = request(family(address));
             request.attributes.push(RouteAttribute::Oif(index));
-            collect(request, &|_, network| network.contains(&address))?;
+            collect(request, &|_, network| network.contains(&address) && is_lan_sized(network))?;
         }
         interfaces.on_link = found;
         self.current = true;
         self.next_read = now + READ_EVERY.max((sys::thread_time() - before) * REST_PER_READ);
         Ok(())
     }
+}
+
+/// A wider route is a way to many networks, the overlay's perhaps among them.
+fn is_lan_sized(network: IpNet) -> bool {
+    network.prefix_len() >= if network.addr().is_ipv4() { 20 } else { 64 }
 }
 
 /// The interface and the network of a route in the main table that has no gateway.

@@ -281,7 +281,7 @@ impl Subnets {
         let Some(table) = config.announce_table else { return self.lapsed.clear() };
         let configured: BTreeSet<_> = config.record().prefixes.into_iter().collect();
         let room = MAX_PREFIXES - configured.len();
-        let own: BTreeSet<IpNet> = interfaces.addresses_outside(0).map(|it| it.0.into()).collect();
+        let own: BTreeSet<IpNet> = interfaces.addresses_outside(0).map(IpNet::from).collect();
         let mut overfull = false;
         for (route, _) in routes.iter().filter(|(route, alive)| self.scope.lists(route) && *alive) {
             if !configured.contains(&route.prefix) {

@@ -108,7 +108,7 @@ fn a_lan_that_only_a_route_tells_of_is_the_hosts_own() {
             "set -e; ip link add lan up type veth peer name far; ip link set far up
             ip address add 10.60.1.1/32 dev lan; ip address add fd60::1/128 dev lan nodad
             ip route add fd60::/64 dev lan; ip route add fd61::/64 dev lan proto ra
-            ip route add 10.9.0.0/16 dev lan",
+            ip route add 10.9.0.0/16 dev lan; ip route add 10.0.0.0/8 dev lan",
         );
     });
     let ways = || neighbours.map(|it| world.way(1, it));

@@ -355,3 +355,18 @@ fn addresses_that_come_and_go_by_the_thousand_leave_room_for_the_guard_of_a_lan(
     world.until("the LAN is withdrawn", || LAN_HOSTS.iter().all(|it| world.way(1, it) != "overlay"));
     assert_eq!(LAN_HOSTS.map(|it| world.way(1, it)), ["refused"; 2]);
 }
+
+#[test]
+#[should_panic(expected = "known issue: a wider route takes what arrives on a peer's interface")]
+fn what_arrives_on_a_peers_interface_for_the_overlay_does_not_take_a_wider_route() {
+    let _together = together();
+    let world = gateways(3, "table = 78");
+    world.run(
+        2,
+        "ip route add 10.0.0.0/8 via 192.0.2.2 && ip route add 10.77.0.0/24 dev to1 && ip rule add lookup 78",
+    );
+    world.until("the rule is seen", || world.run(2, "ip rule").contains("lookup 78 suppress"));
+    world.until("it is routed", || world.way(2, "10.9.0.3") == "overlay");
+    let way = world.way(2, "10.9.0.3 from 10.77.0.9 iif to1");
+    assert_eq!(way, "overlay", "known issue: a wider route takes what arrives on a peer's interface");
+}
