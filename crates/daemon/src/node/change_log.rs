@@ -4,7 +4,7 @@ use std::fmt::{Arguments, Write as _};
 use std::fs::File;
 use std::io::{self, Write};
 use std::os::fd::OwnedFd;
-use std::os::unix::fs::FileTypeExt;
+use std::os::unix::fs::{FileTypeExt, OpenOptionsExt};
 use std::path::Path;
 use std::sync::mpsc::{self, Receiver, SyncSender, TrySendError};
 use std::thread;
@@ -62,10 +62,18 @@ fn append(file: &mut File, lines: &mut &[u8]) -> io::Result<()> {
 }
 
 impl ChangeLog {
-    /// A pipe is opened for reading too, since it would otherwise not open before it has a reader.
+    /// A pipe is opened for reading too, since it would otherwise not open before it has a reader. A write to
+    /// it never waits, so that one which nobody reads cannot hold up a stop.
     pub fn open(path: &Path) -> io::Result<Self> {
         let is_pipe = path.metadata().is_ok_and(|it| it.file_type().is_fifo());
-        Self::to(File::options().create(true).append(true).read(is_pipe).open(path)?)
+        Self::to(
+            File::options()
+                .create(true)
+                .append(true)
+                .read(is_pipe)
+                .custom_flags(libc::O_NONBLOCK)
+                .open(path)?,
+        )
     }
 
     fn to(file: impl Into<OwnedFd>) -> io::Result<Self> {
@@ -217,5 +225,16 @@ mod tests {
         log.flush();
         let mut lines = io::BufRead::lines(io::BufReader::new(File::open(path).unwrap()));
         assert!(lines.next().unwrap().unwrap().ends_with(" up 1"));
+    }
+
+    #[test]
+    fn a_full_pipe_that_nobody_reads_does_not_keep_the_writer_from_ending() {
+        let dir = tempfile::tempdir().unwrap();
+        let path = dir.path().join("pipe");
+        nix::unistd::mkfifo(&path, nix::sys::stat::Mode::S_IRWXU).unwrap();
+        let Writer { batches, last, ended } = ChangeLog::open(&path).unwrap().writer.take().unwrap();
+        batches.send("1 up 1\n".repeat(1 << 18)).unwrap();
+        drop((batches, last));
+        assert_eq!(ended.recv_timeout(Duration::from_secs(20)), Err(mpsc::RecvTimeoutError::Disconnected));
     }
 }
