@@ -16,3 +16,6 @@ The asker keeps the spells in which a prefix had no known node, and makes an ent
 **Considered.** Matching a renamed peer by its neighbour needs no new entry, but blames a parallel tunnel. Writing every first route after a start would close most gaps, at 900 entries a start.
 
 **Left.** A node of 0d14617 names no gaps, and a rename that it made is in no file. `history NAME --local` lacks the entries from before that node took the name.
+
+**The fix caused a bug.** The tester of these fixes, a Claude model, found that a longer prefix which came and went was credited with all earlier times, since only its going made an entry. Now neither does while it is idle, and its lifetime is a gap: `a_longer_prefix_that_came_and_went_is_not_credited_with_earlier_times`.
+Still open from the same tester: entries that a full disk and a restart lost are not named as a gap, and neither is a relay of 0d14617.

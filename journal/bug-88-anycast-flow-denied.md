@@ -11,3 +11,5 @@
 **Test.** `a_connection_that_stays_with_a_drained_node_is_found_and_followed`, on real daemons. It failed when the flow was not listed.
 
 **Cost.** The history does not know when an earlier node's last connection ended, so it may list a trouble on a way that none took any more.
+
+**Still open.** The tester of these fixes, a Claude model, found that once an earlier node has given up the address, the history neither follows it nor names a gap.

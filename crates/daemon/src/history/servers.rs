@@ -23,6 +23,8 @@ pub(crate) struct Servers {
 struct Served {
     /// The node that it has, or last had.
     last: NodeId,
+    /// A wider prefix has taken over its traffic.
+    is_retired: bool,
     /// The spells for which no node is known. The latest ends at `Timestamp::MAX` while it lasts.
     unknown: Vec<[Timestamp; 2]>,
 }
@@ -37,11 +39,14 @@ impl Servers {
     /// Notes which node a prefix's traffic goes to from now on, and gives the last that it went to.
     pub fn note(&mut self, time: Timestamp, prefix: IpNet, node: Option<NodeId>) -> Option<NodeId> {
         if self.prefixes.len() > 2 * self.after_pruning + SPARE {
-            self.prefixes.retain(|_, served| served.has_node());
+            self.prefixes.retain(|_, served| served.has_node() && !served.is_retired);
             self.after_pruning = self.prefixes.len();
         }
         let Some(served) = self.prefixes.get_mut(&prefix) else {
-            self.prefixes.insert(prefix, Served { last: node?, unknown: vec![[Timestamp::MIN, time]] });
+            self.prefixes.insert(
+                prefix,
+                Served { last: node?, is_retired: false, unknown: vec![[Timestamp::MIN, time]] },
+            );
             return None;
         };
         match (served.has_node(), node) {
@@ -53,13 +58,19 @@ impl Servers {
             served.unknown[0][1] = served.unknown.remove(1)[1];
         }
         let last = served.last;
-        served.last = node.unwrap_or(last);
+        (served.last, served.is_retired) = (node.unwrap_or(last), false);
         Some(last)
     }
 
-    /// Forgets a prefix whose traffic a wider one has taken over.
-    pub fn forget(&mut self, prefix: IpNet) {
-        self.prefixes.remove(&prefix);
+    /// Notes that a wider prefix has taken over its traffic. Without an entry for that, the entries credit its whole
+    /// life to the wider one.
+    pub fn retire(&mut self, time: Timestamp, prefix: IpNet, has_entry: bool) {
+        let Some(served) = self.prefixes.get_mut(&prefix) else { return };
+        served.is_retired = true;
+        if !has_entry {
+            let appeared = served.unknown[0].into_iter().find(|&it| it != Timestamp::MIN);
+            served.unknown = vec![[appeared.unwrap_or(Timestamp::MIN), time]];
+        }
     }
 
     /// The spells for which no node is known to have served an address. It comes with the length of its prefix.

@@ -227,12 +227,15 @@ impl Recorder {
             let last = self.servers.note(self.time, prefix, to);
             let taker =
                 to.filter(|&to| last.is_some_and(|last| last != to)).and_then(|to| context.router.record(to));
-            if taker.is_some_and(|it| !it.prefixes.contains(&prefix)) {
-                self.servers.forget(prefix);
-            }
+            let is_gone = taker.is_some_and(|it| !it.prefixes.contains(&prefix));
             let Some((from, to)) = from.or(last).zip(to).filter(|(from, to)| from != to) else { continue };
             let class = context.class_of_route(from);
-            if (is_shared || last.is_some() || class == Class::BusyRoutes) && self.allow(context.now, class) {
+            // An entry for its going, without one for its coming, would credit all earlier times to its node.
+            let is_noted = is_shared || class == Class::BusyRoutes || last.is_some() && !is_gone;
+            if is_gone {
+                self.servers.retire(self.time, prefix, is_noted);
+            }
+            if is_noted && self.allow(context.now, class) {
                 let event = entry::Event::Anycast { prefix, from: context.named(from) };
                 self.drafts.push_back((context.now, self.draft(class, Some(to), Subject::Complete(event))));
             }

@@ -151,3 +151,24 @@ fn the_history_vouches_for_a_quiet_way_to_an_exit_and_never_for_one_that_has_jus
     let journey = ask();
     assert!(blames_drain(&journey) || !journey.gaps.is_empty(), "{journey:?}");
 }
+
+#[test]
+fn a_longer_prefix_that_came_and_went_is_not_credited_with_earlier_times() {
+    let _together = together();
+    let world = World::prepared(4, &[(1, 2), (2, 3), (1, 4)], |world| {
+        world.add_uplink(3);
+        world.configure(3, "announce_via_default = ['10.9.9.0/24']");
+    });
+    world.until("3 serves it", || world.routes_to(1, "10.9.9.0/24"));
+    let (time, plain) = (incident(&world), world.read(4, "toml"));
+    for (config, node) in [(with_service(&plain), "node4"), (plain, "node3")] {
+        world.reload(4, &config).unwrap();
+        let is_there = || world.neap(1, "why --local 10.9.9.9").starts_with(node);
+        world.until("the address has moved", is_there);
+    }
+    world.until("the drain is told, and nothing is missing", || {
+        let journey = journey(&world, &time);
+        assert!(blames_drain(&journey) || !journey.gaps.is_empty(), "{journey:?}");
+        journey.gaps.is_empty()
+    });
+}
