@@ -6,7 +6,8 @@
 
 **Cause.** A tracer was known by its size alone, and a bundle can have any size.
 
-**Fix.** Tracers are sent as ECT(1). A datagram takes its packet's ECN field, and a bundle holds packets of one field only. A message of the right size without the mark is recorded too, and still counts on any tunnel over which no mark ever came, so no tunnel is left out.
+**Fix.** Tracers are sent as ECT(1). A datagram takes its packet's ECN field, and a bundle holds packets of one field only. A message of the right size without the mark is recorded too, and still counts unless marks crossed that tunnel before and after it, at most 20 s apart. So no tunnel is left out.
+At first one mark in the whole run was enough. The tester of the fix, a Claude model, saw that this hid loops where the daemon later takes the mark off.
 
 **Test.** `bundles_are_no_loop_and_hide_none` plants a loop among bundles, with and without a tunnel that strips the mark. It uses the new kind of event, so it could not be run on the old code.
 

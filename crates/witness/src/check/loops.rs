@@ -7,6 +7,34 @@ use super::history::History;
 use super::model::Model;
 use crate::payload::{TRACER_SLOT, tracer_destination};
 use crate::record::Event;
+use crate::time::{Micros, SECOND};
+
+/// A daemon that takes a mark off a tunnel does so for 30 s at least, so it did not between two that came this close.
+const MARKS_WITHIN: Micros = 20 * SECOND;
+
+/// For each direction of a tunnel that a marked tracer has crossed: when, and when its receiver's record begins and ends.
+struct Marks(BTreeMap<[usize; 2], BTreeSet<Micros>>);
+
+impl Marks {
+    fn new(history: &History) -> Self {
+        let (mut marks, mut spans) = (BTreeMap::<_, BTreeSet<_>>::new(), BTreeMap::new());
+        for (node, at, event) in history.events() {
+            let span = spans.entry(node).or_insert([at; 2]);
+            *span = [at.min(span[0]), at.max(span[1])];
+            if let Event::Tracer { from, .. } = *event {
+                marks.entry([from, node]).or_default().insert(at);
+            }
+        }
+        marks.iter_mut().for_each(|([_, node], times)| times.extend(spans[node]));
+        Self(marks)
+    }
+
+    /// Whether the direction passed marks on both shortly before the time and shortly after it.
+    fn pass(&self, step: [usize; 2], at: Micros) -> bool {
+        let apart = |times: &BTreeSet<_>| Some(times.range(at..).next()? - times.range(..=at).next_back()?);
+        self.0.get(&step).and_then(apart).is_some_and(|apart| apart <= MARKS_WITHIN)
+    }
+}
 
 fn has_cycle(mut steps: Vec<[usize; 2]>) -> bool {
     // Steps out of a node that no step enters are on no cycle.
@@ -48,15 +76,11 @@ fn beside_the_way(steps: &[[usize; 2]], source: usize, destination: usize) -> Ve
 pub fn loop_freedom(history: &History, model: Option<&Model>) -> Finding {
     let (plan, mut breaches) = (history.plan, vec![]);
     let mut tracers = BTreeMap::<_, Vec<_>>::new();
-    let marking = history.events().filter_map(|(node, _, event)| match *event {
-        Event::Tracer { from, .. } => Some([from, node]),
-        _ => None,
-    });
-    let marking = BTreeSet::from_iter(marking);
+    let marks = Marks::new(history);
     for (node, at, event) in history.events() {
-        // Where no mark has ever arrived, size alone must do, so that no tunnel is left out.
+        // Where marks are not seen to arrive, size alone must do, so that no tunnel is left out.
         if let Event::Tracer { from, source } | Event::Lookalike { from, source } = *event
-            && (matches!(event, Event::Tracer { .. }) || !marking.contains(&[from, node]))
+            && (matches!(event, Event::Tracer { .. }) || !marks.pass([from, node], at))
         {
             // Slots go by the sender's clock.
             let at = at - model.and_then(|model| model.last_clock_offset(source, node, at)).unwrap_or(0);

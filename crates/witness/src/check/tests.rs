@@ -171,10 +171,18 @@ fn bundles_are_no_loop_and_hide_none() {
         [|from| Event::Tracer { from, source: A }, |from| Event::Lookalike { from, source: A }];
     let bundles = |run: Run, ms| run.with(A, ms * MS, bundle(B)).with(B, ms * MS, bundle(A));
     let busy = || (80_000..80_400).step_by(50).fold(Run::honest(), bundles);
-    let marking = || busy().with(A, 60 * SECOND, Event::Tracer { from: B, source: B });
+    let marked_at = |seconds: [Micros; 2]| {
+        seconds.into_iter().fold(busy(), |run, second| {
+            let run = run.with(A, second * SECOND, Event::Tracer { from: B, source: B });
+            run.with(B, second * SECOND, tracer(A))
+        })
+    };
+    let marking = || marked_at([78, 82]);
+    // The marks were taken off for half a minute, so a tracer that went back and forth would look just so.
+    marked_at([65, 95]).breaks(&["loop freedom"]);
     marking().breaks(&[]);
     marking().with(B, 80_100 * MS, tracer(A)).with(A, 80_110 * MS, tracer(B)).breaks(&["loop freedom"]);
-    // The way from `b` to `a` now strips the mark, so the step back looks like any bundle.
+    // The way from `b` to `a` never passes a mark, so the step back looks like any bundle.
     busy().with(B, 80_100 * MS, tracer(A)).breaks(&["loop freedom"]);
 }
 
