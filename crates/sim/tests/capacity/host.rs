@@ -82,3 +82,35 @@ fn a_limit_that_small_packets_taught_is_given_back_to_large_ones() {
         );
     }
 }
+
+/// Admission keeps the load under the limit, so no traffic ever refutes it.
+#[test]
+fn a_host_that_was_slow_for_a_while_is_soon_granted_more_again() {
+    let mut pair = flooded(SlowHost { packets: 20e3, owns_up: true }, 8);
+    assert!(pair.usage(0).measured && pair.mbit(0) < 41.0, "{:?}", pair.usage(0));
+    (pair.host, pair.tunnels[0].demand) = (None, Some(100.0));
+    let took = pair.seconds_until(15, |pair| pair.tunnels[0].load.mbit == 100.0);
+    assert!(took < 15.0, "{:?}", pair.usage(0));
+}
+
+#[test]
+fn a_limit_that_a_host_owned_up_to_for_small_packets_lapses_for_large_ones() {
+    for (packets, flood, pause) in [(20e3, 2, 0), (20e3, 9, 0), (20e3, 30, 2), (200e3, 2, 2), (200e3, 4, 9)] {
+        let mut pair = flooded(SlowHost { packets, owns_up: true }, flood);
+        let taught = packets * SMALL as f64 * MBIT;
+        assert!(pair.least_told < 1.1 * taught, "{} with {packets}", pair.least_told);
+        pair.tunnels[0].load = Load::default();
+        pair.run(pause * SECOND);
+
+        pair.tunnels[0].packet = PACKET;
+        pair.tunnels[0].load = Load { mbit: 2.0 * taught, window: Some(10_000) };
+        pair.run(8 * SECOND);
+        let before = pair.received(0).bytes;
+        pair.run(SECOND);
+        let mbit = (pair.received(0).bytes - before) as f64 * MBIT;
+        assert!(
+            mbit > 1.9 * taught,
+            "{mbit} Mbit/s with {packets}, {flood} s of flood and {pause} s of pause"
+        );
+    }
+}
