@@ -16,7 +16,7 @@ Fixed for drained tunnels; a slower one can still be used for a moment (below). 
 
 **What is left.** Beside an undrained tunnel that is slower, the vector itself can choose that tunnel for 0.2 to 0.9 s, as a tunnel that has carried data returns on probation, and an idle one does not. With a thin tunnel, one restart of four lost 0.5 s of packets, before the fix of bug 7. The first guess was that news of the better way came late; sending it at once changed nothing, and was taken out again. It is listed with bug 59.
 
-**Cost.** Packets wait 0.5 s if the better way does not come back. So do those for a node that has only a last resort, after a kill or in the upgrade from 0d14617.
+**Cost.** Packets wait 0.5 s if the better way does not come back. A later tester found that they also did in the upgrade from 0d14617, if the only way was drained. The wait now ends once all neighbours' tables are in and none has a better route. Only that tester's script shows this.
 
 **Test.** `a_restart_sends_nothing_over_a_drained_tunnel_in_either_direction`. It failed before, with 95 and 539 packets on that tunnel.
 

@@ -1,6 +1,6 @@
 # 53. On a slow disk a restart lost packets, and a drain reported a failure while in force
 
-Fixed. Found by the check of the operator's tools and stored files at 0d14617, by a model that had not written the code.
+Fixed for writes of up to 4 s. Found by the check of the operator's tools and stored files at 0d14617, by a model that had not written the code.
 
 **How it showed.** With an fsync of 1 s, 176 packets expired in a restart. With 4 s, `neap drain` said that it could not reach the daemon, and left the node drained and unwatched.
 
@@ -13,3 +13,5 @@ Fixed. Found by the check of the operator's tools and stored files at 0d14617, b
 **Wrong guess.** The first test sent in both directions, and passed on the old program: a node that sends takes 2.5 s to stop, which hid the write.
 
 **Tests.** `a_restart_loses_nothing_on_a_slow_disk`, which failed before. The command's half is shown only by the case's own script.
+
+**What is left.** A new tester, a Claude model, found that a restart still loses packets if the write takes over 4 s in all, as with an fsync of 5 s.

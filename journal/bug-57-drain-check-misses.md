@@ -9,3 +9,4 @@ Partly fixed. Found by the review of 0d14617, by a model that had not written th
 **Not reached.** The check still leaves out shapers with large buckets, anycast traffic, and another drain at the same time. It also trusts an old measurement that is wide enough.
 
 **The fix under test.** A new tester, a Claude model that had not written the fix, found that the first version, which wanted both ends to match, passed a drain whose traffic moved to another gateway and was lost there. Only the tester's script shows that. It also found that a peer which has its neighbour's name hides the other tunnels to that node; the command now warns of them.
+A second tester showed that an overload on another tunnel of the same ingress still undoes a harmless drain.

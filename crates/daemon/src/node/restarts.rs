@@ -10,7 +10,7 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use neap_core::wire::Pause;
-use neap_core::{DownReason, LinkId, Metric, NextHopView, NodeId, Router, Span, Time};
+use neap_core::{DownReason, LinkId, Metric, NextHopView, NodeId, RouteView, Router, Span, Time};
 use neap_packet::STALE_AFTER;
 use neap_packet::sizing::Sizing;
 
@@ -127,6 +127,14 @@ fn is_last_resort(now: Time, router: &Router, node: NodeId) -> bool {
     })
 }
 
+/// A node relays once it has its neighbours' tables. A better route among those may still have to become feasible.
+fn may_improve(now: Time, router: &Router, node: NodeId) -> bool {
+    let penalty = |metric: Metric| metric.without_shunning().0 - metric.without_last_resorts().0.0;
+    let present = penalty(router.metric(node));
+    let has_better = |view: RouteView| view.candidates.iter().any(|it| penalty(it.metric) < present);
+    !router.table().transit() || router.route_view(now, node).is_some_and(has_better)
+}
+
 impl Node {
     /// After a restart, calls the peers that have no address in the configuration. They would take a second to call us.
     pub(super) fn resume_after_restart(&mut self, now: Time) {
@@ -195,7 +203,9 @@ impl Node {
             paused.map(|it| it.node).chain(just_left.keys().copied()).chain(worse).collect();
         if now < *choosy_until {
             let had_better = self.routed.iter().filter(|node| !last_resorts.contains(&node.0));
-            held.extend(had_better.filter(|&&node| is_last_resort(now, &self.router, node)));
+            held.extend(had_better.filter(|&&node| {
+                is_last_resort(now, &self.router, node) && may_improve(now, &self.router, node)
+            }));
         }
         let nodes = stopping.keys().chain(&held).copied().collect();
         let (own, old) = (now < *learning_until, self.plane.snapshot.load());
