@@ -16,3 +16,5 @@ Setting `ignore_routes_with_linkdown` on the LAN was weighed and not built: it c
 The fix broke a test of names that are not UTF-8, whose interface was down. It now brings it up.
 
 **A first version could lock a host out.** With a `table` of one's own, the standby's guard hid the LAN if the port returned while the daemon was stopped. A tester of the fix, a Claude model, found that. A lost network now looks in the main table ahead of the operator's rule: `a_lan_that_returns_while_the_daemon_is_down_is_not_hidden_by_a_guard_in_the_operators_table`.
+
+**A second test was changed.** `a_neighbour_cannot_take_the_default_route_or_the_hosts_networks` never brought its LAN up, and failed in CI after this fix. It now does, with the same assertions.

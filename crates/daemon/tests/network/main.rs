@@ -110,6 +110,7 @@ fn a_neighbour_cannot_take_the_default_route_or_the_hosts_networks() {
     let world = World::prepared(2, &[(1, 2)], |world| {
         world.configure(2, "announce = ['0.0.0.0/0', '::/0', '9.9.9.9', '192.168.1.1', '192.168.2.0/24']");
         world.run(1, "ip link add lan type veth peer name other && ip address add 192.168.1.2/24 dev lan");
+        world.run(1, "ip link set lan up && ip link set other up");
     });
     let routed = || {
         let routes =
