@@ -1,4 +1,4 @@
-# Bugs 75, 76, 79 and 81 to 85: still open
+# Bug 75: routes flap and flows swing back with no event (with 76, 79 and 81 to 85)
 
 **Found** by the seeded search, the runs of real daemons and the check of the routing core, at 0d14617 or before, by Claude models.
 
