@@ -2,7 +2,7 @@
 
 **Found** by the seeded search, the runs of real daemons and the check of the routing core, at 0d14617 or before, by Claude models.
 
-No fix was tried in this session: worse bugs and the testers' new finds went first. The other fixes to the link left the search about where it was. Seeds 1,000,000 to 1,001,999, before the far host's limit was shortened:
+No fix has been tried yet: worse bugs and the testers' new finds went first. The other fixes to the link left the search about where it was. Seeds 1,000,000 to 1,001,999, before the far host's limit was shortened:
 
 | | failed | flapping | Locality | herding | Repair | swings |
 |---|---|---|---|---|---|---|

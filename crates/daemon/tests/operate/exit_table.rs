@@ -47,7 +47,9 @@ impl World {
                 "default"
             );
             // This is what a reverse-path filter asks.
-            assert_eq!(self.way(1, &format!("{server} from {} ipproto udp", OUTSIDE[version])), "default");
+            for protocol in [&[""][..], &["ipproto tcp", "ipproto udp", "ipproto 58"]][version] {
+                assert_eq!(self.way(1, &format!("{server} from {} {protocol}", OUTSIDE[version])), "default");
+            }
             assert_eq!(self.connects(Type::DGRAM, None, ["30.0.1.2", "2b00:1::2"][version]), "default");
             let lan_host = ["10.60.1.9", "fd60:0:1::9"][version];
             assert_eq!(self.way(1, &format!("{server} from {lan_host} iif lan")), inside);
