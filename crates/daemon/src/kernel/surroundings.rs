@@ -71,6 +71,8 @@ impl KernelThread {
         let length = |network| way(network).map_or(0, |(prefix, _)| prefix.prefix_len());
         self.routes.keep_clear_of(covered.into_iter().map(|network| (network, length(network))));
 
+        // The host's own route to just that prefix says that it is really there, so nothing will be sent back.
+        let left: BTreeSet<_> = left.into_iter().filter(|prefix| !by_prefix.contains_key(prefix)).collect();
         let routes = left.iter().filter_map(|&prefix| way(prefix)).flat_map(|(_, routes)| routes);
         let to_routers: BTreeSet<_> = routes.filter_map(|route| route.gateway.and(route.interface)).collect();
         let named = self.host.interfaces.iter().filter(|(_, found)| to_routers.contains(&found.index));

@@ -543,3 +543,43 @@ fn guards_stand_from_the_boot_and_a_daemon_that_cannot_start_locks_nobody_out() 
     world.start(1);
     world.until("the branch answers", || world.answers(1, HOST));
 }
+
+#[test]
+fn a_gateway_goes_on_routing_between_its_networks_when_their_other_gateway_dies() {
+    let _together = together();
+    let mut world =
+        star(["announce_via_default = ['10.70.0.0/16']", "", "announce = ['10.70.1.0/24', '10.70.2.0/24']"]);
+    world.run(1, "sysctl -w net.ipv4.ip_forward=1");
+    for lan in [1, 2] {
+        world.run(
+            1,
+            &format!(
+                "ip link add lan{lan} up type veth peer name far{lan} && ip link set far{lan} up && \
+                 ip address add 192.168.{lan}.1/24 dev lan{lan} && ip route add 10.70.{lan}.0/24 via 192.168.{lan}.7"
+            ),
+        );
+    }
+    world.crash(3);
+    world.until("it has been gone for a while", || world.way(1, "10.9.0.3") == "refused");
+    assert_eq!(world.way(1, "10.70.2.7 from 10.70.1.7 iif lan1"), "default");
+}
+
+#[test]
+#[should_panic(expected = "known issue: pieces outlive their prefix")]
+fn the_pieces_of_a_prefix_go_with_it_after_a_start_without_state() {
+    let _together = together();
+    let mut world = star(["announce_via_default = ['10.70.0.0/24']", "", ""]);
+    let without = world.read(3, "toml");
+    world.reload(3, &format!("announce = ['10.64.0.0/10']\n{without}")).unwrap();
+    let is_split = |world: &World| world.routes_to(1, "10.96.0.0/11");
+    world.until("it is routed in pieces", || is_split(&world));
+    world.stop(1);
+    std::fs::remove_file(world.path(1, "state").join("state.json")).unwrap();
+    world.start(1);
+    world.converge();
+    world.reload(3, &format!("announce = ['10.60.0.0/24']\n{without}")).unwrap();
+    world.until("the new list is in force", || world.routes_to(1, "10.60.0.0/24"));
+    let since = std::time::Instant::now();
+    world.until("it has had time", || !is_split(&world) || since.elapsed().as_secs() >= 2);
+    assert_eq!(world.way(1, "10.127.0.7"), "default", "known issue: pieces outlive their prefix");
+}
