@@ -9,8 +9,8 @@ Each file says who found the bug, its cause, its fix and its test.
 | state | bugs |
 |---|---|
 | fixed | [1](bug-1-reload-crash.md), [2](bug-2-record-never-returns.md), [3](bug-3-gate-opens-early.md), [4](bug-4-overloaded-relay.md), [5](bug-5-overload-hides-black-hole.md), [6](bug-6-drained-node-has-no-detours.md), [7](bug-7-dead-site-withdrawn-slowly.md), [8](bug-8-gate-leaves-slow-neighbour.md), [11](bug-11-path-drops-a-mark.md), [12](bug-12-hung-thread-feeds-watchdog.md), [14](bug-14-restart-sends-private-traffic-to-exit.md), [15](bug-15-gateway-restart-lifts-guards.md), [16](bug-16-hub-restart-drops-routes.md), [18](bug-18-gateway-shuns-its-standby.md), [19](bug-19-exit-bypassed-by-address-on-lo.md), [21](bug-21-default-route-flap.md), [22](bug-22-babeld-move-blackholes.md), [24](bug-24-guard-lapses.md), [25](bug-25-no-guards-from-boot.md), [26](bug-26-restart-forgets-owner.md), [27](bug-27-on-link-network.md), [29](bug-29-rules-rewritten-with-a-gap.md), [30](bug-30-routes-stay-away.md), [31](bug-31-exit-without-uplink.md), [32](bug-32-lost-route-still-announced.md), [33](bug-33-working-route-withdrawn.md), [34](bug-34-exit-ipv6-rpfilter.md), [36](bug-36-exit-takes-unused-address.md), [37](bug-37-client-becomes-exit.md), [39](bug-39-reload-not-in-force.md), [40](bug-40-forget-leaves-block-guards.md), [41](bug-41-directed-broadcast.md), [42](bug-42-drain-succeeds-while-traffic-is-lost.md), [43](bug-43-drain-overwrites-other-commands.md), [45](bug-45-fleet-destroys-other-files.md), [46](bug-46-fleet-reuses-an-id.md), [49](bug-49-restart-with-a-slower-tunnel.md), [52](bug-52-sighup-ends-the-keeper.md), [54](bug-54-restart-sends-from-anycast-address.md), [55](bug-55-restart-changes-exit.md), [56](bug-56-anycast-after-senders-restart.md), [58](bug-58-change-log-full-disk.md), [60](bug-60-own-table-exit-restart-stalls.md), [61](bug-61-rotation-kills-lanes.md), [62](bug-62-clone-takes-idle-tunnel.md), [63](bug-63-merged-udp.md), [64](bug-64-second-tunnel-breaks-first.md), [65](bug-65-pieces-lost.md), [66](bug-66-silent-resolver.md), [68](bug-68-spare-port-rekey.md), [69](bug-69-spare-port-slow.md), [70](bug-70-fragments.md), [71](bug-71-nested-false-drop.md), [72](bug-72-keys-dropped.md), [73](bug-73-checksum-carry.md), [74](bug-74-long-headers.md), [77](bug-77-busy-jitter.md), [78](bug-78-stays-lossy.md), [80](bug-80-clock-slew.md), [86](bug-86-measure-repeats-a-belief.md), [89](bug-89-queue-drops.md), [90](bug-90-history-invents-drops.md), [91](bug-91-sweep-guess.md), [92](bug-92-witness-blind-to-ipv6.md), [93](bug-93-bundles-taken-for-loops.md), [94](bug-94-dead-node-in-another-site.md), [95](bug-95-history-ignores-zone.md), [98](bug-98-invisible-in-names.md), [99](bug-99-largest-answer.md), [100](bug-100-busy-socket.md), [101](bug-101-pages-disagree.md), [103](bug-103-lost-address-goes-to-hub.md), [104](bug-104-standby-peer-on-lan.md), [105](bug-105-dead-exit-hides-other-exit.md), [107](bug-107-wider-uplink-route.md), [108](bug-108-health-check-lifts-guard.md), [109](bug-109-dead-route-hides-standby.md), [110](bug-110-device-changes.md), [111](bug-111-removed-address-takes-another.md), [112](bug-112-old-network-stays-refused.md), [113](bug-113-stale-loss.md), [114](bug-114-full-alert.md), [115](bug-115-damage-taken-for-overload.md), [118](bug-118-change-log-pipe.md), [119](bug-119-flapping-alert.md), [121](bug-121-small-packets-lost-among-large.md), [123](bug-123-large-packet-loss-forgiven.md), [125](bug-125-slow-line-never-left.md) |
-| partly fixed | [9](bug-9-tunnels-go-dark-together.md), [10](bug-10-repair-fails-in-some-seeds.md), [17](bug-17-outdated-address-refuses-a-network.md), [20](bug-20-dead-branch-circles-at-hub.md), [23](bug-23-ipv6-second-lookup.md), [28](bug-28-new-table-leaves-a-gap.md), [35](bug-35-published-port.md), [38](bug-38-removed-network-stays-guarded.md), [44](bug-44-drain-lost-in-a-restart.md), [47](bug-47-restart-uses-a-drained-tunnel.md), [51](bug-51-restart-forgets-narrow-tunnels.md), [53](bug-53-slow-disk.md), [57](bug-57-drain-check-misses.md), [67](bug-67-second-provider.md), [87](bug-87-false-all-clear.md), [88](bug-88-anycast-flow-denied.md), [96](bug-96-figures-of-the-judge.md), [102](bug-102-wider-prefix-hides-own-network.md), [106](bug-106-own-table-shuts-out-callers.md), [120](bug-120-purge-without-iproute2.md), [122](bug-122-slow-line-never-paced.md), [124](bug-124-short-calls-overflow.md) |
-| not reached | [13](bug-13-too-many-hops.md), [48](bug-48-restart-drops-detours.md), [50](bug-50-restart-burst.md), [59](bug-59-upgrade-under-load.md), [75](bug-75-flaps-and-swings.md), [76](bug-76-busy-hosts-flap.md), [79](bug-79-sparse-calls.md), [81](bug-81-flows-stay-slow.md), [82](bug-82-flows-stay-stuck.md), [83](bug-83-false-limits.md), [84](bug-84-tcp-beside-udp.md), [85](bug-85-shared-uplinks.md), [97](bug-97-history-names-wrong-path.md), [116](bug-116-neighbours-restart-together.md), [117](bug-117-keeper-name-taken.md) |
+| partly fixed | [9](bug-9-tunnels-go-dark-together.md), [10](bug-10-repair-fails-in-some-seeds.md), [17](bug-17-outdated-address-refuses-a-network.md), [20](bug-20-dead-branch-circles-at-hub.md), [23](bug-23-ipv6-second-lookup.md), [28](bug-28-new-table-leaves-a-gap.md), [35](bug-35-published-port.md), [38](bug-38-removed-network-stays-guarded.md), [44](bug-44-drain-lost-in-a-restart.md), [47](bug-47-restart-uses-a-drained-tunnel.md), [51](bug-51-restart-forgets-narrow-tunnels.md), [53](bug-53-slow-disk.md), [57](bug-57-drain-check-misses.md), [67](bug-67-second-provider.md), [87](bug-87-false-all-clear.md), [88](bug-88-anycast-flow-denied.md), [96](bug-96-figures-of-the-judge.md), [102](bug-102-wider-prefix-hides-own-network.md), [106](bug-106-own-table-shuts-out-callers.md), [120](bug-120-purge-without-iproute2.md), [122](bug-122-slow-line-never-paced.md), [124](bug-124-short-calls-overflow.md), [126](bug-126-dead-gateway-cuts-lan-from-lan.md) |
+| not reached | [13](bug-13-too-many-hops.md), [48](bug-48-restart-drops-detours.md), [50](bug-50-restart-burst.md), [59](bug-59-upgrade-under-load.md), [75](bug-75-flaps-and-swings.md), [76](bug-76-busy-hosts-flap.md), [79](bug-79-sparse-calls.md), [81](bug-81-flows-stay-slow.md), [82](bug-82-flows-stay-stuck.md), [83](bug-83-false-limits.md), [84](bug-84-tcp-beside-udp.md), [85](bug-85-shared-uplinks.md), [97](bug-97-history-names-wrong-path.md), [116](bug-116-neighbours-restart-together.md), [117](bug-117-keeper-name-taken.md), [127](bug-127-pieces-outlive-their-prefix.md), [128](bug-128-lost-address-moves-tunnel.md), [129](bug-129-thin-load-never-paced.md) |
 
 ## Routing
 
