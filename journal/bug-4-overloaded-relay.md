@@ -19,3 +19,5 @@ It replaces a test that demanded the bug, whose sound part is kept as `a_host_th
 **Cost.** An overloaded host is sent up to a tenth less than it could take. Where there is no other way, the pace tests it about every 5 s, and it then sheds for a moment. Large packets can be held to the bit rate that small ones taught for up to 8 s, where the old test allowed no limit at all. Two reviewers found the replacement test looser in that, and accepted it as this fix's cost.
 A sender of 0d14617 still floods. The host's own shedding is as blind as before: all data of a receive queue, until the senders are paced.
 In the case that showed the bug, the game lost 0.0% from 70 to 100 s with the first version. With the final one it lost 3.1% and 0.7%, on a busier machine where the other way's relays were overloaded too. How much of that is due to the shorter limit was not found out.
+
+**An open lead.** A later tester saw a limit outlive a slow spell by over 90 s in one run of 34, on saturated cores, and could not repeat it.
