@@ -20,3 +20,5 @@ With a long limit it kept flows away for a second after an excess, and with a sh
 
 **After the fix**, one run each of the tester's case with calls of 1, 5 and 30 packets lost 0.0%, with one change in the minute. Calls of 5 s that all start within 0.7 s lost 0.0% too,
 but still overshoot the quota for a moment, and their route changed four times.
+
+**What the fix broke.** Its averages took 32 kB in every flow table, and `a_table_with_few_flows_is_small` failed on 32 cores, though not on 11. They are now made when the first quota is used.

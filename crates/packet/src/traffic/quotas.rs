@@ -2,6 +2,7 @@
 //! far quicker than the rates which the core is told.
 
 use std::num::NonZeroU64;
+use std::sync::LazyLock;
 use std::sync::atomic::AtomicU64;
 use std::sync::atomic::Ordering::Relaxed;
 
@@ -14,8 +15,8 @@ const AVERAGES: usize = 4096;
 const SMOOTHING: Span = Span::millis(80);
 
 /// Each average is one word, so that threads can share it: the low half of the time of its last packet, and then
-/// the rate as an `f32` share of the quota.
-pub struct Quotas(Box<[AtomicU64]>);
+/// the rate as an `f32` share of the quota. They take memory only once a route has a quota.
+pub struct Quotas(LazyLock<Box<[AtomicU64]>>);
 
 fn share_at(now: Time, word: u64) -> f32 {
     let age = (now.0 as u32).wrapping_sub((word >> 32) as u32) as i32;
@@ -25,7 +26,7 @@ fn share_at(now: Time, word: u64) -> f32 {
 
 impl Quotas {
     pub fn new() -> Self {
-        Self((0..AVERAGES).map(|_| 0.into()).collect())
+        Self(LazyLock::new(|| (0..AVERAGES).map(|_| 0.into()).collect()))
     }
 
     fn average(&self, dest: NodeId, path: PathId) -> &AtomicU64 {
