@@ -16,4 +16,6 @@ Fixed. Found by the check of the operator's tools and stored files at 0d14617, b
 **Tests.** The four in `operate/stored.rs`, and `a_drain_that_a_failing_disk_would_lose_fails_unless_it_is_forced`. All failed before.
 
 **The fix under test.** A new tester, a Claude model that had not written the fix, found that a file with wrong permissions was overwritten once they were mended. A file that a run could not open now stays for the next, unless a drain must be written. `a_file_that_appears_only_after_the_start_is_left_for_the_next_run` failed on the first version.
-A second tester found what is left: a volume that is mounted over `state_dir` after the daemon's first write has its state overwritten, since it looks like a backup that was put back.
+A second tester found that a volume that was mounted over `state_dir` after the daemon's first write had its state overwritten, since it looked like a backup that was put back.
+The daemon now knows the directory by its device and inode, and takes a file in another one for a file that it has missed. If an operator has drained or undrained in this run, that is newer, so the missed file is set aside.
+`a_volume_that_is_mounted_late_keeps_its_state_unless_a_newer_drain_needs_the_place` failed before. The volume's drains are not in force until the next start, and the log says so.

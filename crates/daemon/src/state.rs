@@ -171,29 +171,29 @@ impl Store {
             let peers = state.drained_peers.iter().map(|name| (name.clone(), identities(name)));
             (state.drained, peers.collect::<Vec<_>>())
         };
-        let written =
-            self.disk.as_ref().map_or(Some(<_>::default()), |disk| disk.lock().file.written().map(drains));
-        if Some(self.with(|state| drains(state))) == written { Ok(()) } else { self.write(true) }
+        let written = self.disk.as_ref().map_or(Some(<_>::default()), |disk| {
+            let file = &mut disk.lock().file;
+            file.has_command = true;
+            file.written().map(drains)
+        });
+        if Some(self.with(|state| drains(state))) == written { Ok(()) } else { self.write() }
     }
 
     /// Brings the file up to date, so it may wait for the disk.
     pub fn flush(&self) -> anyhow::Result<()> {
         let is_skipped = matches!(*self.saving.lock(), Saving { is_closed: true, is_slow: true, .. });
-        if is_skipped { Ok(()) } else { self.write(false) }
+        if is_skipped { Ok(()) } else { self.write() }
     }
 
     /// The first of a run of failures is logged.
-    fn write(&self, is_vital: bool) -> anyhow::Result<()> {
+    fn write(&self) -> anyhow::Result<()> {
         let mut disk = self.disk.as_ref().context("the configuration has no state_dir")?.lock();
         let written = disk.file.written();
         let Some(state) = self.with(|state| (Some(&*state) != written).then(|| state.clone())) else {
             return Ok(());
         };
         let began = Instant::now();
-        let result = disk
-            .file
-            .write(state, is_vital)
-            .with_context(|| format!("state_dir {}", disk.file.dir.display()));
+        let result = disk.file.write(state).with_context(|| format!("state_dir {}", disk.file.dir.display()));
         self.saving.lock().is_slow = began.elapsed() > SLOW_WRITE;
         if let (false, Err(error)) = (std::mem::replace(&mut disk.failing, result.is_err()), &result) {
             tracing::warn!("drains and learned capacities will not outlast a restart: {error:#}");

@@ -32,8 +32,10 @@ enum Found {
     Unreadable(anyhow::Error),
 }
 
-/// What changes whenever a file is written or replaced: its inode, its size and its time.
-type Stamp = (u64, u64, i64, i64);
+/// A device and an inode.
+type Identity = (u64, u64);
+/// What changes whenever a file is written or replaced: its identity, its size and its time.
+type Stamp = (Identity, u64, i64, i64);
 
 pub struct StateFile {
     pub dir: PathBuf,
@@ -44,6 +46,10 @@ pub struct StateFile {
     /// What the file held when it had this stamp.
     written: State,
     stamp: Option<Stamp>,
+    /// The directory that it was in then. Another can take its place, as when a volume is mounted late.
+    place: Option<Identity>,
+    /// An operator has drained or undrained in this run, which is newer than anything in a file that the run missed.
+    pub has_command: bool,
 }
 
 impl StateFile {
@@ -68,7 +74,8 @@ impl StateFile {
             }
             Found::Nothing | Found::Theirs(_) => Default::default(),
         };
-        (Self { dir: dir.to_owned(), path, id, held, written: written.clone(), stamp }, written)
+        let (dir, place) = (dir.to_owned(), place(dir));
+        (Self { dir, path, id, held, written: written.clone(), stamp, place, has_command: false }, written)
     }
 
     /// What the file holds, unless someone else has changed or removed it.
@@ -76,37 +83,38 @@ impl StateFile {
         (stamp(&self.path) == self.stamp).then_some(&self.written)
     }
 
-    /// A file that this run has missed, and that the next may well read, gives way only to what `is_vital`.
-    pub fn write(&mut self, state: State, is_vital: bool) -> anyhow::Result<()> {
+    /// A file that this run has missed, and that the next may well read, gives way only after a command.
+    pub fn write(&mut self, state: State) -> anyhow::Result<()> {
         fs::create_dir_all(&self.dir)?;
-        let is_held = |held: &File| {
-            let [held, named] = [held.metadata(), self.dir.metadata()].map(|it| it.ok().map(|it| it.ino()));
-            held == named
-        };
+        let place = place(&self.dir);
+        let is_held = |held: &File| held.metadata().ok().as_ref().map(identity) == place;
         let new_hold = match self.path.ends_with(FILE) && !self.held.as_ref().is_some_and(is_held) {
             true => Some(hold(&self.dir)?),
             false => None,
         };
         if self.written().is_none() {
-            self.make_room(is_vital)?;
+            self.make_room(place == self.place)?;
         }
         self.held = new_hold.or(self.held.take());
         let stored = Stored { version: VERSION, id: Some(self.id.0), state };
         crate::disk::replace(&self.path, &serde_json::to_vec_pretty(&stored)?)?;
-        (self.written, self.stamp) = (stored.state, stamp(&self.path));
+        (self.written, self.stamp, self.place) = (stored.state, stamp(&self.path), place);
         Ok(())
     }
 
     /// Deals with a file that this daemon has neither read nor written.
-    fn make_room(&self, is_vital: bool) -> anyhow::Result<()> {
+    fn make_room(&self, is_same_place: bool) -> anyhow::Result<()> {
         let is_missed = match load(&self.path, self.id) {
             Found::Nothing => return Ok(()),
-            Found::Ours(_) if self.stamp.is_some() => return Ok(()),
+            Found::Ours(_) if self.stamp.is_some() && is_same_place => return Ok(()),
             Found::Theirs(other) => bail!("it has the state of node {other}; give each daemon its own"),
             Found::Ours(_) => true,
             Found::Unreadable(why) => why.is::<io::Error>(),
         };
-        ensure!(is_vital || !is_missed, "{FILE} could not be read at the start; mend that, and restart");
+        ensure!(
+            self.has_command || !is_missed,
+            "{FILE} could not be read at the start; mend that, and restart"
+        );
         let mut names = (1..).map(|number| self.path.with_added_extension(format!("unread-{number}")));
         let aside = names.find(|name| name.symlink_metadata().is_err()).expect("the numbers do not run out");
         fs::rename(&self.path, &aside).context("cannot set aside the file that could not be read")?;
@@ -115,11 +123,19 @@ impl StateFile {
     }
 }
 
+fn identity(of: &fs::Metadata) -> Identity {
+    (of.dev(), of.ino())
+}
+
+fn place(dir: &Path) -> Option<Identity> {
+    dir.metadata().ok().as_ref().map(identity)
+}
+
 fn stamp(path: &Path) -> Option<Stamp> {
     path.metadata()
         .or_else(|_| path.symlink_metadata())
         .ok()
-        .map(|it| (it.ino(), it.size(), it.mtime(), it.mtime_nsec()))
+        .map(|it| (identity(&it), it.size(), it.mtime(), it.mtime_nsec()))
 }
 
 fn load(path: &Path, id: NodeId) -> Found {

@@ -2,6 +2,7 @@
 
 use std::fs;
 
+use nix::fcntl::{AT_FDCWD, RenameFlags};
 use nix::sys::signal::Signal;
 
 use crate::{World, together};
@@ -107,4 +108,31 @@ fn a_file_that_appears_only_after_the_start_is_left_for_the_next_run() {
     world.start(2);
     world.converge();
     assert_eq!(drained_peers(&world, 2), ["west"]);
+}
+
+/// Node 2 starts on an empty directory, and `meanwhile` runs. Then the one with its drain takes that place, as a volume
+/// that is mounted late does. Gives the drains after the next restart.
+fn drains_after_a_late_volume(meanwhile: impl FnOnce(&World)) -> Vec<String> {
+    let mut world = west_drained();
+    world.crash(2);
+    let [dir, volume, beneath] = ["state", "volume", "beneath"].map(|name| world.path(2, name));
+    fs::rename(&dir, &volume).unwrap();
+    world.start(2);
+    world.converge();
+    world.until("it has written a state of its own", || dir.join("state.json").exists());
+    meanwhile(&world);
+    nix::fcntl::renameat2(AT_FDCWD, &dir, AT_FDCWD, &volume, RenameFlags::RENAME_EXCHANGE).unwrap();
+    fs::rename(&volume, &beneath).unwrap();
+    world.signal(2, Signal::SIGTERM);
+    world.reap(2);
+    world.start(2);
+    world.converge();
+    drained_peers(&world, 2)
+}
+
+#[test]
+fn a_volume_that_is_mounted_late_keeps_its_state_unless_a_newer_drain_needs_the_place() {
+    let _together = together();
+    assert_eq!(drains_after_a_late_volume(|_| ()), ["west"]);
+    assert_eq!(drains_after_a_late_volume(|world| drop(world.neap(2, "drain --wait 0 east"))), ["east"]);
 }
