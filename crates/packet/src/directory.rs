@@ -1,7 +1,7 @@
 //! From addresses to nodes. The ingress looks a packet up once, and from there it is routed to a node.
 //!
 //! Of several nodes that announce a prefix the nearest serves it. Changing that choice may break connections, so
-//! it follows the routes' own rule: at once when the node is lost, freely for a few seconds after one appears,
+//! it follows the routes' own rule: at once when the node is lost or its path fails, freely for a few seconds after one appears,
 //! and otherwise only for a clear gain, at most once a minute.
 //!
 //! A drained node serves a prefix only if no other that is reachable does.
@@ -22,7 +22,8 @@ use neap_core::{MAX_FOREIGN_PREFIXES, MAX_PREFIXES, Metric, NodeId, Record, Span
 pub(crate) use self::anycast::Anycast;
 use self::anycast::Standing;
 pub use self::conflicts::{Conflict, ConflictKind};
-use self::entry::{Entry, Role, SETTLING};
+pub use self::entry::RESTARTING;
+use self::entry::{Entry, Role, SETTLING, has_failed};
 use self::recall::Recall;
 pub use self::recall::{AWAIT, Recollection};
 use crate::prefix_table::{PrefixTable, Service, Slot};
@@ -399,8 +400,9 @@ impl Directory {
         if let Some(node) = entry.chosen {
             anycast.choose(node, is_starting && entry.former.is_none());
         }
+        let least = entry.eligible().map(&metric).min().unwrap_or(Metric::INFINITE);
         anycast.review(now, entry.eligible(), |node| match entry.may_serve(node) {
-            true if metric(node).is_finite() => Standing::Serving,
+            true if metric(node).is_finite() && !has_failed(metric(node), least) => Standing::Serving,
             false if self.nodes.contains_key(&node) => Standing::Withdrawn,
             _ => Standing::Absent,
         });

@@ -37,17 +37,55 @@ fn protected_and_unroutable_prefixes_are_refused_whatever_is_accepted() {
     assert_eq!(filter.check(net("fe80::1/128")), Err(Refusal::Unroutable));
 }
 
-#[test]
-fn the_nearest_announcer_serves_without_flapping() {
-    const LOST: u32 = u32::MAX;
+const LOST: u32 = u32::MAX;
+/// What a drain adds to a metric, and what a tunnel that drops all data does.
+const DRAIN: u32 = 30_000_000;
+const DARK: u32 = 724_000_000;
+
+/// Says which of two gateways serves at a time, given their metrics. The second may be drained.
+fn two_gateways(is_drained: bool) -> impl FnMut(u64, [u32; 2]) -> Option<u16> {
     let mut directory = Directory::new(NodeId(9));
-    (0..2).for_each(|node| directory.set_prefixes(NodeId(node), Some(vec![net("10.0.0.0/8")])));
-    let mut serves = |seconds, metrics: [u32; 2]| {
+    for (node, drained) in [(0, false), (1, is_drained)] {
+        let (prefixes, roles) = (vec![net("10.0.0.0/8")], Some(Roles { drained, ..Roles::default() }));
+        directory.set_record(NodeId(node), Some(&Record { prefixes, roles, ..Record::default() }), |_| true);
+    }
+    move |seconds, metrics| {
         directory.touch_shared();
         let metric = |node: NodeId| Metric(metrics[usize::from(node.0)]);
         directory.refresh(Time(0) + Span::secs(seconds), metric, |_, _| {});
         directory.table().lookup([10, 0, 0, 1].into()).map(|node| node.0)
-    };
+    }
+}
+
+#[test]
+fn a_gateway_whose_path_has_failed_is_left_at_once_and_not_taken_again_within_the_minute() {
+    let mut serves = two_gateways(false);
+    assert_eq!(serves(0, [5_000, 30_000]), Some(0));
+    assert_eq!(serves(20, [DARK, 30_000]), Some(1));
+    assert_eq!(serves(25, [5_000, 30_000]), Some(1));
+    assert_eq!(serves(30, [5_000, DARK]), Some(0), "the hold yields to a failure");
+    assert_eq!(serves(31, [DARK + 9_000, DARK]), Some(0), "but only for a path that has not failed");
+    assert_eq!(serves(89, [50_000, 5_000]), Some(0));
+    assert_eq!(serves(90, [50_000, 5_000]), Some(1));
+}
+
+#[test]
+fn a_drained_gateway_is_better_than_one_whose_path_has_failed() {
+    let mut serves = two_gateways(true);
+    assert_eq!(serves(0, [50_000, DRAIN]), Some(0));
+    assert_eq!(serves(20, [DARK, DRAIN]), Some(1));
+}
+
+#[test]
+fn a_last_resort_on_the_way_to_all_gateways_hides_no_gain() {
+    let mut serves = two_gateways(false);
+    assert_eq!(serves(0, [LOST, DRAIN + 80_000]), Some(1));
+    assert_eq!(serves(20, [DRAIN + 3_000, DRAIN + 80_000]), Some(0));
+}
+
+#[test]
+fn the_nearest_announcer_serves_without_flapping() {
+    let mut serves = two_gateways(false);
     assert_eq!(serves(0, [50_000, LOST]), Some(0));
     assert_eq!(serves(1, [50_000, 10_000]), Some(1), "a nearer node appears");
     assert_eq!(serves(20, [9_000, 10_000]), Some(1), "a small gain moves nothing");

@@ -29,7 +29,8 @@ pub(crate) use clock::Clock;
 pub(crate) use cost::{LAST_RESORT, SHUNNED};
 pub(crate) use epoch::Epoch;
 pub(crate) use grace::Grace;
-pub(crate) use health::{FAILED, hole_penalty};
+pub use health::FAILED;
+pub(crate) use health::hole_penalty;
 pub(crate) use host_delay::HostDelay;
 pub(crate) use liveness::{HELLO_INTERVAL, MOST_PATIENCE, TICK};
 

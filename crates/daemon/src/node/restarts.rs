@@ -108,8 +108,11 @@ impl Restarts {
 
     /// An awaited node keeps the prefixes that no other serves, so that their packets are known to be its own.
     pub fn nearness(&self, node: NodeId, metric: Metric) -> Metric {
-        let farthest = Metric(Metric::INFINITE.0 / 2);
-        if !metric.is_finite() && self.stopping.contains_key(&node) { farthest } else { metric }
+        if !metric.is_finite() && self.stopping.contains_key(&node) {
+            neap_packet::RESTARTING
+        } else {
+            metric
+        }
     }
 }
 

@@ -4,7 +4,7 @@
 
 use std::collections::BTreeMap;
 
-use neap_core::{Metric, NodeId, Span, Time};
+use neap_core::{FAILED, Metric, NodeId, Span, Time};
 use smallvec::SmallVec;
 
 use super::{AWAIT, Change};
@@ -12,6 +12,13 @@ use super::{AWAIT, Change};
 /// Announcers that appear together are all heard of within this time.
 pub const SETTLING: Span = Span::secs(8);
 const HOLD: Span = Span::secs(60);
+/// The metric of a node that has no route while it restarts. It keeps the prefixes that no other node serves.
+pub const RESTARTING: Metric = Metric(Metric::INFINITE.0 / 2);
+
+/// Whether a path has a hole or loses over half, and the one with the `least` metric does not.
+pub fn has_failed(metric: Metric, least: Metric) -> bool {
+    metric != RESTARTING && metric - least > FAILED
+}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
 pub enum Role {
@@ -140,19 +147,27 @@ impl Entry {
         }
         let mut offers: SmallVec<[_; 4]> =
             self.eligible().map(|node| (metric(node), node)).filter(|(m, _)| m.is_finite()).collect();
-        if offers.iter().any(|offer| !is_drained(offer.1)) {
-            offers.retain(|offer| !is_drained(offer.1));
-        }
-        let reachable = offers.len();
+        let undrained = offers.iter().filter(|offer| !is_drained(offer.1)).count();
+        let reachable = if undrained > 0 { undrained } else { offers.len() };
         if reachable > std::mem::replace(&mut self.reachable, reachable) {
             self.settling_until = now + SETTLING;
+        }
+        // A path that has failed is left at once. That starts the hold, since our own load may have been the failure.
+        let (least, _) = *offers.iter().min()?;
+        if offers.iter().any(|&(metric, node)| Some(node) == self.chosen && has_failed(metric, least)) {
+            self.held_until = now + HOLD;
+        }
+        offers.retain(|offer| !has_failed(offer.0, least));
+        if offers.iter().any(|offer| !is_drained(offer.1)) {
+            offers.retain(|offer| !is_drained(offer.1));
         }
         let (least, nearest) = *offers.iter().min()?;
         let Some((present, chosen)) = offers.into_iter().find(|&(_, node)| Some(node) == self.chosen) else {
             return Some(nearest);
         };
         // A fifth, plus half a millisecond: well above what prices wander by, and well under the 2x of locality.
-        if present <= least + Metric(least.0 / 5 + 500) || now < self.resumed_until {
+        let margin = Metric(least.without_last_resorts().0.0 / 5 + 500);
+        if present <= least + margin || now < self.resumed_until {
             Some(chosen)
         } else if now < self.settling_until {
             Some(nearest)

@@ -21,6 +21,8 @@ struct Ingress {
     traffic: Arc<Traffic>,
     switch: Switch,
     lost: Vec<u16>,
+    /// The nodes whose paths drop all data.
+    dark: Vec<u16>,
     mirror: Arc<Mutex<Vec<u8>>>,
 }
 
@@ -37,7 +39,8 @@ impl Ingress {
             file.resize(length, 0);
             file[offset as usize..end].copy_from_slice(bytes);
         });
-        let mut ingress = Self { now: Time(0), directory, traffic, switch, lost: Vec::new(), mirror };
+        let mut ingress =
+            Self { now: Time(0), directory, traffic, switch, lost: Vec::new(), dark: Vec::new(), mirror };
         nodes.iter().for_each(|&node| ingress.announce(node, false));
         ingress
     }
@@ -70,7 +73,8 @@ impl Ingress {
         self.traffic.sweep(self.now);
         self.directory.touch_shared();
         let metric = |node: NodeId| {
-            if self.lost.contains(&node.0) { Metric::INFINITE } else { Metric(1000 << node.0) }
+            let penalty = if self.dark.contains(&node.0) { 724_000_000 } else { 0 };
+            if self.lost.contains(&node.0) { Metric::INFINITE } else { Metric(penalty + (1000 << node.0)) }
         };
         self.directory.refresh(self.now, metric, |_, _| {});
     }
@@ -315,5 +319,22 @@ fn an_idle_connection_stays_if_its_address_gets_a_second_node_just_after_a_resta
         }
         order.into_iter().for_each(|node| ingress.announce(node, false));
         assert_eq!([ingress.tcp(1, ACK), ingress.tcp(2, SYN)], [3, 2]);
+    }
+}
+
+#[test]
+fn connections_leave_a_node_whose_path_drops_all_data_unless_that_is_brief_or_no_other_is_better() {
+    let mut ingress = Ingress::new(&[2, 3]);
+    ingress.wait(20);
+    assert_eq!(ingress.open(1000), [2, 2]);
+    for (dark, seconds, node) in
+        [(&[2][..], 3, 2), (&[], 10, 2), (&[2, 3], 10, 2), (&[2], 6, 3), (&[], 70, 3)]
+    {
+        ingress.dark = dark.into();
+        for _ in 0..seconds {
+            ingress.wait(1);
+            ingress.running(1000);
+        }
+        assert_eq!(ingress.running(1000), [node; 2], "after {seconds} s without {dark:?}");
     }
 }

@@ -25,7 +25,8 @@ mod penalty;
 mod recovery;
 mod shape;
 
-pub(crate) use self::penalty::{FAILED, of_hole as hole_penalty};
+pub use self::penalty::FAILED;
+pub(crate) use self::penalty::of_hole as hole_penalty;
 
 use self::onset::{Finding, Onset};
 use self::recovery::Recovery;

@@ -13,7 +13,7 @@ use crate::link::LAST_RESORT;
 const PENALTY: f64 = 4e6;
 /// A metric above this shows that the path has a hole or loses over half. A move that gains this much is in
 /// effect a repair.
-pub(crate) const FAILED: Metric = Metric(4 * LAST_RESORT.0);
+pub const FAILED: Metric = Metric(4 * LAST_RESORT.0);
 
 pub(super) fn of_loss(loss: f64) -> Metric {
     let last_resorts = match loss {
