@@ -206,7 +206,9 @@ fn address_message(index: u32, address: IpNet) -> AddressMessage {
     message.header.prefix_len = address.prefix_len();
     message.header.index = index;
     message.header.flags = AddressHeaderFlags::NoDad;
-    message.attributes.push(AddressAttribute::Local(address.addr()));
+    // Without the second, the kernel ignores the length of an IPv4 address that it is to delete.
+    message.attributes =
+        vec![AddressAttribute::Local(address.addr()), AddressAttribute::Address(address.addr())];
     message
 }
 

@@ -135,3 +135,18 @@ fn a_reload_applies_a_bandwidth_without_disturbing_the_peer() {
     }
     assert!(!world.read(1, "log").contains("is down"));
 }
+
+#[test]
+fn a_new_length_replaces_the_old_one_of_an_address_that_shares_its_network() {
+    let _together = together();
+    let world = World::running(2, &[(1, 2)]);
+    let config = world.read(1, "toml");
+    for [first, second] in [[16, 16], [32, 32], [16, 16], [16, 32], [16, 16], [24, 16]] {
+        let wanted = [format!("10.9.0.1/{first}"), format!("10.9.0.77/{second}")];
+        world.reload(1, &config.replace("'10.9.0.1'", &format!("'{}'", wanted.join("', '")))).unwrap();
+        let listed = world.run(1, "ip -4 -brief address show neap0");
+        let mut found: Vec<_> = listed.split_whitespace().skip(2).collect();
+        found.sort_unstable();
+        assert_eq!(found, wanted);
+    }
+}
