@@ -14,7 +14,7 @@ use crate::{Socket, print, warn};
 const QUIET: Duration = Duration::from_secs(1);
 const LOOK_EVERY: Duration = Duration::from_millis(100);
 /// The daemon answers a drain only once it is on disk, and a busy disk can take long.
-const DISK_TIMEOUT: Duration = Duration::from_secs(60);
+pub const DISK_TIMEOUT: Duration = Duration::from_secs(60);
 
 #[derive(clap::Args)]
 pub struct Target {

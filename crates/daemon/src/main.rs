@@ -140,10 +140,14 @@ impl Query {
         request: &Request,
         table: impl Fn(T) -> String,
     ) -> anyhow::Result<()> {
+        let timeout = match request {
+            Request::Forget { .. } => drain_command::DISK_TIMEOUT,
+            _ => control::DEFAULT_TIMEOUT,
+        };
         if self.json {
-            print(&control::ask_json(&self.socket.socket, request, control::DEFAULT_TIMEOUT)?)
+            print(&control::ask_json(&self.socket.socket, request, timeout)?)
         } else {
-            print(&table(self.socket.ask(request)?))
+            print(&table(control::ask(&self.socket.socket, request, timeout)?))
         }
     }
 }

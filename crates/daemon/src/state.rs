@@ -19,6 +19,7 @@ use serde::{Deserialize, Serialize};
 
 use self::file::StateFile;
 pub use self::peers::KnownPeer;
+use crate::config::Config;
 
 /// A write that takes longer would use up too much of the time for which packets wait for a restart.
 const SLOW_WRITE: Duration = Duration::from_millis(50);
@@ -36,6 +37,8 @@ pub struct State {
     pub guards: Vec<IpNet>,
     /// Whose they are, by id, for `neap forget`.
     pub nodes: BTreeMap<String, KnownNode>,
+    /// A prefix whose guard is lifted is taken out of `nodes` too. Files of 0d14617 and before do not keep to that.
+    pub nodes_follow_guards: bool,
     /// The node in use for each network that several announce.
     pub chosen: BTreeMap<IpNet, u16>,
     /// The prefixes inside this node's own networks that the machines there reach by way of this host.
@@ -85,7 +88,23 @@ pub enum Way {
     Direct,
 }
 
+impl KnownNode {
+    pub fn retain(&mut self, keep: impl Fn(&IpNet) -> bool) {
+        [&mut self.prefixes, &mut self.addresses, &mut self.suspended]
+            .into_iter()
+            .for_each(|it| it.retain(&keep));
+    }
+}
+
 impl State {
+    /// Migrates an older file. What this node announces has no guard, though other nodes may share it.
+    fn follow_guards(&mut self, announced: &[IpNet]) {
+        if !std::mem::replace(&mut self.nodes_follow_guards, true) {
+            let kept: BTreeSet<_> = self.guards.iter().chain(announced).collect();
+            self.nodes.values_mut().for_each(|node| node.retain(|prefix| kept.contains(prefix)));
+        }
+    }
+
     pub fn name(&self, node: NodeId) -> String {
         self.nodes.get(&node.to_string()).map_or_else(|| format!("node {node}"), |known| known.name.clone())
     }
@@ -118,7 +137,13 @@ struct Disk {
 }
 
 impl Store {
-    pub fn open(dir: Option<&Path>, id: NodeId) -> Self {
+    pub fn of(config: &Config) -> Self {
+        let store = Self::open(config.state_dir.as_deref(), config.id);
+        store.with(|state| state.follow_guards(&config.record().prefixes));
+        store
+    }
+
+    fn open(dir: Option<&Path>, id: NodeId) -> Self {
         let (file, latest) = dir.map(|dir| StateFile::open(dir, id)).unzip();
         let is_kept = dir.is_some_and(Path::is_dir);
         let disk = file.map(|file| Mutex::new(Disk { file, failing: false }));
@@ -185,8 +210,8 @@ impl Store {
         if is_skipped { Ok(()) } else { self.write() }
     }
 
-    /// The first of a run of failures is logged.
-    fn write(&self) -> anyhow::Result<()> {
+    /// Waits until the file is up to date. The first of a run of failures is logged.
+    pub fn write(&self) -> anyhow::Result<()> {
         let mut disk = self.disk.as_ref().context("the configuration has no state_dir")?.lock();
         let written = disk.file.written();
         let Some(state) = self.with(|state| (Some(&*state) != written).then(|| state.clone())) else {
@@ -247,6 +272,7 @@ mod tests {
             drained_peers: ["wg1".to_owned()].into(),
             guards: vec!["10.1.0.0/24".parse().unwrap()],
             nodes: [("7".into(), KnownNode { name: "lon".into(), ..KnownNode::default() })].into(),
+            nodes_follow_guards: true,
             chosen: [("0.0.0.0/0".parse().unwrap(), 7)].into(),
             returning: ["10.1.0.0/24".parse().unwrap()].into(),
             ways: [("10.2.0.0/24".parse().unwrap(), Way::Direct)].into(),

@@ -40,7 +40,7 @@ fn put_back(file: &Path, is_needed: impl Fn(&Routes) -> bool) -> anyhow::Result<
     if interfaces.by_name().contains_key(&config.device) || routes.lead_into_device() || !is_needed(&routes) {
         return Ok(());
     }
-    let endpoints = Store::open(config.state_dir.as_deref(), config.id).with(|state| {
+    let endpoints = Store::of(&config).with(|state| {
         routes.recall(now, state, &config.record().prefixes);
         inheritance::endpoints(state, &config)
     });

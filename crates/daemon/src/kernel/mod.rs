@@ -135,7 +135,7 @@ impl KernelThread {
         let next_look = if complete || interfaces.reload(&mut requests)? { Time::NEVER } else { now };
         let mut on_link = OnLink::default();
         on_link.read(now, &mut requests, &mut interfaces)?;
-        let store = Store::open(config.state_dir.as_deref(), config.id);
+        let store = Store::of(&config);
         let shared_addresses = store.with(|state| inheritance::shared_addresses(state, &config));
         let mut routes = Routes::new(device, config.table);
         routes.set_addresses(&config.addresses, &shared_addresses);

@@ -112,11 +112,3 @@ impl Node {
         });
     }
 }
-
-impl KnownNode {
-    pub(super) fn retain(&mut self, keep: impl Fn(&IpNet) -> bool) {
-        [&mut self.prefixes, &mut self.addresses, &mut self.suspended]
-            .into_iter()
-            .for_each(|it| it.retain(&keep));
-    }
-}

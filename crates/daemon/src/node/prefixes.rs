@@ -221,9 +221,7 @@ impl Node {
                     Plain(what),
                     prefixes.len()
                 );
-                self.kernel.store.with(|state| state.guards.retain(|guard| !prefixes.contains(guard)));
                 self.kernel.change_routes(prefixes.iter().map(|&prefix| (prefix, Change::Gone)).collect());
-                self.kernel.save();
                 Answer::Forgotten(Forgotten { prefixes })
             }
             Err(problem) => Answer::refused(format_args!("`{}` {problem}", Plain(what))),

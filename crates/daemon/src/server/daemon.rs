@@ -1,11 +1,12 @@
 //! Takes a client's request to the thread that can answer it.
 
+use std::collections::BTreeSet;
 use std::sync::{Arc, mpsc};
 use std::time::Duration;
 
 use nix::unistd::Uid;
 
-use crate::control::{Answer, Drained, Reloaded, Request, flows, history};
+use crate::control::{Answer, Drained, Forgotten, Reloaded, Request, flows, history};
 use crate::history::Archive;
 use crate::inbox::{Command, Inbox};
 use crate::kernel::{self, Kernel};
@@ -95,6 +96,7 @@ impl Daemon {
                     let unsaved = self.kernel.store.save_drains().err().map(|error| format!("{error:#}"));
                     Answer::Drained(Drained { unsaved, ..drained })
                 }
+                Answer::Forgotten(forgotten) => self.finish_forgetting(forgotten),
                 Answer::Explained(mut why) if !why.local => {
                     let diversion = |address| kernel::diversion(address, self.kernel.device).ok()?;
                     why.diverted = why.address.and_then(diversion);
@@ -106,6 +108,21 @@ impl Daemon {
                 ),
                 answer => answer,
             },
+        }
+    }
+
+    /// Waits until the kernel and the state file have lost the guards.
+    fn finish_forgetting(&self, forgotten: Forgotten) -> Answer {
+        if !self.kernel.settle() {
+            return Answer::refused("the daemon is exiting");
+        }
+        let (store, lifted) = (&self.kernel.store, BTreeSet::from_iter(&forgotten.prefixes));
+        store.with(|state| state.guards.retain(|guard| !lifted.contains(guard)));
+        match store.write() {
+            Err(error) if store.is_kept => Answer::refused(format_args!(
+                "forgotten, but until the state can be written the guards will be back after a restart: {error:#}"
+            )),
+            _ => Answer::Forgotten(forgotten),
         }
     }
 }

@@ -58,8 +58,16 @@ impl StateFile {
         let (mut path, mut held) = (dir.join(FILE), hold(dir).ok());
         let own = dir.join(format!("state-{id}.json"));
         let mut found = load(&path, id);
+        if matches!(found, Found::Ours(_)) && own.exists() {
+            // It was begun while the other file was not ours, so that one has come since.
+            if let Err(error) = set_aside(&own) {
+                tracing::warn!("{} is outdated: {error:#}", own.display());
+            }
+        }
         // The other node may be a clone's original, or a daemon that is only stopped and will want its directory back.
-        if matches!(found, Found::Theirs(_)) && held.is_some() || own.exists() {
+        if !matches!(found, Found::Ours(_)) && own.exists()
+            || matches!(found, Found::Theirs(_)) && held.is_some()
+        {
             if let Found::Theirs(other) = found {
                 tracing::warn!("{} is of node {other}, so this node uses {}", path.display(), own.display());
             }
@@ -115,12 +123,16 @@ impl StateFile {
             self.has_command || !is_missed,
             "{FILE} could not be read at the start; mend that, and restart"
         );
-        let mut names = (1..).map(|number| self.path.with_added_extension(format!("unread-{number}")));
-        let aside = names.find(|name| name.symlink_metadata().is_err()).expect("the numbers do not run out");
-        fs::rename(&self.path, &aside).context("cannot set aside the file that could not be read")?;
-        tracing::warn!("what could not be read is now in {}", aside.display());
-        Ok(())
+        set_aside(&self.path)
     }
+}
+
+fn set_aside(path: &Path) -> anyhow::Result<()> {
+    let mut names = (1..).map(|number| path.with_added_extension(format!("unread-{number}")));
+    let aside = names.find(|name| name.symlink_metadata().is_err()).expect("the numbers do not run out");
+    fs::rename(path, &aside).context("cannot set aside the file that was not read")?;
+    tracing::warn!("{} was not read, and is now {}", path.display(), aside.display());
+    Ok(())
 }
 
 fn identity(of: &fs::Metadata) -> Identity {

@@ -136,3 +136,61 @@ fn a_volume_that_is_mounted_late_keeps_its_state_unless_a_newer_drain_needs_the_
     assert_eq!(drains_after_a_late_volume(|_| ()), ["west"]);
     assert_eq!(drains_after_a_late_volume(|world| drop(world.neap(2, "drain --wait 0 east"))), ["east"]);
 }
+
+#[test]
+fn a_nodes_own_state_json_comes_before_the_file_that_it_once_used_beside_anothers() {
+    let _together = together();
+    let mut world = west_drained();
+    world.crash(2);
+    let [file, backup] = [world.path(2, "state").join("state.json"), world.path(2, "backup")];
+    fs::rename(&file, &backup).unwrap();
+    fs::write(&file, r#"{"version": 1, "id": 77}"#).unwrap();
+    world.start(2);
+    world.converge();
+    world.neap(2, "drain --wait 0 east");
+    world.crash(2);
+    fs::rename(&backup, &file).unwrap();
+    world.start(2);
+    world.converge();
+    assert_eq!(drained_peers(&world, 2), ["west"]);
+    world.crash(2);
+    fs::remove_file(&file).unwrap();
+    world.start(2);
+    world.converge();
+    assert_eq!(drained_peers(&world, 2), [""; 0], "the outdated file came back");
+}
+
+#[test]
+fn a_guard_that_the_last_release_had_lifted_stays_away_after_the_upgrade() {
+    let _together = together();
+    let world = World::prepared(2, &[(1, 2)], |world| {
+        world.keep_state(1);
+        world.run(1, "ip route add default dev lo");
+        let state = r#"{"version": 1, "id": 1, "guards": ["10.7.0.0/24"],
+            "nodes": {"7": {"name": "gone", "prefixes": ["10.7.0.0/24", "10.8.0.0/24"]}}}"#;
+        fs::create_dir_all(world.path(1, "state")).unwrap();
+        fs::write(world.path(1, "state").join("state.json"), state).unwrap();
+    });
+    assert_eq!(world.way(1, "10.8.0.1"), "default");
+    assert_ne!(world.way(1, "10.7.0.1"), "default");
+}
+
+#[test]
+fn forget_returns_once_the_kernel_and_the_disk_have_it_or_says_that_the_disk_failed() {
+    let _together = together();
+    let mut world = World::prepared(3, &[(1, 2), (1, 3)], |world| {
+        world.keep_state(1);
+        world.run(1, "ip route add default dev lo");
+    });
+    let dir = world.path(1, "state");
+    let is_stored =
+        |address| fs::read_to_string(dir.join("state.json")).unwrap_or_default().contains(address);
+    world.until("the guards are stored", || is_stored("10.9.0.2/32") && is_stored("10.9.0.3/32"));
+    [2, 3].into_iter().for_each(|node| world.crash(node));
+    world.until("both are lost", || world.status(1).unwrap().reachable == 0);
+    world.neap(1, "forget node2");
+    assert!(!is_stored("10.9.0.2/32") && world.way(1, "10.9.0.2") == "default");
+    // No file can be written in the place of a directory.
+    world.until("the disk fails", || fs::create_dir(dir.join("state.json.new")).is_ok());
+    assert!(world.try_neap(1, "forget node3").unwrap_err().contains("back after a restart"));
+}
