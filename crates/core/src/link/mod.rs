@@ -71,6 +71,9 @@ pub(crate) struct Link {
     /// The link's condition at its last review.
     reviewed: Condition,
     has_carried_data: bool,
+    /// The neighbour has said that it is about to stop. Until this time, neither that nor its return says anything
+    /// against the tunnel.
+    restart_until: Time,
     next_sender: SegmentSender,
     rival: Option<RivalCost>,
 }
@@ -139,6 +142,7 @@ impl Link {
             failed_at: None,
             reviewed: Condition::Sound,
             has_carried_data: false,
+            restart_until: Time(0),
             next_sender: SegmentSender::default(),
             rival,
         }
@@ -169,8 +173,11 @@ impl Link {
         let port = Port { neighbour: greeting.node, inbound: tag(ours, theirs), outbound: tag(theirs, ours) };
         self.epoch.insert(Epoch::new(now, port, ours > theirs, rtt, outbound)).sender =
             std::mem::take(&mut self.next_sender);
-        self.shun.returned(now);
-        self.health.begin_epoch(now, self.has_carried_data);
+        let had_failed = now >= std::mem::take(&mut self.restart_until);
+        if had_failed {
+            self.shun.returned(now);
+        }
+        self.health.begin_epoch(now, self.has_carried_data && had_failed);
         // The neighbour drops our segments until a hello of ours has begun the epoch at its end too.
         self.hello_due = self.hello_due.min(now);
         Greeted::EpochBegan
@@ -211,11 +218,19 @@ impl Link {
         self.capacity.end_epoch(now);
         self.skew.end_epoch();
         let condition = std::mem::take(&mut self.reviewed);
+        if reason != DownReason::Ended || condition == Condition::Suspended {
+            self.restart_until = Time(0);
+        }
+        let is_blameless = reason == DownReason::Paused || now < self.restart_until;
         // If the link was suspended, its failure was counted towards shunning then.
-        if epoch.confirmed && reason != DownReason::Paused && condition != Condition::Suspended {
+        if epoch.confirmed && !is_blameless && condition != Condition::Suspended {
             self.shun.failed(now);
         }
         Some(epoch)
+    }
+
+    pub fn expect_restart(&mut self, until: Time) {
+        self.restart_until = until;
     }
 
     pub fn want_hello(&mut self, now: Time) {

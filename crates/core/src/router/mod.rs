@@ -8,6 +8,7 @@ mod errands;
 mod exposed;
 mod inspect;
 mod receive;
+mod restarts;
 mod rotation;
 mod timers;
 

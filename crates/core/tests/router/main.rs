@@ -15,6 +15,7 @@ mod quotas;
 mod records;
 mod reparse;
 mod rest;
+mod restarts;
 mod storms;
 mod wire;
 

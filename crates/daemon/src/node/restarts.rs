@@ -118,7 +118,7 @@ impl Restarts {
 
 fn route(router: &Router, node: NodeId) -> Option<Route> {
     let NextHopView { link, neighbour, metric, .. } = router.next_hop_view(node)?;
-    // Each tunnel that was in use is on probation when the node returns, so that tells no way from another.
+    // A tunnel that was in use is on probation if the node did not ask for a pause, and that tells no way from another.
     Some(Route { link, metric: metric.without_shunning(), is_direct: neighbour == node })
 }
 
@@ -253,6 +253,7 @@ impl Node {
                     absences.insert(link, Absence { node, is_good, stage, until: now + STALE_AFTER });
                     stopping.insert(node, Time::NEVER);
                     used.into_iter().for_each(|used| returns.stops(node, used));
+                    self.router.expect_restart(link, now + LEARNING);
                 }
             }
             (Pause::Done { initiation }, Some(farewell)) => {

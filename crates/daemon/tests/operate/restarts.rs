@@ -11,7 +11,7 @@ use std::sync::{Arc, Mutex};
 use std::thread::{self, JoinHandle};
 use std::time::{Duration, Instant};
 
-use neap::control::PeerState;
+use neap::control::{Peer, PeerState};
 use nix::sys::signal::{Signal, kill};
 use nix::unistd::Pid;
 
@@ -178,8 +178,7 @@ fn a_restart_sends_nothing_over_a_drained_tunnel_in_either_direction() {
     let streams = streams(&world, 1, 2);
     restart(&mut world, 1);
     streams.iter().for_each(|stream| assert_eq!(stream.lost(&world), [0; 0], "{}", stream.name));
-    let shortcut = |node, name: &str| world.peers(node).into_iter().find(|it| it.interface == name).unwrap();
-    assert_eq!([shortcut(1, "to2").sent_packets, shortcut(2, "to1").sent_packets], [0, 0]);
+    assert_eq!([peer(&world, 1, "to2").sent_packets, peer(&world, 2, "to1").sent_packets], [0, 0]);
 }
 
 #[test]
@@ -197,6 +196,29 @@ fn a_restart_loses_nothing_from_a_neighbour_whose_own_tunnel_is_the_slower_way()
         world.until("the tunnel is back", || shortcut(&world).state == PeerState::Up);
         streams.iter().for_each(|stream| assert_eq!(stream.lost(&world), [0; 0], "{}", stream.name));
     }
+}
+
+#[test]
+fn restarts_move_no_packet_to_a_slower_tunnel_that_was_idle() {
+    let _alone = alone();
+    let mut world = World::new(3, &[]);
+    let _lines = [(1, 3, 10), (2, 3, 1), (1, 2, 30)].map(|(a, b, ms)| world.plug_delayed(a, b, ms));
+    (1..=3).for_each(|node| world.start(node));
+    world.converge();
+    for (node, other) in [(1, 2), (2, 1)] {
+        let why = || world.neap(node, &format!("why node{other}"));
+        world.until("the way is by 3", || why().contains("All traffic, by far3"));
+    }
+    let streams = streams(&world, 1, 2);
+    for _ in 0..3 {
+        restart(&mut world, 1);
+        streams.iter().for_each(|stream| assert_eq!(stream.lost(&world), [0; 0], "{}", stream.name));
+        assert_eq!([peer(&world, 1, "far2").sent_packets, peer(&world, 2, "far1").sent_packets], [0, 0]);
+    }
+}
+
+fn peer(world: &World, node: usize, name: &str) -> Peer {
+    world.peers(node).into_iter().find(|it| it.interface == name).unwrap()
 }
 
 /// The daemon's children that have not ended.
