@@ -25,6 +25,7 @@ use nix::sched::{CloneFlags, unshare};
 use nix::sys::memfd::{MFdFlags, memfd_create};
 use nix::sys::signal::{SigSet, Signal};
 use nix::sys::socket::{getsockopt, sockopt};
+use nix::sys::stat::fstat;
 use nix::unistd::{Uid, chdir};
 
 use crate::stop;
@@ -148,16 +149,17 @@ pub fn keep() -> anyhow::Result<()> {
     let listener = UnixListener::from(descriptors::receive(daemon.as_fd())?);
     let notes = [descriptors::receive(daemon.as_fd())?, descriptors::receive(daemon.as_fd())?];
     let _ = daemon.read(&mut [0]);
-    let gone = sys::now();
+    let (gone, was_killed) = (sys::now(), fstat(&notes[0])?.st_size == 0);
     while sys::now() < gone + KEEP_FOR {
         let left = PollTimeout::try_from((gone + KEEP_FOR - sys::now()).0.div_ceil(1000))?;
         if poll(&mut [PollFd::new(listener.as_fd(), PollFlags::POLLIN)], left)? == 0 {
             break;
         }
         let Some((successor, _)) = listener.accept().ok().filter(|it| is_trusted(&it.0)) else { continue };
-        // What has waited so long is of no use.
+        // After a kill, what has waited so long is of no use.
         let began = sys::now();
-        while began - gone > STALE_AFTER
+        while was_killed
+            && began - gone > STALE_AFTER
             && sys::now() - began < DISCARD_FOR
             && device.read(&mut [0; 64]).is_ok()
         {}

@@ -54,7 +54,7 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     // Only now does the host have the node's own addresses.
     let metrics = metrics_listener(config.metrics)?;
     let (kernel, handover) = (kernel_thread.shared.clone(), (inheritance.flatten(), notes.clone()));
-    let node = Node::new(config.clone(), socket, inbox.clone(), kernel, change_log, handover)?;
+    let mut node = Node::new(config.clone(), socket, inbox.clone(), kernel, change_log, handover)?;
     device.persist().with_context(|| format!("cannot make {} persistent", config.device))?;
     // A daemon that cannot start must not keep the guards from applying, so this comes after all that can fail.
     keeper::maintain(device.as_fd().try_clone_to_owned()?, notes)?;
@@ -62,7 +62,8 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
         Daemon { inbox: inbox.clone(), kernel: kernel_thread.shared.clone(), history: node.history.clone() };
     let (plane, traffic) = (node.plane.clone(), node.plane.traffic.clone());
     spawn("sweep", &inbox, move |_| forward::sweep(&traffic))?;
-    spawn("forward", &inbox, move |_| forward::run(plane, device))?;
+    let unsent = node.take_unsent();
+    spawn("forward", &inbox, move |_| forward::run(plane, device, unsent))?;
     let (plane, kernel) = (node.plane.clone(), kernel_thread.shared.clone());
     spawn("state", &inbox, move |_| kernel.store.keep_saving())?;
     spawn("kernel", &inbox, move |_| kernel_thread.run(&plane))?;

@@ -7,6 +7,7 @@ use std::sync::atomic::Ordering::Relaxed;
 use std::time::Duration;
 use std::{io, process, thread};
 
+use neap_core::Span;
 use nix::sys::signal::{SigSet, Signal};
 
 use crate::inbox::{Command, Inbox};
@@ -14,7 +15,7 @@ use crate::inbox::{Command, Inbox};
 /// How long a daemon that is stopping waits for the thread that writes one of its files.
 pub const FILE_PATIENCE: Duration = Duration::from_secs(2);
 /// The process ends this long after the signal, whatever it is waiting for. The service's unit allows 10 s.
-const STOP_WITHIN: Duration = Duration::from_secs(8);
+pub const STOP_WITHIN: Span = Span::secs(8);
 
 static HAS_BEGUN: AtomicBool = AtomicBool::new(false);
 
@@ -31,7 +32,7 @@ pub fn on_signal(inbox: Arc<Inbox>) -> io::Result<()> {
         signals.wait().expect("the signals are valid");
         HAS_BEGUN.store(true, Relaxed);
         inbox.command(Command::Leave);
-        thread::sleep(STOP_WITHIN - Duration::from_secs(1));
+        thread::sleep(Duration::from_micros(STOP_WITHIN.0) - Duration::from_secs(1));
         tracing::error!("stopping is held up, as by a disk that hangs; exiting in a second regardless");
         thread::sleep(Duration::from_secs(1));
         process::exit(1)

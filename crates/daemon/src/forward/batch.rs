@@ -18,7 +18,7 @@ use super::backlog::Datagrams;
 use super::outbox::Outbox;
 use super::pacer::Pacer;
 use super::sockets::Queue;
-use super::waiting::{self, Source, may_mend};
+use super::waiting::{self, RESTART_WAIT, Serving, Source, may_mend};
 use super::{Device, Plane, Snapshot, Tunnel, bump};
 use crate::inbox::Envelope;
 use crate::secure::{self, Handshake, Opener, Refused};
@@ -72,10 +72,11 @@ impl Batch {
         self.snapshot.as_ref().is_some_and(|snapshot| Arc::ptr_eq(snapshot, &plane.snapshot.load()))
     }
 
-    /// Routes what `take` hands over. Says how many packets that was.
-    pub fn fill(&mut self, plane: &Plane, take: impl FnOnce(&mut Filler<'_>)) -> usize {
+    /// Routes what `take` hands over, which was `read` at that time. Says how many packets that was.
+    pub fn fill(&mut self, plane: &Plane, read: Time, take: impl FnOnce(&mut Filler<'_>)) -> usize {
         let (snapshot, now) = (self.snapshot.take().expect("the batch has begun"), crate::sys::now());
-        let mut filler = Filler { plane, snapshot: &snapshot, batch: self, now, packets: 0, fates: None };
+        let mut filler =
+            Filler { plane, snapshot: &snapshot, batch: self, now, read, packets: 0, fates: None };
         take(&mut filler);
         filler.settle_fates();
         let packets = filler.packets;
@@ -151,6 +152,8 @@ pub struct Filler<'a> {
     snapshot: &'a Arc<Snapshot>,
     batch: &'a mut Batch,
     now: Time,
+    /// What has to wait has done so since this time.
+    pub read: Time,
     packets: usize,
     /// Like packets come in runs, which are counted at once, so that threads do not fight over the counters.
     fates: Option<(Fate, usize)>,
@@ -172,23 +175,30 @@ impl Filler<'_> {
     }
 
     pub fn take_frame(&mut self, frame: &mut [u8], switch: &mut Switch) {
-        let split = offload::split(frame, |packet| {
-            if self.is_our_tunnels(packet) {
-                return bump(&self.plane.totals.nested_drops, 1);
-            }
-            let stale = self.now > self.batch.good_until;
-            let fate = if stale { Fate::Stale } else { self.ingress(packet, switch) };
-            if fate == Fate::NoRoute {
-                if self.awaits_route(packet) {
-                    return self.wait(fate, Source::Host, packet);
-                }
-                switch.refuse(self.now, self.snapshot.view(), packet, self);
-            }
-            self.count(fate);
-        });
-        if split.is_err() {
+        if offload::split(frame, |packet| self.take_from_host(packet, switch)).is_err() {
             bump(&self.plane.totals.device_errors, 1);
         }
+    }
+
+    #[inline]
+    pub fn take_from_host(&mut self, packet: &mut [u8], switch: &mut Switch) {
+        if self.is_our_tunnels(packet) {
+            return bump(&self.plane.totals.nested_drops, 1);
+        }
+        if self.now > self.batch.good_until {
+            return self.count(Fate::Stale);
+        }
+        if self.plane.waiting.may_be_ahead(self.snapshot) && self.queues_behind(Source::Host, packet) {
+            return;
+        }
+        let fate = self.ingress(packet, switch);
+        if fate == Fate::NoRoute {
+            if self.awaits_route(packet) {
+                return self.wait(fate, Source::Host, packet);
+            }
+            switch.refuse(self.now, self.snapshot.view(), packet, self);
+        }
+        self.count(fate);
     }
 
     #[inline]
@@ -214,11 +224,10 @@ impl Filler<'_> {
         self.snapshot.prefixes.lookup(IpPacket::parse(packet).ok()?.destination())
     }
 
-    /// Takes the packets that wait for a restart. Call it first, so that later ones do not overtake them.
-    pub fn take_waiting(&mut self, switch: &mut Switch) {
-        let (plane, snapshot, now) = (self.plane, self.snapshot, self.now);
-        let give_up = |packet: &mut _| note_foreign_source(plane, packet);
-        let fates = plane.waiting.retry(now, snapshot, give_up, |packet| {
+    /// Takes the waiting packets that may leave.
+    pub fn take_waiting(&mut self, lines: &mut Serving<'_>, switch: &mut Switch) {
+        let (snapshot, now) = (self.snapshot, self.now);
+        let (fates, expired) = lines.serve(now, snapshot, |packet| {
             let mut relay = |is_direct: bool| {
                 let admitted = match packet.source {
                     Source::Host => return self.ingress(&mut packet.bytes, switch),
@@ -231,12 +240,9 @@ impl Filler<'_> {
                     Err(fate) => return fate,
                 };
                 let direct = is_direct.then(|| snapshot.tunnels.link_to(&snapshot.table, packet.header.dest));
-                let direct = direct.flatten();
-                self.transit(
-                    now,
-                    DataPacket { waypoints: Waypoints::Chosen(direct.as_slice()), ..packet },
-                    switch,
-                )
+                let waypoints =
+                    direct.as_ref().map_or(packet.waypoints, |it| Waypoints::Chosen(it.as_slice()));
+                self.transit(now, DataPacket { waypoints, ..packet }, switch)
             };
             match relay(false) {
                 // The route that has come back leads along the trail, and the destination's own link never does.
@@ -245,6 +251,10 @@ impl Filler<'_> {
             }
         });
         fates.into_iter().for_each(|fate| self.count(fate));
+        for mut packet in expired {
+            note_foreign_source(self.plane, &mut packet);
+            self.count(packet.fate);
+        }
     }
 
     /// Whether a packet of the host's has no route only because of a restart. The prefixes of a node that is awaited
@@ -266,11 +276,32 @@ impl Filler<'_> {
     }
 
     #[cold]
-    fn wait(&mut self, fate: Fate, source: Source, bytes: &[u8]) {
-        let packet = waiting::Packet { since: self.now, fate, source, bytes: bytes.into() };
-        if !self.plane.waiting.add(packet, self.snapshot) {
+    fn wait(&mut self, fate: Fate, source: Source, bytes: &mut [u8]) {
+        let waiting = &self.plane.waiting;
+        if !waiting.add(waiting.key(source, bytes), self.to_wait(fate, source, bytes), self.snapshot) {
             self.count(fate);
         }
+    }
+
+    /// Has a packet wait if earlier ones between its hosts still do. Says whether it waits.
+    #[cold]
+    fn queues_behind(&self, source: Source, bytes: &mut [u8]) -> bool {
+        let key = self.plane.waiting.key(source, bytes);
+        self.plane.waiting.queue_behind(key, self.snapshot, || self.to_wait(Fate::NoRoute, source, bytes))
+    }
+
+    fn to_wait(&self, fate: Fate, source: Source, bytes: &mut [u8]) -> waiting::Packet {
+        let Snapshot { awaited, table, .. } = &**self.snapshot;
+        let dest = match source {
+            Source::Host => self.node_for(bytes),
+            _ => DataPacket::parse(bytes).ok().map(|packet| packet.header.dest),
+        };
+        // A daemon that has just started may not know whose the address is.
+        let is_restarting =
+            dest.map_or(!awaited.restarting.is_empty(), |it| awaited.restarting.contains(&it));
+        let until = self.now + if is_restarting { RESTART_WAIT } else { STALE_AFTER };
+        let has_arrived = source != Source::Host && dest == Some(table.me());
+        waiting::Packet { since: self.read, until, fate, source, has_arrived, bytes: bytes.into() }
     }
 
     /// Whether the host has routed one of our own sealed datagrams into the overlay.
@@ -383,6 +414,13 @@ impl Filler<'_> {
     /// congestion does not: the path chose that drop, so the far end must learn of it as loss.
     fn take_data(&mut self, origin: &Origin<'_>, datagram: &mut [u8], switch: &mut Switch) -> bool {
         let view = self.snapshot.view();
+        if self.plane.waiting.may_be_ahead(self.snapshot)
+            && Switch::admit(view, origin.link, datagram)
+                .is_ok_and(|it| ecn::decapsulate(origin.class, it.inner))
+            && self.queues_behind(Source::Tunnel, datagram)
+        {
+            return true;
+        }
         let fate = Switch::admit(view, origin.link, datagram).map(|packet| {
             if ecn::decapsulate(origin.class, packet.inner) {
                 self.transit(origin.at, packet, switch)

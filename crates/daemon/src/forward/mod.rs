@@ -8,6 +8,7 @@ mod batch;
 mod classes;
 mod device;
 mod kernel_drops;
+mod line;
 mod marks;
 mod meter;
 mod migration;
@@ -43,9 +44,9 @@ use self::meter::Meters;
 pub use self::meter::{LinkMeter, Totals, bump, sweep};
 use self::sockets::Sockets;
 pub use self::tunnel::{Fragmenter, Tunnel, Tunnels, overhead};
-pub use self::waiting::Awaited;
 use self::waiting::Waiting;
-pub use self::worker::run;
+pub use self::waiting::{Awaited, RESTART_WAIT};
+pub use self::worker::{Unsent, run};
 use crate::config::Config;
 use crate::inbox::Inbox;
 use crate::sys::udp::{Data, LISTENING, PLAIN, Socket};
@@ -118,6 +119,11 @@ impl Plane {
     /// way, from any source, are finished.
     pub fn leave_host(&self) {
         *self.reads_host.write() = false;
+    }
+
+    /// Takes away the host's packets that wait, each with the time at which it came.
+    pub fn take_waiting(&self) -> Vec<(Time, Vec<u8>)> {
+        self.waiting.take_own()
     }
 
     /// Returns once no batch is being routed by an earlier snapshot.

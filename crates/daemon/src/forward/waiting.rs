@@ -1,32 +1,42 @@
 //! Packets that wait for a daemon that is restarting, this node's own or their destination's, or for their ingress's record.
 //!
-//! Each is tried again with every new snapshot, with the trail that it came with, so waiting can cause no loop.
+//! Each is tried again with every new snapshot, with the trail that it came with, so waiting can cause no loop. Once
+//! one has found a way, those of its [`Line`] follow it in order, and at about the pace at which they came.
 
-use std::collections::BTreeSet;
+use std::collections::{BTreeSet, HashMap};
+use std::hash::{BuildHasher, RandomState};
 use std::io;
-use std::sync::atomic::AtomicBool;
-use std::sync::atomic::Ordering::Relaxed;
+use std::sync::atomic::Ordering::SeqCst;
+use std::sync::atomic::{AtomicBool, AtomicU64, AtomicUsize};
 use std::sync::{Arc, Weak};
 
-use neap_core::{LinkId, NodeId, Time};
-use neap_packet::{Fate, STALE_AFTER};
+use neap_core::{LinkId, NodeId, Span, Time};
+use neap_packet::{DataPacket, Fate, IpPacket, STALE_AFTER};
 use nix::sys::eventfd::{EfdFlags, EventFd};
-use parking_lot::Mutex;
+use parking_lot::{Mutex, MutexGuard};
 
 use super::Snapshot;
+use super::line::Line;
 
+/// How long packets wait for a node that is restarting. Its keeper waits 3.5 s, and then the routes must come back.
+pub const RESTART_WAIT: Span = Span::secs(4);
 /// More than one TCP flow's window.
-const MOST_BYTES: usize = 8 << 20;
+pub const MOST_BYTES: usize = 8 << 20;
 /// Anyone can forge sources without end. Such packets must leave the rest of the room to restarts, and be quick to try again.
 const MOST_FOREIGN_BYTES: usize = 512 << 10;
+/// Lines are served no more often than this, and expired packets are looked for no more often than that.
+const SLICE: Span = Span::millis(1);
+const EXPIRE_EVERY: Span = Span::millis(50);
 
 /// Whose restart packets may wait for.
-#[derive(Default)]
+#[derive(Default, PartialEq)]
 pub struct Awaited {
     /// This node has just restarted, and may not have heard of every route and prefix yet.
     pub own: bool,
     /// The nodes that have said that they may stop, until a moment after they are lost, and all that are `held`.
     pub nodes: BTreeSet<NodeId>,
+    /// Those of them that have only just said so. Their packets wait for [`RESTART_WAIT`], and others for a second.
+    pub restarting: BTreeSet<NodeId>,
     /// Those of them that have asked for a pause, or have just said goodbye to this node. Any route to one is about to
     /// be lost, and a packet that took it might find that the only way back is along its trail. After a restart, also
     /// the nodes that so far have only a poor route.
@@ -35,7 +45,7 @@ pub struct Awaited {
     pub back: BTreeSet<LinkId>,
 }
 
-#[derive(Clone, Copy)]
+#[derive(Clone, Copy, PartialEq)]
 pub enum Source {
     /// An IP packet from the host.
     Host,
@@ -47,102 +57,220 @@ pub enum Source {
 
 pub struct Packet {
     pub since: Time,
-    /// What it is counted as if it waits in vain.
+    /// When it has waited in vain, and what it is then counted as.
+    pub until: Time,
     pub fate: Fate,
     pub source: Source,
+    /// It is for this node's host, so it has no tunnel to overflow.
+    pub has_arrived: bool,
     pub bytes: Vec<u8>,
 }
 
 impl Packet {
-    fn size(&self) -> usize {
+    pub fn size(&self) -> usize {
         size_of::<Self>() + self.bytes.len()
     }
+}
 
-    fn has_expired(&self, now: Time) -> bool {
-        now - self.since > STALE_AFTER
-    }
+/// Tells the lines apart.
+#[derive(Clone, Copy, PartialEq, Eq, PartialOrd, Ord, Hash)]
+pub struct Key(u64);
+
+/// The memory that the lines take.
+#[derive(Default)]
+pub struct Sizes {
+    pub stuck: usize,
+    pub leaving: usize,
 }
 
 #[derive(Default)]
 struct Queue {
-    packets: Vec<Packet>,
-    bytes: usize,
-    /// The snapshot by which they have all been tried.
+    lines: HashMap<Key, Line>,
+    /// Those that have packets leaving.
+    moving: BTreeSet<Key>,
+    sizes: Sizes,
+    /// The snapshot by which all the stuck packets have been tried.
     tried: Weak<Snapshot>,
+    served: Time,
+    next_expiry: Time,
+    /// When the next packet is to leave.
+    due: Time,
 }
 
 pub struct Waiting {
     queue: Mutex<Queue>,
+    hasher: RandomState,
     in_use: AtomicBool,
+    is_moving: AtomicBool,
+    /// The address of [`Queue::tried`]. While no line is moving, what this snapshot routes overtakes nothing.
+    tried: AtomicUsize,
+    /// When the queue is next to be served.
+    due: AtomicU64,
     /// Has a forwarding thread take a turn, though nothing has arrived.
     pub(super) alarm: EventFd,
 }
 
 impl Waiting {
     pub fn new() -> io::Result<Self> {
-        let alarm = EventFd::from_flags(EfdFlags::EFD_NONBLOCK | EfdFlags::EFD_CLOEXEC)?;
-        Ok(Self { queue: Mutex::default(), in_use: false.into(), alarm })
+        Ok(Self {
+            queue: Mutex::default(),
+            hasher: RandomState::new(),
+            in_use: false.into(),
+            is_moving: false.into(),
+            tried: 0.into(),
+            due: Time::NEVER.0.into(),
+            alarm: EventFd::from_flags(EfdFlags::EFD_NONBLOCK | EfdFlags::EFD_CLOEXEC)?,
+        })
     }
 
     /// Has the packets looked at, if there are any.
     pub fn wake(&self) {
-        if self.in_use.load(Relaxed) {
+        if self.in_use.load(SeqCst) {
+            self.due.store(0, SeqCst);
             let _ = self.alarm.write(1);
         }
     }
 
-    /// Takes a packet that found no way by this snapshot. Returns false if there is no room for it.
-    pub fn add(&self, packet: Packet, snapshot: &Snapshot) -> bool {
+    pub fn due(&self) -> Time {
+        Time(self.due.load(SeqCst))
+    }
+
+    pub fn is_moving(&self) -> bool {
+        self.is_moving.load(SeqCst)
+    }
+
+    /// Whether a packet that is routed by this snapshot could overtake one that waits.
+    #[inline]
+    pub fn may_be_ahead(&self, snapshot: &Snapshot) -> bool {
+        self.in_use.load(SeqCst)
+            && (self.is_moving() || self.tried.load(SeqCst) != std::ptr::from_ref(snapshot).addr())
+    }
+
+    /// A line has what one ingress takes from one address to another. Ports are left out, as fragments have none. TCP
+    /// has a line to itself, since it stops sending while it waits, and so soon catches up.
+    pub fn key(&self, source: Source, bytes: &mut [u8]) -> Key {
+        let (ingress, inner) = match source {
+            Source::Host => (None, Some(bytes)),
+            _ => {
+                DataPacket::parse(bytes).map_or((None, None), |it| (it.trail.nodes().next(), Some(it.inner)))
+            }
+        };
+        let flow = inner.and_then(|inner| IpPacket::parse(inner).ok()).map(|inner| inner.five_tuple());
+        let flow = flow.map(|flow| (flow.addresses, i32::from(flow.protocol) == libc::IPPROTO_TCP));
+        Key(self.hasher.hash_one((ingress, flow)))
+    }
+
+    /// Takes a packet that is yet to be tried, if it would overtake others. Says whether it did.
+    pub fn queue_behind(&self, key: Key, snapshot: &Snapshot, packet: impl FnOnce() -> Packet) -> bool {
         let mut queue = self.queue.lock();
+        let is_tried = std::ptr::eq(queue.tried.as_ptr(), snapshot);
+        queue.lines.get(&key).is_some_and(|line| line.is_moving() || !is_tried)
+            && self.insert(&mut queue, key, packet(), snapshot)
+    }
+
+    /// Takes a packet that found no way by this snapshot. Returns false if there is no room for it.
+    pub fn add(&self, key: Key, packet: Packet, snapshot: &Snapshot) -> bool {
+        self.insert(&mut self.queue.lock(), key, packet, snapshot)
+    }
+
+    fn insert(&self, queue: &mut Queue, key: Key, packet: Packet, snapshot: &Snapshot) -> bool {
         let is_foreign = packet.fate == Fate::ForeignSource && !snapshot.awaited.own;
-        if queue.bytes + packet.size() > if is_foreign { MOST_FOREIGN_BYTES } else { MOST_BYTES } {
+        let is_moving = queue.moving.contains(&key);
+        let (used, most) = match is_moving {
+            true => (queue.sizes.leaving, 2 * MOST_BYTES),
+            false => (queue.sizes.stuck, if is_foreign { MOST_FOREIGN_BYTES } else { MOST_BYTES }),
+        };
+        if used + packet.size() > most {
             return false;
         }
-        queue.bytes += packet.size();
-        queue.packets.push(packet);
-        self.in_use.store(true, Relaxed);
-        if !std::ptr::eq(queue.tried.as_ptr(), snapshot) {
+        if !self.in_use.swap(true, SeqCst) {
+            queue.served = crate::sys::now();
+        }
+        queue.lines.entry(key).or_default().insert(packet, &mut queue.sizes);
+        if !is_moving && !std::ptr::eq(queue.tried.as_ptr(), snapshot) {
             // There may be a newer snapshot already.
             queue.tried = Weak::new();
+            self.tried.store(0, SeqCst);
             self.wake();
         }
         true
     }
 
-    /// Gives the packets to `forward` in order, if their fate can have changed, and returns the fates of those that
-    /// wait no longer. `forward` must leave a packet that it cannot place as it is. Those that have waited in vain
-    /// are shown to `give_up`.
-    pub fn retry(
-        &self,
+    /// Keeps other threads from the lines. Hold it until what was served has been sent, and nothing can overtake that.
+    pub fn lock(&self) -> Serving<'_> {
+        let queue = self.queue.lock();
+        self.due.store(Time::NEVER.0, SeqCst);
+        Serving { waiting: self, queue }
+    }
+
+    /// Empties the lines, and gives the host's packets in the order in which they came.
+    pub fn take_own(&self) -> Vec<(Time, Vec<u8>)> {
+        let lines = std::mem::take(&mut *self.lock().queue).lines;
+        let own = lines.into_values().flat_map(Line::into_packets).filter(|it| it.source == Source::Host);
+        let mut own: Vec<_> = own.map(|packet| (packet.since, packet.bytes)).collect();
+        own.sort_by_key(|&(since, _)| since);
+        own
+    }
+}
+
+pub struct Serving<'a> {
+    waiting: &'a Waiting,
+    queue: MutexGuard<'a, Queue>,
+}
+
+impl Serving<'_> {
+    /// Gives `forward` the packets that are due, and those whose fate can have changed. It must leave a packet that it
+    /// cannot place as it is. Returns the fates of those that have left, and the packets that have waited in vain.
+    pub fn serve(
+        &mut self,
         now: Time,
         snapshot: &Arc<Snapshot>,
-        give_up: impl Fn(&mut Packet),
         mut forward: impl FnMut(&mut Packet) -> Fate,
-    ) -> Vec<Fate> {
-        let mut fates = Vec::new();
-        if !self.in_use.load(Relaxed) {
-            return fates;
-        }
-        let Queue { packets, bytes, tried } = &mut *self.queue.lock();
-        let is_new = !std::mem::replace(tried, Arc::downgrade(snapshot)).ptr_eq(tried);
-        let due =
-            if is_new { packets.len() } else { packets.iter().take_while(|it| it.has_expired(now)).count() };
-        let is_done = |packet: &mut Packet| {
-            let expired = packet.has_expired(now);
-            if expired {
-                give_up(packet);
-            }
-            let fate = if expired { packet.fate } else { forward(packet) };
-            let is_done = expired || !may_mend(fate);
-            fates.extend(is_done.then_some(fate));
-            is_done
+    ) -> (Vec<Fate>, Vec<Packet>) {
+        let Queue { lines, moving, sizes, tried, served, next_expiry, due } = &mut *self.queue;
+        let (mut fates, mut expired) = (Vec::new(), Vec::new());
+        let mut place = |packet: &mut Packet| {
+            let fate = Some(forward(packet)).filter(|&fate| !may_mend(fate));
+            fates.extend(fate);
+            fate.is_some()
         };
-        *bytes -= packets.extract_if(..due, is_done).map(|packet| packet.size()).sum::<usize>();
-        if packets.is_empty() {
-            *packets = Vec::new();
-            self.in_use.store(false, Relaxed);
+        let is_new = !std::mem::replace(tried, Arc::downgrade(snapshot)).ptr_eq(tried);
+        // The control thread has this called at each of its turns, so after such a gap the whole node has been paused.
+        let was_paused = now - std::mem::replace(served, now) > STALE_AFTER;
+        if is_new || now >= *next_expiry {
+            *next_expiry = now + EXPIRE_EVERY;
+            lines.retain(|&key, line| {
+                expired.extend(line.expire(if was_paused { Time::NEVER } else { now }, sizes));
+                if is_new && line.retry(now, sizes, &mut place) {
+                    moving.insert(key);
+                }
+                !line.is_empty()
+            });
         }
-        fates
+        *due = Time::NEVER;
+        moving.retain(|key| {
+            let Some(line) = lines.get_mut(key) else { return false };
+            let next = line.release(now, sizes, &mut place);
+            if line.is_empty() {
+                lines.remove(key);
+            }
+            next.inspect(|&next| *due = next.max(now + SLICE).min(*due)).is_some()
+        });
+        (fates, expired)
+    }
+}
+
+impl Drop for Serving<'_> {
+    fn drop(&mut self) {
+        let (Waiting { in_use, is_moving, tried, due, .. }, queue) = (self.waiting, &mut *self.queue);
+        is_moving.store(!queue.moving.is_empty(), SeqCst);
+        tried.store(queue.tried.as_ptr().addr(), SeqCst);
+        in_use.store(!queue.lines.is_empty(), SeqCst);
+        if queue.lines.is_empty() {
+            queue.lines.shrink_to_fit();
+        } else {
+            due.fetch_min(queue.due.0, SeqCst);
+        }
     }
 }
 

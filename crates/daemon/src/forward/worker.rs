@@ -18,7 +18,7 @@ use nix::errno::Errno;
 use nix::sys::epoll::{EpollEvent, EpollFlags, EpollTimeout};
 use parking_lot::{Mutex, MutexGuard, RwLockReadGuard};
 
-use super::batch::Batch;
+use super::batch::{Batch, Filler};
 use super::device::Reader;
 use super::migration::Migration;
 use super::pacer::Pacer;
@@ -26,6 +26,7 @@ use super::pool::{Work, WorkerPool};
 use super::reorder::{Contents, Flows, ReorderBuffer, Ticket};
 use super::shedding::{self, Backlogs};
 use super::sockets::{Queue, SOCKETS};
+use super::waiting::MOST_BYTES;
 use super::{Device, Plane, bump};
 use crate::secure::CounterSpan;
 use crate::sys;
@@ -35,8 +36,8 @@ use crate::sys::udp::{BATCH, PLAIN, QUEUES, Received, Receiver, SLOT};
 const HOST: usize = SOCKETS * QUEUES;
 const SOURCES: usize = HOST + 1;
 const _: () = assert!(HOST <= u64::BITS as usize, "each receive queue is a flow of its own");
-/// A source's number is its token in `epoll`, and this is the pacer's.
-const PACER: usize = SOURCES;
+/// A source's number is its token in `epoll`, and this is that of the pacer and of the waiting packets.
+const ALARM: usize = SOURCES;
 /// About how many datagrams to take from a socket at once. The kernel may have merged 64 into each message.
 const BATCH_DATAGRAMS: usize = 64;
 /// A read is full if it leaves something behind, or has this many bytes. These cost more to open and seal than to send.
@@ -73,12 +74,20 @@ struct ReadState {
     counter_span: CounterSpan,
 }
 
+/// The host's packets that the last daemon left behind when it stopped.
+pub struct Unsent {
+    /// Those that it had read, and when.
+    pub packets: Vec<(Time, Vec<u8>)>,
+    /// Since when the rest have gathered in the device.
+    pub unread_since: Time,
+}
+
 /// Forwards on this thread, and on others under load. Returns only if forwarding cannot go on.
-pub fn run(plane: Arc<Plane>, device: Device) -> anyhow::Result<()> {
+pub fn run(plane: Arc<Plane>, device: Device, unsent: Option<Unsent>) -> anyhow::Result<()> {
     let pacer = Pacer::new()?;
     plane.epoll.add(&device, EpollEvent::new(EpollFlags::EPOLLIN, HOST as u64))?;
-    plane.epoll.add(&pacer, EpollEvent::new(EpollFlags::EPOLLIN | EpollFlags::EPOLLET, PACER as u64))?;
-    let alarm = EpollEvent::new(EpollFlags::EPOLLIN | EpollFlags::EPOLLET, HOST as u64);
+    plane.epoll.add(&pacer, EpollEvent::new(EpollFlags::EPOLLIN | EpollFlags::EPOLLET, ALARM as u64))?;
+    let alarm = EpollEvent::new(EpollFlags::EPOLLIN | EpollFlags::EPOLLET, ALARM as u64);
     plane.epoll.add(&plane.waiting.alarm, alarm)?;
     let pool = WorkerPool::new(thread::available_parallelism().map_or(1, usize::from));
     let shared = Arc::new(Shared {
@@ -93,6 +102,7 @@ pub fn run(plane: Arc<Plane>, device: Device) -> anyhow::Result<()> {
         pool,
     });
     let mut worker = Worker::new(&shared);
+    unsent.into_iter().for_each(|unsent| worker.take_over(unsent));
     loop {
         worker.turn(!shared.pool.polls(0)).context("the TUN device was deleted")?;
     }
@@ -162,14 +172,20 @@ impl<'a> Worker<'a> {
         if sleeps {
             pacer.set_timer();
         }
-        let ready =
-            match plane.epoll.wait(&mut events, if sleeps { EpollTimeout::NONE } else { EpollTimeout::ZERO })
-            {
-                Err(Errno::EINTR) => 0,
-                ready => ready?,
-            };
+        let timeout = match plane.waiting.due() {
+            _ if !sleeps => EpollTimeout::ZERO,
+            Time::NEVER => EpollTimeout::NONE,
+            due => u16::try_from((due - sys::now()).0.div_ceil(1000)).unwrap_or(u16::MAX).into(),
+        };
+        let ready = match plane.epoll.wait(&mut events, timeout) {
+            Err(Errno::EINTR) => 0,
+            ready => ready?,
+        };
         let woken = sys::now();
-        for source in events[..ready].iter().map(|event| event.data() as usize).filter(|&it| it != PACER) {
+        if woken >= plane.waiting.due() {
+            self.serve_waiting(woken);
+        }
+        for source in events[..ready].iter().map(|event| event.data() as usize).filter(|&it| it != ALARM) {
             // What has been read goes before what has not, so an overload is shed where that costs nothing.
             if self.open.is_none() {
                 self.serve_pacer();
@@ -189,6 +205,47 @@ impl<'a> Worker<'a> {
             thread::yield_now();
         }
         Ok(())
+    }
+
+    /// Fills and sends a batch that has no place in a reorder buffer.
+    fn send_apart(&mut self, fill: impl FnOnce(&mut Filler<'_>, &mut Switch)) -> usize {
+        let Shared { plane, device, pacer, .. } = &**self.shared;
+        let batch = self.batch.get_or_insert_with(|| Batch::new().into());
+        batch.begin(plane);
+        let packets = batch.fill(plane, sys::now(), |filler| fill(filler, &mut self.switch));
+        batch.seal(plane);
+        self.switch.flush();
+        batch.finish(plane, device, pacer);
+        packets
+    }
+
+    fn serve_waiting(&mut self, began: Time) {
+        let plane = &self.shared.plane;
+        let (_under_way, mut lines) = (plane.reads_host.read(), plane.waiting.lock());
+        let packets = self.send_apart(|filler, switch| filler.take_waiting(&mut lines, switch));
+        self.record(began, packets, false);
+    }
+
+    /// Has the packets from before the start wait as if they had been read as they came, so that they leave at that
+    /// pace. The device keeps no times, so its packets are taken to have come evenly.
+    fn take_over(&mut self, Unsent { packets, unread_since }: Unsent) {
+        let (mut frames, mut bytes, mut emptied) = (Vec::new(), 0, false);
+        while !emptied && bytes < MOST_BYTES {
+            emptied = self.reader.read(&self.shared.device).unwrap_or(true);
+            bytes += self.reader.bytes();
+            self.reader.take_frames(|frame| frames.push(frame.to_vec()));
+        }
+        let (gap, count) = (sys::now() - unread_since, frames.len() as u64);
+        self.send_apart(|filler, switch| {
+            for (since, mut packet) in packets {
+                filler.read = since;
+                filler.take_from_host(&mut packet, switch);
+            }
+            for (mut frame, number) in frames.into_iter().zip(1..) {
+                filler.read = unread_since + gap * number / count;
+                filler.take_frame(&mut frame, switch);
+            }
+        });
     }
 
     /// Sends all that the pacer has due, and gives the time.
@@ -270,13 +327,14 @@ impl<'a> Worker<'a> {
         let ticket =
             from_host.enter(Contents { flows: self.reader.flow_hashes().collect(), weight: 0, is_full });
         self.begin(began, reads, from_host, ticket);
-        drop(state);
+        // While waiting packets leave, one that joined them late could be overtaken, so threads fill in turn.
+        let turn = plane.waiting.is_moving().then_some(state);
 
         let open = self.open.as_mut().expect("it has just begun");
-        open.packets = open.batch.fill(plane, |filler| {
-            filler.take_waiting(&mut self.switch);
+        open.packets = open.batch.fill(plane, began, |filler| {
             self.reader.take_frames(|frame| filler.take_frame(frame, &mut self.switch))
         });
+        drop(turn);
         self.hand_in(is_full);
         Ok(())
     }
@@ -336,11 +394,10 @@ impl<'a> Worker<'a> {
             let under_way = plane.reads_host.read();
             self.begin(before, under_way, from_sockets, from_sockets.enter(contents));
         }
-        drop(state);
+        let turn = plane.waiting.is_moving().then_some(state);
 
         let (open, mut latest) = (self.open.as_mut().expect("it has joined or begun one"), Time(0));
-        open.packets += open.batch.fill(plane, |filler| {
-            filler.take_waiting(&mut self.switch);
+        open.packets += open.batch.fill(plane, before, |filler| {
             for message in self.receiver.messages() {
                 latest = clocks.arrival(message.stamp);
                 waited.packets += 1;
@@ -351,6 +408,7 @@ impl<'a> Worker<'a> {
                 }
             }
         });
+        drop(turn);
         plane.waits.add(waited);
         open.batch.read_until.push((source, if emptied { before } else { latest }));
         // Each thread leaves the others their share of the queues.

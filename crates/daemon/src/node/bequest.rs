@@ -1,6 +1,7 @@
 //! What a daemon that stops leaves with the keeper, so that the next one need not ask for it.
 //!
-//! It holds no key and no next hop, and the next daemon does as well without it, only a moment later.
+//! It holds no key, no next hop and no other node's packet. The next daemon runs without it too, but loses some of the
+//! host's packets.
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::fs::File;
@@ -8,9 +9,11 @@ use std::io::{self, Write};
 use std::net::{Ipv6Addr, SocketAddrV6};
 use std::num::NonZero;
 
+use base64::prelude::{BASE64_STANDARD, Engine};
 use neap_core::{Span, Time};
 use serde::{Deserialize, Serialize};
 
+use crate::forward::Unsent;
 use crate::secure::Handshake;
 use crate::sys::udp::{LISTENING, Path};
 
@@ -28,6 +31,14 @@ pub struct Bequest {
     /// The ids of the nodes that had no better route than a last resort.
     #[serde(default)]
     pub last_resorts: BTreeSet<u16>,
+    /// The ids of the nodes that were restarting too.
+    #[serde(default)]
+    pub restarting: BTreeSet<u16>,
+    /// The host's packets that were still waiting, in Base64, and when each came.
+    #[serde(default)]
+    pub packets: Vec<(u64, String)>,
+    /// When the daemon stopped reading the device.
+    pub unread_since_us: Option<u64>,
     /// See [`neap_core::Router::memento`].
     #[serde(skip)]
     pub memento: Vec<u8>,
@@ -57,6 +68,16 @@ impl Bequest {
     pub fn parse(bytes: &[u8]) -> Option<Self> {
         let (line, rest) = bytes.split_at(bytes.iter().position(|&byte| byte == b'\n')?);
         Some(Self { memento: rest[1..].into(), ..serde_json::from_slice(line).ok()? })
+    }
+
+    pub fn encode_packets(packets: Vec<(Time, Vec<u8>)>) -> Vec<(u64, String)> {
+        packets.into_iter().map(|(since, bytes)| (since.0, BASE64_STANDARD.encode(bytes))).collect()
+    }
+
+    pub fn unsent(&self) -> Unsent {
+        let decode = |(since, text): &(u64, String)| Some((Time(*since), BASE64_STANDARD.decode(text).ok()?));
+        let unread_since = Time(self.unread_since_us.unwrap_or(self.written_us));
+        Unsent { packets: self.packets.iter().filter_map(decode).collect(), unread_since }
     }
 
     /// Those that can still be answered.

@@ -274,7 +274,7 @@ impl Node {
         self.tend(now);
         self.publish(now);
         self.plane.vouch(now);
-        self.answer_pauses();
+        self.answer_pauses(now);
         self.poll_whys(now);
         self.poll_errands(now);
         self.transmit();
@@ -342,7 +342,7 @@ impl Node {
             match event {
                 Event::Record(node) => {
                     self.read_record(now, node);
-                    self.review_stopping(now, node);
+                    self.review_restarting(now, node);
                 }
                 Event::LinkUp { link, neighbour } => self.link_up(now, link, neighbour),
                 Event::LinkDown { link, neighbour, reason } => {

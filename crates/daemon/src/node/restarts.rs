@@ -10,25 +10,30 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use neap_core::wire::Pause;
-use neap_core::{DownReason, LinkId, Metric, NextHopView, NodeId, RouteView, Router, Span, Time};
+use neap_core::{Condition, DownReason, LinkId, Metric, NextHopView, NodeId, RouteView, Router, Span, Time};
 use neap_packet::STALE_AFTER;
 use neap_packet::sizing::Sizing;
 
 use super::Node;
 use super::bequest::{Bequest, Call};
 use super::returns::{LONGEST_WAIT, Returns, Route};
-use crate::forward::Awaited;
+use crate::forward::{Awaited, RESTART_WAIT, Unsent};
 use crate::inbox::Envelope;
 use crate::state::KnownPath;
+use crate::stop::STOP_WITHIN;
 use crate::sys::{self, udp::LISTENING, udp::Path};
 
 /// A node that has restarted has every route back within the time of a repair.
 const LEARNING: Span = Span::secs(10);
 /// How long after a round trip the neighbours are given to pause, and how often they are asked meanwhile.
-const ANSWER_SLACK: Span = Span::millis(150);
+const ANSWER_SLACK: Span = Span::millis(250);
 const ASK_EVERY: Span = Span::millis(50);
-/// Lets the host's last packets get ahead of the goodbye, also where they queue behind a pace.
+/// Lets the host's last packets get ahead of the goodbye.
 const HEAD_START: Duration = Duration::from_millis(5);
+/// The longest that the goodbye, or the answer to a pause, waits for the packets that queue behind a pace, and how often
+/// those are looked at meanwhile.
+const QUEUE_EMPTIES: Span = Span::millis(100);
+const LOOK_EVERY: Span = Span::millis(2);
 /// With the 2.5 s that moving transit may take, this leaves time to exit in order.
 const DISK_PATIENCE: Span = Span::secs(4);
 /// By then the nodes nearby have heard a goodbye too, and have retracted their routes.
@@ -40,12 +45,14 @@ pub struct Restarts {
     learning_until: Time,
     /// The nodes that are drained or stopping, and until when each is awaited.
     stopping: BTreeMap<NodeId, Time>,
+    /// Those that have only just said so, and until when they count as restarting.
+    restarting: BTreeMap<NodeId, Time>,
     /// Those that have just said goodbye, and until when they count as that.
     just_left: BTreeMap<NodeId, Time>,
     /// The links whose neighbour has lately asked for a pause.
     absences: BTreeMap<LinkId, Absence>,
-    /// Those of them that are owed an answer.
-    asking: BTreeSet<LinkId>,
+    /// Those of them that are owed an answer, and by when.
+    asking: BTreeMap<LinkId, Time>,
     /// Until when this node's stop waits for its disk, once it does.
     saving_until: Option<Time>,
     farewell: Option<Farewell>,
@@ -54,6 +61,8 @@ pub struct Restarts {
     choosy_until: Time,
     /// The ids of the nodes that had only such a route when the last run stopped, or when this one does.
     last_resorts: BTreeSet<u16>,
+    /// What the last run left for the forwarding plane, until that starts.
+    unsent: Option<Unsent>,
 }
 
 struct Absence {
@@ -79,10 +88,12 @@ enum Stage {
 
 /// This node's wait for its neighbours to pause.
 struct Farewell {
-    unanswered: BTreeSet<LinkId>,
+    /// The links that have answered in their present epoch, each with its call to the next daemon.
+    answered: BTreeMap<LinkId, Option<Call>>,
     next_ask: Time,
     until: Time,
-    calls: Vec<Call>,
+    /// When the host's packets were left to the next daemon.
+    left_host: Option<Time>,
 }
 
 impl Restarts {
@@ -96,14 +107,16 @@ impl Restarts {
 
     fn advance(&mut self, now: Time, link: LinkId, node: NodeId, stage: Stage) {
         if let Some(absence) = self.absences.remove(&link).filter(|absence| absence.node == node) {
-            self.absences.insert(link, Absence { stage, until: now + STALE_AFTER, ..absence });
+            let until = now + if matches!(stage, Stage::Gone) { RESTART_WAIT } else { STALE_AFTER };
+            self.absences.insert(link, Absence { stage, until, ..absence });
         }
     }
 
-    /// When packets that wait for a better route must next be let go.
+    /// When packets that wait for a better route must next be let go, or an answer may be due.
     pub fn deadline(&self, now: Time) -> Time {
         let own = if now < self.choosy_until { self.choosy_until } else { Time::NEVER };
-        own.min(self.returns.deadline(now))
+        let answer = if self.asking.is_empty() { Time::NEVER } else { now + LOOK_EVERY };
+        own.min(answer).min(self.returns.deadline(now))
     }
 
     /// An awaited node keeps the prefixes that no other serves, so that their packets are known to be its own.
@@ -159,10 +172,22 @@ impl Node {
         paths.collect()
     }
 
-    /// Call it when the node's record or its route has changed.
+    /// Call it when the node's record has changed. A daemon drains itself as it begins to stop.
+    pub(super) fn review_restarting(&mut self, now: Time, node: NodeId) {
+        if self.may_stop(node) {
+            self.restarts.restarting.insert(node, now + STOP_WITHIN + RESTART_WAIT);
+        }
+        self.review_stopping(now, node);
+    }
+
+    fn may_stop(&self, node: NodeId) -> bool {
+        self.router.record(node).and_then(|it| it.roles).is_some_and(|it| it.drained)
+    }
+
+    /// Call it when the node's route has come or gone.
     pub(super) fn review_stopping(&mut self, now: Time, node: NodeId) {
-        let may_stop = self.router.record(node).and_then(|it| it.roles).is_some_and(|it| it.drained);
-        let Restarts { stopping, returns, .. } = &mut self.restarts;
+        let may_stop = self.may_stop(node);
+        let Restarts { stopping, restarting, returns, .. } = &mut self.restarts;
         match (route(&self.router, node), may_stop) {
             (Some(route), true) => {
                 stopping.insert(node, Time::NEVER);
@@ -170,10 +195,12 @@ impl Node {
             }
             (Some(_), false) => {
                 stopping.remove(&node);
+                restarting.remove(&node);
                 returns.stays(node);
             }
             (None, _) => {
-                stopping.get_mut(&node).into_iter().for_each(|it| *it = (now + STALE_AFTER).min(*it));
+                let wait = if restarting.contains_key(&node) { RESTART_WAIT } else { STALE_AFTER };
+                stopping.get_mut(&node).into_iter().for_each(|it| *it = (now + wait).min(*it));
                 returns.left(now, node);
             }
         }
@@ -184,6 +211,7 @@ impl Node {
         let Restarts {
             learning_until,
             stopping,
+            restarting,
             choosy_until,
             last_resorts,
             just_left,
@@ -195,6 +223,7 @@ impl Node {
         just_left.retain(|&node, until| {
             now < *until && self.plane.snapshot.load().tunnels.link_to(self.router.table(), node).is_none()
         });
+        restarting.retain(|_, until| now < *until);
         absences.retain(|_, absence| now < absence.until);
         let paused = absences.values().filter(|it| matches!(it.stage, Stage::Paused { .. }));
         let is_back = |(&link, it): (&LinkId, &Absence)| {
@@ -216,12 +245,13 @@ impl Node {
         if old.own && !own {
             self.router.recall(&[]);
         }
-        let is_same = (own, &nodes, &held, &back) == (old.own, &old.nodes, &old.held, &old.back);
-        (!is_same).then(|| Arc::new(Awaited { own, nodes, held, back }))
+        let new = Awaited { own, nodes, restarting: restarting.keys().copied().collect(), held, back };
+        (new != **old).then(|| Arc::new(new))
     }
 
     pub(super) fn link_up(&mut self, now: Time, link: LinkId, neighbour: NodeId) {
         self.restarts.advance(now, link, neighbour, Stage::Greeting);
+        self.restarts.farewell.iter_mut().for_each(|farewell| _ = farewell.answered.remove(&link));
         if now < self.restarts.learning_until || self.restarts.absences.contains_key(&link) {
             self.router.hurry(now, link);
         }
@@ -238,13 +268,14 @@ impl Node {
 
     /// Takes a frame that came in the link's present epoch.
     pub(super) fn hear_pause(&mut self, now: Time, Envelope { link, path, .. }: Envelope, pause: Pause<'_>) {
-        let Restarts { stopping, absences, asking, farewell, returns, .. } = &mut self.restarts;
+        let Restarts { stopping, restarting, absences, asking, farewell, returns, .. } = &mut self.restarts;
         let Some(node) = self.router.table().port(link).map(|port| port.neighbour) else { return };
         match (pause, farewell) {
             (Pause::Ask, _) => {
-                asking.insert(link);
+                asking.entry(link).or_insert(now + QUEUE_EMPTIES);
                 if !absences.get(&link).is_some_and(|it| matches!(it.stage, Stage::Paused { .. })) {
-                    let dialer = self.peers.get_mut(link).dialer_mut();
+                    // If this daemon is stopping too, it will not be there for the answer.
+                    let dialer = self.peers.get_mut(link).dialer_mut().filter(|_| !self.leaving);
                     let initiation = dialer.and_then(|dialer| dialer.call_ahead(now)).unwrap_or_default();
                     let stage = Stage::Paused { initiation };
                     let (view, used) = (self.router.link_view(now, link), route(&self.router, node));
@@ -252,14 +283,13 @@ impl Node {
                     let is_good = used.is_none_or(|used| !direct.is_clearly_worse_than(used));
                     absences.insert(link, Absence { node, is_good, stage, until: now + STALE_AFTER });
                     stopping.insert(node, Time::NEVER);
+                    restarting.insert(node, now + STALE_AFTER + RESTART_WAIT);
                     used.into_iter().for_each(|used| returns.stops(node, used));
                     self.router.expect_restart(link, now + LEARNING);
                 }
             }
             (Pause::Done { initiation }, Some(farewell)) => {
-                if farewell.unanswered.remove(&link) {
-                    farewell.calls.extend(Call::new(path, initiation));
-                }
+                farewell.answered.entry(link).or_insert_with(|| Call::new(path, initiation));
             }
             (Pause::Done { .. }, None) => {}
         }
@@ -272,11 +302,13 @@ impl Node {
     }
 
     /// Call it after publishing, so that no packet for a neighbour follows the answer.
-    pub(super) fn answer_pauses(&mut self) {
+    pub(super) fn answer_pauses(&mut self, now: Time) {
         if !self.restarts.asking.is_empty() {
             self.plane.await_batches();
         }
-        for link in std::mem::take(&mut self.restarts.asking) {
+        let is_due =
+            |link: &LinkId, by: &mut Time| now >= *by || !self.peers.get(*link).meter.backlog.is_in_use();
+        for (link, _) in self.restarts.asking.extract_if(.., is_due).collect::<Vec<_>>() {
             if let Some(Absence { stage: Stage::Paused { initiation }, .. }) =
                 self.restarts.absences.get(&link)
             {
@@ -309,39 +341,66 @@ impl Node {
         if !self.router.awaits_goodbye() || !self.has_saved(now) {
             return;
         }
-        let is_open = |link: &LinkId| self.router.table().open_port(*link).is_some();
+        let is_up = |link: &LinkId| self.router.table().port(*link).is_some();
+        let views = self.peers.iter().map(|(link, _)| link).filter(is_up);
+        let views = views.map(|link| (link, self.router.link_view(now, link)));
+        let live: Vec<_> = views.filter(|(_, view)| view.condition != Condition::Suspended).collect();
         let mut farewell = self.restarts.farewell.take().unwrap_or_else(|| {
-            let unanswered: BTreeSet<_> = self.peers.iter().map(|(link, _)| link).filter(is_open).collect();
-            let distances = unanswered.iter().map(|&link| self.router.link_view(now, link).distance);
-            let farthest = distances.filter(|it| it.is_finite()).max().unwrap_or(Metric::ZERO);
-            let until = now + (Span(2 * u64::from(farthest.0)) + ANSWER_SLACK).min(STALE_AFTER);
-            Farewell { unanswered, next_ask: now, until, calls: Vec::new() }
+            let farthest = live.iter().map(|(_, view)| Span(view.distance.0.into()) + view.queue).max();
+            let until = now + (farthest.unwrap_or_default() * 2 + ANSWER_SLACK).min(STALE_AFTER);
+            Farewell { answered: BTreeMap::new(), next_ask: now, until, left_host: None }
         });
-        farewell.unanswered.retain(is_open);
-        if farewell.unanswered.is_empty() || now >= farewell.until {
+        let unanswered = live.iter().map(|it| it.0).filter(|link| !farewell.answered.contains_key(link));
+        if now >= farewell.until || unanswered.clone().next().is_none() {
             self.plane.leave_host();
-            std::thread::sleep(HEAD_START);
-            self.plane.await_batches();
+            farewell.left_host = Some(sys::now());
+            self.send_last_packets();
             self.router.say_goodbye(now);
         } else if now >= farewell.next_ask {
             farewell.next_ask = now + ASK_EVERY;
-            farewell.unanswered.iter().for_each(|&link| self.send_pause(link, Pause::Ask));
+            unanswered.for_each(|link| self.send_pause(link, Pause::Ask));
         }
         self.restarts.farewell = Some(farewell);
     }
 
+    /// Waits until the packets that queue behind a pace have left.
+    fn send_last_packets(&self) {
+        let until = sys::now() + QUEUE_EMPTIES;
+        while sys::now() < until && self.peers.iter().any(|(_, peer)| peer.meter.backlog.is_in_use()) {
+            std::thread::sleep(Duration::from_micros(LOOK_EVERY.0));
+        }
+        std::thread::sleep(HEAD_START);
+        self.plane.await_batches();
+    }
+
     pub(super) fn bequest(&mut self) -> Bequest {
-        let calls = self.restarts.farewell.take().map(|farewell| farewell.calls).unwrap_or_default();
+        let (answered, left_host) =
+            self.restarts.farewell.take().map(|it| (it.answered, it.left_host)).unzip();
         let narrow =
             self.peers.iter().filter_map(|(_, peer)| Some((peer.name.clone(), peer.sizing.narrow()?)));
-        let (narrow, last_resorts) = (narrow.collect(), std::mem::take(&mut self.restarts.last_resorts));
-        Bequest { written_us: sys::now().0, calls, narrow, last_resorts, memento: self.router.memento() }
+        Bequest {
+            written_us: sys::now().0,
+            calls: answered.into_iter().flatten().filter_map(|(_, call)| call).collect(),
+            narrow: narrow.collect(),
+            last_resorts: std::mem::take(&mut self.restarts.last_resorts),
+            restarting: self.restarts.restarting.keys().map(|node| node.0).collect(),
+            packets: Bequest::encode_packets(self.plane.take_waiting()),
+            unread_since_us: left_host.flatten().map(|time| time.0),
+            memento: self.router.memento(),
+        }
+    }
+
+    pub fn take_unsent(&mut self) -> Option<Unsent> {
+        self.restarts.unsent.take()
     }
 
     /// Call it once the peers know their interfaces.
     pub(super) fn inherit(&mut self, now: Time, bequest: &Bequest) {
         self.router.recall(&bequest.memento);
         self.restarts.last_resorts.clone_from(&bequest.last_resorts);
+        self.restarts.restarting =
+            bequest.restarting.iter().map(|&id| (NodeId(id), now + RESTART_WAIT)).collect();
+        self.restarts.unsent = Some(bequest.unsent());
         for (_, peer) in self.peers.iter_mut() {
             bequest
                 .narrow

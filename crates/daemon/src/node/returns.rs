@@ -7,7 +7,8 @@
 use std::collections::BTreeMap;
 
 use neap_core::{LinkId, Metric, NodeId, Span, Time};
-use neap_packet::STALE_AFTER;
+
+use crate::forward::RESTART_WAIT;
 
 /// A route is clearly worse if it is longer by a quarter of the old one's delay, and by this.
 const NOISE: Metric = Metric(1_000);
@@ -76,7 +77,7 @@ impl Returns {
 
     /// The nodes whose packets should wait, although they have a route.
     pub fn review(&mut self, now: Time, route: impl Fn(NodeId) -> Option<Route>) -> Vec<NodeId> {
-        self.0.retain(|_, former| former.left.is_none_or(|left| now < left + STALE_AFTER + LONGEST_WAIT));
+        self.0.retain(|_, former| former.left.is_none_or(|left| now < left + RESTART_WAIT + LONGEST_WAIT));
         let gone = self.0.iter_mut().filter(|(_, former)| former.left.is_some());
         let waits = |(&node, former): (&NodeId, &mut Former)| {
             let is_worse =

@@ -23,6 +23,7 @@ struct Tally {
     stop: AtomicBool,
     sent: AtomicU32,
     errors: AtomicU32,
+    overtaken: AtomicU32,
     arrived: Mutex<BTreeSet<u32>>,
     /// How long each datagram that arrived took.
     delays: Mutex<Vec<Duration>>,
@@ -58,7 +59,9 @@ impl Stream {
                 while sink.recv(&mut number).is_ok() {
                     let number = u32::from_be_bytes(number);
                     counts.delays.lock().unwrap().push(left[number as usize].elapsed());
-                    counts.arrived.lock().unwrap().insert(number);
+                    let mut arrived = counts.arrived.lock().unwrap();
+                    counts.overtaken.fetch_add((arrived.last() > Some(&number)).into(), Relaxed);
+                    arrived.insert(number);
                 }
                 thread::sleep(Duration::from_millis(2));
             }
@@ -138,6 +141,22 @@ fn a_restart_loses_no_packet_to_or_from_a_neighbour_or_a_node_beyond() {
 fn a_restart_loses_no_packet_on_an_encrypted_tunnel_whose_far_end_must_call() {
     let _alone = alone();
     restart_loses_nothing(exits::network("", "30.0.3.9"), 3, &[1]);
+}
+
+#[test]
+fn a_restart_that_takes_over_two_seconds_loses_nothing_and_keeps_the_order() {
+    let _alone = alone();
+    let mut world = World::chain(3);
+    let streams = [(1, 3), (3, 1), (2, 1)].map(|(a, b)| Stream::start(&world, a, b, &format!("10.9.0.{b}")));
+    world.signal(1, Signal::SIGTERM);
+    assert!(world.reap(1));
+    let gone = Instant::now();
+    world.until("it has been down for a while", || gone.elapsed() > Duration::from_millis(2200));
+    world.start(1);
+    for stream in &streams {
+        assert_eq!(stream.lost(&world), [0; 0], "{}", stream.name);
+        assert_eq!(stream.tally.overtaken.load(Relaxed), 0, "overtaken {}", stream.name);
+    }
 }
 
 #[test]
@@ -302,7 +321,6 @@ fn a_restart_loses_nothing_of_flows_that_need_a_detour() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: what waited leaves in one burst")]
 fn what_has_waited_for_a_restart_overflows_no_tunnel() {
     let _alone = alone();
     let mut world = World::new(2, &[]);
@@ -311,11 +329,10 @@ fn what_has_waited_for_a_restart_overflows_no_tunnel() {
     (1..=2).for_each(|node| world.start(node));
     world.converge();
     let streams = [Stream::of_size(&world, 1, 2, "10.9.0.2", 1100)];
-    assert_eq!(lost_by_restart(&mut world, &streams), 0, "known issue: what waited leaves in one burst");
+    assert_eq!(lost_by_restart(&mut world, &streams), 0);
 }
 
 #[test]
-#[should_panic(expected = "known issue: a daemon exits with packets that wait")]
 fn two_neighbours_that_restart_together_lose_nothing() {
     let _alone = alone();
     let mut world = World::new(2, &[]);
@@ -328,8 +345,7 @@ fn two_neighbours_that_restart_together_lose_nothing() {
         (1..=2).for_each(|node| world.signal(node, Signal::SIGTERM));
         assert!((1..=2).all(|node| world.reap(node)));
         (1..=2).for_each(|node| world.start(node));
-        let is_whole = streams.iter().all(|stream| stream.lost(&world).is_empty());
-        assert!(is_whole, "known issue: a daemon exits with packets that wait");
+        streams.iter().for_each(|stream| assert_eq!(stream.lost(&world), [0; 0], "{}", stream.name));
     }
 }
 

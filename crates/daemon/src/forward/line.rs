@@ -1,0 +1,153 @@
+//! The waiting packets of one pair of hosts, and the pace at which they leave.
+//!
+//! Sent all at once, they would overflow any tunnel on their path that is well used. All that is known of that path is
+//! that it carried them at the pace at which they came. So they leave only a little faster than that, with later packets
+//! behind them, until the line has caught up. However many lines and nodes do so at once, each tunnel's load rises by
+//! the same small share.
+
+use std::collections::VecDeque;
+
+use neap_core::{Span, Time};
+
+use super::waiting::{MOST_BYTES, Packet, Sizes};
+
+/// The gaps between packets are cut by this share, which a tunnel that is 90% full has room for.
+const LEAST_HASTE: f64 = 1.0 / 13.0;
+/// After a long wait they are cut by more, so that the line has caught up within this time.
+const CATCH_UP: Span = Span::secs(5);
+/// A longer gap is cut to this. Traffic that has such gaps fills no tunnel.
+const LONGEST_GAP: Span = Span::millis(50);
+
+#[derive(Default)]
+pub struct Line {
+    /// The packets that have found no way.
+    stuck: VecDeque<Packet>,
+    /// Those behind one that has.
+    leaving: VecDeque<Packet>,
+    /// When the last packet to leave had come, and when it was due.
+    last: (Time, Time),
+    /// The share by which the gaps are cut.
+    haste: f64,
+}
+
+impl Line {
+    pub fn is_empty(&self) -> bool {
+        self.stuck.is_empty() && !self.is_moving()
+    }
+
+    pub fn is_moving(&self) -> bool {
+        !self.leaving.is_empty()
+    }
+
+    pub fn into_packets(self) -> impl Iterator<Item = Packet> {
+        self.stuck.into_iter().chain(self.leaving)
+    }
+
+    /// Threads route what they have read side by side, so a packet may be older than the last.
+    pub fn insert(&mut self, packet: Packet, sizes: &mut Sizes) {
+        let (packets, size) = match self.is_moving() {
+            true => (&mut self.leaving, &mut sizes.leaving),
+            false => (&mut self.stuck, &mut sizes.stuck),
+        };
+        *size += packet.size();
+        packets.insert(packets.partition_point(|other| other.since <= packet.since), packet);
+    }
+
+    /// Takes out the packets that have waited in vain. One that is leaving has not, unless `now` is [`Time::NEVER`].
+    pub fn expire(&mut self, now: Time, sizes: &mut Sizes) -> Vec<Packet> {
+        let count = self.stuck.iter().take_while(|packet| now > packet.until).count();
+        let stuck = self.stuck.drain(..count).inspect(|packet| sizes.stuck -= packet.size());
+        let count = if now == Time::NEVER { self.leaving.len() } else { 0 };
+        stuck.chain(self.leaving.drain(..count).inspect(|packet| sizes.leaving -= packet.size())).collect()
+    }
+
+    /// Offers the stuck packets to `place` until it takes one, and has the rest follow that. Says whether it took one.
+    pub fn retry(&mut self, now: Time, sizes: &mut Sizes, place: impl FnMut(&mut Packet) -> bool) -> bool {
+        let Some(index) = self.stuck.iter_mut().position(place) else { return false };
+        let mut rest = self.stuck.split_off(index);
+        let first = rest.pop_front().expect("it was just placed");
+        let size: usize = rest.iter().map(Packet::size).sum();
+        (sizes.stuck, sizes.leaving) = (sizes.stuck - first.size() - size, sizes.leaving + size);
+        rest.append(&mut self.leaving);
+        let haste = ((now - first.since).as_secs() / CATCH_UP.as_secs()).clamp(LEAST_HASTE, 1.0);
+        (self.leaving, self.last, self.haste) =
+            (rest, (first.since, now), if first.has_arrived { 1.0 } else { haste });
+        true
+    }
+
+    /// Offers `place` the packets that are due. Returns when the next one is, if there is any.
+    pub fn release(
+        &mut self,
+        now: Time,
+        sizes: &mut Sizes,
+        mut place: impl FnMut(&mut Packet) -> bool,
+    ) -> Option<Time> {
+        loop {
+            let since = self.leaving.front()?.since;
+            let gap = ((since - self.last.0).0 as f64 * (1.0 - self.haste)) as u64;
+            let due = self.last.1 + Span(gap).min(LONGEST_GAP);
+            // When room is short, a packet is sent early, as the next would otherwise be dropped.
+            if due > now && sizes.leaving <= MOST_BYTES {
+                return Some(due);
+            }
+            self.last = (since.max(self.last.0), due.min(now));
+            let mut packet = self.leaving.pop_front()?;
+            sizes.leaving -= packet.size();
+            if !place(&mut packet) {
+                sizes.stuck += packet.size();
+                self.stuck.push_back(packet);
+            }
+        }
+    }
+}
+
+#[cfg(test)]
+mod tests {
+    use neap_packet::Fate;
+
+    use super::*;
+    use crate::forward::waiting::Source;
+
+    /// One packet comes in every `gap_ms`, and none has a way for `wait_ms`. Gives when each came and left, in
+    /// milliseconds, until the line has caught up.
+    fn departures(gap_ms: u64, wait_ms: u64) -> Vec<(u64, u64)> {
+        let (mut line, mut sizes, mut left) = (Line::default(), Sizes::default(), Vec::new());
+        for ms in 0.. {
+            let (now, until, source) = (Time(ms * 1000), Time::NEVER, Source::Host);
+            if ms % gap_ms == 0 {
+                let (fate, bytes) = (Fate::NoRoute, vec![0; 100]);
+                line.insert(
+                    Packet { since: now, until, fate, source, has_arrived: false, bytes },
+                    &mut sizes,
+                );
+            }
+            let mut place = |packet: &mut Packet| {
+                left.push((packet.since.0 / 1000, ms));
+                true
+            };
+            if ms == wait_ms {
+                assert!(line.retry(now, &mut sizes, &mut place));
+            }
+            if line.release(now, &mut sizes, place).is_none() && ms >= wait_ms {
+                break;
+            }
+        }
+        assert_eq!((sizes.stuck, sizes.leaving), (0, 0));
+        left
+    }
+
+    #[test]
+    fn a_line_leaves_in_order_and_at_a_pace_that_a_tunnel_with_a_tenth_to_spare_carries() {
+        let left = departures(1, 300);
+        assert!(left.iter().zip(0..).all(|(&(came, at), number)| came == number && at - came <= 301));
+        assert!(left.windows(111).all(|run| run[110].1 - run[0].1 >= 100));
+    }
+
+    #[test]
+    fn a_line_has_caught_up_within_seconds_and_a_sparse_one_at_once() {
+        for wait_ms in [50, 300, 1000, 3900] {
+            assert!(departures(2, wait_ms).last().unwrap().1 < wait_ms + 5000);
+        }
+        assert!(departures(200, 900).last().unwrap().1 < 1200);
+    }
+}
