@@ -38,6 +38,7 @@ pub mod wire;
 
 pub use census::{Answers, ErrandId, LocalNames, MAX_REPLY, MAX_REQUEST};
 pub use event::{Cause, Condition, DownReason, Event};
+pub use ingress::SavedPath;
 pub use label::Label;
 pub use law::Law;
 pub use link::{BULK_SHARE, FAILED, Shown, UNHINDERED, UplinkId, Usage};

@@ -26,6 +26,7 @@ use std::ops::Range;
 use self::negotiation::Negotiation;
 use self::plan::worth_taking;
 use self::probes::Probes;
+pub use self::route::SavedPath;
 use self::route::{FEW_FLOWS, Route};
 use crate::map::{FRESH_MAP, Map, RECENT_MAP, Tunnel, is_longer, length};
 use crate::node::Node;
@@ -135,6 +136,11 @@ impl Entry {
     /// Does the route's work that is due. Returns when more is due, or `None` if the entry is no longer needed.
     fn tend(&mut self, node: &mut Node<'_>, cx: &mut Context) -> Option<Time> {
         let (now, route) = (node.now, &mut self.route);
+        let absence = route.watch_absence(node, &mut cx.probes);
+        if absence != Time::NEVER {
+            // The route's traffic is waiting, so its tunnels seem to have more room than they do.
+            self.reviewed = now;
+        }
         if now >= self.next_refresh {
             route.expire(node);
             let flows = node.flows(route.dest);
@@ -195,7 +201,7 @@ impl Entry {
         }
         let negotiation = self.negotiation.as_ref().map_or(Time::NEVER, Negotiation::deadline);
         let route = self.route.finish_baseline(node).min(self.route.watch_births(node));
-        Some(negotiation.min(self.next_refresh).min(route))
+        Some(negotiation.min(self.next_refresh).min(route).min(absence))
     }
 }
 
@@ -272,6 +278,16 @@ impl Ingress {
                 entry.negotiation = Some(Negotiation::begin(node, cx, &entry.route, Some(link)));
             }
         });
+    }
+
+    /// The paths of each route that has detours.
+    pub fn save(&self, node: &mut Node<'_>) -> Vec<(NodeId, Vec<SavedPath>)> {
+        let entries = self.entries.iter().filter(|(_, entry)| entry.route.has_detours());
+        entries.map(|(&dest, entry)| (dest, entry.route.save(node))).collect()
+    }
+
+    pub fn resume(&mut self, node: &mut Node<'_>, dest: NodeId, paths: &[SavedPath]) {
+        self.with(node, dest, |entry, node, cx| entry.route.resume(node, paths, &mut cx.next_path));
     }
 
     pub fn has_detours(&self, dest: NodeId) -> bool {

@@ -1,12 +1,25 @@
 //! What a router is told of a neighbour's orderly restart, and what it hands on over its own.
 
 use super::Router;
-use crate::{LinkId, Time};
+use crate::{LinkId, Meter, NodeId, SavedPath, Time};
 
 impl Router {
     /// The neighbour has said that it is about to stop. If it then ends the epoch and is back by `until`, the link has
     /// not failed, so it is neither put on probation nor nearer to being shunned.
     pub fn expect_restart(&mut self, link: LinkId, until: Time) {
         self.link_mut(link).into_iter().for_each(|link| link.expect_restart(until));
+    }
+
+    /// The paths that this node's own flows take to each destination that has detours. Call it before the links close.
+    pub fn save_detours(&mut self, now: Time, meter: &impl Meter) -> Vec<(NodeId, Vec<SavedPath>)> {
+        let (traffic, mut node) = self.traffic(now, meter);
+        traffic.ingress.save(&mut node)
+    }
+
+    /// Has the flows to `dest` take the paths that they had in the last run. Call it once `dest` has a route. A path is
+    /// left out unless its link is [open](crate::Table::open_port).
+    pub fn resume_detours(&mut self, now: Time, meter: &impl Meter, dest: NodeId, paths: &[SavedPath]) {
+        let (traffic, mut node) = self.traffic(now, meter);
+        traffic.ingress.resume(&mut node, dest, paths);
     }
 }

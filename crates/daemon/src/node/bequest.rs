@@ -10,7 +10,7 @@ use std::net::{Ipv6Addr, SocketAddrV6};
 use std::num::NonZero;
 
 use base64::prelude::{BASE64_STANDARD, Engine};
-use neap_core::{Span, Time};
+use neap_core::{SavedPath, Span, Time};
 use serde::{Deserialize, Serialize};
 
 use crate::forward::Unsent;
@@ -31,6 +31,9 @@ pub struct Bequest {
     /// The ids of the nodes that had no better route than a last resort.
     #[serde(default)]
     pub last_resorts: BTreeSet<u16>,
+    /// By destination, the paths of the host's flows, if some took a detour. Each comes with its first peer's name.
+    #[serde(default)]
+    pub detours: BTreeMap<u16, Vec<(String, SavedPath)>>,
     /// The ids of the nodes that were restarting too.
     #[serde(default)]
     pub restarting: BTreeSet<u16>,

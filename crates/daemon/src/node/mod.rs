@@ -269,6 +269,7 @@ impl Node {
             }
         }
         self.router.advance(now, &self.plane.meters(now, &self.peers.meters));
+        self.resume_detours(now);
         self.see_off(now);
         self.take_events(now);
         self.tend(now);

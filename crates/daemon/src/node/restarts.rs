@@ -10,7 +10,9 @@ use std::sync::Arc;
 use std::time::Duration;
 
 use neap_core::wire::Pause;
-use neap_core::{Condition, DownReason, LinkId, Metric, NextHopView, NodeId, RouteView, Router, Span, Time};
+use neap_core::{
+    Condition, DownReason, LinkId, Metric, NextHopView, NodeId, RouteView, Router, SavedPath, Span, Time,
+};
 use neap_packet::STALE_AFTER;
 use neap_packet::sizing::Sizing;
 
@@ -61,6 +63,8 @@ pub struct Restarts {
     choosy_until: Time,
     /// The ids of the nodes that had only such a route when the last run stopped, or when this one does.
     last_resorts: BTreeSet<u16>,
+    /// The paths that flows had when the last run stopped, until they are back on them.
+    detours: BTreeMap<NodeId, Vec<SavedPath>>,
     /// What the last run left for the forwarding plane, until that starts.
     unsent: Option<Unsent>,
 }
@@ -87,6 +91,7 @@ enum Stage {
 }
 
 /// This node's wait for its neighbours to pause.
+#[derive(Default)]
 struct Farewell {
     /// The links that have answered in their present epoch, each with its call to the next daemon.
     answered: BTreeMap<LinkId, Option<Call>>,
@@ -94,6 +99,8 @@ struct Farewell {
     until: Time,
     /// When the host's packets were left to the next daemon.
     left_host: Option<Time>,
+    /// As in [`Bequest::detours`].
+    detours: BTreeMap<u16, Vec<(String, SavedPath)>>,
 }
 
 impl Restarts {
@@ -214,6 +221,7 @@ impl Node {
             restarting,
             choosy_until,
             last_resorts,
+            detours,
             just_left,
             absences,
             returns,
@@ -234,6 +242,7 @@ impl Node {
         let mut held: BTreeSet<_> =
             paused.map(|it| it.node).chain(just_left.keys().copied()).chain(worse).collect();
         if now < *choosy_until {
+            held.extend(detours.keys().filter(|node| self.routed.contains(node)));
             let had_better = self.routed.iter().filter(|node| !last_resorts.contains(&node.0));
             held.extend(had_better.filter(|&&node| {
                 is_last_resort(now, &self.router, node) && may_improve(now, &self.router, node)
@@ -254,6 +263,21 @@ impl Node {
         self.restarts.farewell.iter_mut().for_each(|farewell| _ = farewell.answered.remove(&link));
         if now < self.restarts.learning_until || self.restarts.absences.contains_key(&link) {
             self.router.hurry(now, link);
+        }
+    }
+
+    /// Puts flows back on the last run's detours, once their destination has a route and their neighbours have answered.
+    /// Call it before publishing.
+    pub(super) fn resume_detours(&mut self, now: Time) {
+        let Restarts { detours, choosy_until, learning_until, .. } = &mut self.restarts;
+        let table = self.router.table();
+        let is_due = |dest: &NodeId, paths: &mut Vec<SavedPath>| {
+            let are_open = paths.iter().all(|path| table.open_port(path.link).is_some());
+            table.next_hop(*dest).is_some() && (are_open || now >= *choosy_until)
+        };
+        let due: Vec<_> = detours.extract_if(.., is_due).collect();
+        for (dest, paths) in due.into_iter().filter(|_| now < *learning_until) {
+            self.router.resume_detours(now, &self.plane.meters(now, &self.peers.meters), dest, &paths);
         }
     }
 
@@ -348,12 +372,13 @@ impl Node {
         let mut farewell = self.restarts.farewell.take().unwrap_or_else(|| {
             let farthest = live.iter().map(|(_, view)| Span(view.distance.0.into()) + view.queue).max();
             let until = now + (farthest.unwrap_or_default() * 2 + ANSWER_SLACK).min(STALE_AFTER);
-            Farewell { answered: BTreeMap::new(), next_ask: now, until, left_host: None }
+            Farewell { until, ..Farewell::default() }
         });
         let unanswered = live.iter().map(|it| it.0).filter(|link| !farewell.answered.contains_key(link));
         if now >= farewell.until || unanswered.clone().next().is_none() {
             self.plane.leave_host();
             farewell.left_host = Some(sys::now());
+            farewell.detours = self.save_detours(now);
             self.send_last_packets();
             self.router.say_goodbye(now);
         } else if now >= farewell.next_ask {
@@ -361,6 +386,12 @@ impl Node {
             unanswered.for_each(|link| self.send_pause(link, Pause::Ask));
         }
         self.restarts.farewell = Some(farewell);
+    }
+
+    fn save_detours(&mut self, now: Time) -> BTreeMap<u16, Vec<(String, SavedPath)>> {
+        let routes = self.router.save_detours(now, &self.plane.meters(now, &self.peers.meters));
+        let name = |path: SavedPath| (self.peers.get(path.link).name.clone(), path);
+        routes.into_iter().map(|(dest, paths)| (dest.0, paths.into_iter().map(name).collect())).collect()
     }
 
     /// Waits until the packets that queue behind a pace have left.
@@ -374,18 +405,18 @@ impl Node {
     }
 
     pub(super) fn bequest(&mut self) -> Bequest {
-        let (answered, left_host) =
-            self.restarts.farewell.take().map(|it| (it.answered, it.left_host)).unzip();
+        let Farewell { answered, left_host, detours, .. } = self.restarts.farewell.take().unwrap_or_default();
         let narrow =
             self.peers.iter().filter_map(|(_, peer)| Some((peer.name.clone(), peer.sizing.narrow()?)));
         Bequest {
             written_us: sys::now().0,
-            calls: answered.into_iter().flatten().filter_map(|(_, call)| call).collect(),
+            calls: answered.into_values().flatten().collect(),
+            detours,
             narrow: narrow.collect(),
             last_resorts: std::mem::take(&mut self.restarts.last_resorts),
             restarting: self.restarts.restarting.keys().map(|node| node.0).collect(),
             packets: Bequest::encode_packets(self.plane.take_waiting()),
-            unread_since_us: left_host.flatten().map(|time| time.0),
+            unread_since_us: left_host.map(|time| time.0),
             memento: self.router.memento(),
         }
     }
@@ -400,6 +431,14 @@ impl Node {
         self.restarts.last_resorts.clone_from(&bequest.last_resorts);
         self.restarts.restarting =
             bequest.restarting.iter().map(|&id| (NodeId(id), now + RESTART_WAIT)).collect();
+        // The configuration may have changed, and with it the links' numbers.
+        let renumber = |(name, mut path): (String, SavedPath)| {
+            path.link = self.peers.iter().find(|(_, peer)| peer.name == name)?.0;
+            Some(path)
+        };
+        for (dest, paths) in bequest.detours.clone() {
+            self.restarts.detours.insert(NodeId(dest), paths.into_iter().filter_map(renumber).collect());
+        }
         self.restarts.unsent = Some(bequest.unsent());
         for (_, peer) in self.peers.iter_mut() {
             bequest

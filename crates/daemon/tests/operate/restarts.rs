@@ -281,15 +281,15 @@ fn a_restart_loses_nothing_on_a_slow_disk() {
     assert_eq!(stream.lost(&world), [0; 0]);
 }
 
-/// Waits until the streams have lost nothing for a second, and gives how many datagrams a restart of node 1 then loses.
-fn lost_by_restart(world: &mut World, streams: &[Stream]) -> usize {
+/// Waits until the streams have lost nothing for a second, and gives how many datagrams a restart of the node then loses.
+fn lost_by_restart_of(world: &mut World, node: usize, streams: &[Stream]) -> usize {
     let lost = |world: &World| streams.iter().map(|stream| stream.lost(world).len()).sum::<usize>();
     let mut before = (lost(world), Instant::now());
     world.until("nothing is being lost", || {
         before = Some((lost(world), Instant::now())).filter(|now| now.0 != before.0).unwrap_or(before);
         before.1.elapsed() > Duration::from_secs(1)
     });
-    restart(world, 1);
+    restart(world, node);
     let back = Instant::now();
     world.until("it has been back for a while", || back.elapsed() > Duration::from_secs(1));
     lost(world) - before.0
@@ -303,11 +303,10 @@ fn a_restart_loses_nothing_on_a_path_that_silently_drops_large_packets() {
     world.run(1, "ip link set to2 gso_max_segs 1");
     world.firewall(2, "input", "iifname to1 meta length > 1300 drop");
     let streams = [Stream::of_size(&world, 1, 2, "10.9.0.2", 1280)];
-    assert_eq!(lost_by_restart(&mut world, &streams), 0);
+    assert_eq!(lost_by_restart_of(&mut world, 1, &streams), 0);
 }
 
 #[test]
-#[should_panic(expected = "known issue: a restart drops detours")]
 fn a_restart_loses_nothing_of_flows_that_need_a_detour() {
     let _alone = alone();
     let mut world = World::new(3, &[(1, 2), (2, 3)]);
@@ -317,7 +316,8 @@ fn a_restart_loses_nothing_of_flows_that_need_a_detour() {
     (1..=3).for_each(|node| world.start(node));
     world.converge();
     let streams = [(); 4].map(|()| Stream::of_size(&world, 1, 2, "10.9.0.2", 1100));
-    assert_eq!(lost_by_restart(&mut world, &streams), 0, "known issue: a restart drops detours");
+    assert_eq!(lost_by_restart_of(&mut world, 1, &streams), 0);
+    assert_eq!(lost_by_restart_of(&mut world, 2, &streams), 0);
 }
 
 #[test]
@@ -329,7 +329,7 @@ fn what_has_waited_for_a_restart_overflows_no_tunnel() {
     (1..=2).for_each(|node| world.start(node));
     world.converge();
     let streams = [Stream::of_size(&world, 1, 2, "10.9.0.2", 1100)];
-    assert_eq!(lost_by_restart(&mut world, &streams), 0);
+    assert_eq!(lost_by_restart_of(&mut world, 1, &streams), 0);
 }
 
 #[test]

@@ -3,12 +3,15 @@
 mod birth;
 mod hold;
 mod quota;
+mod restart;
 
 use std::collections::{BTreeMap, BTreeSet};
 use std::num::NonZeroU64;
 
 pub(super) use self::birth::FEW_FLOWS;
 use self::hold::Hold;
+use self::restart::Absence;
+pub use self::restart::SavedPath;
 use super::plan::{Move, crosses};
 use super::probes::{Probes, is_same, links, steps};
 use crate::admission::{FILL, has_jumped};
@@ -62,6 +65,7 @@ pub(super) struct Route {
     /// As in [`Detours::quotas`].
     quotas: Vec<(PathId, Option<NonZeroU64>)>,
     hold: Hold,
+    absence: Absence,
 }
 
 fn nodes(steps: &[Step]) -> Vec<NodeId> {
@@ -78,6 +82,7 @@ impl Route {
             newborn: PathId::VECTOR,
             quotas: Vec::new(),
             hold: Hold::default(),
+            absence: Absence::default(),
         }
     }
 
@@ -165,7 +170,12 @@ impl Route {
             if let Some(path) = self.paths.get_mut(&id) {
                 (path.steps, path.hops, path.confirmed) = (seen, hops.to_vec(), sent);
             }
-        } else {
+            self.absence.paths.remove(&id);
+        } else if !seen
+            .last()
+            .zip(hops.last())
+            .is_some_and(|(it, hop)| self.awaits_destination(node, it.tunnel, hop))
+        {
             bore = self.abandon(node, |failed, _| failed == id);
         }
         let flows = node.flows(self.dest);
@@ -183,6 +193,9 @@ impl Route {
     /// avoids, or that its delay has jumped and makes the detour longer than that path. The report was made no earlier than `since`.
     pub fn hear_report(&mut self, node: &mut Node<'_>, since: Time, owner: NodeId, hop: &Hop) {
         let (vector, tunnel) = (node.routes.metric(self.dest), Tunnel { owner, link: hop.link });
+        if self.awaits_destination(node, tunnel, hop) {
+            return;
+        }
         let failed = |step: &Step, path: &Path| {
             let excess = length(&path.steps) - step.cost + hop.cost - vector;
             let avoided =

@@ -1,0 +1,133 @@
+//! Keeps a route's detours through an orderly restart of either of its ends.
+//!
+//! Without them, all flows would crowd onto the vector's path until the detours had been negotiated again. The relays
+//! between the ends have not changed, and the room that the flows had on them is still theirs. A detour that is kept is
+//! probed like any other, and is dropped if it does not lead to the destination soon after that is back.
+
+use std::collections::BTreeSet;
+
+use serde::{Deserialize, Serialize};
+
+use super::{Path, Route, nodes};
+use crate::ingress::probes::{Probes, steps};
+use crate::map::Tunnel;
+use crate::node::Node;
+use crate::wire::{Hop, Purpose};
+use crate::{Cause, Event, FlowId, LinkId, Metric, NodeId, PathId, Span, Time};
+
+/// How long a detour's last tunnel may be down while the destination has a route. Tunnels go and come back one by one.
+const LAGS_BY: Span = Span::secs(1);
+/// How often such a detour is probed.
+const PROBE_EVERY: Span = Span::millis(250);
+
+/// One of a route's paths and the flows on it, as a daemon leaves it to the next.
+#[derive(Clone, Debug, Serialize, Deserialize)]
+pub struct SavedPath {
+    /// This node's link at the start of the path.
+    pub link: LinkId,
+    neighbour: NodeId,
+    /// For each relay, its link, the node that this leads to, and its cost.
+    onward: Vec<(LinkId, NodeId, u32)>,
+    flows: Vec<u32>,
+    is_detour: bool,
+}
+
+/// A route's wait for its destination to restart.
+#[derive(Clone, Debug, Default)]
+pub(super) struct Absence {
+    /// The detours whose last tunnel is down.
+    pub paths: BTreeSet<PathId>,
+    until: Time,
+    next_probe: Time,
+}
+
+impl Route {
+    /// Takes a report that the destination's restart explains, and says whether this is one. A node that is about to
+    /// stop says in its record that it is drained.
+    pub(super) fn awaits_destination(&mut self, node: &Node<'_>, tunnel: Tunnel, hop: &Hop) -> bool {
+        let is_last = |path: &Path| path.steps.last().is_some_and(|step| step.tunnel == tunnel);
+        let ending: Vec<_> = self.detours().filter(|(_, path)| is_last(path)).map(|(id, _)| id).collect();
+        if hop.cost.is_finite() || ending.is_empty() {
+            return false;
+        }
+        let may_stop = node.routes.record(self.dest).and_then(|it| it.roles).is_some_and(|it| it.drained);
+        if may_stop && self.absence.paths.is_empty() {
+            self.absence.until = node.now + LAGS_BY;
+        }
+        let awaits = node.now < self.absence.until;
+        self.absence.paths.extend(ending.into_iter().filter(|_| awaits));
+        awaits
+    }
+
+    /// Probes the detours that await their destination, or gives them up. Returns when to call it again.
+    pub fn watch_absence(&mut self, node: &mut Node<'_>, probes: &mut Probes) -> Time {
+        let Self { absence, paths, .. } = self;
+        absence.paths.retain(|id| paths.contains_key(id));
+        if absence.paths.is_empty() {
+            return Time::NEVER;
+        }
+        let is_routed = node.routes.metric(self.dest).is_finite();
+        if !is_routed {
+            absence.until = node.now + LAGS_BY;
+        }
+        if node.now >= absence.until {
+            let lost = std::mem::take(&mut absence.paths);
+            self.abandon(node, |id, _| lost.contains(&id));
+            return Time::NEVER;
+        }
+        if node.now >= absence.next_probe {
+            absence.next_probe = node.now + PROBE_EVERY;
+            for &id in self.absence.paths.iter().filter(|_| is_routed) {
+                self.probe(node, probes, id, Purpose::Survey);
+            }
+        }
+        self.absence.next_probe
+    }
+
+    /// The paths that have flows.
+    pub fn save(&self, node: &mut Node<'_>) -> Vec<SavedPath> {
+        let flows = node.flows(self.dest);
+        let save = |(&id, path): (&PathId, &Path)| {
+            let (first, onward) = path.steps.split_first()?;
+            Some(SavedPath {
+                link: first.tunnel.link,
+                neighbour: first.to,
+                onward: onward.iter().map(|step| (step.tunnel.link, step.to, step.cost.0)).collect(),
+                flows: flows.iter().filter(|flow| flow.path == id).map(|flow| flow.id.0).collect(),
+                is_detour: id != PathId::VECTOR,
+            })
+        };
+        self.paths.iter().filter_map(save).filter(|path| !path.flows.is_empty()).collect()
+    }
+
+    /// Puts flows back on the paths that they had in the last run. A path is taken only if its first neighbour has
+    /// sent its table in this run. The vector is not touched. If it has chosen another next hop this time, which may
+    /// well be that of a detour, its flows keep their old path as a detour too.
+    pub fn resume(&mut self, node: &mut Node<'_>, saved: &[SavedPath], next_id: &mut u16) {
+        let (now, mut joined) = (node.now, Vec::new());
+        for SavedPath { link, neighbour, onward, flows, is_detour } in saved {
+            if node.routes.table.open_port(*link).is_none_or(|port| port.neighbour != *neighbour) {
+                continue;
+            }
+            let mut id = PathId::VECTOR;
+            if *is_detour || node.routes.table.next_hop(self.dest) != Some(*link) {
+                let hops = [(*link, *neighbour, node.routes.cost(*link).0)].into_iter().chain(onward.clone());
+                let hop = |(link, to, cost)| Hop { cost: Metric(cost), ..Hop::dead(to, link) };
+                let steps = steps(node.me(), &hops.map(hop).collect::<Vec<_>>());
+                *next_id = next_id.checked_add(1).unwrap_or(1);
+                id = PathId(*next_id);
+                joined.push(nodes(&steps));
+                self.paths.insert(id, Path { steps, confirmed: now, used: now, ..Path::default() });
+                self.absence.paths.insert(id);
+            }
+            self.moved.extend(flows.iter().map(|&flow| (FlowId(flow), (id, now))));
+        }
+        // The destination may be restarting too.
+        self.absence.until = now + LAGS_BY;
+        if !joined.is_empty() {
+            let (dest, left) = (self.dest, vec![Vec::new()]);
+            node.routes.report_change(Event::Detour { dest, cause: Cause::Settle, left, joined });
+            self.publish(node);
+        }
+    }
+}
