@@ -233,6 +233,16 @@ impl Link {
         self.restart_until = until;
     }
 
+    pub fn loss(&self) -> f64 {
+        self.health.loss()
+    }
+
+    /// Takes up what the last run had found.
+    pub fn resume_health(&mut self, loss: f64, fits: Option<u16>) {
+        self.health.set_fits(fits);
+        self.health.resume(loss);
+    }
+
     pub fn want_hello(&mut self, now: Time) {
         if self.carrier {
             self.hello_due = self.hello_due.min(now);

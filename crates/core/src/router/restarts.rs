@@ -10,6 +10,17 @@ impl Router {
         self.link_mut(link).into_iter().for_each(|link| link.expect_restart(until));
     }
 
+    /// The share of its packets that the link loses through a fault of its own, if it is lossy.
+    pub fn loss(&self, link: LinkId) -> Option<f64> {
+        Some(self.links.get(link.index())?.as_ref()?.loss()).filter(|&loss| loss > 0.0)
+    }
+
+    /// Has a link start with the [loss](Self::loss) that it had in the last run, and with the hole that the meter shows.
+    pub fn resume_health(&mut self, link: LinkId, loss: Option<f64>, meter: &impl Meter) {
+        let fits = meter.fits(link);
+        self.link_mut(link).into_iter().for_each(|link| link.resume_health(loss.unwrap_or(0.0), fits));
+    }
+
     /// The paths that this node's own flows take to each destination that has detours. Call it before the links close.
     pub fn save_detours(&mut self, now: Time, meter: &impl Meter) -> Vec<(NodeId, Vec<SavedPath>)> {
         let (traffic, mut node) = self.traffic(now, meter);

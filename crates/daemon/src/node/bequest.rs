@@ -28,7 +28,10 @@ pub struct Bequest {
     /// By peer: a size that its tunnel carries, and one that it does not.
     #[serde(default)]
     pub narrow: BTreeMap<String, (usize, usize)>,
-    /// The ids of the nodes that had no better route than a last resort.
+    /// By peer: the share of its packets that a lossy tunnel loses.
+    #[serde(default)]
+    pub lossy: BTreeMap<String, f64>,
+    /// The ids of the nodes that had no better route than a last resort or a lossy tunnel.
     #[serde(default)]
     pub last_resorts: BTreeSet<u16>,
     /// By destination, the paths of the host's flows, if some took a detour. Each comes with its first peer's name.

@@ -128,9 +128,7 @@ impl Node {
         let peer = self.peers.get_mut(link);
         let before = peer.sizing.limit();
         peer.sizing.answered(answer);
-        // Pieces make up for a path that is merely narrow.
-        let broken = peer.sizing.carries().filter(|&carries| carries < sizing::SAFE);
-        peer.meter.carries.store(broken.unwrap_or(0), Relaxed);
+        peer.note_hole();
         let name = Plain(&peer.name);
         match peer.sizing.limit() {
             limit if limit == before => return,

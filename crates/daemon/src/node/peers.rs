@@ -4,10 +4,11 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::net::{IpAddr, Ipv6Addr, SocketAddrV6};
 use std::num::NonZero;
 use std::sync::Arc;
+use std::sync::atomic::Ordering::Relaxed;
 
 use neap_core::{LinkId, Rate, Router, Span, Time};
 use neap_packet::RateLimit;
-use neap_packet::sizing::{ProbeBudget, Sizing};
+use neap_packet::sizing::{self, ProbeBudget, Sizing};
 use parking_lot::Mutex;
 
 use crate::config::{Bind, PORT, PeerConfig, PeerKind};
@@ -110,6 +111,12 @@ impl Peer {
     /// Larger datagrams go in pieces.
     pub fn size_limit(&self) -> Option<usize> {
         self.sizing.limit().into_iter().chain(self.mtu_limit).min()
+    }
+
+    /// Lets the core know if the tunnel has a hole. Pieces make up for a path that is merely narrow.
+    pub fn note_hole(&self) {
+        let broken = self.sizing.carries().filter(|&carries| carries < sizing::SAFE);
+        self.meter.carries.store(broken.unwrap_or(0), Relaxed);
     }
 
     /// The largest datagram that needs no fragments, for all that the kernel knows.

@@ -142,19 +142,24 @@ fn route(router: &Router, node: NodeId) -> Option<Route> {
     Some(Route { link, metric: metric.without_shunning(), is_direct: neighbour == node })
 }
 
-/// Whether the way to the node is a last resort. A drain of this node makes all its routes that, and does not count.
+/// Whether the way to the node is a last resort, or begins with a lossy tunnel. A drain of this node makes all its routes
+/// last resorts, and does not count.
 fn is_last_resort(now: Time, router: &Router, node: NodeId) -> bool {
     let is_marked = |metric: Metric| metric.without_shunning().without_last_resorts().1;
     router.next_hop_view(node).is_some_and(|hop| {
         is_marked(hop.metric) && is_marked(router.link_view(now, hop.link).price + hop.announced)
+            || router.loss(hop.link).is_some()
     })
 }
 
 /// A node relays once it has its neighbours' tables. A better route among those may still have to become feasible.
 fn may_improve(now: Time, router: &Router, node: NodeId) -> bool {
-    let penalty = |metric: Metric| metric.without_shunning().0 - metric.without_last_resorts().0.0;
-    let present = penalty(router.metric(node));
-    let has_better = |view: RouteView| view.candidates.iter().any(|it| penalty(it.metric) < present);
+    let penalty = |metric: Metric, link| {
+        (metric.without_shunning().0 - metric.without_last_resorts().0.0, router.loss(link).is_some())
+    };
+    let present = router.next_hop_view(node).map(|hop| penalty(hop.metric, hop.link));
+    let has_better =
+        |view: RouteView| view.candidates.iter().any(|it| Some(penalty(it.metric, it.link)) < present);
     !router.table().transit() || router.route_view(now, node).is_some_and(has_better)
 }
 
@@ -408,7 +413,10 @@ impl Node {
         let Farewell { answered, left_host, detours, .. } = self.restarts.farewell.take().unwrap_or_default();
         let narrow =
             self.peers.iter().filter_map(|(_, peer)| Some((peer.name.clone(), peer.sizing.narrow()?)));
+        let lossy =
+            self.peers.iter().filter_map(|(link, it)| Some((it.name.clone(), self.router.loss(link)?)));
         Bequest {
+            lossy: lossy.collect(),
             written_us: sys::now().0,
             calls: answered.into_values().flatten().collect(),
             detours,
@@ -441,11 +449,14 @@ impl Node {
         }
         self.restarts.unsent = Some(bequest.unsent());
         for (_, peer) in self.peers.iter_mut() {
-            bequest
-                .narrow
-                .get(&peer.name)
-                .into_iter()
-                .for_each(|&narrow| peer.sizing = Sizing::resume(narrow));
+            if let Some(&narrow) = bequest.narrow.get(&peer.name) {
+                peer.sizing = Sizing::resume(narrow);
+                peer.note_hole();
+            }
+        }
+        let meters = self.plane.meters(now, &self.peers.meters);
+        for (link, peer) in self.peers.iter() {
+            self.router.resume_health(link, bequest.lossy.get(&peer.name).copied(), &meters);
         }
         bequest.initiations(now).for_each(|initiation| self.handle_handshake(now, &initiation));
     }

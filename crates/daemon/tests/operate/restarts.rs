@@ -307,6 +307,22 @@ fn a_restart_loses_nothing_on_a_path_that_silently_drops_large_packets() {
 }
 
 #[test]
+fn a_restart_brings_no_traffic_back_to_a_tunnel_that_is_lossy_or_has_a_hole() {
+    let _alone = alone();
+    for fault in ["meta length > 500 numgen inc mod 8 0", "meta length > 500"] {
+        let mut world = World::new(3, &[(1, 2), (2, 3)]);
+        [(1, 2), (2, 3)].into_iter().for_each(|(a, b)| world.plug(a, b));
+        let _line = world.plug_delayed(1, 3, 5);
+        world.run(1, "ip link set to2 gso_max_segs 1");
+        world.firewall(2, "input", &format!("iifname to1 {fault} drop"));
+        (1..=3).for_each(|node| world.start(node));
+        world.converge();
+        let streams = [Stream::of_size(&world, 1, 2, "10.9.0.2", 480)];
+        assert_eq!(lost_by_restart_of(&mut world, 1, &streams), 0, "{fault}");
+    }
+}
+
+#[test]
 fn a_restart_loses_nothing_of_flows_that_need_a_detour() {
     let _alone = alone();
     let mut world = World::new(3, &[(1, 2), (2, 3)]);

@@ -73,6 +73,8 @@ const FIRST_TERM: Span = Span::secs(30);
 const RECENT: Span = Span::secs(8);
 /// A link is tested for the failures of other tunnels at most this often.
 const BETWEEN_SUSPICIONS: Span = Span::secs(4);
+/// The loss that the last run had found weighs as much as a series with this many losses.
+const RESUMED_LOSSES: f64 = 8.0;
 /// The term stops doubling at 8 minutes.
 const MOST_DOUBLINGS: u32 = 4;
 
@@ -228,6 +230,12 @@ impl Health {
             self.probation_until = now + PROBATION;
             self.test_once(false);
         }
+    }
+
+    /// Takes up the [`Self::loss`] that the last run had found. Like any other, it must be made up for.
+    pub fn resume(&mut self, loss: f64) {
+        let seen = Tally { packets: RESUMED_LOSSES / loss, lost: RESUMED_LOSSES };
+        self.recovery = (TOLERATED..=1.0).contains(&loss).then(|| Recovery::new(seen, Time(0)));
     }
 
     /// Makes the padding that tests this epoch due, unless that has been done. If the link is `sending` data,
