@@ -6,7 +6,8 @@
 //! A keeper outlives an upgrade, so what passes between it and a daemon must stay as it is: the device and then the two
 //! files of the [`Notes`], each with one byte.
 
-use std::fs::File;
+use std::collections::BTreeSet;
+use std::fs::{self, File};
 use std::io::{self, Read, Seek};
 use std::os::fd::{AsFd, BorrowedFd, OwnedFd};
 use std::os::linux::net::SocketAddrExt;
@@ -27,15 +28,17 @@ use nix::sys::signal::{SigSet, Signal};
 use nix::sys::socket::{getsockopt, sockopt};
 use nix::sys::stat::fstat;
 use nix::unistd::{Uid, chdir};
+use socket2::{Domain, SockAddr, Socket, Type};
 
 use crate::stop;
 use crate::sys::{self, descriptors};
 
 /// A daemon that is started again within 3 s has come as far as asking by then.
 const KEEP_FOR: Span = Span::millis(3500);
-/// A keeper answers at once, so whatever takes longer is something else that has its name.
+/// A keeper answers at once, unless it has been stopped.
 const ANSWER_WITHIN: Duration = Duration::from_secs(1);
-/// The keeper's abstract socket. Each network namespace has such names of its own, and room for one daemon.
+/// The keeper's abstract socket. Each network namespace has such names of its own, and room for one daemon. Any user can
+/// take this name first. The keeper then adds a number to it that nobody can foresee.
 const NAME: &str = "neap/keeper";
 /// The pause before a keeper is replaced, so that one that cannot run keeps no core busy.
 const RESTART_AFTER: Duration = Duration::from_millis(200);
@@ -81,16 +84,24 @@ fn is_trusted(stream: &UnixStream) -> bool {
 
 /// The device and the notes of the last run, if its keeper still has them. That keeper has then let go of them.
 pub fn take_over() -> Option<(OwnedFd, Option<Inheritance>)> {
-    let socket = socket2::Socket::new(socket2::Domain::UNIX, socket2::Type::STREAM, None).ok()?;
-    // This also bounds the wait to connect.
-    socket.set_write_timeout(Some(ANSWER_WITHIN)).ok()?;
-    socket.set_read_timeout(Some(ANSWER_WITHIN)).ok()?;
-    socket.connect(&socket2::SockAddr::unix(format!("\0{NAME}")).ok()?).ok()?;
-    let mut keeper = UnixStream::from(OwnedFd::from(socket));
+    let sockets = fs::read("/proc/self/net/unix").unwrap_or_default();
+    let sockets = String::from_utf8_lossy(&sockets);
+    let names = sockets.split_ascii_whitespace().filter_map(|word| word.strip_prefix('@'));
+    let names: BTreeSet<_> = names.filter(|name| name.starts_with(NAME)).chain([NAME]).collect();
+    names.into_iter().rev().find_map(take_from)
+}
+
+/// It waits for no program of another user's.
+fn take_from(name: &str) -> Option<(OwnedFd, Option<Inheritance>)> {
+    let socket = Socket::new(Domain::UNIX, Type::STREAM.nonblocking(), None).ok()?;
+    socket.connect(&SockAddr::unix(format!("\0{name}")).ok()?).ok()?;
+    let mut keeper = Some(UnixStream::from(OwnedFd::from(socket))).filter(is_trusted)?;
+    keeper.set_nonblocking(false).ok()?;
+    keeper.set_read_timeout(Some(ANSWER_WITHIN)).ok()?;
     let device = descriptors::receive(keeper.as_fd()).ok()?;
     let notes = [(); 2].map(|()| descriptors::receive(keeper.as_fd()));
     let _ = keeper.read(&mut [0]);
-    is_trusted(&keeper).then(|| (device, Inheritance::read(notes).ok()))
+    Some((device, Inheritance::read(notes).ok()))
 }
 
 /// Starts a keeper, and a thread that starts another whenever there is none.
@@ -119,8 +130,10 @@ pub fn maintain(device: OwnedFd, notes: Arc<Notes>) -> io::Result<()> {
 
 /// The keeper takes the daemon to be gone when the stream is closed.
 fn start(device: BorrowedFd<'_>, notes: &Notes) -> io::Result<(UnixStream, Child)> {
-    let (listener, (ours, theirs)) =
-        (UnixListener::bind_addr(&SocketAddr::from_abstract_name(NAME)?)?, UnixStream::pair()?);
+    let bind = |name: &str| UnixListener::bind_addr(&SocketAddr::from_abstract_name(name)?);
+    let listener =
+        bind(NAME).or_else(|_| bind(&format!("{NAME}/{:x}", getrandom::u64().map_err(io::Error::other)?)))?;
+    let (ours, theirs) = UnixStream::pair()?;
     for file in [device, listener.as_fd(), notes.bequest.as_fd(), notes.connections.as_fd()] {
         descriptors::send(ours.as_fd(), file)?;
     }

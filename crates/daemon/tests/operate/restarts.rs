@@ -366,7 +366,6 @@ fn two_neighbours_that_restart_together_lose_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: another program can take the keeper's name")]
 fn a_program_that_has_the_keepers_name_does_not_keep_it_from_running() {
     let _alone = alone();
     let name = SocketAddr::from_abstract_name("neap/keeper").unwrap();
@@ -375,7 +374,8 @@ fn a_program_that_has_the_keepers_name_does_not_keep_it_from_running() {
         other = world.within(1, || UnixListener::bind_addr(&name).ok())
     });
     assert!(other.is_some());
-    assert_eq!(keepers(&world, 1).len(), 1, "known issue: another program can take the keeper's name");
+    assert_eq!(keepers(&world, 1).len(), 1);
+    restart_loses_nothing(world, 1, &[2]);
 }
 
 #[test]
