@@ -3,7 +3,13 @@
 use std::fs::{self, File, Permissions};
 use std::io::{self, Write};
 use std::os::unix::fs::PermissionsExt;
+use std::os::unix::process::CommandExt;
 use std::path::{self, Path, PathBuf};
+use std::process::{self, Command, Stdio};
+use std::sync::atomic::AtomicBool;
+use std::sync::atomic::Ordering::Relaxed;
+
+static IN_CHILDREN: AtomicBool = AtomicBool::new(false);
 
 /// Returns once the new contents are on the disk. Until then the file has its old ones.
 ///
@@ -24,9 +30,34 @@ fn replace_by(draft: &Path, file: &Path, contents: &[u8]) -> io::Result<()> {
     let mut written = File::create(draft)?;
     written.write_all(contents)?;
     // A file system may store the renaming before the contents, unless it is made to wait for them.
-    written.sync_all()?;
+    sync(&written)?;
     fs::rename(draft, file)?;
-    File::open(directory(file)?)?.sync_all()
+    sync(&File::open(directory(file)?)?)
+}
+
+/// From now on a child process waits for the disk. A process cannot end while one of its threads does, and the next
+/// daemon could not start meanwhile.
+pub fn sync_in_children() {
+    IN_CHILDREN.store(true, Relaxed);
+}
+
+fn sync(file: &File) -> io::Result<()> {
+    let in_child = || {
+        let mut command = Command::new("/proc/self/exe");
+        command.arg0("neap").arg("sync").stdin(file.try_clone().ok()?);
+        command.stdout(Stdio::null()).stderr(Stdio::null()).status().ok()?.code()
+    };
+    match IN_CHILDREN.load(Relaxed).then(in_child).flatten() {
+        Some(0) => Ok(()),
+        Some(code) => Err(io::Error::from_raw_os_error(code)),
+        // A host that has no room for another process must still store a drain.
+        None => file.sync_all(),
+    }
+}
+
+/// That child's whole life. It exits with the number of the error.
+pub fn sync_input() -> ! {
+    process::exit(nix::unistd::fsync(io::stdin()).map_or_else(|errno| errno as i32, |()| 0))
 }
 
 fn directory(file: &Path) -> io::Result<PathBuf> {

@@ -44,6 +44,7 @@ mod text;
 mod units;
 
 pub use config::PORT;
+pub use disk::sync_input;
 pub use keeper::keep;
 pub use kernel::{Netlink, guard, refit_guards};
 pub use keys::{PublicKey, keygen};

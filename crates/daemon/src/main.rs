@@ -103,6 +103,9 @@ enum Command {
     /// Hold the daemon's TUN device over a restart; the daemon starts this itself
     #[command(hide = true)]
     Keep,
+    /// Wait until the file on standard input is on the disk; the daemon starts this itself
+    #[command(hide = true)]
+    Sync,
 }
 
 #[derive(Args)]
@@ -233,6 +236,7 @@ fn execute(command: Command) -> anyhow::Result<()> {
             print(&String::from_utf8(script)?)
         }
         Command::Keep => neap::keep(),
+        Command::Sync => neap::sync_input(),
         Command::Manual { directory } => Ok(clap_mangen::generate_to(Command::command(), directory)?),
     }
 }

@@ -218,7 +218,7 @@ impl Node {
         let _ = self.bequest().write(&self.notes.bequest);
         self.remember_anycast(true);
         self.recorder.stop(sys::now());
-        let _ = self.kernel.store.flush();
+        self.save_last();
         Ok(())
     }
 

@@ -35,9 +35,11 @@ const HEAD_START: Duration = Duration::from_millis(5);
 /// The longest that the goodbye, or the answer to a pause, waits for the packets that queue behind a pace, and how often
 /// those are looked at meanwhile.
 const QUEUE_EMPTIES: Span = Span::millis(100);
-const LOOK_EVERY: Span = Span::millis(2);
+const LOOK_EVERY: Span = Span::millis(1);
 /// With the 2.5 s that moving transit may take, this leaves time to exit in order.
 const DISK_PATIENCE: Span = Span::secs(4);
+/// How long a daemon that has said goodbye waits for its disk.
+const LAST_WRITE: Span = Span::millis(200);
 /// By then the nodes nearby have heard a goodbye too, and have retracted their routes.
 const NEWS_SPREADS: Span = Span::millis(100);
 
@@ -133,6 +135,14 @@ impl Restarts {
         } else {
             metric
         }
+    }
+}
+
+/// Only a daemon that is about to exit may hold up its control thread like this.
+fn wait_until(patience: Span, is_done: impl Fn() -> bool) {
+    let until = sys::now() + patience;
+    while !is_done() && sys::now() < until {
+        std::thread::sleep(Duration::from_micros(LOOK_EVERY.0));
     }
 }
 
@@ -364,6 +374,12 @@ impl Node {
         is_over
     }
 
+    /// Has what changed since the goodbye written, if the disk is quick. Packets wait meanwhile.
+    pub(super) fn save_last(&self) {
+        self.kernel.save();
+        wait_until(LAST_WRITE, || self.kernel.store.is_idle());
+    }
+
     /// Once transit has moved away, has the neighbours pause, and then says goodbye. Whatever a neighbour sent before
     /// its answer has arrived by then.
     pub(super) fn see_off(&mut self, now: Time) {
@@ -401,10 +417,7 @@ impl Node {
 
     /// Waits until the packets that queue behind a pace have left.
     fn send_last_packets(&self) {
-        let until = sys::now() + QUEUE_EMPTIES;
-        while sys::now() < until && self.peers.iter().any(|(_, peer)| peer.meter.backlog.is_in_use()) {
-            std::thread::sleep(Duration::from_micros(LOOK_EVERY.0));
-        }
+        wait_until(QUEUE_EMPTIES, || self.peers.iter().all(|(_, peer)| !peer.meter.backlog.is_in_use()));
         std::thread::sleep(HEAD_START);
         self.plane.await_batches();
     }

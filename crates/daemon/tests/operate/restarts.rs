@@ -268,12 +268,20 @@ fn the_keeper_outlasts_sighup_and_is_replaced_if_it_is_killed() {
 
 #[test]
 fn a_restart_loses_nothing_on_a_slow_disk() {
+    restart_on_a_slow_disk("1s");
+}
+
+#[test]
+fn a_restart_loses_nothing_on_a_disk_that_it_cannot_wait_for() {
+    restart_on_a_slow_disk("12s");
+}
+
+fn restart_on_a_slow_disk(delay: &str) {
     let _alone = alone();
     let mut world = World::prepared(2, &[(1, 2)], |world| {
         world.keep_state(1);
-        let strace =
-            "strace -D -f -qq --seccomp-bpf -o /dev/null -e trace=fsync -e inject=fsync:delay_enter=1s";
-        fs::write(world.path(1, "prelude"), format!("set -- {strace} \"$@\"")).unwrap();
+        let strace = "strace -D -f -qq --seccomp-bpf -o /dev/null -e trace=fsync -e inject=fsync:delay_enter";
+        fs::write(world.path(1, "prelude"), format!("set -- {strace}={delay} \"$@\"")).unwrap();
     });
     // A node that sends nothing stops soon, and so before its disk has done.
     let stream = Stream::start(&world, 2, 1, "10.9.0.1");
