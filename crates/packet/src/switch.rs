@@ -112,13 +112,8 @@ impl Switch {
         output: &mut impl Output,
     ) -> Fate {
         let Ok(inner) = IpPacket::parse(packet) else { return Fate::Malformed };
-        let dest = match self.border.enter(view, &inner) {
-            // What this node serves itself must not start a new trail to another.
-            Ok(Server { node, is_anycast: true }) if node != view.table.me() => {
-                let anycast = view.prefixes.anycast(inner.destination());
-                anycast.map_or(node, |anycast| self.recorder.anycast_node(now, anycast, node, &inner))
-            }
-            Ok(server) => server.node,
+        let dest = match self.destination(now, view, &inner) {
+            Ok(dest) => dest,
             Err(fate) => return fate,
         };
         let placed = self.recorder.place(now, dest, &inner, view.table.detours(dest));
@@ -134,6 +129,19 @@ impl Switch {
             Ok(None) => Fate::NoRoute,
             Err(fate) => fate,
         }
+    }
+
+    /// The node that a packet from the host is for. With an anycast address, that is the node which has its connection.
+    #[inline]
+    pub fn destination(&mut self, now: Time, view: View<'_>, packet: &IpPacket<'_>) -> Result<NodeId, Fate> {
+        Ok(match self.border.enter(view, packet)? {
+            // What this node serves itself must not start a new trail to another.
+            Server { node, is_anycast: true } if node != view.table.me() => {
+                let anycast = view.prefixes.anycast(packet.destination());
+                anycast.map_or(node, |anycast| self.recorder.anycast_node(now, anycast, node, packet))
+            }
+            server => server.node,
+        })
     }
 
     /// Takes a packet from the host that found no route, and tells its sender if nobody has that address.

@@ -188,13 +188,14 @@ impl Filler<'_> {
         if self.now > self.batch.good_until {
             return self.count(Fate::Stale);
         }
-        if self.plane.waiting.may_be_ahead(self.snapshot) && self.queues_behind(Source::Host, packet) {
+        if self.plane.waiting.may_be_ahead(self.snapshot) && self.queues_behind(Source::Host, packet, switch)
+        {
             return;
         }
         let fate = self.ingress(packet, switch);
         if fate == Fate::NoRoute {
-            if self.awaits_route(packet) {
-                return self.wait(fate, Source::Host, packet);
+            if self.awaits_route(packet, switch) {
+                return self.wait(fate, Source::Host, packet, switch);
             }
             switch.refuse(self.now, self.snapshot.view(), packet, self);
         }
@@ -204,7 +205,7 @@ impl Filler<'_> {
     #[inline]
     fn ingress(&mut self, packet: &mut [u8], switch: &mut Switch) -> Fate {
         let held = &self.snapshot.awaited.held;
-        if !held.is_empty() && self.node_for(packet).is_some_and(|node| held.contains(&node)) {
+        if !held.is_empty() && self.node_for(packet, switch).is_some_and(|node| held.contains(&node)) {
             return Fate::NoRoute;
         }
         switch.ingress(self.now, self.snapshot.view(), packet, self)
@@ -220,8 +221,8 @@ impl Filler<'_> {
     }
 
     #[cold]
-    fn node_for(&self, packet: &mut [u8]) -> Option<NodeId> {
-        self.snapshot.prefixes.lookup(IpPacket::parse(packet).ok()?.destination())
+    fn node_for(&self, packet: &mut [u8], switch: &mut Switch) -> Option<NodeId> {
+        switch.destination(self.now, self.snapshot.view(), &IpPacket::parse(packet).ok()?).ok()
     }
 
     /// Takes the waiting packets that may leave.
@@ -260,9 +261,9 @@ impl Filler<'_> {
     /// Whether a packet of the host's has no route only because of a restart. The prefixes of a node that is awaited
     /// still lead to it, which those of any other lost node soon do not.
     #[cold]
-    fn awaits_route(&self, packet: &mut [u8]) -> bool {
+    fn awaits_route(&self, packet: &mut [u8], switch: &mut Switch) -> bool {
         let Snapshot { awaited, table, .. } = &**self.snapshot;
-        let node = self.node_for(packet);
+        let node = self.node_for(packet, switch);
         // A node that has restarted may find only a wider prefix of its own, as an exit node does.
         awaited.own || node.is_some_and(|node| node != table.me()) && !awaited.nodes.is_empty()
     }
@@ -276,24 +277,27 @@ impl Filler<'_> {
     }
 
     #[cold]
-    fn wait(&mut self, fate: Fate, source: Source, bytes: &mut [u8]) {
+    fn wait(&mut self, fate: Fate, source: Source, bytes: &mut [u8], switch: &mut Switch) {
         let waiting = &self.plane.waiting;
-        if !waiting.add(waiting.key(source, bytes), self.to_wait(fate, source, bytes), self.snapshot) {
+        if !waiting.add(waiting.key(source, bytes), self.to_wait(fate, source, bytes, switch), self.snapshot)
+        {
             self.count(fate);
         }
     }
 
     /// Has a packet wait if earlier ones between its hosts still do. Says whether it waits.
     #[cold]
-    fn queues_behind(&self, source: Source, bytes: &mut [u8]) -> bool {
+    fn queues_behind(&self, source: Source, bytes: &mut [u8], switch: &mut Switch) -> bool {
         let key = self.plane.waiting.key(source, bytes);
-        self.plane.waiting.queue_behind(key, self.snapshot, || self.to_wait(Fate::NoRoute, source, bytes))
+        self.plane
+            .waiting
+            .queue_behind(key, self.snapshot, || self.to_wait(Fate::NoRoute, source, bytes, switch))
     }
 
-    fn to_wait(&self, fate: Fate, source: Source, bytes: &mut [u8]) -> waiting::Packet {
+    fn to_wait(&self, fate: Fate, source: Source, bytes: &mut [u8], switch: &mut Switch) -> waiting::Packet {
         let Snapshot { awaited, table, .. } = &**self.snapshot;
         let dest = match source {
-            Source::Host => self.node_for(bytes),
+            Source::Host => self.node_for(bytes, switch),
             _ => DataPacket::parse(bytes).ok().map(|packet| packet.header.dest),
         };
         // A daemon that has just started may not know whose the address is.
@@ -417,7 +421,7 @@ impl Filler<'_> {
         if self.plane.waiting.may_be_ahead(self.snapshot)
             && Switch::admit(view, origin.link, datagram)
                 .is_ok_and(|it| ecn::decapsulate(origin.class, it.inner))
-            && self.queues_behind(Source::Tunnel, datagram)
+            && self.queues_behind(Source::Tunnel, datagram, switch)
         {
             return true;
         }
@@ -433,9 +437,9 @@ impl Filler<'_> {
             Ok(fate)
                 if may_mend(fate) && (fate == Fate::ForeignSource || self.awaits_destination(datagram)) =>
             {
-                self.wait(fate, Source::Tunnel, datagram)
+                self.wait(fate, Source::Tunnel, datagram, switch)
             }
-            Err(Fate::Stale) if self.takes_early(origin, datagram) => return true,
+            Err(Fate::Stale) if self.takes_early(origin, datagram, switch) => return true,
             Ok(fate) | Err(fate) => self.count(fate),
         }
         fate.is_ok_and(|fate| fate != Fate::Congested)
@@ -444,7 +448,7 @@ impl Filler<'_> {
     /// A neighbour sends what it has held for a restart as soon as it has a new epoch, which is before we have it. Such
     /// a packet waits, and is dropped then unless it has that epoch's tag.
     #[cold]
-    fn takes_early(&mut self, origin: &Origin<'_>, datagram: &mut [u8]) -> bool {
+    fn takes_early(&mut self, origin: &Origin<'_>, datagram: &mut [u8], switch: &mut Switch) -> bool {
         let Snapshot { awaited, table, .. } = &**self.snapshot;
         let is_ours =
             |it: DataPacket<'_>| it.header.dest == table.me() && ecn::decapsulate(origin.class, it.inner);
@@ -452,7 +456,7 @@ impl Filler<'_> {
             && table.port(origin.link).is_none()
             && DataPacket::parse(datagram).is_ok_and(is_ours);
         if is_early {
-            self.wait(Fate::Stale, Source::Early(origin.link), datagram);
+            self.wait(Fate::Stale, Source::Early(origin.link), datagram, switch);
         }
         is_early
     }

@@ -236,6 +236,29 @@ fn restarts_move_no_packet_to_a_slower_tunnel_that_was_idle() {
     }
 }
 
+#[test]
+fn a_restart_loses_nothing_of_a_connection_to_the_nodes_anycast_address() {
+    let _alone = alone();
+    let mut world = World::new(3, &[]);
+    let _lines = [(1, 2, 10), (1, 3, 30)].map(|(a, b, ms)| world.plug_delayed(a, b, ms));
+    for node in [2, 3] {
+        let config =
+            world.read(node, "toml").replace("addresses = [", "addresses = ['10.53.0.1', 'fd53::1', ");
+        fs::write(world.path(node, "toml"), config).unwrap();
+        world.keep_state(node);
+    }
+    for node in [1, 2] {
+        world.start(node);
+    }
+    world.converge();
+    world.ping(1, 2);
+    world.start(3);
+    world.converge();
+    world.ping(1, 3);
+    let streams = ["10.53.0.1", "fd53::1"].map(|address| Stream::start(&world, 1, 2, address));
+    assert_eq!(lost_by_restart_of(&mut world, 2, &streams), 0);
+}
+
 fn peer(world: &World, node: usize, name: &str) -> Peer {
     world.peers(node).into_iter().find(|it| it.interface == name).unwrap()
 }
