@@ -11,8 +11,8 @@ use neap_core::{Span, Time};
 
 use super::waiting::{MOST_BYTES, Packet, Sizes};
 
-/// The gaps between packets are cut by this share, which a tunnel that is 90% full has room for.
-const LEAST_HASTE: f64 = 1.0 / 13.0;
+/// The gaps between packets are cut by this share, which a tunnel that is 95% full has room for.
+const LEAST_HASTE: f64 = 0.05;
 /// After a long wait they are cut by more, so that the line has caught up within this time.
 const CATCH_UP: Span = Span::secs(5);
 /// A longer gap is cut to this. Traffic that has such gaps fills no tunnel.

@@ -86,7 +86,8 @@ enum Stage {
         initiation: Vec<u8>,
     },
     Gone,
-    /// The link has a new epoch. Its greeting and our table go first, as the burst of what has waited would delay them.
+    /// The link has a new epoch. Its greeting and our table go first, and packets wait for that, as any route that they
+    /// have meanwhile is left over from the last run.
     Greeting,
     /// If the link was good, packets for the node take it, a round trip before its announcement can come.
     Back,
@@ -248,7 +249,8 @@ impl Node {
         });
         restarting.retain(|_, until| now < *until);
         absences.retain(|_, absence| now < absence.until);
-        let paused = absences.values().filter(|it| matches!(it.stage, Stage::Paused { .. }));
+        let paused =
+            absences.values().filter(|it| matches!(it.stage, Stage::Paused { .. } | Stage::Greeting));
         let is_back = |(&link, it): (&LinkId, &Absence)| {
             (matches!(it.stage, Stage::Back) && it.is_good).then_some((link, it.node))
         };
