@@ -10,6 +10,11 @@
 //! Adding a route takes a lock that all namespaces share, so hundreds of daemons on one machine cannot each add
 //! thousands. In a large network, a whole block of hosts' addresses therefore shares one pair of routes.
 
+mod audit;
+mod message;
+#[cfg(test)]
+mod tests;
+
 use std::collections::{BTreeMap, BTreeSet};
 use std::io;
 use std::net::{IpAddr, Ipv4Addr, Ipv6Addr};
@@ -18,19 +23,13 @@ use std::ops::Bound::{Excluded, Included};
 use ipnet::IpNet;
 use neap_core::{Span, Time};
 use neap_packet::{AWAIT, Change, Filter, RateLimit, Refusal, is_default, longest_default};
-use netlink_packet_route::RouteNetlinkMessage as Message;
-use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteScope, RouteType};
 
-use super::exit::{self, table_for};
+use self::message::Kind;
 use super::netlink::{MAX_REQUESTS, Netlink, family};
-use super::route_message::{FAMILIES, address, metric, ours, place, route_to};
 use super::surroundings::outwards;
 use crate::config::MAIN_TABLE;
-use crate::state::{MAX_GUARDS, State};
+use crate::state::MAX_GUARDS;
 
-/// Above what hosts give their own routes, so an equal prefix of theirs wins.
-const DEVICE_METRIC: u32 = 2048;
-const GUARD_METRIC: u32 = 2_000_000_000;
 /// A repair takes less than this. Until then senders lose packets, rather than get errors.
 const LINGER: Span = Span::secs(10);
 
@@ -40,14 +39,6 @@ const BLOCK_BITS: u8 = 4;
 pub const MANY: usize = 128;
 /// A backlog waits for its blocks to fill: until no new prefix has come for the first span, and the second at most.
 const GATHER: (Span, Span) = (Span::millis(300), Span::secs(3));
-
-#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
-enum Kind {
-    /// A guard in the exit's table, which the tunnels' datagrams pass by. It is for a prefix that a peer may be in.
-    Sieve,
-    Guard,
-    Device,
-}
 
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 enum Want {
@@ -324,81 +315,9 @@ impl Routes {
         }
     }
 
-    fn table_of(&self, (prefix, kind): (IpNet, Kind)) -> u32 {
-        if kind == Kind::Sieve { exit::TABLE } else { table_for(prefix, self.table) }
-    }
-
-    /// Reads back what the kernel really has, which mends routes that failed or that someone removed.
-    /// With `adopt`, the prefixes of an earlier run are taken over, whichever table they are in.
-    pub fn audit(&mut self, now: Time, netlink: &mut Netlink, adopt: bool) -> io::Result<()> {
-        self.present.clear();
-        for family in FAMILIES {
-            netlink.dump(Message::GetRoute(ours(family)), |message| {
-                let Message::NewRoute(message) = message else { return };
-                match recognise(&message) {
-                    Some((table, route @ (prefix, kind))) if table == self.table_of(route) => {
-                        self.present.insert(route);
-                        if kind == Kind::Device && !self.is_current(prefix, &message) {
-                            self.outdated.insert(prefix);
-                            let is_ours = |used: &IpAddr| self.sources.iter().any(|it| it.addr() == *used);
-                            let used = source_of(&message).filter(is_ours).filter(|_| adopt);
-                            let first = source(&self.sources, prefix)
-                                .filter(|&it| used.is_some_and(|used| used != it));
-                            self.passed_over.extend(first);
-                        }
-                    }
-                    other => self.strays.extend(other.filter(|_| adopt)),
-                }
-            })?;
-        }
-        if adopt {
-            self.adopt(now);
-        }
-        self.dirty.extend(&self.own);
-        self.dirty.extend(
-            self.present.iter().map(|(prefix, _)| prefix).chain(self.wanted.keys()).chain(&self.blocks),
-        );
-        Ok(())
-    }
-
-    fn adopt(&mut self, now: Time) {
-        let strays = self.strays.iter().map(|it| it.1);
-        // A prefix's route into the device comes after its guard here, and so decides.
-        for (prefix, kind) in self.present.iter().copied().chain(strays).collect::<BTreeSet<_>>() {
-            if kind == Kind::Device {
-                self.await_node(now, prefix);
-                self.wanted.insert(prefix, Want::Lingering(now));
-            } else if !self.own.contains(&prefix) {
-                self.wanted.insert(prefix, Want::Guarded(now));
-            }
-        }
-    }
-
-    fn is_current(&self, prefix: IpNet, route: &RouteMessage) -> bool {
-        source_of(route) == source(&self.sources, prefix)
-            && route.attributes.contains(&RouteAttribute::Oif(self.device))
-    }
-
-    /// Whether the notice says that someone else removed a route of ours.
-    pub fn is_removed_by(&self, notice: &Message) -> bool {
-        let Message::DelRoute(route) = notice else { return false };
-        recognise(route)
-            .is_some_and(|(table, route)| table == self.table_of(route) && self.present.contains(&route))
-    }
-
     /// The overlay's prefixes, in order.
     pub fn guards(&self) -> impl Iterator<Item = IpNet> {
         self.wanted.keys().copied()
-    }
-
-    /// Whether the last run's routes did. Ask at the start.
-    pub fn lead_into_device(&self) -> bool {
-        !self.awaited.is_empty()
-    }
-
-    /// The prefixes of the last run, and whether each led into the device.
-    pub fn inherited(&self) -> BTreeMap<IpNet, bool> {
-        self.wanted.keys().map(|&prefix| (prefix, self.awaited.contains_key(&prefix))).collect()
     }
 
     /// The prefixes whose routes the tunnels' datagrams must pass by: default routes, and those that a peer may be in.
@@ -417,61 +336,6 @@ impl Routes {
     /// outside the overlay, and with that the host's own default route.
     fn lacks_source(&self, prefix: IpNet) -> bool {
         is_default(prefix) && self.table == MAIN_TABLE && source(&self.sources, prefix).is_none()
-    }
-
-    /// Adds the prefixes that an earlier run saved to those whose routes the kernel still has.
-    pub fn recall(&mut self, now: Time, state: &State, announced: &[IpNet]) {
-        // The list of guards may be a few seconds behind those of the nodes, which also have what this node shares.
-        let ours: BTreeSet<_> = announced.iter().chain(&state.listed).collect();
-        let theirs = state.nodes.values().flat_map(|node| &node.prefixes).filter(|it| !ours.contains(it));
-        let saved = state.guards.iter().chain(theirs);
-        let saved: BTreeSet<_> = saved.map(IpNet::trunc).filter(|it| !self.own.contains(it)).collect();
-        self.returning.clone_from(&state.returning);
-        self.join_pieces(now, &saved);
-        for &prefix in &saved {
-            // Routes for a block that was not saved itself stand for its members.
-            let block = block_around(prefix).filter(|block| !saved.contains(block));
-            if let Some(block) =
-                block.filter(|&block| is_full(block, &saved) && self.awaited.contains_key(&block))
-            {
-                self.wanted.remove(&block);
-                self.awaited.remove(&block);
-                self.blocks.insert(block);
-            }
-            if !self.wanted.contains_key(&prefix) {
-                let is_routed = block.is_some_and(|block| self.blocks.contains(&block));
-                self.wanted.insert(prefix, if is_routed { Want::Lingering(now) } else { Want::Guarded(now) });
-                if is_routed {
-                    self.await_node(now, prefix);
-                }
-            }
-        }
-        self.dirty.extend(self.wanted.keys());
-    }
-
-    /// Routes that were not saved, inside a saved prefix that has none itself, are its pieces.
-    fn join_pieces(&mut self, now: Time, saved: &BTreeSet<IpNet>) {
-        let is_split = |it: &IpNet| !is_default(*it) && !self.wanted.contains_key(it);
-        let whole = |piece| outwards(piece).find(|it| saved.contains(it)).filter(is_split);
-        let pieces: Vec<_> = self
-            .wanted
-            .keys()
-            .filter_map(|&piece| Some((piece, whole(piece).filter(|_| !is_full(piece, saved))?)))
-            .collect();
-        for (piece, whole) in pieces {
-            self.wanted.remove(&piece);
-            if self.awaited.remove(&piece).is_some() {
-                self.wanted.insert(whole, Want::Lingering(now));
-                self.await_node(now, whole);
-            }
-        }
-    }
-
-    /// The guard of a former address's network goes with the address.
-    pub fn drop_networks_of(&mut self, former: &[IpNet]) {
-        for network in networks_of(former).filter(|it| !self.awaited.contains_key(it)) {
-            self.wanted.remove(&network);
-        }
     }
 
     /// Whether the kernel leads the prefix into the device.
@@ -623,35 +487,12 @@ impl Routes {
         };
         Ok(prefixes.into_iter().map(|prefix| (prefix, is_settled(prefix))).collect())
     }
-
-    fn request(&self, table: u32, (prefix, kind): (IpNet, Kind), add: bool) -> Message {
-        let mut route = match kind {
-            Kind::Guard | Kind::Sieve => route_to(table, prefix, RouteType::Unreachable, GUARD_METRIC),
-            Kind::Device => route_to(table, prefix, RouteType::Unicast, DEVICE_METRIC),
-        };
-        if kind == Kind::Device {
-            route.header.scope = RouteScope::Link;
-            let source = source(&self.sources, prefix).map(|it| RouteAttribute::PrefSource(it.into()));
-            // A deletion names neither, so that it also takes the route of an earlier run.
-            route
-                .attributes
-                .extend([RouteAttribute::Oif(self.device)].into_iter().chain(source).filter(|_| add));
-        }
-        if add { Message::NewRoute(route) } else { Message::DelRoute(route) }
-    }
 }
 
 /// The address whose network has the prefix, or else the first of its IP version.
 fn source(addresses: &[IpNet], prefix: IpNet) -> Option<IpAddr> {
     let alike = addresses.iter().filter(|address| family(**address) == family(prefix));
     alike.min_by_key(|address| !address.contains(&prefix)).map(IpNet::addr)
-}
-
-fn source_of(route: &RouteMessage) -> Option<IpAddr> {
-    route
-        .attributes
-        .iter()
-        .find_map(|it| if let RouteAttribute::PrefSource(it) = it { address(it) } else { None })
 }
 
 /// The networks of those addresses that have a length.
@@ -666,124 +507,4 @@ fn block_around(prefix: IpNet) -> Option<IpNet> {
 
 fn halves(prefix: IpNet) -> impl Iterator<Item = IpNet> {
     prefix.subnets(prefix.prefix_len() + 1).into_iter().flatten()
-}
-
-/// Whether all of its addresses are among the prefixes.
-fn is_full(block: IpNet, prefixes: &BTreeSet<IpNet>) -> bool {
-    block.subnets(block.max_prefix_len()).is_ok_and(|mut hosts| hosts.all(|host| prefixes.contains(&host)))
-}
-
-fn recognise(route: &RouteMessage) -> Option<(u32, (IpNet, Kind))> {
-    let (table, prefix) = place(route)?;
-    let kind = match metric(route)? {
-        GUARD_METRIC if table == exit::TABLE && !is_default(prefix) => Kind::Sieve,
-        GUARD_METRIC => Kind::Guard,
-        DEVICE_METRIC => Kind::Device,
-        _ => return None,
-    };
-    Some((table, (prefix, kind)))
-}
-
-#[cfg(test)]
-mod tests {
-    use proptest::prelude::*;
-
-    use super::*;
-
-    fn at(seconds: u64) -> Time {
-        Time(0) + Span::secs(seconds)
-    }
-
-    fn after(routes: &mut Routes, seconds: u64, prefix: IpNet) -> Option<Want> {
-        routes.sweep(at(seconds));
-        routes.wanted.get(&prefix).copied()
-    }
-
-    #[test]
-    fn an_unreachable_prefix_lingers_and_is_then_guarded_for_good() {
-        let (mut routes, prefix) = (Routes::new(1, MAIN_TABLE), "10.1.0.0/24".parse().unwrap());
-        routes.set(at(0), prefix, Change::Unreachable);
-        assert_eq!(after(&mut routes, 9, prefix), Some(Want::Lingering(at(0))));
-        assert_eq!(after(&mut routes, 10, prefix), Some(Want::Guarded(at(0))));
-        assert_eq!(after(&mut routes, 4000, prefix), Some(Want::Guarded(at(0))));
-        routes.set(at(4000), "10.2.0.0/24".parse().unwrap(), Change::Remote);
-        assert_eq!(after(&mut routes, 400 * 24 * 3600, prefix), Some(Want::Guarded(at(0))));
-    }
-
-    #[test]
-    fn a_guard_gives_way_to_a_shorter_prefix_for_as_long_as_that_is_reachable() {
-        let (mut routes, prefix) = (Routes::new(1, MAIN_TABLE), "10.1.0.0/24".parse().unwrap());
-        routes.set(at(0), "10.0.0.0/8".parse().unwrap(), Change::Remote);
-        routes.set(at(0), prefix, Change::Unreachable);
-        for second in [9, 10, 11] {
-            after(&mut routes, second, prefix);
-            routes.plan();
-            assert_eq!(fate(&routes.present, prefix), Some(Kind::Device));
-        }
-        routes.set(at(12), "10.0.0.0/8".parse().unwrap(), Change::Gone);
-        routes.plan();
-        assert_eq!(fate(&routes.present, prefix), Some(Kind::Guard));
-    }
-
-    fn host(number: u8) -> IpNet {
-        IpAddr::from([10, 0, 0, number]).into()
-    }
-
-    /// What the longest match among `routes` does with an address.
-    fn fate(routes: &BTreeSet<(IpNet, Kind)>, address: IpNet) -> Option<Kind> {
-        let mut around = std::iter::successors(Some(address), IpNet::supernet);
-        around
-            .find_map(|it| [Kind::Device, Kind::Guard].into_iter().find(|&kind| routes.contains(&(it, kind))))
-    }
-
-    fn large_network() -> Routes {
-        let mut routes = Routes::new(1, MAIN_TABLE);
-        (0..=255).for_each(|number| routes.set(at(1), host(number), Change::Remote));
-        assert_eq!(routes.due(), at(1) + GATHER.0);
-        assert_eq!(routes.plan().1.len(), 32);
-        routes
-    }
-
-    #[test]
-    fn a_block_is_taken_apart_without_a_gap_for_those_that_stay() {
-        let mut routes = large_network();
-        let mut kernel = routes.present.clone();
-        routes.set(at(2), host(7), Change::Gone);
-        while routes.backlog() > 0 {
-            for (route, add) in routes.plan().1 {
-                if add {
-                    kernel.insert(route)
-                } else {
-                    kernel.remove(&route)
-                };
-                assert!((0..16).all(|n| n == 7 || fate(&kernel, host(n)) == Some(Kind::Device)));
-            }
-        }
-        assert_eq!(fate(&kernel, host(7)), None);
-    }
-
-    proptest! {
-        #[test]
-        fn blocks_treat_every_address_as_separate_routes_would(
-            steps in prop::collection::vec((0_u8..48, prop::sample::select(vec![32, 32, 32, 30, 28]), 0..5_usize), 1..60)
-        ) {
-            let mut routes = large_network();
-            for (second, (number, length, step)) in (2..).step_by(6).zip(steps) {
-                let prefix = IpNet::new_assert(host(number).addr(), length).trunc();
-                let changes = [Change::Remote, Change::Remote, Change::Unreachable, Change::Gone];
-                let Some(&change) = changes.get(step) else { continue };
-                routes.set(at(second), prefix, change);
-                routes.sweep(at(second));
-                while routes.backlog() > 0 {
-                    routes.plan();
-                }
-                let served = |prefix: &IpNet| routes.wanted.iter().any(|(it, want)| *want == Want::Routed && it.contains(prefix));
-                let kind = |prefix, want: &Want| if matches!(want, Want::Guarded(_)) && !served(prefix) { Kind::Guard } else { Kind::Device };
-                let separate = routes.wanted.iter().map(|(prefix, want)| (*prefix, kind(prefix, want))).collect();
-                for address in (0..64).map(host) {
-                    prop_assert_eq!(fate(&routes.present, address), fate(&separate, address), "{}", address);
-                }
-            }
-        }
-    }
 }

@@ -1,0 +1,142 @@
+//! Reads our routes back from the kernel, to mend them or to take them over from the last run.
+
+use std::collections::{BTreeMap, BTreeSet};
+use std::io;
+use std::net::IpAddr;
+
+use ipnet::IpNet;
+use neap_core::Time;
+use neap_packet::is_default;
+use netlink_packet_route::RouteNetlinkMessage as Message;
+
+use super::message::{Kind, recognise, source_of};
+use super::{Routes, Want, block_around, networks_of, source};
+use crate::kernel::netlink::Netlink;
+use crate::kernel::route_message::{FAMILIES, ours};
+use crate::kernel::surroundings::outwards;
+use crate::state::State;
+
+impl Routes {
+    /// Reads back what the kernel really has, which mends routes that failed or that someone removed.
+    /// With `adopt`, the prefixes of an earlier run are taken over, whichever table they are in.
+    pub fn audit(&mut self, now: Time, netlink: &mut Netlink, adopt: bool) -> io::Result<()> {
+        self.present.clear();
+        for family in FAMILIES {
+            netlink.dump(Message::GetRoute(ours(family)), |message| {
+                let Message::NewRoute(message) = message else { return };
+                match recognise(&message) {
+                    Some((table, route @ (prefix, kind))) if table == self.table_of(route) => {
+                        self.present.insert(route);
+                        if kind == Kind::Device && !self.is_current(prefix, &message) {
+                            self.outdated.insert(prefix);
+                            let is_ours = |used: &IpAddr| self.sources.iter().any(|it| it.addr() == *used);
+                            let used = source_of(&message).filter(is_ours).filter(|_| adopt);
+                            let first = source(&self.sources, prefix)
+                                .filter(|&it| used.is_some_and(|used| used != it));
+                            self.passed_over.extend(first);
+                        }
+                    }
+                    other => self.strays.extend(other.filter(|_| adopt)),
+                }
+            })?;
+        }
+        if adopt {
+            self.adopt(now);
+        }
+        self.dirty.extend(&self.own);
+        self.dirty.extend(
+            self.present.iter().map(|(prefix, _)| prefix).chain(self.wanted.keys()).chain(&self.blocks),
+        );
+        Ok(())
+    }
+
+    fn adopt(&mut self, now: Time) {
+        let strays = self.strays.iter().map(|it| it.1);
+        // A prefix's route into the device comes after its guard here, and so decides.
+        for (prefix, kind) in self.present.iter().copied().chain(strays).collect::<BTreeSet<_>>() {
+            if kind == Kind::Device {
+                self.await_node(now, prefix);
+                self.wanted.insert(prefix, Want::Lingering(now));
+            } else if !self.own.contains(&prefix) {
+                self.wanted.insert(prefix, Want::Guarded(now));
+            }
+        }
+    }
+
+    /// Whether the notice says that someone else removed a route of ours.
+    pub fn is_removed_by(&self, notice: &Message) -> bool {
+        let Message::DelRoute(route) = notice else { return false };
+        recognise(route)
+            .is_some_and(|(table, route)| table == self.table_of(route) && self.present.contains(&route))
+    }
+
+    /// Whether the last run's routes did. Ask at the start.
+    pub fn lead_into_device(&self) -> bool {
+        !self.awaited.is_empty()
+    }
+
+    /// The prefixes of the last run, and whether each led into the device.
+    pub fn inherited(&self) -> BTreeMap<IpNet, bool> {
+        self.wanted.keys().map(|&prefix| (prefix, self.awaited.contains_key(&prefix))).collect()
+    }
+
+    /// Adds the prefixes that an earlier run saved to those whose routes the kernel still has.
+    pub fn recall(&mut self, now: Time, state: &State, announced: &[IpNet]) {
+        // The list of guards may be a few seconds behind those of the nodes, which also have what this node shares.
+        let ours: BTreeSet<_> = announced.iter().chain(&state.listed).collect();
+        let theirs = state.nodes.values().flat_map(|node| &node.prefixes).filter(|it| !ours.contains(it));
+        let saved = state.guards.iter().chain(theirs);
+        let saved: BTreeSet<_> = saved.map(IpNet::trunc).filter(|it| !self.own.contains(it)).collect();
+        self.returning.clone_from(&state.returning);
+        self.join_pieces(now, &saved);
+        for &prefix in &saved {
+            // Routes for a block that was not saved itself stand for its members.
+            let block = block_around(prefix).filter(|block| !saved.contains(block));
+            if let Some(block) =
+                block.filter(|&block| is_full(block, &saved) && self.awaited.contains_key(&block))
+            {
+                self.wanted.remove(&block);
+                self.awaited.remove(&block);
+                self.blocks.insert(block);
+            }
+            if !self.wanted.contains_key(&prefix) {
+                let is_routed = block.is_some_and(|block| self.blocks.contains(&block));
+                self.wanted.insert(prefix, if is_routed { Want::Lingering(now) } else { Want::Guarded(now) });
+                if is_routed {
+                    self.await_node(now, prefix);
+                }
+            }
+        }
+        self.dirty.extend(self.wanted.keys());
+    }
+
+    /// Routes that were not saved, inside a saved prefix that has none itself, are its pieces.
+    fn join_pieces(&mut self, now: Time, saved: &BTreeSet<IpNet>) {
+        let is_split = |it: &IpNet| !is_default(*it) && !self.wanted.contains_key(it);
+        let whole = |piece| outwards(piece).find(|it| saved.contains(it)).filter(is_split);
+        let pieces: Vec<_> = self
+            .wanted
+            .keys()
+            .filter_map(|&piece| Some((piece, whole(piece).filter(|_| !is_full(piece, saved))?)))
+            .collect();
+        for (piece, whole) in pieces {
+            self.wanted.remove(&piece);
+            if self.awaited.remove(&piece).is_some() {
+                self.wanted.insert(whole, Want::Lingering(now));
+                self.await_node(now, whole);
+            }
+        }
+    }
+
+    /// The guard of a former address's network goes with the address.
+    pub fn drop_networks_of(&mut self, former: &[IpNet]) {
+        for network in networks_of(former).filter(|it| !self.awaited.contains_key(it)) {
+            self.wanted.remove(&network);
+        }
+    }
+}
+
+/// Whether all of its addresses are among the prefixes.
+fn is_full(block: IpNet, prefixes: &BTreeSet<IpNet>) -> bool {
+    block.subnets(block.max_prefix_len()).is_ok_and(|mut hosts| hosts.all(|host| prefixes.contains(&host)))
+}

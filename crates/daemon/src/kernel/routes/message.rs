@@ -1,0 +1,69 @@
+//! How each kind of route is written to the kernel, and known again when it is read back.
+
+use std::net::IpAddr;
+
+use ipnet::IpNet;
+use neap_packet::is_default;
+use netlink_packet_route::RouteNetlinkMessage as Message;
+use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteScope, RouteType};
+
+use super::{Routes, source};
+use crate::kernel::exit::{self, table_for};
+use crate::kernel::route_message::{address, metric, place, route_to};
+
+/// Above what hosts give their own routes, so an equal prefix of theirs wins.
+const DEVICE_METRIC: u32 = 2048;
+const GUARD_METRIC: u32 = 2_000_000_000;
+
+#[derive(Clone, Copy, Debug, PartialEq, Eq, PartialOrd, Ord)]
+pub enum Kind {
+    /// A guard in the exit's table, which the tunnels' datagrams pass by. It is for a prefix that a peer may be in.
+    Sieve,
+    Guard,
+    Device,
+}
+
+impl Routes {
+    pub(super) fn table_of(&self, (prefix, kind): (IpNet, Kind)) -> u32 {
+        if kind == Kind::Sieve { exit::TABLE } else { table_for(prefix, self.table) }
+    }
+
+    pub(super) fn is_current(&self, prefix: IpNet, route: &RouteMessage) -> bool {
+        source_of(route) == source(&self.sources, prefix)
+            && route.attributes.contains(&RouteAttribute::Oif(self.device))
+    }
+
+    pub(super) fn request(&self, table: u32, (prefix, kind): (IpNet, Kind), add: bool) -> Message {
+        let mut route = match kind {
+            Kind::Guard | Kind::Sieve => route_to(table, prefix, RouteType::Unreachable, GUARD_METRIC),
+            Kind::Device => route_to(table, prefix, RouteType::Unicast, DEVICE_METRIC),
+        };
+        if kind == Kind::Device {
+            route.header.scope = RouteScope::Link;
+            let source = source(&self.sources, prefix).map(|it| RouteAttribute::PrefSource(it.into()));
+            // A deletion names neither, so that it also takes the route of an earlier run.
+            route
+                .attributes
+                .extend([RouteAttribute::Oif(self.device)].into_iter().chain(source).filter(|_| add));
+        }
+        if add { Message::NewRoute(route) } else { Message::DelRoute(route) }
+    }
+}
+
+pub fn source_of(route: &RouteMessage) -> Option<IpAddr> {
+    route
+        .attributes
+        .iter()
+        .find_map(|it| if let RouteAttribute::PrefSource(it) = it { address(it) } else { None })
+}
+
+pub fn recognise(route: &RouteMessage) -> Option<(u32, (IpNet, Kind))> {
+    let (table, prefix) = place(route)?;
+    let kind = match metric(route)? {
+        GUARD_METRIC if table == exit::TABLE && !is_default(prefix) => Kind::Sieve,
+        GUARD_METRIC => Kind::Guard,
+        DEVICE_METRIC => Kind::Device,
+        _ => return None,
+    };
+    Some((table, (prefix, kind)))
+}

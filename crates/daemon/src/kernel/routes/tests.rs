@@ -1,0 +1,100 @@
+use proptest::prelude::*;
+
+use super::*;
+
+fn at(seconds: u64) -> Time {
+    Time(0) + Span::secs(seconds)
+}
+
+fn after(routes: &mut Routes, seconds: u64, prefix: IpNet) -> Option<Want> {
+    routes.sweep(at(seconds));
+    routes.wanted.get(&prefix).copied()
+}
+
+#[test]
+fn an_unreachable_prefix_lingers_and_is_then_guarded_for_good() {
+    let (mut routes, prefix) = (Routes::new(1, MAIN_TABLE), "10.1.0.0/24".parse().unwrap());
+    routes.set(at(0), prefix, Change::Unreachable);
+    assert_eq!(after(&mut routes, 9, prefix), Some(Want::Lingering(at(0))));
+    assert_eq!(after(&mut routes, 10, prefix), Some(Want::Guarded(at(0))));
+    assert_eq!(after(&mut routes, 4000, prefix), Some(Want::Guarded(at(0))));
+    routes.set(at(4000), "10.2.0.0/24".parse().unwrap(), Change::Remote);
+    assert_eq!(after(&mut routes, 400 * 24 * 3600, prefix), Some(Want::Guarded(at(0))));
+}
+
+#[test]
+fn a_guard_gives_way_to_a_shorter_prefix_for_as_long_as_that_is_reachable() {
+    let (mut routes, prefix) = (Routes::new(1, MAIN_TABLE), "10.1.0.0/24".parse().unwrap());
+    routes.set(at(0), "10.0.0.0/8".parse().unwrap(), Change::Remote);
+    routes.set(at(0), prefix, Change::Unreachable);
+    for second in [9, 10, 11] {
+        after(&mut routes, second, prefix);
+        routes.plan();
+        assert_eq!(fate(&routes.present, prefix), Some(Kind::Device));
+    }
+    routes.set(at(12), "10.0.0.0/8".parse().unwrap(), Change::Gone);
+    routes.plan();
+    assert_eq!(fate(&routes.present, prefix), Some(Kind::Guard));
+}
+
+fn host(number: u8) -> IpNet {
+    IpAddr::from([10, 0, 0, number]).into()
+}
+
+/// What the longest match among `routes` does with an address.
+fn fate(routes: &BTreeSet<(IpNet, Kind)>, address: IpNet) -> Option<Kind> {
+    let mut around = std::iter::successors(Some(address), IpNet::supernet);
+    around
+        .find_map(|it| [Kind::Device, Kind::Guard].into_iter().find(|&kind| routes.contains(&(it, kind))))
+}
+
+fn large_network() -> Routes {
+    let mut routes = Routes::new(1, MAIN_TABLE);
+    (0..=255).for_each(|number| routes.set(at(1), host(number), Change::Remote));
+    assert_eq!(routes.due(), at(1) + GATHER.0);
+    assert_eq!(routes.plan().1.len(), 32);
+    routes
+}
+
+#[test]
+fn a_block_is_taken_apart_without_a_gap_for_those_that_stay() {
+    let mut routes = large_network();
+    let mut kernel = routes.present.clone();
+    routes.set(at(2), host(7), Change::Gone);
+    while routes.backlog() > 0 {
+        for (route, add) in routes.plan().1 {
+            if add {
+                kernel.insert(route)
+            } else {
+                kernel.remove(&route)
+            };
+            assert!((0..16).all(|n| n == 7 || fate(&kernel, host(n)) == Some(Kind::Device)));
+        }
+    }
+    assert_eq!(fate(&kernel, host(7)), None);
+}
+
+proptest! {
+    #[test]
+    fn blocks_treat_every_address_as_separate_routes_would(
+        steps in prop::collection::vec((0_u8..48, prop::sample::select(vec![32, 32, 32, 30, 28]), 0..5_usize), 1..60)
+    ) {
+        let mut routes = large_network();
+        for (second, (number, length, step)) in (2..).step_by(6).zip(steps) {
+            let prefix = IpNet::new_assert(host(number).addr(), length).trunc();
+            let changes = [Change::Remote, Change::Remote, Change::Unreachable, Change::Gone];
+            let Some(&change) = changes.get(step) else { continue };
+            routes.set(at(second), prefix, change);
+            routes.sweep(at(second));
+            while routes.backlog() > 0 {
+                routes.plan();
+            }
+            let served = |prefix: &IpNet| routes.wanted.iter().any(|(it, want)| *want == Want::Routed && it.contains(prefix));
+            let kind = |prefix, want: &Want| if matches!(want, Want::Guarded(_)) && !served(prefix) { Kind::Guard } else { Kind::Device };
+            let separate = routes.wanted.iter().map(|(prefix, want)| (*prefix, kind(prefix, want))).collect();
+            for address in (0..64).map(host) {
+                prop_assert_eq!(fate(&routes.present, address), fate(&separate, address), "{}", address);
+            }
+        }
+    }
+}
