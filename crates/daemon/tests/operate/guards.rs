@@ -565,7 +565,6 @@ fn a_gateway_goes_on_routing_between_its_networks_when_their_other_gateway_dies(
 }
 
 #[test]
-#[should_panic(expected = "known issue: pieces outlive their prefix")]
 fn the_pieces_of_a_prefix_go_with_it_after_a_start_without_state() {
     let _together = together();
     let mut world = star(["announce_via_default = ['10.70.0.0/24']", "", ""]);
@@ -581,5 +580,5 @@ fn the_pieces_of_a_prefix_go_with_it_after_a_start_without_state() {
     world.until("the new list is in force", || world.routes_to(1, "10.60.0.0/24"));
     let since = std::time::Instant::now();
     world.until("it has had time", || !is_split(&world) || since.elapsed().as_secs() >= 2);
-    assert_eq!(world.way(1, "10.127.0.7"), "default", "known issue: pieces outlive their prefix");
+    assert_eq!(world.way(1, "10.127.0.7"), "default");
 }

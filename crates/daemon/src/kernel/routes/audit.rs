@@ -6,14 +6,12 @@ use std::net::IpAddr;
 
 use ipnet::IpNet;
 use neap_core::Time;
-use neap_packet::is_default;
 use netlink_packet_route::RouteNetlinkMessage as Message;
 
-use super::message::{Kind, recognise, source_of};
+use super::message::{recognise, source_of, whole};
 use super::{Routes, Want, block_around, networks_of, source};
 use crate::kernel::netlink::Netlink;
 use crate::kernel::route_message::{FAMILIES, ours};
-use crate::kernel::surroundings::outwards;
 use crate::state::State;
 
 impl Routes {
@@ -27,7 +25,7 @@ impl Routes {
                 match recognise(&message) {
                     Some((table, route @ (prefix, kind))) if table == self.table_of(route) => {
                         self.present.insert(route);
-                        if kind == Kind::Device && !self.is_current(prefix, &message) {
+                        if kind.is_device() && !self.is_current(prefix, &message) {
                             self.outdated.insert(prefix);
                             let is_ours = |used: &IpAddr| self.sources.iter().any(|it| it.addr() == *used);
                             let used = source_of(&message).filter(is_ours).filter(|_| adopt);
@@ -52,9 +50,10 @@ impl Routes {
 
     fn adopt(&mut self, now: Time) {
         let strays = self.strays.iter().map(|it| it.1);
+        let routes = self.present.iter().copied().chain(strays).map(|route| (whole(route), route.1));
         // A prefix's route into the device comes after its guard here, and so decides.
-        for (prefix, kind) in self.present.iter().copied().chain(strays).collect::<BTreeSet<_>>() {
-            if kind == Kind::Device {
+        for (prefix, kind) in routes.collect::<BTreeSet<_>>() {
+            if kind.is_device() {
                 self.await_node(now, prefix);
                 self.wanted.insert(prefix, Want::Lingering(now));
             } else if !self.own.contains(&prefix) {
@@ -88,7 +87,6 @@ impl Routes {
         let saved = state.guards.iter().chain(theirs);
         let saved: BTreeSet<_> = saved.map(IpNet::trunc).filter(|it| !self.own.contains(it)).collect();
         self.returning.clone_from(&state.returning);
-        self.join_pieces(now, &saved);
         for &prefix in &saved {
             // Routes for a block that was not saved itself stand for its members.
             let block = block_around(prefix).filter(|block| !saved.contains(block));
@@ -108,24 +106,6 @@ impl Routes {
             }
         }
         self.dirty.extend(self.wanted.keys());
-    }
-
-    /// Routes that were not saved, inside a saved prefix that has none itself, are its pieces.
-    fn join_pieces(&mut self, now: Time, saved: &BTreeSet<IpNet>) {
-        let is_split = |it: &IpNet| !is_default(*it) && !self.wanted.contains_key(it);
-        let whole = |piece| outwards(piece).find(|it| saved.contains(it)).filter(is_split);
-        let pieces: Vec<_> = self
-            .wanted
-            .keys()
-            .filter_map(|&piece| Some((piece, whole(piece).filter(|_| !is_full(piece, saved))?)))
-            .collect();
-        for (piece, whole) in pieces {
-            self.wanted.remove(&piece);
-            if self.awaited.remove(&piece).is_some() {
-                self.wanted.insert(whole, Want::Lingering(now));
-                self.await_node(now, whole);
-            }
-        }
     }
 
     /// The guard of a former address's network goes with the address.

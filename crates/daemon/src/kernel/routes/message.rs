@@ -19,8 +19,26 @@ const GUARD_METRIC: u32 = 2_000_000_000;
 pub enum Kind {
     /// A guard in the exit's table, which the tunnels' datagrams pass by. It is for a prefix that a peer may be in.
     Sieve,
-    Guard,
-    Device,
+    /// The number says by how many bits the route is longer than the prefix that it is a piece of. It is part of the
+    /// metric, so the next run knows that prefix from the kernel alone.
+    Guard(u8),
+    Device(u8),
+}
+
+impl Kind {
+    pub fn is_device(self) -> bool {
+        matches!(self, Self::Device(_))
+    }
+
+    pub fn is_guard(self) -> bool {
+        matches!(self, Self::Guard(_))
+    }
+}
+
+/// The prefix that a route is there for.
+pub fn whole((prefix, kind): (IpNet, Kind)) -> IpNet {
+    let (Kind::Guard(depth) | Kind::Device(depth)) = kind else { return prefix };
+    IpNet::new_assert(prefix.addr(), prefix.prefix_len() - depth).trunc()
 }
 
 impl Routes {
@@ -35,10 +53,11 @@ impl Routes {
 
     pub(super) fn request(&self, table: u32, (prefix, kind): (IpNet, Kind), add: bool) -> Message {
         let mut route = match kind {
-            Kind::Guard | Kind::Sieve => route_to(table, prefix, RouteType::Unreachable, GUARD_METRIC),
-            Kind::Device => route_to(table, prefix, RouteType::Unicast, DEVICE_METRIC),
+            Kind::Sieve => route_to(table, prefix, RouteType::Unreachable, GUARD_METRIC),
+            Kind::Guard(depth) => route_to(table, prefix, RouteType::Unreachable, GUARD_METRIC - u32::from(depth)),
+            Kind::Device(depth) => route_to(table, prefix, RouteType::Unicast, DEVICE_METRIC + u32::from(depth)),
         };
-        if kind == Kind::Device {
+        if kind.is_device() {
             route.header.scope = RouteScope::Link;
             let source = source(&self.sources, prefix).map(|it| RouteAttribute::PrefSource(it.into()));
             // A deletion names neither, so that it also takes the route of an earlier run.
@@ -59,11 +78,12 @@ pub fn source_of(route: &RouteMessage) -> Option<IpAddr> {
 
 pub fn recognise(route: &RouteMessage) -> Option<(u32, (IpNet, Kind))> {
     let (table, prefix) = place(route)?;
-    let kind = match metric(route)? {
-        GUARD_METRIC if table == exit::TABLE && !is_default(prefix) => Kind::Sieve,
-        GUARD_METRIC => Kind::Guard,
-        DEVICE_METRIC => Kind::Device,
-        _ => return None,
+    let metric = metric(route)?;
+    let depth = |bits: Option<u32>| u8::try_from(bits?).ok().filter(|&bits| bits <= prefix.prefix_len());
+    let kind = match depth(GUARD_METRIC.checked_sub(metric)) {
+        Some(0) if table == exit::TABLE && !is_default(prefix) => Kind::Sieve,
+        Some(depth) => Kind::Guard(depth),
+        None => Kind::Device(depth(metric.checked_sub(DEVICE_METRIC))?),
     };
     Some((table, (prefix, kind)))
 }

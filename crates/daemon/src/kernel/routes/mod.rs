@@ -228,7 +228,7 @@ impl Routes {
             return;
         }
         let before = std::mem::replace(&mut self.sources, sources);
-        let routed = self.present.iter().filter(|it| it.1 == Kind::Device).map(|it| it.0);
+        let routed = self.present.iter().filter(|it| it.1.is_device()).map(|it| it.0);
         self.outdated.extend(routed.filter(|&it| source(&before, it) != source(&self.sources, it)));
         self.dirty.extend(self.outdated.iter().copied().chain(self.defaults()).collect::<Vec<_>>());
     }
@@ -262,9 +262,9 @@ impl Routes {
             outwards(network).skip(1).take_while(move |&it| it.prefix_len() > way && !is_default(it))
         };
         let before = std::mem::replace(&mut self.split, networks.flat_map(around).collect());
-        for &prefix in before.symmetric_difference(&self.split) {
+        for prefix in &before ^ &self.split {
             self.dirty.extend(halves(prefix).chain([prefix]));
-            if self.split.contains(&prefix) && self.present.contains(&(prefix, Kind::Guard)) {
+            if self.split.contains(&prefix) && self.kinds(prefix).any(Kind::is_guard) {
                 self.broken.insert(prefix);
             }
         }
@@ -338,19 +338,24 @@ impl Routes {
         is_default(prefix) && self.table == MAIN_TABLE && source(&self.sources, prefix).is_none()
     }
 
+    /// The routes that the kernel has for exactly this prefix.
+    fn kinds(&self, prefix: IpNet) -> impl Iterator<Item = Kind> {
+        self.present.range((prefix, Kind::Sieve)..=(prefix, Kind::Device(u8::MAX))).map(|it| it.1)
+    }
+
     /// Whether the kernel leads the prefix into the device.
     fn is_routed(&self, prefix: IpNet) -> bool {
-        let by_block = || self.wanted.contains_key(&prefix) && !self.present.contains(&(prefix, Kind::Guard));
-        self.present.contains(&(prefix, Kind::Device))
+        let by_block = || self.wanted.contains_key(&prefix) && !self.kinds(prefix).any(Kind::is_guard);
+        self.kinds(prefix).any(Kind::is_device)
             || self.split.contains(&prefix) && self.wants_whole(prefix).1
             || block_around(prefix)
-                .is_some_and(|block| self.present.contains(&(block, Kind::Device)) && by_block())
+                .is_some_and(|block| self.kinds(block).any(Kind::is_device) && by_block())
     }
 
     /// The prefix whose routes must change for `prefix` to be as wanted: itself, or its block.
     fn carrier(&mut self, prefix: IpNet) -> IpNet {
         let Some(block) = block_around(prefix) else { return prefix };
-        let is_bare = [Kind::Device, Kind::Guard].iter().all(|&kind| !self.present.contains(&(prefix, kind)));
+        let is_bare = self.kinds(prefix).all(|kind| kind == Kind::Sieve);
         let is_new = self.wants(prefix).1 && is_bare;
         if !(self.blocks.contains(&block) || is_new && self.may_merge()) {
             return prefix;
@@ -383,13 +388,14 @@ impl Routes {
         if self.split.contains(&prefix) {
             return (self.own.contains(&prefix), false);
         }
-        // A piece has the routes of the closest prefix that it was split from.
+        self.wants_whole(self.whole_of(prefix))
+    }
+
+    /// The closest prefix that this one is a piece of, or else itself.
+    fn whole_of(&self, prefix: IpNet) -> IpNet {
         let wholes = outwards(prefix).skip(1).take_while(|it| self.split.contains(it));
-        let mut candidates =
-            [prefix].into_iter().chain(wholes).take_while(|it| *it == prefix || !self.served.contains(it));
-        let whole =
-            candidates.find(|it| self.wanted.contains_key(it)).filter(|_| !self.served.contains(&prefix));
-        self.wants_whole(whole.unwrap_or(prefix))
+        let mut candidates = [prefix].into_iter().chain(wholes).take_while(|it| !self.served.contains(it));
+        candidates.find(|it| self.wanted.contains_key(it) || self.blocks.contains(it)).unwrap_or(prefix)
     }
 
     /// The same, if nothing were split.
@@ -424,7 +430,7 @@ impl Routes {
             self.dirty.append(&mut self.broken);
         }
         let (mut prefixes, mut changes) = (Vec::new(), Vec::new());
-        while changes.len() + 3 <= MAX_REQUESTS
+        while changes.len() + 4 <= MAX_REQUESTS
             && let Some(prefix) = self.dirty.pop_first()
         {
             if self.split.contains(&prefix) {
@@ -432,18 +438,23 @@ impl Routes {
             }
             let carrier = self.carrier(prefix);
             let (guarded, routed) = self.wants(carrier);
+            let depth = carrier.prefix_len() - self.whole_of(carrier).prefix_len();
             // Routes are added before others go. A guard that came first would hide the block's route for a moment.
-            let mut steps = [
-                (Kind::Device, routed),
-                (Kind::Guard, guarded),
-                (Kind::Sieve, !guarded && self.is_sieved(carrier)),
+            let wanted = [
+                routed.then_some(Kind::Device(depth)),
+                guarded.then_some(Kind::Guard(depth)),
+                (!guarded && self.is_sieved(carrier)).then_some(Kind::Sieve),
             ];
-            steps.sort_by_key(|&(_, add)| !add);
-            for (route, add) in steps.map(|(kind, add)| ((carrier, kind), add)) {
-                let outdated = route.1 == Kind::Device && self.outdated.remove(&carrier);
-                if if add { self.present.insert(route) || outdated } else { self.present.remove(&route) } {
-                    changes.push((route, add));
+            let is_outdated = self.outdated.remove(&carrier);
+            for kind in wanted.into_iter().flatten() {
+                if self.present.insert((carrier, kind)) || is_outdated && kind.is_device() {
+                    changes.push(((carrier, kind), true));
                 }
+            }
+            let unwanted: Vec<_> = self.kinds(carrier).filter(|&it| !wanted.contains(&Some(it))).collect();
+            for kind in unwanted.into_iter().rev() {
+                self.present.remove(&(carrier, kind));
+                changes.push(((carrier, kind), false));
             }
             prefixes.push(prefix);
         }

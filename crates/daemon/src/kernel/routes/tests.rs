@@ -30,11 +30,11 @@ fn a_guard_gives_way_to_a_shorter_prefix_for_as_long_as_that_is_reachable() {
     for second in [9, 10, 11] {
         after(&mut routes, second, prefix);
         routes.plan();
-        assert_eq!(fate(&routes.present, prefix), Some(Kind::Device));
+        assert_eq!(fate(&routes.present, prefix), Some(Kind::Device(0)));
     }
     routes.set(at(12), "10.0.0.0/8".parse().unwrap(), Change::Gone);
     routes.plan();
-    assert_eq!(fate(&routes.present, prefix), Some(Kind::Guard));
+    assert_eq!(fate(&routes.present, prefix), Some(Kind::Guard(0)));
 }
 
 fn host(number: u8) -> IpNet {
@@ -45,7 +45,7 @@ fn host(number: u8) -> IpNet {
 fn fate(routes: &BTreeSet<(IpNet, Kind)>, address: IpNet) -> Option<Kind> {
     let mut around = std::iter::successors(Some(address), IpNet::supernet);
     around
-        .find_map(|it| [Kind::Device, Kind::Guard].into_iter().find(|&kind| routes.contains(&(it, kind))))
+        .find_map(|it| [Kind::Device(0), Kind::Guard(0)].into_iter().find(|&kind| routes.contains(&(it, kind))))
 }
 
 fn large_network() -> Routes {
@@ -68,7 +68,7 @@ fn a_block_is_taken_apart_without_a_gap_for_those_that_stay() {
             } else {
                 kernel.remove(&route)
             };
-            assert!((0..16).all(|n| n == 7 || fate(&kernel, host(n)) == Some(Kind::Device)));
+            assert!((0..16).all(|n| n == 7 || fate(&kernel, host(n)) == Some(Kind::Device(0))));
         }
     }
     assert_eq!(fate(&kernel, host(7)), None);
@@ -90,7 +90,7 @@ proptest! {
                 routes.plan();
             }
             let served = |prefix: &IpNet| routes.wanted.iter().any(|(it, want)| *want == Want::Routed && it.contains(prefix));
-            let kind = |prefix, want: &Want| if matches!(want, Want::Guarded(_)) && !served(prefix) { Kind::Guard } else { Kind::Device };
+            let kind = |prefix, want: &Want| if matches!(want, Want::Guarded(_)) && !served(prefix) { Kind::Guard(0) } else { Kind::Device(0) };
             let separate = routes.wanted.iter().map(|(prefix, want)| (*prefix, kind(prefix, want))).collect();
             for address in (0..64).map(host) {
                 prop_assert_eq!(fate(&routes.present, address), fate(&separate, address), "{}", address);
