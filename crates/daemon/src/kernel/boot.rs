@@ -49,6 +49,7 @@ fn put_back(file: &Path, is_needed: impl Fn(&Routes) -> bool) -> anyhow::Result<
     routes.sweep(now);
     let exit = Exit::new(routes.defaults(), &config, &interfaces, NO_DEVICE, &endpoints);
     let mut fence = Fence::default();
+    fence.own = routes.own_pieces();
     fence.want(now, &config, std::iter::empty(), &exit);
     fence.install(&mut netlink, NO_DEVICE)?;
     Rules::default().mend(now, &mut netlink, &config, false, &exit)?;

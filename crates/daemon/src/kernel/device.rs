@@ -7,9 +7,10 @@ use ipnet::IpNet;
 use neap_core::Time;
 use netlink_packet_route::RouteNetlinkMessage as Message;
 use netlink_packet_route::link::{LinkAttribute, LinkFlags, LinkMessage};
-use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteProtocol};
+use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteProtocol, RouteScope, RouteType};
 
-use super::route_message::{FAMILIES, place};
+use super::route_message::{FAMILIES, place, route_to};
+use crate::config::MAIN_TABLE;
 use super::{AUDIT_EVERY, KernelThread, MEND_AFTER, interfaces, settings};
 
 /// Whether the notice says that the device may have lost routes that are not ours, or lost ours in silence.
@@ -22,6 +23,19 @@ pub fn is_disturbed_by(notice: &Message, device: u32) -> bool {
         }
         _ => false,
     }
+}
+
+/// The route that the kernel makes for an address with a length.
+fn network_route(address: IpNet, device: u32) -> RouteMessage {
+    let metric = if address.addr().is_ipv4() { 0 } else { 256 };
+    let mut route = route_to(MAIN_TABLE, address.trunc(), RouteType::Unicast, metric);
+    route.header.protocol = RouteProtocol::Kernel;
+    route.attributes.push(RouteAttribute::Oif(device));
+    if address.addr().is_ipv4() {
+        route.header.scope = RouteScope::Link;
+        route.attributes.push(RouteAttribute::PrefSource(address.addr().into()));
+    }
+    route
 }
 
 impl KernelThread {
@@ -45,22 +59,52 @@ impl KernelThread {
         }
     }
 
-    /// The kernel makes the routes to an address and to its network only as the device comes up. So if one has been
-    /// flushed, this takes the device down, and the notice of that has it set up again.
-    pub(super) fn restore_kernel_routes(&mut self, now: Time) -> io::Result<()> {
-        let usable =
-            self.config.addresses.iter().filter(|it| self.interfaces.can_use(self.device, it.addr()));
-        let mut missing: BTreeSet<_> = usable.flat_map(|it| [IpNet::from(it.addr()), it.trunc()]).collect();
+    /// A network's pieces come before its route goes.
+    pub(super) fn follow_split_networks(&mut self, now: Time) -> io::Result<()> {
+        let split = self.routes.split_networks();
+        if split == self.split_networks {
+            return Ok(());
+        }
+        self.install_all_routes(now)?;
+        self.split_networks = split;
+        self.mend_network_routes().map(drop)
+    }
+
+    /// Sees that each address's network has the route that the kernel gives it, unless the network is in pieces.
+    /// Returns the addresses that lack their own route.
+    pub(super) fn mend_network_routes(&mut self) -> io::Result<Vec<IpNet>> {
+        let mut present = BTreeSet::new();
         for family in FAMILIES {
             let mut request = RouteMessage::default();
             (request.header.address_family, request.header.protocol) = (family, RouteProtocol::Kernel);
             request.attributes.push(RouteAttribute::Oif(self.device));
             self.requests.dump(Message::GetRoute(request), |message| {
                 if let Message::NewRoute(route) = message {
-                    place(&route).map(|(_, prefix)| missing.remove(&prefix));
+                    present.extend(place(&route).map(|(_, prefix)| prefix));
                 }
             })?;
         }
+        let mut bare = Vec::new();
+        for &address in self.config.addresses.iter().filter(|it| self.interfaces.can_use(self.device, it.addr())) {
+            let (network, route) = (address.trunc(), network_route(address, self.device));
+            // A failure means that the address has just gone, and the notice of that leads here again.
+            if !present.contains(&address.addr().into()) {
+                bare.push(address);
+            } else if self.split_networks.contains(&network) {
+                if present.remove(&network) {
+                    self.requests.change_all([Message::DelRoute(route)])?;
+                }
+            } else if present.insert(network) {
+                self.requests.append_route(route)?;
+            }
+        }
+        Ok(bare)
+    }
+
+    /// The kernel makes the route to an address only as the device comes up. So if one has been flushed, this takes the
+    /// device down, and the notice of that has it set up again.
+    pub(super) fn restore_kernel_routes(&mut self, now: Time) -> io::Result<()> {
+        let missing = self.mend_network_routes()?;
         let (allowed, rest) = self.next_bounce;
         if missing.is_empty() {
             self.next_bounce = (now, MEND_AFTER);

@@ -19,7 +19,6 @@ use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteType};
 use super::exit::Exit;
 use super::netlink::Netlink;
 use super::route_message::{FAMILIES, metric, ours, place, route_to};
-use super::routes::networks_of;
 use super::surroundings;
 use crate::config::{Config, MAIN_TABLE};
 
@@ -41,6 +40,8 @@ pub struct Fence {
     pub diverted: BTreeSet<IpNet>,
     /// The prefixes of [`surroundings::TABLE`].
     pub not_taken_back: BTreeSet<IpNet>,
+    /// The networks of the device's addresses, or their pieces.
+    pub own: Vec<IpNet>,
     failing: bool,
 }
 
@@ -61,7 +62,7 @@ impl Fence {
         let is_open =
             |it: &IpNet| config.announce_via_default.iter().any(|gap| !is_default(*gap) && gap.contains(it));
         self.wanted.retain(|(table, prefix), (kind, _)| {
-            *kind == RouteType::Unreachable && *table != surroundings::TABLE && !is_open(prefix)
+            *kind == RouteType::Unreachable && *table == TABLE && !is_open(prefix)
         });
         self.add(now, networks);
         self.wanted
@@ -85,7 +86,7 @@ impl Fence {
             self.wanted.extend(gaps.map(|&prefix| ((TABLE, prefix), (RouteType::Throw, now))));
         }
         // The kernel puts the route to an address's network in the main table, whichever has ours.
-        let own = networks_of(&config.addresses).filter(|_| config.table != MAIN_TABLE);
+        let own = self.own.iter().copied().filter(|_| config.table != MAIN_TABLE);
         self.wanted.extend(own.map(|prefix| ((MAIN_TABLE, prefix), (RouteType::Unreachable, now))));
         self.wanted.retain(|_, (_, needed)| now - *needed < LINGER);
     }

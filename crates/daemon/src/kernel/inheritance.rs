@@ -41,7 +41,9 @@ impl KernelThread {
         self.review_subnets(now)?;
         self.routes.set_filter(&self.host.filter, &endpoints);
         self.review_surroundings(now)?;
-        self.install_all_routes(now)
+        self.install_all_routes(now)?;
+        self.split_networks = self.routes.split_networks();
+        self.mend_network_routes().map(drop)
     }
 
     /// Tells the routes where the host and its peers are now, and returns the peers' addresses.

@@ -114,6 +114,8 @@ pub struct KernelThread {
     next_audit: Time,
     /// When to see whether the device has lost the routes that the kernel gave it.
     device_check: Option<Time>,
+    /// The networks of the device's addresses whose route by the kernel has been taken away.
+    split_networks: BTreeSet<IpNet>,
     /// When the device may next be taken down for that, and how long to wait after it.
     next_bounce: (Time, Span),
 }
@@ -173,6 +175,7 @@ impl KernelThread {
             next_look,
             bare: false,
             device_check: None,
+            split_networks: BTreeSet::new(),
             next_bounce: (now, MEND_AFTER),
             config,
             inbox,
@@ -275,6 +278,9 @@ impl KernelThread {
                 self.raise_fence(now)?;
                 self.rules.invalidate();
                 self.labels.invalidate();
+                if !self.split_networks.is_empty() {
+                    self.device_check.get_or_insert(now);
+                }
                 self.route_neighbours(plane, true)?;
             }
             self.review_surroundings(now)?;
@@ -283,6 +289,7 @@ impl KernelThread {
             } else {
                 self.install_all_routes(now)?
             }
+            self.follow_split_networks(now)?;
             if self.fence.diverted != self.diverted() {
                 self.raise_fence(now)?;
             }
@@ -373,7 +380,7 @@ impl KernelThread {
     }
 
     fn raise_fence(&mut self, now: Time) -> std::io::Result<()> {
-        self.fence.diverted = self.diverted();
+        (self.fence.diverted, self.fence.own) = (self.diverted(), self.routes.own_pieces());
         self.fence.want(now, &self.config, self.subnets.networks(), &self.exit);
         self.fence.install(&mut self.requests, self.device)?;
         if self.fence.is_in_use() == self.rules.is_fenced() { Ok(()) } else { self.mend_rules(now) }

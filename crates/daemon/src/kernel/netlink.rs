@@ -5,11 +5,12 @@ use std::os::fd::{AsFd, BorrowedFd};
 
 use ipnet::IpNet;
 use netlink_packet_core::{
-    Emitable, NLM_F_ACK, NLM_F_CREATE, NLM_F_DUMP, NLM_F_DUMP_INTR, NLM_F_REPLACE, NLM_F_REQUEST,
+    Emitable, NLM_F_ACK, NLM_F_APPEND, NLM_F_CREATE, NLM_F_DUMP, NLM_F_DUMP_INTR, NLM_F_REPLACE, NLM_F_REQUEST,
     NetlinkBuffer, NetlinkMessage, NetlinkPayload, NlasIterator,
 };
 use netlink_packet_route::address::{AddressAttribute, AddressHeaderFlags, AddressMessage};
 use netlink_packet_route::link::{LinkAttribute, LinkFlags, LinkMessage};
+use netlink_packet_route::route::RouteMessage;
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
 use netlink_sys::{Socket, SocketAddr};
 
@@ -56,6 +57,20 @@ impl Netlink {
         &mut self,
         requests: impl IntoIterator<Item = Message>,
     ) -> io::Result<Vec<(usize, io::Error)>> {
+        self.change_with(NLM_F_REPLACE, requests)
+    }
+
+    /// Adds a route behind any others that have its prefix and its metric.
+    pub fn append_route(&mut self, route: RouteMessage) -> io::Result<()> {
+        self.change_with(NLM_F_APPEND, [Message::NewRoute(route)]).map(drop)
+    }
+
+    /// `rivals` is the flag that says what becomes of things that are in the way of new ones.
+    fn change_with(
+        &mut self,
+        rivals: u16,
+        requests: impl IntoIterator<Item = Message>,
+    ) -> io::Result<Vec<(usize, io::Error)>> {
         let mut requests = requests.into_iter().zip(0..).peekable();
         let (mut bytes, mut last) = (Vec::new(), None);
         while let Some((request, position)) = requests.next() {
@@ -64,7 +79,7 @@ impl Netlink {
             let ack = if requests.peek().is_none() { NLM_F_ACK } else { 0 };
             encode(
                 request,
-                ack | if creates { NLM_F_CREATE | NLM_F_REPLACE } else { 0 },
+                ack | if creates { NLM_F_CREATE | rivals } else { 0 },
                 position,
                 &mut bytes,
             )?;

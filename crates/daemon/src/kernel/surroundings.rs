@@ -43,7 +43,7 @@ impl Surroundings {
 }
 
 /// The prefix and all around it, the longest first.
-pub fn outwards(prefix: IpNet) -> impl Iterator<Item = IpNet> {
+pub fn outwards(prefix: IpNet) -> impl Iterator<Item = IpNet> + Clone {
     std::iter::successors(Some(prefix), IpNet::supernet)
 }
 
@@ -77,7 +77,7 @@ impl KernelThread {
         let to_routers: BTreeSet<_> = routes.filter_map(|route| route.gateway.and(route.interface)).collect();
         let named = self.host.interfaces.iter().filter(|(_, found)| to_routers.contains(&found.index));
         let names: Vec<_> = named.map(|(name, _)| name.clone()).collect();
-        if left != self.fence.not_taken_back {
+        if left != self.fence.not_taken_back || self.routes.own_pieces() != self.fence.own {
             self.fence.not_taken_back = left;
             self.raise_fence(now)?;
         }

@@ -222,13 +222,32 @@ fn a_restart_onto_another_device_refuses_nothing() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: the address's network hides it")]
 fn the_network_of_the_nodes_own_address_leaves_a_gateway_its_networks() {
     let _together = together();
-    let world = star(["announce_via_default = ['10.9.70.0/24']", "", ""]);
-    assert_eq!(world.way(1, "10.9.70.7"), "default");
-    world.reload(1, &world.read(1, "toml").replace("'10.9.0.1'", "'10.9.0.1/16'")).unwrap();
-    assert_eq!(world.way(1, "10.9.70.7"), "default", "known issue: the address's network hides it");
+    let behind = "announce_via_default = ['10.9.70.0/24', 'fd00:9:0:70::/64']";
+    for table in ["", "table = 78"] {
+        let mut world = star([&format!("{behind}\n{table}"), "", ""]);
+        world.run(1, "ip rule add lookup 78 && ip -6 rule add lookup 78");
+        let ways = |world: &World| {
+            [["10.9.70.7", "fd00:9:0:70::7"], ["10.9.0.2", "fd00:9::2"], ["10.9.71.7", "fd00:9:0:71::7"]]
+                .map(|pair| pair.map(|address| world.way(1, address)))
+        };
+        let expected = [["default"; 2], ["overlay"; 2], ["refused"; 2]];
+        world.rewrite(1, "'10.9.0.1', 'fd00:9::1'", "'10.9.0.1/16', 'fd00:9::1/48'");
+        world.neap(1, "reload");
+        assert_eq!(ways(&world), expected);
+        world.crash_and_start(1);
+        assert_eq!(ways(&world), expected);
+        world.run(1, "ip link set neap0 down");
+        world.until("the device is set up again", || ways(&world) == expected);
+
+        world.reload(1, &world.read(1, "toml").replace(behind, "")).unwrap();
+        let routes = world.run(1, "ip route show dev neap0 proto kernel; ip -6 route show dev neap0 proto kernel");
+        assert!(routes.contains("10.9.0.0/16") && routes.contains("fd00:9::/48"), "{routes}");
+        world.rewrite(1, "'10.9.0.1/16', 'fd00:9::1/48'", "'10.9.0.1', 'fd00:9::1'");
+        world.neap(1, "reload");
+        world.until("nothing is left", || ways(&world) == [["default"; 2], ["overlay"; 2], ["default"; 2]]);
+    }
 }
 
 #[test]

@@ -238,10 +238,10 @@ impl Routes {
         before.symmetric_difference(served).for_each(|&prefix| self.touch(prefix));
     }
 
-    /// The networks behind this node that lie inside another node's prefix.
+    /// The networks behind this node that lie inside another node's prefix, or inside the network of one of its addresses.
     pub fn covered_networks(&self) -> Vec<IpNet> {
         let is_covered =
-            |network| outwards(network).skip(1).any(|it| !is_default(it) && self.wanted.contains_key(&it));
+            |network| outwards(network).skip(1).any(|it| !is_default(it) && self.wanted.contains_key(&it) || self.own.contains(&it));
         self.served.iter().copied().filter(|&network| is_covered(network)).collect()
     }
 
@@ -386,7 +386,7 @@ impl Routes {
             return (true, true);
         }
         if self.split.contains(&prefix) {
-            return (self.own.contains(&prefix), false);
+            return (false, false);
         }
         self.wants_whole(self.whole_of(prefix))
     }
@@ -394,8 +394,27 @@ impl Routes {
     /// The closest prefix that this one is a piece of, or else itself.
     fn whole_of(&self, prefix: IpNet) -> IpNet {
         let wholes = outwards(prefix).skip(1).take_while(|it| self.split.contains(it));
-        let mut candidates = [prefix].into_iter().chain(wholes).take_while(|it| !self.served.contains(it));
-        candidates.find(|it| self.wanted.contains_key(it) || self.blocks.contains(it)).unwrap_or(prefix)
+        let candidates = [prefix].into_iter().chain(wholes).take_while(|it| !self.served.contains(it));
+        let theirs = candidates.clone().find(|it| self.wanted.contains_key(it) || self.blocks.contains(it));
+        let own = candidates.clone().find(|it| self.own.contains(it));
+        theirs.filter(|&it| own.is_none() || it == prefix || self.wants_whole(it).0).or(own).unwrap_or(prefix)
+    }
+
+    /// The networks of the device's addresses that are in pieces. The kernel's own route to each must go.
+    pub fn split_networks(&self) -> BTreeSet<IpNet> {
+        &self.own & &self.split
+    }
+
+    /// The networks of the device's addresses, or their pieces.
+    pub fn own_pieces(&self) -> Vec<IpNet> {
+        let (mut pieces, mut rest) = (Vec::new(), Vec::from_iter(self.own.iter().copied()));
+        while let Some(prefix) = rest.pop() {
+            match self.split.contains(&prefix) {
+                true => rest.extend(halves(prefix).filter(|it| !self.served.contains(it))),
+                false => pieces.push(prefix),
+            }
+        }
+        pieces
     }
 
     /// The same, if nothing were split.
@@ -507,7 +526,7 @@ fn source(addresses: &[IpNet], prefix: IpNet) -> Option<IpAddr> {
 }
 
 /// The networks of those addresses that have a length.
-pub fn networks_of(addresses: &[IpNet]) -> impl Iterator<Item = IpNet> {
+fn networks_of(addresses: &[IpNet]) -> impl Iterator<Item = IpNet> {
     addresses.iter().filter(|it| it.prefix_len() < it.max_prefix_len()).map(IpNet::trunc)
 }
 
