@@ -41,6 +41,7 @@ pub fn run(file: &Path) -> anyhow::Result<()> {
     let change_log = config.change_log.as_deref().map_or(Ok(None), change_log)?;
     let notes = Arc::new(keeper::Notes::new().context("cannot make a file in memory; allow memfd_create")?);
     let (kept, inheritance) = keeper::take_over().unzip();
+    kernel::rename_former_device(&config.device)?;
     let device = Device::create(&config.device, kept).with_context(|| {
         format!(
             "cannot make the TUN device {}; that needs CAP_NET_ADMIN, /dev/net/tun and a free name",

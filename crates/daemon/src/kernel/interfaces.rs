@@ -73,12 +73,13 @@ impl Interfaces {
         Ok(whole)
     }
 
+    fn our_devices(&self) -> impl Iterator<Item = (&u32, &Entry)> {
+        self.all.iter().filter(|(_, it)| it.group == DEVICE_GROUP && it.is_tun)
+    }
+
     /// Deletes the device that an earlier run left under another name, with the addresses on it.
     pub fn delete_former_device(&self, netlink: &mut Netlink, device: u32) -> io::Result<()> {
-        let former = self
-            .all
-            .iter()
-            .filter(|&(&index, it)| index != device && it.group == DEVICE_GROUP && it.is_tun && !it.running);
+        let former = self.our_devices().filter(|&(&index, it)| index != device && !it.running);
         let deletion = |(&index, entry): (&u32, &Entry)| {
             tracing::info!("deleting {}, which an earlier run used", entry.name);
             let mut link = LinkMessage::default();
@@ -235,6 +236,19 @@ impl Interfaces {
         let networks = others.flat_map(|(_, entry)| entry.addresses.keys().map(|it| it.1));
         networks.filter(|it| it.addr().is_ipv4() && it.prefix_len() < 31).map(|it| it.broadcast()).collect()
     }
+}
+
+/// Gives the last run's device this name, so that its routes and the packets that wait in it are kept. If the name is
+/// taken, or Linux is older than 6.2, that fails, and the device is [deleted](Interfaces::delete_former_device) later.
+pub fn rename_former_device(name: &str) -> io::Result<()> {
+    let (mut netlink, mut interfaces) = (Netlink::open(0)?, Interfaces::default());
+    netlink.dump(Message::GetLink(LinkMessage::default()), |it| _ = interfaces.apply(it))?;
+    if let Some((&index, former)) = interfaces.our_devices().find(|(_, it)| it.name != name)
+        && netlink.bring_up(index, vec![LinkAttribute::IfName(name.into())]).is_ok()
+    {
+        tracing::info!("renamed {}, which an earlier run used", former.name);
+    }
+    Ok(())
 }
 
 /// Takes the TUN device from the addresses `old` to those of `new`, and waits until packets pass.

@@ -209,16 +209,14 @@ fn a_restart_into_another_table_leaves_no_gap() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a new device leaves a gap")]
 fn a_restart_onto_another_device_refuses_nothing() {
     let _together = together();
     let mut world = star(["", "", ""]);
     world.stop(1);
     world.configure(1, "device = 'neap0-new'");
-    let mut way = "";
-    world.start_unevenly(2, |world| way = world.way(1, "10.9.0.3"));
-    assert_ne!(way, "default");
-    assert_eq!(way, "overlay", "known issue: a new device leaves a gap");
+    world.start_unevenly(2, |world| assert_eq!(world.way(1, "10.9.0.3"), "overlay"));
+    assert!(world.run(1, "ip route get 10.9.0.3").contains("dev neap0-new"));
+    world.ping(1, 3);
 }
 
 #[test]
