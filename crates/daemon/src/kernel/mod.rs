@@ -445,6 +445,10 @@ impl KernelThread {
             let settled = self.interfaces.reload(&mut self.requests)? && self.notices.is_some();
             if self.notices.is_some() {
                 self.on_link.invalidate();
+            } else {
+                self.routes.put_back(&mut self.requests)?;
+                self.fence.audit(&mut self.requests)?;
+                self.raise_fence(now)?;
             }
             self.next_look = if settled { Time::NEVER } else { sys::now() + LOOK_EVERY };
         }

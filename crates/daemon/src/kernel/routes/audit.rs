@@ -48,6 +48,27 @@ impl Routes {
         Ok(())
     }
 
+    /// Puts back at once what someone has removed. Unlike an audit, that neither waits for a backlog nor adds to it.
+    pub fn put_back(&mut self, netlink: &mut Netlink) -> io::Result<()> {
+        let mut missing = self.present.clone();
+        for family in FAMILIES {
+            netlink.dump(Message::GetRoute(ours(family)), |message| {
+                if let Message::NewRoute(message) = message
+                    && let Some((table, route)) = recognise(&message)
+                    && table == self.table_of(route)
+                {
+                    missing.remove(&route);
+                }
+            })?;
+        }
+        // A prefix's route into the device comes before its guard. The audit after the backlog sees to any that fail.
+        netlink
+            .change_all(
+                missing.into_iter().rev().map(|route| self.request(self.table_of(route), route, true)),
+            )
+            .map(drop)
+    }
+
     fn adopt(&mut self, now: Time) {
         let strays = self.strays.iter().map(|it| it.1);
         let routes = self.present.iter().copied().chain(strays).map(|route| (whole(route), route.1));
