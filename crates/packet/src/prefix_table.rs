@@ -17,6 +17,11 @@ use crate::directory::Anycast;
 use crate::prefix_map::PrefixMap;
 use crate::{Filter, longest_default};
 
+/// See [`PrefixTable::take_returning`].
+type Returning = BTreeSet<(IpNet, Option<IpAddr>)>;
+/// The kernel is asked where each one is.
+const MAX_SENDERS: usize = 1024;
+
 /// Where a prefix's packets go.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
 pub(crate) enum Service {
@@ -44,7 +49,7 @@ pub struct PrefixTable {
     /// The networks of this node's addresses. All that is in them is the overlay's, so no exit stands in for them.
     own_networks: PrefixMap<()>,
     /// See [`Self::take_returning`]. Every copy of the table adds to the same set.
-    returning: Arc<Mutex<BTreeSet<IpNet>>>,
+    returning: Arc<Mutex<Returning>>,
     /// The networks that the host reaches outside the overlay, though a wider prefix may cover them.
     outside: PrefixMap<()>,
     broadcasts: BTreeSet<IpAddr>,
@@ -102,17 +107,20 @@ impl PrefixTable {
         };
         let is_behind = |(length, slot)| self.is_ours(slot) && length < IpNet::from(source).prefix_len();
         if cover.any(has_both) && self.slots.longest(source).is_some_and(is_behind) {
-            self.note_returning(around(length));
+            let mut returning = self.returning.lock().unwrap();
+            if returning.len() < MAX_SENDERS {
+                returning.insert((around(length), Some(source)));
+            }
         }
     }
 
     pub(crate) fn note_returning(&self, prefix: IpNet) {
-        self.returning.lock().unwrap().insert(prefix);
+        self.returning.lock().unwrap().insert((prefix, None));
     }
 
-    /// The other nodes' prefixes that have lately turned out not to be in any network of this node's: a lost node's own
-    /// addresses, and those for which such a network sends packets here. It would send back what it was given for them.
-    pub fn take_returning(&self) -> BTreeSet<IpNet> {
+    /// The other nodes' prefixes that have lately seemed not to be in any network of this node's. Without an address, it
+    /// is a lost node's own. With one, that machine in such a network has sent a packet for it here.
+    pub fn take_returning(&self) -> Returning {
         std::mem::take(&mut self.returning.lock().unwrap())
     }
 

@@ -47,7 +47,7 @@ fn put_back(file: &Path, is_needed: impl Fn(&Routes) -> bool) -> anyhow::Result<
     let attached = interfaces.networks(NO_DEVICE, &[]);
     routes.set_filter(&Filter { attached, ..config.filter.clone() }, &endpoints);
     routes.sweep(now);
-    let exit = Exit::new(routes.defaults(), &config, &interfaces, NO_DEVICE, &endpoints);
+    let exit = Exit::new(&routes, &config, &interfaces, NO_DEVICE, &endpoints);
     let mut fence = Fence::default();
     fence.own = routes.own_pieces();
     fence.want(now, &config, std::iter::empty(), &exit);

@@ -10,8 +10,8 @@ use netlink_packet_route::link::{LinkAttribute, LinkFlags, LinkMessage};
 use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteProtocol, RouteScope, RouteType};
 
 use super::route_message::{FAMILIES, place, route_to};
-use crate::config::MAIN_TABLE;
 use super::{AUDIT_EVERY, KernelThread, MEND_AFTER, interfaces, settings};
+use crate::config::MAIN_TABLE;
 
 /// Whether the notice says that the device may have lost routes that are not ours, or lost ours in silence.
 pub fn is_disturbed_by(notice: &Message, device: u32) -> bool {
@@ -85,7 +85,9 @@ impl KernelThread {
             })?;
         }
         let mut bare = Vec::new();
-        for &address in self.config.addresses.iter().filter(|it| self.interfaces.can_use(self.device, it.addr())) {
+        for &address in
+            self.config.addresses.iter().filter(|it| self.interfaces.can_use(self.device, it.addr()))
+        {
             let (network, route) = (address.trunc(), network_route(address, self.device));
             // A failure means that the address has just gone, and the notice of that leads here again.
             if !present.contains(&address.addr().into()) {

@@ -6,6 +6,7 @@
 //!
 //! With a `table` of the operator's, the rules are the operator's too. The route then goes there like any other.
 
+use std::cmp::Reverse;
 use std::collections::BTreeSet;
 use std::net::IpAddr;
 
@@ -15,12 +16,16 @@ use netlink_packet_route::AddressFamily;
 
 use super::interfaces::Interfaces;
 use super::netlink::family;
+use super::routes::Routes;
+use super::surroundings::outwards;
 use crate::config::{Config, MAIN_TABLE};
 
 /// The number of the UDP port for encrypted peers.
 pub const TABLE: u32 = 6328;
 /// Each takes a rule, and the kernel tries those in turn. Answers from any further address take the exit.
 const MAX_ADDRESSES: usize = 256;
+/// Each takes a rule for each of those. Any further one wins only over default routes.
+const MAX_SIEVES: usize = 32;
 
 /// The table for the routes to a prefix, given the configured one.
 pub fn table_for(prefix: IpNet, table: u32) -> u32 {
@@ -33,6 +38,10 @@ pub struct Exit {
     defaults: Vec<IpNet>,
     /// The host's addresses outside the overlay.
     addresses: Vec<IpAddr>,
+    /// Those of them that the node announces, and that are on no LAN.
+    announced: Vec<IpAddr>,
+    /// The guarded prefixes that a peer is in, the longest first, but for those inside the node's own networks.
+    sieves: Vec<IpNet>,
     /// The tables and networks of the `throw` routes, which leave those networks to the host's other routes.
     pub holes: Vec<(u32, IpNet)>,
 }
@@ -40,12 +49,13 @@ pub struct Exit {
 impl Exit {
     /// `endpoints` are the addresses of encrypted peers.
     pub fn new(
-        defaults: Vec<IpNet>,
+        routes: &Routes,
         config: &Config,
         interfaces: &Interfaces,
         device: u32,
         endpoints: &BTreeSet<IpAddr>,
     ) -> Self {
+        let defaults = routes.defaults();
         if defaults.is_empty() {
             return Self::default();
         }
@@ -57,12 +67,25 @@ impl Exit {
                 interfaces.networks(device, &[]).into_iter().chain(endpoints.iter().map(|&it| it.into())),
             );
         }
+        let is_served = |prefix| outwards(prefix).any(|it| routes.served().contains(&it));
+        let mut sieves: Vec<_> =
+            routes.sieves().filter(|&it| table == TABLE && !is_served(it)).take(MAX_SIEVES).collect();
+        sieves.sort_by_key(|it| Reverse(it.prefix_len()));
+        holes.extend(routes.served().iter().filter(|it| sieves.iter().any(|sieve| sieve.contains(*it))));
         holes.retain(|hole| defaults.iter().any(|default| default.contains(hole)));
         // An address of the overlay's is no less so for being on another interface too.
         let is_inside = |address: &IpAddr| config.addresses.iter().any(|own| own.addr() == *address);
         let outside = interfaces.addresses_outside(device).filter(|it| !is_inside(it));
-        let addresses = outside.take(MAX_ADDRESSES).collect();
-        Self { defaults, addresses, holes: holes.into_iter().map(|hole| (table, hole)).collect() }
+        let addresses: Vec<_> = outside.take(MAX_ADDRESSES).collect();
+        let is_announced = |&it: &IpAddr| is_served(it.into()) && !interfaces.is_on_lan(it);
+        let announced = addresses.iter().copied().filter(is_announced).collect();
+        Self {
+            defaults,
+            addresses,
+            announced,
+            sieves,
+            holes: holes.into_iter().map(|hole| (table, hole)).collect(),
+        }
     }
 
     pub fn serves(&self, wanted: AddressFamily) -> bool {
@@ -74,6 +97,14 @@ impl Exit {
         let defaults = self.defaults.iter().filter(|&&it| is_default(it));
         let has_exit = |address: &IpAddr| defaults.clone().any(|&it| family(it) == family((*address).into()));
         self.addresses.iter().copied().filter(has_exit).collect()
+    }
+
+    pub fn sieves(&self, wanted: AddressFamily) -> impl Iterator<Item = IpNet> {
+        self.sieves.iter().copied().filter(move |&prefix| family(prefix) == wanted)
+    }
+
+    pub fn announced(&self, wanted: AddressFamily) -> impl Iterator<Item = IpAddr> {
+        self.announced.iter().copied().filter(move |&address| family(address.into()) == wanted)
     }
 
     pub fn addresses(&self, wanted: AddressFamily) -> impl Iterator<Item = IpAddr> {

@@ -19,17 +19,19 @@ use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteType};
 use super::exit::Exit;
 use super::netlink::Netlink;
 use super::route_message::{FAMILIES, metric, ours, place, route_to};
-use super::surroundings;
 use crate::config::{Config, MAIN_TABLE};
 
 /// The number of our UDP port.
 pub const TABLE: u32 = 6327;
 /// No other route of ours has it, so their audit passes these by.
 const METRIC: u32 = 2_000_000_001;
+/// Nor this, which is for a guard behind one of these routes.
+const GUARD_METRIC: u32 = METRIC + 1;
 /// The forwarding threads stop delivering to a prefix well within this.
 const LINGER: Span = Span::secs(10);
 
-type Place = (u32, IpNet);
+/// A table, a prefix and a metric.
+type Place = (u32, IpNet, u32);
 
 #[derive(Default)]
 pub struct Fence {
@@ -38,8 +40,8 @@ pub struct Fence {
     present: BTreeMap<Place, RouteType>,
     /// The networks that the host reaches by the overlay in spite of a route of its own.
     pub diverted: BTreeSet<IpNet>,
-    /// The prefixes of [`surroundings::TABLE`].
-    pub not_taken_back: BTreeSet<IpNet>,
+    /// The routes for what routers send back: see [`super::surroundings`].
+    pub returns: BTreeMap<(u32, IpNet), RouteType>,
     /// The networks of the device's addresses, or their pieces.
     pub own: Vec<IpNet>,
     failing: bool,
@@ -47,13 +49,14 @@ pub struct Fence {
 
 impl Fence {
     pub fn is_in_use(&self) -> bool {
-        self.wanted.keys().any(|&(table, _)| table == TABLE)
+        self.wanted.keys().any(|&(table, ..)| table == TABLE)
     }
 
     /// Fences the prefixes for a while.
     pub fn add(&mut self, now: Time, prefixes: impl IntoIterator<Item = IpNet>) {
-        self.wanted
-            .extend(prefixes.into_iter().map(|prefix| ((TABLE, prefix), (RouteType::Unreachable, now))));
+        self.wanted.extend(
+            prefixes.into_iter().map(|prefix| ((TABLE, prefix, METRIC), (RouteType::Unreachable, now))),
+        );
     }
 
     /// Says what is needed now. Call it more often than [`LINGER`].
@@ -61,21 +64,21 @@ impl Fence {
         // Only refusals linger, and not even they where the operator has opened a way.
         let is_open =
             |it: &IpNet| config.announce_via_default.iter().any(|gap| !is_default(*gap) && gap.contains(it));
-        self.wanted.retain(|(table, prefix), (kind, _)| {
+        self.wanted.retain(|(table, prefix, _), (kind, _)| {
             *kind == RouteType::Unreachable && *table == TABLE && !is_open(prefix)
         });
         self.add(now, networks);
-        self.wanted
-            .extend(halves(&self.diverted).map(|half| ((MAIN_TABLE, half), (RouteType::Unicast, now))));
-        // A network has a guard behind its routes into the device, so that its packets do not circle if those go.
-        for &prefix in &self.not_taken_back {
-            let is_host = prefix.prefix_len() == prefix.max_prefix_len();
-            let kind = if is_host { RouteType::Unicast } else { RouteType::Unreachable };
-            self.wanted.insert((surroundings::TABLE, prefix), (kind, now));
+        self.wanted.extend(
+            halves(&self.diverted).map(|half| ((MAIN_TABLE, half, METRIC), (RouteType::Unicast, now))),
+        );
+        for (&(table, prefix), &kind) in &self.returns {
+            self.wanted.insert((table, prefix, METRIC), (kind, now));
+            // Packets must not circle while a route into the device is flushed or dead.
+            let guard = ((table, prefix, GUARD_METRIC), (RouteType::Unreachable, now));
+            self.wanted.extend((kind == RouteType::Unicast).then_some(guard));
         }
-        let returned = halves(&self.not_taken_back).map(|half| (surroundings::TABLE, half));
-        self.wanted.extend(returned.map(|place| (place, (RouteType::Unicast, now))));
-        self.wanted.extend(exit.holes.iter().map(|&place| (place, (RouteType::Throw, now))));
+        self.wanted
+            .extend(exit.holes.iter().map(|&(table, hole)| ((table, hole, METRIC), (RouteType::Throw, now))));
         if !config.announce.is_empty()
             || !config.announce_via_default.is_empty()
             || config.announce_table.is_some()
@@ -83,11 +86,11 @@ impl Fence {
             // A gateway forwards, and would do so with an address that someone took off the device.
             self.add(now, config.addresses.iter().map(|it| it.addr().into()));
             let gaps = config.announce_via_default.iter().filter(|&&it| !is_default(it));
-            self.wanted.extend(gaps.map(|&prefix| ((TABLE, prefix), (RouteType::Throw, now))));
+            self.wanted.extend(gaps.map(|&prefix| ((TABLE, prefix, METRIC), (RouteType::Throw, now))));
         }
         // The kernel puts the route to an address's network in the main table, whichever has ours.
         let own = self.own.iter().copied().filter(|_| config.table != MAIN_TABLE);
-        self.wanted.extend(own.map(|prefix| ((MAIN_TABLE, prefix), (RouteType::Unreachable, now))));
+        self.wanted.extend(own.map(|prefix| ((MAIN_TABLE, prefix, METRIC), (RouteType::Unreachable, now))));
         self.wanted.retain(|_, (_, needed)| now - *needed < LINGER);
     }
 
@@ -112,8 +115,8 @@ impl Fence {
     pub fn install(&mut self, netlink: &mut Netlink, device: u32) -> io::Result<()> {
         let wanted = self.wanted.iter().map(|(&place, &(kind, _))| (place, kind)).collect();
         let before = std::mem::replace(&mut self.present, wanted);
-        let request = |(&(table, prefix), &kind): (&Place, &RouteType)| {
-            let mut route = route_to(table, prefix, kind, METRIC);
+        let request = |(&(table, prefix, metric), &kind): (&Place, &RouteType)| {
+            let mut route = route_to(table, prefix, kind, metric);
             route.attributes.extend((kind == RouteType::Unicast).then_some(RouteAttribute::Oif(device)));
             route
         };
@@ -134,5 +137,6 @@ fn halves(networks: &BTreeSet<IpNet>) -> impl Iterator<Item = IpNet> {
 }
 
 fn recognise(route: &RouteMessage) -> Option<Place> {
-    place(route).filter(|_| metric(route) == Some(METRIC))
+    let (table, prefix) = place(route)?;
+    Some((table, prefix, metric(route).filter(|it| [METRIC, GUARD_METRIC].contains(it))?))
 }

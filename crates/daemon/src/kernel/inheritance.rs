@@ -40,6 +40,7 @@ impl KernelThread {
         self.exit = self.needed_exit(&endpoints);
         self.review_subnets(now)?;
         self.routes.set_filter(&self.host.filter, &endpoints);
+        self.exit = self.needed_exit(&endpoints);
         self.review_surroundings(now)?;
         self.install_all_routes(now)?;
         self.split_networks = self.routes.split_networks();
@@ -56,7 +57,7 @@ impl KernelThread {
     }
 
     pub(super) fn change_routes(&mut self, plane: &Plane, now: Time, changes: BTreeMap<IpNet, Change>) {
-        self.routes.add_returning(plane.snapshot.load().prefixes.take_returning());
+        self.follow_returning(plane);
         changes.iter().for_each(|(&prefix, &change)| self.routes.set(now, prefix, change));
         // A guard that the file still had would come back with the next run, and stay.
         if changes.values().any(|&change| change == Change::Gone) {

@@ -46,6 +46,7 @@ struct Entry {
     is_tun: bool,
     /// It has neighbours that must be looked for, unlike a tunnel or `lo`.
     is_lan: bool,
+    is_loopback: bool,
     mtu: u32,
     up: bool,
     running: bool,
@@ -107,6 +108,15 @@ impl Interfaces {
         self.all.get(&index).is_some_and(|entry| entry.is_lan)
     }
 
+    /// Whether a route there needs no gateway to lead to a router.
+    pub fn is_tunnel(&self, index: u32) -> bool {
+        self.all.get(&index).is_some_and(|entry| !entry.is_lan && !entry.is_loopback)
+    }
+
+    pub fn is_on_lan(&self, address: IpAddr) -> bool {
+        self.indices().any(|index| self.is_lan(index) && self.has(index, address))
+    }
+
     /// The addresses on LANs whose length leaves room for no neighbour.
     pub fn single_addresses(&self) -> impl Iterator<Item = (u32, IpNet)> {
         let lans = self.all.keys().filter(|&&index| self.is_lan(index));
@@ -150,6 +160,7 @@ impl Interfaces {
                     .header
                     .flags
                     .intersects(LinkFlags::NoArp | LinkFlags::PointToPoint | LinkFlags::Loopback);
+                entry.is_loopback = link.header.flags.contains(LinkFlags::Loopback);
                 entry.up = link.header.flags.contains(LinkFlags::Up);
                 entry.running = link.header.flags.contains(LinkFlags::Up | LinkFlags::LowerUp);
                 entry.is_tun = link.header.link_layer_type == LinkLayerType::None;

@@ -7,19 +7,25 @@ use ipnet::IpNet;
 use netlink_packet_route::RouteNetlinkMessage as Message;
 use netlink_packet_route::route::{RouteAttribute, RouteMessage};
 
+use super::mirror::single_hop;
 use super::netlink::{Netlink, family};
 
-/// What becomes of the host's own traffic for the address, in words, unless it goes into the device with this index.
-pub fn diversion(address: IpAddr, device: u32) -> io::Result<Option<String>> {
+/// The interface and the gateway by which the host sends its own traffic for the address, unless it refuses that.
+pub fn next_hop(netlink: &mut Netlink, address: IpAddr) -> Option<(u32, Option<IpAddr>)> {
     let (mut request, host) = (RouteMessage::default(), IpNet::from(address));
     request.header.address_family = family(host);
     request.header.destination_prefix_length = host.prefix_len();
     request.attributes.push(RouteAttribute::Destination(address.into()));
-    let Ok(Some(Message::NewRoute(route))) = Netlink::open(0)?.get(Message::GetRoute(request)) else {
+    let Ok(Some(Message::NewRoute(route))) = netlink.get(Message::GetRoute(request)) else { return None };
+    let (interface, gateway) = single_hop(&route);
+    Some((interface?, gateway))
+}
+
+/// What becomes of the host's own traffic for the address, in words, unless it goes into the device with this index.
+pub fn diversion(address: IpAddr, device: u32) -> io::Result<Option<String>> {
+    let Some((index, _)) = next_hop(&mut Netlink::open(0)?, address) else {
         return Ok(Some("refuses it".into()));
     };
-    let interface = |it: &_| if let RouteAttribute::Oif(index) = *it { Some(index) } else { None };
-    let other = route.attributes.iter().find_map(interface).filter(|&index| index != device);
-    let name = other.map(nix::net::if_::if_indextoname).transpose()?;
+    let name = (index != device).then(|| nix::net::if_::if_indextoname(index)).transpose()?;
     Ok(name.map(|name| format!("sends it by {}, outside the overlay", name.to_string_lossy())))
 }

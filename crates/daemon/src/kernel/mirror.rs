@@ -219,25 +219,33 @@ fn next_hops(message: &RouteMessage) -> Vec<Route> {
     let Some(bare) = bare(message).filter(|_| leads_on && foreign) else { return Vec::new() };
     let hop =
         |interface, gateway| Route { interface, gateway, protocol: message.header.protocol.into(), ..bare };
-    let mut single = hop(None, None);
+    let gateway = |it: &_| match it {
+        RouteNextHopAttribute::Gateway(it) => address(it),
+        RouteNextHopAttribute::Via(it) => via(it),
+        _ => None,
+    };
+    for attribute in &message.attributes {
+        if let RouteAttribute::MultiPath(hops) = attribute {
+            return hops
+                .iter()
+                .map(|it| hop(Some(it.interface_index), it.attributes.iter().find_map(gateway)))
+                .collect();
+        }
+    }
+    let (interface, gateway) = single_hop(message);
+    vec![hop(interface, gateway)]
+}
+
+/// The interface and the gateway of a route that has one next hop.
+pub fn single_hop(message: &RouteMessage) -> (Option<u32>, Option<IpAddr>) {
+    let mut hop = (None, None);
     for attribute in &message.attributes {
         match attribute {
-            RouteAttribute::Oif(index) => single.interface = Some(*index),
-            RouteAttribute::Gateway(gateway) => single.gateway = address(gateway),
-            RouteAttribute::Via(gateway) => single.gateway = via(gateway),
-            RouteAttribute::MultiPath(hops) => {
-                let gateway = |it: &_| match it {
-                    RouteNextHopAttribute::Gateway(it) => address(it),
-                    RouteNextHopAttribute::Via(it) => via(it),
-                    _ => None,
-                };
-                return hops
-                    .iter()
-                    .map(|it| hop(Some(it.interface_index), it.attributes.iter().find_map(gateway)))
-                    .collect();
-            }
+            RouteAttribute::Oif(index) => hop.0 = Some(*index),
+            RouteAttribute::Gateway(gateway) => hop.1 = address(gateway),
+            RouteAttribute::Via(gateway) => hop.1 = via(gateway),
             _ => {}
         }
     }
-    vec![single]
+    hop
 }

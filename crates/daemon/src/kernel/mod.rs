@@ -313,7 +313,7 @@ impl KernelThread {
     }
 
     fn needed_exit(&self, endpoints: &BTreeSet<IpAddr>) -> Exit {
-        Exit::new(self.routes.defaults(), &self.config, &self.interfaces, self.device, endpoints)
+        Exit::new(&self.routes, &self.config, &self.interfaces, self.device, endpoints)
     }
 
     /// This comes before a default route is installed, so that the route never takes what it must not.
@@ -358,7 +358,7 @@ impl KernelThread {
 
     fn sweep_routes(&mut self, plane: &Plane, now: Time) {
         self.follow_filter(plane, now);
-        self.routes.add_returning(plane.snapshot.load().prefixes.take_returning());
+        self.follow_returning(plane);
         self.routes.sweep(now);
     }
 
@@ -411,6 +411,7 @@ impl KernelThread {
             Some(notices) if noticed => notices.notices(|notice| {
                 self.subnets.notice(&notice);
                 self.on_link.notice(&notice);
+                self.surroundings.notice(&notice, &self.routes);
                 if matches!(notice, Message::NewRule(_) | Message::DelRule(_)) {
                     self.rules.invalidate();
                 }

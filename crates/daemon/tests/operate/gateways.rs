@@ -357,7 +357,6 @@ fn addresses_that_come_and_go_by_the_thousand_leave_room_for_the_guard_of_a_lan(
 }
 
 #[test]
-#[should_panic(expected = "known issue: a wider route takes what arrives on a peer's interface")]
 fn what_arrives_on_a_peers_interface_for_the_overlay_does_not_take_a_wider_route() {
     let _together = together();
     let world = gateways(3, "table = 78");
@@ -367,6 +366,41 @@ fn what_arrives_on_a_peers_interface_for_the_overlay_does_not_take_a_wider_route
     );
     world.until("the rule is seen", || world.run(2, "ip rule").contains("lookup 78 suppress"));
     world.until("it is routed", || world.way(2, "10.9.0.3") == "overlay");
-    let way = world.way(2, "10.9.0.3 from 10.77.0.9 iif to1");
-    assert_eq!(way, "overlay", "known issue: a wider route takes what arrives on a peer's interface");
+    let way =
+        |to: &str| world.attempt(2, &format!("ip route get {to} from 10.77.0.9 iif to1")).unwrap_or_default();
+    world.soon("it takes the overlay", || way("10.9.0.3").contains("dev neap0"));
+    assert!(way("10.8.0.3").contains("dev uplink"));
+    // The other daemon's routes lead to peers, and still come first, however wide they are.
+    for route in ["10.9.0.3", "10.9.0.0/16"] {
+        world.run(2, &format!("ip route add {route} dev to3 proto babel"));
+        assert!(way("10.9.0.3").contains("dev to3"), "{route}");
+        world.run(2, &format!("ip route delete {route} dev to3"));
+    }
+    world.run(2, "ip route add 10.9.0.0/20 via 192.0.2.2");
+    world.soon("a new route gives way too", || way("10.9.0.3").contains("dev neap0"));
+}
+
+#[test]
+fn a_route_that_is_flushed_does_not_wait_for_a_backlog_to_end() {
+    let _alone = crate::alone();
+    let world = World::running(8, &(2..=8).map(|node| (1, node)).collect::<Vec<_>>());
+    let is_listening = || world.run(1, "awk 'NR > 1 && $2 == 0 && $4 != 0' /proc/net/netlink").contains(' ');
+    let configs: Vec<_> = (0..=8).map(|node| world.read(node, "toml")).collect();
+    // New prefixes are gathered for up to 3 s while more keep coming, so the other nodes take turns to announce some.
+    let announce = |turn: usize| {
+        let networks: Vec<_> = (0..140).map(|it| format!("10.{}.{it}.0/24", 20 + turn)).collect();
+        let node = 2 + turn % 7;
+        world.reload(node, &format!("announce = {networks:?}\n{}", configs[node])).unwrap();
+    };
+    announce(0);
+    world.until("they are being gathered", || !is_listening() || world.routes_to(1, "10.20.0.0/24"));
+    world.run(1, "ip route flush proto 78 exact 10.9.0.2");
+    let (flushed, mut turn) = (Instant::now(), 0);
+    world.until("the route is back", || {
+        turn += 1;
+        announce(turn);
+        std::thread::sleep(Duration::from_millis(100));
+        world.routes_to(1, "10.9.0.2")
+    });
+    assert!(flushed.elapsed() < Duration::from_millis(2200), "it took {:?}", flushed.elapsed());
 }

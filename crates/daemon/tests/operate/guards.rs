@@ -240,7 +240,8 @@ fn the_network_of_the_nodes_own_address_leaves_a_gateway_its_networks() {
         world.until("the device is set up again", || ways(&world) == expected);
 
         world.reload(1, &world.read(1, "toml").replace(behind, "")).unwrap();
-        let routes = world.run(1, "ip route show dev neap0 proto kernel; ip -6 route show dev neap0 proto kernel");
+        let routes =
+            world.run(1, "ip route show dev neap0 proto kernel; ip -6 route show dev neap0 proto kernel");
         assert!(routes.contains("10.9.0.0/16") && routes.contains("fd00:9::/48"), "{routes}");
         world.rewrite(1, "'10.9.0.1/16', 'fd00:9::1/48'", "'10.9.0.1', 'fd00:9::1'");
         world.neap(1, "reload");
@@ -455,13 +456,16 @@ fn a_peer_whose_name_leads_into_a_prefix_of_the_overlay_can_be_called() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a wider route passes the guard")]
 fn a_prefix_that_is_refused_for_a_peers_address_stays_guarded_beside_a_wider_route() {
     let _together = together();
     let world = with_absent_peer("", "endpoint = '10.70.0.3'");
     world.until("it is refused", || world.way(1, HOST) == "refused");
     world.run(1, "ip route add 10.0.0.0/8 via 30.0.1.2");
-    assert_eq!(world.way(1, HOST), "refused", "known issue: a wider route passes the guard");
+    assert_eq!(world.way(1, HOST), "refused");
+    world.run(1, "ip route add 10.70.0.128/25 via 30.0.1.2");
+    for passing in ["10.70.0.3 mark 78", "10.70.0.3 from 30.0.1.9", "10.70.0.200", "10.71.0.7"] {
+        assert_eq!(world.way(1, passing), "default", "{passing}");
+    }
 }
 
 #[test]
@@ -598,4 +602,77 @@ fn the_pieces_of_a_prefix_go_with_it_after_a_start_without_state() {
     let since = std::time::Instant::now();
     world.until("it has had time", || !is_split(&world) || since.elapsed().as_secs() >= 2);
     assert_eq!(world.way(1, "10.127.0.7"), "default");
+}
+
+/// Node 1 has routers on two ports, each with a half of its summary. Node 3 announces a network inside the second half.
+fn gateway_with_two_routers() -> World {
+    let mut world = World::new(5, &[(1, 3)]);
+    (3..=5).for_each(|node| world.plug(1, node));
+    world.add_uplink(1);
+    for (router, half) in [(4, "10.70.0.0/17"), (5, "10.70.128.0/17")] {
+        world.run(1, &format!("ip address add 192.168.{router}.1/24 dev to{router} && ip route add {half} via 192.168.{router}.7"));
+        world.run(
+            router,
+            &format!(
+                "ip address add 192.168.{router}.7/24 dev to1 && ip route add default via 192.168.{router}.1"
+            ),
+        );
+    }
+    world.run(4, "ip address add 10.70.1.7 dev lo");
+    for node in [3, 5] {
+        world.run(node, "ip address add 10.70.200.7/24 dev lo");
+    }
+    world.configure(1, "announce = ['10.70.0.0/16']");
+    world.configure(3, "announce = ['10.70.200.0/24', '10.70.2.0/24', '10.70.3.3']");
+    [1, 3].into_iter().for_each(|node| world.start(node));
+    world.converge();
+    world
+}
+
+#[test]
+fn a_gateway_with_only_wider_routes_goes_on_routing_between_its_routers_when_another_gateway_dies() {
+    let _together = together();
+    let mut world = gateway_with_two_routers();
+    world.run(1, "ip route add 10.70.2.128/25 via 192.168.5.7");
+    let is_answered = |world: &World| world.attempt(4, "ping -c1 -W0.3 -I 10.70.1.7 10.70.200.7").is_ok();
+    world.until("the other gateway answers", || is_answered(&world));
+    world.crash(3);
+    world.until("the second router answers", || {
+        world.way(1, "10.70.200.7") == "default" && is_answered(&world)
+    });
+    let ways = |world: &World| {
+        ["10.70.2.200", "10.70.2.7", "10.70.3.3"]
+            .map(|to| world.way(1, &format!("{to} from 10.70.1.7 iif to4")))
+    };
+    assert_eq!(ways(&world), ["default", "overlay", "overlay"]);
+
+    // What a router sends back must not circle while those routes are gone.
+    world.pause(1);
+    world.run(1, "ip route flush table all proto 78 type unicast");
+    assert_eq!(ways(&world), ["default", "refused", "refused"]);
+}
+
+#[test]
+fn what_a_router_behind_a_tunnel_sends_back_for_a_dead_branch_goes_no_further() {
+    let _together = together();
+    let mut world = star(["announce = ['10.64.0.0/10']", "", BRANCH]);
+    world.run(1, "ip link add wg up arp off type veth peer name far && ip link set far up");
+    world.run(1, "ip route add 10.64.0.0/10 dev wg");
+    world.crash(3);
+    world.until("the router gets them", || world.way(1, HOST) == "default");
+    assert_eq!(world.way(1, &format!("{HOST} from 10.9.0.2 iif wg")), "overlay");
+}
+
+#[test]
+#[should_panic(expected = "known issue: nothing says whose prefix it was")]
+fn a_prefix_that_is_withdrawn_while_a_daemon_without_state_is_down_loses_its_guard() {
+    let _together = together();
+    let mut world = star(["", "", BRANCH]);
+    world.stop(1);
+    fs::remove_dir_all(world.path(1, "state")).unwrap();
+    world.rewrite(3, "10.70.0.0/24", "10.71.0.0/24");
+    world.neap(3, "reload");
+    world.start(1);
+    world.until("the new list is in force", || world.routes_to(1, "10.71.0.0/24"));
+    assert_eq!(world.way(1, HOST), "default", "known issue: nothing says whose prefix it was");
 }

@@ -54,8 +54,12 @@ impl Routes {
     pub(super) fn request(&self, table: u32, (prefix, kind): (IpNet, Kind), add: bool) -> Message {
         let mut route = match kind {
             Kind::Sieve => route_to(table, prefix, RouteType::Unreachable, GUARD_METRIC),
-            Kind::Guard(depth) => route_to(table, prefix, RouteType::Unreachable, GUARD_METRIC - u32::from(depth)),
-            Kind::Device(depth) => route_to(table, prefix, RouteType::Unicast, DEVICE_METRIC + u32::from(depth)),
+            Kind::Guard(depth) => {
+                route_to(table, prefix, RouteType::Unreachable, GUARD_METRIC - u32::from(depth))
+            }
+            Kind::Device(depth) => {
+                route_to(table, prefix, RouteType::Unicast, DEVICE_METRIC + u32::from(depth))
+            }
         };
         if kind.is_device() {
             route.header.scope = RouteScope::Link;

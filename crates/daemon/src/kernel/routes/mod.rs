@@ -205,8 +205,8 @@ impl Routes {
         }
     }
 
-    pub fn add_returning(&mut self, prefixes: BTreeSet<IpNet>) {
-        self.dirty.extend(prefixes.into_iter().filter(|&prefix| self.returning.insert(prefix)));
+    pub fn add_returning(&mut self, prefix: IpNet) {
+        self.dirty.extend(self.returning.insert(prefix).then_some(prefix));
     }
 
     /// Marks the prefix, and those inside it whose routes depend on it.
@@ -233,6 +233,23 @@ impl Routes {
         self.dirty.extend(self.outdated.iter().copied().chain(self.defaults()).collect::<Vec<_>>());
     }
 
+    pub fn served(&self) -> &BTreeSet<IpNet> {
+        &self.served
+    }
+
+    /// Whether a longer prefix of the overlay's lies inside this one.
+    pub fn has_inside(&self, prefix: IpNet) -> bool {
+        prefix.prefix_len() < prefix.max_prefix_len() && self.members(prefix).next().is_some()
+    }
+
+    pub fn has_ipv6(&self) -> bool {
+        self.wanted.last_key_value().is_some_and(|(prefix, _)| prefix.addr().is_ipv6())
+    }
+
+    pub fn has(&self, prefix: IpNet) -> bool {
+        self.wanted.contains_key(&prefix)
+    }
+
     pub fn set_served(&mut self, served: &BTreeSet<IpNet>) {
         let before = std::mem::replace(&mut self.served, served.clone());
         before.symmetric_difference(served).for_each(|&prefix| self.touch(prefix));
@@ -240,8 +257,11 @@ impl Routes {
 
     /// The networks behind this node that lie inside another node's prefix, or inside the network of one of its addresses.
     pub fn covered_networks(&self) -> Vec<IpNet> {
-        let is_covered =
-            |network| outwards(network).skip(1).any(|it| !is_default(it) && self.wanted.contains_key(&it) || self.own.contains(&it));
+        let is_covered = |network| {
+            outwards(network)
+                .skip(1)
+                .any(|it| !is_default(it) && self.wanted.contains_key(&it) || self.own.contains(&it))
+        };
         self.served.iter().copied().filter(|&network| is_covered(network)).collect()
     }
 
@@ -332,6 +352,11 @@ impl Routes {
         all.filter(|prefix| self.wanted.contains_key(prefix)).chain(self.sieved.iter().copied()).collect()
     }
 
+    /// The prefixes that are refused because a peer is in them.
+    pub fn sieves(&self) -> impl Iterator<Item = IpNet> {
+        self.sieved.iter().copied().filter(|&prefix| self.refusal(prefix) == Some(Refusal::Endpoint))
+    }
+
     /// Whether the prefix leads to an exit that the host has no address for. Its traffic would take an address from
     /// outside the overlay, and with that the host's own default route.
     fn lacks_source(&self, prefix: IpNet) -> bool {
@@ -348,8 +373,7 @@ impl Routes {
         let by_block = || self.wanted.contains_key(&prefix) && !self.kinds(prefix).any(Kind::is_guard);
         self.kinds(prefix).any(Kind::is_device)
             || self.split.contains(&prefix) && self.wants_whole(prefix).1
-            || block_around(prefix)
-                .is_some_and(|block| self.kinds(block).any(Kind::is_device) && by_block())
+            || block_around(prefix).is_some_and(|block| self.kinds(block).any(Kind::is_device) && by_block())
     }
 
     /// The prefix whose routes must change for `prefix` to be as wanted: itself, or its block.

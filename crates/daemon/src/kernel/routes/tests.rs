@@ -44,8 +44,9 @@ fn host(number: u8) -> IpNet {
 /// What the longest match among `routes` does with an address.
 fn fate(routes: &BTreeSet<(IpNet, Kind)>, address: IpNet) -> Option<Kind> {
     let mut around = std::iter::successors(Some(address), IpNet::supernet);
-    around
-        .find_map(|it| [Kind::Device(0), Kind::Guard(0)].into_iter().find(|&kind| routes.contains(&(it, kind))))
+    around.find_map(|it| {
+        [Kind::Device(0), Kind::Guard(0)].into_iter().find(|&kind| routes.contains(&(it, kind)))
+    })
 }
 
 fn large_network() -> Routes {

@@ -1,0 +1,227 @@
+//! Our policy rules. Nearly all stand last before the main table's own, and so only decide what would otherwise take the
+//! default route.
+//!
+//! Some lead what comes out of the overlay to the [`fence`], and some lead to an [`exit`]. The others stand in for an operator's rule that looks
+//! in `table`, in case it is deleted. That rule itself is never put back, as deleting it is how a host goes back to
+//! another daemon's routes.
+//!
+//! The rest stand [just before that rule](early).
+
+mod early;
+mod message;
+mod to_exit;
+
+use std::collections::BTreeSet;
+use std::io;
+
+use ipnet::IpNet;
+use neap_core::{Span, Time};
+use neap_packet::is_default;
+use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
+
+use self::early::Early;
+use self::message::{Found, Marks, PRIORITY, Rule, dump, write};
+use super::exit::Exit;
+use super::fence;
+use super::mirror::LOCAL_TABLE;
+use super::netlink::{self, Netlink};
+use super::route_message::FAMILIES;
+use crate::config::{Config, MAIN_TABLE};
+
+pub const GROUPS: i32 = libc::RTMGRP_IPV4_RULE | 1 << (libc::RTNLGRP_IPV6_RULE - 1);
+/// A script that deletes rules until none is left must come to an end.
+const MEND_EVERY: Span = Span::millis(200);
+const MAX_STAND_INS: usize = 256;
+
+#[derive(Default)]
+struct Family {
+    /// The destinations of the operator's rules for `table`, present and past. `None` is all.
+    stand_ins: BTreeSet<Option<IpNet>>,
+    /// Whether an operator's rule looks in `table`, once one has.
+    consulted: Option<bool>,
+    /// How many rules of ours there should be.
+    installed: usize,
+    /// A rule, ours or not, looks at the source.
+    by_source: bool,
+    /// A rule that is not ours looks at the mark.
+    by_mark: bool,
+}
+
+#[derive(Default)]
+pub struct Rules {
+    families: [Family; 2],
+    /// The interfaces whose packets first look in a table of [`super::surroundings`], each with that table.
+    pub to_routers: Vec<(String, u32)>,
+    /// The tables that packets from a peer's interface try before `table`.
+    pub passage_tables: BTreeSet<u32>,
+    /// The routes there that lie around prefixes of the overlay and lead to no peer, the longest first.
+    pub wide: Vec<IpNet>,
+    /// The networks that this node has lost its way to.
+    lost: Vec<IpNet>,
+    fenced: bool,
+    stale: bool,
+    next_mend: Time,
+    failing: bool,
+}
+
+impl Rules {
+    pub fn invalidate(&mut self) {
+        self.stale = true;
+    }
+
+    pub fn due(&self) -> Time {
+        if self.stale { self.next_mend } else { Time::NEVER }
+    }
+
+    /// Says whether that is a change.
+    pub fn set_lost(&mut self, config: &Config, suspended: &[IpNet]) -> bool {
+        let is_network = |it: &&IpNet| !is_default(**it) && it.prefix_len() < it.max_prefix_len();
+        let networks = suspended.iter().filter(is_network).filter(|_| config.table != MAIN_TABLE);
+        let lost: Vec<_> = networks.take(MAX_STAND_INS).copied().collect();
+        std::mem::replace(&mut self.lost, lost) != self.lost
+    }
+
+    pub fn is_fenced(&self) -> bool {
+        self.fenced
+    }
+
+    /// Such a rule needs [`super::labels`].
+    pub fn has_ipv6_source_rule(&self) -> bool {
+        let [_, ipv6] = &self.families;
+        ipv6.by_source
+    }
+
+    pub fn has_foreign_ipv4_mark_rule(&self) -> bool {
+        let [ipv4, _] = &self.families;
+        ipv4.by_mark
+    }
+
+    /// Whether a rule looks in the configured table, and none of a family has been lost.
+    pub fn consult_table(&self) -> bool {
+        self.families.iter().filter_map(|family| family.consulted).min() == Some(true)
+    }
+
+    /// Makes the rules right, with those for the fence if it is `fenced`.
+    pub fn mend(
+        &mut self,
+        now: Time,
+        netlink: &mut Netlink,
+        config: &Config,
+        fenced: bool,
+        exit: &Exit,
+    ) -> io::Result<()> {
+        (self.stale, self.fenced) = (false, fenced);
+        self.passage_tables.clear();
+        for (family, state) in FAMILIES.into_iter().zip(&mut self.families) {
+            let found = dump(netlink, family)?;
+            if config.table != MAIN_TABLE {
+                state.follow(family, config.table, &found);
+            }
+            let mut wanted = Vec::new();
+            let of_family = |it: &IpNet| netlink::family(*it) == family;
+            if let Some(early) = Early::find(config, &found) {
+                let jumps = if exit.serves(family) { early.jumps(exit, family) } else { Vec::new() };
+                let lost = self.lost.iter().copied().filter(of_family).map(|to| Rule::within(MAIN_TABLE, to));
+                let passages = early.passages(family, self.wide.iter().copied().filter(of_family));
+                wanted.extend(jumps.into_iter().chain(lost).chain(passages).map(|rule| early.place(rule)));
+                self.passage_tables.extend(early.tables());
+            }
+            let from = |(name, table)| Rule { from_device: Some(name), ..Rule::lookup(table) };
+            wanted.extend(self.to_routers.iter().cloned().map(from));
+            wanted.extend(state.wanted(family, config, fenced, exit));
+            let theirs = || found.iter().filter(|it| !it.ours);
+            state.by_source = theirs().map(|it| &it.rule).chain(&wanted).any(|rule| rule.from.is_some());
+            state.by_mark = theirs().any(|it| it.by_mark);
+            let ours: Vec<_> = found.iter().filter(|it| it.ours).map(|it| &it.rule).collect();
+            if ours.len() < std::mem::replace(&mut state.installed, wanted.len()) {
+                self.next_mend = now + MEND_EVERY;
+            }
+            let early = found.iter().filter(|it| it.ours && it.priority != PRIORITY);
+            let last = found.iter().filter(|it| it.priority == PRIORITY).skip_while(|it| !it.ours);
+            if early.chain(last).map(|it| it.ours.then_some(&it.rule)).eq(wanted.iter().map(Some)) {
+                continue;
+            }
+            // The new ones go behind the old, which then go from the last to the first. So at each moment a packet is
+            // treated as by all the old or all the new. A deletion takes the first rule that has all that it names, so
+            // no rule may stand behind one that only adds a condition to it.
+            let failure =
+                netlink.change_all(wanted.iter().map(|rule| Message::NewRule(write(family, rule))))?;
+            netlink.change_all(ours.into_iter().rev().map(|rule| Message::DelRule(write(family, rule))))?;
+            let failure = failure.filter(|error| {
+                family == AddressFamily::Inet || error.raw_os_error() != Some(libc::EAFNOSUPPORT)
+            });
+            if let Some(error) = failure.filter(|_| !std::mem::replace(&mut self.failing, true)) {
+                tracing::error!("overlay traffic may take the default route: cannot add a rule: {error}");
+            }
+        }
+        Ok(())
+    }
+}
+
+impl Family {
+    fn follow(&mut self, family: AddressFamily, table: u32, found: &[Found]) {
+        let looking = || found.iter().filter(|it| it.rule.table == table);
+        let plain = looking()
+            .filter(
+                |it| if it.ours { it.priority == PRIORITY } else { it.priority <= PRIORITY && !it.selective },
+            )
+            .map(|it| it.rule.to);
+        self.stand_ins.extend(plain.take(MAX_STAND_INS - self.stand_ins.len()));
+        let consulted = looking().any(|it| !it.ours);
+        if !consulted && self.consulted == Some(true) {
+            let version = if family == AddressFamily::Inet { 4 } else { 6 };
+            let outcome = match self.stand_ins.is_empty() {
+                true => "overlay traffic now follows the host's other routes",
+                false => "overlay traffic now follows the host's other routes, but for its default route",
+            };
+            tracing::warn!(
+                "the rule that looked in table {table} is gone, and {outcome}; `ip -{version} rule add lookup {table}` puts it back"
+            );
+        }
+        if consulted || self.consulted.is_some() || !self.stand_ins.is_empty() {
+            self.consulted = Some(consulted);
+        }
+    }
+
+    fn wanted(&self, family: AddressFamily, config: &Config, fenced: bool, exit: &Exit) -> Vec<Rule> {
+        let specific = |table| Rule::specific(table, family);
+        let has_exit = exit.serves(family) && config.table == MAIN_TABLE;
+        let mut rules = if has_exit { to_exit::to_sieves(exit, family) } else { Vec::new() };
+        let is_for_all = has_exit || !self.stand_ins.is_empty();
+        rules.extend(is_for_all.then(|| specific(MAIN_TABLE)));
+        if fenced {
+            let listed = config.announce_table.filter(|&table| table != MAIN_TABLE);
+            let tables = (!is_for_all).then_some(MAIN_TABLE).into_iter().chain(listed).map(specific);
+            let inbound = tables.chain([Rule::lookup(fence::TABLE)]);
+            rules.extend(inbound.map(|rule| Rule { from_device: Some(config.device.clone()), ..rule }));
+        }
+        if exit.serves(family) && !self.stand_ins.is_empty() {
+            rules.extend(to_exit::calls(config, exit, family).map(|rule| Rule { table: MAIN_TABLE, ..rule }));
+        }
+        rules.extend(self.stand_ins.iter().map(|&to| match to {
+            None if exit.serves(family) => Rule { marks: Marks::Others, ..Rule::lookup(config.table) },
+            _ if exit.serves(family) => Rule { to, ..Rule::lookup(config.table) },
+            _ => Rule { to, ..specific(config.table) },
+        }));
+        if has_exit {
+            rules.extend(to_exit::to_exit(exit, family));
+        }
+        rules
+    }
+}
+
+/// The tables in which the host may look for what comes out of the overlay.
+pub fn tables(netlink: &mut Netlink, config: &Config) -> io::Result<BTreeSet<u32>> {
+    let mut tables = BTreeSet::from([MAIN_TABLE]);
+    for family in FAMILIES {
+        let applies = |it: &Found| {
+            let Rule { table, ref from_device, to, longer_than, .. } = it.rule;
+            let is_lookup =
+                !it.ours && longer_than.is_none() && to.is_none() && table != 0 && table != LOCAL_TABLE;
+            // A rule for one source is how a host sends from one of its own addresses.
+            is_lookup && !it.single_source && from_device.as_ref().is_none_or(|it| *it == config.device)
+        };
+        tables.extend(dump(netlink, family)?.into_iter().filter(applies).map(|it| it.rule.table));
+    }
+    Ok(tables)
+}
