@@ -9,6 +9,7 @@ use super::exit::Exit;
 use super::fence::Fence;
 use super::inheritance;
 use super::interfaces::Interfaces;
+use super::labels::{Labels, Source};
 use super::netlink::Netlink;
 use super::routes::Routes;
 use super::rules::Rules;
@@ -52,7 +53,10 @@ fn put_back(file: &Path, is_needed: impl Fn(&Routes) -> bool) -> anyhow::Result<
     fence.own = routes.own_pieces();
     fence.want(now, &config, std::iter::empty(), &exit);
     fence.install(&mut netlink, NO_DEVICE)?;
-    Rules::default().mend(now, &mut netlink, &config, false, &exit)?;
+    let (mut rules, mut labels) = (Rules::default(), Labels::default());
+    rules.mend(now, &mut netlink, &config, false, &exit)?;
+    labels.source = Source::needed(&[], &rules, &routes, &interfaces);
+    labels.mend(&mut netlink, NO_DEVICE, &interfaces)?;
     while routes.backlog() > 0 {
         routes.install(now, &mut netlink)?;
     }

@@ -13,6 +13,7 @@ use netlink_packet_route::link::{LinkAttribute, LinkFlags, LinkLayerType, LinkMe
 use netlink_packet_route::route::{RouteAttribute, RouteMessage, RouteType};
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
 
+use super::labels;
 use super::netlink::Netlink;
 use super::route_message::place;
 use crate::config::Config;
@@ -138,7 +139,7 @@ impl Interfaces {
     /// The routable addresses on every interface but one.
     pub fn addresses_outside(&self, except: u32) -> impl Iterator<Item = IpAddr> {
         let others = self.all.keys().filter(move |&&index| index != except);
-        others.flat_map(|&index| self.addresses(index)).map(|address| address.addr())
+        others.flat_map(|&index| self.addresses(index)).map(|it| it.addr()).filter(|&it| it != labels::DECOY)
     }
 
     /// The networks on the interfaces that are down.

@@ -44,7 +44,7 @@ use self::fence::Fence;
 pub use self::handle::{Host, Kernel};
 use self::interfaces::Interfaces;
 pub use self::interfaces::{Interface, rename_former_device};
-use self::labels::Labels;
+use self::labels::{Labels, Source};
 pub use self::lookup::diversion;
 use self::neighbours::Neighbours;
 pub use self::netlink::Netlink;
@@ -326,7 +326,7 @@ impl KernelThread {
             self.raise_fence(now)?;
             self.mend_rules(now)?;
         }
-        Ok(())
+        if self.labels.source == self.needed_source() { Ok(()) } else { self.mend_labels() }
     }
 
     fn install_routes(&mut self, now: Time) -> std::io::Result<()> {
@@ -393,13 +393,13 @@ impl KernelThread {
         self.mend_labels()
     }
 
+    fn needed_source(&self) -> Source {
+        Source::needed(&self.config.addresses, &self.rules, &self.routes, &self.interfaces)
+    }
+
     fn mend_labels(&mut self) -> std::io::Result<()> {
-        let has_source = self.config.addresses.iter().any(|it| it.addr().is_ipv6());
-        let mut outside = Vec::new();
-        if has_source && self.rules.has_ipv6_source_rule() {
-            outside = self.interfaces.indices().filter(|&index| index != self.device).collect();
-        }
-        self.labels.mend(&mut self.requests, self.device, &outside)
+        self.labels.source = self.needed_source();
+        self.labels.mend(&mut self.requests, self.device, &self.interfaces)
     }
 
     /// For every route that is added, the kernel walks the list of all listeners on the machine, in every

@@ -5,10 +5,10 @@ use std::os::fd::{AsFd, BorrowedFd};
 
 use ipnet::IpNet;
 use netlink_packet_core::{
-    Emitable, NLM_F_ACK, NLM_F_APPEND, NLM_F_CREATE, NLM_F_DUMP, NLM_F_DUMP_INTR, NLM_F_REPLACE, NLM_F_REQUEST,
-    NetlinkBuffer, NetlinkMessage, NetlinkPayload, NlasIterator,
+    Emitable, NLM_F_ACK, NLM_F_APPEND, NLM_F_CREATE, NLM_F_DUMP, NLM_F_DUMP_INTR, NLM_F_REPLACE,
+    NLM_F_REQUEST, NetlinkBuffer, NetlinkMessage, NetlinkPayload, NlasIterator,
 };
-use netlink_packet_route::address::{AddressAttribute, AddressHeaderFlags, AddressMessage};
+use netlink_packet_route::address::{AddressAttribute, AddressFlags, AddressHeaderFlags, AddressMessage};
 use netlink_packet_route::link::{LinkAttribute, LinkFlags, LinkMessage};
 use netlink_packet_route::route::RouteMessage;
 use netlink_packet_route::{AddressFamily, RouteNetlinkMessage as Message};
@@ -77,12 +77,7 @@ impl Netlink {
             let creates = matches!(request, Message::NewRoute(_) | Message::NewAddress(_));
             // Failures are always answered, so one acknowledgement, of the last request, ends the batch.
             let ack = if requests.peek().is_none() { NLM_F_ACK } else { 0 };
-            encode(
-                request,
-                ack | if creates { NLM_F_CREATE | rivals } else { 0 },
-                position,
-                &mut bytes,
-            )?;
+            encode(request, ack | if creates { NLM_F_CREATE | rivals } else { 0 }, position, &mut bytes)?;
             last = Some(position);
         }
         let mut failures = Vec::new();
@@ -116,6 +111,13 @@ impl Netlink {
 
     pub fn add_address(&mut self, interface: u32, address: IpNet) -> io::Result<()> {
         self.change_one(Message::NewAddress(address_message(interface, address)))
+    }
+
+    /// The address gets no route in the main table, from where a routing daemon might announce it.
+    pub fn add_unrouted_address(&mut self, interface: u32, address: IpNet) -> io::Result<()> {
+        let mut message = address_message(interface, address);
+        message.attributes.push(AddressAttribute::Flags(AddressFlags::NoDad | AddressFlags::NoPrefixRoute));
+        self.change_one(Message::NewAddress(message))
     }
 
     pub fn delete_address(&mut self, interface: u32, address: IpNet) -> io::Result<()> {
