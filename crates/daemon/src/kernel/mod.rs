@@ -263,7 +263,7 @@ impl KernelThread {
                 self.sweep_routes(plane, now);
                 self.choose_sources(now, &self.config.clone());
                 self.raise_fence(now)?;
-                self.published.mend(&self.exit.published());
+                self.mend_published();
                 self.remember_guards();
                 self.route_neighbours(plane, false)?;
                 // Enabling IPv6 on an interface may bring no notice.
@@ -322,7 +322,6 @@ impl KernelThread {
         let exit = self.needed_exit(&endpoints);
         if exit != self.exit {
             self.exit = exit;
-            self.published.mend(&self.exit.published());
             self.raise_fence(now)?;
             self.mend_rules(now)?;
         }
@@ -390,7 +389,21 @@ impl KernelThread {
         self.rules.mend(now, &mut self.requests, &self.config, self.fence.is_in_use(), &self.exit)?;
         let unused = self.config.table != MAIN_TABLE && !self.rules.consult_table();
         self.shared.faults.lock().unused_table = unused.then_some(self.config.table);
+        self.mend_published();
         self.mend_labels()
+    }
+
+    fn mend_published(&mut self) {
+        let addresses = self.exit.published();
+        // A rule of the operator's for a mark would decide the filter's lookups too, and could lock the host out.
+        let is_called = |&index: &u32| {
+            index != self.device
+                && !self.rules.has_foreign_ipv4_mark_rule()
+                && addresses.iter().any(|&it| it.is_ipv4() && self.interfaces.has(index, it))
+        };
+        let outside =
+            self.interfaces.indices().filter(is_called).filter_map(|index| self.interfaces.name(index));
+        self.published.mend(&addresses, outside, self.device);
     }
 
     fn needed_source(&self) -> Source {

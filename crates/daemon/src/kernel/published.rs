@@ -6,7 +6,11 @@
 //! ```text
 //! meta mark 0 ct status dnat ct direction reply ct original daddr ADDRESS meta mark set 78
 //! ```
+//!
+//! A strict reverse-path filter asks the same question of each caller's packet. So where there is one, those get the mark
+//! too, unless they are going to the overlay, and the interface is told to [count marks](super::settings::count_marks).
 
+use std::collections::BTreeSet;
 use std::net::IpAddr;
 use std::{fs, io};
 
@@ -24,12 +28,13 @@ use netlink_packet_netfilter::{
 };
 use netlink_sys::Socket;
 
+use super::settings;
 use crate::sys::udp::MARK;
 
 const TABLE: &str = "neap";
 const CHAIN: &str = "published";
-/// After the chains in which an operator sets marks, so that those win.
-const PRIORITY: i32 = libc::NF_IP_PRI_MANGLE + 10;
+/// After DNAT, and after the chains in which an operator sets marks, so that those win.
+const PRIORITY: i32 = libc::NF_IP_PRI_NAT_DST + 10;
 /// The attributes of a `ct` expression, and the values that they take here. The library has no type for them.
 const CT_REGISTER: u16 = 1;
 const CT_KEY: u16 = 2;
@@ -37,25 +42,37 @@ const CT_DIRECTION: u16 = 3;
 const ORIGINAL: u8 = 0;
 const REPLY: u8 = 1;
 const STATUS_DNAT: u32 = 1 << 5;
+/// The same for `fib daddr oif`: its register, its result and its flags.
+const FIB_DADDR_OIF: [(u16, i32); 3] = [(1, libc::NFT_REG_1), (2, 1), (3, 2)];
 
 #[derive(Default)]
 pub struct Published {
-    /// The addresses that the table was last written for.
-    written: Vec<IpAddr>,
+    /// The addresses that the table was last written for, and the device if it marks the callers' packets too.
+    written: (Vec<IpAddr>, Option<u32>),
+    /// The interfaces that count marks. `None` if the last run may have left some.
+    counting: Option<BTreeSet<String>>,
     failing: bool,
 }
 
 impl Published {
-    /// Makes the table right for these addresses of the host's, also if a firewall's reload has flushed it.
-    pub fn mend(&mut self, addresses: &[IpAddr]) {
+    /// Makes the table right for these addresses of the host's, also if a firewall's reload has flushed it. `outside` are the
+    /// interfaces that may count marks.
+    pub fn mend<'a>(&mut self, addresses: &[IpAddr], outside: impl Iterator<Item = &'a str>, device: u32) {
         // The table would turn connection tracking on. A host that has none has no DNAT either.
         let is_tracking = || {
             fs::read_to_string("/proc/sys/net/netfilter/nf_conntrack_count").is_ok_and(|it| it.trim() != "0")
         };
-        if self.written.is_empty() && (addresses.is_empty() || !is_tracking()) {
+        let is_idle = self.written.0.is_empty() && (addresses.is_empty() || !is_tracking());
+        let strict = outside.filter(|name| !is_idle && settings::filters_strictly(name));
+        let strict: BTreeSet<_> = strict.map(str::to_owned).collect();
+        if self.counting.replace(strict.clone()).as_ref() != Some(&strict) {
+            settings::stop_counting_marks(|name| !strict.contains(name));
+        }
+        strict.iter().for_each(|name| settings::count_marks(name));
+        if is_idle {
             return;
         }
-        let outcome = self.write(addresses);
+        let outcome = self.write(addresses, Some(device).filter(|_| !strict.is_empty()));
         if let (false, Err(error)) = (std::mem::replace(&mut self.failing, outcome.is_err()), outcome) {
             tracing::warn!(
                 "ports published by DNAT may not answer: cannot write nftables table {TABLE}: {error}"
@@ -63,9 +80,9 @@ impl Published {
         }
     }
 
-    fn write(&mut self, addresses: &[IpAddr]) -> io::Result<()> {
+    fn write(&mut self, addresses: &[IpAddr], device: Option<u32>) -> io::Result<()> {
         let table = || TableMessage { attributes: vec![TableAttribute::Name(TABLE.into())] };
-        if addresses == self.written
+        if (addresses, device) == (&self.written.0, self.written.1)
             && exchange(vec![encode(NfTablesMessage::GetTable(table()), NLM_F_ACK)]).is_ok()
         {
             return Ok(());
@@ -73,7 +90,9 @@ impl Published {
         let mut changes = vec![NfTablesMessage::NewTable(table()), NfTablesMessage::DeleteTable(table())];
         if !addresses.is_empty() {
             changes.extend([NfTablesMessage::NewTable(table()), NfTablesMessage::NewChain(chain())]);
-            changes.extend(addresses.iter().map(|&address| NfTablesMessage::NewRule(rule(address))));
+            changes.extend(addresses.iter().map(|&address| NfTablesMessage::NewRule(rule(address, None))));
+            let called = addresses.iter().filter(|it| it.is_ipv4() && device.is_some());
+            changes.extend(called.map(|&address| NfTablesMessage::NewRule(rule(address, device))));
         }
         let last = changes.len() - 1;
         // The kernel makes a batch's changes all at once. It answers each failure, and is asked to confirm the last.
@@ -84,7 +103,7 @@ impl Published {
         });
         let [begin, end] = [ControlMessage::BatchBegin, ControlMessage::BatchEnd].map(|it| encode(it, 0));
         exchange([begin].into_iter().chain(changes).chain([end]).collect())?;
-        self.written = addresses.to_vec();
+        self.written = (addresses.to_vec(), device);
         Ok(())
     }
 }
@@ -101,7 +120,8 @@ fn chain() -> ChainMessage {
     ChainMessage { attributes }
 }
 
-fn rule(address: IpAddr) -> RuleMessage {
+/// It is for answers, or with the `device` for the callers' packets that are routed elsewhere.
+fn rule(address: IpAddr, device: Option<u32>) -> RuleMessage {
     let value = |bytes: &[u8]| DataAttribute::Value(bytes.to_vec());
     let compare = |operator, bytes: &[u8]| {
         Expressions::Cmp(vec![
@@ -110,9 +130,9 @@ fn rule(address: IpAddr) -> RuleMessage {
             Cmp::Data(value(bytes)),
         ])
     };
+    let number = |(kind, number): (u16, i32)| DefaultNla::new(kind, number.to_be_bytes().to_vec());
     let tracked = |key: i32, direction: Option<u8>| {
-        let numbers = [(CT_REGISTER, libc::NFT_REG_1), (CT_KEY, key)];
-        let numbers = numbers.map(|(kind, number)| DefaultNla::new(kind, number.to_be_bytes().to_vec()));
+        let numbers = [(CT_REGISTER, libc::NFT_REG_1), (CT_KEY, key)].map(number);
         let direction = direction.map(|it| DefaultNla::new(CT_DIRECTION, vec![it]));
         Expressions::Other {
             expression_type: "ct".into(),
@@ -124,7 +144,7 @@ fn rule(address: IpAddr) -> RuleMessage {
         IpAddr::V4(v4) => (libc::NFPROTO_IPV4, libc::NFT_CT_DST_IP, v4.octets().to_vec()),
         IpAddr::V6(v6) => (libc::NFPROTO_IPV6, libc::NFT_CT_DST_IP6, v6.octets().to_vec()),
     };
-    let expressions = [
+    let mut expressions = vec![
         tracked(libc::NFT_CT_STATUS, None),
         Expressions::Bitwise(vec![
             Bitwise::SourceRegister(Register::Reg1),
@@ -135,19 +155,31 @@ fn rule(address: IpAddr) -> RuleMessage {
         ]),
         compare(Operator::NotEqual, &[0; 4]),
         tracked(libc::NFT_CT_DIRECTION, None),
-        compare(Operator::Equal, &[REPLY]),
+        compare(Operator::Equal, &[if device.is_some() { ORIGINAL } else { REPLY }]),
         meta(MetaKey::Nfproto),
         compare(Operator::Equal, &[version as u8]),
         tracked(key, Some(ORIGINAL)),
         compare(Operator::Equal, &octets),
         meta(MetaKey::Mark),
         compare(Operator::Equal, &[0; 4]),
+    ];
+    if let Some(device) = device {
+        expressions.extend([
+            Expressions::Other {
+                expression_type: "fib".into(),
+                attributes: FIB_DADDR_OIF.map(number).into(),
+            },
+            compare(Operator::NotEqual, &[0; 4]),
+            compare(Operator::NotEqual, &device.to_ne_bytes()),
+        ]);
+    }
+    expressions.extend([
         Expressions::Immediate(vec![
             Immediate::DestinationRegister(Register::Reg1),
             Immediate::Data(value(&MARK.to_ne_bytes())),
         ]),
         Expressions::Meta(vec![Meta::Key(MetaKey::Mark), Meta::SourceRegister(Register::Reg1)]),
-    ];
+    ]);
     let attributes = vec![
         RuleAttribute::Table(TABLE.into()),
         RuleAttribute::Chain(CHAIN.into()),
