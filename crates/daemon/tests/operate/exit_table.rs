@@ -47,7 +47,7 @@ impl World {
                 "default"
             );
             // This is what a reverse-path filter asks.
-            for protocol in [&[""][..], &["ipproto tcp", "ipproto udp", "ipproto 58"]][version] {
+            for protocol in [&[""][..], &["", "ipproto tcp", "ipproto udp", "ipproto 58"]][version] {
                 assert_eq!(self.way(1, &format!("{server} from {} {protocol}", OUTSIDE[version])), "default");
             }
             assert_eq!(self.connects(Type::DGRAM, None, ["30.0.1.2", "2b00:1::2"][version]), "default");
@@ -158,17 +158,22 @@ fn a_client_without_an_ipv6_address_lets_no_mark_port_or_protocol_out_from_its_u
 }
 
 #[test]
-#[should_panic(expected = "known issue: a strict reverse-path filter drops unknown callers beside an exit")]
 fn a_reverse_lookup_passes_an_exit_in_the_operators_table() {
     let _together = together();
     let world = network("table = 78", "30.0.3.9");
-    world.run(1, "ip rule add lookup 78 && ip -6 rule add lookup 78");
-    world.browses_by_the_exit();
-    let way = world.way(1, &format!("{} from {}", SERVERS[0], OUTSIDE[0]));
-    assert_eq!(
-        way, "default",
-        "known issue: a strict reverse-path filter drops unknown callers beside an exit"
-    );
+    world.run(2, "ip route add 30.0.9.0/24 via 30.0.3.9");
+    for (action, address) in [("add", "30.0.9.1"), ("delete", "30.0.9.2")] {
+        world.run(1, &format!("ip rule {action} lookup 78 && ip -6 rule {action} lookup 78"));
+        world.until("the rules are seen", || world.neap(1, "status").contains("rule") != (action == "add"));
+        world.browses_by_the_exit();
+        world.firewall(1, "input", &format!("ip saddr {address} udp dport 6328 counter"));
+        let call = format!("echo | socat -u - UDP:30.0.1.9:6328,bind={address}");
+        world.run(3, &format!("ip address add {address} dev lo"));
+        world.until("a caller passes the filter", || {
+            world.attempt(3, &call).is_ok() && world.counted(1)[0] > 0
+        });
+        assert_eq!(world.connects(Type::DGRAM, Some((OUTSIDE[0], 0)), SERVERS[0]), "overlay");
+    }
 }
 
 /// A client that publishes a port of a container. The exit node's host stands for a caller on the Internet.
@@ -218,7 +223,6 @@ fn a_published_port_answers_its_callers_also_after_the_firewall_is_reloaded() {
 }
 
 #[test]
-#[should_panic(expected = "known issue: a strict reverse-path filter drops callers of a published port")]
 fn a_published_port_answers_behind_a_strict_reverse_path_filter() {
     let _together = together();
     let (world, _servers) = publishing();
@@ -226,25 +230,87 @@ fn a_published_port_answers_behind_a_strict_reverse_path_filter() {
     world.run(1, PUBLISH);
     world.until("it answers over IPv6", || answers(&world, "[2b00:1::9]:80"));
     world.until("the host's own port answers", || answers(&world, "30.0.1.9:22"));
-    assert!(
-        answers(&world, "30.0.1.9:80"),
-        "known issue: a strict reverse-path filter drops callers of a published port"
-    );
+    world.until("it answers over IPv4", || answers(&world, "30.0.1.9:80"));
+
+    // What is translated to an address on the Internet still takes the exit.
+    world.run(1, "nft add rule inet docker c iifname lan ip daddr 10.60.1.1 icmp type echo-request dnat ip to 20.0.0.1");
+    world
+        .attempt(1, &format!("nsenter -t {} -n ping -c1 -W0.3 10.60.1.1", world.read(1, "container").trim()))
+        .unwrap_err();
+    assert_eq!(world.counted(2), [0, 0, 0]);
+
+    world.run(1, "ip rule add fwmark 1 lookup 100");
+    world.until("the operator's marks mean what they did", || {
+        world.run(1, "sysctl -n net.ipv4.conf.to2.src_valid_mark") == "0\n"
+    });
 }
 
 #[test]
-#[should_panic(
-    expected = "known issue: IPv6 passes a guard on a host without an IPv6 address in the overlay"
-)]
 fn a_client_without_an_ipv6_address_refuses_a_socket_that_binds_first() {
     let _together = together();
     let world = network("", "30.0.3.9");
     world.reload(1, &world.read(1, "toml").replace(", 'fd00:9::1'", "")).unwrap();
     world.until_refused(1, &SERVERS[1..]);
     assert_eq!(world.connects(Type::STREAM, None, SERVERS[1]), "refused");
-    let way = world.connects(Type::STREAM, Some(("::", 0)), SERVERS[1]);
-    assert_eq!(
-        way, "refused",
-        "known issue: IPv6 passes a guard on a host without an IPv6 address in the overlay"
+    assert_eq!(world.connects(Type::STREAM, Some(("::", 0)), SERVERS[1]), "refused");
+    let socket = world.within(1, || Socket::new(Domain::IPV6, Type::STREAM, None).unwrap());
+    let _ = socket.set_nonblocking(true);
+    let error = socket.connect(&SocketAddr::new(SERVERS[1].parse().unwrap(), u16::MAX).into()).unwrap_err();
+    assert_eq!(error.raw_os_error(), Some(libc::EHOSTUNREACH));
+    assert_eq!(world.connects(Type::STREAM, Some((OUTSIDE[1], 22)), SERVERS[1]), "default");
+}
+
+#[test]
+fn without_an_ipv6_address_in_the_overlay_a_source_rule_passes_no_guard_and_sources_stay_as_they_were() {
+    let _together = together();
+    let mut world = World::pair("", "announce = ['2001:db8:7::/64', 'fd77:7::/64']");
+    world.reload(1, &world.read(1, "toml").replace(", 'fd00:9::1'", "")).unwrap();
+    world.add_uplink(1);
+    let settings = |world: &World| world.run(1, "ip addrlabel; ip -6 -brief address show dev lo");
+    let before = settings(&world);
+    let chosen = |world: &World| {
+        world.run(1, "for it in 2a00::1 fd99::1 2002::1 2a01::1 fd01::1 2001:db8:7::7 fd77:7::7; do ip route get $it; done")
+    };
+    world.run(1, "ip route add 2a01::1 dev to2 && ip route add fd01::1 dev to2");
+    let sources = chosen(&world);
+    world.run(
+        1,
+        "ip route add default via 2001:db8::2 table 101 && ip -6 rule add from 2001:db8::1 lookup 101",
     );
+    world.until("the rule is seen", || settings(&world).contains("/128 ::1/128"));
+    assert_eq!(chosen(&world), sources);
+    assert_eq!(world.run(1, "ip -6 route show dev lo proto kernel"), "");
+    world.crash(1);
+    for address in ["2001:db8:7::7", "fd77:7::7"] {
+        world.until("it is refused", || world.connects(Type::DGRAM, None, address) == "refused");
+    }
+    world.run(1, "ip -6 rule flush table 101");
+    world.start(1);
+    world.until("nothing is left", || settings(&world) == before);
+}
+
+#[test]
+fn an_announced_address_on_lo_makes_its_calls_by_the_exit_and_answers_calls_from_outside() {
+    let _together = together();
+    let addresses = ["10.53.0.53", "fd53::53"];
+    let world = network(&format!("announce = {addresses:?}"), "30.0.3.9");
+    world.browses_by_the_exit();
+    world.run(1, "sysctl -qw net.ipv4.conf.all.rp_filter=2");
+    world.run(1, "ip address add 10.53.0.53 dev lo && ip address add fd53::53 dev lo");
+    for (from, server) in addresses.into_iter().zip(SERVERS) {
+        for kind in [Type::STREAM, Type::DGRAM] {
+            world.until("it takes the exit", || {
+                world.run(1, "ip rule; ip -6 rule").contains(from)
+                    && world.connects(kind, Some((from, 0)), server) == "overlay"
+            });
+        }
+        world.until("it is answered", || {
+            world.attempt(1, &format!("ping -c1 -W1 -I {from} {server}")).is_ok()
+        });
+        assert_eq!(
+            world.way(1, &format!("{server} from {from} ipproto tcp sport 22 dport 40000")),
+            "default"
+        );
+    }
+    assert_eq!(world.counted(2), [0, 0, 0]);
 }

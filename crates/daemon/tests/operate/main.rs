@@ -16,6 +16,7 @@ mod history;
 mod leaks;
 mod map;
 mod measuring;
+mod purging;
 mod removing;
 mod restarts;
 mod room;

@@ -1,0 +1,49 @@
+//! What is left on a host once the package is purged.
+
+use std::fs;
+use std::os::unix::fs::symlink;
+
+use crate::exits::network;
+use crate::{World, together};
+
+const POSTRM: &str = include_str!("../../../../packaging/debian/postrm");
+
+/// Purges node 1 with only these programs. Those that would touch the machine's files do nothing.
+fn purge(world: &World, programs: &[&str]) -> String {
+    let bin = tempfile::tempdir().unwrap();
+    for name in programs {
+        symlink(world.run(1, &format!("command -v {name}")).trim(), bin.path().join(name)).unwrap();
+    }
+    for name in ["rm", "systemctl"] {
+        world.run(1, &format!("cd {:?} && echo '#!/bin/sh' >{name} && chmod +x {name}", bin.path()));
+    }
+    fs::write(world.path(1, "postrm"), POSTRM).unwrap();
+    world.run(1, &format!("PATH={:?} /bin/sh {:?} purge", bin.path(), world.path(1, "postrm")))
+}
+
+#[test]
+fn a_purge_leaves_nothing_or_says_that_it_lacks_iproute2() {
+    let _together = together();
+    let mut world = network("", "30.0.3.9");
+    world.run(1, "nft 'table ip t { chain c { type filter hook output priority 0; ct state new; }; }'");
+    world.reload(1, &world.read(1, "toml").replace(", 'fd00:9::1'", "")).unwrap();
+    let traces = ["neap0", "proto 78", "label 632", "2001:10::78", "table inet neap", "src_valid_mark = 78"];
+    let left = |world: &World| {
+        let listing =
+            "for v in -4 -6; do ip $v route show table all; ip $v rule; done; ip address; ip addrlabel
+            nft list tables; sysctl net.ipv4.conf";
+        let host = world.run(1, listing);
+        traces.into_iter().filter(|it| host.contains(it)).collect::<Vec<_>>()
+    };
+    world.until("the daemon has made everything", || left(&world) == traces);
+    world.crash(1);
+    assert!(purge(&world, &["sed", "grep"]).contains("iproute2 is gone"));
+    assert_eq!(purge(&world, &["sed", "grep", "ip", "nft"]), "");
+    assert_eq!(left(&world), [""; 0]);
+}
+
+#[test]
+fn the_package_depends_on_the_programs_that_its_purge_needs() {
+    let control = include_str!("../../../../packaging/build-deb");
+    assert!(control.lines().any(|line| line.starts_with("Depends:") && line.contains(", iproute2,")));
+}
