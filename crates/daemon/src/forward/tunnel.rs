@@ -1,6 +1,7 @@
 //! How each link's datagrams travel: over an interface or sealed, whole or in pieces.
 
 use std::collections::{BTreeMap, BTreeSet};
+use std::io;
 use std::net::{IpAddr, SocketAddrV6};
 use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
@@ -104,19 +105,21 @@ impl Tunnel {
     }
 
     pub fn send_in_class(&self, plane: &Plane, datagram: &[u8], class: u8) {
-        let Some(to) = self.far_end else { return };
-        let sent = match &self.session {
-            None => plane.sockets.send_in_class(self.link, datagram, class, &to),
+        if self.far_end.is_some_and(|to| self.send_by(plane, datagram, class, &to).is_err()) {
+            bump(&plane.totals.send_drops, 1);
+        }
+    }
+
+    pub fn send_by(&self, plane: &Plane, datagram: &[u8], class: u8, to: &Path) -> io::Result<()> {
+        match &self.session {
+            None => plane.sockets.send_in_class(self.link, datagram, class, to),
             Some(session) => {
                 let mut frame = Vec::with_capacity(datagram.len() + MOST_OVERHEAD);
                 secure::frame(&mut frame, |out| out.extend_from_slice(datagram));
                 let mut message = vec![0; frame.len() + SEAL];
-                let send = |message: &[u8]| plane.sockets.send_in_class(self.link, message, class, &to);
+                let send = |message: &[u8]| plane.sockets.send_in_class(self.link, message, class, to);
                 session.seal_and_send(&frame, frame.len(), &mut message, send).unwrap_or(Ok(()))
             }
-        };
-        if sent.is_err() {
-            bump(&plane.totals.send_drops, 1);
         }
     }
 }

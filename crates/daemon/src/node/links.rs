@@ -183,6 +183,7 @@ impl Node {
                 let offers = dialer.offer_lanes(now, guard, life, sent);
                 peer.send_whole(plane, up, &offers);
             }
+            peer.scout(now, plane);
             peer.fragmenter.count_lost(now, plane);
             if up {
                 let largest = peer.fragmenter.largest.swap(0, Relaxed);

@@ -7,8 +7,8 @@ use std::sync::Arc;
 use std::sync::atomic::Ordering::Relaxed;
 
 use neap_core::{LinkId, Rate, Router, Span, Time};
-use neap_packet::RateLimit;
 use neap_packet::sizing::{self, ProbeBudget, Sizing};
+use neap_packet::{RateLimit, kind};
 use parking_lot::Mutex;
 
 use crate::config::{Bind, PORT, PeerConfig, PeerKind};
@@ -138,6 +138,17 @@ impl Peer {
     pub fn send_whole(&self, plane: &Plane, in_epoch: bool, datagrams: &[Vec<u8>]) {
         if let Some(tunnel) = (!datagrams.is_empty()).then(|| self.open_tunnel(in_epoch)).flatten() {
             datagrams.iter().for_each(|datagram| tunnel.send_whole(plane, datagram));
+        }
+    }
+
+    /// Has the peer answer by another path, if an encrypted tunnel wants to try one.
+    pub fn scout(&mut self, now: Time, plane: &Plane) {
+        let Some(path) = self.dialer_mut().and_then(|dialer| dialer.locator.scout(now)) else { return };
+        if let Some(tunnel) = self.open_tunnel(true) {
+            // The answer to a probe of no size tells a test of sizes nothing.
+            let probe = [kind::SIZE_PROBE, 0, 0, 0];
+            let _ = tunnel.send_by(plane, &probe, 0, &path);
+            tunnel.send_whole(plane, &probe);
         }
     }
 

@@ -16,6 +16,7 @@ use std::num::NonZero;
 use neap_core::{Span, Time};
 
 use super::lookup::Lookup;
+use super::parallel::{Parallel, Scouting, Seat, is_same_family, unlikeness, usual_source};
 use crate::config::{Bind, Endpoint};
 use crate::sys::udp::{LISTENING, Path, mapped};
 
@@ -31,30 +32,6 @@ const SPARE_KEPT_FOR: Span = Span::secs(5);
 const LOOK_UP_EVERY: Span = Span::secs(5);
 /// For this long after a peer was last heard, the lookup of its name does not wait for those of peers that are long gone.
 const JUST_LOST: Span = Span::secs(300);
-
-/// What the other tunnels to the same peer leave for this one. The peer tells them apart by our address.
-#[derive(Clone, Default)]
-pub struct Parallel {
-    /// The peer's addresses that they are configured to call.
-    pub remotes: Vec<Ipv6Addr>,
-    /// The host's addresses from which none of them is up.
-    pub sources: Vec<Ipv6Addr>,
-    /// Those from which one is.
-    pub taken: Vec<Ipv6Addr>,
-}
-
-impl Parallel {
-    /// `siblings` are the other tunnels with whether each is up, and `own` the host's addresses.
-    pub fn new<'a>(siblings: impl Iterator<Item = (&'a Locator, bool)> + Clone, own: &[Ipv6Addr]) -> Self {
-        let up = siblings.clone().filter(|&(_, up)| up);
-        let taken: Vec<_> = up.filter_map(|(locator, _)| locator.found?.inward.local).collect();
-        Self {
-            remotes: siblings.flat_map(|(locator, _)| &locator.configured).map(|it| *it.ip()).collect(),
-            sources: own.iter().copied().filter(|it| !taken.contains(it)).collect(),
-            taken,
-        }
-    }
-}
 
 /// What to do with an authentic datagram, by the path that it came by.
 #[derive(Clone, Copy, Debug, PartialEq, Eq)]
@@ -93,13 +70,12 @@ pub struct Locator {
     /// Whether the link is in an epoch.
     pub up: bool,
     found: Option<Found>,
+    /// The address from which it was last up while no parallel tunnel was.
+    home: Option<Ipv6Addr>,
+    scouting: Scouting,
     endpoint: Option<Endpoint>,
     lookup: Option<Lookup>,
     next_lookup: Time,
-}
-
-fn is_same_family(a: Ipv6Addr, b: Ipv6Addr) -> bool {
-    a.to_canonical().is_ipv4() == b.to_canonical().is_ipv4()
 }
 
 fn is_private(address: Ipv6Addr) -> bool {
@@ -120,6 +96,8 @@ impl Locator {
             spare: None,
             up: false,
             found: None,
+            home: None,
+            scouting: Scouting::default(),
             endpoint,
             lookup: None,
             next_lookup: Time(0),
@@ -129,6 +107,34 @@ impl Locator {
     /// How our datagrams leave.
     pub fn path(&self) -> Option<Path> {
         self.found.filter(|_| self.is_ready()).map(|found| Path { device: self.device, ..found.outward })
+    }
+
+    /// The host's address at which the peer was last heard.
+    pub(super) fn source(&self) -> Option<Ipv6Addr> {
+        self.found?.inward.local
+    }
+
+    pub(super) fn seat(&self) -> Option<Seat> {
+        let Path { local, remote, .. } = self.found.filter(|_| self.bind.is_none())?.inward;
+        Some(Seat { local: local?, remote, home: self.home })
+    }
+
+    /// Whether a parallel tunnel is up from this address.
+    fn is_taken(&self, local: Option<Ipv6Addr>) -> bool {
+        self.parallel.as_ref().zip(local).is_some_and(|(it, local)| it.taken.contains(&local))
+    }
+
+    /// A path from an address that no parallel tunnel has, if this one shares its own and it is time to try that.
+    ///
+    /// The peer follows a datagram by it even if its answers cannot get back. So one by the present path must go next.
+    pub fn scout(&mut self, now: Time) -> Option<Path> {
+        let seat = self.seat().filter(|_| self.up);
+        let Some(seat) = seat.filter(|it| self.is_taken(Some(it.local))) else {
+            (self.home, self.scouting) = (seat.map(|it| it.local).or(self.home), Scouting::default());
+            return None;
+        };
+        let local = self.scouting.poll(now, self.parallel.as_ref()?, seat)?;
+        Some(Path { local: Some(local), ..Path::to(seat.remote, LISTENING) })
     }
 
     fn is_ready(&self) -> bool {
@@ -233,6 +239,14 @@ impl Locator {
             Some(found) if found.keys.is_some_and(|known| known != keys) => Verdict::Ignore,
             // It was sent before the peer learned of the path that our handshake took, or of our return from a spare.
             Some(found) if found.keys.is_none() || path.socket != LISTENING => Verdict::Stay,
+            // The same, of our move to an address of our own.
+            Some(found)
+                if at - found.since < PROBATION
+                    && self.is_taken(path.local)
+                    && !self.is_taken(found.inward.local) =>
+            {
+                Verdict::Stay
+            }
             Some(_) => Verdict::Follow,
         }
     }
@@ -280,14 +294,12 @@ impl Locator {
             return Vec::from_iter(bound.is_none_or(|it| is_same_family(it, *remote.ip())).then_some(bound));
         };
         // Where the routing table has one source for several tunnels, the likest address is the best guess at a provider.
-        let pick = |ip| {
-            Path::to(SocketAddrV6::new(ip, remote.port(), 0, 0), LISTENING).route().ok().map(|it| it.source)
-        };
+        let pick = |ip| usual_source(SocketAddrV6::new(ip, remote.port(), 0, 0));
         let usual =
             pick(*remote.ip()).filter(|&usual| remotes.iter().all(|&other| pick(other) != Some(usual)));
         let mut sources: Vec<_> =
             sources.iter().copied().filter(|&it| is_same_family(it, *remote.ip())).collect();
-        sources.sort_by_key(|&source| (Some(source) != usual, source.to_bits() ^ remote.ip().to_bits()));
+        sources.sort_by_key(|&source| (Some(source) != usual, unlikeness(source, remote)));
         sources.into_iter().map(Some).collect()
     }
 
@@ -296,8 +308,8 @@ impl Locator {
     /// A NAT can keep a flow's broken entry for as long as the flow lasts. So `afresh`, they include a spare port.
     ///
     /// A source from which a parallel tunnel is up may serve this one too, if the peer tells them apart by its own
-    /// addresses. That is only for a tunnel that has no source of its own to wait for, as it would never go back. It is
-    /// tried from the spare port, so that a peer whose tunnel is in use does not take the call for a change of keys.
+    /// addresses. That is only for a tunnel that has no source of its own to wait for. It is tried from the spare port,
+    /// so that a peer whose tunnel is in use does not take the call for a change of keys.
     pub fn attempt(&self, nth: usize, afresh: bool) -> Option<Path> {
         let (mut usual, mut spare) = (Vec::from_iter(self.path()), Vec::new());
         let taken = self.parallel.iter().filter(|_| self.bind.is_none()).flat_map(|it| &it.taken);
@@ -306,16 +318,10 @@ impl Locator {
             let sources = self.sources(remote);
             usual.extend(sources.iter().map(|&local| from(local, LISTENING)));
             if let Some(socket) = self.spare.filter(|_| afresh && self.lists(remote)) {
-                // A private address beside a public one is more likely a local network's than a second provider's.
-                let last = self.found.and_then(|found| found.inward.local);
-                let has_own = |taken| {
-                    sources
-                        .iter()
-                        .flatten()
-                        .any(|&it| Some(it) == last || is_private(taken) || !is_private(it))
-                };
+                // A private address from which it has never been up is more likely a local network's than a provider's.
+                let has_own = sources.iter().flatten().any(|&it| Some(it) == self.home || !is_private(it));
                 let shared =
-                    taken.clone().copied().filter(|&it| is_same_family(it, *remote.ip()) && !has_own(it));
+                    taken.clone().copied().filter(|&it| is_same_family(it, *remote.ip()) && !has_own);
                 let locals = sources.iter().copied().take(1).chain(shared.map(Some));
                 spare.extend(locals.map(|local| from(local, socket)));
             }

@@ -11,6 +11,7 @@ mod lanes;
 mod locator;
 mod lookup;
 mod pairing;
+mod parallel;
 mod ring;
 mod session;
 #[cfg(test)]
@@ -19,7 +20,8 @@ mod tests;
 pub use self::counter_span::CounterSpan;
 pub use self::dialer::Dialer;
 pub use self::handshake::{Handshake, HandshakeGuard, MacFilter, Vetted};
-pub use self::locator::{Locator, Parallel, Verdict};
+pub use self::locator::{Locator, Verdict};
+pub use self::parallel::Parallel;
 pub use self::session::{
     Lease, MOST_OVERHEAD, Opener, Refused, SEAL, Session, frame, is_message, link_of, room,
 };

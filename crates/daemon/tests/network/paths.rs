@@ -379,3 +379,26 @@ fn a_tunnel_on_the_spare_port_is_back_there_at_once_after_a_restart() {
     world.until_pinged(1, 3);
     assert_eq!(world.counted(2), [0], "it tried the broken port first");
 }
+
+#[test]
+fn a_tunnel_that_had_to_share_an_address_goes_back_to_its_own_and_loses_nothing() {
+    let mut world = two_providers();
+    world.run(1, "ip address del 172.24.1.1/24 dev to4");
+    for provider in [3, 4] {
+        let address = format!("172.2{provider}.2.1");
+        world.befriend(1, 2, Some(&address));
+        world.befriend(2, 1, None);
+        world.extend_peer(2, &format!("bind = '{address}'"));
+    }
+    [2, 1].into_iter().for_each(|node| world.start(node));
+    world.until("both are up", || world.far_ends(2) == ["172.23.1.1"; 2]);
+    world.until_pinged(1, 2);
+    let downs = world.downs(1);
+    world.run(1, "ip address add 172.24.1.1/24 dev to4");
+    raise_port(&world, 1, 4);
+    world.until("each has its own", || {
+        world.loses_no_ping(1, 2);
+        world.far_ends(2) == ["172.23.1.1", "172.24.1.1"]
+    });
+    assert_eq!(world.downs(1), downs);
+}

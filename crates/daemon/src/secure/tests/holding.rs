@@ -9,7 +9,7 @@ use super::REPAIR;
 use super::hosts::{Hosts, Tunnel, ip};
 use crate::keys::PrivateKey;
 
-fn for_many_seeds(seeds: u64, test: impl Fn(&mut Hosts)) {
+pub fn for_many_seeds(seeds: u64, test: impl Fn(&mut Hosts)) {
     for seed in 0..seeds {
         println!("seed {seed}");
         test(&mut Hosts::new(seed));
@@ -242,10 +242,10 @@ fn a_tunnel_whose_provider_fails_waits_for_it_and_takes_no_other_tunnels_source(
         if hosts.rng.random() {
             hosts.run(REPAIR);
         }
-        hosts.failed = Some(ip(32));
+        hosts.failed = vec![ip(32)];
         hosts.run(REPAIR * 3);
         assert!(!hosts.hosts[0].tunnels[1].up);
-        hosts.failed = None;
+        hosts.failed.clear();
         hosts.stays(REPAIR);
         let second = &hosts.hosts[0].tunnels[1];
         assert!(second.up && second.dialer.locator.path().unwrap().local == Some(ip(32)));

@@ -4,7 +4,7 @@ use std::collections::BTreeMap;
 use std::net::{Ipv6Addr, SocketAddrV6};
 
 use neap_core::{LinkId, Span, Time};
-use neap_packet::kind::{LANE_ANSWER, LANE_OFFER};
+use neap_packet::kind::{LANE_ANSWER, LANE_OFFER, SIZE_ANSWER, SIZE_PROBE};
 use rand::{RngExt, SeedableRng};
 use rand_chacha::ChaCha8Rng;
 
@@ -21,8 +21,9 @@ const LIFE: Span = Span::secs(120);
 const HELLO: u8 = 1;
 const DATA: u8 = 0x80;
 
+/// Those from 200 on are private.
 pub fn ip(address: u8) -> Ipv6Addr {
-    Ipv6Addr::new(0x2001, 0xdb8, 0, 0, 0, 0, 0, address.into())
+    Ipv6Addr::new(if address < 200 { 0x2001 } else { 0xfd00 }, 0xdb8, 0, 0, 0, 0, 0, address.into())
 }
 
 /// A socket's port is its number.
@@ -49,7 +50,7 @@ pub struct Host {
     /// So many of its next handshake messages pass, and then one is lost.
     pub loses_handshake: Option<usize>,
     pub clock: Span,
-    addresses: Vec<Ipv6Addr>,
+    pub addresses: Vec<Ipv6Addr>,
     next_tick: Time,
 }
 
@@ -63,7 +64,9 @@ pub struct Hosts {
     /// Tunnels that are up send enough data to have lanes.
     pub is_busy: bool,
     /// Nothing from or to this address arrives.
-    pub failed: Option<Ipv6Addr>,
+    pub failed: Vec<Ipv6Addr>,
+    /// Nothing to this address arrives, but what is sent from it does.
+    pub unreachable: Option<Ipv6Addr>,
     /// When a sealed message last could not be opened, or fell to a broken port.
     pub lost_at: Time,
     /// The last initiations that were sent, with their source and destination.
@@ -75,7 +78,11 @@ pub struct Hosts {
 type Sent = Vec<(Vec<u8>, Path)>;
 
 fn seal(dialer: &Dialer, datagram: &[u8], sent: &mut Sent) {
-    let (Some(path), mut framed) = (dialer.locator.path(), Vec::new()) else { return };
+    seal_for(dialer.locator.path(), dialer, datagram, sent);
+}
+
+fn seal_for(path: Option<Path>, dialer: &Dialer, datagram: &[u8], sent: &mut Sent) {
+    let (Some(path), mut framed) = (path, Vec::new()) else { return };
     frame(&mut framed, |out| out.extend(datagram));
     let mut out = vec![0; framed.len() + SEAL];
     let is_sealed = match dialer.session.lease().filter(|_| datagram[0] == DATA) {
@@ -95,7 +102,8 @@ impl Hosts {
             hosts: Vec::new(),
             rests: false,
             is_busy: false,
-            failed: None,
+            failed: Vec::new(),
+            unreachable: None,
             lost_at: Time(0),
             initiations: Vec::new(),
             under_way: BTreeMap::new(),
@@ -187,6 +195,10 @@ impl Hosts {
                 tunnel.next_hello = now + if self.rests { Span::millis(1500) } else { TICK };
                 seal(dialer, &[HELLO, index as u8, link as u8, hears.into(), from[0], from[1]], &mut sent);
             }
+            if let Some(path) = dialer.locator.scout(now) {
+                seal_for(Some(path), dialer, &[SIZE_PROBE], &mut sent);
+                seal(dialer, &[SIZE_PROBE], &mut sent);
+            }
             if self.is_busy && tunnel.up {
                 tunnel.sent += 10_000;
                 let offers = dialer.offer_lanes(now, &host.guard, LIFE, tunnel.sent);
@@ -198,7 +210,10 @@ impl Hosts {
     }
 
     pub fn receive(&mut self, remote: SocketAddrV6, to: SocketAddrV6, message: &[u8]) {
-        if self.failed.is_some_and(|it| it == *remote.ip() || it == *to.ip()) {
+        if self.failed.contains(remote.ip())
+            || self.failed.contains(to.ip())
+            || self.unreachable == Some(*to.ip())
+        {
             return;
         }
         let has_it = |host: &Host| host.addresses.contains(to.ip()) && !host.is_cut;
@@ -236,7 +251,9 @@ impl Hosts {
             if matches!(datagram[0], LANE_OFFER | LANE_ANSWER) {
                 let answer = tunnel.dialer.answer_lane(now, guard, datagram);
                 answer.into_iter().for_each(|answer| seal(&tunnel.dialer, &answer, &mut sent));
-            } else {
+            } else if datagram[0] == SIZE_PROBE {
+                seal(&tunnel.dialer, &[SIZE_ANSWER], &mut sent);
+            } else if datagram[0] != SIZE_ANSWER {
                 let is_heard = datagram[3..] == [1, index as u8, link as u8];
                 tunnel.heard = (now, [datagram[1], datagram[2]], is_heard);
             }
@@ -248,6 +265,9 @@ impl Hosts {
         let host = &mut self.hosts[index];
         for (message, path) in sent.into_iter().filter(|_| !host.is_cut) {
             let from = at(path.local.unwrap_or(host.addresses[0]), path.socket);
+            if !host.addresses.contains(from.ip()) {
+                continue;
+            }
             if message[0] == 1 {
                 self.initiations.push((from, path.remote, message.clone()));
             }

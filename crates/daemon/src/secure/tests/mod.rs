@@ -4,6 +4,7 @@ mod clock;
 mod holding;
 mod hosts;
 mod pair;
+mod providers;
 
 use neap_core::{Span, Time};
 use rand::RngExt;
