@@ -61,6 +61,16 @@ pub enum Event {
         from: usize,
         source: usize,
     },
+    /// This node sent a neighbour such a message, with the mark.
+    TracerLeft {
+        to: usize,
+        source: usize,
+    },
+    /// A tracer that `source` sent at that time has come out of the overlay here.
+    TracerArrived {
+        source: usize,
+        sent: Micros,
+    },
     /// A neighbour that had been silent sent its first data, this long after its first message.
     Resumed {
         from: usize,
@@ -88,9 +98,10 @@ impl Event {
             Self::Hop { flow, node, .. } => flow < flows && node < nodes,
             Self::Streamed { stream, .. } => stream < plan.streams.len(),
             Self::Beacon { from, .. } | Self::Resumed { from, .. } => from < nodes,
-            Self::Tracer { from, source } | Self::Lookalike { from, source } => {
-                from < nodes && source < nodes
-            }
+            Self::Tracer { from: far, source }
+            | Self::Lookalike { from: far, source }
+            | Self::TracerLeft { to: far, source } => far < nodes && source < nodes,
+            Self::TracerArrived { source, .. } => source < nodes,
             Self::Corrupt { .. } | Self::Misdelivered { .. } | Self::Sealed { .. } | Self::Clear { .. } => {
                 true
             }

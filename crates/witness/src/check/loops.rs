@@ -1,40 +1,12 @@
 //! Loop freedom, from the steps of tracers on the wire, TTLs and probes.
 
-use std::collections::{BTreeMap, BTreeSet, VecDeque};
+use std::collections::BTreeSet;
 
 use super::Finding;
 use super::history::History;
 use super::model::Model;
-use crate::payload::{TRACER_SLOT, tracer_destination};
-use crate::record::Event;
-use crate::time::{Micros, SECOND};
-
-/// A daemon that takes a mark off a tunnel does so for 30 s at least, so it did not between two that came this close.
-const MARKS_WITHIN: Micros = 20 * SECOND;
-
-/// For each direction of a tunnel that a marked tracer has crossed: when, and when its receiver's record begins and ends.
-struct Marks(BTreeMap<[usize; 2], BTreeSet<Micros>>);
-
-impl Marks {
-    fn new(history: &History) -> Self {
-        let (mut marks, mut spans) = (BTreeMap::<_, BTreeSet<_>>::new(), BTreeMap::new());
-        for (node, at, event) in history.events() {
-            let span = spans.entry(node).or_insert([at; 2]);
-            *span = [at.min(span[0]), at.max(span[1])];
-            if let Event::Tracer { from, .. } = *event {
-                marks.entry([from, node]).or_default().insert(at);
-            }
-        }
-        marks.iter_mut().for_each(|([_, node], times)| times.extend(spans[node]));
-        Self(marks)
-    }
-
-    /// Whether the direction passed marks on both shortly before the time and shortly after it.
-    fn pass(&self, step: [usize; 2], at: Micros) -> bool {
-        let apart = |times: &BTreeSet<_>| Some(times.range(at..).next()? - times.range(..=at).next_back()?);
-        self.0.get(&step).and_then(apart).is_some_and(|apart| apart <= MARKS_WITHIN)
-    }
-}
+use super::tracers::{self, Step, shortest_way};
+use crate::payload::tracer_destination;
 
 fn has_cycle(mut steps: Vec<[usize; 2]>) -> bool {
     // Steps out of a node that no step enters are on no cycle.
@@ -48,47 +20,26 @@ fn has_cycle(mut steps: Vec<[usize; 2]>) -> bool {
 ///
 /// Of a tracer that arrived after a revisit, that leaves a cycle. Padding can have a tracer's size, and what it
 /// adds to an honest way is a single step, or one step each way over a tunnel that the tracer never came near.
-fn beside_the_way(steps: &[[usize; 2]], source: usize, destination: usize) -> Vec<[usize; 2]> {
-    let (mut left, mut reached_from, mut queue) = (steps.to_vec(), BTreeMap::new(), VecDeque::from([source]));
-    while let Some(node) = queue.pop_front() {
-        for &[_, next] in steps.iter().filter(|step| step[0] == node && step[1] != source) {
-            reached_from.entry(next).or_insert_with(|| {
-                queue.push_back(next);
-                node
-            });
-        }
-    }
-    if reached_from.contains_key(&destination) {
-        let once = |step| steps.iter().filter(|&&other| other == step).count() == 1;
-        let near = |node| node == source || reached_from.contains_key(&node);
-        left.retain(|&[from, to]| near(from) || !(once([from, to]) && once([to, from])));
-    }
-    let mut node = destination;
-    while let Some(&from) = reached_from.get(&node) {
-        left.swap_remove(
-            left.iter().position(|&step| step == [from, node]).expect("it was reached by that step"),
-        );
-        node = from;
+fn beside_the_way(steps: &[Step], source: usize, destination: usize) -> Vec<Step> {
+    let mut left = steps.to_vec();
+    let Some(way) = shortest_way(steps, source, destination) else { return left };
+    let once = |step| steps.iter().filter(|&&other| other == step).count() == 1;
+    let near = |node| shortest_way(steps, source, node).is_some();
+    left.retain(|&[from, to]| near(from) || !(once([from, to]) && once([to, from])));
+    for step in way {
+        left.swap_remove(left.iter().position(|&it| it == step).expect("the way is made of the steps"));
     }
     left
 }
 
 pub fn loop_freedom(history: &History, model: Option<&Model>) -> Finding {
     let (plan, mut breaches) = (history.plan, vec![]);
-    let mut tracers = BTreeMap::<_, Vec<_>>::new();
-    let marks = Marks::new(history);
-    for (node, at, event) in history.events() {
-        // Where marks are not seen to arrive, size alone must do, so that no tunnel is left out.
-        if let Event::Tracer { from, source } | Event::Lookalike { from, source } = *event
-            && (matches!(event, Event::Tracer { .. }) || !marks.pass([from, node], at))
-        {
-            // Slots go by the sender's clock.
-            let at = at - model.and_then(|model| model.last_clock_offset(source, node, at)).unwrap_or(0);
-            tracers.entry((at / TRACER_SLOT * TRACER_SLOT, source)).or_default().push([from, node]);
-        }
-    }
-    for (&(at, source), steps) in &tracers {
-        if !has_cycle(beside_the_way(steps, source, tracer_destination(source, at, plan.nodes.len()))) {
+    let (tracers, mut unseen) = (tracers::follow(history, model), Vec::new());
+    for (&(at, source), tracers::Trace { steps, doubtful }) in &tracers {
+        let destination = tracer_destination(source, at, plan.nodes.len());
+        let circles = |steps: &[Step]| has_cycle(beside_the_way(steps, source, destination));
+        if !circles(steps) {
+            unseen.extend((!doubtful.is_empty() && circles(&[&steps[..], doubtful].concat())).then_some(at));
             continue;
         }
         let steps: Vec<_> = steps.iter().map(|step| plan.names(step)).collect();
@@ -120,9 +71,13 @@ pub fn loop_freedom(history: &History, model: Option<&Model>) -> Finding {
         }
     }
     let unsteady = tracers.keys().filter(|(at, _)| !history.is_steady(*at)).count();
-    let notes = vec![
+    let mut notes = vec![
         format!("{} tracers followed on the wire, {unsteady} of them just after a change", tracers.len()),
         format!("{rounds} rounds of probes; no packet had more than {most} relays"),
     ];
-    Finding { promise: "loop freedom", judged: !tracers.is_empty(), notes, breaches }
+    notes.extend(unseen.first().map(|&at| {
+        let (count, when) = (unseen.len(), history.when(at));
+        format!("{count} tracers could not be told from other traffic while a path took their marks off, the first {when}")
+    }));
+    Finding { promise: "loop freedom", judged: !tracers.is_empty() && unseen.is_empty(), notes, breaches }
 }

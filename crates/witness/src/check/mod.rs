@@ -9,6 +9,7 @@ mod model;
 mod queues;
 #[cfg(test)]
 pub mod tests;
+mod tracers;
 mod verdicts;
 
 use crate::plan::{Fault, Plan};

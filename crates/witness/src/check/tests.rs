@@ -5,6 +5,7 @@
 use std::ops::Range;
 
 use super::*;
+use crate::payload::tracer_destination;
 use crate::plan::{Node, Tunnel};
 use crate::record::Event;
 use crate::time::{Micros, SECOND};
@@ -184,6 +185,40 @@ fn bundles_are_no_loop_and_hide_none() {
     marking().with(B, 80_100 * MS, tracer(A)).with(A, 80_110 * MS, tracer(B)).breaks(&["loop freedom"]);
     // The way from `b` to `a` never passes a mark, so the step back looks like any bundle.
     busy().with(B, 80_100 * MS, tracer(A)).breaks(&["loop freedom"]);
+}
+
+#[test]
+fn a_loop_is_caught_or_not_judged_while_a_path_takes_marks_off_for_a_moment() {
+    let [tracer, unmarked] =
+        [|from| Event::Tracer { from, source: A }, |from| Event::Lookalike { from, source: A }];
+    // In this slot `a` sends its tracer to `d`. It goes to `b` and back, and then by `c`.
+    let looping = || {
+        let marked = [76, 84].into_iter().fold(Run::honest(), |run, second| {
+            run.with(A, second * SECOND, Event::Tracer { from: B, source: B }).with(
+                B,
+                second * SECOND,
+                tracer(A),
+            )
+        });
+        let steps = [(B, unmarked(A)), (A, unmarked(B)), (C, tracer(A)), (D, tracer(C))];
+        steps.into_iter().fold(marked, |run, (node, event)| run.with(node, 80_100 * MS, event))
+    };
+    looping().breaks(&[]);
+    let left = |to| Event::TracerLeft { to, source: A };
+    looping().with(A, 80_090 * MS, left(B)).with(B, 80_100 * MS, left(A)).breaks(&["loop freedom"]);
+    // The hosts themselves take the marks off, which shows only in that other tracers arrive without having been seen.
+    let crossed = |run: Run, (from, to)| {
+        let at =
+            (81_000..83_000).step_by(400).map(|ms| ms * MS).find(|&at| tracer_destination(from, at, 4) == to);
+        let (sent, source) = (at.unwrap(), from);
+        run.with(to, sent, Event::Lookalike { from, source }).with(
+            to,
+            sent,
+            Event::TracerArrived { source, sent },
+        )
+    };
+    let findings = [(A, B), (B, A)].into_iter().fold(looping(), crossed).findings();
+    assert_eq!((exit_code(&findings), findings[0].promise, findings[0].judged), (3, "loop freedom", false));
 }
 
 #[test]

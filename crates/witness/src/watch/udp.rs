@@ -136,7 +136,7 @@ fn receive(watch: &Watch, socket: &UdpSocket) -> Result<()> {
                 Event::Beacon { from, sent: Micros::from_be_bytes(sent) }
             }
             (_, None) => Event::Corrupt { what: format!("a datagram from {}", plan.nodes[from].name) },
-            (_, Some(Label { flow: TRACER_FLOW, .. })) => continue,
+            (_, Some(Label { flow: TRACER_FLOW, sent, .. })) => Event::TracerArrived { source: from, sent },
             (_, Some(Label { flow, sent, ttl: TTL })) => {
                 Event::Got { flow: flow as usize, sent, relays: TTL.wrapping_sub(packet.ttl) }
             }

@@ -98,7 +98,18 @@ impl<'a> Observer<'a> {
         let from = self.plan.nodes.iter().position(|node| node.underlay == ip.source);
         let Some((from, message)) = from.zip(ip.udp_to(self.plan.settings.sealed_port)) else { return };
         let [kind @ 1..=4, 0, 0, 0, ..] = *message else { return note(clear()) };
+        // Control packets are a byte over a multiple of 16, and a keepalive has 32.
+        let is_data = kind == 4 && message.len() > 32 && message.len().is_multiple_of(16);
+        // Messages that the kernel has merged repeat the first one's header, and their size means nothing.
+        let source = tracer_source(message.len()).filter(|&source| {
+            is_data && source < self.plan.nodes.len() && memmem::find(&message[8..], &message[..8]).is_none()
+        });
+        let is_marked = bytes[1] & TRACER_MARK != 0;
         if from == self.me {
+            let to = self.plan.nodes.iter().position(|node| node.underlay == ip.destination);
+            if let Some((to, source)) = to.zip(source).filter(|_| is_marked) {
+                note(Event::TracerLeft { to, source });
+            }
             return;
         }
         self.sealed += 1;
@@ -110,18 +121,13 @@ impl<'a> Observer<'a> {
             neighbour.returned = Some(at);
         }
         neighbour.heard = at;
-        // Control packets are a byte over a multiple of 16, and a keepalive has 32.
-        if kind != 4 || message.len() <= 32 || !message.len().is_multiple_of(16) {
+        if !is_data {
             return;
         }
         if let Some(returned) = neighbour.returned.take() {
             note(Event::Resumed { from, after: at - returned });
         }
-        // Messages that the kernel has merged repeat the first one's header, and their size means nothing.
-        if let Some(source) = tracer_source(message.len()).filter(|&source| source < self.plan.nodes.len())
-            && memmem::find(&message[8..], &message[..8]).is_none()
-        {
-            let is_marked = bytes[1] & TRACER_MARK != 0;
+        if let Some(source) = source {
             note(if is_marked { Event::Tracer { from, source } } else { Event::Lookalike { from, source } });
         }
     }
@@ -229,6 +235,17 @@ mod tests {
             events == [Event::Tracer { from: 1, source: 1 }]
         };
         assert_eq!([0, 1, 2, 3].map(is_tracer), [false, true, false, true]);
+    }
+
+    #[test]
+    fn a_marked_tracer_is_noted_as_it_leaves() {
+        let (plan, mut events) = (plan(), vec![]);
+        for class in [0, 1] {
+            let mut packet = udp(plan.nodes[0].underlay, plan.nodes[1].underlay, 6328, &sealed(720));
+            packet[1] = class;
+            Observer::new(&plan, 0).outside(1, "eth0", &packet, |event| events.push(event));
+        }
+        assert_eq!(events, [Event::TracerLeft { to: 1, source: 1 }]);
     }
 
     #[test]
