@@ -93,6 +93,22 @@ proptest! {
     }
 
     #[test]
+    fn a_frame_of_udp_splits_into_the_datagrams_that_a_plain_builder_makes(
+        v4: bool,
+        size in 1_u16..1400,
+        payload in prop::collection::vec(any::<u8>(), 1..6000),
+    ) {
+        let payload = &payload[..payload.len().min(64 * usize::from(size))];
+        let (mut whole, start) = (packet(v4, false, 0, 0, 0, payload), if v4 { 20 } else { 40 });
+        // The host leaves the sum of the pseudo-header in the checksum's place.
+        let [high, low] = (8 + payload.len() as u16).to_be_bytes();
+        let seed = checksum(&[&whole[if v4 { 12 } else { 8 }..start], &[0, 17, high, low]].concat());
+        whole[start + 6..start + 8].copy_from_slice(&seed.map(|byte| !byte));
+        let datagrams = payload.chunks(size.into()).zip(0..).map(|(part, index)| packet(v4, false, index, 0, 0, part));
+        prop_assert_eq!(segments(5, [size, start as u16, 6], &whole), Vec::from_iter(datagrams));
+    }
+
+    #[test]
     fn any_packets_come_back_as_they_were(
         v4: bool,
         tcp: bool,

@@ -1,6 +1,7 @@
 //! Each packet reaches the far host as it was sent, or else is counted.
 
 use std::net::UdpSocket;
+use std::time::{Duration, Instant};
 
 use nix::sys::socket::{setsockopt, sockopt};
 
@@ -86,4 +87,44 @@ fn datagrams_that_the_line_has_damaged_are_not_taken_for_an_overload() {
     world.run(1, &format!("socat -u -b200 OPEN:{} IP4-SENDTO:192.168.12.2:17", file.display()));
     world.until("they are counted", || world.drops() >= before + 20);
     assert_eq!(world.counters(2).overload_drops, 0);
+}
+
+#[test]
+fn under_load_on_several_threads_each_packet_in_pieces_fragments_or_bundles_is_delivered_or_counted() {
+    let world = World::pair("mtu = 2000");
+    world.until("large packets go in pieces", || {
+        let _ = world.attempt(1, "ping -c1 -W0.1 -s1900 10.9.0.2");
+        world.peers(1)[0].size_limit.is_some()
+    });
+    // Ahead of any reassembly, and so that nothing is answered.
+    let chain =
+        "chain c { type filter hook prerouting priority -500; iifname neap0 meta l4proto udp counter drop; }";
+    world.run(2, &format!("nft 'table ip t {{ {chain}; }}'"));
+    let seen = || {
+        let table = world.run(2, "nft list table ip t");
+        table.split("counter packets ").nth(1).unwrap().split(' ').next().unwrap().parse::<u64>().unwrap()
+    };
+    let (drops, [near, far]) = (world.drops(), [1, 2].map(|node| world.counters(node)));
+    let sockets = [(); 8].map(|_| world.within(1, || UdpSocket::bind("10.9.0.1:0").unwrap()));
+    let (mut sent, mut rounds_with_lanes) = (0, 0);
+    let accounted = || world.counters(2).delivered - far.delivered + world.drops() - drops;
+    // Each round is waited for. The kernel counts what it drops in an overload by the frame, and not by the packet.
+    while rounds_with_lanes < 200 {
+        // Small ones are bundled, the next goes in pieces, and the last is three fragments of which two do.
+        let sizes = [[100; 40].as_slice(), &[1900, 5000]].concat();
+        for (size, socket) in sizes.iter().flat_map(|size| sockets.iter().map(move |socket| (size, socket))) {
+            socket.send_to(&vec![7; *size], "10.9.0.2:9").unwrap();
+            sent += size.div_ceil(1976) as u64;
+        }
+        let began = Instant::now();
+        while accounted() + 700 < sent {
+            assert!(began.elapsed() < Duration::from_secs(10), "{} of {sent}", accounted());
+        }
+        rounds_with_lanes += usize::from(world.encryption(1).lanes > 0);
+        assert!(sent < 5_000_000, "the load never opened lanes");
+    }
+    world.until("each is delivered or counted", || accounted() >= sent);
+    let (originated, delivered) =
+        (world.counters(1).originated - near.originated, world.counters(2).delivered - far.delivered);
+    assert_eq!((originated, accounted(), seen()), (sent, sent, delivered));
 }
