@@ -5,8 +5,10 @@ use std::time::{Duration, Instant};
 use anyhow::{Context, bail, ensure};
 use neap::control::{self, Connections, Drained, Peer, Request, Status};
 use neap::map::survey::{self, Verdict};
+use neap::map::turn::Turn;
 use neap::map::watch::Watch;
 use neap::tables;
+use neap::text::Plain;
 
 use crate::{Socket, print, warn};
 
@@ -20,6 +22,12 @@ pub const DISK_TIMEOUT: Duration = Duration::from_secs(60);
 pub struct Target {
     /// A peer or its neighbour, as `neap peers` names them; without one, the whole node
     peer: Option<String>,
+    /// Only the peer of that name, even if its neighbour has that name too, and further tunnels
+    #[arg(long, requires = "peer")]
+    only: bool,
+    /// The names that the daemon is given for it.
+    #[arg(skip)]
+    names: Vec<String>,
     #[command(flatten)]
     socket: Socket,
 }
@@ -42,11 +50,21 @@ pub struct Args {
     connections: Option<u32>,
 }
 
-pub fn drain(args: Args) -> anyhow::Result<()> {
+pub fn drain(mut args: Args) -> anyhow::Result<()> {
+    args.target.resolve()?;
     let Args { ref target, check, force, wait, connections } = args;
-    let verdict =
-        (!force).then(|| survey::drain(&target.socket.socket, target.peer.as_deref(), check)).transpose()?;
-    let Verdict { moved_mbit, obstacles, watch } = verdict.unwrap_or_default();
+    let socket = &target.socket.socket;
+    let tell = |other: Plain<'_>| warn(format!("waiting for the drain of {other} to finish"));
+    let turn = (!force && !check)
+        .then(|| Turn::take(socket, target.names.first().map(String::as_str), tell))
+        .transpose()?;
+    let verdict = (!force).then(|| survey::drain(socket, &target.names, check)).transpose()?;
+    let Verdict { moved_mbit, unknown_mbit, obstacles, watch } = verdict.unwrap_or_default();
+    if unknown_mbit > 0.0 {
+        warn(format!(
+            "{unknown_mbit:.1} Mbit/s of this node's own traffic is not counted, as its far ends did not say whether it would move"
+        ));
+    }
     if !obstacles.is_empty() {
         let outcome = if check { "" } else { "\nNothing has changed. To drain all the same, add --force." };
         bail!("the traffic would not fit elsewhere:\n{}{outcome}", obstacles.join("\n"));
@@ -55,17 +73,18 @@ pub fn drain(args: Args) -> anyhow::Result<()> {
         return print(&format!("the traffic would fit elsewhere: {moved_mbit:.1} Mbit/s would move"));
     }
 
-    let drained = target.change(&Request::Drain { peer: target.peer.clone() })?;
+    let (drained, tickets) = target.change(|peer, _| Request::Drain { peer })?;
+    turn.iter().for_each(|it| it.begin(wait == 0 && watch.is_some()));
     if let Some(why) = drained.unsaved.as_ref().filter(|_| force || !drained.keeps_state) {
         warn(format!("the drain will not outlast a restart: {why}"));
     }
-    target.warn_of_other_tunnels()?;
     let mut passage = Passage::new(target, Duration::from_secs(wait.into()))?;
     let settle = |passage: &mut Passage<'_>| match wait {
         0 => Ok("drained; traffic is moving away".into()),
-        _ => passage.settle(watch.as_ref(), drained.ticket),
+        _ => passage.settle(watch.as_ref(), &tickets),
     };
     let mut outcome = settle(&mut passage)?;
+    drop(turn);
     if let Some(seconds) = connections {
         await_connections(&target.socket, Duration::from_secs(seconds.into()), &mut passage)?;
         if !passage.is_quiet() {
@@ -104,9 +123,64 @@ fn await_connections(socket: &Socket, wait: Duration, passage: &mut Passage<'_>)
     }
 }
 
+fn neighbour(peer: &Peer) -> Option<&str> {
+    peer.neighbour_name.as_deref().or(peer.last_neighbour_name.as_deref())
+}
+
+fn key(peer: &Peer) -> Option<&str> {
+    Some(&peer.encryption.as_ref()?.public_key)
+}
+
 impl Target {
-    /// Drains or undrains.
-    fn change(&self, request: &Request) -> anyhow::Result<Drained> {
+    /// A peer may have its neighbour's name. Whoever gives that name may be about to work on either, so it stands for
+    /// every tunnel to the neighbour.
+    fn resolve(&mut self) -> anyhow::Result<()> {
+        let Some(name) = self.peer.as_deref().map(str::trim) else { return Ok(()) };
+        self.names = vec![name.into()];
+        let peers: Vec<Peer> = self.socket.ask(&Request::Peers)?;
+        let Some(named) = peers.iter().find(|it| it.interface == name) else {
+            ensure!(!self.only, "there is no peer `{}`; see `neap peers`", Plain(name));
+            return Ok(());
+        };
+        let to_node: Vec<_> = peers.iter().filter(|it| neighbour(it) == Some(name)).collect();
+        if self.only || to_node.is_empty() {
+            return Ok(());
+        }
+        // A tunnel that has never been up is known by its key.
+        let is_meant = |it: &Peer| match neighbour(it) {
+            Some(neighbour) => neighbour == name,
+            None => key(it).is_some() && to_node.iter().any(|known| key(known) == key(it)),
+        };
+        ensure!(
+            is_meant(named) || neighbour(named).is_none(),
+            "`{}` is a neighbour, and also a tunnel to another; add --only for that tunnel, or name the neighbour's",
+            Plain(name)
+        );
+        let others = peers.iter().filter(|it| it.interface != name && is_meant(it));
+        self.names.extend(others.map(|it| it.interface.clone()));
+        if self.names.len() > 1 {
+            let (name, count) = (Plain(name), self.names.len());
+            warn(format!(
+                "`{name}` stands for all {count} tunnels to that node; with --only it is the one of that name"
+            ));
+        }
+        Ok(())
+    }
+
+    /// Drains or undrains, by a request for each name and its place. Gives the last answer, and each one's ticket.
+    fn change(
+        &self,
+        request: impl Fn(Option<String>, usize) -> Request,
+    ) -> anyhow::Result<(Drained, Vec<Option<u64>>)> {
+        let requests = (0..self.names.len().max(1)).map(|at| request(self.names.get(at).cloned(), at));
+        let answers: Vec<_> = requests.map(|it| self.request(&it)).collect();
+        // One that is refused, as for a drain of the far end's, keeps none of the others from being made.
+        let mut answers = answers.into_iter().collect::<Result<Vec<_>, _>>()?;
+        let tickets = answers.iter().map(|it| it.ticket).collect();
+        Ok((answers.pop().expect("there is a request"), tickets))
+    }
+
+    fn request(&self, request: &Request) -> anyhow::Result<Drained> {
         let began = Instant::now();
         control::ask(&self.socket.socket, request, DISK_TIMEOUT).or_else(|error| {
             ensure!(
@@ -117,20 +191,9 @@ impl Target {
         })
     }
 
-    /// A peer may have its neighbour's name, which then stands for that one tunnel.
-    fn warn_of_other_tunnels(&self) -> anyhow::Result<()> {
-        let Some(name) = self.peer.as_deref().map(str::trim) else { return Ok(()) };
-        let peers: Vec<Peer> = self.socket.ask(&Request::Peers)?;
-        for other in peers.iter().filter(|it| !it.drained && it.last_neighbour_name.as_deref() == Some(name))
-        {
-            warn(format!("{:?} is another tunnel to that node, and is not drained", other.interface));
-        }
-        Ok(())
-    }
-
     /// The running count of the packets that have passed. It only reads, and fails unless the drain is in force.
     fn packets(&self) -> anyhow::Result<u64> {
-        let (drained, packets) = match self.peer.as_deref().map(str::trim) {
+        let (drained, packets) = match self.names.first().map(String::as_str) {
             None => {
                 self.socket.ask(&Request::Status).map(|it: Status| (it.drained, it.counters.data.relayed))?
             }
@@ -138,7 +201,7 @@ impl Target {
                 let peers: Vec<Peer> = self.socket.ask(&Request::Peers)?;
                 let is_peer = peers.iter().any(|it| it.interface == name);
                 let is_called = |it: &&Peer| match is_peer {
-                    true => it.interface == name,
+                    true => self.names.contains(&it.interface),
                     false => [&it.neighbour_name, &it.last_neighbour_name]
                         .iter()
                         .any(|it| it.as_deref() == Some(name)),
@@ -189,14 +252,14 @@ impl<'a> Passage<'a> {
 
     /// Returns once no traffic has passed from before a look at the fleet until after it. Traffic that finds no other
     /// way comes back, as what is drained is a last resort.
-    fn settle(&mut self, watch: Option<&Watch>, ticket: Option<u64>) -> anyhow::Result<String> {
+    fn settle(&mut self, watch: Option<&Watch>, tickets: &[Option<u64>]) -> anyhow::Result<String> {
         loop {
             while !self.is_quiet() && !self.is_late() {
                 std::thread::sleep(LOOK_EVERY);
                 self.look()?;
             }
             if let Some(watch) = watch {
-                self.check_harm(watch, ticket)?;
+                self.check_harm(watch, tickets)?;
             }
             let is_back = self.look()?;
             let wait = self.wait;
@@ -212,13 +275,13 @@ impl<'a> Passage<'a> {
     }
 
     /// Takes back what this command changed, if the traffic that went elsewhere is being lost.
-    fn check_harm(&self, watch: &Watch, ticket: Option<u64>) -> anyhow::Result<()> {
+    fn check_harm(&self, watch: &Watch, tickets: &[Option<u64>]) -> anyhow::Result<()> {
         let harm = watch.lasting_harm(&self.target.socket.socket);
         let harm = harm.context("drained, but cannot tell how the traffic fares")?.join("\n");
         if harm.is_empty() {
             return Ok(());
         }
-        let undone = self.target.change(&Request::Undrain { peer: self.target.peer.clone(), ticket })?;
+        let (undone, _) = self.target.change(|peer, at| Request::Undrain { peer, ticket: tickets[at] })?;
         undone.unsaved.iter().for_each(|why| warn(format!("the drain may be back after a restart: {why}")));
         let outcome = match self.target.packets() {
             Ok(_) => "The drain stays, as another command has asked for it too. `neap undrain` ends it.",
@@ -228,8 +291,9 @@ impl<'a> Passage<'a> {
     }
 }
 
-pub fn undrain(target: Target) -> anyhow::Result<()> {
-    let undrained = target.change(&Request::Undrain { peer: target.peer.clone(), ticket: None })?;
+pub fn undrain(mut target: Target) -> anyhow::Result<()> {
+    target.resolve()?;
+    let (undrained, _) = target.change(|peer, _| Request::Undrain { peer, ticket: None })?;
     if let Some(why) = undrained.unsaved {
         ensure!(!undrained.keeps_state, "undrained, but the drain may be back after a restart: {why}");
         warn(format!("the drain may be back after a restart: {why}"));

@@ -40,7 +40,7 @@ mod state;
 mod stop;
 mod sys;
 pub mod tables;
-mod text;
+pub mod text;
 mod units;
 
 pub use config::PORT;

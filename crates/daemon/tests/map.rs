@@ -206,7 +206,12 @@ fn round_node_2(flows: u16, ways: [Tunnel; 2], change: impl FnOnce(&mut FleetMap
     let mut fleet = fleet(&[("", ""); 5], tunnels);
     fleet.flows = vec![Flows { from_id: 1, to_id: 4, count: flows, rate_mbit: 10.0, elastic: false }];
     change(&mut fleet);
-    fit(&fleet, &Drain::Node(2), &[Demand { tunnel: 1, from: 1, to: 4, mbit: 10.0 }], |_| false)
+    fit(
+        &fleet,
+        &Drain::Node(2),
+        &[Demand { tunnel: Some(1), from: 1, to: 4, becomes: [1, 4], mbit: 10.0 }],
+        |_| false,
+    )
 }
 
 /// Each tunnel that is short, with by how many tenths of a Mbit/s.

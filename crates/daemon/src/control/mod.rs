@@ -423,6 +423,9 @@ pub(crate) enum Answer {
     Measured(errand::Measured),
     Links(Vec<neap_core::LinkId>),
     Senders(errand::Senders),
+    Heirs(Vec<errand::Heir>),
+    Replies(Vec<errand::Replies>),
+    Turn(String),
     /// Another node's answer to an errand.
     Relayed(serde_json::Value),
     Reloaded(Reloaded),

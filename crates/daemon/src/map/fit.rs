@@ -15,6 +15,8 @@ const FILL: f64 = 0.96;
 const BULK_NEEDS: f64 = 0.5;
 /// A tunnel can be on a demand's present path if it carries this share of it. The two were not read at one moment.
 const CARRIES: f64 = 0.7;
+/// A tunnel has taken traffic once its load is so many times what it was.
+pub(super) const TAKEN: f64 = 1.05;
 /// Less than this is rounding.
 const NOTHING_MBIT: f64 = 1e-6;
 /// What a path pays for each Mbit/s that it cannot carry, in milliseconds: more than any delay.
@@ -29,12 +31,14 @@ pub enum Drain {
     Tunnels(BTreeSet<usize>),
 }
 
-/// Traffic between two nodes that must leave a tunnel.
+/// Traffic between two nodes that must leave a tunnel, or else get another node for one end.
 #[derive(Clone, Copy, Debug)]
 pub struct Demand {
-    pub tunnel: usize,
+    pub tunnel: Option<usize>,
     pub from: u16,
     pub to: u16,
+    /// Its two ends afterwards.
+    pub becomes: [u16; 2],
     pub mbit: f64,
 }
 
@@ -55,12 +59,15 @@ pub struct Fit {
     pub shortages: Vec<Shortage>,
     /// The Mbit/s that have no other way, by their two ends.
     pub stranded: BTreeMap<[u16; 2], f64>,
+    /// The tunnels that would get clearly more than now, each with the capacity that it needs. The greatest gain is first.
+    pub takers: Vec<(usize, f64)>,
 }
 
 /// A tunnel by itself, or all that share an uplink.
 #[derive(Clone, Copy, Default)]
 struct Queue {
     load: f64,
+    load_before: f64,
     /// The load that is known to fit, and whether any more is hoped to.
     limit: f64,
     hopeful: bool,
@@ -89,6 +96,7 @@ impl<'a> Network<'a> {
             );
             let queue = &mut queues[queue_of[index]];
             queue.load += it.load_mbit.unwrap_or(0.0);
+            queue.load_before = queue.load;
             // A tunnel that is already over the mark is not the drain's doing, unless it gets more.
             queue.limit = queue.load.max(FILL * it.capacity_mbit.unwrap_or(0.0));
             queue.hopeful |= !it.measured && !is_settled(it);
@@ -142,10 +150,12 @@ impl<'a> Network<'a> {
     fn present_path(&self, demand: &Demand) -> Vec<usize> {
         let carries =
             |tunnel: usize| (self.tunnels[tunnel].load_mbit? >= CARRIES * demand.mbit).then_some(0.0);
-        let crossed = &self.tunnels[demand.tunnel];
+        let Some(crossed) = demand.tunnel.map(|it| &self.tunnels[it]) else {
+            return self.shortest(demand.from, demand.to, carries).unwrap_or_default();
+        };
         let before = self.shortest(demand.from, crossed.from_id, carries);
         let after = crossed.to_id.and_then(|far| self.shortest(far, demand.to, carries));
-        before.into_iter().chain(after).flatten().chain([demand.tunnel]).collect()
+        before.into_iter().chain(after).flatten().chain(demand.tunnel).collect()
     }
 }
 
@@ -199,9 +209,9 @@ pub fn fit(map: &FleetMap, drain: &Drain, demands: &[Demand], is_settled: impl F
     }
     let mut lots = Vec::new();
     for demand in demands {
-        let (path, ends) = (network.present_path(demand), [demand.from, demand.to]);
+        let (path, ends) = (network.present_path(demand), demand.becomes);
         network.add(&path, -demand.mbit);
-        let Some(groups) = groups.get(&ends) else {
+        let Some(groups) = groups.get(&[demand.from, demand.to]) else {
             lots.push(Lot { ends, mbit: demand.mbit, each_mbit: demand.mbit });
             continue;
         };
@@ -258,7 +268,11 @@ pub fn fit(map: &FleetMap, drain: &Drain, demands: &[Demand], is_settled: impl F
     };
     let mut shortages: Vec<_> = network.queues.iter().filter_map(shortage).collect();
     shortages.sort_by(|a, b| b.short_mbit.total_cmp(&a.short_mbit));
-    Fit { shortages, stranded }
+    let mut takers: Vec<_> =
+        network.queues.iter().filter(|it| it.load > TAKEN * it.load_before + NOTHING_MBIT).collect();
+    takers.sort_by(|a, b| (b.load - b.load_before).total_cmp(&(a.load - a.load_before)));
+    let takers = takers.into_iter().filter_map(|it| Some((it.taker?, it.load / FILL))).collect();
+    Fit { shortages, stranded, takers }
 }
 
 #[cfg(test)]

@@ -5,8 +5,10 @@ mod findings;
 pub mod fit;
 mod layout;
 mod page;
+mod shared;
 pub mod survey;
 mod table;
+pub mod turn;
 pub mod watch;
 
 use std::collections::BTreeSet;

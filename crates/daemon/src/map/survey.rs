@@ -5,6 +5,7 @@ use std::path::Path;
 use std::time::Duration;
 
 use super::fit::{Demand, Drain, Fit, Shortage, fit};
+use super::shared::{Handover, handover, has_heirs};
 use super::watch::Watch;
 use super::{FleetMap, NodeState, Tunnel};
 use crate::columns::mbit;
@@ -18,6 +19,8 @@ const CENSUS_TIMEOUT: Duration = Duration::from_secs(35);
 const MOST_ROUNDS: usize = 8;
 /// A tunnel is measured this far beyond what it needs, as the traffic is read anew afterwards.
 const MARGIN: f64 = 1.2;
+/// A line may have slowed since it was last measured. So many of those that would gain the most are measured again.
+const MOST_REMEASURED: usize = 32;
 /// How long a node that takes no errands is given to measure.
 const QUERY_TAKES: Duration = Duration::from_millis(1500);
 /// So many of the heaviest senders stand for all, at this node and at another, whose answer must be short.
@@ -35,6 +38,8 @@ pub(super) type Key = (u16, Option<u16>);
 #[derive(Default)]
 pub struct Verdict {
     pub moved_mbit: f64,
+    /// The node's own traffic of which it is not known whether it would move.
+    pub unknown_mbit: f64,
     /// Why the traffic would not fit, in words.
     pub obstacles: Vec<String>,
     /// What to look out for once it is drained, if any traffic is to move or may have moved already.
@@ -87,13 +92,16 @@ pub fn tunnels_called(socket: &Path, map: &FleetMap, me: u16, peer: &str) -> Res
     Ok((0..map.tunnels.len()).filter(|&at| is_out(&map.tunnels[at]) || is_back(&map.tunnels[at])).collect())
 }
 
+fn leaving(tunnel: usize, ends @ [from, to]: [u16; 2], mbit: f64) -> Demand {
+    Demand { tunnel: Some(tunnel), from, to, becomes: ends, mbit }
+}
+
 fn spread(map: &FleetMap, owner: u16, senders: &Senders) -> Vec<Demand> {
     let own = map.tunnels.iter().enumerate().filter(|it| it.1.from_id == owner);
     let places: BTreeMap<_, _> = own.map(|(at, it)| (it.link, at)).collect();
     let scale = senders.mbit / senders.listed.iter().map(|it| it.mbit).sum::<f64>();
-    let demand = |it: &errand::Sender| {
-        Some(Demand { tunnel: *places.get(&Some(it.link))?, from: it.from, to: it.to, mbit: it.mbit * scale })
-    };
+    let demand =
+        |it: &errand::Sender| Some(leaving(*places.get(&Some(it.link))?, [it.from, it.to], it.mbit * scale));
     senders.listed.iter().filter_map(demand).collect()
 }
 
@@ -109,35 +117,46 @@ fn crossing(socket: &Path, map: &FleetMap, me: u16, tunnels: &BTreeSet<usize>) -
         let senders = Errand::Senders { link: it.link, limit };
         match (errand::ask(socket, Some(it.from_id), senders), it.to_id.zip(it.load_mbit)) {
             (Ok(senders), _) => spread(map, it.from_id, &senders),
-            (Err(_), load) => {
-                Vec::from_iter(load.map(|(to, mbit)| Demand { tunnel, from: it.from_id, to, mbit }))
-            }
+            (Err(_), load) => Vec::from_iter(load.map(|(to, mbit)| leaving(tunnel, [it.from_id, to], mbit))),
         }
     };
     tunnels.iter().flat_map(of_tunnel).collect()
 }
 
-/// Finds out whether the traffic of this node, or of a peer's tunnel, fits elsewhere. What is drained already is only
+/// Finds out whether the traffic of this node, or of the tunnels of any `peers`, fits elsewhere. What is drained already is only
 /// to be watched, unless the question is asked `anyway`.
-pub fn drain(socket: &Path, peer: Option<&str>, anyway: bool) -> Result<Verdict, Error> {
+pub fn drain(socket: &Path, peers: &[String], anyway: bool) -> Result<Verdict, Error> {
     let Status { id: me, drained, .. } = control::ask(socket, &Request::Status, DEFAULT_TIMEOUT)?;
-    if peer.is_none() && drained && !anyway {
+    if peers.is_empty() && drained && !anyway {
         let watch = Watch::new(census(socket, false)?, Drain::Node(me), &[], true);
         return Ok(Verdict { watch: Some(watch), ..Verdict::default() });
     }
-    if peer.is_none() && relayed(socket)?.listed.is_empty() {
+    let is_shared = peers.is_empty() && has_heirs(socket, me);
+    if peers.is_empty() && !is_shared && relayed(socket)?.listed.is_empty() {
         return Ok(Verdict::default());
     }
-    // The capacity that each tunnel has been asked to show.
+    // The capacity that each tunnel has been asked to show. It is 0 for one that was only measured again.
     let mut asked = BTreeMap::<Key, f64>::new();
-    let mut last_load = 0.0;
+    // The capacity that has just been found, where that is exact.
+    let mut found = BTreeMap::<Key, f64>::new();
+    let (mut last_load, mut handed_over, mut may_remeasure) = (0.0, None, MOST_REMEASURED);
     for round in 1.. {
-        let map = census(socket, true)?;
+        let mut map = census(socket, true)?;
+        for it in map.tunnels.iter_mut().filter(|it| it.uplink.is_none()) {
+            if let Some(&mbit) = found.get(&key(it)).filter(|&&mbit| Some(mbit) < it.capacity_mbit) {
+                (it.capacity_mbit, it.measured) = (Some(mbit), true);
+            }
+        }
+        let Handover { demands: shared, unknown_mbit } = handed_over
+            .get_or_insert_with(|| if is_shared { handover(socket, &map, me) } else { Handover::default() });
         let mut has_begun = false;
-        let (drain, demands) = match peer {
-            None => (Drain::Node(me), spread(&map, me, &relayed(socket)?)),
-            Some(peer) => {
-                let tunnels = tunnels_called(socket, &map, me, peer)?;
+        let (drain, demands) = match peers {
+            [] => (Drain::Node(me), [spread(&map, me, &relayed(socket)?), shared.clone()].concat()),
+            peers => {
+                let mut tunnels = BTreeSet::new();
+                for peer in peers {
+                    tunnels.extend(tunnels_called(socket, &map, me, peer)?);
+                }
                 let moves = anyway || tunnels.iter().any(|&it| !map.tunnels[it].drained);
                 has_begun = tunnels.iter().any(|&it| map.tunnels[it].drained);
                 let demands = if moves { crossing(socket, &map, me, &tunnels) } else { Vec::new() };
@@ -145,12 +164,20 @@ pub fn drain(socket: &Path, peer: Option<&str>, anyway: bool) -> Result<Verdict,
             }
         };
         let is_settled = |it: &Tunnel| {
-            round == MOST_ROUNDS || asked.get(&key(it)).is_some_and(|&mbit| it.capacity_mbit < Some(mbit))
+            round == MOST_ROUNDS
+                || asked.get(&key(it)).is_some_and(|&mbit| mbit > 0.0 && it.capacity_mbit < Some(mbit))
         };
         let fit = fit(&map, &drain, &demands, is_settled);
         let short = fit.shortages.iter().map(|it| (&map.tunnels[it.tunnel], it.needed_mbit * MARGIN));
         let wanted: Vec<_> = short.filter(|it| !is_settled(it.0)).collect();
-        if wanted.is_empty() || !fit.stranded.is_empty() {
+        let takers = fit.takers.iter().map(|&(tunnel, mbit)| (&map.tunnels[tunnel], mbit * MARGIN));
+        let is_old = |(it, _): &(&Tunnel, f64)| {
+            !asked.contains_key(&key(it)) && wanted.iter().all(|other| key(other.0) != key(it))
+        };
+        let old: Vec<_> =
+            takers.filter(is_old).take(if round < MOST_ROUNDS { may_remeasure } else { 0 }).collect();
+        may_remeasure -= old.len();
+        if wanted.is_empty() && old.is_empty() || !fit.stranded.is_empty() {
             let shortages: Vec<_> =
                 fit.shortages.iter().filter(|it| is_settled(&map.tunnels[it.tunnel])).copied().collect();
             let load: f64 = shortages.iter().map(|it| it.load_mbit).sum();
@@ -160,13 +187,18 @@ pub fn drain(socket: &Path, peer: Option<&str>, anyway: bool) -> Result<Verdict,
             }
             return Ok(Verdict {
                 moved_mbit: demands.iter().fold(0.0, |sum, it| sum + it.mbit),
+                unknown_mbit: *unknown_mbit,
                 obstacles: obstacles(&map, &Fit { shortages, ..fit }),
                 watch: (has_begun || !demands.is_empty())
                     .then(|| Watch::new(map, drain, &demands, has_begun)),
             });
         }
         asked.extend(wanted.iter().map(|&(it, mbit)| (key(it), mbit)));
-        let refused: Vec<_> = measure(socket, &wanted).into_iter().filter(|it| it.1.is_err()).collect();
+        asked.extend(old.iter().map(|(it, _)| (key(it), 0.0)));
+        let results = measure(socket, &[wanted, old].concat());
+        let exact = results.iter().filter_map(|(it, result)| Some((key(it), result.as_ref().ok()?)));
+        found.extend(exact.filter(|it| it.1.measured).map(|(key, it)| (key, it.capacity_mbit)));
+        let refused: Vec<_> = results.iter().filter(|it| it.1.is_err() && asked[&key(it.0)] > 0.0).collect();
         for (it, link) in refused.iter().filter_map(|(it, _)| Some((it, it.link?))) {
             errand::ask::<()>(
                 socket,

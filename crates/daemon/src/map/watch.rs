@@ -5,15 +5,16 @@ use std::collections::{BTreeMap, BTreeSet};
 use std::path::Path;
 use std::time::Duration;
 
-use super::fit::{Demand, Drain, would_return};
+use ipnet::IpNet;
+
+use super::fit::{Demand, Drain, TAKEN, would_return};
 use super::survey::{FAR_SENDERS, Key, MOST_LISTED, census, key};
 use super::{FleetMap, Tunnel};
 use crate::columns::mbit;
-use crate::control::Error;
 use crate::control::errand::{self, Errand, Senders};
+use crate::control::{self, DEFAULT_TIMEOUT, Error, Request, Route, Status};
 
-/// A tunnel has taken traffic once its load is so many times what it was, and is harmed if it then loses this much more.
-const TAKEN: f64 = 1.05;
+/// A tunnel that has taken traffic is harmed if it then loses this much more.
 const HARM: f64 = 0.02;
 /// A tunnel's loss takes seconds to be known, and comes and goes while its capacity is being found. Detours may end it,
 /// too. So it counts only if it shows in half of several looks.
@@ -23,8 +24,8 @@ const LOOK_EVERY: Duration = Duration::from_secs(1);
 pub struct Watch {
     before: FleetMap,
     drain: Drain,
-    /// Where the traffic that is to move enters and leaves. Either may change, as for a network with two gateways.
-    moving: [BTreeSet<u16>; 2],
+    /// Where the traffic that is to move enters and leaves.
+    moving: BTreeSet<[u16; 2]>,
     /// The drain was in force already, wholly or in part, so `before` may show its harm as well.
     has_begun: bool,
 }
@@ -37,12 +38,29 @@ struct Taker {
     losses: Vec<f64>,
 }
 
+/// Each node's prefixes.
+struct Prefixes(BTreeMap<u16, BTreeSet<IpNet>>);
+
+impl Prefixes {
+    fn ask(socket: &Path) -> Result<Self, Error> {
+        let own: Status = control::ask(socket, &Request::Status, DEFAULT_TIMEOUT)?;
+        let routes: Vec<Route> = control::ask(socket, &Request::Routes, DEFAULT_TIMEOUT)?;
+        let all = routes.into_iter().map(|it| (it.id, it.prefixes)).chain([(own.id, own.prefixes)]);
+        Ok(Self(all.map(|(id, prefixes)| (id, prefixes.into_iter().collect())).collect()))
+    }
+
+    /// Whether traffic may have gone from the one node to the other, as between two gateways of a network.
+    fn may_stand_in(&self, a: u16, b: u16) -> bool {
+        a == b || self.0.get(&a).zip(self.0.get(&b)).is_some_and(|(a, b)| !a.is_disjoint(b))
+    }
+}
+
 impl Watch {
     pub(super) fn new(before: FleetMap, drain: Drain, demands: &[Demand], has_begun: bool) -> Self {
         Self {
             before,
             drain,
-            moving: [demands.iter().map(|it| it.from).collect(), demands.iter().map(|it| it.to).collect()],
+            moving: demands.iter().flat_map(|it| [[it.from, it.to], it.becomes]).collect(),
             has_begun,
         }
     }
@@ -53,6 +71,7 @@ impl Watch {
         let figures = |it: &Tunnel| it.load_mbit.zip(it.lost());
         let before = self.before.tunnels.iter().filter(|_| !self.has_begun);
         let before: BTreeMap<_, _> = before.filter_map(|it| Some((key(it), figures(it)?))).collect();
+        let prefixes = Prefixes::ask(socket)?;
         let mut takers = BTreeMap::<Key, Taker>::new();
         for looks_left in (0..LOOKS).rev() {
             std::thread::sleep(LOOK_EVERY);
@@ -68,7 +87,7 @@ impl Watch {
                 }
             }
             let is_ours = errand::for_each(&losing, |(it, _)| {
-                !takers[&key(it)].losses.is_empty() || self.is_carried(socket, it)
+                !takers[&key(it)].losses.is_empty() || self.is_carried(socket, &prefixes, it)
             });
             for ((it, lost), _) in losing.into_iter().zip(is_ours).filter(|it| it.1) {
                 takers.entry(key(&it)).and_modify(|taker| taker.losses.push(lost));
@@ -87,12 +106,17 @@ impl Watch {
     }
 
     /// Whether the tunnel carries traffic that the drain has moved. If its sender does not say, it may.
-    fn is_carried(&self, socket: &Path, tunnel: &Tunnel) -> bool {
+    fn is_carried(&self, socket: &Path, prefixes: &Prefixes, tunnel: &Tunnel) -> bool {
         let (owner, link) = key(tunnel);
         let senders = errand::ask(socket, Some(owner), Errand::Senders { link, limit: FAR_SENDERS });
         let Ok(Senders { listed, .. }) = senders else { return true };
         let ends = listed.iter().map(|it| [it.from, it.to]);
-        ends.clone().any(|[from, to]| self.moving[0].contains(&from) || self.moving[1].contains(&to))
-            || would_return(&self.before, &self.drain, tunnel, ends)
+        let has_moved = |[from, to]: [u16; 2]| {
+            self.moving.iter().any(|&[was_from, was_to]| {
+                from == was_from && prefixes.may_stand_in(to, was_to)
+                    || to == was_to && prefixes.may_stand_in(from, was_from)
+            })
+        };
+        ends.clone().any(has_moved) || would_return(&self.before, &self.drain, tunnel, ends)
     }
 }

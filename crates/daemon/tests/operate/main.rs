@@ -5,6 +5,7 @@ mod causes;
 mod changing;
 mod claims;
 mod delay;
+mod drain_checks;
 mod draining;
 mod exit_table;
 mod exits;

@@ -27,7 +27,7 @@ pub fn ring_with_longer_way_round(prepare: impl FnOnce(&World)) -> (World, Arc<A
     (world, line)
 }
 
-fn narrow(world: &World, from: usize, to: usize, mbit: u32) {
+pub fn narrow(world: &World, from: usize, to: usize, mbit: u32) {
     world.run(from, &format!("tc qdisc add dev to{to} root tbf rate {mbit}mbit burst 2kb latency 100ms"));
 }
 

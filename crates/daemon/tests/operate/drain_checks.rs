@@ -1,0 +1,129 @@
+//! A drain's check counts all that the drain moves and nothing else, by what the lines carry now.
+
+use std::{fs, thread};
+
+use crate::room::{narrow, ring_with_longer_way_round, traffic};
+use crate::{World, alone, together};
+
+const FLOWS: &str = "-u -b 1M -P 10 -l 1100 -t 90";
+
+#[test]
+fn a_line_that_has_slowed_since_it_was_measured_is_measured_again() {
+    let _alone = alone();
+    let (world, _line) = ring_with_longer_way_round(|world| narrow(world, 3, 5, 40));
+    let _flows = traffic(&world, 1, 4);
+    world.neap(2, "drain --check");
+    world.run(3, "tc qdisc change dev to5 root tbf rate 4mbit burst 2kb latency 100ms");
+    let outcome = world.try_neap(2, "drain --check");
+    assert!(outcome.as_ref().is_err_and(|it| it.contains("node3 > node5 is short by")), "{outcome:?}");
+}
+
+#[test]
+#[should_panic(expected = "known issue: a check passes a shaper with a large bucket")]
+fn a_shaper_with_a_large_bucket_fails_the_check() {
+    let _alone = alone();
+    let shaper = "tc qdisc add dev to5 root tbf rate 4mbit burst 1mb latency 100ms";
+    let (world, _line) = ring_with_longer_way_round(|world| drop(world.run(3, shaper)));
+    let _flows = traffic(&world, 1, 4);
+    let check = world.try_neap(2, "drain --check");
+    let refusal = world.try_neap(2, "drain").unwrap_err();
+    assert!(refusal.contains("node3 > node5 is short by") && !world.status(2).unwrap().drained, "{refusal}");
+    assert!(check.is_err(), "known issue: a check passes a shaper with a large bucket");
+}
+
+#[test]
+fn the_traffic_of_an_anycast_address_must_fit_the_way_to_its_next_node_and_back() {
+    let _alone = alone();
+    for (from, to, options) in [(1, 3, ""), (3, 1, "-R")] {
+        let world = World::prepared(3, &[(1, 2), (1, 3)], |world| {
+            narrow(world, from, to, 4);
+            for node in [2, 3] {
+                let config = world.read(node, "toml").replace("addresses = [", "addresses = ['10.9.9.9', ");
+                fs::write(world.path(node, "toml"), config).unwrap();
+            }
+        });
+        world.neap(3, "drain --wait 0");
+        world.until("2 serves it", || {
+            world.try_neap(1, "why 10.9.9.9").is_ok_and(|it| it.starts_with("node2"))
+        });
+        let _server = world.serve(2, 5201, "exec iperf3 -s -B 10.9.9.9");
+        let _flows = world.spawn(1, &format!("exec iperf3 -c 10.9.9.9 -B 10.9.0.1 {FLOWS} {options}"));
+        world.until("it flows", || world.counters(1).delivered + world.counters(2).delivered > 2_000);
+        assert!(world.neap(2, "drain --check").contains("0.0 Mbit/s would move"));
+        world.neap(3, "undrain");
+        world.until("that is known", || {
+            [1, 2].iter().all(|&it| !world.neap(it, "why 10.9.9.9").contains("drained"))
+        });
+        let (outcome, words) = (world.try_neap(2, "drain"), format!("node{from} > node{to} is short by"));
+        assert!(
+            outcome.as_ref().is_err_and(|it| it.contains(&words) && it.contains("Nothing has")),
+            "{outcome:?}"
+        );
+    }
+}
+
+#[test]
+fn of_two_drains_that_count_on_each_other_one_is_refused_before_it_changes_anything() {
+    let _alone = alone();
+    let (world, _line) = ring_with_longer_way_round(|_| {});
+    let _flows = traffic(&world, 1, 4);
+    world.until("the way to 5 is by 3", || world.neap(1, "why node5").contains("All traffic, by to3"));
+    let _others = world.iperf3(1, 5, "10.9.0.5", 5202, FLOWS);
+    world.until("they flow", || world.counters(3).relayed > 2_000);
+    let [first, second] = thread::scope(|scope| {
+        let first = scope.spawn(|| world.try_neap(2, "drain"));
+        let second = world.try_neap(3, "drain");
+        [first.join().unwrap(), second]
+    });
+    let outcomes =
+        [&first, &second].map(|it| it.as_ref().map_err(|why| why.contains("Nothing has changed")).err());
+    assert!(matches!(outcomes, [None, Some(true)] | [Some(true), None]), "{first:?} {second:?}");
+    assert_eq!([2, 3].map(|node| world.status(node).unwrap().drained), outcomes.map(|it| it.is_none()));
+}
+
+#[test]
+fn an_overload_on_another_tunnel_of_the_same_sender_undoes_no_drain() {
+    let _alone = alone();
+    let tunnels = [(1, 2), (2, 4), (1, 3), (3, 5), (1, 6)];
+    let mut world = World::new(6, &tunnels);
+    tunnels.into_iter().for_each(|(a, b)| world.plug(a, b));
+    let _line = world.plug_delayed(5, 4, 5);
+    narrow(&world, 1, 6, 2);
+    (1..=6).for_each(|node| world.start(node));
+    world.converge();
+    let _flows = traffic(&world, 1, 4);
+    let outcome = thread::scope(|scope| {
+        let drain = scope.spawn(|| world.try_neap(2, "drain"));
+        world.until("it is drained", || world.status(2).unwrap().drained);
+        let _flood = world.iperf3(1, 6, "10.9.0.6", 5202, "-u -b 6M -l 1000 -t 90");
+        drain.join().unwrap()
+    });
+    assert!(outcome.is_ok() && world.status(2).unwrap().drained, "{outcome:?}");
+}
+
+#[test]
+fn a_name_that_a_tunnel_shares_with_its_neighbour_stands_for_all_tunnels_there_unless_told_otherwise() {
+    let _together = together();
+    let world = World::prepared(3, &[(1, 2), (1, 3)], |world| {
+        world.plug_named((1, "spare"), (2, "spare"));
+        for node in [1, 2] {
+            let config = world.read(node, "toml").replace("'to2'", "'to2'\nname = 'node2'");
+            fs::write(world.path(node, "toml"), config + "[[peer]]\ninterface = 'spare'\n").unwrap();
+        }
+    });
+    world.until("all are up", || world.peers(1).iter().all(|it| it.neighbour_name.is_some()));
+    let drained_after = |command| {
+        world.neap(1, command);
+        let mut drained =
+            Vec::from_iter(world.peers(1).into_iter().filter(|it| it.drained_here).map(|it| it.interface));
+        drained.sort();
+        drained.join(" ")
+    };
+    assert_eq!(drained_after("drain node2"), "node2 spare");
+    assert_eq!(drained_after("undrain --only node2"), "spare");
+    assert_eq!(drained_after("undrain node2"), "");
+    assert_eq!(drained_after("drain --only node2"), "node2");
+    assert!(world.try_neap(1, "drain --only node3").unwrap_err().contains("there is no peer"));
+    world.reload(1, &world.read(1, "toml").replace("'node2'", "'node3'")).unwrap();
+    assert!(world.try_neap(1, "drain node3").unwrap_err().contains("also a tunnel to another"));
+}
